@@ -1,0 +1,26 @@
+// Package resp serves the Redis protocol, versions 2 and 3.
+package resp
+
+import (
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// Backend executes requests. Its methods are safe for concurrent use.
+type Backend interface {
+	// ReadLocal fills records[i] with the record of keys[i], linearizably and atomically, if that needs no waiting.
+	// The keys belong to slot. Values are appended to *buffer or alias immutable memory. No record has expired.
+	ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool)
+	// Submit executes request, which it retains, and calls done exactly once, within 4 s, with the encoded reply,
+	// which may be an error. done must not block or call the Backend. Writes to one slot that one goroutine submits
+	// take effect in that order. isLocal reports that a read was answered inside this site.
+	Submit(request *command.Request, done func(reply []byte, isLocal bool))
+	// GetCluster returns the current configuration, which is immutable.
+	GetCluster() *topology.Cluster
+	// GetServingNode returns the node of this site to which clients should send the range's commands.
+	GetServingNode(rangeID topology.RangeID) topology.NodeID
+	// IsReady reports whether the node has joined the cluster and finished loading.
+	IsReady() bool
+}

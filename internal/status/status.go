@@ -1,0 +1,78 @@
+// Package status defines the JSON document that the admin port serves at /status.
+package status
+
+// Node is the state of one node. Counters start at zero with the process.
+type Node struct {
+	Name          string `json:"name"`
+	Site          string `json:"site"`
+	Version       string `json:"version"`
+	ClusterID     string `json:"cluster_id"` // Empty until the node is bootstrapped or has joined.
+	ProcessID     string `json:"process_id"` // Random, new at every start.
+	ConfigVersion uint64 `json:"config_version"`
+	Protocol
+	Resources
+}
+
+// Protocol is the state of replication and leases at one node.
+type Protocol struct {
+	// IsReady is set when the node holds a lease on, and knows the leader of, each of its ranges.
+	IsReady    bool `json:"is_ready"`
+	IsDraining bool `json:"is_draining"`
+
+	RangeCount           int `json:"range_count"`
+	LeasedRangeCount     int `json:"leased_range_count"`
+	VoterRangeCount      int `json:"voter_range_count"`
+	LeaderRangeCount     int `json:"leader_range_count"`
+	LeaderlessRangeCount int `json:"leaderless_range_count"`
+	RecoveringRangeCount int `json:"recovering_range_count"`
+	// MovingRangeCount counts the ranges whose copy or voter set does not match the configuration yet.
+	MovingRangeCount int `json:"moving_range_count"`
+
+	GrantDurationMs float64 `json:"grant_duration_ms"`
+	LeadMs          float64 `json:"lead_ms"`
+	FeedLagMs       float64 `json:"feed_lag_ms"`
+	ClockBoundMs    float64 `json:"clock_bound_ms"` // Negative if the clock is unbounded.
+	Peers           []Peer  `json:"peers"`
+	Counters
+}
+
+// Counters counts protocol events.
+type Counters struct {
+	WaitedReadCount     uint64 `json:"waited_read_count"` // Answered here after a wait.
+	SiteReadCount       uint64 `json:"site_read_count"`   // Answered by another node of this site.
+	RemoteReadCount     uint64 `json:"remote_read_count"` // Answered by another site, or through the log.
+	RefusedReadCount    uint64 `json:"refused_read_count"`
+	WriteCount          uint64 `json:"write_count"`
+	RefusedWriteCount   uint64 `json:"refused_write_count"`
+	UncertainWriteCount uint64 `json:"uncertain_write_count"`
+	AppliedEntryCount   uint64 `json:"applied_entry_count"`
+	ElectionCount       uint64 `json:"election_count"`
+	RosterChangeCount   uint64 `json:"roster_change_count"`
+	SnapshotCount       uint64 `json:"snapshot_count"`
+	RecoveryCount       uint64 `json:"recovery_count"`
+	DivergenceCount     uint64 `json:"divergence_count"`
+}
+
+// Peer is one node's view of another.
+type Peer struct {
+	Name        string  `json:"name"`
+	Site        string  `json:"site"`
+	IsLive      bool    `json:"is_live"`
+	RoundTripMs float64 `json:"round_trip_ms"`
+	// IsGranted is set while this node, as a voter, renews the peer's leases.
+	IsGranted bool `json:"is_granted"`
+	// BlockingMs is how long the oldest unreleased write has been waiting for the peer.
+	BlockingMs float64 `json:"blocking_ms"`
+}
+
+// Resources is what the process has consumed.
+type Resources struct {
+	LocalReadCount    uint64  `json:"local_read_count"` // Read commands answered without a wait.
+	CPUSeconds        float64 `json:"cpu_seconds"`
+	ResidentBytes     uint64  `json:"resident_bytes"`
+	WANSentBytes      uint64  `json:"wan_sent_bytes"` // Socket payload to other sites.
+	WANReceivedBytes  uint64  `json:"wan_received_bytes"`
+	SiteSentBytes     uint64  `json:"site_sent_bytes"` // Socket payload to nodes of this site.
+	SiteReceivedBytes uint64  `json:"site_received_bytes"`
+	PeerConnections   int     `json:"peer_connections"`
+}

@@ -1,0 +1,100 @@
+// Package storage defines the key-value state and the Raft log that a node keeps on disk.
+package storage
+
+import (
+	"errors"
+
+	"leasekv/internal/topology"
+)
+
+// ErrCorrupt is wrapped by every error that reports damaged data.
+var ErrCorrupt = errors.New("data is corrupt")
+
+// Position identifies a log entry. Positions are ordered by term, then by index.
+type Position struct{ Term, Index uint64 }
+
+// IsBefore reports whether p precedes other.
+func (p Position) IsBefore(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// Record is the state of one key.
+type Record struct {
+	Value []byte
+	// Version is the log index of the last write. For a key that does not exist it is the index of its
+	// tombstone, or the range's tombstone floor if there is none.
+	Version uint64
+	// ExpiresAt is in Unix milliseconds; zero means no expiry. A store never removes an expired key by itself.
+	ExpiresAt int64
+	Exists    bool
+}
+
+// Write replaces the record of a key. A record that does not exist is stored as a tombstone.
+type Write struct {
+	Key []byte
+	Record
+}
+
+// RangeState describes the stored copy of a range.
+type RangeState struct {
+	// Applied is the last log entry whose writes, and those of all earlier entries, are stored.
+	Applied Position
+	// Metadata is opaque to the store, and at most 64 KiB.
+	Metadata []byte
+}
+
+// Update changes one range. The store applies its fields in the order of their declaration.
+type Update struct {
+	Range topology.RangeID
+	// Clear removes the range's records, state and tombstone floor.
+	Clear bool
+	// TombstoneFloor raises the range's tombstone floor to at least this index.
+	TombstoneFloor uint64
+	Writes         []Write
+	// Applied replaces RangeState.Applied unless it is zero.
+	Applied Position
+	// Metadata replaces RangeState.Metadata unless it is nil.
+	Metadata []byte
+}
+
+// Store is the key-value state of all ranges of a node.
+//
+// After a crash or power loss it holds a prefix of the sequence of updates, which includes every update
+// that preceded a completed Sync. A store may purge old tombstones, after raising the range's tombstone floor
+// to their highest version.
+//
+// Apply and OpenCursor are called from one goroutine at a time. The other methods are safe for concurrent use,
+// and do not wait for Apply or Sync.
+type Store interface {
+	// LoadRanges returns the state of every range that has one.
+	LoadRanges() (map[topology.RangeID]RangeState, error)
+	// Get returns the record of key. It appends the value to buffer, and returns the extended buffer.
+	// It observes every completed Apply, and may observe any part of one in progress.
+	Get(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
+	// Apply stores the updates without waiting for durability. It retains none of their memory.
+	Apply(updates []Update) error
+	// Sync makes every completed Apply durable.
+	Sync() error
+	// OpenCursor returns the range's current records and tombstones with a version above afterVersion.
+	// Later updates do not affect the cursor. It reads no value before the first call of Next.
+	OpenCursor(rangeID topology.RangeID, afterVersion uint64) (Cursor, error)
+	// CountKeys returns the number of existing keys in the range.
+	CountKeys(rangeID topology.RangeID) int64
+	// ScanKeys returns about limit existing keys of the range, starting at position (initially zero), and the
+	// next position, which is below 1<<48 and is zero at the end. A complete scan returns every key that existed
+	// throughout it.
+	ScanKeys(rangeID topology.RangeID, position uint64, limit int) (keys [][]byte, nextPosition uint64, err error)
+	// ListExpiredKeys returns at most limit existing keys with 0 < ExpiresAt <= now, from the ranges that
+	// isSelected accepts. It is cheap when there are none.
+	ListExpiredKeys(now int64, limit int, isSelected func(topology.RangeID) bool) ([][]byte, error)
+	Close() error
+}
+
+// Cursor iterates over a point-in-time view of one range, in any order. One goroutine uses it at a time.
+type Cursor interface {
+	// GetTombstoneFloor returns the highest version of a tombstone that the view may lack.
+	GetTombstoneFloor() uint64
+	// Next returns the next write, whose memory is valid until the next call, or isValid false at the end.
+	Next() (write Write, isValid bool, err error)
+	Close()
+}

@@ -1,0 +1,46 @@
+// Package topology defines the cluster configuration and maps keys to slots, ranges and nodes.
+package topology
+
+import "bytes"
+
+// SlotCount is the number of Redis Cluster hash slots.
+const SlotCount = 16384
+
+// Slot is a Redis Cluster hash slot, in [0, SlotCount).
+type Slot uint16
+
+// RangeID identifies an equal interval of slots, in [0, Cluster.RangeCount).
+type RangeID uint16
+
+// NodeID identifies a node. IDs start at 1 and are never reused; zero means no node.
+type NodeID uint32
+
+var crc16Table = func() (table [256]uint16) {
+	for index := range table {
+		crc := uint16(index) << 8
+		for range 8 {
+			crc = crc<<1 ^ 0x1021*(crc>>15)
+		}
+		table[index] = crc
+	}
+	return table
+}()
+
+// HashSlot returns the slot of key: CRC16/XMODEM of its hash tag, or of the whole key if it has none.
+func HashSlot(key []byte) Slot {
+	if start := bytes.IndexByte(key, '{'); start >= 0 {
+		if length := bytes.IndexByte(key[start+1:], '}'); length > 0 {
+			key = key[start+1 : start+1+length]
+		}
+	}
+	var crc uint16
+	for _, character := range key {
+		crc = crc<<8 ^ crc16Table[byte(crc>>8)^character]
+	}
+	return Slot(crc % SlotCount)
+}
+
+// GetRange returns the range that contains the slot. rangeCount is a power of two, at most SlotCount.
+func (s Slot) GetRange(rangeCount int) RangeID {
+	return RangeID(int(s) * rangeCount / SlotCount)
+}

@@ -1,0 +1,102 @@
+// Package wire encodes and decodes the primitive fields of peer messages and log entries.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that is truncated or has a field out of range.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendUvarints appends each value as an unsigned varint.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+// AppendBytes appends value with a length prefix.
+func AppendBytes(buffer, value []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+// EncodeBool returns 1 for true and 0 for false.
+func EncodeBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// Reader decodes fields. After the first error it has no more input, and every method returns a zero value.
+type Reader struct {
+	data []byte
+	err  error
+}
+
+// NewReader returns a reader of data. The byte slices that it returns alias data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// GetError returns ErrMalformed if any read failed.
+func (r *Reader) GetError() error { return r.err }
+
+// HasMore reports whether input remains.
+func (r *Reader) HasMore() bool { return len(r.data) > 0 }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.data, r.err = nil, ErrMalformed }
+
+// ReadUvarint reads an unsigned varint.
+func (r *Reader) ReadUvarint() uint64 {
+	value, size := binary.Uvarint(r.data)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.data = r.data[size:]
+	return value
+}
+
+// ReadBool reads a value of EncodeBool.
+func (r *Reader) ReadBool() bool { return r.ReadUvarint() != 0 }
+
+// ReadCount reads the length of a list whose elements take at least one byte each.
+func (r *Reader) ReadCount() int {
+	count := r.ReadUvarint()
+	if count > uint64(len(r.data)) {
+		r.Fail()
+		return 0
+	}
+	return int(count)
+}
+
+// ReadBytes reads a value of AppendBytes.
+func (r *Reader) ReadBytes() []byte { return r.readSlice(r.ReadCount()) }
+
+// ReadUint32 reads a little-endian integer.
+func (r *Reader) ReadUint32() uint32 {
+	if field := r.readSlice(4); field != nil {
+		return binary.LittleEndian.Uint32(field)
+	}
+	return 0
+}
+
+// ReadUint64 reads a little-endian integer.
+func (r *Reader) ReadUint64() uint64 {
+	if field := r.readSlice(8); field != nil {
+		return binary.LittleEndian.Uint64(field)
+	}
+	return 0
+}
+
+func (r *Reader) readSlice(size int) []byte {
+	if size > len(r.data) {
+		r.Fail()
+		return nil
+	}
+	field := r.data[:size:size]
+	r.data = r.data[size:]
+	return field
+}
