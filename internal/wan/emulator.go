@@ -1,0 +1,80 @@
+package wan
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// segmentSize is the number of payload bytes that one emulated packet carries.
+const segmentSize = 1400
+
+// Path is the state of the network from the local site to another. The zero value is a perfect network.
+type Path struct {
+	RoundTrip       time.Duration
+	LossProbability float64
+	IsOutboundCut   bool
+	IsInboundCut    bool
+}
+
+// GetDelay returns the one-way delay of a message of byteCount bytes, given random, uniform in [0, 1).
+// The loss of any segment costs one more round trip, as a TCP retransmission does. A loss of 100% is a cut.
+func (p Path) GetDelay(byteCount int, random float64) time.Duration {
+	delay := p.RoundTrip / 2
+	if p.LossProbability > 0 {
+		segmentCount := max(1, (byteCount+segmentSize-1)/segmentSize)
+		if random >= math.Pow(1-p.LossProbability, float64(segmentCount)) {
+			delay += p.RoundTrip
+		}
+	}
+	return delay
+}
+
+// Emulator holds the paths from one site to all others. It is safe for concurrent use.
+type Emulator struct {
+	topology  *Topology
+	localSite string
+	paths     atomic.Pointer[map[string]Path]
+}
+
+// NewEmulator returns an emulator without faults for a node in localSite.
+func NewEmulator(topology *Topology, localSite string) (*Emulator, error) {
+	if err := topology.CheckSites(localSite); err != nil {
+		return nil, err
+	}
+	emulator := &Emulator{topology: topology, localSite: localSite}
+	return emulator, emulator.SetFaults(Faults{})
+}
+
+// SetFaults atomically replaces the network faults, unless faults is invalid. They are in force on return.
+// Clock offsets are not applied here: see clock.Clock.SetOffset.
+func (e *Emulator) SetFaults(faults Faults) error {
+	if err := faults.Validate(e.topology); err != nil {
+		return err
+	}
+	isTotalLoss := faults.LossPercent == 100
+	paths := make(map[string]Path, len(e.topology.Sites))
+	for _, site := range e.topology.Sites {
+		if site.Name == e.localSite {
+			continue
+		}
+		addedDelay := convertMilliseconds(faults.SlowMilliseconds[e.localSite] + faults.SlowMilliseconds[site.Name])
+		paths[site.Name] = Path{
+			RoundTrip:       e.topology.GetRoundTrip(e.localSite, site.Name) + addedDelay,
+			LossProbability: faults.LossPercent / 100,
+			IsOutboundCut:   isTotalLoss || faults.IsCut(e.localSite, site.Name),
+			IsInboundCut:    isTotalLoss || faults.IsCut(site.Name, e.localSite),
+		}
+	}
+	e.paths.Store(&paths)
+	return nil
+}
+
+// GetPath returns the current path to remoteSite. It is the zero Path for the local site, for an unknown site,
+// and for a nil Emulator.
+func (e *Emulator) GetPath(remoteSite string) Path {
+	if e == nil {
+		return Path{}
+	}
+	return (*e.paths.Load())[remoteSite]
+}

@@ -1,0 +1,121 @@
+package wan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// maxClockOffsetMilliseconds is ten years, which keeps every offset wall time representable.
+const maxClockOffsetMilliseconds = 10 * 365 * 24 * 3600 * 1000
+
+// Cut drops the traffic from one site to another, in that direction only.
+type Cut struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// Faults is the set of active faults of a cluster. The zero value has none.
+// The methods that add a fault do not check their arguments; call Validate afterwards.
+type Faults struct {
+	Cuts []Cut `json:"cuts,omitempty"`
+	// SlowMilliseconds is added to every round trip of a site, by site name.
+	SlowMilliseconds map[string]float64 `json:"slow_ms,omitempty"`
+	// LossPercent is the packet loss between sites.
+	LossPercent float64 `json:"loss_percent,omitempty"`
+	// ClockOffsetMilliseconds is the wall-clock offset of a node, by node name.
+	ClockOffsetMilliseconds map[string]float64 `json:"clock_offset_ms,omitempty"`
+}
+
+// AddPartition cuts both directions between each of sites and every other site of the topology.
+// The listed sites still reach each other.
+func (f *Faults) AddPartition(topology *Topology, sites []string) error {
+	if err := topology.CheckSites(sites...); err != nil {
+		return err
+	}
+	for _, other := range topology.Sites {
+		if slices.Contains(sites, other.Name) {
+			continue
+		}
+		for _, site := range sites {
+			f.AddCut(site, other.Name)
+			f.AddCut(other.Name, site)
+		}
+	}
+	return nil
+}
+
+// AddCut drops the traffic from site from to site to.
+func (f *Faults) AddCut(from, to string) {
+	if !f.IsCut(from, to) {
+		f.Cuts = append(f.Cuts, Cut{From: from, To: to})
+	}
+}
+
+// IsCut reports whether the traffic from site from to site to is dropped.
+func (f *Faults) IsCut(from, to string) bool {
+	return slices.Contains(f.Cuts, Cut{From: from, To: to})
+}
+
+// SetSlow adds milliseconds to the round trips of site, replacing its previous value.
+func (f *Faults) SetSlow(site string, milliseconds float64) {
+	setOrDelete(&f.SlowMilliseconds, site, milliseconds)
+}
+
+// SetLoss sets the packet loss between all sites.
+func (f *Faults) SetLoss(percent float64) { f.LossPercent = percent }
+
+// SetClockOffset sets the wall-clock offset of node. Zero restores the clock.
+func (f *Faults) SetClockOffset(node string, milliseconds float64) {
+	setOrDelete(&f.ClockOffsetMilliseconds, node, milliseconds)
+}
+
+// GetClockOffset returns the wall-clock offset of node, and whether it has one.
+func (f *Faults) GetClockOffset(node string) (time.Duration, bool) {
+	milliseconds, isSet := f.ClockOffsetMilliseconds[node]
+	return convertMilliseconds(milliseconds), isSet
+}
+
+// HealNetwork ends partitions, cuts, added delay and loss. Clock offsets remain.
+func (f *Faults) HealNetwork() {
+	*f = Faults{ClockOffsetMilliseconds: f.ClockOffsetMilliseconds}
+}
+
+// Validate returns an error that names an invalid field.
+func (f *Faults) Validate(topology *Topology) error {
+	for _, cut := range f.Cuts {
+		if err := topology.CheckSites(cut.From, cut.To); err != nil {
+			return fmt.Errorf("cuts: %w", err)
+		}
+		if cut.From == cut.To {
+			return fmt.Errorf("cuts: from and to are both %q, expected different sites", cut.From)
+		}
+	}
+	for site, milliseconds := range f.SlowMilliseconds {
+		if err := topology.CheckSites(site); err != nil {
+			return fmt.Errorf("slow_ms: %w", err)
+		}
+		if err := checkRange(fmt.Sprintf("slow_ms[%q]", site), milliseconds, maxDelayMilliseconds); err != nil {
+			return err
+		}
+	}
+	for node, milliseconds := range f.ClockOffsetMilliseconds {
+		field := fmt.Sprintf("the magnitude of clock_offset_ms[%q]", node)
+		if err := checkRange(field, math.Abs(milliseconds), maxClockOffsetMilliseconds); err != nil {
+			return err
+		}
+	}
+	return checkRange("loss_percent", f.LossPercent, 100)
+}
+
+func setOrDelete(values *map[string]float64, key string, value float64) {
+	if value == 0 {
+		delete(*values, key)
+		return
+	}
+	if *values == nil {
+		*values = map[string]float64{}
+	}
+	(*values)[key] = value
+}
