@@ -1,5 +1,13 @@
 package topology
 
+import (
+	"cmp"
+	"slices"
+)
+
+// MaxVoterCount is the number of voters of a range in a cluster with at least that many voter sites.
+const MaxVoterCount = 5
+
 // Site is a location whose nodes together hold a full copy of the data.
 type Site struct {
 	Name    string `json:"name"`
@@ -17,10 +25,88 @@ type Node struct {
 	AdminAddress  string `json:"admin_addr"`
 }
 
-// Cluster is the versioned membership and placement table. It is immutable once built.
+// HolderInterval assigns the ranges from FirstRange up to the next interval to nodes of one site.
+type HolderInterval struct {
+	FirstRange RangeID  `json:"first_range"`
+	Nodes      []NodeID `json:"nodes"` // The first is the primary holder.
+}
+
+// VoterInterval names the voter sites of the ranges from FirstRange up to the next interval.
+type VoterInterval struct {
+	FirstRange RangeID  `json:"first_range"`
+	Sites      []string `json:"sites"`
+}
+
+// Cluster is the versioned membership and placement table. NewCluster and Decode build it. It is immutable,
+// as is everything that its methods return, and therefore safe for concurrent use.
 type Cluster struct {
-	Version    uint64 `json:"version"`
-	RangeCount int    `json:"range_count"`
-	Sites      []Site `json:"sites"`
-	Nodes      []Node `json:"nodes"`
+	Version       uint64 `json:"version"`
+	RangeCount    int    `json:"range_count"`
+	CopiesPerSite int    `json:"copies_per_site"`
+	Sites         []Site `json:"sites"`
+	Nodes         []Node `json:"nodes"`
+	// HolderIntervals maps each site name to its intervals, in ascending order from range 0.
+	HolderIntervals map[string][]HolderInterval `json:"holder_intervals"`
+	// VoterIntervals is in ascending order from range 0. It is stored, not derived from Sites, so that a
+	// membership change can move the minimum number of ranges.
+	VoterIntervals []VoterInterval `json:"voter_intervals"`
+
+	sitesByName   map[string]*Site
+	nodesByID     map[NodeID]*Node
+	nodesByName   map[string]*Node
+	nodesBySite   map[string][]NodeID
+	votersByRange [][]NodeID
+}
+
+// GetNode returns the node with the given ID, or nil.
+func (c *Cluster) GetNode(id NodeID) *Node { return c.nodesByID[id] }
+
+// FindNode returns the node with the given name, or nil.
+func (c *Cluster) FindNode(name string) *Node { return c.nodesByName[name] }
+
+// FindSite returns the site with the given name, or nil.
+func (c *Cluster) FindSite(name string) *Site { return c.sitesByName[name] }
+
+// GetSiteNodes returns the nodes of a site, sorted by ID.
+func (c *Cluster) GetSiteNodes(site string) []NodeID { return c.nodesBySite[site] }
+
+// GetHolders returns the nodes that hold a range at a site, the primary first, or nil for an unknown site.
+// It does not allocate.
+func (c *Cluster) GetHolders(site string, rangeID RangeID) []NodeID {
+	intervals := c.HolderIntervals[site]
+	if len(intervals) == 0 {
+		return nil
+	}
+	index, isFirst := slices.BinarySearchFunc(intervals, rangeID, func(interval HolderInterval, target RangeID) int {
+		return cmp.Compare(interval.FirstRange, target)
+	})
+	if !isFirst {
+		index--
+	}
+	return intervals[index].Nodes
+}
+
+// GetVoters returns the voters of a range, sorted by ID: the primary holders at its voter sites.
+// It does not allocate.
+func (c *Cluster) GetVoters(rangeID RangeID) []NodeID { return c.votersByRange[rangeID] }
+
+// indexVoters fills votersByRange from a validated placement table.
+func (c *Cluster) indexVoters() {
+	c.votersByRange = make([][]NodeID, c.RangeCount)
+	var voters, previous []NodeID
+	intervalIndex := 0
+	for rangeIndex := range c.votersByRange {
+		if next := intervalIndex + 1; next < len(c.VoterIntervals) && int(c.VoterIntervals[next].FirstRange) == rangeIndex {
+			intervalIndex = next
+		}
+		voters = voters[:0]
+		for _, site := range c.VoterIntervals[intervalIndex].Sites {
+			voters = append(voters, c.GetHolders(site, RangeID(rangeIndex))[0])
+		}
+		slices.Sort(voters)
+		if !slices.Equal(voters, previous) {
+			previous = slices.Clip(slices.Clone(voters))
+		}
+		c.votersByRange[rangeIndex] = previous
+	}
 }

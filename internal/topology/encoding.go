@@ -1,0 +1,48 @@
+package topology
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+// formatVersion is the first byte of an encoded cluster. JSON follows it.
+const formatVersion = 1
+
+// Encode returns the stored form of the cluster. Equal clusters have equal encodings.
+func (c *Cluster) Encode() []byte {
+	document, err := json.Marshal(c)
+	if err != nil {
+		panic(fmt.Sprintf("encode cluster version %d: %v", c.Version, err)) // Every field is encodable.
+	}
+	return append([]byte{formatVersion}, document...)
+}
+
+// Decode parses and validates the output of Encode.
+func Decode(data []byte) (*Cluster, error) {
+	cluster := new(Cluster)
+	if err := cluster.decode(data); err != nil {
+		return nil, fmt.Errorf("decode cluster: %w", err)
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) decode(data []byte) error {
+	if len(data) == 0 {
+		return errors.New("data is empty")
+	}
+	if data[0] != formatVersion {
+		return fmt.Errorf("format version is %d, expected %d", data[0], formatVersion)
+	}
+	if err := json.Unmarshal(data[1:], c); err != nil {
+		return err
+	}
+	if err := c.indexMembers(); err != nil {
+		return err
+	}
+	if err := c.validatePlacement(); err != nil {
+		return err
+	}
+	c.indexVoters()
+	return nil
+}
