@@ -1,0 +1,136 @@
+package command
+
+import (
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+)
+
+// Outcome is the result of a request.
+type Outcome struct {
+	// Reply is encoded in the request's RESP version.
+	Reply []byte
+	// Writes holds the final record of each changed key, with Version zero. It aliases the request and the records.
+	Writes []storage.Write
+}
+
+// keyState is the record of a key while a request is evaluated.
+type keyState struct {
+	storage.Record
+	isChanged bool
+}
+
+type evaluation struct {
+	protocol int
+	now      clock.Interval
+	states   []keyState
+	reply    []byte
+}
+
+// Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
+//
+// A record whose deadline now.Earliest has reached counts as absent, and is deleted. Relative deadlines count
+// from now.Latest. A request whose reply or writes would exceed their limit fails and changes nothing.
+func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome {
+	e := evaluation{protocol: r.protocol, now: now, states: make([]keyState, len(r.Keys))}
+	if !r.IsBlind {
+		for keyIndex := range e.states {
+			e.states[keyIndex].Record = records[keyIndex]
+			if records[keyIndex].Exists && e.hasExpired(records[keyIndex].ExpiresAt) {
+				e.deleteKey(keyIndex)
+			}
+		}
+	}
+	// Even a failed request deletes the keys that it found expired, so that no later read returns them.
+	expiryWrites, _ := e.collectWrites(r.Keys)
+	switch {
+	case r.kind == kindExpiry:
+		return Outcome{Reply: AppendInteger(nil, int64(len(expiryWrites))), Writes: expiryWrites}
+	case e.isAnyModified(r.watches):
+		return Outcome{Reply: AppendNullArray(nil, r.protocol), Writes: expiryWrites}
+	case r.kind == kindTransaction:
+		e.reply = AppendArrayHeader(nil, len(r.operations))
+	}
+	for index := range r.operations {
+		if err := e.execute(&r.operations[index]); err != nil {
+			e.reply = AppendError(e.reply, err)
+		}
+		if len(e.reply) > MaxReplySize {
+			return Outcome{Reply: AppendError(nil, NewLimitError("reply size", len(e.reply), MaxReplySize)), Writes: expiryWrites}
+		}
+	}
+	writes, size := e.collectWrites(r.Keys)
+	if size > MaxRequestSize {
+		return Outcome{Reply: AppendError(nil, NewLimitError("size of written records", size, MaxRequestSize)), Writes: expiryWrites}
+	}
+	return Outcome{Reply: e.reply, Writes: writes}
+}
+
+func (e *evaluation) isAnyModified(watches []watchedVersion) bool {
+	for _, watch := range watches {
+		if state := e.states[watch.keyIndex]; state.isChanged || state.Version > watch.version {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *evaluation) execute(o *operation) error {
+	if o.err != nil {
+		return o.err
+	}
+	if o.spec.read == nil {
+		return o.spec.evaluate(e, o)
+	}
+	records := make([]storage.Record, len(o.keyIndexes))
+	for index, keyIndex := range o.keyIndexes {
+		records[index] = e.states[keyIndex].Record
+	}
+	e.reply = o.spec.read(e.reply, e.protocol, records, e.now)
+	return nil
+}
+
+func (e *evaluation) collectWrites(keys [][]byte) (writes []storage.Write, size int) {
+	for keyIndex, state := range e.states {
+		if state.isChanged {
+			writes = append(writes, storage.Write{Key: keys[keyIndex], Record: state.Record})
+			size += len(keys[keyIndex]) + len(state.Value)
+		}
+	}
+	return writes, size
+}
+
+// getRecord returns the record of the operation's first key.
+func (e *evaluation) getRecord(o *operation) storage.Record { return e.states[o.keyIndexes[0]].Record }
+
+// setValue stores value, or deletes the key if expiresAt has passed.
+func (e *evaluation) setValue(keyIndex int, value []byte, expiresAt int64) {
+	if e.hasExpired(expiresAt) {
+		e.deleteKey(keyIndex)
+		return
+	}
+	e.states[keyIndex] = keyState{storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true}, true}
+}
+
+func (e *evaluation) deleteKey(keyIndex int) { e.states[keyIndex] = keyState{isChanged: true} }
+
+func evaluateEcho(e *evaluation, o *operation) (err error) {
+	e.reply, err = AppendEchoReply(e.reply, o.arguments)
+	return err
+}
+
+// AppendEchoReply appends the reply of PING or ECHO.
+func AppendEchoReply(reply []byte, arguments [][]byte) ([]byte, error) {
+	switch len(arguments) {
+	case 1:
+		return AppendStatus(reply, "PONG"), nil
+	case 2:
+		return AppendBulk(reply, arguments[1]), nil
+	default:
+		return reply, NewArityError("ping")
+	}
+}
+
+func evaluateUnwatch(e *evaluation, _ *operation) error {
+	e.reply = append(e.reply, ReplyOK...)
+	return nil
+}
