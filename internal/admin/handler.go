@@ -1,0 +1,107 @@
+// Package admin implements the HTTP interface of a node's admin port, its client, and cluster bootstrap.
+package admin
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"leasekv/internal/status"
+	"leasekv/internal/wan"
+)
+
+// maxBodyBytes bounds request and response bodies.
+const maxBodyBytes = 4 << 20
+
+// ErrNoEmulation is what Node.SetFaults returns on a node that runs without WAN emulation.
+var ErrNoEmulation = errors.New("fault controls require serve --emulate-wan")
+
+// Node is the server behind the handler. Its methods are called concurrently, also before bootstrap.
+type Node interface {
+	GetStatus() status.Node
+	// GetConfigDigest returns config.Config.GetDigest of the file that the node was started with.
+	GetConfigDigest() string
+	// Bootstrap durably creates the node's ranges. It succeeds only if expectedProcessID is the ProcessID of
+	// this process, and the node has no cluster ID or has just adopted clusterID from a peer.
+	Bootstrap(clusterID uint64, expectedProcessID string) error
+	// SetFaults replaces the emulated faults, and returns once they are in force.
+	SetFaults(faults wan.Faults) error
+}
+
+type bootstrapRequest struct {
+	ClusterID uint64 `json:"cluster_id,string"`
+	ProcessID string `json:"process_id"`
+}
+
+// Status is the document at /status.
+type Status struct {
+	status.Node
+	ConfigDigest string `json:"config_digest"`
+}
+
+// NewHandler returns the handler of the admin port.
+func NewHandler(node Node) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeResult(writer, nil, 0) })
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		writeResult(writer, CheckReady(node.GetStatus()), http.StatusServiceUnavailable)
+	})
+	mux.Handle("GET /metrics", newMetricsHandler(node))
+	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		// A write error means that the client has disconnected.
+		_ = json.NewEncoder(writer).Encode(Status{Node: node.GetStatus(), ConfigDigest: node.GetConfigDigest()})
+	})
+	mux.Handle("POST /bootstrap", newUpdateHandler(func(request bootstrapRequest) error {
+		if request.ClusterID == 0 {
+			return errors.New("cluster_id is 0, expected a random positive integer")
+		}
+		return node.Bootstrap(request.ClusterID, request.ProcessID)
+	}))
+	mux.Handle("PUT /faults", newUpdateHandler(node.SetFaults))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+// CheckReady returns the reason why a node should not receive clients, or nil.
+func CheckReady(node status.Node) error {
+	switch {
+	case node.IsDraining:
+		return errors.New("draining")
+	case node.ClusterID == "":
+		return errors.New("not bootstrapped")
+	case !node.IsReady:
+		return fmt.Errorf("not ready: %d of %d ranges leased, %d leaderless, %d recovering",
+			node.LeasedRangeCount, node.RangeCount, node.LeaderlessRangeCount, node.RecoveringRangeCount)
+	}
+	return nil
+}
+
+// newUpdateHandler returns a handler that decodes the JSON request body and passes it to apply.
+func newUpdateHandler[Body any](apply func(Body) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
+		decoder.DisallowUnknownFields()
+		var body Body
+		if err := decoder.Decode(&body); err != nil {
+			writeResult(writer, fmt.Errorf("invalid request body: %w", err), http.StatusBadRequest)
+		} else if err := apply(body); errors.Is(err, ErrNoEmulation) {
+			writeResult(writer, err, http.StatusNotFound)
+		} else {
+			writeResult(writer, err, http.StatusConflict)
+		}
+	}
+}
+
+func writeResult(writer http.ResponseWriter, err error, errorCode int) {
+	if err != nil {
+		http.Error(writer, err.Error(), errorCode)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ok") // A write error means that the client has disconnected.
+}

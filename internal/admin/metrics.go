@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"net/http"
+	"reflect"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"leasekv/internal/status"
+)
+
+// fieldMetric exports one numeric or boolean field of a status struct, so a new field needs no code here.
+// The name is the field's JSON name in Prometheus conventions: seconds, and _total on counters.
+type fieldMetric struct {
+	description *prometheus.Desc
+	fieldIndex  []int
+	valueType   prometheus.ValueType
+	scale       float64
+}
+
+// valueTypes lists the exceptions to the rule that a field is a counter if and only if its type is uint64.
+var valueTypes = map[string]prometheus.ValueType{
+	"config_version": prometheus.GaugeValue,
+	"resident_bytes": prometheus.GaugeValue,
+	"cpu_seconds":    prometheus.CounterValue,
+}
+
+func newFieldMetrics(structType reflect.Type, prefix string, labels ...string) []fieldMetric {
+	var metrics []fieldMetric
+	for _, field := range reflect.VisibleFields(structType) {
+		if field.Type.Kind() != reflect.Bool && !field.Type.ConvertibleTo(reflect.TypeFor[float64]()) {
+			continue
+		}
+		jsonName, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		metric := fieldMetric{fieldIndex: field.Index, valueType: prometheus.GaugeValue, scale: 1}
+		if valueType, isException := valueTypes[jsonName]; isException {
+			metric.valueType = valueType
+		} else if field.Type.Kind() == reflect.Uint64 {
+			metric.valueType = prometheus.CounterValue
+		}
+		name := jsonName
+		if stem, isMilliseconds := strings.CutSuffix(name, "_ms"); isMilliseconds {
+			name, metric.scale = stem+"_seconds", 1e-3
+		} else if stem, isCount := strings.CutSuffix(name, "_count"); isCount { // Prometheus reserves _count.
+			name = strings.Replace(stem+"s", "rys", "ries", 1)
+		}
+		if metric.valueType == prometheus.CounterValue {
+			name += "_total"
+		}
+		metric.description = prometheus.NewDesc(prefix+name, "The field "+jsonName+" of /status.", labels, nil)
+		metrics = append(metrics, metric)
+	}
+	return metrics
+}
+
+func collectFields(output chan<- prometheus.Metric, metrics []fieldMetric, source any, labelValues ...string) {
+	for _, metric := range metrics {
+		field := reflect.ValueOf(source).FieldByIndex(metric.fieldIndex)
+		var value float64
+		if field.Kind() != reflect.Bool {
+			value = field.Convert(reflect.TypeFor[float64]()).Float()
+		} else if field.Bool() {
+			value = 1
+		}
+		output <- prometheus.MustNewConstMetric(metric.description, metric.valueType, value*metric.scale, labelValues...)
+	}
+}
+
+// statusCollector exports one status snapshot per scrape.
+type statusCollector struct {
+	node                     Node
+	info                     *prometheus.Desc
+	nodeMetrics, peerMetrics []fieldMetric
+}
+
+// Describe sends nothing, which makes the collector unchecked: the set of peers changes.
+func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
+	node := c.node.GetStatus()
+	output <- prometheus.MustNewConstMetric(c.info, prometheus.GaugeValue, 1, node.Name, node.Site, node.Version, node.ClusterID)
+	collectFields(output, c.nodeMetrics, node)
+	for _, peer := range node.Peers {
+		collectFields(output, c.peerMetrics, peer, peer.Name, peer.Site)
+	}
+}
+
+func newMetricsHandler(node Node) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), &statusCollector{
+		node:        node,
+		info:        prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id"}, nil),
+		nodeMetrics: newFieldMetrics(reflect.TypeFor[status.Node](), "leasekv_"),
+		peerMetrics: newFieldMetrics(reflect.TypeFor[status.Peer](), "leasekv_peer_", "peer", "peer_site"),
+	})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}

@@ -1,0 +1,145 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"leasekv/internal/topology"
+)
+
+// MinMemoryLimit is the smallest accepted memory_limit, in bytes.
+const MinMemoryLimit = 64 << 20
+
+// Build validates the file. The error names every invalid setting.
+func (f *File) Build() (*Config, error) {
+	var check validator
+	built := &Config{
+		LeasePeriod:   check.parseDuration("lease_period", f.LeasePeriod, 100*time.Millisecond, time.Minute),
+		MemoryLimit:   check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
+		StorageEngine: checkChoice(&check, "storage_engine", f.StorageEngine, StorageEnginePebble),
+		Clock:         Clock{Source: checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated)},
+		Visibility:    f.Visibility,
+	}
+	checkChoice(&check, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
+	if f.Clock.Source == ClockSourceStated {
+		built.Clock.Bound = check.parseDuration("clock.bound", f.Clock.Bound, time.Microsecond, time.Second)
+	}
+	built.listenAddresses = check.parseAddresses(f.Nodes)
+
+	sites := make([]topology.Site, len(f.Sites))
+	for index, site := range f.Sites {
+		sites[index] = topology.Site(site)
+	}
+	nodes := make([]topology.Node, len(f.Nodes))
+	for index, node := range f.Nodes {
+		nodes[index] = topology.Node{
+			ID: node.ID, Name: node.Name, Site: node.Site,
+			PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress,
+		}
+	}
+	var err error
+	built.Cluster, err = topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, nodes)
+	if err := errors.Join(append(check.errors, err)...); err != nil {
+		return nil, err
+	}
+	return built, nil
+}
+
+// validator collects errors, so that each setting takes one line in Build.
+type validator struct {
+	errors []error
+}
+
+func (v *validator) rejectValue(key, value, expectation string) {
+	v.errors = append(v.errors, fmt.Errorf("%s is %q, expected %s", key, value, expectation))
+}
+
+func checkChoice[Choice ~string](v *validator, key string, value Choice, choices ...Choice) Choice {
+	if !slices.Contains(choices, value) {
+		v.rejectValue(key, string(value), fmt.Sprintf("one of %q", choices))
+	}
+	return value
+}
+
+func (v *validator) parseDuration(key, value string, minimum, maximum time.Duration) time.Duration {
+	duration, err := time.ParseDuration(value)
+	if err != nil || duration < minimum || duration > maximum {
+		v.rejectValue(key, value, fmt.Sprintf("a duration from %v to %v", minimum, maximum))
+	}
+	return duration
+}
+
+var byteUnits = map[string]float64{
+	"B": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30, "TiB": 1 << 40, "KB": 1e3, "MB": 1e6, "GB": 1e9, "TB": 1e12,
+}
+
+func (v *validator) parseByteSize(key, value string, minimum int64) int64 {
+	unit := strings.TrimLeft(value, "0123456789.")
+	number, err := strconv.ParseFloat(strings.TrimSuffix(value, unit), 64)
+	size := number * byteUnits[strings.TrimSpace(unit)]
+	if err != nil || size < float64(minimum) || size >= math.MaxInt64 {
+		v.rejectValue(key, value, fmt.Sprintf("a size with a unit, such as 2GiB, of at least %dMiB", minimum>>20))
+		return 0
+	}
+	return int64(size)
+}
+
+// parseAddresses returns the listen addresses by node name.
+func (v *validator) parseAddresses(nodes []NodeEntry) map[string]Addresses {
+	listenAddresses := make(map[string]Addresses, len(nodes))
+	keysByAddress := make(map[string]string)
+	for _, node := range nodes {
+		parse := func(server, advertised, listen string) string {
+			key := fmt.Sprintf("%s_addr of node %q", server, node.Name)
+			host, isValid := splitHost(advertised)
+			if !isValid || host == "" || net.ParseIP(host).IsUnspecified() {
+				v.rejectValue(key, advertised, "a HOST:PORT that other machines can connect to")
+			} else if otherKey, isUsed := keysByAddress[advertised]; isUsed {
+				v.rejectValue(key, advertised, "an address other than "+otherKey)
+			}
+			keysByAddress[advertised] = key
+			if _, isValid := splitHost(listen); listen != "" && !isValid {
+				v.rejectValue(fmt.Sprintf("%s_listen_addr of node %q", server, node.Name), listen, "[HOST]:PORT")
+			}
+			return cmp.Or(listen, advertised)
+		}
+		listenAddresses[node.Name] = Addresses{
+			Peer:   parse("peer", node.PeerAddress, node.PeerListenAddress),
+			Client: parse("client", node.ClientAddress, node.ClientListenAddress),
+			Admin:  parse("admin", node.AdminAddress, node.AdminListenAddress),
+		}
+	}
+	return listenAddresses
+}
+
+// splitHost returns the host of address, and whether address has a port from 1 to 65535.
+func splitHost(address string) (host string, isValid bool) {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", false
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	return host, err == nil && port != 0
+}
+
+// CheckLoopback returns an error if the node would listen on, or connect to, an address that is not loopback.
+func (c *Config) CheckLoopback(nodeName string) error {
+	listen := c.GetListenAddresses(nodeName)
+	addresses := []string{listen.Peer, listen.Client, listen.Admin}
+	for _, node := range c.Cluster.Nodes {
+		addresses = append(addresses, node.PeerAddress)
+	}
+	for _, address := range addresses {
+		if host, _ := splitHost(address); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			return fmt.Errorf("address %q is not loopback", address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+// Package config reads, validates and writes cluster.toml.
+//
+// To add a setting, give it a field in File and in Config, a default in NewFile, and a line in File.Build.
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"leasekv/internal/topology"
+)
+
+// ClockSource says what vouches for the error bound of the wall clock.
+type ClockSource string
+
+// The values of clock.source.
+const (
+	ClockSourceNone   ClockSource = "none"   // The error is unbounded.
+	ClockSourceStated ClockSource = "stated" // The operator guarantees Clock.Bound.
+)
+
+// VisibilityMode selects the writes that get a scheduled visibility time.
+type VisibilityMode string
+
+// The values of visibility.mode.
+const (
+	VisibilityAll    VisibilityMode = "all"
+	VisibilityRecent VisibilityMode = "recent" // Only writes to recently written keys.
+	VisibilityNone   VisibilityMode = "none"
+)
+
+// StorageEnginePebble is the default value of storage_engine.
+const StorageEnginePebble = "pebble"
+
+// Config is a validated cluster.toml.
+type Config struct {
+	// Cluster is the initial membership and placement.
+	Cluster       *topology.Cluster
+	LeasePeriod   time.Duration
+	MemoryLimit   int64 // Bytes per node.
+	Clock         Clock
+	Visibility    Visibility
+	StorageEngine string
+
+	listenAddresses map[string]Addresses
+}
+
+// Clock configures the wall clock. Bound is zero unless Source is ClockSourceStated.
+type Clock struct {
+	Source ClockSource
+	Bound  time.Duration
+}
+
+// Visibility configures scheduled visibility.
+type Visibility struct {
+	Mode             VisibilityMode `toml:"mode" comment:"Which writes become visible at a scheduled time: all, recent or none."`
+	UnscheduledKeys  []string       `toml:"unscheduled_keys" comment:"Glob patterns of keys that are never scheduled."`
+	LeadCoversExpiry bool           `toml:"lead_covers_expiry" comment:"Schedule far enough ahead to cover the expiry of a failed holder's lease."`
+}
+
+// Addresses holds the host:port of each server of a node.
+type Addresses struct {
+	Peer, Client, Admin string
+}
+
+// Load reads and validates the file at path.
+func Load(path string) (*Config, error) {
+	file, err := ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	built, err := file.Build()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return built, nil
+}
+
+// GetListenAddresses returns the addresses that a node of Cluster binds. They default to the advertised ones.
+func (c *Config) GetListenAddresses(nodeName string) Addresses { return c.listenAddresses[nodeName] }
+
+// GetDigest returns a hash of the settings that all nodes must share when the cluster is created.
+func (c *Config) GetDigest() string {
+	digest := sha256.Sum256(fmt.Appendf(c.Cluster.Encode(), "%d %s %q %t",
+		c.LeasePeriod, c.Visibility.Mode, c.Visibility.UnscheduledKeys, c.Visibility.LeadCoversExpiry))
+	return hex.EncodeToString(digest[:8])
+}

@@ -1,0 +1,162 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"leasekv/internal/topology"
+)
+
+// File is cluster.toml as written, before validation.
+type File struct {
+	RangeCount    int          `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
+	CopiesPerSite int          `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
+	LeasePeriod   string       `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
+	MemoryLimit   string       `toml:"memory_limit" comment:"Memory per node."`
+	StorageEngine string       `toml:"storage_engine"`
+	Clock         ClockSection `toml:"clock"`
+	Visibility    Visibility   `toml:"visibility"`
+	Sites         []SiteEntry  `toml:"sites"`
+	Nodes         []NodeEntry  `toml:"nodes"`
+}
+
+// ClockSection is the [clock] table.
+type ClockSection struct {
+	Source ClockSource `toml:"source" comment:"none, or stated together with a maximum wall-clock error such as bound = '1ms'."`
+	Bound  string      `toml:"bound,omitempty"`
+}
+
+// SiteEntry is one [[sites]] table.
+type SiteEntry struct {
+	Name    string `toml:"name"`
+	Region  string `toml:"region"`
+	IsVoter bool   `toml:"voter"`
+}
+
+// NodeEntry is one [[nodes]] table. Each listen address defaults to the advertised address.
+type NodeEntry struct {
+	ID                  topology.NodeID `toml:"id"`
+	Name                string          `toml:"name"`
+	Site                string          `toml:"site"`
+	PeerAddress         string          `toml:"peer_addr"`
+	ClientAddress       string          `toml:"client_addr"`
+	AdminAddress        string          `toml:"admin_addr"`
+	PeerListenAddress   string          `toml:"peer_listen_addr,omitempty"`
+	ClientListenAddress string          `toml:"client_listen_addr,omitempty"`
+	AdminListenAddress  string          `toml:"admin_listen_addr,omitempty"`
+}
+
+// Ports holds the ports of the first node on a host. Further nodes on that host take the following ports.
+type Ports struct {
+	Client, Admin, Peer int
+}
+
+// PortSpacing is the distance from a client port to the admin port, and from that to the peer port.
+const PortSpacing = 1000
+
+// NewPorts returns the standard layout for the client port basePort.
+func NewPorts(basePort int) Ports {
+	return Ports{Client: basePort, Admin: basePort + PortSpacing, Peer: basePort + 2*PortSpacing}
+}
+
+// NewFile returns the default settings, with no sites or nodes.
+func NewFile() *File {
+	return &File{
+		RangeCount:    4096,
+		CopiesPerSite: 1,
+		LeasePeriod:   "2s",
+		MemoryLimit:   "2GiB",
+		StorageEngine: StorageEnginePebble,
+		Clock:         ClockSection{Source: ClockSourceNone},
+		Visibility:    Visibility{Mode: VisibilityNone},
+	}
+}
+
+// ReadFile parses the file at path over the defaults. It refuses unknown keys; Build checks the values.
+func ReadFile(path string) (*File, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	file := NewFile()
+	if err := file.decode(content); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+// decode overwrites the settings that content names. Its errors quote the line, for the key and the value.
+func (f *File) decode(content []byte) error {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(f)
+	if missing, isMissing := errors.AsType[*toml.StrictMissingError](err); isMissing {
+		first := &missing.Errors[0]
+		return fmt.Errorf("%s: unknown key %q", quoteLine(content, first), strings.Join(first.Key(), "."))
+	}
+	if invalid, isInvalid := errors.AsType[*toml.DecodeError](err); isInvalid {
+		return fmt.Errorf("%s: %w", quoteLine(content, invalid), err)
+	}
+	return err
+}
+
+func quoteLine(content []byte, err *toml.DecodeError) string {
+	lineNumber, _ := err.Position()
+	lines := bytes.Split(content, []byte("\n"))
+	return fmt.Sprintf("line %d (%.120s)", lineNumber, bytes.TrimSpace(lines[min(max(lineNumber, 1), len(lines))-1]))
+}
+
+// ApplySettings applies assignments such as "visibility.mode=all". A value that is not valid TOML is a string.
+func (f *File) ApplySettings(assignments []string) error {
+	for _, assignment := range assignments {
+		key, value, hasValue := strings.Cut(assignment, "=")
+		if !hasValue {
+			return fmt.Errorf("setting %q is not of the form KEY=VALUE", assignment)
+		}
+		if toml.Unmarshal([]byte("value = "+value), new(map[string]any)) != nil {
+			value = strconv.Quote(value)
+		}
+		if err := f.decode([]byte(key + " = " + value)); err != nil {
+			return fmt.Errorf("setting %q: %w", assignment, err)
+		}
+	}
+	return nil
+}
+
+// AddSite appends a site with one node for each element of hosts, named SITE-0, SITE-1 and so on.
+func (f *File) AddSite(site topology.Site, hosts []string, ports Ports) {
+	f.Sites = append(f.Sites, SiteEntry(site))
+	for index, host := range hosts {
+		portOffset, lastID := 0, topology.NodeID(0)
+		for _, node := range f.Nodes {
+			lastID = max(lastID, node.ID)
+			if strings.HasPrefix(node.PeerAddress, net.JoinHostPort(host, "")) {
+				portOffset++
+			}
+		}
+		formatAddress := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port+portOffset)) }
+		f.Nodes = append(f.Nodes, NodeEntry{
+			ID:            lastID + 1,
+			Name:          fmt.Sprintf("%s-%d", site.Name, index),
+			Site:          site.Name,
+			PeerAddress:   formatAddress(ports.Peer),
+			ClientAddress: formatAddress(ports.Client),
+			AdminAddress:  formatAddress(ports.Admin),
+		})
+	}
+}
+
+// Write stores the file at path, with a comment on each setting.
+func (f *File) Write(path string) error {
+	content, err := toml.Marshal(f)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, content, 0o644)
+}

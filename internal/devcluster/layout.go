@@ -1,0 +1,228 @@
+package devcluster
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"reflect"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"leasekv/internal/config"
+	"leasekv/internal/wan"
+)
+
+// Defaults for a new directory.
+const (
+	DefaultTopology   = "world8"
+	DefaultRangeCount = 1024
+)
+
+const (
+	loopbackHost = "127.0.0.1"
+	// Free ports are taken from below the ephemeral range, so that no outgoing connection occupies the port
+	// of a node while it restarts.
+	minFreePort, maxFreePort = 10000, 32767
+	maxPortAttempts          = 50
+	maxMemoryLimit           = 2 << 30
+)
+
+// HasCluster reports whether Start would reuse a cluster in directory.
+func HasCluster(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, manifestFileName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// createLayout writes the topology of a new cluster and returns its configuration.
+func (m *Manifest) createLayout(options Options) (*config.File, error) {
+	if _, err := os.Stat(m.getPath("data")); err == nil {
+		return nil, fmt.Errorf("%s exists but %s does not; use another directory", m.getPath("data"), manifestFileName)
+	}
+	topology, err := wan.LoadTopology(cmp.Or(options.Topology, DefaultTopology))
+	if err != nil {
+		return nil, err
+	}
+	nodesPerSite := cmp.Or(options.NodesPerSite, 1)
+	if maximum := config.PortSpacing / len(topology.Sites); nodesPerSite < 1 || nodesPerSite > maximum {
+		return nil, fmt.Errorf("nodes per site is %d, expected 1 to %d for %d sites", nodesPerSite, maximum, len(topology.Sites))
+	}
+	nodeCount := nodesPerSite * len(topology.Sites)
+	ports := config.NewPorts(options.BasePort)
+	if options.BasePort == 0 {
+		if ports, err = findFreePorts(nodeCount); err != nil {
+			return nil, err
+		}
+	} else if maximum := 65536 - 2*config.PortSpacing - nodeCount; options.BasePort < 0 || options.BasePort > maximum {
+		return nil, fmt.Errorf("base port is %d, expected 0 to %d for %d nodes", options.BasePort, maximum, nodeCount)
+	}
+	var system syscall.Sysinfo_t
+	if err := syscall.Sysinfo(&system); err != nil {
+		return nil, fmt.Errorf("get the memory size: %w", err)
+	}
+	// The nodes share half of the memory; the rest is for the page cache and the clients.
+	memoryLimit := uint64(system.Totalram) * uint64(system.Unit) / 2 / uint64(nodeCount) //nolint:unconvert // 32-bit platforms.
+
+	file := config.NewFile()
+	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)
+	file.MemoryLimit = fmt.Sprintf("%dMiB", min(max(memoryLimit, config.MinMemoryLimit), maxMemoryLimit)>>20)
+	file.Clock = config.ClockSection{Source: config.ClockSourceStated, Bound: "1ms"}
+	for _, site := range topology.Sites {
+		file.AddSite(site, slices.Repeat([]string{loopbackHost}, nodesPerSite), ports)
+	}
+	return file, writeJSON(m.GetTopologyPath(), topology)
+}
+
+// checkReuse returns an error if an option contradicts the existing cluster.
+func (m *Manifest) checkReuse(options Options, stored *config.Config) error {
+	_, basePort, err := net.SplitHostPort(m.Nodes[0].ClientAddress)
+	if err != nil {
+		return err
+	}
+	var errs []error
+	compare := func(name string, isSet bool, given, existing string) {
+		if isSet && given != existing {
+			errs = append(errs, fmt.Errorf("%s is %s, but the cluster in %s was created with %s", name, given, m.Directory, existing))
+		}
+	}
+	cluster := stored.Cluster
+	compare("nodes per site", options.NodesPerSite != 0, strconv.Itoa(options.NodesPerSite), strconv.Itoa(len(cluster.Nodes)/len(cluster.Sites)))
+	compare("range count", options.RangeCount != 0, strconv.Itoa(options.RangeCount), strconv.Itoa(cluster.RangeCount))
+	compare("base port", options.BasePort != 0, strconv.Itoa(options.BasePort), basePort)
+	compare("non-voter directory", options.NonVoterDirectory != "", options.NonVoterDirectory,
+		filepath.Dir(cmp.Or(m.NonVoterDirectory, m.getPath("data", "none"))))
+	if options.Topology != "" {
+		given, givenErr := wan.LoadTopology(options.Topology)
+		existing, existingErr := wan.LoadTopology(m.GetTopologyPath())
+		errs = append(errs, givenErr, existingErr)
+		compare("topology", givenErr == nil && !reflect.DeepEqual(given, existing), options.Topology, "another topology")
+	}
+	return errors.Join(errs...)
+}
+
+// prepareDirectory writes everything that the nodes need, for a new or an existing cluster, except the manifest.
+func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
+	var file *config.File
+	var stored *config.Config
+	var err error
+	if len(m.Nodes) == 0 {
+		file, err = m.createLayout(options)
+	} else if stored, err = config.Load(m.GetConfigPath()); err == nil {
+		if err = m.checkReuse(options, stored); err == nil {
+			file, err = config.ReadFile(m.GetConfigPath())
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := file.ApplySettings(options.Settings); err != nil {
+		return nil, err
+	}
+	configuration, err := file.Build()
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil && !bytes.Equal(stored.Cluster.Encode(), configuration.Cluster.Encode()) {
+		return nil, fmt.Errorf("settings %q change the placement of the existing cluster in %s", options.Settings, m.Directory)
+	}
+	for _, node := range configuration.Cluster.Nodes {
+		// A node of another cluster on one of these ports would otherwise be mistaken for ours.
+		if err := checkFree(node.ClientAddress, node.AdminAddress, node.PeerAddress); err != nil {
+			return nil, fmt.Errorf("a port of node %s is not available: %w", node.Name, err)
+		}
+	}
+	if err := m.describeNodes(configuration, options); err != nil {
+		return nil, err
+	}
+	return configuration, errors.Join(
+		file.Write(m.GetConfigPath()),
+		writeJSON(m.getPath(faultsFileName), wan.Faults{}),
+		os.MkdirAll(m.getPath("logs"), 0o755))
+}
+
+// describeNodes fills the manifest from the configuration.
+func (m *Manifest) describeNodes(configuration *config.Config, options Options) error {
+	runtimeDirectory, err := config.GetDefaultRuntimeDirectory(m.Directory)
+	if err != nil {
+		return err
+	}
+	if len(m.Nodes) == 0 {
+		if err := os.RemoveAll(runtimeDirectory); err != nil { // Left by a deleted cluster of the same path.
+			return err
+		}
+		if options.NonVoterDirectory != "" {
+			if m.NonVoterDirectory, err = os.MkdirTemp(options.NonVoterDirectory, "leasekv-"); err != nil {
+				return fmt.Errorf("create the non-voter directory: %w", err)
+			}
+		}
+	}
+	cluster := configuration.Cluster
+	nodeCount := len(cluster.Nodes)
+	m.FormatVersion = manifestFormatVersion
+	m.LeasePeriodMs = float64(configuration.LeasePeriod) / float64(time.Millisecond)
+	m.ClockBoundMs = float64(configuration.Clock.Bound) / float64(time.Millisecond)
+	m.RangeCount = cluster.RangeCount
+	m.Executable = options.Executable
+	// Twice an equal share lets a busy node use what idle ones leave.
+	processorCount := runtime.GOMAXPROCS(0)
+	m.ProcessorCount = cmp.Or(options.ProcessorCount, max(2, min(processorCount, 2*processorCount/nodeCount)))
+	m.Nodes = make([]Node, nodeCount)
+	for index, node := range cluster.Nodes {
+		site := cluster.FindSite(node.Site)
+		dataParent := m.getPath("data")
+		if !site.IsVoter {
+			dataParent = cmp.Or(m.NonVoterDirectory, dataParent)
+		}
+		// Offsets are distinct, alternate in sign and reach 80% of the bound.
+		offsetFraction := 0.8 * float64(index+1) / float64(nodeCount) * float64(1-index%2*2)
+		m.Nodes[index] = Node{
+			Name: node.Name, Site: site.Name, Region: site.Region, IsVoter: site.IsVoter,
+			ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress, PeerAddress: node.PeerAddress,
+			DataDirectory:    filepath.Join(dataParent, node.Name),
+			RuntimeDirectory: filepath.Join(runtimeDirectory, node.Name),
+			LogPath:          m.getPath("logs", node.Name+".log"),
+			ClockOffsetMs:    offsetFraction * m.ClockBoundMs,
+		}
+	}
+	return nil
+}
+
+// findFreePorts returns a random block of three free ports per node.
+func findFreePorts(nodeCount int) (config.Ports, error) {
+	var err error
+	for range maxPortAttempts {
+		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-3*nodeCount)
+		addresses := make([]string, 3*nodeCount)
+		for index := range addresses {
+			addresses[index] = net.JoinHostPort(loopbackHost, strconv.Itoa(basePort+index))
+		}
+		if err = checkFree(addresses...); err == nil {
+			return config.Ports{Client: basePort, Admin: basePort + nodeCount, Peer: basePort + 2*nodeCount}, nil
+		}
+	}
+	return config.Ports{}, fmt.Errorf("found no %d consecutive free ports from %d to %d: %w", 3*nodeCount, minFreePort, maxFreePort, err)
+}
+
+func checkFree(addresses ...string) error {
+	// A concurrent fork would keep a copy of the listener open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		if err := listener.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
