@@ -1,0 +1,171 @@
+// Package wal implements storage.Log as a sequence of checksummed segment files that all ranges share.
+//
+// An Append writes one frame and calls fdatasync once. Each segment starts with a checkpoint of all hard states and
+// bases, and carries forward the live entries of the segments that it replaces, so disk usage is proportional to the
+// live entries. The package also keeps the intact-disk counter of rule R6.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/durable"
+	"leasekv/internal/storage/logstate"
+	"leasekv/internal/topology"
+)
+
+// DefaultSegmentBytes is the default of Options.SegmentBytes.
+const DefaultSegmentBytes = 8 << 20
+
+// Options configures a Log.
+type Options struct {
+	// SegmentBytes is the amount of updates after which a new segment starts. Zero means DefaultSegmentBytes.
+	// The log occupies about twice its live entries plus six segments at most.
+	SegmentBytes int64
+}
+
+// entryLocation is the in-memory representation of an entry.
+type entryLocation struct {
+	// segmentNumber is the segment with the newest copy. It is zero while replay has not found the entry.
+	segmentNumber uint64
+	// byteCount approximates the encoded size.
+	byteCount int64
+	// entry is set only during replay.
+	entry *storage.LogEntry
+}
+
+// Log is a storage.Log on disk. The caller ensures that one process at a time opens its directory.
+type Log struct {
+	fileSystem   vfs.FS
+	directory    string
+	segmentBytes int64
+
+	storeID     uint64
+	batchNumber uint64 // Of the last frame.
+	verdict     Verdict
+	ranges      logstate.Ranges[entryLocation]
+	segments    []segment // Consecutive and ascending. The last one is active.
+	active      activeSegment
+	counterFile vfs.File
+	buffer      []byte
+	failure     error
+
+	openVerdict  Verdict
+	openedRanges map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
+}
+
+// Open creates or opens the log in directory. runtimeDirectory holds the intact-disk counter: it belongs to this node
+// alone, is not on the data disk, and must be emptied by a reboot.
+//
+// A torn last frame is discarded. Any other damage is an error that wraps storage.ErrCorrupt. Damage to an
+// acknowledged last frame looks like a torn write, and yields a verdict other than Intact.
+func Open(directory, runtimeDirectory string, options Options) (*Log, error) {
+	return openOnFileSystem(vfs.Default, directory, runtimeDirectory, options)
+}
+
+func openOnFileSystem(fileSystem vfs.FS, directory, runtimeDirectory string, options Options) (*Log, error) {
+	if options.SegmentBytes < 0 {
+		return nil, fmt.Errorf("SegmentBytes is %d, expected at least 0", options.SegmentBytes)
+	}
+	if runtimeDirectory == "" {
+		return nil, errors.New("runtimeDirectory is empty")
+	}
+	log := &Log{
+		fileSystem: fileSystem, directory: directory, segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes),
+		ranges: logstate.Ranges[entryLocation]{},
+	}
+	if err := log.recoverState(runtimeDirectory); err != nil {
+		return nil, errors.Join(fmt.Errorf("open Raft log %s: %w", directory, err), log.Close())
+	}
+	return log, nil
+}
+
+func (l *Log) recoverState(runtimeDirectory string) error {
+	if err := durable.CreateDirectory(l.fileSystem, l.directory); err != nil {
+		return err
+	}
+	if err := l.replaySegments(); err != nil {
+		return err
+	}
+	if err := l.checkCounter(runtimeDirectory); err != nil {
+		return err
+	}
+	l.openedRanges = l.ranges.ExportRanges(func(location entryLocation) storage.LogEntry { return *location.entry })
+	for _, state := range l.ranges {
+		for index := range state.Entries {
+			state.Entries[index].entry = nil
+		}
+	}
+	// A new segment stores the store ID and the marks atomically, and leaves any torn tail behind.
+	if err := l.rotateSegment(); err != nil {
+		return err
+	}
+	return l.writeCounter()
+}
+
+// LoadRanges implements storage.Log.
+func (l *Log) LoadRanges() (ranges map[topology.RangeID]*storage.RangeLog, err error) {
+	if ranges, l.openedRanges = l.openedRanges, nil; ranges == nil {
+		return nil, logstate.ErrAlreadyLoaded
+	}
+	return ranges, nil
+}
+
+// Append implements storage.Log. It retains none of the updates' memory.
+func (l *Log) Append(updates []storage.LogUpdate) error {
+	if l.failure == nil && len(updates) > 0 {
+		if err := l.appendBatch(updates); err != nil {
+			l.failure = fmt.Errorf("append to Raft log %s: %w", l.directory, err)
+		}
+	}
+	return l.failure
+}
+
+func (l *Log) appendBatch(updates []storage.LogUpdate) error {
+	if l.active.updateBytes >= l.segmentBytes {
+		if err := l.rotateSegment(); err != nil {
+			return err
+		}
+	}
+	segmentNumber := l.segments[len(l.segments)-1].number
+	getLocation := func(entry storage.LogEntry) entryLocation { return newEntryLocation(segmentNumber, entry) }
+	for index := range updates {
+		if err := l.ranges.ApplyUpdate(&updates[index], getLocation); err != nil {
+			return err
+		}
+	}
+	if err := l.writeUpdates(updates); err != nil {
+		return err
+	}
+	return l.writeCounter()
+}
+
+func newEntryLocation(segmentNumber uint64, entry storage.LogEntry) entryLocation {
+	const entryOverheadBytes = 16
+	return entryLocation{segmentNumber: segmentNumber, byteCount: int64(len(entry.Data)) + entryOverheadBytes}
+}
+
+// findLocation returns nil unless the log contains the index of entry.
+func (l *Log) findLocation(entry rangeEntry) *entryLocation {
+	state := l.ranges[entry.rangeID]
+	if state == nil || entry.Index <= state.Base.Index || entry.Index-state.Base.Index > uint64(len(state.Entries)) {
+		return nil
+	}
+	return &state.Entries[entry.Index-state.Base.Index-1]
+}
+
+// Close implements storage.Log.
+func (l *Log) Close() (err error) {
+	for _, file := range []vfs.File{l.active.file, l.counterFile} {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}
+	l.active.file, l.counterFile, l.failure = nil, nil, fs.ErrClosed
+	return err
+}

@@ -1,0 +1,139 @@
+package wal
+
+import (
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// checkpoint is the first frame of a segment. It holds the whole state of the log except for entries, so replay can
+// start at any segment.
+type checkpoint struct {
+	storeID uint64
+	verdict Verdict
+	// firstSegmentNumber is the oldest segment that the log still needs.
+	firstSegmentNumber uint64
+	ranges             []rangeSummary
+	// relocatedEntries are the live entries of the segments that this checkpoint makes obsolete.
+	relocatedEntries []rangeEntry
+}
+
+type rangeSummary struct {
+	rangeID               topology.RangeID
+	hasBase, isRecovering bool
+	entryCount            uint64
+	hardState             storage.HardState
+	base                  storage.LogBase
+}
+
+type rangeEntry struct {
+	rangeID topology.RangeID
+	storage.LogEntry
+}
+
+func appendCheckpoint(buffer []byte, state *checkpoint) []byte {
+	buffer = wire.AppendUvarints(buffer, state.storeID, uint64(state.verdict), state.firstSegmentNumber, uint64(len(state.ranges)))
+	for _, summary := range state.ranges {
+		buffer = wire.AppendUvarints(buffer, uint64(summary.rangeID), wire.EncodeBool(summary.hasBase),
+			wire.EncodeBool(summary.isRecovering), summary.entryCount)
+		buffer = appendBase(appendHardState(buffer, summary.hardState), summary.base)
+	}
+	for _, entry := range state.relocatedEntries {
+		buffer = appendEntry(wire.AppendUvarints(buffer, uint64(entry.rangeID)), entry.LogEntry)
+	}
+	return buffer
+}
+
+func decodeCheckpoint(payload []byte) (checkpoint, error) {
+	reader := wire.NewReader(payload)
+	state := checkpoint{storeID: reader.ReadUvarint(), verdict: Verdict(reader.ReadUvarint()), firstSegmentNumber: reader.ReadUvarint()}
+	if state.verdict > RolledBack {
+		reader.Fail()
+	}
+	for range reader.ReadCount() {
+		state.ranges = append(state.ranges, rangeSummary{
+			rangeID: readRangeID(&reader), hasBase: reader.ReadBool(), isRecovering: reader.ReadBool(),
+			entryCount: reader.ReadUvarint(), hardState: readHardState(&reader), base: readBase(&reader),
+		})
+	}
+	for reader.HasMore() {
+		state.relocatedEntries = append(state.relocatedEntries, rangeEntry{readRangeID(&reader), readEntry(&reader)})
+	}
+	return state, reader.GetError()
+}
+
+func appendUpdates(buffer []byte, updates []storage.LogUpdate) []byte {
+	for _, update := range updates {
+		buffer = wire.AppendUvarints(buffer, uint64(update.Range), wire.EncodeBool(update.Clear), wire.EncodeBool(update.Base != nil))
+		if update.Base != nil {
+			buffer = appendBase(buffer, *update.Base)
+		}
+		buffer = wire.AppendUvarints(buffer, uint64(len(update.Entries)))
+		for _, entry := range update.Entries {
+			buffer = appendEntry(buffer, entry)
+		}
+		buffer = appendHardState(buffer, update.HardState)
+	}
+	return buffer
+}
+
+func decodeUpdates(payload []byte) ([]storage.LogUpdate, error) {
+	reader := wire.NewReader(payload)
+	var updates []storage.LogUpdate
+	for reader.HasMore() {
+		update := storage.LogUpdate{Range: readRangeID(&reader), Clear: reader.ReadBool()}
+		if reader.ReadBool() {
+			update.Base = new(readBase(&reader))
+		}
+		for range reader.ReadCount() {
+			update.Entries = append(update.Entries, readEntry(&reader))
+		}
+		update.HardState = readHardState(&reader)
+		updates = append(updates, update)
+	}
+	return updates, reader.GetError()
+}
+
+func readRangeID(reader *wire.Reader) topology.RangeID {
+	rangeID := reader.ReadUvarint()
+	if rangeID >= topology.SlotCount {
+		reader.Fail()
+	}
+	return topology.RangeID(rangeID)
+}
+
+func readPosition(reader *wire.Reader) storage.Position {
+	return storage.Position{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}
+}
+
+func appendHardState(buffer []byte, state storage.HardState) []byte {
+	return wire.AppendUvarints(buffer, state.Term, uint64(state.Vote), state.Commit)
+}
+
+func readHardState(reader *wire.Reader) storage.HardState {
+	return storage.HardState{Term: reader.ReadUvarint(), Vote: topology.NodeID(reader.ReadUvarint()), Commit: reader.ReadUvarint()}
+}
+
+func appendBase(buffer []byte, base storage.LogBase) []byte {
+	buffer = wire.AppendUvarints(buffer, base.Term, base.Index, uint64(len(base.Voters)))
+	for _, voter := range base.Voters {
+		buffer = wire.AppendUvarints(buffer, uint64(voter))
+	}
+	return buffer
+}
+
+func readBase(reader *wire.Reader) storage.LogBase {
+	base := storage.LogBase{Position: readPosition(reader)}
+	for range reader.ReadCount() {
+		base.Voters = append(base.Voters, topology.NodeID(reader.ReadUvarint()))
+	}
+	return base
+}
+
+func appendEntry(buffer []byte, entry storage.LogEntry) []byte {
+	return wire.AppendBytes(wire.AppendUvarints(buffer, entry.Term, entry.Index, wire.EncodeBool(entry.IsVoterChange)), entry.Data)
+}
+
+func readEntry(reader *wire.Reader) storage.LogEntry {
+	return storage.LogEntry{Position: readPosition(reader), IsVoterChange: reader.ReadBool(), Data: reader.ReadBytes()}
+}

@@ -1,0 +1,128 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/durable"
+	"leasekv/internal/storage/logstate"
+)
+
+// replaySegments rebuilds the state from the segments that the newest checkpoint needs, and removes older ones.
+func (l *Log) replaySegments() error {
+	numbers, err := l.listSegments()
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	newest, err := l.readSegment(slices.Max(numbers))
+	if err != nil {
+		return err
+	}
+	contents := []*segmentContent{newest}
+	firstNumber := max(newest.checkpoint.firstSegmentNumber, 1)
+	for number := newest.number - 1; number >= firstNumber; number-- {
+		content, err := l.readSegment(number)
+		if err != nil {
+			return err
+		}
+		if err := content.checkLastBatch(contents[len(contents)-1].frames[0].batchNumber - 1); err != nil {
+			return err
+		}
+		contents = append(contents, content)
+	}
+	slices.Reverse(contents)
+	if err := l.replayContents(contents); err != nil {
+		return err
+	}
+	// A killed process may have left its last frame, or the name of its last segment, in the page cache only.
+	file, err := l.fileSystem.OpenReadWrite(newest.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.SyncData(), file.Close(), durable.SyncDirectory(l.fileSystem, l.directory)); err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if number < contents[0].number {
+			err = errors.Join(err, l.fileSystem.Remove(l.getSegmentPath(number)))
+		}
+	}
+	return err
+}
+
+func (l *Log) listSegments() (numbers []uint64, err error) {
+	names, err := l.fileSystem.List(l.directory)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if number, parseErr := strconv.ParseUint(digits, 10, 63); isSegment && parseErr == nil && number > 0 {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+func (l *Log) replayContents(contents []*segmentContent) error {
+	// The first checkpoint counts entries of deleted segments, so no file size bounds their number.
+	// This limit keeps a malformed count from exhausting memory.
+	const maxEntryCount = 1 << 28
+	first := contents[0]
+	var entryCount uint64
+	for _, summary := range first.checkpoint.ranges {
+		if entryCount += min(summary.entryCount, maxEntryCount+1); entryCount > maxEntryCount {
+			return newCorruptionError(first.path, segmentHeaderBytes, "checkpoint has more than %d entries", maxEntryCount)
+		}
+		l.ranges[summary.rangeID] = &logstate.Range[entryLocation]{
+			HardState: summary.hardState, Base: summary.base, HasBase: summary.hasBase,
+			Entries: make([]entryLocation, summary.entryCount),
+		}
+	}
+	for _, content := range contents {
+		if err := l.replayContent(content); err != nil {
+			return err
+		}
+	}
+	for rangeID, state := range l.ranges {
+		if offset := slices.IndexFunc(state.Entries, func(location entryLocation) bool { return location.entry == nil }); offset >= 0 {
+			return newCorruptionError(first.path, segmentHeaderBytes, "entry %d of range %d is in no segment",
+				state.Base.Index+1+uint64(offset), rangeID)
+		}
+	}
+	return nil
+}
+
+func (l *Log) replayContent(content *segmentContent) error {
+	getLocation := func(entry storage.LogEntry) entryLocation {
+		location := newEntryLocation(content.number, entry)
+		location.entry = &entry
+		return location
+	}
+	l.storeID, l.verdict = content.checkpoint.storeID, content.checkpoint.verdict
+	for _, summary := range content.checkpoint.ranges {
+		state := l.ranges[summary.rangeID]
+		if state == nil {
+			return newCorruptionError(content.path, segmentHeaderBytes, "range %d is in no earlier segment", summary.rangeID)
+		}
+		state.IsRecovering = summary.isRecovering
+	}
+	for _, entry := range content.checkpoint.relocatedEntries {
+		location := l.findLocation(entry)
+		if location == nil {
+			return newCorruptionError(content.path, segmentHeaderBytes, "entry %d is outside the log of range %d", entry.Index, entry.rangeID)
+		}
+		*location = getLocation(entry.LogEntry)
+	}
+	for batchIndex, batch := range content.batches {
+		for index := range batch {
+			if err := l.ranges.ApplyUpdate(&batch[index], getLocation); err != nil {
+				return newCorruptionError(content.path, content.frames[batchIndex+1].offset, "%v", err)
+			}
+		}
+	}
+	l.segments, l.batchNumber = append(l.segments, content.segment), content.lastBatchNumber
+	return nil
+}

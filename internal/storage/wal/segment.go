@@ -1,0 +1,178 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/durable"
+)
+
+const (
+	segmentSuffix = ".wal"
+	// spareFileName is an obsolete segment kept for reuse. A segment is written under this name until its checkpoint
+	// is durable, so a file with a segment's name always has a valid checkpoint.
+	spareFileName = "spare"
+	// paddingBytes of zeros follow a small frame that extends the file. The next frames then overwrite allocated
+	// blocks, for which fdatasync needs no file system journal commit.
+	paddingBytes = 256 << 10
+)
+
+type segment struct {
+	number          uint64
+	lastBatchNumber uint64
+	byteCount       int64 // Up to the end of the last frame.
+}
+
+type activeSegment struct {
+	file        vfs.File
+	salt        uint64
+	fileBytes   int64
+	updateBytes int64 // Excludes the checkpoint.
+}
+
+func (l *Log) getSegmentPath(number uint64) string {
+	return l.fileSystem.PathJoin(l.directory, fmt.Sprintf("%016d%s", number, segmentSuffix))
+}
+
+func (l *Log) getSparePath() string { return l.fileSystem.PathJoin(l.directory, spareFileName) }
+
+// writeUpdates durably appends one frame to the active segment.
+func (l *Log) writeUpdates(updates []storage.LogUpdate) error {
+	current := &l.segments[len(l.segments)-1]
+	l.batchNumber++
+	buffer := appendFrame(l.buffer[:0], l.active.salt, l.batchNumber, func(buffer []byte) []byte { return appendUpdates(buffer, updates) })
+	frameBytes := int64(len(buffer))
+	if padding := min(paddingBytes, l.segmentBytes); current.byteCount+frameBytes > l.active.fileBytes && frameBytes < padding/4 {
+		buffer = append(buffer, make([]byte, padding)...)
+	}
+	if _, err := l.active.file.WriteAt(buffer, current.byteCount); err != nil {
+		return err
+	}
+	if int64(cap(buffer)) <= l.segmentBytes {
+		l.buffer = buffer
+	}
+	l.active.fileBytes = max(l.active.fileBytes, current.byteCount+int64(len(buffer)))
+	l.active.updateBytes += frameBytes
+	current.byteCount += frameBytes
+	current.lastBatchNumber = l.batchNumber
+	return l.active.file.SyncData()
+}
+
+// rotateSegment starts a new segment, and then removes those that its checkpoint makes obsolete.
+func (l *Log) rotateSegment() error {
+	number := uint64(1)
+	if len(l.segments) > 0 {
+		number = l.segments[len(l.segments)-1].number + 1
+	}
+	state, obsoleteCount, err := l.buildCheckpoint(number)
+	if err != nil {
+		return err
+	}
+	if err := l.createSegment(number, state); err != nil {
+		return err
+	}
+	for index, obsolete := range l.segments[:obsoleteCount] {
+		// An oversized file is not reused, because it would occupy its space forever.
+		if path := l.getSegmentPath(obsolete.number); index == 0 && obsolete.byteCount <= 2*l.segmentBytes {
+			err = l.fileSystem.Rename(path, l.getSparePath())
+		} else {
+			err = l.fileSystem.Remove(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	l.segments = slices.Delete(l.segments, 0, obsoleteCount)
+	return nil
+}
+
+func (l *Log) createSegment(number uint64, state *checkpoint) error {
+	file, err := l.fileSystem.OpenReadWrite(l.getSparePath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	previousFile := l.active.file
+	l.active = activeSegment{file: file, salt: rand.Uint64()}
+	if previousFile != nil {
+		if err := previousFile.Close(); err != nil {
+			return err
+		}
+	}
+	fileInfo, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	l.batchNumber++
+	content := appendFrame(encodeSegmentHeader(l.active.salt), l.active.salt, l.batchNumber,
+		func(buffer []byte) []byte { return appendCheckpoint(buffer, state) })
+	l.active.fileBytes = max(fileInfo.Size(), int64(len(content)))
+	l.segments = append(l.segments, segment{number: number, lastBatchNumber: l.batchNumber, byteCount: int64(len(content))})
+	return durable.PublishFile(l.fileSystem, file, content, l.getSparePath(), l.getSegmentPath(number))
+}
+
+// segmentContent is a decoded segment. Its entries alias one copy of the file.
+type segmentContent struct {
+	segment
+	path       string
+	frames     []frame
+	checkpoint checkpoint
+	batches    [][]storage.LogUpdate // Of frames[1:].
+}
+
+func (l *Log) readSegment(number uint64) (*segmentContent, error) {
+	path := l.getSegmentPath(number)
+	file, err := l.fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newCorruptionError(path, 0, "segment is missing")
+	} else if err != nil {
+		return nil, err
+	}
+	var data []byte
+	fileInfo, err := file.Stat()
+	if err == nil {
+		data = make([]byte, fileInfo.Size())
+		_, err = io.ReadFull(file, data)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return decodeSegment(path, number, data)
+}
+
+func decodeSegment(path string, number uint64, data []byte) (*segmentContent, error) {
+	frames, err := parseSegment(path, data)
+	if err != nil {
+		return nil, err
+	}
+	lastFrame := frames[len(frames)-1]
+	content := &segmentContent{
+		segment: segment{number: number, lastBatchNumber: lastFrame.batchNumber, byteCount: int64(lastFrame.getEndOffset())},
+		path:    path, frames: frames, batches: make([][]storage.LogUpdate, len(frames)-1),
+	}
+	for index, encoded := range frames {
+		if index == 0 {
+			content.checkpoint, err = decodeCheckpoint(encoded.payload)
+		} else {
+			content.batches[index-1], err = decodeUpdates(encoded.payload)
+		}
+		if err != nil {
+			return nil, newCorruptionError(path, encoded.offset, "%v", err)
+		}
+	}
+	return content, nil
+}
+
+// checkLastBatch returns an error unless the valid frames end with the batch expectedNumber.
+func (c *segmentContent) checkLastBatch(expectedNumber uint64) error {
+	if c.lastBatchNumber != expectedNumber {
+		return newCorruptionError(c.path, int(c.byteCount), "last valid batch is %d, expected %d", c.lastBatchNumber, expectedNumber)
+	}
+	return nil
+}
