@@ -1,0 +1,19 @@
+package clock
+
+import "time"
+
+// BoundValidity is the period for which a BoundSource vouches for each result.
+const BoundValidity = time.Second
+
+// BoundSource vouches for the error of the system's wall clock.
+type BoundSource interface {
+	// GetErrorBound returns the largest difference between the wall clock and the true time during the next
+	// BoundValidity, or false if it is unknown. It is called up to once per millisecond and must not block.
+	GetErrorBound() (bound time.Duration, isKnown bool)
+}
+
+// StatedBound is an error bound that the operator guarantees, for instance for a clock disciplined by PTP.
+type StatedBound time.Duration
+
+// GetErrorBound implements BoundSource. A negative bound is unknown.
+func (b StatedBound) GetErrorBound() (time.Duration, bool) { return time.Duration(b), b >= 0 }

@@ -1,0 +1,193 @@
+package clock
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// refreshInterval is the age at which Read replaces the anchor.
+	refreshInterval = int64(time.Millisecond)
+	// skewTolerance is the largest change of wall minus monotonic time that does not cause a check for suspend.
+	skewTolerance = int64(100 * time.Microsecond)
+	// maxSampleAttempts bounds the repetitions of a measurement that preemption made imprecise.
+	maxSampleAttempts = 8
+	// slewPercent covers a monotonic clock slewed by -10%, against which raw time runs 11.1% faster.
+	slewPercent = 12
+)
+
+// Options configures a Clock.
+type Options struct {
+	// Bound vouches for the wall clock. If it is nil, every wall interval is Unbounded.
+	Bound BoundSource
+	// Offset emulates a wall clock that is wrong by this much from the start.
+	Offset time.Duration
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Clock implements Source on the operating system's clocks.
+// ReadFast stays close to Read only if Read is called regularly: it gains 6 ms in 50 ms.
+type Clock struct {
+	system systemClocks
+	bound  BoundSource
+	logger *slog.Logger
+	offset atomic.Int64
+	anchor atomic.Pointer[anchor]
+
+	mutex            sync.Mutex // Serializes refreshes, and guards the fields below.
+	initialSkew      skewRange
+	initialSuspended int64
+	checkedSkew      int64 // The skew at the last check for suspend.
+	suspended        int64 // Since New. It never decreases.
+	isStepped        bool
+}
+
+// anchor is an immutable checked reading, from which later readings are extrapolated.
+type anchor struct {
+	sample    sample // Taken before reading, so that the time since it is never underestimated.
+	reading   Reading
+	suspended int64
+	// maxWallLead is how much more than the monotonic clock the wall clock may advance without a step.
+	maxWallLead int64
+}
+
+// skewRange contains wall minus monotonic time, which only a step or a suspend changes.
+type skewRange struct{ low, high int64 }
+
+// New returns a Clock.
+func New(options Options) *Clock {
+	return newClock(options, &kernelClocks{origin: time.Now()})
+}
+
+func newClock(options Options, system systemClocks) *Clock {
+	c := &Clock{system: system, bound: options.Bound, logger: cmp.Or(options.Logger, slog.Default())}
+	c.SetOffset(options.Offset)
+	c.initialSuspended = system.readSuspended()
+	_, _, c.initialSkew = c.measureSkew()
+	c.checkedSkew = c.initialSkew.low
+	c.refreshAnchor()
+	return c
+}
+
+// SetOffset emulates a step of the wall clock to offset from the system's. It replaces Options.Offset.
+// The Clock has to detect the step like a real one.
+func (c *Clock) SetOffset(offset time.Duration) { c.offset.Store(int64(offset)) }
+
+// Close makes every later wall interval Unbounded. Elapsed time remains valid.
+func (c *Clock) Close() {
+	c.mutex.Lock()
+	c.bound = nil
+	c.mutex.Unlock()
+	c.refreshAnchor()
+}
+
+// Read implements Source. It normally makes one system call.
+func (c *Clock) Read() Reading {
+	anchor := c.anchor.Load()
+	monotonicAge, wallAge := anchor.getAges(c.readSample())
+	if monotonicAge >= refreshInterval || isBeyondTolerance(wallAge-monotonicAge) {
+		return c.refreshAnchor()
+	}
+	return Reading{
+		Elapsed: Instant(c.system.readRaw() + anchor.suspended),
+		Wall:    anchor.extrapolateWall(monotonicAge, wallAge),
+	}
+}
+
+// ReadFast implements Source. It writes no shared memory.
+func (c *Clock) ReadFast() Reading {
+	anchor := c.anchor.Load() // Loaded before the sample is taken, so monotonicAge is not negative.
+	monotonicAge, wallAge := anchor.getAges(c.readSample())
+	age := max(monotonicAge, wallAge) // Only the wall clock includes suspend.
+	return Reading{
+		Elapsed: anchor.reading.Elapsed + Instant(age+age/100*slewPercent+skewTolerance),
+		Wall:    anchor.extrapolateWall(monotonicAge, wallAge),
+	}
+}
+
+func (a *anchor) getAges(now sample) (monotonicAge, wallAge int64) {
+	return now.monotonic - a.sample.monotonic, now.wall - a.sample.wall
+}
+
+// extrapolateWall advances the checked interval by monotonic time, which is disciplined like the wall clock but
+// never steps. A lead of the wall clock may be a suspend, so Latest includes it.
+func (a *anchor) extrapolateWall(monotonicAge, wallAge int64) Interval {
+	wall, age := a.reading.Wall, max(monotonicAge, wallAge)
+	if !wall.IsBounded() || age > int64(BoundValidity) || wallAge-monotonicAge > a.maxWallLead {
+		return Unbounded
+	}
+	return Interval{Earliest: wall.Earliest + monotonicAge, Latest: wall.Latest + age}
+}
+
+func (c *Clock) readSample() sample {
+	now := c.system.readSample()
+	now.wall += c.offset.Load()
+	return now
+}
+
+// measureSkew brackets the skew between two samples. Preemption widens the range but never moves it off the
+// true value, so it cannot look like a step.
+func (c *Clock) measureSkew() (before, after sample, skew skewRange) {
+	for range maxSampleAttempts {
+		before, after = c.readSample(), c.readSample()
+		skew = skewRange{low: before.wall - after.monotonic, high: after.wall - before.monotonic}
+		if skew.low <= skew.high && skew.high-skew.low < skewTolerance/4 {
+			break
+		}
+	}
+	return before, after, skew
+}
+
+func (c *Clock) refreshAnchor() Reading {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	before, after, skew := c.measureSkew()
+	if isBeyondTolerance(skew.low-c.checkedSkew) || isBeyondTolerance(skew.high-c.checkedSkew) {
+		c.suspended = max(c.suspended, c.system.readSuspended()-c.initialSuspended)
+		c.checkedSkew = skew.low
+	}
+	next := &anchor{
+		sample:    before,
+		reading:   Reading{Elapsed: Instant(c.system.readRaw() + c.suspended), Wall: Unbounded},
+		suspended: c.suspended,
+	}
+	expected := skewRange{low: c.initialSkew.low + c.suspended, high: c.initialSkew.high + c.suspended}
+	if bound, isKnown := c.getErrorBound(); isKnown && !c.detectStep(skew, expected, bound) {
+		// After a step within the bound, either the old or the new wall time may be the correct one.
+		next.reading.Wall = Interval{
+			Earliest: min(before.wall, before.monotonic+expected.low) - bound,
+			Latest:   max(after.wall, after.monotonic+expected.high) + bound,
+		}
+		next.maxWallLead = bound + skewTolerance + skew.high - skew.low
+	}
+	c.anchor.Store(next)
+	return next.reading
+}
+
+func (c *Clock) getErrorBound() (int64, bool) {
+	if c.bound == nil {
+		return 0, false
+	}
+	bound, isKnown := c.bound.GetErrorBound()
+	return int64(bound), isKnown
+}
+
+// detectStep reports whether skew is certainly more than bound away from expected, and logs each transition.
+func (c *Clock) detectStep(skew, expected skewRange, bound int64) bool {
+	step := max(0, skew.low-expected.high) + min(0, skew.high-expected.low)
+	isStepped := max(step, -step) > bound
+	if isStepped && !c.isStepped {
+		c.logger.Warn("wall clock stepped beyond its error bound; wall time is unbounded until it steps back or the node restarts",
+			"step", time.Duration(step), "bound", time.Duration(bound))
+	} else if !isStepped && c.isStepped {
+		c.logger.Info("wall clock is within its error bound again", "bound", time.Duration(bound))
+	}
+	c.isStepped = isStepped
+	return isStepped
+}
+
+func isBeyondTolerance(difference int64) bool { return max(difference, -difference) > skewTolerance }

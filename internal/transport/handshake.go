@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"leasekv/internal/topology"
+)
+
+const (
+	handshakeMagic  = "LKVP"
+	wireVersion     = 1
+	maxSettingsSize = math.MaxUint8
+)
+
+// errNotReady is a refusal that is normal during start-up or an emulated cut, and is not logged.
+var errNotReady = errors.New("no cluster ID is available for the connection")
+
+// handshakePrefix is the same in every wire version.
+type handshakePrefix struct {
+	Magic   [4]byte
+	Version uint16
+}
+
+// handshakeHeader is the fixed-size part of a handshake, in wire order.
+type handshakeHeader struct {
+	Sender, Receiver topology.NodeID
+	ClusterID        uint64
+	// Incarnation identifies the dialling Transport, and Sequence orders its connections.
+	Incarnation, Sequence uint64
+	RangeCount            uint32
+	Channel               Channel
+	// IsAccepted is 1 in a reply that permits the dialler to send frames.
+	IsAccepted   uint8
+	SettingsSize uint8
+}
+
+// handshake is the dialler's first message and the acceptor's only one. A refusal is a complete handshake too,
+// so that both nodes can log the mismatch.
+type handshake struct {
+	handshakeHeader
+	settings string
+}
+
+func writeHandshake(writer io.Writer, message handshake) error {
+	message.SettingsSize = uint8(len(message.settings))
+	encoded, err := binary.Append(binary.LittleEndian.AppendUint16([]byte(handshakeMagic), wireVersion),
+		binary.LittleEndian, message.handshakeHeader)
+	if err != nil {
+		return err
+	}
+	_, err = writer.Write(append(encoded, message.settings...))
+	return err
+}
+
+// formatError is a handshake that this version cannot decode.
+type formatError struct{ error }
+
+func readHandshake(reader io.Reader) (handshake, error) {
+	var prefix handshakePrefix
+	if err := binary.Read(reader, binary.LittleEndian, &prefix); err != nil {
+		return handshake{}, err
+	}
+	if string(prefix.Magic[:]) != handshakeMagic {
+		return handshake{}, formatError{fmt.Errorf("handshake does not start with %q", handshakeMagic)}
+	}
+	if prefix.Version != wireVersion {
+		return handshake{}, formatError{fmt.Errorf("wire version is %d, expected %d", prefix.Version, wireVersion)}
+	}
+	var header handshakeHeader
+	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
+		return handshake{}, err
+	}
+	if header.Channel >= ChannelCount {
+		return handshake{}, formatError{fmt.Errorf("channel is %d, expected less than %d", header.Channel, ChannelCount)}
+	}
+	settings := make([]byte, header.SettingsSize)
+	if _, err := io.ReadFull(reader, settings); err != nil {
+		return handshake{}, err
+	}
+	return handshake{handshakeHeader: header, settings: string(settings)}, nil
+}
+
+func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) handshake {
+	return handshake{
+		handshakeHeader: handshakeHeader{
+			Sender:     t.options.NodeID,
+			Receiver:   receiver,
+			ClusterID:  t.options.GetClusterID(),
+			RangeCount: t.membership.Load().rangeCount,
+			Channel:    channel,
+		},
+		settings: t.options.SharedSettings,
+	}
+}
+
+// admitPeer returns nil if the sender of message is a compatible member of this node's cluster.
+// If this node has no cluster ID, it adopts the sender's, after every other check.
+func (t *Transport) admitPeer(message handshake) error {
+	members := t.membership.Load()
+	route := members.getRoute(message.Sender)
+	switch {
+	case members.rangeCount == 0:
+		return errNotReady
+	case message.Receiver != t.options.NodeID:
+		return fmt.Errorf("peer addressed node %d, but this is node %d", message.Receiver, t.options.NodeID)
+	case route == nil:
+		return fmt.Errorf("node %d is not in this node's cluster configuration", message.Sender)
+	case message.RangeCount == 0:
+		return errNotReady
+	case message.RangeCount != members.rangeCount:
+		return fmt.Errorf("peer's range count is %d, expected %d", message.RangeCount, members.rangeCount)
+	case message.settings != t.options.SharedSettings:
+		return fmt.Errorf("peer's shared settings are %q, expected %q", message.settings, t.options.SharedSettings)
+	}
+	return t.reconcileClusterID(message.ClusterID, route)
+}
+
+func (t *Transport) reconcileClusterID(peerClusterID uint64, route *route) error {
+	t.adoptionMutex.Lock()
+	defer t.adoptionMutex.Unlock()
+	localClusterID := t.options.GetClusterID()
+	if localClusterID != 0 && peerClusterID != 0 {
+		if localClusterID != peerClusterID {
+			return fmt.Errorf("peer's cluster ID is %016x, expected %016x", peerClusterID, localClusterID)
+		}
+		return nil
+	}
+	path := t.options.Emulator.GetPath(route.site)
+	if localClusterID == peerClusterID || path.IsInboundCut || path.IsOutboundCut {
+		return errNotReady
+	}
+	if localClusterID == 0 {
+		if err := t.options.AdoptClusterID(peerClusterID); err != nil {
+			return fmt.Errorf("adopt cluster ID %016x: %w", peerClusterID, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	readBufferSize       = 64 << 10
+	maxPendingHandshakes = 1024
+)
+
+// inboundSlot serializes the connections from one peer on one channel. A connection is answered only while it
+// holds readerToken, and after its predecessor was closed; the dialler sends no frame before the answer. So no
+// frame of an older connection can follow a frame of a newer one.
+type inboundSlot struct {
+	readerToken chan struct{}
+
+	mutex                 sync.Mutex
+	socket                *socket
+	incarnation, sequence uint64
+}
+
+// replaceSocket closes the previous connection. It returns false for a request that its dialler has abandoned
+// for a later one, which must not be interrupted.
+func (s *inboundSlot) replaceSocket(socket *socket, request handshake) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.Incarnation == s.incarnation && request.Sequence <= s.sequence {
+		return false
+	}
+	if s.socket != nil {
+		s.socket.closeConnection()
+	}
+	s.socket, s.incarnation, s.sequence = socket, request.Incarnation, request.Sequence
+	return true
+}
+
+func (t *Transport) acceptConnections(handler Handler) {
+	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	for {
+		pendingHandshakes <- struct{}{}
+		finishHandshake := sync.OnceFunc(func() { <-pendingHandshakes })
+		connection, err := t.listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			finishHandshake()
+			t.logRateLimited(&t.listenerLog, "cannot accept peer connection", "error", err)
+			time.Sleep(redialInterval)
+			continue
+		}
+		// This goroutine is counted too, so the count is not zero and Close cannot have finished waiting.
+		t.goroutines.Go(func() {
+			defer finishHandshake()
+			defer func() { _ = connection.Close() }()
+			if socket, err := newSocket(connection, new(byteCounters)); err == nil {
+				defer context.AfterFunc(t.context, socket.closeConnection)()
+				t.serveConnection(socket, handler, finishHandshake)
+			}
+		})
+	}
+}
+
+func (t *Transport) serveConnection(socket *socket, handler Handler, finishHandshake func()) {
+	request, peer, route := t.receiveRequest(socket)
+	if route == nil {
+		return
+	}
+	defer context.AfterFunc(route.context, socket.closeConnection)()
+	route.counters.received.Add(socket.counters.received.Load())
+	socket.counters = route.counters
+
+	slot := &peer.inbound[request.Channel]
+	if !slot.replaceSocket(socket, request) {
+		return
+	}
+	select {
+	case slot.readerToken <- struct{}{}:
+		defer func() { <-slot.readerToken }()
+	case <-time.After(t.timeouts.handshake):
+		return
+	case <-route.context.Done():
+		return
+	}
+	reply := t.newHandshake(peer.id, request.Channel)
+	reply.IsAccepted = 1
+	if writeHandshake(socket, reply) != nil || socket.connection.SetDeadline(time.Time{}) != nil {
+		return
+	}
+	finishHandshake()
+
+	t.connectionCount.Add(1)
+	defer t.connectionCount.Add(-1)
+	reader := bufio.NewReaderSize(socket, readBufferSize)
+	for {
+		payload, err := readFrame(reader)
+		if err != nil {
+			if _, isSizeError := errors.AsType[frameSizeError](err); isSizeError {
+				t.logRefusal(&peer.refusalLog, route.name, err)
+			}
+			return
+		}
+		handler(peer.id, request.Channel, payload)
+	}
+}
+
+// receiveRequest reads and checks the dialler's handshake. If that fails, it sends a refusal and returns no route.
+func (t *Transport) receiveRequest(socket *socket) (handshake, *peer, *route) {
+	if socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake)) != nil {
+		return handshake{}, nil, nil
+	}
+	request, err := readHandshake(socket)
+	if _, isFormatError := errors.AsType[formatError](err); err != nil && !isFormatError {
+		return request, nil, nil
+	}
+	if err == nil {
+		err = t.admitPeer(request)
+	}
+	peer := t.membership.Load().peers[request.Sender]
+	if err == nil {
+		return request, peer, peer.route.Load()
+	}
+	limiter := &t.listenerLog
+	if peer != nil {
+		limiter = &peer.refusalLog
+	}
+	t.logRefusal(limiter, socket.connection.RemoteAddr().String(), err)
+	_ = writeHandshake(socket, t.newHandshake(request.Sender, request.Channel)) // The connection ends either way.
+	return request, nil, nil
+}

@@ -1,0 +1,163 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"sync"
+)
+
+const (
+	// A queue accepts a message of any size while it holds less than its limit.
+	leaseQueueLimit = 4 << 20
+	bulkQueueLimit  = 64 << 20
+	// messageOverhead is charged to the queue limit for each message, so that empty ones are bounded too.
+	messageOverhead = 48
+	// emulatedWindow is the number of delayed bytes that count as in flight instead of queued.
+	emulatedWindow = 16 << 20
+	// batchSize is the capacity of the buffer that coalesces small frames into one write.
+	batchSize = 64 << 10
+)
+
+var batchPool = sync.Pool{New: func() any { return new([batchSize]byte) }}
+
+// link queues the messages to one peer on one channel.
+//
+// A frame leaves the queue once the kernel has accepted its last byte, and is never written again. A partly
+// written frame cannot have been delivered, so it restarts on the next connection.
+type link struct {
+	transport  *Transport
+	peer       *peer
+	channel    Channel
+	wakeWriter chan struct{}
+	delayEntry delayEntry // Guarded by the delayScheduler's mutex.
+
+	mutex      sync.Mutex
+	delayed    messageQueue // Waiting for the emulated delay.
+	ready      messageQueue // Waiting for the socket.
+	headOffset int          // The bytes of the first ready frame that socket has accepted.
+	socket     *socket      // Nil until a handshake has succeeded.
+	isRunning  bool         // A maintainConnection goroutine exists.
+	isWriting  bool         // That goroutine has the exclusive right to write to socket and to pop from ready.
+	isUsed     bool         // A message was sent since the last idle check.
+}
+
+func (l *link) sendMessage(payload []byte) {
+	route := l.peer.route.Load()
+	if route == nil {
+		return
+	}
+	path := l.transport.options.Emulator.GetPath(route.site)
+	if path.IsOutboundCut {
+		return
+	}
+	frame, delay := encodeFrame(payload), path.GetDelay(len(payload), rand.Float64())
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isRunning {
+		if l.isRunning = l.transport.startGoroutine(l.maintainConnection); !l.isRunning {
+			return
+		}
+	}
+	if l.socket == nil {
+		l.dropExpiredMessages()
+	}
+	if l.isFull() {
+		l.transport.droppedMessageCount.Add(1)
+		return
+	}
+	l.isUsed = true
+	message := queuedMessage{frame: frame, dueTime: l.transport.scheduler.getTime() + delay}
+	if delay == 0 && l.delayed.getLength() == 0 {
+		l.ready.pushMessage(message)
+		l.flushWithoutBlocking()
+		return
+	}
+	// Only the head of the queue is ever released, so a late message delays all behind it, as in TCP.
+	l.delayed.pushMessage(message)
+	if l.delayed.getLength() == 1 {
+		l.transport.scheduler.scheduleLink(l, message.dueTime)
+	}
+}
+
+func (l *link) releaseDueMessages() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.transport.scheduler.getTime()
+	for l.delayed.getLength() > 0 {
+		if dueTime := l.delayed.getHead().dueTime; dueTime > now {
+			l.transport.scheduler.scheduleLink(l, dueTime)
+			break
+		}
+		message := l.delayed.popMessage()
+		message.dueTime = now
+		l.ready.pushMessage(message)
+	}
+	l.flushWithoutBlocking()
+}
+
+// The methods below require the mutex.
+
+func (l *link) getQueuedBytes() int {
+	return l.ready.payloadBytes + max(0, l.delayed.payloadBytes-emulatedWindow)
+}
+
+func (l *link) getMessageCount() int { return l.ready.getLength() + l.delayed.getLength() }
+
+func (l *link) isFull() bool {
+	limit := bulkQueueLimit
+	if l.channel == LeaseChannel {
+		limit = leaseQueueLimit
+	}
+	return l.getQueuedBytes()+l.getMessageCount()*messageOverhead >= limit
+}
+
+// dropExpiredMessages may be called only while there is no socket.
+func (l *link) dropExpiredMessages() {
+	oldestDueTime := l.transport.scheduler.getTime() - l.transport.timeouts.message
+	for l.ready.getLength() > 0 && l.ready.getHead().dueTime < oldestDueTime {
+		l.ready.popMessage()
+		l.transport.droppedMessageCount.Add(1)
+	}
+}
+
+// flushWithoutBlocking makes one write from the calling goroutine, and wakes the writer only for a remainder.
+func (l *link) flushWithoutBlocking() {
+	if l.socket == nil || l.isWriting || l.ready.getLength() == 0 {
+		return
+	}
+	buffer := batchPool.Get().(*[batchSize]byte)
+	l.consumeBytes(l.socket.tryWrite(l.buildBatch(buffer)))
+	batchPool.Put(buffer)
+	if l.ready.getLength() > 0 {
+		l.startWriter()
+	}
+}
+
+func (l *link) startWriter() {
+	l.isWriting = true
+	select {
+	case l.wakeWriter <- struct{}{}:
+	default:
+	}
+}
+
+// buildBatch returns the next bytes to write: the rest of a single or large frame, or a copy of several in buffer.
+func (l *link) buildBatch(buffer *[batchSize]byte) []byte {
+	messages := l.ready.getMessages()
+	head := messages[0].frame[l.headOffset:]
+	if len(messages) == 1 || len(head) >= batchSize {
+		return head
+	}
+	length := copy(buffer[:], head)
+	for index := 1; index < len(messages) && length < batchSize; index++ {
+		length += copy(buffer[length:], messages[index].frame)
+	}
+	return buffer[:length]
+}
+
+func (l *link) consumeBytes(byteCount int) {
+	l.headOffset += byteCount
+	for l.ready.getLength() > 0 && l.headOffset >= len(l.ready.getHead().frame) {
+		l.headOffset -= len(l.ready.popMessage().frame)
+	}
+}

@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"context"
+	"maps"
+	"sync/atomic"
+
+	"leasekv/internal/topology"
+)
+
+// membership is an immutable view of the cluster. Its rangeCount is zero before the first SetCluster.
+type membership struct {
+	rangeCount uint32
+	// peers keeps removed nodes too, so that one node never has two sets of links and slots.
+	peers map[topology.NodeID]*peer
+}
+
+// peer holds the state for one node in both directions.
+type peer struct {
+	id                  topology.NodeID
+	route               atomic.Pointer[route] // Nil if the node is not a member.
+	links               [ChannelCount]link
+	inbound             [ChannelCount]inboundSlot
+	dialLog, refusalLog logLimiter
+}
+
+// route is the immutable location of a peer. Cancelling its context closes the connections that use it.
+type route struct {
+	endpoint
+	context context.Context
+	cancel  context.CancelFunc
+}
+
+type endpoint struct {
+	name, site, address string
+	counters            *byteCounters
+}
+
+func (m *membership) getRoute(id topology.NodeID) *route {
+	if peer := m.peers[id]; peer != nil {
+		return peer.route.Load()
+	}
+	return nil
+}
+
+// SetCluster sets the nodes with which the Transport communicates; it refuses all others. It closes the
+// connections of nodes that were removed or whose address changed, and does not affect the rest.
+func (t *Transport) SetCluster(cluster *topology.Cluster) {
+	t.membershipMutex.Lock()
+	defer t.membershipMutex.Unlock()
+	next := &membership{rangeCount: uint32(cluster.RangeCount), peers: maps.Clone(t.membership.Load().peers)}
+	nodes := make(map[topology.NodeID]topology.Node, len(cluster.Nodes))
+	for _, node := range cluster.Nodes {
+		nodes[node.ID] = node
+		if next.peers[node.ID] == nil {
+			next.peers[node.ID] = t.newPeer(node.ID)
+		}
+	}
+	for id, peer := range next.peers {
+		node, isMember := nodes[id]
+		if !isMember {
+			peer.replaceRoute(nil)
+			continue
+		}
+		location := endpoint{name: node.Name, site: node.Site, address: node.PeerAddress, counters: &t.wanBytes}
+		if node.Site == nodes[t.options.NodeID].Site {
+			location.counters = &t.siteBytes
+		}
+		if current := peer.route.Load(); current == nil || current.endpoint != location {
+			routeContext, cancel := context.WithCancel(t.context)
+			peer.replaceRoute(&route{endpoint: location, context: routeContext, cancel: cancel})
+		}
+	}
+	t.membership.Store(next)
+}
+
+func (t *Transport) newPeer(id topology.NodeID) *peer {
+	p := &peer{id: id}
+	for channel := range ChannelCount {
+		p.links[channel] = link{transport: t, peer: p, channel: channel, wakeWriter: make(chan struct{}, 1)}
+		p.inbound[channel].readerToken = make(chan struct{}, 1)
+	}
+	return p
+}
+
+func (p *peer) replaceRoute(next *route) {
+	if previous := p.route.Swap(next); previous != nil {
+		previous.cancel()
+	}
+}

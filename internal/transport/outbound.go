@@ -1,0 +1,215 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// redialInterval separates connection attempts while messages are queued.
+const redialInterval = 90 * time.Millisecond
+
+// maintainConnection connects and writes until the link has neither a connection nor messages.
+// It opens a connection only after it has stopped writing to the previous one.
+func (l *link) maintainConnection() {
+	for l.continueIfQueued() {
+		nextAttempt := time.After(redialInterval)
+		if route := l.peer.route.Load(); route != nil {
+			l.runConnection(route)
+		}
+		select {
+		case <-nextAttempt:
+		case <-l.transport.context.Done():
+			return
+		}
+	}
+}
+
+func (l *link) continueIfQueued() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.dropExpiredMessages()
+	l.isRunning = l.getMessageCount() > 0
+	return l.isRunning
+}
+
+func (l *link) runConnection(route *route) {
+	t := l.transport
+	connection, err := dialConcurrently(route.context, route.address, t.timeouts.handshake)
+	if err != nil {
+		if route.context.Err() == nil {
+			t.logRateLimited(&l.peer.dialLog, "cannot connect to peer", "peer", route.name, "error", err)
+		}
+		return
+	}
+	socket, err := newSocket(connection, route.counters)
+	if err != nil {
+		_ = connection.Close()
+		return
+	}
+	defer context.AfterFunc(route.context, socket.closeConnection)()
+	if err = l.exchangeHandshakes(socket, route); err == nil {
+		t.connectionCount.Add(1)
+		err = l.writeUntilIdle(socket)
+		t.connectionCount.Add(-1)
+	}
+	if err != nil {
+		socket.resetConnection()
+	} else {
+		socket.closeConnection()
+	}
+}
+
+// dialConcurrently starts another attempt every redialInterval and returns the first result. The kernel repeats
+// a lost SYN only after a second or more, which would prolong every partition.
+func dialConcurrently(parent context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
+	type dialResult struct {
+		connection *net.TCPConn
+		err        error
+	}
+	dialContext, cancel := context.WithTimeout(parent, timeout)
+	defer cancel()
+	results := make(chan dialResult)
+	dialOnce := func(attemptTimeout time.Duration) {
+		// Go enables TCP_NODELAY by default. Keep-alive probes are left to the acceptor.
+		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: configureOutboundSocket}
+		connection, err := dialer.DialContext(dialContext, "tcp", address)
+		if networkError, isNetworkError := errors.AsType[net.Error](err); isNetworkError && networkError.Timeout() {
+			return
+		}
+		tcpConnection, _ := connection.(*net.TCPConn)
+		select {
+		case results <- dialResult{tcpConnection, err}:
+		case <-dialContext.Done():
+			if err == nil {
+				_ = connection.Close()
+			}
+		}
+	}
+	ticker := time.NewTicker(redialInterval)
+	defer ticker.Stop()
+	go dialOnce(timeout)
+	for {
+		select {
+		case result := <-results:
+			return result.connection, result.err
+		case <-dialContext.Done():
+			return nil, fmt.Errorf("dial %s with timeout %v: %w", address, timeout, dialContext.Err())
+		case <-ticker.C:
+			go dialOnce(time.Second) // The short timeout bounds the number of open sockets.
+		}
+	}
+}
+
+// exchangeHandshakes returns nil once the peer has stopped reading every earlier connection of this link.
+func (l *link) exchangeHandshakes(socket *socket, route *route) error {
+	t := l.transport
+	request := t.newHandshake(l.peer.id, l.channel)
+	request.Incarnation, request.Sequence = t.incarnation, t.connectionSequence.Add(1)
+	if err := socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake)); err != nil {
+		return err
+	}
+	if err := writeHandshake(socket, request); err != nil {
+		return err
+	}
+	reply, err := readHandshake(socket)
+	if _, isFormatError := errors.AsType[formatError](err); err != nil && !isFormatError {
+		return err
+	}
+	if err == nil {
+		err = l.checkReply(request, reply)
+	}
+	if err != nil {
+		t.logRefusal(&l.peer.refusalLog, route.name, err)
+		return err
+	}
+	return socket.connection.SetDeadline(time.Time{})
+}
+
+func (l *link) checkReply(request, reply handshake) error {
+	if reply.Sender != l.peer.id {
+		return fmt.Errorf("peer address belongs to node %d, expected node %d", reply.Sender, l.peer.id)
+	}
+	if reply.IsAccepted == 0 && l.transport.options.GetClusterID() == 0 {
+		reply.ClusterID = 0 // A refusal must not cause an adoption.
+	}
+	if err := l.transport.admitPeer(reply); err != nil {
+		return err
+	}
+	switch {
+	case reply.IsAccepted != 0:
+		return nil
+	case request.ClusterID == 0 || reply.ClusterID == 0:
+		return errNotReady
+	default:
+		return errors.New("peer refused the connection; its log has the reason")
+	}
+}
+
+// writeUntilIdle publishes socket to senders, and writes whatever they cannot write without blocking.
+func (l *link) writeUntilIdle(socket *socket) error {
+	readResult := make(chan error, 1)
+	go func() {
+		// The acceptor sends nothing more, so Read returns when the connection ends.
+		_, err := socket.Read(make([]byte, 1))
+		readResult <- errors.Join(net.ErrClosed, err)
+	}()
+	l.setSocket(socket)
+	defer l.setSocket(nil)
+	idleTicker := time.NewTicker(l.transport.timeouts.idle)
+	defer idleTicker.Stop()
+	for {
+		select {
+		case err := <-readResult:
+			return err
+		case <-l.wakeWriter:
+			if err := l.writeBacklog(socket); err != nil {
+				return err
+			}
+		case <-idleTicker.C:
+			if l.detachIfIdle() {
+				return nil
+			}
+		}
+	}
+}
+
+func (l *link) setSocket(socket *socket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.socket, l.headOffset, l.isWriting = socket, 0, false
+	l.dropExpiredMessages()
+	l.flushWithoutBlocking()
+}
+
+func (l *link) detachIfIdle() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isIdle := !l.isUsed && l.getMessageCount() == 0
+	l.isUsed = l.getMessageCount() > 0
+	if isIdle {
+		l.socket = nil
+	}
+	return isIdle
+}
+
+func (l *link) writeBacklog(socket *socket) error {
+	buffer := batchPool.Get().(*[batchSize]byte)
+	defer batchPool.Put(buffer)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.isWriting && l.ready.getLength() > 0 {
+		batch := l.buildBatch(buffer)
+		l.mutex.Unlock()
+		byteCount, err := socket.Write(batch)
+		l.mutex.Lock()
+		l.consumeBytes(byteCount)
+		if err != nil {
+			return err
+		}
+	}
+	l.isWriting = false
+	return nil
+}

@@ -1,0 +1,13 @@
+package transport
+
+import "syscall"
+
+func configureOutboundSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return syscall.Read(int(descriptor), buffer)
+}
+
+func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return syscall.Write(int(descriptor), buffer)
+}

@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	userTimeoutMilliseconds = 4000
+	// tcpRTOMaxOption is TCP_RTO_MAX_MS, available since Linux 6.15.
+	tcpRTOMaxOption = 44
+	// maxRTOMilliseconds is the smallest value that the kernel accepts.
+	maxRTOMilliseconds = 1000
+)
+
+// configureOutboundSocket requests BBR, which keeps its throughput under loss, and bounds the retransmission
+// backoff, which would outlast a partition. The options only affect speed, so a refusal is ignored.
+func configureOutboundSocket(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxOption, maxRTOMilliseconds)
+	})
+}
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_WRITE, descriptor, buffer)
+}
+
+// transferBytes uses RawSyscall because the descriptor never blocks, and an ordinary system call wakes the
+// runtime's monitor thread in a mostly idle process (journal/transport.md).
+func transferBytes(systemCall, descriptor uintptr, buffer []byte) (int, error) {
+	byteCount, _, errno := unix.RawSyscall(systemCall, descriptor,
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}

@@ -1,0 +1,175 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/topology"
+	"leasekv/internal/wan"
+)
+
+// Options configures a Transport.
+type Options struct {
+	NodeID        topology.NodeID
+	ListenAddress string
+	// GetClusterID returns the local cluster ID, or zero if the node has not joined. Calls are concurrent.
+	GetClusterID func() uint64
+	// AdoptClusterID durably stores a peer's cluster ID, which GetClusterID must return afterwards.
+	// Calls are sequential, and precede every message to or from that peer.
+	AdoptClusterID func(clusterID uint64) error
+	// SharedSettings optionally lists settings that must be equal on all nodes, such as "lease_period=2s",
+	// in at most 255 bytes. Nodes that differ refuse each other and log both strings.
+	SharedSettings string
+	// Emulator optionally delays and drops the messages that this node sends to other sites.
+	Emulator *wan.Emulator
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Statistics holds totals since Listen. Bytes are socket payload, including handshakes and frame headers.
+type Statistics struct {
+	WANSentBytes, WANReceivedBytes   uint64
+	SiteSentBytes, SiteReceivedBytes uint64
+	// PeerConnections is the current number of established connections, in both directions.
+	PeerConnections int
+	// DroppedMessageCount counts messages that found a full queue, or expired without a connection.
+	DroppedMessageCount uint64
+}
+
+type timeouts struct {
+	handshake time.Duration // For dialling, and again for the handshake.
+	message   time.Duration // For a queued message while there is no connection.
+	idle      time.Duration // An unused connection closes after one to two of these.
+}
+
+// Transport implements Network with one TCP connection for each direction, peer and channel.
+type Transport struct {
+	options     Options
+	timeouts    timeouts
+	listener    *net.TCPListener
+	scheduler   *delayScheduler
+	incarnation uint64
+
+	context        context.Context
+	cancel         context.CancelFunc
+	lifecycleMutex sync.Mutex // Orders startGoroutine with the cancellation in Close.
+	goroutines     sync.WaitGroup
+
+	membership      atomic.Pointer[membership]
+	membershipMutex sync.Mutex
+	adoptionMutex   sync.Mutex
+
+	connectionSequence   atomic.Uint64
+	connectionCount      atomic.Int64
+	droppedMessageCount  atomic.Uint64
+	wanBytes, siteBytes  byteCounters
+	listenerLog, sendLog logLimiter
+}
+
+// Listen binds the listen address. Call SetCluster and Start next.
+func Listen(options Options) (*Transport, error) {
+	switch {
+	case options.NodeID == 0:
+		return nil, errors.New("transport option NodeID is 0, expected at least 1")
+	case options.ListenAddress == "":
+		return nil, errors.New("transport option ListenAddress is empty")
+	case options.GetClusterID == nil || options.AdoptClusterID == nil:
+		return nil, errors.New("transport options GetClusterID and AdoptClusterID are required")
+	case len(options.SharedSettings) > maxSettingsSize:
+		return nil, fmt.Errorf("transport option SharedSettings has %d bytes, expected at most %d",
+			len(options.SharedSettings), maxSettingsSize)
+	}
+	listener, err := net.Listen("tcp", options.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	t := &Transport{
+		options:     options,
+		timeouts:    timeouts{handshake: 3 * time.Second, message: 2 * time.Second, idle: 5 * time.Minute},
+		listener:    listener.(*net.TCPListener),
+		scheduler:   newDelayScheduler(),
+		incarnation: rand.Uint64(),
+	}
+	t.context, t.cancel = context.WithCancel(context.Background())
+	t.membership.Store(&membership{peers: map[topology.NodeID]*peer{}})
+	t.startGoroutine(func() { t.scheduler.releaseDueLinks(t.context.Done()) })
+	return t, nil
+}
+
+// Start accepts connections and passes their messages to handler. Call it once.
+func (t *Transport) Start(handler Handler) {
+	t.startGoroutine(func() { t.acceptConnections(handler) })
+}
+
+// GetAddress returns the bound listen address.
+func (t *Transport) GetAddress() string { return t.listener.Addr().String() }
+
+// Send implements Network. It drops a message to a node that is not in the cluster.
+func (t *Transport) Send(peer topology.NodeID, channel Channel, payload []byte) {
+	if len(payload) > MaxMessageSize {
+		t.logRateLimited(&t.sendLog, "dropped a message above the size limit",
+			"peer", peer, "channel", channel, "size", len(payload), "limit", MaxMessageSize)
+		return
+	}
+	if state := t.membership.Load().peers[peer]; state != nil {
+		state.links[channel].sendMessage(payload)
+	}
+}
+
+// GetQueuedBytes implements Network.
+func (t *Transport) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
+	state := t.membership.Load().peers[peer]
+	if state == nil {
+		return 0
+	}
+	link := &state.links[channel]
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	return link.getQueuedBytes()
+}
+
+// GetStatistics returns the traffic counters.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{
+		WANSentBytes:        t.wanBytes.sent.Load(),
+		WANReceivedBytes:    t.wanBytes.received.Load(),
+		SiteSentBytes:       t.siteBytes.sent.Load(),
+		SiteReceivedBytes:   t.siteBytes.received.Load(),
+		PeerConnections:     int(t.connectionCount.Load()),
+		DroppedMessageCount: t.droppedMessageCount.Load(),
+	}
+}
+
+// Close discards queued and delayed messages, closes every connection, and waits for running Handler calls.
+// It must not be called from the Handler.
+func (t *Transport) Close() error {
+	t.lifecycleMutex.Lock()
+	t.cancel()
+	t.lifecycleMutex.Unlock()
+	err := t.listener.Close()
+	t.goroutines.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+// startGoroutine runs function in a goroutine for which Close waits. It returns false after Close.
+func (t *Transport) startGoroutine(function func()) bool {
+	t.lifecycleMutex.Lock()
+	defer t.lifecycleMutex.Unlock()
+	if t.context.Err() != nil {
+		return false
+	}
+	t.goroutines.Go(function)
+	return true
+}
