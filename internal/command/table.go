@@ -132,7 +132,7 @@ func Resolve(arguments [][]byte) (*Spec, error) {
 	if spec == nil {
 		return nil, newUnknownCommandError(arguments)
 	}
-	if len(arguments) != spec.Arity && (spec.Arity > 0 || len(arguments) < -spec.Arity) {
+	if !MatchesArity(spec.Arity, len(arguments)) {
 		return nil, NewArityError(spec.Name)
 	}
 	for index, end := spec.getKeyBounds(arguments); index < end; index += spec.KeyStep {
@@ -146,6 +146,11 @@ func Resolve(arguments [][]byte) (*Spec, error) {
 		}
 	}
 	return spec, nil
+}
+
+// MatchesArity reports whether argumentCount satisfies arity, which is as in Spec.
+func MatchesArity(arity, argumentCount int) bool {
+	return argumentCount == arity || arity < 0 && argumentCount >= -arity
 }
 
 func newUnknownCommandError(arguments [][]byte) error {

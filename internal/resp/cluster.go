@@ -1,0 +1,184 @@
+package resp
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+)
+
+// Each site presents itself as a Redis Cluster of primaries. The slot map only saves clients a hop: any node
+// answers for any key, so no reply is ever a redirection.
+var clusterSubcommands = subcommands{
+	"SLOTS":   {2, newSiteHandler((*connection).appendClusterSlots)},
+	"SHARDS":  {2, newSiteHandler((*connection).appendClusterShards)},
+	"NODES":   {2, newSiteHandler((*connection).appendClusterNodes)},
+	"INFO":    {2, newSiteHandler((*connection).appendClusterInfo)},
+	"KEYSLOT": {3, (*connection).handleClusterKeySlot},
+	"MYID":    {2, (*connection).handleClusterMyID},
+}
+
+// slotInterval includes both bounds.
+type slotInterval struct{ first, last int }
+
+// shard is a node of this site and the slots that it serves.
+type shard struct {
+	id        topology.NodeID
+	host      string
+	port      int
+	intervals []slotInterval
+}
+
+// siteView lists every slot exactly once.
+type siteView struct {
+	version uint64
+	shards  []*shard
+	// unassigned holds the local node if it serves no slot. CLUSTER NODES must list it all the same.
+	unassigned []*shard
+}
+
+func formatNodeID(id topology.NodeID) string { return fmt.Sprintf("%040x", id) }
+
+func newSiteHandler(appendReply func(*connection, siteView)) handler {
+	return func(c *connection, _ [][]byte) error {
+		view, err := c.server.buildSiteView()
+		if err == nil {
+			appendReply(c, view)
+		}
+		return err
+	}
+}
+
+func (s *Server) buildSiteView() (siteView, error) {
+	cluster := s.backend.GetCluster()
+	if cluster == nil {
+		return siteView{}, command.Error("LOADING the node has not joined a cluster")
+	}
+	view := siteView{version: cluster.Version}
+	shardsByID := make(map[topology.NodeID]*shard)
+	slotsPerRange := topology.SlotCount / cluster.RangeCount
+	var previous *shard
+	for rangeIndex := range cluster.RangeCount {
+		id := s.backend.GetServingNode(topology.RangeID(rangeIndex))
+		if cluster.GetNode(id) == nil {
+			id = s.options.NodeID
+		}
+		current := shardsByID[id]
+		if current == nil {
+			var err error
+			if current, err = newShard(cluster, id); err != nil {
+				return siteView{}, err
+			}
+			shardsByID[id], view.shards = current, append(view.shards, current)
+		}
+		if current != previous {
+			current.intervals = append(current.intervals, slotInterval{first: rangeIndex * slotsPerRange})
+		}
+		current.intervals[len(current.intervals)-1].last = (rangeIndex+1)*slotsPerRange - 1
+		previous = current
+	}
+	if shardsByID[s.options.NodeID] == nil {
+		local, err := newShard(cluster, s.options.NodeID)
+		view.unassigned = []*shard{local}
+		return view, err
+	}
+	return view, nil
+}
+
+func newShard(cluster *topology.Cluster, id topology.NodeID) (*shard, error) {
+	node := cluster.GetNode(id)
+	if node == nil {
+		return nil, fmt.Errorf("CLUSTERDOWN node %d is not in version %d of the configuration", id, cluster.Version)
+	}
+	host, portText, err := net.SplitHostPort(node.ClientAddress)
+	port := 0
+	if err == nil {
+		port, err = strconv.Atoi(portText)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ERR client address of node %s: %w", node.Name, err)
+	}
+	return &shard{id: id, host: host, port: port}, nil
+}
+
+func (c *connection) appendClusterSlots(view siteView) {
+	intervalCount := 0
+	for _, shard := range view.shards {
+		intervalCount += len(shard.intervals)
+	}
+	c.appendArrayHeader(intervalCount)
+	for _, shard := range view.shards {
+		for _, interval := range shard.intervals {
+			c.appendArrayHeader(3)
+			c.appendInteger(interval.first)
+			c.appendInteger(interval.last)
+			c.appendArrayHeader(4)
+			c.appendBulks(shard.host)
+			c.appendInteger(shard.port)
+			c.appendBulks(formatNodeID(shard.id))
+			c.appendMapHeader(0)
+		}
+	}
+}
+
+func (c *connection) appendClusterShards(view siteView) {
+	c.appendArrayHeader(len(view.shards))
+	for _, shard := range view.shards {
+		c.appendMapHeader(2)
+		c.appendBulks("slots")
+		c.appendArrayHeader(2 * len(shard.intervals))
+		for _, interval := range shard.intervals {
+			c.appendInteger(interval.first)
+			c.appendInteger(interval.last)
+		}
+		c.appendBulks("nodes")
+		c.appendArrayHeader(1)
+		c.appendMapHeader(7)
+		c.appendBulks("id", formatNodeID(shard.id), "port")
+		c.appendInteger(shard.port)
+		c.appendBulks("ip", shard.host, "endpoint", shard.host, "role", "master", "replication-offset")
+		c.appendInteger(0)
+		c.appendBulks("health", "online")
+	}
+}
+
+func (c *connection) appendClusterNodes(view siteView) {
+	var text []byte
+	for _, shard := range slices.Concat(view.shards, view.unassigned) {
+		flags := "master"
+		if shard.id == c.server.options.NodeID {
+			flags = "myself,master"
+		}
+		text = fmt.Appendf(text, "%s %s:%d@0 %s - 0 0 %d connected", formatNodeID(shard.id), shard.host, shard.port, flags, view.version)
+		for _, interval := range shard.intervals {
+			text = fmt.Appendf(text, " %d-%d", interval.first, interval.last)
+		}
+		text = append(text, '\n')
+	}
+	c.appendText(string(text))
+}
+
+func (c *connection) appendClusterInfo(view siteView) {
+	state := "fail"
+	if c.server.backend.IsReady() {
+		state = "ok"
+	}
+	text := fmt.Sprintf("cluster_state:%s\ncluster_slots_assigned:%[2]d\ncluster_slots_ok:%[2]d\ncluster_slots_pfail:0\n"+
+		"cluster_slots_fail:0\ncluster_known_nodes:%[3]d\ncluster_size:%[3]d\ncluster_current_epoch:%[4]d\ncluster_my_epoch:%[4]d\n",
+		state, topology.SlotCount, len(view.shards), view.version)
+	c.appendText(strings.ReplaceAll(text, "\n", "\r\n"))
+}
+
+func (c *connection) handleClusterKeySlot(arguments [][]byte) error {
+	c.appendInteger(int(topology.HashSlot(arguments[2])))
+	return nil
+}
+
+func (c *connection) handleClusterMyID([][]byte) error {
+	c.appendBulks(formatNodeID(c.server.options.NodeID))
+	return nil
+}

@@ -1,0 +1,113 @@
+package resp
+
+import (
+	"errors"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+)
+
+// maxLocalKeyCount bounds the keys of a command that is read without building a request.
+const maxLocalKeyCount = 64
+
+// handler executes a command that is not a request. It appends to the output, or returns an error reply.
+type handler func(c *connection, arguments [][]byte) error
+
+var handlers = map[string]handler{
+	"watch":     (*connection).handleWatch,
+	"unwatch":   (*connection).handleUnwatch,
+	"multi":     (*connection).handleMulti,
+	"exec":      (*connection).handleExec,
+	"discard":   (*connection).handleDiscard,
+	"ping":      (*connection).handleEcho,
+	"echo":      (*connection).handleEcho,
+	"scan":      (*connection).handleScan,
+	"dbsize":    (*connection).handleDatabaseSize,
+	"hello":     (*connection).handleHello,
+	"select":    (*connection).handleSelect,
+	"quit":      (*connection).handleQuit,
+	"reset":     (*connection).handleReset,
+	"info":      (*connection).handleInfo,
+	"command":   (*connection).handleCommand,
+	"client":    clientSubcommands.dispatch,
+	"config":    configSubcommands.dispatch,
+	"cluster":   clusterSubcommands.dispatch,
+	"readonly":  (*connection).acknowledgeCommand,
+	"readwrite": (*connection).acknowledgeCommand,
+}
+
+// executeCommand produces exactly one reply. arguments is valid only during the call.
+func (c *connection) executeCommand(arguments [][]byte) {
+	start := len(c.output)
+	if err := c.dispatchCommand(arguments); err != nil {
+		c.output = command.AppendError(c.output, err)
+	} else if size := len(c.output) - start; size > outputBatchSize {
+		// Only commands without effect have large immediate replies.
+		if err := c.server.memory.checkRoom(size); err != nil {
+			c.output = append(c.output[:start], encodeDiscardedReply(true, err)...)
+		}
+	}
+}
+
+// dispatchCommand is the one path of every command, and so the place for access control.
+func (c *connection) dispatchCommand(arguments [][]byte) error {
+	isCachingRequested := c.isCachingRequested
+	c.isCachingRequested = false
+	spec, err := command.Resolve(arguments)
+	switch {
+	case err != nil:
+		c.abortTransaction()
+		return err
+	case c.transaction != nil && spec.Flags&command.FlagTransaction == 0 && spec.Name != "quit" && spec.Name != "reset":
+		return c.queueCommand(spec, arguments)
+	case isCachingRequested && spec.Name == "multi":
+		defer c.abortTransaction()
+		return c.handleMulti(arguments)
+	case isCachingRequested:
+		return errCaching
+	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
+		return handlers[spec.Name](c, arguments)
+	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, arguments[1:]):
+		return nil
+	}
+	request, err := command.Parse(c.protocol, arguments)
+	if errors.Is(err, command.ErrCrossSlot) && spec.Flags&command.FlagSplit != 0 {
+		return c.submitPerSlot(spec, arguments)
+	}
+	if err == nil {
+		c.submitRequests(nil, request)
+	}
+	return err
+}
+
+// readLocally answers a read if that needs no waiting. It does not allocate.
+func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bool) {
+	if len(keys) > maxLocalKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
+		return false
+	}
+	records := c.records[:len(keys)]
+	c.values = c.values[:0]
+	var now clock.Interval
+	// Each run of keys in one slot is read atomically, and so is a command on one slot.
+	for start, slot := 0, topology.HashSlot(keys[0]); start < len(keys); {
+		end, nextSlot := start+1, slot
+		for ; end < len(keys); end++ {
+			if nextSlot = topology.HashSlot(keys[end]); nextSlot != slot {
+				break
+			}
+		}
+		if now, isServed = c.server.backend.ReadLocal(slot, keys[start:end], records[start:end], &c.values); !isServed {
+			return false
+		}
+		start, slot = end, nextSlot
+	}
+	c.output = spec.AppendReadReply(c.output, c.protocol, records, now)
+	c.pipeline.localReadCount.Add(1)
+	return true
+}
+
+func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*command.Request) *pendingReply {
+	c.sendOutput()
+	return c.pipeline.enqueueRequests(requests, merge)
+}

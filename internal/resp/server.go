@@ -1,0 +1,202 @@
+package resp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+)
+
+// Keyspace enumerates the keys of a site, without linearizability. Its methods are safe for concurrent use.
+type Keyspace interface {
+	CountKeys(ctx context.Context) (int64, error)
+	// ScanKeys returns about limit keys from cursor, which starts at zero. next is zero at the end.
+	ScanKeys(ctx context.Context, cursor uint64, limit int) (keys [][]byte, next uint64, err error)
+}
+
+// Options configures a Server. A limit of zero selects its default.
+type Options struct {
+	// NodeID is the local node.
+	NodeID topology.NodeID
+	// Version is the product version that INFO reports.
+	Version string
+	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
+	Keyspace Keyspace
+
+	// MaxConnections defaults to 65,536. A further client gets an error and is disconnected.
+	MaxConnections int
+	// MaxPipelineDepth is the number of unanswered requests at which the server stops reading from a
+	// connection. It defaults to 16,384.
+	MaxPipelineDepth int
+	// MaxConnectionMemory is the size in bytes of unanswered requests and unsent replies at which the server
+	// stops reading from a connection. It defaults to 64 MiB.
+	MaxConnectionMemory int
+	// MaxTotalMemory is the size in bytes of requests and replies, over all connections, above which large
+	// ones are refused and pipelines stop reading. It defaults to 1 GiB.
+	MaxTotalMemory int
+	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
+	WriteTimeout time.Duration
+}
+
+// Server serves clients on any number of listeners. Its methods are safe for concurrent use.
+type Server struct {
+	backend   Backend
+	options   Options
+	startTime time.Time
+	memory    *memoryBudget
+	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
+	connectionGroup sync.WaitGroup
+
+	mutex            sync.Mutex
+	isShutDown       bool
+	listeners        []net.Listener
+	connections      map[*connection]struct{}
+	lastConnectionID int64
+	// closedLocalReadCount is the sum over closed connections. Open ones count separately, to share no cache line.
+	closedLocalReadCount uint64
+}
+
+// NewServer returns a server that executes commands on backend.
+func NewServer(backend Backend, options Options) *Server {
+	options.MaxConnections = cmp.Or(options.MaxConnections, 65536)
+	options.MaxPipelineDepth = cmp.Or(options.MaxPipelineDepth, 16384)
+	options.MaxConnectionMemory = cmp.Or(options.MaxConnectionMemory, 64<<20)
+	options.MaxTotalMemory = cmp.Or(options.MaxTotalMemory, 1<<30)
+	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
+	return &Server{
+		backend:     backend,
+		options:     options,
+		startTime:   time.Now(),
+		memory:      &memoryBudget{limit: options.MaxTotalMemory},
+		connections: make(map[*connection]struct{}),
+	}
+}
+
+// Serve accepts clients until Shutdown, which closes listener, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mutex.Lock()
+	if s.isShutDown {
+		s.mutex.Unlock()
+		return listener.Close()
+	}
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admitConnection(socket)
+		case !errors.Is(err, net.ErrClosed):
+			// The usual cause is a lack of file descriptors, which ends when clients disconnect.
+			slog.Warn("cannot accept a client connection", "address", listener.Addr(), "error", err)
+			time.Sleep(100 * time.Millisecond)
+		default:
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.isShutDown {
+				return nil
+			}
+			return fmt.Errorf("accept clients on %s: %w", listener.Addr(), err)
+		}
+	}
+}
+
+func (s *Server) admitConnection(socket net.Conn) {
+	s.mutex.Lock()
+	connectionCount := len(s.connections)
+	if !s.isShutDown && connectionCount < s.options.MaxConnections {
+		defer s.mutex.Unlock()
+		s.lastConnectionID++
+		client := newConnection(s, socket, s.lastConnectionID)
+		s.connections[client] = struct{}{}
+		s.connectionGroup.Go(client.serve)
+		return
+	}
+	s.mutex.Unlock()
+	if connectionCount >= s.options.MaxConnections {
+		// Clients recognize the first part of this text. The connection is closed whether or not it is sent.
+		_ = socket.SetDeadline(time.Now().Add(lingerTimeout))
+		_, _ = fmt.Fprintf(socket, "-ERR max number of clients reached: the limit is %d\r\n", s.options.MaxConnections)
+	}
+	_ = socket.Close()
+}
+
+func (s *Server) removeConnection(client *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, client)
+	s.closedLocalReadCount += client.pipeline.localReadCount.Load()
+}
+
+// Shutdown stops accepting clients and reading commands, answers the commands already read, and closes each
+// connection after its last reply. The Backend must keep running meanwhile. If ctx ends first, Shutdown returns
+// its error and the remaining connections finish in the background: clients resend the writes of a connection
+// that is closed early.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.isShutDown = true
+	var err error
+	for _, listener := range s.listeners {
+		err = errors.Join(err, listener.Close())
+	}
+	s.listeners = nil
+	for client := range s.connections {
+		client.pipeline.stopInput()
+	}
+	s.mutex.Unlock()
+
+	finished := make(chan struct{})
+	go func() {
+		s.connectionGroup.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return err
+	case <-ctx.Done():
+		return errors.Join(err, ctx.Err())
+	}
+}
+
+// GetLocalReadCount returns the number of read commands answered inside this site, whether by Backend.ReadLocal
+// or by Backend.Submit. Its cost is proportional to the number of connections.
+func (s *Server) GetLocalReadCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := s.closedLocalReadCount
+	for client := range s.connections {
+		count += client.pipeline.localReadCount.Load()
+	}
+	return count
+}
+
+// GetConnectionCount returns the number of open client connections.
+func (s *Server) GetConnectionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+// memoryBudget counts the bytes that connections hold beyond their pooled buffers.
+type memoryBudget struct {
+	limit int
+	used  atomic.Int64
+}
+
+func (b *memoryBudget) addUsage(size int) { b.used.Add(int64(size)) }
+
+// checkRoom returns an error if size more bytes would exceed the limit.
+func (b *memoryBudget) checkRoom(size int) error {
+	if total := int(b.used.Load()) + size; total > b.limit {
+		return command.NewLimitError("total client memory", total, b.limit)
+	}
+	return nil
+}

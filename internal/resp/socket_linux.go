@@ -1,0 +1,42 @@
+package resp
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// These calls never block, so they bypass the scheduler's system call accounting, which wakes its monitor
+// thread and hands processors to other threads. journal/redis-server.md has the measurements.
+
+// enableDrainReports makes every receive report the remaining input. Without it isDrained is always false.
+func enableDrainReports(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
+}
+
+// receiveBytes reads without blocking. isDrained reports that neither data nor a FIN remains.
+func receiveBytes(descriptor int, buffer []byte) (size int, isDrained bool, err error) {
+	var control struct {
+		header        unix.Cmsghdr
+		remainingSize int32
+	}
+	vector := unix.Iovec{Base: &buffer[0]}
+	vector.SetLen(len(buffer))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), 0)
+	if errno != 0 {
+		return 0, false, errno
+	}
+	return int(result), control.header.Type == unix.TCP_CM_INQ && control.remainingSize == 0, nil
+}
+
+// sendBytes writes a prefix of data without blocking.
+func sendBytes(descriptor int, data []byte) (int, error) {
+	result, _, errno := unix.RawSyscall6(unix.SYS_SENDTO,
+		uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(result), nil
+}

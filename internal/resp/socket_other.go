@@ -1,0 +1,15 @@
+//go:build unix && !linux
+
+package resp
+
+import "syscall"
+
+// enableDrainReports does nothing: only Linux reports the remaining input with each receive.
+func enableDrainReports(int) {}
+
+func receiveBytes(descriptor int, buffer []byte) (size int, isDrained bool, err error) {
+	size, err = syscall.Read(descriptor, buffer)
+	return size, false, err
+}
+
+func sendBytes(descriptor int, data []byte) (int, error) { return syscall.Write(descriptor, data) }

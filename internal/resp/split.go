@@ -1,0 +1,79 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+)
+
+// submitPerSlot executes MGET, EXISTS, DEL or UNLINK as one request per slot.
+func (c *connection) submitPerSlot(spec *command.Spec, arguments [][]byte) error {
+	var partArguments [][][]byte
+	partsBySlot := make(map[topology.Slot]int)
+	partsByKey := make([]int, len(arguments)-1)
+	for keyIndex, key := range arguments[1:] {
+		slot := topology.HashSlot(key)
+		partIndex, isKnown := partsBySlot[slot]
+		if !isKnown {
+			partIndex = len(partArguments)
+			partsBySlot[slot] = partIndex
+			partArguments = append(partArguments, [][]byte{arguments[0]})
+		}
+		partArguments[partIndex] = append(partArguments[partIndex], key)
+		partsByKey[keyIndex] = partIndex
+	}
+	requests := make([]*command.Request, len(partArguments))
+	for partIndex := range requests {
+		var err error
+		if requests[partIndex], err = command.Parse(c.protocol, partArguments[partIndex]); err != nil {
+			return err
+		}
+	}
+	c.submitRequests(func(parts [][]byte) []byte {
+		switch failedIndex := slices.IndexFunc(parts, isErrorReply); {
+		case failedIndex >= 0 && spec.Flags&command.FlagWrite != 0 && slices.ContainsFunc(parts, mayHaveTakenEffect):
+			cause := bytes.TrimSpace(parts[failedIndex][1:])
+			return command.EncodeUncertain(fmt.Sprintf("the command may have taken effect on some of its slots (%s)", cause))
+		case failedIndex >= 0:
+			return parts[failedIndex]
+		case parts[0][0] == '*':
+			return mergeArrays(parts, partsByKey)
+		default:
+			return mergeCounts(parts)
+		}
+	}, requests...)
+	return nil
+}
+
+func mayHaveTakenEffect(reply []byte) bool {
+	return !isErrorReply(reply) || bytes.HasPrefix(reply, []byte("-UNCERTAIN"))
+}
+
+func mergeCounts(parts [][]byte) []byte {
+	total := 0
+	for _, part := range parts {
+		total += parseIntegerReply(part)
+	}
+	return command.AppendInteger(nil, int64(total))
+}
+
+func mergeArrays(parts [][]byte, partsByKey []int) []byte {
+	size := 0
+	elements := make([][][]byte, len(parts))
+	for partIndex, part := range parts {
+		size += len(part)
+		elements[partIndex] = splitArrayReply(part)
+	}
+	if size > command.MaxReplySize {
+		return command.AppendError(nil, command.NewLimitError("reply size", size, command.MaxReplySize))
+	}
+	reply := command.AppendArrayHeader(make([]byte, 0, size), len(partsByKey))
+	for _, partIndex := range partsByKey {
+		reply = append(reply, elements[partIndex][0]...)
+		elements[partIndex] = elements[partIndex][1:]
+	}
+	return reply
+}
