@@ -129,7 +129,10 @@ func (f *File) ApplySettings(assignments []string) error {
 	return nil
 }
 
-// AddSite appends a site with one node for each element of hosts, named SITE-0, SITE-1 and so on.
+// FormatNodeName returns the default name of a node, such as london-0.
+func FormatNodeName(site string, index int) string { return fmt.Sprintf("%s-%d", site, index) }
+
+// AddSite appends a site with one node for each element of hosts.
 func (f *File) AddSite(site topology.Site, hosts []string, ports Ports) {
 	f.Sites = append(f.Sites, SiteEntry(site))
 	for index, host := range hosts {
@@ -143,7 +146,7 @@ func (f *File) AddSite(site topology.Site, hosts []string, ports Ports) {
 		formatAddress := func(port int) string { return net.JoinHostPort(host, strconv.Itoa(port+portOffset)) }
 		f.Nodes = append(f.Nodes, NodeEntry{
 			ID:            lastID + 1,
-			Name:          fmt.Sprintf("%s-%d", site.Name, index),
+			Name:          FormatNodeName(site.Name, index),
 			Site:          site.Name,
 			PeerAddress:   formatAddress(ports.Peer),
 			ClientAddress: formatAddress(ports.Client),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // GetDefaultRuntimeDirectory returns a path that is unique to dataDirectory and that a reboot empties,
@@ -15,7 +16,9 @@ func GetDefaultRuntimeDirectory(dataDirectory string) (string, error) {
 		return "", fmt.Errorf("resolve data directory %q: %w", dataDirectory, err)
 	}
 	parent := fmt.Sprintf("/dev/shm/leasekv-%d", os.Geteuid())
-	if os.Geteuid() == 0 {
+	if runtime.GOOS == "darwin" {
+		parent = fmt.Sprintf("/private/tmp/leasekv-%d", os.Geteuid())
+	} else if os.Geteuid() == 0 {
 		parent = "/run/leasekv"
 	} else if userDirectory := os.Getenv("XDG_RUNTIME_DIR"); userDirectory != "" {
 		parent = filepath.Join(userDirectory, "leasekv")

@@ -56,7 +56,10 @@ func (m *Manifest) PauseNode(ctx context.Context, name string) error {
 		if err := current.setPaused(node, true, syscall.SIGSTOP); err != nil {
 			return err
 		}
-		return waitForSuspension(ctx, node)
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		// SIGSTOP takes effect asynchronously.
+		return admin.WaitUntil(ctx, func() error { return checkSuspended(node.PID) })
 	})
 	return err
 }

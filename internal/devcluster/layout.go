@@ -64,12 +64,12 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	} else if maximum := 65536 - 2*config.PortSpacing - nodeCount; options.BasePort < 0 || options.BasePort > maximum {
 		return nil, fmt.Errorf("base port is %d, expected 0 to %d for %d nodes", options.BasePort, maximum, nodeCount)
 	}
-	var system syscall.Sysinfo_t
-	if err := syscall.Sysinfo(&system); err != nil {
+	memorySize, err := getMemorySize()
+	if err != nil {
 		return nil, fmt.Errorf("get the memory size: %w", err)
 	}
 	// The nodes share half of the memory; the rest is for the page cache and the clients.
-	memoryLimit := uint64(system.Totalram) * uint64(system.Unit) / 2 / uint64(nodeCount) //nolint:unconvert // 32-bit platforms.
+	memoryLimit := memorySize / 2 / uint64(nodeCount)
 
 	file := config.NewFile()
 	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)
@@ -81,11 +81,15 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	return file, writeJSON(m.GetTopologyPath(), topology)
 }
 
-// checkReuse returns an error if an option contradicts the existing cluster.
-func (m *Manifest) checkReuse(options Options, stored *config.Config) error {
+// reuseLayout returns the configuration of the existing cluster, or an error if an option contradicts it.
+func (m *Manifest) reuseLayout(options Options) (*config.File, error) {
+	file, err := config.ReadFile(m.GetConfigPath())
+	if err != nil {
+		return nil, err
+	}
 	_, basePort, err := net.SplitHostPort(m.Nodes[0].ClientAddress)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var errs []error
 	compare := func(name string, isSet bool, given, existing string) {
@@ -93,9 +97,8 @@ func (m *Manifest) checkReuse(options Options, stored *config.Config) error {
 			errs = append(errs, fmt.Errorf("%s is %s, but the cluster in %s was created with %s", name, given, m.Directory, existing))
 		}
 	}
-	cluster := stored.Cluster
-	compare("nodes per site", options.NodesPerSite != 0, strconv.Itoa(options.NodesPerSite), strconv.Itoa(len(cluster.Nodes)/len(cluster.Sites)))
-	compare("range count", options.RangeCount != 0, strconv.Itoa(options.RangeCount), strconv.Itoa(cluster.RangeCount))
+	compare("nodes per site", options.NodesPerSite != 0, strconv.Itoa(options.NodesPerSite), strconv.Itoa(len(file.Nodes)/max(1, len(file.Sites))))
+	compare("range count", options.RangeCount != 0, strconv.Itoa(options.RangeCount), strconv.Itoa(file.RangeCount))
 	compare("base port", options.BasePort != 0, strconv.Itoa(options.BasePort), basePort)
 	compare("non-voter directory", options.NonVoterDirectory != "", options.NonVoterDirectory,
 		filepath.Dir(cmp.Or(m.NonVoterDirectory, m.getPath("data", "none"))))
@@ -105,21 +108,20 @@ func (m *Manifest) checkReuse(options Options, stored *config.Config) error {
 		errs = append(errs, givenErr, existingErr)
 		compare("topology", givenErr == nil && !reflect.DeepEqual(given, existing), options.Topology, "another topology")
 	}
-	return errors.Join(errs...)
+	return file, errors.Join(errs...)
 }
 
 // prepareDirectory writes everything that the nodes need, for a new or an existing cluster, except the manifest.
 func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
-	var file *config.File
-	var stored *config.Config
-	var err error
+	prepareLayout := m.reuseLayout
 	if len(m.Nodes) == 0 {
-		file, err = m.createLayout(options)
-	} else if stored, err = config.Load(m.GetConfigPath()); err == nil {
-		if err = m.checkReuse(options, stored); err == nil {
-			file, err = config.ReadFile(m.GetConfigPath())
-		}
+		prepareLayout = m.createLayout
 	}
+	file, err := prepareLayout(options)
+	if err != nil {
+		return nil, err
+	}
+	original, err := file.Build()
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +132,7 @@ func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	if stored != nil && !bytes.Equal(stored.Cluster.Encode(), configuration.Cluster.Encode()) {
+	if len(m.Nodes) > 0 && !bytes.Equal(original.Cluster.Encode(), configuration.Cluster.Encode()) {
 		return nil, fmt.Errorf("settings %q change the placement of the existing cluster in %s", options.Settings, m.Directory)
 	}
 	for _, node := range configuration.Cluster.Nodes {

@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"leasekv/internal/admin"
 )
 
@@ -149,22 +147,4 @@ func readLogTail(path string) string {
 	}
 	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
 	return strings.Join(lines[max(0, len(lines)-logTailLines):], "\n")
-}
-
-// waitForSuspension waits until every thread of the node has stopped: SIGSTOP takes effect asynchronously.
-func waitForSuspension(ctx context.Context, node *Node) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return admin.WaitUntil(ctx, func() error {
-		threads, err := procfs.AllThreads(node.PID)
-		if err != nil {
-			return err
-		}
-		for _, thread := range threads {
-			if stat, err := thread.Stat(); err == nil && stat.State != "T" {
-				return fmt.Errorf("thread %d of node %s has state %q, expected \"T\"", thread.PID, node.Name, stat.State)
-			}
-		}
-		return nil
-	})
 }

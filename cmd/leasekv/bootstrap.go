@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/config"
+)
+
+type bootstrapCommand struct {
+	ConfigPath string        `name:"config" default:"cluster.toml" help:"The configuration that the nodes were started with."`
+	Timeout    time.Duration `default:"1m" help:"How long to wait for every voter to answer."`
+}
+
+func (c *bootstrapCommand) Run(ctx context.Context, output io.Writer) error {
+	configuration, err := config.Load(c.ConfigPath)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("--timeout of %v exceeded", c.Timeout))
+	defer cancel()
+	clusterID, err := admin.BootstrapCluster(ctx, configuration)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, "created cluster %016x with %d ranges\n", clusterID, configuration.Cluster.RangeCount)
+	return err
+}

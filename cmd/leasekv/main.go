@@ -1,0 +1,63 @@
+// Command leasekv is the server and the tools of leasekv.
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commandLine lists the commands. Each has a Run method that may take a context.Context, which SIGINT and
+// SIGTERM cancel, and an io.Writer for its output.
+type commandLine struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Dev       devCommand       `cmd:"" help:"Run a cluster on this machine, with emulated delay between its sites."`
+	Fault     faultCommand     `cmd:"" help:"Inject a fault into a dev cluster."`
+	Init      initCommand      `cmd:"" help:"Write the configuration of a new cluster."`
+	Bootstrap bootstrapCommand `cmd:"" help:"Create the cluster, once, after its nodes have been started."`
+	Status    statusCommand    `cmd:"" help:"Show the state of every site."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	arguments := os.Args[1:]
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parser := newParser(ctx, os.Stdout)
+	parser.FatalIfErrorf(runCommand(parser, arguments))
+}
+
+func newParser(ctx context.Context, output io.Writer) *kong.Kong {
+	return kong.Must(new(commandLine),
+		kong.Name("leasekv"),
+		kong.Description("A key-value store with linearizable local reads at every site."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Vars{"version": "leasekv " + getVersion()},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.BindTo(output, (*io.Writer)(nil)))
+}
+
+func runCommand(parser *kong.Kong, arguments []string) error {
+	command, err := parser.Parse(escapeNegativeNumber(arguments))
+	if err != nil {
+		return err
+	}
+	return command.Run()
+}
+
+// getVersion returns the module version that the Go toolchain derived from the commit.
+func getVersion() string {
+	if build, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
+		return build.Main.Version
+	}
+	return "(devel)"
+}

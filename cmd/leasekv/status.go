@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/config"
+	"leasekv/internal/devcluster"
+)
+
+type statusCommand struct {
+	ConfigPath    string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
+	DataDirectory string        `name:"data-dir" placeholder:"DIR" help:"Directory of a dev cluster, instead of --config."`
+	ShowsNodes    bool          `name:"nodes" help:"Also print one row per node."`
+	IsJSON        bool          `name:"json" help:"Print everything as JSON."`
+	Timeout       time.Duration `default:"2s" help:"How long to wait for each node."`
+}
+
+// Run fails only if no node answers: a partly failed cluster is a result, not an error.
+func (c *statusCommand) Run(ctx context.Context, output io.Writer) error {
+	path := c.ConfigPath
+	if c.DataDirectory != "" {
+		manifest, err := devcluster.LoadManifest(c.DataDirectory)
+		if err != nil {
+			return err
+		}
+		path = manifest.GetConfigPath()
+	}
+	configuration, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	report := admin.CollectReport(ctx, configuration.Cluster, c.Timeout)
+	if c.IsJSON {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(report)
+	} else {
+		_, err = io.WriteString(output, formatReport(report, c.ShowsNodes))
+	}
+	if report.ReachableNodeCount == 0 {
+		return errors.Join(err, fmt.Errorf("none of the %d nodes of %s answered", len(report.Nodes), path))
+	}
+	return err
+}
+
+func formatReport(report admin.Report, showsNodes bool) string {
+	var text strings.Builder
+	rows := [][]any{{"SITE", "REGION", "ROLE", "READY", "LEASED", "LEADS", "GRANT", "FEED LAG"}}
+	for _, site := range report.Sites {
+		rows = append(rows, []any{
+			site.Name, site.Region, formatRole(site.IsVoter), formatRatio(site.ReadyNodeCount, site.NodeCount),
+			formatRatio(site.LeasedRangeCount, site.RangeCount), site.LeaderRangeCount,
+			formatMilliseconds(site.GrantDurationMs), formatMilliseconds(site.FeedLagMs),
+		})
+	}
+	text.WriteString(formatTable(rows) + "\n")
+	if showsNodes {
+		text.WriteString(formatNodes(report.Nodes) + "\n")
+	}
+	fmt.Fprintf(&text, "%d of %d nodes are ready.\n", report.ReadyNodeCount, len(report.Nodes))
+	for _, node := range report.Nodes {
+		if node.Problem != "" {
+			fmt.Fprintf(&text, "%s: %s\n", node.Name, node.Problem)
+		}
+	}
+	for _, delay := range report.WriteDelays {
+		fmt.Fprintf(&text, "Site %s delays writes: %s has waited %s for %s.\n",
+			delay.Site, delay.Voter, formatMilliseconds(delay.BlockingMs), delay.Node)
+	}
+	if len(report.WriteDelays) == 0 && report.ReachableNodeCount > 0 {
+		text.WriteString("No site delays writes beyond its round trip.\n")
+	}
+	return text.String()
+}
+
+func formatNodes(nodes []admin.NodeReport) string {
+	rows := [][]any{{"NODE", "LEASED", "LEADS", "CLOCK BOUND", "LOCAL READS", "WRITES", "CPU", "MEMORY", "VERSION"}}
+	for _, node := range nodes {
+		state := node.Status
+		if state == nil {
+			rows = append(rows, []any{node.Name, "-", "-", "-", "-", "-", "-", "-", "-"})
+			continue
+		}
+		clockBound := "none"
+		if state.ClockBoundMs >= 0 {
+			clockBound = fmt.Sprintf("%.3g ms", state.ClockBoundMs)
+		}
+		rows = append(rows, []any{
+			node.Name, formatRatio(state.LeasedRangeCount, state.RangeCount), state.LeaderRangeCount, clockBound,
+			state.LocalReadCount, state.WriteCount, fmt.Sprintf("%.1f s", state.CPUSeconds),
+			fmt.Sprintf("%d MiB", state.ResidentBytes>>20), state.Version,
+		})
+	}
+	return formatTable(rows)
+}
+
+func formatRatio(count, total int) string { return fmt.Sprintf("%d/%d", count, total) }
+
+func formatMilliseconds(milliseconds float64) string { return fmt.Sprintf("%.0f ms", milliseconds) }
