@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"testing"
+
+	"leasekv/internal/wan"
+)
+
+func TestClusterIDIsAdoptedAfterCutHeals(t *testing.T) {
+	for _, test := range []struct{ senderID, receiverID uint64 }{{0, testClusterID}, {testClusterID, 0}} {
+		emulator := newTestEmulator(t, "b", 0)
+		requireNoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "b", To: "a"}}}))
+		sender := newTestNode(t, Options{NodeID: 1}, test.senderID)
+		receiver := newTestNode(t, Options{NodeID: 2, Emulator: emulator}, test.receiverID)
+		linkNodes(sender, receiver)
+		receiver.Start(receiver.recordMessage)
+		sender.Send(2, RaftChannel, buildPayload(1, 1))
+		sender.waitForFailedHandshakes(t)
+		if sender.clusterID.Load() != test.senderID || receiver.clusterID.Load() != test.receiverID {
+			t.Fatalf("a cluster ID was adopted across a cut: %+v", test)
+		}
+		requireNoError(t, emulator.SetFaults(wan.Faults{}))
+		receiver.requireSequences(t, 1)
+		if sender.clusterID.Load() != testClusterID || receiver.clusterID.Load() != testClusterID {
+			t.Fatalf("a message arrived before the adoption: %+v", test)
+		}
+	}
+}
+
+func TestIncompatiblePeersAreRefused(t *testing.T) {
+	for name, test := range map[string]struct {
+		options        Options
+		senderID       uint64
+		receiverID     uint64
+		rangeCount     int
+		removesSender  bool
+		expectedReason string
+	}{
+		"no cluster IDs": {options: Options{NodeID: 2}, rangeCount: 16},
+		"cluster ID":     {Options{NodeID: 2}, 7, 8, 16, false, "cluster ID is 0000000000000007"},
+		"range count":    {Options{NodeID: 2}, 7, 0, 32, false, "range count is 16, expected 32"},
+		"node ID":        {Options{NodeID: 3}, 7, 0, 16, false, "this is node 3"},
+		"membership":     {Options{NodeID: 2}, 0, 7, 16, true, "node 1 is not in"},
+		"settings":       {Options{NodeID: 2, SharedSettings: "lease_period=1s"}, 0, 7, 16, false, "lease_period=1s"},
+		"failed adoption": {
+			Options{NodeID: 2, AdoptClusterID: func(uint64) error { return errors.New("disk is full") }},
+			7, 0, 16, false, "disk is full",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender, receiver := newTestNode(t, Options{NodeID: 1}, test.senderID), newTestNode(t, test.options, test.receiverID)
+			linkNodes(sender, receiver)
+			cluster := newTestCluster(sender.GetAddress(), receiver.GetAddress())
+			cluster.RangeCount = test.rangeCount
+			if test.removesSender {
+				cluster.Nodes = cluster.Nodes[1:]
+			}
+			receiver.SetCluster(cluster)
+			receiver.Start(receiver.recordMessage)
+			sender.Send(2, RaftChannel, buildPayload(1, 1))
+			sender.waitForFailedHandshakes(t)
+			if len(receiver.getSequences()) != 0 || sender.clusterID.Load() != test.senderID || receiver.clusterID.Load() != test.receiverID {
+				t.Error("a message was delivered or a cluster ID was adopted")
+			}
+			if lineCount := receiver.countLogLines(test.expectedReason); test.expectedReason != "" && lineCount != 1 {
+				t.Errorf("log has %d lines with %q, expected 1", lineCount, test.expectedReason)
+			}
+		})
+	}
+}
+
+func FuzzReadHandshake(f *testing.F) {
+	var seed bytes.Buffer
+	requireNoError(f, writeHandshake(&seed, handshake{handshakeHeader{Sender: 1, Channel: FeedChannel}, "lease_period=2s"}))
+	f.Add(seed.Bytes())
+	f.Add([]byte("LKVP\x02\x00"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		decoded, err := readHandshake(bytes.NewReader(input))
+		if err != nil {
+			return
+		}
+		var encoded bytes.Buffer
+		requireNoError(t, writeHandshake(&encoded, decoded))
+		if !bytes.HasPrefix(input, encoded.Bytes()) || decoded.Channel >= ChannelCount {
+			t.Fatalf("input %x decodes as %+v", input, decoded)
+		}
+	})
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(append(encodeFrame(nil), encodeFrame([]byte("payload"))...))
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reader := bufio.NewReaderSize(bytes.NewReader(input), 16)
+		for payload, err := readFrame(reader); err == nil; payload, err = readFrame(reader) {
+			remainder, isPrefix := bytes.CutPrefix(input, encodeFrame(payload))
+			if !isPrefix {
+				t.Fatalf("input %x decodes as %x", input, payload)
+			}
+			input = remainder
+		}
+	})
+}

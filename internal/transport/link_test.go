@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"leasekv/internal/topology"
+	"leasekv/internal/wan"
+)
+
+func TestFullQueueDropsNewMessages(t *testing.T) {
+	sender, receiver := newTestPair(t, nil)
+	for sequence := uint64(1); sequence <= 6; sequence++ {
+		sender.Send(2, LeaseChannel, buildPayload(sequence, 1<<17))
+	}
+	if queuedBytes := sender.GetQueuedBytes(2, LeaseChannel); queuedBytes != leaseQueueLimit {
+		t.Fatalf("%d bytes are queued, expected %d", queuedBytes, leaseQueueLimit)
+	}
+	receiver.Start(receiver.recordMessage)
+	receiver.requireSequences(t, 1, 2, 3, 4)
+	sender.Send(2, LeaseChannel, buildPayload(7, 1))
+	receiver.requireSequences(t, 1, 2, 3, 4, 7)
+}
+
+func TestMessagesExpireWithoutConnection(t *testing.T) {
+	sender, _ := newTestPair(t, nil)
+	sender.timeouts.message, sender.timeouts.handshake = time.Millisecond, 10*time.Millisecond
+	sender.Send(2, RaftChannel, buildPayload(1, 1))
+	waitUntil(t, "the message expires", func() bool {
+		return sender.GetQueuedBytes(2, RaftChannel) == 0 && sender.GetStatistics().DroppedMessageCount == 1
+	})
+}
+
+func TestBlockedChannelDoesNotDelayAnother(t *testing.T) {
+	sender, receiver := newTestPair(t, nil)
+	receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
+		if channel == SnapshotChannel {
+			<-t.Context().Done()
+			return
+		}
+		receiver.recordMessage(peer, channel, payload)
+	})
+	for range 16 {
+		sender.Send(2, SnapshotChannel, buildPayload(9, 1<<17))
+	}
+	sender.Send(2, LeaseChannel, buildPayload(1, 1))
+	receiver.requireSequences(t, 1)
+}
+
+func TestCutDropsOnlyMessagesSentDuringIt(t *testing.T) {
+	emulator := newTestEmulator(t, "a", 60)
+	sender, receiver := newTestPair(t, emulator)
+	receiver.Start(receiver.recordMessage)
+	start := time.Now()
+	sender.Send(2, LeaseChannel, buildPayload(1, 1))
+	requireNoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "a", To: "b"}}}))
+	sender.Send(2, LeaseChannel, buildPayload(2, 1))
+	receiver.requireSequences(t, 1)
+	if delay := time.Since(start); delay < 30*time.Millisecond {
+		t.Fatalf("delay is %v, expected at least 30ms", delay)
+	}
+	requireNoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "b", To: "a"}}}))
+	sender.Send(2, LeaseChannel, buildPayload(3, 1))
+	receiver.requireSequences(t, 1, 3)
+}
+
+func TestDelayedBytesCountOnlyBeyondWindow(t *testing.T) {
+	sender, _ := newTestPair(t, newTestEmulator(t, "a", 3600_000))
+	for _, expected := range []int{0, 0, emulatedWindow / 2} {
+		sender.Send(2, FeedChannel, make([]byte, emulatedWindow/2))
+		if actual := sender.GetQueuedBytes(2, FeedChannel); actual != expected {
+			t.Fatalf("%d bytes are queued, expected %d", actual, expected)
+		}
+	}
+}
+
+func BenchmarkSend(b *testing.B) {
+	sender, receiver := newTestPair(b, nil)
+	receiver.Start(func(topology.NodeID, Channel, []byte) {})
+	payload := make([]byte, 100)
+	sender.Send(2, FeedChannel, payload)
+	waitUntil(b, "the sender connects", func() bool { return sender.GetQueuedBytes(2, FeedChannel) == 0 })
+	for b.Loop() {
+		sender.Send(2, FeedChannel, payload)
+	}
+}

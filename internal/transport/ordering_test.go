@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"leasekv/internal/topology"
+	"leasekv/internal/wan"
+)
+
+func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
+	for _, emulator := range []*wan.Emulator{nil, newTestEmulator(t, "a", 10)} {
+		sender, receiver := newTestPair(t, emulator)
+		receiver.Start(receiver.recordMessage)
+		random := rand.New(rand.NewPCG(1, 2))
+		var expected []uint64
+		for sequence := uint64(1); sequence <= 2000; sequence++ {
+			if emulator != nil {
+				faults := wan.Faults{LossPercent: 5}
+				faults.SetSlow("b", float64(random.IntN(20)))
+				requireNoError(t, emulator.SetFaults(faults))
+			}
+			sender.Send(2, FeedChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(16))))
+			expected = append(expected, sequence)
+			if sequence == 1 {
+				receiver.requireSequences(t, 1)
+			}
+		}
+		sender.Send(2, FeedChannel, buildPayload(2001, MaxMessageSize/8))
+		receiver.requireSequences(t, append(expected, 2001)...)
+		waitUntil(t, "both nodes count the same bytes", func() bool {
+			sent, received := sender.GetStatistics(), receiver.GetStatistics()
+			return sent.WANSentBytes > MaxMessageSize && sent.WANSentBytes == received.WANReceivedBytes &&
+				sent.WANReceivedBytes == received.WANSentBytes && sent.SiteSentBytes == 0 &&
+				sent.PeerConnections == 1 && sender.GetQueuedBytes(2, FeedChannel) == 0
+		})
+	}
+}
+
+func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
+	sender, receiver := newTestPair(t, nil)
+	recorder := receiver
+	receiver.Start(recorder.recordMessage)
+	random := rand.New(rand.NewPCG(3, 4))
+	var sequence uint64
+	sendBurst := func() {
+		for range 20 {
+			sequence++
+			sender.Send(2, RaftChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(17))))
+		}
+	}
+	for round := range 16 {
+		firstSequence := sequence + 1
+		waitUntil(t, "delivery resumes", func() bool {
+			sendBurst()
+			sequences := recorder.getSequences()
+			return len(sequences) > 0 && sequences[len(sequences)-1] >= firstSequence
+		})
+		sendBurst()
+		switch round % 4 {
+		case 0, 1:
+			slot := &receiver.membership.Load().peers[1].inbound[RaftChannel]
+			slot.mutex.Lock()
+			slot.socket.resetConnection()
+			slot.mutex.Unlock()
+		case 2:
+			requireNoError(t, sender.Close())
+			sender = newTestNode(t, Options{NodeID: 1}, testClusterID)
+			sender.SetCluster(newTestCluster(sender.GetAddress(), receiver.GetAddress()))
+		case 3:
+			previous := receiver
+			receiver = newTestNode(t, Options{NodeID: 2}, testClusterID)
+			linkNodes(sender, receiver)
+			requireNoError(t, previous.Close())
+			receiver.Start(recorder.recordMessage)
+		}
+		sendBurst()
+	}
+	var previous uint64
+	for _, current := range recorder.getSequences() {
+		if current <= previous {
+			t.Fatalf("message %d arrived after message %d", current, previous)
+		}
+		previous = current
+	}
+}
+
+func TestReplyWaitsForPreviousReader(t *testing.T) {
+	_, receiver := newTestPair(t, nil)
+	entered, released := make(chan struct{}, 3), make(chan struct{})
+	receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
+		entered <- struct{}{}
+		select {
+		case <-released:
+		case <-t.Context().Done():
+		}
+		receiver.recordMessage(peer, channel, payload)
+	})
+	first := dialAsFirstNode(t, receiver, 1, 9)
+	requireAccepted(t, first)
+	writeSequences(t, first, 1, 2)
+	<-entered
+
+	restarted := dialAsFirstNode(t, receiver, 2, 1)
+	if _, err := readHandshake(first); !errors.Is(err, io.EOF) {
+		t.Fatalf("previous connection returned %v, expected EOF", err)
+	}
+	requireNoError(t, restarted.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	if _, err := readHandshake(restarted); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("handshake returned %v while the previous reader was running, expected a timeout", err)
+	}
+	close(released)
+	requireNoError(t, restarted.SetReadDeadline(time.Now().Add(testTimeout)))
+	requireAccepted(t, restarted)
+	writeSequences(t, restarted, 3)
+	receiver.requireSequences(t, 1, 2, 3)
+}
+
+func TestAbandonedHandshakeDoesNotReplaceNewerConnection(t *testing.T) {
+	_, receiver := newTestPair(t, nil)
+	receiver.Start(receiver.recordMessage)
+	newer := dialAsFirstNode(t, receiver, 1, 2)
+	requireAccepted(t, newer)
+	if _, err := readHandshake(dialAsFirstNode(t, receiver, 1, 1)); !errors.Is(err, io.EOF) {
+		t.Fatalf("abandoned handshake returned %v, expected EOF", err)
+	}
+	writeSequences(t, newer, 1)
+	receiver.requireSequences(t, 1)
+}
+
+func TestDiallerSendsNoFrameBeforeReply(t *testing.T) {
+	sender, receiver := newTestPair(t, nil)
+	sender.Send(2, LeaseChannel, buildPayload(1, 1))
+	connection, err := receiver.listener.Accept()
+	requireNoError(t, err)
+	_, err = readHandshake(connection)
+	requireNoError(t, err)
+	sender.Send(2, LeaseChannel, buildPayload(2, 1))
+	requireNoError(t, connection.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("read before the reply returned %v, expected a timeout", err)
+	}
+	requireNoError(t, connection.Close())
+	receiver.Start(receiver.recordMessage)
+	receiver.requireSequences(t, 1, 2)
+}
+
+func TestIdleConnectionClosesAndReopens(t *testing.T) {
+	sender, receiver := newTestPair(t, nil)
+	sender.timeouts.idle = 10 * time.Millisecond
+	receiver.Start(receiver.recordMessage)
+	sender.Send(2, LeaseChannel, buildPayload(1, 1))
+	receiver.requireSequences(t, 1)
+	waitUntil(t, "the connection closes", func() bool { return receiver.GetStatistics().PeerConnections == 0 })
+	sender.Send(2, LeaseChannel, buildPayload(2, 1))
+	receiver.requireSequences(t, 1, 2)
+}
