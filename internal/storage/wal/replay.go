@@ -36,7 +36,10 @@ func (l *Log) replaySegments() error {
 		contents = append(contents, content)
 	}
 	slices.Reverse(contents)
-	if err := l.replayContents(contents); err != nil {
+	// The first checkpoint counts entries of deleted segments, so no file size bounds their number.
+	// This limit keeps a malformed count from exhausting memory.
+	const maxEntryCount = 1 << 28
+	if err := l.replayContents(contents, maxEntryCount); err != nil {
 		return err
 	}
 	// A killed process may have left its last frame, or the name of its last segment, in the page cache only.
@@ -66,10 +69,7 @@ func (l *Log) listSegments() (numbers []uint64, err error) {
 	return numbers, err
 }
 
-func (l *Log) replayContents(contents []*segmentContent) error {
-	// The first checkpoint counts entries of deleted segments, so no file size bounds their number.
-	// This limit keeps a malformed count from exhausting memory.
-	const maxEntryCount = 1 << 28
+func (l *Log) replayContents(contents []*segmentContent, maxEntryCount uint64) error {
 	first := contents[0]
 	var entryCount uint64
 	for _, summary := range first.checkpoint.ranges {

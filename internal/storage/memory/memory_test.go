@@ -1,0 +1,68 @@
+package memory
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/storagetest"
+)
+
+// The harnesses continue on a clone at each restart and then change the original, which tests their independence.
+type storeHarness struct {
+	t *testing.T
+	*Store
+}
+
+func (h *storeHarness) GetStore() storage.Store { return h.Store }
+
+func (h *storeHarness) Restart() {
+	storagetest.RequireNoError(h.t, h.Close())
+	h.Store.Crash(0)
+}
+
+func (h *storeHarness) Crash(random *rand.Rand) {
+	original := h.Store
+	h.Store = original.Clone()
+	storagetest.RequireNoError(h.t, original.Apply([]storage.Update{{Writes: []storage.Write{{Record: storage.Record{Version: 1 << 40}}}}}))
+	storagetest.RequireNoError(h.t, original.Sync())
+	h.Store.Crash(random.IntN(h.GetUnsyncedCount() + 1))
+}
+
+func TestStoreConformance(t *testing.T) {
+	storagetest.RunStoreSuite(t, func(t *testing.T) storagetest.StoreHarness { return &storeHarness{t, NewStore()} })
+}
+
+func TestCrashKeepsExactUpdateCount(t *testing.T) {
+	store := NewStore()
+	storagetest.RequireNoError(t, store.Apply([]storage.Update{{TombstoneFloor: 1}, {TombstoneFloor: 2}, {TombstoneFloor: 3}}))
+	storagetest.RequireEqual(t, "unsynced count", store.GetUnsyncedCount(), 3)
+	store.Crash(2)
+	record, _, err := store.Get(0, nil, nil)
+	storagetest.RequireNoError(t, err)
+	storagetest.RequireEqual(t, "tombstone floor", record.Version, 2)
+	storagetest.RequireEqual(t, "unsynced count", store.GetUnsyncedCount(), 0)
+}
+
+type logHarness struct {
+	t   *testing.T
+	log *Log
+}
+
+func (h *logHarness) GetLog() storage.Log { return h.log }
+
+func (h *logHarness) Restart(isIntact bool) { h.log.Reopen(isIntact) }
+
+func (h *logHarness) CrashDuringAppend(random *rand.Rand, updates []storage.LogUpdate, isIntact bool) bool {
+	original, keptCount := h.log, random.IntN(len(updates)+1)
+	storagetest.RequireNoError(h.t, original.Append(updates[:keptCount]))
+	h.log = original.Clone()
+	storagetest.RequireNoError(h.t, original.Append(updates[keptCount:]))
+	original.Reopen(false)
+	h.log.Reopen(isIntact)
+	return false
+}
+
+func TestLogConformance(t *testing.T) {
+	storagetest.RunLogSuite(t, func(t *testing.T) storagetest.LogHarness { return &logHarness{t, NewLog()} })
+}

@@ -1,0 +1,187 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/storagetest"
+	"leasekv/internal/topology"
+)
+
+// newEntryUpdate returns an update that stores the entry index, and sets the base to baseIndex.
+func newEntryUpdate(rangeID topology.RangeID, baseIndex, index uint64) []storage.LogUpdate {
+	return []storage.LogUpdate{{
+		Range: rangeID, Base: &storage.LogBase{Position: storage.Position{Term: 1, Index: baseIndex}},
+		Entries: []storage.LogEntry{{Position: storage.Position{Term: 1, Index: index}, Data: bytes.Repeat([]byte{byte(index)}, 200)}},
+	}}
+}
+
+func appendEntries(t testing.TB, log *Log, firstIndex, lastIndex uint64) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		storagetest.RequireNoError(t, log.Append(newEntryUpdate(0, 0, index)))
+	}
+}
+
+func TestVerdictsOnDisk(t *testing.T) {
+	root := t.TempDir()
+	directory, runtimeDirectory, backup := filepath.Join(root, "wal"), filepath.Join(root, "run"), filepath.Join(root, "backup")
+	checkOpen := func(expectedVerdict Verdict, expectedMarkCount int, updates ...storage.LogUpdate) {
+		t.Helper()
+		log, err := Open(directory, runtimeDirectory, Options{})
+		storagetest.RequireNoError(t, err)
+		storagetest.RequireEqual(t, "verdict", log.GetVerdict().String(), expectedVerdict.String())
+		ranges, err := log.LoadRanges()
+		storagetest.RequireNoError(t, errors.Join(err, log.Append(updates), log.Close()))
+		markCount := 0
+		for _, state := range ranges {
+			if state.IsRecovering {
+				markCount++
+			}
+		}
+		storagetest.RequireEqual(t, "count of recovering ranges", markCount, expectedMarkCount)
+	}
+	newReset := func(rangeID topology.RangeID) storage.LogUpdate {
+		return storage.LogUpdate{Range: rangeID, Clear: true, Base: &storage.LogBase{}}
+	}
+	restoreBackup := func() {
+		storagetest.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))))
+	}
+	checkOpen(Empty, 0)
+	checkOpen(Empty, 0, newReset(0), newReset(1))
+	checkOpen(Intact, 0)
+	storagetest.RequireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	checkOpen(Intact, 0, newEntryUpdate(0, 0, 1)...)
+
+	restoreBackup() // The counter is ahead.
+	checkOpen(RolledBack, 2, newReset(0))
+	checkOpen(RolledBack, 1)
+	storagetest.RequireNoError(t, os.RemoveAll(runtimeDirectory))
+	checkOpen(RolledBack, 2, newReset(0), newReset(1)) // A reboot does not erase the evidence.
+	checkOpen(Intact, 0)
+
+	storagetest.RequireNoError(t, os.WriteFile(filepath.Join(runtimeDirectory, counterFileName), []byte("damaged"), 0o600))
+	checkOpen(CounterMissing, 2, newReset(0))
+	checkOpen(CounterMissing, 1, newReset(1))
+	checkOpen(Intact, 0)
+
+	storagetest.RequireNoError(t, os.RemoveAll(directory))
+	checkOpen(Empty, 0)
+	restoreBackup() // The counter is behind, but of another store.
+	checkOpen(RolledBack, 2)
+}
+
+func TestDamageIsNeverSilent(t *testing.T) {
+	original := newHarness(t)
+	appendEntries(t, original.log, 1, 12)
+	segments := original.log.segments
+	storagetest.RequireEqual(t, "segment count", len(segments), 2)
+	content, err := original.log.readSegment(2)
+	storagetest.RequireNoError(t, err)
+	lastFrameOffset := int64(content.frames[len(content.frames)-1].offset)
+	for _, stored := range segments {
+		path := original.log.getSegmentPath(stored.number)
+		for offset := range stored.byteCount {
+			damaged := &harness{t: t, fileSystem: original.fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}
+			file, err := damaged.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			storagetest.RequireNoError(t, err)
+			data := []byte{0}
+			_, readErr := file.ReadAt(data, offset)
+			_, writeErr := file.WriteAt([]byte{data[0] ^ 0x10}, offset)
+			storagetest.RequireNoError(t, errors.Join(readErr, writeErr, file.Close()))
+			err = damaged.openLog()
+			if stored.number == 2 && offset >= lastFrameOffset {
+				storagetest.RequireNoError(t, err)
+				storagetest.RequireEqual(t, "verdict", damaged.log.GetVerdict(), RolledBack)
+				storagetest.RequireEqual(t, "entry count", len(damaged.log.openedRanges[0].Entries), 11)
+			} else if !errors.Is(err, storage.ErrCorrupt) || !strings.Contains(err.Error(), path+" at offset") {
+				t.Fatalf("damage to %s at offset %d gave error %v", path, offset, err)
+			}
+		}
+	}
+	storagetest.RequireNoError(t, original.fileSystem.Remove(original.log.getSegmentPath(1)))
+	if err := original.openLog(); !errors.Is(err, storage.ErrCorrupt) {
+		t.Fatalf("a missing segment gave error %v", err)
+	}
+}
+
+func TestIdleRangesDoNotPinSpace(t *testing.T) {
+	h := newHarness(t)
+	const idleRangeCount = 10
+	for index := uint64(1); index <= 2000; index++ {
+		if index%100 == 0 && index/100 <= idleRangeCount {
+			storagetest.RequireNoError(t, h.log.Append(newEntryUpdate(topology.RangeID(index/100), index-1, index)))
+		}
+		storagetest.RequireNoError(t, h.log.Append(newEntryUpdate(0, index-1, index)))
+		if index > 1900 {
+			h.Restart(true)
+		}
+		names, err := h.fileSystem.List("/data/wal")
+		storagetest.RequireNoError(t, err)
+		if len(names) > 9 {
+			t.Fatalf("the log has %d files after entry %d, expected at most 9", len(names), index)
+		}
+	}
+	for rangeID := topology.RangeID(1); rangeID <= idleRangeCount; rangeID++ {
+		index := uint64(rangeID) * 100
+		storagetest.RequireEqual(t, "entries", h.log.openedRanges[rangeID].Entries, newEntryUpdate(rangeID, index-1, index)[0].Entries)
+	}
+}
+
+func TestAppendSyncsOnceBeforeWritingCounter(t *testing.T) {
+	h := newHarness(t)
+	var operations []errorfs.OpKind
+	h.beforeOperation = func(operation errorfs.Op) error {
+		operations = append(operations, operation.Kind)
+		return nil
+	}
+	appendEntries(t, h.log, 1, 1)
+	storagetest.RequireEqual(t, "operations", operations, []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData, errorfs.OpFileWriteAt})
+}
+
+func TestWriteErrorIsPermanent(t *testing.T) {
+	for operationIndex := range 3 {
+		h, operationCount := newHarness(t), 0
+		h.beforeOperation = func(errorfs.Op) error {
+			if operationCount++; operationCount == operationIndex+1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		for range 2 {
+			if err := h.log.Append(newEntryUpdate(0, 0, 1)); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("Append after a failure of operation %d returned %v", operationIndex, err)
+			}
+		}
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	header := encodeSegmentHeader(1)[:segmentHeaderBytes-4]
+	header[len(segmentMagic)]++
+	_, err := parseSegment("file", appendChecksum(header))
+	if err == nil || !strings.Contains(err.Error(), "version 2, but this program supports 1") {
+		t.Fatalf("error is %v, expected both format versions", err)
+	}
+}
+
+func BenchmarkAppend(b *testing.B) {
+	log, err := Open(b.TempDir(), b.TempDir(), Options{})
+	storagetest.RequireNoError(b, err)
+	data := make([]byte, 2048)
+	for index := uint64(1); b.Loop(); index++ {
+		updates := newEntryUpdate(0, index-1, index)
+		updates[0].Entries[0].Data = data
+		storagetest.RequireNoError(b, log.Append(updates))
+	}
+	storagetest.RequireNoError(b, log.Close())
+}
