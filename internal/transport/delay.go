@@ -6,13 +6,16 @@ import (
 	"time"
 )
 
+// releaseInterval is the spacing of timer expiries. Messages that are due in one interval share a wake-up.
+const releaseInterval = time.Millisecond
+
 // delayScheduler releases the delayed messages of all links with one timer.
 // It has one entry for each link with delayed messages. A link's mutex is acquired before the scheduler's.
 type delayScheduler struct {
 	origin  time.Time
 	mutex   sync.Mutex
 	entries delayHeap
-	timer   *time.Timer
+	timer   *delayTimer // Nil without an emulator.
 	// isReleasing means that releaseDueLinks will set the timer, so scheduleLink need not.
 	isReleasing bool
 }
@@ -36,10 +39,6 @@ func (h *delayHeap) Pop() any {
 	return entry
 }
 
-func newDelayScheduler() *delayScheduler {
-	return &delayScheduler{origin: time.Now(), timer: time.NewTimer(0)}
-}
-
 func (s *delayScheduler) getTime() time.Duration { return time.Since(s.origin) }
 
 // scheduleLink calls link.releaseDueMessages at dueTime. The link must not be scheduled already.
@@ -50,33 +49,31 @@ func (s *delayScheduler) scheduleLink(link *link, dueTime time.Duration) {
 	*entry = delayEntry{dueTime: dueTime, link: link}
 	heap.Push(&s.entries, entry)
 	if !s.isReleasing && s.entries[0] == entry {
-		s.timer.Reset(dueTime - s.getTime())
+		s.setTimer(dueTime)
 	}
 }
 
-func (s *delayScheduler) releaseDueLinks(done <-chan struct{}) {
-	for {
-		select {
-		case <-done:
-			return
-		case <-s.timer.C:
-			for link := s.popDueLink(); link != nil; link = s.popDueLink() {
-				link.releaseDueMessages()
-			}
-		}
+func (s *delayScheduler) setTimer(dueTime time.Duration) {
+	s.timer.setDelay((dueTime + releaseInterval - 1).Truncate(releaseInterval) - s.getTime())
+}
+
+func (s *delayScheduler) releaseDueLinks() {
+	now := s.getTime()
+	for link := s.popDueLink(now); link != nil; link = s.popDueLink(now) {
+		link.releaseDueMessages()
 	}
 }
 
 // popDueLink returns a link that is due, or sets the timer and returns nil.
-func (s *delayScheduler) popDueLink() *link {
+func (s *delayScheduler) popDueLink(now time.Duration) *link {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isReleasing = false
 	if len(s.entries) == 0 {
 		return nil
 	}
-	if remaining := s.entries[0].dueTime - s.getTime(); remaining > 0 {
-		s.timer.Reset(remaining)
+	if dueTime := s.entries[0].dueTime; dueTime > now {
+		s.setTimer(dueTime)
 		return nil
 	}
 	s.isReleasing = true

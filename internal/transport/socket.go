@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -39,7 +40,7 @@ func newSocket(connection *net.TCPConn, counters *byteCounters) (*socket, error)
 	s := &socket{connection: connection, raw: raw, counters: counters}
 	s.read.callback = func(descriptor uintptr) bool {
 		s.read.byteCount, s.read.err = readDescriptor(descriptor, s.read.buffer)
-		return s.read.err != syscall.EAGAIN
+		return !errors.Is(s.read.err, syscall.EAGAIN)
 	}
 	s.write.callback = func(descriptor uintptr) bool {
 		s.write.byteCount, s.write.err = writeDescriptor(descriptor, s.write.buffer)

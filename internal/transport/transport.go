@@ -96,12 +96,18 @@ func Listen(options Options) (*Transport, error) {
 		options:     options,
 		timeouts:    timeouts{handshake: 3 * time.Second, message: 2 * time.Second, idle: 5 * time.Minute},
 		listener:    listener.(*net.TCPListener),
-		scheduler:   newDelayScheduler(),
+		scheduler:   &delayScheduler{origin: time.Now()},
 		incarnation: rand.Uint64(),
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{peers: map[topology.NodeID]*peer{}})
-	t.startGoroutine(func() { t.scheduler.releaseDueLinks(t.context.Done()) })
+	if options.Emulator != nil {
+		if t.scheduler.timer, err = newDelayTimer(); err != nil {
+			return nil, errors.Join(err, t.Close())
+		}
+		context.AfterFunc(t.context, t.scheduler.timer.stopTimer)
+		t.startGoroutine(func() { t.scheduler.timer.runUntilStopped(t.scheduler.releaseDueLinks) })
+	}
 	return t, nil
 }
 
