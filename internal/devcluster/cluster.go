@@ -174,7 +174,7 @@ func (c *Cluster) Stop() error {
 func (c *Cluster) Remove() error { return errors.Join(c.Stop(), c.removeFiles()) }
 
 func (c *Cluster) releaseDirectory() error {
-	err := c.supervisorLock.Close()
+	err := releaseLock(c.supervisorLock)
 	if c.isTemporary {
 		return errors.Join(err, c.removeFiles())
 	}

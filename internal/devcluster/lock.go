@@ -31,13 +31,19 @@ func acquireLock(path string, operation int) (*os.File, error) {
 	return file, nil
 }
 
+// releaseLock unlocks explicitly, because a concurrent fork keeps a copy of the descriptor until its exec.
+func releaseLock(file *os.File) error {
+	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+}
+
 // isLocked reports whether a process holds an exclusive lock on path.
 func isLocked(path string) bool {
-	file, err := acquireLock(path, syscall.LOCK_SH|syscall.LOCK_NB)
-	if err == nil {
-		_ = file.Close() // Nothing was written.
+	file, err := os.Open(path)
+	if err != nil {
+		return false
 	}
-	return errors.Is(err, syscall.EWOULDBLOCK)
+	defer file.Close()
+	return errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 // WaitForSupervisorExit blocks until no process holds the supervisor lock at path.

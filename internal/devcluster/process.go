@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +19,10 @@ const (
 	// requestTimeout bounds an action on a live process: a signal taking effect, or an admin request.
 	requestTimeout = 10 * time.Second
 	// listenTimeout bounds the time from starting a process until its admin port answers.
-	listenTimeout = time.Minute
-	logTailBytes  = 4096
-	logTailLines  = 20
+	listenTimeout    = time.Minute
+	exitPollInterval = 100 * time.Millisecond
+	logTailBytes     = 4096
+	logTailLines     = 20
 )
 
 // IsRunning reports whether the node has a process, paused or not.
@@ -113,25 +115,18 @@ func (m *Manifest) runWhileAlive(ctx context.Context, nodes []Node, timeout time
 		}
 		return nil
 	}
-	result := make(chan error, 1)
-	go func() { result <- action(ctx) }()
-	ticker := time.NewTicker(100 * time.Millisecond)
-	defer ticker.Stop()
-	for {
-		select {
-		case err := <-result:
-			if err != nil {
-				return errors.Join(err, findExit())
-			}
-			return nil
-		case <-ticker.C:
-			if err := findExit(); err != nil {
-				cancel()
-				<-result
-				return err
-			}
+	go func() {
+		ticker := time.NewTicker(exitPollInterval)
+		defer ticker.Stop()
+		for ctx.Err() == nil && findExit() == nil {
+			<-ticker.C
 		}
+		cancel()
+	}()
+	if err := action(ctx); err != nil {
+		return cmp.Or(findExit(), err)
 	}
+	return nil
 }
 
 func readLogTail(path string) string {

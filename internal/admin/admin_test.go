@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"leasekv/internal/config"
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+	"leasekv/internal/wan"
+)
+
+type fakeNode struct {
+	server *httptest.Server
+	mutex  sync.Mutex
+	state  status.Node
+	digest string
+}
+
+func (n *fakeNode) GetStatus() status.Node {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.state
+}
+
+func (n *fakeNode) GetConfigDigest() string    { return n.digest }
+func (n *fakeNode) SetFaults(wan.Faults) error { return ErrNoEmulation }
+
+func (n *fakeNode) Bootstrap(clusterID uint64, expectedProcessID string) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if expectedProcessID != n.state.ProcessID {
+		return errors.New("wrong process")
+	}
+	n.state.ClusterID = fmt.Sprint(clusterID)
+	return nil
+}
+
+// newFakeCluster returns three voters and one non-voter. The caller starts their servers.
+func newFakeCluster(t *testing.T) (*config.Config, []*fakeNode) {
+	t.Helper()
+	file, nodes := config.NewFile(), make([]*fakeNode, 4)
+	for index := range nodes {
+		site := fmt.Sprintf("site%d", index)
+		file.AddSite(topology.Site{Name: site, IsVoter: index < 3}, []string{"127.0.0.1"}, config.NewPorts(7000))
+		nodes[index] = &fakeNode{state: status.Node{Name: site + "-0", Site: site, ProcessID: "process-" + site}}
+		nodes[index].server = httptest.NewUnstartedServer(NewHandler(nodes[index]))
+		t.Cleanup(nodes[index].server.Close)
+		file.Nodes[index].AdminAddress = nodes[index].server.Listener.Addr().String()
+	}
+	configuration, err := file.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range nodes {
+		node.digest = configuration.GetDigest()
+	}
+	return configuration, nodes
+}
+
+func startServers(nodes []*fakeNode) {
+	for _, node := range nodes {
+		node.server.Start()
+	}
+}
+
+func TestBootstrapGivesEveryVoterOneIDOnce(t *testing.T) {
+	configuration, nodes := newFakeCluster(t)
+	startServers(nodes[:3])
+	clusterID, err := BootstrapCluster(t.Context(), configuration)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := BootstrapCluster(t.Context(), configuration); !errors.Is(err, ErrAlreadyBootstrapped) {
+		t.Errorf("a second bootstrap returned %v", err)
+	}
+	for _, node := range nodes[:3] {
+		if state := node.GetStatus(); state.ClusterID != fmt.Sprint(clusterID) {
+			t.Errorf("%s has cluster ID %q, expected %d", state.Name, state.ClusterID, clusterID)
+		}
+	}
+}
+
+// The third voter never answers in these cases, so a refusal must not wait for it.
+func TestBootstrapRefusesWithoutChangingAnyVoter(t *testing.T) {
+	for expected, modify := range map[string]func(*fakeNode){
+		"already bootstrapped":  func(node *fakeNode) { node.state.ClusterID = "1" },
+		"another configuration": func(node *fakeNode) { node.digest = "other" },
+		`is node "other"`:       func(node *fakeNode) { node.state.Name = "other" },
+	} {
+		configuration, nodes := newFakeCluster(t)
+		modify(nodes[1])
+		startServers(nodes[:2])
+		if _, err := BootstrapCluster(t.Context(), configuration); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+		if id := nodes[0].GetStatus().ClusterID; id != "" {
+			t.Errorf("%s: an empty voter got cluster ID %s", expected, id)
+		}
+	}
+}
+
+func TestBootstrapRequiresEveryVoter(t *testing.T) {
+	configuration, nodes := newFakeCluster(t)
+	startServers(nodes[:2])
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := BootstrapCluster(ctx, configuration); !errors.Is(err, context.DeadlineExceeded) || nodes[0].GetStatus().ClusterID != "" {
+		t.Errorf("error is %v and the first voter has cluster ID %q", err, nodes[0].GetStatus().ClusterID)
+	}
+}
+
+func TestHandlerResponses(t *testing.T) {
+	ready := status.Node{ClusterID: "1"}
+	ready.IsReady, ready.RecoveryCount, ready.GrantDurationMs = true, 3, 500
+	ready.Peers = []status.Peer{{Name: "a-0", Site: "a", BlockingMs: 250}}
+	draining := ready
+	draining.IsDraining = true
+	for _, test := range []struct {
+		state              status.Node
+		method, path, body string
+		expectedCode       int
+		expectedText       string
+	}{
+		{status.Node{}, "GET", "/healthz", "", http.StatusOK, "ok"},
+		{status.Node{}, "GET", "/readyz", "", http.StatusServiceUnavailable, "not bootstrapped"},
+		{draining, "GET", "/readyz", "", http.StatusServiceUnavailable, "draining"},
+		{ready, "GET", "/readyz", "", http.StatusOK, "ok"},
+		{ready, "GET", "/metrics", "", http.StatusOK, "leasekv_recoveries_total counter\nleasekv_recoveries_total 3\n"},
+		{ready, "GET", "/metrics", "", http.StatusOK, "leasekv_grant_duration_seconds 0.5\n"},
+		{ready, "GET", "/metrics", "", http.StatusOK, `leasekv_peer_blocking_seconds{peer="a-0",peer_site="a"} 0.25`},
+		{ready, "GET", "/debug/pprof/goroutine?debug=1", "", http.StatusOK, "goroutine profile"},
+		{ready, "PUT", "/faults", "{}", http.StatusNotFound, "--emulate-wan"},
+		{ready, "POST", "/bootstrap", `{"id": 1}`, http.StatusBadRequest, `unknown field "id"`},
+		{ready, "POST", "/bootstrap", `{}`, http.StatusConflict, "cluster_id is 0"},
+	} {
+		recorder := httptest.NewRecorder()
+		NewHandler(&fakeNode{state: test.state}).ServeHTTP(recorder, httptest.NewRequest(test.method, test.path, strings.NewReader(test.body)))
+		if recorder.Code != test.expectedCode || !strings.Contains(recorder.Body.String(), test.expectedText) {
+			t.Errorf("%s %s returned %d %q, expected %d with %q", test.method, test.path, recorder.Code, recorder.Body, test.expectedCode, test.expectedText)
+		}
+	}
+}
+
+func TestReportNamesTheSiteThatDelaysWrites(t *testing.T) {
+	configuration, nodes := newFakeCluster(t)
+	for index, node := range nodes {
+		node.state.ClusterID, node.state.IsReady = "1", index != 2
+	}
+	nodes[0].state.Peers = []status.Peer{
+		{Name: "site1-0", Site: "site1", RoundTripMs: 300, BlockingMs: 290},
+		{Name: "site2-0", Site: "site2", RoundTripMs: 20, BlockingMs: 400},
+	}
+	nodes[2].state.Peers = []status.Peer{{Name: "site0-0", Site: "site0", BlockingMs: 900}}
+	startServers(nodes)
+	report := CollectReport(t.Context(), configuration.Cluster, time.Minute)
+	expected := WriteDelay{Site: "site2", Node: "site2-0", Voter: "site0-0", BlockingMs: 400}
+	if report.ReadyNodeCount != 3 || report.ReachableNodeCount != 4 || len(report.WriteDelays) != 1 || report.WriteDelays[0] != expected {
+		t.Errorf("report is %+v", report)
+	}
+}
