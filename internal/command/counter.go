@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"leasekv/internal/storage"
 )
@@ -75,7 +76,7 @@ func parseBoundedIncrement(o *operation) error {
 		case integers[option] != nil && len(rest) > 1:
 			rest = rest[1:]
 			if *integers[option], err = ParseInteger(rest[0]); err != nil {
-				err = fmt.Errorf("ERR %s is not an integer or out of range", option)
+				err = fmt.Errorf("ERR %s is not an integer or out of range", strings.Replace(option, "BYINT", "Increment", 1))
 			}
 			delete(integers, option)
 		default:
@@ -85,10 +86,13 @@ func parseBoundedIncrement(o *operation) error {
 			return err
 		}
 	}
+	if o.expiryConditions.ifNone && o.expiry.kind == expiryClear {
+		return ErrSyntax
+	}
 	if o.lowerBound > o.upperBound {
 		return Error("ERR LBOUND can't be greater than UBOUND")
 	}
-	if o.expiryConditions.ifNone && (o.expiry.kind == expiryKeep || o.expiry.kind == expiryClear) {
+	if o.expiryConditions.ifNone && o.expiry.kind == expiryKeep {
 		return Error("ERR ENX flag requires an expiration")
 	}
 	return nil

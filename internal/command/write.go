@@ -18,7 +18,7 @@ func parseSet(o *operation) error {
 		switch {
 		case option == "GET":
 			o.returnsOldValue = true
-		case isCondition && (o.condition == conditionNone || o.condition == condition):
+		case isCondition && (o.condition == conditionNone || o.condition == condition && !condition.hasComparand()):
 			o.condition, o.comparand = condition, argument
 		case (isExpiry || option == "KEEPTTL") && (expiryOption == "" || expiryOption == option):
 			expiryOption, expiryArgument = option, argument

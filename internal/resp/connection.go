@@ -31,9 +31,11 @@ type workspace struct {
 	// input holds unparsed bytes. It is backed by inputArray unless a command is larger than that.
 	input []byte
 	// output holds replies that follow every reply in the pipeline.
-	output  []byte
-	values  []byte
-	records [maxLocalKeyCount]storage.Record
+	output []byte
+	// replyOffset is where the reply of the current command starts in output.
+	replyOffset int
+	values      []byte
+	records     [maxLocalKeyCount]storage.Record
 	// argumentArray backs parser.arguments for all but long commands.
 	argumentArray [maxLocalKeyCount + 1][]byte
 	inputArray    [inputBufferSize]byte
@@ -215,5 +217,5 @@ func (c *connection) sendOutput() {
 	if len(unsent) > 0 {
 		c.pipeline.enqueueReply(bytes.Clone(unsent))
 	}
-	c.output = c.output[:0]
+	c.output, c.replyOffset = c.output[:0], 0
 }

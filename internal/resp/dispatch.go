@@ -39,18 +39,18 @@ var handlers = map[string]handler{
 
 // executeCommand produces exactly one reply. arguments is valid only during the call.
 func (c *connection) executeCommand(arguments [][]byte) {
-	start := len(c.output)
+	c.replyOffset = len(c.output)
 	if err := c.dispatchCommand(arguments); err != nil {
 		c.output = command.AppendError(c.output, err)
-	} else if size := len(c.output) - start; size > outputBatchSize {
+	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
 		// Only commands without effect have large immediate replies.
 		if err := c.server.memory.checkRoom(size); err != nil {
-			c.output = append(c.output[:start], encodeDiscardedReply(true, err)...)
+			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
 		}
 	}
 }
 
-// dispatchCommand is the one path of every command, and so the place for access control.
+// dispatchCommand is the one path of every command, so access control belongs here.
 func (c *connection) dispatchCommand(arguments [][]byte) error {
 	isCachingRequested := c.isCachingRequested
 	c.isCachingRequested = false

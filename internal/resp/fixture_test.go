@@ -1,0 +1,303 @@
+package resp
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// testTimeout only ends a test that has already failed.
+const testTimeout = time.Minute
+
+type submission struct {
+	request *command.Request
+	done    func([]byte, bool)
+}
+
+// fakeBackend executes requests at once or, while isHolding is set, when the test completes them.
+type fakeBackend struct {
+	cluster *topology.Cluster
+
+	mutex      sync.RWMutex
+	records    map[string]storage.Record
+	version    uint64
+	isHolding  bool
+	hasNoLease bool
+	held       []submission
+}
+
+var testTime = clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
+
+func (b *fakeBackend) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, _ *[]byte) (clock.Interval, bool) {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	for index, key := range keys {
+		if topology.HashSlot(key) != slot {
+			panic(fmt.Sprintf("key %q is not in slot %d", key, slot))
+		}
+		records[index] = b.records[string(key)]
+	}
+	return testTime, !b.hasNoLease
+}
+
+func (b *fakeBackend) Submit(request *command.Request, done func([]byte, bool)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isHolding {
+		b.held = append(b.held, submission{request, done})
+	} else {
+		b.execute(submission{request, done})
+	}
+}
+
+func (b *fakeBackend) execute(s submission) {
+	records := make([]storage.Record, len(s.request.Keys))
+	for index, key := range s.request.Keys {
+		records[index] = b.records[string(key)]
+	}
+	outcome := s.request.Evaluate(records, testTime)
+	b.version++
+	for _, write := range outcome.Writes {
+		write.Version = b.version
+		b.records[string(write.Key)] = write.Record
+	}
+	s.done(outcome.Reply, s.request.IsReadOnly)
+}
+
+func (b *fakeBackend) GetCluster() *topology.Cluster { return b.cluster }
+func (b *fakeBackend) IsReady() bool                 { return true }
+
+func (b *fakeBackend) GetServingNode(rangeID topology.RangeID) topology.NodeID {
+	return b.cluster.GetHolders("london", rangeID)[0]
+}
+
+func (b *fakeBackend) listKeys() []string {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.records)), func(key string) bool { return !b.records[key].Exists })
+}
+
+func (b *fakeBackend) CountKeys(context.Context) (int64, error) { return int64(len(b.listKeys())), nil }
+
+func (b *fakeBackend) ScanKeys(_ context.Context, cursor uint64, limit int) (keys [][]byte, next uint64, err error) {
+	for _, key := range b.listKeys()[cursor:] {
+		if len(keys) == limit {
+			return keys, cursor + uint64(limit), nil
+		}
+		keys = append(keys, []byte(key))
+	}
+	return keys, 0, nil
+}
+
+func (b *fakeBackend) update(change func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	change()
+}
+
+func (b *fakeBackend) holdRequests() { b.update(func() { b.isHolding = true }) }
+
+// releaseRequests executes the held requests in order, and holds no more.
+func (b *fakeBackend) releaseRequests() {
+	b.update(func() {
+		for _, s := range b.held {
+			b.execute(s)
+		}
+		b.isHolding, b.held = false, nil
+	})
+}
+
+// takeRequests waits for count held requests, and fails if there are more.
+func (b *fakeBackend) takeRequests(t *testing.T, count int) (taken []submission) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		b.update(func() { taken, b.held = append(taken, b.held...), nil })
+		return len(taken) >= count
+	})
+	if len(taken) != count {
+		t.Fatalf("%d requests were submitted, expected %d", len(taken), count)
+	}
+	return taken
+}
+
+func (b *fakeBackend) completeRequests(submissions ...submission) {
+	for _, s := range submissions {
+		b.update(func() { b.execute(s) })
+	}
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(200 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("timeout while waiting for a condition")
+		}
+	}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// testSite is two servers on one backend.
+type testSite struct {
+	*fakeBackend
+	servers   []*Server
+	addresses []string
+}
+
+// wrappedListener hides the type of its connections, as a TLS listener does.
+type wrappedListener struct{ net.Listener }
+
+func (l wrappedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	return struct{ net.Conn }{socket}, err
+}
+
+// startSite starts one server on a plain listener, and one on a wrapped listener.
+func startSite(t testing.TB, options Options) *testSite {
+	site := &testSite{fakeBackend: &fakeBackend{records: map[string]storage.Record{}}}
+	var listeners []net.Listener
+	var nodes []topology.Node
+	for index := range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		listeners, site.addresses = append(listeners, listener), append(site.addresses, listener.Addr().String())
+		nodes = append(nodes, topology.Node{
+			ID: topology.NodeID(index + 1), Name: fmt.Sprint("london-", index), Site: "london", ClientAddress: site.addresses[index],
+			PeerAddress: fmt.Sprint("127.0.0.1:", index+1), AdminAddress: fmt.Sprint("127.0.0.1:", index+3),
+		})
+	}
+	listeners[1] = wrappedListener{listeners[1]}
+	var err error
+	site.cluster, err = topology.NewCluster(16, 1, []topology.Site{{Name: "london", Region: "europe", IsVoter: true}}, nodes)
+	requireNoError(t, err)
+	for index, listener := range listeners {
+		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
+		server := NewServer(site.fakeBackend, options)
+		site.servers = append(site.servers, server)
+		served := make(chan error, 1)
+		go func() { served <- server.Serve(listener) }()
+		t.Cleanup(func() {
+			site.releaseRequests()
+			ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+			defer cancel()
+			requireNoError(t, server.Shutdown(ctx))
+			requireNoError(t, <-served)
+			if used := server.memory.used.Load(); used != 0 {
+				t.Errorf("%d bytes are still accounted after shutdown", used)
+			}
+		})
+	}
+	return site
+}
+
+type testClient struct {
+	t      testing.TB
+	socket *net.TCPConn
+	reader *bufio.Reader
+}
+
+func dialServer(t testing.TB, address string) *testClient {
+	socket, err := net.Dial("tcp", address)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	return &testClient{t, socket.(*net.TCPConn), bufio.NewReader(socket)}
+}
+
+func encodeCommand(arguments ...string) string {
+	encoded := command.AppendArrayHeader(nil, len(arguments))
+	for _, argument := range arguments {
+		encoded = command.AppendBulk(encoded, argument)
+	}
+	return string(encoded)
+}
+
+func (c *testClient) sendText(text string) {
+	c.t.Helper()
+	_, err := io.WriteString(c.socket, text)
+	requireNoError(c.t, err)
+}
+
+// sendCommands sends one pipeline. Spaces separate the arguments of each command.
+func (c *testClient) sendCommands(commands ...string) {
+	c.t.Helper()
+	var text strings.Builder
+	for _, line := range commands {
+		text.WriteString(encodeCommand(strings.Fields(line)...))
+	}
+	c.sendText(text.String())
+}
+
+// readReply returns a bulk string as its value, a null as "nil", an aggregate as "[a b]", and a line unchanged.
+func (c *testClient) readReply() string {
+	c.t.Helper()
+	line, err := c.reader.ReadString('\n')
+	requireNoError(c.t, err)
+	length, _ := parseLength([]byte(line), 1)
+	switch line = strings.TrimSuffix(line, "\r\n"); {
+	case line == "_" || line == "$-1" || line == "*-1":
+		return "nil"
+	case line[0] == '$' || line[0] == '=':
+		value := make([]byte, length+2)
+		_, err := io.ReadFull(c.reader, value)
+		requireNoError(c.t, err)
+		return string(value[:length])
+	case line[0] == '%':
+		length *= 2
+	case line[0] != '*':
+		return line
+	}
+	elements := make([]string, length)
+	for index := range elements {
+		elements[index] = c.readReply()
+	}
+	return fmt.Sprint(elements)
+}
+
+// expectReplies compares each reply exactly, or by prefix if the expectation ends with "...".
+func (c *testClient) expectReplies(expectations ...string) {
+	c.t.Helper()
+	for index, expected := range expectations {
+		reply := c.readReply()
+		if prefix, isPrefix := strings.CutSuffix(expected, "..."); reply != expected && (!isPrefix || !strings.HasPrefix(reply, prefix)) {
+			c.t.Fatalf("reply %d is %.200q, expected %.200q", index, reply, expected)
+		}
+	}
+}
+
+// runScript sends the "command => reply" lines as one pipeline.
+func (c *testClient) runScript(script string) {
+	c.t.Helper()
+	var commands, expectations []string
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		request, expected, _ := strings.Cut(strings.TrimSpace(line), " => ")
+		commands, expectations = append(commands, request), append(expectations, expected)
+	}
+	c.sendCommands(commands...)
+	c.expectReplies(expectations...)
+}
+
+func (c *testClient) expectEOF() {
+	c.t.Helper()
+	if rest, err := io.ReadAll(c.reader); len(rest) > 0 || err != nil {
+		c.t.Fatalf("read %.200q and error %v, expected the end of the stream", rest, err)
+	}
+}
