@@ -35,6 +35,7 @@ type Store struct {
 	batch                       *pebble.Batch
 	keyBuffer                   []byte
 	tombstoneIndex, expiryIndex timeIndex
+	rangeDeletionCount          int // Since the last flush that Apply requested.
 
 	commitCount       atomic.Uint64
 	syncMutex         sync.Mutex

@@ -12,6 +12,10 @@ import (
 	"leasekv/internal/topology"
 )
 
+// maxRangeDeletionCount triggers a flush. The first read after each range deletion re-sorts all of those in the
+// memtable, so clearing thousands of ranges would otherwise take quadratic time.
+const maxRangeDeletionCount = 256
+
 // Apply implements storage.Store. It commits one batch and reads nothing.
 func (s *Store) Apply(updates []storage.Update) error {
 	if err := storage.ValidateUpdates(updates); err != nil {
@@ -25,7 +29,12 @@ func (s *Store) Apply(updates []storage.Update) error {
 			return fmt.Errorf("update range %d: %w", updates[index].Range, err)
 		}
 	}
-	return s.commitBatch()
+	if err := s.commitBatch(); err != nil || s.rangeDeletionCount < maxRangeDeletionCount {
+		return err
+	}
+	s.rangeDeletionCount = 0
+	_, err := s.database.AsyncFlush()
+	return err
 }
 
 func (s *Store) commitBatch() error {
@@ -73,6 +82,7 @@ func (s *Store) setStateField(rangeID topology.RangeID, field byte, value []byte
 func (s *Store) addClear(rangeID topology.RangeID) (err error) {
 	summary := &s.ranges[rangeID]
 	if summary.hasRecords.Swap(false) {
+		s.rangeDeletionCount++
 		bounds := getRecordBounds(rangeID, 0)
 		err = s.batch.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil)
 	}
