@@ -70,11 +70,8 @@ func TestClusterReplies(t *testing.T) {
 	requireResult(t, client.ClusterNodes(t.Context()), fmt.Sprintf(
 		"%040d %s@0 master - 0 0 1 connected 0-8191\n%040d %s@0 myself,master - 0 0 1 connected 8192-16383\n",
 		1, site.addresses[0], 2, site.addresses[1]))
-	slots, err := client.ClusterSlots(t.Context()).Result()
-	requireNoError(t, err)
-	if len(slots) != 2 || slots[1].Start != 8192 || slots[1].End != 16383 || slots[1].Nodes[0].Addr != site.addresses[1] {
-		t.Errorf("CLUSTER SLOTS returned %+v", slots)
-	}
+	dialServer(t, site.addresses[1]).runScript(fmt.Sprintf("CLUSTER SLOTS => [[:0 :8191 [%s %040d []]] [:8192 :16383 [%s %040d []]]]",
+		strings.Replace(site.addresses[0], ":", " :", 1), 1, strings.Replace(site.addresses[1], ":", " :", 1), 2))
 	shards, err := client.ClusterShards(t.Context()).Result()
 	requireNoError(t, err)
 	if len(shards) != 2 || shards[0].Slots[0].End != 8191 || !strings.HasSuffix(site.addresses[0], fmt.Sprint(":", shards[0].Nodes[0].Port)) {
@@ -90,11 +87,12 @@ func TestScan(t *testing.T) {
 	}
 	requireResult(t, client.DBSize(t.Context()), 30)
 	var keys []string
-	iterator := client.ScanType(t.Context(), 0, "*[12]5", 7, "string").Iterator()
-	for iterator.Next(t.Context()) {
-		keys = append(keys, iterator.Val())
+	for cursor, isFinished := uint64(0), false; !isFinished; {
+		page, next, err := client.ScanType(t.Context(), cursor, "*[12]5", 7, "string").Result()
+		requireNoError(t, err)
+		keys, cursor, isFinished = append(keys, page...), next, next == 0
 	}
-	if iterator.Err() != nil || !slices.Equal(keys, []string{"card/15", "card/25"}) {
-		t.Errorf("SCAN returned %q and error %v", keys, iterator.Err())
+	if !slices.Equal(keys, []string{"card/15", "card/25"}) {
+		t.Errorf("SCAN returned %q", keys)
 	}
 }

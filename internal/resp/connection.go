@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	inputBufferSize = 16 << 10
+	inputBufferSize   = 16 << 10
+	initialOutputSize = 4 << 10
 	// outputBatchSize is the size at which replies are sent even though more commands are buffered.
 	outputBatchSize = 64 << 10
 	// maxPooledSize is the largest capacity that a pooled output or value buffer keeps.
@@ -39,11 +40,12 @@ type workspace struct {
 	// argumentArray backs parser.arguments for all but long commands.
 	argumentArray [maxLocalKeyCount + 1][]byte
 	inputArray    [inputBufferSize]byte
+	outputArray   [initialOutputSize]byte
 }
 
 var workspacePool = sync.Pool{New: func() any {
 	w := new(workspace)
-	w.input, w.arguments = w.inputArray[:0], w.argumentArray[:0]
+	w.input, w.output, w.arguments = w.inputArray[:0], w.outputArray[:0], w.argumentArray[:0]
 	return w
 }}
 
@@ -144,7 +146,7 @@ func (c *connection) acquireWorkspace() {
 
 func (c *connection) releaseWorkspace() {
 	if cap(c.values) > maxPooledSize || cap(c.output) > maxPooledSize {
-		c.values, c.output = nil, nil
+		c.values, c.output = nil, c.outputArray[:0]
 		clear(c.records[:])
 	}
 	if len(c.input) == 0 {
