@@ -17,10 +17,12 @@ import (
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
+	Demo      demoCommand      `cmd:"" help:"Show a card freeze, the purchase workload and a partition on a temporary 8-site cluster."`
 	Dev       devCommand       `cmd:"" help:"Run a cluster on this machine, with emulated delay between its sites."`
 	Fault     faultCommand     `cmd:"" help:"Inject a fault into a dev cluster."`
 	Init      initCommand      `cmd:"" help:"Write the configuration of a new cluster."`
 	Bootstrap bootstrapCommand `cmd:"" help:"Create the cluster, once, after its nodes have been started."`
+	Bench     benchCommand     `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
 	Status    statusCommand    `cmd:"" help:"Show the state of every site."`
 }
 

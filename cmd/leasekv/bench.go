@@ -1,0 +1,169 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"leasekv/internal/config"
+	"leasekv/internal/devcluster"
+	"leasekv/internal/wan"
+	"leasekv/internal/workload"
+)
+
+type benchCommand struct {
+	Measure benchRunCommand   `cmd:"" name:"run" default:"withargs" help:"Run the workload (the default). 'leasekv bench run --help' lists its flags."`
+	Merge   benchMergeCommand `cmd:"" help:"Merge and check the results of one process per node."`
+}
+
+type benchRunCommand struct {
+	DataDirectory string `name:"data-dir" group:"Cluster" xor:"cluster" required:"" placeholder:"DIR" help:"Directory of a dev cluster."`
+	ConfigPath    string `name:"config" group:"Cluster" xor:"cluster" required:"" placeholder:"FILE" help:"cluster.toml of any cluster."`
+	Topology      string `group:"Cluster" placeholder:"world8|world40|FILE" help:"With --config: round-trip times, so that the freeze probe reads at the farthest site instead of at each in turn."`
+
+	profileFlags `group:"Workload"`
+	SkipsLoad    bool `name:"no-load" group:"Workload" xor:"load" help:"Reuse the keys that an earlier run loaded. Replies are still checked."`
+	IsLoadOnly   bool `name:"load-only" group:"Workload" xor:"load" help:"Load the keys and exit."`
+
+	NodeName        string    `name:"node" group:"Separate machines" placeholder:"NAME" help:"Generate only this node's share of the load. Needs --start-at and --output."`
+	StartAt         time.Time `group:"Separate machines" placeholder:"RFC3339" help:"Start of the warm-up, equal in all processes and after their preloads, such as 2030-01-02T15:04:05Z."`
+	OutputPath      string    `name:"output" group:"Separate machines" placeholder:"FILE" help:"Write the result for 'bench merge' here."`
+	ProbePortOffset int       `group:"Separate machines" default:"3000" help:"The process of each site's first node listens for the freeze probe on the client port plus this."`
+
+	MinSuccessRatio float64 `name:"min-success" default:"0.5" help:"Fail if a smaller share of the checks, or of the writes, succeeds."`
+	reportFlags
+}
+
+type profileFlags struct {
+	Size          string                `default:"small" enum:"small,stripe,full" help:"small: 60,000 reads/s on 300,000 keys. stripe: 120,000 on 150,000. full: 3 million on 300 million."`
+	Scale         float64               `default:"1" help:"Multiply the rates of --size by this."`
+	ReadRate      *float64              `name:"reads" placeholder:"N" help:"Reads per second; a check is three."`
+	WriteRate     *float64              `name:"writes" placeholder:"N" help:"Writes per second (default: one for 50 reads)."`
+	KeyCount      *int                  `name:"keys" placeholder:"N" help:"Number of keys; a card has three."`
+	Duration      time.Duration         `default:"30s" help:"Length of the measurement (default: ${default})."`
+	WarmUp        time.Duration         `default:"5s" help:"Load before the measurement (default: ${default})."`
+	Seed          uint64                `default:"1" help:"Seed of the arrival times and of the choice of keys."`
+	Distribution  workload.Distribution `default:"zipf" enum:"zipf,uniform" help:"Choice of cards: zipf or uniform."`
+	Locality      float64               `placeholder:"SHARE" help:"Share of requests, 0 to 1, for cards whose home is the sending site."`
+	BusySite      string                `placeholder:"SITE" help:"This site sends five times the mean load."`
+	ValueSizes    workload.ValueSizes   `name:"values" default:"standard" enum:"standard,small,mixed" help:"standard (2 KiB), small (64 bytes) or mixed (64 bytes to 16 KiB)."`
+	HotWriteRate  *float64              `name:"hot-writes" placeholder:"N" help:"Writes per second to one much-read key, from all sites (default: 300, at most half of all writes; 0 with uniform)."`
+	HotCommand    string                `default:"set" enum:"set,incrby" help:"Command of the hot writes: set or incrby."`
+	IsMultiplexed bool                  `name:"multiplex" help:"Send all reads of a node on one connection."`
+	BucketWidth   time.Duration         `name:"bucket" default:"1s" help:"Resolution of the timeline (default: ${default})."`
+}
+
+func (f *profileFlags) buildProfile() (workload.Profile, error) {
+	profile, err := workload.NewProfile(f.Size, f.Scale)
+	if err != nil {
+		return profile, err
+	}
+	profile.Duration, profile.WarmUp, profile.BucketWidth, profile.Seed = f.Duration, f.WarmUp, f.BucketWidth, f.Seed
+	profile.Distribution, profile.Locality, profile.BusySite, profile.ValueSizes = f.Distribution, f.Locality, f.BusySite, f.ValueSizes
+	profile.IsHotCounter, profile.IsMultiplexed = f.HotCommand == "incrby", f.IsMultiplexed
+	profile.KeyCount = getOverride(f.KeyCount, profile.KeyCount)
+	profile.ReadRate = getOverride(f.ReadRate, profile.ReadRate)
+	profile.WriteRate = getOverride(f.WriteRate, profile.ReadRate/workload.ReadsPerWrite)
+	profile.HotWriteRate = getOverride(f.HotWriteRate, profile.GetDefaultHotWriteRate())
+	return profile, nil
+}
+
+func getOverride[T any](override *T, defaultValue T) T {
+	if override != nil {
+		return *override
+	}
+	return defaultValue
+}
+
+func (c *benchRunCommand) buildOptions() (workload.Options, error) {
+	profile, err := c.buildProfile()
+	if err != nil {
+		return workload.Options{}, err
+	}
+	if c.DataDirectory != "" {
+		manifest, err := devcluster.LoadManifest(c.DataDirectory)
+		if err != nil {
+			return workload.Options{}, err
+		}
+		return workload.NewDevOptions(manifest, profile)
+	}
+	configuration, err := config.Load(c.ConfigPath)
+	if err != nil {
+		return workload.Options{}, err
+	}
+	var network *wan.Topology
+	if c.Topology != "" {
+		if network, err = wan.LoadTopology(c.Topology); err != nil {
+			return workload.Options{}, err
+		}
+	}
+	return workload.NewOptions(configuration.Cluster, network, profile), nil
+}
+
+func (c *benchRunCommand) Run(ctx context.Context, output io.Writer) error {
+	if isShare := c.NodeName != ""; !c.IsLoadOnly && (isShare == c.StartAt.IsZero() || isShare != (c.OutputPath != "")) {
+		return errors.New("--node, --start-at and --output must be used together")
+	}
+	options, err := c.buildOptions()
+	if err != nil {
+		return err
+	}
+	options.SkipLoad, options.MinSuccessRatio, options.Progress = c.SkipsLoad, c.MinSuccessRatio, os.Stderr
+	if c.NodeName != "" {
+		options.Share = &workload.Share{NodeName: c.NodeName, StartAt: c.StartAt, ProbePortOffset: c.ProbePortOffset}
+	}
+	if c.IsLoadOnly {
+		return workload.Load(ctx, options)
+	}
+	result, err := workload.Measure(ctx, options)
+	if err != nil {
+		return err
+	}
+	if c.OutputPath != "" {
+		return errors.Join(result.WriteFile(c.OutputPath), result.Err())
+	}
+	return c.printReport(output, []*workload.Result{result}, 0)
+}
+
+type benchMergeCommand struct {
+	Paths      []string      `arg:"" name:"file" help:"The --output of each process."`
+	ClockError time.Duration `required:"" placeholder:"DURATION" help:"Largest error of any machine's wall clock, such as 1ms."`
+	reportFlags
+}
+
+func (c *benchMergeCommand) Run(output io.Writer) error {
+	var results []*workload.Result
+	for _, path := range c.Paths {
+		result, err := workload.ReadResult(path)
+		if err != nil {
+			return err
+		}
+		results = append(results, result)
+	}
+	return c.printReport(output, results, c.ClockError)
+}
+
+type reportFlags struct {
+	IsJSON        bool `name:"json" help:"Print the report as JSON, with a timeline for each site."`
+	ShowsTimeline bool `name:"timeline" help:"Add the timeline to the text report."`
+}
+
+// printReport fails, after printing, if the run found a violation or is not evidence.
+func (f *reportFlags) printReport(output io.Writer, results []*workload.Result, clockError time.Duration) error {
+	report, err := workload.Merge(results, clockError)
+	if err != nil {
+		return err
+	}
+	if f.IsJSON {
+		return errors.Join(json.NewEncoder(output).Encode(report), report.Err())
+	}
+	text := report.FormatText()
+	if f.ShowsTimeline {
+		text = report.FormatTimeline() + "\n" + text
+	}
+	_, err = io.WriteString(output, text)
+	return errors.Join(err, report.Err())
+}

@@ -1,0 +1,208 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sort"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/topology"
+)
+
+const (
+	monitorInterval = 100 * time.Millisecond
+	// silenceTimeout marks a node as down if a read is that old and the node has sent no reply for that long.
+	silenceTimeout       = 500 * time.Millisecond
+	slotsRefreshInterval = 5 * time.Second
+)
+
+// requestClass selects a pool. Replies on a connection come in order, so the classes never share one.
+type requestClass uint8
+
+const (
+	readClass requestClass = iota
+	writeClass
+	bulkClass // The preload and the read-back, which are pipelined.
+	classCount
+)
+
+// client is a Redis Cluster client for many sites that neither blocks nor allocates for a request.
+type client struct {
+	ctx        context.Context // Ends every connection.
+	goroutines sync.WaitGroup
+	options    *Options
+	origin     time.Time
+	// complete receives each request with its reply, which is valid during the call, or with an error.
+	complete func(r request, response *reply, err error)
+}
+
+// getTime returns the monotonic time since the origin.
+func (c *client) getTime() time.Duration { return time.Since(c.origin) }
+
+func (c *client) dial(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
+	defer cancel()
+	return c.options.Dial(ctx, address)
+}
+
+func (c *client) query(address string, arguments ...string) (*reply, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, c.options.RequestTimeout)
+	defer cancel()
+	return query(ctx, c.options.Dial, address, arguments)
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+type nodeClient struct {
+	client        *client
+	address       string
+	pools         [classCount]pool
+	isDown        atomic.Bool
+	lastReplyTime atomic.Int64
+}
+
+func (c *client) newNode(address string) *nodeClient {
+	node := &nodeClient{client: c, address: address}
+	node.pools = [classCount]pool{
+		readClass:  {node: node, maxConnectionCount: 1024, readBufferSize: 8 << 10},
+		writeClass: {node: node, maxConnectionCount: 1024, readBufferSize: 1 << 10},
+		bulkClass:  {node: node, maxConnectionCount: 16, readBufferSize: 8 << 10},
+	}
+	if c.options.IsMultiplexed {
+		node.pools[readClass].maxConnectionCount, node.pools[readClass].readBufferSize = 1, 256<<10
+	}
+	return node
+}
+
+// markDown diverts requests from the node until it answers a read again.
+func (n *nodeClient) markDown() {
+	if n.isDown.Swap(true) {
+		return
+	}
+	n.client.goroutines.Go(func() {
+		for sleep(n.client.ctx, monitorInterval) {
+			if _, err := n.client.query(n.address, "GET", "{bench}:health"); err == nil {
+				n.isDown.Store(false)
+				return
+			}
+		}
+	})
+}
+
+// slotInterval assigns the slots from firstSlot up to the next interval.
+type slotInterval struct {
+	firstSlot topology.Slot
+	node      *nodeClient
+}
+
+// routingTable is immutable.
+type routingTable struct {
+	nodes     []*nodeClient
+	intervals []slotInterval
+}
+
+func (t *routingTable) getOwner(slot topology.Slot) *nodeClient {
+	next := sort.Search(len(t.intervals), func(index int) bool { return t.intervals[index].firstSlot > slot })
+	return t.intervals[max(next-1, 0)].node
+}
+
+// siteClient routes requests inside one site.
+type siteClient struct {
+	client *client
+	table  atomic.Pointer[routingTable]
+}
+
+func (c *client) connectSite(site Site) (*siteClient, error) {
+	s, table := &siteClient{client: c}, &routingTable{}
+	for _, node := range site.Nodes {
+		table.nodes = append(table.nodes, c.newNode(node.ClientAddress))
+	}
+	s.table.Store(table)
+	if err := s.refreshSlots(0); err != nil {
+		return nil, fmt.Errorf("get CLUSTER SLOTS of site %s: %w", site.Name, err)
+	}
+	c.goroutines.Go(s.monitorNodes)
+	c.goroutines.Go(func() {
+		for count := 1; sleep(c.ctx, slotsRefreshInterval); count++ {
+			_ = s.refreshSlots(count) // The old table stays usable, because any node answers for any key.
+		}
+	})
+	return s, nil
+}
+
+// selectNode returns the owner of slot or, if that is down, another node that is not.
+func (s *siteClient) selectNode(slot topology.Slot) *nodeClient {
+	table := s.table.Load()
+	owner := table.getOwner(slot)
+	if owner.isDown.Load() {
+		for offset := range table.nodes {
+			if node := table.nodes[(int(slot)+offset)%len(table.nodes)]; !node.isDown.Load() {
+				return node
+			}
+		}
+	}
+	return owner
+}
+
+func (s *siteClient) monitorNodes() {
+	for sleep(s.client.ctx, monitorInterval) {
+		now := s.client.getTime()
+		for _, node := range s.table.Load().nodes {
+			isSilent := now-time.Duration(node.lastReplyTime.Load()) > silenceTimeout
+			for class := range classCount {
+				age := node.pools[class].expireRequests(now, s.client.options.RequestTimeout)
+				if class == readClass && isSilent && age > silenceTimeout {
+					node.markDown()
+				}
+			}
+		}
+	}
+}
+
+// refreshSlots asks the nodes in turn, from firstIndex, until one gives the routing table.
+func (s *siteClient) refreshSlots(firstIndex int) (err error) {
+	nodes := s.table.Load().nodes
+	for offset := range nodes {
+		var response *reply
+		if response, err = s.client.query(nodes[(firstIndex+offset)%len(nodes)].address, "CLUSTER", "SLOTS"); err == nil {
+			return s.installSlots(response)
+		}
+	}
+	return err
+}
+
+func (s *siteClient) installSlots(response *reply) error {
+	table := &routingTable{nodes: slices.Clone(s.table.Load().nodes)}
+	for _, entry := range response.elements {
+		if len(entry.elements) < 3 || len(entry.elements[2].elements) < 2 {
+			return fmt.Errorf("%w: a slot interval has no node", errMalformedReply)
+		}
+		primary := entry.elements[2].elements
+		address := net.JoinHostPort(string(primary[0].data), strconv.FormatInt(primary[1].integer, 10))
+		index := slices.IndexFunc(table.nodes, func(node *nodeClient) bool { return node.address == address })
+		if index < 0 {
+			index, table.nodes = len(table.nodes), append(table.nodes, s.client.newNode(address))
+		}
+		table.intervals = append(table.intervals, slotInterval{topology.Slot(entry.elements[0].integer), table.nodes[index]})
+	}
+	if len(table.intervals) == 0 {
+		return fmt.Errorf("%w: no slot intervals", errMalformedReply)
+	}
+	slices.SortFunc(table.intervals, func(a, b slotInterval) int { return cmp.Compare(a.firstSlot, b.firstSlot) })
+	s.table.Store(table)
+	return nil
+}

@@ -1,0 +1,215 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"leasekv/internal/history"
+	"leasekv/internal/topology"
+)
+
+const (
+	progressInterval     = 5 * time.Second
+	maxViolationMessages = 20
+	writeSequenceBits    = 40 // A write ID is the process index, then a sequence number.
+)
+
+// generator is the state of one run in one process.
+type generator struct {
+	client
+	closeClient context.CancelFunc
+	traffic     *traffic
+	runID       uint64
+	sites       []*siteClient // By site index. A share connects only to its own site.
+	// startTime is when the measurement starts. It is set before any measured request is sent.
+	startTime time.Duration
+
+	// These describe the node of a share. ownedSlots is nil without a share.
+	processIndex   int
+	shareSiteIndex int
+	ownedSlots     map[topology.Slot]bool
+
+	lastWriteID atomic.Uint64
+	inFlight    sync.WaitGroup
+	recorder    history.Recorder
+	statistics  []lockedStatistics
+
+	violationMutex sync.Mutex
+	violations     []string
+}
+
+// Run preloads the keys, runs the workload, reads the writes back and checks the history. If the run completes,
+// the report is not nil, and the error is that of Report.Err.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	if options.Share != nil {
+		return nil, errors.New("a share is run by Measure, and reported by Merge")
+	}
+	result, err := Measure(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	report, err := Merge([]*Result{result}, 0)
+	if err != nil {
+		return nil, err
+	}
+	return report, report.Err()
+}
+
+// Load only preloads the keys, or a share of them.
+func Load(ctx context.Context, options Options) error {
+	g, err := newGenerator(ctx, &options)
+	if err != nil {
+		return err
+	}
+	defer g.close()
+	return g.loadKeys(ctx)
+}
+
+// Measure is Run without the report: it returns a Result for Merge.
+func Measure(ctx context.Context, options Options) (*Result, error) {
+	g, err := newGenerator(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	defer g.close()
+	if !options.SkipLoad {
+		if err := g.loadKeys(ctx); err != nil {
+			return nil, err
+		}
+	}
+	result := g.newResult()
+	if err := g.runLoad(ctx, result); err != nil {
+		return nil, err
+	}
+	g.printProgress("reading back")
+	result.ReadBackCount, result.Problems = g.readBack(ctx)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	g.printProgress("checking the history")
+	operations := g.recorder.GetOperations()
+	result.checkHistory(operations, history.Options{IsPartial: options.Share != nil})
+	if options.Share != nil {
+		result.Sample = g.sampleHistory(operations)
+	}
+	result.Violations = append(g.violations, result.Violations...)
+	for index := range g.statistics {
+		result.Sites[index].Statistics = g.statistics[index].siteStatistics
+	}
+	return result, nil
+}
+
+func newGenerator(ctx context.Context, options *Options) (*generator, error) {
+	options.applyDefaults()
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	g := &generator{
+		traffic: newTraffic(options), runID: rand.Uint64(),
+		sites: make([]*siteClient, len(options.Sites)), statistics: make([]lockedStatistics, len(options.Sites)),
+	}
+	g.options, g.origin, g.complete = options, time.Now(), g.completeRequest
+	g.ctx, g.closeClient = context.WithCancel(ctx)
+	var err error
+	if options.Share != nil {
+		err = g.connectShare()
+	} else {
+		for index := 0; index < len(g.sites) && err == nil; index++ {
+			g.sites[index], err = g.connectSite(options.Sites[index])
+		}
+	}
+	if err != nil {
+		g.close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *generator) close() {
+	g.closeClient()
+	g.goroutines.Wait()
+}
+
+// runLoad runs the warm-up and the measurement, and waits for the last reply.
+func (g *generator) runLoad(ctx context.Context, result *Result) error {
+	runtime.GC() // Otherwise the garbage of the preload starts a collection during the measurement.
+	warmUpTime := g.getTime()
+	if share := g.options.Share; share != nil {
+		if warmUpTime > 0 {
+			return fmt.Errorf("start time %s passed %v before this process was ready", share.StartAt.Format(time.RFC3339), warmUpTime)
+		}
+		warmUpTime = 0
+	}
+	g.startTime = warmUpTime + g.options.WarmUp
+	result.StartTime = g.origin.Add(g.startTime).Round(0)
+	g.printProgress("warm-up of %v, then measurement of %v", g.options.WarmUp, g.options.Duration)
+	group, ctx := errgroup.WithContext(ctx)
+	if err := g.startProbes(ctx, group); err != nil {
+		return err
+	}
+	g.startPacers(ctx, group)
+	group.Go(func() error {
+		result.Nodes, result.GeneratorCores = g.measureResources(ctx)
+		return context.Cause(ctx)
+	})
+	group.Go(func() error {
+		g.reportProgress(ctx)
+		return nil
+	})
+	if g.options.During != nil {
+		group.Go(func() error {
+			if !g.sleepUntil(ctx, g.startTime) {
+				return context.Cause(ctx)
+			}
+			return g.options.During(ctx)
+		})
+	}
+	err := group.Wait()
+	g.inFlight.Wait()
+	return err
+}
+
+func (g *generator) sleepUntil(ctx context.Context, deadline time.Duration) bool {
+	return sleep(ctx, deadline-g.getTime())
+}
+
+func (g *generator) printProgress(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(g.options.Progress, format+"\n", arguments...)
+}
+
+func (g *generator) reportProgress(ctx context.Context) {
+	for elapsed := progressInterval; elapsed < g.options.Duration && g.sleepUntil(ctx, g.startTime+elapsed); elapsed += progressInterval {
+		var total siteStatistics
+		for index := range g.statistics {
+			s := &g.statistics[index]
+			s.mutex.Lock()
+			total.merge(&siteStatistics{Latencies: s.Latencies, Outcomes: s.Outcomes})
+			s.mutex.Unlock()
+		}
+		checks, writes := total.Latencies[checkLatency].summarize(), total.Latencies[writeLatency].summarize()
+		g.printProgress("%6v: %d checks (p99 %v ms, %d failed), %d writes (p50 %v ms, %d failed), %d wrong replies", elapsed,
+			checks.Count, checks.P99, checks.FailureCount, writes.Count, writes.P50, writes.FailureCount, total.Outcomes.ViolationCount)
+	}
+}
+
+// addViolation records a reply that is wrong by itself.
+func (g *generator) addViolation(siteIndex int, key keyID, err error) {
+	s := &g.statistics[siteIndex]
+	s.mutex.Lock()
+	s.Outcomes.ViolationCount++
+	s.mutex.Unlock()
+	g.violationMutex.Lock()
+	defer g.violationMutex.Unlock()
+	if len(g.violations) < maxViolationMessages {
+		g.violations = append(g.violations,
+			fmt.Sprintf("%s at %s, %v: %v", key.appendName(nil, g.runID), g.options.Sites[siteIndex].Name, g.getTime(), err))
+	}
+}

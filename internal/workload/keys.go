@@ -1,0 +1,138 @@
+package workload
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"leasekv/internal/history"
+	"leasekv/internal/topology"
+)
+
+// cardID numbers the cards. Below the card count it is also the Zipf rank.
+type cardID uint64
+
+// Shared counters and probe keys use card numbers that no preload reaches.
+const (
+	hotCard          cardID = 0
+	firstCounterCard cardID = 1 << 40
+	firstProbeCard   cardID = 1 << 41
+)
+
+// field is one key of a card.
+type field uint8
+
+const (
+	freezeField field = iota
+	limitField
+	tokenField
+	counterField // Its name contains the run ID, so that it starts at zero in every run.
+	fieldCount
+
+	keysPerCard = 3
+)
+
+var fieldNames = [fieldCount]string{"freeze", "limit", "token", "spent:"}
+
+// keyID identifies a key in the history.
+type keyID uint64
+
+func (c cardID) getKey(f field) keyID { return keyID(c)*keyID(fieldCount) + keyID(f) }
+func (k keyID) getCard() cardID       { return cardID(k / keyID(fieldCount)) }
+func (k keyID) getField() field       { return field(k % keyID(fieldCount)) }
+
+// isAbsent reports whether the key is never written, as holds for a tenth of the tokens.
+func (k keyID) isAbsent() bool { return k.getField() == tokenField && k.getCard()%10 == 9 }
+
+func (c cardID) appendTag(buffer []byte) []byte {
+	return append(strconv.AppendUint(append(buffer, "{card:"...), uint64(c), 10), '}')
+}
+
+func (c cardID) getSlot() topology.Slot {
+	var buffer [32]byte
+	return topology.HashSlot(c.appendTag(buffer[:0]))
+}
+
+func (k keyID) appendName(buffer []byte, runID uint64) []byte {
+	buffer = append(append(k.getCard().appendTag(buffer), ':'), fieldNames[k.getField()]...)
+	if k.getField() == counterField {
+		buffer = strconv.AppendUint(buffer, runID, 36)
+	}
+	return buffer
+}
+
+func hashPair(first, second uint64) uint64 {
+	var buffer [8]byte
+	binary.LittleEndian.PutUint64(buffer[:], first)
+	return xxh3.HashSeed(buffer[:], second)
+}
+
+func (s ValueSizes) getSize(key keyID) int {
+	percentile := hashPair(uint64(key), 0) % 100
+	switch {
+	case s == SmallValues, s == MixedValues && percentile < 50:
+		return 64
+	case s == MixedValues && percentile >= 95:
+		return 16 << 10
+	}
+	return 2 << 10
+}
+
+// A value is a sequence of little-endian 64-bit words: run ID, write ID, key ID, random words, and the XXH3 of
+// all preceding bytes. Later versions must keep this format, so that they can reuse loaded data.
+const valueHeaderSize, checksumSize = 24, 8
+
+func appendValue(buffer []byte, runID, writeID uint64, key keyID, size int) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)
+	for _, word := range [...]uint64{runID, writeID, uint64(key)} {
+		buffer = binary.LittleEndian.AppendUint64(buffer, word)
+	}
+	var random rand.PCG
+	random.Seed(runID, writeID)
+	for len(buffer)-start < size-checksumSize {
+		buffer = binary.LittleEndian.AppendUint64(buffer, random.Uint64())
+	}
+	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer[start:]))
+}
+
+// decodeValue verifies what a read of key returned, and gives its value in the history.
+func decodeValue(element *reply, runID uint64, key keyID) (uint64, error) {
+	isCounter := key.getField() == counterField
+	switch {
+	case element.kind == nullReply && isCounter:
+		return 0, nil
+	case element.kind == nullReply && key.isAbsent():
+		return history.InitialBit, nil
+	case element.kind == nullReply:
+		return 0, errors.New("the key is absent: it was lost or never loaded")
+	case element.kind != bulkReply:
+		return 0, fmt.Errorf("the value has reply type %q", element.kind)
+	case key.isAbsent():
+		return 0, errors.New("a key that is never written has a value")
+	case isCounter:
+		count, isValid := parseInteger(element.data)
+		if !isValid || count <= 0 {
+			return 0, fmt.Errorf("the counter's %d bytes are not a positive integer", len(element.data))
+		}
+		return uint64(count), nil
+	}
+	value := element.data
+	end := len(value) - checksumSize
+	if end < valueHeaderSize || binary.LittleEndian.Uint64(value[end:]) != xxh3.Hash(value[:end]) {
+		return 0, fmt.Errorf("the value of %d bytes has a wrong checksum", len(value))
+	}
+	if owner := keyID(binary.LittleEndian.Uint64(value[16:])); owner != key {
+		return 0, fmt.Errorf("the value belongs to key %s", owner.appendName(nil, runID))
+	}
+	writerRunID, writeID := binary.LittleEndian.Uint64(value), binary.LittleEndian.Uint64(value[8:])
+	if writerRunID != runID {
+		return hashPair(writerRunID, writeID) | history.InitialBit, nil
+	}
+	return writeID, nil
+}

@@ -1,0 +1,124 @@
+package workload
+
+import (
+	"sync"
+	"time"
+
+	"leasekv/internal/history"
+)
+
+// latencyKind selects one histogram of a site.
+type latencyKind int
+
+const (
+	checkLatency latencyKind = iota
+	hotCheckLatency
+	absentCheckLatency
+	writeLatency
+	probeWriteLatency
+	probeReadLatency
+	sendLateness
+	latencyKindCount
+)
+
+// siteStatistics is what one site's clients measured. Its fields are exported for gob.
+type siteStatistics struct {
+	Latencies [latencyKindCount]histogram
+	Outcomes  Outcomes
+	Timeline  []bucketStatistics
+}
+
+// bucketStatistics covers the requests that were scheduled in one interval.
+type bucketStatistics struct {
+	Checks            histogram
+	WriteCount        uint64
+	WriteFailureCount uint64
+	SlowestWrite      time.Duration // Failed writes count with the time until their failure.
+}
+
+// Outcomes counts the requests that did not simply succeed.
+type Outcomes struct {
+	RefusedCheckCount uint64 `json:"refused_check_count"`
+	UnknownCheckCount uint64 `json:"unknown_check_count"` // Timeouts and lost connections.
+	RefusedWriteCount uint64 `json:"refused_write_count"`
+	UnknownWriteCount uint64 `json:"unknown_write_count"`
+	MismatchCount     uint64 `json:"mismatch_count"` // Compare-and-sets that found another value; these are successes.
+	// ViolationCount counts wrong replies. A history that is not linearizable belongs to no one site, so only the
+	// report's total includes it.
+	ViolationCount uint64 `json:"violation_count"`
+}
+
+func (s *siteStatistics) merge(other *siteStatistics) {
+	for kind := range s.Latencies {
+		s.Latencies[kind].merge(&other.Latencies[kind])
+	}
+	s.Outcomes.RefusedCheckCount += other.Outcomes.RefusedCheckCount
+	s.Outcomes.UnknownCheckCount += other.Outcomes.UnknownCheckCount
+	s.Outcomes.RefusedWriteCount += other.Outcomes.RefusedWriteCount
+	s.Outcomes.UnknownWriteCount += other.Outcomes.UnknownWriteCount
+	s.Outcomes.MismatchCount += other.Outcomes.MismatchCount
+	s.Outcomes.ViolationCount += other.Outcomes.ViolationCount
+	for index, source := range other.Timeline {
+		bucket := s.getBucket(index)
+		bucket.Checks.merge(&source.Checks)
+		bucket.WriteCount += source.WriteCount
+		bucket.WriteFailureCount += source.WriteFailureCount
+		bucket.SlowestWrite = max(bucket.SlowestWrite, source.SlowestWrite)
+	}
+}
+
+func (s *siteStatistics) getBucket(index int) *bucketStatistics {
+	for len(s.Timeline) <= index {
+		s.Timeline = append(s.Timeline, bucketStatistics{})
+	}
+	return &s.Timeline[index]
+}
+
+type lockedStatistics struct {
+	mutex sync.Mutex
+	siteStatistics
+}
+
+func (s *lockedStatistics) addLatency(kind latencyKind, latency time.Duration, isSuccess bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.Latencies[kind].add(latency, isSuccess, finePrecision)
+}
+
+// measure adds a completed check or write to the statistics of its site.
+func (g *generator) measure(r request, outcome history.Outcome, now time.Duration) {
+	latency, isSuccess := now-r.scheduledTime, outcome == history.Succeeded || outcome == history.Mismatched
+	s := &g.statistics[r.siteIndex]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.Latencies[sendLateness].add(r.sentTime-r.scheduledTime, true, finePrecision)
+	// A compare-and-set is scheduled by the reply to its read, which may arrive after the end of the run.
+	bucket := s.getBucket(int(min(r.scheduledTime-g.startTime, g.options.Duration-1) / g.options.BucketWidth))
+	refusedCount, unknownCount := &s.Outcomes.RefusedWriteCount, &s.Outcomes.UnknownWriteCount
+	if r.command == checkCommand {
+		refusedCount, unknownCount = &s.Outcomes.RefusedCheckCount, &s.Outcomes.UnknownCheckCount
+		s.Latencies[checkLatency].add(latency, isSuccess, finePrecision)
+		bucket.Checks.add(latency, isSuccess, coarsePrecision)
+		if card := r.key.getCard(); card == hotCard {
+			s.Latencies[hotCheckLatency].add(latency, isSuccess, finePrecision)
+		} else if card.getKey(tokenField).isAbsent() {
+			s.Latencies[absentCheckLatency].add(latency, isSuccess, finePrecision)
+		}
+	} else {
+		s.Latencies[writeLatency].add(latency, isSuccess, finePrecision)
+		bucket.WriteCount++
+		bucket.SlowestWrite = max(bucket.SlowestWrite, latency)
+		if !isSuccess {
+			bucket.WriteFailureCount++
+		}
+	}
+	switch outcome {
+	case history.Refused:
+		*refusedCount++
+	case history.Indeterminate:
+		*unknownCount++
+	case history.Mismatched:
+		s.Outcomes.MismatchCount++
+	case history.Succeeded:
+	}
+}
