@@ -7,7 +7,7 @@ import (
 )
 
 // These calls never block, so they bypass the scheduler's system call accounting, which wakes its monitor
-// thread and hands processors to other threads. journal/redis-server.md has the measurements.
+// thread and hands processors to other threads.
 
 // enableDrainReports makes every receive report the remaining input. Without it isDrained is always false.
 func enableDrainReports(descriptor int) {
