@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/glob"
 )
 
 var commandSubcommands = subcommands{
@@ -94,7 +95,7 @@ func (c *connection) handleConfigGet(arguments [][]byte) error {
 	}
 	parameters = slices.DeleteFunc(parameters, func(parameter [2]string) bool {
 		return !slices.ContainsFunc(arguments[2:], func(pattern []byte) bool {
-			return matchGlob([]byte(command.NormalizeOption(pattern)), []byte(strings.ToUpper(parameter[0])))
+			return glob.Match([]byte(command.NormalizeOption(pattern)), []byte(strings.ToUpper(parameter[0])))
 		})
 	})
 	c.appendMapHeader(len(parameters))

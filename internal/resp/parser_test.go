@@ -1,11 +1,8 @@
 package resp
 
 import (
-	"bytes"
 	"fmt"
-	"path"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -47,35 +44,6 @@ func FuzzParser(f *testing.F) {
 		commands, isMalformed := parseStream(data, int(segmentSize)+1)
 		if !slices.Equal(commands, expected) || isMalformed != isExpectedMalformed {
 			t.Fatalf("in segments: %v, %t; at once: %v, %t", commands, isMalformed, expected, isExpectedMalformed)
-		}
-	})
-}
-
-func TestMatchGlob(t *testing.T) {
-	for _, test := range []struct {
-		pattern, text string
-		expected      bool
-	}{
-		{"*", "", true}, {"a*c", "a/b/c", true}, {"a?c", "ac", false}, {`a\*`, "a*", true}, {`a\*`, "ab", false},
-		{"[c-a]", "b", true}, {"[^a-c]", "b", false}, {`[\]]`, "]", true}, {"[a", "a", true},
-		{strings.Repeat("*a", 100) + "b", strings.Repeat("a", 4096), false},
-	} {
-		if isMatch := matchGlob([]byte(test.pattern), []byte(test.text)); isMatch != test.expected {
-			t.Errorf("pattern %q on %q gives %t", test.pattern, test.text, isMatch)
-		}
-	}
-}
-
-func FuzzMatchGlob(f *testing.F) {
-	f.Add([]byte("a*b?*"), []byte("aabbc"))
-	f.Fuzz(func(t *testing.T, pattern, text []byte) {
-		isMatch := matchGlob(pattern, text)
-		// The two syntaxes agree on ASCII text without slashes, classes and escapes.
-		if bytes.ContainsFunc(slices.Concat(pattern, text), func(r rune) bool { return r > '~' || strings.ContainsRune(`/[\`, r) }) {
-			return
-		}
-		if expected, err := path.Match(string(pattern), string(text)); err != nil || isMatch != expected {
-			t.Fatalf("pattern %q on %q gives %t; path.Match gives %t, %v", pattern, text, isMatch, expected, err)
 		}
 	})
 }

@@ -45,6 +45,9 @@ func (r *Reader) GetError() error { return r.err }
 // HasMore reports whether input remains.
 func (r *Reader) HasMore() bool { return len(r.data) > 0 }
 
+// GetRemainingSize returns the number of unread bytes.
+func (r *Reader) GetRemainingSize() int { return len(r.data) }
+
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.data, r.err = nil, ErrMalformed }
 

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"leasekv/internal/config"
+	"leasekv/internal/devcluster"
+	"leasekv/internal/node"
+	"leasekv/internal/wan"
+)
+
+type serveCommand struct {
+	ConfigPath       string `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
+	Name             string `name:"node" required:"" placeholder:"NAME" help:"Name of this node in the configuration."`
+	DataDirectory    string `name:"data-dir" required:"" placeholder:"DIR" help:"Directory of this node's data."`
+	RuntimeDirectory string `name:"runtime-dir" placeholder:"DIR" help:"Directory of the restart counter. A reboot must empty it, and it must never be restored from a backup (default: under /run, $$XDG_RUNTIME_DIR or /dev/shm)."`
+	IsInsecure       bool   `name:"insecure" help:"Allow addresses other than loopback, although traffic is neither encrypted nor authenticated."`
+	TopologyPath     string `name:"emulate-wan" placeholder:"FILE" help:"For testing: emulate the delays of this topology, and enable the fault controls."`
+
+	// The dev command sets these.
+	FaultsPath         string        `name:"faults" hidden:""`
+	ClockOffset        time.Duration `hidden:""`
+	SupervisorLockPath string        `name:"supervisor-lock" hidden:""`
+}
+
+func (c *serveCommand) Run(ctx context.Context) error {
+	options, err := c.buildOptions()
+	if err != nil {
+		return err
+	}
+	if c.SupervisorLockPath != "" {
+		go func() {
+			err := devcluster.WaitForSupervisorExit(c.SupervisorLockPath)
+			slog.Error("exiting because the dev command has exited", "error", err)
+			os.Exit(1)
+		}()
+	}
+	return node.Run(ctx, options)
+}
+
+func (c *serveCommand) buildOptions() (options node.Options, err error) {
+	options = node.Options{
+		Name: c.Name, DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
+		Version: getVersion(), ClockOffset: c.ClockOffset,
+	}
+	if c.DataDirectory == "" {
+		return options, errors.New("--data-dir is empty")
+	}
+	if options.Config, err = config.Load(c.ConfigPath); err != nil {
+		return options, err
+	}
+	if cluster := options.Config.Cluster; cluster.FindNode(c.Name) == nil {
+		return options, fmt.Errorf("--node %q is not in %s, expected a name such as %q", c.Name, c.ConfigPath, cluster.Nodes[0].Name)
+	}
+	if err := options.Config.CheckLoopback(c.Name); err != nil && !c.IsInsecure {
+		return options, fmt.Errorf("%s: %w, and traffic is neither encrypted nor authenticated; pass --insecure on a trusted network", c.ConfigPath, err)
+	}
+	if c.RuntimeDirectory == "" {
+		if options.RuntimeDirectory, err = config.GetDefaultRuntimeDirectory(c.DataDirectory); err != nil {
+			return options, err
+		}
+	}
+	return options, c.loadEmulation(&options)
+}
+
+func (c *serveCommand) loadEmulation(options *node.Options) (err error) {
+	if c.TopologyPath == "" {
+		if c.FaultsPath != "" || c.ClockOffset != 0 {
+			return errors.New("--faults and --clock-offset require --emulate-wan")
+		}
+		return nil
+	}
+	if options.Emulation, err = wan.LoadTopology(c.TopologyPath); err != nil {
+		return err
+	}
+	for _, site := range options.Config.Cluster.Sites {
+		if err := options.Emulation.CheckSites(site.Name); err != nil {
+			return fmt.Errorf("--emulate-wan %s: %w", c.TopologyPath, err)
+		}
+	}
+	if c.FaultsPath != "" {
+		if options.Faults, err = devcluster.ReadFaults(c.FaultsPath); err != nil {
+			return err
+		}
+	}
+	return options.Faults.Validate(options.Emulation)
+}

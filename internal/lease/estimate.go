@@ -1,0 +1,91 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+)
+
+const roundTripWindow = 4 * time.Second
+
+// RoundTrip estimates a round trip as the minimum of recent samples, which excludes queueing delay.
+type RoundTrip struct {
+	current, previous time.Duration
+	windowEnd         clock.Instant
+}
+
+// AddSample records a measured round trip.
+func (r *RoundTrip) AddSample(now clock.Instant, sample time.Duration) {
+	sample = max(sample, time.Microsecond)
+	if now >= r.windowEnd {
+		r.previous, r.current, r.windowEnd = r.current, sample, now.Add(roundTripWindow)
+	}
+	r.current = min(r.current, sample)
+}
+
+// GetEstimate returns the round trip, or zero before the first sample.
+func (r *RoundTrip) GetEstimate() time.Duration {
+	if r.previous == 0 {
+		return r.current
+	}
+	return min(r.current, r.previous)
+}
+
+const (
+	leadBucketCount = 12
+	// ignoredBucketCount is the number of one-second buckets that the stall of one failure can touch.
+	ignoredBucketCount = 2
+)
+
+// Lead estimates the time from a leader's proposal until a holder has the entry and knows of its release.
+// It keeps the maximum of each recent second of proposals and ignores the highest two, so it follows
+// persistent jitter and packet loss but not a single stall.
+type Lead struct {
+	maxima       [leadBucketCount]time.Duration
+	bucketCount  int
+	latestSecond int64
+}
+
+// AddSample records the delay of an entry that was proposed at the given Unix time in nanoseconds.
+func (l *Lead) AddSample(proposedAt int64, delay time.Duration) {
+	second := proposedAt / int64(time.Second)
+	if second > l.latestSecond || second < l.latestSecond-leadBucketCount {
+		copy(l.maxima[1:], l.maxima[:])
+		l.maxima[0], l.latestSecond = 0, second
+		l.bucketCount = min(l.bucketCount+1, leadBucketCount)
+	}
+	index := min(int(l.latestSecond-second), l.bucketCount-1)
+	l.maxima[max(index, 0)] = max(l.maxima[max(index, 0)], delay)
+}
+
+// GetEstimate returns the lead, or zero if there are too few samples.
+func (l *Lead) GetEstimate() time.Duration {
+	if l.bucketCount < leadBucketCount/2 {
+		return 0
+	}
+	sorted := l.maxima
+	slices.Sort(sorted[:])
+	return sorted[leadBucketCount-1-ignoredBucketCount]
+}
+
+// Backoff withholds grants from a holder whose lease lapses repeatedly, because each lapse stalls writes.
+type Backoff struct {
+	lastLapseAt clock.Instant
+	delay       time.Duration
+}
+
+// RecordLapse notes that the holder stopped renewing. The first lapse in thirty periods costs nothing.
+func (b *Backoff) RecordLapse(now clock.Instant, timing Timing) {
+	if b.lastLapseAt == 0 || now.Sub(b.lastLapseAt) > 30*timing.Period {
+		b.delay = 0
+	} else {
+		b.delay = min(max(2*b.delay, 2*timing.Period), 16*timing.Period)
+	}
+	b.lastLapseAt = now
+}
+
+// IsWithheld reports whether a holder that has kept up since responsiveSince must wait longer for a grant.
+func (b *Backoff) IsWithheld(now, responsiveSince clock.Instant) bool {
+	return now.Sub(responsiveSince) < b.delay
+}

@@ -1,0 +1,56 @@
+// Package lease holds the timing policy of quorum read leases: how long a grant lasts, when a voter withholds
+// one, and how far ahead a write is scheduled. Safety depends only on AddDriftMargin; the rest tunes latency.
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+)
+
+// Timing derives every timeout from the operator's lease period.
+type Timing struct {
+	// Period bounds the time for which a failure may stall writes.
+	Period time.Duration
+}
+
+// GetRenewalInterval returns the time between two lease requests of a holder.
+func (t Timing) GetRenewalInterval() time.Duration { return min(t.Period/40, 50*time.Millisecond) }
+
+// GetSlack returns the extra delay that a lease tolerates.
+func (t Timing) GetSlack() time.Duration { return t.Period / 8 }
+
+// GetSilenceTimeout returns the time without a reply after which a peer counts as failed.
+func (t Timing) GetSilenceTimeout() time.Duration { return t.Period / 10 }
+
+// GetMaxRoundTrip returns the longest round trip over which a voter grants leases.
+func (t Timing) GetMaxRoundTrip() time.Duration { return t.Period / 4 }
+
+// GetMaxGrantDuration leaves half of the period for an election and the write's own round trips.
+func (t Timing) GetMaxGrantDuration() time.Duration { return t.Period / 2 }
+
+// GetMaxCandidacy returns the time after which a candidate discards votes (rule R6).
+func (t Timing) GetMaxCandidacy() time.Duration { return t.Period / 2 }
+
+// GetMaxLead bounds the time by which a write is scheduled ahead.
+func (t Timing) GetMaxLead() time.Duration { return t.Period / 2 }
+
+// ChooseGrantDuration returns the grant duration that a holder requests, given its round trips to the voters.
+// It has full slack when one voter fails, and half of it when only the farthest majority remains. The result
+// stays at current while the difference is small, because a change costs an entry in every range.
+func (t Timing) ChooseGrantDuration(current time.Duration, roundTrips []time.Duration) time.Duration {
+	slices.Sort(roundTrips)
+	farthest := roundTrips[len(roundTrips)-1]
+	needed := max(roundTrips[(len(roundTrips)-1)*3/4]+t.GetSlack(), farthest+t.GetSlack()/2) + t.GetRenewalInterval()
+	needed = min(needed, t.GetMaxGrantDuration()).Truncate(time.Millisecond)
+	if current != 0 && (needed-current).Abs() < t.GetSlack()/3 {
+		return current
+	}
+	return needed
+}
+
+// AddDriftMargin returns a local duration during which at least duration elapses on every other node.
+func AddDriftMargin(duration time.Duration) time.Duration {
+	return duration + time.Duration(float64(duration)*clock.MaxDrift) + time.Microsecond
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/status"
+	"leasekv/internal/wan"
+)
+
+func formatID(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", id)
+}
+
+// GetStatus implements admin.Node.
+func (s *server) GetStatus() status.Node {
+	traffic := s.transport.GetStatistics()
+	result := status.Node{
+		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, ConfigVersion: s.GetCluster().Version,
+		ClusterID: formatID(s.directory.GetClusterID()), ProcessID: formatID(uint64(s.engine.GetProcessID())),
+		Resources: status.Resources{
+			WANSentBytes: traffic.WANSentBytes, WANReceivedBytes: traffic.WANReceivedBytes,
+			SiteSentBytes: traffic.SiteSentBytes, SiteReceivedBytes: traffic.SiteReceivedBytes, PeerConnections: traffic.PeerConnections,
+		},
+	}
+	s.callEngine(func() { result.Protocol = s.engine.GetStatus() })
+	// The client server counts every read that this site answered.
+	submittedCount := result.WaitedReadCount + result.SiteReadCount
+	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		result.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	if process, err := procfs.NewProc(os.Getpid()); err == nil {
+		if stat, err := process.Stat(); err == nil {
+			result.ResidentBytes = uint64(stat.ResidentMemory())
+		}
+	}
+	return result
+}
+
+// GetConfigDigest implements admin.Node.
+func (s *server) GetConfigDigest() string { return s.options.Config.GetDigest() }
+
+// Bootstrap implements admin.Node.
+func (s *server) Bootstrap(clusterID uint64, expectedProcessID string) error {
+	if processID := formatID(uint64(s.engine.GetProcessID())); processID != expectedProcessID {
+		return fmt.Errorf("node %s has restarted: its process ID is %s, not %s", s.self.Name, processID, expectedProcessID)
+	}
+	if s.hadClusterID {
+		return admin.ErrAlreadyBootstrapped
+	}
+	if err := s.directory.SetClusterID(clusterID); err != nil {
+		return err
+	}
+	isDurable := make(chan struct{})
+	s.callEngine(func() { s.engine.Bootstrap(func() { close(isDurable) }) })
+	select {
+	case <-isDurable:
+		return nil
+	case <-time.After(time.Minute):
+		return errors.New("timeout while writing the initial ranges")
+	}
+}
+
+// SetFaults implements admin.Node.
+func (s *server) SetFaults(faults wan.Faults) error {
+	if s.emulator == nil {
+		return admin.ErrNoEmulation
+	}
+	if err := s.emulator.SetFaults(faults); err != nil {
+		return err
+	}
+	s.clock.SetOffset(s.getClockOffset(faults))
+	return nil
+}
+
+func (s *server) getClockOffset(faults wan.Faults) time.Duration {
+	if offset, isSet := faults.GetClockOffset(s.self.Name); isSet {
+		return offset
+	}
+	return s.options.ClockOffset
+}

@@ -1,0 +1,242 @@
+// Package node runs one server: it connects the protocol engine to the disk, the clock, its peers and its clients.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/clock"
+	"leasekv/internal/config"
+	"leasekv/internal/replica"
+	"leasekv/internal/resp"
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/datadir"
+	"leasekv/internal/storage/wal"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wan"
+)
+
+const (
+	checkpointInterval = 10 * time.Second
+	// digestPeriod is the time in which the replicas of every range are compared once.
+	digestPeriod = 24 * time.Hour
+	// drainTimeout bounds each step of a planned stop.
+	drainTimeout = 5 * time.Second
+)
+
+// Options configures a node.
+type Options struct {
+	Config           *config.Config
+	Name             string
+	DataDirectory    string
+	RuntimeDirectory string
+	Version          string
+	// Emulation, if not nil, adds the delays of a wide-area network and the fault controls.
+	Emulation   *wan.Topology
+	Faults      wan.Faults
+	ClockOffset time.Duration
+}
+
+// server is a running node. It implements replica.Host, resp.Backend and admin.Node.
+type server struct {
+	driver
+	options Options
+	self    topology.Node
+	logger  *slog.Logger
+	cluster atomic.Pointer[topology.Cluster]
+	fail    context.CancelCauseFunc
+
+	directory *datadir.Directory
+	log       *wal.Log
+	store     storage.Store
+	clock     *clock.Clock
+	emulator  *wan.Emulator
+	transport *transport.Transport
+	clients   *resp.Server
+
+	hadClusterID bool // When this process started.
+	failedPeers  atomic.Pointer[failedPeers]
+}
+
+// Run serves until ctx ends, and then stops without stalling the other nodes. It returns earlier, with the
+// cause, if the node can no longer give right answers.
+func Run(ctx context.Context, options Options) (err error) {
+	configured := options.Config.Cluster.FindNode(options.Name)
+	if configured == nil {
+		return fmt.Errorf("node %q is not in the configuration", options.Name)
+	}
+	failure, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail}
+	s.clients = resp.NewServer(s, resp.Options{NodeID: s.self.ID, Version: options.Version, MaxTotalMemory: int(options.Config.MemoryLimit / 8)})
+	limitMemory(options.Config.MemoryLimit)
+
+	// Resources are closed in reverse order. After a failure the disk may hang, so only the process's exit frees it.
+	var closers []func() error
+	defer func() {
+		for index := len(closers) - 1; index >= 0 && failure.Err() == nil; index-- {
+			err = errors.Join(err, closers[index]())
+		}
+	}()
+	for _, open := range []func() (func() error, error){
+		s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine, s.serveAdmin, s.serveClients,
+	} {
+		closer, err := open()
+		if err != nil {
+			return err
+		}
+		closers = append(closers, closer)
+	}
+	s.logger.Info("serving", "node", s.self.Name, "version", options.Version, "disk", s.log.GetVerdict())
+	select {
+	case <-ctx.Done():
+		s.logger.Info("stopping")
+		return nil
+	case <-failure.Done():
+		s.halt()
+		return context.Cause(failure)
+	}
+}
+
+// Fail implements replica.Host.
+func (s *server) Fail(err error) { s.fail(fmt.Errorf("node %s stops: %w", s.self.Name, err)) }
+
+// SaveCluster implements replica.Host.
+func (s *server) SaveCluster(cluster *topology.Cluster) {
+	s.logger.Info("adopted a configuration", "version", cluster.Version)
+	s.cluster.Store(cluster)
+	s.transport.SetCluster(cluster)
+	s.Run(replica.SyncQueue, func() {
+		if err := s.directory.SaveConfiguration(cluster.Encode()); err != nil {
+			s.Fail(err)
+		}
+	}, func() {})
+}
+
+// openDirectory also loads the configuration. The file only seeds it: the stored one is authoritative.
+func (s *server) openDirectory() (_ func() error, err error) {
+	if s.directory, err = datadir.Open(s.options.DataDirectory, s.self.ID, s.self.Name); err != nil {
+		return nil, err
+	}
+	cluster := s.options.Config.Cluster
+	s.hadClusterID = s.directory.GetClusterID() != 0
+	stored, err := s.directory.LoadConfiguration()
+	if err == nil && stored != nil && s.hadClusterID {
+		cluster, err = topology.Decode(stored)
+	} else if err == nil {
+		err = s.directory.SaveConfiguration(cluster.Encode())
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("configuration in %s: %w", s.options.DataDirectory, err), s.directory.Close())
+	}
+	s.cluster.Store(cluster)
+	return s.directory.Close, nil
+}
+
+func (s *server) openLog() (_ func() error, err error) {
+	if s.log, err = wal.Open(s.directory.GetPath("log"), s.options.RuntimeDirectory, wal.Options{}); err != nil {
+		return nil, err
+	}
+	return s.log.Close, nil
+}
+
+func (s *server) openClock() (func() error, error) {
+	options := clock.Options{Offset: s.getClockOffset(s.options.Faults), Logger: s.logger}
+	if settings := s.options.Config.Clock; settings.Source == config.ClockSourceStated {
+		options.Bound = clock.StatedBound(settings.Bound)
+	}
+	s.clock = clock.New(options)
+	return func() error { s.clock.Close(); return nil }, nil
+}
+
+func (s *server) openTransport() (_ func() error, err error) {
+	if s.options.Emulation != nil {
+		if s.emulator, err = wan.NewEmulator(s.options.Emulation, s.self.Site); err != nil {
+			return nil, err
+		}
+		if err := s.emulator.SetFaults(s.options.Faults); err != nil {
+			return nil, err
+		}
+	}
+	s.transport, err = transport.Listen(transport.Options{
+		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
+		GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
+		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.transport.SetCluster(s.GetCluster())
+	return s.transport.Close, nil
+}
+
+func (s *server) startEngine() (func() error, error) {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	cluster, settings := s.GetCluster(), s.options.Config
+	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
+	err := s.start(replica.Options{
+		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: buildVisibilityPolicy(settings.Visibility),
+		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
+		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Store: s.store, Log: s.log, Host: s, Logger: s.logger,
+	})
+	if err != nil {
+		s.stop()
+		return nil, err
+	}
+	s.transport.Start(func(from topology.NodeID, channel transport.Channel, payload []byte) {
+		s.callEngine(func() { s.engine.Receive(from, channel, payload) })
+	})
+	return func() error { s.stop(); return nil }, nil
+}
+
+func (s *server) serveAdmin() (func() error, error) {
+	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Admin)
+	if err != nil {
+		return nil, fmt.Errorf("admin port: %w", err)
+	}
+	httpServer := &http.Server{Handler: admin.NewHandler(s), ReadHeaderTimeout: 10 * time.Second}
+	go func() {
+		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			s.Fail(fmt.Errorf("admin port: %w", err))
+		}
+	}()
+	return httpServer.Close, nil
+}
+
+func (s *server) serveClients() (func() error, error) {
+	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Client)
+	if err != nil {
+		return nil, fmt.Errorf("client port: %w", err)
+	}
+	go func() {
+		if err := s.clients.Serve(listener); err != nil {
+			s.Fail(fmt.Errorf("client port: %w", err))
+		}
+	}()
+	return s.drain, nil
+}
+
+// drain answers the commands in progress, and then waits until no other node depends on this one.
+func (s *server) drain() error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := s.clients.Shutdown(ctx); err != nil {
+		s.logger.Warn("stopping before every client was answered", "error", err)
+	}
+	isDrained := false
+	for deadline := time.Now().Add(drainTimeout); !isDrained && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		s.callEngine(func() { isDrained = s.engine.Drain() })
+	}
+	return nil
+}

@@ -1,0 +1,335 @@
+// Package replica implements the replication and lease protocol of one node, for all of its ranges.
+//
+// The engine is a deterministic state machine: time, randomness, the network and the disk are passed in, and it
+// starts no goroutine. docs/protocol.md states the rules R1 to R7 that the comments cite.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/lease"
+	"leasekv/internal/status"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// ProcessID is the incarnation of a node: random, nonzero, and new at every start.
+type ProcessID uint64
+
+// Queue selects where a Host runs work that may block.
+type Queue uint8
+
+const (
+	// LogQueue appends to the Raft log. It is serial.
+	LogQueue Queue = iota
+	// StateQueue changes the store. It is serial.
+	StateQueue
+	// SyncQueue makes the store durable. It is serial.
+	SyncQueue
+	// ScanQueue reads whole ranges. It is serial.
+	ScanQueue
+	// ReadQueue reads single keys, with any concurrency.
+	ReadQueue
+	// QueueCount is the number of queues.
+	QueueCount
+)
+
+// Host runs the engine's blocking work.
+type Host interface {
+	// Run calls work outside the engine, and then done as a call into the engine. It returns at once.
+	Run(queue Queue, work, done func())
+	// SaveCluster is told of each newer configuration that the engine adopts.
+	SaveCluster(cluster *topology.Cluster)
+	// Fail reports an error after which the node must stop. It is safe for concurrent use.
+	Fail(err error)
+}
+
+// Options are the inputs of an Engine.
+type Options struct {
+	NodeID      topology.NodeID
+	Cluster     *topology.Cluster
+	LeasePeriod time.Duration
+	Visibility  VisibilityPolicy
+	// MemoryBytes is the budget from which the bounds of logs and queues are derived.
+	MemoryBytes int64
+	// CheckpointInterval is the time between two syncs of a voter's store. Logs are kept for one to two intervals.
+	CheckpointInterval time.Duration
+	// DigestInterval is the time between two comparisons of a range's replicas that one leader starts.
+	DigestInterval time.Duration
+
+	Clock   clock.Source
+	Random  *rand.Rand
+	Network transport.Network
+	Store   storage.Store
+	Log     storage.Log
+	Host    Host
+	Logger  *slog.Logger
+}
+
+// Engine is the protocol state of one node. Calls must not overlap, except where a method says otherwise.
+// After any call, and after the delay that it last returned, the caller calls Advance.
+type Engine struct {
+	options   Options
+	timing    lease.Timing
+	processID ProcessID
+	cluster   *topology.Cluster
+	site      string
+	logger    *slog.Logger
+
+	now       clock.Instant
+	wall      clock.Interval // Unbounded while peers contradict rawWall.
+	rawWall   clock.Interval
+	startedAt clock.Instant
+
+	// Readers access these fields without the caller's lock.
+	replicas       []atomic.Pointer[replica] // Indexed by range; allocated on first use.
+	isClockSuspect atomic.Bool
+
+	replicaList []*replica
+	self        *peer
+	peers       map[topology.NodeID]*peer
+	peerList    []*peer
+	leaseGroups map[quorum]*leaseGroup
+
+	// Each list holds a replica at most once, and has a flag in the replica.
+	changedReplicas []*replica // Settled before the current call returns.
+	dirtyVoters     []*voter   // Stepped at the next flush.
+	activeReplicas  []*replica // Reviewed at every tick, until they are idle.
+	timedReplicas   []*replica // Have a client waiting for a visibility time.
+
+	nextTickAt, nextFlushAt, nextWakeAt clock.Instant
+	lastTickAt                          clock.Instant
+	flushInterval                       time.Duration
+	needsFlush, hasRequestOutput        bool
+	tickBudget                          tickBudget
+
+	holderState
+	grantorState
+	leaderState
+	originState
+	logWriter
+	stateWriter
+	maintenanceState
+	healthState
+	scheduler
+	openTransfers []*snapshotTransfer
+	counters      status.Counters
+}
+
+// tickBudget spreads work that concerns thousands of ranges over several ticks.
+type tickBudget struct{ rosterChanges, transfers, recoveries int }
+
+// NewEngine loads the stored ranges and joins the protocol.
+func NewEngine(options Options) (*Engine, error) {
+	node := options.Cluster.GetNode(options.NodeID)
+	if node == nil {
+		return nil, fmt.Errorf("node ID %d is not in configuration version %d", options.NodeID, options.Cluster.Version)
+	}
+	e := &Engine{
+		options:     options,
+		timing:      lease.Timing{Period: options.LeasePeriod},
+		processID:   ProcessID(options.Random.Uint64() | 1),
+		cluster:     options.Cluster,
+		site:        node.Site,
+		logger:      options.Logger,
+		replicas:    make([]atomic.Pointer[replica], options.Cluster.RangeCount),
+		peers:       map[topology.NodeID]*peer{},
+		leaseGroups: map[quorum]*leaseGroup{},
+		nextWakeAt:  clock.Never,
+	}
+	e.forwards = map[uint64]*operation{}
+	e.readClock()
+	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
+	e.nextDigestAt = e.now.Add(options.DigestInterval)
+	e.self = e.getPeer(options.NodeID)
+	if err := e.loadRanges(); err != nil {
+		return nil, err
+	}
+	e.applyPlacement()
+	return e, nil
+}
+
+func (e *Engine) loadRanges() error {
+	states, err := e.options.Store.LoadRanges()
+	if err != nil {
+		return fmt.Errorf("load range states: %w", err)
+	}
+	logs, err := e.options.Log.LoadRanges()
+	if err != nil {
+		return fmt.Errorf("load Raft logs: %w", err)
+	}
+	for index := range e.replicas {
+		rangeID := topology.RangeID(index)
+		if state := states[rangeID]; state.Applied.Index != 0 {
+			if err := e.getReplica(rangeID).loadState(state); err != nil {
+				return fmt.Errorf("load state of range %d: %w", rangeID, err)
+			}
+		}
+		if log := logs[rangeID]; log != nil {
+			if err := e.getReplica(rangeID).loadVoter(log); err != nil {
+				return fmt.Errorf("load Raft log of range %d: %w", rangeID, err)
+			}
+		}
+	}
+	return nil
+}
+
+// GetProcessID returns the incarnation of this node. It is safe for concurrent use.
+func (e *Engine) GetProcessID() ProcessID { return e.processID }
+
+func (e *Engine) readClock() {
+	reading := e.options.Clock.Read()
+	e.now, e.rawWall, e.wall = reading.Elapsed, reading.Wall, e.maskWall(reading.Wall)
+}
+
+// run executes work on queue. If it fails the node stops, and done is not called.
+func (e *Engine) run(queue Queue, work func() error, done func()) {
+	var err error
+	e.options.Host.Run(queue, func() { err = work() }, func() {
+		if err != nil {
+			e.options.Host.Fail(err)
+			return
+		}
+		e.readClock()
+		done()
+		e.settleReplicas()
+	})
+}
+
+// Receive processes a message. The engine retains payload.
+func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payload []byte) {
+	e.readClock()
+	e.dispatchMessage(e.getPeer(from), channel, payload)
+}
+
+func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload []byte) {
+	reader := wire.NewReader(payload)
+	switch channel {
+	case transport.LeaseChannel:
+		e.receiveLeaseMessage(from, &reader)
+	case transport.RaftChannel:
+		e.receiveVoterRecords(from, &reader)
+	case transport.FeedChannel:
+		e.receiveFeed(from, &reader)
+	case transport.SnapshotChannel:
+		e.receiveBulkMessage(from, &reader)
+	case transport.RequestChannel:
+		e.receiveRequestRecords(from, &reader)
+	default:
+		reader.Fail()
+	}
+	if err := reader.GetError(); err != nil {
+		e.logger.Error("discarding the rest of a peer message", "peer", from.id, "channel", channel, "error", err)
+	}
+	e.settleReplicas()
+}
+
+// Advance does the work that is due, sends pending messages, and returns the time until the next work is due.
+func (e *Engine) Advance() time.Duration {
+	e.readClock()
+	if e.now >= e.nextTickAt {
+		e.runTick()
+	}
+	if e.now >= e.nextWakeAt {
+		e.wakeTimedReplicas()
+	}
+	e.settleReplicas()
+	e.flushRequests()
+	if e.needsFlush && e.now >= e.nextFlushAt {
+		e.flush()
+		e.flushRequests()
+	}
+	deadline := min(e.nextTickAt, e.nextWakeAt)
+	if e.needsFlush {
+		deadline = min(deadline, e.nextFlushAt)
+	}
+	return max(deadline.Sub(e.now), 0)
+}
+
+// flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
+// so the number of system calls and fsyncs does not grow with the load.
+func (e *Engine) flush() {
+	e.nextFlushAt = e.now.Add(e.flushInterval)
+	voters := e.dirtyVoters
+	e.dirtyVoters = nil
+	for _, v := range voters {
+		v.isDirty = false
+		v.step()
+	}
+	e.settleReplicas()
+	e.startLogWrite()
+	e.needsFlush = len(e.dirtyVoters) > 0
+	for _, p := range e.peerList {
+		e.flushPeer(p)
+	}
+}
+
+// runTick does the periodic work. Its cost depends on the number of peers and of active ranges only.
+func (e *Engine) runTick() {
+	interval := e.timing.GetRenewalInterval()
+	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
+	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
+	e.needsFlush, e.nextFlushAt = true, e.now
+	e.tickBudget = tickBudget{rosterChanges: 128, transfers: 32, recoveries: 512}
+	e.reviewVoterPeers(stall)
+	e.reviewHolderPeers(stall)
+	e.reviewHealth()
+
+	replicas := e.activeReplicas
+	e.activeReplicas = make([]*replica, 0, len(replicas))
+	for _, r := range replicas {
+		r.isActive = false
+		if r.review() {
+			r.activate()
+		}
+	}
+	e.settleReplicas()
+	e.reviewForwards()
+	e.submitUpdates()
+	e.reviewCheckpoint()
+	e.runMaintenance()
+}
+
+func (e *Engine) settleReplicas() {
+	for index := 0; index < len(e.changedReplicas); index++ {
+		r := e.changedReplicas[index]
+		r.isChanged = false
+		r.settle()
+	}
+	e.changedReplicas = e.changedReplicas[:0]
+}
+
+// reviewAllReplicas makes every range reconsider its links, leader and roster after a change at node level.
+func (e *Engine) reviewAllReplicas() {
+	for _, r := range e.replicaList {
+		r.requestRelink()
+	}
+}
+
+func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
+	r := e.replicas[rangeID].Load()
+	if r == nil {
+		r = &replica{engine: e, id: rangeID}
+		r.view.Store(&view{})
+		e.replicas[rangeID].Store(r)
+		e.replicaList = append(e.replicaList, r)
+	}
+	return r
+}
+
+// readReplica decodes a range ID. The caller checks the reader's error before it uses the result.
+func (e *Engine) readReplica(reader *wire.Reader) *replica {
+	rangeID := reader.ReadUvarint()
+	if rangeID >= uint64(len(e.replicas)) {
+		reader.Fail()
+		rangeID = 0
+	}
+	return e.getReplica(topology.RangeID(rangeID))
+}

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// watchPeer keeps the liveness of a possible forwarding target known for a while.
+func (e *Engine) watchPeer(id topology.NodeID) *peer {
+	p := e.getPeer(id)
+	p.neededUntil = e.now.Add(5 * e.timing.Period)
+	e.openHolderStream(p)
+	return p
+}
+
+// chooseForwardTarget returns a holder in this site, or else the nearest healthy voter, or nil.
+func (op *operation) chooseForwardTarget() *peer {
+	e, rangeID := op.replica.engine, op.replica.id
+	isUsable := func(p *peer) bool { return p != e.self && p.isLive && !slices.Contains(op.triedPeers, p) }
+	if op.hop == fromClient {
+		for _, id := range e.cluster.GetHolders(e.site, rangeID) {
+			if p := e.watchPeer(id); isUsable(p) {
+				return p
+			}
+		}
+	}
+	if op.hop == fromRemoteSite {
+		return nil
+	}
+	var best *peer
+	for _, id := range op.replica.getVoters() {
+		if p := e.watchPeer(id); isUsable(p) && (best == nil || p.getForwardCost() < best.getForwardCost()) {
+			best = p
+		}
+	}
+	return best
+}
+
+// getForwardCost returns the round trip, or a higher value for a peer that is impaired or has not answered yet.
+func (p *peer) getForwardCost() time.Duration {
+	if p.health >= impaired || !p.isResponsive() {
+		return time.Minute + p.roundTrip.GetEstimate()
+	}
+	return p.roundTrip.GetEstimate()
+}
+
+func (op *operation) forward(target *peer) {
+	r, e := op.replica, op.replica.engine
+	e.lastSequence++
+	op.sequence, op.forwardedTo = e.lastSequence, target
+	if op.triedPeers = append(op.triedPeers, target); len(op.triedPeers) == 1 {
+		e.forwardList = append(e.forwardList, op)
+	}
+	e.forwards[op.sequence] = op
+	if op.needsEntry {
+		r.forwardCount, r.forwardPeer = r.forwardCount+1, target
+	}
+	next := fromRemoteSite
+	if node := e.cluster.GetNode(target.id); op.hop == fromClient && node != nil && node.Site == e.site {
+		next = fromSite
+	}
+	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
+	*outbox = appendRecord(*outbox, forwardRecord, r.id, uint64(e.processID), op.sequence, uint64(next), encodeDuration(op.deadline.Sub(e.now)-hopMargin))
+	*outbox = wire.AppendBytes(*outbox, op.getPayload())
+}
+
+func (op *operation) endForward() {
+	delete(op.replica.engine.forwards, op.sequence)
+	op.forwardedTo = nil
+	if op.needsEntry {
+		op.replica.forwardCount--
+	}
+}
+
+func (e *Engine) receiveRequestRecords(from *peer, reader *wire.Reader) {
+	for reader.HasMore() {
+		switch kind, r := readKind(reader), e.readReplica(reader); kind {
+		case proposalRecord:
+			r.receiveProposal(reader)
+		case refusalRecord:
+			if sequence := reader.ReadUvarint(); ProcessID(reader.ReadUint64()) == e.processID {
+				r.receiveRefusal(sequence)
+			}
+		case forwardRecord:
+			r.receiveForward(from, reader)
+		case forwardReplyRecord:
+			process, op, result, reply := reader.ReadUvarint(), e.forwards[reader.ReadUvarint()], reader.ReadUvarint(), reader.ReadBytes()
+			if result > uint64(uncertain) {
+				reader.Fail()
+			} else if reader.GetError() == nil && ProcessID(process) == e.processID && op != nil {
+				op.receiveForwardReply(from, outcome(result), reply)
+			}
+		default:
+			reader.Fail()
+		}
+	}
+}
+
+func (r *replica) receiveForward(from *peer, reader *wire.Reader) {
+	e := r.engine
+	process, sequence, source, timeout := reader.ReadUvarint(), reader.ReadUvarint(), hop(reader.ReadUvarint()), readDuration(reader)
+	request, err := command.Decode(reader.ReadBytes())
+	if err != nil || source != fromSite && source != fromRemoteSite {
+		reader.Fail()
+		return
+	}
+	e.startOperation(request, source, min(timeout, clientTimeout), func(reply []byte, result outcome) {
+		outbox := e.getOutbox(from, transport.RequestChannel)
+		*outbox = wire.AppendBytes(appendRecord(*outbox, forwardReplyRecord, r.id, process, sequence, uint64(result)), reply)
+	})
+}
+
+func (op *operation) receiveForwardReply(from *peer, result outcome, reply []byte) {
+	e := op.replica.engine
+	op.endForward()
+	node := e.cluster.GetNode(from.id)
+	isInSite := node != nil && node.Site == e.site
+	switch {
+	case result == refused && !op.needsEntry && !isInSite:
+		op.route()
+	case result >= refused:
+		op.finish(reply, result)
+	case isInSite:
+		op.finish(reply, max(result, answeredInSite))
+	default:
+		op.finish(reply, answeredRemotely)
+	}
+}
+
+// reviewForwards ends the forwards that timed out, and sends a read elsewhere if its target has failed.
+func (e *Engine) reviewForwards() {
+	e.forwardList = slices.DeleteFunc(e.forwardList, func(op *operation) bool {
+		switch target := op.forwardedTo; {
+		case target == nil:
+		case e.now > op.deadline:
+			op.endForward()
+			op.fail("timeout while forwarding to node " + e.getNodeName(target.id))
+		case !target.isLive && !op.needsEntry:
+			op.endForward()
+			op.route()
+		}
+		return op.done == nil
+	})
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// grantee records the grants of this voter process to one holder process.
+type grantee struct {
+	node    topology.NodeID
+	process ProcessID
+	// lastGrantAt starts at this process's start, since an earlier process may have granted until then.
+	lastGrantAt clock.Instant
+	// lastCurrentAt is the last time at which this was the latest known process of a node in the cluster.
+	lastCurrentAt clock.Instant
+}
+
+// grantorState is the node-level state of the voter role.
+type grantorState struct {
+	grantees              []*grantee
+	maxHolderRoundTrip    time.Duration
+	followerCount         int
+	lastIsolatedAt        clock.Instant
+	hasLaggingHolders     bool
+	needsMembershipReview bool
+}
+
+func (e *Engine) getGrantee(node topology.NodeID, process ProcessID) *grantee {
+	for _, g := range e.grantees {
+		if g.process == process {
+			return g
+		}
+	}
+	g := &grantee{node: node, process: process, lastGrantAt: e.startedAt, lastCurrentAt: e.now}
+	e.grantees = append(e.grantees, g)
+	return g
+}
+
+// decideGrant answers the holder's latest request with a grant if it keeps up with the stream. confirmedAt is
+// the send time of the last reply that it has processed. A holder that gets no grants delays no write, so a
+// slow, half-connected or flapping holder is excluded here, for all ranges at once.
+func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
+	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*e.timing.GetRenewalInterval()
+	if confirmedAt == 0 || e.now.Sub(confirmedAt) > maxDelay || s.grantDuration == 0 {
+		s.responsiveSince = 0
+		return
+	}
+	if s.responsiveSince == 0 {
+		s.responsiveSince = e.now
+	}
+	if !s.isGranted {
+		if s.peer.backoff.IsWithheld(e.now, s.responsiveSince) {
+			return
+		}
+		s.isGranted, e.needsMembershipReview, e.lastPeerChangeAt = true, true, e.now
+	}
+	s.grantAt, s.grantee.lastGrantAt = s.echoAt, e.now
+}
+
+// reviewHolderPeers detects holders whose grants lapsed, and summarizes the reports of the others.
+func (e *Engine) reviewHolderPeers(stall time.Duration) {
+	var lapsed []*voterStream
+	var holderCount, renewedCount, laggingCount int
+	e.maxHolderRoundTrip, e.followerCount = 0, 0
+	for _, p := range e.peerList {
+		s := p.voterStream
+		if s == nil {
+			continue
+		}
+		if s.lastRequestAt = s.lastRequestAt.Add(stall); e.now.Sub(s.lastRequestAt) > 2*e.timing.Period || e.isSnapshotStalled(s) {
+			e.closeVoterStream(p)
+			continue
+		}
+		if e.now.Sub(s.lastRequestAt) > e.timing.GetSilenceTimeout() {
+			s.responsiveSince = 0
+		}
+		if s.followCount > 0 {
+			e.followerCount++
+		}
+		if !s.isGranted {
+			continue
+		}
+		holderCount++
+		age := e.now.Sub(s.grantee.lastGrantAt)
+		if age > e.timing.GetMaxRoundTrip() {
+			lapsed = append(lapsed, s)
+			continue
+		}
+		if age < e.timing.GetSilenceTimeout() {
+			renewedCount++
+		}
+		if s.isLagging {
+			laggingCount++
+		}
+		e.maxHolderRoundTrip = max(e.maxHolderRoundTrip, s.roundTrip)
+	}
+	// When most holders are silent at once, the fault is more likely this node's than theirs.
+	isIsolated := 2*renewedCount <= holderCount || e.now.Sub(e.lastIsolatedAt) < e.timing.GetMaxRoundTrip()
+	if len(lapsed) > 0 && 2*renewedCount <= holderCount {
+		e.lastIsolatedAt = e.now
+	}
+	for _, s := range lapsed {
+		s.isGranted, s.responsiveSince, e.lastPeerChangeAt = false, 0, e.now
+		if !isIsolated && s.grantDuration != 0 {
+			s.peer.backoff.RecordLapse(e.now, e.timing)
+			e.logger.Info("a holder's grants lapsed", "holder", e.getNodeName(s.peer.id))
+		}
+	}
+	e.hasLaggingHolders = 3*laggingCount > holderCount
+	e.updateLead()
+	e.pruneGrantees()
+	if e.needsMembershipReview {
+		e.needsMembershipReview = false
+		for _, r := range e.replicaList {
+			r.requestMembershipReview()
+		}
+	}
+}
+
+// isSuperseded reports whether the node has left the cluster, or runs another process by now.
+func (e *Engine) isSuperseded(node topology.NodeID, process ProcessID) bool {
+	if p := e.peers[node]; p != nil && p.voterStream != nil && p.voterStream.grantee.process != process {
+		return true
+	}
+	return e.cluster.GetNode(node) == nil
+}
+
+// pruneGrantees forgets superseded processes, long after their grants expired and the rosters dropped them.
+func (e *Engine) pruneGrantees() {
+	e.grantees = slices.DeleteFunc(e.grantees, func(g *grantee) bool {
+		if !e.isSuperseded(g.node, g.process) {
+			g.lastCurrentAt = e.now
+		}
+		p := e.peers[g.node]
+		isInUse := p != nil && p.voterStream != nil && p.voterStream.grantee == g
+		return !isInUse && e.now.Sub(g.lastCurrentAt) > 30*e.timing.Period
+	})
+}
+
+// silence says that a voter has not granted to a holder process for at least age.
+type silence struct {
+	process ProcessID
+	age     time.Duration
+}
+
+// appendSilences reports the holders that are not being renewed. The ages are valid for every entry that is
+// already in this voter's log, because a later grant follows that entry's intent (rule R3).
+func (e *Engine) appendSilences(buffer []byte) []byte {
+	for _, g := range e.grantees {
+		if age := e.now.Sub(g.lastGrantAt); age > 2*e.timing.GetRenewalInterval() {
+			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(g.process))
+			buffer = binary.AppendUvarint(buffer, encodeDuration(min(age, e.timing.Period)))
+		}
+	}
+	return buffer
+}
+
+func readSilences(reader *wire.Reader) (silences []silence) {
+	list := wire.NewReader(reader.ReadBytes())
+	for list.HasMore() {
+		silences = append(silences, silence{process: ProcessID(list.ReadUint64()), age: readDuration(&list)})
+	}
+	if list.GetError() != nil {
+		reader.Fail()
+	}
+	return silences
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/lease"
+)
+
+// health is a node's fitness to lead and to feed, as it reports it. Lower is better.
+type health uint8
+
+const (
+	healthy health = iota
+	// unboundedClock means that the node cannot schedule writes.
+	unboundedClock
+	// impaired means that the node's disk or network is slow, or that it is catching up.
+	impaired
+	leaving
+)
+
+type healthState struct {
+	health          health
+	lastImpairedAt  clock.Instant
+	drainStartedAt  clock.Instant
+	feedLag         time.Duration // The highest of any loaded range in the last tick.
+	nextFeedLag     time.Duration
+	isLagging       bool
+	recoveringCount int // In the last tick.
+	nextRecovering  int
+}
+
+func (e *Engine) reviewHealth() {
+	e.feedLag, e.nextFeedLag = e.nextFeedLag, 0
+	e.recoveringCount, e.nextRecovering = e.nextRecovering, 0
+	e.isLagging = e.feedLag > e.timing.GetMaxGrantDuration() || e.unstoredBytes > e.options.MemoryBytes/32
+	var voterCount, nearCount int
+	for _, p := range e.peerList {
+		if p.linkCount > 0 {
+			voterCount++
+			if p.isLive && p.roundTrip.GetEstimate() <= e.timing.GetMaxRoundTrip() {
+				nearCount++
+			}
+		}
+	}
+	if e.getLogWriteDelay() > e.timing.GetMaxRoundTrip() || e.unstoredBytes > e.options.MemoryBytes/12 ||
+		e.recoveringCount > 0 || 2*nearCount < voterCount {
+		e.lastImpairedAt = e.now
+	}
+	previous := e.health
+	switch {
+	case e.drainStartedAt != 0:
+		e.health = leaving
+	case e.lastImpairedAt != 0 && e.now.Sub(e.lastImpairedAt) < e.timing.Period:
+		e.health = impaired
+	case !e.wall.IsBounded():
+		e.health = unboundedClock
+	default:
+		e.health = healthy
+	}
+	if e.health != previous && e.leaderCount > 0 {
+		e.reviewAllReplicas()
+	}
+	e.reviewClock()
+}
+
+func (e *Engine) getLogWriteDelay() time.Duration {
+	if e.logWriteStartedAt == 0 {
+		return 0
+	}
+	return e.now.Sub(e.logWriteStartedAt)
+}
+
+// isOverloaded reports whether a leader refuses new writes. Holders that lag do not slow writes down, so their
+// reports are the only backpressure from them.
+func (e *Engine) isOverloaded() bool {
+	return e.proposalBytes > e.options.MemoryBytes/32 || e.hasLaggingHolders || e.unstoredBytes > e.options.MemoryBytes/16
+}
+
+// maskWall returns the unbounded interval while peers contradict this node's clock. It is safe for concurrent use.
+func (e *Engine) maskWall(wall clock.Interval) clock.Interval {
+	if e.isClockSuspect.Load() {
+		return clock.Unbounded
+	}
+	return wall
+}
+
+// compareClocks checks an interval that the peer read within the last roundTrip.
+func (e *Engine) compareClocks(p *peer, theirs clock.Interval, roundTrip time.Duration) {
+	if e.rawWall.IsBounded() && (theirs.Earliest > e.rawWall.Latest || theirs.Latest < e.rawWall.Earliest-int64(lease.AddDriftMargin(roundTrip))) {
+		p.lastContradictedAt = e.now
+		e.reviewClock()
+	}
+}
+
+// reviewClock distrusts this node's clock while two voters contradict it, or the only one that can. One wrong
+// voter thus distrusts itself, and nobody else does.
+func (e *Engine) reviewClock() {
+	var boundedCount, contradictionCount int
+	for _, p := range e.peerList {
+		isContradicting := p.lastContradictedAt != 0 && e.now.Sub(p.lastContradictedAt) < e.timing.Period
+		if isContradicting {
+			contradictionCount++
+		}
+		if p != e.self && (isContradicting || p.hasBoundedClock && p.isLive) {
+			boundedCount++
+		}
+	}
+	isSuspect := contradictionCount > 0 && contradictionCount >= min(2, boundedCount)
+	if e.isClockSuspect.Swap(isSuspect) == isSuspect {
+		return
+	}
+	e.wall = e.maskWall(e.rawWall)
+	if isSuspect {
+		e.logger.Warn("the clock is outside its bound: peers contradict it", "peer_count", contradictionCount)
+	} else {
+		e.logger.Info("peers no longer contradict the clock")
+	}
+}
+
+// Drain prepares a planned stop: the node hands over its leaderships and stops asking for grants, while it keeps
+// acknowledging until its leases have expired. It reports whether the node can now stop without stalling a write.
+func (e *Engine) Drain() (isDrained bool) {
+	e.readClock()
+	if e.drainStartedAt == 0 {
+		e.drainStartedAt = e.now
+	}
+	settleTime := e.maxRoundTrip + 3*e.timing.GetRenewalInterval()
+	return e.operationBytes == 0 && e.now.Sub(e.drainStartedAt) > e.grantDuration+settleTime &&
+		e.now.Sub(e.lastTransferAt) > e.maxRoundTrip+settleTime
+}

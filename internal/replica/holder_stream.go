@@ -1,0 +1,244 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// holderStream is the holder's end of a lease stream. Both ends number their messages. After a gap, or a restart
+// of the voter, the holder opens a stream with a new token, on which no range is covered yet.
+type holderStream struct {
+	token                         uint64
+	sendSequence, receiveSequence uint64
+	records                       []byte
+	needsRenewal                  bool
+	voterSentAt                   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
+
+	snapshotSequence uint64 // The last snapshot chunk received.
+	snapshotBytes    uint64 // Snapshot bytes stored or discarded, which reopen the voter's window.
+	install          *snapshotInstall
+}
+
+// holderState is the node-level state of the holder role.
+type holderState struct {
+	grantDuration time.Duration // Requested from the leaders; zero until the round trips are known.
+	maxRoundTrip  time.Duration // To a voter.
+	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
+	lastPeerChangeAt clock.Instant
+	leaseScratch     []byte
+}
+
+// openHolderStream starts to request leases from p. The peer counts as live until it had time to answer.
+func (e *Engine) openHolderStream(p *peer) {
+	if p.holderStream == nil {
+		p.holderStream = &holderStream{token: e.options.Random.Uint64(), needsRenewal: true}
+		p.isLive, p.lastReplyAt, p.stableSince = true, e.now.Add(e.timing.GetMaxGrantDuration()), e.now
+		e.needsFlush = true
+	}
+}
+
+func (e *Engine) reopenHolderStream(p *peer) {
+	if install := p.holderStream.install; install != nil && install.replica.install == install {
+		install.replica.abortInstall()
+	}
+	p.holderStream = &holderStream{token: e.options.Random.Uint64(), needsRenewal: true}
+	e.needsFlush = true
+	for index := 0; index < len(e.replicaList) && p.linkCount > 0; index++ {
+		e.replicaList[index].resubscribe(p)
+	}
+}
+
+// writeHolderRecord appends a record about r to the stream to voter p.
+func (r *replica) writeHolderRecord(p *peer, kind recordKind, fields ...uint64) {
+	p.holderStream.records = appendRecord(p.holderStream.records, kind, r.id, fields...)
+	r.engine.needsFlush = true
+}
+
+func (e *Engine) sendLeaseRequest(p *peer) {
+	s := p.holderStream
+	if s == nil || !s.needsRenewal && len(s.records) == 0 {
+		return
+	}
+	s.sendSequence++
+	message := e.beginLeaseMessage(p, leaseRequestMessage, s.token, s.sendSequence)
+	if s.sendSequence == 1 {
+		message = binary.LittleEndian.AppendUint64(message, uint64(e.processID))
+	}
+	message = wire.AppendUvarints(message, encodeInstant(e.now), encodeInstant(s.voterSentAt), wire.EncodeBool(s.needsRenewal))
+	if s.needsRenewal {
+		grantDuration := e.grantDuration
+		if e.drainStartedAt != 0 || p.linkCount == 0 {
+			grantDuration = 0
+		}
+		message = wire.AppendUvarints(message, e.cluster.Version, encodeDuration(grantDuration),
+			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
+			wire.EncodeBool(e.isLagging), s.snapshotBytes)
+	}
+	message = append(message, s.records...)
+	s.records, s.needsRenewal = s.records[:0], false
+	e.sendLeaseMessage(p, message)
+}
+
+func (e *Engine) beginLeaseMessage(p *peer, kind recordKind, token, sequence uint64) []byte {
+	var message []byte
+	if p != e.self {
+		message = e.leaseScratch[:0]
+	}
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(message, byte(kind)), token), sequence)
+}
+
+func (e *Engine) sendLeaseMessage(p *peer, message []byte) {
+	if p != e.self {
+		e.leaseScratch = message
+	}
+	e.sendMessage(p, transport.LeaseChannel, message)
+}
+
+func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
+	s := p.holderStream
+	if s == nil || s.token != token {
+		return
+	}
+	if s.receiveSequence++; reader.ReadUvarint() != s.receiveSequence {
+		e.reopenHolderStream(p)
+		return
+	}
+	sentAt, echoAt := readInstant(reader), readInstant(reader)
+	grantAt := echoAt.Add(-readDuration(reader))
+	if reader.ReadBool() {
+		e.receiveVoterReport(p, echoAt, reader)
+	}
+	for reader.HasMore() {
+		e.receiveVoterStreamRecord(p, reader)
+	}
+	if reader.GetError() != nil || echoAt > e.now {
+		e.reopenHolderStream(p)
+		return
+	}
+	s.voterSentAt = sentAt
+	// Rule R1: readers must see the intents before the grant that follows them.
+	e.settleReplicas()
+	if echoAt > p.echoAt || p.echoAt == 0 {
+		e.recordEcho(p, echoAt)
+	}
+	if grantAt > p.grantAt {
+		p.grantAt = grantAt
+		for _, group := range e.leaseGroups {
+			group.updateExpiry()
+		}
+	}
+}
+
+func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
+	if !p.isResponsive() {
+		e.setLiveness(p, true)
+	}
+	p.echoAt, p.lastReplyAt = max(echoAt, 1), e.now
+	p.roundTrip.AddSample(e.now, e.now.Sub(echoAt))
+}
+
+func (e *Engine) setLiveness(p *peer, isLive bool) {
+	if p.isLive != isLive {
+		e.logger.Info("peer liveness changed", "peer", e.getNodeName(p.id), "is_live", isLive)
+	}
+	p.isLive, p.stableSince = isLive, e.now
+	if p.linkCount > 0 {
+		e.lastPeerChangeAt = e.now
+		e.reviewAllReplicas()
+	}
+}
+
+func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.Reader) {
+	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
+	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	if reader.GetError() != nil {
+		return
+	}
+	e.offerConfiguration(p, version)
+	p.followerCount = int(followerCount)
+	if p.health != reportedHealth {
+		p.health, p.stableSince = reportedHealth, e.now
+		e.reviewAllReplicas()
+	}
+	if p.hasBoundedClock = earliest != 0; p.hasBoundedClock {
+		e.compareClocks(p, clock.Interval{Earliest: earliest, Latest: earliest + width}, e.now.Sub(echoAt))
+	}
+}
+
+func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
+	kind, r := readKind(reader), e.readReplica(reader)
+	switch kind {
+	case coverRecord:
+		r.setCover(p, true, reader.ReadUvarint())
+	case uncoverRecord:
+		r.setCover(p, false, 0)
+	case keyIntentRecord, rosterIntentRecord, voterIntentRecord:
+		if announced := readIntent(kind, reader); reader.GetError() == nil {
+			r.recordIntent(announced)
+		}
+	case releaseRecord:
+		r.raiseReleasedIndex(reader.ReadUvarint())
+	case leaderRecord:
+		if term, leaderID := reader.ReadUvarint(), readNodeID(reader); leaderID != 0 {
+			r.setLeaderHint(term, e.getPeer(leaderID))
+		}
+	case snapshotPendingRecord, snapshotCanceledRecord:
+		if r.source == p {
+			r.isSnapshotPending = kind == snapshotPendingRecord
+		}
+	case digestRecord:
+		if index, digest := reader.ReadUvarint(), reader.ReadUvarint(); reader.GetError() == nil {
+			r.recordDigest(p.id, index, digest)
+		}
+	default:
+		reader.Fail()
+	}
+}
+
+// acknowledgePosition tells the voters that this holder knows of position and of every earlier entry in its log.
+func (r *replica) acknowledgePosition(position storage.Position) {
+	if r.acknowledged.IsBefore(position) {
+		r.acknowledged = position
+		for index := range r.links {
+			r.writeHolderRecord(r.links[index].peer, acknowledgeRecord, position.Term, position.Index)
+		}
+	}
+}
+
+// reviewVoterPeers renews the leases, detects failed voters, and adapts the timing to the measured round trips.
+// stall is the time for which this process did not run, which is no evidence against a peer.
+func (e *Engine) reviewVoterPeers(stall time.Duration) {
+	roundTrips := make([]time.Duration, 0, 16)
+	isMeasuring := false
+	for _, p := range e.peerList {
+		if p.holderStream == nil {
+			continue
+		}
+		if p.linkCount == 0 && e.now > p.neededUntil && len(p.holderStream.records) == 0 {
+			e.reopenHolderStream(p)
+			p.holderStream, p.isLive, p.echoAt = nil, false, 0
+			continue
+		}
+		p.holderStream.needsRenewal = true
+		p.lastReplyAt = p.lastReplyAt.Add(stall)
+		if p.isLive && e.now.Sub(p.lastReplyAt) > e.timing.GetSilenceTimeout() {
+			e.setLiveness(p, false)
+		}
+		if p.linkCount > 0 {
+			isMeasuring = isMeasuring || p.isLive && p.echoAt == 0
+			if roundTrip := p.roundTrip.GetEstimate(); roundTrip != 0 && roundTrip <= e.timing.GetMaxRoundTrip() {
+				roundTrips = append(roundTrips, roundTrip)
+			}
+		}
+	}
+	if len(roundTrips) > 0 && !isMeasuring {
+		e.grantDuration = e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)
+		e.maxRoundTrip = roundTrips[len(roundTrips)-1]
+	}
+	e.flushInterval = min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
+}

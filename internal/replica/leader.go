@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/topology"
+)
+
+// leader is the state of one term in which this node leads a range.
+type leader struct {
+	electedAt clock.Instant
+	// origins has the last request of each origin in the log, which is known after horizonIndex.
+	origins      map[ProcessID]*originProgress
+	horizonIndex uint64
+	// changeIndex is the last entry that may change the membership. The next change waits for its release.
+	changeIndex           uint64
+	needsMembershipReview bool
+	// pausedUntil stops proposals while a leadership transfer is under way.
+	pausedUntil    clock.Instant
+	lastVisibleAt  int64
+	nextCheckAt    clock.Instant
+	checkedIndex   uint64 // The last index at the previous check of the followers.
+	unreleased     []proposedBatch
+	hasLateVoter   bool
+	isBestPossible bool // No other voter should lead, as of the last change of any peer.
+}
+
+// proposedBatch counts entries against the node's limit until they are released.
+type proposedBatch struct {
+	lastIndex uint64
+	size      int64
+}
+
+// leaderState is the node-level state of the leader role.
+type leaderState struct {
+	leaderCount    int
+	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
+	lastTransferAt clock.Instant
+}
+
+func (v *voter) startLeading() {
+	e := v.replica.engine
+	v.leader = &leader{
+		electedAt: e.now, origins: map[ProcessID]*originProgress{}, horizonIndex: v.log.base.Index,
+		changeIndex: v.log.getLastIndex(), needsMembershipReview: true,
+	}
+	for _, logged := range v.log.entries {
+		if logged.kind == commandEntry {
+			progress := v.leader.getOriginProgress(logged.request.origin)
+			progress.accepted, progress.ordered = logged.request.sequence, logged.request.sequence
+		}
+	}
+	e.leaderCount++
+	v.replica.isLeader.Store(true)
+	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
+}
+
+func (v *voter) stopLeading() {
+	if v.leader != nil {
+		v.releaseProposedBytes(^uint64(0))
+		v.leader = nil
+		v.replica.engine.leaderCount--
+		v.replica.isLeader.Store(false)
+	}
+}
+
+func (v *voter) releaseProposedBytes(releasedIndex uint64) {
+	l := v.leader
+	for len(l.unreleased) > 0 && l.unreleased[0].lastIndex <= releasedIndex {
+		v.replica.engine.proposalBytes -= l.unreleased[0].size
+		l.unreleased = l.unreleased[1:]
+	}
+}
+
+func (v *voter) canPropose() bool {
+	return v.leader != nil && v.replica.engine.now >= v.leader.pausedUntil
+}
+
+// proposeEntries appends entries to the log, in the caller's step (rule R5).
+func (v *voter) proposeEntries(data ...[]byte) {
+	e, l := v.replica.engine, v.leader
+	message := &pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(e.self.id)), Entries: make([]*pb.Entry, len(data))}
+	batch := proposedBatch{lastIndex: v.log.getLastIndex() + uint64(len(data))}
+	for index := range data {
+		message.Entries[index] = &pb.Entry{Data: data[index]}
+		batch.size += int64(len(data[index])) + entryOverhead
+	}
+	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
+	if e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
+		// Raft sends a follower nothing more until it has answered the term's first append, which would add
+		// a round trip to the writes that waited for the election.
+		defer v.resumeProbes()
+	}
+	v.stepRaft(message)
+	v.processReady()
+}
+
+func (v *voter) resumeProbes() {
+	if v.leader == nil {
+		return
+	}
+	var probed []uint64
+	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
+		if progress.State == tracker.StateProbe && p.isLive {
+			probed = append(probed, uint64(p.id))
+		}
+	})
+	for _, id := range probed {
+		v.stepRaft(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &id, Term: new(v.getTerm())})
+	}
+	v.processReady()
+}
+
+func (v *voter) visitFollowers(visit func(p *peer, progress *tracker.Progress)) {
+	e := v.replica.engine
+	v.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := e.getPeer(topology.NodeID(id)); p != e.self {
+			visit(p, &progress)
+		}
+	})
+}
+
+// sendHeartbeats tells the selected followers who leads. Their answers make Raft resend what they lack.
+func (v *voter) sendHeartbeats(isSelected func(id topology.NodeID, matchIndex uint64) bool) {
+	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
+		if isSelected(p.id, progress.Match) {
+			v.sendDirectMessage(p, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Commit: new(min(progress.Match, v.log.hardState.Commit))})
+		}
+	})
+}
+
+func (v *voter) sendDirectMessage(p *peer, message *pb.Message) {
+	message.From, message.To, message.Term = new(uint64(v.replica.engine.self.id)), new(uint64(p.id)), new(v.getTerm())
+	v.sendRaftMessage(message)
+}
+
+func (v *voter) reviewLeadership() (isActive bool) {
+	r, e, l := v.replica, v.replica.engine, v.leader
+	v.releaseProposedBytes(r.releasedIndex)
+	if e.now >= l.nextCheckAt {
+		checkedIndex, lastIndex := l.checkedIndex, v.log.getLastIndex()
+		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.now.Add(e.maxRoundTrip+e.timing.GetSilenceTimeout()), false
+		v.sendHeartbeats(func(id topology.NodeID, matchIndex uint64) bool {
+			isWorking := r.isCoveredBy(e.peers[id])
+			l.hasLateVoter = l.hasLateVoter || isWorking && matchIndex < lastIndex
+			return isWorking && matchIndex < checkedIndex
+		})
+	}
+	isActive = l.hasLateVoter || l.checkedIndex < v.log.getLastIndex() || len(l.unreleased) > 0
+	if !v.canPropose() {
+		return true
+	}
+	if !l.isBestPossible {
+		l.isBestPossible = !v.reviewTransfer()
+	}
+	if l.needsMembershipReview && v.canPropose() {
+		v.reviewMembership()
+	}
+	return isActive || l.needsMembershipReview || !l.isBestPossible
+}
+
+// reviewTransfer hands the range to a voter that is healthier, or equally healthy and of a better rank, and reports
+// whether that is pending. A voter that has just returned must be stable for a while first.
+func (v *voter) reviewTransfer() (isPending bool) {
+	r, e := v.replica, v.replica.engine
+	configured := e.cluster.GetVoters(r.id)
+	getHealth := func(id topology.NodeID, reported health) health {
+		if !slices.Contains(configured, id) {
+			return max(reported, leaving)
+		}
+		return reported
+	}
+	ownHealth := getHealth(e.self.id, v.getHealth())
+	best, bestHealth := e.self, ownHealth
+	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
+		candidateHealth := getHealth(p.id, p.health)
+		if !r.isCoveredBy(p) || candidateHealth >= impaired && candidateHealth >= ownHealth ||
+			v.compareLeaders(p.id, candidateHealth, e.self.id, ownHealth) >= 0 {
+			return
+		}
+		isPending = true
+		holder := r.findSubscriber(p.id)
+		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period
+		hasLog := progress.State == tracker.StateReplicate && progress.Next > v.log.getLastIndex()
+		if isStable && hasLog && holder != nil && holder.flags&isLoadedFlag != 0 &&
+			v.compareLeaders(p.id, candidateHealth, best.id, bestHealth) < 0 {
+			best, bestHealth = p, candidateHealth
+		}
+	})
+	if best != e.self && (e.tickBudget.transfers > 0 || ownHealth >= impaired) {
+		// The target receives this after the last append, so it need not acknowledge that first.
+		e.tickBudget.transfers--
+		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()), e.now
+		v.sendDirectMessage(best, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+	}
+	return isPending || ownHealth > e.health
+}

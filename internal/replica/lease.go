@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/topology"
+)
+
+// link is this holder's subscription to one range at one voter.
+type link struct {
+	peer       *peer
+	flags      subscriptionFlags // As last sent.
+	isCovering bool
+	base       uint64 // The voter's grants count once the committed log has reached this index.
+}
+
+// quorum names the voters whose grants count for a range, and how many of them a lease needs.
+type quorum struct {
+	peers         [maxVoterCount]*peer
+	peerCount     int
+	requiredCount int
+	grantDuration time.Duration
+}
+
+// getMajorityTime returns the latest time that getTime reaches for requiredCount of the peers, or zero.
+func (q *quorum) getMajorityTime(getTime func(*peer) clock.Instant) clock.Instant {
+	if q.requiredCount == 0 || q.peerCount < q.requiredCount {
+		return 0
+	}
+	var times [maxVoterCount]clock.Instant
+	for index, p := range q.peers[:q.peerCount] {
+		times[index] = getTime(p)
+	}
+	slices.Sort(times[:q.peerCount])
+	return times[q.peerCount-q.requiredCount]
+}
+
+// leaseGroup is the lease of all ranges that have the same quorum, so a grant updates one value and not thousands.
+type leaseGroup struct {
+	quorum
+	expiresAt  atomic.Int64
+	rangeCount int
+}
+
+func (g *leaseGroup) updateExpiry() {
+	if grantAt := g.getMajorityTime(func(p *peer) clock.Instant { return p.grantAt }); grantAt != 0 {
+		g.expiresAt.Store(int64(grantAt.Add(g.grantDuration)))
+	}
+}
+
+func (g *leaseGroup) isValid(now clock.Instant) bool {
+	return g != nil && int64(now) < g.expiresAt.Load()
+}
+
+func (r *replica) findLink(p *peer) *link {
+	for index := range r.links {
+		if r.links[index].peer == p {
+			return &r.links[index]
+		}
+	}
+	return nil
+}
+
+func (r *replica) setCover(p *peer, isCovering bool, base uint64) {
+	if l := r.findLink(p); l != nil {
+		l.isCovering, l.base = isCovering, base
+		r.raiseReleasedIndex(base)
+		r.invalidateLease()
+		r.requestRelink()
+	}
+}
+
+// isCoveredBy reports whether p is a live voter of the range that has finished recovery.
+func (r *replica) isCoveredBy(p *peer) bool {
+	l := r.findLink(p)
+	return l != nil && l.isCovering && p.isLive
+}
+
+// buildQuorum implements rule R2, except for the time. A zero grantDuration means that this process is not in
+// the roster, or may be removed from it.
+func (r *replica) buildQuorum() quorum {
+	committed := r.log.getLast()
+	r.isAwaitingLog = !r.isLoaded || r.install != nil || committed.IsBefore(r.required)
+	if r.isAwaitingLog {
+		return quorum{}
+	}
+	current := r.getCommittedMembership()
+	voters := current.voters
+	q := quorum{requiredCount: getMajority(len(voters))}
+	if self := current.findMember(r.engine.self.id); self.process == r.engine.processID {
+		q.grantDuration = self.grantDuration
+	}
+	for index := range r.intents {
+		switch restriction := r.intents[index].restriction; {
+		case restriction == nil:
+		case restriction.voters == nil:
+			q.grantDuration = min(q.grantDuration, restriction.grantDuration)
+		default:
+			// The larger majority, taken from the voters of both sets, is a majority of each.
+			q.requiredCount = max(q.requiredCount, getMajority(len(restriction.voters)))
+			voters = slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool {
+				return !slices.Contains(restriction.voters, id)
+			})
+		}
+	}
+	for _, id := range voters {
+		if l := r.findLink(r.engine.peers[id]); l != nil && l.isCovering {
+			if l.base > committed.Index {
+				r.isAwaitingLog = true
+				continue
+			}
+			q.peers[q.peerCount] = l.peer
+			q.peerCount++
+		}
+	}
+	return q
+}
+
+func (r *replica) updateLease() {
+	r.needsLeaseUpdate = false
+	groups, q := r.engine.leaseGroups, r.buildQuorum()
+	if r.lease != nil {
+		if r.lease.quorum == q {
+			return
+		}
+		if r.lease.rangeCount--; r.lease.rangeCount == 0 {
+			delete(groups, r.lease.quorum)
+		}
+		r.lease = nil
+	}
+	if q.grantDuration == 0 || q.peerCount < q.requiredCount {
+		return
+	}
+	if r.lease = groups[q]; r.lease == nil {
+		r.lease = &leaseGroup{quorum: q}
+		r.lease.updateExpiry()
+		groups[q] = r.lease
+	}
+	r.lease.rangeCount++
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/storage"
+)
+
+const (
+	// clientTimeout keeps every answer within the 4 s of the client interface.
+	clientTimeout = 3800 * time.Millisecond
+	// hopMargin is the part of the timeout that a forwarded command leaves for its reply.
+	hopMargin = 300 * time.Millisecond
+	// writeTimeout bounds the time for which a voter keeps a proposal.
+	writeTimeout = 3 * time.Second
+)
+
+// outcome says how an operation ended.
+type outcome uint8
+
+const (
+	answeredLocally outcome = iota
+	answeredInSite
+	answeredRemotely
+	refused   // It had no effect and never will.
+	uncertain // It may take effect.
+)
+
+// hop is how far an operation has travelled. An operation from another site is not forwarded again.
+type hop uint8
+
+const (
+	fromClient hop = iota
+	fromSite
+	fromRemoteSite
+)
+
+// operation is a request that could not be answered by ReadLocal.
+type operation struct {
+	replica   *replica
+	request   *command.Request
+	hop       hop
+	arrivedAt clock.Instant
+	deadline  clock.Instant
+	done      func(reply []byte, result outcome) // Nil once called.
+
+	// needsEntry is set for a write, and for a read of a key that may have expired.
+	needsEntry bool
+	payload    []byte // The encoded request, once it was sent anywhere.
+
+	// The operation is answered when the visible prefix reaches target, with reply if it has an entry.
+	target storage.Position
+	reply  []byte
+
+	sequence uint64 // Of the proposal, or of the forward.
+	sentAt   clock.Instant
+	isResent bool
+
+	forwardedTo *peer
+	triedPeers  []*peer
+}
+
+// originState is the node-level state of client operations.
+type originState struct {
+	lastSequence   uint64
+	operationBytes int64
+	forwards       map[uint64]*operation
+	forwardList    []*operation
+}
+
+// Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
+func (e *Engine) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
+	e.readClock()
+	e.startOperation(request, fromClient, clientTimeout, func(reply []byte, result outcome) {
+		e.countOutcome(request.IsReadOnly, result)
+		done(reply, result <= answeredInSite)
+	})
+	e.settleReplicas()
+}
+
+func (e *Engine) countOutcome(isRead bool, result outcome) {
+	c := &e.counters
+	counters := [...]*uint64{&c.WriteCount, &c.WriteCount, &c.WriteCount, &c.RefusedWriteCount, &c.UncertainWriteCount}
+	if isRead {
+		counters = [...]*uint64{&c.WaitedReadCount, &c.SiteReadCount, &c.RemoteReadCount, &c.RefusedReadCount, &c.RefusedReadCount}
+	}
+	*counters[result]++
+}
+
+func (e *Engine) startOperation(request *command.Request, source hop, timeout time.Duration, done func([]byte, outcome)) {
+	op := &operation{
+		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
+		arrivedAt: e.now, deadline: e.now.Add(timeout), done: done, needsEntry: !request.IsReadOnly,
+	}
+	// Reads have a higher limit, so that a flood of writes does not get them refused.
+	limit := e.options.MemoryBytes / 16
+	if request.IsReadOnly {
+		limit *= 2
+	}
+	isOverloaded := e.operationBytes > limit
+	if e.operationBytes += op.getMemorySize(); isOverloaded {
+		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), refused)
+		return
+	}
+	op.route()
+}
+
+func (op *operation) getMemorySize() int64 { return 2*int64(op.request.GetSize()) + entryOverhead }
+
+func (op *operation) getPayload() []byte {
+	if op.payload == nil {
+		op.payload = op.request.Append(make([]byte, 0, op.request.GetSize()+32))
+	}
+	return op.payload
+}
+
+func (op *operation) finish(reply []byte, result outcome) {
+	if done := op.done; done != nil {
+		op.done = nil
+		op.replica.engine.operationBytes -= op.getMemorySize()
+		done(reply, result)
+	}
+}
+
+// fail ends an operation that was started and has no result.
+func (op *operation) fail(reason string) {
+	if op.request.IsReadOnly {
+		op.finish(command.EncodeTryAgain(reason), refused)
+	} else {
+		op.finish(command.EncodeUncertain(reason), uncertain)
+	}
+}
+
+// route executes the operation here if possible, and otherwise at another holder. The writes to a range follow
+// the path of those that are still in progress, which keeps their order.
+func (op *operation) route() {
+	r := op.replica
+	switch {
+	case !op.needsEntry:
+		if r.lease.isValid(r.engine.now) && r.startRead(op) {
+			return
+		}
+	case r.forwardCount > 0 && r.forwardPeer.isLive && op.hop != fromRemoteSite:
+		op.forward(r.forwardPeer)
+		return
+	case r.canOriginate():
+		r.startWrite(op)
+		return
+	case len(r.writes) > 0:
+		op.refuse()
+		return
+	}
+	if target := op.chooseForwardTarget(); target != nil {
+		op.forward(target)
+	} else if !op.needsEntry && r.isLoaded && r.hasLiveMajority() {
+		r.unconfirmed = append(r.unconfirmed, op)
+		r.activate()
+	} else {
+		op.refuse()
+	}
+}
+
+func (op *operation) refuse() {
+	if op.replica.hasLiveMajority() {
+		op.finish(command.EncodeLoading("no reachable node has a current copy of the key's range"), refused)
+	} else {
+		op.finish(command.EncodeClusterDown("a majority of the voters of the key's range is unreachable"), refused)
+	}
+}
+
+func (r *replica) hasLiveMajority() bool {
+	voters := r.getVoters()
+	return r.engine.countLiveVoters(voters) >= getMajority(len(voters))
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/lease"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+const (
+	// maxBatchBytes is the size at which an outbox is sent without waiting for the flush.
+	maxBatchBytes = 1 << 20
+	// maxFlushInterval bounds the latency that batching adds to each hop of a write.
+	maxFlushInterval = 10 * time.Millisecond
+	minFlushInterval = 250 * time.Microsecond
+)
+
+// peer is what this node knows of another node, or of itself: a voter is its own holder through the same streams.
+type peer struct {
+	id     topology.NodeID
+	outbox [transport.ChannelCount][]byte
+
+	// The peer as a voter, or as a target of forwarded commands.
+	holderStream *holderStream
+	linkCount    int           // The number of ranges to which this node subscribes there.
+	neededUntil  clock.Instant // Keeps the stream open, for liveness, without a link.
+	// echoAt and grantAt are the local send times of the latest request that the peer answered and granted.
+	echoAt, grantAt    clock.Instant
+	lastReplyAt        clock.Instant
+	lastFeedAt         clock.Instant
+	isLive             bool
+	health             health
+	stableSince        clock.Instant // The last change of isLive or health.
+	roundTrip          lease.RoundTrip
+	lead               lease.Lead // Of the entries that the peer proposes.
+	followerCount      int        // The number of nodes that the peer feeds, as it last reported.
+	hasBoundedClock    bool
+	lastContradictedAt clock.Instant
+
+	// The peer as a holder.
+	voterStream *voterStream
+	backoff     lease.Backoff
+
+	silenceBatch            uint64 // The log write whose silence report the Raft outbox has.
+	lastConfigurationSentAt clock.Instant
+}
+
+func (e *Engine) getPeer(id topology.NodeID) *peer {
+	p := e.peers[id]
+	if p == nil {
+		p = &peer{id: id}
+		e.peers[id] = p
+		e.peerList = append(e.peerList, p)
+	}
+	return p
+}
+
+// isResponsive reports whether the peer has answered a lease request, and still does.
+func (p *peer) isResponsive() bool { return p.isLive && p.echoAt != 0 }
+
+// countLiveVoters counts the voters that are not known to have failed.
+func (e *Engine) countLiveVoters(voters []topology.NodeID) (liveCount int) {
+	for _, id := range voters {
+		if p := e.peers[id]; p == nil || p.holderStream == nil || p.isLive {
+			liveCount++
+		}
+	}
+	return liveCount
+}
+
+// getOutbox returns the buffer to which the caller appends whole records.
+func (e *Engine) getOutbox(p *peer, channel transport.Channel) *[]byte {
+	if len(p.outbox[channel]) >= maxBatchBytes && p != e.self {
+		e.sendOutbox(p, channel)
+	}
+	if channel == transport.RequestChannel {
+		e.hasRequestOutput = true
+	} else {
+		e.needsFlush = true
+	}
+	return &p.outbox[channel]
+}
+
+func (e *Engine) sendOutbox(p *peer, channel transport.Channel) {
+	payload := p.outbox[channel]
+	if len(payload) == 0 {
+		return
+	}
+	if p.outbox[channel] = payload[:0]; p == e.self || cap(payload) > 2*maxBatchBytes {
+		p.outbox[channel] = nil
+	}
+	e.sendMessage(p, channel, payload)
+}
+
+// sendMessage delivers a message to this node at once, so the caller must be at the top level of a call.
+func (e *Engine) sendMessage(p *peer, channel transport.Channel, payload []byte) {
+	if p == e.self {
+		e.dispatchMessage(p, channel, payload)
+	} else {
+		e.options.Network.Send(p.id, channel, payload)
+	}
+}
+
+func (e *Engine) flushPeer(p *peer) {
+	e.sendLeaseRequest(p)
+	e.sendLeaseReply(p)
+	e.sendOutbox(p, transport.RaftChannel)
+	e.sendOutbox(p, transport.FeedChannel)
+}
+
+// flushRequests sends commands and their replies without batching delay.
+func (e *Engine) flushRequests() {
+	for e.hasRequestOutput {
+		e.hasRequestOutput = false
+		for _, p := range e.peerList {
+			e.sendOutbox(p, transport.RequestChannel)
+		}
+	}
+}
+
+func (e *Engine) receiveLeaseMessage(from *peer, reader *wire.Reader) {
+	kind, token := readKind(reader), reader.ReadUint64()
+	switch kind {
+	case leaseRequestMessage:
+		e.receiveLeaseRequest(from, token, reader)
+	case leaseReplyMessage:
+		e.receiveLeaseReply(from, token, reader)
+	case streamResetMessage:
+		if from.holderStream != nil && from.holderStream.token == token {
+			e.reopenHolderStream(from)
+		}
+	default:
+		reader.Fail()
+	}
+}

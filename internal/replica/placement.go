@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// SetCluster adopts a configuration if it is newer. It then spreads to the other nodes along the lease streams.
+func (e *Engine) SetCluster(cluster *topology.Cluster) {
+	if cluster.Version <= e.cluster.Version || cluster.RangeCount != e.cluster.RangeCount {
+		return
+	}
+	e.cluster = cluster
+	e.options.Host.SaveCluster(cluster)
+	e.applyPlacement()
+}
+
+// offerConfiguration sends the configuration to a peer that reported an older version.
+func (e *Engine) offerConfiguration(p *peer, version uint64) {
+	if version < e.cluster.Version && (p.lastConfigurationSentAt == 0 || e.now.Sub(p.lastConfigurationSentAt) > time.Second) {
+		p.lastConfigurationSentAt = e.now
+		e.options.Network.Send(p.id, transport.SnapshotChannel, wire.AppendBytes([]byte{byte(configurationMessage)}, e.cluster.Encode()))
+	}
+}
+
+func (e *Engine) receiveBulkMessage(from *peer, reader *wire.Reader) {
+	switch readKind(reader) {
+	case snapshotChunkMessage:
+		e.receiveSnapshotChunk(from, reader)
+	case configurationMessage:
+		if cluster, err := topology.Decode(reader.ReadBytes()); err != nil {
+			reader.Fail()
+		} else {
+			e.SetCluster(cluster)
+		}
+	default:
+		reader.Fail()
+	}
+}
+
+func (e *Engine) applyPlacement() {
+	for index := range e.replicas {
+		rangeID := topology.RangeID(index)
+		if isPlaced := e.isPlaced(e.self.id, rangeID); isPlaced || e.replicas[index].Load() != nil {
+			r := e.getReplica(rangeID)
+			r.isPlaced = isPlaced
+			r.requestMembershipReview()
+		}
+	}
+	e.reviewAllReplicas()
+}
+
+// isPlaced reports whether the configuration assigns a copy of the range to the node.
+func (e *Engine) isPlaced(id topology.NodeID, rangeID topology.RangeID) bool {
+	node := e.cluster.GetNode(id)
+	return node != nil && slices.Contains(e.cluster.GetHolders(node.Site, rangeID), id)
+}
+
+func (e *Engine) getNodeName(id topology.NodeID) string {
+	if node := e.cluster.GetNode(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprintf("node-%d", id)
+}
+
+// getKnownVoters returns every node that may be a voter of the range, by any source.
+func (r *replica) getKnownVoters() []topology.NodeID {
+	voters := append(make([]topology.NodeID, 0, 4*maxVoterCount), r.engine.cluster.GetVoters(r.id)...)
+	voters = append(voters, r.getVoters()...)
+	for index := range r.intents {
+		if restriction := r.intents[index].restriction; restriction != nil {
+			voters = append(voters, restriction.voters...)
+		}
+	}
+	if v := r.voter; v != nil {
+		voters = append(append(voters, v.appliedVoters...), v.log.latestVoters...)
+	}
+	slices.Sort(voters)
+	return slices.Compact(voters)
+}
+
+// relink brings the voter role, the subscriptions and the feed source in line with the membership and the
+// configuration. A holder that is no longer needed keeps acknowledging until it has left the roster.
+func (r *replica) relink() {
+	e := r.engine
+	r.reviewVoterRole()
+	if r.voter != nil && r.voter.leader != nil {
+		r.voter.leader.isBestPossible, r.voter.leader.hasLateVoter = false, true
+	}
+	var voters []topology.NodeID
+	var flags subscriptionFlags
+	if r.isLoaded {
+		flags = isLoadedFlag
+	}
+	switch {
+	case r.isPlaced || r.voter != nil:
+		voters = r.getKnownVoters()
+	case r.isLoaded && r.getCommittedMembership().findMember(e.self.id).process == e.processID:
+		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
+	case r.isLoaded || len(r.links) > 0:
+		r.discardIntents()
+		r.discardState()
+	}
+	r.links = slices.DeleteFunc(r.links, func(l link) bool {
+		if slices.Contains(voters, l.peer.id) {
+			return false
+		}
+		r.writeHolderRecord(l.peer, unsubscribeRecord)
+		l.peer.linkCount--
+		l.peer.neededUntil = max(l.peer.neededUntil, e.now.Add(e.timing.Period))
+		r.forgetSource(l.peer)
+		r.invalidateLease()
+		return true
+	})
+	for _, id := range voters {
+		p := e.getPeer(id)
+		if l := r.findLink(p); l == nil {
+			e.openHolderStream(p)
+			p.linkCount++
+			r.links = append(r.links, link{peer: p, flags: flags})
+			r.resubscribe(p)
+		} else if l.flags != flags {
+			l.flags = flags
+			r.writeHolderRecord(p, subscribeRecord, uint64(flags))
+		}
+	}
+	r.chooseSource()
+}
+
+// resubscribe starts the range on a stream that does not cover it yet.
+func (r *replica) resubscribe(p *peer) {
+	l := r.findLink(p)
+	if l == nil {
+		return
+	}
+	if l.isCovering {
+		r.setCover(p, false, 0)
+	}
+	r.forgetSource(p)
+	r.writeHolderRecord(p, subscribeRecord, uint64(l.flags))
+	if r.acknowledged.Index != 0 {
+		r.writeHolderRecord(p, acknowledgeRecord, r.acknowledged.Term, r.acknowledged.Index)
+	}
+}
+
+// reviewVoterRole starts the voter role when the committed log assigns it, and ends it when nothing does.
+// A new voter has no Raft log, so it begins with recovery like one that lost its disk.
+func (r *replica) reviewVoterRole() {
+	if !r.isLoaded {
+		return
+	}
+	self := r.engine.self.id
+	isMember := slices.Contains(r.getCommittedMembership().voters, self)
+	switch v := r.voter; {
+	case v == nil && isMember:
+		r.createVoter()
+	case v == nil || isMember || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
+	case slices.Contains(v.log.latestVoters, self) && r.log.getLast().IsBefore(v.log.getLast()):
+	case slices.Contains(r.getMembership(r.visible.Index).voters, self):
+		r.requestRelink() // The removal is not released yet, and its release may need this voter.
+	default:
+		v.remove()
+	}
+}

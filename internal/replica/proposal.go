@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// maxRelayCount bounds how often voters pass a proposal on to the leader that they know.
+const maxRelayCount = 2
+
+// proposal is a client write on its way into the log.
+type proposal struct {
+	requestID
+	originNode topology.NodeID
+	// previous is the origin's preceding request in this range that is not in its committed log, or zero.
+	previous uint64
+	// afterIndex is the end of the origin's committed log, which does not contain the request.
+	afterIndex uint64
+	// isResent is set if another copy may exist. A refusal of such a request would prove nothing.
+	isResent   bool
+	relayCount uint64
+	payload    []byte
+
+	expiresAt clock.Instant
+	request   *command.Request
+	// records are the request's keys as of loadedIndex, and nil until they are loaded.
+	records     []storage.Record
+	loadedIndex uint64
+	isLoading   bool
+}
+
+// originProgress orders the requests of one origin in one range.
+type originProgress struct {
+	accepted uint64 // The last sequence that is in the log or queued for it.
+	ordered  uint64 // The last sequence that was accepted or refused.
+}
+
+func (l *leader) getOriginProgress(origin ProcessID) *originProgress {
+	progress := l.origins[origin]
+	if progress == nil {
+		progress = &originProgress{}
+		l.origins[origin] = progress
+	}
+	return progress
+}
+
+func (p *proposal) getMemorySize() int64 { return int64(len(p.payload)) + entryOverhead }
+
+func (r *replica) sendProposal(target *peer, p *proposal) {
+	outbox := r.engine.getOutbox(target, transport.RequestChannel)
+	buffer := appendRecord(*outbox, proposalRecord, r.id, p.sequence, uint64(p.originNode), p.previous, p.afterIndex,
+		wire.EncodeBool(p.isResent), p.relayCount)
+	*outbox = wire.AppendBytes(binary.LittleEndian.AppendUint64(buffer, uint64(p.origin)), p.payload)
+}
+
+func (r *replica) receiveProposal(reader *wire.Reader) {
+	e := r.engine
+	p := &proposal{
+		requestID: requestID{sequence: reader.ReadUvarint()}, originNode: readNodeID(reader), previous: reader.ReadUvarint(),
+		afterIndex: reader.ReadUvarint(), isResent: reader.ReadBool(), relayCount: reader.ReadUvarint(),
+		expiresAt: e.now.Add(writeTimeout),
+	}
+	p.origin, p.payload = ProcessID(reader.ReadUint64()), reader.ReadBytes()
+	var err error
+	if p.request, err = command.Decode(p.payload); err != nil || p.request.Slot.GetRange(len(e.replicas)) != r.id {
+		reader.Fail()
+		return
+	}
+	v := r.voter
+	if !r.isVoting() || e.proposalBytes > e.options.MemoryBytes/4 || v.leader != nil && !v.admitProposal(p) {
+		return
+	}
+	v.proposals, e.proposalBytes = append(v.proposals, p), e.proposalBytes+p.getMemorySize()
+	v.markDirty()
+	r.activate()
+}
+
+// admitProposal implements the leader's part of rule R5: the log gets a request only after its predecessor, and
+// only if it has no request of that origin with the same or a higher sequence. So the origin may send a request
+// to any voter in any term, any number of times.
+func (v *voter) admitProposal(p *proposal) bool {
+	r, e := v.replica, v.replica.engine
+	progress := v.leader.getOriginProgress(p.origin)
+	if p.sequence <= progress.accepted || p.previous > progress.ordered {
+		return false
+	}
+	progress.ordered = max(progress.ordered, p.sequence)
+	if p.afterIndex < v.leader.horizonIndex || !p.isResent && e.isOverloaded() {
+		if !p.isResent {
+			outbox := e.getOutbox(e.getPeer(p.originNode), transport.RequestChannel)
+			*outbox = binary.LittleEndian.AppendUint64(appendRecord(*outbox, refusalRecord, r.id, p.sequence), uint64(p.origin))
+		}
+		return false
+	}
+	progress.accepted = p.sequence
+	v.loadRecords(p)
+	return true
+}
+
+func (v *voter) dropProposals(isDropped func(*proposal) bool) {
+	v.proposals = slices.DeleteFunc(v.proposals, func(p *proposal) bool {
+		if !isDropped(p) {
+			return false
+		}
+		v.replica.engine.proposalBytes -= p.getMemorySize()
+		return true
+	})
+}
+
+// loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
+func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
+	if p.request.IsBlind || p.records != nil && p.loadedIndex >= v.log.base.Index {
+		return true
+	}
+	if !p.isLoading {
+		p.isLoading = true
+		var records []storage.Record
+		var index uint64
+		v.replica.engine.run(ReadQueue, func() error {
+			records, index = v.replica.loadVisibleRecords(p.request.Keys)
+			return nil
+		}, func() {
+			p.records, p.loadedIndex, p.isLoading = records, index, false
+			if records != nil && index >= v.log.base.Index {
+				v.markDirty()
+			}
+		})
+	}
+	return false
+}
+
+// processProposals proposes the queued requests, or passes them to the leader. During an election they wait.
+func (v *voter) processProposals() {
+	if v.leader == nil && v.hasWorkingLeader() {
+		v.dropProposals(func(p *proposal) bool {
+			if p.relayCount++; p.relayCount <= maxRelayCount {
+				v.replica.sendProposal(v.leaderPeer, p)
+			}
+			return true
+		})
+	}
+	if !v.canPropose() {
+		return
+	}
+	var batch []*entry
+	var data [][]byte
+	isBlocked := false
+	v.dropProposals(func(p *proposal) bool {
+		if isBlocked = isBlocked || !v.loadRecords(p); isBlocked {
+			return false
+		}
+		next, err := v.evaluateProposal(p, batch)
+		if err != nil {
+			v.replica.engine.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
+			return true
+		}
+		batch, data = append(batch, next), append(data, next.data)
+		return true
+	})
+	if len(data) > 0 {
+		v.proposeEntries(data...)
+	}
+}
+
+// evaluateProposal returns the entry that follows the whole log and batch.
+func (v *voter) evaluateProposal(p *proposal, batch []*entry) (*entry, error) {
+	e, request := v.replica.engine, p.request
+	records := make([]storage.Record, len(request.Keys))
+	if !request.IsBlind {
+		for index, key := range request.Keys {
+			hash := hashKey(key)
+			record := findRecord(batch, key, hash)
+			if record == nil {
+				record = findRecord(v.log.getEntriesAfter(p.loadedIndex), key, hash)
+			}
+			if record == nil {
+				record = &p.records[index]
+			}
+			records[index] = *record
+		}
+	}
+	now, when := e.wall, e.scheduleWrite(v.leader, request)
+	now.Latest = max(now.Latest, when.visibleAt)
+	outcome := request.Evaluate(records, now)
+	if len(outcome.Writes) == 0 {
+		when = schedule{}
+	}
+	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.visibleAt)
+	position := storage.Position{Term: v.getTerm(), Index: v.log.getLastIndex() + uint64(len(batch)) + 1}
+	return decodeEntry(position, encodeCommand(p.requestID, when, outcome.Reply, outcome.Writes))
+}

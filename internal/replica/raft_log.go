@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// raftLog is a voter's Raft state as held in memory, durable or not. It implements raft.Storage.
+type raftLog struct {
+	entryLog
+	hardState    storage.HardState
+	baseVoters   []topology.NodeID
+	latestVoters []topology.NodeID // After the last entry.
+}
+
+func newRaftLog(base storage.LogBase) raftLog {
+	return raftLog{entryLog: entryLog{base: base.Position}, baseVoters: base.Voters, latestVoters: base.Voters}
+}
+
+// getVoters returns the voter set after the entry at index.
+func (l *raftLog) getVoters(index uint64) []topology.NodeID {
+	for _, e := range slices.Backward(l.entries[:index-l.base.Index]) {
+		if e.kind == voterEntry {
+			return e.change.voters
+		}
+	}
+	return l.baseVoters
+}
+
+func (l *raftLog) getBase(index uint64) storage.LogBase {
+	return storage.LogBase{Position: l.getPosition(index), Voters: l.getVoters(index)}
+}
+
+// appendEntry replaces the suffix that starts at the index of next.
+func (l *raftLog) appendEntry(next *entry) {
+	if next.Index <= l.getLastIndex() {
+		l.entries = l.entries[:next.Index-1-l.base.Index]
+		l.latestVoters = l.getVoters(next.Index - 1)
+	}
+	l.entries = append(l.entries, next)
+	if next.kind == voterEntry {
+		l.latestVoters = next.change.voters
+	}
+}
+
+func buildConfState(voters []topology.NodeID) *pb.ConfState {
+	state := &pb.ConfState{}
+	for _, id := range voters {
+		state.Voters = append(state.Voters, uint64(id))
+	}
+	return state
+}
+
+// buildConfChange wraps the data of a voter entry.
+func buildConfChange(change *membershipChange, data []byte) *pb.ConfChange {
+	changeType := pb.ConfChangeRemoveNode
+	if slices.Contains(change.voters, change.changedVoter) {
+		changeType = pb.ConfChangeAddNode
+	}
+	return &pb.ConfChange{Type: changeType.Enum(), NodeId: new(uint64(change.changedVoter)), Context: data}
+}
+
+func decodeRaftEntry(raftEntry *pb.Entry) (*entry, error) {
+	data := raftEntry.GetData()
+	if raftEntry.GetType() == pb.EntryConfChange {
+		change := &pb.ConfChange{}
+		if err := proto.Unmarshal(data, change); err != nil {
+			return nil, fmt.Errorf("voter change at index %d: %w", raftEntry.GetIndex(), err)
+		}
+		data = change.GetContext()
+	}
+	decoded, err := decodeEntry(storage.Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}, data)
+	if err == nil {
+		decoded.raftEntry = raftEntry
+	}
+	return decoded, err
+}
+
+func (e *entry) getRaftEntry() (_ *pb.Entry, err error) {
+	if e.raftEntry == nil {
+		e.raftEntry = &pb.Entry{Term: &e.Term, Index: &e.Index, Data: e.data}
+		if e.kind == voterEntry {
+			e.raftEntry.Type = pb.EntryConfChange.Enum()
+			e.raftEntry.Data, err = proto.Marshal(buildConfChange(e.change, e.data))
+		}
+	}
+	return e.raftEntry, err
+}
+
+func buildLogEntries(entries []*entry) []storage.LogEntry {
+	logEntries := make([]storage.LogEntry, len(entries))
+	for index, e := range entries {
+		logEntries[index] = storage.LogEntry{Position: e.Position, IsVoterChange: e.kind == voterEntry, Data: e.data}
+	}
+	return logEntries
+}
+
+// InitialState implements raft.Storage.
+func (l *raftLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	state := l.hardState
+	return &pb.HardState{Term: &state.Term, Vote: new(uint64(state.Vote)), Commit: &state.Commit}, buildConfState(l.baseVoters), nil
+}
+
+// Entries implements raft.Storage.
+func (l *raftLog) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
+	if low <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	if high > l.getLastIndex()+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*pb.Entry
+	var size uint64
+	for _, e := range l.getEntriesAfter(low - 1)[:high-low] {
+		if size += uint64(len(e.data)) + 32; size > maxSize && len(entries) > 0 {
+			break
+		}
+		raftEntry, err := e.getRaftEntry()
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, raftEntry)
+	}
+	return entries, nil
+}
+
+// Term implements raft.Storage.
+func (l *raftLog) Term(index uint64) (uint64, error) {
+	if index < l.base.Index {
+		return 0, raft.ErrCompacted
+	}
+	if index > l.getLastIndex() {
+		return 0, raft.ErrUnavailable
+	}
+	return l.getPosition(index).Term, nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *raftLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
+
+// FirstIndex implements raft.Storage.
+func (l *raftLog) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+
+// Snapshot implements raft.Storage. It has no data: the follower gets the keys as any holder does.
+func (l *raftLog) Snapshot() (*pb.Snapshot, error) {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Index: new(l.base.Index), Term: new(l.base.Term), ConfState: buildConfState(l.baseVoters),
+	}}, nil
+}
+
+// logWriter makes the Raft logs of all ranges durable with one fsync per batch.
+type logWriter struct {
+	logUpdates     []storage.LogUpdate
+	logCompletions []func()
+	logBatchNumber uint64
+	// logWriteStartedAt is zero while no batch is being written.
+	logWriteStartedAt clock.Instant
+}
+
+// queueLogUpdate calls done, if any, once update and all earlier ones are durable. update may be nil.
+func (e *Engine) queueLogUpdate(update *storage.LogUpdate, done func()) {
+	if update != nil {
+		e.logUpdates = append(e.logUpdates, *update)
+	}
+	if done != nil {
+		e.logCompletions = append(e.logCompletions, done)
+	}
+	e.needsFlush = true
+}
+
+func (e *Engine) startLogWrite() {
+	updates, completions := e.logUpdates, e.logCompletions
+	if e.logWriteStartedAt != 0 || len(updates)+len(completions) == 0 {
+		return
+	}
+	e.logUpdates, e.logCompletions, e.logWriteStartedAt = nil, nil, e.now
+	e.run(LogQueue, func() error {
+		if len(updates) == 0 {
+			return nil
+		}
+		if err := e.options.Log.Append(updates); err != nil {
+			return fmt.Errorf("append %d updates to the Raft log: %w", len(updates), err)
+		}
+		return nil
+	}, func() {
+		e.logWriteStartedAt, e.needsFlush = 0, true
+		e.logBatchNumber++
+		for _, done := range completions {
+			done()
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"slices"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+)
+
+// startRead makes a read that has a lease wait for the entries that rule R4 names. It reports false, and does
+// nothing, if another holder would answer sooner because this log is behind.
+func (r *replica) startRead(op *operation) bool {
+	e, v := r.engine, r.view.Load()
+	if r.isChanged {
+		r.settle()
+		v = r.view.Load()
+	}
+	if v.generation == 0 {
+		return false
+	}
+	op.target = v.findBlocker(appendKeyHashes(nil, op.request.Keys), v.visibleIndex, e.wall)
+	if op.target.Index == 0 {
+		r.loadRead(op)
+		return true
+	}
+	if op.hop != fromRemoteSite && r.getFeedLag() > e.maxRoundTrip+e.timing.GetSilenceTimeout() && op.chooseForwardTarget() != nil {
+		return false
+	}
+	r.addWaiter(op)
+	return true
+}
+
+func (r *replica) addWaiter(op *operation) {
+	r.waiters = append(r.waiters, op)
+	r.markChanged()
+	r.activate()
+}
+
+// notifyWaiters continues the operations whose target is visible, or has proved not to be in the log.
+func (r *replica) notifyWaiters() {
+	r.waiters = slices.DeleteFunc(r.waiters, func(op *operation) bool {
+		if !r.isLoaded || r.install != nil || r.visible.IsBefore(op.target) {
+			return false
+		}
+		if op.needsEntry {
+			op.finish(op.reply, answeredRemotely)
+		} else {
+			r.loadRead(op)
+		}
+		return true
+	})
+}
+
+// loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
+func (r *replica) loadRead(op *operation) {
+	e, generation := r.engine, r.generation
+	var records []storage.Record
+	var visibleIndex uint64
+	e.run(ReadQueue, func() error {
+		records, visibleIndex = r.loadVisibleRecords(op.request.Keys)
+		return nil
+	}, func() {
+		switch {
+		case records == nil || r.generation != generation:
+			if target := op.chooseForwardTarget(); target != nil {
+				op.forward(target)
+			} else {
+				op.refuse()
+			}
+		case finishRecords(records, visibleIndex, e.wall):
+			op.finish(op.request.Evaluate(records, e.wall).Reply, answeredLocally)
+		default:
+			op.needsEntry = true
+			op.route()
+		}
+	})
+}
+
+// reviewOperations applies the timeouts, and continues the reads that a majority has confirmed.
+func (r *replica) reviewOperations() (isActive bool) {
+	e := r.engine
+	isOverdue := func(op *operation) bool {
+		if e.now > op.deadline {
+			op.fail("timeout while waiting for the voters of the key's range")
+		}
+		return op.done == nil
+	}
+	r.waiters = slices.DeleteFunc(r.waiters, isOverdue)
+	r.writes = slices.DeleteFunc(r.writes, isOverdue)
+	if len(r.writes) > 0 {
+		r.reviewWrites()
+	}
+	if len(r.unconfirmed) > 0 {
+		// Rule R4: replies to requests that were sent after the read arrived replace the duration and the roster.
+		q := r.buildQuorum()
+		confirmedAt := q.getMajorityTime(func(p *peer) clock.Instant { return p.echoAt })
+		r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(op *operation) bool {
+			if !r.hasLiveMajority() {
+				op.refuse()
+			}
+			return isOverdue(op) || confirmedAt > op.arrivedAt && r.startRead(op)
+		})
+	}
+	return len(r.waiters)+len(r.writes)+len(r.unconfirmed) > 0
+}

@@ -1,0 +1,247 @@
+package replica
+
+import (
+	"slices"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/lease"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// initialPosition is the base of every range's log at bootstrap. The range is empty there.
+var initialPosition = storage.Position{Term: 1, Index: 1}
+
+// recovery implements rule R6 for a voter whose disk may lack something that it acknowledged.
+type recovery struct {
+	startedAt clock.Instant
+	nonce     uint64
+	queriedAt clock.Instant
+	answers   []*recoveryAnswer
+	// extraVoters were named by answers, and are queried too.
+	extraVoters []topology.NodeID
+	isWriting   bool
+}
+
+// recoveryAnswer is a voter's Raft state as held in memory.
+type recoveryAnswer struct {
+	from                          topology.NodeID
+	term, commitIndex             uint64
+	last                          storage.Position
+	committedVoters, latestVoters []topology.NodeID
+	isRecovering, isLeader        bool
+	// entries follow base, which is the end of the querier's log or a position that its store has durably.
+	// They are absent if the querier's log is not behind, or if its store is too far behind.
+	base    storage.LogBase
+	entries []*entry
+}
+
+// Bootstrap creates the ranges of which this node is an initial voter, and calls done when they are durable.
+// The caller guarantees that this process has had an empty disk since before the cluster existed.
+func (e *Engine) Bootstrap(done func()) {
+	e.readClock()
+	for _, r := range e.replicaList {
+		voters := e.cluster.GetVoters(r.id)
+		if !slices.Contains(voters, e.self.id) || r.voter != nil && (r.voter.recovery == nil || r.voter.recovery.isWriting) {
+			continue
+		}
+		v := r.createVoter()
+		v.log = newRaftLog(storage.LogBase{Position: initialPosition, Voters: voters})
+		v.log.hardState = storage.HardState{Term: initialPosition.Term, Commit: initialPosition.Index}
+		if !r.isLoaded && r.install == nil {
+			r.createInitialState(voters)
+		}
+		v.writeRecoveredLog()
+	}
+	e.queueLogUpdate(nil, done)
+	e.settleReplicas()
+}
+
+func (r *replica) createInitialState(voters []topology.NodeID) {
+	initial := metadata{membership: &membership{voters: voters}}
+	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true, Applied: initialPosition, Metadata: initial.encode()})
+	// Leftovers of an interrupted snapshot must be gone before the range is read.
+	install := &snapshotInstall{replica: r, isComplete: true}
+	r.install = install
+	r.engine.runAfterUpdates(nil, func() {
+		if r.install == install {
+			r.install = nil
+			r.resetState(initialPosition, initial)
+		}
+	})
+}
+
+// hasWaitedOutCandidacy reports whether every vote that an earlier state of this voter cast has lost its effect.
+func (e *Engine) hasWaitedOutCandidacy(since clock.Instant) bool {
+	return e.now.Sub(since) > lease.AddDriftMargin(e.timing.GetMaxCandidacy())
+}
+
+// rebaseOnStore replaces a log that ends before the stored state by an empty one that starts there.
+func (v *voter) rebaseOnStore() {
+	r := v.replica
+	if r.isLoaded && r.durableIndex >= r.log.base.Index && v.log.getLast().IsBefore(r.log.getPosition(r.durableIndex)) {
+		position, hardState := r.log.getPosition(r.durableIndex), v.log.hardState
+		v.log = newRaftLog(storage.LogBase{Position: position, Voters: r.getMembership(position.Index).voters})
+		v.log.hardState = storage.HardState{Term: max(hardState.Term, position.Term), Commit: position.Index}
+	}
+}
+
+func (v *voter) reviewRecovery() {
+	r, e, state := v.replica, v.replica.engine, v.recovery
+	if state.isWriting {
+		return
+	}
+	if e.nextRecovering++; state.queriedAt != 0 && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
+		return
+	}
+	// The keys come first, through the feed, so that the answers need to carry only the end of the log.
+	if v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)) {
+		return
+	}
+	r.hasDurableIndex(r.storedIndex)
+	if !e.hasWaitedOutCandidacy(state.startedAt) || e.tickBudget.recoveries <= 0 {
+		return
+	}
+	e.tickBudget.recoveries--
+	v.rebaseOnStore()
+	last := v.log.getLast()
+	state.nonce, state.queriedAt, state.answers = e.options.Random.Uint64(), e.now, nil
+	voters := slices.Compact(slices.Sorted(slices.Values(append(r.getKnownVoters(), state.extraVoters...))))
+	for _, id := range voters {
+		if id != e.self.id {
+			outbox := e.getOutbox(e.getPeer(id), transport.RaftChannel)
+			*outbox = appendRecord(*outbox, recoveryQueryRecord, r.id, state.nonce, last.Term, last.Index, r.durableIndex)
+		}
+	}
+	v.finishRecovery()
+}
+
+func (r *replica) describeLog() *recoveryAnswer {
+	answer := &recoveryAnswer{from: r.engine.self.id, isRecovering: !r.isVoting()}
+	if v := r.voter; v != nil && v.log.base.Index != 0 {
+		answer.term, answer.commitIndex, answer.last, answer.isLeader = v.getTerm(), v.log.hardState.Commit, v.log.getLast(), v.leader != nil
+		answer.committedVoters, answer.latestVoters = v.log.getVoters(answer.commitIndex), v.log.latestVoters
+	}
+	return answer
+}
+
+func (r *replica) answerRecoveryQuery(from *peer, reader *wire.Reader) {
+	e, v := r.engine, r.voter
+	nonce, querierLast, durableIndex := reader.ReadUvarint(), readPosition(reader), reader.ReadUvarint()
+	if reader.GetError() != nil || !r.isVoting() && !e.hasWaitedOutCandidacy(e.startedAt) {
+		return
+	}
+	if r.isVoting() {
+		v.processReady()
+		// The channel's order guarantees that no acknowledgement of the querier's earlier state is still in flight.
+		v.durableAcks = slices.DeleteFunc(v.durableAcks, func(ack durableAck) bool { return ack.voter == from.id })
+	}
+	answer := r.describeLog()
+	if querierLast.IsBefore(answer.last) {
+		if v.log.hasPosition(querierLast) {
+			answer.base.Position = querierLast
+		} else if durableIndex >= v.log.base.Index {
+			answer.base = v.log.getBase(min(durableIndex, answer.commitIndex))
+		}
+		if answer.base.Index != 0 {
+			answer.entries = v.log.getEntriesAfter(answer.base.Index)
+		}
+	}
+	outbox := e.getOutbox(from, transport.RaftChannel)
+	buffer := appendRecord(*outbox, recoveryAnswerRecord, r.id, nonce, answer.term, answer.commitIndex, answer.last.Term, answer.last.Index,
+		wire.EncodeBool(answer.isRecovering), wire.EncodeBool(answer.isLeader), answer.base.Term, answer.base.Index)
+	buffer = appendVoters(appendVoters(appendVoters(buffer, answer.base.Voters), answer.committedVoters), answer.latestVoters)
+	buffer = wire.AppendUvarints(buffer, uint64(len(answer.entries)))
+	for _, next := range answer.entries {
+		buffer = appendEntry(buffer, next)
+	}
+	*outbox = buffer
+}
+
+func (r *replica) receiveRecoveryAnswer(from *peer, reader *wire.Reader) {
+	e, nonce := r.engine, reader.ReadUvarint()
+	answer := &recoveryAnswer{
+		from: from.id, term: reader.ReadUvarint(), commitIndex: reader.ReadUvarint(), last: readPosition(reader),
+		isRecovering: reader.ReadBool(), isLeader: reader.ReadBool(),
+		base:            storage.LogBase{Position: readPosition(reader), Voters: readVoters(reader)},
+		committedVoters: readVoters(reader), latestVoters: readVoters(reader),
+	}
+	for offset := range uint64(reader.ReadCount()) {
+		next := readEntry(reader)
+		if next == nil || next.Index != answer.base.Index+offset+1 {
+			reader.Fail()
+			return
+		}
+		answer.entries = append(answer.entries, next)
+	}
+	if reader.GetError() != nil || r.voter == nil || r.voter.recovery == nil {
+		return
+	}
+	if state := r.voter.recovery; state.nonce == nonce && !state.isWriting && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
+		state.answers = append(state.answers, answer)
+		r.voter.finishRecovery()
+	}
+}
+
+// finishRecovery adopts the highest log if the answers must include every entry that this voter helped to commit.
+func (v *voter) finishRecovery() {
+	r, state := v.replica, v.recovery
+	own := r.describeLog()
+	highest, term := own, own.term
+	for _, answer := range state.answers {
+		if term = max(term, answer.term); highest.last.IsBefore(answer.last) {
+			highest = answer
+		}
+	}
+	state.extraVoters = slices.Concat(highest.committedVoters, highest.latestVoters)
+	hasLeader := slices.ContainsFunc(state.answers, func(a *recoveryAnswer) bool { return a.isLeader && a.term == term })
+	hasMajority, hasEveryVoter := true, true
+	for _, voters := range [...][]topology.NodeID{highest.committedVoters, highest.latestVoters} {
+		var recoveredCount int
+		for _, id := range voters {
+			index := slices.IndexFunc(state.answers, func(a *recoveryAnswer) bool { return a.from == id })
+			hasEveryVoter = hasEveryVoter && (index >= 0 || id == own.from)
+			if index >= 0 && !state.answers[index].isRecovering {
+				recoveredCount++
+			}
+		}
+		hasMajority = hasMajority && recoveredCount >= getMajority(len(voters))
+	}
+	if highest.last.Index == 0 || !hasEveryVoter && (!hasMajority || !hasLeader) {
+		return
+	}
+	if highest != own {
+		if highest.base.Index == 0 || highest.base.Position != own.last && r.durableIndex < highest.base.Index {
+			return // The next round finds the store further ahead.
+		}
+		if highest.base.Position != own.last {
+			v.log = newRaftLog(highest.base)
+		}
+		for _, next := range highest.entries {
+			v.log.appendEntry(next)
+		}
+	}
+	commitIndex := max(own.commitIndex, v.log.base.Index)
+	for _, answer := range state.answers {
+		commitIndex = max(commitIndex, answer.commitIndex)
+	}
+	v.log.hardState = storage.HardState{Term: term, Vote: own.from, Commit: min(commitIndex, v.log.getLastIndex())}
+	r.engine.counters.RecoveryCount++
+	v.writeRecoveredLog()
+}
+
+// writeRecoveredLog replaces the stored log by the one in memory, and then starts Raft.
+func (v *voter) writeRecoveredLog() {
+	r := v.replica
+	v.recovery.isWriting, v.recovery.answers = true, nil
+	base := v.log.getBase(v.log.base.Index)
+	r.engine.queueLogUpdate(&storage.LogUpdate{
+		Range: r.id, Clear: true, Base: &base, Entries: buildLogEntries(v.log.entries), HardState: v.log.hardState,
+	}, func() {
+		if r.voter == v {
+			v.startRaft()
+		}
+	})
+}

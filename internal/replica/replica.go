@@ -1,0 +1,284 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/lease"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// replica is this node's copy of one range. While it is loaded,
+//
+//	log.base.Index <= storedIndex <= visible.Index <= min(releasedIndex, log.getLastIndex()).
+type replica struct {
+	engine   *Engine
+	id       topology.RangeID
+	view     atomic.Pointer[view]
+	isLeader atomic.Bool
+
+	isChanged, isActive, isTimed  bool // Membership of the engine's lists.
+	needsRelink, needsLeaseUpdate bool
+	isPlaced                      bool // The configuration assigns the range to this node.
+
+	// The committed log.
+	isLoaded       bool
+	log            entryLog
+	baseMembership *membership
+	releasedIndex  uint64 // May be ahead of the log.
+	// visible is the end of the longest prefix whose entries are all released and past their visibility time.
+	visible      storage.Position
+	storedIndex  uint64
+	durableIndex uint64 // Maintained at voters only.
+	exactFrom    uint64 // See metadata.
+	// generation changes whenever the stored keys are replaced other than by applying the log.
+	generation   uint64
+	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
+
+	// The holder role.
+	intents      []intent // Unresolved, and sorted by position.
+	acknowledged storage.Position
+	// required stands for entries and intents that were discarded: there is no lease until the log reaches it.
+	required storage.Position
+	links    []link
+	lease    *leaseGroup
+	// isAwaitingLog is set while a longer committed log may improve the lease.
+	isAwaitingLog bool
+	feedFollower
+
+	// Clients.
+	leaderHint   *peer
+	leaderTerm   uint64
+	writeTarget  *peer        // Where the writes were last sent; nil for every voter.
+	writes       []*operation // Sent from this node and not yet in the committed log, in sequence order.
+	waiters      []*operation // Wait for the visible prefix to reach their target.
+	unconfirmed  []*operation // Reads without a lease that wait for fresh replies of a majority.
+	forwardCount int          // Writes that were forwarded to forwardPeer and are unanswered.
+	forwardPeer  *peer
+	wakeAt       clock.Instant
+
+	// The voter role.
+	voter                *voter
+	subscribers          []subscriber // Sorted by node.
+	announcedRelease     uint64
+	isCheckpointRequired bool
+	compactableIndex     uint64 // The durable index of the previous checkpoint.
+	digests              *digestRound
+}
+
+// markChanged schedules settle, which publishes the change to readers.
+func (r *replica) markChanged() {
+	if !r.isChanged {
+		r.isChanged = true
+		r.engine.changedReplicas = append(r.engine.changedReplicas, r)
+	}
+}
+
+// activate schedules review.
+func (r *replica) activate() {
+	if !r.isActive {
+		r.isActive = true
+		r.engine.activeReplicas = append(r.engine.activeReplicas, r)
+	}
+}
+
+func (r *replica) requestRelink() {
+	r.needsRelink = true
+	r.activate()
+}
+
+func (r *replica) invalidateLease() {
+	r.needsLeaseUpdate = true
+	r.markChanged()
+}
+
+// getMembership returns the membership after the committed entry at index.
+func (r *replica) getMembership(index uint64) *membership {
+	if index == r.log.base.Index {
+		return r.baseMembership
+	}
+	return r.log.getEntry(index).membership
+}
+
+func (r *replica) getCommittedMembership() *membership { return r.getMembership(r.log.getLastIndex()) }
+
+// getVoters returns the committed voter set, or the configured one while there is no copy.
+func (r *replica) getVoters() []topology.NodeID {
+	if r.isLoaded {
+		return r.getCommittedMembership().voters
+	}
+	return r.engine.cluster.GetVoters(r.id)
+}
+
+func (r *replica) loadState(state storage.RangeState) error {
+	stored, err := decodeMetadata(state.Metadata)
+	if err == nil {
+		r.resetState(state.Applied, stored)
+	}
+	return err
+}
+
+// resetState starts the committed log at a stored position, which is released and visible by construction.
+func (r *replica) resetState(position storage.Position, stored metadata) {
+	r.isLoaded, r.log, r.baseMembership, r.exactFrom = true, entryLog{base: position}, stored.membership, stored.exactFrom
+	r.visible, r.storedIndex, r.sampledIndex = position, position.Index, position.Index
+	r.generation++
+	r.raiseReleasedIndex(position.Index)
+	r.resolveIntents()
+	r.abandonWrites()
+	r.requestCheckpoint()
+	r.handleMembershipChange()
+	r.lastProgressAt = r.engine.now
+}
+
+// discardState removes the copy. Rule R7: what this holder has acknowledged is no longer known to it.
+func (r *replica) discardState() {
+	r.abortInstall()
+	r.required = getLaterPosition(r.required, r.log.getLast())
+	r.isLoaded, r.log, r.baseMembership = false, entryLog{}, nil
+	r.visible, r.storedIndex, r.durableIndex, r.exactFrom = storage.Position{}, 0, 0, 0
+	r.generation++
+	r.abandonWrites()
+	r.publishView()
+	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})
+	r.invalidateLease()
+	r.requestRelink()
+}
+
+// canExtendLog reports whether appendCommitted may be called. A slow disk stops the log, which bounds its memory.
+func (r *replica) canExtendLog() bool {
+	return r.isLoaded && r.install == nil && r.engine.unstoredBytes < r.engine.options.MemoryBytes/8
+}
+
+// appendCommitted extends the committed log by its next entry.
+func (r *replica) appendCommitted(next *entry) {
+	now := r.engine.now
+	preceding := r.getCommittedMembership()
+	next.membership, next.seenAt, next.committedAt = preceding.applyEntry(next), now, now
+	if len(r.intents) > 0 && r.intents[0].Position == next.Position {
+		next.seenAt = r.intents[0].seenAt
+	}
+	r.log.entries = append(r.log.entries, next)
+	r.lastProgressAt = now
+	r.resolveIntents()
+	if next.membership != preceding {
+		r.handleMembershipChange()
+	}
+	if next.request.origin == r.engine.processID {
+		r.completeWrite(next)
+	}
+	if r.isVoting() {
+		r.voter.markDirty()
+	}
+	r.markChanged()
+	r.activate()
+}
+
+func (r *replica) handleMembershipChange() {
+	r.invalidateLease()
+	r.requestRelink()
+}
+
+func (r *replica) raiseReleasedIndex(index uint64) {
+	if index > r.releasedIndex {
+		r.releasedIndex = index
+		r.markChanged()
+		r.activate()
+	}
+}
+
+// settle derives everything that follows from a change of the log, the intents or the released index.
+func (r *replica) settle() {
+	if r.isLoaded {
+		r.sampleLead()
+		r.advanceVisibility()
+	}
+	if r.needsLeaseUpdate {
+		r.updateLease()
+	}
+	r.publishView()
+	if len(r.waiters) > 0 {
+		r.notifyWaiters()
+	}
+	if r.voter != nil {
+		if r.releasedIndex > r.announcedRelease {
+			r.announcedRelease = r.releasedIndex
+			r.broadcastRecord(releaseRecord, r.releasedIndex)
+		}
+		r.pushFeeds()
+	}
+}
+
+// getNextReleased returns the entry after the visible prefix if it is released, and otherwise nil.
+func (r *replica) getNextReleased() *entry {
+	if r.visible.Index >= min(r.releasedIndex, r.log.getLastIndex()) || r.install != nil {
+		return nil
+	}
+	return r.log.getEntry(r.visible.Index + 1)
+}
+
+// getVisibilityTime returns the local time at which the entry's visibility time is certainly past.
+func (e *Engine) getVisibilityTime(scheduled *entry) clock.Instant {
+	if scheduled.isPast(e.wall) {
+		return e.now
+	}
+	visibleAt := scheduled.seenAt.Add(lease.AddDriftMargin(scheduled.maxWait))
+	if e.wall.IsBounded() {
+		visibleAt = min(visibleAt, e.now+clock.Instant(scheduled.visibleAt-e.wall.Earliest))
+	}
+	return visibleAt
+}
+
+func (r *replica) advanceVisibility() {
+	for next := r.getNextReleased(); next != nil; next = r.getNextReleased() {
+		if visibleAt := r.engine.getVisibilityTime(next); visibleAt > r.engine.now {
+			if len(r.waiters) > 0 {
+				r.scheduleWake(visibleAt)
+			}
+			return
+		}
+		r.storeEntry(next)
+	}
+}
+
+func (r *replica) scheduleWake(wakeAt clock.Instant) {
+	e := r.engine
+	r.wakeAt, e.nextWakeAt = wakeAt, min(e.nextWakeAt, wakeAt)
+	if !r.isTimed {
+		r.isTimed = true
+		e.timedReplicas = append(e.timedReplicas, r)
+	}
+}
+
+func (e *Engine) wakeTimedReplicas() {
+	e.nextWakeAt = clock.Never
+	e.timedReplicas = slices.DeleteFunc(e.timedReplicas, func(r *replica) bool {
+		if r.isTimed = r.wakeAt > e.now; r.isTimed {
+			e.nextWakeAt = min(e.nextWakeAt, r.wakeAt)
+		} else {
+			r.markChanged()
+		}
+		return !r.isTimed
+	})
+}
+
+// review does the range's periodic work, and reports whether more may follow without a further event.
+func (r *replica) review() (isActive bool) {
+	if r.needsRelink {
+		r.needsRelink = false
+		r.relink()
+	}
+	if next := r.getNextReleased(); next != nil && r.engine.getVisibilityTime(next) <= r.engine.now {
+		r.markChanged()
+	}
+	isActive = r.visible.Index < r.log.getLastIndex()
+	isActive = r.reviewFeed() || isActive
+	isActive = r.reviewOperations() || isActive
+	if r.voter != nil {
+		isActive = r.pushFeeds() || isActive
+		isActive = r.voter.review() || isActive
+	}
+	return isActive
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+)
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+// GetStatus describes the node. Its cost grows with the number of ranges.
+func (e *Engine) GetStatus() status.Protocol {
+	e.readClock()
+	result := status.Protocol{
+		IsDraining: e.drainStartedAt != 0, LeaderRangeCount: e.leaderCount, Counters: e.counters, ClockBoundMs: -1,
+		GrantDurationMs: convertToMilliseconds(e.grantDuration), FeedLagMs: convertToMilliseconds(e.feedLag),
+	}
+	if e.wall.IsBounded() {
+		result.ClockBoundMs = convertToMilliseconds(time.Duration(e.wall.Latest-e.wall.Earliest) / 2)
+	}
+	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
+		result.LeadMs = convertToMilliseconds(e.lead)
+	}
+	blocking := map[topology.NodeID]time.Duration{}
+	for _, r := range e.replicaList {
+		r.addToStatus(&result)
+		if r.isVoting() && r.isLoaded && r.releasedIndex < r.log.getLastIndex() {
+			blocking[r.voter.blocker] = max(blocking[r.voter.blocker], e.now.Sub(r.log.getEntry(r.releasedIndex+1).committedAt))
+		}
+	}
+	result.IsReady = result.LeasedRangeCount == result.RangeCount && result.LeaderlessRangeCount == 0 &&
+		result.RecoveringRangeCount == 0 && !result.IsDraining
+	for _, p := range e.peerList {
+		node := e.cluster.GetNode(p.id)
+		if p == e.self || node == nil || p.holderStream == nil && p.voterStream == nil && blocking[p.id] == 0 {
+			continue
+		}
+		described := status.Peer{
+			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(),
+			RoundTripMs: convertToMilliseconds(p.roundTrip.GetEstimate()), BlockingMs: convertToMilliseconds(blocking[p.id]),
+		}
+		if s := p.voterStream; s != nil {
+			described.IsGranted = s.isGranted
+			if p.holderStream == nil {
+				described.IsLive = e.now.Sub(s.lastRequestAt) < e.timing.GetSilenceTimeout()
+				described.RoundTripMs = convertToMilliseconds(s.roundTrip)
+			}
+		}
+		result.Peers = append(result.Peers, described)
+	}
+	return result
+}
+
+func (r *replica) addToStatus(result *status.Protocol) {
+	e := r.engine
+	configured := e.cluster.GetVoters(r.id)
+	if r.isPlaced != r.isLoaded || r.isLoaded && !slices.Equal(r.getVoters(), configured) {
+		result.MovingRangeCount++
+	}
+	if r.voter != nil {
+		result.VoterRangeCount++
+	}
+	if !r.isVoting() && (r.voter != nil || !r.isLoaded && slices.Contains(configured, e.self.id)) {
+		result.RecoveringRangeCount++
+	}
+	if !r.isPlaced {
+		return
+	}
+	result.RangeCount++
+	if r.lease.isValid(e.now) {
+		result.LeasedRangeCount++
+	}
+	if r.getWriteTarget() == nil {
+		result.LeaderlessRangeCount++
+	}
+}
+
+// ListFailedPeers returns the nodes that are known to be unreachable or about to stop.
+func (e *Engine) ListFailedPeers() (failed []topology.NodeID) {
+	for _, p := range e.peerList {
+		if p.holderStream != nil && (!p.isLive || p.health == leaving) {
+			failed = append(failed, p.id)
+		}
+	}
+	return failed
+}

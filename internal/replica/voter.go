@@ -1,0 +1,391 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// voter is the Raft member of one range. Raft is never ticked: elections and retransmissions are driven by the
+// liveness of node pairs, so an idle range costs nothing.
+type voter struct {
+	replica *replica
+	log     raftLog
+	rawNode *raft.RawNode // Nil while recovering (rule R6), and after removal.
+	isDirty bool
+
+	role          raft.StateType
+	leaderPeer    *peer // Nil if Raft knows no leader.
+	appliedIndex  uint64
+	appliedVoters []topology.NodeID
+
+	durableAcks []durableAck
+	blocker     topology.NodeID // The holder that the last evaluation of rule R3 waited for.
+	proposals   []*proposal
+	leader      *leader
+	recovery    *recovery
+	election
+}
+
+// raftLogger discards Raft's messages without formatting them, and keeps its assertions.
+type raftLogger struct{ *raft.DefaultLogger }
+
+func (raftLogger) Infof(string, ...any)    {}
+func (raftLogger) Warningf(string, ...any) {}
+
+var silentRaftLogger = raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+func (r *replica) isVoting() bool { return r.voter != nil && r.voter.rawNode != nil }
+
+func (r *replica) createVoter() *voter {
+	r.voter = &voter{replica: r, recovery: &recovery{startedAt: r.engine.now}}
+	r.requestCheckpoint()
+	r.requestRelink()
+	return r.voter
+}
+
+func (r *replica) loadVoter(stored *storage.RangeLog) error {
+	v := r.createVoter()
+	v.log = newRaftLog(stored.Base)
+	for _, logEntry := range stored.Entries {
+		decoded, err := decodeEntry(logEntry.Position, logEntry.Data)
+		if err != nil {
+			return err
+		}
+		v.log.appendEntry(decoded)
+	}
+	v.log.hardState = stored.HardState
+	v.log.hardState.Commit = min(max(stored.HardState.Commit, stored.Base.Index), v.log.getLastIndex())
+	if !r.isLoaded && stored.Base.Position == initialPosition {
+		r.createInitialState(stored.Base.Voters)
+	}
+	if !stored.IsRecovering {
+		v.startRaft()
+	}
+	return nil
+}
+
+func (v *voter) startRaft() {
+	r, e := v.replica, v.replica.engine
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(e.self.id), ElectionTick: 2, HeartbeatTick: 1, Storage: &v.log, Applied: v.log.base.Index,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: silentRaftLogger,
+		MaxSizePerMsg: maxBatchBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 256, MaxInflightBytes: 32 << 20,
+	})
+	if err != nil {
+		e.options.Host.Fail(fmt.Errorf("start Raft for range %d: %w", r.id, err))
+		return
+	}
+	v.rawNode, v.recovery, v.appliedIndex, v.appliedVoters = rawNode, nil, v.log.base.Index, v.log.baseVoters
+	v.coverSubscribers()
+	v.markDirty()
+	r.requestRelink()
+}
+
+// remove ends the voter role.
+func (v *voter) remove() {
+	r := v.replica
+	v.stopLeading()
+	v.dropProposals(func(*proposal) bool { return true })
+	v.rawNode, r.voter, r.durableIndex, r.compactableIndex = nil, nil, 0, 0
+	r.broadcastRecord(uncoverRecord)
+	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Clear: true}, nil)
+	r.compactLog(r.storedIndex)
+}
+
+func (v *voter) markDirty() {
+	if e := v.replica.engine; !v.isDirty {
+		v.isDirty, e.needsFlush, e.dirtyVoters = true, true, append(e.dirtyVoters, v)
+	}
+}
+
+func (v *voter) getTerm() uint64 { return v.log.hardState.Term }
+
+// coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
+func (v *voter) coverSubscriber(s *voterStream) {
+	r := v.replica
+	base := max(r.releasedIndex, v.log.base.Index)
+	r.writeVoterRecord(s, coverRecord, base)
+	for _, announced := range v.log.getEntriesAfter(base) {
+		s.records = appendIntent(s.records, r.id, announced, s.grantee)
+	}
+	if v.leaderPeer != nil {
+		r.writeVoterRecord(s, leaderRecord, v.getTerm(), uint64(v.leaderPeer.id))
+	}
+}
+
+func (v *voter) coverSubscribers() {
+	for index := range v.replica.subscribers {
+		v.coverSubscriber(v.replica.subscribers[index].stream)
+	}
+}
+
+func (v *voter) announceEntry(announced *entry) {
+	r := v.replica
+	if announced.kind != rosterEntry {
+		var scratch [64]byte
+		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil))
+		return
+	}
+	for index := range r.subscribers {
+		s := r.subscribers[index].stream
+		s.records = appendIntent(s.records, r.id, announced, s.grantee)
+	}
+}
+
+// step does all pending work of the voter. It runs in a flush.
+func (v *voter) step() {
+	if v.rawNode == nil {
+		return
+	}
+	v.processReady()
+	if len(v.proposals) > 0 {
+		v.processProposals()
+	}
+	v.advanceCommit()
+	v.advanceRelease()
+}
+
+// processReady moves Raft's output into the log and the outboxes. An entry is announced as it enters the log.
+func (v *voter) processReady() {
+	for v.rawNode.HasReady() {
+		ready := v.rawNode.Ready()
+		update, err := v.recordReady(&ready)
+		if err != nil {
+			v.replica.engine.options.Host.Fail(fmt.Errorf("range %d: %w", v.replica.id, err))
+			return
+		}
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				v.queueDurableResponses(update, message.GetResponses())
+			case raft.LocalApplyThread:
+				v.applyEntries(message)
+			default:
+				v.sendRaftMessage(message)
+			}
+		}
+		if ready.SoftState != nil || update != nil {
+			v.updateRole()
+		}
+	}
+}
+
+// recordReady updates the log in memory, and returns what must become durable, or nil.
+func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
+	update, previous := storage.LogUpdate{Range: v.replica.id}, v.log.hardState
+	hardState := previous
+	if ready.HardState != nil {
+		hardState = storage.HardState{Term: ready.GetTerm(), Vote: topology.NodeID(ready.GetVote()), Commit: ready.GetCommit()}
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		snapshot := ready.Snapshot.GetMetadata()
+		update.Clear, update.Base = true, &storage.LogBase{Position: storage.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
+		for _, id := range snapshot.GetConfState().GetVoters() {
+			update.Base.Voters = append(update.Base.Voters, topology.NodeID(id))
+		}
+		v.log, v.appliedIndex, v.appliedVoters = newRaftLog(*update.Base), update.Base.Index, update.Base.Voters
+		v.coverSubscribers()
+		v.replica.requestRelink()
+	}
+	v.log.hardState, update.HardState = hardState, hardState
+	for _, raftEntry := range ready.Entries {
+		next, err := decodeRaftEntry(raftEntry)
+		if err != nil {
+			return nil, err
+		}
+		v.log.appendEntry(next)
+		v.announceEntry(next)
+	}
+	if len(ready.Entries) > 0 {
+		update.Entries = buildLogEntries(v.log.entries[len(v.log.entries)-len(ready.Entries):])
+		v.replica.activate()
+	} else if !update.Clear && hardState.Term == previous.Term && hardState.Vote == previous.Vote {
+		return nil, nil // The commit index alone is written with the next update.
+	}
+	return &update, nil
+}
+
+func (v *voter) queueDurableResponses(update *storage.LogUpdate, responses []*pb.Message) {
+	if update == nil && len(responses) == 0 {
+		return
+	}
+	var appended storage.Position
+	if last := v.log.getLast(); update != nil && len(update.Entries) > 0 && last.Term == v.getTerm() {
+		appended = last
+	}
+	v.replica.engine.queueLogUpdate(update, func() {
+		if v.rawNode == nil {
+			return
+		}
+		for _, response := range responses {
+			v.sendRaftMessage(response)
+		}
+		if appended.Index != 0 {
+			v.broadcastDurableAck(appended)
+		}
+	})
+}
+
+func (v *voter) applyEntries(message *pb.Message) {
+	for _, raftEntry := range message.GetEntries() {
+		v.appliedIndex = raftEntry.GetIndex()
+		if raftEntry.GetType() == pb.EntryConfChange {
+			applied := v.log.getEntry(v.appliedIndex)
+			v.rawNode.ApplyConfChange(buildConfChange(applied.change, nil))
+			v.appliedVoters = applied.change.voters
+			v.replica.requestRelink()
+		}
+	}
+	for _, response := range message.GetResponses() {
+		v.stepRaft(response)
+	}
+}
+
+// stepRaft passes a message to Raft, which rejects those of nodes that are not voters.
+func (v *voter) stepRaft(message *pb.Message) {
+	if v.rawNode.Step(message) == nil {
+		v.markDirty()
+	}
+}
+
+func (v *voter) sendRaftMessage(message *pb.Message) {
+	e, target := v.replica.engine, topology.NodeID(message.GetTo())
+	if target == e.self.id {
+		v.receiveRaftMessage(message)
+		return
+	}
+	if target == 0 {
+		return
+	}
+	outbox := e.getOutbox(e.getPeer(target), transport.RaftChannel)
+	buffer := binary.AppendUvarint(appendRecord(*outbox, raftRecord, v.replica.id), uint64(proto.Size(message)))
+	buffer, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
+	if err != nil {
+		e.options.Host.Fail(fmt.Errorf("encode a Raft message of range %d: %w", v.replica.id, err))
+		return
+	}
+	*outbox = buffer
+	if message.GetType() == pb.MsgSnap {
+		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
+		v.rawNode.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+func (v *voter) receiveRaftMessage(message *pb.Message) {
+	r, e := v.replica, v.replica.engine
+	switch message.GetType() {
+	case pb.MsgVoteResp:
+		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
+			return // Rule R6: the voter may have lost its disk since, and voted again.
+		}
+	case pb.MsgTimeoutNow:
+		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+			v.campaign()
+		}
+		return
+	case pb.MsgSnap:
+		index := message.GetSnapshot().GetMetadata().GetIndex()
+		if r.raiseReleasedIndex(index); !r.hasDurableIndex(index) {
+			return
+		}
+	default:
+	}
+	v.stepRaft(message)
+}
+
+func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
+	var silences []silence
+	for reader.HasMore() {
+		kind, r := readKind(reader), e.readReplica(reader)
+		switch kind {
+		case raftRecord:
+			message := &pb.Message{}
+			if proto.Unmarshal(reader.ReadBytes(), message) != nil || message.GetFrom() != uint64(from.id) {
+				reader.Fail()
+			} else if r.isVoting() {
+				r.voter.receiveRaftMessage(message)
+			}
+		case silenceRecord:
+			silences = readSilences(reader)
+		case durableRecord:
+			if position := readPosition(reader); r.isVoting() && reader.GetError() == nil {
+				r.voter.recordDurableAck(durableAck{voter: from.id, Position: position, receivedAt: e.now, silences: silences})
+			}
+		case leaderlessRecord:
+			if report := readLeaderlessReport(from, reader); r.isVoting() && reader.GetError() == nil {
+				r.voter.receiveLeaderlessReport(report)
+			}
+		case recoveryQueryRecord:
+			r.answerRecoveryQuery(from, reader)
+		case recoveryAnswerRecord:
+			r.receiveRecoveryAnswer(from, reader)
+		default:
+			reader.Fail()
+		}
+	}
+}
+
+// compactLog drops the entries up to index, which the store has durably.
+func (v *voter) compactLog(index uint64) {
+	if index = min(index, v.appliedIndex); v.rawNode != nil && index > v.log.base.Index {
+		base := v.log.getBase(index)
+		v.log.dropPrefix(index)
+		v.log.baseVoters = base.Voters
+		v.replica.engine.queueLogUpdate(&storage.LogUpdate{Range: v.replica.id, Base: &base}, nil)
+	}
+}
+
+func (v *voter) review() (isActive bool) {
+	if v.rawNode == nil {
+		v.reviewRecovery()
+		return true
+	}
+	e := v.replica.engine
+	if v.isDirty {
+		v.processReady()
+	}
+	if v.appliedIndex > v.replica.log.getLastIndex() && v.replica.isLoaded {
+		v.markDirty() // The committed log was stopped.
+	}
+	v.dropProposals(func(p *proposal) bool { return e.now > p.expiresAt })
+	if len(v.proposals) > 0 {
+		v.markDirty()
+		isActive = true
+	}
+	if v.leader != nil {
+		return v.reviewLeadership() || isActive
+	}
+	v.learnVoterChange()
+	return v.reviewElection() || isActive
+}
+
+// learnVoterChange tells Raft of a committed voter change that only the feed has reported. Otherwise voters
+// could disagree on the voter set after the leader's failure, and no election would succeed.
+func (v *voter) learnVoterChange() {
+	r := v.replica
+	if slices.Equal(v.appliedVoters, v.log.latestVoters) || !r.isLoaded {
+		return
+	}
+	for _, next := range v.log.getEntriesAfter(v.log.hardState.Commit) {
+		if next.kind == voterEntry && r.log.hasPosition(next.Position) {
+			var leaderID uint64
+			if v.leaderPeer != nil {
+				leaderID = uint64(v.leaderPeer.id)
+			}
+			v.stepRaft(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(v.getTerm()), Commit: &next.Index})
+		}
+	}
+}

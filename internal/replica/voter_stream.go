@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// voterStream is the voter's end of a lease stream.
+type voterStream struct {
+	peer                          *peer
+	token                         uint64
+	sendSequence, receiveSequence uint64
+	records                       []byte
+	needsReport                   bool
+	subscriptionCount             int
+	followCount                   int
+
+	grantee         *grantee
+	echoAt, grantAt clock.Instant // In the holder's time: the latest request received, and the latest granted.
+	lastRequestAt   clock.Instant
+	responsiveSince clock.Instant // Zero while the holder does not keep up.
+	isGranted       bool
+
+	// As the holder last reported.
+	grantDuration, roundTrip, lead time.Duration
+	isLagging                      bool
+
+	snapshotSender
+}
+
+// subscriber is a holder's subscription to one range at this voter.
+type subscriber struct {
+	node   topology.NodeID
+	stream *voterStream
+	// acknowledged is the highest position that the holder confirmed, and previous the highest of an earlier term.
+	acknowledged, previous storage.Position
+	flags                  subscriptionFlags
+	feed                   feedCursor
+}
+
+// subscriptionFlags describes the holder's copy.
+type subscriptionFlags uint8
+
+const (
+	isLeavingFlag subscriptionFlags = 1 << iota // The holder asks to be removed from the roster.
+	isLoadedFlag                                // The holder has a copy.
+)
+
+func (r *replica) searchSubscribers(node topology.NodeID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(r.subscribers, node, func(s subscriber, node topology.NodeID) int {
+		return cmp.Compare(s.node, node)
+	})
+}
+
+// findSubscriber returns nil, or a pointer that is valid until the subscribers change.
+func (r *replica) findSubscriber(node topology.NodeID) *subscriber {
+	if index, isFound := r.searchSubscribers(node); isFound {
+		return &r.subscribers[index]
+	}
+	return nil
+}
+
+func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags) {
+	index, isFound := r.searchSubscribers(s.peer.id)
+	if !isFound {
+		r.subscribers = slices.Insert(r.subscribers, index, subscriber{node: s.peer.id, stream: s})
+		s.subscriptionCount++
+		if r.isVoting() {
+			r.voter.coverSubscriber(s)
+		}
+	}
+	r.subscribers[index].flags = flags
+	r.requestMembershipReview()
+}
+
+func (r *replica) removeSubscriber(node topology.NodeID) {
+	if index, isFound := r.searchSubscribers(node); isFound {
+		r.subscribers[index].stopFeed()
+		r.subscribers[index].stream.subscriptionCount--
+		r.subscribers = slices.Delete(r.subscribers, index, index+1)
+		r.requestMembershipReview()
+	}
+}
+
+// writeVoterRecord appends a record about r to the stream to one holder.
+func (r *replica) writeVoterRecord(s *voterStream, kind recordKind, fields ...uint64) {
+	s.records = appendRecord(s.records, kind, r.id, fields...)
+	r.engine.needsFlush = true
+}
+
+// broadcastRecord appends a record about r to the stream to each of its holders.
+func (r *replica) broadcastRecord(kind recordKind, fields ...uint64) {
+	var scratch [48]byte
+	r.broadcastBytes(appendRecord(scratch[:0], kind, r.id, fields...))
+}
+
+func (r *replica) broadcastBytes(record []byte) {
+	for index := range r.subscribers {
+		s := r.subscribers[index].stream
+		s.records = append(s.records, record...)
+		r.engine.needsFlush = true
+	}
+}
+
+func (e *Engine) closeVoterStream(p *peer) {
+	s := p.voterStream
+	if s == nil {
+		return
+	}
+	p.voterStream = nil
+	for index := 0; index < len(e.replicaList) && s.subscriptionCount > 0; index++ {
+		e.replicaList[index].removeSubscriber(p.id)
+	}
+	e.cancelSnapshots(s)
+}
+
+func (e *Engine) resetVoterStream(p *peer, token uint64) {
+	e.closeVoterStream(p)
+	e.sendLeaseMessage(p, e.beginLeaseMessage(p, streamResetMessage, token, 0))
+}
+
+func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader) {
+	sequence := reader.ReadUvarint()
+	if sequence == 1 {
+		e.closeVoterStream(p)
+		p.voterStream = &voterStream{peer: p, token: token, grantee: e.getGrantee(p.id, ProcessID(reader.ReadUint64()))}
+	}
+	s := p.voterStream
+	if s == nil || s.token != token || sequence != s.receiveSequence+1 {
+		e.resetVoterStream(p, token)
+		return
+	}
+	s.receiveSequence = sequence
+	requestAt, confirmedAt := readInstant(reader), readInstant(reader)
+	if reader.ReadBool() {
+		e.receiveHolderReport(s, reader)
+	}
+	for reader.HasMore() {
+		e.receiveHolderStreamRecord(s, reader)
+	}
+	if reader.GetError() != nil {
+		e.resetVoterStream(p, token)
+		return
+	}
+	s.echoAt, s.lastRequestAt = requestAt, e.now
+	e.decideGrant(s, confirmedAt)
+}
+
+func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
+	version, grantDuration := reader.ReadUvarint(), min(readDuration(reader), e.timing.GetMaxGrantDuration())
+	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
+	snapshotBytes := reader.ReadUvarint()
+	if reader.GetError() != nil {
+		return
+	}
+	s.needsReport, e.needsFlush = true, true
+	e.offerConfiguration(s.peer, version)
+	e.recordSnapshotProgress(s, snapshotBytes)
+	if grantDuration != s.grantDuration {
+		s.grantDuration, e.needsMembershipReview = grantDuration, true
+	}
+}
+
+func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) {
+	kind, r := readKind(reader), e.readReplica(reader)
+	switch holder := r.findSubscriber(s.peer.id); kind {
+	case subscribeRecord:
+		r.addSubscriber(s, subscriptionFlags(reader.ReadUvarint()))
+	case unsubscribeRecord:
+		// The holder may have subscribed again, and must not take a cover that is in flight for the new one.
+		r.removeSubscriber(s.peer.id)
+		r.writeVoterRecord(s, uncoverRecord)
+	case acknowledgeRecord:
+		if position := readPosition(reader); holder != nil && holder.acknowledged.IsBefore(position) {
+			if holder.acknowledged.Term != position.Term {
+				holder.previous = holder.acknowledged
+			}
+			holder.acknowledged = position
+			if r.isVoting() && r.releasedIndex < r.log.getLastIndex() {
+				r.voter.markDirty()
+			}
+		}
+	case followRecord:
+		if committed, storedIndex := readPosition(reader), reader.ReadUvarint(); holder != nil {
+			r.startFeed(holder, committed, storedIndex)
+		}
+	case unfollowRecord:
+		if holder != nil {
+			holder.stopFeed()
+		}
+	default:
+		reader.Fail()
+	}
+}
+
+// sendLeaseReply sends the pending records, followed in effect by the latest grant.
+func (e *Engine) sendLeaseReply(p *peer) {
+	s := p.voterStream
+	if s == nil || !s.needsReport && len(s.records) == 0 {
+		return
+	}
+	s.sendSequence++
+	message := wire.AppendUvarints(e.beginLeaseMessage(p, leaseReplyMessage, s.token, s.sendSequence),
+		encodeInstant(e.now), encodeInstant(s.echoAt), encodeDuration(s.echoAt.Sub(s.grantAt)), wire.EncodeBool(s.needsReport))
+	if s.needsReport {
+		var earliest, width int64
+		if e.wall.IsBounded() {
+			earliest, width = e.wall.Earliest, e.wall.Latest-e.wall.Earliest
+		}
+		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
+			uint64(earliest), uint64(width))
+	}
+	message = append(message, s.records...)
+	s.records, s.needsReport = s.records[:0], false
+	e.sendLeaseMessage(p, message)
+}

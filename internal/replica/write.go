@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+
+	"leasekv/internal/command"
+)
+
+// canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
+func (r *replica) canOriginate() bool {
+	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.isSnapshotPending
+	return r.isLoaded && r.install == nil && len(r.links) > 0 && isCurrent && r.hasLiveMajority()
+}
+
+// getWriteTarget returns the leader, or nil if it is unknown or has failed.
+func (r *replica) getWriteTarget() *peer {
+	if r.isCoveredBy(r.leaderHint) {
+		return r.leaderHint
+	}
+	return nil
+}
+
+func (r *replica) startWrite(op *operation) {
+	r.reviewWrites()
+	r.engine.lastSequence++
+	op.sequence = r.engine.lastSequence
+	r.writes = append(r.writes, op)
+	r.sendWrite(len(r.writes) - 1)
+	r.activate()
+}
+
+// sendWrite sends a write to the leader. Without one it goes to every voter, so that it is already there when one
+// of them wins the election.
+func (r *replica) sendWrite(index int) {
+	e, op := r.engine, r.writes[index]
+	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
+	p := proposal{
+		requestID: requestID{origin: e.processID, sequence: op.sequence}, originNode: e.self.id,
+		afterIndex: r.log.getLastIndex(), isResent: op.isResent, payload: op.getPayload(),
+	}
+	if index > 0 {
+		p.previous = r.writes[index-1].sequence
+	}
+	for linkIndex := range r.links {
+		if target := r.links[linkIndex].peer; target == r.writeTarget || r.writeTarget == nil && r.isCoveredBy(target) {
+			r.sendProposal(target, &p)
+		}
+	}
+}
+
+func (r *replica) resendWrites() {
+	r.writeTarget = r.getWriteTarget()
+	for index := range r.writes {
+		r.sendWrite(index)
+	}
+}
+
+// reviewWrites sends the writes again if the leader has failed, or if the oldest may have been lost.
+func (r *replica) reviewWrites() {
+	e := r.engine
+	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.timing.Period*3/4 {
+		r.resendWrites()
+	}
+}
+
+func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
+	if term <= r.leaderTerm {
+		return
+	}
+	r.leaderTerm, r.leaderHint = term, leaderPeer
+	r.resendWrites()
+	if r.isVoting() {
+		r.voter.processReady()
+		r.voter.observeTerm(term)
+		r.requestRelink()
+	}
+}
+
+// completeWrite matches a committed entry with this node's write. Sequences increase along the log, so an earlier
+// write that is not in it by now never will be.
+func (r *replica) completeWrite(committed *entry) {
+	for len(r.writes) > 0 && r.writes[0].sequence <= committed.request.sequence {
+		op := r.writes[0]
+		r.writes[0], r.writes = nil, r.writes[1:]
+		if op.sequence == committed.request.sequence {
+			op.target, op.reply = committed.Position, committed.reply
+			r.addWaiter(op)
+		} else {
+			op.finish(command.EncodeTryAgain("the leader did not accept the command"), refused)
+		}
+	}
+}
+
+// receiveRefusal ends a write whose only copy the leader refused.
+func (r *replica) receiveRefusal(sequence uint64) {
+	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
+	if index >= 0 && !r.writes[index].isResent {
+		r.writes[index].finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), refused)
+		r.writes = slices.Delete(r.writes, index, index+1)
+	}
+}
+
+// abandonWrites ends the writes whose entries the committed log may have skipped.
+func (r *replica) abandonWrites() {
+	for _, op := range r.writes {
+		op.fail("this node caught up through a snapshot while the command was in progress")
+	}
+	r.writes = nil
+}
