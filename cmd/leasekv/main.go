@@ -22,6 +22,7 @@ type commandLine struct {
 	Fault     faultCommand     `cmd:"" help:"Inject a fault into a dev cluster."`
 	Init      initCommand      `cmd:"" help:"Write the configuration of a new cluster."`
 	Bootstrap bootstrapCommand `cmd:"" help:"Create the cluster, once, after its nodes have been started."`
+	Serve     serveCommand     `cmd:"" help:"Run one node."`
 	Bench     benchCommand     `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
 	Status    statusCommand    `cmd:"" help:"Show the state of every site."`
 }
