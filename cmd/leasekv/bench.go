@@ -113,7 +113,10 @@ func (c *benchRunCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	options.SkipLoad, options.MinSuccessRatio, options.Progress = c.SkipsLoad, c.MinSuccessRatio, os.Stderr
 	if c.NodeName != "" {
-		options.Share = &workload.Share{NodeName: c.NodeName, StartAt: c.StartAt, ProbePortOffset: c.ProbePortOffset}
+		options.Share = &workload.Share{NodeName: c.NodeName, StartAt: c.StartAt}
+		if err := options.SetProbePorts(c.ProbePortOffset); err != nil {
+			return err
+		}
 	}
 	if c.IsLoadOnly {
 		return workload.Load(ctx, options)

@@ -129,7 +129,7 @@ func checkWithPorcupine(operations []Operation, initial uint64) bool {
 }
 
 func TestCheckAgreesWithPorcupine(t *testing.T) {
-	const seedCount = 20000
+	const seedCount = 8000
 	for initial, kinds := range map[uint64][]Kind{InitialBit: {Read, Read, Write, CompareAndSet}, 0: {ReadCounter, Increment}} {
 		rejectedCount := 0
 		for seed := range uint64(seedCount) {

@@ -178,21 +178,23 @@ func (s *siteClient) refreshSlots(firstIndex int) (err error) {
 	nodes := s.table.Load().nodes
 	for offset := range nodes {
 		var response *reply
-		if response, err = s.client.query(nodes[(firstIndex+offset)%len(nodes)].address, "CLUSTER", "SLOTS"); err == nil {
-			return s.installSlots(response)
+		address := nodes[(firstIndex+offset)%len(nodes)].address
+		if response, err = s.client.query(address, "CLUSTER", "SLOTS"); err == nil {
+			return s.installSlots(response, address)
 		}
 	}
 	return err
 }
 
-func (s *siteClient) installSlots(response *reply) error {
+func (s *siteClient) installSlots(response *reply, queriedAddress string) error {
+	defaultHost, _, _ := net.SplitHostPort(queriedAddress) // An empty host in the reply stands for this one.
 	table := &routingTable{nodes: slices.Clone(s.table.Load().nodes)}
 	for _, entry := range response.elements {
 		if len(entry.elements) < 3 || len(entry.elements[2].elements) < 2 {
 			return fmt.Errorf("%w: a slot interval has no node", errMalformedReply)
 		}
 		primary := entry.elements[2].elements
-		address := net.JoinHostPort(string(primary[0].data), strconv.FormatInt(primary[1].integer, 10))
+		address := net.JoinHostPort(cmp.Or(string(primary[0].data), defaultHost), strconv.FormatInt(primary[1].integer, 10))
 		index := slices.IndexFunc(table.nodes, func(node *nodeClient) bool { return node.address == address })
 		if index < 0 {
 			index, table.nodes = len(table.nodes), append(table.nodes, s.client.newNode(address))

@@ -2,6 +2,10 @@ package workload
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"net"
+	"strconv"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
@@ -42,6 +46,23 @@ func NewDevOptions(manifest *devcluster.Manifest, profile Profile) (Options, err
 		return Options{}, err
 	}
 	return NewOptions(configuration.Cluster, network, profile), nil
+}
+
+// SetProbePorts gives each site the ProbeAddress of its first node's client port plus offset.
+func (o *Options) SetProbePorts(offset int) error {
+	for index := range o.Sites {
+		site := &o.Sites[index]
+		host, portText, err := net.SplitHostPort(site.Nodes[0].ClientAddress)
+		if err != nil {
+			return err
+		}
+		port, err := strconv.Atoi(portText)
+		if port += offset; err != nil || port < 1 || port > math.MaxUint16 {
+			return fmt.Errorf("client port %s plus probe port offset %d is not a port", portText, offset)
+		}
+		site.ProbeAddress = net.JoinHostPort(host, strconv.Itoa(port))
+	}
+	return nil
 }
 
 func getNodeStatus(ctx context.Context, node Node) (*status.Node, error) {

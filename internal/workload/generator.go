@@ -22,6 +22,8 @@ const (
 	writeSequenceBits    = 40 // A write ID is the process index, then a sequence number.
 )
 
+var errLateStart = errors.New("the start time passed before this process was ready")
+
 // generator is the state of one run in one process.
 type generator struct {
 	client
@@ -144,7 +146,7 @@ func (g *generator) runLoad(ctx context.Context, result *Result) error {
 	warmUpTime := g.getTime()
 	if share := g.options.Share; share != nil {
 		if warmUpTime > 0 {
-			return fmt.Errorf("start time %s passed %v before this process was ready", share.StartAt.Format(time.RFC3339), warmUpTime)
+			return fmt.Errorf("%w: %s was %v ago", errLateStart, share.StartAt.Format(time.RFC3339), warmUpTime)
 		}
 		warmUpTime = 0
 	}

@@ -27,6 +27,8 @@ type Site struct {
 	Nodes []Node
 	// FarthestSite is where the freeze probe reads this site's writes. If empty, it reads at every site in turn.
 	FarthestSite string
+	// ProbeAddress is where the Share of the site's first node listens for the freeze probe.
+	ProbeAddress string
 }
 
 // Distribution selects how cards are chosen.
@@ -144,8 +146,6 @@ type Share struct {
 	NodeName string
 	// StartAt is when the warm-up starts. It must be equal in all processes, and after the end of their preloads.
 	StartAt time.Time
-	// ProbePortOffset is added to the client port of each site's first node to give the port of the freeze probe.
-	ProbePortOffset int
 }
 
 func (o *Options) applyDefaults() {

@@ -13,6 +13,9 @@ import (
 const (
 	maxPipelineDepth = 4096
 	spareCount       = 2 // Idle connections opened ahead of demand, so that requests rarely wait for a dial.
+	// maxDialCount limits the dials in progress. Otherwise a pause of this process would open a connection for each
+	// overdue request, and that work would prolong the pause.
+	maxDialCount = 8
 	// maxDirectWriteSize fits the empty send buffer of a socket, so that such a write never blocks.
 	maxDirectWriteSize = 8 << 10
 )
@@ -21,7 +24,7 @@ const (
 var errNotSent = errors.New("request was not sent")
 
 // pool holds the connections to one node for one class of requests. A request gets a connection to itself until
-// maxConnectionCount is reached, and is pipelined after that.
+// maxConnectionCount or maxDialCount is reached, and is pipelined after that.
 type pool struct {
 	node               *nodeClient
 	maxConnectionCount int
@@ -31,6 +34,7 @@ type pool struct {
 	connections []*connection
 	idle        []*connection
 	nextIndex   int
+	dialCount   int
 }
 
 type connection struct {
@@ -69,7 +73,9 @@ func (p *pool) send(r request, payload []byte) {
 }
 
 func (p *pool) selectConnection() *connection {
-	for len(p.connections) < p.maxConnectionCount && (len(p.idle) == 0 || len(p.idle) <= spareCount && !p.node.isDown.Load()) {
+	for len(p.connections) < p.maxConnectionCount && p.dialCount < maxDialCount &&
+		(len(p.idle) == 0 || len(p.idle) <= spareCount && !p.node.isDown.Load()) {
+		p.dialCount++
 		ctx, cancel := context.WithCancel(p.node.client.ctx)
 		c := &connection{close: cancel, wake: make(chan struct{}, 1)}
 		p.connections, p.idle = append(p.connections, c), slices.Insert(p.idle, 0, c)
@@ -80,8 +86,12 @@ func (p *pool) selectConnection() *connection {
 		p.idle = p.idle[:last]
 		return c
 	}
-	p.nextIndex = (p.nextIndex + 1) % len(p.connections)
-	return p.connections[p.nextIndex]
+	candidates := p.connections
+	if len(candidates) < p.maxConnectionCount {
+		candidates = candidates[len(candidates)-p.dialCount:] // The newest are the least likely to have a waiting request.
+	}
+	p.nextIndex = (p.nextIndex + 1) % len(candidates)
+	return candidates[p.nextIndex]
 }
 
 // write is called with the mutex held, and releases it during the system call.
@@ -115,11 +125,14 @@ func (p *pool) runWriter(ctx context.Context, c *connection) {
 // runConnection dials, reads replies until the connection fails, and then completes what is still pending.
 func (p *pool) runConnection(ctx context.Context, c *connection) {
 	client, cause := p.node.client, errNotSent
-	if socket, err := client.dial(ctx, p.node.address); err == nil {
-		context.AfterFunc(ctx, func() { _ = socket.Close() })
-		p.mutex.Lock()
+	socket, err := client.dial(ctx, p.node.address)
+	p.mutex.Lock()
+	if p.dialCount--; err == nil {
 		c.socket = socket
-		p.mutex.Unlock()
+	}
+	p.mutex.Unlock()
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = socket.Close() })
 		client.goroutines.Go(func() { p.runWriter(ctx, c) })
 		cause = p.readReplies(c)
 	}

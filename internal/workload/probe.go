@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,9 +13,10 @@ import (
 )
 
 const (
-	probeSpacing  = 100 * time.Millisecond // Between the probes of the whole cluster.
-	probeKeyCount = 16                     // Per site, so that the probes cover several ranges.
-	probeVersion  = 1
+	probeSpacing     = 100 * time.Millisecond // Between the probes of the whole cluster.
+	probeKeyCount    = 16                     // Per site, so that the probes cover several ranges.
+	probeGracePeriod = 2 * time.Second
+	probeVersion     = 1
 )
 
 // probeMessage tells the reader which value was just acknowledged. The reply is one history.Outcome.
@@ -33,7 +33,7 @@ func (g *generator) startProbes(ctx context.Context, group *errgroup.Group) erro
 		if g.options.Sites[g.shareSiteIndex].Nodes[0].Name != share.NodeName {
 			return nil
 		}
-		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", g.getProbeAddress(g.shareSiteIndex))
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", g.options.Sites[g.shareSiteIndex].ProbeAddress)
 		if err != nil {
 			return fmt.Errorf("listen for the freeze probe: %w", err)
 		}
@@ -46,7 +46,7 @@ func (g *generator) startProbes(ctx context.Context, group *errgroup.Group) erro
 		})
 		group.Go(func() error {
 			defer cancel()
-			g.sleepUntil(ctx, g.startTime+g.options.Duration+g.options.RequestTimeout/2)
+			g.sleepUntil(ctx, g.startTime+g.options.Duration+probeGracePeriod)
 			return nil
 		})
 	}
@@ -103,11 +103,11 @@ func (g *generator) requestProbeRead(ctx context.Context, siteIndex int, message
 		return g.readProbe(siteIndex, message)
 	}
 	dialer := net.Dialer{Timeout: g.options.RequestTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", g.getProbeAddress(siteIndex))
+	socket, err := dialer.DialContext(ctx, "tcp", g.options.Sites[siteIndex].ProbeAddress)
 	if err != nil {
 		return history.Refused
 	}
-	defer func() { _ = socket.Close() }()
+	defer socket.Close()
 	var outcome history.Outcome
 	if socket.SetDeadline(time.Now().Add(g.options.RequestTimeout)) != nil ||
 		binary.Write(socket, binary.LittleEndian, message) != nil || binary.Read(socket, binary.LittleEndian, &outcome) != nil {
@@ -121,7 +121,7 @@ func (g *generator) serveProbes(listener net.Listener) {
 	handlers.SetLimit(4 * len(g.sites))
 	for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
 		handlers.Go(func() error {
-			defer func() { _ = socket.Close() }()
+			defer socket.Close()
 			var message probeMessage
 			if socket.SetDeadline(time.Now().Add(g.options.RequestTimeout)) != nil ||
 				binary.Read(socket, binary.LittleEndian, &message) != nil || message.Version != probeVersion || message.RunID != g.runID {
@@ -131,10 +131,4 @@ func (g *generator) serveProbes(listener net.Listener) {
 		})
 	}
 	_ = handlers.Wait() // The writer counts a probe without a reply as failed.
-}
-
-func (g *generator) getProbeAddress(siteIndex int) string {
-	host, portText, _ := net.SplitHostPort(g.options.Sites[siteIndex].Nodes[0].ClientAddress)
-	port, _ := strconv.Atoi(portText)
-	return net.JoinHostPort(host, strconv.Itoa(port+g.options.Share.ProbePortOffset))
 }
