@@ -71,7 +71,8 @@ func (g *generator) runProbe(ctx context.Context, siteIndex int) {
 		key, writeTime := (firstCard + cardID(sequence%probeKeyCount)).getKey(freezeField), g.getTime()
 		write := g.execute(request{command: setCommand, siteIndex: siteIndex, key: key})
 		readTime := g.getTime()
-		if write.outcome == history.Succeeded {
+		switch write.outcome {
+		case history.Succeeded:
 			readerIndex := g.options.findSite(g.options.Sites[siteIndex].FarthestSite)
 			if readerIndex < 0 {
 				readerIndex = (siteIndex + 1 + sequence) % len(g.sites)
@@ -81,7 +82,7 @@ func (g *generator) runProbe(ctx context.Context, siteIndex int) {
 			if outcome != history.Succeeded {
 				firstCard += probeKeyCount // The read may still be running, and must not see the next write.
 			}
-		} else if write.outcome == history.Indeterminate {
+		case history.Indeterminate:
 			firstCard += probeKeyCount // The write may still take effect, after the next one.
 		}
 		statistics.addLatency(probeWriteLatency, readTime-writeTime, write.outcome == history.Succeeded)
