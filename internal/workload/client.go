@@ -3,11 +3,13 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"sort"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,7 +97,8 @@ func (n *nodeClient) markDown() {
 	}
 	n.client.goroutines.Go(func() {
 		for sleep(n.client.ctx, monitorInterval) {
-			if _, err := n.client.query(n.address, "GET", "{bench}:health"); err == nil {
+			_, err := n.client.query(n.address, "GET", "{bench}:health")
+			if refusal, _ := errors.AsType[ReplyError](err); err == nil || strings.HasPrefix(string(refusal), "MOVED ") {
 				n.isDown.Store(false)
 				return
 			}
