@@ -41,9 +41,18 @@ type Status struct {
 	ConfigDigest string `json:"config_digest"`
 }
 
+// Route is a further endpoint of the admin port.
+type Route struct {
+	Pattern string // In the syntax of http.ServeMux.
+	Handler http.Handler
+}
+
 // NewHandler returns the handler of the admin port.
-func NewHandler(node Node) http.Handler {
+func NewHandler(node Node, routes ...Route) http.Handler {
 	mux := http.NewServeMux()
+	for _, route := range routes {
+		mux.Handle(route.Pattern, route.Handler)
+	}
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeResult(writer, nil, 0) })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		writeResult(writer, CheckReady(node.GetStatus()), http.StatusServiceUnavailable)

@@ -21,11 +21,15 @@ const MinMemoryLimit = 64 << 20
 func (f *File) Build() (*Config, error) {
 	var check validator
 	built := &Config{
-		LeasePeriod:   check.parseDuration("lease_period", f.LeasePeriod, 100*time.Millisecond, time.Minute),
-		MemoryLimit:   check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
-		StorageEngine: checkChoice(&check, "storage_engine", f.StorageEngine, StorageEnginePebble),
-		Clock:         Clock{Source: checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated)},
-		Visibility:    f.Visibility,
+		LeasePeriod:    check.parseDuration("lease_period", f.LeasePeriod, 100*time.Millisecond, time.Minute),
+		MemoryLimit:    check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
+		StorageEngine:  checkChoice(&check, "storage_engine", f.StorageEngine, StorageEnginePebble, StorageEngineLog),
+		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportTCP, LeaseTransportDatagram),
+		Clock: Clock{
+			Source:        checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),
+			ChronyAddress: f.Clock.ChronyAddress,
+		},
+		Visibility: f.Visibility,
 	}
 	checkChoice(&check, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
 	if f.Clock.Source == ClockSourceStated {

@@ -19,6 +19,8 @@ type ClockSource string
 const (
 	ClockSourceNone   ClockSource = "none"   // The error is unbounded.
 	ClockSourceStated ClockSource = "stated" // The operator guarantees Clock.Bound.
+	ClockSourceChrony ClockSource = "chrony" // chronyd reports its error.
+	ClockSourceKernel ClockSource = "kernel" // adjtimex reports a coarser bound.
 )
 
 // VisibilityMode selects the writes that get a scheduled visibility time.
@@ -31,18 +33,28 @@ const (
 	VisibilityNone   VisibilityMode = "none"
 )
 
-// StorageEnginePebble is the default value of storage_engine.
-const StorageEnginePebble = "pebble"
+// The values of storage_engine.
+const (
+	StorageEnginePebble = "pebble"
+	StorageEngineLog    = "log"
+)
+
+// The values of lease_transport.
+const (
+	LeaseTransportTCP      = "tcp"
+	LeaseTransportDatagram = "datagram"
+)
 
 // Config is a validated cluster.toml.
 type Config struct {
 	// Cluster is the initial membership and placement.
-	Cluster       *topology.Cluster
-	LeasePeriod   time.Duration
-	MemoryLimit   int64 // Bytes per node.
-	Clock         Clock
-	Visibility    Visibility
-	StorageEngine string
+	Cluster        *topology.Cluster
+	LeasePeriod    time.Duration
+	MemoryLimit    int64 // Bytes per node.
+	Clock          Clock
+	Visibility     Visibility
+	StorageEngine  string
+	LeaseTransport string
 
 	listenAddresses map[string]Addresses
 }
@@ -51,6 +63,8 @@ type Config struct {
 type Clock struct {
 	Source ClockSource
 	Bound  time.Duration
+	// ChronyAddress is the command socket of chronyd, or empty for the default.
+	ChronyAddress string
 }
 
 // Visibility configures scheduled visibility.

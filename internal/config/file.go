@@ -16,21 +16,23 @@ import (
 
 // File is cluster.toml as written, before validation.
 type File struct {
-	RangeCount    int          `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
-	CopiesPerSite int          `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
-	LeasePeriod   string       `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
-	MemoryLimit   string       `toml:"memory_limit" comment:"Memory per node."`
-	StorageEngine string       `toml:"storage_engine"`
-	Clock         ClockSection `toml:"clock"`
-	Visibility    Visibility   `toml:"visibility"`
-	Sites         []SiteEntry  `toml:"sites"`
-	Nodes         []NodeEntry  `toml:"nodes"`
+	RangeCount     int          `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
+	CopiesPerSite  int          `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
+	LeasePeriod    string       `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
+	MemoryLimit    string       `toml:"memory_limit" comment:"Memory per node."`
+	StorageEngine  string       `toml:"storage_engine"`
+	LeaseTransport string       `toml:"lease_transport"`
+	Clock          ClockSection `toml:"clock"`
+	Visibility     Visibility   `toml:"visibility"`
+	Sites          []SiteEntry  `toml:"sites"`
+	Nodes          []NodeEntry  `toml:"nodes"`
 }
 
 // ClockSection is the [clock] table.
 type ClockSection struct {
-	Source ClockSource `toml:"source" comment:"none, or stated together with a maximum wall-clock error such as bound = '1ms'."`
-	Bound  string      `toml:"bound,omitempty"`
+	Source        ClockSource `toml:"source" comment:"chrony, kernel, none, or stated together with a maximum wall-clock error such as bound = '1ms'."`
+	Bound         string      `toml:"bound,omitempty"`
+	ChronyAddress string      `toml:"chrony_addr,omitempty"`
 }
 
 // SiteEntry is one [[sites]] table.
@@ -69,13 +71,14 @@ func NewPorts(basePort int) Ports {
 // NewFile returns the default settings, with no sites or nodes.
 func NewFile() *File {
 	return &File{
-		RangeCount:    4096,
-		CopiesPerSite: 1,
-		LeasePeriod:   "2s",
-		MemoryLimit:   "2GiB",
-		StorageEngine: StorageEnginePebble,
-		Clock:         ClockSection{Source: ClockSourceNone},
-		Visibility:    Visibility{Mode: VisibilityNone},
+		RangeCount:     4096,
+		CopiesPerSite:  1,
+		LeasePeriod:    "2s",
+		MemoryLimit:    "2GiB",
+		StorageEngine:  StorageEnginePebble,
+		LeaseTransport: LeaseTransportTCP,
+		Clock:          ClockSection{Source: ClockSourceNone},
+		Visibility:     Visibility{Mode: VisibilityAll},
 	}
 }
 

@@ -83,10 +83,3 @@ func (s *server) SetFaults(faults wan.Faults) error {
 	s.clock.SetOffset(s.getClockOffset(faults))
 	return nil
 }
-
-func (s *server) getClockOffset(faults wan.Faults) time.Duration {
-	if offset, isSet := faults.GetClockOffset(s.self.Name); isSet {
-		return offset
-	}
-	return s.options.ClockOffset
-}

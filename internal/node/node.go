@@ -56,13 +56,15 @@ type server struct {
 	cluster atomic.Pointer[topology.Cluster]
 	fail    context.CancelCauseFunc
 
-	directory *datadir.Directory
-	log       *wal.Log
-	store     storage.Store
-	clock     *clock.Clock
-	emulator  *wan.Emulator
-	transport *transport.Transport
-	clients   *resp.Server
+	directory   *datadir.Directory
+	log         *wal.Log
+	store       storage.Store
+	clock       *clock.Clock
+	emulator    *wan.Emulator
+	transport   *transport.Transport
+	clients     *resp.Server
+	keyspace    resp.Keyspace
+	adminRoutes []admin.Route
 
 	hadClusterID bool // When this process started.
 	failedPeers  atomic.Pointer[failedPeers]
@@ -78,7 +80,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	failure, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail}
-	s.clients = resp.NewServer(s, resp.Options{NodeID: s.self.ID, Version: options.Version, MaxTotalMemory: int(options.Config.MemoryLimit / 8)})
 	limitMemory(options.Config.MemoryLimit)
 
 	// Resources are closed in reverse order. After a failure the disk may hang, so only the process's exit frees it.
@@ -89,13 +90,16 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine, s.serveAdmin, s.serveClients,
+		s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine,
+		s.startMembership, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if err != nil {
 			return err
 		}
-		closers = append(closers, closer)
+		if closer != nil {
+			closers = append(closers, closer)
+		}
 	}
 	s.logger.Info("serving", "node", s.self.Name, "version", options.Version, "disk", s.log.GetVerdict())
 	select {
@@ -150,36 +154,6 @@ func (s *server) openLog() (_ func() error, err error) {
 	return s.log.Close, nil
 }
 
-func (s *server) openClock() (func() error, error) {
-	options := clock.Options{Offset: s.getClockOffset(s.options.Faults), Logger: s.logger}
-	if settings := s.options.Config.Clock; settings.Source == config.ClockSourceStated {
-		options.Bound = clock.StatedBound(settings.Bound)
-	}
-	s.clock = clock.New(options)
-	return func() error { s.clock.Close(); return nil }, nil
-}
-
-func (s *server) openTransport() (_ func() error, err error) {
-	if s.options.Emulation != nil {
-		if s.emulator, err = wan.NewEmulator(s.options.Emulation, s.self.Site); err != nil {
-			return nil, err
-		}
-		if err := s.emulator.SetFaults(s.options.Faults); err != nil {
-			return nil, err
-		}
-	}
-	s.transport, err = transport.Listen(transport.Options{
-		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
-		GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
-		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.transport.SetCluster(s.GetCluster())
-	return s.transport.Close, nil
-}
-
 func (s *server) startEngine() (func() error, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
@@ -205,38 +179,11 @@ func (s *server) serveAdmin() (func() error, error) {
 	if err != nil {
 		return nil, fmt.Errorf("admin port: %w", err)
 	}
-	httpServer := &http.Server{Handler: admin.NewHandler(s), ReadHeaderTimeout: 10 * time.Second}
+	httpServer := &http.Server{Handler: admin.NewHandler(s, s.adminRoutes...), ReadHeaderTimeout: 10 * time.Second}
 	go func() {
 		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			s.Fail(fmt.Errorf("admin port: %w", err))
 		}
 	}()
 	return httpServer.Close, nil
-}
-
-func (s *server) serveClients() (func() error, error) {
-	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Client)
-	if err != nil {
-		return nil, fmt.Errorf("client port: %w", err)
-	}
-	go func() {
-		if err := s.clients.Serve(listener); err != nil {
-			s.Fail(fmt.Errorf("client port: %w", err))
-		}
-	}()
-	return s.drain, nil
-}
-
-// drain answers the commands in progress, and then waits until no other node depends on this one.
-func (s *server) drain() error {
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-	defer cancel()
-	if err := s.clients.Shutdown(ctx); err != nil {
-		s.logger.Warn("stopping before every client was answered", "error", err)
-	}
-	isDrained := false
-	for deadline := time.Now().Add(drainTimeout); !isDrained && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		s.callEngine(func() { isDrained = s.engine.Drain() })
-	}
-	return nil
 }

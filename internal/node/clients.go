@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"leasekv/internal/resp"
+)
+
+func (s *server) createClientServer() (func() error, error) {
+	s.clients = resp.NewServer(s, resp.Options{
+		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, MaxTotalMemory: int(s.options.Config.MemoryLimit / 8),
+	})
+	return nil, nil
+}
+
+func (s *server) serveClients() (func() error, error) {
+	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Client)
+	if err != nil {
+		return nil, fmt.Errorf("client port: %w", err)
+	}
+	go func() {
+		if err := s.clients.Serve(listener); err != nil {
+			s.Fail(fmt.Errorf("client port: %w", err))
+		}
+	}()
+	return s.drain, nil
+}
+
+// drain answers the commands in progress, and then waits until no other node depends on this one.
+func (s *server) drain() error {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	if err := s.clients.Shutdown(ctx); err != nil {
+		s.logger.Warn("stopping before every client was answered", "error", err)
+	}
+	isDrained := false
+	for deadline := time.Now().Add(drainTimeout); !isDrained && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		s.callEngine(func() { isDrained = s.engine.Drain() })
+	}
+	return nil
+}

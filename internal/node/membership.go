@@ -1,0 +1,3 @@
+package node
+
+func (s *server) startMembership() (func() error, error) { return nil, nil }

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"fmt"
+
+	"leasekv/internal/transport"
+	"leasekv/internal/wan"
+)
+
+func (s *server) openTransport() (_ func() error, err error) {
+	if s.options.Emulation != nil {
+		if s.emulator, err = wan.NewEmulator(s.options.Emulation, s.self.Site); err != nil {
+			return nil, err
+		}
+		if err := s.emulator.SetFaults(s.options.Faults); err != nil {
+			return nil, err
+		}
+	}
+	s.transport, err = transport.Listen(transport.Options{
+		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
+		GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
+		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.transport.SetCluster(s.GetCluster())
+	return s.transport.Close, nil
+}
