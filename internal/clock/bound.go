@@ -17,3 +17,11 @@ type StatedBound time.Duration
 
 // GetErrorBound implements BoundSource. A negative bound is unknown.
 func (b StatedBound) GetErrorBound() (time.Duration, bool) { return time.Duration(b), b >= 0 }
+
+// measuredSource is a BoundSource that compares the wall clock with a reference, so it can vouch for the clock
+// again after a step.
+type measuredSource interface {
+	BoundSource
+	// invalidate makes the bound unknown until the source has measured the clock as it is now. It must not block.
+	invalidate()
+}

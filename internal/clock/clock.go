@@ -32,14 +32,15 @@ type Options struct {
 // Clock implements Source on the operating system's clocks.
 // ReadFast stays close to Read only if Read is called regularly: it gains 6 ms in 50 ms.
 type Clock struct {
-	system systemClocks
-	bound  BoundSource
-	logger *slog.Logger
-	offset atomic.Int64
-	anchor atomic.Pointer[anchor]
+	system    systemClocks
+	bound     BoundSource
+	logger    *slog.Logger
+	offset    atomic.Int64
+	anchor    atomic.Pointer[anchor]
+	stepCount atomic.Uint64
 
 	mutex            sync.Mutex // Serializes refreshes, and guards the fields below.
-	initialSkew      skewRange
+	trustedSkew      skewRange  // Without the time in suspend.
 	initialSuspended int64
 	checkedSkew      int64 // The skew at the last check for suspend.
 	suspended        int64 // Since New. It never decreases.
@@ -67,8 +68,8 @@ func newClock(options Options, system systemClocks) *Clock {
 	c := &Clock{system: system, bound: options.Bound, logger: cmp.Or(options.Logger, slog.Default())}
 	c.SetOffset(options.Offset)
 	c.initialSuspended = system.readSuspended()
-	_, _, c.initialSkew = c.measureSkew()
-	c.checkedSkew = c.initialSkew.low
+	_, _, c.trustedSkew = c.measureSkew()
+	c.checkedSkew = c.trustedSkew.low
 	c.refreshAnchor()
 	return c
 }
@@ -76,6 +77,9 @@ func newClock(options Options, system systemClocks) *Clock {
 // SetOffset emulates a step of the wall clock to offset from the system's. It replaces Options.Offset.
 // The Clock has to detect the step like a real one.
 func (c *Clock) SetOffset(offset time.Duration) { c.offset.Store(int64(offset)) }
+
+// GetStepCount returns how often the wall clock has stepped beyond its error bound.
+func (c *Clock) GetStepCount() uint64 { return c.stepCount.Load() }
 
 // Close makes every later wall interval Unbounded. Elapsed time remains valid.
 func (c *Clock) Close() {
@@ -155,8 +159,9 @@ func (c *Clock) refreshAnchor() Reading {
 		reading:   Reading{Elapsed: Instant(c.system.readRaw() + c.suspended), Wall: Unbounded},
 		suspended: c.suspended,
 	}
-	expected := skewRange{low: c.initialSkew.low + c.suspended, high: c.initialSkew.high + c.suspended}
-	if bound, isKnown := c.getErrorBound(); isKnown && !c.detectStep(skew, expected, bound) {
+	expected := skewRange{low: c.trustedSkew.low + c.suspended, high: c.trustedSkew.high + c.suspended}
+	bound, isKnown := c.getErrorBound()
+	if c.checkStep(skew, expected, bound, isKnown) {
 		// After a step within the bound, either the old or the new wall time may be the correct one.
 		next.reading.Wall = Interval{
 			Earliest: min(before.wall, before.monotonic+expected.low) - bound,
@@ -173,21 +178,44 @@ func (c *Clock) getErrorBound() (int64, bool) {
 		return 0, false
 	}
 	bound, isKnown := c.bound.GetErrorBound()
+	if _, isMeasured := c.bound.(measuredSource); isMeasured {
+		// The daemon would measure a real offset, but cannot see an emulated one.
+		bound += time.Duration(c.offset.Load()).Abs()
+		isKnown = isKnown && bound <= maxMeasuredBound
+	}
 	return int64(bound), isKnown
 }
 
-// detectStep reports whether skew is certainly more than bound away from expected, and logs each transition.
-func (c *Clock) detectStep(skew, expected skewRange, bound int64) bool {
-	step := max(0, skew.low-expected.high) + min(0, skew.high-expected.low)
-	isStepped := max(step, -step) > bound
-	if isStepped && !c.isStepped {
-		c.logger.Warn("wall clock stepped beyond its error bound; wall time is unbounded until it steps back or the node restarts",
-			"step", time.Duration(step), "bound", time.Duration(bound))
-	} else if !isStepped && c.isStepped {
-		c.logger.Info("wall clock is within its error bound again", "bound", time.Duration(bound))
+// checkStep reports whether bound applies: it is known, and skew is not certainly further than it from expected.
+// It logs each step and each recovery.
+func (c *Clock) checkStep(skew, expected skewRange, bound int64, isKnown bool) (isBounded bool) {
+	source, isMeasured := c.bound.(measuredSource)
+	if !isKnown && !isMeasured {
+		return false
+	} else if !isKnown {
+		bound = int64(maxMeasuredBound)
 	}
-	c.isStepped = isStepped
-	return isStepped
+	step := max(0, skew.low-expected.high) + min(0, skew.high-expected.low)
+	if max(step, -step) <= bound {
+		if isKnown && c.isStepped {
+			c.isStepped = false
+			c.logger.Info("wall clock is within its error bound again", "bound", time.Duration(bound))
+		}
+		return isKnown
+	}
+	recovery := "it steps back or the node restarts"
+	if isMeasured {
+		recovery = "the clock source has measured it again"
+		source.invalidate()
+		c.trustedSkew = skewRange{low: skew.low - c.suspended, high: skew.high - c.suspended}
+	}
+	if !c.isStepped {
+		c.isStepped = true
+		c.stepCount.Add(1)
+		c.logger.Warn("wall clock stepped beyond its error bound; wall time is unbounded until "+recovery,
+			"step", time.Duration(step), "bound", time.Duration(bound))
+	}
+	return false
 }
 
 func isBeyondTolerance(difference int64) bool { return max(difference, -difference) > skewTolerance }

@@ -51,8 +51,12 @@ func (f *fakeClocks) readRaw() int64 {
 
 func (f *fakeClocks) readSuspended() int64 { return f.suspended }
 
+func newFakeSystem() *fakeClocks {
+	return &fakeClocks{wall: 1e18, raw: 1e9, rawRate: 1, random: rand.New(rand.NewPCG(1, 2))}
+}
+
 func newFakeClock(offset time.Duration) (*Clock, *fakeClocks, *bytes.Buffer) {
-	system := &fakeClocks{wall: 1e18, raw: 1e9, rawRate: 1, random: rand.New(rand.NewPCG(1, 2))}
+	system := newFakeSystem()
 	output := new(bytes.Buffer)
 	options := Options{Bound: StatedBound(testBound), Offset: offset, Logger: slog.New(slog.NewTextHandler(output, nil))}
 	return newClock(options, system), system, output

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"leasekv/internal/clock"
@@ -10,11 +11,22 @@ import (
 
 func (s *server) openClock() (func() error, error) {
 	options := clock.Options{Offset: s.getClockOffset(s.options.Faults), Logger: s.logger}
-	if settings := s.options.Config.Clock; settings.Source == config.ClockSourceStated {
+	var monitor *clock.Monitor
+	switch settings := s.options.Config.Clock; settings.Source {
+	case config.ClockSourceStated:
 		options.Bound = clock.StatedBound(settings.Bound)
+	case config.ClockSourceChrony:
+		monitor = clock.NewChronyMonitor(clock.ChronyOptions{Address: settings.ChronyAddress}, s.logger)
+	case config.ClockSourceKernel:
+		monitor = clock.NewKernelMonitor(s.logger)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	if monitor != nil {
+		options.Bound = monitor
+		go monitor.Run(ctx)
 	}
 	s.clock = clock.New(options)
-	return func() error { s.clock.Close(); return nil }, nil
+	return func() error { cancel(); s.clock.Close(); return nil }, nil
 }
 
 func (s *server) getClockOffset(faults wan.Faults) time.Duration {

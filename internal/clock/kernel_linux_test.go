@@ -1,0 +1,19 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestKernelMeasurement(t *testing.T) {
+	for _, state := range []unix.Timex{{Maxerror: 2000, Offset: -100}, {Maxerror: 2000, Offset: 100_000, Status: unix.STA_NANO}} {
+		if result, err := buildKernelMeasurement(unix.TIME_OK, &state); err != nil || result.getBound(time.Second) != 3600*time.Microsecond {
+			t.Errorf("result is %+v, %v for %+v; expected 3.6ms after one second", result, err, state)
+		}
+	}
+	if _, err := buildKernelMeasurement(unix.TIME_ERROR, &unix.Timex{Status: unix.STA_UNSYNC}); err == nil {
+		t.Error("an unsynchronized kernel gives a bound")
+	}
+}
