@@ -2,16 +2,21 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"leasekv/internal/config"
+	"leasekv/internal/security"
+	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
 
@@ -22,40 +27,80 @@ const (
 	maxParallelRequests = 64
 )
 
-// httpClient ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-var httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+// userVariable names the environment variable that selects the user of NewClusterClient.
+const userVariable = "LEASEKV_ADMIN_USER"
 
 // Client calls the admin port of one node.
 type Client struct {
 	address string
+	access  security.ClientAccess
 }
 
-// NewClient returns a client for the admin port at address (host:port).
+// ResponseError is a reply with a status code other than 200.
+type ResponseError struct {
+	StatusCode int
+	Message    string // The response body.
+}
+
+func (e *ResponseError) Error() string {
+	return fmt.Sprintf("%d %s: %.500s", e.StatusCode, http.StatusText(e.StatusCode), e.Message)
+}
+
+// NewClient returns a client for the admin port at address (host:port) of a cluster without TLS.
 func NewClient(address string) *Client { return &Client{address: address} }
+
+// NewClusterClient returns a client for a tool. With TLS it needs the CA bundle and the password file of the user
+// that LEASEKV_ADMIN_USER names, by default admin. A node has no password file, and uses NewNodeClient.
+func NewClusterClient(configuration *config.Config, address string) (*Client, error) {
+	access, err := security.LoadClientAccess(configuration.CredentialsDirectory, cmp.Or(os.Getenv(userVariable), security.AdminUserName))
+	if err != nil {
+		return nil, err
+	}
+	return &Client{address: address, access: access}, nil
+}
+
+// NewNodeClient returns a client with which one node calls the node peer. credentials is nil without TLS.
+func NewNodeClient(credentials *security.Credentials, peer *topology.Node) *Client {
+	client := NewClient(peer.AdminAddress)
+	if credentials != nil {
+		client.access.TLSConfig = credentials.GetPeerClientConfig(peer.Name)
+	}
+	return client
+}
+
+// NewUserClient returns a client that presents access.
+func NewUserClient(access security.ClientAccess, address string) *Client {
+	return &Client{address: address, access: access}
+}
+
+// Call sends request as JSON unless it is nil, and decodes the JSON reply into response unless that is nil.
+// The error for a status code other than 200 wraps a *ResponseError.
+func (c *Client) Call(ctx context.Context, method, path string, request, response any) error {
+	content, err := c.sendRequest(ctx, method, path, request)
+	if err != nil || response == nil {
+		return err
+	}
+	if err := json.Unmarshal(content, response); err != nil {
+		return fmt.Errorf("decode the reply of %s to %s %s: %w", c.address, method, path, err)
+	}
+	return nil
+}
 
 // GetStatus returns the node's /status.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	var result Status
-	content, err := c.sendRequest(ctx, http.MethodGet, "/status", nil)
-	if err != nil {
-		return result, err
-	}
-	if err := json.Unmarshal(content, &result); err != nil {
-		return result, fmt.Errorf("decode the status of %s: %w", c.address, err)
-	}
-	return result, nil
+	err := c.Call(ctx, http.MethodGet, "/status", nil, &result)
+	return result, err
 }
 
 // Bootstrap calls Node.Bootstrap.
 func (c *Client) Bootstrap(ctx context.Context, clusterID uint64, expectedProcessID string) error {
-	_, err := c.sendRequest(ctx, http.MethodPost, "/bootstrap", bootstrapRequest{ClusterID: clusterID, ProcessID: expectedProcessID})
-	return err
+	return c.Call(ctx, http.MethodPost, "/bootstrap", bootstrapRequest{ClusterID: clusterID, ProcessID: expectedProcessID}, nil)
 }
 
 // SetFaults calls Node.SetFaults.
 func (c *Client) SetFaults(ctx context.Context, faults wan.Faults) error {
-	_, err := c.sendRequest(ctx, http.MethodPut, "/faults", faults)
-	return err
+	return c.Call(ctx, http.MethodPut, "/faults", faults, nil)
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, path string, body any) ([]byte, error) {
@@ -65,10 +110,19 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 			return nil, fmt.Errorf("encode the body of %s %s: %w", method, path, err)
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, &encoded)
+	scheme := "http://"
+	if c.access.TLSConfig != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+c.address+path, &encoded)
 	if err != nil {
 		return nil, err
 	}
+	if c.access.UserName != "" {
+		request.SetBasicAuth(c.access.UserName, c.access.Password)
+	}
+	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
+	httpClient := http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.access.TLSConfig}}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
@@ -79,7 +133,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 		return nil, fmt.Errorf("%s %s: %w", method, request.URL, err)
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s %s: %s: %.500s", method, request.URL, response.Status, bytes.TrimSpace(content))
+		return nil, fmt.Errorf("%s %s: %w", method, request.URL, &ResponseError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(content))})
 	}
 	return content, nil
 }

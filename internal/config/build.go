@@ -29,7 +29,8 @@ func (f *File) Build() (*Config, error) {
 			Source:        checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),
 			ChronyAddress: f.Clock.ChronyAddress,
 		},
-		Visibility: f.Visibility,
+		Visibility:           f.Visibility,
+		CredentialsDirectory: f.CredentialsDirectory,
 	}
 	checkChoice(&check, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
 	if f.Clock.Source == ClockSourceStated {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"leasekv/internal/topology"
@@ -55,6 +56,9 @@ type Config struct {
 	Visibility     Visibility
 	StorageEngine  string
 	LeaseTransport string
+	// CredentialsDirectory is the directory of package security, or empty for a cluster without TLS and users.
+	// Load makes it absolute.
+	CredentialsDirectory string
 
 	listenAddresses map[string]Addresses
 }
@@ -89,7 +93,10 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return built, nil
+	if built.CredentialsDirectory != "" && !filepath.IsAbs(built.CredentialsDirectory) {
+		built.CredentialsDirectory, err = filepath.Abs(filepath.Join(filepath.Dir(path), built.CredentialsDirectory))
+	}
+	return built, err
 }
 
 // GetListenAddresses returns the addresses that a node of Cluster binds. They default to the advertised ones.

@@ -16,16 +16,17 @@ import (
 
 // File is cluster.toml as written, before validation.
 type File struct {
-	RangeCount     int          `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
-	CopiesPerSite  int          `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
-	LeasePeriod    string       `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
-	MemoryLimit    string       `toml:"memory_limit" comment:"Memory per node."`
-	StorageEngine  string       `toml:"storage_engine"`
-	LeaseTransport string       `toml:"lease_transport"`
-	Clock          ClockSection `toml:"clock"`
-	Visibility     Visibility   `toml:"visibility"`
-	Sites          []SiteEntry  `toml:"sites"`
-	Nodes          []NodeEntry  `toml:"nodes"`
+	RangeCount           int          `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
+	CopiesPerSite        int          `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
+	LeasePeriod          string       `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
+	MemoryLimit          string       `toml:"memory_limit" comment:"Memory per node."`
+	StorageEngine        string       `toml:"storage_engine"`
+	LeaseTransport       string       `toml:"lease_transport"`
+	CredentialsDirectory string       `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
+	Clock                ClockSection `toml:"clock"`
+	Visibility           Visibility   `toml:"visibility"`
+	Sites                []SiteEntry  `toml:"sites"`
+	Nodes                []NodeEntry  `toml:"nodes"`
 }
 
 // ClockSection is the [clock] table.

@@ -16,6 +16,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/security"
 )
 
 const (
@@ -42,6 +45,15 @@ type Manifest struct {
 	Executable        string `json:"executable"`
 	ProcessorCount    int    `json:"gomaxprocs"`
 	NonVoterDirectory string `json:"non_voter_dir,omitempty"` // Parent of the non-voters' data directories.
+	// TLS is nil for a cluster without TLS and users.
+	TLS *TLSFiles `json:"tls,omitempty"`
+}
+
+// TLSFiles holds the absolute paths of the credentials.
+type TLSFiles struct {
+	CredentialsDirectory string            `json:"credentials_dir"`
+	BundlePath           string            `json:"ca_file"`
+	PasswordPaths        map[string]string `json:"password_files"` // By user name.
 }
 
 // Node is one process of the cluster.
@@ -84,6 +96,24 @@ func (m *Manifest) GetConfigPath() string { return m.getPath(configFileName) }
 
 // GetTopologyPath returns the path of the topology file, for wan.LoadTopology.
 func (m *Manifest) GetTopologyPath() string { return m.getPath(topologyFileName) }
+
+// LoadClientAccess returns the TLS configuration and password of a user, such as security.ApplicationUserName.
+// The result is the zero value for a cluster without TLS.
+func (m *Manifest) LoadClientAccess(userName string) (security.ClientAccess, error) {
+	if m.TLS == nil {
+		return security.ClientAccess{}, nil
+	}
+	return security.LoadClientAccess(m.TLS.CredentialsDirectory, userName)
+}
+
+// NewAdminClient returns a client for the admin port of node.
+func (m *Manifest) NewAdminClient(node *Node) (*admin.Client, error) {
+	access, err := m.LoadClientAccess(security.AdminUserName)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewUserClient(access, node.AdminAddress), nil
+}
 
 // FindNode returns the element of Nodes with the given name.
 func (m *Manifest) FindNode(name string) (*Node, error) {

@@ -18,6 +18,7 @@ import (
 	"leasekv/internal/config"
 	"leasekv/internal/replica"
 	"leasekv/internal/resp"
+	"leasekv/internal/security"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/datadir"
 	"leasekv/internal/storage/wal"
@@ -56,6 +57,7 @@ type server struct {
 	cluster atomic.Pointer[topology.Cluster]
 	fail    context.CancelCauseFunc
 
+	credentials *security.Credentials // nil without TLS.
 	directory   *datadir.Directory
 	log         *wal.Log
 	store       storage.Store
@@ -90,7 +92,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine,
+		s.openCredentials, s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine,
 		s.startMembership, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
@@ -125,6 +127,19 @@ func (s *server) SaveCluster(cluster *topology.Cluster) {
 			s.Fail(err)
 		}
 	}, func() {})
+}
+
+func (s *server) openCredentials() (_ func() error, err error) {
+	directory := s.options.Config.CredentialsDirectory
+	if directory == "" {
+		return nil, nil
+	}
+	if s.credentials, err = security.LoadCredentials(directory, s.self.Name); err != nil {
+		return nil, fmt.Errorf("credentials: %w", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go s.credentials.WatchFiles(ctx, s.logger)
+	return func() error { cancel(); return nil }, nil
 }
 
 // openDirectory also loads the configuration. The file only seeds it: the stored one is authoritative.

@@ -1,0 +1,131 @@
+package security
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"slices"
+	"sync/atomic"
+
+	"leasekv/internal/glob"
+)
+
+// Role is the set of operations that a user may perform.
+type Role string
+
+// The roles.
+const (
+	RoleReadOnly  Role = "read-only"  // Reads of its keys.
+	RoleReadWrite Role = "read-write" // Reads and writes of its keys.
+	RoleMonitor   Role = "monitor"    // Status, metrics and the dashboard.
+	RoleAdmin     Role = "admin"      // Everything on the admin port. No keys.
+)
+
+// allKeysPattern matches every key.
+const allKeysPattern = "*"
+
+func (r Role) hasKeys() bool { return r == RoleReadOnly || r == RoleReadWrite }
+
+// Users authenticates users. It is safe for concurrent use, and follows reloads.
+type Users struct {
+	usersByName atomic.Pointer[map[string][]*User] // One User per password.
+}
+
+// User is a user that has authenticated with one password. It follows reloads, so an open connection gets the
+// user's new permissions, and loses all of them when the user or that password is removed.
+type User struct {
+	name         string
+	passwordHash PasswordHash
+	permissions  atomic.Pointer[permissions]
+}
+
+// permissions is immutable. The zero value allows nothing.
+type permissions struct {
+	role        Role
+	isWritable  bool
+	hasAllKeys  bool
+	keyPatterns [][]byte
+}
+
+// NewUsers returns the users of entries.
+func NewUsers(entries []UserEntry) (*Users, error) {
+	users := new(Users)
+	users.usersByName.Store(new(map[string][]*User))
+	return users, users.Replace(entries)
+}
+
+// Replace changes the users, or nothing if an entry is invalid. It must not be called concurrently with itself.
+func (u *Users) Replace(entries []UserEntry) error {
+	if err := validateEntries(entries); err != nil {
+		return err
+	}
+	previous, next := *u.usersByName.Load(), make(map[string][]*User, len(entries))
+	for _, entry := range entries {
+		granted := &permissions{
+			role: entry.Role, isWritable: entry.Role == RoleReadWrite, hasAllKeys: slices.Contains(entry.KeyPatterns, allKeysPattern),
+		}
+		for _, pattern := range entry.KeyPatterns {
+			granted.keyPatterns = append(granted.keyPatterns, []byte(pattern))
+		}
+		for _, hash := range entry.PasswordHashes {
+			user := findUser(previous[entry.Name], hash)
+			if user == nil {
+				user = &User{name: entry.Name, passwordHash: hash}
+			}
+			user.permissions.Store(granted)
+			next[entry.Name] = append(next[entry.Name], user)
+		}
+	}
+	u.usersByName.Store(&next)
+	for name, users := range previous {
+		for _, user := range users {
+			if !slices.Contains(next[name], user) {
+				user.permissions.Store(new(permissions))
+			}
+		}
+	}
+	return nil
+}
+
+// Authenticate returns the user, or nil if the name or the password is wrong.
+func (u *Users) Authenticate(name, password string) *User {
+	return findUser((*u.usersByName.Load())[name], HashPassword(password))
+}
+
+func findUser(candidates []*User, hash PasswordHash) *User {
+	for _, user := range candidates {
+		if subtle.ConstantTimeCompare(user.passwordHash[:], hash[:]) == 1 {
+			return user
+		}
+	}
+	return nil
+}
+
+// HashPassword returns the stored form of a password. Passwords are 130 random bits, so a salt or a slow hash
+// would add nothing, and the latter would let unauthenticated clients consume CPU time.
+func HashPassword(password string) PasswordHash { return sha256.Sum256([]byte(password)) }
+
+// GetName returns the user's name.
+func (u *User) GetName() string { return u.name }
+
+// GetRole returns the user's role, which is empty after the user or its password has been removed.
+func (u *User) GetRole() Role { return u.permissions.Load().role }
+
+// IsAllowed reports whether the user may read key, or write it if isWrite. It takes no lock and does not allocate.
+func (u *User) IsAllowed(key []byte, isWrite bool) bool {
+	granted := u.permissions.Load()
+	if isWrite && !granted.isWritable {
+		return false
+	}
+	if granted.hasAllKeys {
+		return true
+	}
+	for _, pattern := range granted.keyPatterns {
+		if glob.Match(pattern, key) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasAllKeys reports whether the user may read every key.
+func (u *User) HasAllKeys() bool { return u.permissions.Load().hasAllKeys }
