@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
+	"os"
+	"syscall"
 
 	"leasekv/internal/topology"
 )
@@ -56,8 +59,12 @@ func writeHandshake(writer io.Writer, message handshake) error {
 	return err
 }
 
-// formatError is a handshake that this version cannot decode.
-type formatError struct{ error }
+// isDisconnection reports whether err is a failure of the network, as opposed to a refusal by either node.
+func isDisconnection(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded)
+}
 
 func readHandshake(reader io.Reader) (handshake, error) {
 	var prefix handshakePrefix
@@ -65,17 +72,17 @@ func readHandshake(reader io.Reader) (handshake, error) {
 		return handshake{}, err
 	}
 	if string(prefix.Magic[:]) != handshakeMagic {
-		return handshake{}, formatError{fmt.Errorf("handshake does not start with %q", handshakeMagic)}
+		return handshake{}, fmt.Errorf("handshake does not start with %q; either all nodes or none must use TLS", handshakeMagic)
 	}
 	if prefix.Version != wireVersion {
-		return handshake{}, formatError{fmt.Errorf("wire version is %d, expected %d", prefix.Version, wireVersion)}
+		return handshake{}, fmt.Errorf("wire version is %d, expected %d", prefix.Version, wireVersion)
 	}
 	var header handshakeHeader
 	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
 		return handshake{}, err
 	}
 	if header.Channel >= ChannelCount {
-		return handshake{}, formatError{fmt.Errorf("channel is %d, expected less than %d", header.Channel, ChannelCount)}
+		return handshake{}, fmt.Errorf("channel is %d, expected less than %d", header.Channel, ChannelCount)
 	}
 	settings := make([]byte, header.SettingsSize)
 	if _, err := io.ReadFull(reader, settings); err != nil {
@@ -97,11 +104,10 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 	}
 }
 
-// admitPeer returns nil if the sender of message is a compatible member of this node's cluster.
+// admitPeer returns nil if the sender of message is an authenticated, compatible member of this node's cluster.
 // If this node has no cluster ID, it adopts the sender's, after every other check.
-func (t *Transport) admitPeer(message handshake) error {
+func (t *Transport) admitPeer(message handshake, socket *stream, route *route) error {
 	members := t.membership.Load()
-	route := members.getRoute(message.Sender)
 	switch {
 	case members.rangeCount == 0:
 		return errNotReady
@@ -115,6 +121,9 @@ func (t *Transport) admitPeer(message handshake) error {
 		return fmt.Errorf("peer's range count is %d, expected %d", message.RangeCount, members.rangeCount)
 	case message.settings != t.options.SharedSettings:
 		return fmt.Errorf("peer's shared settings are %q, expected %q", message.settings, t.options.SharedSettings)
+	}
+	if err := socket.checkCertificate(t.options.TLS, route); err != nil {
+		return err
 	}
 	return t.reconcileClusterID(message.ClusterID, route)
 }

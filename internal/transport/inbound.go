@@ -61,23 +61,24 @@ func (t *Transport) acceptConnections(handler Handler) {
 			defer func() { _ = connection.Close() }()
 			if socket, err := newSocket(connection, new(byteCounters)); err == nil {
 				defer context.AfterFunc(t.context, socket.closeConnection)()
-				t.serveConnection(socket, handler, finishHandshake)
+				t.serveConnection(&stream{socket: socket}, handler, finishHandshake)
 			}
 		})
 	}
 }
 
-func (t *Transport) serveConnection(socket *socket, handler Handler, finishHandshake func()) {
+func (t *Transport) serveConnection(socket *stream, handler Handler, finishHandshake func()) {
 	request, peer, route := t.receiveRequest(socket)
 	if route == nil {
 		return
 	}
 	defer context.AfterFunc(route.context, socket.closeConnection)()
 	route.counters.received.Add(socket.counters.received.Load())
+	route.counters.sent.Add(socket.counters.sent.Load())
 	socket.counters = route.counters
 
 	slot := &peer.inbound[request.Channel]
-	if !slot.replaceSocket(socket, request) {
+	if !slot.replaceSocket(socket.socket, request) {
 		return
 	}
 	select {
@@ -111,26 +112,32 @@ func (t *Transport) serveConnection(socket *socket, handler Handler, finishHands
 }
 
 // receiveRequest reads and checks the dialler's handshake. If that fails, it sends a refusal and returns no route.
-func (t *Transport) receiveRequest(socket *socket) (handshake, *peer, *route) {
+func (t *Transport) receiveRequest(socket *stream) (handshake, *peer, *route) {
 	if socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake)) != nil {
 		return handshake{}, nil, nil
 	}
+	address := socket.connection.RemoteAddr().String()
+	if err := socket.startTLS(t.options.TLS, ""); err != nil {
+		t.logRefusal(&t.listenerLog, address, err)
+		return handshake{}, nil, nil
+	}
 	request, err := readHandshake(socket)
-	if _, isFormatError := errors.AsType[formatError](err); err != nil && !isFormatError {
+	if isDisconnection(err) {
 		return request, nil, nil
 	}
+	members := t.membership.Load()
+	peer, route := members.peers[request.Sender], members.getRoute(request.Sender)
 	if err == nil {
-		err = t.admitPeer(request)
+		err = t.admitPeer(request, socket, route)
 	}
-	peer := t.membership.Load().peers[request.Sender]
 	if err == nil {
-		return request, peer, peer.route.Load()
+		return request, peer, route
 	}
 	limiter := &t.listenerLog
 	if peer != nil {
 		limiter = &peer.refusalLog
 	}
-	t.logRefusal(limiter, socket.connection.RemoteAddr().String(), err)
+	t.logRefusal(limiter, address, err)
 	_ = writeHandshake(socket, t.newHandshake(request.Sender, request.Channel)) // The connection ends either way.
 	return request, nil, nil
 }

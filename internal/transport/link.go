@@ -21,7 +21,7 @@ var batchPool = sync.Pool{New: func() any { return new([batchSize]byte) }}
 
 // link queues the messages to one peer on one channel.
 //
-// A frame leaves the queue once the kernel has accepted its last byte, and is never written again. A partly
+// A frame leaves the queue once the stream has accepted its last byte, and is never written again. A partly
 // written frame cannot have been delivered, so it restarts on the next connection.
 type link struct {
 	transport  *Transport
@@ -34,7 +34,7 @@ type link struct {
 	delayed    messageQueue // Waiting for the emulated delay.
 	ready      messageQueue // Waiting for the socket.
 	headOffset int          // The bytes of the first ready frame that socket has accepted.
-	socket     *socket      // Nil until a handshake has succeeded.
+	socket     *stream      // Nil until a handshake has succeeded.
 	isRunning  bool         // A maintainConnection goroutine exists.
 	isWriting  bool         // That goroutine has the exclusive right to write to socket and to pop from ready.
 	isUsed     bool         // A message was sent since the last idle check.
@@ -126,9 +126,10 @@ func (l *link) flushWithoutBlocking() {
 		return
 	}
 	buffer := batchPool.Get().(*[batchSize]byte)
-	l.consumeBytes(l.socket.tryWrite(l.buildBatch(buffer)))
+	byteCount, isFlushed := l.socket.tryWrite(l.buildBatch(buffer))
+	l.consumeBytes(byteCount)
 	batchPool.Put(buffer)
-	if l.ready.getLength() > 0 {
+	if !isFlushed || l.ready.getLength() > 0 {
 		l.startWriter()
 	}
 }
@@ -141,12 +142,15 @@ func (l *link) startWriter() {
 	}
 }
 
-// buildBatch returns the next bytes to write: the rest of a single or large frame, or a copy of several in buffer.
+// buildBatch returns the next bytes to write: part of a single or large frame, or a copy of several in buffer.
 func (l *link) buildBatch(buffer *[batchSize]byte) []byte {
 	messages := l.ready.getMessages()
+	if len(messages) == 0 {
+		return nil
+	}
 	head := messages[0].frame[l.headOffset:]
 	if len(messages) == 1 || len(head) >= batchSize {
-		return head
+		return head[:min(len(head), batchSize)]
 	}
 	length := copy(buffer[:], head)
 	for index := 1; index < len(messages) && length < batchSize; index++ {

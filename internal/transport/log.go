@@ -19,7 +19,7 @@ func (t *Transport) logRateLimited(limiter *logLimiter, message string, attribut
 }
 
 func (t *Transport) logRefusal(limiter *logLimiter, peer string, err error) {
-	if !errors.Is(err, errNotReady) {
+	if !errors.Is(err, errNotReady) && !isDisconnection(err) {
 		t.logRateLimited(limiter, "peer connection refused", "peer", peer, "error", err)
 	}
 }

@@ -44,8 +44,8 @@ func (l *link) runConnection(route *route) {
 		}
 		return
 	}
-	socket, err := newSocket(connection, route.counters)
-	if err != nil {
+	socket := new(stream)
+	if socket.socket, err = newSocket(connection, route.counters); err != nil {
 		_ = connection.Close()
 		return
 	}
@@ -104,22 +104,23 @@ func dialConcurrently(parent context.Context, address string, timeout time.Durat
 }
 
 // exchangeHandshakes returns nil once the peer has stopped reading every earlier connection of this link.
-func (l *link) exchangeHandshakes(socket *socket, route *route) error {
+func (l *link) exchangeHandshakes(socket *stream, route *route) error {
 	t := l.transport
 	request := t.newHandshake(l.peer.id, l.channel)
 	request.Incarnation, request.Sequence = t.incarnation, t.connectionSequence.Add(1)
 	if err := socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake)); err != nil {
 		return err
 	}
-	if err := writeHandshake(socket, request); err != nil {
-		return err
+	err := socket.startTLS(t.options.TLS, route.name)
+	if err == nil {
+		err = writeHandshake(socket, request)
 	}
-	reply, err := readHandshake(socket)
-	if _, isFormatError := errors.AsType[formatError](err); err != nil && !isFormatError {
-		return err
+	var reply handshake
+	if err == nil {
+		reply, err = readHandshake(socket)
 	}
 	if err == nil {
-		err = l.checkReply(request, reply)
+		err = l.checkReply(request, reply, socket, route)
 	}
 	if err != nil {
 		t.logRefusal(&l.peer.refusalLog, route.name, err)
@@ -128,14 +129,14 @@ func (l *link) exchangeHandshakes(socket *socket, route *route) error {
 	return socket.connection.SetDeadline(time.Time{})
 }
 
-func (l *link) checkReply(request, reply handshake) error {
+func (l *link) checkReply(request, reply handshake, socket *stream, route *route) error {
 	if reply.Sender != l.peer.id {
 		return fmt.Errorf("peer address belongs to node %d, expected node %d", reply.Sender, l.peer.id)
 	}
 	if reply.IsAccepted == 0 && l.transport.options.GetClusterID() == 0 {
 		reply.ClusterID = 0 // A refusal must not cause an adoption.
 	}
-	if err := l.transport.admitPeer(reply); err != nil {
+	if err := l.transport.admitPeer(reply, socket, route); err != nil {
 		return err
 	}
 	switch {
@@ -149,7 +150,7 @@ func (l *link) checkReply(request, reply handshake) error {
 }
 
 // writeUntilIdle publishes socket to senders, and writes whatever they cannot write without blocking.
-func (l *link) writeUntilIdle(socket *socket) error {
+func (l *link) writeUntilIdle(socket *stream) error {
 	readResult := make(chan error, 1)
 	go func() {
 		// The acceptor sends nothing more, so Read returns when the connection ends.
@@ -176,7 +177,7 @@ func (l *link) writeUntilIdle(socket *socket) error {
 	}
 }
 
-func (l *link) setSocket(socket *socket) {
+func (l *link) setSocket(socket *stream) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.socket, l.headOffset, l.isWriting = socket, 0, false
@@ -187,7 +188,7 @@ func (l *link) setSocket(socket *socket) {
 func (l *link) detachIfIdle() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isIdle := !l.isUsed && l.getMessageCount() == 0
+	isIdle := !l.isUsed && !l.isWriting && l.getMessageCount() == 0
 	l.isUsed = l.getMessageCount() > 0
 	if isIdle {
 		l.socket = nil
@@ -195,13 +196,13 @@ func (l *link) detachIfIdle() bool {
 	return isIdle
 }
 
-func (l *link) writeBacklog(socket *socket) error {
+func (l *link) writeBacklog(socket *stream) error {
 	buffer := batchPool.Get().(*[batchSize]byte)
 	defer batchPool.Put(buffer)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.isWriting && l.ready.getLength() > 0 {
-		batch := l.buildBatch(buffer)
+	for l.isWriting {
+		batch := l.buildBatch(buffer) // Empty if only TLS records remain.
 		l.mutex.Unlock()
 		byteCount, err := socket.Write(batch)
 		l.mutex.Lock()
@@ -209,7 +210,7 @@ func (l *link) writeBacklog(socket *socket) error {
 		if err != nil {
 			return err
 		}
+		l.isWriting = l.ready.getLength() > 0
 	}
-	l.isWriting = false
 	return nil
 }

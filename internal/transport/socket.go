@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -74,16 +75,15 @@ func (s *socket) Write(buffer []byte) (int, error) {
 }
 
 // tryWrite returns the number of bytes that the kernel accepts without blocking.
-// It returns zero for an error, which the next Write reports.
-func (s *socket) tryWrite(buffer []byte) int {
+func (s *socket) tryWrite(buffer []byte) (int, error) {
 	s.write.buffer = buffer[:min(len(buffer), maxSystemCallBytes)]
 	err := s.raw.Write(s.write.callback)
 	s.write.buffer = nil
-	if err != nil || s.write.err != nil {
-		return 0
+	if err = cmp.Or(err, s.write.err); err != nil {
+		return 0, err
 	}
 	s.counters.sent.Add(uint64(s.write.byteCount))
-	return s.write.byteCount
+	return s.write.byteCount, nil
 }
 
 // closeConnection lets the kernel finish sending. It may be called repeatedly.

@@ -28,13 +28,15 @@ type Options struct {
 	// SharedSettings optionally lists settings that must be equal on all nodes, such as "lease_period=2s",
 	// in at most 255 bytes. Nodes that differ refuse each other and log both strings.
 	SharedSettings string
+	// TLS optionally authenticates peers and encrypts all traffic.
+	TLS *TLSOptions
 	// Emulator optionally delays and drops the messages that this node sends to other sites.
 	Emulator *wan.Emulator
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
 
-// Statistics holds totals since Listen. Bytes are socket payload, including handshakes and frame headers.
+// Statistics holds totals since Listen. Bytes are socket payload, including handshakes, headers and TLS records.
 type Statistics struct {
 	WANSentBytes, WANReceivedBytes   uint64
 	SiteSentBytes, SiteReceivedBytes uint64

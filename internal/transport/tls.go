@@ -1,0 +1,125 @@
+package transport
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+)
+
+// TLSOptions configures mutual TLS. The functions are called for each connection, so they can follow reloads.
+type TLSOptions struct {
+	// GetServerConfig returns a configuration that requires and verifies a node's certificate.
+	GetServerConfig func() *tls.Config
+	// GetClientConfig returns a configuration that presents this node's certificate and verifies the peer's.
+	GetClientConfig func(peerName string) *tls.Config
+	// GetPeerName returns the node name in the verified certificate.
+	GetPeerName func(tls.ConnectionState) string
+}
+
+// recordBuffer is the net.Conn under a tls.Conn. A tls.Conn cannot resume a partial write, so after the TLS
+// handshake its records collect here, and the stream's writer passes them to the socket in one system call.
+type recordBuffer struct {
+	net.Conn
+	socket *socket
+
+	mutex       sync.Mutex // tls.Conn.Read writes alerts and key updates.
+	isBuffering bool
+	records     []byte
+}
+
+func (b *recordBuffer) Read(buffer []byte) (int, error) { return b.socket.Read(buffer) }
+
+func (b *recordBuffer) Write(record []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isBuffering {
+		return b.socket.Write(record)
+	}
+	b.records = append(b.records, record...)
+	return len(record), nil
+}
+
+// flushRecords passes the buffered records to write, and reports whether it accepted all of them.
+func (b *recordBuffer) flushRecords(write func([]byte) (int, error)) (bool, error) {
+	b.mutex.Lock()
+	records := b.records
+	b.mutex.Unlock()
+	if len(records) == 0 {
+		return true, nil
+	}
+	byteCount, err := write(records)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.records = b.records[:copy(b.records, b.records[byteCount:])]
+	return byteCount == len(records), err
+}
+
+// stream is the plaintext side of a socket. It supports one reader and one writer at a time.
+type stream struct {
+	*socket
+	tls     *tls.Conn // Nil without TLS.
+	records recordBuffer
+}
+
+// startTLS runs the TLS handshake, as the server if peerName is empty.
+func (s *stream) startTLS(options *TLSOptions, peerName string) error {
+	if options == nil {
+		return nil
+	}
+	s.records.Conn, s.records.socket = s.connection, s.socket
+	if peerName == "" {
+		s.tls = tls.Server(&s.records, options.GetServerConfig())
+	} else {
+		s.tls = tls.Client(&s.records, options.GetClientConfig(peerName))
+	}
+	if err := s.tls.Handshake(); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	s.records.isBuffering = true
+	return nil
+}
+
+// checkCertificate returns an error unless the peer authenticated as the node of route, or TLS is off.
+func (s *stream) checkCertificate(options *TLSOptions, route *route) error {
+	if options == nil {
+		return nil
+	}
+	if name := options.GetPeerName(s.tls.ConnectionState()); name != route.name {
+		return fmt.Errorf("peer's certificate is for node %q, expected %q", name, route.name)
+	}
+	return nil
+}
+
+// Read implements io.Reader.
+func (s *stream) Read(buffer []byte) (int, error) {
+	if s.tls == nil {
+		return s.socket.Read(buffer)
+	}
+	return s.tls.Read(buffer)
+}
+
+// Write implements io.Writer. The count includes every byte that may reach the peer.
+func (s *stream) Write(buffer []byte) (int, error) {
+	if s.tls == nil {
+		return s.socket.Write(buffer)
+	}
+	byteCount, err := s.tls.Write(buffer)
+	if err == nil {
+		_, err = s.records.flushRecords(s.socket.Write)
+	}
+	return byteCount, err
+}
+
+// tryWrite is Write without blocking. If isFlushed is false, the next call must be Write, which reports any error.
+func (s *stream) tryWrite(buffer []byte) (byteCount int, isFlushed bool) {
+	if s.tls == nil {
+		byteCount, err := s.socket.tryWrite(buffer)
+		return byteCount, err == nil
+	}
+	byteCount, err := s.tls.Write(buffer)
+	if err == nil {
+		isFlushed, _ = s.records.flushRecords(s.socket.tryWrite)
+	}
+	return byteCount, isFlushed
+}
