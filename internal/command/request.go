@@ -217,7 +217,7 @@ func (b *requestBuilder) addOperation(arguments [][]byte) error {
 	}
 	b.request.operations = append(b.request.operations, operation{spec: spec, arguments: arguments})
 	parsed := &b.request.operations[len(b.request.operations)-1]
-	for index, end := spec.getKeyBounds(arguments); index < end; index += spec.KeyStep {
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		keyIndex, err := b.addKey(arguments[index])
 		if err != nil {
 			return err

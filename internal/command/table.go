@@ -19,6 +19,8 @@ const (
 	FlagSplit
 	// FlagTransaction marks a command that controls a transaction.
 	FlagTransaction
+	// FlagNoAuth marks a command that a client may send before it authenticates.
+	FlagNoAuth
 )
 
 // Spec describes a command. A command without keys is executed by the server.
@@ -84,10 +86,11 @@ var specs = []*Spec{
 	{Name: "echo", Arity: 2, evaluate: evaluateEcho},
 	{Name: "scan", Arity: -2, Flags: FlagRead},
 	{Name: "dbsize", Arity: 1, Flags: FlagRead},
-	{Name: "hello", Arity: -1},
+	{Name: "auth", Arity: -2, Flags: FlagNoAuth},
+	{Name: "hello", Arity: -1, Flags: FlagNoAuth},
 	{Name: "select", Arity: 2},
-	{Name: "quit", Arity: -1},
-	{Name: "reset", Arity: 1},
+	{Name: "quit", Arity: -1, Flags: FlagNoAuth},
+	{Name: "reset", Arity: 1, Flags: FlagNoAuth},
 	{Name: "client", Arity: -2},
 	{Name: "command", Arity: -1},
 	{Name: "info", Arity: -1},
@@ -135,7 +138,7 @@ func Resolve(arguments [][]byte) (*Spec, error) {
 	if !MatchesArity(spec.Arity, len(arguments)) {
 		return nil, NewArityError(spec.Name)
 	}
-	for index, end := spec.getKeyBounds(arguments); index < end; index += spec.KeyStep {
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		if err := checkKey(arguments[index]); err != nil {
 			return nil, err
 		}
@@ -165,7 +168,8 @@ func newUnknownCommandError(arguments [][]byte) error {
 	return fmt.Errorf("ERR unknown command '%.128s', with args beginning with: %s", arguments[0], quoted)
 }
 
-func (s *Spec) getKeyBounds(arguments [][]byte) (first, end int) {
+// GetKeyBounds returns the indexes of the first key argument and after the last. Keys are KeyStep apart.
+func (s *Spec) GetKeyBounds(arguments [][]byte) (first, end int) {
 	switch {
 	case s.FirstKey == 0:
 		return 0, 0

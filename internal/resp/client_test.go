@@ -70,7 +70,7 @@ func TestClusterReplies(t *testing.T) {
 	requireResult(t, client.ClusterNodes(t.Context()), fmt.Sprintf(
 		"%040d %s@0 master - 0 0 1 connected 0-8191\n%040d %s@0 myself,master - 0 0 1 connected 8192-16383\n",
 		1, site.addresses[0], 2, site.addresses[1]))
-	dialServer(t, site.addresses[1]).runScript(fmt.Sprintf("CLUSTER SLOTS => [[:0 :8191 [%s %040d []]] [:8192 :16383 [%s %040d []]]]",
+	site.dialServer(t, 1).runScript(fmt.Sprintf("CLUSTER SLOTS => [[:0 :8191 [%s %040d []]] [:8192 :16383 [%s %040d []]]]",
 		strings.Replace(site.addresses[0], ":", " :", 1), 1, strings.Replace(site.addresses[1], ":", " :", 1), 2))
 	shards, err := client.ClusterShards(t.Context()).Result()
 	requireNoError(t, err)

@@ -2,8 +2,7 @@ package resp
 
 import (
 	"bytes"
-	"errors"
-	"io"
+	"crypto/tls"
 	"net"
 	"runtime"
 	"sync"
@@ -21,9 +20,6 @@ const (
 	outputBatchSize = 64 << 10
 	// maxPooledSize is the largest capacity that a pooled output or value buffer keeps.
 	maxPooledSize = 256 << 10
-	// lingerTimeout bounds the wait for a client to close its side after the last reply.
-	lingerTimeout = 100 * time.Millisecond
-	noDescriptor  = -1
 )
 
 // workspace is the memory that a connection needs while it has input. An idle connection holds none.
@@ -36,6 +32,7 @@ type workspace struct {
 	// replyOffset is where the reply of the current command starts in output.
 	replyOffset int
 	values      []byte
+	tlsRecords  []byte
 	records     [maxLocalKeyCount]storage.Record
 	// argumentArray backs parser.arguments for all but long commands.
 	argumentArray [maxLocalKeyCount + 1][]byte
@@ -52,84 +49,56 @@ var workspacePool = sync.Pool{New: func() any {
 // connection is one client. Except for pipeline, its fields belong to the goroutine that runs serve.
 type connection struct {
 	*workspace
-	server *Server
-	socket net.Conn
-	// descriptor is the socket's file descriptor, or noDescriptor if the socket has to be used through net.Conn.
-	descriptor int
-	// hasSent is set when a direct write succeeds.
-	hasSent   bool
+	server    *Server
+	socket    socket
 	isClosing bool
 	id        int64
+	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
+	receivedAt time.Time
 	session
+	access
 	pipeline pipeline
 }
 
-func newConnection(server *Server, socket net.Conn, id int64) *connection {
-	c := &connection{server: server, socket: socket, descriptor: noDescriptor, id: id, session: session{protocol: 2}}
-	c.pipeline.server, c.pipeline.socket = server, socket
+func newConnection(server *Server, transport net.Conn, id int64) *connection {
+	c := &connection{server: server, socket: socket{Conn: transport, writeTimeout: server.options.WriteTimeout}, id: id, session: session{protocol: 2}}
+	if server.options.TLSConfig != nil {
+		c.socket.encrypted = tls.Server(&c.socket, server.options.TLSConfig)
+	}
+	c.pipeline.server, c.pipeline.socket = server, &c.socket
 	c.pipeline.progress.L = &c.pipeline.mutex
 	return c
 }
 
 // serve executes commands until the input ends, and closes the connection after the last reply.
 func (c *connection) serve() {
-	c.readCommands()
+	if c.resetAccess(); !c.shouldStop() {
+		c.socket.poll(c.handleInput)
+	}
 	c.resetSession()
 	if c.workspace != nil {
 		c.server.memory.addUsage(-c.getInputCharge())
 		c.workspace = nil
 	}
 	c.pipeline.waitUntilIdle()
-	// Closing a socket that has unread input resets the connection, which can discard the last replies.
-	if socket, canHalfClose := c.socket.(interface{ CloseWrite() error }); canHalfClose && socket.CloseWrite() == nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket)
-	}
-	_ = c.socket.Close()
+	c.socket.closeGracefully()
 	c.server.removeConnection(c)
-}
-
-// readCommands returns when the client disconnects, or the server stops reading. Neither is an error to report.
-func (c *connection) readCommands() {
-	socket, isPlain := c.socket.(*net.TCPConn)
-	if !isPlain {
-		for c.acquireWorkspace(); !c.shouldStop(); {
-			size, err := c.socket.Read(c.input[len(c.input):cap(c.input)])
-			c.consumeInput(size)
-			c.isClosing = c.isClosing || err != nil
-		}
-		return
-	}
-	if rawSocket, err := socket.SyscallConn(); err == nil {
-		// One Read spans the life of the connection, because each call discards pending readiness.
-		_ = rawSocket.Read(c.handleReadable)
-	}
 }
 
 func (c *connection) shouldStop() bool { return c.isClosing || c.pipeline.isInputStopped.Load() }
 
-// handleReadable executes all available input. It returns false to wait for more.
-func (c *connection) handleReadable(descriptor uintptr) (isFinished bool) {
-	if c.descriptor == noDescriptor {
-		c.descriptor = int(descriptor)
-		enableDrainReports(c.descriptor)
-	}
+// handleInput executes all available input. It returns false to wait for more.
+func (c *connection) handleInput() (isFinished bool) {
 	c.acquireWorkspace()
 	for !c.shouldStop() {
-		size, isDrained, err := receiveBytes(c.descriptor, c.input[len(c.input):cap(c.input)])
-		if err != nil || size == 0 {
-			if errors.Is(err, syscall.EAGAIN) {
-				break
-			}
-			return true
+		size, err := c.socket.receive(c.input[len(c.input):cap(c.input)])
+		if size > 0 {
+			c.consumeInput(size)
 		}
-		c.hasSent = false
-		c.consumeInput(size)
-		// A drained socket needs no read that fails with EAGAIN: any later event signals readiness again.
-		// isDrained misses an earlier reset, which the successful write rules out.
-		if isDrained && c.hasSent {
+		if err == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and this is the hot path.
 			break
 		}
+		c.isClosing = c.isClosing || err != nil
 		if size > inputBufferSize/2 {
 			runtime.Gosched() // A bulk client must not hold the processor for a whole time slice.
 		}
@@ -146,7 +115,7 @@ func (c *connection) acquireWorkspace() {
 
 func (c *connection) releaseWorkspace() {
 	if cap(c.values) > maxPooledSize || cap(c.output) > maxPooledSize {
-		c.values, c.output = nil, c.outputArray[:0]
+		c.values, c.tlsRecords, c.output = nil, nil, c.outputArray[:0]
 		clear(c.records[:])
 	}
 	if len(c.input) == 0 {
@@ -160,6 +129,7 @@ func (c *connection) releaseWorkspace() {
 func (c *connection) consumeInput(size int) {
 	c.input = c.input[:len(c.input)+size]
 	unparsed := c.input
+	c.receivedAt = time.Time{}
 	var err error
 	for len(unparsed) > 0 && !c.isClosing {
 		if size, err = c.parseCommand(unparsed); size == 0 {
@@ -167,7 +137,9 @@ func (c *connection) consumeInput(size int) {
 		}
 		unparsed = unparsed[size:]
 		if len(c.arguments) > 0 {
-			c.pipeline.waitForCapacity()
+			if c.pipeline.waitForCapacity() {
+				c.receivedAt = time.Time{} // Under backpressure, commands count as unread.
+			}
 			c.executeCommand(c.arguments)
 		}
 		if len(c.output) >= outputBatchSize {
@@ -189,6 +161,8 @@ func (c *connection) getInputCharge() int { return cap(c.input) - inputBufferSiz
 // received, never with a length that the client announced.
 func (c *connection) retainInput(unparsed []byte) error {
 	switch charge := c.getInputCharge(); {
+	case len(unparsed) >= inputBufferSize && c.needsAuthentication():
+		return command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, inputBufferSize)
 	case len(unparsed) == cap(c.input):
 		if err := c.server.memory.checkRoom(len(unparsed)); err != nil {
 			return err
@@ -209,15 +183,16 @@ func (c *connection) retainInput(unparsed []byte) error {
 // sendOutput writes the buffered replies, or queues them if earlier ones are unsent or the socket is full.
 // It never blocks, because many clients send a whole pipeline before they read.
 func (c *connection) sendOutput() {
-	unsent := c.output
-	if len(unsent) > 0 && c.descriptor != noDescriptor && !c.pipeline.isBusy.Load() && !c.pipeline.hasWriteFailed {
-		// After an error the pipeline repeats the write, and handles the failure.
-		if size, err := sendBytes(c.descriptor, unsent); err == nil {
-			unsent, c.hasSent = unsent[size:], true
+	switch {
+	case len(c.output) == 0:
+	case c.pipeline.isBusy.Load() || c.pipeline.hasWriteFailed:
+		c.pipeline.enqueueReply(bytes.Clone(c.output), len(c.output))
+	default:
+		if backlogSize, err := c.socket.sendNow(c.output, &c.tlsRecords); err != nil {
+			c.isClosing = true
+		} else if backlogSize > 0 {
+			c.pipeline.enqueueReply([]byte{}, backlogSize)
 		}
-	}
-	if len(unsent) > 0 {
-		c.pipeline.enqueueReply(bytes.Clone(unsent))
 	}
 	c.output, c.replyOffset = c.output[:0], 0
 }

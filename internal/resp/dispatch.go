@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"bytes"
 	"errors"
+	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
@@ -24,6 +26,7 @@ var handlers = map[string]handler{
 	"echo":      (*connection).handleEcho,
 	"scan":      (*connection).handleScan,
 	"dbsize":    (*connection).handleDatabaseSize,
+	"auth":      (*connection).handleAuth,
 	"hello":     (*connection).handleHello,
 	"select":    (*connection).handleSelect,
 	"quit":      (*connection).handleQuit,
@@ -55,9 +58,17 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	isCachingRequested := c.isCachingRequested
 	c.isCachingRequested = false
 	spec, err := command.Resolve(arguments)
+	if c.needsAuthentication() {
+		c.unauthenticatedCount++
+		c.isClosing = c.unauthenticatedCount >= maxUnauthenticatedCount
+	}
+	if err == nil {
+		err = c.authorizeCommand(spec, arguments)
+	}
 	switch {
 	case err != nil:
 		c.abortTransaction()
+		c.watchSet.hasFailed = c.watchSet.hasFailed || bytes.EqualFold(arguments[0], []byte("watch"))
 		return err
 	case c.transaction != nil && spec.Flags&command.FlagTransaction == 0 && spec.Name != "quit" && spec.Name != "reset":
 		return c.queueCommand(spec, arguments)
@@ -107,7 +118,15 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 	return true
 }
 
+// getReceiveTime reads the clock once per input, and never for input that consists of local reads.
+func (c *connection) getReceiveTime() time.Time {
+	if c.receivedAt.IsZero() {
+		c.receivedAt = time.Now()
+	}
+	return c.receivedAt
+}
+
 func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*command.Request) *pendingReply {
 	c.sendOutput()
-	return c.pipeline.enqueueRequests(requests, merge)
+	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime())
 }

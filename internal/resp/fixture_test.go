@@ -3,10 +3,14 @@ package resp
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +19,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/security"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -160,17 +165,28 @@ type testSite struct {
 	*fakeBackend
 	servers   []*Server
 	addresses []string
+	clientTLS *tls.Config // Nil without TLS.
 }
 
-// wrappedListener hides the type of its connections, as a TLS listener does.
-type wrappedListener struct{ net.Listener }
+// siteStarters lets a test run without and with TLS.
+var siteStarters = []func(testing.TB, Options) *testSite{startSite, startTLSSite}
 
-func (l wrappedListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	return struct{ net.Conn }{socket}, err
+func startTLSSite(t testing.TB, options Options) *testSite {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	const address = "127.0.0.1:1"
+	requireNoError(t, security.CreateDirectory(directory,
+		[]topology.Node{{Name: "london", ClientAddress: address, PeerAddress: address, AdminAddress: address}}))
+	credentials, err := security.LoadCredentials(directory, "london")
+	requireNoError(t, err)
+	bundle, err := os.ReadFile(security.GetBundlePath(directory))
+	requireNoError(t, err)
+	options.TLSConfig = credentials.GetClientListenerConfig()
+	site := startSite(t, options)
+	site.clientTLS = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
+	site.clientTLS.RootCAs.AppendCertsFromPEM(bundle)
+	return site
 }
 
-// startSite starts one server on a plain listener, and one on a wrapped listener.
 func startSite(t testing.TB, options Options) *testSite {
 	site := &testSite{fakeBackend: &fakeBackend{records: map[string]storage.Record{}}}
 	var listeners []net.Listener
@@ -184,7 +200,6 @@ func startSite(t testing.TB, options Options) *testSite {
 			PeerAddress: fmt.Sprint("127.0.0.1:", index+1), AdminAddress: fmt.Sprint("127.0.0.1:", index+3),
 		})
 	}
-	listeners[1] = wrappedListener{listeners[1]}
 	var err error
 	site.cluster, err = topology.NewCluster(16, 1, []topology.Site{{Name: "london", Region: "europe", IsVoter: true}}, nodes)
 	requireNoError(t, err)
@@ -210,16 +225,24 @@ func startSite(t testing.TB, options Options) *testSite {
 
 type testClient struct {
 	t      testing.TB
-	socket *net.TCPConn
+	socket interface {
+		net.Conn
+		CloseWrite() error
+	}
 	reader *bufio.Reader
 }
 
-func dialServer(t testing.TB, address string) *testClient {
-	socket, err := net.Dial("tcp", address)
+func (s *testSite) dialServer(t testing.TB, serverIndex int) *testClient {
+	socket, err := net.Dial("tcp", s.addresses[serverIndex])
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-	return &testClient{t, socket.(*net.TCPConn), bufio.NewReader(socket)}
+	client := &testClient{t: t, socket: socket.(*net.TCPConn)}
+	if s.clientTLS != nil {
+		client.socket = tls.Client(socket, s.clientTLS)
+	}
+	client.reader = bufio.NewReader(client.socket)
+	return client
 }
 
 func encodeCommand(arguments ...string) string {

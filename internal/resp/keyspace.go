@@ -25,7 +25,7 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 		return command.Error("ERR this node does not enumerate keys")
 	}
 	c.sendOutput()
-	ctx, cancel := context.WithTimeout(context.Background(), keyspaceTimeout)
+	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyspaceTimeout))
 	defer cancel()
 	if err := query(ctx, c.server.options.Keyspace); err != nil {
 		return fmt.Errorf("TRYAGAIN cannot enumerate keys: %w", err)
@@ -77,7 +77,9 @@ func (c *connection) handleScan(arguments [][]byte) error {
 		if err != nil {
 			return err
 		}
-		keys = slices.DeleteFunc(keys, func(key []byte) bool { return !isTypeMatched || !glob.Match(pattern, key) })
+		keys = slices.DeleteFunc(keys, func(key []byte) bool {
+			return !isTypeMatched || !glob.Match(pattern, key) || c.user != nil && !c.user.IsAllowed(key, false)
+		})
 		c.appendArrayHeader(2)
 		c.appendBulks(strconv.FormatUint(next, 10))
 		c.appendArrayHeader(len(keys))

@@ -177,18 +177,31 @@ func parseEscape(text []byte) (value byte, size int) {
 	return text[0], 1
 }
 
-// splitArrayReply returns the encoded elements of a well-formed array of integers, nulls and bulk strings.
+// splitArrayReply returns the encoded elements of a well-formed array.
 func splitArrayReply(reply []byte) [][]byte {
 	count, offset := parseLength(reply, 1)
 	elements := make([][]byte, count)
 	for index := range elements {
-		end := offset + bytes.IndexByte(reply[offset:], '\n') + 1
-		if length, start := parseLength(reply, offset+1); reply[offset] == '$' && start > 0 {
-			end = start + length + 2
-		}
+		end := findReplyEnd(reply, offset)
 		elements[index], offset = reply[offset:end], end
 	}
 	return elements
+}
+
+// findReplyEnd returns the offset after the well-formed reply at offset, which is not a map.
+func findReplyEnd(data []byte, offset int) int {
+	length, end := parseLength(data, offset+1)
+	switch {
+	case end > 0 && data[offset] == '$':
+		return end + length + 2
+	case end > 0 && data[offset] == '*':
+		for range length {
+			end = findReplyEnd(data, end)
+		}
+		return end
+	default:
+		return offset + bytes.IndexByte(data[offset:], '\n') + 1
+	}
 }
 
 // parseIntegerReply returns the value of a well-formed reply that is a non-negative integer.

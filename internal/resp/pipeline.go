@@ -21,8 +21,9 @@ const (
 // pendingReply is the reply to one command, or to a batch of commands that were answered at once.
 type pendingReply struct {
 	next *pendingReply
-	// parts holds one reply per request. It is immutable once unfinishedCount is zero.
-	parts           [][]byte
+	// parts has one element per request. It is immutable once unfinishedCount is zero.
+	parts           []part
+	receivedAt      time.Time
 	unfinishedCount int
 	// merge combines the parts. If it is nil, the only part is the reply.
 	merge       func(parts [][]byte) []byte
@@ -34,8 +35,8 @@ type pendingReply struct {
 // in per-key order, and sends replies in command order. It starts goroutines only while it has work for them.
 type pipeline struct {
 	server *Server
-	socket net.Conn
-	// isBusy is set while any reply is unsent. Only the connection's goroutine sets it, so when that goroutine
+	socket *socket
+	// isBusy is set while any reply is unsent or any task unfinished. Only the connection's goroutine sets it, so when that goroutine
 	// finds it clear, no request is unfinished and no other goroutine writes to the socket.
 	isBusy         atomic.Bool
 	isInputStopped atomic.Bool
@@ -51,6 +52,7 @@ type pipeline struct {
 	order      keyOrder
 	// isSubmitting is set while a goroutine drains order.ready.
 	isSubmitting bool
+	isTimerSet   bool
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
@@ -63,25 +65,24 @@ func (p *pipeline) stopInput() {
 }
 
 // waitForCapacity applies backpressure. An idle pipeline always has capacity.
-func (p *pipeline) waitForCapacity() {
-	if p.isBusy.Load() {
-		options := &p.server.options
-		p.waitUntil(func() bool {
-			return p.depth == 0 || p.depth < options.MaxPipelineDepth && p.memorySize < options.MaxConnectionMemory &&
-				p.server.memory.checkRoom(0) == nil
-		})
-	}
+func (p *pipeline) waitForCapacity() (hasWaited bool) {
+	options := &p.server.options
+	return p.isBusy.Load() && p.waitUntil(func() bool {
+		return p.depth == 0 || p.depth < options.MaxPipelineDepth && p.memorySize < options.MaxConnectionMemory &&
+			p.server.memory.checkRoom(0) == nil
+	})
 }
 
 func (p *pipeline) waitUntilIdle() { p.waitUntil(func() bool { return !p.isBusy.Load() }) }
 
 // waitUntil evaluates condition under the mutex.
-func (p *pipeline) waitUntil(condition func() bool) {
+func (p *pipeline) waitUntil(condition func() bool) (hasWaited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for !condition() {
+	for ; !condition(); hasWaited = true {
 		p.progress.Wait()
 	}
+	return hasWaited
 }
 
 // hasUnfinishedRequest reports whether an unfinished request uses any of keys.
@@ -94,30 +95,36 @@ func (p *pipeline) hasUnfinishedRequest(keys [][]byte) bool {
 	return slices.ContainsFunc(keys, p.order.hasKey)
 }
 
-// enqueueReply queues encoded replies, which it retains.
-func (p *pipeline) enqueueReply(reply []byte) {
+// enqueueReply queues encoded replies, which it retains, and accounts for memorySize bytes until they are sent.
+func (p *pipeline) enqueueReply(reply []byte, memorySize int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	pending := &pendingReply{parts: [][]byte{reply}}
+	pending := &pendingReply{parts: []part{{reply: reply}}}
 	p.appendPending(pending)
-	p.chargeMemory(pending, len(reply))
-	p.startFlush()
+	p.chargeMemory(pending, memorySize)
+	p.reportProgress()
 }
 
 // enqueueRequests queues the reply to a command that consists of requests, and submits those that need not wait.
-func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte) *pendingReply {
-	pending := &pendingReply{parts: make([][]byte, len(requests)), unfinishedCount: len(requests), merge: merge, isLocalRead: true}
+func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time) *pendingReply {
+	pending := &pendingReply{
+		parts: make([]part, len(requests)), receivedAt: receivedAt, unfinishedCount: len(requests), merge: merge, isLocalRead: true,
+	}
+	for index := range pending.parts {
+		pending.parts[index].pending = pending
+	}
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.appendPending(pending)
-	p.mutex.Unlock()
-	for partIndex, request := range requests {
-		t := &task{request: request, pending: pending, partIndex: partIndex}
-		p.mutex.Lock()
+	p.scheduleTimeout(pending)
+	// A timeout may answer the command while the mutex is released.
+	for index := 0; index < len(requests) && pending.unfinishedCount > 0; index++ {
+		request, added := requests[index], &pending.parts[index]
 		p.chargeMemory(pending, request.GetSize())
-		isReady := p.order.addTask(t)
-		p.mutex.Unlock()
-		if isReady {
-			p.submitTask(t)
+		if p.order.addRequest(request, added) {
+			p.mutex.Unlock()
+			p.submitTask(added.task, request)
+			p.mutex.Lock()
 		}
 	}
 	return pending
@@ -141,35 +148,8 @@ func (p *pipeline) chargeMemory(pending *pendingReply, size int) {
 	p.server.memory.addUsage(size)
 }
 
-func (p *pipeline) submitTask(t *task) {
-	p.server.backend.Submit(t.request, func(reply []byte, isLocal bool) { p.finishTask(t, reply, isLocal) })
-}
-
-// finishTask runs under the Backend's locks, so it leaves I/O and submission to other goroutines.
-func (p *pipeline) finishTask(t *task, reply []byte, isLocal bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(reply) > largeReplySize {
-		reply = p.limitReply(t.request, reply)
-	}
-	pending := t.pending
-	pending.parts[t.partIndex] = reply
-	p.chargeMemory(pending, len(reply))
-	pending.isLocalRead = pending.isLocalRead && isLocal && t.request.IsReadOnly && !isErrorReply(reply)
-	if pending.unfinishedCount--; pending.unfinishedCount == 0 && pending.isLocalRead {
-		p.localReadCount.Add(1)
-	}
-	p.order.removeTask(t)
-	if len(p.order.ready) > 0 && !p.isSubmitting {
-		p.isSubmitting = true
-		go p.submitReadyTasks()
-	}
-	p.startFlush()
-	p.progress.Signal()
-}
-
 // limitReply bounds the memory that backpressure cannot: the size of a reply is unknown at submission.
-func (p *pipeline) limitReply(request *command.Request, reply []byte) []byte {
+func (p *pipeline) limitReply(isReadOnly bool, reply []byte) []byte {
 	err := p.server.memory.checkRoom(len(reply))
 	if size, limit := p.memorySize+len(reply), 2*p.server.options.MaxConnectionMemory; size > limit {
 		err = command.NewLimitError("connection memory", size, limit)
@@ -177,7 +157,7 @@ func (p *pipeline) limitReply(request *command.Request, reply []byte) []byte {
 	if err == nil {
 		return reply
 	}
-	return encodeDiscardedReply(request.IsReadOnly, err)
+	return encodeDiscardedReply(isReadOnly, err)
 }
 
 func encodeDiscardedReply(isReadOnly bool, cause error) []byte {
@@ -188,29 +168,20 @@ func encodeDiscardedReply(isReadOnly bool, cause error) []byte {
 	return command.EncodeUncertain(reason)
 }
 
-func (p *pipeline) submitReadyTasks() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for len(p.order.ready) > 0 {
-		tasks := p.order.ready
-		p.order.ready = nil
-		for _, t := range tasks {
-			p.mutex.Unlock()
-			p.submitTask(t)
-			p.mutex.Lock()
-			p.order.markSubmitted(t)
-		}
-	}
-	p.isSubmitting = false
-}
-
 func (p *pipeline) isHeadFinished() bool { return p.head != nil && p.head.unfinishedCount == 0 }
 
-func (p *pipeline) startFlush() {
-	if !p.isFlushing && p.isHeadFinished() {
+// reportProgress starts to send the replies that are due, and wakes the connection's goroutine.
+func (p *pipeline) reportProgress() {
+	switch {
+	case p.isFlushing:
+	case p.isHeadFinished():
 		p.isFlushing = true
 		go p.flushReplies()
+	case p.head == nil && len(p.order.generations) == 0:
+		p.tail, p.order.generations = nil, nil
+		p.isBusy.Store(false)
 	}
+	p.progress.Signal()
 }
 
 // flushReplies sends finished replies until it reaches an unfinished one.
@@ -232,10 +203,7 @@ func (p *pipeline) flushReplies() {
 		p.progress.Signal()
 	}
 	p.isFlushing = false
-	if p.head == nil {
-		p.tail, p.order.generations = nil, nil
-		p.isBusy.Store(false)
-	}
+	p.reportProgress()
 }
 
 func (p *pipeline) writeReplies(batch []*pendingReply) {
@@ -244,15 +212,15 @@ func (p *pipeline) writeReplies(batch []*pendingReply) {
 	}
 	replies := make(net.Buffers, len(batch))
 	for index, pending := range batch {
-		if replies[index] = pending.parts[0]; pending.merge != nil {
-			replies[index] = pending.merge(pending.parts)
+		if replies[index] = pending.parts[0].reply; pending.merge != nil {
+			partReplies := make([][]byte, len(pending.parts))
+			for partIndex := range partReplies {
+				partReplies[partIndex] = pending.parts[partIndex].reply
+			}
+			replies[index] = pending.merge(partReplies)
 		}
 	}
-	err := p.socket.SetWriteDeadline(time.Now().Add(p.server.options.WriteTimeout))
-	if err == nil {
-		_, err = replies.WriteTo(p.socket)
-	}
-	if err != nil {
+	if p.socket.sendAll(replies) != nil {
 		// The stream now lacks replies, so nothing more may be sent on it.
 		p.hasWriteFailed = true
 		p.stopInput()

@@ -7,15 +7,17 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/storage"
 )
 
 func TestThousandsOfWritesAreInFlight(t *testing.T) {
 	const writeCount = 5000
 	site := startSite(t, Options{})
 	site.holdRequests()
-	client := dialServer(t, site.addresses[0])
+	client := site.dialServer(t, 0)
 	client.sendCommands(append([]string{"GET b"}, slices.Repeat([]string{"INCR a"}, writeCount)...)...)
 	client.expectReplies("nil")
 	site.completeRequests(site.takeRequests(t, writeCount)...)
@@ -27,7 +29,7 @@ func TestThousandsOfWritesAreInFlight(t *testing.T) {
 func TestPipelineDepthAppliesBackpressure(t *testing.T) {
 	site := startSite(t, Options{MaxPipelineDepth: 4})
 	site.holdRequests()
-	client := dialServer(t, site.addresses[0])
+	client := site.dialServer(t, 0)
 	client.sendCommands(slices.Repeat([]string{"SET a 1"}, 12)...)
 	for range 3 {
 		site.completeRequests(site.takeRequests(t, 4)...)
@@ -38,15 +40,11 @@ func TestPipelineDepthAppliesBackpressure(t *testing.T) {
 func TestCommandsWaitOnlyForTheirKeys(t *testing.T) {
 	site := startSite(t, Options{})
 	site.holdRequests()
-	client := dialServer(t, site.addresses[0])
+	client := site.dialServer(t, 0)
 	client.sendCommands("SET a 1", "GET a", "SET a 2", "SET {a}2 3", "SET b 4", "GET b", "GET c", "SET d 5")
 	first := site.takeRequests(t, 3)
-	site.completeRequests(first[2], first[1])
-	site.completeRequests(site.takeRequests(t, 1)...) // GET b
-	site.completeRequests(first[0])
-	client.expectReplies("+OK")
-	site.completeRequests(site.takeRequests(t, 1)...) // GET a
-	client.expectReplies("1")
+	site.completeRequests(first[2], first[1], first[0])
+	client.expectReplies("+OK", "1")
 	writes := site.takeRequests(t, 2)
 	if key := string(writes[0].request.Keys[0]); key != "a" {
 		t.Errorf("the write of %q was submitted before an earlier write to its slot", key)
@@ -59,7 +57,7 @@ func TestFailuresAcrossSlots(t *testing.T) {
 	success, refusal, unknown := []byte(":1\r\n"), command.EncodeTryAgain("test"), command.EncodeUncertain("test")
 	site := startSite(t, Options{})
 	site.holdRequests()
-	client := dialServer(t, site.addresses[0])
+	client := site.dialServer(t, 0)
 	for _, test := range []struct {
 		command  string
 		parts    [2][]byte
@@ -82,11 +80,12 @@ func TestFailuresAcrossSlots(t *testing.T) {
 
 func TestClientMaySendWholePipelineBeforeReading(t *testing.T) {
 	const commandCount = 2000
-	site := startSite(t, Options{})
-	client := dialServer(t, site.addresses[0])
 	value := strings.Repeat("v", 10<<10)
-	client.sendText(strings.Repeat(encodeCommand("ECHO", value), commandCount))
-	client.expectReplies(slices.Repeat([]string{value}, commandCount)...)
+	for _, start := range siteStarters {
+		client := start(t, Options{}).dialServer(t, 0)
+		client.sendText(strings.Repeat(encodeCommand("ECHO", value), commandCount))
+		client.expectReplies(slices.Repeat([]string{value}, commandCount)...)
+	}
 }
 
 // completeRandomRequest executes any held read, or the first held write of any slot.
@@ -133,7 +132,7 @@ func TestPipelineEqualsSequentialExecution(t *testing.T) {
 			}
 		}
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			site := startSite(t, Options{MaxPipelineDepth: 4 << (2 * seed)})
+			site := siteStarters[seed%2](t, Options{MaxPipelineDepth: 4 << (2 * seed)})
 			site.holdRequests()
 			var group sync.WaitGroup
 			t.Cleanup(group.Wait)
@@ -142,7 +141,75 @@ func TestPipelineEqualsSequentialExecution(t *testing.T) {
 					site.update(func() { site.completeRandomRequest(random) })
 				}
 			})
-			dialServer(t, site.addresses[seed%2]).runScript(script.String())
+			site.dialServer(t, 0).runScript(script.String())
 		})
 	}
+}
+
+func TestWaitingReadsShareOneRequest(t *testing.T) {
+	site := startSite(t, Options{})
+	site.holdRequests()
+	site.update(func() { site.hasNoLease = true })
+	client := site.dialServer(t, 0)
+	reads := slices.Repeat([]string{"GET a", "MGET a {a}2", "TTL a", "TYPE {a}2"}, 100)
+	client.sendCommands(append(reads, "SET b 1")...)
+	first := site.takeRequests(t, 2)
+	site.completeRequests(first...)
+	client.expectReplies("nil")
+	site.update(func() { site.records["a"] = storage.Record{Value: []byte("new"), Exists: true} })
+	site.completeRequests(site.takeRequests(t, 1)...)
+	client.expectReplies(slices.Repeat([]string{"new", "[new nil]", ":-1", "+none"}, 100)[1:]...)
+}
+
+// Another client increments the keys, and the backend executes the reads in any order.
+func TestPipelinedReadsAreMonotonic(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	keys := []string{"a", "{a}1", "{a}2", "b"}
+	site := startSite(t, Options{})
+	site.holdRequests()
+	version := 0
+	incrementKeys := func() {
+		version++
+		for _, key := range keys {
+			site.records[key] = storage.Record{Value: fmt.Append(nil, version), Exists: true}
+		}
+	}
+	site.update(incrementKeys)
+	var commands []string
+	for range 3000 {
+		commands = append(commands, fmt.Sprint("MGET ", keys[random.IntN(len(keys))], " ", keys[random.IntN(len(keys))]))
+	}
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() {
+		for t.Context().Err() == nil {
+			site.update(func() { incrementKeys(); site.completeRandomRequest(random) })
+		}
+	})
+	client := site.dialServer(t, 0)
+	client.sendCommands(commands...)
+	lastVersions := map[string]int{}
+	for _, line := range commands {
+		var versions [2]int
+		_, err := fmt.Sscanf(client.readReply(), "[%d %d]", &versions[0], &versions[1])
+		requireNoError(t, err)
+		for index, key := range strings.Fields(line)[1:] {
+			if versions[index] < lastVersions[key] {
+				t.Fatalf("key %s has version %d after version %d", key, versions[index], lastVersions[key])
+			}
+			lastVersions[key] = versions[index]
+		}
+	}
+}
+
+func TestOverdueCommandsAreAnswered(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: 200 * time.Millisecond})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.runScript("SET a 1 => -UNCERTAIN...\nGET a => -TRYAGAIN...\nSET a 2 => -TRYAGAIN...")
+	site.releaseRequests()
+	waitUntil(t, func() bool {
+		client.sendCommands("GET a")
+		return client.readReply() == "1"
+	})
 }

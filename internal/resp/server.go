@@ -3,6 +3,7 @@ package resp
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/security"
 	"leasekv/internal/topology"
 )
 
@@ -30,6 +32,14 @@ type Options struct {
 	Version string
 	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
 	Keyspace Keyspace
+	// TLSConfig, if not nil, makes every connection use TLS.
+	TLSConfig *tls.Config
+	// Users, if not nil, makes every connection authenticate.
+	Users *security.Users
+	// IsNodeFailed, if not nil, keeps failed nodes out of the CLUSTER replies.
+	IsNodeFailed func(topology.NodeID) bool
+	// AuthenticationTimeout disconnects a client that has not authenticated. It defaults to 10 s.
+	AuthenticationTimeout time.Duration
 
 	// MaxConnections defaults to 65,536. A further client gets an error and is disconnected.
 	MaxConnections int
@@ -42,6 +52,9 @@ type Options struct {
 	// MaxTotalMemory is the size in bytes of requests and replies, over all connections, above which large
 	// ones are refused and pipelines stop reading. It defaults to 1 GiB.
 	MaxTotalMemory int
+	// AnswerTimeout bounds the time from reading a command to its answer, including the wait behind others.
+	// It defaults to 3.9 s.
+	AnswerTimeout time.Duration
 	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
 	WriteTimeout time.Duration
 }
@@ -71,6 +84,8 @@ func NewServer(backend Backend, options Options) *Server {
 	options.MaxConnectionMemory = cmp.Or(options.MaxConnectionMemory, 64<<20)
 	options.MaxTotalMemory = cmp.Or(options.MaxTotalMemory, 1<<30)
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
+	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
+	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)
 	return &Server{
 		backend:     backend,
 		options:     options,
@@ -80,7 +95,7 @@ func NewServer(backend Backend, options Options) *Server {
 	}
 }
 
-// Serve accepts clients until Shutdown, which closes listener, and then returns nil.
+// Serve accepts clients from a TCP listener until Shutdown, which closes it, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	if s.isShutDown {

@@ -105,9 +105,9 @@ func TestScripts(t *testing.T) {
 	for name, script := range scripts {
 		for serverIndex := range 2 {
 			t.Run(fmt.Sprint(name, serverIndex), func(t *testing.T) {
-				site := startSite(t, Options{})
+				site := siteStarters[serverIndex](t, Options{})
 				site.update(func() { site.hasNoLease = serverIndex == 1 })
-				dialServer(t, site.addresses[serverIndex]).runScript(script)
+				site.dialServer(t, serverIndex).runScript(script)
 			})
 		}
 	}
@@ -123,9 +123,9 @@ func TestEveryCommandIsExecutable(t *testing.T) {
 }
 
 func TestLocalReadDoesNotAllocate(t *testing.T) {
-	site := startSite(t, Options{})
-	client := dialServer(t, site.addresses[0])
-	client.runScript("SET a 1 => +OK")
+	site := startSite(t, Options{Users: createUsers(t)})
+	client := site.dialServer(t, 0)
+	client.runScript("AUTH default-password => +OK\nSET a 1 => +OK")
 	request := []byte(encodeCommand("GET", "a") + encodeCommand("MGET", "a", "b") + encodeCommand("TTL", "a"))
 	const expected = "$1\r\n1\r\n*2\r\n$1\r\n1\r\n$-1\r\n:-1\r\n"
 	reply := make([]byte, len(expected))
@@ -148,7 +148,7 @@ func TestLocalReadDoesNotAllocate(t *testing.T) {
 
 func TestInputErrors(t *testing.T) {
 	site := startSite(t, Options{})
-	client := dialServer(t, site.addresses[0])
+	client := site.dialServer(t, 0)
 	largestValue := strings.Repeat("v", command.MaxValueSize)
 	client.sendText(encodeCommand("SET", "a", largestValue) + encodeCommand("SET", "a", largestValue+"v") +
 		encodeCommand("GET", strings.Repeat("k", command.MaxKeySize+1)) + "\r\nSTRLEN 'a'\nMGET" + strings.Repeat(" a", 17) + "\n")
@@ -165,7 +165,7 @@ func TestInputErrors(t *testing.T) {
 		"POST / HTTP/1.1\r\n": "-ERR Protocol error: this port serves...",
 		"QUIT\r\nPING\r\n":    "+OK",
 	} {
-		client := dialServer(t, site.addresses[0])
+		client := site.dialServer(t, 0)
 		client.sendText("SET b 1\r\n" + input)
 		client.expectReplies("+OK", expected)
 		client.expectEOF()
@@ -174,9 +174,9 @@ func TestInputErrors(t *testing.T) {
 
 // The FIN often arrives together with the command, and then causes no readiness event of its own.
 func TestHalfCloseEndsConnection(t *testing.T) {
-	site := startSite(t, Options{})
+	sites := []*testSite{startSite(t, Options{}), startTLSSite(t, Options{})}
 	for index := range 100 {
-		client := dialServer(t, site.addresses[index%2])
+		client := sites[index%2].dialServer(t, 0)
 		client.sendCommands("GET a")
 		requireNoError(t, client.socket.CloseWrite())
 		client.expectReplies("nil")
@@ -186,17 +186,17 @@ func TestHalfCloseEndsConnection(t *testing.T) {
 
 func TestConnectionLimit(t *testing.T) {
 	site := startSite(t, Options{MaxConnections: 1})
-	first := dialServer(t, site.addresses[0])
+	first := site.dialServer(t, 0)
 	first.runScript("PING => +PONG")
-	dialServer(t, site.addresses[0]).expectReplies("-ERR max number of clients reached: the limit is 1")
+	site.dialServer(t, 0).expectReplies("-ERR max number of clients reached: the limit is 1")
 	requireNoError(t, first.socket.Close())
 	waitUntil(t, func() bool { return site.servers[0].GetConnectionCount() == 0 })
-	dialServer(t, site.addresses[0]).runScript("PING => +PONG")
+	site.dialServer(t, 0).runScript("PING => +PONG")
 }
 
 func TestMemoryLimits(t *testing.T) {
 	site := startSite(t, Options{MaxConnectionMemory: 64 << 10, MaxTotalMemory: 512 << 10})
-	client := dialServer(t, site.addresses[0])
+	client := site.dialServer(t, 0)
 	value := strings.Repeat("v", 100<<10)
 	client.runScript("SET a " + value + " => +OK")
 	client.runScript("GET a => " + value)
@@ -208,7 +208,7 @@ func TestMemoryLimits(t *testing.T) {
 
 func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	site := startSite(t, Options{WriteTimeout: time.Millisecond, MaxConnectionMemory: 1 << 20})
-	client := dialServer(t, site.addresses[0])
+	client := site.dialServer(t, 0)
 	client.runScript("PING => +PONG")
 	client.sendText(encodeCommand("SET", "a", strings.Repeat("v", 1<<20)) + strings.Repeat("GET a\n", 100))
 	waitUntil(t, func() bool { return site.servers[0].GetConnectionCount() == 0 })
@@ -218,7 +218,7 @@ func TestShutdownAnswersWritesInFlight(t *testing.T) {
 	site := startSite(t, Options{})
 	site.holdRequests()
 	for index, server := range site.servers {
-		idle, writer := dialServer(t, site.addresses[index]), dialServer(t, site.addresses[index])
+		idle, writer := site.dialServer(t, index), site.dialServer(t, index)
 		idle.runScript("PING => +PONG")
 		writer.sendCommands("SET a 1")
 		writes := site.takeRequests(t, 1)

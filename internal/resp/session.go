@@ -98,6 +98,7 @@ func (c *connection) handleEcho(arguments [][]byte) (err error) {
 
 func (c *connection) handleHello(arguments [][]byte) error {
 	protocol, name := int64(c.protocol), c.name
+	var credentials [][]byte
 	var err error
 	if len(arguments) > 1 {
 		if protocol, err = command.ParseInteger(arguments[1]); err != nil {
@@ -113,11 +114,19 @@ func (c *connection) handleHello(arguments [][]byte) error {
 			if err = setClientAttribute(&name, arguments[index+1]); err != nil {
 				return err
 			}
-		case option == "AUTH":
-			return command.Error("ERR AUTH was given, but the server has no passwords configured")
+		case option == "AUTH" && index+2 < len(arguments):
+			credentials = arguments[index+1 : index+3]
+			index++
 		default:
 			return fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", arguments[index])
 		}
+	}
+	if credentials != nil {
+		if err := c.authenticate(credentials[0], credentials[1]); err != nil {
+			return err
+		}
+	} else if c.needsAuthentication() {
+		return errHelloWithoutAuth
 	}
 	c.protocol, c.name = int(protocol), name
 	c.appendMapHeader(7)
@@ -153,6 +162,7 @@ func (c *connection) resetSession() {
 
 func (c *connection) handleReset([][]byte) error {
 	c.resetSession()
+	c.resetAccess()
 	c.output = command.AppendStatus(c.output, "RESET")
 	return nil
 }

@@ -100,6 +100,9 @@ func (c *connection) handleExec([][]byte) error {
 	if c.transaction.isAborted {
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	}
+	if err := c.authorizeTransaction(); err != nil {
+		return err
+	}
 	request, err := command.ParseTransaction(c.protocol, c.watchSet.watches, c.transaction.commands)
 	switch {
 	case err != nil:
@@ -146,11 +149,11 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 	}
 	pending := c.submitRequests(hideVersions, request)
 	c.pipeline.waitUntil(func() bool { return pending.unfinishedCount == 0 })
-	if isErrorReply(pending.parts[0]) {
+	if isErrorReply(pending.parts[0].reply) {
 		c.watchSet.hasFailed = true
 		return nil
 	}
-	for index, element := range splitArrayReply(pending.parts[0]) {
+	for index, element := range splitArrayReply(pending.parts[0].reply) {
 		key := keys[index]
 		if !slices.ContainsFunc(c.watchSet.watches, func(watch command.Watch) bool { return bytes.Equal(watch.Key, key) }) {
 			c.watchSet.watches = append(c.watchSet.watches,

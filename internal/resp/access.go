@@ -1,0 +1,107 @@
+package resp
+
+import (
+	"fmt"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/security"
+)
+
+// maxUnauthenticatedCount bounds the commands, and so the replies and password attempts, before authentication.
+const maxUnauthenticatedCount = 32
+
+// These errors have the same text in Redis.
+const (
+	errNoAuth           command.Error = "NOAUTH Authentication required."
+	errWrongPassword    command.Error = "WRONGPASS invalid username-password pair or user is disabled."
+	errKeyPermission    command.Error = "NOPERM No permissions to access a key"
+	errHelloWithoutAuth command.Error = "NOAUTH HELLO must be called with the client already authenticated, otherwise the " +
+		"HELLO <proto> AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol version at the same time"
+	errNoUsers command.Error = "ERR AUTH <password> called without any password configured for the default user. " +
+		"Are you sure your configuration is correct?"
+)
+
+// access is the authentication state of a connection.
+type access struct {
+	// user is nil before authentication, and on a server without users.
+	user                 *security.User
+	unauthenticatedCount int
+}
+
+func (c *connection) needsAuthentication() bool {
+	return c.user == nil && c.server.options.Users != nil
+}
+
+// resetAccess starts the authentication timeout, which also covers the TLS handshake. It may override the
+// deadline of stopInput, so the caller checks shouldStop before it waits for input.
+func (c *connection) resetAccess() {
+	// RESET does not extend the timeout of a client that has never authenticated.
+	if c.server.options.Users != nil && (c.user != nil || c.unauthenticatedCount == 0) {
+		c.access = access{}
+		_ = c.socket.SetReadDeadline(time.Now().Add(c.server.options.AuthenticationTimeout))
+	}
+}
+
+func (c *connection) authenticate(name, password []byte) error {
+	if c.server.options.Users == nil {
+		return errNoUsers
+	}
+	user := c.server.options.Users.Authenticate(string(name), string(password))
+	if user == nil {
+		return errWrongPassword
+	}
+	c.user = user
+	return c.socket.SetReadDeadline(time.Time{})
+}
+
+func (c *connection) handleAuth(arguments [][]byte) error {
+	name := []byte("default")
+	if len(arguments) > 3 {
+		return command.ErrSyntax
+	} else if len(arguments) == 3 {
+		name = arguments[1]
+	}
+	if err := c.authenticate(name, arguments[len(arguments)-1]); err != nil {
+		return err
+	}
+	return c.acknowledgeCommand(arguments)
+}
+
+// authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
+func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
+	if c.server.options.Users == nil {
+		return nil
+	}
+	var role security.Role
+	if c.user != nil {
+		role = c.user.GetRole()
+	}
+	isWrite := spec.Flags&command.FlagWrite != 0
+	switch {
+	case spec.Flags&command.FlagNoAuth != 0:
+		return nil
+	case role == "":
+		// After the removal of its user or password, a client has to reconnect in order to use a new one.
+		c.isClosing = c.isClosing || c.user != nil
+		return errNoAuth
+	case isWrite && role != security.RoleReadWrite, spec.Name == "dbsize" && !c.user.HasAllKeys():
+		return fmt.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.user.GetName(), spec.Name)
+	}
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
+		if !c.user.IsAllowed(arguments[index], isWrite) {
+			return errKeyPermission
+		}
+	}
+	return nil
+}
+
+// authorizeTransaction repeats the checks of the queued commands, because a reload may have changed the permissions.
+func (c *connection) authorizeTransaction() error {
+	for _, arguments := range c.transaction.commands {
+		if err := c.authorizeCommand(command.FindSpec(arguments[0]), arguments); err != nil {
+			return err
+		}
+	}
+	return nil
+}

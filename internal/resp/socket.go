@@ -1,0 +1,148 @@
+package resp
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// lingerTimeout bounds the wait for a client to close its side after the last reply.
+const lingerTimeout = 100 * time.Millisecond
+
+// socket is a client's TCP connection. As a net.Conn it is the transport under crypto/tls, which it lets the
+// connection's goroutine use without blocking.
+type socket struct {
+	net.Conn
+	// encrypted is nil without TLS.
+	encrypted    *tls.Conn
+	writeTimeout time.Duration
+
+	// These fields belong to the connection's goroutine. descriptor is valid while isPolled is set.
+	descriptor int
+	isPolled   bool
+	// A drained socket needs no read that fails with EAGAIN: any later event signals readiness again.
+	// isDrained misses an earlier reset, which a successful write, hasSent, rules out.
+	isDrained, hasSent bool
+	// capture collects the TLS records of sendNow. It is nil whenever another goroutine may write.
+	capture *[]byte
+
+	// writeMutex orders the replies and the records that crypto/tls sends while it reads.
+	writeMutex sync.Mutex
+	// backlog holds the bytes that sendNow could not send. They precede everything else.
+	backlog []byte
+}
+
+// poll calls handleInput whenever input may be available, until it returns true or the read deadline passes.
+// Errors only mean that the client is gone.
+func (s *socket) poll(handleInput func() (isFinished bool)) {
+	if s.encrypted != nil && s.encrypted.Handshake() != nil {
+		return
+	}
+	rawSocket, err := s.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return
+	}
+	// One Read spans the life of the connection, because each call discards pending readiness.
+	_ = rawSocket.Read(func(descriptor uintptr) bool {
+		if !s.isPolled {
+			s.descriptor, s.isPolled = int(descriptor), true
+			enableDrainReports(s.descriptor)
+		}
+		s.isDrained = false
+		return handleInput()
+	})
+	s.isPolled = false
+}
+
+// receive reads plaintext inside poll. It returns syscall.EAGAIN if there is none.
+func (s *socket) receive(buffer []byte) (int, error) {
+	if s.encrypted != nil {
+		return s.encrypted.Read(buffer)
+	}
+	return s.Read(buffer)
+}
+
+// Read implements net.Conn. crypto/tls resumes after EAGAIN, as it does after a deadline.
+func (s *socket) Read(buffer []byte) (size int, err error) {
+	if !s.isPolled {
+		return s.Conn.Read(buffer)
+	}
+	if s.isDrained && s.hasSent {
+		return 0, syscall.EAGAIN
+	}
+	s.hasSent = false
+	if size, s.isDrained, err = receiveBytes(s.descriptor, buffer); size == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+// sendNow sends replies inside poll, in one system call and without blocking. No other goroutine may be sending.
+// It returns the size of the backlog, which the next call of sendAll sends, or fails on.
+func (s *socket) sendNow(replies []byte, records *[]byte) (backlogSize int, err error) {
+	if s.encrypted != nil {
+		*records, s.capture = (*records)[:0], records
+		_, err := s.encrypted.Write(replies)
+		if replies, s.capture = *records, nil; err != nil {
+			return 0, err
+		}
+	}
+	size, err := sendBytes(s.descriptor, replies)
+	if s.hasSent = err == nil; size == len(replies) {
+		return 0, nil
+	}
+	s.backlog = append(s.backlog, replies[size:]...)
+	return len(s.backlog), nil
+}
+
+// Write implements net.Conn.
+func (s *socket) Write(data []byte) (int, error) {
+	if s.capture != nil {
+		*s.capture = append(*s.capture, data...)
+		return len(data), nil
+	}
+	return len(data), s.writeBuffers(net.Buffers{data})
+}
+
+func (s *socket) writeBuffers(buffers net.Buffers) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.backlog != nil {
+		buffers, s.backlog = append(net.Buffers{s.backlog}, buffers...), nil
+	}
+	if err := s.SetWriteDeadline(time.Now().Add(s.writeTimeout)); err != nil {
+		return err
+	}
+	_, err := buffers.WriteTo(s.Conn)
+	return err
+}
+
+// sendAll sends the backlog and replies, and blocks if it must.
+func (s *socket) sendAll(replies net.Buffers) error {
+	if s.encrypted == nil {
+		return s.writeBuffers(replies)
+	}
+	plaintext := bytes.Join(replies, nil)
+	if len(plaintext) == 0 {
+		return s.writeBuffers(nil)
+	}
+	_, err := s.encrypted.Write(plaintext)
+	return err
+}
+
+// closeGracefully waits for the client to close its side: closing a socket that has unread input resets the
+// connection, which can discard the last replies. Errors only mean that the client is gone.
+func (s *socket) closeGracefully() {
+	if s.encrypted != nil {
+		_ = s.encrypted.CloseWrite()
+	}
+	if s.Conn.(interface{ CloseWrite() error }).CloseWrite() == nil {
+		_ = s.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, s.Conn)
+	}
+	_ = s.Close()
+}
