@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"leasekv/internal/devcluster"
+	"leasekv/internal/security"
 )
 
 const defaultBasePort = 7000
@@ -21,6 +23,7 @@ type devCommand struct {
 	DataDirectory     string        `name:"data-dir" placeholder:"DIR" help:"Directory to create or reuse (default: a temporary one, deleted on exit)."`
 	BasePort          *int          `placeholder:"P" help:"First client port; admin ports start at P+1000 and peer ports at P+2000. 0 picks free ports (default: 7000)."`
 	Settings          []string      `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Change a setting of cluster.toml, such as lease_period=1s. Repeatable."`
+	UsesTLS           bool          `name:"tls" help:"Use TLS and users, as a real deployment does. cluster.json has the paths of the CA and the passwords."`
 	NonVoterDirectory string        `name:"non-voter-dir" placeholder:"DIR" help:"Keep the data of non-voter sites under this directory, such as /dev/shm."`
 	ProcessorCount    int           `name:"gomaxprocs" placeholder:"N" help:"GOMAXPROCS of each node (default: from the node and CPU counts, at least 2)."`
 	StartTimeout      time.Duration `default:"3m" help:"How long to wait for every node to be ready."`
@@ -31,6 +34,7 @@ func (c *devCommand) Run(ctx context.Context, output io.Writer) error {
 		Directory:         c.DataDirectory,
 		Topology:          c.Topology,
 		Settings:          c.Settings,
+		UsesTLS:           c.UsesTLS,
 		NonVoterDirectory: c.NonVoterDirectory,
 		ProcessorCount:    c.ProcessorCount,
 		StartTimeout:      c.StartTimeout,
@@ -57,8 +61,14 @@ func (c *devCommand) Run(ctx context.Context, output io.Writer) error {
 	for _, node := range cluster.Nodes {
 		rows = append(rows, []any{node.Name, node.Region, formatRole(node.IsVoter), node.ClientAddress, node.AdminAddress})
 	}
+	description := formatTable(rows)
+	if cluster.TLS != nil {
+		host, port, _ := strings.Cut(cluster.Nodes[0].ClientAddress, ":")
+		description += fmt.Sprintf("connect with: REDISCLI_AUTH=$(cat %s) redis-cli -h %s -p %s --tls --cacert %s --user %s\n",
+			cluster.TLS.PasswordPaths[security.ApplicationUserName], host, port, cluster.TLS.BundlePath, security.ApplicationUserName)
+	}
 	_, err = fmt.Fprintf(output, "%sready in %.1f s: nodes %d, ranges %d, --data-dir %s (Ctrl-C stops the cluster)\n",
-		formatTable(rows), time.Since(startTime).Seconds(), len(cluster.Nodes), cluster.RangeCount, cluster.Directory)
+		description, time.Since(startTime).Seconds(), len(cluster.Nodes), cluster.RangeCount, cluster.Directory)
 	if err == nil {
 		<-ctx.Done()
 	}

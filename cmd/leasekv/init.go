@@ -5,108 +5,146 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
+	"leasekv/internal/security"
 	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
 
 type initCommand struct {
-	ConfigPath   string   `name:"config" default:"cluster.toml" help:"File to write. It must not exist."`
-	Sites        []string `name:"site" sep:"none" xor:"topology,count,host" placeholder:"NAME:REGION:HOST,..." help:"A site and the host of each of its nodes. Repeatable."`
-	Topology     string   `xor:"topology" placeholder:"world8|world40|FILE" help:"Without --site, take the sites from this topology (default: world8)."`
-	NodesPerSite *int     `xor:"count" placeholder:"N" help:"Without --site, the nodes at each site (default: 1)."`
-	HostPattern  string   `name:"host" xor:"host" placeholder:"PATTERN" help:"Without --site, the host of each node, such as {node}.example.com (default: 127.0.0.1)."`
-	VoterSites   []string `name:"voters" placeholder:"SITE" help:"Voter sites (default: those of the topology, or five spread over the regions)."`
-	RangeCount   int      `name:"ranges" default:"4096" help:"Number of ranges, a power of two. It cannot be changed later."`
-	BasePort     int      `default:"7000" help:"Client port. The admin port is 1000 higher and the peer port 2000 higher."`
-	Settings     []string `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Change a setting, such as memory_limit=16GiB. Repeatable."`
+	ConfigPath   string             `name:"config" default:"cluster.toml" help:"File to write. It must not exist. The credentials are written beside it."`
+	HostsPath    string             `name:"hosts" xor:"site,topology,count,host" placeholder:"FILE" help:"File with the line SITE REGION HOST for each node."`
+	Sites        []string           `name:"site" sep:"none" xor:"site,topology,count,host" placeholder:"NAME:REGION:HOST,..." help:"A site and the host of each of its nodes. Repeatable."`
+	Topology     string             `xor:"topology" placeholder:"world8|world40|FILE" help:"Without --hosts or --site, take the sites from this topology (default: world8)."`
+	NodesPerSite *int               `xor:"count" placeholder:"N" help:"With a topology, the nodes at each site (default: 1)."`
+	HostPattern  string             `name:"host" xor:"host" placeholder:"PATTERN" help:"With a topology, the host of each node, such as {node}.example.com (default: 127.0.0.1)."`
+	VoterSites   []string           `name:"voters" placeholder:"SITE" help:"Voter sites (default: those of the topology, or five spread over the regions)."`
+	RangeCount   int                `name:"ranges" default:"4096" help:"Number of ranges, a power of two. It cannot be changed later."`
+	BasePort     int                `default:"7000" help:"Client port. The admin port is 1000 higher and the peer port 2000 higher."`
+	ClockSource  config.ClockSource `name:"clock" default:"chrony" help:"Source of the wall clock's error bound: chrony, kernel, none, or stated with --set clock.bound=1ms."`
+	IsInsecure   bool               `name:"insecure" help:"Create no certificates or users. Nodes then need serve --insecure to leave loopback."`
+	Settings     []string           `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Change a setting, such as memory_limit=16GiB. Repeatable."`
 }
 
-// siteLayout lists sites and the hosts of their nodes.
-type siteLayout struct {
-	sites       []topology.Site
-	hostsBySite map[string][]string
-}
+const secureInstructions = `Each host needs only %[1]s and these files, at the same relative paths:
+  ca.crt  users.toml  nodes/NAME.pem (its own)
+Keep private/ on this machine. It has the CA key, and the passwords of these users:
+  admin  monitor  app (read-write)  edge-reader (read-only)
+Start each node, then create the cluster once, from here:
+  leasekv serve --config %[1]s --node %[2]s --data-dir DIR
+  leasekv bootstrap --config %[1]s
+`
+
+const insecureInstructions = `Traffic is neither encrypted nor authenticated.
+Copy the file to every host and start each node, then create the cluster once:
+  leasekv serve --config %[1]s --node %[2]s --data-dir DIR --insecure
+  leasekv bootstrap --config %[1]s
+`
 
 func (c *initCommand) Run(output io.Writer) error {
 	if _, err := os.Lstat(c.ConfigPath); err == nil {
 		return fmt.Errorf("%s already exists", c.ConfigPath)
 	}
-	getLayout, voterSites := c.expandTopology, c.VoterSites
-	if len(c.Sites) > 0 {
-		getLayout = c.parseSites
-	}
-	layout, err := getLayout()
+	file, err := c.buildFile()
 	if err != nil {
 		return err
 	}
-	if len(voterSites) == 0 && len(c.Sites) > 0 {
+	configuration, err := file.BuildAt(c.ConfigPath)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(c.ConfigPath), 0o755); err != nil {
+		return err
+	}
+	instructions := insecureInstructions
+	if configuration.CredentialsDirectory != "" {
+		instructions = secureInstructions
+		if err := security.CreateDirectory(configuration.CredentialsDirectory, configuration.Cluster.Nodes); err != nil {
+			return err
+		}
+	}
+	if err := file.Write(c.ConfigPath); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, "wrote %[1]s: sites %[3]d, nodes %[4]d\n"+instructions,
+		c.ConfigPath, file.Nodes[0].Name, len(file.Sites), len(file.Nodes))
+	return err
+}
+
+func (c *initCommand) buildFile() (*config.File, error) {
+	layout, err := c.buildLayout()
+	if err != nil {
+		return nil, err
+	}
+	voterSites := c.VoterSites
+	if len(voterSites) == 0 && !slices.ContainsFunc(layout.sites, func(site topology.Site) bool { return site.IsVoter }) {
 		voterSites = topology.SelectVoterSites(layout.sites)
 	}
 	for _, name := range voterSites {
 		if layout.hostsBySite[name] == nil {
-			return fmt.Errorf("--voters names %q, which is not a site", name)
+			return nil, fmt.Errorf("--voters names %q, which is not a site", name)
 		}
 	}
 	file := config.NewFile()
-	file.RangeCount = c.RangeCount
+	file.RangeCount, file.Clock.Source = c.RangeCount, c.ClockSource
+	if !c.IsInsecure {
+		file.CredentialsDirectory = "."
+	}
 	for _, site := range layout.sites {
 		if len(voterSites) > 0 {
 			site.IsVoter = slices.Contains(voterSites, site.Name)
 		}
 		file.AddSite(site, layout.hostsBySite[site.Name], config.NewPorts(c.BasePort))
 	}
-	if err := file.ApplySettings(c.Settings); err != nil {
-		return err
-	}
-	if _, err := file.Build(); err != nil {
-		return err
-	}
-	if err := file.Write(c.ConfigPath); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(output, `wrote %[1]s: sites %[2]d, nodes %[3]d
-Copy it to every host and start each node, then create the cluster once:
-  leasekv serve --config %[1]s --node %[4]s --data-dir DIR
-  leasekv bootstrap --config %[1]s
-`, c.ConfigPath, len(file.Sites), len(file.Nodes), file.Nodes[0].Name)
-	return err
+	return file, file.ApplySettings(c.Settings)
 }
 
-func (c *initCommand) parseSites() (siteLayout, error) {
-	layout := siteLayout{hostsBySite: make(map[string][]string)}
+func (c *initCommand) buildLayout() (*siteLayout, error) {
+	if c.HostsPath != "" {
+		return readHostsFile(c.HostsPath)
+	}
+	if len(c.Sites) == 0 {
+		return c.expandTopology()
+	}
+	layout := newSiteLayout()
 	for _, argument := range c.Sites {
 		fields := strings.SplitN(argument, ":", 3)
 		if len(fields) != 3 || slices.Contains(fields, "") {
-			return layout, fmt.Errorf("--site is %q, expected NAME:REGION:HOST[,HOST...]", argument)
+			return nil, fmt.Errorf("--site is %q, expected NAME:REGION:HOST[,HOST...]", argument)
 		}
-		layout.sites = append(layout.sites, topology.Site{Name: fields[0], Region: fields[1]})
-		layout.hostsBySite[fields[0]] = strings.Split(fields[2], ",")
+		for host := range strings.SplitSeq(fields[2], ",") {
+			if err := layout.addNode(topology.Site{Name: fields[0], Region: fields[1]}, host); err != nil {
+				return nil, fmt.Errorf("--site: %w", err)
+			}
+		}
 	}
 	return layout, nil
 }
 
-func (c *initCommand) expandTopology() (siteLayout, error) {
+func (c *initCommand) expandTopology() (*siteLayout, error) {
 	nodesPerSite := 1
 	if err := copyPositive("--nodes-per-site", c.NodesPerSite, &nodesPerSite); err != nil {
-		return siteLayout{}, err
+		return nil, err
 	}
-	if nodesPerSite > c.RangeCount {
-		return siteLayout{}, fmt.Errorf("--nodes-per-site is %d, more than --ranges %d", nodesPerSite, c.RangeCount)
+	if nodesPerSite > min(c.RangeCount, topology.SlotCount) {
+		return nil, fmt.Errorf("--nodes-per-site is %d, more than --ranges %d", nodesPerSite, min(c.RangeCount, topology.SlotCount))
 	}
 	loaded, err := wan.LoadTopology(cmp.Or(c.Topology, devcluster.DefaultTopology))
 	if err != nil {
-		return siteLayout{}, err
+		return nil, err
 	}
-	layout := siteLayout{sites: loaded.Sites, hostsBySite: make(map[string][]string)}
+	layout := newSiteLayout()
 	for _, site := range loaded.Sites {
 		for index := range nodesPerSite {
 			host := strings.ReplaceAll(cmp.Or(c.HostPattern, "127.0.0.1"), "{node}", config.FormatNodeName(site.Name, index))
-			layout.hostsBySite[site.Name] = append(layout.hostsBySite[site.Name], host)
+			if err := layout.addNode(site, host); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return layout, nil

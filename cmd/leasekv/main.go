@@ -3,10 +3,14 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -17,14 +21,16 @@ import (
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
-	Demo      demoCommand      `cmd:"" help:"Show a card freeze, the purchase workload and a partition on a temporary 8-site cluster."`
-	Dev       devCommand       `cmd:"" help:"Run a cluster on this machine, with emulated delay between its sites."`
-	Fault     faultCommand     `cmd:"" help:"Inject a fault into a dev cluster."`
-	Init      initCommand      `cmd:"" help:"Write the configuration of a new cluster."`
-	Bootstrap bootstrapCommand `cmd:"" help:"Create the cluster, once, after its nodes have been started."`
-	Serve     serveCommand     `cmd:"" help:"Run one node."`
-	Bench     benchCommand     `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
-	Status    statusCommand    `cmd:"" help:"Show the state of every site."`
+	Demo        demoCommand        `cmd:"" help:"Show a card freeze, the purchase workload and a partition on a temporary 8-site cluster."`
+	Dev         devCommand         `cmd:"" help:"Run a cluster on this machine, with emulated delay between its sites."`
+	Fault       faultCommand       `cmd:"" help:"Inject a fault into a dev cluster."`
+	Init        initCommand        `cmd:"" help:"Write the configuration, certificates and users of a new cluster."`
+	Bootstrap   bootstrapCommand   `cmd:"" help:"Create the cluster, once, after its nodes have been started."`
+	Serve       serveCommand       `cmd:"" help:"Run one node."`
+	Certificate certificateCommand `cmd:"" name:"cert" help:"List, issue and renew certificates."`
+	User        userCommand        `cmd:"" help:"List, add, change and remove users."`
+	Bench       benchCommand       `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
+	Status      statusCommand      `cmd:"" help:"Show the state of every site."`
 }
 
 func main() {
@@ -36,7 +42,11 @@ func main() {
 		arguments = []string{"--help"}
 	}
 	parser := newParser(ctx, os.Stdout)
-	parser.FatalIfErrorf(runCommand(parser, arguments))
+	err := runCommand(parser, arguments)
+	if errors.Is(err, errLogged) {
+		parser.Exit(1)
+	}
+	parser.FatalIfErrorf(err)
 }
 
 func newParser(ctx context.Context, output io.Writer) *kong.Kong {
@@ -44,7 +54,7 @@ func newParser(ctx context.Context, output io.Writer) *kong.Kong {
 		kong.Name("leasekv"),
 		kong.Description("A key-value store with linearizable local reads at every site."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"version": "leasekv " + getVersion()},
+		kong.Vars{"version": describeBuild()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(output, (*io.Writer)(nil)))
 }
@@ -55,6 +65,19 @@ func runCommand(parser *kong.Kong, arguments []string) error {
 		return err
 	}
 	return command.Run()
+}
+
+// describeBuild returns the output of --version.
+func describeBuild() string {
+	details := []string{runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
+	if build, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
+		for _, setting := range build.Settings {
+			if setting.Key == "CGO_ENABLED" || setting.Key == "vcs.revision" || setting.Key == "vcs.time" {
+				details = append(details, setting.Key+"="+setting.Value)
+			}
+		}
+	}
+	return fmt.Sprintf("leasekv %s (%s)", getVersion(), strings.Join(details, ", "))
 }
 
 // getVersion returns the module version that the Go toolchain derived from the commit.

@@ -15,12 +15,14 @@ import (
 )
 
 type serveCommand struct {
-	ConfigPath       string `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
-	Name             string `name:"node" required:"" placeholder:"NAME" help:"Name of this node in the configuration."`
-	DataDirectory    string `name:"data-dir" required:"" placeholder:"DIR" help:"Directory of this node's data."`
-	RuntimeDirectory string `name:"runtime-dir" placeholder:"DIR" help:"Directory of the restart counter. A reboot must empty it, and it must never be restored from a backup (default: under /run, $$XDG_RUNTIME_DIR or /dev/shm)."`
-	IsInsecure       bool   `name:"insecure" help:"Allow addresses other than loopback, although traffic is neither encrypted nor authenticated."`
-	TopologyPath     string `name:"emulate-wan" placeholder:"FILE" help:"For testing: emulate the delays of this topology, and enable the fault controls."`
+	ConfigPath       string     `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
+	Name             string     `name:"node" required:"" placeholder:"NAME" help:"Name of this node in the configuration."`
+	DataDirectory    string     `name:"data-dir" required:"" placeholder:"DIR" help:"Directory of this node's data."`
+	RuntimeDirectory string     `name:"runtime-dir" placeholder:"DIR" help:"Directory of the restart counter. A reboot must empty it, and it must never be restored from a backup (default: under /run, $$XDG_RUNTIME_DIR or /dev/shm)."`
+	IsInsecure       bool       `name:"insecure" help:"Allow addresses other than loopback in a cluster without TLS and users."`
+	TopologyPath     string     `name:"emulate-wan" placeholder:"FILE" help:"For testing: emulate the delays of this topology, and enable the fault controls."`
+	LogFormat        string     `enum:"text,json" default:"text" env:"LEASEKV_LOG_FORMAT" help:"Format of the log on standard error: text or json."`
+	LogLevel         slog.Level `default:"info" env:"LEASEKV_LOG_LEVEL" help:"Lowest level to log: debug, info, warn or error."`
 
 	// The dev command sets these.
 	FaultsPath         string        `name:"faults" hidden:""`
@@ -28,7 +30,25 @@ type serveCommand struct {
 	SupervisorLockPath string        `name:"supervisor-lock" hidden:""`
 }
 
+// errLogged means that the command has already logged the reason for its failure.
+var errLogged = errors.New("the error is in the log")
+
 func (c *serveCommand) Run(ctx context.Context) error {
+	handlerOptions := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, handlerOptions)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, handlerOptions)
+	}
+	slog.SetDefault(slog.New(handler).With("node", c.Name))
+	err := c.runNode(ctx)
+	if err != nil && c.LogFormat == "json" {
+		slog.Error("exiting", "error", err)
+		return errLogged
+	}
+	return err
+}
+
+func (c *serveCommand) runNode(ctx context.Context) error {
 	options, err := c.buildOptions()
 	if err != nil {
 		return err
@@ -57,8 +77,11 @@ func (c *serveCommand) buildOptions() (options node.Options, err error) {
 	if cluster := options.Config.Cluster; cluster.FindNode(c.Name) == nil {
 		return options, fmt.Errorf("--node %q is not in %s, expected a name such as %q", c.Name, c.ConfigPath, cluster.Nodes[0].Name)
 	}
-	if err := options.Config.CheckLoopback(c.Name); err != nil && !c.IsInsecure {
-		return options, fmt.Errorf("%s: %w, and traffic is neither encrypted nor authenticated; pass --insecure on a trusted network", c.ConfigPath, err)
+	if err := options.Config.CheckLoopback(c.Name); err != nil && options.Config.CredentialsDirectory == "" {
+		if !c.IsInsecure {
+			return options, fmt.Errorf("%s: %w and credentials_dir is empty, so traffic is neither encrypted nor authenticated; pass --insecure on a trusted network", c.ConfigPath, err)
+		}
+		slog.Warn("traffic is neither encrypted nor authenticated")
 	}
 	if c.RuntimeDirectory == "" {
 		if options.RuntimeDirectory, err = config.GetDefaultRuntimeDirectory(c.DataDirectory); err != nil {

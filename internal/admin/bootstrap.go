@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 
 	"leasekv/internal/config"
@@ -19,7 +21,17 @@ var ErrAlreadyBootstrapped = errors.New("the cluster is already bootstrapped")
 // initial voter to answer, and changes nothing unless all are empty and were started with this configuration.
 // Each request names the process that answered, so a node that has restarted since then refuses it.
 func BootstrapCluster(ctx context.Context, configuration *config.Config) (uint64, error) {
+	if version := configuration.Cluster.Version; version != 1 {
+		return 0, fmt.Errorf("%w: the configuration has membership.version %d", ErrAlreadyBootstrapped, version)
+	}
 	voters := listVoters(configuration.Cluster)
+	clients := make([]*Client, len(voters))
+	for index, voter := range voters {
+		var err error
+		if clients[index], err = NewClusterClient(configuration, voter.AdminAddress); err != nil {
+			return 0, err
+		}
+	}
 	expectedDigest := configuration.GetDigest()
 	processIDs := make([]string, len(voters))
 	queryContext, cancelQueries := context.WithCancelCause(ctx)
@@ -28,7 +40,10 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config) (uint64
 	err := CallEach(voters, func(index int, voter *topology.Node) error {
 		var answer Status
 		if err := WaitUntil(queryContext, func() (err error) {
-			answer, err = NewClient(voter.AdminAddress).GetStatus(queryContext)
+			answer, err = clients[index].GetStatus(queryContext)
+			if isCredentialError(err) {
+				cancelQueries(refusalError{fmt.Errorf("voter %s: %w", voter.Name, err)})
+			}
 			return err
 		}); err != nil {
 			return fmt.Errorf("voter %s did not answer: %w", voter.Name, err)
@@ -50,7 +65,7 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config) (uint64
 	ctx = context.WithoutCancel(ctx)
 	clusterID := rand.Uint64N(math.MaxUint64) + 1
 	return clusterID, CallEach(voters, func(index int, voter *topology.Node) error {
-		if err := NewClient(voter.AdminAddress).Bootstrap(ctx, clusterID, processIDs[index]); err != nil {
+		if err := clients[index].Bootstrap(ctx, clusterID, processIDs[index]); err != nil {
 			return fmt.Errorf("voter %s did not confirm cluster ID %016x, which other voters may have: %w", voter.Name, clusterID, err)
 		}
 		return nil
@@ -59,6 +74,15 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config) (uint64
 
 // refusalError is a voter's answer that rules out bootstrap, so that waiting for the others is pointless.
 type refusalError struct{ error }
+
+// isCredentialError reports whether err is a refusal of the password or of the node's certificate.
+func isCredentialError(err error) bool {
+	if response, isResponse := errors.AsType[*ResponseError](err); isResponse {
+		return response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden
+	}
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUnverified || errors.Is(err, http.ErrSchemeMismatch)
+}
 
 func checkVoter(voter *topology.Node, answer Status, expectedDigest string) error {
 	switch {

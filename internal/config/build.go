@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"leasekv/internal/topology"
 )
 
 // MinMemoryLimit is the smallest accepted memory_limit, in bytes.
@@ -31,30 +31,28 @@ func (f *File) Build() (*Config, error) {
 		},
 		Visibility:           f.Visibility,
 		CredentialsDirectory: f.CredentialsDirectory,
+		file:                 *f,
 	}
 	checkChoice(&check, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
 	if f.Clock.Source == ClockSourceStated {
 		built.Clock.Bound = check.parseDuration("clock.bound", f.Clock.Bound, time.Microsecond, time.Second)
 	}
 	built.listenAddresses = check.parseAddresses(f.Nodes)
-
-	sites := make([]topology.Site, len(f.Sites))
-	for index, site := range f.Sites {
-		sites[index] = topology.Site(site)
-	}
-	nodes := make([]topology.Node, len(f.Nodes))
-	for index, node := range f.Nodes {
-		nodes[index] = topology.Node{
-			ID: node.ID, Name: node.Name, Site: node.Site,
-			PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress,
-		}
-	}
 	var err error
-	built.Cluster, err = topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, nodes)
+	built.Cluster, err = f.buildCluster()
 	if err := errors.Join(append(check.errors, err)...); err != nil {
 		return nil, err
 	}
 	return built, nil
+}
+
+// BuildAt is Build for a file at path: it makes Config.CredentialsDirectory absolute.
+func (f *File) BuildAt(path string) (*Config, error) {
+	built, err := f.Build()
+	if err == nil && built.CredentialsDirectory != "" && !filepath.IsAbs(built.CredentialsDirectory) {
+		built.CredentialsDirectory, err = filepath.Abs(filepath.Join(filepath.Dir(path), built.CredentialsDirectory))
+	}
+	return built, err
 }
 
 // validator collects errors, so that each setting takes one line in Build.
@@ -96,6 +94,8 @@ func (v *validator) parseByteSize(key, value string, minimum int64) int64 {
 	return int64(size)
 }
 
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,252}$`)
+
 // parseAddresses returns the listen addresses by node name.
 func (v *validator) parseAddresses(nodes []NodeEntry) map[string]Addresses {
 	listenAddresses := make(map[string]Addresses, len(nodes))
@@ -104,7 +104,7 @@ func (v *validator) parseAddresses(nodes []NodeEntry) map[string]Addresses {
 		parse := func(server, advertised, listen string) string {
 			key := fmt.Sprintf("%s_addr of node %q", server, node.Name)
 			host, isValid := splitHost(advertised)
-			if !isValid || host == "" || net.ParseIP(host).IsUnspecified() {
+			if !isValid || net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
 				v.rejectValue(key, advertised, "a HOST:PORT that other machines can connect to")
 			} else if otherKey, isUsed := keysByAddress[advertised]; isUsed {
 				v.rejectValue(key, advertised, "an address other than "+otherKey)

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"leasekv/internal/topology"
@@ -48,7 +47,7 @@ const (
 
 // Config is a validated cluster.toml.
 type Config struct {
-	// Cluster is the initial membership and placement.
+	// Cluster is the membership and placement that the file describes. A running cluster may have a later version.
 	Cluster        *topology.Cluster
 	LeasePeriod    time.Duration
 	MemoryLimit    int64 // Bytes per node.
@@ -60,6 +59,7 @@ type Config struct {
 	// Load makes it absolute.
 	CredentialsDirectory string
 
+	file            File
 	listenAddresses map[string]Addresses
 }
 
@@ -89,14 +89,11 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	built, err := file.Build()
+	built, err := file.BuildAt(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if built.CredentialsDirectory != "" && !filepath.IsAbs(built.CredentialsDirectory) {
-		built.CredentialsDirectory, err = filepath.Abs(filepath.Join(filepath.Dir(path), built.CredentialsDirectory))
-	}
-	return built, err
+	return built, nil
 }
 
 // GetListenAddresses returns the addresses that a node of Cluster binds. They default to the advertised ones.

@@ -104,6 +104,7 @@ func TestSettingsSurviveWriteAndChangeDigest(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := *original
+	expected.file = loaded.file
 	expected.LeasePeriod, expected.MemoryLimit = 1500*time.Millisecond, 3<<29
 	expected.Clock = Clock{Source: ClockSourceStated, Bound: 250 * time.Microsecond}
 	expected.Visibility = Visibility{Mode: VisibilityAll, UnscheduledKeys: []string{"*:freeze", "a=b"}, LeadCoversExpiry: true}

@@ -11,22 +11,24 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"leasekv/internal/atomicfile"
 	"leasekv/internal/topology"
 )
 
 // File is cluster.toml as written, before validation.
 type File struct {
-	RangeCount           int          `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
-	CopiesPerSite        int          `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
-	LeasePeriod          string       `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
-	MemoryLimit          string       `toml:"memory_limit" comment:"Memory per node."`
-	StorageEngine        string       `toml:"storage_engine"`
-	LeaseTransport       string       `toml:"lease_transport"`
-	CredentialsDirectory string       `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
-	Clock                ClockSection `toml:"clock"`
-	Visibility           Visibility   `toml:"visibility"`
-	Sites                []SiteEntry  `toml:"sites"`
-	Nodes                []NodeEntry  `toml:"nodes"`
+	RangeCount           int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
+	CopiesPerSite        int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
+	LeasePeriod          string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
+	MemoryLimit          string             `toml:"memory_limit" comment:"Memory per node."`
+	StorageEngine        string             `toml:"storage_engine"`
+	LeaseTransport       string             `toml:"lease_transport"`
+	CredentialsDirectory string             `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
+	Clock                ClockSection       `toml:"clock"`
+	Visibility           Visibility         `toml:"visibility"`
+	Sites                []SiteEntry        `toml:"sites"`
+	Nodes                []NodeEntry        `toml:"nodes"`
+	Membership           *MembershipSection `toml:"membership,omitempty" comment:"Written by the node and site commands. Do not edit."`
 }
 
 // ClockSection is the [clock] table.
@@ -138,7 +140,7 @@ func FormatNodeName(site string, index int) string { return fmt.Sprintf("%s-%d",
 
 // AddSite appends a site with one node for each element of hosts.
 func (f *File) AddSite(site topology.Site, hosts []string, ports Ports) {
-	f.Sites = append(f.Sites, SiteEntry(site))
+	f.Sites = append(f.Sites, SiteEntry{Name: site.Name, Region: site.Region, IsVoter: site.IsVoter})
 	for index, host := range hosts {
 		portOffset, lastID := 0, topology.NodeID(0)
 		for _, node := range f.Nodes {
@@ -165,5 +167,5 @@ func (f *File) Write(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return os.WriteFile(path, content, 0o644)
+	return atomicfile.Write(path, content, 0o644)
 }

@@ -36,7 +36,9 @@ type Options struct {
 	BasePort int
 	// Settings are KEY=VALUE assignments to cluster.toml. They persist in Directory.
 	Settings []string
-	// NonVoterDirectory is an existing directory, such as a tmpfs mount, for the data of non-voter sites.
+	// UsesTLS creates certificates and users in Directory.
+	UsesTLS bool
+	// NonVoterDirectory is a directory, such as a tmpfs mount, for the data of non-voter sites. Start creates it.
 	NonVoterDirectory string
 	// ProcessorCount is the GOMAXPROCS of each node. The default depends on the node count and the machine.
 	ProcessorCount int
@@ -135,7 +137,7 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 		if err := c.bootstrapOnce(ctx, configuration); err != nil {
 			return err
 		}
-		return waitUntilReady(ctx, c.Nodes)
+		return c.WaitUntilReady(ctx)
 	})
 }
 

@@ -44,7 +44,7 @@ func (m *Manifest) StartNode(ctx context.Context, name string) error {
 	}
 	return m.runWhileAlive(ctx, []Node{*node}, listenTimeout, func(ctx context.Context) error {
 		return admin.WaitUntil(ctx, func() error {
-			_, err := admin.NewClient(node.AdminAddress).GetStatus(ctx)
+			_, err := m.GetNodeStatus(ctx, node)
 			return err
 		})
 	})
@@ -180,13 +180,17 @@ func (m *Manifest) updateFaults(ctx context.Context, update func(*wan.Faults, *w
 
 // sendFaults retries, because the node may be starting or exiting.
 func (m *Manifest) sendFaults(ctx context.Context, node *Node, faults wan.Faults) error {
+	client, err := m.NewAdminClient(node)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return admin.WaitUntil(ctx, func() error {
 		if node.IsPaused || !m.IsRunning(node) {
 			return nil
 		}
-		if err := admin.NewClient(node.AdminAddress).SetFaults(ctx, faults); err != nil {
+		if err := client.SetFaults(ctx, faults); err != nil {
 			return fmt.Errorf("send faults to node %s: %w", node.Name, err)
 		}
 		return nil

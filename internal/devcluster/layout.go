@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"leasekv/internal/config"
+	"leasekv/internal/security"
 	"leasekv/internal/wan"
 )
 
@@ -33,7 +34,7 @@ const (
 	// of a node while it restarts.
 	minFreePort, maxFreePort = 10000, 32767
 	maxPortAttempts          = 50
-	maxMemoryLimit           = 2 << 30
+	maxMemoryLimit           = 1 << 30
 )
 
 // HasCluster reports whether Start would reuse a cluster in directory.
@@ -75,6 +76,9 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)
 	file.MemoryLimit = fmt.Sprintf("%dMiB", min(max(memoryLimit, config.MinMemoryLimit), maxMemoryLimit)>>20)
 	file.Clock = config.ClockSection{Source: config.ClockSourceStated, Bound: "1ms"}
+	if options.UsesTLS {
+		file.CredentialsDirectory = "."
+	}
 	for _, site := range topology.Sites {
 		file.AddSite(site, slices.Repeat([]string{loopbackHost}, nodesPerSite), ports)
 	}
@@ -100,6 +104,7 @@ func (m *Manifest) reuseLayout(options Options) (*config.File, error) {
 	compare("nodes per site", options.NodesPerSite != 0, strconv.Itoa(options.NodesPerSite), strconv.Itoa(len(file.Nodes)/max(1, len(file.Sites))))
 	compare("range count", options.RangeCount != 0, strconv.Itoa(options.RangeCount), strconv.Itoa(file.RangeCount))
 	compare("base port", options.BasePort != 0, strconv.Itoa(options.BasePort), basePort)
+	compare("TLS", options.UsesTLS && file.CredentialsDirectory == "", "on", "TLS off")
 	compare("non-voter directory", options.NonVoterDirectory != "", options.NonVoterDirectory,
 		filepath.Dir(cmp.Or(m.NonVoterDirectory, m.getPath("data", "none"))))
 	if options.Topology != "" {
@@ -128,7 +133,7 @@ func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
 	if err := file.ApplySettings(options.Settings); err != nil {
 		return nil, err
 	}
-	configuration, err := file.Build()
+	configuration, err := file.BuildAt(m.GetConfigPath())
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +146,9 @@ func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
 			return nil, fmt.Errorf("a port of node %s is not available: %w", node.Name, err)
 		}
 	}
+	if err := m.prepareCredentials(configuration); err != nil {
+		return nil, err
+	}
 	if err := m.describeNodes(configuration, options); err != nil {
 		return nil, err
 	}
@@ -148,6 +156,28 @@ func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
 		file.Write(m.GetConfigPath()),
 		writeJSON(m.getPath(faultsFileName), wan.Faults{}),
 		os.MkdirAll(m.getPath("logs"), 0o755))
+}
+
+// prepareCredentials creates the certificates and users unless they exist, and lists them in the manifest.
+func (m *Manifest) prepareCredentials(configuration *config.Config) error {
+	directory := configuration.CredentialsDirectory
+	if m.TLS = nil; directory == "" {
+		return nil
+	}
+	if _, err := os.Stat(security.GetBundlePath(directory)); errors.Is(err, fs.ErrNotExist) {
+		if err := security.CreateDirectory(directory, configuration.Cluster.Nodes); err != nil {
+			return err
+		}
+	}
+	users, err := security.ReadUsersFile(directory)
+	if err != nil {
+		return err
+	}
+	m.TLS = &TLSFiles{CredentialsDirectory: directory, BundlePath: security.GetBundlePath(directory), PasswordPaths: make(map[string]string)}
+	for _, entry := range users.Entries {
+		m.TLS.PasswordPaths[entry.Name] = security.GetPasswordPath(directory, entry.Name)
+	}
+	return nil
 }
 
 // describeNodes fills the manifest from the configuration.
@@ -161,7 +191,10 @@ func (m *Manifest) describeNodes(configuration *config.Config, options Options) 
 			return err
 		}
 		if options.NonVoterDirectory != "" {
-			if m.NonVoterDirectory, err = os.MkdirTemp(options.NonVoterDirectory, "leasekv-"); err != nil {
+			if err = os.MkdirAll(options.NonVoterDirectory, 0o755); err == nil {
+				m.NonVoterDirectory, err = os.MkdirTemp(options.NonVoterDirectory, "leasekv-")
+			}
+			if err != nil {
 				return fmt.Errorf("create the non-voter directory: %w", err)
 			}
 		}

@@ -9,9 +9,12 @@
 //	data/NODE        the data directory of a node
 //	logs/NODE.log    its output
 //	locks/           see lock.go
+//
+// With TLS it is also the credentials directory of package security.
 package devcluster
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -113,6 +116,15 @@ func (m *Manifest) NewAdminClient(node *Node) (*admin.Client, error) {
 		return nil, err
 	}
 	return admin.NewUserClient(access, node.AdminAddress), nil
+}
+
+// GetNodeStatus returns the /status of node.
+func (m *Manifest) GetNodeStatus(ctx context.Context, node *Node) (admin.Status, error) {
+	client, err := m.NewAdminClient(node)
+	if err != nil {
+		return admin.Status{}, err
+	}
+	return client.GetStatus(ctx)
 }
 
 // FindNode returns the element of Nodes with the given name.

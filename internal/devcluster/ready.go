@@ -4,17 +4,21 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/security"
 )
 
 // WaitUntilReady waits, until ctx ends, for the named nodes to serve reads and writes. No names means all nodes.
 func (m *Manifest) WaitUntilReady(ctx context.Context, names ...string) error {
 	if len(names) == 0 {
-		return waitUntilReady(ctx, m.Nodes)
+		return m.waitForNodes(ctx, m.Nodes)
 	}
 	nodes := make([]Node, len(names))
 	for index, name := range names {
@@ -24,12 +28,12 @@ func (m *Manifest) WaitUntilReady(ctx context.Context, names ...string) error {
 		}
 		nodes[index] = *node
 	}
-	return waitUntilReady(ctx, nodes)
+	return m.waitForNodes(ctx, nodes)
 }
 
-// waitUntilReady probes the nodes only after all report ready, because a node may forward to any other.
-func waitUntilReady(ctx context.Context, nodes []Node) error {
-	for _, check := range []func(context.Context, Node) error{checkStatus, probeClientPort} {
+// waitForNodes probes the nodes only after all report ready, because a node may forward to any other.
+func (m *Manifest) waitForNodes(ctx context.Context, nodes []Node) error {
+	for _, check := range []func(context.Context, Node) error{m.checkStatus, m.probeClientPort} {
 		if err := admin.CallEach(nodes, func(_ int, node Node) error {
 			if err := admin.WaitUntil(ctx, func() error { return check(ctx, node) }); err != nil {
 				return fmt.Errorf("node %s (log %s): %w", node.Name, node.LogPath, err)
@@ -42,8 +46,8 @@ func waitUntilReady(ctx context.Context, nodes []Node) error {
 	return nil
 }
 
-func checkStatus(ctx context.Context, node Node) error {
-	answer, err := admin.NewClient(node.AdminAddress).GetStatus(ctx)
+func (m *Manifest) checkStatus(ctx context.Context, node Node) error {
+	answer, err := m.GetNodeStatus(ctx, &node)
 	if err != nil {
 		return err
 	}
@@ -51,8 +55,20 @@ func checkStatus(ctx context.Context, node Node) error {
 }
 
 // probeClientPort deletes and reads an absent key: a complete write and read that leave no data.
-func probeClientPort(ctx context.Context, node Node) error {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", node.ClientAddress)
+func (m *Manifest) probeClientPort(ctx context.Context, node Node) error {
+	access, err := m.LoadClientAccess(security.ApplicationUserName)
+	if err != nil {
+		return err
+	}
+	type exchange struct{ request, expectedReply string }
+	key := "leasekv:probe:" + rand.Text()
+	steps := []exchange{{"DEL " + key, ":0\r\n"}, {"GET " + key, "$-1\r\n"}}
+	dial := new(net.Dialer).DialContext
+	if access.TLSConfig != nil {
+		dial = (&tls.Dialer{Config: access.TLSConfig, NetDialer: &net.Dialer{Timeout: requestTimeout}}).DialContext
+		steps = slices.Insert(steps, 0, exchange{"AUTH " + access.UserName + " " + access.Password, "+OK\r\n"})
+	}
+	connection, err := dial(ctx, "tcp", node.ClientAddress)
 	if err != nil {
 		return err
 	}
@@ -61,18 +77,22 @@ func probeClientPort(ctx context.Context, node Node) error {
 	if err := connection.SetDeadline(time.Now().Add(requestTimeout)); err != nil {
 		return err
 	}
-	key := "leasekv:probe:" + rand.Text()
 	reader := bufio.NewReader(connection)
-	for _, step := range []struct{ command, expectedReply string }{{"DEL", ":0\r\n"}, {"GET", "$-1\r\n"}} {
-		if _, err := fmt.Fprintf(connection, "*2\r\n$3\r\n%s\r\n$%d\r\n%s\r\n", step.command, len(key), key); err != nil {
+	for _, step := range steps {
+		arguments := strings.Fields(step.request)
+		request := fmt.Appendf(nil, "*%d\r\n", len(arguments))
+		for _, argument := range arguments {
+			request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(argument), argument)
+		}
+		if _, err := connection.Write(request); err != nil {
 			return err
 		}
 		reply, err := reader.ReadSlice('\n')
 		if err != nil {
-			return fmt.Errorf("read the reply to %s: %w", step.command, err)
+			return fmt.Errorf("read the reply to %s: %w", arguments[0], err)
 		}
 		if string(reply) != step.expectedReply {
-			return fmt.Errorf("%s of an absent key returned %q, expected %q", step.command, reply, step.expectedReply)
+			return fmt.Errorf("%s returned %q, expected %q", arguments[0], reply, step.expectedReply)
 		}
 	}
 	return nil

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -103,7 +101,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			closers = append(closers, closer)
 		}
 	}
-	s.logger.Info("serving", "node", s.self.Name, "version", options.Version, "disk", s.log.GetVerdict())
+	s.logger.Info("serving", "version", options.Version, "tls", s.credentials != nil, "disk", s.log.GetVerdict())
 	select {
 	case <-ctx.Done():
 		s.logger.Info("stopping")
@@ -142,17 +140,14 @@ func (s *server) openCredentials() (_ func() error, err error) {
 	return func() error { cancel(); return nil }, nil
 }
 
-// openDirectory also loads the configuration. The file only seeds it: the stored one is authoritative.
+// openDirectory also loads the configuration.
 func (s *server) openDirectory() (_ func() error, err error) {
 	if s.directory, err = datadir.Open(s.options.DataDirectory, s.self.ID, s.self.Name); err != nil {
 		return nil, err
 	}
-	cluster := s.options.Config.Cluster
 	s.hadClusterID = s.directory.GetClusterID() != 0
-	stored, err := s.directory.LoadConfiguration()
-	if err == nil && stored != nil && s.hadClusterID {
-		cluster, err = topology.Decode(stored)
-	} else if err == nil {
+	cluster, err := s.selectCluster()
+	if err == nil && cluster == s.options.Config.Cluster {
 		err = s.directory.SaveConfiguration(cluster.Encode())
 	}
 	if err != nil {
@@ -160,6 +155,30 @@ func (s *server) openDirectory() (_ func() error, err error) {
 	}
 	s.cluster.Store(cluster)
 	return s.directory.Close, nil
+}
+
+// selectCluster returns the later of the stored configuration and the file's. Until the node has joined a
+// cluster, only the file counts.
+func (s *server) selectCluster() (*topology.Cluster, error) {
+	encoded, err := s.directory.LoadConfiguration()
+	if err != nil || encoded == nil || !s.hadClusterID {
+		return s.options.Config.Cluster, err
+	}
+	stored, err := topology.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	cluster, isEdited, err := s.options.Config.SelectCluster(stored)
+	if err != nil {
+		return nil, err
+	}
+	if isEdited {
+		s.logger.Warn("ignoring edited sites and nodes in the configuration file; use the node and site commands", "version", cluster.Version)
+	}
+	if cluster.GetNode(s.self.ID) == nil {
+		return nil, fmt.Errorf("node %s has been removed from the cluster, as of version %d", s.self.Name, cluster.Version)
+	}
+	return cluster, nil
 }
 
 func (s *server) openLog() (_ func() error, err error) {
@@ -187,18 +206,4 @@ func (s *server) startEngine() (func() error, error) {
 		s.callEngine(func() { s.engine.Receive(from, channel, payload) })
 	})
 	return func() error { s.stop(); return nil }, nil
-}
-
-func (s *server) serveAdmin() (func() error, error) {
-	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Admin)
-	if err != nil {
-		return nil, fmt.Errorf("admin port: %w", err)
-	}
-	httpServer := &http.Server{Handler: admin.NewHandler(s, s.adminRoutes...), ReadHeaderTimeout: 10 * time.Second}
-	go func() {
-		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			s.Fail(fmt.Errorf("admin port: %w", err))
-		}
-	}()
-	return httpServer.Close, nil
 }

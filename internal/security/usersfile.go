@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -64,6 +65,23 @@ func ReadUsersFile(directory string) (*UsersFile, error) {
 		return nil, err
 	}
 	return parseUsersFile(directory, content)
+}
+
+// EditUsers calls edit with the users file. It locks directory, so that a concurrent edit cannot undo a removal.
+func EditUsers(directory string, edit func(*UsersFile) error) error {
+	lock, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", directory, err)
+	}
+	file, err := ReadUsersFile(directory)
+	if err != nil {
+		return err
+	}
+	return edit(file)
 }
 
 func parseUsersFile(directory string, content []byte) (*UsersFile, error) {

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/admin"
+)
+
+// maxAdminConnections keeps unauthenticated connections from using up the node's file descriptors.
+const maxAdminConnections = 1024
+
+func (s *server) serveAdmin() (func() error, error) {
+	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Admin)
+	if err != nil {
+		return nil, fmt.Errorf("admin port: %w", err)
+	}
+	guard := admin.Guard{
+		IsMember:   func(nodeName string) bool { return s.GetCluster().FindNode(nodeName) != nil },
+		IsLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+	}
+	if s.credentials != nil {
+		guard.Users = s.credentials.GetUsers()
+		listener = tls.NewListener(listener, s.credentials.GetAdminListenerConfig())
+	}
+	var connectionCount atomic.Int32
+	httpServer := &http.Server{
+		Handler:           guard.WrapHandler(admin.NewHandler(s, s.adminRoutes...)),
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		// Anyone can cause a failed handshake, so it must not be able to fill the log.
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateNew && connectionCount.Add(1) > maxAdminConnections {
+				_ = connection.Close() // The server then reports StateClosed.
+			} else if state == http.StateClosed || state == http.StateHijacked {
+				connectionCount.Add(-1)
+			}
+		},
+	}
+	go func() {
+		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			s.Fail(fmt.Errorf("admin port: %w", err))
+		}
+	}()
+	return httpServer.Close, nil
+}
