@@ -26,8 +26,9 @@ func (f *File) Build() (*Config, error) {
 		StorageEngine:  checkChoice(&check, "storage_engine", f.StorageEngine, StorageEnginePebble, StorageEngineLog),
 		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportTCP, LeaseTransportDatagram),
 		Clock: Clock{
-			Source:        checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),
-			ChronyAddress: f.Clock.ChronyAddress,
+			Source:           checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),
+			ChronyAddress:    f.Clock.ChronyAddress,
+			ChronyAllowLocal: f.Clock.ChronyAllowLocal,
 		},
 		Visibility:           f.Visibility,
 		CredentialsDirectory: f.CredentialsDirectory,

@@ -69,6 +69,8 @@ type Clock struct {
 	Bound  time.Duration
 	// ChronyAddress is the command socket of chronyd, or empty for the default.
 	ChronyAddress string
+	// ChronyAllowLocal accepts a chronyd whose reference is its own clock, which all other nodes must then follow.
+	ChronyAllowLocal bool
 }
 
 // Visibility configures scheduled visibility.

@@ -33,9 +33,10 @@ type File struct {
 
 // ClockSection is the [clock] table.
 type ClockSection struct {
-	Source        ClockSource `toml:"source" comment:"chrony, kernel, none, or stated together with a maximum wall-clock error such as bound = '1ms'."`
-	Bound         string      `toml:"bound,omitempty"`
-	ChronyAddress string      `toml:"chrony_addr,omitempty"`
+	Source           ClockSource `toml:"source" comment:"chrony, kernel, none, or stated together with a maximum wall-clock error such as bound = '1ms'."`
+	Bound            string      `toml:"bound,omitempty"`
+	ChronyAddress    string      `toml:"chrony_addr,omitempty"`
+	ChronyAllowLocal bool        `toml:"chrony_allow_local,omitempty"`
 }
 
 // SiteEntry is one [[sites]] table.
