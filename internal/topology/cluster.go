@@ -50,6 +50,8 @@ type Cluster struct {
 	// VoterIntervals is in ascending order from range 0. It is stored, not derived from Sites, so that a
 	// membership change can move the minimum number of ranges.
 	VoterIntervals []VoterInterval `json:"voter_intervals"`
+	// LastNodeID is the highest ID that any version has used. It is zero in the first version.
+	LastNodeID NodeID `json:"last_node_id,omitempty"`
 
 	sitesByName   map[string]*Site
 	nodesByID     map[NodeID]*Node
@@ -70,8 +72,8 @@ func (c *Cluster) FindSite(name string) *Site { return c.sitesByName[name] }
 // GetSiteNodes returns the nodes of a site, sorted by ID.
 func (c *Cluster) GetSiteNodes(site string) []NodeID { return c.nodesBySite[site] }
 
-// GetHolders returns the nodes that hold a range at a site, the primary first, or nil for an unknown site.
-// It does not allocate.
+// GetHolders returns the nodes that hold a range at a site, the primary first, or nil for a site that is
+// unknown or about to be removed. It does not allocate.
 func (c *Cluster) GetHolders(site string, rangeID RangeID) []NodeID {
 	intervals := c.HolderIntervals[site]
 	if len(intervals) == 0 {
@@ -89,6 +91,18 @@ func (c *Cluster) GetHolders(site string, rangeID RangeID) []NodeID {
 // GetVoters returns the voters of a range, sorted by ID: the primary holders at its voter sites.
 // It does not allocate.
 func (c *Cluster) GetVoters(rangeID RangeID) []NodeID { return c.votersByRange[rangeID] }
+
+// buildIndexes validates the exported fields, and derives the others from them.
+func (c *Cluster) buildIndexes() error {
+	if err := c.indexMembers(); err != nil {
+		return err
+	}
+	if err := c.validatePlacement(); err != nil {
+		return err
+	}
+	c.indexVoters()
+	return nil
+}
 
 // indexVoters fills votersByRange from a validated placement table.
 func (c *Cluster) indexVoters() {

@@ -34,15 +34,15 @@ func (c *Cluster) decode(data []byte) error {
 	if data[0] != formatVersion {
 		return fmt.Errorf("format version is %d, expected %d", data[0], formatVersion)
 	}
-	if err := json.Unmarshal(data[1:], c); err != nil {
+	return json.Unmarshal(data[1:], c)
+}
+
+// UnmarshalJSON implements json.Unmarshaler, with the validation of Decode.
+func (c *Cluster) UnmarshalJSON(document []byte) error {
+	type fields Cluster // Without this method.
+	*c = Cluster{}
+	if err := json.Unmarshal(document, (*fields)(c)); err != nil {
 		return err
 	}
-	if err := c.indexMembers(); err != nil {
-		return err
-	}
-	if err := c.validatePlacement(); err != nil {
-		return err
-	}
-	c.indexVoters()
-	return nil
+	return c.buildIndexes()
 }

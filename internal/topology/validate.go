@@ -93,6 +93,9 @@ func (c *Cluster) validatePlacement() error {
 }
 
 func (c *Cluster) validateHolders(site string) error {
+	if intervals, isListed := c.HolderIntervals[site]; isListed && len(intervals) == 0 && !c.FindSite(site).IsVoter {
+		return nil // The site is about to be removed.
+	}
 	var firstRanges []RangeID
 	for _, interval := range c.HolderIntervals[site] {
 		firstRanges = append(firstRanges, interval.FirstRange)

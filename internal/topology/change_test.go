@@ -1,0 +1,185 @@
+package topology
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func buildUniformCluster(t *testing.T, rangeCount, siteCount, voterCount, nodesPerSite int) *Cluster {
+	var sites []Site
+	var nodes []Node
+	for siteIndex := range siteCount {
+		site := Site{Name: fmt.Sprint("s", siteIndex), Region: fmt.Sprint("r", siteIndex), IsVoter: siteIndex < voterCount}
+		sites = append(sites, site)
+		for index := range nodesPerSite {
+			nodes = append(nodes, Node{ID: NodeID(len(nodes) + 1), Name: fmt.Sprint(site.Name, "-", index), Site: site.Name})
+		}
+	}
+	return requireCluster(t)(NewCluster(rangeCount, 1, sites, nodes))
+}
+
+func requireCluster(t *testing.T) func(*Cluster, error) *Cluster {
+	return func(cluster *Cluster, err error) *Cluster {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return cluster
+	}
+}
+
+func countNewCopies(before, after *Cluster, site string) (copyCount int) {
+	for index := range before.RangeCount {
+		old := before.GetHolders(site, RangeID(index))
+		copyCount += len(appendMissing(old, after.GetHolders(site, RangeID(index)))) - len(old)
+	}
+	return copyCount
+}
+
+func TestChangesMoveTheMinimum(t *testing.T) {
+	for _, copyCount := range []int{1, 2} {
+		cluster := requireCluster(t)(buildUniformCluster(t, 4096, 3, 3, 25).SetCopiesPerSite(copyCount))
+		grown := requireCluster(t)(cluster.AddNodes("s0", []Node{{Name: "new"}}))
+		shrunk := requireCluster(t)(cluster.RemoveNode("s0-7"))
+		if actual, expected := countNewCopies(cluster, grown, "s0"), copyCount*4096/26; actual != expected {
+			t.Errorf("adding a node moves %d copies, expected %d", actual, expected)
+		}
+		if actual, expected := countNewCopies(cluster, shrunk, "s0"), countCopies(cluster.newDraft().holders["s0"])[8]; actual > expected+14 {
+			t.Errorf("removing a node moves %d copies, expected about %d", actual, expected)
+		}
+		for _, changed := range []*Cluster{grown, shrunk} {
+			counts := slices.Collect(maps.Values(countCopies(changed.newDraft().holders["s0"])))
+			if slices.Max(counts)-slices.Min(counts) > 1 || len(changed.HolderIntervals["s0"]) > 150 {
+				t.Errorf("nodes hold %v copies in %d intervals", counts, len(changed.HolderIntervals["s0"]))
+			}
+		}
+		rebalanced := requireCluster(t)(grown.RebalanceSite("s0"))
+		t.Logf("copies %d: add moves %d (%d intervals), remove %d, rebalance %d", copyCount, countNewCopies(cluster, grown, "s0"),
+			len(grown.HolderIntervals["s0"]), countNewCopies(cluster, shrunk, "s0"), countNewCopies(grown, rebalanced, "s0"))
+		if intervalCount := len(rebalanced.HolderIntervals["s0"]); intervalCount != 26 {
+			t.Errorf("the rebalanced site has %d intervals, expected 26", intervalCount)
+		}
+	}
+}
+
+func TestSixthVoterSiteTakesItsShare(t *testing.T) {
+	cluster := buildUniformCluster(t, 256, 7, 5, 2)
+	useCounts := make(map[string]int)
+	for index, row := range requireCluster(t)(cluster.SetVoterRole("s5", true)).newDraft().voterSites {
+		if len(appendMissing(row, cluster.VoterIntervals[0].Sites)) > MaxVoterCount+1 {
+			t.Fatalf("range %d changes several voters: %q", index, row)
+		}
+		for _, name := range row {
+			useCounts[name]++
+		}
+	}
+	if counts := slices.Collect(maps.Values(useCounts)); len(counts) != 6 || slices.Min(counts) < 200 {
+		t.Fatalf("sites vote on %v ranges, expected about 213 each", useCounts)
+	}
+}
+
+func TestInvalidChangesAreRefused(t *testing.T) {
+	cluster := buildUniformCluster(t, 4, 4, 3, 1)
+	for expected, change := range map[string]func() (*Cluster, error){
+		"2 voter sites":          func() (*Cluster, error) { return cluster.RemoveSite("s0") },
+		"only holder":            func() (*Cluster, error) { return cluster.DrainNode("s3-0") },
+		"not in the cluster":     func() (*Cluster, error) { return cluster.AddNodes("s9", nil) },
+		"already in the cluster": func() (*Cluster, error) { return cluster.AddNodes("s0", []Node{{Name: "s1-0"}}) },
+		"has no nodes":           func() (*Cluster, error) { return cluster.AddSite(Site{Name: "s9", IsVoter: true}, nil) },
+		"not a non-voter":        func() (*Cluster, error) { return cluster.MoveVoterRole("s0", "s1") },
+		"at least 5":             func() (*Cluster, error) { return cluster.ReplaceNode(1, Node{ID: 4, Name: "n"}) },
+		"copies_per_site is 0":   func() (*Cluster, error) { return cluster.SetCopiesPerSite(0) },
+	} {
+		if _, err := change(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
+}
+
+func chooseChange(random *rand.Rand, c *Cluster, name string) (*Cluster, error) {
+	site, node := c.Sites[random.IntN(len(c.Sites))], c.Nodes[random.IntN(len(c.Nodes))]
+	switch random.IntN(10) {
+	case 0:
+		return c.AddSite(Site{Name: name, Region: site.Region, IsVoter: random.IntN(2) == 0}, []Node{{Name: name + "-0"}, {Name: name + "-1"}})
+	case 1:
+		return c.RemoveSite(site.Name)
+	case 2:
+		return c.SetVoterRole(site.Name, !site.IsVoter)
+	case 3:
+		return c.MoveVoterRole(site.Name, node.Site)
+	case 4:
+		return c.DrainNode(node.Name)
+	case 5:
+		return c.RemoveNode(node.Name)
+	case 6:
+		return c.SetCopiesPerSite(1 + random.IntN(3))
+	case 7:
+		return c.RebalanceSite(site.Name)
+	}
+	return c.AddNodes(site.Name, []Node{{Name: name}})
+}
+
+// checkStep checks that next relies only on what the nodes have completed in current.
+func checkStep(t *testing.T, current, next *Cluster) {
+	for _, node := range next.Nodes {
+		if current.GetNode(node.ID) == nil && node.ID < current.GetNextNodeID() {
+			t.Fatalf("node ID %d is reused", node.ID)
+		}
+	}
+	for index := range current.RangeCount {
+		rangeID := RangeID(index)
+		for _, id := range next.GetVoters(rangeID) {
+			if !slices.Contains(current.GetHolders(next.GetNode(id).Site, rangeID), id) {
+				t.Fatalf("node %d votes on range %d before it has a copy", id, index)
+			}
+		}
+		for _, site := range current.Sites {
+			before, after := current.GetHolders(site.Name, rangeID), next.GetHolders(site.Name, rangeID)
+			if len(after) > 0 && len(before) > 0 && !slices.Contains(before, after[0]) {
+				t.Fatalf("holders of range %d change from %v to %v, whose primary has no copy", index, before, after)
+			}
+			for _, id := range before {
+				if next.GetNode(id) == nil || !slices.Contains(after, id) && slices.Contains(current.GetVoters(rangeID), id) {
+					t.Fatalf("node %d loses range %d while it is needed", id, index)
+				}
+			}
+		}
+	}
+}
+
+func TestRandomChangesTakeSafeSteps(t *testing.T) {
+	random, current := rand.New(rand.NewPCG(1, 2)), buildUniformCluster(t, 32, 5, 3, 2)
+	changeCount := 0
+	for round := range 400 {
+		origin := current
+		target, err := chooseChange(random, current, fmt.Sprint("n", round))
+		if err != nil {
+			continue
+		}
+		changeCount++
+		for stepCount := 0; ; stepCount++ {
+			next, step, err := current.GetNextStep(target)
+			if err != nil || stepCount > 8 {
+				t.Fatalf("round %d, step %d: %v", round, stepCount, err)
+			}
+			if next == nil {
+				break
+			}
+			checkStep(t, current, next)
+			if current = requireCluster(t)(Decode(next.Encode())); step != StepRemove && random.IntN(10) == 0 {
+				target = origin // The change is aborted.
+			}
+		}
+		if len(current.ListGainingNodes(target))+len(target.ListGainingNodes(current)) != 0 || !slices.Equal(current.Nodes, target.Nodes) ||
+			current.CopiesPerSite != target.CopiesPerSite {
+			t.Fatalf("round %d ends at %s, expected %s", round, current.Encode(), target.Encode())
+		}
+	}
+	if changeCount < 200 {
+		t.Fatalf("only %d changes were valid", changeCount)
+	}
+}

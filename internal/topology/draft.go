@@ -1,0 +1,197 @@
+package topology
+
+import (
+	"maps"
+	"slices"
+)
+
+// draft is a mutable copy of a Cluster, with one row per range instead of intervals.
+type draft struct {
+	base          *Cluster
+	copiesPerSite int
+	lastNodeID    NodeID
+	sites         []Site
+	nodes         []Node
+	// A row may be shared with base and with other rows, so it is replaced and never modified.
+	holders    map[string][][]NodeID
+	voterSites [][]string
+}
+
+func (c *Cluster) newDraft() *draft {
+	d := &draft{
+		base: c, copiesPerSite: c.CopiesPerSite, lastNodeID: c.GetNextNodeID() - 1, sites: slices.Clone(c.Sites), nodes: slices.Clone(c.Nodes),
+		holders: make(map[string][][]NodeID, len(c.Sites)), voterSites: make([][]string, c.RangeCount),
+	}
+	for _, site := range c.Sites {
+		d.holders[site.Name] = make([][]NodeID, c.RangeCount)
+		for index := range c.RangeCount {
+			d.holders[site.Name][index] = c.GetHolders(site.Name, RangeID(index))
+		}
+	}
+	for _, interval := range c.VoterIntervals {
+		d.voterSites[interval.FirstRange] = interval.Sites
+	}
+	for index, sites := range d.voterSites {
+		if sites == nil {
+			d.voterSites[index] = d.voterSites[index-1]
+		}
+	}
+	return d
+}
+
+// buildCluster returns the draft as the version after its base.
+func (d *draft) buildCluster() (*Cluster, error) {
+	next := &Cluster{
+		Version: d.base.Version + 1, RangeCount: d.base.RangeCount, CopiesPerSite: d.copiesPerSite, LastNodeID: d.lastNodeID,
+		Sites: slices.Clone(d.sites), Nodes: slices.Clone(d.nodes), HolderIntervals: make(map[string][]HolderInterval, len(d.sites)),
+	}
+	for _, site := range d.sites {
+		var intervals []HolderInterval
+		var previous []NodeID
+		for index, row := range d.holders[site.Name] {
+			if !slices.Equal(row, previous) {
+				intervals, previous = append(intervals, HolderInterval{FirstRange: RangeID(index), Nodes: row}), row
+			}
+		}
+		next.HolderIntervals[site.Name] = intervals
+	}
+	for index, row := range d.voterSites {
+		if index == 0 || !slices.Equal(row, d.voterSites[index-1]) {
+			next.VoterIntervals = append(next.VoterIntervals, VoterInterval{FirstRange: RangeID(index), Sites: row})
+		}
+	}
+	if err := next.buildIndexes(); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+func (d *draft) findSite(name string) *Site {
+	if index := slices.IndexFunc(d.sites, func(site Site) bool { return site.Name == name }); index >= 0 {
+		return &d.sites[index]
+	}
+	return nil
+}
+
+// countCopies returns the number of ranges of each node that holds any.
+func countCopies(rows [][]NodeID) map[NodeID]int {
+	counts := make(map[NodeID]int)
+	for _, row := range rows {
+		for _, id := range row {
+			counts[id]++
+		}
+	}
+	return counts
+}
+
+// listHolders returns the nodes of a site that are not drained, sorted by ID.
+func (d *draft) listHolders(site string) []NodeID {
+	return slices.Sorted(maps.Keys(countCopies(d.holders[site])))
+}
+
+// placeContiguously gives a site the layout of NewCluster.
+func (d *draft) placeContiguously(site string, nodes []NodeID) {
+	rows := make([][]NodeID, d.base.RangeCount)
+	for _, interval := range placeHolders(len(rows), d.copiesPerSite, nodes) {
+		for index := int(interval.FirstRange); index < len(rows); index++ {
+			rows[index] = interval.Nodes
+		}
+	}
+	d.holders[site] = rows
+}
+
+// balanceHolders spreads the copies of a site evenly over nodes. A copy moves only from a node that is not listed
+// or is above its quota. Receivers are filled one after another, which keeps their new ranges adjacent.
+func (d *draft) balanceHolders(site string, nodes []NodeID) {
+	rows, copyCount := d.holders[site], min(d.copiesPerSite, len(nodes))
+	for index, row := range rows {
+		row = slices.DeleteFunc(slices.Clone(row), func(id NodeID) bool { return !slices.Contains(nodes, id) })
+		rows[index] = row[:min(len(row), copyCount)]
+	}
+	excess, totalCount := countCopies(rows), len(rows)*copyCount
+	slices.SortStableFunc(nodes, func(left, right NodeID) int { return excess[right] - excess[left] })
+	for index, id := range nodes {
+		excess[id] -= (totalCount + len(nodes) - 1 - index) / len(nodes)
+	}
+	findReceiver := func(row []NodeID) (receiver NodeID) {
+		for _, id := range nodes {
+			if !slices.Contains(row, id) && (receiver == 0 || excess[receiver] >= 0 && excess[id] < excess[receiver]) {
+				receiver = id
+			}
+		}
+		return receiver
+	}
+	for index := range rows {
+		for len(rows[index]) < copyCount {
+			receiver := findReceiver(rows[index])
+			rows[index] = append(rows[index], receiver)
+			excess[receiver]++
+		}
+	}
+	for _, row := range rows {
+		for index, donor := range slices.Backward(row) {
+			if receiver := findReceiver(row); receiver != 0 && excess[donor] > 0 && excess[receiver] < 0 {
+				row[index] = receiver
+				excess[donor]--
+				excess[receiver]++
+			}
+		}
+	}
+	balancePrimaries(rows, len(nodes))
+}
+
+// balancePrimaries reorders the holders of ranges, because the first one also has the voter role.
+func balancePrimaries(rows [][]NodeID, nodeCount int) {
+	counts, quota := make(map[NodeID]int), len(rows)/nodeCount
+	for _, row := range rows {
+		counts[row[0]]++
+	}
+	for _, row := range rows {
+		for index := 1; index < len(row); index++ {
+			if counts[row[0]] > quota && counts[row[0]] > counts[row[index]]+1 {
+				counts[row[0]]--
+				counts[row[index]]++
+				row[0], row[index] = row[index], row[0]
+			}
+		}
+	}
+}
+
+// assignVoters brings the voter sites of each range in line with Site.IsVoter. A range keeps the sites that it can.
+func (d *draft) assignVoters(promotedSite string) {
+	useCounts, maxNodeCount := make(map[string]int), 0
+	for _, row := range d.voterSites {
+		for _, name := range row {
+			useCounts[name]++
+		}
+	}
+	candidates := slices.DeleteFunc(slices.Clone(d.sites), func(site Site) bool { return !site.IsVoter })
+	for _, site := range candidates {
+		maxNodeCount = max(maxNodeCount, len(d.listHolders(site.Name)))
+	}
+	// As in placeVoters, the choice is made per block, and each node of a voter site has several blocks.
+	blockCount, previousBlock := len(candidates)*maxNodeCount, -1
+	var previous, selected []string
+	for index, row := range d.voterSites {
+		if block := index * blockCount / len(d.voterSites); block != previousBlock || !slices.Equal(row, previous) {
+			getRank := func(site Site) int {
+				switch {
+				case site.Name == promotedSite && block%len(candidates) < MaxVoterCount:
+					return -1
+				case slices.Contains(row, site.Name):
+					return useCounts[site.Name]
+				}
+				return useCounts[site.Name] + len(d.voterSites) + 1
+			}
+			slices.SortStableFunc(candidates, func(left, right Site) int { return getRank(left) - getRank(right) })
+			previousBlock, previous, selected = block, row, slices.Sorted(slices.Values(SelectVoterSites(candidates)))
+		}
+		for _, name := range row {
+			useCounts[name]--
+		}
+		for _, name := range selected {
+			useCounts[name]++
+		}
+		d.voterSites[index] = selected
+	}
+}
