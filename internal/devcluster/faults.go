@@ -114,6 +114,16 @@ func (m *Manifest) CutLink(ctx context.Context, fromSite, toSite string) error {
 	})
 }
 
+// CutLinks is CutLink for several links at once.
+func (m *Manifest) CutLinks(ctx context.Context, cuts []wan.Cut) error {
+	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
+		for _, cut := range cuts {
+			faults.AddCut(cut.From, cut.To)
+		}
+		return nil
+	})
+}
+
 // SlowSite adds milliseconds to every round trip of a site. Zero restores it.
 func (m *Manifest) SlowSite(ctx context.Context, site string, milliseconds float64) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, topology *wan.Topology) error {

@@ -171,11 +171,17 @@ func (g *generator) runLoad(ctx context.Context, result *Result) error {
 			if !g.sleepUntil(ctx, g.startTime) {
 				return context.Cause(ctx)
 			}
-			return g.options.During(ctx)
+			if err := g.options.During(ctx); err != nil || !g.options.EndsWithDuring {
+				return err
+			}
+			return errLoadEnded
 		})
 	}
 	err := group.Wait()
 	g.inFlight.Wait()
+	if errors.Is(err, errLoadEnded) {
+		return nil
+	}
 	return err
 }
 

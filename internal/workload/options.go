@@ -137,6 +137,11 @@ type Options struct {
 	// During, if set, is called when the measurement starts, at time zero of the timeline, and may inject faults.
 	// The read-back waits for it to return, and needs every site to answer. An error ends the run.
 	During func(ctx context.Context) error
+	// EndsWithDuring ends the load as soon as During returns. Duration is then an upper limit, and the report's rates
+	// and resource use are not valid.
+	EndsWithDuring bool
+	// Observe, if set, receives each measured check and write. It is called concurrently and must not block.
+	Observe func(Observation)
 	// Share, if set, restricts the run to the load of one node.
 	Share *Share
 }

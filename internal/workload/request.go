@@ -127,6 +127,7 @@ func (g *generator) completeRequest(r request, response *reply, err error) {
 	}
 	if r.isMeasured {
 		g.measure(r, result.outcome, now)
+		g.reportObservation(r, result.outcome, now)
 	}
 	if r.done != nil {
 		r.done <- result

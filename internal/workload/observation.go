@@ -1,0 +1,26 @@
+package workload
+
+import (
+	"errors"
+	"time"
+
+	"leasekv/internal/history"
+)
+
+// errLoadEnded cancels the load for Options.EndsWithDuring.
+var errLoadEnded = errors.New("the load has ended")
+
+// Observation is one completed check or write, for Options.Observe.
+type Observation struct {
+	SiteIndex     int
+	IsWrite       bool
+	ScheduledTime time.Time
+	Latency       time.Duration // Until the reply, failure or timeout.
+	Outcome       history.Outcome
+}
+
+func (g *generator) reportObservation(r request, outcome history.Outcome, now time.Duration) {
+	if g.options.Observe != nil {
+		g.options.Observe(Observation{r.siteIndex, !r.command.isRead(), g.origin.Add(r.scheduledTime), now - r.scheduledTime, outcome})
+	}
+}
