@@ -16,7 +16,7 @@ func (s *server) openClock() (func() error, error) {
 	case config.ClockSourceStated:
 		options.Bound = clock.StatedBound(settings.Bound)
 	case config.ClockSourceChrony:
-		monitor = clock.NewChronyMonitor(clock.ChronyOptions{Address: settings.ChronyAddress}, s.logger)
+		monitor = clock.NewChronyMonitor(clock.ChronyOptions{Address: settings.ChronyAddress, AllowLocal: settings.ChronyAllowLocal}, s.logger)
 	case config.ClockSourceKernel:
 		monitor = clock.NewKernelMonitor(s.logger)
 	}
