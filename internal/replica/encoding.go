@@ -39,7 +39,6 @@ const (
 	releaseRecord
 	leaderRecord
 	snapshotPendingRecord
-	snapshotCanceledRecord
 	digestRecord
 )
 

@@ -208,6 +208,12 @@ func (r *replica) reviewFeed() (isBehind bool) {
 	if r.getFeedLag() == 0 {
 		r.behindSince, r.behindIndex = e.now, r.releasedIndex
 	}
+	if r.isSnapshotPending && e.now.Sub(max(r.followedAt, r.source.lastChunkAt)) > 5*e.timing.Period {
+		if r.install != nil && !r.install.isComplete {
+			r.abortInstall()
+		}
+		r.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
+	}
 	if r.source == nil || r.isSnapshotPending || r.install != nil || r.isLoaded && !r.canExtendLog() {
 		return true
 	}

@@ -187,9 +187,11 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
 		if term, leaderID := reader.ReadUvarint(), readNodeID(reader); leaderID != 0 {
 			r.setLeaderHint(term, e.getPeer(leaderID))
 		}
-	case snapshotPendingRecord, snapshotCanceledRecord:
-		if r.source == p {
-			r.isSnapshotPending = kind == snapshotPendingRecord
+	case snapshotPendingRecord:
+		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
+		if base := reader.ReadUvarint(); r.source == p {
+			r.raiseReleasedIndex(base)
+			r.isSnapshotPending = base > r.log.getLastIndex()
 		}
 	case digestRecord:
 		if index, digest := reader.ReadUvarint(), reader.ReadUvarint(); reader.GetError() == nil {

@@ -31,6 +31,7 @@ type peer struct {
 	echoAt, grantAt    clock.Instant
 	lastReplyAt        clock.Instant
 	lastFeedAt         clock.Instant
+	lastChunkAt        clock.Instant // When a snapshot chunk of the peer was last received or stored.
 	isLive             bool
 	health             health
 	stableSince        clock.Instant // The last change of isLive or health.

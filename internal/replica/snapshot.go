@@ -39,7 +39,7 @@ type snapshotTransfer struct {
 }
 
 func (r *replica) queueSnapshot(s *voterStream) {
-	r.writeVoterRecord(s, snapshotPendingRecord)
+	r.writeVoterRecord(s, snapshotPendingRecord, r.log.base.Index)
 	s.snapshotQueue = append(s.snapshotQueue, r)
 	r.engine.continueSnapshots(s)
 }
@@ -59,7 +59,7 @@ func (e *Engine) continueSnapshots(s *voterStream) {
 		if r.isLoaded && r.install == nil {
 			e.openTransfer(s, r, holder.feed.storedIndex)
 		} else {
-			r.writeVoterRecord(s, snapshotCanceledRecord)
+			r.writeVoterRecord(s, snapshotPendingRecord, 0)
 		}
 		holder.stopFeed() // The holder follows again once it has installed the snapshot.
 	}
@@ -183,6 +183,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 		e.reopenHolderStream(from)
 		return
 	}
+	from.lastChunkAt = e.now
 	r := e.readReplica(reader)
 	update := storage.Update{Range: r.id}
 	if reader.ReadBool() {
@@ -216,7 +217,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 	}
 	e.queueUpdate(update)
 	e.runAfterUpdates(nil, func() {
-		s.snapshotBytes += size
+		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
 		if isLast && r.install == install {
 			r.install, r.sourceRank = nil, 0
 			r.resetState(install.position, install.metadata)
