@@ -77,6 +77,11 @@ func (r *replica) getKnownVoters() []topology.NodeID {
 			voters = append(voters, restriction.voters...)
 		}
 	}
+	for index := range r.subscribers {
+		if holder := &r.subscribers[index]; holder.flags&isVoterFlag != 0 {
+			voters = append(voters, holder.node)
+		}
+	}
 	if v := r.voter; v != nil {
 		voters = append(append(voters, v.appliedVoters...), v.log.latestVoters...)
 	}
@@ -96,6 +101,9 @@ func (r *replica) relink() {
 	var flags subscriptionFlags
 	if r.isLoaded {
 		flags = isLoadedFlag
+	}
+	if r.voter != nil {
+		flags |= isVoterFlag
 	}
 	switch {
 	case r.isPlaced || r.voter != nil:

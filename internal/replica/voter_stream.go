@@ -50,6 +50,7 @@ type subscriptionFlags uint8
 const (
 	isLeavingFlag subscriptionFlags = 1 << iota // The holder asks to be removed from the roster.
 	isLoadedFlag                                // The holder has a copy.
+	isVoterFlag                                 // The holder has the voter role, so a node without a current copy can find the range there.
 )
 
 func (r *replica) searchSubscribers(node topology.NodeID) (index int, isFound bool) {
@@ -75,12 +76,18 @@ func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags) {
 			r.voter.coverSubscriber(s)
 		}
 	}
+	if (r.subscribers[index].flags^flags)&isVoterFlag != 0 {
+		r.requestRelink()
+	}
 	r.subscribers[index].flags = flags
 	r.requestMembershipReview()
 }
 
 func (r *replica) removeSubscriber(node topology.NodeID) {
 	if index, isFound := r.searchSubscribers(node); isFound {
+		if r.subscribers[index].flags&isVoterFlag != 0 {
+			r.requestRelink()
+		}
 		r.subscribers[index].stopFeed()
 		r.subscribers[index].stream.subscriptionCount--
 		r.subscribers = slices.Delete(r.subscribers, index, index+1)
