@@ -77,6 +77,16 @@ func (op *operation) endForward() {
 	}
 }
 
+// abandonForwards ends the forwarded writes to the range, because a later write is about to overtake them.
+func (r *replica) abandonForwards() {
+	for _, op := range r.engine.forwardList {
+		if target := op.forwardedTo; op.replica == r && op.needsEntry && target != nil {
+			op.endForward()
+			op.fail("node " + r.engine.getNodeName(target.id) + " became unreachable while it had the command")
+		}
+	}
+}
+
 func (e *Engine) receiveRequestRecords(from *peer, reader *wire.Reader) {
 	for reader.HasMore() {
 		switch kind, r := readKind(reader), e.readReplica(reader); kind {
@@ -134,7 +144,7 @@ func (op *operation) receiveForwardReply(from *peer, result outcome, reply []byt
 
 // reviewForwards ends the forwards that timed out, and sends a read elsewhere if its target has failed.
 func (e *Engine) reviewForwards() {
-	e.forwardList = slices.DeleteFunc(e.forwardList, func(op *operation) bool {
+	for _, op := range e.forwardList {
 		switch target := op.forwardedTo; {
 		case target == nil:
 		case e.now > op.deadline:
@@ -144,6 +154,6 @@ func (e *Engine) reviewForwards() {
 			op.endForward()
 			op.route()
 		}
-		return op.done == nil
-	})
+	}
+	e.forwardList = slices.DeleteFunc(e.forwardList, func(op *operation) bool { return op.done == nil })
 }

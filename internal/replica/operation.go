@@ -137,12 +137,15 @@ func (op *operation) fail(reason string) {
 // the path of those that are still in progress, which keeps their order.
 func (op *operation) route() {
 	r := op.replica
+	if op.needsEntry && r.forwardCount > 0 && !r.forwardPeer.isLive && op.hop != fromRemoteSite {
+		r.abandonForwards()
+	}
 	switch {
 	case !op.needsEntry:
 		if r.lease.isValid(r.engine.now) && r.startRead(op) {
 			return
 		}
-	case r.forwardCount > 0 && r.forwardPeer.isLive && op.hop != fromRemoteSite:
+	case r.forwardCount > 0 && op.hop != fromRemoteSite:
 		op.forward(r.forwardPeer)
 		return
 	case r.canOriginate():
