@@ -56,11 +56,15 @@ func (r *replica) loadRead(op *operation) {
 	e, generation := r.engine, r.generation
 	var records []storage.Record
 	var visibleIndex uint64
+	r.loading = append(r.loading, op)
+	r.activate()
 	e.run(ReadQueue, func() error {
 		records, visibleIndex = r.loadVisibleRecords(op.request.Keys)
 		return nil
 	}, func() {
+		r.loading = slices.DeleteFunc(r.loading, func(other *operation) bool { return other == op })
 		switch {
+		case op.done == nil:
 		case records == nil || r.generation != generation:
 			if target := op.chooseForwardTarget(); target != nil {
 				op.forward(target)
@@ -87,6 +91,7 @@ func (r *replica) reviewOperations() (isActive bool) {
 	}
 	r.waiters = slices.DeleteFunc(r.waiters, isOverdue)
 	r.writes = slices.DeleteFunc(r.writes, isOverdue)
+	r.loading = slices.DeleteFunc(r.loading, isOverdue)
 	if len(r.writes) > 0 {
 		r.reviewWrites()
 	}
@@ -101,5 +106,5 @@ func (r *replica) reviewOperations() (isActive bool) {
 			return isOverdue(op) || confirmedAt > op.arrivedAt && r.startRead(op)
 		})
 	}
-	return len(r.waiters)+len(r.writes)+len(r.unconfirmed) > 0
+	return len(r.waiters)+len(r.writes)+len(r.unconfirmed)+len(r.loading) > 0
 }

@@ -55,6 +55,7 @@ type replica struct {
 	writes       []*operation // Sent from this node and not yet in the committed log, in sequence order.
 	waiters      []*operation // Wait for the visible prefix to reach their target.
 	unconfirmed  []*operation // Reads without a lease that wait for fresh replies of a majority.
+	loading      []*operation // Reads that wait for the store.
 	forwardCount int          // Writes that were forwarded to forwardPeer and are unanswered.
 	forwardPeer  *peer
 	wakeAt       clock.Instant
