@@ -82,7 +82,7 @@ func (v *voter) isCutOffFromLeader() bool {
 // observeTerm adopts a higher term that another voter is in.
 func (v *voter) observeTerm(term uint64) {
 	if term > v.getTerm() {
-		v.stepRaft(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(v.replica.engine.self.id)), Term: &term})
+		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
 		v.processReady()
 	}
 }
