@@ -24,6 +24,9 @@ type member struct {
 type membership struct {
 	voters []topology.NodeID // Sorted.
 	roster []member          // Sorted by node.
+	// removedVoter is set from a voter's removal until the next change. That voter keeps its role meanwhile: the
+	// others may forget, in a crash, that the removal is committed, and would then need its vote.
+	removedVoter topology.NodeID
 }
 
 func getMajority(voterCount int) int { return voterCount/2 + 1 }
@@ -46,7 +49,11 @@ func (m *membership) findMember(node topology.NodeID) member {
 func (m *membership) applyEntry(next *entry) *membership {
 	switch next.kind {
 	case voterEntry:
-		return &membership{voters: next.change.voters, roster: m.roster}
+		changed := &membership{voters: next.change.voters, roster: m.roster}
+		if !slices.Contains(changed.voters, next.change.changedVoter) {
+			changed.removedVoter = next.change.changedVoter
+		}
+		return changed
 	case rosterEntry:
 		roster := slices.Clone(m.roster)
 		for _, change := range next.change.members {
@@ -94,7 +101,7 @@ type metadata struct {
 }
 
 func (m metadata) encode() []byte {
-	buffer := wire.AppendUvarints(nil, metadataVersion, m.exactFrom)
+	buffer := wire.AppendUvarints(nil, metadataVersion, m.exactFrom, uint64(m.membership.removedVoter))
 	return appendMembers(appendVoters(buffer, m.membership.voters), m.membership.roster)
 }
 
@@ -104,7 +111,7 @@ func decodeMetadata(data []byte) (metadata, error) {
 		reader.Fail()
 	}
 	decoded := metadata{exactFrom: reader.ReadUvarint()}
-	decoded.membership = &membership{voters: readVoters(&reader), roster: readMembers(&reader)}
+	decoded.membership = &membership{removedVoter: readNodeID(&reader), voters: readVoters(&reader), roster: readMembers(&reader)}
 	if len(decoded.membership.voters) == 0 {
 		reader.Fail()
 	}

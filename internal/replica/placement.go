@@ -167,7 +167,7 @@ func (r *replica) reviewVoterRole() {
 	switch v := r.voter; {
 	case v == nil && isMember:
 		r.createVoter()
-	case v == nil || isMember || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
+	case v == nil || isMember || r.getCommittedMembership().removedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
 	case slices.Contains(v.log.latestVoters, self) && r.log.getLast().IsBefore(v.log.getLast()):
 	case slices.Contains(r.getMembership(r.visible.Index).voters, self):
 		r.requestRelink() // The removal is not released yet, and its release may need this voter.

@@ -23,7 +23,7 @@ func (v *voter) reviewMembership() {
 		return
 	}
 	current := r.getCommittedMembership()
-	if changes := v.listRosterChanges(current); len(changes) > 0 {
+	if changes := v.listRosterChanges(current); len(changes) > 0 || current.removedVoter != 0 {
 		v.proposeEntries(encodeRosterChange(changes))
 		e.counters.RosterChangeCount++
 	} else if configured := e.cluster.GetVoters(r.id); slices.Equal(current.voters, configured) {

@@ -58,7 +58,7 @@ func (e *Engine) GetStatus() status.Protocol {
 func (r *replica) addToStatus(result *status.Protocol) {
 	e := r.engine
 	configured := e.cluster.GetVoters(r.id)
-	if r.isPlaced != r.isLoaded || r.isLoaded && !slices.Equal(r.getVoters(), configured) {
+	if r.isPlaced != r.isLoaded || r.isLoaded && (!slices.Equal(r.getVoters(), configured) || r.getCommittedMembership().removedVoter != 0) {
 		result.MovingRangeCount++
 	}
 	if r.voter != nil {
