@@ -1,0 +1,165 @@
+package faultsuite
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/history"
+	"leasekv/internal/workload"
+)
+
+const (
+	commandInterval  = 50 * time.Millisecond
+	idleReadInterval = 20 * time.Millisecond
+	// maxPromiseSiteCount, maxHistoryLength and maxIndeterminateCount keep each history tractable for porcupine.
+	maxPromiseSiteCount   = 10
+	maxHistoryLength      = 300
+	maxIndeterminateCount = 3
+	maxFindingCount       = 20
+)
+
+// The kinds of keys, which are also the prefixes of their names.
+const (
+	pairKeys     = "pair"     // MSET, MGET, and MULTI with WATCH, on two keys of a slot.
+	limitKeys    = "limit"    // INCREX.
+	expiryKeys   = "expiry"   // SET PX.
+	pipelineKeys = "pipeline" // The order of one connection's commands.
+)
+
+// keyHistory holds the operations on one key or pair.
+type keyHistory struct {
+	kind, key          string
+	operations         []operation
+	answeredCount      int
+	indeterminateCount int
+	// order replaces operations for pipelineKeys.
+	order orderState
+}
+
+// promiseClients checks the promises that the purchase workload does not exercise.
+type promiseClients struct {
+	load      workload.Options
+	samples   *sampleLog
+	seed      uint64
+	lastValue atomic.Int64
+
+	mutex      sync.Mutex // Also guards the histories.
+	histories  []*keyHistory
+	current    map[string]*keyHistory // By kind.
+	violations []string
+}
+
+func newPromiseClients(load workload.Options, samples *sampleLog, seed uint64) *promiseClients {
+	if load.Dial == nil {
+		load.Dial = workload.DialTCP
+	}
+	return &promiseClients{load: load, samples: samples, seed: seed, current: map[string]*keyHistory{}}
+}
+
+// worker is a sequential client of one node.
+type worker struct {
+	*promiseClients
+	connection
+	siteIndex int
+	random    *rand.Rand
+}
+
+func (p *promiseClients) newWorker(siteIndex, workerIndex int) *worker {
+	nodes := p.load.Sites[siteIndex].Nodes
+	return &worker{
+		promiseClients: p, siteIndex: siteIndex, random: rand.New(rand.NewPCG(p.seed, uint64(workerIndex))),
+		connection: connection{dial: p.load.Dial, address: nodes[workerIndex%len(nodes)].ClientAddress},
+	}
+}
+
+// startWorkers reads idle keys at every site, and runs the other clients at the voter sites and at evenly spaced
+// non-voter sites. The returned function waits for their last replies.
+func (p *promiseClients) startWorkers(ctx context.Context) (stopWorkers func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	workerCount := 0
+	startWorker := func(siteIndex int, interval time.Duration, runStep func(*worker, context.Context)) {
+		workerCount++
+		w := p.newWorker(siteIndex, workerCount)
+		group.Go(func() {
+			defer w.closeSocket()
+			for sleepFor(ctx, interval/2+time.Duration(w.random.Int64N(int64(interval)))) == nil {
+				runStep(w, ctx)
+			}
+		})
+	}
+	stride := 1
+	if len(p.load.Sites) > maxPromiseSiteCount {
+		stride = len(p.load.Sites) * 2 / maxPromiseSiteCount
+	}
+	for siteIndex, site := range p.load.Sites {
+		startWorker(siteIndex, idleReadInterval, (*worker).readIdleKeys)
+		if site.Nodes[0].IsVoter || siteIndex%stride == stride-1 {
+			startWorker(siteIndex, commandInterval, (*worker).usePair)
+			startWorker(siteIndex, commandInterval, (*worker).useLimit)
+			startWorker(siteIndex, commandInterval, (*worker).useExpiry)
+			startWorker(siteIndex, 4*commandInterval, (*worker).usePipeline)
+		}
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (p *promiseClients) addViolation(format string, arguments ...any) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.violations) < maxFindingCount {
+		p.violations = append(p.violations, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// selectHistory returns the shared key of a kind, and whether the caller is its first user. New keys move the clients
+// through the ranges.
+func (p *promiseClients) selectHistory(kind string) (_ *keyHistory, isNew bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	h := p.current[kind]
+	if h == nil || kind == pipelineKeys || h.answeredCount >= maxHistoryLength || h.indeterminateCount >= maxIndeterminateCount {
+		h, isNew = &keyHistory{kind: kind, key: fmt.Sprintf("{%s:%d}", kind, len(p.histories))}, true
+		p.current[kind], p.histories = h, append(p.histories, h)
+	}
+	return h, isNew
+}
+
+func (w *worker) recordOperation(h *keyHistory, o operation) {
+	o.end, o.siteIndex = w.samples.getTime(), w.siteIndex
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch {
+	case o.outcome == history.Succeeded:
+		h.answeredCount++
+	case o.outcome == history.Indeterminate && o.kind != readOperation:
+		h.indeterminateCount++
+	default:
+		return
+	}
+	h.operations = append(h.operations, o)
+}
+
+// runCommands sends a pipeline, and records its answer times and its unexpected errors.
+func (w *worker) runCommands(ctx context.Context, kind sampleKind, commands ...string) []reply {
+	start := time.Now()
+	replies := w.sendCommands(ctx, commands...)
+	for index, r := range replies {
+		w.samples.addSample(w.siteIndex, kind, start, r.latency, r.outcome != history.Succeeded)
+		if r.unexpectedError != "" {
+			w.reportReply(commands[index], r.unexpectedError)
+		}
+	}
+	return replies
+}
+
+func (w *worker) reportReply(command string, answer any) {
+	w.addViolation("%s at %s, %s: unexpected reply %q", command, w.load.Sites[w.siteIndex].Name, time.Now().UTC().Format("15:04:05.000"), answer)
+}

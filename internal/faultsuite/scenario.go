@@ -1,0 +1,154 @@
+package faultsuite
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+// rollingWriteLimit is the slowest write that does not count as a stall during a rolling restart.
+const rollingWriteLimit = time.Second
+
+// faultKind is a fault that can hit any site.
+type faultKind struct {
+	name  string
+	build faultBuilder
+}
+
+var faultKinds = []faultKind{
+	{"crash", buildCrash()},
+	{"pause", buildPause},
+	{"partition", buildPartition},
+	{"cut-out", buildOutboundCut},
+	{"cut-in", buildInboundCut},
+	{"half", buildPartialCut(2)},
+	{"most", buildPartialCut(3)},
+	{"slow200", buildSlow(200)},
+	{"slow800", buildSlow(800)},
+	{"flap", buildFlap},
+	{"stop", buildGracefulRestart},
+	{"pause-cut", buildPauseAndPartition},
+	{"clock-fwd", buildClockSteps(1)},
+	{"clock-back", buildClockSteps(-1)},
+	{"clock-cut", buildPartitionAndClockSteps},
+	{"reboot", buildCrash(removeRuntimeDirectory)},
+	{"wipe", buildCrash(removeDataDirectory)},
+	{"rollback", buildRollback()},
+	{"restore", buildRollback(removeRuntimeDirectory)},
+	{"bad-store", buildCorruption("store")},
+	{"bad-log", buildCorruption("log")},
+	{"full-disk", buildFullDisk},
+}
+
+// allSites, as a site count, selects every site of its role.
+const allSites = -1
+
+// scenario is a fault of a number of voter and non-voter sites.
+type scenario struct {
+	faultKind
+	voterCount, nonVoterCount int
+}
+
+// getScenarios returns every scenario. The prefix n stands for a non-voter site, v for a voter site, and vv for two.
+func getScenarios() []scenario {
+	scenarios := []scenario{{faultKind: faultKind{"none", buildNothing}}}
+	addGroup := func(prefix string, voterCount, nonVoterCount int, names ...string) {
+		for _, kind := range faultKinds {
+			if len(names) == 0 || slices.Contains(names, kind.name) {
+				scenarios = append(scenarios, scenario{faultKind{prefix + "-" + kind.name, kind.build}, voterCount, nonVoterCount})
+			}
+		}
+	}
+	addGroup("n", 0, 1, "crash", "pause", "partition", "cut-out", "cut-in", "half", "most", "slow200", "slow800", "flap",
+		"pause-cut", "clock-fwd", "clock-back", "clock-cut", "wipe", "rollback", "bad-store")
+	addGroup("v", 1, 0)
+	addGroup("vv", 2, 0, "crash", "pause", "partition", "wipe", "restore")
+	addGroup("majority", 3, 0, "partition")
+	addGroup("all", allSites, allSites, "crash", "reboot", "clock-back")
+	return append(scenarios,
+		scenario{faultKind{"rolling", buildRollingRestart}, allSites, allSites},
+		scenario{faultKind: faultKind{"loss1", buildLoss(1)}},
+		scenario{faultKind: faultKind{"loss10", buildLoss(10)}})
+}
+
+// GetScenarioNames returns the names of all scenarios, in the order in which they run.
+func GetScenarioNames() []string {
+	var names []string
+	for _, s := range getScenarios() {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+// selectScenarios returns the matches of each pattern in turn, so a repeated pattern repeats its scenarios.
+func selectScenarios(patterns []string) (selected []scenario, err error) {
+	if len(patterns) == 0 {
+		return getScenarios(), nil
+	}
+	for _, pattern := range patterns {
+		previousCount := len(selected)
+		for _, s := range getScenarios() {
+			if isMatch, _ := path.Match(pattern, s.name); isMatch { // A malformed pattern matches nothing.
+				selected = append(selected, s)
+			}
+		}
+		if len(selected) == previousCount {
+			return nil, fmt.Errorf("scenario pattern %q matches none of %s", pattern, strings.Join(GetScenarioNames(), " "))
+		}
+	}
+	return selected, nil
+}
+
+// selectSites returns count sites from firstIndex on, cyclically.
+func selectSites(sites []string, firstIndex, count int) (selected []string) {
+	if count == allSites {
+		return sites
+	}
+	for offset := range count {
+		selected = append(selected, sites[(firstIndex+offset)%len(sites)])
+	}
+	return selected
+}
+
+// buildEpisode gives consecutive values of rotation different sites.
+func (r *runner) buildEpisode(s scenario, rotation int) episode {
+	const nonVoterStride = 11 // Spreads the choice over the regions, whose sites are adjacent.
+	sites := slices.Concat(selectSites(r.voterSites, rotation, s.voterCount), selectSites(r.nonVoterSites, rotation*nonVoterStride, s.nonVoterCount))
+	result := episode{name: s.name, faults: []fault{s.build(r, sites, r.options.FaultDuration)}}
+	switch {
+	case s.name == "rolling":
+		result.writeLimit = rollingWriteLimit
+	case s.name == "none" || len(sites) > 0 && len(sites) <= 2:
+		result.writeLimit = r.getWriteLimit(s.voterCount)
+	}
+	return result
+}
+
+// drawEpisode returns overlapping faults of up to two voter sites and two non-voter sites, one fault per site.
+// It draws the same numbers whatever the cluster does, so a seed fixes the sequence of episodes.
+func (r *runner) drawEpisode(random *rand.Rand) episode {
+	voterCount := random.IntN(3)
+	nonVoterCount := max(random.IntN(3), 1-voterCount)
+	result := episode{writeLimit: r.getWriteLimit(voterCount), skipsBalance: random.IntN(2) == 0}
+	var names []string
+	addFaults := func(prefix string, sites []string, count int) {
+		for _, siteIndex := range random.Perm(len(sites))[:count] {
+			kind := faultKinds[random.IntN(len(faultKinds))]
+			if prefix == "n" && kind.name == "bad-log" { // A non-voter has no log entries.
+				kind = faultKinds[0]
+			}
+			// Squaring makes faults that are shorter than a lease common.
+			fraction := random.Float64()
+			f := kind.build(r, sites[siteIndex:siteIndex+1], time.Duration(fraction*fraction*2*float64(r.options.FaultDuration)))
+			f.delay = time.Duration(random.Int64N(int64(r.options.FaultDuration))) / 2
+			result.faults, names = append(result.faults, f), append(names, prefix+"-"+kind.name)
+		}
+	}
+	addFaults("v", r.voterSites, voterCount)
+	addFaults("n", r.nonVoterSites, nonVoterCount)
+	result.name = strings.Join(names, "+")
+	return result
+}

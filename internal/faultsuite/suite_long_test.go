@@ -1,0 +1,42 @@
+//go:build long
+
+package faultsuite
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"leasekv/internal/devcluster"
+)
+
+// runSuite asserts safety and recovery. It only logs timing, which depends on the machine. A failure keeps the output.
+func runSuite(t *testing.T, options Options) {
+	t.Helper()
+	outputDirectory, err := os.MkdirTemp("", "leasekv-fault-results-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Cluster = devcluster.Options{Topology: "world8", RangeCount: 64}
+	options.Scale, options.KeyCount, options.Seed, options.FaultDuration = 0.02, 3000, 1, 3*time.Second
+	options.OutputDirectory, options.Progress = outputDirectory, t.Output()
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + report.FormatTable())
+	if report.Err() != nil {
+		t.Fatalf("the run failed; see %s", outputDirectory)
+	}
+	if err := os.RemoveAll(outputDirectory); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestScenarios(t *testing.T) {
+	runSuite(t, Options{Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-partition", "all-reboot", "rolling"}})
+}
+
+func TestRandomFaults(t *testing.T) {
+	runSuite(t, Options{RandomDuration: 40 * time.Second})
+}

@@ -1,0 +1,80 @@
+package faultsuite
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+const maxCompactLength = 1900
+
+// GetMissCount returns the number of rows that missed a target.
+func (r *Report) GetMissCount() (missCount int) {
+	for _, row := range r.Rows {
+		missCount += min(len(row.Misses), 1)
+	}
+	return missCount
+}
+
+// FormatTable returns every row and finding.
+func (r *Report) FormatTable() string {
+	var text strings.Builder
+	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(writer, "\tuntouched sites\t\t\t\t\t\t\t\ttouched sites\t\t\t\t\t")
+	fmt.Fprintln(writer, "episode\tslowest write ms\tlimit\tat s\tfailed\tcheck p99\tfailed\tidle max\tdelayed\tfailed reads\twithin ms\trecovery s\tanswer ms\tpipeline ms\tmisses")
+	for _, row := range r.Rows {
+		fmt.Fprintf(writer, "%s\t%.0f\t%.0f\t%.1f\t%d\t%v\t%d\t%v\t%d\t%d/%d\t%.0f\t%.1f\t%.0f\t%.0f\t%s\n", row.Name,
+			row.SlowestWrite, row.WriteLimit, row.SlowestWriteSeconds, row.FailedWriteCount, row.CheckP99, row.FailedCheckCount,
+			row.SlowestIdleRead, row.DelayedIdleCount, row.TouchedFailedReadCount, row.TouchedReadCount, row.SlowestTouchedReadError,
+			row.RecoverySeconds, row.SlowestAnswer, row.SlowestPipeline, strings.Join(row.Misses, ","))
+	}
+	_ = writer.Flush() // A strings.Builder never fails.
+	if err := r.Err(); err != nil {
+		fmt.Fprintln(&text, err)
+	}
+	return text.String() + r.formatSummary()
+}
+
+// FormatCompactTable returns at most 1,900 characters. Misses are given by their initials. If not all rows fit, it
+// keeps those whose slowest write is worst against its limit.
+func (r *Report) FormatCompactTable() string {
+	const maxFindingsLength = 500
+	footer := r.formatSummary()
+	if err := r.Err(); err != nil {
+		footer = fmt.Sprintf("%.*s\n%s", maxFindingsLength, err, footer)
+	}
+	rows := slices.Clone(r.Rows)
+	for {
+		var text strings.Builder
+		fmt.Fprintln(&text, "episode write@s/failed p99 idle/delayed refusal recovery answer misses")
+		for _, row := range rows {
+			fmt.Fprintf(&text, "%s %.0f@%.1f/%d %.1f %.0f/%d %.0f %.1f %.0f ", row.Name, row.SlowestWrite, row.SlowestWriteSeconds, row.FailedWriteCount,
+				row.CheckP99, row.SlowestIdleRead, row.DelayedIdleCount, row.SlowestTouchedReadError, row.RecoverySeconds, row.SlowestAnswer)
+			for _, miss := range row.Misses {
+				text.WriteString(strings.ToUpper(miss[:1]))
+			}
+			text.WriteByte('\n')
+		}
+		if len(rows) < len(r.Rows) {
+			fmt.Fprintf(&text, "%d more rows in report.json\n", len(r.Rows)-len(rows))
+		}
+		if text.Len()+len(footer) <= maxCompactLength || len(rows) == 0 {
+			return text.String() + footer
+		}
+		slices.SortStableFunc(rows, func(a, b Row) int {
+			return cmp.Or(cmp.Compare(b.FailedWriteCount, a.FailedWriteCount), cmp.Compare(b.SlowestWrite-b.WriteLimit, a.SlowestWrite-a.WriteLimit))
+		})
+		rows = rows[:len(rows)-1]
+	}
+}
+
+func (r *Report) formatSummary() string {
+	promiseCount := 0
+	for _, count := range r.PromiseCounts {
+		promiseCount += count
+	}
+	return fmt.Sprintf("%d violations, %d problems, %d of %d episodes missed a target; %d checks, %d writes, %d read back, %d promise commands\n",
+		len(r.Violations), len(r.Problems), r.GetMissCount(), len(r.Rows), r.CheckCount, r.WriteCount, r.ReadBackCount, promiseCount)
+}
