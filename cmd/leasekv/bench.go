@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
+	"strings"
 	"time"
 
 	"leasekv/internal/config"
@@ -31,7 +34,7 @@ type benchRunCommand struct {
 	NodeName        string    `name:"node" group:"Separate machines" placeholder:"NAME" help:"Generate only this node's share of the load. Needs --start-at and --output."`
 	StartAt         time.Time `group:"Separate machines" placeholder:"RFC3339" help:"Start of the warm-up, equal in all processes and after their preloads, such as 2030-01-02T15:04:05Z."`
 	OutputPath      string    `name:"output" group:"Separate machines" placeholder:"FILE" help:"Write the result for 'bench merge' here."`
-	ProbePortOffset int       `group:"Separate machines" default:"3000" help:"The process of each site's first node listens for the freeze probe on the client port plus this."`
+	ProbePortOffset int       `group:"Separate machines" default:"3000" help:"A process listens for heartbeats (UDP) and the freeze probe (TCP) on its node's client port plus this."`
 
 	MinSuccessRatio float64 `name:"min-success" default:"0.5" help:"Fail if a smaller share of the checks, or of the writes, succeeds."`
 	reportFlags
@@ -54,6 +57,11 @@ type profileFlags struct {
 	HotCommand    string                `default:"set" enum:"set,incrby" help:"Command of the hot writes: set or incrby."`
 	IsMultiplexed bool                  `name:"multiplex" help:"Send all reads of a node on one connection."`
 	BucketWidth   time.Duration         `name:"bucket" default:"1s" help:"Resolution of the timeline (default: ${default})."`
+
+	OverloadFactor   float64       `name:"overload" xor:"overload" placeholder:"FACTOR" help:"During the overload, offer this multiple of the write rate. The excess is reported apart."`
+	FreezeCount      int           `name:"mass-freeze" xor:"overload" placeholder:"N" help:"As the overload, freeze N cards as fast as the cluster accepts it."`
+	OverloadStart    time.Duration `default:"10s" help:"Start of the overload in the measurement (default: ${default})."`
+	OverloadDuration time.Duration `default:"10s" help:"Length of --overload (default: ${default})."`
 }
 
 func (f *profileFlags) buildProfile() (workload.Profile, error) {
@@ -68,6 +76,11 @@ func (f *profileFlags) buildProfile() (workload.Profile, error) {
 	profile.ReadRate = getOverride(f.ReadRate, profile.ReadRate)
 	profile.WriteRate = getOverride(f.WriteRate, profile.ReadRate/workload.ReadsPerWrite)
 	profile.HotWriteRate = getOverride(f.HotWriteRate, profile.GetDefaultHotWriteRate())
+	if f.OverloadFactor != 0 || f.FreezeCount != 0 {
+		profile.Overload = workload.Overload{
+			Start: f.OverloadStart, Duration: f.OverloadDuration, WriteFactor: f.OverloadFactor, FreezeCount: f.FreezeCount,
+		}
+	}
 	return profile, nil
 }
 
@@ -100,7 +113,7 @@ func (c *benchRunCommand) buildOptions() (workload.Options, error) {
 			return workload.Options{}, err
 		}
 	}
-	return workload.NewOptions(configuration.Cluster, network, profile), nil
+	return workload.NewOptions(configuration, network, profile)
 }
 
 func (c *benchRunCommand) Run(ctx context.Context, output io.Writer) error {
@@ -121,6 +134,7 @@ func (c *benchRunCommand) Run(ctx context.Context, output io.Writer) error {
 	if c.IsLoadOnly {
 		return workload.Load(ctx, options)
 	}
+	debug.SetGCPercent(400) // The history only grows, so a collection frees little and delays sends.
 	result, err := workload.Measure(ctx, options)
 	if err != nil {
 		return err
@@ -150,8 +164,25 @@ func (c *benchMergeCommand) Run(output io.Writer) error {
 }
 
 type reportFlags struct {
-	IsJSON        bool `name:"json" help:"Print the report as JSON, with a timeline for each site."`
-	ShowsTimeline bool `name:"timeline" help:"Add the timeline to the text report."`
+	IsJSON        bool        `name:"json" xor:"format" help:"Print the report as JSON, with a timeline for each site."`
+	IsSummary     bool        `name:"summary" xor:"format" help:"Print only the main figures."`
+	ShowsTimeline bool        `name:"timeline" help:"Add the timeline to the text report."`
+	PlotPath      string      `name:"svg" placeholder:"FILE" help:"Write a plot of the timeline here."`
+	Faults        []faultFlag `name:"fault" sep:"none" placeholder:"START,END,SITES,LABEL" help:"Report an interval apart, such as 30s,45s,tokyo+lima,partition. Repeatable."`
+}
+
+type faultFlag workload.Fault
+
+// UnmarshalText parses START,END,SITES,LABEL, with "+" between the sites.
+func (f *faultFlag) UnmarshalText(text []byte) error {
+	fields := strings.SplitN(string(text), ",", 4)
+	if len(fields) != 4 {
+		return fmt.Errorf("fault %q is not START,END,SITES,LABEL", text)
+	}
+	start, startErr := time.ParseDuration(fields[0])
+	end, endErr := time.ParseDuration(fields[1])
+	*f = faultFlag{Label: fields[3], Start: start, End: end, Sites: strings.FieldsFunc(fields[2], func(r rune) bool { return r == '+' })}
+	return errors.Join(startErr, endErr)
 }
 
 // printReport fails, after printing, if the run found a violation or is not evidence.
@@ -160,10 +191,23 @@ func (f *reportFlags) printReport(output io.Writer, results []*workload.Result, 
 	if err != nil {
 		return err
 	}
+	for _, fault := range f.Faults {
+		if err := report.AddFault(workload.Fault(fault)); err != nil {
+			return err
+		}
+	}
+	if f.PlotPath != "" {
+		if err := os.WriteFile(f.PlotPath, []byte(report.FormatSVG()), 0o644); err != nil {
+			return err
+		}
+	}
 	if f.IsJSON {
 		return errors.Join(json.NewEncoder(output).Encode(report), report.Err())
 	}
 	text := report.FormatText()
+	if f.IsSummary {
+		text = report.FormatSummary()
+	}
 	if f.ShowsTimeline {
 		text = report.FormatTimeline() + "\n" + text
 	}

@@ -41,7 +41,7 @@ func (g *generator) executeAll(ctx context.Context, window int, requests iter.Se
 
 // executeWithRetry gives each attempt of a write a new value, so that the history accounts for all of them.
 func (g *generator) executeWithRetry(ctx context.Context, r request) error {
-	r.isBulk = true
+	r.isBulk, r.scheduledTime = true, g.getTime()
 	deadline := g.getTime() + g.options.RetryTimeout
 	for backoff := minBackoff; g.execute(r).outcome != history.Succeeded; backoff = min(2*backoff, maxBackoff) {
 		if g.getTime() > deadline {
@@ -64,18 +64,23 @@ func (g *generator) describeFirstViolation() string {
 	return " (first wrong reply: " + g.violations[0] + ")"
 }
 
+// getWriteWindow returns this process's part of loadWindow.
+func (g *generator) getWriteWindow() int { return max(int(loadWindow*g.getSiteShare()), 1) }
+
+// getHomeSite returns the site that loads card, and whether this process does.
+func (g *generator) getHomeSite(card cardID) (siteIndex int, isLocal bool) {
+	siteIndex = int(card % cardID(len(g.sites)))
+	return siteIndex, g.sites[siteIndex] != nil && g.isOwned(card)
+}
+
 // loadKeys writes each card from its home site.
 func (g *generator) loadKeys(ctx context.Context) error {
-	window := loadWindow
-	if g.options.Share != nil {
-		window = max(window/len(g.sites), 1)
-	}
 	g.printProgress("loading %d cards", g.traffic.cardCount)
 	nextProgressTime := g.getTime() + progressInterval
-	err := g.executeAll(ctx, window, func(yield func(request) bool) {
+	err := g.executeAll(ctx, g.getWriteWindow(), func(yield func(request) bool) {
 		for card := range g.traffic.cardCount {
-			siteIndex := int(card % cardID(len(g.sites)))
-			if g.sites[siteIndex] == nil || !g.isOwned(card) {
+			siteIndex, isLocal := g.getHomeSite(card)
+			if !isLocal {
 				continue
 			}
 			for key := card.getKey(freezeField); key <= card.getKey(tokenField); key++ {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sort"
@@ -21,7 +22,7 @@ const (
 	monitorInterval = 100 * time.Millisecond
 	// silenceTimeout marks a node as down if a read is that old and the node has sent no reply for that long.
 	silenceTimeout       = 500 * time.Millisecond
-	slotsRefreshInterval = 5 * time.Second
+	slotsRefreshInterval = 30 * time.Second
 )
 
 // requestClass selects a pool. Replies on a connection come in order, so the classes never share one.
@@ -30,7 +31,7 @@ type requestClass uint8
 const (
 	readClass requestClass = iota
 	writeClass
-	bulkClass // The preload and the read-back, which are pipelined.
+	bulkClass // The preload, the overload and the read-back, which are pipelined.
 	classCount
 )
 
@@ -40,6 +41,7 @@ type client struct {
 	goroutines sync.WaitGroup
 	options    *Options
 	origin     time.Time
+	pollers    []*poller
 	// complete receives each request with its reply, which is valid during the call, or with an error.
 	complete func(r request, response *reply, err error)
 }
@@ -47,16 +49,39 @@ type client struct {
 // getTime returns the monotonic time since the origin.
 func (c *client) getTime() time.Duration { return time.Since(c.origin) }
 
-func (c *client) dial(ctx context.Context, address string) (net.Conn, error) {
+// dial returns a session that never blocks.
+func (c *client) dial(ctx context.Context, address string) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
-	return c.options.Dial(ctx, address)
+	s, err := c.options.openSession(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.socket.detach(); err != nil {
+		return nil, errors.Join(err, s.socket.Close())
+	}
+	return s, nil
 }
+
+// startPollers starts enough pollers for rate replies a second.
+func (c *client) startPollers(rate float64) error {
+	for range getThreadCount(rate) {
+		p, err := newPoller()
+		if err != nil {
+			return err
+		}
+		c.pollers = append(c.pollers, p)
+		c.goroutines.Go(func() { p.run(c.ctx) })
+	}
+	return nil
+}
+
+func (c *client) selectPoller() *poller { return c.pollers[rand.IntN(len(c.pollers))] }
 
 func (c *client) query(address string, arguments ...string) (*reply, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, c.options.RequestTimeout)
 	defer cancel()
-	return query(ctx, c.options.Dial, address, arguments)
+	return query(ctx, c.options.DialNode, address, arguments)
 }
 
 // sleep reports whether duration passed before ctx ended.
@@ -80,12 +105,12 @@ type nodeClient struct {
 func (c *client) newNode(address string) *nodeClient {
 	node := &nodeClient{client: c, address: address}
 	node.pools = [classCount]pool{
-		readClass:  {node: node, maxConnectionCount: 1024, readBufferSize: 8 << 10},
-		writeClass: {node: node, maxConnectionCount: 1024, readBufferSize: 1 << 10},
-		bulkClass:  {node: node, maxConnectionCount: 16, readBufferSize: 8 << 10},
+		readClass:  {node: node, maxConnectionCount: 1024},
+		writeClass: {node: node, maxConnectionCount: 1024},
+		bulkClass:  {node: node, maxConnectionCount: 16},
 	}
 	if c.options.IsMultiplexed {
-		node.pools[readClass].maxConnectionCount, node.pools[readClass].readBufferSize = 1, 256<<10
+		node.pools[readClass].maxConnectionCount = 1
 	}
 	return node
 }

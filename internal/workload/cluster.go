@@ -10,20 +10,34 @@ import (
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
+	"leasekv/internal/security"
 	"leasekv/internal/status"
-	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
 
-// NewOptions returns the options that run profile against cluster. network, which may be nil, tells the freeze
+// NewOptions returns the options that run profile against a cluster. network, which may be nil, tells the freeze
 // probe which site is farthest.
-func NewOptions(cluster *topology.Cluster, network *wan.Topology, profile Profile) Options {
-	options := Options{Profile: profile, GetStatus: getNodeStatus}
+func NewOptions(configuration *config.Config, network *wan.Topology, profile Profile) (Options, error) {
+	access, err := security.LoadClientAccess(configuration.CredentialsDirectory, security.ApplicationUserName)
+	if err != nil {
+		return Options{}, err
+	}
+	adminAccess, err := security.LoadClientAccess(configuration.CredentialsDirectory, security.MonitorUserName)
+	if err != nil {
+		return Options{}, err
+	}
+	cluster, options := configuration.Cluster, Options{Profile: profile, Access: access}
+	options.GetStatus = func(ctx context.Context, node Node) (*status.Node, error) {
+		document, err := admin.NewUserClient(adminAccess, node.AdminAddress).GetStatus(ctx)
+		return &document.Node, err
+	}
 	for _, clusterSite := range cluster.Sites {
 		site := Site{Name: clusterSite.Name}
 		for _, id := range cluster.GetSiteNodes(site.Name) {
 			node := cluster.GetNode(id)
-			site.Nodes = append(site.Nodes, Node{node.Name, node.ClientAddress, node.AdminAddress, clusterSite.IsVoter})
+			site.Nodes = append(site.Nodes, Node{
+				Name: node.Name, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress, IsVoter: clusterSite.IsVoter,
+			})
 		}
 		for _, other := range cluster.Sites {
 			if network != nil && network.GetRoundTrip(site.Name, other.Name) > network.GetRoundTrip(site.Name, site.FarthestSite) {
@@ -32,7 +46,7 @@ func NewOptions(cluster *topology.Cluster, network *wan.Topology, profile Profil
 		}
 		options.Sites = append(options.Sites, site)
 	}
-	return options
+	return options, nil
 }
 
 // NewDevOptions returns the options that run profile against a dev cluster.
@@ -45,27 +59,24 @@ func NewDevOptions(manifest *devcluster.Manifest, profile Profile) (Options, err
 	if err != nil {
 		return Options{}, err
 	}
-	return NewOptions(configuration.Cluster, network, profile), nil
+	return NewOptions(configuration, network, profile)
 }
 
-// SetProbePorts gives each site the ProbeAddress of its first node's client port plus offset.
+// SetProbePorts sets each ProbeAddress and HeartbeatAddress to the node's client port plus offset.
 func (o *Options) SetProbePorts(offset int) error {
-	for index := range o.Sites {
-		site := &o.Sites[index]
-		host, portText, err := net.SplitHostPort(site.Nodes[0].ClientAddress)
-		if err != nil {
-			return err
+	for siteIndex, site := range o.Sites {
+		for index, node := range site.Nodes {
+			host, portText, err := net.SplitHostPort(node.ClientAddress)
+			if err != nil {
+				return err
+			}
+			port, err := strconv.Atoi(portText)
+			if port += offset; err != nil || port < 1 || port > math.MaxUint16 {
+				return fmt.Errorf("client port %s plus probe port offset %d is not a port", portText, offset)
+			}
+			site.Nodes[index].HeartbeatAddress = net.JoinHostPort(host, strconv.Itoa(port))
 		}
-		port, err := strconv.Atoi(portText)
-		if port += offset; err != nil || port < 1 || port > math.MaxUint16 {
-			return fmt.Errorf("client port %s plus probe port offset %d is not a port", portText, offset)
-		}
-		site.ProbeAddress = net.JoinHostPort(host, strconv.Itoa(port))
+		o.Sites[siteIndex].ProbeAddress = site.Nodes[0].HeartbeatAddress
 	}
 	return nil
-}
-
-func getNodeStatus(ctx context.Context, node Node) (*status.Node, error) {
-	document, err := admin.NewClient(node.AdminAddress).GetStatus(ctx)
-	return &document.Node, err
 }

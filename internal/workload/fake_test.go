@@ -1,8 +1,8 @@
 package workload
 
 import (
-	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"strconv"
@@ -29,6 +29,10 @@ type fakeCluster struct {
 const noReply = "no reply"
 
 func startFakeCluster(t *testing.T, siteCount, nodesPerSite int) *fakeCluster {
+	return startFakeClusterWithTLS(t, siteCount, nodesPerSite, nil)
+}
+
+func startFakeClusterWithTLS(t *testing.T, siteCount, nodesPerSite int, configuration *tls.Config) *fakeCluster {
 	cluster := &fakeCluster{values: map[string]string{}, firstValues: map[string]string{}}
 	for siteIndex := range siteCount {
 		site := Site{Name: fmt.Sprintf("site%d", siteIndex)}
@@ -40,6 +44,9 @@ func startFakeCluster(t *testing.T, siteCount, nodesPerSite int) *fakeCluster {
 				t.Fatal(err)
 			}
 			t.Cleanup(func() { _ = listener.Close() })
+			if configuration != nil {
+				listener = tls.NewListener(listener, configuration)
+			}
 			listeners = append(listeners, listener)
 			site.Nodes = append(site.Nodes, Node{Name: fmt.Sprintf("%s-%d", site.Name, index), ClientAddress: listener.Addr().String()})
 			slots += fmt.Sprintf("*3\r\n:%d\r\n:%d\r\n*2\r\n$9\r\n127.0.0.1\r\n:%d\r\n",
@@ -59,8 +66,8 @@ func startFakeCluster(t *testing.T, siteCount, nodesPerSite int) *fakeCluster {
 
 func (c *fakeCluster) serveConnection(socket net.Conn, nodeName, slots string) {
 	defer socket.Close()
-	reader, isSilent := bufio.NewReader(socket), false
-	for command := new(reply); command.read(reader, 0) == nil; {
+	reader, isSilent := replyReader{source: socket}, false
+	for command := new(reply); reader.read(command) == nil; {
 		var arguments []string
 		for _, element := range command.elements {
 			arguments = append(arguments, string(element.data))

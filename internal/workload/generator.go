@@ -32,12 +32,15 @@ type generator struct {
 	runID       uint64
 	sites       []*siteClient // By site index. A share connects only to its own site.
 	// startTime is when the measurement starts. It is set before any measured request is sent.
-	startTime time.Duration
+	startTime  time.Duration
+	pacerCount int
 
-	// These describe the node of a share. ownedSlots is nil without a share.
+	// These describe the node of a share. shareNode is nil without a share.
 	processIndex   int
 	shareSiteIndex int
+	shareNode      *nodeClient
 	ownedSlots     map[topology.Slot]bool
+	takeover       takeover
 
 	lastWriteID atomic.Uint64
 	inFlight    sync.WaitGroup
@@ -120,19 +123,49 @@ func newGenerator(ctx context.Context, options *Options) (*generator, error) {
 	}
 	g.options, g.origin, g.complete = options, time.Now(), g.completeRequest
 	g.ctx, g.closeClient = context.WithCancel(ctx)
-	var err error
-	if options.Share != nil {
-		err = g.connectShare()
-	} else {
-		for index := 0; index < len(g.sites) && err == nil; index++ {
-			g.sites[index], err = g.connectSite(options.Sites[index])
-		}
-	}
-	if err != nil {
+	if err := g.connectSites(); err != nil {
 		g.close()
 		return nil, err
 	}
 	return g, nil
+}
+
+func (g *generator) connectSites() (err error) {
+	if g.options.Share != nil {
+		err = g.connectShare()
+	} else {
+		for index := 0; index < len(g.sites) && err == nil; index++ {
+			g.sites[index], err = g.connectSite(g.options.Sites[index])
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return g.startPollers((g.traffic.getCheckRate() + g.traffic.getTotalWriteRate()) * g.getSiteShare() * g.getOwnedSlotShare())
+}
+
+// openConnections gives each node the connections that its requests occupy during a stall.
+func (g *generator) openConnections() {
+	const maxCount = 256
+	writeSeconds := min(2, g.options.Duration.Seconds()/10)
+	checkSeconds := writeSeconds / 20
+	var group sync.WaitGroup
+	for siteIndex, site := range g.sites {
+		if site == nil {
+			continue
+		}
+		nodes := site.table.Load().nodes
+		share := g.traffic.getSiteShare(siteIndex) / float64(len(nodes))
+		for _, node := range nodes {
+			if g.shareNode == nil || g.shareNode == node {
+				group.Go(func() {
+					node.pools[readClass].openConnections(min(int(g.traffic.getCheckRate()*share*checkSeconds), maxCount))
+					node.pools[writeClass].openConnections(min(int(g.traffic.getTotalWriteRate()*share*writeSeconds), maxCount))
+				})
+			}
+		}
+	}
+	group.Wait()
 }
 
 func (g *generator) close() {
@@ -142,6 +175,7 @@ func (g *generator) close() {
 
 // runLoad runs the warm-up and the measurement, and waits for the last reply.
 func (g *generator) runLoad(ctx context.Context, result *Result) error {
+	g.openConnections()
 	runtime.GC() // Otherwise the garbage of the preload starts a collection during the measurement.
 	warmUpTime := g.getTime()
 	if share := g.options.Share; share != nil {
@@ -154,10 +188,10 @@ func (g *generator) runLoad(ctx context.Context, result *Result) error {
 	result.StartTime = g.origin.Add(g.startTime).Round(0)
 	g.printProgress("warm-up of %v, then measurement of %v", g.options.WarmUp, g.options.Duration)
 	group, ctx := errgroup.WithContext(ctx)
-	if err := g.startProbes(ctx, group); err != nil {
-		return err
-	}
+	group.Go(func() error { return g.startProbes(ctx, group) })
+	group.Go(func() error { return g.exchangeHeartbeats(ctx) })
 	g.startPacers(ctx, group)
+	g.startOverload(ctx, group)
 	group.Go(func() error {
 		result.Nodes, result.GeneratorCores = g.measureResources(ctx)
 		return context.Cause(ctx)

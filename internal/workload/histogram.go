@@ -57,7 +57,7 @@ func (h *histogram) merge(other *histogram) {
 func (h *histogram) getQuantile(quantile float64) Milliseconds {
 	rank := uint64(math.Ceil(quantile * float64(h.SuccessCount+h.FailureCount)))
 	if rank > h.SuccessCount {
-		return Milliseconds(math.Inf(1))
+		return failureLatency
 	}
 	for index, count := range h.Counts {
 		if rank <= count {
@@ -90,6 +90,8 @@ type Latency struct {
 
 // Milliseconds is a latency. In JSON, infinity is the string "inf", which jq orders after every number.
 type Milliseconds float64
+
+var failureLatency = Milliseconds(math.Inf(1))
 
 func toMilliseconds(duration time.Duration) Milliseconds {
 	return Milliseconds(duration.Microseconds()) / 1000

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/security"
 	"leasekv/internal/status"
 )
 
@@ -19,6 +20,8 @@ type Node struct {
 	ClientAddress string
 	AdminAddress  string
 	IsVoter       bool
+	// HeartbeatAddress is the UDP address of the node's Share. Without it, no other process takes that share over.
+	HeartbeatAddress string
 }
 
 // Site is one origin of load, and the nodes that serve it.
@@ -72,7 +75,10 @@ type Profile struct {
 	WarmUp        time.Duration `json:"warm_up_ns"` // Replies during the warm-up are checked but not measured.
 	Duration      time.Duration `json:"duration_ns"`
 	BucketWidth   time.Duration `json:"bucket_width_ns"` // The resolution of the timeline.
+	Overload      Overload      `json:"overload,omitzero"`
 }
+
+const maxRate, maxBucketCount = 1e8, 100_000
 
 // ReadsPerWrite is the ratio of the purchase workload.
 const ReadsPerWrite = 50
@@ -107,7 +113,7 @@ func (p Profile) GetDefaultHotWriteRate() float64 {
 	return min(300, p.WriteRate/2)
 }
 
-// DialFunc opens a connection that is ready for commands, after any TLS handshake and authentication.
+// DialFunc opens a connection.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // DialTCP is the DialFunc for a cluster without TLS or authentication.
@@ -128,8 +134,10 @@ type Options struct {
 	// MinSuccessRatio is the share of checks, and of writes, that must succeed for the run to count as evidence.
 	// The default is 0.5.
 	MinSuccessRatio float64
-	// Dial defaults to DialTCP.
+	// Dial opens the TCP connections, which must implement syscall.Conn. It defaults to DialTCP.
 	Dial DialFunc
+	// Access holds the TLS configuration and the password, if the cluster needs them.
+	Access security.ClientAccess
 	// GetStatus, if set, supplies the counters for resource use and for the share of local reads.
 	GetStatus func(ctx context.Context, node Node) (*status.Node, error)
 	// Progress, if set, receives a line every few seconds.
@@ -163,9 +171,6 @@ func (o *Options) applyDefaults() {
 	if o.MinSuccessRatio == 0 {
 		o.MinSuccessRatio = defaultMinSuccessRatio
 	}
-	if o.Dial == nil {
-		o.Dial = DialTCP
-	}
 	if o.Progress == nil {
 		o.Progress = io.Discard
 	}
@@ -176,7 +181,6 @@ func (o *Options) findSite(name string) int {
 }
 
 func (o *Options) validate() error {
-	const maxRate, maxBucketCount = 1e8, 100_000
 	switch {
 	case len(o.Sites) == 0:
 		return errors.New("the cluster has no sites")
@@ -208,5 +212,5 @@ func (o *Options) validate() error {
 			return fmt.Errorf("site %q has no nodes", site.Name)
 		}
 	}
-	return nil
+	return o.Overload.validate(&o.Profile)
 }

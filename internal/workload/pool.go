@@ -1,10 +1,8 @@
 package workload
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +14,6 @@ const (
 	// maxDialCount limits the dials in progress. Otherwise a pause of this process would open a connection for each
 	// overdue request, and that work would prolong the pause.
 	maxDialCount = 8
-	// maxDirectWriteSize fits the empty send buffer of a socket, so that such a write never blocks.
-	maxDirectWriteSize = 8 << 10
 )
 
 // errNotSent completes a request of which no byte reached a socket.
@@ -28,9 +24,8 @@ var errNotSent = errors.New("request was not sent")
 type pool struct {
 	node               *nodeClient
 	maxConnectionCount int
-	readBufferSize     int
 
-	mutex       sync.Mutex // Also guards the fields of the connections.
+	mutex       sync.Mutex // Also guards most fields of the connections.
 	connections []*connection
 	idle        []*connection
 	nextIndex   int
@@ -38,13 +33,18 @@ type pool struct {
 }
 
 type connection struct {
-	socket    net.Conn // Nil until the dial ends.
-	close     context.CancelFunc
+	close     context.CancelCauseFunc
+	session   *session  // Nil until the dial ends.
 	pending   []request // Awaiting replies, oldest first, from pending[head].
 	head      int
-	outbound  []byte // Bytes for the writer goroutine.
 	isWriting bool
-	wake      chan struct{}
+	// outbound collects requests during the dial, and while another goroutine writes spare.
+	outbound, spare []byte
+
+	readMutex sync.Mutex // Guards the fields below, instead of the pool's mutex.
+	reader    replyReader
+	response  reply
+	isClosed  bool
 }
 
 // send never blocks, and does not retain payload. The request is completed exactly once.
@@ -56,30 +56,15 @@ func (p *pool) send(r request, payload []byte) {
 		p.node.client.complete(r, nil, errNotSent)
 		return
 	}
-	isDirect := c.socket != nil && len(c.pending) == 0 && !c.isWriting && len(payload) <= maxDirectWriteSize
-	c.pending = append(c.pending, r)
-	if isDirect {
-		p.write(c, payload)
-	} else {
-		c.outbound = append(c.outbound, payload...)
-	}
-	if len(c.outbound) > 0 {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
-	}
+	c.pending, c.outbound = append(c.pending, r), append(c.outbound, payload...)
+	p.flushOutbound(c)
 	p.mutex.Unlock()
 }
 
 func (p *pool) selectConnection() *connection {
 	for len(p.connections) < p.maxConnectionCount && p.dialCount < maxDialCount &&
 		(len(p.idle) == 0 || len(p.idle) <= spareCount && !p.node.isDown.Load()) {
-		p.dialCount++
-		ctx, cancel := context.WithCancel(p.node.client.ctx)
-		c := &connection{close: cancel, wake: make(chan struct{}, 1)}
-		p.connections, p.idle = append(p.connections, c), slices.Insert(p.idle, 0, c)
-		p.node.client.goroutines.Go(func() { p.runConnection(ctx, c) })
+		p.addConnection()
 	}
 	if last := len(p.idle) - 1; last >= 0 {
 		c := p.idle[last]
@@ -94,50 +79,69 @@ func (p *pool) selectConnection() *connection {
 	return candidates[p.nextIndex]
 }
 
-// write is called with the mutex held, and releases it during the system call.
-func (p *pool) write(c *connection, payload []byte) {
-	c.isWriting = true
-	p.mutex.Unlock()
-	if _, err := c.socket.Write(payload); err != nil {
-		c.close()
-	}
-	p.mutex.Lock()
-	c.isWriting = false
+// addConnection is called with the mutex held. The channel is closed when the dial ends.
+func (p *pool) addConnection() <-chan struct{} {
+	p.dialCount++
+	ctx, cancel := context.WithCancelCause(p.node.client.ctx)
+	c, dialed := &connection{close: cancel}, make(chan struct{})
+	p.connections, p.idle = append(p.connections, c), slices.Insert(p.idle, 0, c)
+	p.node.client.goroutines.Go(func() { p.runConnection(ctx, c, dialed) })
+	return dialed
 }
 
-func (p *pool) runWriter(ctx context.Context, c *connection) {
-	var spare []byte
-	for {
-		select {
-		case <-ctx.Done():
+// openConnections dials ahead of the load, so that handshakes do not compete with measured requests.
+func (p *pool) openConnections(count int) {
+	for range min(count, p.maxConnectionCount) {
+		p.mutex.Lock()
+		dialed := p.addConnection()
+		p.mutex.Unlock()
+		if <-dialed; p.node.isDown.Load() {
 			return
-		case <-c.wake:
+		}
+	}
+}
+
+// flushOutbound is called with the mutex held, and releases it during the system call.
+func (p *pool) flushOutbound(c *connection) {
+	for c.session != nil && !c.isWriting && len(c.outbound) > 0 {
+		c.isWriting, c.spare, c.outbound = true, c.outbound, c.spare[:0]
+		p.mutex.Unlock()
+		if _, err := c.session.Write(c.spare); err != nil {
+			c.close(err)
 		}
 		p.mutex.Lock()
-		for len(c.outbound) > 0 && !c.isWriting {
-			spare, c.outbound = c.outbound, spare[:0]
-			p.write(c, spare)
-		}
-		p.mutex.Unlock()
+		c.isWriting = false
 	}
 }
 
-// runConnection dials, reads replies until the connection fails, and then completes what is still pending.
-func (p *pool) runConnection(ctx context.Context, c *connection) {
+// runConnection dials, waits until the connection fails, and then completes what is still pending.
+func (p *pool) runConnection(ctx context.Context, c *connection, dialed chan<- struct{}) {
 	client, cause := p.node.client, errNotSent
-	socket, err := client.dial(ctx, p.node.address)
-	p.mutex.Lock()
-	if p.dialCount--; err == nil {
-		c.socket = socket
-	}
-	p.mutex.Unlock()
+	s, err := client.dial(ctx, p.node.address)
 	if err == nil {
-		context.AfterFunc(ctx, func() { _ = socket.Close() })
-		client.goroutines.Go(func() { p.runWriter(ctx, c) })
-		cause = p.readReplies(c)
+		c.reader.source = s
+		if err := client.selectPoller().add(s.socket.descriptor, func(isHangUp bool) { p.handleEvent(c, s, isHangUp) }); err != nil {
+			c.close(err)
+		}
+	} else {
+		p.node.markDown()
 	}
-	c.close()
-	p.node.markDown()
+	p.mutex.Lock()
+	p.dialCount--
+	c.session = s
+	p.flushOutbound(c)
+	p.mutex.Unlock()
+	close(dialed)
+	if err == nil {
+		<-ctx.Done()
+		cause = context.Cause(ctx)
+		c.readMutex.Lock()
+		c.isClosed = true
+		c.readMutex.Unlock()
+		_ = s.socket.Close()
+		p.node.markDown()
+	}
+	c.close(cause)
 	isThis := func(other *connection) bool { return other == c }
 	p.mutex.Lock()
 	p.connections, p.idle = slices.DeleteFunc(p.connections, isThis), slices.DeleteFunc(p.idle, isThis)
@@ -148,33 +152,48 @@ func (p *pool) runConnection(ctx context.Context, c *connection) {
 	}
 }
 
-func (p *pool) readReplies(c *connection) error {
-	client := p.node.client
-	reader := bufio.NewReaderSize(c.socket, p.readBufferSize)
-	var response reply
-	for {
-		if err := response.read(reader, 0); err != nil {
-			return err
-		}
-		p.mutex.Lock()
-		if len(c.pending) == 0 {
-			p.mutex.Unlock()
-			return errMalformedReply
-		}
-		r := c.pending[c.head]
-		if c.head++; c.head*2 >= len(c.pending) {
-			c.pending, c.head = c.pending[:copy(c.pending, c.pending[c.head:])], 0
-		}
-		if len(c.pending) == 0 {
-			p.idle = append(p.idle, c)
-		}
-		p.mutex.Unlock()
-		p.node.lastReplyTime.Store(int64(client.getTime()))
-		if response.hasErrorCode("LOADING") {
-			p.node.markDown()
-		}
-		client.complete(r, &response, nil)
+// handleEvent sends what the kernel had refused, and reads every reply that has arrived.
+func (p *pool) handleEvent(c *connection, s *session, isHangUp bool) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if c.isClosed {
+		return
 	}
+	s.socket.isDrained, s.socket.isHangUp = false, isHangUp
+	_, err := s.socket.Write(nil)
+	for err == nil {
+		err = p.readReply(c)
+	}
+	if !errors.Is(err, errWouldBlock) {
+		c.isClosed = true
+		c.close(err)
+	}
+}
+
+func (p *pool) readReply(c *connection) error {
+	if err := c.reader.read(&c.response); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	if len(c.pending) == 0 {
+		p.mutex.Unlock()
+		return errMalformedReply
+	}
+	r := c.pending[c.head]
+	if c.head++; c.head*2 >= len(c.pending) {
+		c.pending, c.head = c.pending[:copy(c.pending, c.pending[c.head:])], 0
+	}
+	if len(c.pending) == 0 {
+		p.idle = append(p.idle, c)
+	}
+	p.mutex.Unlock()
+	client := p.node.client
+	p.node.lastReplyTime.Store(int64(client.getTime()))
+	if c.response.hasErrorCode("LOADING") {
+		p.node.markDown()
+	}
+	client.complete(r, &c.response, nil)
+	return nil
 }
 
 // expireRequests closes the connections whose oldest request is older than timeout. It returns the age of the
@@ -186,7 +205,7 @@ func (p *pool) expireRequests(now, timeout time.Duration) (maxAge time.Duration)
 		if len(c.pending) > 0 {
 			age := now - c.pending[c.head].sentTime
 			if maxAge = max(maxAge, age); age > timeout {
-				c.close()
+				c.close(context.DeadlineExceeded)
 			}
 		}
 	}

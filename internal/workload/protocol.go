@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -26,9 +25,18 @@ const (
 	maxReplyDepth  = 5
 )
 
-var errMalformedReply = errors.New("malformed reply")
+const (
+	maxLineLength = 4 << 10
+	minReadSize   = 8 << 10
+)
 
-// reply is one RESP2 value. Reading into it reuses its memory.
+var (
+	errMalformedReply  = errors.New("malformed reply")
+	errIncompleteReply = errors.New("incomplete reply")
+	lineEnd            = []byte("\r\n")
+)
+
+// reply is one RESP2 value. Its data points into the parsed bytes.
 type reply struct {
 	kind     byte
 	integer  int64
@@ -36,48 +44,68 @@ type reply struct {
 	elements []reply
 }
 
-func (r *reply) read(reader *bufio.Reader, depth int) error {
-	line, err := reader.ReadSlice('\n')
-	if err != nil {
-		return err
+// replyReader splits a stream into replies. A call that the source ends with an error can be repeated.
+type replyReader struct {
+	source io.Reader
+	buffer []byte
+	start  int
+}
+
+// read overwrites response, which is valid until the next call.
+func (r *replyReader) read(response *reply) error {
+	for {
+		rest, err := response.parse(r.buffer[r.start:], 0)
+		if !errors.Is(err, errIncompleteReply) {
+			r.start = len(r.buffer) - len(rest)
+			return err
+		}
+		r.buffer, r.start = slices.Grow(append(r.buffer[:0], r.buffer[r.start:]...), minReadSize), 0
+		count, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
+		if r.buffer = r.buffer[:len(r.buffer)+count]; count == 0 && err != nil {
+			return err
+		}
 	}
-	if len(line) < 3 || line[len(line)-2] != '\r' || depth > maxReplyDepth {
-		return fmt.Errorf("%w: line of %d bytes at depth %d", errMalformedReply, len(line), depth)
+}
+
+func (r *reply) parse(input []byte, depth int) (rest []byte, err error) {
+	line, rest, isComplete := bytes.Cut(input, lineEnd)
+	if !isComplete && len(input) <= maxLineLength {
+		return nil, errIncompleteReply
 	}
-	r.kind, line = line[0], line[1:len(line)-2]
-	r.data, r.elements = r.data[:0], r.elements[:0]
+	if len(line) == 0 || len(line) > maxLineLength || depth > maxReplyDepth {
+		return nil, fmt.Errorf("%w: line of %d bytes at depth %d", errMalformedReply, len(line), depth)
+	}
+	r.kind, r.data, r.elements = line[0], nil, r.elements[:0]
 	if r.kind == statusReply || r.kind == errorReply {
-		r.data = append(r.data, line...)
-		return nil
+		r.data = line[1:]
+		return rest, nil
 	}
 	var isValid bool
-	r.integer, isValid = parseInteger(line)
+	r.integer, isValid = parseInteger(line[1:])
 	length := int(r.integer)
 	switch {
 	case !isValid:
 	case r.kind == integerReply:
-		return nil
+		return rest, nil
 	case (r.kind == bulkReply || r.kind == arrayReply) && length == -1:
 		r.kind = nullReply
-		return nil
+		return rest, nil
 	case r.kind == bulkReply && length >= 0 && length <= maxBulkLength:
-		r.data = slices.Grow(r.data, length+2)[:length+2]
-		if _, err := io.ReadFull(reader, r.data); err != nil {
-			return err
+		if len(rest) < length+len(lineEnd) {
+			return nil, errIncompleteReply
 		}
-		if r.data, isValid = bytes.CutSuffix(r.data, []byte("\r\n")); isValid {
-			return nil
+		r.data = rest[:length]
+		if rest, isValid = bytes.CutPrefix(rest[length:], lineEnd); isValid {
+			return rest, nil
 		}
 	case r.kind == arrayReply && length >= 0 && length <= maxArrayLength:
 		r.elements = slices.Grow(r.elements, length)[:length]
-		for index := range r.elements {
-			if err := r.elements[index].read(reader, depth+1); err != nil {
-				return err
-			}
+		for index := 0; index < length && err == nil; index++ {
+			rest, err = r.elements[index].parse(rest, depth+1)
 		}
-		return nil
+		return rest, err
 	}
-	return fmt.Errorf("%w: type %q with length %d", errMalformedReply, r.kind, length)
+	return nil, fmt.Errorf("%w: type %q with length %d", errMalformedReply, r.kind, length)
 }
 
 // hasErrorCode reports whether the reply is an error whose first word is one of codes.

@@ -1,9 +1,10 @@
 package workload
 
 import (
-	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 )
 
 // ReplyError is an error reply of the server, such as "TRYAGAIN ...".
@@ -28,16 +29,25 @@ func query(ctx context.Context, dial DialFunc, address string, arguments []strin
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	var response reply
-	if _, err = socket.Write(encodeCommand(arguments...)); err == nil {
-		err = response.read(bufio.NewReader(socket), 0)
+	response, err := exchangeCommand(socket, arguments...)
+	if _, isReply := errors.AsType[ReplyError](err); err == nil || isReply {
+		return response, err
 	}
-	switch {
-	case err != nil && ctx.Err() != nil:
-		return nil, fmt.Errorf("%s at %s: %w", arguments[0], address, context.Cause(ctx))
-	case err != nil:
-		return nil, fmt.Errorf("%s at %s: %w", arguments[0], address, err)
-	case response.kind == errorReply:
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return nil, fmt.Errorf("%s at %s: %w", arguments[0], address, err)
+}
+
+func exchangeCommand(stream io.ReadWriter, arguments ...string) (*reply, error) {
+	if _, err := stream.Write(encodeCommand(arguments...)); err != nil {
+		return nil, err
+	}
+	var response reply
+	if err := (&replyReader{source: stream}).read(&response); err != nil {
+		return nil, err
+	}
+	if response.kind == errorReply {
 		return nil, ReplyError(response.data)
 	}
 	return &response, nil

@@ -36,9 +36,17 @@ type Report struct {
 	// MissingResultCount counts the nodes whose share of the load is not in a merged report.
 	MissingResultCount int `json:"missing_result_count"`
 
+	// TakenOverCount counts the requests that processes sent for failed machines of their sites.
+	TakenOverCount uint64 `json:"taken_over_count"`
+
+	Overload *OverloadReport `json:"overload,omitempty"`
+	Faults   []FaultReport   `json:"faults,omitempty"` // See AddFault.
+
 	ReadBackCount uint64   `json:"read_back_count"`
 	Violations    []string `json:"violations"` // The first few.
 	Problems      []string `json:"problems"`   // Reasons why the run is not evidence.
+
+	siteResults []siteResult
 }
 
 // SiteReport is what the clients of one site measured.
@@ -85,7 +93,7 @@ func joinFindings(violations, problems []string) error {
 func newReport(result *Result, resultCount int) *Report {
 	slices.SortFunc(result.Nodes, func(a, b NodeUsage) int { return cmp.Compare(a.Name, b.Name) })
 	report := &Report{
-		Profile: result.Profile, StartTime: result.StartTime, Nodes: result.Nodes,
+		Profile: result.Profile, StartTime: result.StartTime, Nodes: result.Nodes, siteResults: result.Sites,
 		Voters: summarizeUsage(result.Nodes, true), NonVoters: summarizeUsage(result.Nodes, false),
 		GeneratorCores: result.GeneratorCores, ReadBackCount: result.ReadBackCount, Problems: result.Problems,
 		Violations: result.Violations[:min(len(result.Violations), 2*maxViolationMessages)],
@@ -108,6 +116,7 @@ func newReport(result *Result, resultCount int) *Report {
 	report.ProbeWrites = total.Latencies[probeWriteLatency].summarize()
 	report.ProbeReads = total.Latencies[probeReadLatency].summarize()
 	report.Lateness = total.Latencies[sendLateness].summarize()
+	report.TakenOverCount, report.Overload = total.TakenOverCount, newOverloadReport(&result.Profile, &total)
 
 	seconds := result.Profile.Duration.Seconds()
 	report.ReadRate = float64(total.Latencies[checkLatency].SuccessCount) * keysPerCard / seconds

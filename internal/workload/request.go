@@ -27,6 +27,8 @@ type request struct {
 	command       commandKind
 	isBulk        bool
 	isMeasured    bool
+	isOverload    bool
+	isTakenOver   bool // It belongs to the share of a machine that has failed.
 	siteIndex     int
 	key           keyID // For a check, the first key of the card.
 	value         uint64
@@ -66,6 +68,9 @@ func (g *generator) send(r request, expectedValue []byte) {
 	payload := payloadPool.Get().(*[]byte)
 	*payload = g.appendCommand((*payload)[:0], r, expectedValue)
 	node := g.sites[r.siteIndex].selectNode(r.key.getCard().getSlot())
+	if r.isTakenOver && !g.shareNode.isDown.Load() {
+		node = g.shareNode
+	}
 	g.inFlight.Add(1)
 	r.sentTime = g.getTime()
 	node.pools[class].send(r, *payload)
@@ -125,7 +130,9 @@ func (g *generator) completeRequest(r request, response *reply, err error) {
 		g.send(r, response.data)
 		return
 	}
-	if r.isMeasured {
+	if r.isOverload {
+		g.measureOverload(r, result.outcome, err, now)
+	} else if r.isMeasured {
 		g.measure(r, result.outcome, now)
 		g.reportObservation(r, result.outcome, now)
 	}
@@ -194,7 +201,7 @@ func (g *generator) recordReads(r request, response *reply, now time.Duration) (
 }
 
 func (g *generator) recordWrite(r request, response *reply, outcome history.Outcome, now time.Duration) {
-	if r.isBulk && g.options.Share != nil && !g.traffic.sampledCards[r.key.getCard()] {
+	if r.isBulk && !r.isOverload && g.options.Share != nil && !g.traffic.sampledCards[r.key.getCard()] {
 		return // A share's history is partial anyway, and its preload may have more keys than fit in memory.
 	}
 	operation := history.Operation{

@@ -28,7 +28,7 @@ type Usage struct {
 	WANSendRate    float64 `json:"wan_send_rate"`
 	WANReceiveRate float64 `json:"wan_receive_rate"`
 	SiteSendRate   float64 `json:"site_send_rate"`
-	ResidentBytes  float64 `json:"resident_bytes"`
+	ResidentBytes  float64 `json:"resident_bytes"` // At the end, or at the peak of an overload.
 }
 
 func (u *Usage) getFields() []*float64 {
@@ -71,10 +71,12 @@ func (g *generator) measureResources(ctx context.Context) (nodes []NodeUsage, ge
 			}
 			group.Go(func() {
 				first, firstTime := g.getStatusAt(ctx, node, g.startTime)
+				peakBytes := g.getPeakResidentBytes(ctx, node)
 				last, lastTime := g.getStatusAt(ctx, node, g.startTime+g.options.Duration)
 				if first != nil && last != nil && first.ProcessID == last.ProcessID {
 					usage := subtractStatus(last, first, (lastTime - firstTime).Seconds())
 					usage.Name, usage.Site, usage.IsVoter = node.Name, site.Name, node.IsVoter
+					usage.ResidentBytes = max(usage.ResidentBytes, float64(peakBytes))
 					mutex.Lock()
 					defer mutex.Unlock()
 					nodes = append(nodes, usage)
@@ -101,17 +103,20 @@ func (g *generator) getStatusAt(ctx context.Context, node Node, queryTime time.D
 	return document, g.getTime()
 }
 
+// getIncrease tolerates a counter that went backwards, as one that the node derives from two others can.
+func getIncrease(last, first uint64) uint64 { return last - min(first, last) }
+
 func subtractStatus(last, first *status.Node, seconds float64) NodeUsage {
 	usage := NodeUsage{Usage: Usage{
 		Cores:          (last.CPUSeconds - first.CPUSeconds) / seconds,
-		WANSendRate:    float64(last.WANSentBytes-first.WANSentBytes) / seconds,
-		WANReceiveRate: float64(last.WANReceivedBytes-first.WANReceivedBytes) / seconds,
-		SiteSendRate:   float64(last.SiteSentBytes-first.SiteSentBytes) / seconds,
+		WANSendRate:    float64(getIncrease(last.WANSentBytes, first.WANSentBytes)) / seconds,
+		WANReceiveRate: float64(getIncrease(last.WANReceivedBytes, first.WANReceivedBytes)) / seconds,
+		SiteSendRate:   float64(getIncrease(last.SiteSentBytes, first.SiteSentBytes)) / seconds,
 		ResidentBytes:  float64(last.ResidentBytes),
 	}}
-	usage.ImmediateReadCount = last.LocalReadCount - first.LocalReadCount
-	usage.LocalReadCount = usage.ImmediateReadCount + last.WaitedReadCount - first.WaitedReadCount + last.SiteReadCount - first.SiteReadCount
-	usage.ReadCount = usage.LocalReadCount + last.RemoteReadCount - first.RemoteReadCount + last.RefusedReadCount - first.RefusedReadCount
+	usage.ImmediateReadCount = getIncrease(last.LocalReadCount, first.LocalReadCount)
+	usage.LocalReadCount = usage.ImmediateReadCount + getIncrease(last.WaitedReadCount, first.WaitedReadCount) + getIncrease(last.SiteReadCount, first.SiteReadCount)
+	usage.ReadCount = usage.LocalReadCount + getIncrease(last.RemoteReadCount, first.RemoteReadCount) + getIncrease(last.RefusedReadCount, first.RefusedReadCount)
 	return usage
 }
 

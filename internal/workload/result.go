@@ -13,7 +13,7 @@ import (
 	"leasekv/internal/history"
 )
 
-const resultFormat = "leasekv bench result 1"
+const resultFormat = "leasekv bench result 2"
 
 // Result is what one process measured, in a form that can be merged. Read it through Merge.
 type Result struct {

@@ -19,9 +19,9 @@ func (g *generator) connectShare() error {
 		g.runID = hashPair(uint64(share.StartAt.UnixNano()), g.options.Seed)
 	}
 	for siteIndex, site := range g.options.Sites {
-		for _, node := range site.Nodes {
+		for nodeIndex, node := range site.Nodes {
 			if node.Name == share.NodeName {
-				return g.connectShareNode(siteIndex, node)
+				return g.connectShareNode(siteIndex, nodeIndex)
 			}
 			g.processIndex++
 		}
@@ -29,22 +29,41 @@ func (g *generator) connectShare() error {
 	return fmt.Errorf("node %q is not in the cluster", share.NodeName)
 }
 
-func (g *generator) connectShareNode(siteIndex int, node Node) error {
+func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
+	nodes := g.options.Sites[siteIndex].Nodes
 	site, err := g.connectSite(g.options.Sites[siteIndex])
 	if err != nil {
 		return err
 	}
-	g.sites[siteIndex], g.shareSiteIndex, g.ownedSlots = site, siteIndex, map[topology.Slot]bool{}
+	table := site.table.Load()
+	g.sites[siteIndex], g.shareSiteIndex, g.shareNode = site, siteIndex, table.nodes[nodeIndex]
 	g.lastWriteID.Store(uint64(g.processIndex) << writeSequenceBits)
-	for slot := range topology.Slot(topology.SlotCount) {
-		if site.table.Load().getOwner(slot).address == node.ClientAddress {
-			g.ownedSlots[slot] = true
-		}
+	if g.ownedSlots = table.getSlots(nodeIndex); len(g.ownedSlots) == 0 {
+		return fmt.Errorf("CLUSTER SLOTS gives no slot to node %s at %s", nodes[nodeIndex].Name, nodes[nodeIndex].ClientAddress)
 	}
-	if len(g.ownedSlots) == 0 {
-		return fmt.Errorf("CLUSTER SLOTS gives no slot to node %s at %s", node.Name, node.ClientAddress)
+	if len(nodes) > 1 && nodes[nodeIndex].HeartbeatAddress != "" {
+		g.takeover.slots = table.getSlots((nodeIndex + len(nodes) - 1) % len(nodes))
+		g.takeover.address, g.takeover.nextAddress = nodes[nodeIndex].HeartbeatAddress, nodes[(nodeIndex+1)%len(nodes)].HeartbeatAddress
 	}
 	return nil
+}
+
+func (t *routingTable) getSlots(nodeIndex int) map[topology.Slot]bool {
+	slots := map[topology.Slot]bool{}
+	for slot := range topology.Slot(topology.SlotCount) {
+		if t.getOwner(slot) == t.nodes[nodeIndex] {
+			slots[slot] = true
+		}
+	}
+	return slots
+}
+
+// getSiteShare returns the fraction of the load that comes from the sites of this process.
+func (g *generator) getSiteShare() float64 {
+	if g.shareNode == nil {
+		return 1
+	}
+	return g.traffic.getSiteShare(g.shareSiteIndex)
 }
 
 func (g *generator) isOwned(card cardID) bool {

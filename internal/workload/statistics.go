@@ -18,6 +18,7 @@ const (
 	probeWriteLatency
 	probeReadLatency
 	sendLateness
+	overloadWriteLatency
 	latencyKindCount
 )
 
@@ -26,6 +27,9 @@ type siteStatistics struct {
 	Latencies [latencyKindCount]histogram
 	Outcomes  Outcomes
 	Timeline  []bucketStatistics
+	Overload  overloadStatistics
+	// TakenOverCount counts the requests that were sent for a failed machine.
+	TakenOverCount uint64
 }
 
 // bucketStatistics covers the requests that were scheduled in one interval.
@@ -58,13 +62,26 @@ func (s *siteStatistics) merge(other *siteStatistics) {
 	s.Outcomes.UnknownWriteCount += other.Outcomes.UnknownWriteCount
 	s.Outcomes.MismatchCount += other.Outcomes.MismatchCount
 	s.Outcomes.ViolationCount += other.Outcomes.ViolationCount
+	s.Overload.merge(other.Overload)
+	s.TakenOverCount += other.TakenOverCount
 	for index, source := range other.Timeline {
-		bucket := s.getBucket(index)
-		bucket.Checks.merge(&source.Checks)
-		bucket.WriteCount += source.WriteCount
-		bucket.WriteFailureCount += source.WriteFailureCount
-		bucket.SlowestWrite = max(bucket.SlowestWrite, source.SlowestWrite)
+		s.getBucket(index).merge(&source)
 	}
+}
+
+func (b *bucketStatistics) merge(other *bucketStatistics) {
+	b.Checks.merge(&other.Checks)
+	b.WriteCount += other.WriteCount
+	b.WriteFailureCount += other.WriteFailureCount
+	b.SlowestWrite = max(b.SlowestWrite, other.SlowestWrite)
+}
+
+// mergeBuckets combines the buckets that overlap the interval from start to end.
+func (s *siteStatistics) mergeBuckets(start, end, bucketWidth time.Duration) (total bucketStatistics) {
+	for index := int(start / bucketWidth); index < len(s.Timeline) && time.Duration(index)*bucketWidth < end; index++ {
+		total.merge(&s.Timeline[index])
+	}
+	return total
 }
 
 func (s *siteStatistics) getBucket(index int) *bucketStatistics {
@@ -91,7 +108,11 @@ func (g *generator) measure(r request, outcome history.Outcome, now time.Duratio
 	s := &g.statistics[r.siteIndex]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.Latencies[sendLateness].add(r.sentTime-r.scheduledTime, true, finePrecision)
+	if r.isTakenOver {
+		s.TakenOverCount++
+	} else {
+		s.Latencies[sendLateness].add(r.sentTime-r.scheduledTime, true, finePrecision)
+	}
 	// A compare-and-set is scheduled by the reply to its read, which may arrive after the end of the run.
 	bucket := s.getBucket(int(min(r.scheduledTime-g.startTime, g.options.Duration-1) / g.options.BucketWidth))
 	refusedCount, unknownCount := &s.Outcomes.RefusedWriteCount, &s.Outcomes.UnknownWriteCount

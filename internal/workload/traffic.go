@@ -115,6 +115,8 @@ func (t *traffic) drawCheck(random *rand.Rand, siteIndex int) request {
 	return request{command: checkCommand, siteIndex: siteIndex, key: card.getKey(freezeField)}
 }
 
+func (t *traffic) getCheckRate() float64 { return t.ReadRate / keysPerCard }
+
 func (t *traffic) getTotalWriteRate() float64 { return t.ordinaryWriteRate + t.HotWriteRate }
 
 func (t *traffic) drawWrite(random *rand.Rand, siteIndex int) request {
@@ -161,9 +163,11 @@ func selectSampledCards(cardCount cardID) map[cardID]bool {
 	return cards
 }
 
-// isSampledValue selects the values of a sampled card whose operations are merged. It keeps about 40 a second.
+// isSampledValue selects the values of a sampled card whose operations are merged. It keeps about 40 a second, and
+// fewer in a long run, so that a result stays small.
 func (t *traffic) isSampledValue(card cardID, value uint64) bool {
-	const sampledWriteRate = 40
+	const maxSampledWriteCount = 1500
+	sampledWriteRate := min(40, maxSampledWriteCount/(t.WarmUp+t.Duration).Seconds())
 	rate := min(t.getProbability(card)*t.ordinaryWriteRate, maxCardWriteRate)
 	if card == hotCard {
 		rate += t.HotWriteRate

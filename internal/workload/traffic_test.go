@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bufio"
 	"bytes"
 	"math"
 	"math/rand/v2"
@@ -86,7 +85,7 @@ func FuzzReadReply(f *testing.F) {
 	f.Add(appendBulk(nil, appendValue(nil, 1, 2, 0, 64)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var response reply
-		if response.read(bufio.NewReader(bytes.NewReader(input)), 0) != nil {
+		if (&replyReader{source: bytes.NewReader(input)}).read(&response) != nil {
 			return
 		}
 		if !bytes.Contains(input, response.data) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,8 +137,10 @@ func TestRunAvoidsFailedNode(t *testing.T) {
 			t.Fatal(err)
 		}
 		options.SkipLoad, options.RequestTimeout = true, time.Second
+		var hasRefusedDial atomic.Bool
 		options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			if !isSilent && address == failedNode.ClientAddress {
+				hasRefusedDial.Store(true)
 				return nil, errors.New("connection refused")
 			}
 			return DialTCP(ctx, address)
@@ -150,8 +153,8 @@ func TestRunAvoidsFailedNode(t *testing.T) {
 		})
 		// The read-back succeeds only if the other node gets the requests.
 		report, err := Run(t.Context(), options)
-		if err != nil || report.Total.Checks.FailureCount+report.Total.Writes.FailureCount+report.ProbeWrites.FailureCount == 0 {
-			t.Fatalf("isSilent = %t: error = %v, expected some failed requests and no error", isSilent, err)
+		if err != nil || !hasRefusedDial.Load() && report.Total.Checks.FailureCount+report.Total.Writes.FailureCount+report.ProbeWrites.FailureCount == 0 {
+			t.Fatalf("isSilent = %t: error = %v, expected a refused dial or failed requests, and no error", isSilent, err)
 		}
 	}
 }
@@ -190,6 +193,10 @@ func measureShares(t *testing.T, cluster *fakeCluster, options Options) []*Resul
 			shares = append(shares, options)
 		}
 	}
+	return measureSharesSoon(t, shares)
+}
+
+func measureSharesSoon(t *testing.T, shares []Options) []*Result {
 	for delay := 250 * time.Millisecond; ; delay *= 2 {
 		results, err := measureSharesAt(t, shares, time.Now().Add(delay))
 		if err == nil {
