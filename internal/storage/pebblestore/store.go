@@ -58,6 +58,9 @@ func openOnFileSystem(fileSystem vfs.FS, directory string, options Options) (*St
 	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, "index")); err == nil {
+		return nil, fmt.Errorf("open store %s: the directory belongs to storage_engine = \"log\"", directory)
+	}
 	database, err := pebble.Open(directory, newPebbleOptions(fileSystem, memoryBytes))
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, convertError(err))

@@ -1,0 +1,112 @@
+// Package disk is the file system as the storage packages use it. Tests replace it with one that loses unsynced
+// writes and injects errors.
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+)
+
+// FileSystem creates files and directories that are accessible to the owner only.
+type FileSystem interface {
+	// OpenFile opens path for reading and writing. flags is a combination of os.O_CREATE and os.O_TRUNC.
+	OpenFile(path string, flags int) (File, error)
+	// ListDirectory returns the names in the directory at path, in ascending order.
+	ListDirectory(path string) ([]string, error)
+	// MakeDirectory creates one directory, whose parent exists.
+	MakeDirectory(path string) error
+	// SyncDirectory makes the entries of the directory at path durable.
+	SyncDirectory(path string) error
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+}
+
+// File is safe for concurrent use. After Close, its methods return an error that wraps fs.ErrClosed.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	GetSize() (int64, error)
+	Truncate(size int64) error
+	// SyncData makes the content and the size durable.
+	SyncData() error
+	// Advise passes a hint about a byte range to the page cache. A length of zero extends to the end of the file.
+	Advise(advice Advice, offset, length int64)
+}
+
+// Advice is a hint that affects performance only.
+type Advice uint8
+
+const (
+	// DisableReadahead announces random reads of the whole file.
+	DisableReadahead Advice = iota
+	// Prefetch starts reading the range.
+	Prefetch
+	// StartWriteback starts writing the dirty pages of the range.
+	StartWriteback
+	// Evict drops the clean pages of the range.
+	Evict
+)
+
+// OS is the file system of the operating system.
+type OS struct{}
+
+type osFile struct{ *os.File }
+
+// OpenFile implements FileSystem.
+func (OS) OpenFile(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// ListDirectory implements FileSystem.
+func (OS) ListDirectory(path string) (names []string, err error) {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
+}
+
+// MakeDirectory implements FileSystem.
+func (OS) MakeDirectory(path string) error { return os.Mkdir(path, 0o700) }
+
+// SyncDirectory implements FileSystem.
+func (OS) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// Rename implements FileSystem.
+func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove implements FileSystem.
+func (OS) Remove(path string) error { return os.Remove(path) }
+
+func (f osFile) GetSize() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// callWithDescriptor keeps a concurrent Close from releasing the descriptor during call.
+func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) (err error) {
+	connection, err := f.SyscallConn()
+	if err == nil && connection.Control(func(descriptor uintptr) { err = call(int(descriptor)) }) != nil {
+		err = fs.ErrClosed
+	}
+	if err != nil {
+		return &fs.PathError{Op: operation, Path: f.Name(), Err: err}
+	}
+	return nil
+}

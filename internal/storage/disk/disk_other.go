@@ -1,0 +1,7 @@
+//go:build !linux
+
+package disk
+
+func (f osFile) SyncData() error { return f.Sync() }
+
+func (osFile) Advise(Advice, int64, int64) {}

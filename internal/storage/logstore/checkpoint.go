@@ -1,0 +1,195 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"os"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
+)
+
+// A checkpoint is a start record, then an update header and the pages of each range, then an end record.
+//
+// It is written while Apply continues, so it may reflect any part of the updates between its start and its end.
+// Replay repairs that: it begins before the start, and every change sets the state without depending on it.
+const checkpointName = "index"
+
+var errClosing = errors.New("the store is closing")
+
+// reviewCheckpoint writes a checkpoint once the sealed segments that replay needs are up to four times as large.
+func (s *Store) reviewCheckpoint() error {
+	s.writeMutex.Lock()
+	checkpointBytes := s.entryCount*entryBytes + s.metadataBytes
+	intervalBytes := max(2*s.options.minSegmentBytes, checkpointBytes, min(4*checkpointBytes, s.liveBytes/8))
+	active := s.getActiveSegment()
+	sealedBytes := -active.size
+	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
+		sealedBytes += replayed.size
+	}
+	s.writeMutex.Unlock()
+	if sealedBytes < intervalBytes {
+		return nil
+	}
+	if err := s.writeCheckpoint(active.number); !errors.Is(err, errClosing) {
+		return err
+	}
+	return nil
+}
+
+// checkpointWriter writes in units that it hands to the disk at once and then drops from the page cache.
+type checkpointWriter struct {
+	file   disk.File
+	offset int64
+	buffer []byte
+}
+
+func (w *checkpointWriter) flushBuffer() error {
+	const evictionLagBytes = 16 * writebackBytes
+	_, err := w.file.WriteAt(w.buffer, w.offset)
+	w.file.Advise(disk.StartWriteback, w.offset, int64(len(w.buffer)))
+	if w.offset > evictionLagBytes {
+		w.file.Advise(disk.Evict, max(0, w.offset-2*evictionLagBytes), evictionLagBytes)
+	}
+	w.offset, w.buffer = w.offset+int64(len(w.buffer)), w.buffer[:0]
+	return err
+}
+
+// writeCheckpoint has one caller at a time. The segment firstReplayedNumber was active before the call.
+func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
+	path := s.getPath(checkpointName)
+	file, err := s.fileSystem.OpenFile(path+disk.TemporarySuffix, os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	writer := checkpointWriter{file: file, buffer: s.checkpointBuffer[:0]}
+	writer.buffer = appendIntegerRecord(writer.buffer, checkpointStartKind, formatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
+	for rangeID := range topology.RangeID(topology.SlotCount) {
+		if err := s.writeRange(&writer, rangeID); err != nil {
+			return err
+		}
+	}
+	s.writeMutex.Lock()
+	endAddress := s.getEndAddress()
+	s.writeMutex.Unlock()
+	writer.buffer = appendIntegerRecord(writer.buffer, checkpointEndKind, uint64(endAddress))
+	if err := errors.Join(writer.flushBuffer(), s.Sync()); err != nil {
+		return err
+	}
+	if err := disk.PublishFile(s.fileSystem, file, path+disk.TemporarySuffix, path); err != nil {
+		return err
+	}
+	file.Advise(disk.Evict, 0, 0)
+	s.checkpointBuffer = writer.buffer
+	// syncMutex keeps a running Sync from using a segment that becomes collectable.
+	s.syncMutex.Lock()
+	s.writeMutex.Lock()
+	s.firstReplayedNumber = firstReplayedNumber
+	s.writeMutex.Unlock()
+	s.syncMutex.Unlock()
+	s.collectionSignal.notify()
+	return nil
+}
+
+func (s *Store) writeRange(writer *checkpointWriter, rangeID topology.RangeID) error {
+	index := s.getRange(rangeID)
+	if index == nil {
+		return nil
+	}
+	s.writeMutex.Lock()
+	header := updateHeader{rangeID: rangeID, tombstoneFloor: index.tombstoneFloor.Load(), state: index.state}
+	s.writeMutex.Unlock()
+	writer.buffer = header.appendTo(writer.buffer)
+	for _, current := range index.iteratePages(0) {
+		start := len(writer.buffer)
+		buffer := append(beginRecord(writer.buffer, pageKind, rangeID), current.depth)
+		for e := range current.iterateEntries() {
+			buffer = appendIntegers(buffer, e.hash, uint64(e.expiry)<<32|uint64(e.check), e.location, e.version)
+		}
+		finishRecord(buffer[start:])
+		if writer.buffer = buffer; len(buffer) < writebackBytes {
+			continue
+		}
+		select {
+		case <-s.closing:
+			return errClosing
+		default:
+		}
+		if err := writer.flushBuffer(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadCheckpoint returns the address that the log must reach.
+func (s *Store) loadCheckpoint(file io.ReaderAt) (endAddress uint64, err error) {
+	reader := recordReader{file: file}
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s near offset %d: %w", checkpointName, reader.offset, err)
+		}
+	}()
+	var version uint64
+	next, err := reader.readRecord()
+	if err == nil {
+		err = next.decodeIntegers(checkpointStartKind, &version)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if version != formatVersion {
+		return 0, fmt.Errorf("format version is %d, but this program supports %d", version, formatVersion)
+	}
+	for err = next.decodeIntegers(checkpointStartKind, &version, &s.hashKey[0], &s.hashKey[1], &s.firstReplayedNumber); err == nil; {
+		if next, err = reader.readRecord(); err == nil && next.getKind() == checkpointEndKind {
+			err = next.decodeIntegers(checkpointEndKind, &endAddress)
+			break
+		} else if err == nil {
+			err = s.loadRange(next, &reader)
+		}
+	}
+	return endAddress, err
+}
+
+func (s *Store) loadRange(first record, reader *recordReader) error {
+	header, err := first.decodeUpdate()
+	if err != nil {
+		return err
+	}
+	s.applyHeader(&header)
+	index := s.getOrCreateRange(header.rangeID)
+	var pages []*page
+	var depth uint8
+	for hash := uint64(0); hash != 0 || len(pages) == 0; hash = getNextPageHash(hash, pages[len(pages)-1].depth) {
+		next, err := reader.readRecord()
+		if err != nil {
+			return err
+		}
+		body := next.getBody()
+		if next.getKind() != pageKind || len(body)%entryBytes != 1 || body[0] > maxDepth || hash<<body[0] != 0 {
+			return next.newFormatError("the next page")
+		}
+		entries, order := s.entryBuffer[:0], binary.LittleEndian
+		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[entryBytes:] {
+			e := entry{order.Uint64(encoded), order.Uint32(encoded[8:]), order.Uint32(encoded[12:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
+			s.accountRecord(index, 0, location(e.location), e.version)
+			entries = append(entries, e)
+		}
+		s.entryBuffer, pages, depth = entries, append(pages, newPage(body[0], entries)), max(depth, body[0])
+		lowerExpiry(&index.earliestExpiry, pages[len(pages)-1].earliestExpiry.Load())
+	}
+	if int(depth) > bits.Len(uint(len(pages)))+maxDepthExcess {
+		return fmt.Errorf("%w: range %d has %d pages with a depth of %d", storage.ErrCorrupt, header.rangeID, len(pages), depth)
+	}
+	index.setPages(pages)
+	return nil
+}
+
+// maxDepthExcess keeps a malformed depth from exhausting memory. A valid directory has one slot per 32 keys at most.
+const maxDepthExcess = 14

@@ -1,0 +1,148 @@
+package logstore
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// findRecord returns the current location of key, and the segment if that is a value. If it is not, the version is
+// that of the tombstone or the tombstone floor.
+func (s *Store) findRecord(rangeID topology.RangeID, key fingerprint) (source location, holder *segment, version uint64) {
+	for {
+		index := s.getRange(rangeID)
+		if index == nil {
+			return 0, nil, 0
+		}
+		current := index.getPage(key.hash)
+		found, isFound := current.findEntry(key)
+		if !isFound {
+			return 0, nil, index.tombstoneFloor.Load()
+		}
+		if source = found.getLocation(); source.isTombstone() {
+			version = found.getVersion()
+		} else if holder = s.slots[source.getSlot()].Load(); holder == nil {
+			continue
+		}
+		// If the entry is still current, the slot was not reused before it was loaded.
+		if found.getLocation() == source && index.getPage(key.hash) == current && s.getRange(rangeID) == index {
+			return source, holder, version
+		}
+	}
+}
+
+// readCurrent reads the value record of key from the disk, into the spare capacity of buffer.
+// The result is nil if key does not exist; write then holds only the version.
+func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[]byte, write *storage.Write) (record, logAddress, error) {
+	for {
+		source, holder, version := s.findRecord(rangeID, key)
+		if holder == nil {
+			*write = storage.Write{Record: storage.Record{Version: version}}
+			return nil, 0, nil
+		}
+		*buffer = slices.Grow(*buffer, source.getSize())
+		encoded := record((*buffer)[len(*buffer):][:source.getSize()])
+		err := holder.readWrite(source, encoded, write)
+		if errors.Is(err, fs.ErrClosed) && s.slots[holder.slot].Load() != holder {
+			continue // Garbage collection has moved the record.
+		}
+		if err == nil && (encoded.getRangeID() != rangeID || !write.Exists) {
+			err = holder.wrapError(source.getOffset(), encoded.newFormatError(fmt.Sprintf("a value of range %d", rangeID)))
+		}
+		return encoded, holder.getAddress(source.getOffset()), s.recordFailure("read", err)
+	}
+}
+
+// Get implements storage.Store. It takes no lock, and makes at most one read call unless it races with the deletion
+// of a segment. It may overwrite the spare capacity of buffer, and allocates only to extend that.
+func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	keyFingerprint, start := s.getFingerprint(key), len(buffer)
+	source, holder, version := s.findRecord(rangeID, keyFingerprint)
+	if holder == nil {
+		return storage.Record{Version: version}, buffer, nil
+	}
+	buffer, version, expiresAt, isHit := s.cache.appendCached(buffer, keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
+	if !isHit {
+		var write storage.Write
+		encoded, address, err := s.readCurrent(rangeID, keyFingerprint, &buffer, &write)
+		if err != nil || encoded == nil {
+			return storage.Record{Version: write.Version}, buffer, err
+		}
+		if !bytes.Equal(write.Key, key) {
+			return storage.Record{}, buffer, s.recordFailure("read", fmt.Errorf("%w: the record at %v has another key", storage.ErrCorrupt, address))
+		}
+		s.cache.offerRecord(keyFingerprint, address, encoded)
+		buffer, version, expiresAt = append(buffer, write.Value...), write.Version, write.ExpiresAt
+	}
+	return storage.Record{Value: buffer[start:len(buffer):len(buffer)], Version: version, ExpiresAt: expiresAt, Exists: true}, buffer, nil
+}
+
+// ScanKeys implements storage.Store. It reads the record of each key that it returns, and one more.
+func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) ([][]byte, uint64, error) {
+	index := s.getRange(rangeID)
+	if index == nil || position >= 1<<48 {
+		return nil, 0, storage.ValidateRangeID(rangeID)
+	}
+	result := storage.ScanPage{Limit: limit}
+	var candidates []fingerprint
+	var buffer []byte
+	var write storage.Write
+	for _, current := range index.iteratePages(position << 16) {
+		candidates = candidates[:0]
+		for candidate := range current.iterateEntries() {
+			if key := candidate.getFingerprint(); key.getScanPosition() >= position && !location(candidate.location).isTombstone() {
+				candidates = append(candidates, key)
+			}
+		}
+		slices.SortFunc(candidates, func(left, right fingerprint) int { return cmp.Compare(left.hash, right.hash) })
+		for _, key := range candidates {
+			if _, _, err := s.readCurrent(rangeID, key, &buffer, &write); err != nil {
+				return nil, 0, err
+			}
+			if write.Exists && !result.AddKey(write.Key) {
+				return result.Keys, result.NextPosition, nil
+			}
+		}
+	}
+	return result.Keys, 0, nil
+}
+
+// ListExpiredKeys implements storage.Store. It visits only the ranges and pages whose earliest expiry has passed.
+// It resets each bound before it visits the entries, so a concurrent Apply either is seen or lowers the bound again.
+func (s *Store) ListExpiredKeys(now int64, limit int, isSelected func(topology.RangeID) bool) (keys [][]byte, err error) {
+	s.expiryMutex.Lock()
+	defer s.expiryMutex.Unlock()
+	nowSecond := getExpirySecond(max(now, 1))
+	var buffer []byte
+	var write storage.Write
+	for rangeID := topology.RangeID(0); rangeID < topology.SlotCount && len(keys) < limit && err == nil; rangeID++ {
+		index := s.getRange(rangeID)
+		if index == nil || index.earliestExpiry.Load() > nowSecond || !isSelected(rangeID) {
+			continue
+		}
+		index.earliestExpiry.Store(noExpiry)
+		for _, current := range index.iteratePages(0) {
+			if current.earliestExpiry.Load() <= nowSecond && len(keys) < limit {
+				current.earliestExpiry.Store(noExpiry)
+				for candidate := range current.iterateEntries() {
+					lowerExpiry(&current.earliestExpiry, candidate.expiry)
+					if candidate.expiry > nowSecond || len(keys) == limit || err != nil {
+						continue
+					}
+					_, _, err = s.readCurrent(rangeID, candidate.getFingerprint(), &buffer, &write)
+					if err == nil && 0 < write.ExpiresAt && write.ExpiresAt <= now {
+						keys = append(keys, bytes.Clone(write.Key))
+					}
+				}
+			}
+			lowerExpiry(&index.earliestExpiry, current.earliestExpiry.Load())
+		}
+	}
+	return keys, err
+}

@@ -1,0 +1,237 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// Every file is a sequence of records. Integers are little-endian.
+//
+//	record: checksum[4] size[4] kind[1] range[2] body
+//
+// The checksum is the CRC-32C of the rest of the record, and size includes the header. A record does not depend on
+// its position, so garbage collection copies it verbatim.
+const (
+	formatVersion     = 1
+	recordHeaderBytes = 11
+	writeHeaderBytes  = recordHeaderBytes + 18
+	updateHeaderBytes = recordHeaderBytes + 37
+	maxKeyBytes       = 1<<16 - 1
+	// maxUpdateBytes bounds the records of one update, and so any record.
+	maxUpdateBytes = 32 << 20
+	readChunkBytes = 256 << 10
+)
+
+type recordKind uint8
+
+const (
+	valueKind           recordKind = iota + 1 // version[8] expiresAt[8] keyLength[2] key value
+	tombstoneKind                             // As valueKind, without a value.
+	updateKind                                // flags[1] writeCount[4] floor[8] purgedVersion[8] term[8] index[8] metadata
+	segmentStartKind                          // The log address at which the previous segment ends[8].
+	checkpointStartKind                       // formatVersion[8] hashKey[16] firstReplayedSegment[8]
+	pageKind                                  // depth[1], then hash[8] check[4] expiry[4] location[8] version[8] per entry
+	checkpointEndKind                         // The log address up to which the checkpoint may reflect updates[8].
+	syncMarkKind                              // A log address up to which the log is durable[8].
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// errInvalidRecord reports a truncated record or a checksum mismatch, which at the end of the log is a torn write.
+var errInvalidRecord = fmt.Errorf("%w: truncated record or checksum mismatch", storage.ErrCorrupt)
+
+// record is an encoded record of at least recordHeaderBytes.
+type record []byte
+
+func (r record) getKind() recordKind { return recordKind(r[8]) }
+func (r record) getBody() []byte     { return r[recordHeaderBytes:] }
+func (r record) getRangeID() topology.RangeID {
+	return topology.RangeID(binary.LittleEndian.Uint16(r[9:]))
+}
+
+// isValid accepts a slice of any length.
+func (r record) isValid() bool {
+	return len(r) >= recordHeaderBytes && int(binary.LittleEndian.Uint32(r[4:])) == len(r) &&
+		r.getRangeID() < topology.SlotCount && crc32.Checksum(r[4:], castagnoliTable) == binary.LittleEndian.Uint32(r)
+}
+
+// beginRecord appends a header. The caller appends the body and calls finishRecord.
+func beginRecord(buffer []byte, kind recordKind, rangeID topology.RangeID) []byte {
+	return binary.LittleEndian.AppendUint16(append(buffer, 0, 0, 0, 0, 0, 0, 0, 0, byte(kind)), uint16(rangeID))
+}
+
+func finishRecord(encoded record) {
+	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)))
+	binary.LittleEndian.PutUint32(encoded, crc32.Checksum(encoded[4:], castagnoliTable))
+}
+
+func appendIntegers(buffer []byte, integers ...uint64) []byte {
+	for _, integer := range integers {
+		buffer = binary.LittleEndian.AppendUint64(buffer, integer)
+	}
+	return buffer
+}
+
+func appendIntegerRecord(buffer []byte, kind recordKind, integers ...uint64) []byte {
+	start := len(buffer)
+	buffer = appendIntegers(beginRecord(buffer, kind, 0), integers...)
+	finishRecord(buffer[start:])
+	return buffer
+}
+
+func (r record) newFormatError(expected string) error {
+	return fmt.Errorf("%w: a record of kind %d and %d bytes is not %s", storage.ErrCorrupt, r.getKind(), len(r), expected)
+}
+
+// decodeIntegers decodes the start of a result of appendIntegerRecord.
+func (r record) decodeIntegers(kind recordKind, integers ...*uint64) error {
+	if r.getKind() != kind || len(r.getBody()) < 8*len(integers) {
+		return r.newFormatError(fmt.Sprintf("of kind %d with %d integers", kind, len(integers)))
+	}
+	for index, integer := range integers {
+		*integer = binary.LittleEndian.Uint64(r.getBody()[8*index:])
+	}
+	return nil
+}
+
+func getWriteSize(write *storage.Write) int {
+	if !write.Exists {
+		return writeHeaderBytes + len(write.Key)
+	}
+	return writeHeaderBytes + len(write.Key) + len(write.Value)
+}
+
+func appendWrite(buffer []byte, rangeID topology.RangeID, write *storage.Write) []byte {
+	start, kind, stored := len(buffer), valueKind, write.Record
+	if !write.Exists {
+		kind, stored = tombstoneKind, storage.Record{Version: write.Version}
+	}
+	buffer = appendIntegers(beginRecord(buffer, kind, rangeID), stored.Version, uint64(stored.ExpiresAt))
+	buffer = append(append(binary.LittleEndian.AppendUint16(buffer, uint16(len(write.Key))), write.Key...), stored.Value...)
+	finishRecord(buffer[start:])
+	return buffer
+}
+
+func (r record) isWrite() bool { return r.getKind() == valueKind || r.getKind() == tombstoneKind }
+
+// decodeWrite fills write with references to the record's memory.
+func (r record) decodeWrite(write *storage.Write) error {
+	if !r.isWrite() || len(r) < writeHeaderBytes || len(r) > maxWriteBytes {
+		return r.newFormatError("a write")
+	}
+	body := r.getBody()
+	keyEnd := writeHeaderBytes + int(binary.LittleEndian.Uint16(body[16:]))
+	if keyEnd > len(r) {
+		return r.newFormatError("as long as its key")
+	}
+	write.Key, write.Value, write.Exists = r[writeHeaderBytes:keyEnd], nil, r.getKind() == valueKind
+	write.Version, write.ExpiresAt = binary.LittleEndian.Uint64(body), int64(binary.LittleEndian.Uint64(body[8:]))
+	if write.Exists {
+		write.Value = r[keyEnd:]
+	}
+	return nil
+}
+
+// updateHeader precedes the writeCount writes of an update. Replay applies all of them or none.
+type updateHeader struct {
+	rangeID        topology.RangeID
+	isClear        bool
+	writeCount     uint32
+	tombstoneFloor uint64
+	purgedVersion  uint64 // Unless zero, the tombstones up to this version are removed.
+	state          storage.RangeState
+}
+
+const (
+	clearFlag = 1 << iota
+	metadataFlag
+)
+
+func (h *updateHeader) appendTo(buffer []byte) []byte {
+	var flags byte
+	if h.isClear {
+		flags |= clearFlag
+	}
+	if h.state.Metadata != nil {
+		flags |= metadataFlag
+	}
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(append(beginRecord(buffer, updateKind, h.rangeID), flags), h.writeCount)
+	buffer = appendIntegers(buffer, h.tombstoneFloor, h.purgedVersion, h.state.Applied.Term, h.state.Applied.Index)
+	buffer = append(buffer, h.state.Metadata...)
+	finishRecord(buffer[start:])
+	return buffer
+}
+
+// decodeUpdate returns a header whose metadata refers to the record's memory.
+func (r record) decodeUpdate() (updateHeader, error) {
+	if r.getKind() != updateKind || len(r) < updateHeaderBytes {
+		return updateHeader{}, r.newFormatError("an update header")
+	}
+	body, order := r.getBody(), binary.LittleEndian
+	header := updateHeader{
+		rangeID: r.getRangeID(), isClear: body[0]&clearFlag != 0, writeCount: order.Uint32(body[1:]),
+		tombstoneFloor: order.Uint64(body[5:]), purgedVersion: order.Uint64(body[13:]),
+		state: storage.RangeState{Applied: storage.Position{Term: order.Uint64(body[21:]), Index: order.Uint64(body[29:])}},
+	}
+	if body[0]&metadataFlag != 0 {
+		header.state.Metadata = r[updateHeaderBytes:]
+	}
+	return header, nil
+}
+
+// recordReader reads the records of a file in order.
+type recordReader struct {
+	file   io.ReaderAt
+	offset int64  // Of the next record.
+	unread []byte // The bytes at offset; part of buffer.
+	buffer []byte
+}
+
+func (r *recordReader) resetTo(file io.ReaderAt) { r.file, r.offset, r.unread = file, 0, nil }
+
+// readRecord returns a valid record, which the next call overwrites. At the end of the file the error is
+// errInvalidRecord.
+func (r *recordReader) readRecord() (record, error) {
+	if err := r.fillBuffer(recordHeaderBytes); err != nil {
+		return nil, err
+	}
+	size := int(binary.LittleEndian.Uint32(r.unread[4:]))
+	if size > maxUpdateBytes {
+		return nil, errInvalidRecord
+	}
+	if err := r.fillBuffer(size); err != nil {
+		return nil, err
+	}
+	next := record(r.unread[:size])
+	if !next.isValid() {
+		return nil, errInvalidRecord
+	}
+	r.unread, r.offset = r.unread[size:], r.offset+int64(size)
+	return next, nil
+}
+
+func (r *recordReader) fillBuffer(requiredBytes int) error {
+	if len(r.unread) >= requiredBytes {
+		return nil
+	}
+	r.buffer = slices.Grow(r.buffer[:0], max(requiredBytes, readChunkBytes))
+	r.buffer = r.buffer[:max(requiredBytes, readChunkBytes)]
+	keptBytes := copy(r.buffer, r.unread)
+	readBytes, err := r.file.ReadAt(r.buffer[keptBytes:], r.offset+int64(keptBytes))
+	r.unread = r.buffer[:keptBytes+readBytes]
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if len(r.unread) < requiredBytes {
+		return errInvalidRecord
+	}
+	return nil
+}

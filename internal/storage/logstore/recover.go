@@ -1,0 +1,217 @@
+package logstore
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
+)
+
+const (
+	syncMarkName = "synced"
+	// damageReportName holds the error with which a running store found itself corrupt.
+	damageReportName = "corrupt"
+)
+
+func (s *Store) recoverState() error {
+	if err := disk.CreateDirectory(s.fileSystem, s.directory); err != nil {
+		return err
+	}
+	if report, err := disk.ReadFile(s.fileSystem, s.getPath(damageReportName)); err == nil {
+		return fmt.Errorf("%w: the file %s reports: %s", storage.ErrCorrupt, s.getPath(damageReportName), report)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(names, checkpointName) {
+		if err := s.createStore(names); err != nil {
+			return err
+		}
+	}
+	requiredAddress, err := s.loadIndex()
+	if err != nil {
+		return err
+	}
+	if err := s.openSegments(names); err != nil {
+		return err
+	}
+	endAddress, err := s.replaySegments()
+	if err != nil {
+		return err
+	}
+	if endAddress < requiredAddress {
+		return fmt.Errorf("%w: the log is valid up to %v, but was durable up to %v", storage.ErrCorrupt, endAddress, requiredAddress)
+	}
+	for slot, liveBytes := range s.slotLiveBytes {
+		if holder := s.slots[slot].Load(); liveBytes != 0 && (holder == nil || holder.size < liveBytes || holder.getAddress(0) >= endAddress) {
+			return fmt.Errorf("%w: the segment *-%05d.segment, with %d live bytes, is missing or truncated", storage.ErrCorrupt, slot, liveBytes)
+		}
+	}
+	return s.truncateLog(endAddress)
+}
+
+func parseSegmentName(name string) (parsed *segment, isSegment bool) {
+	parsed = &segment{}
+	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.number, &parsed.slot)
+	return parsed, err == nil && parsed.getName() == name && parsed.slot >= 0 && parsed.slot < slotCount
+}
+
+// createStore writes the first checkpoint, which precedes every other file.
+func (s *Store) createStore(names []string) error {
+	for _, name := range names {
+		if _, isSegment := parseSegmentName(name); isSegment || name == syncMarkName {
+			return fmt.Errorf("%w: the file %s is missing", storage.ErrCorrupt, checkpointName)
+		}
+		if !strings.HasSuffix(name, disk.TemporarySuffix) && name != "lost+found" {
+			return fmt.Errorf("the directory holds %s, which is not a file of this storage engine", name)
+		}
+	}
+	var hashKey [16]byte
+	_, _ = rand.Read(hashKey[:]) // It never fails.
+	s.hashKey = [2]uint64{binary.LittleEndian.Uint64(hashKey[:]), binary.LittleEndian.Uint64(hashKey[8:])}
+	return s.writeCheckpoint(1)
+}
+
+// loadIndex loads the checkpoint, and returns the address up to which the log is known to have been durable.
+func (s *Store) loadIndex() (logAddress, error) {
+	file, err := s.fileSystem.OpenFile(s.getPath(checkpointName), 0)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	checkpointAddress, err := s.loadCheckpoint(file)
+	if err != nil {
+		return 0, err
+	}
+	file.Advise(disk.Evict, 0, 0)
+	if s.syncMarkFile, err = s.fileSystem.OpenFile(s.getPath(syncMarkName), os.O_CREATE); err != nil {
+		return 0, err
+	}
+	var markAddress uint64
+	mark, err := (&recordReader{file: s.syncMarkFile}).readRecord()
+	if err == nil {
+		err = mark.decodeIntegers(syncMarkKind, &markAddress)
+	} else if errors.Is(err, errInvalidRecord) { // The mark is not synced.
+		err = nil
+	}
+	return logAddress(max(checkpointAddress, markAddress)), err
+}
+
+// openSegments opens the segments in the order of their numbers, so the newest one of a slot takes it.
+func (s *Store) openSegments(names []string) error {
+	for _, name := range names {
+		if parsed, isSegment := parseSegmentName(name); isSegment {
+			if err := s.openSegment(parsed, 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// replaySegments applies the longest valid prefix of the log after the checkpoint, and returns its end.
+func (s *Store) replaySegments() (endAddress logAddress, _ error) {
+	var reader recordReader
+	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
+		reader.resetTo(prefetchingReader{replayed.file})
+		var previousEnd uint64
+		start, err := reader.readRecord()
+		if err == nil {
+			err = start.decodeIntegers(segmentStartKind, &previousEnd)
+		}
+		if errors.Is(err, errInvalidRecord) || replayed.number != s.firstReplayedNumber+uint64(index) ||
+			err == nil && index > 0 && logAddress(previousEnd) != endAddress {
+			break
+		}
+		for err == nil {
+			endAddress = replayed.getAddress(reader.offset)
+			err = s.replayUpdate(&reader, replayed.slot)
+		}
+		if !errors.Is(err, errInvalidRecord) {
+			return 0, replayed.wrapError(reader.offset, err)
+		}
+	}
+	return endAddress, nil
+}
+
+// prefetchingReader replaces the readahead that is disabled on segments.
+type prefetchingReader struct{ file disk.File }
+
+func (r prefetchingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	for chunk := range int64(8) { // One call reads no more than the device's readahead limit.
+		r.file.Advise(disk.Prefetch, offset+chunk*readChunkBytes, readChunkBytes)
+	}
+	return r.file.ReadAt(buffer, offset)
+}
+
+// replayUpdate applies the next update if it is complete.
+func (s *Store) replayUpdate(reader *recordReader, slot int) error {
+	next, err := reader.readRecord()
+	if err != nil {
+		return err
+	}
+	header, err := next.decodeUpdate()
+	if err != nil {
+		return err
+	}
+	header.state.Metadata = slices.Clone(header.state.Metadata)
+	type rangeEntry struct {
+		rangeID topology.RangeID
+		entry
+	}
+	entries := make([]rangeEntry, 0, 4)
+	var write storage.Write
+	for range header.writeCount {
+		offset := reader.offset
+		if next, err = reader.readRecord(); err == nil {
+			err = next.decodeWrite(&write)
+		}
+		if err != nil {
+			return err
+		}
+		entries = append(entries, rangeEntry{next.getRangeID(), s.newEntry(&write, newLocation(slot, offset, len(next), write.Exists))})
+	}
+	s.applyHeader(&header)
+	for _, replayed := range entries {
+		s.putEntry(replayed.rangeID, replayed.entry)
+	}
+	return nil
+}
+
+// truncateLog durably removes everything after endAddress, and the segments whose deletion a crash has undone.
+// It then syncs the rest, which a killed process may have left in the page cache only.
+func (s *Store) truncateLog(endAddress logAddress) error {
+	for _, opened := range slices.Clone(s.segments) {
+		if opened.getAddress(0) >= endAddress || s.slots[opened.slot].Load() != opened {
+			if err := s.deleteSegment(opened); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
+		return err
+	}
+	if len(s.segments) == 0 {
+		if err := s.startSegment(); err != nil {
+			return err
+		}
+	} else if active, tornBytes := s.getActiveSegment(), int64(s.getEndAddress()-endAddress); tornBytes > 0 {
+		active.size, s.segmentBytes = active.size-tornBytes, s.segmentBytes-tornBytes
+		if err := active.file.Truncate(active.size); err != nil {
+			return err
+		}
+	}
+	s.writebackNumber = s.getActiveSegment().number
+	return s.syncSegments()
+}

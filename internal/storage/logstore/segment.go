@@ -1,0 +1,200 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+)
+
+const (
+	segmentNameFormat = "%012d-%05d.segment"
+	// maxSegmentBytes is the highest size at which a segment is sealed. Its last update may extend beyond it.
+	maxSegmentBytes = 64 << 20
+	// writebackBytes is the unit in which the log is handed to the disk, so that a sync causes no burst of writes.
+	writebackBytes = 512 << 10
+)
+
+// logAddress orders the bytes of the log: segment number, then offset.
+type logAddress uint64
+
+func (a logAddress) String() string {
+	return fmt.Sprintf("offset %d of segment %d", a&(1<<offsetBits-1), a>>offsetBits)
+}
+
+// segment is one file of the log. Numbers are consecutive. A slot is reused once its segment is deleted.
+type segment struct {
+	number uint64
+	slot   int
+	file   disk.File
+	size   int64 // Guarded by Store.writeMutex.
+	// referenceCount counts the store and its cursors. Get takes no reference, and retries if the file is closed.
+	referenceCount atomic.Int32
+}
+
+func (g *segment) getName() string { return fmt.Sprintf(segmentNameFormat, g.number, g.slot) }
+func (g *segment) getAddress(offset int64) logAddress {
+	return logAddress(g.number<<offsetBits) + logAddress(offset)
+}
+
+func (g *segment) releaseReference() error {
+	if g.referenceCount.Add(-1) > 0 {
+		return nil
+	}
+	return g.file.Close()
+}
+
+// readWrite reads the record at source into encoded, which has its size, and verifies it.
+func (g *segment) readWrite(source location, encoded record, write *storage.Write) error {
+	_, err := g.file.ReadAt(encoded, source.getOffset())
+	if errors.Is(err, io.EOF) || err == nil && !encoded.isValid() {
+		err = errInvalidRecord
+	} else if err == nil {
+		err = encoded.decodeWrite(write)
+	}
+	return g.wrapError(source.getOffset(), err)
+}
+
+func (g *segment) wrapError(offset int64, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s at offset %d: %w", g.getName(), offset, err)
+}
+
+func (s *Store) openSegment(opened *segment, flags int) (err error) {
+	if opened.file, err = s.fileSystem.OpenFile(s.getPath(opened.getName()), flags); err != nil {
+		return err
+	}
+	opened.file.Advise(disk.DisableReadahead, 0, 0)
+	opened.referenceCount.Store(1)
+	s.segments = append(s.segments, opened)
+	s.slots[opened.slot].Store(opened)
+	opened.size, err = opened.file.GetSize()
+	s.segmentBytes += opened.size
+	return err
+}
+
+// deleteSegment requires writeMutex not to be held, because freeing a file can be slow.
+func (s *Store) deleteSegment(deleted *segment) error {
+	s.writeMutex.Lock()
+	s.segments = slices.DeleteFunc(s.segments, func(other *segment) bool { return other == deleted })
+	s.slots[deleted.slot].CompareAndSwap(deleted, nil)
+	s.segmentBytes -= deleted.size
+	s.writeMutex.Unlock()
+	return errors.Join(s.fileSystem.Remove(s.getPath(deleted.getName())), deleted.releaseReference())
+}
+
+func (s *Store) getActiveSegment() *segment { return s.segments[len(s.segments)-1] }
+
+func (s *Store) getEndAddress() logAddress {
+	if len(s.segments) == 0 {
+		return 0
+	}
+	active := s.getActiveSegment()
+	return active.getAddress(active.size)
+}
+
+// getSegmentsFrom returns the segments with at least that number.
+func (s *Store) getSegmentsFrom(number uint64) []*segment {
+	index := len(s.segments)
+	for index > 0 && s.segments[index-1].number >= number {
+		index--
+	}
+	return s.segments[index:]
+}
+
+// getRemainingBytes returns the space before the active segment is sealed. Segments grow with the data, so that a
+// small store has little garbage and a large one has few files.
+func (s *Store) getRemainingBytes() int64 {
+	return min(max(s.liveBytes/128, s.options.minSegmentBytes), maxSegmentBytes) - s.getActiveSegment().size
+}
+
+// startSegment syncs nothing: its first record lets replay detect that the previous segment lost its end.
+func (s *Store) startSegment() error {
+	slot, endAddress := 0, s.getEndAddress()
+	for s.slots[slot].Load() != nil {
+		if slot++; slot == slotCount {
+			return fmt.Errorf("the store has reached the maximum of %d segments", slotCount)
+		}
+	}
+	if err := s.openSegment(&segment{number: uint64(endAddress)>>offsetBits + 1, slot: slot}, os.O_CREATE|os.O_TRUNC); err != nil {
+		return err
+	}
+	s.checkpointSignal.notify()
+	_, err := s.appendRecords(appendIntegerRecord(nil, segmentStartKind, uint64(endAddress)))
+	return err
+}
+
+// appendRecords writes to the active segment with one system call, and returns the offset.
+func (s *Store) appendRecords(records []byte) (offset int64, err error) {
+	active := s.getActiveSegment()
+	offset = active.size
+	if _, err := active.file.WriteAt(records, offset); err != nil {
+		return 0, err
+	}
+	active.size += int64(len(records))
+	s.segmentBytes += int64(len(records))
+	if active.size/writebackBytes != offset/writebackBytes {
+		s.writebackSignal.notify()
+	}
+	return offset, nil
+}
+
+// startWriteback hands the sealed segments, and the complete units of the active one, to the disk.
+func (s *Store) startWriteback() {
+	s.writeMutex.Lock()
+	pending := slices.Clone(s.getSegmentsFrom(s.writebackNumber))
+	active := s.getActiveSegment()
+	length := active.size / writebackBytes * writebackBytes
+	s.writebackNumber = active.number
+	s.writeMutex.Unlock()
+	for _, written := range pending {
+		if written != active {
+			written.file.Advise(disk.StartWriteback, 0, 0)
+		} else if length > 0 {
+			written.file.Advise(disk.StartWriteback, 0, length)
+		}
+	}
+}
+
+// Sync implements storage.Store.
+func (s *Store) Sync() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	return s.recordFailure("sync", s.syncSegments())
+}
+
+func (s *Store) syncSegments() error {
+	syncedNumber := uint64(s.syncedAddress) >> offsetBits
+	s.writeMutex.Lock()
+	pending, endAddress := slices.Clone(s.getSegmentsFrom(max(syncedNumber, s.firstReplayedNumber))), s.getEndAddress()
+	s.writeMutex.Unlock()
+	if endAddress == s.syncedAddress {
+		return nil
+	}
+	for _, written := range pending {
+		if err := written.file.SyncData(); err != nil {
+			// Linux marks the failed pages clean. The next process must not take them for the content of the disk.
+			written.file.Advise(disk.Evict, 0, 0)
+			return err
+		}
+	}
+	if uint64(endAddress)>>offsetBits != syncedNumber {
+		if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
+			return err
+		}
+	}
+	s.syncedAddress = endAddress
+	// The mark is not synced. Any earlier one is also a lower bound, which tells damage from a torn write.
+	_, err := s.syncMarkFile.WriteAt(appendIntegerRecord(nil, syncMarkKind, uint64(endAddress)), 0)
+	return err
+}

@@ -1,0 +1,214 @@
+// Package logstore implements storage.Store as an append-only log of checksummed records with a hash index in memory.
+//
+// Apply appends to the log, and Get reads one record. Garbage collection copies the live records of the emptiest
+// segment to the end of the log and deletes it. A checkpoint saves the index, so a restart replays only the segments
+// after it. docs/storage.md describes the files.
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dchest/siphash"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
+)
+
+// IndexBytesPerKey is the mean memory of the index per key or tombstone.
+const IndexBytesPerKey = 46
+
+// Options configures a Store.
+type Options struct {
+	// CacheBytes is the size of the record cache, which is outside the Go heap and is touched as it fills.
+	CacheBytes int64
+	// IndexBytes, unless zero, is the size of the index above which the store logs a warning every minute.
+	IndexBytes int64
+
+	fileSystem      disk.FileSystem
+	minSegmentBytes int64
+	isManual        bool // Tests run the background work themselves.
+}
+
+// Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
+// The lock order is collector.mutex, syncMutex, writeMutex.
+type Store struct {
+	options    Options
+	fileSystem disk.FileSystem
+	directory  string
+	hashKey    [2]uint64
+	cache      *recordCache
+	ranges     [topology.SlotCount]atomic.Pointer[rangeIndex]
+	slots      [slotCount]atomic.Pointer[segment]
+	failure    atomic.Pointer[error]
+
+	writeMutex    sync.Mutex
+	segments      []*segment // Ascending. The last one is active.
+	slotLiveBytes [slotCount]int64
+	// liveBytes counts the records that the index refers to, and segmentBytes the files.
+	liveBytes, segmentBytes   int64
+	entryCount, metadataBytes int64
+	// firstReplayedNumber is the first segment that the durable checkpoint needs. Only earlier ones are collected.
+	firstReplayedNumber uint64
+	writebackNumber     uint64
+	writeBuffer         []byte
+	entryBuffer         []entry
+
+	syncMutex     sync.Mutex
+	syncedAddress logAddress
+	syncMarkFile  disk.File
+
+	checkpointBuffer []byte
+	expiryMutex      sync.Mutex
+	collector        collector
+
+	writebackSignal, checkpointSignal, collectionSignal signal
+	closing                                             chan struct{}
+	workers                                             sync.WaitGroup
+}
+
+// signal wakes one goroutine. Notifications are merged.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Open creates or opens the store in directory. It discards a torn end of the log. Other damage, including damage
+// that an earlier process found, is an error that wraps storage.ErrCorrupt and leaves the data as it is.
+func Open(directory string, options Options) (*Store, error) {
+	options.minSegmentBytes = cmp.Or(options.minSegmentBytes, 1<<20)
+	s := &Store{
+		options: options, fileSystem: cmp.Or[disk.FileSystem](options.fileSystem, disk.OS{}), directory: directory,
+		writebackSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1), closing: make(chan struct{}),
+	}
+	var err error
+	if s.cache, err = newRecordCache(options.CacheBytes); err == nil {
+		err = s.recoverState()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.closeFiles())
+	}
+	if !options.isManual {
+		s.startWorker("writeback", s.writebackSignal, func() error { s.startWriteback(); return nil })
+		s.startWorker("checkpoint", s.checkpointSignal, s.reviewCheckpoint)
+		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
+		s.startWorker("purge tombstones", nil, func() error { s.checkIndexSize(); return s.purgeOldTombstones(time.Now()) })
+	}
+	return s, nil
+}
+
+// startWorker calls work at once, at each signal and every minute, until the store closes or fails.
+func (s *Store) startWorker(operation string, wakeup signal, work func() error) {
+	s.workers.Go(func() {
+		ticker := time.NewTicker(time.Minute)
+		defer ticker.Stop()
+		for s.getFailure() == nil && s.recordFailure(operation, work()) == nil {
+			select {
+			case <-s.closing:
+				return
+			case <-wakeup:
+			case <-ticker.C:
+			}
+		}
+	})
+}
+
+func (s *Store) checkIndexSize() {
+	s.writeMutex.Lock()
+	entryCount := s.entryCount
+	s.writeMutex.Unlock()
+	if limit := s.options.IndexBytes; limit > 0 && entryCount*IndexBytesPerKey > limit {
+		slog.Warn("the index exceeds its share of memory_limit: raise memory_limit or add nodes to the site",
+			"key_count", entryCount, "index_bytes", entryCount*IndexBytesPerKey, "share_bytes", limit)
+	}
+}
+
+func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
+
+func (s *Store) getFingerprint(key []byte) fingerprint {
+	keyed := siphash.Hash(s.hashKey[0], s.hashKey[1], key)
+	return fingerprint{hash: storage.GetScanPosition(key)<<16 | keyed&0xffff | 1, check: uint32(keyed >> 32)}
+}
+
+// getRange returns nil if the range is empty or rangeID is invalid.
+func (s *Store) getRange(rangeID topology.RangeID) *rangeIndex {
+	if rangeID >= topology.SlotCount {
+		return nil
+	}
+	return s.ranges[rangeID].Load()
+}
+
+func (s *Store) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// recordFailure, unless err is nil, makes every later Apply and Sync fail. Corruption also makes the next Open fail.
+func (s *Store) recordFailure(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := fmt.Errorf("store %s: %s: %w", s.directory, operation, err)
+	if s.failure.CompareAndSwap(nil, &failure) {
+		var markErr error
+		if errors.Is(err, storage.ErrCorrupt) {
+			markErr = disk.ReplaceFile(s.fileSystem, s.getPath(damageReportName), []byte(err.Error()))
+		}
+		slog.Error("the store has failed", "error", errors.Join(failure, markErr))
+	}
+	return failure
+}
+
+// LoadRanges implements storage.Store.
+func (s *Store) LoadRanges() (map[topology.RangeID]storage.RangeState, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	states := map[topology.RangeID]storage.RangeState{}
+	for rangeID := range topology.RangeID(topology.SlotCount) {
+		if index := s.getRange(rangeID); index != nil && (index.state.Applied != storage.Position{} || index.state.Metadata != nil) {
+			states[rangeID] = index.state
+		}
+	}
+	return states, nil
+}
+
+// CountKeys implements storage.Store.
+func (s *Store) CountKeys(rangeID topology.RangeID) int64 {
+	if index := s.getRange(rangeID); index != nil {
+		return index.keyCount.Load()
+	}
+	return 0
+}
+
+// Close makes every update durable and releases the store. The caller closes all cursors first.
+func (s *Store) Close() error {
+	close(s.closing)
+	s.workers.Wait()
+	err := s.Sync()
+	s.failure.CompareAndSwap(nil, &fs.ErrClosed)
+	return errors.Join(err, s.closeFiles())
+}
+
+func (s *Store) closeFiles() (err error) {
+	for _, opened := range s.segments {
+		err = errors.Join(err, opened.releaseReference())
+	}
+	if s.syncMarkFile != nil {
+		err = errors.Join(err, s.syncMarkFile.Close())
+	}
+	return err
+}

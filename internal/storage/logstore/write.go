@@ -1,0 +1,263 @@
+package logstore
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+const (
+	// maxBatchBytes ends a write call, and so bounds the write buffer.
+	maxBatchBytes = 2 << 20
+	// tombstoneRetention is how far a replica may lag and still catch up from a delta instead of a full copy.
+	tombstoneRetention = time.Hour
+	// minTombstoneRetention applies to a range whose tombstones would otherwise take much of the index.
+	minTombstoneRetention = 50 * time.Second
+)
+
+// Apply implements storage.Store. It makes one write call per segment and per maxBatchBytes, and reads nothing
+// unless garbage collection is behind.
+func (s *Store) Apply(updates []storage.Update) error {
+	byteCount, err := validateSizes(updates)
+	if err != nil {
+		return err
+	}
+	s.writeMutex.Lock()
+	for len(updates) > 0 && err == nil {
+		updates, err = s.appendBatch(updates)
+	}
+	err = s.recordFailure("apply", err)
+	pressure := s.getGarbagePressure()
+	s.writeMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.paceCollection(pressure, byteCount)
+}
+
+func validateSizes(updates []storage.Update) (totalBytes int64, _ error) {
+	for index := range updates {
+		update := &updates[index]
+		updateBytes := updateHeaderBytes + len(update.Metadata)
+		for writeIndex := range update.Writes {
+			write := &update.Writes[writeIndex]
+			if updateBytes += getWriteSize(write); len(write.Key) > maxKeyBytes || getWriteSize(write) > maxWriteBytes {
+				return 0, fmt.Errorf("a write has %d bytes of key and %d in total, above the maximum %d or %d",
+					len(write.Key), getWriteSize(write), maxKeyBytes, maxWriteBytes)
+			}
+		}
+		if totalBytes += int64(updateBytes); updateBytes > maxUpdateBytes {
+			return 0, fmt.Errorf("an update of range %d has %d bytes, above the maximum %d", update.Range, updateBytes, maxUpdateBytes)
+		}
+	}
+	return totalBytes, storage.ValidateUpdates(updates)
+}
+
+// prepareAppend returns the empty write buffer once the active segment has space.
+func (s *Store) prepareAppend() ([]byte, error) {
+	err := s.getFailure()
+	if err == nil && s.getRemainingBytes() <= 0 {
+		err = s.startSegment()
+	}
+	return s.writeBuffer[:0], err
+}
+
+func newUpdateHeader(update *storage.Update) updateHeader {
+	return updateHeader{
+		rangeID: update.Range, isClear: update.Clear, writeCount: uint32(len(update.Writes)), tombstoneFloor: update.TombstoneFloor,
+		state: storage.RangeState{Applied: update.Applied, Metadata: update.Metadata},
+	}
+}
+
+// appendBatch stores at least one update, and returns the remaining ones.
+func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) {
+	buffer, err := s.prepareAppend()
+	if err != nil {
+		return nil, err
+	}
+	updateCount, limitBytes := 0, min(max(s.getRemainingBytes(), 1), maxBatchBytes)
+	for ; updateCount < len(updates) && int64(len(buffer)) < limitBytes; updateCount++ {
+		update := &updates[updateCount]
+		header := newUpdateHeader(update)
+		buffer = header.appendTo(buffer)
+		for index := range update.Writes {
+			buffer = appendWrite(buffer, update.Range, &update.Writes[index])
+		}
+	}
+	if cap(buffer) <= 2*maxBatchBytes {
+		s.writeBuffer = buffer
+	}
+	offset, err := s.appendRecords(buffer)
+	if err != nil {
+		return nil, err
+	}
+	slot := s.getActiveSegment().slot
+	for updateIndex := range updateCount {
+		update := &updates[updateIndex]
+		header := newUpdateHeader(update)
+		s.applyHeader(&header)
+		offset += int64(updateHeaderBytes + len(update.Metadata))
+		for index := range update.Writes {
+			write := &update.Writes[index]
+			size := getWriteSize(write)
+			s.putEntry(update.Range, s.newEntry(write, newLocation(slot, offset, size, write.Exists)))
+			offset += int64(size)
+		}
+	}
+	return updates[updateCount:], nil
+}
+
+func (s *Store) newEntry(write *storage.Write, target location) entry {
+	key, expiry := s.getFingerprint(write.Key), expirySecond(noExpiry)
+	if write.Exists {
+		expiry = getExpirySecond(write.ExpiresAt)
+	}
+	return entry{hash: key.hash, check: key.check, expiry: expiry, location: uint64(target), version: write.Version}
+}
+
+func (s *Store) getOrCreateRange(rangeID topology.RangeID) *rangeIndex {
+	index := s.ranges[rangeID].Load()
+	if index == nil {
+		index = newRangeIndex()
+		s.ranges[rangeID].Store(index)
+		s.metadataBytes += updateHeaderBytes
+	}
+	return index
+}
+
+func (s *Store) putEntry(rangeID topology.RangeID, next entry) {
+	index := s.getOrCreateRange(rangeID)
+	s.accountRecord(index, index.putEntry(&next, &s.entryBuffer), location(next.location), next.version)
+}
+
+// accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
+func (s *Store) accountRecord(index *rangeIndex, removed, added location, version uint64) {
+	var keyCountChange int64
+	account := func(changed location, sign int64) {
+		if changed == 0 {
+			return
+		}
+		s.slotLiveBytes[changed.getSlot()] += sign * int64(changed.getSize())
+		s.liveBytes += sign * int64(changed.getSize())
+		s.entryCount += sign
+		if changed.isTombstone() {
+			index.tombstoneCount += sign
+		} else {
+			keyCountChange += sign
+		}
+	}
+	account(removed, -1)
+	account(added, 1)
+	if keyCountChange != 0 {
+		index.keyCount.Add(keyCountChange)
+	}
+	if added.isTombstone() {
+		index.latestTombstoneVersion = max(index.latestTombstoneVersion, version)
+	}
+}
+
+// applyHeader changes the state in memory. It retains none of the header's memory.
+func (s *Store) applyHeader(header *updateHeader) {
+	if header.isClear {
+		s.clearRange(header.rangeID)
+	}
+	if header.tombstoneFloor == 0 && header.state.Applied == (storage.Position{}) && header.state.Metadata == nil {
+		return
+	}
+	index := s.getOrCreateRange(header.rangeID)
+	if header.tombstoneFloor > index.tombstoneFloor.Load() {
+		index.tombstoneFloor.Store(header.tombstoneFloor)
+	}
+	if header.purgedVersion != 0 {
+		s.removeTombstones(index, header.purgedVersion)
+	}
+	if header.state.Applied != (storage.Position{}) {
+		index.state.Applied = header.state.Applied
+	}
+	if header.state.Metadata != nil {
+		s.metadataBytes += int64(len(header.state.Metadata) - len(index.state.Metadata))
+		index.state.Metadata = bytes.Clone(header.state.Metadata)
+	}
+}
+
+func (s *Store) clearRange(rangeID topology.RangeID) {
+	index := s.ranges[rangeID].Swap(nil)
+	if index == nil {
+		return
+	}
+	for _, current := range index.iteratePages(0) {
+		for removed := range current.iterateEntries() {
+			s.accountRecord(index, location(removed.location), 0, 0)
+		}
+	}
+	s.metadataBytes -= int64(updateHeaderBytes + len(index.state.Metadata))
+	s.checkpointSignal.notify()
+}
+
+func (e entry) isTombstoneUpTo(version uint64) bool {
+	return location(e.location).isTombstone() && e.version <= version
+}
+
+func (s *Store) removeTombstones(index *rangeIndex, purgedVersion uint64) {
+	for hash, current := range index.iteratePages(0) {
+		kept := s.entryBuffer[:0]
+		for candidate := range current.iterateEntries() {
+			if candidate.isTombstoneUpTo(purgedVersion) {
+				s.accountRecord(index, location(candidate.location), 0, 0)
+			} else {
+				kept = append(kept, candidate)
+			}
+		}
+		if s.entryBuffer = kept; len(kept) < current.usedCount {
+			index.directory.Load().setPage(hash, newPage(current.depth, kept))
+		}
+	}
+}
+
+// purgeOldTombstones removes tombstones after one to two retention periods.
+func (s *Store) purgeOldTombstones(now time.Time) (err error) {
+	for rangeID := topology.RangeID(0); rangeID < topology.SlotCount && err == nil; rangeID++ {
+		if s.getRange(rangeID) != nil {
+			err = s.reviewTombstones(rangeID, now)
+		}
+	}
+	return err
+}
+
+func (s *Store) reviewTombstones(rangeID topology.RangeID, now time.Time) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	index, retention := s.getRange(rangeID), tombstoneRetention
+	if index == nil || index.tombstoneCount == 0 {
+		return nil
+	}
+	if index.tombstoneCount > 64+index.keyCount.Load()/4 {
+		retention = minTombstoneRetention
+	}
+	if now.Sub(index.sampledAt) < retention {
+		return nil
+	}
+	header := updateHeader{rangeID: rangeID}
+	for _, current := range index.iteratePages(0) {
+		for candidate := range current.iterateEntries() {
+			if candidate.isTombstoneUpTo(index.sampledTombstoneVersion) {
+				header.purgedVersion = max(header.purgedVersion, candidate.version)
+			}
+		}
+	}
+	index.sampledTombstoneVersion, index.sampledAt = index.latestTombstoneVersion, now
+	if header.tombstoneFloor = header.purgedVersion; header.purgedVersion == 0 {
+		return nil
+	}
+	buffer, err := s.prepareAppend()
+	if err == nil {
+		_, err = s.appendRecords(header.appendTo(buffer))
+	}
+	if err == nil {
+		s.applyHeader(&header)
+	}
+	return s.recordFailure("purge tombstones", err) // Before the next Apply, since the log may end in a partial record.
+}

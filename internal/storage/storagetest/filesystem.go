@@ -1,0 +1,241 @@
+package storagetest
+
+import (
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"leasekv/internal/storage/disk"
+)
+
+// sectorBytes is the unit in which a crash keeps or loses unsynced data. It is small, so that records are torn.
+const sectorBytes = 64
+
+// FileSystem is a disk.FileSystem in memory that simulates power loss and injects errors. Paths are absolute.
+type FileSystem struct {
+	// BeforeChange, unless nil, is called before each operation that changes or syncs something. An error that it
+	// returns fails the operation; a write then stores half of its bytes. It may call Crash.
+	BeforeChange func(operation, path string) error
+
+	mutex           sync.Mutex
+	current, synced map[string]*inode
+}
+
+type inode struct{ current, synced []byte }
+
+// NewFileSystem returns a file system with an empty root directory.
+func NewFileSystem() *FileSystem {
+	root := &inode{}
+	return &FileSystem{current: map[string]*inode{"/": root}, synced: map[string]*inode{"/": root}}
+}
+
+// Crash returns the state after a power loss. Each unsynced directory entry, file size and sector survives
+// independently, with a probability that is drawn for the call. The receiver is unchanged.
+func (f *FileSystem) Crash(random *rand.Rand) *FileSystem {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	probability := []float64{0, 0.5, 0.9, 0.99, 1}[random.IntN(5)]
+	isKept := func() bool { return random.Float64() < probability }
+	paths := maps.Clone(f.synced)
+	maps.Copy(paths, f.current)
+	crashed := NewFileSystem()
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
+		source := f.synced[path]
+		if isKept() {
+			source = f.current[path]
+		}
+		if source == nil || crashed.current[filepath.Dir(path)] == nil {
+			continue
+		}
+		content := slices.Clone(source.synced)
+		if isKept() {
+			content = resizeContent(content, len(source.current))
+		}
+		for offset, size := 0, min(len(content), len(source.current)); offset < size; offset += sectorBytes {
+			if isKept() {
+				copy(content[offset:], source.current[offset:min(offset+sectorBytes, size)])
+			}
+		}
+		crashed.current[path] = &inode{current: content, synced: slices.Clone(content)}
+	}
+	crashed.synced = maps.Clone(crashed.current)
+	return crashed
+}
+
+func resizeContent(content []byte, size int) []byte {
+	return append(content, make([]byte, max(0, size-len(content)))...)[:size]
+}
+
+func newPathError(operation, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: operation, Path: path, Err: err}
+}
+
+func (f *FileSystem) runLocked(operation, path string, run func() error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return newPathError(operation, path, run())
+}
+
+func (f *FileSystem) runChange(operation, path string, run func() error) error {
+	if f.BeforeChange != nil {
+		if err := f.BeforeChange(operation, path); err != nil {
+			return newPathError(operation, path, err)
+		}
+	}
+	return f.runLocked(operation, path, run)
+}
+
+func (f *FileSystem) createInode(path string) error {
+	if f.current[path] != nil {
+		return fs.ErrExist
+	}
+	if f.current[filepath.Dir(path)] == nil {
+		return fs.ErrNotExist
+	}
+	f.current[path] = &inode{}
+	return nil
+}
+
+// OpenFile implements disk.FileSystem.
+func (f *FileSystem) OpenFile(path string, flags int) (disk.File, error) {
+	opened, run := &file{fileSystem: f, path: path}, f.runLocked
+	if flags != 0 {
+		run = f.runChange
+	}
+	err := run("open", path, func() error {
+		if f.current[path] == nil && (flags&os.O_CREATE == 0 || f.createInode(path) != nil) {
+			return fs.ErrNotExist
+		}
+		if opened.inode = f.current[path]; flags&os.O_TRUNC != 0 {
+			opened.inode.current = nil
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+// ListDirectory implements disk.FileSystem.
+func (f *FileSystem) ListDirectory(path string) (names []string, _ error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for child := range f.current {
+		if filepath.Dir(child) == path && child != path {
+			names = append(names, filepath.Base(child))
+		}
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+// MakeDirectory implements disk.FileSystem.
+func (f *FileSystem) MakeDirectory(path string) error {
+	return f.runChange("mkdir", path, func() error { return f.createInode(path) })
+}
+
+// SyncDirectory implements disk.FileSystem.
+func (f *FileSystem) SyncDirectory(path string) error {
+	return f.runChange("sync directory", path, func() error {
+		maps.DeleteFunc(f.synced, func(child string, _ *inode) bool { return filepath.Dir(child) == path })
+		for child, node := range f.current {
+			if filepath.Dir(child) == path {
+				f.synced[child] = node
+			}
+		}
+		return nil
+	})
+}
+
+// Rename implements disk.FileSystem, for files.
+func (f *FileSystem) Rename(oldPath, newPath string) error {
+	return f.runChange("rename", oldPath, func() error {
+		node, err := f.unlinkInode(oldPath)
+		if err == nil {
+			f.current[newPath] = node
+		}
+		return err
+	})
+}
+
+// Remove implements disk.FileSystem, for files.
+func (f *FileSystem) Remove(path string) error {
+	return f.runChange("remove", path, func() error { _, err := f.unlinkInode(path); return err })
+}
+
+func (f *FileSystem) unlinkInode(path string) (*inode, error) {
+	node := f.current[path]
+	if node == nil {
+		return nil, fs.ErrNotExist
+	}
+	delete(f.current, path)
+	return node, nil
+}
+
+type file struct {
+	fileSystem *FileSystem
+	path       string
+	inode      *inode // Nil after Close.
+}
+
+// requireOpen wraps an operation that runs under the file system's mutex.
+func (f *file) requireOpen(run func(*inode)) func() error {
+	return func() error {
+		if f.inode == nil {
+			return fs.ErrClosed
+		}
+		run(f.inode)
+		return nil
+	}
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (readBytes int, err error) {
+	err = f.fileSystem.runLocked("read", f.path, f.requireOpen(func(node *inode) {
+		readBytes = copy(buffer, node.current[min(int(offset), len(node.current)):])
+	}))
+	if err == nil && readBytes < len(buffer) {
+		err = io.EOF
+	}
+	return readBytes, err
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	write := f.requireOpen(func(node *inode) {
+		node.current = resizeContent(node.current, max(len(node.current), int(offset)+len(data)))
+		copy(node.current[offset:], data)
+	})
+	err := f.fileSystem.runChange("write", f.path, write)
+	if err != nil {
+		data = data[:len(data)/2]
+		_ = f.fileSystem.runLocked("write", f.path, write) // It can fail only as the first attempt did.
+	}
+	return len(data), err
+}
+
+func (f *file) GetSize() (size int64, err error) {
+	err = f.fileSystem.runLocked("stat", f.path, f.requireOpen(func(node *inode) { size = int64(len(node.current)) }))
+	return size, err
+}
+
+func (f *file) Truncate(size int64) error {
+	return f.fileSystem.runChange("truncate", f.path, f.requireOpen(func(node *inode) { node.current = resizeContent(node.current, int(size)) }))
+}
+
+func (f *file) SyncData() error {
+	return f.fileSystem.runChange("sync", f.path, f.requireOpen(func(node *inode) { node.synced = slices.Clone(node.current) }))
+}
+
+func (f *file) Advise(disk.Advice, int64, int64) {}
+
+func (f *file) Close() error {
+	return f.fileSystem.runLocked("close", f.path, f.requireOpen(func(*inode) { f.inode = nil }))
+}
