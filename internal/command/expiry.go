@@ -149,6 +149,34 @@ func evaluateExpire(e *evaluation, o *operation) error {
 	return nil
 }
 
+func parseGetAndExpire(o *operation) error {
+	if len(o.arguments) == 2 {
+		o.expiry.kind = expiryKeep
+		return nil
+	}
+	option := NormalizeOption(o.arguments[2])
+	if unit, isExpiry := unitsByName[option]; isExpiry && len(o.arguments) == 4 {
+		return o.parsePositiveExpiry(unit, o.arguments[3])
+	}
+	if option != "PERSIST" || len(o.arguments) != 3 {
+		return ErrSyntax
+	}
+	return nil
+}
+
+func evaluateGetAndExpire(e *evaluation, o *operation) error {
+	record := e.getRecord(o)
+	expiresAt, err := e.computeDeadline(o, record)
+	if err != nil {
+		return err
+	}
+	if record.Exists && expiresAt != record.ExpiresAt {
+		e.setValue(o.keyIndexes[0], record.Value, expiresAt)
+	}
+	e.reply = appendValue(e.reply, e.protocol, &record)
+	return nil
+}
+
 func evaluatePersist(e *evaluation, o *operation) error {
 	record := e.getRecord(o)
 	hasDeadline := record.Exists && record.ExpiresAt != 0

@@ -57,6 +57,8 @@ var specs = []*Spec{
 	{"setex", 4, FlagWrite, 1, 1, 1, newExpiringSetParser(unitEX), nil, evaluateSet},
 	{"psetex", 4, FlagWrite, 1, 1, 1, newExpiringSetParser(unitPX), nil, evaluateSet},
 	{"mset", -3, FlagWrite, 1, -1, 2, parseMultipleSet, nil, evaluateMultipleSet},
+	{"msetnx", -3, FlagWrite, 1, -1, 2, checkPairs, nil, evaluateMultipleSetIfAbsent},
+	{"getset", 3, FlagWrite, 1, 1, 1, parseGetAndSet, nil, evaluateSet},
 	{"del", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
 	{"unlink", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
 	{"getdel", 2, FlagWrite, 1, 1, 1, nil, nil, evaluateGetAndDelete},
@@ -73,6 +75,7 @@ var specs = []*Spec{
 	{"pexpire", -3, FlagWrite, 1, 1, 1, newExpireParser(unitPX), nil, evaluateExpire},
 	{"expireat", -3, FlagWrite, 1, 1, 1, newExpireParser(unitEXAT), nil, evaluateExpire},
 	{"pexpireat", -3, FlagWrite, 1, 1, 1, newExpireParser(unitPXAT), nil, evaluateExpire},
+	{"getex", -2, FlagWrite, 1, 1, 1, parseGetAndExpire, nil, evaluateGetAndExpire},
 	{"persist", 2, FlagWrite, 1, 1, 1, nil, nil, evaluatePersist},
 
 	// The reply of a WATCH request is the array of versions, which the server keeps and replaces with OK.

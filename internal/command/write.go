@@ -1,5 +1,7 @@
 package command
 
+import "slices"
+
 func parseSet(o *operation) error {
 	o.value = o.arguments[2]
 	var expiryOption string
@@ -75,19 +77,41 @@ func evaluateSetIfAbsent(e *evaluation, o *operation) error {
 	return nil
 }
 
-func parseMultipleSet(o *operation) error {
-	if len(o.arguments)%2 == 0 {
-		return NewArityError(o.spec.Name)
-	}
-	o.isBlind = true
+func parseGetAndSet(o *operation) error {
+	o.value, o.returnsOldValue = o.arguments[2], true
 	return nil
 }
 
-func evaluateMultipleSet(e *evaluation, o *operation) error {
+func checkPairs(o *operation) error {
+	if len(o.arguments)%2 == 0 {
+		return NewArityError(o.spec.Name)
+	}
+	return nil
+}
+
+func parseMultipleSet(o *operation) error {
+	o.isBlind = true
+	return checkPairs(o)
+}
+
+func (e *evaluation) setPairs(o *operation) {
 	for index, keyIndex := range o.keyIndexes {
 		e.setValue(keyIndex, o.arguments[2+2*index], 0)
 	}
+}
+
+func evaluateMultipleSet(e *evaluation, o *operation) error {
+	e.setPairs(o)
 	e.reply = append(e.reply, ReplyOK...)
+	return nil
+}
+
+func evaluateMultipleSetIfAbsent(e *evaluation, o *operation) error {
+	isAbsent := !slices.ContainsFunc(o.keyIndexes, func(keyIndex int) bool { return e.states[keyIndex].Exists })
+	if isAbsent {
+		e.setPairs(o)
+	}
+	e.reply = appendBoolean(e.reply, isAbsent)
 	return nil
 }
 

@@ -42,14 +42,18 @@ func (p *parser) parseCommand(data []byte) (int, error) {
 		}
 		p.arguments = p.arguments[:0]
 	}
-	count, offset := parseLength(data, 1)
+	isNegative, start := len(data) > 1 && data[1] == '-', 1
+	if isNegative {
+		start++
+	}
+	count, offset := parseLength(data, start)
 	switch {
 	case offset < 0:
 		return 0, errArrayLength
-	case offset == 0:
-		return 0, nil
+	case offset == 0 || isNegative: // Redis ignores an array of negative length.
+		return offset, nil
 	case count > command.MaxArgumentCount:
-		return 0, command.NewLimitError("Protocol error: argument count", count, command.MaxArgumentCount)
+		return 0, command.NewLimitError("Protocol error: invalid multibulk length: argument count", count, command.MaxArgumentCount)
 	}
 	return p.parseArguments(data, offset, count)
 }
@@ -65,7 +69,7 @@ func (p *parser) parseArguments(data []byte, offset, count int) (int, error) {
 		}
 		end := start + length
 		if end+2 > command.MaxRequestSize {
-			return 0, command.NewLimitError("Protocol error: request size", end+2, command.MaxRequestSize)
+			return 0, command.NewLimitError("Protocol error: invalid bulk length: request size", end+2, command.MaxRequestSize)
 		}
 		if start == 0 || end+2 > len(data) {
 			break
@@ -112,6 +116,9 @@ func (p *parser) parseInline(data []byte) (int, error) {
 			return 0, command.NewLimitError("Protocol error: inline request size", len(data), maxInlineSize)
 		}
 		return 0, nil
+	}
+	if bytes.IndexByte(data[:end], 0) >= 0 {
+		return 0, command.Error("ERR Protocol error: NUL byte in inline request")
 	}
 	for line := data[:end]; len(line) > 0; {
 		if isSpace(line[0]) {

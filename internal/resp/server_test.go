@@ -45,10 +45,24 @@ func TestScripts(t *testing.T) {
 			DBSIZE => :...
 			DEL a b c a => :2
 			MGET a b {a}2 => [nil nil 2]`,
+		"combined reads and writes": `
+			MSETNX a 1 {a}2 2 => :1
+			MSETNX a 3 {a}3 3 => :0
+			GETSET a 4 => 1
+			GETEX a EX 10 => 4
+			GETEX a => 4
+			TTL a => :10
+			GETEX a PERSIST => 4
+			TTL a => :-1
+			GETEX a EX => -ERR syntax error
+			GETEX a PXAT 1 => 4
+			MGET a {a}2 {a}3 => [nil 2 nil]`,
 		"transaction": `
 			EXEC => -ERR EXEC without MULTI
 			MULTI => +OK
 			MULTI => -ERR MULTI calls can not be nested
+			EXEC => -EXECABORT...
+			MULTI => +OK
 			SET a x => +QUEUED
 			INCR a => +QUEUED
 			SET a y EX 0 => +QUEUED
@@ -157,12 +171,13 @@ func TestInputErrors(t *testing.T) {
 
 	for input, expected := range map[string]string{
 		"*x\r\n":              "-ERR Protocol error: invalid multibulk length",
-		"*65537\r\n":          "-ERR Protocol error: argument count 65537 exceeds...",
-		"*1\r\n$99999999\r\n": "-ERR Protocol error: request size...",
+		"*65537\r\n":          "-ERR Protocol error: invalid multibulk length: argument count 65537 exceeds...",
+		"*1\r\n$99999999\r\n": "-ERR Protocol error: invalid bulk length: request size...",
 		"*1\r\n:1\r\n":        "-ERR Protocol error: expected '$', got ':'",
 		"*1\r\n$1\r\nabc":     "-ERR Protocol error: expected CRLF...",
 		"GET \"a\r\n":         "-ERR Protocol error: unbalanced quotes in request",
 		"POST / HTTP/1.1\r\n": "-ERR Protocol error: this port serves...",
+		"*-1\r\n\x00\r\n":     "-ERR Protocol error: NUL byte in inline request",
 		"QUIT\r\nPING\r\n":    "+OK",
 	} {
 		client := site.dialServer(t, 0)

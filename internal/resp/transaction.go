@@ -48,6 +48,7 @@ func (c *connection) endTransaction() {
 
 func (c *connection) handleMulti(arguments [][]byte) error {
 	if c.transaction != nil {
+		c.abortTransaction()
 		return command.Error("ERR MULTI calls can not be nested")
 	}
 	c.transaction = new(transaction)
@@ -133,6 +134,7 @@ func (c *connection) handleUnwatch(arguments [][]byte) error {
 // handleWatch blocks the connection until the versions are known, because a later EXEC needs them.
 func (c *connection) handleWatch(arguments [][]byte) error {
 	if c.transaction != nil {
+		c.abortTransaction()
 		return command.Error("ERR WATCH inside MULTI is not allowed")
 	}
 	keys := arguments[1:]
