@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/memory"
+	"leasekv/internal/topology"
+)
+
+// disk is the data directory of a node.
+type disk struct {
+	store   *memory.Store
+	log     *memory.Log
+	cluster *topology.Cluster
+}
+
+func newDisk(cluster *topology.Cluster) disk {
+	return disk{store: memory.NewStore(), log: memory.NewLog(), cluster: cluster}
+}
+
+// cloneDisk returns what a power loss would leave at this moment.
+func (d disk) cloneDisk() disk {
+	clone := disk{store: d.store.Clone(), log: d.log.Clone(), cluster: d.cluster}
+	clone.store.Crash(0)
+	clone.log.Reopen(false)
+	return clone
+}
+
+// interruptibleLog stores only a prefix of the write that a crash interrupts.
+type interruptibleLog struct {
+	*memory.Log
+	process *process
+}
+
+type entryID struct {
+	rangeID topology.RangeID
+	storage.Position
+}
+
+// Append also checks that no term has two leaders.
+func (l interruptibleLog) Append(updates []storage.LogUpdate) error {
+	s := l.process.simulation
+	for _, update := range updates {
+		for _, logged := range update.Entries {
+			id, hash := entryID{update.Range, logged.Position}, xxh3.Hash(logged.Data)
+			if known, isKnown := s.entryHashes[id]; isKnown && known != hash {
+				s.failf("two-leaders", "node %d logs a second entry at %+v", l.process.node.id, id)
+			}
+			s.entryHashes[id] = hash
+		}
+	}
+	return l.Log.Append(updates[:int(float64(len(updates))*l.process.keptLogShare)])
+}
+
+// observedStore reports the applied writes to the checker, and lets events run in the middle of a read.
+type observedStore struct {
+	*memory.Store
+	process *process
+}
+
+// padding is larger than a snapshot chunk. Cursors insert it and Apply drops it, so no store or log holds it.
+var padding = storage.Write{Key: []byte("padding"), Record: storage.Record{Value: make([]byte, 256<<10), Version: 1, Exists: true}}
+
+func (o observedStore) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	o.process.simulation.preemptRead()
+	return o.Store.Get(rangeID, key, buffer)
+}
+
+// Apply checks the local reads after each update, since a reader may observe any part of a batch.
+func (o observedStore) Apply(updates []storage.Update) error {
+	s := o.process.simulation
+	for _, update := range updates {
+		update.Writes = slices.DeleteFunc(slices.Clone(update.Writes), func(write storage.Write) bool { return bytes.Equal(write.Key, padding.Key) })
+		if err := o.Store.Apply([]storage.Update{update}); err != nil {
+			return err
+		}
+		for _, write := range update.Writes {
+			s.recordAppliedWrite(o.process, write)
+		}
+		s.probeReads(o.process)
+	}
+	return nil
+}
+
+func (o observedStore) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (storage.Cursor, error) {
+	cursor, err := o.Store.OpenCursor(rangeID, afterVersion)
+	if o.process.simulation.hasPaddedSnapshots {
+		cursor = &paddedCursor{Cursor: cursor}
+	}
+	return cursor, err
+}
+
+// paddedCursor returns padding after each existing key, which keeps the digests of equal ranges equal.
+type paddedCursor struct {
+	storage.Cursor
+	needsPadding bool
+}
+
+func (c *paddedCursor) Next() (storage.Write, bool, error) {
+	if c.needsPadding {
+		c.needsPadding = false
+		return padding, true, nil
+	}
+	write, isValid, err := c.Cursor.Next()
+	c.needsPadding = write.Exists
+	return write, isValid, err
+}

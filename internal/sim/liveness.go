@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// getConvergenceTimeout exceeds the longest time for which a voter withholds grants from a flapping holder.
+func (s *simulation) getConvergenceTimeout() time.Duration { return 40 * s.leasePeriod }
+
+// checkLiveness lets the faults end, and requires that every node serves, also with a minority of the voters down.
+func (s *simulation) checkLiveness() {
+	s.tracef("the liveness phase starts")
+	s.reviewRecoveries()
+	hasMinorityDown := s.drawChance(0.4)
+	// A recovery or a voter change may need every voter (rules R6 and R7), so those finish first.
+	isSettled := s.cluster.Version == 1 && len(s.selectNodes(func(n *node) bool { return n.isRecovering })) == 0
+	if hasMinorityDown && isSettled {
+		s.retireMinority()
+	}
+	s.waitUntilServing()
+	if hasMinorityDown && !isSettled {
+		s.retireMinority()
+		s.waitUntilServing()
+	}
+	s.checkWrites()
+	if s.digestInterval == 0 {
+		s.waitUntil("not-idle", s.getConvergenceTimeout(), s.findActivity)
+	} else if !hasMinorityDown {
+		s.checkRepair()
+	}
+}
+
+// retireMinority stops, for the rest of the run, the nodes of as many voter sites as the ranges tolerate.
+func (s *simulation) retireMinority() {
+	sites := slices.Clone(s.cluster.VoterIntervals[0].Sites)
+	s.random.Shuffle(len(sites), reflect.Swapper(sites))
+	for _, site := range sites[:(len(sites)-1)/2] {
+		for _, id := range s.cluster.GetSiteNodes(site) {
+			s.tracef("node %d stays down", id)
+			s.getNode(id).isRetired = true
+			s.crashNode(s.getNode(id))
+		}
+	}
+}
+
+// waitUntilServing stops the clients, and waits until every node is ready and reads each of its slots locally.
+func (s *simulation) waitUntilServing() {
+	s.areClientsStopped = true
+	s.waitUntil("unavailable", s.getConvergenceTimeout(), func() string {
+		for _, n := range s.selectNodes(func(*node) bool { return true }) {
+			if problem := s.findServingProblem(n); problem != "" {
+				return fmt.Sprintf("node %d %s", n.id, problem)
+			}
+		}
+		return ""
+	})
+}
+
+func (s *simulation) findServingProblem(n *node) string {
+	p := n.process
+	if p == nil || p.isPaused || p.cluster.Version != s.cluster.Version {
+		return "is down, paused or has an old configuration"
+	}
+	if status := p.engine.GetStatus(); !status.IsReady || status.MovingRangeCount > 0 {
+		return fmt.Sprintf("is not ready: %+v", status)
+	}
+	for _, target := range s.slots {
+		isHolder := slices.Contains(s.cluster.GetHolders(n.site, target.id.GetRange(s.rangeCount)), n.id)
+		if isHolder && !s.probeKey(p, target, counterKey) {
+			return fmt.Sprintf("cannot read slot %d locally", target.id)
+		}
+	}
+	return ""
+}
+
+// checkWrites requires that a write and then a read of each slot succeed at every node.
+func (s *simulation) checkWrites() {
+	for _, steps := range [][]step{{{kind: incrementStep, key: counterKey}}, readAllSteps} {
+		type source struct {
+			node *node
+			slot *slot
+		}
+		attempts := map[source]*operation{}
+		s.waitUntil("unavailable", s.getConvergenceTimeout(), func() (problem string) {
+			for _, n := range s.selectNodes(func(*node) bool { return true }) {
+				for _, target := range s.slots {
+					last := attempts[source{n, target}]
+					if last != nil && last.outcome == succeeded {
+						continue
+					}
+					problem = fmt.Sprintf("node %d completes no command on slot %d; the last attempt is %v", n.id, target.id, last)
+					if (last == nil || last.outcome != pending) && n.process != nil && len(target.inFlight) < maxSlotConcurrency {
+						attempts[source{n, target}] = s.startCommand(n.process, target, steps...)
+					}
+				}
+			}
+			return problem
+		})
+	}
+	s.waitUntilServing()
+}
+
+// findActivity returns the empty string once the nodes exchange nothing but leases and review no range.
+func (s *simulation) findActivity() string {
+	for _, n := range s.selectNodes(func(n *node) bool { return n.process != nil }) {
+		if count := reflect.ValueOf(n.process.engine).Elem().FieldByName("activeReplicas").Len(); count > 0 {
+			return fmt.Sprintf("node %d has %d active ranges", n.id, count)
+		}
+	}
+	if s.now-s.lastRangeTrafficAt < s.leasePeriod/2 {
+		return fmt.Sprintf("a message outside the lease channel was sent at %v", s.lastRangeTrafficAt)
+	}
+	return ""
+}
+
+// corruptWrite is in no log, and no client reads its key.
+var corruptWrite = storage.Write{Key: []byte("corrupt"), Record: storage.Record{Version: 1, Exists: true}}
+
+func (s *simulation) corruptRange(n *node, rangeID topology.RangeID) {
+	s.tracef("node %d gets a corrupt copy of range %d", n.id, rangeID)
+	s.result.Counts["corruption"]++
+	s.corruptedProcess = n.process
+	s.requireNoError(n.disk.store.Apply([]storage.Update{{Range: rangeID, Writes: []storage.Write{corruptWrite}}}))
+}
+
+// checkRepair corrupts one copy of a range, and requires that the comparison of digests repairs it.
+func (s *simulation) checkRepair() {
+	rangeID := topology.RangeID(s.random.IntN(s.rangeCount))
+	n := s.getNode(s.cluster.GetHolders(drawElement(s.random, s.cluster.Sites...).Name, rangeID)[0])
+	if voters := s.cluster.GetVoters(rangeID); len(voters) < 3 && slices.Contains(voters, n.id) {
+		return // The other voters are no majority.
+	}
+	s.corruptRange(n, rangeID)
+	s.waitUntil("not-repaired", s.getConvergenceTimeout(), func() string {
+		record, _, err := n.disk.store.Get(rangeID, corruptWrite.Key, nil)
+		if s.requireNoError(err); record.Exists {
+			return fmt.Sprintf("node %d still has the corrupt key in range %d", n.id, rangeID)
+		}
+		return ""
+	})
+	s.waitUntilServing()
+}

@@ -1,0 +1,65 @@
+//go:build long
+
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+var mutationSeedCount = flag.Int("mutation-seed-count", 1000, "number of seeds that may run to detect one mutation")
+
+var detectionPattern = regexp.MustCompile(`(seed \d+|scenario [\w-]+): ([a-z-]+) at `)
+
+// TestMutations builds this package once for each mutation, and logs the scenario or seed that detects it.
+func TestMutations(t *testing.T) {
+	for _, next := range mutations {
+		t.Run(next.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), buildMutant(t, next), "-test.run=^(TestScenarios|TestSeeds)$", "-test.failfast",
+				"-seed-count="+strconv.Itoa(*mutationSeedCount))
+			command.Env = append(os.Environ(), "GOMAXPROCS=1")
+			output, err := command.CombinedOutput()
+			detection := detectionPattern.FindSubmatch(output)
+			if detection == nil {
+				t.Fatalf("no scenario and none of %d seeds detects the mutation: %v\n%s", *mutationSeedCount, err, output)
+			}
+			t.Logf("%s is detected by %s as %s", next.name, detection[1], detection[2])
+		})
+	}
+}
+
+// buildMutant returns the path of the test binary. An overlay applies the mutation, so no source file changes.
+func buildMutant(t *testing.T, applied mutation) string {
+	requireNoError := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	sourcePath, err := filepath.Abs(filepath.Join("..", applied.file))
+	requireNoError(err)
+	source, err := os.ReadFile(sourcePath)
+	requireNoError(err)
+	if count := strings.Count(string(source), applied.oldText); count != 1 {
+		t.Fatalf("%s contains %q %d times, expected once: update the mutation", applied.file, applied.oldText, count)
+	}
+	directory := t.TempDir()
+	mutantPath, overlayPath, binaryPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "sim.test")
+	requireNoError(os.WriteFile(mutantPath, []byte(strings.Replace(string(source), applied.oldText, applied.newText, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutantPath}})
+	requireNoError(err)
+	requireNoError(os.WriteFile(overlayPath, overlay, 0o600))
+	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", overlayPath, "-o", binaryPath)
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build the mutant: %v\n%s", err, output)
+	}
+	return binaryPath
+}

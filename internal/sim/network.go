@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+const siteLatency = 50 * time.Microsecond
+
+type linkID struct{ from, to topology.NodeID }
+
+// link is one direction between two nodes. It outlives their processes, so each channel is FIFO across restarts.
+type link struct {
+	latency        time.Duration
+	lastDeliveryAt [transport.ChannelCount]time.Duration
+}
+
+// linkFault affects the messages that isAffected selects and that are sent before endsAt.
+type linkFault struct {
+	isAffected func(from, to *node, channel transport.Channel) bool
+	endsAt     time.Duration
+	lossChance float64
+	delay      time.Duration
+	// isStalled delivers the messages at endsAt, as TCP does after a short outage.
+	isStalled bool
+}
+
+type network struct {
+	links         map[linkID]*link
+	siteLatencies map[[2]string]time.Duration
+	linkFaults    []linkFault
+	// lastRangeTrafficAt is the time of the last message outside the lease channel.
+	lastRangeTrafficAt time.Duration
+}
+
+func (s *simulation) getLink(from, to *node) *link {
+	l := s.links[linkID{from.id, to.id}]
+	if l == nil {
+		l = &link{latency: siteLatency}
+		if sites := [2]string{min(from.site, to.site), max(from.site, to.site)}; from.site != to.site {
+			if s.siteLatencies[sites] == 0 {
+				s.siteLatencies[sites] = s.drawDuration(s.minLatency, s.maxLatency)
+			}
+			l.latency = s.siteLatencies[sites]
+		}
+		s.links[linkID{from.id, to.id}] = l
+	}
+	return l
+}
+
+func (s *simulation) addLinkFault(duration time.Duration, fault linkFault) {
+	fault.endsAt = s.now + duration
+	s.linkFaults = append(slices.DeleteFunc(s.linkFaults, func(old linkFault) bool { return old.endsAt <= s.now }), fault)
+}
+
+// Send implements transport.Network. Like the real transport, each end refuses nodes outside its configuration.
+func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload []byte) {
+	s := p.simulation
+	if p.cluster.GetNode(peer) == nil {
+		return
+	}
+	from, to := p.node, s.getNode(peer)
+	from.sentMessageCount++
+	s.addToFingerprint(payload)
+	if channel != transport.LeaseChannel {
+		s.lastRangeTrafficAt = s.now
+	}
+	l := s.getLink(from, to)
+	deliveryAt := s.now + l.latency + s.drawDuration(0, min(s.jitter, l.latency))
+	for index := range s.linkFaults {
+		fault := &s.linkFaults[index]
+		if fault.endsAt <= s.now || !fault.isAffected(from, to, channel) {
+			continue
+		}
+		if s.drawChance(fault.lossChance) {
+			return
+		}
+		if deliveryAt += fault.delay; fault.isStalled {
+			deliveryAt = max(deliveryAt, fault.endsAt+l.latency)
+		}
+	}
+	deliveryAt = max(deliveryAt, l.lastDeliveryAt[channel])
+	l.lastDeliveryAt[channel] = deliveryAt
+	payload = bytes.Clone(payload)
+	s.schedule(deliveryAt-s.now, func() {
+		if receiver := to.process; receiver != nil && receiver.cluster.GetNode(from.id) != nil {
+			receiver.callEngine(1+int(from.id)*int(transport.ChannelCount)+int(channel), func() {
+				receiver.engine.Receive(from.id, channel, payload)
+			})
+		}
+	})
+}
+
+// GetQueuedBytes implements transport.Network. A channel that is stalled for long reports a full queue.
+func (p *process) GetQueuedBytes(peer topology.NodeID, channel transport.Channel) int {
+	s := p.simulation
+	if l := s.links[linkID{p.node.id, peer}]; l != nil && l.lastDeliveryAt[channel] > s.now+s.leasePeriod {
+		return transport.MaxMessageSize
+	}
+	return 0
+}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"strconv"
+	"time"
+
+	"leasekv/internal/storage"
+)
+
+// appliedWrite is one version of a key, as the first store that applied it had it.
+type appliedWrite struct {
+	version   uint64
+	value     int64
+	expiresAt int64
+	appliedAt time.Duration
+}
+
+// keyHistory is what the stores and the local reads of all nodes have shown of one key.
+type keyHistory struct {
+	name   []byte
+	names  [][]byte // Only name.
+	writes map[uint64]appliedWrite
+	// existingVersion and absentVersion are the highest log indexes at which the key was shown to exist and not to.
+	existingVersion, absentVersion uint64
+	latestValue                    int64
+}
+
+func (s *simulation) parseValue(record storage.Record) int64 {
+	if !record.Exists {
+		return 0
+	}
+	value, err := strconv.ParseInt(string(record.Value), 10, 64)
+	s.requireNoError(err)
+	return value
+}
+
+// recordAppliedWrite checks that all stores agree on the write. A stored write is visible, so no read may miss it.
+func (s *simulation) recordAppliedWrite(p *process, write storage.Write) {
+	key := s.keysByName[string(write.Key)]
+	if key == nil {
+		return
+	}
+	value := s.parseValue(write.Record)
+	if known, isKnown := key.writes[write.Version]; !isKnown {
+		s.tracef("node %d stores %s = %d at index %d", p.node.id, key.name, value, write.Version)
+		key.writes[write.Version] = appliedWrite{write.Version, value, write.ExpiresAt, s.now}
+		s.recordShownVersion(p, key, write.Record)
+	} else if known.value != value {
+		s.failf("divergence", "node %d stores %s = %d at index %d, expected %d", p.node.id, key.name, value, write.Version, known.value)
+	}
+}
+
+// recordShownVersion probes every node when p is the first to show a change of the key.
+func (s *simulation) recordShownVersion(p *process, key *keyHistory, record storage.Record) {
+	isChanged := record.Version > key.existingVersion && (record.Exists || key.absentVersion < key.existingVersion)
+	if !record.Exists {
+		key.absentVersion = max(key.absentVersion, record.Version)
+	} else if isChanged {
+		key.existingVersion = record.Version
+	}
+	if isChanged {
+		key.latestValue = s.parseValue(record)
+		s.tracef("node %d shows %s = %d at index %d", p.node.id, key.name, key.latestValue, record.Version)
+		for _, other := range s.listProcesses() {
+			s.probeReads(other)
+		}
+	}
+}
+
+// probeReads reads every key at p, paused or not. That finds a stale read that is possible for an instant only,
+// which a client would rarely hit.
+func (s *simulation) probeReads(p *process) {
+	canPreempt := s.canPreempt
+	s.canPreempt = false
+	for _, target := range s.slots {
+		for keyIndex := range target.keys {
+			s.probeKey(p, target, keyIndex)
+		}
+	}
+	s.canPreempt = canPreempt
+}
+
+// probeKey reports whether p reads the key locally, and fails if the result is older than one already shown.
+func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal bool) {
+	key := &target.keys[keyIndex]
+	s.probeBuffer = s.probeBuffer[:0]
+	if _, isLocal = p.engine.ReadLocal(target.id, key.names, s.probeRecords[:], &s.probeBuffer); !isLocal {
+		return false
+	}
+	record := s.probeRecords[0]
+	if record.Version < key.existingVersion || record.Exists && record.Version <= key.absentVersion ||
+		!record.Exists && record.Version == key.existingVersion {
+		s.failf("stale-read", "node %d reads %s = %d at index %d, after it was shown to exist at index %d and to be absent at index %d",
+			p.node.id, key.name, s.parseValue(record), record.Version, key.existingVersion, key.absentVersion)
+	}
+	s.recordShownVersion(p, key, record)
+	return true
+}

@@ -1,0 +1,278 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/replica"
+	"leasekv/internal/topology"
+)
+
+// wallEpoch is the Unix time, in nanoseconds, at which every run starts.
+const wallEpoch = 1_800_000_000 * int64(time.Second)
+
+// node is a machine: what outlives a process.
+type node struct {
+	id      topology.NodeID
+	site    string
+	process *process // Nil while the node is down.
+	disk    disk
+	backup  *disk
+
+	drift            float64 // Zero or clock.MaxDrift.
+	wallOffset       time.Duration
+	unboundedUntil   time.Duration
+	diskStalledUntil [replica.QueueCount]time.Duration
+
+	// hasLostData and isRecovering are set from the fault until the node reports that it has recovered.
+	hasLostData, isRecovering bool
+	isRetired                 bool // It never starts again.
+	sentMessageCount          int
+}
+
+// process is one run of an engine. It implements replica.Host, clock.Source and transport.Network.
+type process struct {
+	simulation *simulation
+	node       *node
+	engine     *replica.Engine
+	cluster    *topology.Cluster
+
+	startedAt   time.Duration
+	clockOrigin time.Duration
+	wakeAt      time.Duration // Zero while no timer is set.
+	queues      [replica.QueueCount][]task
+	// keptLogShare is below one only for the log write that a crash interrupts.
+	keptLogShare float64
+
+	isPaused   bool
+	pausedTime time.Duration // The sum of all pauses, the current one included.
+	deferred   []deferredCall
+}
+
+type task struct {
+	work, done func()
+	isStarted  bool
+}
+
+// deferredCall waits for the end of a pause. Calls of one source keep their order.
+type deferredCall struct {
+	source int
+	call   func()
+}
+
+// localSource is the source of timers, completions and client commands.
+const localSource = 0
+
+func (s *simulation) getNode(id topology.NodeID) *node { return s.nodes[id-1] }
+
+func (s *simulation) listProcesses() (processes []*process) {
+	for _, n := range s.nodes {
+		if n.process != nil {
+			processes = append(processes, n.process)
+		}
+	}
+	return processes
+}
+
+func (s *simulation) startNode(n *node) {
+	if n.process != nil || n.isRetired {
+		return
+	}
+	s.tracef("node %d starts with configuration %d", n.id, n.disk.cluster.Version)
+	p := &process{
+		simulation: s, node: n, cluster: n.disk.cluster, startedAt: s.now, keptLogShare: 1,
+		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour),
+	}
+	handler := slog.DiscardHandler
+	if s.trace != nil {
+		handler = slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTimeAttribute})
+	}
+	n.process = p
+	var err error
+	p.engine, err = replica.NewEngine(replica.Options{
+		NodeID: n.id, Cluster: p.cluster, LeasePeriod: s.leasePeriod, Visibility: s.visibility, MemoryBytes: s.memoryBytes,
+		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval,
+		Clock: p, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Network: p, Host: p, Logger: slog.New(handler),
+		Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p},
+	})
+	s.requireNoError(err)
+	p.setTimer(s.drawDuration(0, time.Millisecond))
+}
+
+func dropTimeAttribute(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return attribute
+}
+
+// Write copies a line of the engine's log to the trace.
+func (p *process) Write(line []byte) (int, error) {
+	p.simulation.tracef("node %d %s", p.node.id, line[:len(line)-1])
+	return len(line), nil
+}
+
+// crashNode ends the process. The store keeps a prefix of its unsynced updates, and the log one of its last write.
+func (s *simulation) crashNode(n *node) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	s.tracef("node %d crashes", n.id)
+	p.collectCounters()
+	if tasks := p.queues[replica.LogQueue]; len(tasks) > 0 && !tasks[0].isStarted {
+		p.keptLogShare = s.random.Float64()
+		tasks[0].work()
+	}
+	n.process = nil
+	unsyncedCount := n.disk.store.GetUnsyncedCount()
+	n.disk.store.Crash(drawElement(s.random, 0, unsyncedCount, s.random.IntN(unsyncedCount+1)))
+	n.disk.log.Reopen(true)
+	s.abandonCommands(p)
+}
+
+// collectCounters adds the engine's counters to the result, once, at the end of the process or of the run.
+func (p *process) collectCounters() {
+	counters, counts := p.engine.GetStatus().Counters, p.simulation.result.Counts
+	counts["election"] += int(counters.ElectionCount)
+	counts["snapshot"] += int(counters.SnapshotCount)
+	counts["recovery"] += int(counters.RecoveryCount)
+	if counters.DivergenceCount > 0 && p != p.simulation.corruptedProcess {
+		p.simulation.failf("divergence", "node %d reports %d ranges with a wrong digest", p.node.id, counters.DivergenceCount)
+	}
+}
+
+func (p *process) isRunning() bool { return p.node.process == p }
+
+// runWhenResumed calls call now, at the end of the pause, or never if the process has ended by then.
+func (p *process) runWhenResumed(source int, call func()) {
+	switch {
+	case !p.isRunning():
+	case p.isPaused:
+		p.deferred = append(p.deferred, deferredCall{source, call})
+	default:
+		call()
+	}
+}
+
+// callEngine does what the driver of a real node does, and then checks the node's local reads.
+func (p *process) callEngine(source int, call func()) {
+	if p.isPaused {
+		p.runWhenResumed(source, func() { p.callEngine(source, call) })
+	} else if p.isRunning() {
+		call()
+		p.simulation.probeReads(p)
+		p.setTimer(p.engine.Advance())
+		p.simulation.probeReads(p)
+	}
+}
+
+func (p *process) setTimer(delay time.Duration) {
+	s := p.simulation
+	wakeAt := s.now + delay + time.Microsecond
+	if p.wakeAt != 0 && p.wakeAt-wakeAt <= 100*time.Microsecond {
+		return
+	}
+	p.wakeAt = wakeAt
+	s.schedule(wakeAt-s.now, func() {
+		if p.wakeAt == wakeAt {
+			p.callEngine(localSource, func() { p.wakeAt = 0 })
+		}
+	})
+}
+
+// pauseProcess stops the process but not its clocks. The sources of the deferred calls resume in a random order.
+func (s *simulation) pauseProcess(p *process, duration time.Duration) {
+	if p.isPaused {
+		return
+	}
+	s.tracef("node %d pauses for %v", p.node.id, duration)
+	p.isPaused, p.pausedTime = true, p.pausedTime+duration
+	s.schedule(duration, func() {
+		deferred, mask := p.deferred, s.random.IntN(1<<10)
+		p.isPaused, p.deferred = false, nil
+		slices.SortStableFunc(deferred, func(a, b deferredCall) int { return (a.source ^ mask) - (b.source ^ mask) })
+		for _, next := range deferred {
+			if next.source == localSource {
+				s.schedule(0, func() { p.runWhenResumed(localSource, next.call) }) // It may be preempted.
+			} else {
+				next.call()
+			}
+		}
+	})
+}
+
+// Run implements replica.Host. The work and its completion each happen after a random delay.
+func (p *process) Run(queue replica.Queue, work, done func()) {
+	if queue == replica.ReadQueue {
+		p.runTask(queue, work, done)
+		return
+	}
+	if p.queues[queue] = append(p.queues[queue], task{work: work, done: done}); len(p.queues[queue]) == 1 {
+		p.runFirstTask(queue)
+	}
+}
+
+func (p *process) runFirstTask(queue replica.Queue) {
+	first := p.queues[queue][0]
+	p.runTask(queue, func() {
+		p.queues[queue][0].isStarted = true
+		first.work()
+	}, func() {
+		first.done()
+		if p.queues[queue] = p.queues[queue][1:]; len(p.queues[queue]) > 0 {
+			p.runFirstTask(queue)
+		}
+	})
+}
+
+func (p *process) runTask(queue replica.Queue, work, done func()) {
+	s := p.simulation
+	s.schedule(max(p.node.diskStalledUntil[queue]-s.now, 0)+s.drawDuration(0, s.diskLatency), func() {
+		p.runWhenResumed(localSource, func() {
+			s.canPreempt = queue == replica.ReadQueue
+			work()
+			s.canPreempt = false
+			s.schedule(s.drawDuration(0, s.diskLatency/2), func() { p.callEngine(localSource, done) })
+		})
+	})
+}
+
+// SaveCluster implements replica.Host.
+func (p *process) SaveCluster(cluster *topology.Cluster) {
+	p.simulation.tracef("node %d adopts configuration %d", p.node.id, cluster.Version)
+	p.cluster = cluster
+	if cluster.GetNode(p.node.id) != nil {
+		p.Run(replica.SyncQueue, func() { p.node.disk.cluster = cluster }, func() {})
+	}
+}
+
+// Fail implements replica.Host.
+func (p *process) Fail(err error) {
+	p.simulation.requireNoError(fmt.Errorf("node %d stops: %w", p.node.id, err))
+}
+
+// Read implements clock.Source.
+func (p *process) Read() clock.Reading {
+	s, n := p.simulation, p.node
+	uptime := s.now - p.startedAt
+	reading := clock.Reading{
+		Elapsed: clock.Instant(p.clockOrigin + uptime + time.Duration(float64(uptime)*n.drift)), Wall: clock.Unbounded,
+	}
+	if s.now >= n.unboundedUntil {
+		wall := wallEpoch + int64(s.now+n.wallOffset)
+		reading.Wall = clock.Interval{Earliest: wall - int64(s.clockBound), Latest: wall + int64(s.clockBound)}
+	}
+	return reading
+}
+
+// ReadFast implements clock.Source. Only ReadLocal calls it.
+func (p *process) ReadFast() clock.Reading {
+	reading := p.Read()
+	p.simulation.preemptRead()
+	return reading
+}

@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/replica"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// useLongGrants makes a grant last over a second, and every delay negligible.
+func useLongGrants(chosen *settings) {
+	chosen.leasePeriod, chosen.diskLatency = 8*time.Second, time.Microsecond
+	chosen.minLatency, chosen.maxLatency = 10*time.Microsecond, 10*time.Microsecond
+}
+
+var leaseScenarios = []scenario{
+	{"fast-voter-clock", 1, 1, func(chosen *settings) { useLongGrants(chosen); chosen.leasePeriod *= 3 }, func(s *simulation) {
+		// A drift applies to the whole uptime, so both nodes restart with theirs.
+		for index, drift := range []float64{clock.MaxDrift, 0} {
+			s.restartNode(s.nodes[index], time.Millisecond)
+			s.nodes[index].drift = drift
+		}
+		s.waitUntilServing()
+		s.checkWrites()
+		s.isolateNode(2)
+		s.runFor(time.Second) // The grant's age is now reported, which makes the release as early as it can be.
+		s.repeatWrites(1, time.Second)
+	}},
+	{"voter-restarts-during-lease", 1, 1, useLongGrants, func(s *simulation) {
+		s.isolateNode(2)
+		s.crashNode(s.getNode(1))
+		s.startNode(s.getNode(1))
+		for range 8 {
+			s.runFor(100 * time.Millisecond)
+			s.startWrite(1, 0)
+		}
+		s.runFor(time.Second)
+	}},
+	{"replaced-process-still-reads", 1, 1, useLongGrants, func(s *simulation) {
+		old := s.getNode(2).process
+		s.restoreDisk(2, s.backUpDisk(2))
+		for range 20 {
+			s.startWrite(1, 0)
+			s.runFor(50 * time.Millisecond)
+			s.probeReads(old)
+		}
+	}},
+	{"removed-holder-misses-feed", 1, 1, func(chosen *settings) { useLongGrants(chosen); chosen.rangeCount, chosen.slotCount = 2, 2 }, func(s *simulation) {
+		s.dropFeed(2)
+		s.applyConfiguration(s.cluster.Sites, append(slices.Clone(s.cluster.Nodes), s.createNode(s.getNode(2).site)))
+		s.runFor(time.Second)
+		s.isolateNode(2)
+		s.repeatWrites(1, time.Second)
+	}},
+	{"shortened-grant-misses-feed", 1, 1, useLongGrants, func(s *simulation) {
+		s.addLinkFault(15*time.Second, linkFault{delay: 300 * time.Millisecond, isAffected: func(_, _ *node, _ transport.Channel) bool { return true }})
+		s.runFor(15 * time.Second)
+		s.dropFeed(2)
+		s.runFor(time.Second)
+		s.isolateNode(2)
+		s.repeatWrites(1, time.Second)
+	}},
+	{"voter-changes-miss-feed", 3, 3, nil, func(s *simulation) {
+		sites := slices.Clone(s.cluster.Sites)
+		sites[3].IsVoter, sites[4].IsVoter = true, true
+		s.dropFeed(6)
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.runFor(5 * time.Second)
+		s.dropMessages(nodeIDs{1, 2, 6}, nodeIDs{3, 4, 5})
+		s.repeatWrites(3, 2*time.Second)
+	}},
+	{"replaced-suffix", 3, 1, nil, func(s *simulation) {
+		// Node 1 announces entries for another key, which no other voter gets.
+		s.dropMessages(nodeIDs{1}, nodeIDs{2, 3})
+		for range 6 {
+			s.startWrite(1, 1)
+		}
+		s.runUntil(func() bool { return isLeader(s.getNode(2)) || isLeader(s.getNode(3)) })
+		s.runFor(100 * time.Millisecond)
+		leader, follower := topology.NodeID(2), topology.NodeID(3)
+		if !isLeader(s.getNode(leader)) {
+			leader, follower = follower, leader
+		}
+		// The new leader commits with node 1, and the holder has grants of node 1 and of the follower.
+		s.healLinks()
+		s.dropFeed(4)
+		s.dropMessages(nodeIDs{follower}, nodeIDs{1, leader})
+		s.dropMessages(nodeIDs{leader}, nodeIDs{4})
+		s.startWrite(leader, 0)
+		s.runFor(2 * time.Second)
+	}},
+	{"discarded-intents", 1, 1, nil, func(s *simulation) {
+		s.dropFeed(2)
+		s.startWrite(1, 0)
+		s.runFor(12 * time.Second)
+	}},
+}
+
+var recoveryScenarios = []scenario{
+	{"rollback-without-feed", 3, 0, nil, func(s *simulation) {
+		backup := s.backUpDisk(2)
+		s.repeatWrites(1, time.Second)
+		s.dropFeed(2)
+		s.restoreDisk(2, backup)
+		s.repeatWrites(1, 4*time.Second)
+	}},
+	{"rollback-meets-deposed-leader", 3, 0, nil, func(s *simulation) {
+		backup := s.backUpDisk(2)
+		s.isolateNode(1)
+		s.repeatWrites(2, 2*time.Second)
+		s.healLinks()
+		s.isolateNode(3)
+		s.restoreDisk(2, backup)
+		s.repeatWrites(1, 4*time.Second)
+	}},
+	{"leader-counts-lost-acknowledgement", 5, 0, nil, func(s *simulation) {
+		backup := s.backUpDisk(2)
+		s.dropMessages(allNodes, allNodes, transport.FeedChannel, transport.SnapshotChannel)
+		s.dropMessages(nodeIDs{1}, nodeIDs{4, 5}, transport.RaftChannel)
+		s.addLinkFault(2*time.Second, linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
+			return from.id == 1 && to.id == 3 && channel == transport.RaftChannel
+		}})
+		s.startWrite(1, 0)
+		s.runFor(100 * time.Millisecond)
+		s.dropMessages(nodeIDs{1}, nodeIDs{2})
+		s.restoreDisk(2, backup)
+		s.runFor(3 * time.Second)
+		s.dropMessages(nodeIDs{1, 3}, nodeIDs{2, 4, 5})
+		s.repeatWrites(4, 2*time.Second)
+	}},
+	{"lost-vote-arrives-late", 5, 0, nil, func(s *simulation) { delayLostVote(s, 1700*time.Millisecond) }},
+	{"lost-vote-arrives-in-time", 5, 0, nil, func(s *simulation) { delayLostVote(s, 900*time.Millisecond) }},
+}
+
+// delayLostVote delivers a vote, after delay, that its voter has forgotten and then helped the old leader to commit.
+func delayLostVote(s *simulation, delay time.Duration) {
+	cutOff := nodeIDs{3, 4, 5}
+	backups, electionCounts := map[topology.NodeID]disk{}, map[topology.NodeID]uint64{}
+	for _, id := range cutOff {
+		backups[id], electionCounts[id] = s.backUpDisk(id), s.getNode(id).process.engine.GetStatus().ElectionCount
+	}
+	var candidate topology.NodeID
+	var others nodeIDs
+	// The first message of a candidacy stalls all of the candidate's traffic, except its request to others[0].
+	s.addLinkFault(time.Hour, linkFault{isAffected: func(from, _ *node, _ transport.Channel) bool {
+		if candidate == 0 && slices.Contains(cutOff, from.id) && from.process.engine.GetStatus().ElectionCount > electionCounts[from.id] {
+			candidate, others = from.id, slices.DeleteFunc(slices.Clone(cutOff), func(id topology.NodeID) bool { return id == from.id })
+			s.linkFaults[len(s.linkFaults)-1].endsAt = s.now + delay
+		}
+		return false
+	}})
+	s.dropMessages(nodeIDs{1, 2}, cutOff)
+	s.dropMessages(nodeIDs{1}, nodeIDs{2}, transport.RaftChannel) // Node 1 must not hand over the range.
+	s.addLinkFault(time.Hour, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
+		return candidate != 0 && (to.id == candidate || from.id == candidate && to.id != others[0])
+	}})
+	s.runUntil(func() bool { return candidate != 0 })
+	s.runFor(100 * time.Millisecond)
+	s.linkFaults = s.linkFaults[len(s.linkFaults)-1:]
+	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool {
+		return from.id == candidate && to.id != others[1] || min(from.id, to.id) == 1 && max(from.id, to.id) == others[1]
+	}})
+	s.restoreDisk(others[0], backups[others[0]])
+	s.runFor(delay / 4)
+	s.startWrite(1, 0)
+	s.runFor(delay)
+}
+
+func useDigests(chosen *settings) { chosen.digestInterval = 500 * time.Millisecond }
+
+var snapshotScenarios = []scenario{
+	{"copy-discarded-during-read", 1, 1, useDigests, func(s *simulation) {
+		s.startWrite(1, 0)
+		s.runFor(time.Second)
+		s.dropMessages(nodeIDs{1}, nodeIDs{2}, transport.SnapshotChannel)
+		s.corruptRange(s.getNode(2), 0)
+		s.preemptions = []time.Duration{0, time.Second} // After the clock, and before the store.
+		s.startCommand(s.getNode(2).process, s.slots[0], step{key: 0})
+	}},
+	{"snapshot-precedes-discarded-log", 1, 1, func(chosen *settings) {
+		useDigests(chosen)
+		chosen.visibility = replica.VisibilityPolicy{Mode: replica.ScheduleAll, LeadCoversExpiry: true}
+	}, func(s *simulation) {
+		holder := s.getNode(2)
+		s.corruptRange(holder, 0)
+		for deadline := s.now + time.Second; holder.process.engine.GetStatus().DivergenceCount == 0 && s.now < deadline; {
+			s.startWrite(1, 0)
+			s.runFor(40 * time.Millisecond)
+			s.addLinkFault(time.Second, linkFault{lossChance: 1, isAffected: func(_, to *node, channel transport.Channel) bool {
+				return channel == transport.FeedChannel && to.process.engine.GetStatus().DivergenceCount > 0
+			}})
+		}
+		s.runFor(time.Second)
+	}},
+	{"digest-after-interrupted-delta", 3, 1, func(chosen *settings) {
+		chosen.digestInterval, chosen.checkpointInterval, chosen.hasPaddedSnapshots = 15*time.Second, 50*time.Millisecond, true
+	}, func(s *simulation) {
+		// Only node 1 compacts its log, which has a digest entry and then a write that the holder lacks.
+		s.runFor(14*time.Second - s.now)
+		for _, id := range (nodeIDs{2, 3}) {
+			s.getNode(id).diskStalledUntil[replica.SyncQueue] = s.now + 12*time.Second
+		}
+		s.dropFeed(4)
+		s.runFor(1500 * time.Millisecond)
+		s.dropMessages(nodeIDs{1}, nodeIDs{4})
+		s.startWrite(1, 0)
+		s.runFor(time.Second)
+		s.healLinks()
+		s.dropMessages(nodeIDs{4}, allNodes, transport.FeedChannel)
+		chunkCount := 0
+		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(_, to *node, channel transport.Channel) bool {
+			if to.id != 4 || channel != transport.SnapshotChannel {
+				return false
+			}
+			chunkCount++
+			return chunkCount > 1
+		}})
+		s.runUntil(func() bool { return chunkCount > 1 })
+		s.healLinks()
+		s.dropMessages(nodeIDs{1}, nodeIDs{4})
+		s.runFor(2 * time.Second)
+	}},
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds")
+	isTraced  = flag.Bool("trace-events", false, "write the trace of each run to standard output")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func getTraceOutput() io.Writer {
+	if *isTraced {
+		return os.Stdout
+	}
+	return nil
+}
+
+func TestSeeds(t *testing.T) {
+	var startedCount atomic.Uint64
+	var workers sync.WaitGroup
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	stopsAtFailure := flag.Lookup("test.failfast").Value.String() == "true"
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for count := startedCount.Add(1); count <= *seedCount && (!stopsAtFailure || !t.Failed()); count = startedCount.Add(1) {
+				seed := *firstSeed + count - 1
+				result := Run(seed, getTraceOutput())
+				if result.Violation != nil {
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Violation, seed)
+				}
+				mutex.Lock()
+				for name, count := range result.Counts {
+					counts[name] += count
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("counts: %v", counts)
+	if *seedCount < defaultSeedCount || t.Failed() {
+		return
+	}
+	for _, name := range []string{"local read", "preempted read", "refused command", "uncertain command", "election", "snapshot", "recovery"} {
+		if counts[name] == 0 {
+			t.Errorf("the count of %q is 0 after %d seeds", name, *seedCount)
+		}
+	}
+}
+
+func TestRunsOfOneSeedAreIdentical(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 4; seed++ {
+		var firstTrace, secondTrace bytes.Buffer
+		first, second, untraced := Run(seed, &firstTrace), Run(seed, &secondTrace), Run(seed, nil)
+		if first.Fingerprint != second.Fingerprint || first.Fingerprint != untraced.Fingerprint || !maps.Equal(first.Counts, untraced.Counts) {
+			t.Errorf("seed %d has the results %+v, %+v and %+v, expected equal ones", seed, first, second, untraced)
+		}
+		// The first line has the address of a function.
+		_, firstEvents, _ := strings.Cut(firstTrace.String(), "\n")
+		if _, secondEvents, _ := strings.Cut(secondTrace.String(), "\n"); firstEvents == "" || firstEvents != secondEvents {
+			t.Errorf("seed %d has traces of %d and %d bytes, expected equal ones", seed, len(firstEvents), len(secondEvents))
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+const (
+	// answerTimeout is the time within which the client interface promises an answer.
+	answerTimeout = 4 * time.Second
+	// maxSlotConcurrency and maxOpenDeleteCount bound the search for a linearization.
+	maxSlotConcurrency = 10
+	maxOpenDeleteCount = 3
+)
+
+// slot is the unit of atomicity, and so of the history check.
+type slot struct {
+	id         topology.Slot
+	keys       [keyCount]keyHistory
+	operations []*operation
+	inFlight   []*operation
+	// openDeleteCount counts the deletions whose outcome is not known. No stored value identifies them.
+	openDeleteCount int
+}
+
+type workload struct {
+	slots             []*slot
+	keysByName        map[string]*keyHistory
+	lastOperationID   int64
+	areClientsStopped bool
+	probeBuffer       []byte
+	probeRecords      [1]storage.Record
+}
+
+// createSlots assigns the slots to the ranges in turn.
+func (s *simulation) createSlots() {
+	s.keysByName = map[string]*keyHistory{}
+	for tag := 0; len(s.slots) < s.slotCount; tag++ {
+		next := &slot{id: topology.HashSlot(fmt.Append(nil, tag))}
+		if int(next.id.GetRange(s.rangeCount)) != len(s.slots)%s.rangeCount {
+			continue
+		}
+		for index := range next.keys {
+			key := &next.keys[index]
+			key.name, key.writes = fmt.Appendf(nil, "{%d}%c", tag, 'a'+index), map[uint64]appliedWrite{}
+			key.names = [][]byte{key.name}
+			s.keysByName[string(key.name)] = key
+		}
+		s.slots = append(s.slots, next)
+	}
+}
+
+// startClients sends random commands to random nodes until areClientsStopped is set.
+func (s *simulation) startClients() {
+	if s.areClientsStopped {
+		return
+	}
+	s.schedule(s.drawDuration(0, 2*s.commandInterval), s.startClients)
+	p, target := drawElement(s.random, s.nodes...).process, drawElement(s.random, s.slots...)
+	if !target.acceptsCommand(p) {
+		return
+	}
+	key := s.random.IntN(counterKey)
+	switch choice := s.random.IntN(14); {
+	case choice == 0:
+		s.startCommand(p, target, readAllSteps...)
+	case choice == 1:
+		s.startCommand(p, target, step{compareAndSetStep, key, max(target.keys[key].latestValue, 1)})
+	case choice == 2 && target.openDeleteCount < maxOpenDeleteCount:
+		target.openDeleteCount++
+		s.startCommand(p, target, step{kind: deleteStep, key: key})
+	case choice == 3 || choice == 4:
+		s.startCommand(p, target, step{kind: incrementStep, key: counterKey})
+	case choice == 5:
+		s.startCommand(p, target, step{kind: setStep, key: 0}, step{kind: setStep, key: 1})
+	case choice == 6:
+		s.startCommand(p, target, step{setStep, key, 1 + s.random.Int64N(500)})
+	case choice == 7:
+		s.startCommand(p, target, step{kind: watchStep, key: key})
+	case choice == 8:
+		for range 3 {
+			s.startCommand(p, target, step{kind: setStep, key: key})
+		}
+	case choice == 9:
+		s.startCommand(p, target, step{key: key}, step{kind: setStep, key: 1 - key})
+	case choice == 10:
+		s.startCommand(p, target, step{kind: setStep, key: key})
+	default:
+		s.startCommand(p, target, step{key: s.random.IntN(keyCount)})
+	}
+}
+
+// acceptsCommand also keeps one stalled node from using all of the slot's concurrency.
+func (t *slot) acceptsCommand(p *process) bool {
+	var ownCount int
+	for _, op := range t.inFlight {
+		if op.process == p {
+			ownCount++
+		}
+	}
+	return p != nil && !p.isPaused && ownCount < 3 && len(t.inFlight) < maxSlotConcurrency
+}
+
+func (s *simulation) startCommand(p *process, target *slot, steps ...step) *operation {
+	return s.startOperation(&operation{process: p, slot: target, steps: steps})
+}
+
+// startOperation does what the client server does: ReadLocal, and Submit if that fails.
+func (s *simulation) startOperation(op *operation) *operation {
+	p, target := op.process, op.slot
+	s.lastOperationID++
+	op.id, op.calledAt = s.lastOperationID, s.now
+	target.operations, target.inFlight = append(target.operations, op), append(target.inFlight, op)
+	request, err := op.buildRequest()
+	s.requireNoError(err)
+	if s.trace != nil {
+		s.tracef("start %v", op)
+	}
+	if request.IsReadOnly && !p.isPaused {
+		records := make([]storage.Record, len(request.Keys))
+		s.canPreempt = true
+		now, isLocal := p.engine.ReadLocal(request.Slot, request.Keys, records, new([]byte))
+		if s.canPreempt = false; isLocal && p.isRunning() {
+			s.result.Counts["local read"]++
+			s.finishOperation(op, request.Evaluate(records, now).Reply)
+			return op
+		}
+	}
+	p.callEngine(localSource, func() {
+		s.watchDeadline(op, answerTimeout, p.pausedTime)
+		p.engine.Submit(request, func(reply []byte, _ bool) { s.finishOperation(op, reply) })
+	})
+	return op
+}
+
+// watchDeadline fails unless op is answered within timeout, not counting the pauses of its process.
+func (s *simulation) watchDeadline(op *operation, timeout, pausedTime time.Duration) {
+	s.schedule(timeout, func() {
+		switch newPausedTime := op.process.pausedTime; {
+		case op.outcome != pending:
+		case newPausedTime > pausedTime:
+			s.watchDeadline(op, newPausedTime-pausedTime+s.leasePeriod/10, newPausedTime)
+		default:
+			s.failf("no-answer", "%v has no answer after %v", op, answerTimeout)
+		}
+	})
+}
+
+func (s *simulation) finishOperation(op *operation, reply []byte) {
+	if op.outcome != pending {
+		s.failf("second-answer", "%v is answered again with %q", op, reply)
+	}
+	s.addToFingerprint(reply)
+	s.requireNoError(op.parseReply(reply))
+	s.endOperation(op)
+	if first := op.steps[0]; op.outcome == succeeded && (first.kind != getStep || len(op.steps) == 2 || s.drawChance(0.3)) {
+		s.schedule(1, func() { s.continueOperation(op) })
+	}
+}
+
+func (s *simulation) endOperation(op *operation) {
+	op.returnedAt = s.now
+	op.slot.inFlight = slices.DeleteFunc(op.slot.inFlight, func(other *operation) bool { return other == op })
+	if op.steps[0].kind == deleteStep && op.outcome != uncertain {
+		op.slot.openDeleteCount--
+	}
+	s.result.Counts[[...]string{succeeded: "succeeded command", refused: "refused command", uncertain: "uncertain command"}[op.outcome]]++
+	if s.trace != nil {
+		s.tracef("end %v", op)
+	}
+}
+
+// continueOperation follows WATCH with a transaction, and any other command with a read at a random node.
+func (s *simulation) continueOperation(op *operation) {
+	key, p := op.steps[len(op.steps)-1].key, drawElement(s.random, s.nodes...).process
+	switch {
+	case s.areClientsStopped:
+	case op.steps[0].kind == watchStep && op.process.isRunning():
+		s.startOperation(&operation{
+			process: op.process, slot: op.slot, steps: []step{{key: key}, {kind: setStep, key: key}},
+			watch: &command.Watch{Key: op.slot.keys[key].name, Version: uint64(op.results[0])},
+		})
+	case op.slot.acceptsCommand(p):
+		s.startCommand(p, op.slot, step{key: key})
+	}
+}
+
+// abandonCommands ends the commands of a process that has crashed.
+func (s *simulation) abandonCommands(p *process) {
+	for _, target := range s.slots {
+		for _, op := range slices.Clone(target.inFlight) {
+			if op.process == p {
+				op.outcome = uncertain
+				s.endOperation(op)
+			}
+		}
+	}
+}
