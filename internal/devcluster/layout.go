@@ -57,9 +57,8 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 		return nil, fmt.Errorf("nodes per site is %d, expected 1 to %d for %d sites", nodesPerSite, maximum, len(topology.Sites))
 	}
 	nodeCount := nodesPerSite * len(topology.Sites)
-	ports := config.NewPorts(options.BasePort)
 	if options.BasePort == 0 {
-		if ports, err = findFreePorts(nodeCount); err != nil {
+		if options.BasePort, err = FindFreeBasePort(nodeCount); err != nil {
 			return nil, err
 		}
 	} else if maximum := 65536 - 2*config.PortSpacing - nodeCount; options.BasePort < 0 || options.BasePort > maximum {
@@ -80,7 +79,7 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 		file.CredentialsDirectory = "."
 	}
 	for _, site := range topology.Sites {
-		file.AddSite(site, slices.Repeat([]string{loopbackHost}, nodesPerSite), ports)
+		file.AddSite(site, slices.Repeat([]string{loopbackHost}, nodesPerSite), config.NewPorts(options.BasePort))
 	}
 	return file, writeJSON(m.GetTopologyPath(), topology)
 }
@@ -230,20 +229,22 @@ func (m *Manifest) describeNodes(configuration *config.Config, options Options) 
 	return nil
 }
 
-// findFreePorts returns a random block of three free ports per node.
-func findFreePorts(nodeCount int) (config.Ports, error) {
+// FindFreeBasePort returns a random base port for which the ports of nodeCount nodes on loopback are free.
+func FindFreeBasePort(nodeCount int) (int, error) {
 	var err error
 	for range maxPortAttempts {
-		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort-3*nodeCount)
-		addresses := make([]string, 3*nodeCount)
-		for index := range addresses {
-			addresses[index] = net.JoinHostPort(loopbackHost, strconv.Itoa(basePort+index))
+		ports := config.NewPorts(minFreePort + rand.IntN(maxFreePort-minFreePort-3*config.PortSpacing))
+		var addresses []string
+		for index := range nodeCount {
+			for _, port := range []int{ports.Client, ports.Admin, ports.Peer} {
+				addresses = append(addresses, net.JoinHostPort(loopbackHost, strconv.Itoa(port+index)))
+			}
 		}
 		if err = checkFree(addresses...); err == nil {
-			return config.Ports{Client: basePort, Admin: basePort + nodeCount, Peer: basePort + 2*nodeCount}, nil
+			return ports.Client, nil
 		}
 	}
-	return config.Ports{}, fmt.Errorf("found no %d consecutive free ports from %d to %d: %w", 3*nodeCount, minFreePort, maxFreePort, err)
+	return 0, fmt.Errorf("found no free ports for %d nodes from %d to %d: %w", nodeCount, minFreePort, maxFreePort, err)
 }
 
 func checkFree(addresses ...string) error {

@@ -1,0 +1,94 @@
+package admin
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"leasekv/internal/security"
+)
+
+// getGuardResult returns the status code of a request such as "GET /status" to a handler that accepts all.
+func getGuardResult(guard Guard, requestLine string, prepare func(*http.Request)) int {
+	method, path, _ := strings.Cut(requestLine, " ")
+	request, recorder := httptest.NewRequest(method, "http://127.0.0.1:8000"+path, nil), httptest.NewRecorder()
+	prepare(request)
+	guard.WrapHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(recorder, request)
+	return recorder.Code
+}
+
+func TestGuardChecksRolesAndNodeCertificates(t *testing.T) {
+	hashes := []security.PasswordHash{security.HashPassword("right")}
+	users, err := security.NewUsers([]security.UserEntry{
+		{Name: "admin", Role: security.RoleAdmin, PasswordHashes: hashes},
+		{Name: "monitor", Role: security.RoleMonitor, PasswordHashes: hashes},
+		{Name: "app", Role: security.RoleReadWrite, KeyPatterns: []string{"*"}, PasswordHashes: hashes},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	guard := Guard{Users: users, IsMember: func(name string) bool { return name == "member" }}
+	usePassword := func(name, password string) func(*http.Request) {
+		return func(request *http.Request) { request.SetBasicAuth(name, password) }
+	}
+	useCertificate := func(name string) func(*http.Request) {
+		subject := pkix.Name{CommonName: name, OrganizationalUnit: []string{"leasekv node"}}
+		return func(request *http.Request) {
+			request.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{Subject: subject}}}
+		}
+	}
+	requestLinesByLevel := [3][]string{
+		{"GET /healthz", "HEAD /readyz"},
+		{"GET /status", "GET /metrics", "GET /", "GET /healthz/../status"},
+		{"POST /bootstrap", "PUT /faults", "DELETE /extra", "POST /healthz", "GET /debug/pprof/heap", "GET /%64ebug/pprof/", "GET //debug/pprof"},
+	}
+	for caller, test := range map[string]struct {
+		prepare  func(*http.Request)
+		expected [3]int
+	}{
+		"anonymous":      {func(*http.Request) {}, [3]int{200, 401, 401}},
+		"wrong password": {usePassword("admin", "wrong"), [3]int{200, 401, 401}},
+		"app":            {usePassword("app", "right"), [3]int{200, 403, 403}},
+		"monitor":        {usePassword("monitor", "right"), [3]int{200, 200, 403}},
+		"admin":          {usePassword("admin", "right"), [3]int{200, 200, 200}},
+		"member":         {useCertificate("member"), [3]int{200, 200, 200}},
+		"removed node":   {useCertificate("removed"), [3]int{200, 401, 401}},
+	} {
+		for level, requestLines := range requestLinesByLevel {
+			for _, requestLine := range requestLines {
+				if actual := getGuardResult(guard, requestLine, test.prepare); actual != test.expected[level] {
+					t.Errorf("%s by %s returned %d, expected %d", requestLine, caller, actual, test.expected[level])
+				}
+			}
+		}
+	}
+}
+
+func TestGuardRefusesCrossSiteRequestsWithoutUsers(t *testing.T) {
+	for _, test := range []struct {
+		requestLine, header, value string
+		expected                   int
+	}{
+		{"POST /bootstrap", "Accept", "*/*", 200},
+		{"POST /bootstrap", "Sec-Fetch-Site", "same-origin", 200},
+		{"POST /bootstrap", "Sec-Fetch-Site", "cross-site", 403},
+		{"POST /bootstrap", "Origin", "http://example.com", 403},
+		{"GET /debug/pprof/profile", "Sec-Fetch-Site", "same-site", 403},
+		{"GET /", "Sec-Fetch-Site", "cross-site", 200}, // A link to the dashboard.
+		{"GET /status", "Host", "rebound.example.com:8000", 403},
+		{"GET /status", "Host", "localhost:8000", 200},
+		{"GET /status", "Host", "[::1]:8000", 200},
+	} {
+		if actual := getGuardResult(Guard{IsLoopback: true}, test.requestLine, func(request *http.Request) {
+			if request.Header.Set(test.header, test.value); test.header == "Host" {
+				request.Host = test.value
+			}
+		}); actual != test.expected {
+			t.Errorf("%+v returned %d", test, actual)
+		}
+	}
+}
