@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"leasekv/internal/config"
 	"leasekv/internal/transport"
 	"leasekv/internal/wan"
 )
@@ -16,10 +17,16 @@ func (s *server) openTransport() (_ func() error, err error) {
 			return nil, err
 		}
 	}
+	var datagramChannels []transport.Channel
+	if s.options.Config.LeaseTransport == config.LeaseTransportDatagram {
+		// A read waits for the slowest of these channels, so all of them need parity (journal/transport.md).
+		datagramChannels = []transport.Channel{transport.LeaseChannel, transport.RaftChannel, transport.FeedChannel, transport.RequestChannel}
+	}
 	s.transport, err = transport.Listen(transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
 		GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
+		Credentials: s.credentials, DatagramChannels: datagramChannels,
 	})
 	if err != nil {
 		return nil, err

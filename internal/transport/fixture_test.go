@@ -63,7 +63,7 @@ func newTestNode(t testing.TB, options Options, clusterID uint64) *testNode {
 	var err error
 	node.Transport, err = Listen(options)
 	requireNoError(t, err)
-	node.timeouts.message, node.timeouts.handshake = testTimeout, testTimeout
+	node.timeouts.message, node.timeouts.handshake, node.timeouts.stall = testTimeout, testTimeout, testTimeout
 	t.Cleanup(func() { requireNoError(t, node.Close()) })
 	return node
 }
@@ -80,14 +80,6 @@ func linkNodes(first, second *testNode) {
 	cluster := newTestCluster(first.GetAddress(), second.GetAddress())
 	first.SetCluster(cluster)
 	second.SetCluster(cluster)
-}
-
-// newTestPair returns two nodes of one cluster. The receiver is not started.
-func newTestPair(t testing.TB, senderEmulator *wan.Emulator) (sender, receiver *testNode) {
-	sender = newTestNode(t, Options{NodeID: 1, Emulator: senderEmulator}, testClusterID)
-	receiver = newTestNode(t, Options{NodeID: 2}, testClusterID)
-	linkNodes(sender, receiver)
-	return sender, receiver
 }
 
 func newTestEmulator(t testing.TB, localSite string, roundTripMilliseconds float64) *wan.Emulator {

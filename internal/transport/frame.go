@@ -30,16 +30,51 @@ func readFrame(reader *bufio.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	length := binary.LittleEndian.Uint32(header)
-	if length > MaxMessageSize {
-		return nil, frameSizeError(length)
+	payload, err := allocatePayload(header)
+	if err != nil {
+		return nil, err
 	}
 	if _, err := reader.Discard(frameHeaderSize); err != nil {
 		return nil, err
 	}
-	payload := make([]byte, length)
 	if _, err := io.ReadFull(reader, payload); err != nil {
 		return nil, err
 	}
 	return payload, nil
+}
+
+// frameAssembler decodes frames from the pieces of a stream, where readFrame would block.
+type frameAssembler struct {
+	header     [frameHeaderSize]byte
+	headerSize int
+	payload    []byte   // The incomplete payload, whose capacity is its final length.
+	payloads   [][]byte // Complete, for the caller to remove.
+	err        error
+}
+
+func (a *frameAssembler) addBytes(data []byte) {
+	for len(data) > 0 && a.err == nil {
+		if a.headerSize < frameHeaderSize {
+			byteCount := copy(a.header[a.headerSize:], data)
+			if data, a.headerSize = data[byteCount:], a.headerSize+byteCount; a.headerSize < frameHeaderSize {
+				return
+			}
+			if a.payload, a.err = allocatePayload(a.header[:]); a.err != nil {
+				return
+			}
+			a.payload = a.payload[:0]
+		}
+		byteCount := min(len(data), cap(a.payload)-len(a.payload))
+		if a.payload, data = append(a.payload, data[:byteCount]...), data[byteCount:]; len(a.payload) == cap(a.payload) {
+			a.payloads, a.payload, a.headerSize = append(a.payloads, a.payload), nil, 0
+		}
+	}
+}
+
+func allocatePayload(header []byte) ([]byte, error) {
+	length := binary.LittleEndian.Uint32(header)
+	if length > MaxMessageSize {
+		return nil, frameSizeError(length)
+	}
+	return make([]byte, length), nil
 }

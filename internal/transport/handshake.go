@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,11 +12,12 @@ import (
 	"syscall"
 
 	"leasekv/internal/topology"
+	"leasekv/internal/transport/datagram"
 )
 
 const (
 	handshakeMagic  = "LKVP"
-	wireVersion     = 1
+	wireVersion     = 2
 	maxSettingsSize = math.MaxUint8
 )
 
@@ -34,8 +36,11 @@ type handshakeHeader struct {
 	ClusterID        uint64
 	// Incarnation identifies the dialling Transport, and Sequence orders its connections.
 	Incarnation, Sequence uint64
-	RangeCount            uint32
-	Channel               Channel
+	// Session is zero if the frames follow on the connection, and otherwise the sender's end of a datagram stream.
+	Session    datagram.SessionID
+	Nonce      [16]byte
+	RangeCount uint32
+	Channel    Channel
 	// IsAccepted is 1 in a reply that permits the dialler to send frames.
 	IsAccepted   uint8
 	SettingsSize uint8
@@ -92,8 +97,11 @@ func readHandshake(reader io.Reader) (handshake, error) {
 }
 
 func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) handshake {
+	var nonce [16]byte
+	rand.Read(nonce[:])
 	return handshake{
 		handshakeHeader: handshakeHeader{
+			Nonce:      nonce,
 			Sender:     t.options.NodeID,
 			Receiver:   receiver,
 			ClusterID:  t.options.GetClusterID(),
@@ -122,7 +130,7 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	case message.settings != t.options.SharedSettings:
 		return fmt.Errorf("peer's shared settings are %q, expected %q", message.settings, t.options.SharedSettings)
 	}
-	if err := socket.checkCertificate(t.options.TLS, route); err != nil {
+	if err := socket.checkCertificate(route); err != nil {
 		return err
 	}
 	return t.reconcileClusterID(message.ClusterID, route)

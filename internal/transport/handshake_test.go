@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"leasekv/internal/wan"
@@ -76,7 +77,7 @@ func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
 	requireNoError(f, writeHandshake(&seed, handshake{handshakeHeader{Sender: 1, Channel: FeedChannel}, "lease_period=2s"}))
 	f.Add(seed.Bytes())
-	f.Add([]byte("LKVP\x02\x00"))
+	f.Add([]byte("LKVP\x01\x00"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		decoded, err := readHandshake(bytes.NewReader(input))
 		if err != nil {
@@ -94,13 +95,23 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(append(encodeFrame(nil), encodeFrame([]byte("payload"))...))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, input []byte) {
+		var assembler frameAssembler
+		for piece := range slices.Chunk(input, 3) {
+			assembler.addBytes(piece)
+		}
 		reader := bufio.NewReaderSize(bytes.NewReader(input), 16)
 		for payload, err := readFrame(reader); err == nil; payload, err = readFrame(reader) {
 			remainder, isPrefix := bytes.CutPrefix(input, encodeFrame(payload))
 			if !isPrefix {
 				t.Fatalf("input %x decodes as %x", input, payload)
 			}
-			input = remainder
+			if !bytes.Equal(assembler.payloads[0], payload) {
+				t.Fatalf("assembler returned %x, expected %x", assembler.payloads[0], payload)
+			}
+			input, assembler.payloads = remainder, assembler.payloads[1:]
+		}
+		if len(assembler.payloads) != 0 {
+			t.Fatalf("assembler returned the extra payloads %x", assembler.payloads)
 		}
 	})
 }

@@ -91,6 +91,15 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	}
 	reply := t.newHandshake(peer.id, request.Channel)
 	reply.IsAccepted = 1
+	if request.Session != 0 {
+		reply.Session = t.newSessionID()
+		session := &datagramSession{peer: peer, route: route, channel: request.Channel, socket: socket, handler: handler}
+		if err := t.openReceiver(session, request, reply); err != nil {
+			t.logRefusal(&peer.refusalLog, route.name, err)
+			return
+		}
+		defer t.closeReceiver(session) // Before readerToken is released.
+	}
 	if writeHandshake(socket, reply) != nil || socket.connection.SetDeadline(time.Time{}) != nil {
 		return
 	}
@@ -98,6 +107,10 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 
 	t.connectionCount.Add(1)
 	defer t.connectionCount.Add(-1)
+	if request.Session != 0 {
+		_, _ = socket.Read(make([]byte, 1)) // The dialler sends nothing more, so this waits for the connection to end.
+		return
+	}
 	reader := bufio.NewReaderSize(socket, readBufferSize)
 	for {
 		payload, err := readFrame(reader)
@@ -117,7 +130,7 @@ func (t *Transport) receiveRequest(socket *stream) (handshake, *peer, *route) {
 		return handshake{}, nil, nil
 	}
 	address := socket.connection.RemoteAddr().String()
-	if err := socket.startTLS(t.options.TLS, ""); err != nil {
+	if err := socket.startTLS(t.options.Credentials, ""); err != nil {
 		t.logRefusal(&t.listenerLog, address, err)
 		return handshake{}, nil, nil
 	}

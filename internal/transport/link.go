@@ -2,7 +2,11 @@ package transport
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
+
+	"leasekv/internal/transport/datagram"
+	"leasekv/internal/wan"
 )
 
 const (
@@ -24,20 +28,27 @@ var batchPool = sync.Pool{New: func() any { return new([batchSize]byte) }}
 // A frame leaves the queue once the stream has accepted its last byte, and is never written again. A partly
 // written frame cannot have been delivered, so it restarts on the next connection.
 type link struct {
-	transport  *Transport
-	peer       *peer
-	channel    Channel
-	wakeWriter chan struct{}
-	delayEntry delayEntry // Guarded by the delayScheduler's mutex.
+	transport   *Transport
+	peer        *peer
+	channel     Channel
+	wakeWriter  chan struct{}
+	releaseTask timedTask
 
-	mutex      sync.Mutex
-	delayed    messageQueue // Waiting for the emulated delay.
-	ready      messageQueue // Waiting for the socket.
-	headOffset int          // The bytes of the first ready frame that socket has accepted.
-	socket     *stream      // Nil until a handshake has succeeded.
-	isRunning  bool         // A maintainConnection goroutine exists.
-	isWriting  bool         // That goroutine has the exclusive right to write to socket and to pop from ready.
-	isUsed     bool         // A message was sent since the last idle check.
+	// The peer's mutex guards the rest.
+	delayed    messageQueue     // Waiting for the emulated delay.
+	ready      messageQueue     // Waiting for the socket.
+	headOffset int              // The bytes of the first ready frame that socket has accepted.
+	socket     *stream          // Nil until a handshake has succeeded.
+	session    *datagramSession // Nil, like sender, unless socket has set up a datagram stream.
+	sender     *datagram.Sender
+	isRunning  bool // A maintainConnection goroutine exists.
+	isWriting  bool // That goroutine has the exclusive right to write to socket and to pop from ready.
+	isUsed     bool // A message was sent since the last idle check.
+}
+
+// usesDatagrams is false within a site, where TCP repairs a loss in well under a millisecond.
+func (l *link) usesDatagrams(route *route) bool {
+	return !route.isLocalSite && slices.Contains(l.transport.options.DatagramChannels, l.channel)
 }
 
 func (l *link) sendMessage(payload []byte) {
@@ -45,14 +56,17 @@ func (l *link) sendMessage(payload []byte) {
 	if route == nil {
 		return
 	}
-	path := l.transport.options.Emulator.GetPath(route.site)
+	var path wan.Path
+	if !l.usesDatagrams(route) { // Datagrams are emulated one by one, in addPacket.
+		path = l.transport.options.Emulator.GetPath(route.site)
+	}
 	if path.IsOutboundCut {
 		return
 	}
 	frame, delay := encodeFrame(payload), path.GetDelay(len(payload), rand.Float64())
 
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
 	if !l.isRunning {
 		if l.isRunning = l.transport.startGoroutine(l.maintainConnection); !l.isRunning {
 			return
@@ -75,17 +89,17 @@ func (l *link) sendMessage(payload []byte) {
 	// Only the head of the queue is ever released, so a late message delays all behind it, as in TCP.
 	l.delayed.pushMessage(message)
 	if l.delayed.getLength() == 1 {
-		l.transport.scheduler.scheduleLink(l, message.dueTime)
+		l.transport.scheduler.scheduleTask(&l.releaseTask, message.dueTime)
 	}
 }
 
 func (l *link) releaseDueMessages() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
 	now := l.transport.scheduler.getTime()
 	for l.delayed.getLength() > 0 {
 		if dueTime := l.delayed.getHead().dueTime; dueTime > now {
-			l.transport.scheduler.scheduleLink(l, dueTime)
+			l.transport.scheduler.scheduleTask(&l.releaseTask, dueTime)
 			break
 		}
 		message := l.delayed.popMessage()
@@ -125,6 +139,10 @@ func (l *link) flushWithoutBlocking() {
 	if l.socket == nil || l.isWriting || l.ready.getLength() == 0 {
 		return
 	}
+	if l.sender != nil {
+		l.peer.sendPackets(l.transport.scheduler.getTime())
+		return
+	}
 	buffer := batchPool.Get().(*[batchSize]byte)
 	byteCount, isFlushed := l.socket.tryWrite(l.buildBatch(buffer))
 	l.consumeBytes(byteCount)
@@ -152,11 +170,27 @@ func (l *link) buildBatch(buffer *[batchSize]byte) []byte {
 	if len(messages) == 1 || len(head) >= batchSize {
 		return head[:min(len(head), batchSize)]
 	}
-	length := copy(buffer[:], head)
-	for index := 1; index < len(messages) && length < batchSize; index++ {
+	return buffer[:l.copyReadyBytes(buffer[:])]
+}
+
+// copyReadyBytes requires a ready message.
+func (l *link) copyReadyBytes(buffer []byte) int {
+	messages := l.ready.getMessages()
+	length := copy(buffer, messages[0].frame[l.headOffset:])
+	for index := 1; index < len(messages) && length < len(buffer); index++ {
 		length += copy(buffer[length:], messages[index].frame)
 	}
-	return buffer[:length]
+	return length
+}
+
+// HasBytes implements datagram.Source.
+func (l *link) HasBytes() bool { return l.ready.getLength() > 0 }
+
+// ReadBytes implements datagram.Source.
+func (l *link) ReadBytes(buffer []byte) int {
+	length := l.copyReadyBytes(buffer)
+	l.consumeBytes(length)
+	return length
 }
 
 func (l *link) consumeBytes(byteCount int) {

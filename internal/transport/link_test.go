@@ -9,7 +9,7 @@ import (
 )
 
 func TestFullQueueDropsNewMessages(t *testing.T) {
-	sender, receiver := newTestPair(t, nil)
+	sender, receiver := testMode{}.newPair(t, nil)
 	for sequence := uint64(1); sequence <= 6; sequence++ {
 		sender.Send(2, LeaseChannel, buildPayload(sequence, 1<<17))
 	}
@@ -23,7 +23,7 @@ func TestFullQueueDropsNewMessages(t *testing.T) {
 }
 
 func TestMessagesExpireWithoutConnection(t *testing.T) {
-	sender, _ := newTestPair(t, nil)
+	sender, _ := testMode{}.newPair(t, nil)
 	sender.timeouts.message, sender.timeouts.handshake = time.Millisecond, 10*time.Millisecond
 	sender.Send(2, RaftChannel, buildPayload(1, 1))
 	waitUntil(t, "the message expires", func() bool {
@@ -32,7 +32,7 @@ func TestMessagesExpireWithoutConnection(t *testing.T) {
 }
 
 func TestBlockedChannelDoesNotDelayAnother(t *testing.T) {
-	sender, receiver := newTestPair(t, nil)
+	sender, receiver := testMode{}.newPair(t, nil)
 	receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
 		if channel == SnapshotChannel {
 			<-t.Context().Done()
@@ -49,7 +49,7 @@ func TestBlockedChannelDoesNotDelayAnother(t *testing.T) {
 
 func TestCutDropsOnlyMessagesSentDuringIt(t *testing.T) {
 	emulator := newTestEmulator(t, "a", 60)
-	sender, receiver := newTestPair(t, emulator)
+	sender, receiver := testMode{}.newPair(t, emulator)
 	receiver.Start(receiver.recordMessage)
 	start := time.Now()
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
@@ -65,7 +65,7 @@ func TestCutDropsOnlyMessagesSentDuringIt(t *testing.T) {
 }
 
 func TestDelayedBytesCountOnlyBeyondWindow(t *testing.T) {
-	sender, _ := newTestPair(t, newTestEmulator(t, "a", 3600_000))
+	sender, _ := testMode{}.newPair(t, newTestEmulator(t, "a", 3600_000))
 	for _, expected := range []int{0, 0, emulatedWindow / 2} {
 		sender.Send(2, FeedChannel, make([]byte, emulatedWindow/2))
 		if actual := sender.GetQueuedBytes(2, FeedChannel); actual != expected {
@@ -75,7 +75,7 @@ func TestDelayedBytesCountOnlyBeyondWindow(t *testing.T) {
 }
 
 func BenchmarkSend(b *testing.B) {
-	sender, receiver := newTestPair(b, nil)
+	sender, receiver := testMode{}.newPair(b, nil)
 	receiver.Start(func(topology.NodeID, Channel, []byte) {})
 	payload := make([]byte, 100)
 	sender.Send(2, FeedChannel, payload)

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"maps"
+	"sync"
 	"sync/atomic"
 
 	"leasekv/internal/topology"
@@ -17,11 +18,15 @@ type membership struct {
 
 // peer holds the state for one node in both directions.
 type peer struct {
-	id                  topology.NodeID
-	route               atomic.Pointer[route] // Nil if the node is not a member.
-	links               [ChannelCount]link
-	inbound             [ChannelCount]inboundSlot
-	dialLog, refusalLog logLimiter
+	id                              topology.NodeID
+	route                           atomic.Pointer[route] // Nil if the node is not a member.
+	transport                       *Transport
+	inbound                         [ChannelCount]inboundSlot
+	dialLog, refusalLog, blockedLog logLimiter
+
+	mutex sync.Mutex
+	links [ChannelCount]link
+	datagramPath
 }
 
 // route is the immutable location of a peer. Cancelling its context closes the connections that use it.
@@ -34,6 +39,7 @@ type route struct {
 type endpoint struct {
 	name, site, address string
 	counters            *byteCounters
+	isLocalSite         bool
 }
 
 func (m *membership) getRoute(id topology.NodeID) *route {
@@ -64,7 +70,7 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 		}
 		location := endpoint{name: node.Name, site: node.Site, address: node.PeerAddress, counters: &t.wanBytes}
 		if node.Site == nodes[t.options.NodeID].Site {
-			location.counters = &t.siteBytes
+			location.counters, location.isLocalSite = &t.siteBytes, true
 		}
 		if current := peer.route.Load(); current == nil || current.endpoint != location {
 			routeContext, cancel := context.WithCancel(t.context)
@@ -75,9 +81,11 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 }
 
 func (t *Transport) newPeer(id topology.NodeID) *peer {
-	p := &peer{id: id}
+	p := &peer{id: id, transport: t}
+	p.datagramTask.run = p.runDatagramTimers
 	for channel := range ChannelCount {
 		p.links[channel] = link{transport: t, peer: p, channel: channel, wakeWriter: make(chan struct{}, 1)}
+		p.links[channel].releaseTask.run = p.links[channel].releaseDueMessages
 		p.inbound[channel].readerToken = make(chan struct{}, 1)
 	}
 	return p

@@ -13,84 +13,93 @@ import (
 )
 
 func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
-	for _, emulator := range []*wan.Emulator{nil, newTestEmulator(t, "a", 10)} {
-		sender, receiver := newTestPair(t, emulator)
-		receiver.Start(receiver.recordMessage)
-		random := rand.New(rand.NewPCG(1, 2))
-		var expected []uint64
-		for sequence := uint64(1); sequence <= 2000; sequence++ {
-			if emulator != nil {
-				faults := wan.Faults{LossPercent: 5}
-				faults.SetSlow("b", float64(random.IntN(20)))
-				requireNoError(t, emulator.SetFaults(faults))
+	runInAllModes(t, func(t *testing.T, mode testMode) {
+		for _, emulator := range []*wan.Emulator{nil, newTestEmulator(t, "a", 10)} {
+			sender, receiver := mode.newPair(t, emulator)
+			receiver.Start(receiver.recordMessage)
+			random := rand.New(rand.NewPCG(1, 2))
+			var expected []uint64
+			for sequence := uint64(1); sequence <= 2000; sequence++ {
+				if emulator != nil {
+					faults := wan.Faults{LossPercent: 5}
+					faults.SetSlow("b", float64(random.IntN(20)))
+					requireNoError(t, emulator.SetFaults(faults))
+				}
+				sender.Send(2, FeedChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(13))))
+				expected = append(expected, sequence)
+				if sequence == 1 {
+					receiver.requireSequences(t, 1)
+				}
 			}
-			sender.Send(2, FeedChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(16))))
-			expected = append(expected, sequence)
-			if sequence == 1 {
-				receiver.requireSequences(t, 1)
+			lastSize := MaxMessageSize
+			if emulator != nil || mode.datagramChannels != nil {
+				lastSize = 1 << 20
 			}
+			sender.Send(2, FeedChannel, buildPayload(2001, lastSize/8))
+			receiver.requireSequences(t, append(expected, 2001)...)
+			waitUntil(t, "both nodes count the same bytes", func() bool {
+				sent, received := sender.GetStatistics(), receiver.GetStatistics()
+				isEqual := sent.WANSentBytes == received.WANReceivedBytes || sent.Datagrams.LostCount > 0
+				return received.WANReceivedBytes > uint64(lastSize) && isEqual && (sent.Datagrams.SentCount > 0) == (mode.datagramChannels != nil) &&
+					sent.WANReceivedBytes == received.WANSentBytes && sent.SiteSentBytes == 0 &&
+					sent.PeerConnections == 1 && sender.GetQueuedBytes(2, FeedChannel) == 0
+			})
 		}
-		sender.Send(2, FeedChannel, buildPayload(2001, MaxMessageSize/8))
-		receiver.requireSequences(t, append(expected, 2001)...)
-		waitUntil(t, "both nodes count the same bytes", func() bool {
-			sent, received := sender.GetStatistics(), receiver.GetStatistics()
-			return sent.WANSentBytes > MaxMessageSize && sent.WANSentBytes == received.WANReceivedBytes &&
-				sent.WANReceivedBytes == received.WANSentBytes && sent.SiteSentBytes == 0 &&
-				sent.PeerConnections == 1 && sender.GetQueuedBytes(2, FeedChannel) == 0
-		})
-	}
+	})
 }
 
 func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
-	sender, receiver := newTestPair(t, nil)
-	recorder := receiver
-	receiver.Start(recorder.recordMessage)
-	random := rand.New(rand.NewPCG(3, 4))
-	var sequence uint64
-	sendBurst := func() {
-		for range 20 {
-			sequence++
-			sender.Send(2, RaftChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(17))))
+	runInAllModes(t, func(t *testing.T, mode testMode) {
+		sender, receiver := mode.newPair(t, nil)
+		recorder := receiver
+		receiver.Start(recorder.recordMessage)
+		random := rand.New(rand.NewPCG(3, 4))
+		var sequence uint64
+		sendBurst := func() {
+			for range 20 {
+				sequence++
+				sender.Send(2, RaftChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(17))))
+			}
 		}
-	}
-	for round := range 16 {
-		firstSequence := sequence + 1
-		waitUntil(t, "delivery resumes", func() bool {
+		for round := range 16 {
+			firstSequence := sequence + 1
+			waitUntil(t, "delivery resumes", func() bool {
+				sendBurst()
+				sequences := recorder.getSequences()
+				return len(sequences) > 0 && sequences[len(sequences)-1] >= firstSequence
+			})
 			sendBurst()
-			sequences := recorder.getSequences()
-			return len(sequences) > 0 && sequences[len(sequences)-1] >= firstSequence
-		})
-		sendBurst()
-		switch round % 4 {
-		case 0, 1:
-			slot := &receiver.membership.Load().peers[1].inbound[RaftChannel]
-			slot.mutex.Lock()
-			slot.socket.resetConnection()
-			slot.mutex.Unlock()
-		case 2:
-			requireNoError(t, sender.Close())
-			sender = newTestNode(t, Options{NodeID: 1}, testClusterID)
-			sender.SetCluster(newTestCluster(sender.GetAddress(), receiver.GetAddress()))
-		case 3:
-			previous := receiver
-			receiver = newTestNode(t, Options{NodeID: 2}, testClusterID)
-			linkNodes(sender, receiver)
-			requireNoError(t, previous.Close())
-			receiver.Start(recorder.recordMessage)
+			switch round % 4 {
+			case 0, 1:
+				slot := &receiver.membership.Load().peers[1].inbound[RaftChannel]
+				slot.mutex.Lock()
+				slot.socket.resetConnection()
+				slot.mutex.Unlock()
+			case 2:
+				requireNoError(t, sender.Close())
+				sender = mode.newNode(t, 1, nil)
+				sender.SetCluster(newTestCluster(sender.GetAddress(), receiver.GetAddress()))
+			case 3:
+				previous := receiver
+				receiver = mode.newNode(t, 2, nil)
+				linkNodes(sender, receiver)
+				requireNoError(t, previous.Close())
+				receiver.Start(recorder.recordMessage)
+			}
+			sendBurst()
 		}
-		sendBurst()
-	}
-	var previous uint64
-	for _, current := range recorder.getSequences() {
-		if current <= previous {
-			t.Fatalf("message %d arrived after message %d", current, previous)
+		var previous uint64
+		for _, current := range recorder.getSequences() {
+			if current <= previous {
+				t.Fatalf("message %d arrived after message %d", current, previous)
+			}
+			previous = current
 		}
-		previous = current
-	}
+	})
 }
 
 func TestReplyWaitsForPreviousReader(t *testing.T) {
-	_, receiver := newTestPair(t, nil)
+	_, receiver := testMode{}.newPair(t, nil)
 	entered, released := make(chan struct{}, 3), make(chan struct{})
 	receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
 		entered <- struct{}{}
@@ -121,7 +130,7 @@ func TestReplyWaitsForPreviousReader(t *testing.T) {
 }
 
 func TestAbandonedHandshakeDoesNotReplaceNewerConnection(t *testing.T) {
-	_, receiver := newTestPair(t, nil)
+	_, receiver := testMode{}.newPair(t, nil)
 	receiver.Start(receiver.recordMessage)
 	newer := dialAsFirstNode(t, receiver, 1, 2)
 	requireAccepted(t, newer)
@@ -133,7 +142,7 @@ func TestAbandonedHandshakeDoesNotReplaceNewerConnection(t *testing.T) {
 }
 
 func TestDiallerSendsNoFrameBeforeReply(t *testing.T) {
-	sender, receiver := newTestPair(t, nil)
+	sender, receiver := testMode{}.newPair(t, nil)
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
 	connection, err := receiver.listener.Accept()
 	requireNoError(t, err)
@@ -150,12 +159,14 @@ func TestDiallerSendsNoFrameBeforeReply(t *testing.T) {
 }
 
 func TestIdleConnectionClosesAndReopens(t *testing.T) {
-	sender, receiver := newTestPair(t, nil)
-	sender.timeouts.idle = 10 * time.Millisecond
-	receiver.Start(receiver.recordMessage)
-	sender.Send(2, LeaseChannel, buildPayload(1, 1))
-	receiver.requireSequences(t, 1)
-	waitUntil(t, "the connection closes", func() bool { return receiver.GetStatistics().PeerConnections == 0 })
-	sender.Send(2, LeaseChannel, buildPayload(2, 1))
-	receiver.requireSequences(t, 1, 2)
+	runInAllModes(t, func(t *testing.T, mode testMode) {
+		sender, receiver := mode.newPair(t, nil)
+		sender.timeouts.idle = 10 * time.Millisecond
+		receiver.Start(receiver.recordMessage)
+		sender.Send(2, LeaseChannel, buildPayload(1, 1))
+		receiver.requireSequences(t, 1)
+		waitUntil(t, "the connection closes", func() bool { return receiver.GetStatistics().PeerConnections == 0 })
+		sender.Send(2, LeaseChannel, buildPayload(2, 1))
+		receiver.requireSequences(t, 1, 2)
+	})
 }

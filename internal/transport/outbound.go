@@ -28,8 +28,8 @@ func (l *link) maintainConnection() {
 }
 
 func (l *link) continueIfQueued() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
 	l.dropExpiredMessages()
 	l.isRunning = l.getMessageCount() > 0
 	return l.isRunning
@@ -50,10 +50,15 @@ func (l *link) runConnection(route *route) {
 		return
 	}
 	defer context.AfterFunc(route.context, socket.closeConnection)()
-	if err = l.exchangeHandshakes(socket, route); err == nil {
+	request, reply, err := l.exchangeHandshakes(socket, route)
+	if err == nil {
+		err = l.attachSocket(socket, route, request, reply)
+	}
+	if err == nil {
 		t.connectionCount.Add(1)
 		err = l.writeUntilIdle(socket)
 		t.connectionCount.Add(-1)
+		l.detachSocket()
 	}
 	if err != nil {
 		socket.resetConnection()
@@ -103,19 +108,21 @@ func dialConcurrently(parent context.Context, address string, timeout time.Durat
 	}
 }
 
-// exchangeHandshakes returns nil once the peer has stopped reading every earlier connection of this link.
-func (l *link) exchangeHandshakes(socket *stream, route *route) error {
+// exchangeHandshakes succeeds once the peer has stopped reading every earlier connection of this link.
+func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply handshake, err error) {
 	t := l.transport
-	request := t.newHandshake(l.peer.id, l.channel)
+	request = t.newHandshake(l.peer.id, l.channel)
 	request.Incarnation, request.Sequence = t.incarnation, t.connectionSequence.Add(1)
-	if err := socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake)); err != nil {
-		return err
+	if l.usesDatagrams(route) {
+		request.Session = t.newSessionID()
 	}
-	err := socket.startTLS(t.options.TLS, route.name)
+	err = socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake))
+	if err == nil {
+		err = socket.startTLS(t.options.Credentials, route.name)
+	}
 	if err == nil {
 		err = writeHandshake(socket, request)
 	}
-	var reply handshake
 	if err == nil {
 		reply, err = readHandshake(socket)
 	}
@@ -124,9 +131,9 @@ func (l *link) exchangeHandshakes(socket *stream, route *route) error {
 	}
 	if err != nil {
 		t.logRefusal(&l.peer.refusalLog, route.name, err)
-		return err
+		return request, reply, err
 	}
-	return socket.connection.SetDeadline(time.Time{})
+	return request, reply, socket.connection.SetDeadline(time.Time{})
 }
 
 func (l *link) checkReply(request, reply handshake, socket *stream, route *route) error {
@@ -149,7 +156,7 @@ func (l *link) checkReply(request, reply handshake, socket *stream, route *route
 	}
 }
 
-// writeUntilIdle publishes socket to senders, and writes whatever they cannot write without blocking.
+// writeUntilIdle writes whatever senders cannot write without blocking.
 func (l *link) writeUntilIdle(socket *stream) error {
 	readResult := make(chan error, 1)
 	go func() {
@@ -157,8 +164,6 @@ func (l *link) writeUntilIdle(socket *stream) error {
 		_, err := socket.Read(make([]byte, 1))
 		readResult <- errors.Join(net.ErrClosed, err)
 	}()
-	l.setSocket(socket)
-	defer l.setSocket(nil)
 	idleTicker := time.NewTicker(l.transport.timeouts.idle)
 	defer idleTicker.Stop()
 	for {
@@ -177,21 +182,46 @@ func (l *link) writeUntilIdle(socket *stream) error {
 	}
 }
 
-func (l *link) setSocket(socket *stream) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.socket, l.headOffset, l.isWriting = socket, 0, false
+// attachSocket publishes socket, and the datagram stream that the handshakes describe, to senders.
+func (l *link) attachSocket(socket *stream, route *route, request, reply handshake) error {
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
+	if request.Session != 0 {
+		session := &datagramSession{peer: l.peer, route: route, channel: l.channel, socket: socket}
+		options, err := l.transport.registerSession(session, request, reply)
+		if err != nil {
+			return err
+		}
+		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.getTime(), options, l)
+	}
 	l.dropExpiredMessages()
+	l.socket = socket
 	l.flushWithoutBlocking()
+	return nil
+}
+
+func (l *link) detachSocket() {
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
+	l.clearSocket()
+}
+
+// clearSocket requires the mutex.
+func (l *link) clearSocket() {
+	if l.session != nil {
+		l.transport.sessions.Delete(l.session.id)
+		l.peer.streams.CloseSession(l.session.id)
+	}
+	l.socket, l.session, l.sender, l.headOffset, l.isWriting = nil, nil, nil, 0, false
 }
 
 func (l *link) detachIfIdle() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	isIdle := !l.isUsed && !l.isWriting && l.getMessageCount() == 0
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
+	isIdle := !l.isUsed && !l.isWriting && l.getMessageCount() == 0 && (l.sender == nil || l.sender.IsDrained())
 	l.isUsed = l.getMessageCount() > 0
 	if isIdle {
-		l.socket = nil
+		l.clearSocket()
 	}
 	return isIdle
 }
@@ -199,13 +229,13 @@ func (l *link) detachIfIdle() bool {
 func (l *link) writeBacklog(socket *stream) error {
 	buffer := batchPool.Get().(*[batchSize]byte)
 	defer batchPool.Put(buffer)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
 	for l.isWriting {
 		batch := l.buildBatch(buffer) // Empty if only TLS records remain.
-		l.mutex.Unlock()
+		l.peer.mutex.Unlock()
 		byteCount, err := socket.Write(batch)
-		l.mutex.Lock()
+		l.peer.mutex.Lock()
 		l.consumeBytes(byteCount)
 		if err != nil {
 			return err

@@ -5,17 +5,9 @@ import (
 	"fmt"
 	"net"
 	"sync"
-)
 
-// TLSOptions configures mutual TLS. The functions are called for each connection, so they can follow reloads.
-type TLSOptions struct {
-	// GetServerConfig returns a configuration that requires and verifies a node's certificate.
-	GetServerConfig func() *tls.Config
-	// GetClientConfig returns a configuration that presents this node's certificate and verifies the peer's.
-	GetClientConfig func(peerName string) *tls.Config
-	// GetPeerName returns the node name in the verified certificate.
-	GetPeerName func(tls.ConnectionState) string
-}
+	"leasekv/internal/security"
+)
 
 // recordBuffer is the net.Conn under a tls.Conn. A tls.Conn cannot resume a partial write, so after the TLS
 // handshake its records collect here, and the stream's writer passes them to the socket in one system call.
@@ -63,15 +55,15 @@ type stream struct {
 }
 
 // startTLS runs the TLS handshake, as the server if peerName is empty.
-func (s *stream) startTLS(options *TLSOptions, peerName string) error {
-	if options == nil {
+func (s *stream) startTLS(credentials *security.Credentials, peerName string) error {
+	if credentials == nil {
 		return nil
 	}
 	s.records.Conn, s.records.socket = s.connection, s.socket
 	if peerName == "" {
-		s.tls = tls.Server(&s.records, options.GetServerConfig())
+		s.tls = tls.Server(&s.records, credentials.GetPeerServerConfig())
 	} else {
-		s.tls = tls.Client(&s.records, options.GetClientConfig(peerName))
+		s.tls = tls.Client(&s.records, credentials.GetPeerClientConfig(peerName))
 	}
 	if err := s.tls.Handshake(); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
@@ -81,11 +73,11 @@ func (s *stream) startTLS(options *TLSOptions, peerName string) error {
 }
 
 // checkCertificate returns an error unless the peer authenticated as the node of route, or TLS is off.
-func (s *stream) checkCertificate(options *TLSOptions, route *route) error {
-	if options == nil {
+func (s *stream) checkCertificate(route *route) error {
+	if s.tls == nil {
 		return nil
 	}
-	if name := options.GetPeerName(s.tls.ConnectionState()); name != route.name {
+	if name := security.GetPeerName(s.tls.ConnectionState()); name != route.name {
 		return fmt.Errorf("peer's certificate is for node %q, expected %q", name, route.name)
 	}
 	return nil

@@ -12,7 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasekv/internal/security"
 	"leasekv/internal/topology"
+	"leasekv/internal/transport/datagram"
 	"leasekv/internal/wan"
 )
 
@@ -28,8 +30,10 @@ type Options struct {
 	// SharedSettings optionally lists settings that must be equal on all nodes, such as "lease_period=2s",
 	// in at most 255 bytes. Nodes that differ refuse each other and log both strings.
 	SharedSettings string
-	// TLS optionally authenticates peers and encrypts all traffic.
-	TLS *TLSOptions
+	// Credentials optionally authenticates peers and encrypts all traffic.
+	Credentials *security.Credentials
+	// DatagramChannels lists the channels on which this node sends to other sites over UDP. Every node receives both.
+	DatagramChannels []Channel
 	// Emulator optionally delays and drops the messages that this node sends to other sites.
 	Emulator *wan.Emulator
 	// Logger defaults to slog.Default().
@@ -44,21 +48,26 @@ type Statistics struct {
 	PeerConnections int
 	// DroppedMessageCount counts messages that found a full queue, or expired without a connection.
 	DroppedMessageCount uint64
+	// Datagrams counts the UDP packets sent.
+	Datagrams datagram.Statistics
 }
 
 type timeouts struct {
 	handshake time.Duration // For dialling, and again for the handshake.
 	message   time.Duration // For a queued message while there is no connection.
+	stall     time.Duration // For a datagram stream without acknowledgements.
 	idle      time.Duration // An unused connection closes after one to two of these.
 }
 
-// Transport implements Network with one TCP connection for each direction, peer and channel.
+// Transport implements Network with one TCP connection for each direction, peer and channel. The connection
+// either carries the messages, or sets up the datagram stream that does.
 type Transport struct {
-	options     Options
-	timeouts    timeouts
-	listener    *net.TCPListener
-	scheduler   *delayScheduler
-	incarnation uint64
+	options      Options
+	timeouts     timeouts
+	listener     *net.TCPListener
+	packetSocket *packetSocket
+	scheduler    *scheduler
+	incarnation  uint64
 
 	context        context.Context
 	cancel         context.CancelFunc
@@ -68,6 +77,9 @@ type Transport struct {
 	membership      atomic.Pointer[membership]
 	membershipMutex sync.Mutex
 	adoptionMutex   sync.Mutex
+
+	sessions        sync.Map // From datagram.SessionID to *datagramSession.
+	sessionSequence atomic.Uint32
 
 	connectionSequence   atomic.Uint64
 	connectionCount      atomic.Int64
@@ -89,27 +101,29 @@ func Listen(options Options) (*Transport, error) {
 		return nil, fmt.Errorf("transport option SharedSettings has %d bytes, expected at most %d",
 			len(options.SharedSettings), maxSettingsSize)
 	}
-	listener, err := net.Listen("tcp", options.ListenAddress)
+	listener, packetSocket, err := bindPeerPort(options.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
+	scheduler, err := newScheduler()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close(), packetSocket.connection.Close())
+	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	t := &Transport{
-		options:     options,
-		timeouts:    timeouts{handshake: 3 * time.Second, message: 2 * time.Second, idle: 5 * time.Minute},
-		listener:    listener.(*net.TCPListener),
-		scheduler:   &delayScheduler{origin: time.Now()},
-		incarnation: rand.Uint64(),
+		options:      options,
+		timeouts:     timeouts{handshake: 3 * time.Second, message: 2 * time.Second, stall: 4 * time.Second, idle: 5 * time.Minute},
+		listener:     listener,
+		packetSocket: packetSocket,
+		scheduler:    scheduler,
+		incarnation:  rand.Uint64(),
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{peers: map[topology.NodeID]*peer{}})
-	if options.Emulator != nil {
-		if t.scheduler.timer, err = newDelayTimer(); err != nil {
-			return nil, errors.Join(err, t.Close())
-		}
-		context.AfterFunc(t.context, t.scheduler.timer.stopTimer)
-		t.startGoroutine(func() { t.scheduler.timer.runUntilStopped(t.scheduler.releaseDueLinks) })
-	}
+	t.sessionSequence.Store(rand.Uint32())
+	context.AfterFunc(t.context, scheduler.timer.stopTimer)
+	t.startGoroutine(func() { scheduler.timer.runUntilStopped(scheduler.runDueTasks) })
+	t.startGoroutine(func() { packetSocket.readUntilClosed(t.receivePackets) })
 	return t, nil
 }
 
@@ -139,15 +153,21 @@ func (t *Transport) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
 	if state == nil {
 		return 0
 	}
-	link := &state.links[channel]
-	link.mutex.Lock()
-	defer link.mutex.Unlock()
-	return link.getQueuedBytes()
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return state.links[channel].getQueuedBytes()
 }
 
 // GetStatistics returns the traffic counters.
 func (t *Transport) GetStatistics() Statistics {
+	var datagrams datagram.Statistics
+	for _, peer := range t.membership.Load().peers {
+		peer.mutex.Lock()
+		datagrams.Add(peer.streams.GetStatistics())
+		peer.mutex.Unlock()
+	}
 	return Statistics{
+		Datagrams:           datagrams,
 		WANSentBytes:        t.wanBytes.sent.Load(),
 		WANReceivedBytes:    t.wanBytes.received.Load(),
 		SiteSentBytes:       t.siteBytes.sent.Load(),
@@ -163,7 +183,7 @@ func (t *Transport) Close() error {
 	t.lifecycleMutex.Lock()
 	t.cancel()
 	t.lifecycleMutex.Unlock()
-	err := t.listener.Close()
+	err := errors.Join(t.listener.Close(), t.packetSocket.connection.Close())
 	t.goroutines.Wait()
 	if errors.Is(err, net.ErrClosed) {
 		return nil

@@ -1,0 +1,150 @@
+// Package datagram carries reliable, ordered byte streams in encrypted UDP packets. On a path that loses packets it
+// adds parity, so that a loss delays a stream by about one packet interval and not by a round trip.
+//
+// The package is a deterministic state machine: the caller provides the time, the socket and the locking.
+// docs/network.md describes the wire format.
+package datagram
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+)
+
+const (
+	// MaxPacketSize is the UDP payload that fits in an IPv6 packet of 1,280 bytes.
+	MaxPacketSize = 1232
+
+	headerSize       = 8 // Session ID and packet number.
+	tagSize          = 16
+	maxPlaintextSize = MaxPacketSize - headerSize - tagSize
+	parityHeaderSize = 14
+	maxSegmentSize   = maxPlaintextSize - 1 - parityHeaderSize
+
+	maxRangeCount = 256
+	// maxSegmentSpan bounds the distance from a stream's first missing segment to its last, and so its memory.
+	maxSegmentSpan = 8192
+)
+
+// SessionID identifies one end of a stream within its process.
+type SessionID uint32
+
+// GetSessionID returns the unauthenticated destination of a packet.
+func GetSessionID(packet []byte) (id SessionID, isValid bool) {
+	if len(packet) <= headerSize+tagSize || len(packet) > MaxPacketSize {
+		return 0, false
+	}
+	return SessionID(binary.LittleEndian.Uint32(packet)), true
+}
+
+// bodyKind occupies the low two bits of a plaintext's first byte. The other bits count its acknowledgements.
+type bodyKind uint8
+
+const (
+	noBody bodyKind = iota
+	segmentBody
+	parityBody
+)
+
+// body is a segment of a stream, or the XOR of several, each padded with zeros.
+type body struct {
+	kind bodyKind
+	// sequence has the low bits of the segment's number. For parity, bit i of mask selects segment sequence-i.
+	sequence uint32
+	mask     uint64
+	length   uint16 // The length of the segment, or the XOR of the lengths.
+	data     []byte
+}
+
+// segmentRange is the half-open interval of segment numbers from start to end.
+type segmentRange struct{ start, end uint64 }
+
+// acknowledgement is the state of a Receiver.
+type acknowledgement struct {
+	session      SessionID     // The Sender's.
+	nextSequence uint64        // The first missing segment.
+	holdTime     time.Duration // Since the highest segment arrived.
+	missingCount uint64        // Packets of the session that have not arrived.
+	ranges       []segmentRange
+}
+
+var errMalformedPacket = errors.New("authenticated datagram is malformed")
+
+// expandNumber returns the number with the given low bits that is nearest to reference.
+func expandNumber(lowBits uint32, reference uint64) uint64 {
+	return reference + uint64(int32(lowBits-uint32(reference)))
+}
+
+func (b *body) getSize() int {
+	return [...]int{noBody: 0, segmentBody: 4, parityBody: parityHeaderSize}[b.kind] + len(b.data)
+}
+
+func appendBody(buffer []byte, b *body) []byte {
+	if b.kind != noBody {
+		buffer = binary.LittleEndian.AppendUint32(buffer, b.sequence)
+	}
+	if b.kind == parityBody {
+		buffer = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(buffer, b.mask), b.length)
+	}
+	return append(buffer, b.data...)
+}
+
+func decodeBody(kind bodyKind, encoded []byte) (body, error) {
+	b := body{kind: kind}
+	if kind > parityBody || len(encoded) < b.getSize() {
+		return body{}, errMalformedPacket
+	}
+	b.data = encoded[b.getSize():]
+	if len(b.data) > maxSegmentSize || (len(b.data) == 0) != (kind == noBody) {
+		return body{}, errMalformedPacket
+	}
+	switch kind {
+	case segmentBody:
+		b.sequence, b.mask, b.length = binary.LittleEndian.Uint32(encoded), 1, uint16(len(b.data))
+	case parityBody:
+		b.sequence, b.mask = binary.LittleEndian.Uint32(encoded), binary.LittleEndian.Uint64(encoded[4:])
+		b.length = binary.LittleEndian.Uint16(encoded[12:])
+	}
+	return b, nil
+}
+
+func appendAcknowledgement(buffer []byte, a *acknowledgement) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(a.session))
+	for _, field := range [...]uint64{a.nextSequence, uint64(a.holdTime.Milliseconds()), a.missingCount, uint64(len(a.ranges))} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	previousEnd := a.nextSequence
+	for _, received := range a.ranges {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, received.start-previousEnd), received.end-received.start)
+		previousEnd = received.end
+	}
+	return buffer
+}
+
+// decodeAcknowledgement overwrites a, reusing its ranges, and returns the rest of encoded.
+func decodeAcknowledgement(encoded []byte, a *acknowledgement) ([]byte, error) {
+	if len(encoded) < 4 {
+		return nil, errMalformedPacket
+	}
+	a.session = SessionID(binary.LittleEndian.Uint32(encoded))
+	encoded = encoded[4:]
+	var err error
+	readField := func(limit uint64) uint64 {
+		value, size := binary.Uvarint(encoded)
+		if size <= 0 || value > limit {
+			err = errMalformedPacket
+			return 0
+		}
+		encoded = encoded[size:]
+		return value
+	}
+	a.nextSequence, a.holdTime, a.missingCount = readField(1<<60), time.Duration(readField(1<<40))*time.Millisecond, readField(1<<60)
+	a.ranges = a.ranges[:0]
+	previousEnd := a.nextSequence
+	for range readField(maxRangeCount) {
+		start := previousEnd + readField(maxSegmentSpan)
+		previousEnd = start + readField(maxSegmentSpan)
+		a.ranges = append(a.ranges, segmentRange{start, previousEnd})
+	}
+	return encoded, err
+}

@@ -1,0 +1,166 @@
+package datagram
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Never is the deadline of a Peer that has nothing to do.
+const Never = time.Duration(math.MaxInt64)
+
+// Statistics counts the packets sent to a peer.
+type Statistics struct {
+	// LostCount includes the packets that parity repaired.
+	SentCount, LostCount, ParityCount, RetransmittedCount uint64
+}
+
+// Add adds the counts of other.
+func (s *Statistics) Add(other Statistics) {
+	s.SentCount += other.SentCount
+	s.LostCount += other.LostCount
+	s.ParityCount += other.ParityCount
+	s.RetransmittedCount += other.RetransmittedCount
+}
+
+// Peer holds the streams to and from one node. They share a loss estimate and carry each other's acknowledgements.
+// The zero value is ready. A Peer and its streams are not safe for concurrent use. Times are monotonic.
+type Peer struct {
+	senders    []*Sender
+	receivers  []*Receiver
+	loss       lossEstimate
+	statistics Statistics
+
+	acknowledgement acknowledgement // Reused for encoding and decoding.
+	packet          []byte
+}
+
+// OpenSender starts a stream to the peer.
+func (p *Peer) OpenSender(now time.Duration, options SessionOptions, source Source) *Sender {
+	sender := &Sender{
+		session: newSession(options, 0), peer: p, source: source, congestion: newCongestionControl(now),
+		random: rand.NewPCG(uint64(options.LocalID), uint64(options.RemoteID)), parityAt: Never,
+	}
+	p.senders = append(p.senders, sender)
+	return sender
+}
+
+// OpenReceiver starts a stream from the peer. deliver receives its bytes in order, and must not retain them.
+func (p *Peer) OpenReceiver(options SessionOptions, deliver func(data []byte)) {
+	p.receivers = append(p.receivers, &Receiver{session: newSession(options, 1), peer: p, deliver: deliver, acknowledgeAt: Never})
+}
+
+// CloseSession discards the end of a stream with the given LocalID. Its packets are ignored from then on.
+func (p *Peer) CloseSession(id SessionID) {
+	p.senders = slices.DeleteFunc(p.senders, func(s *Sender) bool { return s.LocalID == id })
+	p.receivers = slices.DeleteFunc(p.receivers, func(r *Receiver) bool { return r.LocalID == id })
+}
+
+// GetStatistics returns totals for all streams, including closed ones.
+func (p *Peer) GetStatistics() Statistics { return p.statistics }
+
+// ReceivePacket decrypts packet in place and processes it, unless it is not authentic or is a replay. After an
+// error, which only a defective peer causes, the packet's session is closed. Call SendPackets afterwards.
+func (p *Peer) ReceivePacket(now time.Duration, packet []byte) (isAuthentic bool, err error) {
+	id, isValid := GetSessionID(packet)
+	if !isValid {
+		return false, nil
+	}
+	var plaintext []byte
+	var receiver *Receiver
+	if index := slices.IndexFunc(p.receivers, func(r *Receiver) bool { return r.LocalID == id }); index >= 0 {
+		receiver = p.receivers[index]
+		plaintext = receiver.openPacket(packet)
+	} else if sender := p.findSender(id); sender != nil {
+		plaintext = sender.openPacket(packet)
+	}
+	if plaintext == nil {
+		return false, nil
+	}
+	if err = p.receivePlaintext(now, receiver, plaintext); err != nil {
+		p.CloseSession(id)
+	}
+	return true, err
+}
+
+func (p *Peer) findSender(id SessionID) *Sender {
+	for _, sender := range p.senders {
+		if sender.LocalID == id {
+			return sender
+		}
+	}
+	return nil
+}
+
+// receivePlaintext takes a nil receiver for a packet that was addressed to a Sender.
+func (p *Peer) receivePlaintext(now time.Duration, receiver *Receiver, plaintext []byte) (err error) {
+	rest := plaintext[1:]
+	for range plaintext[0] >> 2 {
+		if rest, err = decodeAcknowledgement(rest, &p.acknowledgement); err != nil {
+			return err
+		}
+		if sender := p.findSender(p.acknowledgement.session); sender != nil {
+			if err := sender.receiveAcknowledgement(now, &p.acknowledgement); err != nil {
+				return err
+			}
+		}
+	}
+	decoded, err := decodeBody(bodyKind(plaintext[0]&3), rest)
+	switch {
+	case err != nil || decoded.kind == noBody:
+		return err
+	case receiver == nil:
+		return errMalformedPacket
+	default:
+		return receiver.receiveBody(now, decoded)
+	}
+}
+
+// SendPackets sends whatever is due and permitted on all streams.
+func (p *Peer) SendPackets(now time.Duration) {
+	for _, sender := range p.senders {
+		sender.SendPackets(now)
+	}
+	for _, receiver := range p.receivers {
+		if receiver.acknowledgeAt <= now {
+			p.sendPacket(now, &receiver.session, body{})
+		}
+	}
+}
+
+// GetDeadline returns the time at which SendPackets must be called next, or Never. Every other call may change it.
+func (p *Peer) GetDeadline() time.Duration {
+	deadline := Never
+	for _, sender := range p.senders {
+		deadline = min(deadline, sender.getDeadline())
+	}
+	for _, receiver := range p.receivers {
+		deadline = min(deadline, receiver.acknowledgeAt)
+	}
+	return deadline
+}
+
+// sendPacket sends b together with the pending acknowledgements that fit.
+func (p *Peer) sendPacket(now time.Duration, carrier *session, b body) {
+	if p.packet == nil {
+		p.packet = make([]byte, 2*MaxPacketSize)
+	}
+	packet := append(p.packet[:headerSize], byte(b.kind))
+	sizeLimit := MaxPacketSize - tagSize - b.getSize()
+	for _, receiver := range p.receivers {
+		isDue := b.kind == noBody || now-receiver.acknowledgedAt >= piggybackDelay
+		// Full segments carry no acknowledgement, so that a burst has equal sizes, as segmentation offload requires.
+		if receiver.acknowledgeAt == Never || !isDue || len(b.data) == maxSegmentSize {
+			continue
+		}
+		receiver.buildAcknowledgement(now, &p.acknowledgement)
+		if extended := appendAcknowledgement(packet, &p.acknowledgement); len(extended) <= sizeLimit {
+			packet = extended
+			packet[headerSize] += 1 << 2
+			receiver.acknowledgedAt, receiver.acknowledgeAt, receiver.unacknowledgedCount = now, Never, 0
+		}
+	}
+	p.statistics.SentCount++
+	carrier.Output(carrier.sealPacket(appendBody(packet, &b)))
+}

@@ -1,0 +1,142 @@
+package datagram
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// An acknowledgement travels in any packet for the peer after piggybackDelay. It gets its own packet after
+	// maxAcknowledgementDelay, which exceeds the interval between lease renewals.
+	piggybackDelay          = 25 * time.Millisecond
+	maxAcknowledgementDelay = 80 * time.Millisecond
+	// urgentAcknowledgementDelay applies while a segment is missing, and after a duplicate.
+	urgentAcknowledgementDelay = 10 * time.Millisecond
+	maxUnacknowledgedPackets   = 64
+)
+
+// Receiver is the receiving end of a stream.
+type Receiver struct {
+	session
+	peer *Peer
+	// deliver receives each byte of the stream once, in order.
+	deliver func(data []byte)
+
+	// slots starts parityWindow before nextSequence, because parity may cover delivered segments.
+	slots        ring[receivedSlot]
+	nextSequence uint64
+	knownLimit   uint64 // One more than the highest known segment.
+	knownLimitAt time.Duration
+
+	unacknowledgedCount int
+	acknowledgedAt      time.Duration
+	acknowledgeAt       time.Duration
+}
+
+// receivedSlot is an equation: value is the XOR of the segments that mask selects, where bit i is the segment i
+// before the slot's own. Mask 0 is an empty slot, mask 1 a known segment, and all other masks are odd too. The slots
+// are therefore a triangular system over GF(2), which is solved in stream order.
+type receivedSlot struct {
+	mask  uint64
+	value *segment
+}
+
+func (r *Receiver) receiveBody(now time.Duration, b body) error {
+	sequence := expandNumber(b.sequence, r.nextSequence)
+	if sequence >= r.nextSequence+maxSegmentSpan || uint64(bits.Len64(b.mask)) > sequence+1 {
+		return errMalformedPacket
+	}
+	isNew := sequence >= r.nextSequence
+	if isNew {
+		for r.slots.end <= sequence {
+			r.slots.appendValue()
+		}
+		r.insertEquation(now, sequence, receivedSlot{b.mask, newSegment(b.data, b.length)})
+		if err := r.deliverSegments(now); err != nil {
+			return err
+		}
+	}
+	switch {
+	case r.nextSequence < r.slots.end || !isNew && b.kind == segmentBody:
+		r.acknowledgeAt = min(r.acknowledgeAt, now+urgentAcknowledgementDelay)
+	case isNew:
+		r.acknowledgeAt = min(r.acknowledgeAt, now+maxAcknowledgementDelay)
+	}
+	if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedPackets {
+		r.acknowledgeAt = now
+	}
+	return nil
+}
+
+// insertEquation eliminates the equation's highest segment until it finds a free slot, or proves redundant.
+func (r *Receiver) insertEquation(now time.Duration, sequence uint64, equation receivedSlot) {
+	for equation.mask != 0 {
+		shift := bits.TrailingZeros64(equation.mask)
+		sequence, equation.mask = sequence-uint64(shift), equation.mask>>shift
+		if sequence < r.nextSequence {
+			break
+		}
+		slot := r.slots.getValue(sequence)
+		if slot.mask == 0 || equation.mask == 1 {
+			*slot, equation = equation, *slot
+			if slot.mask == 1 {
+				r.recordKnown(now, sequence)
+			}
+			if equation.mask == 0 {
+				return
+			}
+		}
+		equation.mask ^= slot.mask
+		equation.value.xorSegment(slot.value)
+	}
+	segmentPool.Put(equation.value)
+}
+
+func (r *Receiver) recordKnown(now time.Duration, sequence uint64) {
+	if sequence >= r.knownLimit {
+		r.knownLimit, r.knownLimitAt = sequence+1, now
+	}
+}
+
+// deliverSegments solves and delivers the next segments. All segments before the next one are known.
+func (r *Receiver) deliverSegments(now time.Duration) error {
+	for ; r.nextSequence < r.slots.end; r.nextSequence++ {
+		slot := r.slots.getValue(r.nextSequence)
+		if slot.mask == 0 {
+			break
+		}
+		for mask := slot.mask &^ 1; mask != 0; mask &= mask - 1 {
+			slot.value.xorSegment(r.slots.getValue(r.nextSequence - uint64(bits.TrailingZeros64(mask))).value)
+		}
+		slot.mask = 1
+		if int(slot.value.length) > slot.value.size {
+			return errMalformedPacket
+		}
+		slot.value.size = int(slot.value.length)
+		r.recordKnown(now, r.nextSequence)
+		r.deliver(slot.value.getData())
+		if r.nextSequence-r.slots.start >= parityWindow {
+			segmentPool.Put(r.slots.removeFirst().value)
+		}
+	}
+	return nil
+}
+
+// buildAcknowledgement overwrites a. It reports the lowest ranges, whose gaps delay the stream.
+func (r *Receiver) buildAcknowledgement(now time.Duration, a *acknowledgement) {
+	*a = acknowledgement{
+		session: r.RemoteID, nextSequence: r.nextSequence, holdTime: now - r.knownLimitAt,
+		missingCount: r.receivedLimit - r.receivedCount, ranges: a.ranges[:0],
+	}
+	for sequence := r.nextSequence; sequence < r.knownLimit; sequence++ {
+		switch count := len(a.ranges); {
+		case r.slots.getValue(sequence).mask != 1:
+		case count > 0 && a.ranges[count-1].end == sequence:
+			a.ranges[count-1].end++
+		case count == maxRangeCount:
+			return
+		default:
+			a.ranges = append(a.ranges, segmentRange{sequence, sequence + 1})
+		}
+	}
+}

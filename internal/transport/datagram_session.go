@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"net"
+	"net/netip"
+	"sync"
+
+	"leasekv/internal/transport/datagram"
+)
+
+const exporterLabel = "EXPORTER-leasekv-datagram"
+
+// datagramSession is one end of a datagram stream. It lives exactly as long as the TCP connection whose handshake
+// created it, and takes the place of that connection's frames. Its secret is new in every handshake, so the order of
+// connections (see inboundSlot) is the order of sessions too, across restarts of either node.
+type datagramSession struct {
+	id      datagram.SessionID
+	peer    *peer
+	route   *route
+	channel Channel
+	socket  *stream
+	handler Handler // Nil at the dialler.
+
+	// deliveryMutex is held from the decryption of a packet until the handler has returned. It precedes peer.mutex.
+	deliveryMutex sync.Mutex
+	frames        frameAssembler
+	address       netip.AddrPort // Guarded by peer.mutex.
+}
+
+// newSessionID never returns zero, which stands for no session in a handshake.
+func (t *Transport) newSessionID() datagram.SessionID {
+	return datagram.SessionID(t.sessionSequence.Add(2) | 1)
+}
+
+// registerSession makes session reachable for packets. Without TLS, the secret is derived from public nonces: it
+// then excludes the packets of other sessions, but not an eavesdropper.
+func (t *Transport) registerSession(session *datagramSession, request, reply handshake) (datagram.SessionOptions, error) {
+	options := datagram.SessionOptions{
+		LocalID: request.Session, RemoteID: reply.Session, Secret: sha256.Sum256(append(request.Nonce[:], reply.Nonce[:]...)),
+		Output: func(packet []byte) { session.peer.addPacket(session, packet) },
+	}
+	if session.handler != nil {
+		options.LocalID, options.RemoteID = options.RemoteID, options.LocalID
+	}
+	if session.socket.tls != nil {
+		state := session.socket.tls.ConnectionState()
+		secret, err := state.ExportKeyingMaterial(exporterLabel, options.Secret[:], len(options.Secret))
+		if err != nil {
+			return options, err
+		}
+		options.Secret = [32]byte(secret)
+	}
+	// The acceptor replaces this address with the source of the dialler's packets before it sends any.
+	session.id, session.address = options.LocalID, session.socket.connection.RemoteAddr().(*net.TCPAddr).AddrPort()
+	t.sessions.Store(session.id, session)
+	return options, nil
+}
+
+// openReceiver starts to pass the messages of session to its handler.
+func (t *Transport) openReceiver(session *datagramSession, request, reply handshake) error {
+	session.peer.mutex.Lock()
+	defer session.peer.mutex.Unlock()
+	options, err := t.registerSession(session, request, reply)
+	if err == nil {
+		session.peer.streams.OpenReceiver(options, session.frames.addBytes)
+	}
+	return err
+}
+
+// closeReceiver returns when the handler will not be called again for session.
+func (t *Transport) closeReceiver(session *datagramSession) {
+	t.sessions.Delete(session.id)
+	session.deliveryMutex.Lock()
+	defer session.deliveryMutex.Unlock()
+	session.peer.mutex.Lock()
+	defer session.peer.mutex.Unlock()
+	session.peer.streams.CloseSession(session.id)
+}
+
+// receivePackets processes consecutive packets of one source, all but the last of packetSize bytes.
+func (t *Transport) receivePackets(source netip.AddrPort, packets []byte, packetSize int) {
+	for len(packets) > 0 {
+		id, isValid := datagram.GetSessionID(packets[:min(packetSize, len(packets))])
+		value, isKnown := t.sessions.Load(id)
+		if !isValid || !isKnown {
+			packets = packets[min(packetSize, len(packets)):]
+			continue
+		}
+		packets = value.(*datagramSession).receivePackets(source, packets, packetSize)
+	}
+}
+
+// receivePackets processes the leading packets that belong to this session, and returns the others.
+func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, packetSize int) []byte {
+	p := s.peer
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	p.mutex.Lock()
+	now := p.transport.scheduler.getTime()
+	for {
+		packet := packets[:min(packetSize, len(packets))]
+		if id, _ := datagram.GetSessionID(packet); id != s.id {
+			break
+		}
+		packets = packets[len(packet):]
+		s.route.counters.received.Add(uint64(len(packet)))
+		isAuthentic, err := p.streams.ReceivePacket(now, packet)
+		if isAuthentic && s.handler != nil {
+			s.address = source
+		}
+		if err = cmp.Or(err, s.frames.err); err != nil {
+			p.transport.logRefusal(&p.refusalLog, s.route.name, err)
+			p.streams.CloseSession(s.id)
+			s.socket.resetConnection()
+		}
+	}
+	p.sendPackets(now)
+	p.mutex.Unlock()
+	for _, payload := range s.frames.payloads {
+		s.handler(p.id, s.channel, payload)
+	}
+	clear(s.frames.payloads)
+	s.frames.payloads = s.frames.payloads[:0]
+	return packets
+}

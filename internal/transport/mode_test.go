@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"leasekv/internal/security"
+	"leasekv/internal/topology"
+	"leasekv/internal/wan"
+)
+
+var allChannels = []Channel{LeaseChannel, RaftChannel, FeedChannel, SnapshotChannel, RequestChannel}
+
+// newTestCredentials returns the credentials of nodes 1 and 2, signed by a new authority.
+func newTestCredentials(t testing.TB) (credentials [2]*security.Credentials) {
+	directory, nodes := t.TempDir(), newTestCluster("127.0.0.1:1", "127.0.0.1:2").Nodes
+	for index := range nodes {
+		nodes[index].ClientAddress, nodes[index].AdminAddress = nodes[index].PeerAddress, nodes[index].PeerAddress
+	}
+	err := security.CreateDirectory(directory, nodes)
+	requireNoError(t, err)
+	for index, node := range nodes {
+		credentials[index], err = security.LoadCredentials(directory, node.Name)
+		requireNoError(t, err)
+	}
+	return credentials
+}
+
+// testMode is one combination of TLS and datagrams.
+type testMode struct {
+	credentials      [2]*security.Credentials
+	datagramChannels []Channel
+}
+
+func (m testMode) newNode(t testing.TB, id topology.NodeID, emulator *wan.Emulator) *testNode {
+	return newTestNode(t, Options{
+		NodeID: id, Emulator: emulator, Credentials: m.credentials[id-1], DatagramChannels: m.datagramChannels,
+	}, testClusterID)
+}
+
+// newPair returns two nodes of one cluster. The receiver is not started.
+func (m testMode) newPair(t testing.TB, senderEmulator *wan.Emulator) (sender, receiver *testNode) {
+	sender, receiver = m.newNode(t, 1, senderEmulator), m.newNode(t, 2, nil)
+	linkNodes(sender, receiver)
+	return sender, receiver
+}
+
+func runInAllModes(t *testing.T, test func(*testing.T, testMode)) {
+	for _, credentials := range [][2]*security.Credentials{{}, newTestCredentials(t)} {
+		for _, channels := range [][]Channel{nil, allChannels} {
+			t.Run(fmt.Sprintf("tls=%v,datagram=%v", credentials[0] != nil, channels != nil), func(t *testing.T) {
+				t.Parallel()
+				test(t, testMode{credentials, channels})
+			})
+		}
+	}
+}
+
+func TestUnauthenticatedPeersAreRefused(t *testing.T) {
+	trusted, foreign := newTestCredentials(t), newTestCredentials(t)
+	for name, test := range map[string]struct {
+		sender, receiver *security.Credentials
+		expectedReason   string
+	}{
+		"sender claims another ID":      {trusted[1], trusted[1], `certificate is for node \"b-0\", expected \"a-0\"`},
+		"receiver has another name":     {trusted[0], trusted[0], "TLS handshake"},
+		"sender of another authority":   {foreign[0], trusted[1], "TLS handshake"},
+		"receiver of another authority": {trusted[0], foreign[1], "TLS handshake"},
+		"sender without TLS":            {nil, trusted[1], "does not look like a TLS handshake"},
+		"receiver without TLS":          {trusted[0], nil, "all nodes or none must use TLS"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sender := newTestNode(t, Options{NodeID: 1, Credentials: test.sender}, testClusterID)
+			receiver := newTestNode(t, Options{NodeID: 2, Credentials: test.receiver}, 0)
+			linkNodes(sender, receiver)
+			receiver.Start(receiver.recordMessage)
+			sender.Send(2, RaftChannel, buildPayload(1, 1))
+			sender.waitForFailedHandshakes(t)
+			waitUntil(t, "a node logs the reason", func() bool {
+				return sender.countLogLines(test.expectedReason)+receiver.countLogLines(test.expectedReason) > 0
+			})
+			if len(receiver.getSequences()) != 0 || receiver.clusterID.Load() != 0 {
+				t.Error("a message was delivered or a cluster ID was adopted")
+			}
+		})
+	}
+}
+
+func TestSendDoesNotBlockOnFullSocket(t *testing.T) {
+	runInAllModes(t, func(t *testing.T, mode testMode) {
+		sender, receiver := mode.newPair(t, nil)
+		released := make(chan struct{})
+		receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
+			receiver.recordMessage(peer, channel, payload)
+			select {
+			case <-released:
+			case <-t.Context().Done():
+			}
+		})
+		expected := []uint64{1}
+		sender.Send(2, FeedChannel, buildPayload(1, 1))
+		receiver.requireSequences(t, 1)
+		for sender.GetQueuedBytes(2, FeedChannel) < 1<<20 {
+			expected = append(expected, uint64(len(expected)+1))
+			sender.Send(2, FeedChannel, buildPayload(uint64(len(expected)), 5000))
+		}
+		close(released)
+		receiver.requireSequences(t, expected...)
+	})
+}
+
+func TestBlockedUDPPortIsLogged(t *testing.T) {
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
+	sender.timeouts.stall = time.Millisecond
+	address := receiver.packetSocket.connection.LocalAddr().(*net.UDPAddr)
+	requireNoError(t, receiver.packetSocket.connection.Close())
+	discarder, err := net.ListenUDP("udp", address)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, discarder.Close()) }()
+	receiver.Start(receiver.recordMessage)
+	sender.Send(2, LeaseChannel, buildPayload(1, 1))
+	waitUntil(t, "the sender logs the port", func() bool { return sender.countLogLines("not on UDP") == 1 })
+}
+
+func TestDatagramsCrossEmulatedCut(t *testing.T) {
+	emulator := newTestEmulator(t, "a", 4)
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, emulator)
+	receiver.Start(receiver.recordMessage)
+	sender.Send(2, LeaseChannel, buildPayload(1, 1))
+	receiver.requireSequences(t, 1)
+	requireNoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "a", To: "b"}}}))
+	sender.Send(2, LeaseChannel, buildPayload(2, 1000))
+	waitUntil(t, "the sender retransmits", func() bool { return sender.GetStatistics().Datagrams.RetransmittedCount > 2 })
+	receiver.requireSequences(t, 1)
+	requireNoError(t, emulator.SetFaults(wan.Faults{}))
+	receiver.requireSequences(t, 1, 2)
+}
