@@ -80,7 +80,7 @@ func (b *Backoff) RecordLapse(now clock.Instant, timing Timing) {
 	if b.lastLapseAt == 0 || now.Sub(b.lastLapseAt) > 30*timing.Period {
 		b.delay = 0
 	} else {
-		b.delay = min(max(2*b.delay, 2*timing.Period), 16*timing.Period)
+		b.delay = min(max(2*b.delay, 2*timing.Period), 8*timing.Period)
 	}
 	b.lastLapseAt = now
 }

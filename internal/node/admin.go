@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -36,10 +35,7 @@ func (s *server) GetStatus() status.Node {
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount
 	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		result.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-	}
+	result.CPUSeconds = getCPUTime().Seconds()
 	if process, err := procfs.NewProc(os.Getpid()); err == nil {
 		if stat, err := process.Stat(); err == nil {
 			result.ResidentBytes = uint64(stat.ResidentMemory())

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/replica"
+	"leasekv/internal/timer"
 )
 
 // maxConcurrentReads bounds the goroutines that wait for the store on behalf of the engine.
@@ -15,7 +16,8 @@ const maxConcurrentReads = 32
 type driver struct {
 	mutex     sync.Mutex
 	engine    *replica.Engine
-	timer     *time.Timer
+	timer     *timer.Timer
+	pressure  pressureMonitor
 	wakeAt    time.Time
 	isStopped bool
 	queues    [replica.QueueCount]workQueue
@@ -38,10 +40,22 @@ func (d *driver) start(options replica.Options) (err error) {
 		d.isStopped = true
 		return err
 	}
-	d.timer = time.AfterFunc(0, func() {
-		d.callEngine(func() { d.wakeAt = time.Time{} })
-	})
+	if d.timer, err = timer.New(); err != nil {
+		d.isStopped = true
+		return err
+	}
+	go d.timer.RunUntilStopped(func() { d.callEngine(d.handleTimer) })
+	d.timer.SetDelay(0)
 	return nil
+}
+
+func (d *driver) handleTimer() {
+	if now := time.Now(); !d.wakeAt.IsZero() {
+		if isShortOfCPU, isWindowEnd := d.pressure.recordTimer(now, now.Sub(d.wakeAt)); isWindowEnd {
+			d.engine.SetCPUPressure(isShortOfCPU)
+		}
+	}
+	d.wakeAt = time.Time{}
 }
 
 // callEngine runs call with exclusive access to the engine. It reports false, without running it, after stop.
@@ -49,17 +63,20 @@ func (d *driver) callEngine(call func()) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !d.isStopped {
-		call()
-		d.advance()
+		d.runCall(call)
 	}
 	return !d.isStopped
 }
 
-func (d *driver) advance() {
+func (d *driver) runCall(call func()) {
+	startedAt := time.Now()
+	call()
 	delay := d.engine.Advance()
-	if wakeAt := time.Now().Add(delay); d.wakeAt.IsZero() || d.wakeAt.Sub(wakeAt) > 100*time.Microsecond {
+	duration := time.Since(startedAt)
+	d.pressure.engineTime += duration
+	if wakeAt := startedAt.Add(duration + delay); d.wakeAt.IsZero() || d.wakeAt.Sub(wakeAt) > 100*time.Microsecond {
 		d.wakeAt = wakeAt
-		d.timer.Reset(delay)
+		d.timer.SetDelay(delay)
 	}
 }
 
@@ -83,8 +100,7 @@ func (d *driver) runTasks(q *workQueue) {
 		next.work()
 		d.mutex.Lock()
 		if !d.isStopped {
-			next.done()
-			d.advance()
+			d.runCall(next.done)
 		}
 	}
 	q.workerCount--
@@ -101,7 +117,7 @@ func (d *driver) halt() {
 func (d *driver) stop() {
 	d.halt()
 	d.workers.Wait()
-	if d.engine != nil {
+	if d.timer != nil {
 		d.timer.Stop()
 		d.engine.Close()
 	}

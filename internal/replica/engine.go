@@ -118,6 +118,7 @@ type Engine struct {
 	stateWriter
 	maintenanceState
 	healthState
+	congestionState
 	scheduler
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
@@ -245,6 +246,7 @@ func (e *Engine) Advance() time.Duration {
 	if e.needsFlush && e.now >= e.nextFlushAt {
 		e.flush()
 		e.flushRequests()
+		e.readClock() // The delay counts from now.
 	}
 	deadline := min(e.nextTickAt, e.nextWakeAt)
 	if e.needsFlush {

@@ -18,6 +18,7 @@ const maxFeedBacklog = 8 << 20
 // feedCursor is a voter's position in the committed entries that it sends to one holder.
 type feedCursor struct {
 	state       feedState
+	term        uint64 // Of the end of the holder's log when it asked.
 	index       uint64 // The last entry that the holder has or was sent.
 	storedIndex uint64 // The holder's store has every write up to this index.
 }
@@ -35,7 +36,7 @@ func (r *replica) startFeed(holder *subscriber, committed storage.Position, stor
 	if holder.feed.state == feedStopped {
 		holder.stream.followCount++
 	}
-	holder.feed = feedCursor{state: feedRequested, index: committed.Index, storedIndex: storedIndex}
+	holder.feed = feedCursor{state: feedRequested, term: committed.Term, index: committed.Index, storedIndex: storedIndex}
 	if r.voter != nil && r.pushFeed(holder) {
 		r.activate()
 	}
@@ -60,6 +61,9 @@ func (r *replica) pushFeeds() (hasBacklog bool) {
 
 func (r *replica) pushFeed(holder *subscriber) (hasBacklog bool) {
 	e, cursor := r.engine, &holder.feed
+	if cursor.state == feedRequested && !r.verifyEpoch(cursor) {
+		return r.isLoaded
+	}
 	if !r.isLoaded || cursor.state == feedAwaitingSnapshot || cursor.index >= r.log.getLastIndex() {
 		return false
 	}
@@ -104,7 +108,10 @@ func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
 	from.lastFeedAt = e.now
 	for reader.HasMore() {
 		r, next := e.readReplica(reader), readEntry(reader)
-		if next == nil || !r.canExtendLog() {
+		if next != nil {
+			r.observeEpoch(getEpoch(next.Term))
+		}
+		if next == nil || !r.canExtendLog() || !r.isCurrentEpoch(from) {
 			continue
 		}
 		if expected := r.log.getLastIndex() + 1; next.Index == expected {

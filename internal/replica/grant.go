@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/lease"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
 )
@@ -25,8 +26,7 @@ type grantorState struct {
 	grantees              []*grantee
 	maxHolderRoundTrip    time.Duration
 	followerCount         int
-	lastIsolatedAt        clock.Instant
-	hasLaggingHolders     bool
+	lastGeneralFaultAt    clock.Instant
 	needsMembershipReview bool
 }
 
@@ -65,7 +65,7 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 // reviewHolderPeers detects holders whose grants lapsed, and summarizes the reports of the others.
 func (e *Engine) reviewHolderPeers(stall time.Duration) {
 	var lapsed []*voterStream
-	var holderCount, renewedCount, laggingCount int
+	var holderCount, renewedCount int
 	e.maxHolderRoundTrip, e.followerCount = 0, 0
 	for _, p := range e.peerList {
 		s := p.voterStream
@@ -94,24 +94,19 @@ func (e *Engine) reviewHolderPeers(stall time.Duration) {
 		if age < e.timing.GetSilenceTimeout() {
 			renewedCount++
 		}
-		if s.isLagging {
-			laggingCount++
-		}
 		e.maxHolderRoundTrip = max(e.maxHolderRoundTrip, s.roundTrip)
 	}
-	// When most holders are silent at once, the fault is more likely this node's than theirs.
-	isIsolated := 2*renewedCount <= holderCount || e.now.Sub(e.lastIsolatedAt) < e.timing.GetMaxRoundTrip()
-	if len(lapsed) > 0 && 2*renewedCount <= holderCount {
-		e.lastIsolatedAt = e.now
+	// A lapse is not held against a holder when most are silent at once, or when the cluster is overloaded.
+	if 2*renewedCount <= holderCount || e.congestion == lease.GeneralCongestion {
+		e.lastGeneralFaultAt = e.now
 	}
 	for _, s := range lapsed {
 		s.isGranted, s.responsiveSince, e.lastPeerChangeAt = false, 0, e.now
-		if !isIsolated && s.grantDuration != 0 {
+		if e.now.Sub(e.lastGeneralFaultAt) > e.timing.GetMaxRoundTrip() && s.grantDuration != 0 {
 			s.peer.backoff.RecordLapse(e.now, e.timing)
 			e.logger.Info("a holder's grants lapsed", "holder", e.getNodeName(s.peer.id))
 		}
 	}
-	e.hasLaggingHolders = 3*laggingCount > holderCount
 	e.updateLead()
 	e.pruneGrantees()
 	if e.needsMembershipReview {

@@ -62,6 +62,7 @@ func (e *Engine) reviewHealth() {
 		e.reviewAllReplicas()
 	}
 	e.reviewClock()
+	e.reviewCongestion()
 }
 
 func (e *Engine) getLogWriteDelay() time.Duration {
@@ -69,12 +70,6 @@ func (e *Engine) getLogWriteDelay() time.Duration {
 		return 0
 	}
 	return e.now.Sub(e.logWriteStartedAt)
-}
-
-// isOverloaded reports whether a leader refuses new writes. Holders that lag do not slow writes down, so their
-// reports are the only backpressure from them.
-func (e *Engine) isOverloaded() bool {
-	return e.proposalBytes > e.options.MemoryBytes/32 || e.hasLaggingHolders || e.unstoredBytes > e.options.MemoryBytes/16
 }
 
 // maskWall returns the unbounded interval while peers contradict this node's clock. It is safe for concurrent use.

@@ -77,7 +77,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, encodeDuration(grantDuration),
 			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
-			wire.EncodeBool(e.isLagging), s.snapshotBytes)
+			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.isCongested), s.snapshotBytes)
 	}
 	message = append(message, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false
@@ -174,22 +174,32 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
 	kind, r := readKind(reader), e.readReplica(reader)
 	switch kind {
 	case coverRecord:
-		r.setCover(p, true, reader.ReadUvarint())
+		base, epoch := reader.ReadUvarint(), reader.ReadUvarint()
+		r.observeEpoch(epoch)
+		if l := r.findLink(p); l != nil {
+			l.epoch, l.releasedIndex = epoch, base
+		}
+		if epoch == r.epoch {
+			r.setCover(p, true, base)
+		}
 	case uncoverRecord:
 		r.setCover(p, false, 0)
 	case keyIntentRecord, rosterIntentRecord, voterIntentRecord:
-		if announced := readIntent(kind, reader); reader.GetError() == nil {
+		if announced := readIntent(kind, reader); reader.GetError() == nil && r.isCurrentEpoch(p) {
 			r.recordIntent(announced)
 		}
 	case releaseRecord:
-		r.raiseReleasedIndex(reader.ReadUvarint())
+		if index, l := reader.ReadUvarint(), r.findLink(p); l != nil && l.epoch == r.epoch {
+			l.releasedIndex = index
+			r.raiseReleasedIndex(index)
+		}
 	case leaderRecord:
 		if term, leaderID := reader.ReadUvarint(), readNodeID(reader); leaderID != 0 {
 			r.setLeaderHint(term, e.getPeer(leaderID))
 		}
 	case snapshotPendingRecord:
 		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
-		if base := reader.ReadUvarint(); r.source == p {
+		if base := reader.ReadUvarint(); r.source == p && r.isCurrentEpoch(p) {
 			r.raiseReleasedIndex(base)
 			r.isSnapshotPending = base > r.log.getLastIndex()
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/lease"
 	"leasekv/internal/topology"
 )
 
@@ -39,6 +40,7 @@ type proposedBatch struct {
 // leaderState is the node-level state of the leader role.
 type leaderState struct {
 	leaderCount    int
+	admission      lease.Admission
 	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
 	lastTransferAt clock.Instant
 }

@@ -7,6 +7,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -30,6 +31,7 @@ type proposal struct {
 	payload    []byte
 
 	expiresAt clock.Instant
+	ticket    lease.Ticket
 	request   *command.Request
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records     []storage.Record
@@ -93,14 +95,14 @@ func (v *voter) admitProposal(p *proposal) bool {
 		return false
 	}
 	progress.ordered = max(progress.ordered, p.sequence)
-	if p.afterIndex < v.leader.horizonIndex || !p.isResent && e.isOverloaded() {
+	if p.afterIndex < v.leader.horizonIndex || e.isOverloaded(p.isResent) {
 		if !p.isResent {
 			outbox := e.getOutbox(e.getPeer(p.originNode), transport.RequestChannel)
 			*outbox = binary.LittleEndian.AppendUint64(appendRecord(*outbox, refusalRecord, r.id, p.sequence), uint64(p.origin))
 		}
 		return false
 	}
-	progress.accepted = p.sequence
+	progress.accepted, p.ticket = p.sequence, e.admission.IssueTicket(len(p.payload))
 	v.loadRecords(p)
 	return true
 }
@@ -150,16 +152,17 @@ func (v *voter) processProposals() {
 	if !v.canPropose() {
 		return
 	}
+	e := v.replica.engine
 	var batch []*entry
 	var data [][]byte
 	isBlocked := false
 	v.dropProposals(func(p *proposal) bool {
-		if isBlocked = isBlocked || !v.loadRecords(p); isBlocked {
+		if isBlocked = isBlocked || !e.admission.IsDue(e.now, p.ticket) || !v.loadRecords(p); isBlocked {
 			return false
 		}
 		next, err := v.evaluateProposal(p, batch)
 		if err != nil {
-			v.replica.engine.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
+			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
 			return true
 		}
 		batch, data = append(batch, next), append(data, next.data)
@@ -167,6 +170,9 @@ func (v *voter) processProposals() {
 	})
 	if len(data) > 0 {
 		v.proposeEntries(data...)
+	}
+	if len(v.proposals) > 0 && !e.admission.IsDue(e.now, v.proposals[0].ticket) {
+		v.markDirty()
 	}
 }
 

@@ -23,15 +23,17 @@ type recovery struct {
 	// extraVoters were named by answers, and are queried too.
 	extraVoters []topology.NodeID
 	isWriting   bool
+	// isDeclared is set once the operator has declared the disk intact. See DeclareIntact.
+	isDeclared bool
 }
 
 // recoveryAnswer is a voter's Raft state as held in memory.
 type recoveryAnswer struct {
-	from                          topology.NodeID
-	term, commitIndex             uint64
-	last                          storage.Position
-	committedVoters, latestVoters []topology.NodeID
-	isRecovering, isLeader        bool
+	from                               topology.NodeID
+	term, commitIndex                  uint64
+	last                               storage.Position
+	committedVoters, latestVoters      []topology.NodeID
+	isRecovering, isLeader, isDeclared bool
 	// entries follow base, which is the end of the querier's log or a position that its store has durably.
 	// They are absent if the querier's log is not behind, or if its store is too far behind.
 	base    storage.LogBase
@@ -94,11 +96,17 @@ func (v *voter) reviewRecovery() {
 		return
 	}
 	if e.nextRecovering++; state.queriedAt != 0 && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
+		if state.isDeclared {
+			v.finishRecovery()
+		}
 		return
 	}
 	// The keys come first, through the feed, so that the answers need to carry only the end of the log.
 	if v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)) {
 		return
+	}
+	if getEpoch(v.getTerm()) < r.epoch && !state.isDeclared && getEpoch(r.log.base.Term) < r.epoch {
+		return // The keys are not verified yet.
 	}
 	r.hasDurableIndex(r.storedIndex)
 	if !e.hasWaitedOutCandidacy(state.startedAt) || e.tickBudget.recoveries <= 0 {
@@ -112,7 +120,8 @@ func (v *voter) reviewRecovery() {
 	for _, id := range voters {
 		if id != e.self.id {
 			outbox := e.getOutbox(e.getPeer(id), transport.RaftChannel)
-			*outbox = appendRecord(*outbox, recoveryQueryRecord, r.id, state.nonce, last.Term, last.Index, r.durableIndex)
+			*outbox = appendRecord(*outbox, recoveryQueryRecord, r.id, state.nonce, last.Term, last.Index, r.durableIndex,
+				wire.EncodeBool(state.isDeclared))
 		}
 	}
 	v.finishRecovery()
@@ -122,14 +131,19 @@ func (r *replica) describeLog() *recoveryAnswer {
 	answer := &recoveryAnswer{from: r.engine.self.id, isRecovering: !r.isVoting()}
 	if v := r.voter; v != nil && v.log.base.Index != 0 {
 		answer.term, answer.commitIndex, answer.last, answer.isLeader = v.getTerm(), v.log.hardState.Commit, v.log.getLast(), v.leader != nil
+		answer.isDeclared = v.recovery != nil && v.recovery.isDeclared
 		answer.committedVoters, answer.latestVoters = v.log.getVoters(answer.commitIndex), v.log.latestVoters
 	}
 	return answer
 }
 
 func (r *replica) answerRecoveryQuery(from *peer, reader *wire.Reader) {
-	e, v := r.engine, r.voter
+	e := r.engine
 	nonce, querierLast, durableIndex := reader.ReadUvarint(), readPosition(reader), reader.ReadUvarint()
+	if reader.ReadBool() && r.isVoting() && getEpoch(querierLast.Term) >= r.epoch {
+		r.voter.joinDeclaration()
+	}
+	v := r.voter
 	if reader.GetError() != nil || !r.isVoting() && !e.hasWaitedOutCandidacy(e.startedAt) {
 		return
 	}
@@ -151,7 +165,8 @@ func (r *replica) answerRecoveryQuery(from *peer, reader *wire.Reader) {
 	}
 	outbox := e.getOutbox(from, transport.RaftChannel)
 	buffer := appendRecord(*outbox, recoveryAnswerRecord, r.id, nonce, answer.term, answer.commitIndex, answer.last.Term, answer.last.Index,
-		wire.EncodeBool(answer.isRecovering), wire.EncodeBool(answer.isLeader), answer.base.Term, answer.base.Index)
+		wire.EncodeBool(answer.isRecovering), wire.EncodeBool(answer.isLeader), wire.EncodeBool(answer.isDeclared),
+		answer.base.Term, answer.base.Index)
 	buffer = appendVoters(appendVoters(appendVoters(buffer, answer.base.Voters), answer.committedVoters), answer.latestVoters)
 	buffer = wire.AppendUvarints(buffer, uint64(len(answer.entries)))
 	for _, next := range answer.entries {
@@ -164,7 +179,7 @@ func (r *replica) receiveRecoveryAnswer(from *peer, reader *wire.Reader) {
 	e, nonce := r.engine, reader.ReadUvarint()
 	answer := &recoveryAnswer{
 		from: from.id, term: reader.ReadUvarint(), commitIndex: reader.ReadUvarint(), last: readPosition(reader),
-		isRecovering: reader.ReadBool(), isLeader: reader.ReadBool(),
+		isRecovering: reader.ReadBool(), isLeader: reader.ReadBool(), isDeclared: reader.ReadBool(),
 		base:            storage.LogBase{Position: readPosition(reader), Voters: readVoters(reader)},
 		committedVoters: readVoters(reader), latestVoters: readVoters(reader),
 	}
@@ -176,7 +191,7 @@ func (r *replica) receiveRecoveryAnswer(from *peer, reader *wire.Reader) {
 		}
 		answer.entries = append(answer.entries, next)
 	}
-	if reader.GetError() != nil || r.voter == nil || r.voter.recovery == nil {
+	if r.observeEpoch(getEpoch(answer.term)); reader.GetError() != nil || r.voter == nil || r.voter.recovery == nil {
 		return
 	}
 	if state := r.voter.recovery; state.nonce == nonce && !state.isWriting && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
@@ -209,8 +224,14 @@ func (v *voter) finishRecovery() {
 		}
 		hasMajority = hasMajority && recoveredCount >= getMajority(len(voters))
 	}
-	if highest.last.Index == 0 || !hasEveryVoter && (!hasMajority || !hasLeader) {
+	if highest.last.Index == 0 {
 		return
+	}
+	if !hasEveryVoter && (!hasMajority || !hasLeader) || getEpoch(term) < r.epoch {
+		if !v.hasDeclaredMajority(highest) {
+			return
+		}
+		term = max(term, getFirstTerm(max(getEpoch(own.term)+1, r.epoch)))
 	}
 	if highest != own {
 		if highest.base.Index == 0 || highest.base.Position != own.last && r.durableIndex < highest.base.Index {
@@ -228,6 +249,7 @@ func (v *voter) finishRecovery() {
 		commitIndex = max(commitIndex, answer.commitIndex)
 	}
 	v.log.hardState = storage.HardState{Term: term, Vote: own.from, Commit: min(commitIndex, v.log.getLastIndex())}
+	r.observeEpoch(getEpoch(term))
 	r.engine.counters.RecoveryCount++
 	v.writeRecoveredLog()
 }

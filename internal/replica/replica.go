@@ -24,6 +24,7 @@ type replica struct {
 	isPlaced                      bool // The configuration assigns the range to this node.
 
 	// The committed log.
+	epoch          uint64 // The highest seen.
 	isLoaded       bool
 	log            entryLog
 	baseMembership *membership
@@ -123,6 +124,7 @@ func (r *replica) loadState(state storage.RangeState) error {
 
 // resetState starts the committed log at a stored position, which is released and visible by construction.
 func (r *replica) resetState(position storage.Position, stored metadata) {
+	r.observeEpoch(getEpoch(position.Term))
 	r.isLoaded, r.log, r.baseMembership, r.exactFrom = true, entryLog{base: position}, stored.membership, stored.exactFrom
 	r.visible, r.storedIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation++

@@ -232,12 +232,16 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	if from != r.source || r.install != nil {
 		return nil
 	}
-	if position.Index <= r.log.getLastIndex() || afterIndex > r.visible.Index {
+	isNewEpoch := getEpoch(position.Term) > getEpoch(r.log.getLast().Term)
+	if getEpoch(position.Term) < r.epoch || position.Index <= r.log.getLastIndex() && !isNewEpoch || afterIndex > r.visible.Index {
 		r.followSource()
 		return nil
 	}
-	if afterIndex == 0 {
+	if r.observeEpoch(getEpoch(position.Term)); afterIndex == 0 {
 		r.discardState()
+		if isNewEpoch {
+			r.resetReleasedIndex()
+		}
 	} else {
 		received.exactFrom = max(received.exactFrom, r.exactFrom)
 		r.exactFrom = max(received.exactFrom, position.Index)

@@ -25,6 +25,9 @@ func (e *Engine) GetStatus() status.Protocol {
 	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.lead)
 	}
+	if result.IsCongested = e.isCongested; e.leaderCount > 0 {
+		result.WriteRateLimit = e.admission.GetRate()
+	}
 	blocking := map[topology.NodeID]time.Duration{}
 	for _, r := range e.replicaList {
 		r.addToStatus(&result)

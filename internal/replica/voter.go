@@ -57,6 +57,7 @@ func (r *replica) createVoter() *voter {
 }
 
 func (r *replica) loadVoter(stored *storage.RangeLog) error {
+	r.observeEpoch(getEpoch(stored.HardState.Term))
 	v := r.createVoter()
 	v.log = newRaftLog(stored.Base)
 	for _, logEntry := range stored.Entries {
@@ -71,7 +72,7 @@ func (r *replica) loadVoter(stored *storage.RangeLog) error {
 	if !r.isLoaded && stored.Base.Position == initialPosition {
 		r.createInitialState(stored.Base.Voters)
 	}
-	if !stored.IsRecovering {
+	if !stored.IsRecovering && getEpoch(v.getTerm()) == r.epoch {
 		v.startRaft()
 	}
 	return nil
@@ -94,13 +95,18 @@ func (v *voter) startRaft() {
 	r.requestRelink()
 }
 
+func (v *voter) stopRaft() {
+	v.stopLeading()
+	v.dropProposals(func(*proposal) bool { return true })
+	v.rawNode = nil
+	v.replica.broadcastRecord(uncoverRecord)
+}
+
 // remove ends the voter role.
 func (v *voter) remove() {
 	r := v.replica
-	v.stopLeading()
-	v.dropProposals(func(*proposal) bool { return true })
-	v.rawNode, r.voter, r.durableIndex, r.compactableIndex = nil, nil, 0, 0
-	r.broadcastRecord(uncoverRecord)
+	v.stopRaft()
+	r.voter, r.durableIndex, r.compactableIndex = nil, 0, 0
 	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Clear: true}, nil)
 	r.compactLog(r.storedIndex)
 }
@@ -117,7 +123,7 @@ func (v *voter) getTerm() uint64 { return v.log.hardState.Term }
 func (v *voter) coverSubscriber(s *voterStream) {
 	r := v.replica
 	base := max(r.releasedIndex, v.log.base.Index)
-	r.writeVoterRecord(s, coverRecord, base)
+	r.writeVoterRecord(s, coverRecord, base, getEpoch(v.getTerm()))
 	for _, announced := range v.log.getEntriesAfter(base) {
 		s.records = appendIntent(s.records, r.id, announced, s.grantee)
 	}
@@ -315,7 +321,7 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 			message := &pb.Message{}
 			if proto.Unmarshal(reader.ReadBytes(), message) != nil || message.GetFrom() != uint64(from.id) {
 				reader.Fail()
-			} else if r.isVoting() {
+			} else if r.observeEpoch(getEpoch(message.GetTerm())); r.isVoting() {
 				r.voter.receiveRaftMessage(message)
 			}
 		case silenceRecord:
@@ -325,7 +331,8 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 				r.voter.recordDurableAck(durableAck{voter: from.id, Position: position, receivedAt: e.now, silences: silences})
 			}
 		case leaderlessRecord:
-			if report := readLeaderlessReport(from, reader); r.isVoting() && reader.GetError() == nil {
+			report := readLeaderlessReport(from, reader)
+			if r.observeEpoch(getEpoch(report.term)); r.isVoting() && reader.GetError() == nil {
 				r.voter.receiveLeaderlessReport(report)
 			}
 		case recoveryQueryRecord:

@@ -29,7 +29,7 @@ type voterStream struct {
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead time.Duration
-	isLagging                      bool
+	isLagging, isCongested         bool
 
 	snapshotSender
 }
@@ -162,6 +162,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	version, grantDuration := reader.ReadUvarint(), min(readDuration(reader), e.timing.GetMaxGrantDuration())
 	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
+	s.isCongested = reader.ReadBool()
 	snapshotBytes := reader.ReadUvarint()
 	if reader.GetError() != nil {
 		return

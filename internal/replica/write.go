@@ -64,7 +64,7 @@ func (r *replica) reviewWrites() {
 }
 
 func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
-	if term <= r.leaderTerm {
+	if r.observeEpoch(getEpoch(term)); term <= r.leaderTerm {
 		return
 	}
 	r.leaderTerm, r.leaderHint = term, leaderPeer

@@ -18,6 +18,10 @@ type Protocol struct {
 	// IsReady is set when the node holds a lease on, and knows the leader of, each of its ranges.
 	IsReady    bool `json:"is_ready"`
 	IsDraining bool `json:"is_draining"`
+	// IsCongested is set while the node is short of CPU, disk or network, which makes the leaders pace writes.
+	IsCongested bool `json:"is_congested"`
+	// WriteRateLimit is the rate at which a leader now proposes writes of 2 KiB, per second. It follows demand.
+	WriteRateLimit float64 `json:"write_rate_limit"`
 
 	RangeCount           int `json:"range_count"`
 	LeasedRangeCount     int `json:"leased_range_count"`

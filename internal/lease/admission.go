@@ -1,0 +1,110 @@
+package lease
+
+import (
+	"math"
+	"time"
+
+	"leasekv/internal/clock"
+)
+
+// Congestion is how many of the nodes that a leader's writes load are short of CPU, disk or network.
+type Congestion uint8
+
+const (
+	// NoCongestion lets the rate grow.
+	NoCongestion Congestion = iota
+	// PartialCongestion concerns a single voter, which must not be able to stop ordinary traffic.
+	PartialCongestion
+	// GeneralCongestion concerns most voters or many holders.
+	GeneralCongestion
+)
+
+// Rates are in units per second. A write of 2 KiB costs one unit.
+const (
+	restingRate    = 2000
+	partialMinRate = 1200
+	generalMinRate = 600
+	// maxQueueDelay is the wait beyond which a write is refused. It is below the origin's resend interval.
+	maxQueueDelay = time.Second
+	// burstDuration is the unused rate that accumulates.
+	burstDuration = 50 * time.Millisecond
+	// cautionPeriod is how long the rate grows slowly after congestion.
+	cautionPeriod = 5 * time.Second
+)
+
+// Ticket is a write's position in the admission queue.
+type Ticket float64
+
+// Admission paces the writes of one leader node. Holders that lag do not slow a write down, so without it
+// a bulk load would saturate every site, delay its reads and make its leases lapse. The rate grows
+// exponentially while there is demand, and falls multiplicatively when nodes report congestion.
+type Admission struct {
+	rate           float64
+	issued, served Ticket
+	servedAt       clock.Instant
+	maxQueueLength float64
+
+	usage                                    float64 // A moving average of the admitted rate.
+	previousIssued                           Ticket
+	updatedAt, lastDecreaseAt, lastCongested clock.Instant
+}
+
+// GetRate returns the current limit, in writes of 2 KiB per second.
+func (a *Admission) GetRate() float64 { return a.rate }
+
+func (a *Admission) advance(now clock.Instant) {
+	if a.rate == 0 {
+		a.rate, a.maxQueueLength = restingRate, restingRate
+	}
+	a.served = min(a.served+Ticket(a.rate*now.Sub(a.servedAt).Seconds()), a.issued+Ticket(a.rate*burstDuration.Seconds()))
+	a.servedAt = now
+}
+
+// IsFull reports whether the queue is longer than factor times its limit.
+func (a *Admission) IsFull(now clock.Instant, factor float64) bool {
+	a.advance(now)
+	return float64(a.issued-a.served) > factor*a.maxQueueLength
+}
+
+// IssueTicket queues a write of the given size.
+func (a *Admission) IssueTicket(size int) Ticket {
+	ticket := a.issued
+	a.issued += 0.5 + Ticket(size)/4096
+	return ticket
+}
+
+// IsDue reports whether the write may be proposed.
+func (a *Admission) IsDue(now clock.Instant, ticket Ticket) bool {
+	a.advance(now)
+	return ticket <= a.served
+}
+
+// Update adapts the rate. feedbackDelay is the time until the effect of a change is reported.
+func (a *Admission) Update(now clock.Instant, congestion Congestion, feedbackDelay time.Duration) {
+	a.advance(now)
+	elapsed := min(now.Sub(a.updatedAt), feedbackDelay).Seconds()
+	if elapsed <= 0 {
+		return
+	}
+	a.usage += (float64(a.issued-a.previousIssued)/elapsed - a.usage) / 8
+	a.updatedAt, a.previousIssued = now, a.issued
+
+	// growth is the logarithmic rate of increase per second.
+	growth := 0.35 / feedbackDelay.Seconds()
+	if a.lastCongested != 0 && now.Sub(a.lastCongested) < cautionPeriod {
+		growth /= 6
+	}
+	switch {
+	case congestion != NoCongestion:
+		a.lastCongested, growth = now, 1e-9
+		minRate := map[Congestion]float64{PartialCongestion: partialMinRate, GeneralCongestion: generalMinRate}[congestion]
+		if now.Sub(a.lastDecreaseAt) >= feedbackDelay && a.rate > minRate {
+			a.rate, a.lastDecreaseAt = max(a.rate*0.6, minRate), now
+		}
+	case a.rate < restingRate || a.issued > a.served || a.usage > a.rate/2:
+		a.rate *= math.Exp(growth * elapsed)
+	case a.usage < a.rate/4:
+		a.rate = max(a.rate*math.Exp(-elapsed/2), restingRate)
+	}
+	a.maxQueueLength = a.rate * math.Expm1(growth*maxQueueDelay.Seconds()) / growth
+}
