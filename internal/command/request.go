@@ -202,7 +202,7 @@ func (b *requestBuilder) countArguments(count int) error {
 }
 
 func (b *requestBuilder) addOperation(arguments [][]byte) error {
-	spec, err := Resolve(arguments)
+	spec, err := resolveCommand(arguments, false)
 	if err != nil {
 		return err
 	}

@@ -129,8 +129,13 @@ func FindSpec(name []byte) *Spec {
 	return specsByName[string(lowerCase[:len(name)])]
 }
 
-// Resolve returns the command that arguments name, after checking their count and sizes.
-func Resolve(arguments [][]byte) (*Spec, error) {
+// MembershipKey holds the cluster's membership record. Only the node itself may use it, through Parse.
+const MembershipKey = "\x00leasekv:membership"
+
+// Resolve returns the command that a client's arguments name, after checking their count, sizes and keys.
+func Resolve(arguments [][]byte) (*Spec, error) { return resolveCommand(arguments, true) }
+
+func resolveCommand(arguments [][]byte, isFromClient bool) (*Spec, error) {
 	if len(arguments) == 0 {
 		return nil, Error("ERR empty command")
 	}
@@ -144,6 +149,9 @@ func Resolve(arguments [][]byte) (*Spec, error) {
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		if err := checkKey(arguments[index]); err != nil {
 			return nil, err
+		}
+		if isFromClient && string(arguments[index]) == MembershipKey {
+			return nil, Error("ERR the key is reserved for the cluster's membership")
 		}
 	}
 	for _, argument := range arguments {
