@@ -179,7 +179,7 @@ func (r *replica) chooseSource() {
 		source = candidates[r.sourceRank%len(candidates)]
 	}
 	if source != r.source {
-		if r.source != nil {
+		if r.source != nil && r.source != e.self {
 			r.writeHolderRecord(r.source, unfollowRecord)
 			if r.install != nil && !r.install.isComplete {
 				r.abortInstall()
