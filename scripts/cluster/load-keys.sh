@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Usage: load-keys.sh CLUSTER_DIRECTORY HOST [BENCH_FLAG...]
+# Run on every host at once, with the --keys and --values of the measurement. Loads the host's share of the keys.
+source "$(dirname "$0")/common.sh"
+require_arguments 2 "$@"
+find_node "$1" "$2"
+
+exec "$LEASEKV" bench --config "$1/cluster.toml" --node "$node_name" --load-only "${@:3}"

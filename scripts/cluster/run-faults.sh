@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# Usage: run-faults.sh CLUSTER_DIRECTORY HOST STATE_DIRECTORY START_EPOCH SCHEDULE_FILE
+# Run on every host, after start-bench.sh and with its START_EPOCH. Each host performs its own part of the schedule,
+# by its own clock. A line is START END ACTION TARGET, in seconds of the measurement, without overlaps:
+#   pause NODE      stops the node and its load generator from START to END
+#   crash NODE      kills both at START
+#   partition SITE  cuts the site off from START to END; needs --emulate-wan
+#   power-loss NODE does nothing: cut the power yourself. merge-results.sh reports the interval.
+source "$(dirname "$0")/common.sh"
+require_arguments 5 "$@"
+directory=$1 host=$2 state=$3 start_epoch=$4
+find_node "$directory" "$host"
+
+sleep_until() {
+  sleep "$(awk -v deadline=$((start_epoch + $1)) -v now="$EPOCHREALTIME" 'BEGIN {print (deadline > now ? deadline - now : 0)}')"
+}
+
+signal_processes() {
+  kill "-$1" "$(<"$state/node.pid")" "$(<"$state/bench.pid")"
+}
+
+# A node that is down at that moment must not end the schedule.
+set_faults() {
+  call_admin "$directory" "$host" /faults --max-time 5 --request PUT --data "$1" || true
+}
+
+while read -r start end action target; do
+  case $action in
+    pause | crash)
+      [[ $target == "$node_name" ]] || continue
+      sleep_until "$start"
+      if [[ $action == crash ]]; then
+        signal_processes KILL
+      else
+        signal_processes STOP
+        sleep_until "$end"
+        signal_processes CONT
+      fi
+      ;;
+    partition)
+      cuts=$(awk -v site="$target" '$3 != site && !seen[$3]++ {
+        printf "%s{\"from\":\"%s\",\"to\":\"%s\"},{\"from\":\"%s\",\"to\":\"%s\"}", separator, site, $3, $3, site; separator = ","
+      }' "$directory/nodes.txt")
+      sleep_until "$start"
+      set_faults "{\"cuts\":[$cuts]}"
+      sleep_until "$end"
+      set_faults '{}'
+      ;;
+    power-loss) ;;
+    *)
+      echo "action '$action' in $5 is not pause, crash, partition or power-loss" >&2
+      exit 2
+      ;;
+  esac
+done <"$5"
