@@ -22,7 +22,7 @@ const (
 
 // Options configures a Store.
 type Options struct {
-	// MemoryBytes is the budget of the block cache and the memtables together. Zero means DefaultMemoryBytes.
+	// MemoryBytes is the budget of the row cache, the block cache and the memtables together. Zero means DefaultMemoryBytes.
 	MemoryBytes int64
 }
 

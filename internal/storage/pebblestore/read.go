@@ -15,11 +15,7 @@ import (
 // keyBufferPool avoids an allocation per Get: a key passed to Pebble escapes to the heap.
 var keyBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// Get implements storage.Store.
-func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
-	if err := storage.ValidateRangeID(rangeID); err != nil {
-		return storage.Record{}, buffer, err
-	}
+func (s *Store) readRecord(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
 	keyBuffer := keyBufferPool.Get().(*[]byte)
 	defer keyBufferPool.Put(keyBuffer)
 	*keyBuffer = appendRecordKey((*keyBuffer)[:0], rangeID, key)

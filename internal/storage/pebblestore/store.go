@@ -23,11 +23,13 @@ import (
 type rangeSummary struct {
 	tombstoneFloor atomic.Uint64
 	hasRecords     atomic.Bool
+	clearCount     atomic.Uint64 // Invalidates cached rows.
 }
 
 // Store is a storage.Store on disk. No method may be called during or after Close.
 type Store struct {
 	database *pebble.DB
+	rows     rowCache
 	ranges   [topology.SlotCount]rangeSummary
 
 	// writeMutex serializes Apply, OpenCursor and maintenance steps, and guards the fields of this group.
@@ -61,11 +63,11 @@ func openOnFileSystem(fileSystem vfs.FS, directory string, options Options) (*St
 	if _, err := fileSystem.Stat(fileSystem.PathJoin(directory, "index")); err == nil {
 		return nil, fmt.Errorf("open store %s: the directory belongs to storage_engine = \"log\"", directory)
 	}
-	database, err := pebble.Open(directory, newPebbleOptions(fileSystem, memoryBytes))
+	database, err := pebble.Open(directory, newPebbleOptions(fileSystem, memoryBytes/2))
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, convertError(err))
 	}
-	store := &Store{database: database, batch: database.NewBatch()}
+	store := &Store{database: database, batch: database.NewBatch(), rows: make(rowCache, memoryBytes/2/maxRowBytes)}
 	store.tombstoneIndex.prefix, store.expiryIndex.prefix = tombstoneIndexPrefix, expiryIndexPrefix
 	if err = store.checkFormat(); err == nil {
 		err = store.loadSummaries()

@@ -24,6 +24,7 @@ func (s *Store) Apply(updates []storage.Update) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	defer s.batch.Reset()
+	defer s.invalidateRows(updates)
 	for index := range updates {
 		if err := s.addUpdate(&updates[index]); err != nil {
 			return fmt.Errorf("update range %d: %w", updates[index].Range, err)

@@ -1,0 +1,74 @@
+// Command storebench measures a store in steady state. docs/storage.md gives the commands and the results.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/logstore"
+	"leasekv/internal/storage/pebblestore"
+)
+
+type options struct {
+	engine, directory                string
+	keyCount, valueBytes, rangeCount int
+	memoryBytes                      int64
+	overwriteCount                   int
+	isZipf                           bool
+	pacedDuration                    time.Duration
+}
+
+func main() {
+	var parsed options
+	flag.StringVar(&parsed.engine, "engine", "log", "log or pebble")
+	flag.StringVar(&parsed.directory, "directory", os.TempDir(), "parent of the temporary store")
+	flag.IntVar(&parsed.keyCount, "keys", 1_000_000, "number of keys")
+	flag.IntVar(&parsed.valueBytes, "value-bytes", 2048, "size of a value, at least 16")
+	flag.IntVar(&parsed.rangeCount, "ranges", 164, "number of ranges")
+	memoryMiB := flag.Int64("memory-mib", 2048, "memory_limit, which is divided as a node divides it")
+	flag.IntVar(&parsed.overwriteCount, "overwrites", 2, "random writes per key after the load")
+	flag.BoolVar(&parsed.isZipf, "zipf", false, "choose written keys by Zipf 1.01 instead of uniformly")
+	flag.DurationVar(&parsed.pacedDuration, "paced", 20*time.Second, "duration of 2,400 writes/s with 1,000 uniform checks/s of three keys")
+	flag.Parse()
+	parsed.memoryBytes = *memoryMiB << 20
+	if err := runBenchmark(parsed); err != nil {
+		fmt.Fprintln(os.Stderr, "storebench:", err)
+		os.Exit(1)
+	}
+}
+
+func (o options) openStore() (storage.Store, error) {
+	switch o.engine {
+	case "log":
+		return logstore.Open(o.directory, logstore.Options{CacheBytes: o.memoryBytes * 3 / 16})
+	case "pebble":
+		return pebblestore.Open(o.directory, pebblestore.Options{MemoryBytes: o.memoryBytes / 4})
+	}
+	return nil, fmt.Errorf("engine is %q, expected log or pebble", o.engine)
+}
+
+func runBenchmark(parsed options) (err error) {
+	if parsed.keyCount < 1 || parsed.rangeCount < 1 || parsed.valueBytes < 16 {
+		return fmt.Errorf("keys is %d, ranges %d and value-bytes %d, expected at least 1, 1 and 16", parsed.keyCount, parsed.rangeCount, parsed.valueBytes)
+	}
+	debug.SetMemoryLimit(parsed.memoryBytes * 3 / 4)
+	if parsed.directory, err = os.MkdirTemp(parsed.directory, "storebench-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(parsed.directory)) }()
+	b := newBenchmark(parsed)
+	if b.store, err = parsed.openStore(); err != nil {
+		return err
+	}
+	for _, runPhase := range []func() error{b.loadKeys, b.overwriteKeys, b.runPacedLoad, b.measureReads, b.measureCursors, b.measureRestart} {
+		if err := runPhase(); err != nil {
+			return err
+		}
+	}
+	return b.store.Close()
+}
