@@ -14,10 +14,13 @@ import (
 	"leasekv/internal/devcluster"
 )
 
+// maxProblemLineCount keeps the text readable when many nodes have failed.
+const maxProblemLineCount = 10
+
 type statusCommand struct {
 	ConfigPath    string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
 	DataDirectory string        `name:"data-dir" placeholder:"DIR" help:"Directory of a dev cluster, instead of --config."`
-	ShowsNodes    bool          `name:"nodes" help:"Also print one row per node."`
+	ShowsNodes    bool          `name:"nodes" help:"Also print one row per node, and every problem."`
 	IsJSON        bool          `name:"json" help:"Print everything as JSON."`
 	Timeout       time.Duration `default:"2s" help:"How long to wait for each node."`
 }
@@ -36,7 +39,7 @@ func (c *statusCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	report := admin.CollectReport(ctx, configuration.Cluster, c.Timeout)
+	report := admin.CollectReport(ctx, configuration.Cluster, admin.NewToolConnector(configuration), c.Timeout)
 	if c.IsJSON {
 		encoder := json.NewEncoder(output)
 		encoder.SetIndent("", "  ")
@@ -52,24 +55,29 @@ func (c *statusCommand) Run(ctx context.Context, output io.Writer) error {
 
 func formatReport(report admin.Report, showsNodes bool) string {
 	var text strings.Builder
-	rows := [][]any{{"SITE", "REGION", "ROLE", "READY", "LEASED", "LEADS", "GRANT", "FEED LAG"}}
+	rows := [][]any{{"SITE", "REGION", "ROLE", "READY", "LEASED", "LEADS", "GRANT", "FEED LAG", "CLOCK BOUND"}}
+	movingRangeCount := 0
 	for _, site := range report.Sites {
-		rows = append(rows, []any{
+		movingRangeCount += site.MovingRangeCount
+		row := []any{
 			site.Name, site.Region, formatRole(site.IsVoter), formatRatio(site.ReadyNodeCount, site.NodeCount),
 			formatRatio(site.LeasedRangeCount, site.RangeCount), site.LeaderRangeCount,
-			formatMilliseconds(site.GrantDurationMs), formatMilliseconds(site.FeedLagMs),
-		})
+			formatMilliseconds(site.GrantDurationMs), formatMilliseconds(site.FeedLagMs), formatClockBound(site.ClockBoundMs),
+		}
+		if site.ReachableNodeCount == 0 {
+			row = append(row[:4], "-", "-", "-", "-", "-")
+		}
+		rows = append(rows, row)
 	}
 	text.WriteString(formatTable(rows) + "\n")
 	if showsNodes {
 		text.WriteString(formatNodes(report.Nodes) + "\n")
 	}
-	fmt.Fprintf(&text, "%d of %d nodes are ready.\n", report.ReadyNodeCount, len(report.Nodes))
-	for _, node := range report.Nodes {
-		if node.Problem != "" {
-			fmt.Fprintf(&text, "%s: %s\n", node.Name, node.Problem)
-		}
+	fmt.Fprintf(&text, "%d of %d nodes are ready. The membership has version %d.\n", report.ReadyNodeCount, len(report.Nodes), report.ConfigVersion)
+	if movingRangeCount > 0 {
+		fmt.Fprintf(&text, "%d range copies are moving.\n", movingRangeCount)
 	}
+	text.WriteString(formatProblems(report.Nodes, showsNodes))
 	for _, delay := range report.WriteDelays {
 		fmt.Fprintf(&text, "Site %s delays writes: %s has waited %s for %s.\n",
 			delay.Site, delay.Voter, formatMilliseconds(delay.BlockingMs), delay.Node)
@@ -80,6 +88,33 @@ func formatReport(report admin.Report, showsNodes bool) string {
 	return text.String()
 }
 
+// formatProblems lists the nodes that are not ready: all of them, or else the first of each site.
+func formatProblems(nodes []admin.NodeReport, isComplete bool) string {
+	var text strings.Builder
+	listedSites, omittedCount := make(map[string]bool), 0
+	for _, node := range nodes {
+		switch {
+		case node.Problem == "":
+		case isComplete || !listedSites[node.Site] && len(listedSites) < maxProblemLineCount:
+			listedSites[node.Site] = true
+			fmt.Fprintf(&text, "%s: %s\n", node.Name, node.Problem)
+		default:
+			omittedCount++
+		}
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(&text, "%d more nodes are not ready; --nodes lists them.\n", omittedCount)
+	}
+	return text.String()
+}
+
+func formatClockBound(milliseconds float64) string {
+	if milliseconds < 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%.3g ms", milliseconds)
+}
+
 func formatNodes(nodes []admin.NodeReport) string {
 	rows := [][]any{{"NODE", "LEASED", "LEADS", "CLOCK BOUND", "LOCAL READS", "WRITES", "CPU", "MEMORY", "VERSION"}}
 	for _, node := range nodes {
@@ -88,12 +123,8 @@ func formatNodes(nodes []admin.NodeReport) string {
 			rows = append(rows, []any{node.Name, "-", "-", "-", "-", "-", "-", "-", "-"})
 			continue
 		}
-		clockBound := "none"
-		if state.ClockBoundMs >= 0 {
-			clockBound = fmt.Sprintf("%.3g ms", state.ClockBoundMs)
-		}
 		rows = append(rows, []any{
-			node.Name, formatRatio(state.LeasedRangeCount, state.RangeCount), state.LeaderRangeCount, clockBound,
+			node.Name, formatRatio(state.LeasedRangeCount, state.RangeCount), state.LeaderRangeCount, formatClockBound(state.ClockBoundMs),
 			state.LocalReadCount, state.WriteCount, fmt.Sprintf("%.1f s", state.CPUSeconds),
 			fmt.Sprintf("%d MiB", state.ResidentBytes>>20), state.Version,
 		})

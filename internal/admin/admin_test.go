@@ -160,7 +160,7 @@ func TestReportNamesTheSiteThatDelaysWrites(t *testing.T) {
 	}
 	nodes[2].state.Peers = []status.Peer{{Name: "site0-0", Site: "site0", BlockingMs: 900}}
 	startServers(nodes)
-	report := CollectReport(t.Context(), configuration.Cluster, time.Minute)
+	report := CollectReport(t.Context(), configuration.Cluster, NewToolConnector(configuration), time.Minute)
 	expected := WriteDelay{Site: "site2", Node: "site2-0", Voter: "site0-0", BlockingMs: 400}
 	if report.ReadyNodeCount != 3 || report.ReachableNodeCount != 4 || len(report.WriteDelays) != 1 || report.WriteDelays[0] != expected {
 		t.Errorf("report is %+v", report)

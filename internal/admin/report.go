@@ -5,17 +5,24 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
+	"leasekv/internal/config"
+	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
+
+// ClusterPath is the route of a node's own copy of the placement table, which needs no quorum.
+const ClusterPath = "/cluster"
 
 // writeDelayMarginMs is how long past its round trip a write may wait for a node before the node is reported.
 const writeDelayMarginMs = 100
 
 // Report is the state of a cluster as its nodes describe it.
 type Report struct {
+	ConfigVersion      uint64       `json:"config_version"`
 	ReachableNodeCount int          `json:"reachable_node_count"`
 	ReadyNodeCount     int          `json:"ready_node_count"`
 	WriteDelays        []WriteDelay `json:"write_delays"` // At most one per site, the longest first.
@@ -34,13 +41,19 @@ type WriteDelay struct {
 // SiteReport has the sums of the counts, and the maxima of the durations, of the nodes of a site.
 type SiteReport struct {
 	topology.Site
-	NodeCount        int     `json:"node_count"`
-	ReadyNodeCount   int     `json:"ready_node_count"`
-	RangeCount       int     `json:"range_count"` // Copies that the site should hold.
-	LeasedRangeCount int     `json:"leased_range_count"`
-	LeaderRangeCount int     `json:"leader_range_count"`
-	GrantDurationMs  float64 `json:"grant_duration_ms"`
-	FeedLagMs        float64 `json:"feed_lag_ms"`
+	NodeCount          int     `json:"node_count"`
+	ReachableNodeCount int     `json:"reachable_node_count"`
+	ReadyNodeCount     int     `json:"ready_node_count"`
+	RangeCount         int     `json:"range_count"` // Copies that the site should hold.
+	LeasedRangeCount   int     `json:"leased_range_count"`
+	LeaderRangeCount   int     `json:"leader_range_count"`
+	MovingRangeCount   int     `json:"moving_range_count"`
+	GrantDurationMs    float64 `json:"grant_duration_ms"`
+	FeedLagMs          float64 `json:"feed_lag_ms"`
+	ClockBoundMs       float64 `json:"clock_bound_ms"`       // Negative if a node's clock is unbounded.
+	LocalReadCount     uint64  `json:"local_read_count"`     // Answered inside the site.
+	NonLocalReadCount  uint64  `json:"non_local_read_count"` // Answered elsewhere, or refused.
+	WriteCount         uint64  `json:"write_count"`
 }
 
 // NodeReport is the answer of one node.
@@ -51,41 +64,95 @@ type NodeReport struct {
 	Status  *Status `json:"status"`            // Nil if the node did not answer.
 }
 
-// CollectReport asks every node for its status, and waits at most timeout for each.
-func CollectReport(ctx context.Context, cluster *topology.Cluster, timeout time.Duration) Report {
-	report := Report{Nodes: make([]NodeReport, len(cluster.Nodes))}
-	_ = CallEach(cluster.Nodes, func(index int, node topology.Node) error { // Failures are part of the report.
-		report.Nodes[index] = queryNode(ctx, node, timeout)
-		return nil
-	})
-	for _, site := range cluster.Sites {
-		summary := SiteReport{Site: site, NodeCount: len(cluster.GetSiteNodes(site.Name))}
-		summary.RangeCount = cluster.RangeCount * min(cluster.CopiesPerSite, summary.NodeCount)
-		for _, node := range report.Nodes {
-			if node.Site != site.Name || node.Status == nil {
-				continue
-			}
-			report.ReachableNodeCount++
-			if node.Problem == "" {
-				summary.ReadyNodeCount++
-			}
-			summary.LeasedRangeCount += node.Status.LeasedRangeCount
-			summary.LeaderRangeCount += node.Status.LeaderRangeCount
-			summary.GrantDurationMs = max(summary.GrantDurationMs, node.Status.GrantDurationMs)
-			summary.FeedLagMs = max(summary.FeedLagMs, node.Status.FeedLagMs)
+// Connector returns a client for the admin port of a node.
+type Connector func(node *topology.Node) (*Client, error)
+
+// NewToolConnector returns a Connector with the credentials of NewClusterClient.
+func NewToolConnector(configuration *config.Config) Connector {
+	return func(node *topology.Node) (*Client, error) { return NewClusterClient(configuration, node.AdminAddress) }
+}
+
+// CallNode is Client.Call on the node, with a timeout.
+func (c Connector) CallNode(ctx context.Context, node *topology.Node, timeout time.Duration, method, path string, request, response any) error {
+	client, err := c(node)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return client.Call(ctx, method, path, request, response)
+}
+
+// CollectReport asks every node for its status, and waits at most timeout for each. If a node has a newer
+// membership than cluster, the report covers that.
+func CollectReport(ctx context.Context, cluster *topology.Cluster, connector Connector, timeout time.Duration) Report {
+	nodes := QueryNodes(ctx, cluster.Nodes, connector, timeout)
+	newestVersion, newestIndex := cluster.Version, 0
+	for index, node := range nodes {
+		if node.Status != nil && node.Status.ConfigVersion > newestVersion {
+			newestVersion, newestIndex = node.Status.ConfigVersion, index
 		}
+	}
+	if newer := new(topology.Cluster); newestVersion > cluster.Version &&
+		connector.CallNode(ctx, &cluster.Nodes[newestIndex], timeout, http.MethodGet, ClusterPath, nil, newer) == nil {
+		cluster, nodes = newer, QueryNodes(ctx, newer.Nodes, connector, timeout)
+	}
+	report := Report{ConfigVersion: cluster.Version, Nodes: nodes, WriteDelays: FindWriteDelays(nodes)}
+	for _, site := range cluster.Sites {
+		summary := SummarizeSite(cluster, site, nodes)
+		report.ReachableNodeCount += summary.ReachableNodeCount
 		report.ReadyNodeCount += summary.ReadyNodeCount
 		report.Sites = append(report.Sites, summary)
 	}
-	report.WriteDelays = findWriteDelays(report.Nodes)
 	return report
 }
 
-func queryNode(ctx context.Context, node topology.Node, timeout time.Duration) NodeReport {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// SummarizeSite combines those of nodes that belong to site.
+func SummarizeSite(cluster *topology.Cluster, site topology.Site, nodes []NodeReport) SiteReport {
+	summary := SiteReport{Site: site, NodeCount: len(cluster.GetSiteNodes(site.Name)), RangeCount: cluster.CountCopies(site.Name)}
+	for _, node := range nodes {
+		if node.Site != site.Name || node.Status == nil {
+			continue
+		}
+		summary.ReachableNodeCount++
+		if node.Problem == "" {
+			summary.ReadyNodeCount++
+		}
+		summary.addStatus(&node.Status.Node)
+	}
+	return summary
+}
+
+func (s *SiteReport) addStatus(node *status.Node) {
+	s.LeasedRangeCount += node.LeasedRangeCount
+	s.LeaderRangeCount += node.LeaderRangeCount
+	s.MovingRangeCount += node.MovingRangeCount
+	s.GrantDurationMs = max(s.GrantDurationMs, node.GrantDurationMs)
+	s.FeedLagMs = max(s.FeedLagMs, node.FeedLagMs)
+	if min(s.ClockBoundMs, node.ClockBoundMs) < 0 {
+		s.ClockBoundMs = -1
+	} else {
+		s.ClockBoundMs = max(s.ClockBoundMs, node.ClockBoundMs)
+	}
+	s.LocalReadCount += node.LocalReadCount + node.WaitedReadCount + node.SiteReadCount
+	s.NonLocalReadCount += node.RemoteReadCount + node.RefusedReadCount
+	s.WriteCount += node.WriteCount
+}
+
+// QueryNodes returns the answer of each of nodes, in their order. It waits at most timeout for each.
+func QueryNodes(ctx context.Context, nodes []topology.Node, connector Connector, timeout time.Duration) []NodeReport {
+	reports := make([]NodeReport, len(nodes))
+	_ = CallEach(nodes, func(index int, node topology.Node) error { // Failures are part of the report.
+		reports[index] = queryNode(ctx, &node, connector, timeout)
+		return nil
+	})
+	return reports
+}
+
+func queryNode(ctx context.Context, node *topology.Node, connector Connector, timeout time.Duration) NodeReport {
 	result := NodeReport{Name: node.Name, Site: node.Site}
-	answer, err := NewClient(node.AdminAddress).GetStatus(ctx)
+	var answer Status
+	err := connector.CallNode(ctx, node, timeout, http.MethodGet, "/status", nil, &answer)
 	switch {
 	case err != nil:
 		result.Problem = fmt.Sprintf("unreachable: %v", err)
@@ -100,8 +167,9 @@ func queryNode(ctx context.Context, node topology.Node, timeout time.Duration) N
 	return result
 }
 
-// findWriteDelays ignores the view of a node that is not ready: a voter that is cut off waits for every site.
-func findWriteDelays(nodes []NodeReport) []WriteDelay {
+// FindWriteDelays returns the longest delay that each site causes, the longest first. It ignores the view of a node
+// that is not ready: a voter that is cut off waits for every site.
+func FindWriteDelays(nodes []NodeReport) []WriteDelay {
 	delaysBySite := make(map[string]WriteDelay)
 	for _, node := range nodes {
 		if node.Problem != "" {

@@ -1,3 +1,160 @@
 package node
 
-func (s *server) startMembership() (func() error, error) { return nil, nil }
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/command"
+	"leasekv/internal/membership"
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/wal"
+	"leasekv/internal/topology"
+)
+
+// membershipPollInterval bounds how long a committed table stays unknown if the node that wrote it crashes.
+const membershipPollInterval = 5 * time.Second
+
+var membershipSlot = topology.HashSlot([]byte(command.MembershipKey))
+
+func (s *server) startMembership() (func() error, error) {
+	s.startKeyspace()
+	s.adminRoutes = append(s.adminRoutes,
+		admin.NewJSONRoute("GET "+admin.ClusterPath, func(context.Context, struct{}) (*topology.Cluster, error) { return s.GetCluster(), nil }),
+		admin.NewJSONRoute("GET "+membership.Path, func(ctx context.Context, _ struct{}) (*membership.Record, error) {
+			record, _, err := s.readMembership(ctx)
+			return record, err
+		}),
+		admin.NewJSONRoute("PUT "+membership.Path, func(ctx context.Context, next membership.Record) (struct{}, error) {
+			return struct{}{}, s.writeMembership(ctx, &next)
+		}),
+		admin.NewJSONRoute("POST "+membership.DeclarationPath, s.declareIntact))
+	ctx, cancel := context.WithCancel(context.Background())
+	isStopped := make(chan struct{})
+	go func() {
+		defer close(isStopped)
+		s.watchMembership(ctx)
+	}()
+	return func() error { cancel(); <-isStopped; return nil }, nil
+}
+
+// watchMembership adopts the table in the local copy of the record, if this node has one. It sends no message.
+func (s *server) watchMembership(ctx context.Context) {
+	ticker := time.NewTicker(membershipPollInterval)
+	defer ticker.Stop()
+	var adoptedVersion uint64
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if stored, _ := s.readLocalMembership(); stored.Exists && stored.Version != adoptedVersion {
+			adoptedVersion = stored.Version
+			if _, err := s.adoptMembership(stored.Value); err != nil {
+				s.logger.Error("ignoring the membership record", "error", err)
+			}
+		}
+	}
+}
+
+func (s *server) readLocalMembership() (_ storage.Record, isServed bool) {
+	records := make([]storage.Record, 1)
+	if _, isServed := s.engine.ReadLocal(membershipSlot, [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed {
+		return storage.Record{}, false
+	}
+	return records[0], true
+}
+
+func (s *server) adoptMembership(encoded []byte) (*membership.Record, error) {
+	record, err := membership.Decode(encoded)
+	if err == nil {
+		s.callEngine(func() { s.engine.SetCluster(record.Cluster) })
+	}
+	return record, err
+}
+
+// readMembership also returns the stored value, which is nil before the first change.
+func (s *server) readMembership(ctx context.Context) (_ *membership.Record, encoded []byte, err error) {
+	initial := s.GetCluster() // Read first: while the key is absent, no node has a later table.
+	reply, err := s.executeOnMembership(ctx, "GET")
+	if err != nil || reply == nil {
+		return &membership.Record{Cluster: initial}, nil, err
+	}
+	_, bulk, _ := bytes.Cut(reply, []byte("\r\n"))
+	encoded = bytes.TrimSuffix(bulk, []byte("\r\n"))
+	record, err := s.adoptMembership(encoded)
+	return record, encoded, err
+}
+
+func (s *server) writeMembership(ctx context.Context, next *membership.Record) error {
+	current, previous, err := s.readMembership(ctx)
+	if err != nil {
+		return err
+	}
+	if err := current.CheckSuccessor(next); err != nil {
+		return err
+	}
+	encoded, err := next.Encode()
+	if err != nil {
+		return err
+	}
+	arguments := [][]byte{encoded, []byte("IFEQ"), previous}
+	if previous == nil {
+		arguments = [][]byte{encoded, []byte("NX")}
+	}
+	if reply, err := s.executeOnMembership(ctx, "SET", arguments...); err != nil {
+		return err
+	} else if reply == nil {
+		return fmt.Errorf("another command has written membership revision %d", next.Revision)
+	}
+	s.logger.Info("wrote the membership", "revision", next.Revision, "version", next.Cluster.Version, "is_complete", next.Change == nil)
+	_, err = s.adoptMembership(encoded)
+	return err
+}
+
+// executeOnMembership runs a command on the reserved key. It returns the encoded reply, or nil for null.
+func (s *server) executeOnMembership(ctx context.Context, name string, arguments ...[]byte) ([]byte, error) {
+	const protocol = 2
+	request, err := command.Parse(protocol, slices.Insert(arguments, 0, []byte(name), []byte(command.MembershipKey)))
+	if err != nil {
+		return nil, err
+	}
+	replies := make(chan []byte, 1)
+	s.Submit(request, func(reply []byte, _ bool) { replies <- reply })
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case reply := <-replies:
+		if message, isError := bytes.CutPrefix(reply, []byte("-")); isError {
+			return nil, fmt.Errorf("%s of the membership: %s", name, bytes.TrimSpace(message))
+		} else if bytes.Equal(reply, command.AppendNull(nil, protocol)) {
+			return nil, nil
+		}
+		return reply, nil
+	}
+}
+
+// declareIntact overrides rule R6 where it has no evidence. It never overrides evidence of a lost or older disk.
+func (s *server) declareIntact(_ context.Context, declaration membership.Declaration) (membership.Declaration, error) {
+	if declaration.NodeName != s.self.Name {
+		return declaration, fmt.Errorf("this is node %s, not %q", s.self.Name, declaration.NodeName)
+	}
+	if verdict := s.log.GetVerdict(); verdict != wal.CounterMissing || !s.hadClusterID {
+		return declaration, fmt.Errorf("node %s started with the disk verdict %q; only a used disk with the verdict %q can be declared intact",
+			s.self.Name, verdict, wal.CounterMissing)
+	}
+	if !s.callEngine(func() { declaration.RangeCount = s.engine.DeclareIntact() }) {
+		return declaration, fmt.Errorf("node %s is stopping", s.self.Name)
+	}
+	s.logger.Warn("an operator declared the disk intact", "range_count", declaration.RangeCount)
+	return declaration, nil
+}
+
+// getConnector returns this node's access to the admin ports of the others.
+func (s *server) getConnector() admin.Connector {
+	return func(node *topology.Node) (*admin.Client, error) { return admin.NewNodeClient(s.credentials, node), nil }
+}

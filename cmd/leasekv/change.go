@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"leasekv/internal/config"
+	"leasekv/internal/membership"
+	"leasekv/internal/security"
+	"leasekv/internal/topology"
+)
+
+const (
+	changePollInterval = 500 * time.Millisecond
+	// maxReasonCount bounds the reasons in one line of progress.
+	maxReasonCount    = 3
+	defaultClientPort = 7000
+)
+
+// changeFlags are the flags of every command that changes the membership.
+type changeFlags struct {
+	ConfigPath string `name:"config" default:"cluster.toml" help:"Configuration of the cluster. A change rewrites it."`
+	IsJSON     bool   `name:"json" help:"Print one JSON object per line."`
+}
+
+// changeEvent is one line of output. It has Progress, NewNode or RemovedNode.
+type changeEvent struct {
+	*membership.Progress
+	NewNode     *topology.Node `json:"new_node,omitempty"`
+	RemovedNode *topology.Node `json:"removed_node,omitempty"`
+}
+
+// runChange requests the placement that getTarget returns. command identifies the change, so that repeating an
+// interrupted command resumes it.
+func (f *changeFlags) runChange(ctx context.Context, output io.Writer, getTarget func(*topology.Cluster) (*topology.Cluster, error), command ...string) error {
+	return f.runRequest(ctx, output, membership.NewChange(strings.Join(command, " "), getTarget))
+}
+
+func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request membership.Request) error {
+	configuration, err := config.Load(f.ConfigPath)
+	if err != nil {
+		return err
+	}
+	previousLine, written := "", configuration.Cluster
+	printEvent := func(event changeEvent) {
+		if line := f.formatEvent(event, configuration); line != previousLine {
+			previousLine = line
+			fmt.Fprintln(output, line)
+		}
+	}
+	coordinator := membership.Coordinator{
+		Nodes: membership.NewClient(configuration), PollInterval: changePollInterval,
+		PrepareNode: func(node topology.Node) error {
+			return security.IssueNodeCertificate(configuration.CredentialsDirectory, node)
+		},
+		ReportProgress: func(progress membership.Progress) { printEvent(changeEvent{Progress: &progress}) },
+		AdoptCluster: func(cluster *topology.Cluster) error {
+			if cluster.Version <= written.Version {
+				return nil
+			}
+			if err := config.WriteForCluster(f.ConfigPath, configuration, cluster); err != nil {
+				return err
+			}
+			for _, node := range written.Nodes {
+				if cluster.GetNode(node.ID) == nil {
+					printEvent(changeEvent{RemovedNode: &node})
+				}
+			}
+			for _, node := range cluster.Nodes {
+				if written.GetNode(node.ID) == nil {
+					printEvent(changeEvent{NewNode: &node})
+				}
+			}
+			written = cluster
+			return nil
+		},
+	}
+	return coordinator.Run(ctx, request)
+}
+
+func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Config) string {
+	switch {
+	case f.IsJSON:
+		encoded, _ := json.Marshal(event) // Every field is encodable.
+		return string(encoded)
+	case event.NewNode != nil:
+		files, name := f.ConfigPath, event.NewNode.Name
+		if directory := configuration.CredentialsDirectory; directory != "" {
+			files += ", " + security.GetBundlePath(directory) + ", " + security.GetUsersPath(directory) + " and " + security.GetNodeCertificatePath(directory, name)
+		}
+		return fmt.Sprintf("node %s has ID %d: copy %s to its host, and start it with an empty data directory", name, event.NewNode.ID, files)
+	case event.RemovedNode != nil:
+		return fmt.Sprintf("node %s with ID %d is removed: stop it and delete its data directory", event.RemovedNode.Name, event.RemovedNode.ID)
+	case event.IsDone:
+		return fmt.Sprintf("version %d: done", event.Version)
+	}
+	line := fmt.Sprintf("version %d", event.Version)
+	if event.Step != "" {
+		line += ": " + string(event.Step)
+	}
+	if reasons := event.WaitingFor; len(reasons) > maxReasonCount {
+		line += fmt.Sprintf(": %s; and %d more", strings.Join(reasons[:maxReasonCount], "; "), len(reasons)-maxReasonCount)
+	} else if len(reasons) > 0 {
+		line += ": " + strings.Join(reasons, "; ")
+	}
+	return line
+}
+
+// nodeHost is the argument HOST[:CLIENT_PORT].
+type nodeHost struct {
+	host       string
+	clientPort int
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *nodeHost) UnmarshalText(text []byte) error {
+	const maxClientPort = 65535 - 2*config.PortSpacing
+	*h = nodeHost{host: string(text), clientPort: defaultClientPort}
+	if host, port, err := net.SplitHostPort(h.host); err == nil {
+		h.host = host
+		h.clientPort, _ = strconv.Atoi(port) // An error leaves the port out of range.
+	}
+	address := net.ParseIP(h.host)
+	isName := h.host != "" && strings.Trim(strings.ToLower(h.host), "abcdefghijklmnopqrstuvwxyz0123456789._-") == ""
+	if address == nil && !isName || address.IsUnspecified() || h.clientPort < 1 || h.clientPort > maxClientPort {
+		return fmt.Errorf("host is %q, expected HOST or HOST:CLIENT_PORT with a port from 1 to %d", text, maxClientPort)
+	}
+	return nil
+}
+
+func (h nodeHost) String() string { return h.formatAddress(h.clientPort) }
+
+func (h nodeHost) formatAddress(port int) string { return net.JoinHostPort(h.host, strconv.Itoa(port)) }
+
+func (h nodeHost) buildNode(name string) topology.Node {
+	ports := config.NewPorts(h.clientPort)
+	return topology.Node{
+		Name: name, ClientAddress: h.formatAddress(ports.Client), AdminAddress: h.formatAddress(ports.Admin), PeerAddress: h.formatAddress(ports.Peer),
+	}
+}

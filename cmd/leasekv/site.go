@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"io"
+	"strconv"
+
+	"leasekv/internal/config"
+	"leasekv/internal/topology"
+)
+
+type siteCommand struct {
+	Add       siteAddCommand       `cmd:"" help:"Add a site."`
+	Remove    siteRemoveCommand    `cmd:"" help:"Remove a site and its nodes."`
+	MoveVoter siteMoveVoterCommand `cmd:"" help:"Move the voter role from one site to another."`
+	Promote   sitePromoteCommand   `cmd:"" help:"Make a site a voter."`
+	Demote    siteDemoteCommand    `cmd:"" help:"End a site's voter role."`
+	SetCopies siteSetCopiesCommand `cmd:"" help:"Set copies_per_site."`
+	Rebalance siteRebalanceCommand `cmd:"" help:"Give each node of a site one interval of ranges again, which minimizes its peers."`
+}
+
+type siteArgument struct {
+	changeFlags
+	Name string `arg:"" help:"Name of the site."`
+}
+
+type siteAddCommand struct {
+	siteArgument
+	Region  string     `required:"" help:"Its region."`
+	Hosts   []nodeHost `name:"host" required:"" placeholder:"HOST[:PORT]" help:"The host and client port (default: 7000) of each node. They are named NAME-0, NAME-1 and so on."`
+	IsVoter bool       `name:"voter" help:"Make it a voter site."`
+}
+
+func (c *siteAddCommand) Run(ctx context.Context, output io.Writer) error {
+	command := []string{"site add", c.Name, "--region", c.Region}
+	var nodes []topology.Node
+	for index, host := range c.Hosts {
+		nodes, command = append(nodes, host.buildNode(config.FormatNodeName(c.Name, index))), append(command, "--host", host.String())
+	}
+	if c.IsVoter {
+		command = append(command, "--voter")
+	}
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
+		return cluster.AddSite(topology.Site{Name: c.Name, Region: c.Region, IsVoter: c.IsVoter}, nodes)
+	}, command...)
+}
+
+type siteRemoveCommand struct{ siteArgument }
+
+func (c *siteRemoveCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) { return cluster.RemoveSite(c.Name) }, "site remove", c.Name)
+}
+
+type siteMoveVoterCommand struct {
+	changeFlags
+	From string `arg:"" help:"A voter site."`
+	To   string `arg:"" help:"A site that is not a voter."`
+}
+
+func (c *siteMoveVoterCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
+		return cluster.MoveVoterRole(c.From, c.To)
+	}, "site move-voter", c.From, c.To)
+}
+
+type sitePromoteCommand struct{ siteArgument }
+
+func (c *sitePromoteCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
+		return cluster.SetVoterRole(c.Name, true)
+	}, "site promote", c.Name)
+}
+
+type siteDemoteCommand struct{ siteArgument }
+
+func (c *siteDemoteCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
+		return cluster.SetVoterRole(c.Name, false)
+	}, "site demote", c.Name)
+}
+
+type siteSetCopiesCommand struct {
+	changeFlags
+	CopyCount int `arg:"" name:"count" help:"How many nodes of each site hold each range."`
+}
+
+func (c *siteSetCopiesCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
+		return cluster.SetCopiesPerSite(c.CopyCount)
+	}, "site set-copies", strconv.Itoa(c.CopyCount))
+}
+
+type siteRebalanceCommand struct{ siteArgument }
+
+func (c *siteRebalanceCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) { return cluster.RebalanceSite(c.Name) }, "site rebalance", c.Name)
+}

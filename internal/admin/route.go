@@ -1,0 +1,28 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+)
+
+// NewJSONRoute returns the server side of Client.Call. A GET request has no body, and handle gets a zero Body.
+func NewJSONRoute[Body, Reply any](pattern string, handle func(context.Context, Body) (Reply, error)) Route {
+	return Route{Pattern: pattern, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body Body
+		if request.Method != http.MethodGet && request.Method != http.MethodHead {
+			if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxBodyBytes)).Decode(&body); err != nil {
+				writeResult(writer, fmt.Errorf("invalid request body: %w", err), http.StatusBadRequest)
+				return
+			}
+		}
+		reply, err := handle(request.Context(), body)
+		if err != nil {
+			writeResult(writer, err, http.StatusConflict)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(reply) // A write error means that the client has disconnected.
+	})}
+}

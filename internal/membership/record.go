@@ -1,0 +1,94 @@
+// Package membership changes the nodes, sites and placement of a running cluster (rule R7).
+//
+// One replicated key holds a Record, and every update of it is a compare-and-set. A Coordinator keeps no other
+// state, so any number of them may run, crash and resume. Reads and writes never depend on the record.
+package membership
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"leasekv/internal/topology"
+)
+
+const (
+	// Path is the admin route that reads (GET) and updates (PUT) the record.
+	Path = "/membership"
+	// formatVersion is the first byte of an encoded record. Compressed JSON follows it.
+	formatVersion   = 1
+	maxDocumentSize = 16 << 20
+)
+
+// Record is the authoritative membership.
+type Record struct {
+	// Revision increases by one with each update. It is zero while the cluster has its initial membership.
+	Revision uint64            `json:"revision"`
+	Cluster  *topology.Cluster `json:"cluster"`
+	Change   *Change           `json:"change,omitempty"` // Nil unless a change is in progress.
+}
+
+// Change is a membership change in progress.
+type Change struct {
+	// Commands has the command that began the change, and those that have amended it.
+	Commands []string          `json:"commands"`
+	Origin   *topology.Cluster `json:"origin"`
+	Target   *topology.Cluster `json:"target"`
+	// Step is what the nodes are doing to match Record.Cluster.
+	Step topology.Step `json:"step"`
+	// RequiredNodes gain ranges or votes, so the change waits for them even if they do not answer.
+	RequiredNodes []topology.NodeID `json:"required_nodes"`
+}
+
+// Encode returns the stored form of the record.
+func (r *Record) Encode() ([]byte, error) {
+	buffer := bytes.NewBuffer([]byte{formatVersion})
+	writer := gzip.NewWriter(buffer)
+	if err := errors.Join(json.NewEncoder(writer).Encode(r), writer.Close()); err != nil {
+		return nil, fmt.Errorf("encode membership revision %d: %w", r.Revision, err)
+	}
+	return buffer.Bytes(), nil
+}
+
+// Decode parses and validates the output of Encode.
+func Decode(data []byte) (*Record, error) {
+	compressed, hasVersion := bytes.CutPrefix(data, []byte{formatVersion})
+	if !hasVersion {
+		return nil, fmt.Errorf("the membership record does not have format version %d", formatVersion)
+	}
+	record := new(Record)
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err == nil {
+		err = json.NewDecoder(io.LimitReader(reader, maxDocumentSize)).Decode(record)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode the membership record: %w", err)
+	}
+	return record, record.validate()
+}
+
+func (r *Record) validate() error {
+	if r.Cluster == nil || r.Change != nil && (r.Change.Origin == nil || r.Change.Target == nil) {
+		return fmt.Errorf("membership revision %d lacks a placement table", r.Revision)
+	}
+	return nil
+}
+
+// CheckSuccessor returns an error unless next may replace r. One version number never has two tables.
+func (r *Record) CheckSuccessor(next *Record) error {
+	if err := next.validate(); err != nil {
+		return err
+	}
+	if next.Revision != r.Revision+1 {
+		return fmt.Errorf("the membership has revision %d, so revision %d cannot follow", r.Revision, next.Revision)
+	}
+	current, proposed := r.Cluster, next.Cluster
+	if proposed.RangeCount != current.RangeCount || proposed.Version != current.Version+1 && !bytes.Equal(proposed.Encode(), current.Encode()) {
+		return fmt.Errorf("version %d with %d ranges cannot follow version %d with %d ranges",
+			proposed.Version, proposed.RangeCount, current.Version, current.RangeCount)
+	}
+	return nil
+}
