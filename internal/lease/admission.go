@@ -28,8 +28,8 @@ const (
 	maxQueueDelay = time.Second
 	// burstDuration is the unused rate that accumulates.
 	burstDuration = 50 * time.Millisecond
-	// cautionPeriod is how long the rate grows slowly after congestion.
-	cautionPeriod = 5 * time.Second
+	// cautionPeriod is how long the rate grows slowly near the one that last caused congestion.
+	cautionPeriod = time.Minute
 )
 
 // Ticket is a write's position in the admission queue.
@@ -44,9 +44,11 @@ type Admission struct {
 	servedAt       clock.Instant
 	maxQueueLength float64
 
-	usage                                    float64 // A moving average of the admitted rate.
-	previousIssued                           Ticket
-	updatedAt, lastDecreaseAt, lastCongested clock.Instant
+	usage                     float64 // A moving average of the admitted rate.
+	previousIssued            Ticket
+	updatedAt, lastDecreaseAt clock.Instant
+	congestedRate             float64 // The rate at which the last congestion began.
+	wasCongested              bool
 }
 
 // GetRate returns the current limit, in writes of 2 KiB per second.
@@ -91,12 +93,14 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, feedbackDel
 
 	// growth is the logarithmic rate of increase per second.
 	growth := 0.35 / feedbackDelay.Seconds()
-	if a.lastCongested != 0 && now.Sub(a.lastCongested) < cautionPeriod {
+	if now.Sub(a.lastDecreaseAt) < cautionPeriod && a.rate > a.congestedRate/2 && a.rate < a.congestedRate*1.25 {
 		growth /= 6
 	}
 	switch {
 	case congestion != NoCongestion:
-		a.lastCongested, growth = now, 1e-9
+		if growth = 1e-9; !a.wasCongested {
+			a.congestedRate = a.rate
+		}
 		minRate := map[Congestion]float64{PartialCongestion: partialMinRate, GeneralCongestion: generalMinRate}[congestion]
 		if now.Sub(a.lastDecreaseAt) >= feedbackDelay && a.rate > minRate {
 			a.rate, a.lastDecreaseAt = max(a.rate*0.6, minRate), now
@@ -106,5 +110,6 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, feedbackDel
 	case a.usage < a.rate/4:
 		a.rate = max(a.rate*math.Exp(-elapsed/2), restingRate)
 	}
+	a.wasCongested = congestion != NoCongestion
 	a.maxQueueLength = a.rate * math.Expm1(growth*maxQueueDelay.Seconds()) / growth
 }

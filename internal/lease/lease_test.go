@@ -1,0 +1,108 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"leasekv/internal/clock"
+)
+
+var defaultTiming = Timing{Period: 2 * time.Second}
+
+func buildDurations(milliseconds ...int) (durations []time.Duration) {
+	for _, value := range milliseconds {
+		durations = append(durations, time.Duration(value)*time.Millisecond)
+	}
+	return durations
+}
+
+func TestChooseGrantDuration(t *testing.T) {
+	for _, test := range []struct {
+		name              string
+		current, expected int
+		roundTrips        []int
+	}{
+		{"fourth nearest voter plus slack", 0, 564, []int{285, 109, 264, 202, 225}},
+		{"one far voter", 0, 475, []int{20, 20, 20, 20, 300}},
+		{"a small change is ignored", 540, 540, []int{285, 109, 264, 202, 225}},
+		{"at most half of the period", 0, 1000, []int{900}},
+	} {
+		actual := defaultTiming.ChooseGrantDuration(buildDurations(test.current)[0], buildDurations(test.roundTrips...))
+		if actual != buildDurations(test.expected)[0] {
+			t.Errorf("%s: duration is %v, expected %d ms", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestLeadIgnoresOneStallAndFollowsLastingDelay(t *testing.T) {
+	var lead Lead
+	second := int64(1000)
+	addSeconds := func(count int, delay time.Duration) {
+		for range count {
+			second++
+			lead.AddSample(second*int64(time.Second), delay)
+		}
+	}
+	for _, step := range []struct{ secondCount, delay, expected int }{{2, 400, 0}, {10, 400, 400}, {2, 1100, 400}, {1, 700, 700}, {12, 300, 300}} {
+		addSeconds(step.secondCount, buildDurations(step.delay)[0])
+		if actual := lead.GetEstimate(); actual != buildDurations(step.expected)[0] {
+			t.Fatalf("after %d s at %d ms the lead is %v, expected %d ms", step.secondCount, step.delay, actual, step.expected)
+		}
+	}
+}
+
+func TestBackoffGrowsWithRepeatedLapsesAndResets(t *testing.T) {
+	var backoff Backoff
+	now := clock.Instant(1)
+	for _, step := range []struct{ gap, expectedDelay time.Duration }{{0, 0}, {5, 4}, {10, 8}, {20, 16}, {20, 16}, {61, 0}} {
+		now = now.Add(step.gap * time.Second)
+		backoff.RecordLapse(now, defaultTiming)
+		end := now.Add(step.expectedDelay * time.Second)
+		if backoff.IsWithheld(end, now) || step.expectedDelay > 0 && !backoff.IsWithheld(end-1, now) {
+			t.Fatalf("after a gap of %d s the delay is %v, expected %d s", step.gap, backoff.delay, step.expectedDelay)
+		}
+	}
+}
+
+// The model cluster reports congestion one feedback delay after the proposal rate exceeds its capacity.
+func TestAdmissionConvergesBelowCapacityAndRefusesTheExcess(t *testing.T) {
+	const capacity, tick, feedbackTickCount = 8000, 50 * time.Millisecond, 6
+	var admission Admission
+	var queue []Ticket
+	var proposedCounts []int
+	now := clock.Instant(time.Hour)
+	runTicks := func(tickCount, offeredRate int) (proposedRate, peakRate, refusedCount int) {
+		for range tickCount {
+			now = now.Add(tick)
+			congestion := NoCongestion
+			if index := len(proposedCounts) - feedbackTickCount; index >= 0 && 20*proposedCounts[index] > capacity {
+				congestion = GeneralCongestion
+			}
+			admission.Update(now, congestion, feedbackTickCount*tick)
+			for range offeredRate / 20 {
+				if admission.IsFull(now, 1) {
+					refusedCount++
+				} else {
+					queue = append(queue, admission.IssueTicket(2048))
+				}
+			}
+			count := 0
+			for ; count < len(queue) && admission.IsDue(now, queue[count]); count++ {
+				proposedRate++
+			}
+			queue, proposedCounts, peakRate = queue[count:], append(proposedCounts, count), max(peakRate, 20*count)
+		}
+		return proposedRate * 20 / tickCount, peakRate, refusedCount
+	}
+	if _, _, refusedCount := runTicks(200, 4000); refusedCount > 0 || len(queue) > 0 {
+		t.Errorf("at half of the capacity %d writes were refused and %d are queued", refusedCount, len(queue))
+	}
+	runTicks(100, 3*capacity)
+	if rate, peakRate, refusedCount := runTicks(400, 3*capacity); rate < capacity*6/10 || peakRate > capacity*12/10 || refusedCount == 0 {
+		t.Errorf("in overload the rate is %d with a peak of %d and %d refusals, expected just below %d", rate, peakRate, refusedCount, capacity)
+	}
+	runTicks(60, 1000)
+	if _, _, refusedCount := runTicks(20, 1000); refusedCount > 0 || len(queue) > 0 {
+		t.Errorf("3 s after the overload %d writes were refused and %d are queued", refusedCount, len(queue))
+	}
+}

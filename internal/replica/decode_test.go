@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/memory"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+var sampleMembers = []member{{node: 1, process: 7, grantDuration: time.Second}, {node: 300}}
+
+func FuzzDecodeEntry(f *testing.F) {
+	writes := []storage.Write{{Key: []byte("a"), Record: storage.Record{Value: []byte("b"), ExpiresAt: 5, Exists: true}}, {Key: []byte("c")}}
+	f.Add(encodeCommand(requestID{origin: 9, sequence: 2}, schedule{visibleAt: 3e6, maxWait: time.Second}, []byte("+OK\r\n"), writes))
+	f.Add(encodeRosterChange(sampleMembers))
+	f.Add(encodeVoterChange(2, []topology.NodeID{1, 2}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := decodeEntry(initialPosition, data)
+		if err != nil || decoded.kind != commandEntry {
+			return
+		}
+		again, err := decodeEntry(initialPosition, encodeCommand(decoded.request, decoded.schedule, decoded.reply, decoded.writes))
+		if err != nil || again.request != decoded.request || again.schedule != decoded.schedule ||
+			!bytes.Equal(again.reply, decoded.reply) || !reflect.DeepEqual(again.writes, decoded.writes) {
+			t.Fatalf("entry %+v is %+v after encoding and decoding, error %v", decoded, again, err)
+		}
+		reader := wire.NewReader(appendIntent(nil, 0, decoded, nil))
+		kind, _ := readKind(&reader), reader.ReadUvarint()
+		announced := readIntent(kind, &reader)
+		for _, write := range decoded.writes {
+			if !announced.keys.hasHash(hashKey(write.Key)) {
+				t.Fatalf("the intent lacks key %q", write.Key)
+			}
+		}
+	})
+}
+
+func FuzzDecodeMetadata(f *testing.F) {
+	f.Add(metadata{membership: &membership{voters: []topology.NodeID{1, 2}, roster: sampleMembers}, exactFrom: 4}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := decodeMetadata(data); err == nil {
+			if again, err := decodeMetadata(decoded.encode()); err != nil || !reflect.DeepEqual(again, decoded) {
+				t.Fatalf("metadata %+v is %+v after encoding and decoding, error %v", decoded, again, err)
+			}
+		}
+	})
+}
+
+// isolatedHost is a Host, Network and clock that runs no work and delivers nothing.
+type isolatedHost struct{ failure error }
+
+func (*isolatedHost) Run(Queue, func(), func())                             {}
+func (*isolatedHost) SaveCluster(*topology.Cluster)                         {}
+func (h *isolatedHost) Fail(err error)                                      { h.failure = err }
+func (*isolatedHost) Send(topology.NodeID, transport.Channel, []byte)       {}
+func (*isolatedHost) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }
+func (h *isolatedHost) ReadFast() clock.Reading                             { return h.Read() }
+func (*isolatedHost) Read() clock.Reading {
+	return clock.Reading{Elapsed: clock.Instant(time.Hour), Wall: clock.Unbounded}
+}
+
+// FuzzReceive checks that no single peer message stops a holder, or gives it a lease.
+func FuzzReceive(f *testing.F) {
+	sites := []topology.Site{{Name: "a", Region: "r", IsVoter: true}, {Name: "b", Region: "r"}}
+	cluster, err := topology.NewCluster(2, 1, sites, []topology.Node{
+		{ID: 1, Name: "a-0", Site: "a", PeerAddress: "a:1", ClientAddress: "a:2", AdminAddress: "a:3"},
+		{ID: 2, Name: "b-0", Site: "b", PeerAddress: "b:1", ClientAddress: "b:2", AdminAddress: "b:3"},
+	})
+	if err != nil {
+		f.Fatal(err)
+	}
+	token := make([]byte, 8)
+	f.Add(uint8(transport.LeaseChannel), append(append([]byte{byte(leaseReplyMessage)}, token...), 1, 1, 1, 0, 0, byte(coverRecord), 0, 1, 0))
+	f.Add(uint8(transport.LeaseChannel), append(append([]byte{byte(leaseRequestMessage)}, token...), 1, 1, 2, 3, 4, 5, 6, 7, 8, 1, 1, 0, byte(subscribeRecord), 0, 0))
+	f.Add(uint8(transport.SnapshotChannel), append(append([]byte{byte(snapshotChunkMessage)}, token...), 1, 0, 1, 1, 5, 0, 0, 0))
+	f.Add(uint8(transport.RaftChannel), appendRecord(nil, recoveryQueryRecord, 0, 1, 1, 1, 1, 0))
+	f.Add(uint8(transport.FeedChannel), []byte{0, 1, 2, 0})
+	f.Add(uint8(transport.RequestChannel), appendRecord(nil, forwardRecord, 0, 1, 1, 1, 100, 0))
+	f.Fuzz(func(t *testing.T, channel uint8, payload []byte) {
+		host := &isolatedHost{}
+		engine, err := NewEngine(Options{
+			NodeID: 2, Cluster: cluster, LeasePeriod: 2 * time.Second, MemoryBytes: 1 << 30, Clock: host, Random: rand.New(rand.NewPCG(1, 2)),
+			Network: host, Store: memory.NewStore(), Log: memory.NewLog(), Host: host, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		engine.getReplica(0).resetState(initialPosition, metadata{membership: &membership{voters: []topology.NodeID{1}}})
+		engine.Advance()
+		engine.getPeer(1).holderStream.token = 0
+		engine.Receive(1, transport.Channel(channel), payload)
+		engine.Advance()
+		if leasedCount := engine.GetStatus().LeasedRangeCount; host.failure != nil || leasedCount != 0 {
+			t.Fatalf("the failure is %v and %d ranges are leased, expected none of either", host.failure, leasedCount)
+		}
+	})
+}
