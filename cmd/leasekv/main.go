@@ -31,6 +31,8 @@ type commandLine struct {
 	User        userCommand        `cmd:"" help:"List, add, change and remove users."`
 	Bench       benchCommand       `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
 	Status      statusCommand      `cmd:"" help:"Show the state of every site."`
+	Node        nodeCommand        `cmd:"" help:"List, add, drain, remove and replace nodes."`
+	Site        siteCommand        `cmd:"" help:"Add and remove sites, and move the voter role."`
 }
 
 func main() {

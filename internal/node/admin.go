@@ -26,10 +26,14 @@ func (s *server) GetStatus() status.Node {
 	result := status.Node{
 		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, ConfigVersion: s.GetCluster().Version,
 		ClusterID: formatID(s.directory.GetClusterID()), ProcessID: formatID(uint64(s.engine.GetProcessID())),
+		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
 		Resources: status.Resources{
 			WANSentBytes: traffic.WANSentBytes, WANReceivedBytes: traffic.WANReceivedBytes,
 			SiteSentBytes: traffic.SiteSentBytes, SiteReceivedBytes: traffic.SiteReceivedBytes, PeerConnections: traffic.PeerConnections,
 		},
+	}
+	if s.credentials != nil {
+		result.CertificateExpirySeconds = s.credentials.GetExpiry().Unix()
 	}
 	s.callEngine(func() { result.Protocol = s.engine.GetStatus() })
 	// The client server counts every read that this site answered.

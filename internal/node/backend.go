@@ -18,11 +18,15 @@ type failedPeers struct {
 
 // ReadLocal implements resp.Backend.
 func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
-	return s.engine.ReadLocal(slot, keys, records, buffer)
+	startedAt := startLocalRead()
+	now, isServed := s.engine.ReadLocal(slot, keys, records, buffer)
+	s.latencies.finishLocalRead(startedAt, isServed)
+	return now, isServed
 }
 
 // Submit implements resp.Backend.
 func (s *server) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
+	done = s.latencies.timeRequest(request, done)
 	if !s.IsReady() {
 		done(command.EncodeLoading("this node has not joined a cluster; run leasekv bootstrap for a new one"), false)
 	} else if !s.callEngine(func() { s.engine.Submit(request, done) }) {

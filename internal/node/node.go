@@ -65,6 +65,7 @@ type server struct {
 	clients     *resp.Server
 	keyspace    resp.Keyspace
 	adminRoutes []admin.Route
+	latencies   latencyRecorders
 
 	hadClusterID bool // When this process started.
 	failedPeers  atomic.Pointer[failedPeers]

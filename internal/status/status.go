@@ -9,6 +9,11 @@ type Node struct {
 	ClusterID     string `json:"cluster_id"` // Empty until the node is bootstrapped or has joined.
 	ProcessID     string `json:"process_id"` // Random, new at every start.
 	ConfigVersion uint64 `json:"config_version"`
+	// CertificateExpirySeconds is a Unix time, or zero without TLS.
+	CertificateExpirySeconds int64     `json:"certificate_expiry_timestamp_seconds"`
+	ClockStepCount           uint64    `json:"clock_step_count"`
+	ReadLatency              Histogram `json:"read_latency"`
+	WriteLatency             Histogram `json:"write_latency"`
 	Protocol
 	Resources
 }
