@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -14,14 +15,23 @@ type siteLayout struct {
 	sites       []topology.Site
 	hostsBySite map[string][]string
 	regions     map[string]string // By site name.
+	// spellings maps a site or region name, in lower case and without trailing punctuation, to its first spelling.
+	spellings map[string]string
 }
 
 func newSiteLayout() *siteLayout {
-	return &siteLayout{hostsBySite: make(map[string][]string), regions: make(map[string]string)}
+	return &siteLayout{hostsBySite: make(map[string][]string), regions: make(map[string]string), spellings: make(map[string]string)}
 }
 
 // addNode adds a node on host, and its site if that is new.
 func (l *siteLayout) addNode(site topology.Site, host string) error {
+	// A misspelled name would put two voters in one failure domain.
+	for kind, name := range map[string]string{"site": site.Name, "region": site.Region} {
+		key := kind + " " + strings.ToLower(strings.TrimRight(name, "._-"))
+		if l.spellings[key] = cmp.Or(l.spellings[key], name); l.spellings[key] != name {
+			return fmt.Errorf("%s %q was spelled %q earlier", kind, name, l.spellings[key])
+		}
+	}
 	if region, isKnown := l.regions[site.Name]; !isKnown {
 		l.sites, l.regions[site.Name] = append(l.sites, site), site.Region
 	} else if region != site.Region {
@@ -35,7 +45,8 @@ func (l *siteLayout) addNode(site topology.Site, host string) error {
 // with an optional header line and # comments.
 func parseHosts(content string) (*siteLayout, error) {
 	layout, lineNumber := newSiteLayout(), 0
-	for line := range strings.Lines(strings.TrimPrefix(content, "\uFEFF")) {
+	content = strings.NewReplacer("\uFEFF", "", "\r\n", "\n", "\r", "\n").Replace(content)
+	for line := range strings.Lines(content) {
 		lineNumber++
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.FieldsFunc(line, func(character rune) bool {
@@ -46,7 +57,7 @@ func parseHosts(content string) (*siteLayout, error) {
 		}
 		// A header with the columns in another order would otherwise become a site.
 		if len(fields) != 3 || strings.EqualFold(fields[0], "host") || strings.EqualFold(fields[0], "region") || strings.EqualFold(fields[1], "host") {
-			return nil, fmt.Errorf("line %d is %.100q, expected SITE REGION HOST in UTF-8", lineNumber, strings.TrimSpace(line))
+			return nil, fmt.Errorf("line %d is %.100q, expected the 3 fields SITE REGION HOST", lineNumber, strings.TrimSpace(line))
 		}
 		if err := layout.addNode(topology.Site{Name: fields[0], Region: fields[1]}, fields[2]); err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)

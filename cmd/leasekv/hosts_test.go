@@ -24,11 +24,12 @@ func TestParseHostsAcceptsCommonSeparators(t *testing.T) {
 
 func TestParseHostsErrorsNameTheLine(t *testing.T) {
 	for content, expected := range map[string]string{
-		"# comment":                "none of its 1 lines",
-		"a europe h1\nb h2":        `line 2 is "b h2"`,
-		"a europe h1 h2":           "line 1",
-		"host,site,region":         "line 1",
-		"a europe h1\na asia h2\n": `line 2: site "a" has region "asia"`,
+		"# comment":                 "none of its 1 lines",
+		"a europe h1\nb h2":         `line 2 is "b h2"`,
+		"a europe h1 h2":            "line 1",
+		"a europe h1\rA. europe h2": `line 2: site "A." was spelled "a"`,
+		"host,site,region":          "line 1",
+		"a europe h1\na asia h2\n":  `line 2: site "a" has region "asia"`,
 	} {
 		if _, err := parseHosts(content); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q returned %v, expected %q", content, err, expected)

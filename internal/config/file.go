@@ -79,7 +79,7 @@ func NewFile() *File {
 		CopiesPerSite:  1,
 		LeasePeriod:    "2s",
 		MemoryLimit:    "2GiB",
-		StorageEngine:  StorageEnginePebble,
+		StorageEngine:  StorageEngineLog,
 		LeaseTransport: LeaseTransportTCP,
 		Clock:          ClockSection{Source: ClockSourceNone},
 		Visibility:     Visibility{Mode: VisibilityAll},
@@ -116,7 +116,8 @@ func (f *File) decode(content []byte) error {
 func quoteLine(content []byte, err *toml.DecodeError) string {
 	lineNumber, _ := err.Position()
 	lines := bytes.Split(content, []byte("\n"))
-	return fmt.Sprintf("line %d (%.120s)", lineNumber, bytes.TrimSpace(lines[min(max(lineNumber, 1), len(lines))-1]))
+	line := bytes.TrimSpace(lines[min(max(lineNumber, 1), len(lines))-1])
+	return fmt.Sprintf("line %d (%.120s)", lineNumber, bytes.ReplaceAll(line, []byte("\r"), []byte(`\r`)))
 }
 
 // ApplySettings applies assignments such as "visibility.mode=all". A value that is not valid TOML is a string.
