@@ -161,5 +161,5 @@ func (w *worker) runCommands(ctx context.Context, kind sampleKind, commands ...s
 }
 
 func (w *worker) reportReply(command string, answer any) {
-	w.addViolation("%s at %s, %s: unexpected reply %q", command, w.load.Sites[w.siteIndex].Name, time.Now().UTC().Format("15:04:05.000"), answer)
+	w.addViolation("%s at %s, %s: unexpected reply %q", command, w.load.Sites[w.siteIndex].Name, formatTime(time.Now()), answer)
 }

@@ -122,7 +122,7 @@ func (r *runner) runEpisode(ctx context.Context, next episode) error {
 		}
 		group.Go(func() error { return r.runFault(ctx, current, f) })
 	}
-	fmt.Fprintf(r.options.Progress, "%s %s %v\n", current.faultWallTime.UTC().Format("15:04:05.000"), next.name, current.getSites())
+	fmt.Fprintf(r.options.Progress, "%s %s %v\n", formatTime(current.faultWallTime), next.name, current.getSites())
 	if err := group.Wait(); err != nil {
 		return err
 	}

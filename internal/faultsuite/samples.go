@@ -19,6 +19,8 @@ const (
 	pipelineSample                   // A command that is pipelined behind others on its key, timed from the send of all.
 )
 
+var sampleKindNames = [...]string{"check", "write", "idle", "promise", "pipeline"}
+
 // sample is one request. It is small because a long run keeps tens of millions.
 type sample struct {
 	start        time.Duration

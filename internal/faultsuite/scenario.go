@@ -66,7 +66,8 @@ func getScenarios() []scenario {
 		"pause-cut", "clock-fwd", "clock-back", "clock-cut", "wipe", "rollback", "bad-store")
 	addGroup("v", 1, 0)
 	addGroup("vv", 2, 0, "crash", "pause", "partition", "wipe", "restore")
-	addGroup("majority", 3, 0, "partition")
+	addGroup("minority", 2, 2, "partition")
+	addGroup("majority", 3, 0, "crash", "pause")
 	addGroup("all", allSites, allSites, "crash", "reboot", "clock-back")
 	return append(scenarios,
 		scenario{faultKind{"rolling", buildRollingRestart}, allSites, allSites},
@@ -121,7 +122,7 @@ func (r *runner) buildEpisode(s scenario, rotation int) episode {
 	switch {
 	case s.name == "rolling":
 		result.writeLimit = rollingWriteLimit
-	case s.name == "none" || len(sites) > 0 && len(sites) <= 2:
+	case s.name == "none" || len(sites) > 0 && s.voterCount != allSites && s.voterCount <= 2:
 		result.writeLimit = r.getWriteLimit(s.voterCount)
 	}
 	return result

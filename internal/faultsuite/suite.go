@@ -35,7 +35,7 @@ type Options struct {
 	RandomDuration time.Duration
 	// FaultDuration is how long a scenario's fault is in force.
 	FaultDuration time.Duration
-	// OutputDirectory receives report.json, timeline.svg, the nodes' logs and the histories that are not linearizable.
+	// OutputDirectory receives report.json, timeline.svg, outliers.txt, the nodes' logs and the histories that are not linearizable.
 	OutputDirectory string
 	Progress        io.Writer
 }
@@ -138,5 +138,6 @@ func (r *runner) writeOutput(report *Report) error {
 	}
 	return errors.Join(
 		os.WriteFile(filepath.Join(r.options.OutputDirectory, "report.json"), content, 0o644),
+		os.WriteFile(filepath.Join(r.options.OutputDirectory, "outliers.txt"), formatOutliers(r.samples, r.windows), 0o644),
 		os.WriteFile(filepath.Join(r.options.OutputDirectory, "timeline.svg"), drawTimeline(r.samples, r.windows), 0o644))
 }

@@ -34,7 +34,7 @@ func runSuite(t *testing.T, options Options) {
 }
 
 func TestScenarios(t *testing.T) {
-	runSuite(t, Options{Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-partition", "all-reboot", "rolling"}})
+	runSuite(t, Options{Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-pause", "all-reboot", "rolling"}})
 }
 
 func TestRandomFaults(t *testing.T) {

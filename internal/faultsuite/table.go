@@ -6,9 +6,13 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 )
 
-const maxCompactLength = 1900
+const (
+	maxCompactLength = 1900
+	maxOutlierCount  = 100_000
+)
 
 // GetMissCount returns the number of rows that missed a target.
 func (r *Report) GetMissCount() (missCount int) {
@@ -78,3 +82,21 @@ func (r *Report) formatSummary() string {
 	return fmt.Sprintf("%d violations, %d problems, %d of %d episodes missed a target; %d checks, %d writes, %d read back, %d promise commands\n",
 		len(r.Violations), len(r.Problems), r.GetMissCount(), len(r.Rows), r.CheckCount, r.WriteCount, r.ReadBackCount, promiseCount)
 }
+
+// formatOutliers lists the requests at untouched sites that failed or missed a target, with start times that can be
+// compared with the nodes' logs.
+func formatOutliers(samples *sampleLog, windows []*window) []byte {
+	var lines []string
+	for s := range samples.locateSamples(windows) {
+		w := windows[s.windowIndex]
+		isSlowWrite := s.kind == writeSample && convertMilliseconds(float64(s.milliseconds)) > w.writeLimit
+		if w.writeLimit > 0 && s.outage == nil && (s.isFailure || isSlowWrite || s.isDelayedIdleRead()) && len(lines) < maxOutlierCount {
+			lines = append(lines, fmt.Sprintf("%s %s %v %s %s %.0fms failed=%v\n", formatTime(samples.origin.Add(s.start)), w.name,
+				(s.start-w.faultStart).Round(time.Millisecond), s.site, sampleKindNames[s.kind], s.milliseconds, s.isFailure))
+		}
+	}
+	slices.Sort(lines)
+	return []byte(strings.Join(lines, ""))
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("15:04:05.000") }

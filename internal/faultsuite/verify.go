@@ -74,7 +74,7 @@ func (w *worker) verifyHistory(ctx context.Context, h *keyHistory, outputDirecto
 		return fmt.Errorf("the check of %s did not end within %v", h.key, checkTimeout)
 	case porcupine.Illegal:
 		path := filepath.Join(outputDirectory, strings.NewReplacer("{", "", "}", "", ":", "-").Replace(h.key)+".html")
-		w.addViolation("the history of %s from %s is not linearizable: see %s", h.key, w.samples.origin.Add(h.operations[0].start).UTC().Format(time.TimeOnly), path)
+		w.addViolation("the history of %s from %s is not linearizable: see %s", h.key, formatTime(w.samples.origin.Add(h.operations[0].start)), path)
 		return porcupine.VisualizePath(keyModel, details, path)
 	}
 	return nil
