@@ -194,7 +194,9 @@ func (v *voter) reviewTransfer() (isPending bool) {
 			best, bestHealth = p, candidateHealth
 		}
 	})
-	if best != e.self && (e.tickBudget.transfers > 0 || ownHealth >= impaired) {
+	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
+	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
+	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || ownHealth >= impaired) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--
 		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()), e.now
