@@ -148,6 +148,16 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		v.leaderlessSince = e.now
 	}
 	last, interval := v.log.getLast(), e.timing.GetSilenceTimeout()
+	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
+		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 3*interval
+	})
+	if slices.Contains(v.appliedVoters, e.self.id) && v.canWin(last, false) &&
+		e.now.Sub(v.leaderlessSince) >= time.Duration(v.countBetterCandidates())*(e.maxRoundTrip+interval) {
+		term := v.getTerm()
+		if v.campaign(); v.getTerm() != term {
+			return true // A report ahead of the vote requests would make a waiting voter campaign in the same term.
+		}
+	}
 	if v.lastReportAt == 0 || e.now.Sub(v.lastReportAt) >= interval {
 		v.lastReportAt = e.now
 		for index := range r.links {
@@ -156,13 +166,6 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 				*outbox = appendRecord(*outbox, leaderlessRecord, r.id, v.getTerm(), last.Term, last.Index, uint64(v.getHealth()))
 			}
 		}
-	}
-	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
-		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 3*interval
-	})
-	if slices.Contains(v.appliedVoters, e.self.id) && v.canWin(last, false) &&
-		e.now.Sub(v.leaderlessSince) >= time.Duration(v.countBetterCandidates())*(e.maxRoundTrip+interval) {
-		v.campaign()
 	}
 	return true
 }
