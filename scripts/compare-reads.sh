@@ -96,7 +96,7 @@ load_keys() {
     run_client etcd -load -pipeline 16
     return
   fi
-  run_client "$server" -n "$KEY_COUNT" --sequential -P 100 -c 10 SET 'key:__rand_int__' __data__ >/dev/null
+  run_client "$server" -n "$KEY_COUNT" --sequential -P 50 -c 10 SET 'key:__rand_int__' __data__ >/dev/null
   run_client "$server" -n $((3 * KEY_COUNT)) --sequential -P 100 -c 10 GET 'key:__rand_int__' >/dev/null
   # shellcheck disable=SC2086
   present_count=$(seq -f 'STRLEN key:%012g' 0 97 $((KEY_COUNT - 1)) |
