@@ -93,6 +93,7 @@ type Engine struct {
 	isClockSuspect atomic.Bool
 
 	replicaList []*replica
+	filters     []duplicateFilter // Indexed by range.
 	self        *peer
 	peers       map[topology.NodeID]*peer
 	peerList    []*peer
@@ -141,6 +142,7 @@ func NewEngine(options Options) (*Engine, error) {
 		site:        node.Site,
 		logger:      options.Logger,
 		replicas:    make([]atomic.Pointer[replica], options.Cluster.RangeCount),
+		filters:     make([]duplicateFilter, options.Cluster.RangeCount),
 		peers:       map[topology.NodeID]*peer{},
 		leaseGroups: map[quorum]*leaseGroup{},
 		nextWakeAt:  clock.Never,
@@ -328,10 +330,14 @@ func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
 
 // readReplica decodes a range ID. The caller checks the reader's error before it uses the result.
 func (e *Engine) readReplica(reader *wire.Reader) *replica {
+	return e.getReplica(e.readRangeID(reader))
+}
+
+func (e *Engine) readRangeID(reader *wire.Reader) topology.RangeID {
 	rangeID := reader.ReadUvarint()
 	if rangeID >= uint64(len(e.replicas)) {
 		reader.Fail()
-		rangeID = 0
+		return 0
 	}
-	return e.getReplica(topology.RangeID(rangeID))
+	return topology.RangeID(rangeID)
 }

@@ -85,7 +85,7 @@ func (r *replica) observeEpoch(epoch uint64) {
 	if epoch <= r.epoch {
 		return
 	}
-	r.epoch = epoch
+	r.epoch, r.engine.filters[r.id] = epoch, duplicateFilter{}
 	if r.install != nil && !r.install.isComplete {
 		r.abortInstall()
 	}

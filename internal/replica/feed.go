@@ -38,8 +38,16 @@ func (r *replica) startFeed(holder *subscriber, committed storage.Position, stor
 	}
 	holder.feed = feedCursor{state: feedRequested, term: committed.Term, index: committed.Index, storedIndex: storedIndex}
 	if r.voter != nil && r.pushFeed(holder) {
-		r.activate()
+		r.holdFeed()
+	} else if r.voter == nil || !r.isLoaded {
+		r.fedIndex = 0
 	}
+}
+
+// holdFeed makes the next review try again.
+func (r *replica) holdFeed() {
+	r.fedIndex = 0
+	r.activate()
 }
 
 func (s *subscriber) stopFeed() {
@@ -49,14 +57,14 @@ func (s *subscriber) stopFeed() {
 	s.feed = feedCursor{}
 }
 
-// pushFeeds sends the committed entries that followers lack, and reports whether a backlog holds some back.
-func (r *replica) pushFeeds() (hasBacklog bool) {
+// pushFeeds sends the committed entries that followers lack.
+func (r *replica) pushFeeds() {
+	r.fedIndex = r.log.getLastIndex()
 	for index := range r.subscribers {
 		if holder := &r.subscribers[index]; holder.feed.state != feedStopped && r.pushFeed(holder) {
-			hasBacklog = true
+			r.holdFeed()
 		}
 	}
-	return hasBacklog
 }
 
 func (r *replica) pushFeed(holder *subscriber) (hasBacklog bool) {

@@ -171,8 +171,34 @@ func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.
 }
 
 func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
-	kind, r := readKind(reader), e.readReplica(reader)
-	switch kind {
+	kind, rangeID := readKind(reader), e.readRangeID(reader)
+	switch filter := &e.filters[rangeID]; kind {
+	case keyIntentRecord, rosterIntentRecord, voterIntentRecord:
+		if announced := readIntent(kind, reader); reader.GetError() == nil && !filter.hasIntent(announced.Position) {
+			e.getReplica(rangeID).recordIntent(p, announced)
+		}
+	case releaseRecord:
+		if index := reader.ReadUvarint(); index > filter.releasedIndex {
+			e.getReplica(rangeID).recordWatermark(p, index)
+		}
+	default:
+		e.getReplica(rangeID).receiveVoterStreamRecord(p, kind, reader)
+	}
+}
+
+func (r *replica) recordWatermark(p *peer, index uint64) {
+	if r.epoch == 0 {
+		r.engine.filters[r.id].releasedIndex = index
+	} else if l := r.findLink(p); l != nil && l.epoch == r.epoch {
+		l.releasedIndex = index
+	} else {
+		return
+	}
+	r.raiseReleasedIndex(index)
+}
+
+func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wire.Reader) {
+	switch e := r.engine; kind {
 	case coverRecord:
 		base, epoch := reader.ReadUvarint(), reader.ReadUvarint()
 		r.observeEpoch(epoch)
@@ -184,15 +210,6 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
 		}
 	case uncoverRecord:
 		r.setCover(p, false, 0)
-	case keyIntentRecord, rosterIntentRecord, voterIntentRecord:
-		if announced := readIntent(kind, reader); reader.GetError() == nil && r.isCurrentEpoch(p) {
-			r.recordIntent(announced)
-		}
-	case releaseRecord:
-		if index, l := reader.ReadUvarint(), r.findLink(p); l != nil && l.epoch == r.epoch {
-			l.releasedIndex = index
-			r.raiseReleasedIndex(index)
-		}
 	case leaderRecord:
 		if term, leaderID := reader.ReadUvarint(), readNodeID(reader); leaderID != 0 {
 			r.setLeaderHint(term, e.getPeer(leaderID))

@@ -70,10 +70,29 @@ func (r *replica) isResolved(position storage.Position) bool {
 	return position.Index <= committed.Index || position.Term < committed.Term
 }
 
-func (r *replica) recordIntent(announced intent) {
-	if len(r.links) == 0 {
+// duplicateFilter recognizes the intents and watermarks that another voter has already sent, which are four of
+// five. It is dense, because touching the range's own state would cost several cache misses for each.
+type duplicateFilter struct {
+	term, firstIndex, lastIndex uint64 // These intents were recorded.
+	releasedIndex               uint64
+}
+
+func (f *duplicateFilter) hasIntent(position storage.Position) bool {
+	return position.Term == f.term && position.Index >= f.firstIndex && position.Index <= f.lastIndex
+}
+
+func (f *duplicateFilter) addIntent(position storage.Position) {
+	if position.Term != f.term || position.Index != f.lastIndex+1 {
+		f.term, f.firstIndex = position.Term, position.Index
+	}
+	f.lastIndex = position.Index
+}
+
+func (r *replica) recordIntent(from *peer, announced intent) {
+	if len(r.links) == 0 || !r.isCurrentEpoch(from) {
 		return
 	}
+	r.engine.filters[r.id].addIntent(announced.Position)
 	r.acknowledgePosition(announced.Position)
 	if r.isResolved(announced.Position) || !r.required.IsBefore(announced.Position) {
 		return
@@ -90,13 +109,12 @@ func (r *replica) recordIntent(announced intent) {
 	r.intents = slices.Insert(r.intents, index, announced)
 	r.needsLeaseUpdate = r.needsLeaseUpdate || announced.restriction != nil
 	if announced.restriction != nil && announced.restriction.voters != nil {
-		r.needsRelink = true
+		r.requestRelink()
 	}
 	if len(r.intents) > maxIntentCount {
 		r.discardIntents()
 	}
 	r.markChanged()
-	r.activate()
 }
 
 func compareIntent(known intent, position storage.Position) int {

@@ -172,7 +172,7 @@ func (v *voter) processProposals() {
 		v.proposeEntries(data...)
 	}
 	if len(v.proposals) > 0 && !e.admission.IsDue(e.now, v.proposals[0].ticket) {
-		v.markDirty()
+		v.requestStep()
 	}
 }
 

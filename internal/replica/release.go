@@ -48,7 +48,7 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 func (v *voter) recordDurableAck(ack durableAck) {
 	if ack.Index > v.replica.releasedIndex || ack.Index > v.replica.log.getLastIndex() {
 		v.durableAcks = append(v.durableAcks, ack)
-		v.markDirty()
+		v.requestStep()
 	}
 }
 
@@ -111,7 +111,7 @@ func (v *voter) advanceRelease() {
 			}
 		}
 		if limit = v.findAccountedIndex(preceding, limit); limit <= r.releasedIndex {
-			v.markDirty() // Time alone can end the wait.
+			v.awaitExpiry(preceding.findMember(v.blocker))
 			break
 		}
 		r.raiseReleasedIndex(limit)
@@ -120,6 +120,24 @@ func (v *voter) advanceRelease() {
 	v.durableAcks = slices.DeleteFunc(v.durableAcks, func(ack durableAck) bool {
 		return ack.Index <= settledIndex || r.engine.now.Sub(ack.receivedAt) > 2*r.engine.timing.Period
 	})
+}
+
+// awaitExpiry arranges another evaluation for the time at which the wait for holder may end without a message.
+func (v *voter) awaitExpiry(holder member) {
+	r, now := v.replica, v.replica.engine.now
+	age := now.Sub(r.log.getEntry(r.releasedIndex + 1).committedAt)
+	for index := range v.durableAcks {
+		age = max(age, v.durableAcks[index].getGrantAge(now, holder.process))
+	}
+	v.blockerExpiresAt = now.Add(holder.grantDuration - age)
+	if r.activate(); v.isExpiryNear() {
+		v.requestStep()
+	}
+}
+
+func (v *voter) isExpiryNear() bool {
+	e := v.replica.engine
+	return v.blockerExpiresAt.Sub(e.now) <= e.timing.GetRenewalInterval()
 }
 
 // findAccountedIndex returns the highest index, up to limit, for which every member of the roster has

@@ -64,6 +64,7 @@ type replica struct {
 	// The voter role.
 	voter                *voter
 	subscribers          []subscriber // Sorted by node.
+	fedIndex             uint64       // The end of the log when no follower last lacked an entry.
 	announcedRelease     uint64
 	isCheckpointRequired bool
 	compactableIndex     uint64 // The durable index of the previous checkpoint.
@@ -127,13 +128,16 @@ func (r *replica) resetState(position storage.Position, stored metadata) {
 	r.observeEpoch(getEpoch(position.Term))
 	r.isLoaded, r.log, r.baseMembership, r.exactFrom = true, entryLog{base: position}, stored.membership, stored.exactFrom
 	r.visible, r.storedIndex, r.sampledIndex = position, position.Index, position.Index
-	r.generation++
+	r.generation, r.fedIndex = r.generation+1, 0
 	r.raiseReleasedIndex(position.Index)
 	r.resolveIntents()
 	r.abandonWrites()
 	r.requestCheckpoint()
 	r.handleMembershipChange()
 	r.lastProgressAt = r.engine.now
+	if r.isVoting() {
+		r.voter.requestStep()
+	}
 }
 
 // discardState removes the copy. Rule R7: what this holder has acknowledged is no longer known to it.
@@ -173,10 +177,9 @@ func (r *replica) appendCommitted(next *entry) {
 		r.completeWrite(next)
 	}
 	if r.isVoting() {
-		r.voter.markDirty()
+		r.voter.requestStep()
 	}
 	r.markChanged()
-	r.activate()
 }
 
 func (r *replica) handleMembershipChange() {
@@ -188,7 +191,9 @@ func (r *replica) raiseReleasedIndex(index uint64) {
 	if index > r.releasedIndex {
 		r.releasedIndex = index
 		r.markChanged()
-		r.activate()
+		if index > r.log.getLastIndex() {
+			r.activate()
+		}
 	}
 }
 
@@ -210,7 +215,9 @@ func (r *replica) settle() {
 			r.announcedRelease = r.releasedIndex
 			r.broadcastRecord(releaseRecord, r.releasedIndex)
 		}
-		r.pushFeeds()
+		if r.fedIndex != r.log.getLastIndex() {
+			r.pushFeeds()
+		}
 	}
 }
 
@@ -237,7 +244,7 @@ func (e *Engine) getVisibilityTime(scheduled *entry) clock.Instant {
 func (r *replica) advanceVisibility() {
 	for next := r.getNextReleased(); next != nil; next = r.getNextReleased() {
 		if visibleAt := r.engine.getVisibilityTime(next); visibleAt > r.engine.now {
-			if len(r.waiters) > 0 {
+			if r.activate(); len(r.waiters) > 0 {
 				r.scheduleWake(visibleAt)
 			}
 			return
@@ -273,14 +280,17 @@ func (r *replica) review() (isActive bool) {
 		r.needsRelink = false
 		r.relink()
 	}
-	if next := r.getNextReleased(); next != nil && r.engine.getVisibilityTime(next) <= r.engine.now {
-		r.markChanged()
+	if next := r.getNextReleased(); next != nil {
+		if isActive = r.engine.getVisibilityTime(next) > r.engine.now; !isActive {
+			r.markChanged()
+		}
 	}
-	isActive = r.visible.Index < r.log.getLastIndex()
 	isActive = r.reviewFeed() || isActive
 	isActive = r.reviewOperations() || isActive
 	if r.voter != nil {
-		isActive = r.pushFeeds() || isActive
+		if r.fedIndex != r.log.getLastIndex() {
+			r.pushFeeds()
+		}
 		isActive = r.voter.review() || isActive
 	}
 	return isActive

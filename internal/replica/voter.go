@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -21,21 +22,23 @@ import (
 // voter is the Raft member of one range. Raft is never ticked: elections and retransmissions are driven by the
 // liveness of node pairs, so an idle range costs nothing.
 type voter struct {
-	replica *replica
-	log     raftLog
-	rawNode *raft.RawNode // Nil while recovering (rule R6), and after removal.
-	isDirty bool
+	replica     *replica
+	log         raftLog
+	rawNode     *raft.RawNode // Nil while recovering (rule R6), and after removal.
+	isDirty     bool
+	isRaftDirty bool // Raft may have output.
 
 	role          raft.StateType
 	leaderPeer    *peer // Nil if Raft knows no leader.
 	appliedIndex  uint64
 	appliedVoters []topology.NodeID
 
-	durableAcks []durableAck
-	blocker     topology.NodeID // The holder that the last evaluation of rule R3 waited for.
-	proposals   []*proposal
-	leader      *leader
-	recovery    *recovery
+	durableAcks      []durableAck
+	blocker          topology.NodeID // The holder that the last evaluation of rule R3 waited for.
+	blockerExpiresAt clock.Instant   // No later than its expiry, by what is known so far.
+	proposals        []*proposal
+	leader           *leader
+	recovery         *recovery
 	election
 }
 
@@ -111,7 +114,13 @@ func (v *voter) remove() {
 	r.compactLog(r.storedIndex)
 }
 
+// markDirty schedules step after an input to Raft.
 func (v *voter) markDirty() {
+	v.isRaftDirty = true
+	v.requestStep()
+}
+
+func (v *voter) requestStep() {
 	if e := v.replica.engine; !v.isDirty {
 		v.isDirty, e.needsFlush, e.dirtyVoters = true, true, append(e.dirtyVoters, v)
 	}
@@ -156,7 +165,9 @@ func (v *voter) step() {
 	if v.rawNode == nil {
 		return
 	}
-	v.processReady()
+	if v.isRaftDirty {
+		v.processReady()
+	}
 	if len(v.proposals) > 0 {
 		v.processProposals()
 	}
@@ -187,6 +198,7 @@ func (v *voter) processReady() {
 			v.updateRole()
 		}
 	}
+	v.isRaftDirty = false
 }
 
 // recordReady updates the log in memory, and returns what must become durable, or nil.
@@ -254,6 +266,9 @@ func (v *voter) applyEntries(message *pb.Message) {
 			v.appliedVoters = applied.change.voters
 			v.replica.requestRelink()
 		}
+	}
+	if v.appliedIndex > v.replica.log.getLastIndex() {
+		v.replica.activate()
 	}
 	for _, response := range message.GetResponses() {
 		v.stepRaft(response)
@@ -361,11 +376,15 @@ func (v *voter) review() (isActive bool) {
 		return true
 	}
 	e := v.replica.engine
-	if v.isDirty {
+	if v.isRaftDirty {
 		v.processReady()
 	}
+	if isActive = v.replica.releasedIndex < v.replica.log.getLastIndex(); isActive && v.isExpiryNear() {
+		v.requestStep()
+	}
 	if v.appliedIndex > v.replica.log.getLastIndex() && v.replica.isLoaded {
-		v.markDirty() // The committed log was stopped.
+		v.requestStep() // The committed log was stopped.
+		isActive = true
 	}
 	v.dropProposals(func(p *proposal) bool { return e.now > p.expiresAt })
 	if len(v.proposals) > 0 {

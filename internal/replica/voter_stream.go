@@ -190,8 +190,8 @@ func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) 
 				holder.previous = holder.acknowledged
 			}
 			holder.acknowledged = position
-			if r.isVoting() && r.releasedIndex < r.log.getLastIndex() {
-				r.voter.markDirty()
+			if r.isVoting() && r.voter.blocker == holder.node {
+				r.voter.requestStep()
 			}
 		}
 	case followRecord:
