@@ -20,7 +20,7 @@ func getFirstTerm(epoch uint64) uint64 { return epoch << epochShift }
 // the number of those ranges. Each resumes when a majority of its voters is declared or running.
 func (e *Engine) DeclareIntact() (rangeCount int) {
 	for _, r := range e.replicaList {
-		if v := r.voter; v != nil && v.recovery != nil && !v.recovery.isWriting && v.log.base.Index != 0 && getEpoch(v.getTerm()) == r.epoch {
+		if v := r.voter; v != nil && v.recovery != nil && !v.recovery.isDecided && v.log.base.Index != 0 && getEpoch(v.getTerm()) == r.epoch {
 			v.recovery.isDeclared = true
 			rangeCount++
 		}

@@ -22,7 +22,11 @@ type recovery struct {
 	answers   []*recoveryAnswer
 	// extraVoters were named by answers, and are queried too.
 	extraVoters []topology.NodeID
-	isWriting   bool
+	// isDecided is set once the log in memory is the recovered one. It replaces the stored log when the store
+	// durably has requiredIndex, its base.
+	isDecided     bool
+	requiredIndex uint64
+	isWriting     bool
 	// isDeclared is set once the operator has declared the disk intact. See DeclareIntact.
 	isDeclared bool
 }
@@ -34,8 +38,8 @@ type recoveryAnswer struct {
 	last                               storage.Position
 	committedVoters, latestVoters      []topology.NodeID
 	isRecovering, isLeader, isDeclared bool
-	// entries follow base, which is the end of the querier's log or a position that its store has durably.
-	// They are absent if the querier's log is not behind, or if its store is too far behind.
+	// entries follow base, which is the end of the querier's log or a committed position near its store's.
+	// They are absent if the querier's log is not behind.
 	base    storage.LogBase
 	entries []*entry
 }
@@ -46,7 +50,7 @@ func (e *Engine) Bootstrap(done func()) {
 	e.readClock()
 	for _, r := range e.replicaList {
 		voters := e.cluster.GetVoters(r.id)
-		if !slices.Contains(voters, e.self.id) || r.voter != nil && (r.voter.recovery == nil || r.voter.recovery.isWriting) {
+		if !slices.Contains(voters, e.self.id) || r.voter != nil && (r.voter.recovery == nil || r.voter.recovery.isDecided) {
 			continue
 		}
 		v := r.createVoter()
@@ -95,14 +99,20 @@ func (v *voter) reviewRecovery() {
 	if state.isWriting {
 		return
 	}
-	if e.nextRecovering++; state.queriedAt != 0 && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
+	if e.nextRecovering++; state.isDecided {
+		if r.raiseReleasedIndex(state.requiredIndex); r.hasDurableIndex(state.requiredIndex) {
+			v.writeRecoveredLog()
+		}
+		return
+	}
+	if state.queriedAt != 0 && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
 		if state.isDeclared {
 			v.finishRecovery()
 		}
 		return
 	}
 	// The keys come first, through the feed, so that the answers need to carry only the end of the log.
-	if v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)) {
+	if r.isSnapshotPending || v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)) {
 		return
 	}
 	if getEpoch(v.getTerm()) < r.epoch && !state.isDeclared && getEpoch(r.log.base.Term) < r.epoch {
@@ -156,12 +166,10 @@ func (r *replica) answerRecoveryQuery(from *peer, reader *wire.Reader) {
 	if querierLast.IsBefore(answer.last) {
 		if v.log.hasPosition(querierLast) {
 			answer.base.Position = querierLast
-		} else if durableIndex >= v.log.base.Index {
-			answer.base = v.log.getBase(min(durableIndex, answer.commitIndex))
+		} else {
+			answer.base = v.log.getBase(max(min(durableIndex, answer.commitIndex), v.log.base.Index))
 		}
-		if answer.base.Index != 0 {
-			answer.entries = v.log.getEntriesAfter(answer.base.Index)
-		}
+		answer.entries = v.log.getEntriesAfter(answer.base.Index)
 	}
 	outbox := e.getOutbox(from, transport.RaftChannel)
 	buffer := appendRecord(*outbox, recoveryAnswerRecord, r.id, nonce, answer.term, answer.commitIndex, answer.last.Term, answer.last.Index,
@@ -194,7 +202,7 @@ func (r *replica) receiveRecoveryAnswer(from *peer, reader *wire.Reader) {
 	if r.observeEpoch(getEpoch(answer.term)); reader.GetError() != nil || r.voter == nil || r.voter.recovery == nil {
 		return
 	}
-	if state := r.voter.recovery; state.nonce == nonce && !state.isWriting && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
+	if state := r.voter.recovery; state.nonce == nonce && !state.isDecided && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
 		state.answers = append(state.answers, answer)
 		r.voter.finishRecovery()
 	}
@@ -234,11 +242,11 @@ func (v *voter) finishRecovery() {
 		term = max(term, getFirstTerm(max(getEpoch(own.term)+1, r.epoch)))
 	}
 	if highest != own {
-		if highest.base.Index == 0 || highest.base.Position != own.last && r.durableIndex < highest.base.Index {
-			return // The next round finds the store further ahead.
+		if highest.base.Index == 0 {
+			return
 		}
 		if highest.base.Position != own.last {
-			v.log = newRaftLog(highest.base)
+			v.log, state.requiredIndex = newRaftLog(highest.base), highest.base.Index
 		}
 		for _, next := range highest.entries {
 			v.log.appendEntry(next)
@@ -251,13 +259,14 @@ func (v *voter) finishRecovery() {
 	v.log.hardState = storage.HardState{Term: term, Vote: own.from, Commit: min(commitIndex, v.log.getLastIndex())}
 	r.observeEpoch(getEpoch(term))
 	r.engine.counters.RecoveryCount++
-	v.writeRecoveredLog()
+	state.isDecided, state.answers = true, nil
+	v.reviewRecovery()
 }
 
 // writeRecoveredLog replaces the stored log by the one in memory, and then starts Raft.
 func (v *voter) writeRecoveredLog() {
 	r := v.replica
-	v.recovery.isWriting, v.recovery.answers = true, nil
+	v.recovery.isDecided, v.recovery.isWriting = true, true
 	base := v.log.getBase(v.log.base.Index)
 	r.engine.queueLogUpdate(&storage.LogUpdate{
 		Range: r.id, Clear: true, Base: &base, Entries: buildLogEntries(v.log.entries), HardState: v.log.hardState,
