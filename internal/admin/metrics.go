@@ -69,10 +69,20 @@ func collectFields(output chan<- prometheus.Metric, metrics []fieldMetric, sourc
 	}
 }
 
+func buildHistogram(description *prometheus.Desc, histogram status.Histogram, labelValues ...string) prometheus.Metric {
+	buckets, totalCount := make(map[float64]uint64), uint64(0)
+	for index, count := range histogram.Counts {
+		if totalCount += count; index < len(status.LatencyBoundsMs) {
+			buckets[status.LatencyBoundsMs[index]/1000] = totalCount
+		}
+	}
+	return prometheus.MustNewConstHistogram(description, totalCount, histogram.SumSeconds, buckets, labelValues...)
+}
+
 // statusCollector exports one status snapshot per scrape.
 type statusCollector struct {
 	node                     Node
-	info                     *prometheus.Desc
+	info, latency            *prometheus.Desc
 	nodeMetrics, peerMetrics []fieldMetric
 }
 
@@ -84,6 +94,8 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	node := c.node.GetStatus()
 	output <- prometheus.MustNewConstMetric(c.info, prometheus.GaugeValue, 1, node.Name, node.Site, node.Version, node.ClusterID)
 	collectFields(output, c.nodeMetrics, node)
+	output <- buildHistogram(c.latency, node.ReadLatency, "read")
+	output <- buildHistogram(c.latency, node.WriteLatency, "write")
 	for _, peer := range node.Peers {
 		collectFields(output, c.peerMetrics, peer, peer.Name, peer.Site)
 	}
@@ -91,9 +103,11 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 
 func newMetricsHandler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), &statusCollector{
-		node:        node,
-		info:        prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id"}, nil),
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), &statusCollector{
+		node: node,
+		info: prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id"}, nil),
+		latency: prometheus.NewDesc("leasekv_command_duration_seconds",
+			"The time of a command inside the node. Reads that do not wait are sampled.", []string{"kind"}, nil),
 		nodeMetrics: newFieldMetrics(reflect.TypeFor[status.Node](), "leasekv_"),
 		peerMetrics: newFieldMetrics(reflect.TypeFor[status.Peer](), "leasekv_peer_", "peer", "peer_site"),
 	})

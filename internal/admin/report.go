@@ -41,19 +41,21 @@ type WriteDelay struct {
 // SiteReport has the sums of the counts, and the maxima of the durations, of the nodes of a site.
 type SiteReport struct {
 	topology.Site
-	NodeCount          int     `json:"node_count"`
-	ReachableNodeCount int     `json:"reachable_node_count"`
-	ReadyNodeCount     int     `json:"ready_node_count"`
-	RangeCount         int     `json:"range_count"` // Copies that the site should hold.
-	LeasedRangeCount   int     `json:"leased_range_count"`
-	LeaderRangeCount   int     `json:"leader_range_count"`
-	MovingRangeCount   int     `json:"moving_range_count"`
-	GrantDurationMs    float64 `json:"grant_duration_ms"`
-	FeedLagMs          float64 `json:"feed_lag_ms"`
-	ClockBoundMs       float64 `json:"clock_bound_ms"`       // Negative if a node's clock is unbounded.
-	LocalReadCount     uint64  `json:"local_read_count"`     // Answered inside the site.
-	NonLocalReadCount  uint64  `json:"non_local_read_count"` // Answered elsewhere, or refused.
-	WriteCount         uint64  `json:"write_count"`
+	NodeCount          int              `json:"node_count"`
+	ReachableNodeCount int              `json:"reachable_node_count"`
+	ReadyNodeCount     int              `json:"ready_node_count"`
+	RangeCount         int              `json:"range_count"` // Copies that the site should hold.
+	LeasedRangeCount   int              `json:"leased_range_count"`
+	LeaderRangeCount   int              `json:"leader_range_count"`
+	MovingRangeCount   int              `json:"moving_range_count"`
+	GrantDurationMs    float64          `json:"grant_duration_ms"`
+	FeedLagMs          float64          `json:"feed_lag_ms"`
+	ClockBoundMs       float64          `json:"clock_bound_ms"`       // Negative if a node's clock is unbounded.
+	LocalReadCount     uint64           `json:"local_read_count"`     // Answered inside the site.
+	NonLocalReadCount  uint64           `json:"non_local_read_count"` // Answered elsewhere, or refused.
+	WriteCount         uint64           `json:"write_count"`
+	ReadLatency        status.Histogram `json:"read_latency"`
+	WriteLatency       status.Histogram `json:"write_latency"`
 }
 
 // NodeReport is the answer of one node.
@@ -137,6 +139,8 @@ func (s *SiteReport) addStatus(node *status.Node) {
 	s.LocalReadCount += node.LocalReadCount + node.WaitedReadCount + node.SiteReadCount
 	s.NonLocalReadCount += node.RemoteReadCount + node.RefusedReadCount
 	s.WriteCount += node.WriteCount
+	s.ReadLatency.Add(node.ReadLatency)
+	s.WriteLatency.Add(node.WriteLatency)
 }
 
 // QueryNodes returns the answer of each of nodes, in their order. It waits at most timeout for each.

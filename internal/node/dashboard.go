@@ -1,3 +1,8 @@
 package node
 
-func (s *server) startDashboard() (func() error, error) { return nil, nil }
+import "leasekv/internal/dashboard"
+
+func (s *server) startDashboard() (func() error, error) {
+	s.adminRoutes = append(s.adminRoutes, dashboard.NewRoutes(s.self, s.GetCluster, s.getConnector())...)
+	return nil, nil
+}

@@ -1,0 +1,112 @@
+# Prometheus rules for a scrape job named leasekv. docs/operations.md explains the metrics.
+groups:
+  - name: leasekv
+    rules:
+      - record: instance:leasekv:site
+        expr: max by (instance, site) (leasekv_info)
+      - record: instance:local_reads:rate1m
+        expr: rate(leasekv_local_reads_total[1m]) + rate(leasekv_waited_reads_total[1m]) + rate(leasekv_site_reads_total[1m])
+      - record: instance:non_local_reads:rate1m
+        expr: rate(leasekv_remote_reads_total[1m]) + rate(leasekv_refused_reads_total[1m])
+      - record: site:local_reads:ratio_rate1m
+        expr: >
+          sum by (site) (instance:local_reads:rate1m * on (instance) group_left (site) instance:leasekv:site)
+          / sum by (site) ((instance:local_reads:rate1m + instance:non_local_reads:rate1m) * on (instance) group_left (site) instance:leasekv:site)
+      - record: site_kind:command_duration_seconds:p99
+        expr: >
+          histogram_quantile(0.99, sum by (site, kind, le) (
+            rate(leasekv_command_duration_seconds_bucket[1m]) * on (instance) group_left (site) instance:leasekv:site))
+
+      - alert: LeasekvNodeDown
+        expr: up{job="leasekv"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart it, or run leasekv node replace."
+      - alert: LeasekvRangesWithoutLeader
+        expr: leasekv_leaderless_ranges > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to {{ $value }} ranges: it is cut off, or they have no quorum."
+      - alert: LeasekvLeasesMissing
+        expr: leasekv_leased_ranges < leasekv_ranges and leasekv_moving_ranges == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks leases, so it forwards or refuses reads."
+      - alert: LeasekvLocalReadShareLow
+        expr: site:local_reads:ratio_rate1m < 0.99
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} answers only {{ $value | humanizePercentage }} of its reads itself."
+      - alert: LeasekvReadLatencyHigh
+        expr: site_kind:command_duration_seconds:p99{kind="read"} > 0.005
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reads at site {{ $labels.site }} take {{ $value | humanizeDuration }} at p99."
+      - alert: LeasekvWriteLatencyHigh
+        expr: site_kind:command_duration_seconds:p99{kind="write"} > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes at site {{ $labels.site }} take {{ $value | humanizeDuration }} at p99."
+      - alert: LeasekvSiteDelaysWrites
+        # The median over the voters, because a voter that is cut off waits for every site.
+        expr: quantile by (peer_site) (0.5, (leasekv_peer_blocking_seconds > 0) - leasekv_peer_round_trip_seconds) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes wait {{ $value | humanizeDuration }} beyond the round trip for site {{ $labels.peer_site }}."
+      - alert: LeasekvUncertainWrites
+        expr: sum(increase(leasekv_uncertain_writes_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Clients were told that the outcome of {{ $value | humanize }} writes is unknown."
+      - alert: LeasekvWritesRefused
+        expr: sum(rate(leasekv_refused_writes_total[1m])) > 0.01 * sum(rate(leasekv_writes_total[1m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }} writes per second are refused."
+      - alert: LeasekvFeedLagHigh
+        expr: leasekv_feed_lag_seconds > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives or stores writes {{ $value | humanizeDuration }} late."
+      - alert: LeasekvClockUnbounded
+        expr: leasekv_clock_bound_seconds < 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no clock bound, so its reads wait for writes in progress. Its log has the cause."
+      - alert: LeasekvClockBoundHigh
+        expr: leasekv_clock_bound_seconds > 0.0025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock bound of {{ $labels.instance }} is {{ $value | humanizeDuration }}. A read may wait twice that."
+      - alert: LeasekvClockStepped
+        expr: increase(leasekv_clock_steps_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} has stepped."
+      - alert: LeasekvRecoveryStalled
+        expr: leasekv_recovering_ranges > 0 and delta(leasekv_recovering_ranges[5m]) >= 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot recover {{ $value }} ranges, and does not vote on them."
+      - alert: LeasekvCopyDiverged
+        expr: increase(leasekv_divergences_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A copy at {{ $labels.instance }} differed from the voters' and was fetched again. Check its disk and memory."
+      - alert: LeasekvCertificateExpiring
+        expr: (leasekv_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -1,0 +1,28 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'leasekv_info{instance="a", site="london"}', values: 1x40}
+      - {series: 'leasekv_local_reads_total{instance="a"}', values: 0+900x40}
+      - {series: 'leasekv_waited_reads_total{instance="a"}', values: 0x40}
+      - {series: 'leasekv_site_reads_total{instance="a"}', values: 0x40}
+      - {series: 'leasekv_refused_reads_total{instance="a"}', values: 0x40}
+      - {series: 'leasekv_remote_reads_total{instance="a"}', values: 0x20 100+100x19}
+      - {series: 'leasekv_command_duration_seconds_bucket{instance="a", kind="read", le="0.005"}', values: 0+900x40}
+      - {series: 'leasekv_command_duration_seconds_bucket{instance="a", kind="read", le="0.1"}', values: 0+900x20 19000+1000x19}
+      - {series: 'leasekv_command_duration_seconds_bucket{instance="a", kind="read", le="+Inf"}', values: 0+900x20 19000+1000x19}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LeasekvLocalReadShareLow, exp_alerts: []}
+      - {eval_time: 5m, alertname: LeasekvReadLatencyHigh, exp_alerts: []}
+      - eval_time: 10m
+        alertname: LeasekvLocalReadShareLow
+        exp_alerts:
+          - exp_labels: {severity: critical, site: london}
+            exp_annotations: {summary: Site london answers only 90% of its reads itself.}
+      - eval_time: 10m
+        alertname: LeasekvReadLatencyHigh
+        exp_alerts:
+          - exp_labels: {severity: critical, site: london, kind: read}
+            exp_annotations: {summary: Reads at site london take 90.5ms at p99.}

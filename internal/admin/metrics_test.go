@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"leasekv/internal/status"
+)
+
+func scrapeMetrics(state status.Node) string {
+	recorder := httptest.NewRecorder()
+	newMetricsHandler(&fakeNode{state: state}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	return recorder.Body.String()
+}
+
+func TestLatencyHistogramIsCumulative(t *testing.T) {
+	var recorder status.LatencyRecorder
+	recorder.Record(time.Microsecond, 64)
+	recorder.Record(5*time.Millisecond, 1)
+	recorder.Record(time.Minute, 1)
+	metrics := scrapeMetrics(status.Node{ReadLatency: recorder.GetHistogram()})
+	for _, expected := range []string{`le="0.0025"} 64`, `le="0.005"} 65`, `le="4"} 65`, `le="+Inf"} 66`} {
+		if line := `leasekv_command_duration_seconds_bucket{kind="read",` + expected + "\n"; !strings.Contains(metrics, line) {
+			t.Errorf("the metrics lack %q", line)
+		}
+	}
+}
+
+func TestAlertRulesUseExportedMetrics(t *testing.T) {
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	metrics := scrapeMetrics(status.Node{Protocol: status.Protocol{Peers: []status.Peer{{Name: "a-0"}}}})
+	for _, name := range regexp.MustCompile(`leasekv_\w+`).FindAllString(string(rules), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(metrics) {
+			t.Errorf("the rules use %s, which is not exported", name)
+		}
+	}
+}
