@@ -24,8 +24,8 @@ const (
 	restingRate    = 2000
 	partialMinRate = 1200
 	generalMinRate = 600
-	// maxQueueDelay is the wait beyond which a write is refused. It is below the origin's resend interval.
-	maxQueueDelay = time.Second
+	// MaxQueueDelay is the wait beyond which a write is refused. It is below the origin's resend interval.
+	MaxQueueDelay = time.Second
 	// burstDuration is the unused rate that accumulates.
 	burstDuration = 50 * time.Millisecond
 	// cautionPeriod is how long the rate grows slowly near the one that last caused congestion.
@@ -71,9 +71,14 @@ func (a *Admission) IsFull(now clock.Instant, factor float64) bool {
 // IssueTicket queues a write of the given size.
 func (a *Admission) IssueTicket(size int) Ticket {
 	ticket := a.issued
-	a.issued += 0.5 + Ticket(size)/4096
+	a.issued += getCost(size)
 	return ticket
 }
+
+// CancelTicket gives the share of a refused write to the rest of the queue.
+func (a *Admission) CancelTicket(size int) { a.served += getCost(size) }
+
+func getCost(size int) Ticket { return 0.5 + Ticket(size)/4096 }
 
 // IsDue reports whether the write may be proposed.
 func (a *Admission) IsDue(now clock.Instant, ticket Ticket) bool {
@@ -111,5 +116,5 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, feedbackDel
 		a.rate = max(a.rate*math.Exp(-elapsed/2), restingRate)
 	}
 	a.wasCongested = congestion != NoCongestion
-	a.maxQueueLength = a.rate * math.Expm1(growth*maxQueueDelay.Seconds()) / growth
+	a.maxQueueLength = a.rate * math.Expm1(growth*MaxQueueDelay.Seconds()) / growth
 }

@@ -30,9 +30,9 @@ type proposal struct {
 	relayCount uint64
 	payload    []byte
 
-	expiresAt clock.Instant
-	ticket    lease.Ticket
-	request   *command.Request
+	receivedAt clock.Instant
+	ticket     lease.Ticket
+	request    *command.Request
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records     []storage.Record
 	loadedIndex uint64
@@ -68,7 +68,7 @@ func (r *replica) receiveProposal(reader *wire.Reader) {
 	p := &proposal{
 		requestID: requestID{sequence: reader.ReadUvarint()}, originNode: readNodeID(reader), previous: reader.ReadUvarint(),
 		afterIndex: reader.ReadUvarint(), isResent: reader.ReadBool(), relayCount: reader.ReadUvarint(),
-		expiresAt: e.now.Add(writeTimeout),
+		receivedAt: e.now,
 	}
 	p.origin, p.payload = ProcessID(reader.ReadUint64()), reader.ReadBytes()
 	var err error
@@ -97,14 +97,18 @@ func (v *voter) admitProposal(p *proposal) bool {
 	progress.ordered = max(progress.ordered, p.sequence)
 	if p.afterIndex < v.leader.horizonIndex || e.isOverloaded(p.isResent) {
 		if !p.isResent {
-			outbox := e.getOutbox(e.getPeer(p.originNode), transport.RequestChannel)
-			*outbox = binary.LittleEndian.AppendUint64(appendRecord(*outbox, refusalRecord, r.id, p.sequence), uint64(p.origin))
+			r.sendRefusal(p)
 		}
 		return false
 	}
 	progress.accepted, p.ticket = p.sequence, e.admission.IssueTicket(len(p.payload))
 	v.loadRecords(p)
 	return true
+}
+
+func (r *replica) sendRefusal(p *proposal) {
+	outbox := r.engine.getOutbox(r.engine.getPeer(p.originNode), transport.RequestChannel)
+	*outbox = binary.LittleEndian.AppendUint64(appendRecord(*outbox, refusalRecord, r.id, p.sequence), uint64(p.origin))
 }
 
 func (v *voter) dropProposals(isDropped func(*proposal) bool) {
@@ -157,6 +161,12 @@ func (v *voter) processProposals() {
 	var data [][]byte
 	isBlocked := false
 	v.dropProposals(func(p *proposal) bool {
+		if !p.isResent && e.now.Sub(p.receivedAt) > lease.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
+			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
+			e.admission.CancelTicket(len(p.payload))
+			v.replica.sendRefusal(p)
+			return true
+		}
 		if isBlocked = isBlocked || !e.admission.IsDue(e.now, p.ticket) || !v.loadRecords(p); isBlocked {
 			return false
 		}

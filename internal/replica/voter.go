@@ -386,7 +386,7 @@ func (v *voter) review() (isActive bool) {
 		v.requestStep() // The committed log was stopped.
 		isActive = true
 	}
-	v.dropProposals(func(p *proposal) bool { return e.now > p.expiresAt })
+	v.dropProposals(func(p *proposal) bool { return e.now.Sub(p.receivedAt) > writeTimeout })
 	if len(v.proposals) > 0 {
 		v.markDirty()
 		isActive = true

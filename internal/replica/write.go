@@ -58,7 +58,7 @@ func (r *replica) resendWrites() {
 // reviewWrites sends the writes again if the leader has failed, or if the oldest may have been lost.
 func (r *replica) reviewWrites() {
 	e := r.engine
-	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.timing.Period*3/4 {
+	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.timing.Period {
 		r.resendWrites()
 	}
 }
