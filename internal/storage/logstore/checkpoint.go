@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -109,7 +108,7 @@ func (s *Store) writeRange(writer *checkpointWriter, rangeID topology.RangeID) e
 		start := len(writer.buffer)
 		buffer := append(beginRecord(writer.buffer, pageKind, rangeID), current.depth)
 		for e := range current.iterateEntries() {
-			buffer = appendIntegers(buffer, e.hash, uint64(e.expiry)<<32|uint64(e.check), e.location, e.version)
+			buffer = appendEntry(buffer, &e)
 		}
 		finishRecord(buffer[start:])
 		if writer.buffer = buffer; len(buffer) < writebackBytes {
@@ -175,9 +174,9 @@ func (s *Store) loadRange(first record, reader *recordReader) error {
 		if next.getKind() != pageKind || len(body)%entryBytes != 1 || body[0] > maxDepth || hash<<body[0] != 0 {
 			return next.newFormatError("the next page")
 		}
-		entries, order := s.entryBuffer[:0], binary.LittleEndian
+		entries := s.entryBuffer[:0]
 		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[entryBytes:] {
-			e := entry{order.Uint64(encoded), order.Uint32(encoded[8:]), order.Uint32(encoded[12:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
+			e := decodeEntry(encoded)
 			s.accountRecord(index, 0, location(e.location), e.version)
 			entries = append(entries, e)
 		}

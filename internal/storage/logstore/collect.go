@@ -1,17 +1,22 @@
 package logstore
 
 import (
+	"errors"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
 )
 
 const (
 	// Collection starts when the segments exceed startPercent of the live bytes. Above limitPercent, Apply takes part.
 	startPercent = 144
-	limitPercent = 152
+	limitPercent = 150
 	// spareSegmentCount segments of the minimum size are allowed in addition.
 	spareSegmentCount = 4
 	// maxVictimLivePercent excludes segments that are not worth copying.
@@ -19,8 +24,12 @@ const (
 	// scanRatio is the number of bytes that collection may scan per applied byte. At startPercent it needs at most
 	// 144/44 of them.
 	scanRatio = 4
+	stepBytes = 2 * readChunkBytes
+	// maxMoveCount bounds the memory of unpublished moves, and moveBatchCount the time for which they hold writeMutex.
+	maxMoveCount   = 1 << 15
+	moveBatchCount = 1 << 10
 	// idleStepInterval paces collection without writes, to 32 MiB/s.
-	idleStepInterval = 8 * time.Millisecond
+	idleStepInterval = 16 * time.Millisecond
 )
 
 type garbagePressure uint8
@@ -31,24 +40,31 @@ const (
 	aboveLimit
 )
 
-// collector is the state of garbage collection.
+// collector is the state of garbage collection. It copies the live records of a victim to a cold segment, syncs that,
+// logs and applies the new locations, syncs the log, and deletes the victim. Records that have survived once are
+// seldom overwritten under skewed writes, so keeping them apart from new ones saves much of the copying.
 type collector struct {
 	// creditBytes may be scanned without a pause.
 	creditBytes atomic.Int64
 
-	mutex      sync.Mutex
-	victim     *segment // Nil between segments.
-	reader     recordReader
-	candidates []candidate
-	records    []byte // Of the candidates.
-	debtBytes  int64  // What Apply has yet to scan. Only Apply uses it.
+	debtBytes int64 // What Apply has yet to scan. Only Apply uses it.
+
+	mutex     sync.Mutex
+	victim    *segment // Nil between segments.
+	isScanned bool     // The reader has reached the end of the victim's valid records.
+	reader    recordReader
+	output    *segment // The cold segment that is being filled, or nil.
+	// isOutputListed is set once the directory entry of output is durable.
+	isOutputListed bool
+	moves          []move // Copied to output and not published yet.
+	buffer         []byte
 }
 
-// candidate is a record of the victim that was live when it was read.
-type candidate struct {
-	key    fingerprint
-	source location
-	found  *entry // Set under writeMutex.
+// move is a record of the victim that was live when it was copied.
+type move struct {
+	rangeID        topology.RangeID
+	key            fingerprint
+	source, target location
 }
 
 func (s *Store) getGarbagePressure() garbagePressure {
@@ -67,11 +83,11 @@ func (s *Store) paceCollection(pressure garbagePressure, appliedBytes int64) err
 	if pressure == belowStart {
 		return nil
 	}
-	if c.creditBytes.Add(scanRatio*appliedBytes) >= readChunkBytes {
+	if c.creditBytes.Add(scanRatio*appliedBytes) >= stepBytes {
 		s.collectionSignal.notify()
 	}
 	if pressure == aboveLimit {
-		for c.debtBytes += scanRatio * appliedBytes; c.debtBytes >= readChunkBytes; c.debtBytes -= readChunkBytes {
+		for c.debtBytes += scanRatio * appliedBytes; c.debtBytes >= stepBytes; c.debtBytes -= stepBytes {
 			if _, err := s.runCollectionStep(); err != nil {
 				return err
 			}
@@ -88,7 +104,7 @@ func (s *Store) collectGarbage() error {
 			credit.Store(0)
 			return err
 		}
-		if credit.Add(-readChunkBytes) >= readChunkBytes {
+		if credit.Add(-stepBytes) >= stepBytes {
 			s.collectionSignal.notify()
 		}
 		select {
@@ -96,126 +112,203 @@ func (s *Store) collectGarbage() error {
 			return nil
 		case <-s.collectionSignal:
 		case <-time.After(idleStepInterval):
-			credit.Add(readChunkBytes)
+			credit.Add(stepBytes)
 		}
 	}
 }
 
-// chooseVictim returns the segment with the lowest share of live bytes, or nil if none needs collecting.
+// chooseVictim returns the segment that frees the most per copied byte, or nil if none needs collecting. Age counts
+// too, because a young segment is likely to lose more records by itself.
 func (s *Store) chooseVictim() (victim *segment) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.getGarbagePressure() == belowStart {
 		return nil
 	}
-	lowestShare := maxVictimLivePercent / 100.0
-	for _, sealed := range s.segments {
-		if share := float64(s.slotLiveBytes[sealed.slot]) / float64(sealed.size+1); sealed.number < s.firstReplayedNumber && share < lowestShare {
-			victim, lowestShare = sealed, share
+	if c := &s.collector; c.output != nil && s.getRemainingBytes(c.output) <= 0 {
+		c.output = nil
+	}
+	highestBenefit := 0.0
+	for _, sealed := range slices.Concat(s.segments, s.coldSegments) {
+		isEligible := sealed.isCold && sealed != s.collector.output || sealed.number < s.firstReplayedNumber && !sealed.isCold
+		share := float64(s.slotLiveBytes[sealed.slot]) / float64(sealed.size+1)
+		benefit := (1 - share) / (share + 0.01) * math.Sqrt(float64(s.lastSegmentNumber-sealed.number+1))
+		if isEligible && share < maxVictimLivePercent/100.0 && benefit > highestBenefit {
+			victim, highestBenefit = sealed, benefit
 		}
 	}
 	return victim
 }
 
-// runCollectionStep moves the live records of about readChunkBytes of the victim, or deletes it if it has none.
+// runCollectionStep copies the live records of about stepBytes of the victim, or deletes it if it has none.
 func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 	c := &s.collector
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err := s.getFailure(); err != nil {
+		return false, err
+	}
 	if c.victim == nil {
 		if c.victim = s.chooseVictim(); c.victim == nil {
 			return false, nil
 		}
 		c.reader.resetTo(c.victim.file)
+		c.isScanned = false
 	}
-	s.writeMutex.Lock()
-	liveBytes := s.slotLiveBytes[c.victim.slot]
-	s.writeMutex.Unlock()
-	if liveBytes > 0 {
-		if err = s.readCandidates(); err == nil {
-			err = s.moveCandidates()
-		}
-	} else if err = s.Sync(); err == nil { // Whatever has replaced the victim's records must outlast it.
-		err, c.victim = s.deleteSegment(c.victim), nil
+	if s.getLiveBytes(c.victim) > 0 {
+		err = s.copyLiveRecords()
+	} else {
+		c.isScanned = true
+	}
+	if err == nil && (c.isScanned || len(c.moves) >= maxMoveCount) {
+		err = s.publishMoves()
+	}
+	if err == nil && c.isScanned {
+		err = s.deleteVictim()
 	}
 	return true, s.recordFailure("collect garbage", err)
 }
 
-// readCandidates reads from the disk and searches the index without writeMutex.
-func (s *Store) readCandidates() error {
-	c := &s.collector
-	c.candidates, c.records = c.candidates[:0], c.records[:0]
-	var write storage.Write
-	for endOffset := c.reader.offset + readChunkBytes; ; {
-		offset := c.reader.offset
-		next, err := c.reader.readRecord() // It fails at the end of the file if the index refers to a missing record.
-		if err == nil && next.isWrite() {
-			err = next.decodeWrite(&write)
-		}
-		if err != nil {
-			return c.victim.wrapError(offset, err)
-		}
-		if next.isWrite() {
-			read := candidate{key: s.getFingerprint(write.Key), source: newLocation(c.victim.slot, offset, len(next), write.Exists)}
-			if s.findLiveEntry(next, &read) != nil {
-				c.candidates, c.records = append(c.candidates, read), append(c.records, next...)
-			}
-		}
-		if c.reader.offset >= min(endOffset, c.victim.size) {
-			return nil
-		}
-	}
+func (s *Store) getLiveBytes(holder *segment) int64 {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.slotLiveBytes[holder.slot]
 }
 
-// findLiveEntry returns nil unless the index refers to the candidate, whose record starts encoded.
-func (s *Store) findLiveEntry(encoded record, read *candidate) *entry {
-	if index := s.getRange(encoded.getRangeID()); index != nil {
-		if found := index.findEntry(read.key); found != nil && found.getLocation() == read.source {
+func (s *Store) deleteVictim() error {
+	c := &s.collector
+	// A crash may have torn the end of a cold segment, but then the index refers to nothing after it.
+	if s.getLiveBytes(c.victim) > 0 {
+		return c.victim.wrapError(c.reader.offset, errInvalidRecord)
+	}
+	if err := s.Sync(); err != nil { // Whatever has replaced the victim's records must outlast it.
+		return err
+	}
+	deleted := c.victim
+	c.victim = nil
+	return s.deleteSegment(deleted)
+}
+
+// prepareOutput seals the output if it is full, and creates one if there is none.
+func (s *Store) prepareOutput() (err error) {
+	c := &s.collector
+	s.writeMutex.Lock()
+	hasSpace := c.output != nil && s.getRemainingBytes(c.output) > 0
+	s.writeMutex.Unlock()
+	if hasSpace {
+		return nil
+	}
+	if err := s.publishMoves(); err != nil {
+		return err
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	c.output, err = s.createSegment(true)
+	c.isOutputListed = false
+	return err
+}
+
+// copyLiveRecords reads and writes without writeMutex, so it does not delay Apply.
+func (s *Store) copyLiveRecords() error {
+	if err := s.prepareOutput(); err != nil {
+		return err
+	}
+	c := &s.collector
+	c.buffer = c.buffer[:0]
+	for endOffset := c.reader.offset + min(stepBytes, s.options.minSegmentBytes/2); c.reader.offset < endOffset && !c.isScanned; {
+		offset := c.reader.offset
+		next, err := c.reader.readRecord()
+		if c.isScanned = errors.Is(err, errInvalidRecord); err == nil && next.isWrite() {
+			err = s.copyIfLive(next, offset)
+		}
+		if err != nil && !c.isScanned {
+			return c.victim.wrapError(offset, err)
+		}
+	}
+	offset := c.output.size // Only the collector changes it.
+	if _, err := c.output.file.WriteAt(c.buffer, offset); err != nil {
+		return err
+	}
+	s.writeMutex.Lock()
+	c.output.size += int64(len(c.buffer))
+	s.segmentBytes += int64(len(c.buffer))
+	s.writeMutex.Unlock()
+	if unitCount := c.output.size / writebackBytes; unitCount != offset/writebackBytes {
+		c.output.file.Advise(disk.StartWriteback, 0, unitCount*writebackBytes)
+	}
+	return nil
+}
+
+func (s *Store) copyIfLive(encoded record, offset int64) error {
+	c := &s.collector
+	var write storage.Write
+	if err := encoded.decodeWrite(&write); err != nil {
+		return err
+	}
+	next := move{
+		rangeID: encoded.getRangeID(), key: s.getFingerprint(write.Key), source: newLocation(c.victim.slot, offset, len(encoded), write.Exists),
+		target: newLocation(c.output.slot, c.output.size+int64(len(c.buffer)), len(encoded), write.Exists),
+	}
+	if s.findMovedEntry(&next) != nil {
+		c.moves, c.buffer = append(c.moves, next), append(c.buffer, encoded...)
+	}
+	return nil
+}
+
+// findMovedEntry returns nil unless the index still refers to the source of the move.
+func (s *Store) findMovedEntry(pending *move) *entry {
+	if index := s.getRange(pending.rangeID); index != nil {
+		if found := index.findEntry(pending.key); found != nil && found.getLocation() == pending.source {
 			return found
 		}
 	}
 	return nil
 }
 
-// moveCandidates appends the candidates that are still live as one update, which replay treats like any other.
-func (s *Store) moveCandidates() (err error) {
+// publishMoves makes the copies durable before the log, a checkpoint or the index refers to them.
+func (s *Store) publishMoves() error {
 	c := &s.collector
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	// Recorded before the next Apply, since the log may end in a partial record.
-	defer func() { _ = s.recordFailure("collect garbage", err) }()
-	buffer, err := s.prepareAppend()
-	if err != nil {
-		return err
-	}
-	var header updateHeader
-	buffer = header.appendTo(buffer)
-	records := c.records
-	for index := range c.candidates {
-		read := &c.candidates[index]
-		if read.found = s.findLiveEntry(records, read); read.found != nil {
-			buffer = append(buffer, records[:read.source.getSize()]...)
-			header.writeCount++
-		}
-		records = records[read.source.getSize():]
-	}
-	if s.writeBuffer = buffer; header.writeCount == 0 {
+	if len(c.moves) == 0 {
 		return nil
 	}
-	header.appendTo(buffer[:0])
-	offset, err := s.appendRecords(buffer)
-	if err != nil {
-		return err
+	err := c.output.file.SyncData()
+	if err == nil && !c.isOutputListed {
+		err, c.isOutputListed = s.fileSystem.SyncDirectory(s.directory), true
 	}
-	offset += updateHeaderBytes
-	slot := s.getActiveSegment().slot
-	for _, moved := range c.candidates {
-		if size := moved.source.getSize(); moved.found != nil {
-			atomic.StoreUint64(&moved.found.location, uint64(newLocation(slot, offset, size, !moved.source.isTombstone())))
-			s.slotLiveBytes[c.victim.slot] -= int64(size)
-			s.slotLiveBytes[slot] += int64(size)
-			offset += int64(size)
+	for batch := range slices.Chunk(c.moves, moveBatchCount) {
+		if err == nil {
+			err = s.applyMoves(batch)
 		}
 	}
-	return nil
+	c.moves = c.moves[:0]
+	return err
+}
+
+// applyMoves logs and applies the moves whose records are still live, as one update.
+func (s *Store) applyMoves(moves []move) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	buffer, err := s.prepareAppend()
+	var header updateHeader
+	buffer = header.appendTo(buffer)
+	for index := range moves {
+		pending := &moves[index]
+		found := s.findMovedEntry(pending)
+		if found == nil {
+			continue
+		}
+		// Readers may use the copy at once, and a checkpoint that has it is not published unless the write succeeds.
+		atomic.StoreUint64(&found.location, uint64(pending.target))
+		s.slotLiveBytes[pending.source.getSlot()] -= int64(pending.source.getSize())
+		s.slotLiveBytes[pending.target.getSlot()] += int64(pending.source.getSize())
+		start := len(buffer)
+		buffer = appendEntry(beginRecord(buffer, moveKind, pending.rangeID), found)
+		finishRecord(buffer[start:])
+		header.writeCount++
+	}
+	if s.writeBuffer = buffer; err == nil {
+		header.appendTo(buffer[:0])
+		_, err = s.appendRecords(buffer)
+	}
+	return s.recordFailure("collect garbage", err) // Before the next Apply, since the log may end in a partial record.
 }

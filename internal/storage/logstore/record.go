@@ -37,9 +37,10 @@ const (
 	updateKind                                // flags[1] writeCount[4] floor[8] purgedVersion[8] term[8] index[8] metadata
 	segmentStartKind                          // The log address at which the previous segment ends[8].
 	checkpointStartKind                       // formatVersion[8] hashKey[16] firstReplayedSegment[8]
-	pageKind                                  // depth[1], then hash[8] check[4] expiry[4] location[8] version[8] per entry
+	pageKind                                  // depth[1], then the entries
 	checkpointEndKind                         // The log address up to which the checkpoint may reflect updates[8].
 	syncMarkKind                              // A log address up to which the log is durable[8].
+	moveKind                                  // The entry of a record that garbage collection has copied.
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -139,7 +140,7 @@ func (r record) decodeWrite(write *storage.Write) error {
 	return nil
 }
 
-// updateHeader precedes the writeCount writes of an update. Replay applies all of them or none.
+// updateHeader precedes the writeCount writes or moves of an update. Replay applies all of them or none.
 type updateHeader struct {
 	rangeID        topology.RangeID
 	isClear        bool
@@ -185,6 +186,18 @@ func (r record) decodeUpdate() (updateHeader, error) {
 		header.state.Metadata = r[updateHeaderBytes:]
 	}
 	return header, nil
+}
+
+// appendEntry appends hash[8] check[4] expiry[4] location[8] version[8].
+func appendEntry(buffer []byte, e *entry) []byte {
+	order := binary.LittleEndian
+	buffer = order.AppendUint32(order.AppendUint32(order.AppendUint64(buffer, e.hash), e.check), e.expiry)
+	return order.AppendUint64(order.AppendUint64(buffer, e.location), e.version)
+}
+
+func decodeEntry(encoded []byte) entry {
+	order := binary.LittleEndian
+	return entry{order.Uint64(encoded), order.Uint32(encoded[8:]), order.Uint32(encoded[12:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
 }
 
 // recordReader reads the records of a file in order.

@@ -54,17 +54,11 @@ func (s *Store) recoverState() error {
 		return fmt.Errorf("%w: the log is valid up to %v, but was durable up to %v", storage.ErrCorrupt, endAddress, requiredAddress)
 	}
 	for slot, liveBytes := range s.slotLiveBytes {
-		if holder := s.slots[slot].Load(); liveBytes != 0 && (holder == nil || holder.size < liveBytes || holder.getAddress(0) >= endAddress) {
-			return fmt.Errorf("%w: the segment *-%05d.segment, with %d live bytes, is missing or truncated", storage.ErrCorrupt, slot, liveBytes)
+		if holder := s.slots[slot].Load(); liveBytes != 0 && (holder == nil || holder.size < liveBytes || holder.isDiscarded(endAddress)) {
+			return fmt.Errorf("%w: the segment *-%05d.*, with %d live bytes, is missing or truncated", storage.ErrCorrupt, slot, liveBytes)
 		}
 	}
 	return s.truncateLog(endAddress)
-}
-
-func parseSegmentName(name string) (parsed *segment, isSegment bool) {
-	parsed = &segment{}
-	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.number, &parsed.slot)
-	return parsed, err == nil && parsed.getName() == name && parsed.slot >= 0 && parsed.slot < slotCount
 }
 
 // createStore writes the first checkpoint, which precedes every other file.
@@ -130,7 +124,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 		if err == nil {
 			err = start.decodeIntegers(segmentStartKind, &previousEnd)
 		}
-		if errors.Is(err, errInvalidRecord) || replayed.number != s.firstReplayedNumber+uint64(index) ||
+		if errors.Is(err, errInvalidRecord) || index == 0 && replayed.number != s.firstReplayedNumber ||
 			err == nil && index > 0 && logAddress(previousEnd) != endAddress {
 			break
 		}
@@ -174,10 +168,14 @@ func (s *Store) replayUpdate(reader *recordReader, slot int) error {
 	var write storage.Write
 	for range header.writeCount {
 		offset := reader.offset
-		if next, err = reader.readRecord(); err == nil {
-			err = next.decodeWrite(&write)
+		if next, err = reader.readRecord(); err != nil {
+			return err
 		}
-		if err != nil {
+		if next.getKind() == moveKind && len(next.getBody()) == entryBytes {
+			entries = append(entries, rangeEntry{next.getRangeID(), decodeEntry(next.getBody())})
+			continue
+		}
+		if err := next.decodeWrite(&write); err != nil {
 			return err
 		}
 		entries = append(entries, rangeEntry{next.getRangeID(), s.newEntry(&write, newLocation(slot, offset, len(next), write.Exists))})
@@ -189,11 +187,16 @@ func (s *Store) replayUpdate(reader *recordReader, slot int) error {
 	return nil
 }
 
+// isDiscarded reports whether the segment is a part of the log that follows endAddress.
+func (g *segment) isDiscarded(endAddress logAddress) bool {
+	return !g.isCold && g.getAddress(0) >= endAddress
+}
+
 // truncateLog durably removes everything after endAddress, and the segments whose deletion a crash has undone.
 // It then syncs the rest, which a killed process may have left in the page cache only.
 func (s *Store) truncateLog(endAddress logAddress) error {
-	for _, opened := range slices.Clone(s.segments) {
-		if opened.getAddress(0) >= endAddress || s.slots[opened.slot].Load() != opened {
+	for _, opened := range slices.Concat(s.segments, s.coldSegments) {
+		if opened.isDiscarded(endAddress) || s.slots[opened.slot].Load() != opened {
 			if err := s.deleteSegment(opened); err != nil {
 				return err
 			}
@@ -203,6 +206,7 @@ func (s *Store) truncateLog(endAddress logAddress) error {
 		return err
 	}
 	if len(s.segments) == 0 {
+		s.lastSegmentNumber = s.firstReplayedNumber - 1
 		if err := s.startSegment(); err != nil {
 			return err
 		}

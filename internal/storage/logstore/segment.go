@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	segmentNameFormat = "%012d-%05d.segment"
+	segmentNameFormat = "%012d-%05d.%s"
+	logExtension      = "log"
+	coldExtension     = "cold"
 	// maxSegmentBytes is the highest size at which a segment is sealed. Its last update may extend beyond it.
 	maxSegmentBytes = 64 << 20
 	// writebackBytes is the unit in which the log is handed to the disk, so that a sync causes no burst of writes.
@@ -27,8 +29,10 @@ func (a logAddress) String() string {
 	return fmt.Sprintf("offset %d of segment %d", a&(1<<offsetBits-1), a>>offsetBits)
 }
 
-// segment is one file of the log. Numbers are consecutive. A slot is reused once its segment is deleted.
+// segment is a file of records: a part of the log, or a cold segment, which garbage collection fills and replay does
+// not read. Numbers ascend in the order of creation. A slot is reused once its segment is deleted.
 type segment struct {
+	isCold bool
 	number uint64
 	slot   int
 	file   disk.File
@@ -37,7 +41,21 @@ type segment struct {
 	referenceCount atomic.Int32
 }
 
-func (g *segment) getName() string { return fmt.Sprintf(segmentNameFormat, g.number, g.slot) }
+func (g *segment) getName() string {
+	if g.isCold {
+		return fmt.Sprintf(segmentNameFormat, g.number, g.slot, coldExtension)
+	}
+	return fmt.Sprintf(segmentNameFormat, g.number, g.slot, logExtension)
+}
+
+func parseSegmentName(name string) (parsed *segment, isSegment bool) {
+	parsed = &segment{}
+	var extension string
+	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.number, &parsed.slot, &extension)
+	parsed.isCold = extension == coldExtension
+	return parsed, err == nil && parsed.getName() == name && parsed.slot >= 0 && parsed.slot < slotCount
+}
+
 func (g *segment) getAddress(offset int64) logAddress {
 	return logAddress(g.number<<offsetBits) + logAddress(offset)
 }
@@ -67,13 +85,21 @@ func (g *segment) wrapError(offset int64, err error) error {
 	return fmt.Errorf("%s at offset %d: %w", g.getName(), offset, err)
 }
 
+func (s *Store) getSegmentList(member *segment) *[]*segment {
+	if member.isCold {
+		return &s.coldSegments
+	}
+	return &s.segments
+}
+
 func (s *Store) openSegment(opened *segment, flags int) (err error) {
 	if opened.file, err = s.fileSystem.OpenFile(s.getPath(opened.getName()), flags); err != nil {
 		return err
 	}
 	opened.file.Advise(disk.DisableReadahead, 0, 0)
 	opened.referenceCount.Store(1)
-	s.segments = append(s.segments, opened)
+	list := s.getSegmentList(opened)
+	*list, s.lastSegmentNumber = append(*list, opened), opened.number
 	s.slots[opened.slot].Store(opened)
 	opened.size, err = opened.file.GetSize()
 	s.segmentBytes += opened.size
@@ -83,7 +109,8 @@ func (s *Store) openSegment(opened *segment, flags int) (err error) {
 // deleteSegment requires writeMutex not to be held, because freeing a file can be slow.
 func (s *Store) deleteSegment(deleted *segment) error {
 	s.writeMutex.Lock()
-	s.segments = slices.DeleteFunc(s.segments, func(other *segment) bool { return other == deleted })
+	list := s.getSegmentList(deleted)
+	*list = slices.DeleteFunc(*list, func(other *segment) bool { return other == deleted })
 	s.slots[deleted.slot].CompareAndSwap(deleted, nil)
 	s.segmentBytes -= deleted.size
 	s.writeMutex.Unlock()
@@ -100,7 +127,7 @@ func (s *Store) getEndAddress() logAddress {
 	return active.getAddress(active.size)
 }
 
-// getSegmentsFrom returns the segments with at least that number.
+// getSegmentsFrom returns the log segments with at least that number.
 func (s *Store) getSegmentsFrom(number uint64) []*segment {
 	index := len(s.segments)
 	for index > 0 && s.segments[index-1].number >= number {
@@ -109,21 +136,26 @@ func (s *Store) getSegmentsFrom(number uint64) []*segment {
 	return s.segments[index:]
 }
 
-// getRemainingBytes returns the space before the active segment is sealed. Segments grow with the data, so that a
-// small store has little garbage and a large one has few files.
-func (s *Store) getRemainingBytes() int64 {
-	return min(max(s.liveBytes/128, s.options.minSegmentBytes), maxSegmentBytes) - s.getActiveSegment().size
+// getRemainingBytes returns the space before a segment is sealed. Segments grow with the data, so that a small store
+// has little garbage and a large one has few files.
+func (s *Store) getRemainingBytes(active *segment) int64 {
+	return min(max(s.liveBytes/96, s.options.minSegmentBytes), maxSegmentBytes) - active.size
+}
+
+func (s *Store) createSegment(isCold bool) (*segment, error) {
+	created := &segment{isCold: isCold, number: s.lastSegmentNumber + 1}
+	for s.slots[created.slot].Load() != nil {
+		if created.slot++; created.slot == slotCount {
+			return nil, fmt.Errorf("the store has reached the maximum of %d segments", slotCount)
+		}
+	}
+	return created, s.openSegment(created, os.O_CREATE|os.O_TRUNC)
 }
 
 // startSegment syncs nothing: its first record lets replay detect that the previous segment lost its end.
 func (s *Store) startSegment() error {
-	slot, endAddress := 0, s.getEndAddress()
-	for s.slots[slot].Load() != nil {
-		if slot++; slot == slotCount {
-			return fmt.Errorf("the store has reached the maximum of %d segments", slotCount)
-		}
-	}
-	if err := s.openSegment(&segment{number: uint64(endAddress)>>offsetBits + 1, slot: slot}, os.O_CREATE|os.O_TRUNC); err != nil {
+	endAddress := s.getEndAddress()
+	if _, err := s.createSegment(false); err != nil {
 		return err
 	}
 	s.checkpointSignal.notify()

@@ -1,7 +1,7 @@
 // Package logstore implements storage.Store as an append-only log of checksummed records with a hash index in memory.
 //
 // Apply appends to the log, and Get reads one record. Garbage collection copies the live records of the emptiest
-// segment to the end of the log and deletes it. A checkpoint saves the index, so a restart replays only the segments
+// segment to a cold segment and deletes it. A checkpoint saves the index, so a restart replays only the segments
 // after it. docs/storage.md describes the files.
 package logstore
 
@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,13 +51,15 @@ type Store struct {
 	slots      [slotCount]atomic.Pointer[segment]
 	failure    atomic.Pointer[error]
 
-	writeMutex    sync.Mutex
-	segments      []*segment // Ascending. The last one is active.
-	slotLiveBytes [slotCount]int64
+	writeMutex        sync.Mutex
+	segments          []*segment // The log, ascending. The last one is active.
+	coldSegments      []*segment
+	lastSegmentNumber uint64
+	slotLiveBytes     [slotCount]int64
 	// liveBytes counts the records that the index refers to, and segmentBytes the files.
 	liveBytes, segmentBytes   int64
 	entryCount, metadataBytes int64
-	// firstReplayedNumber is the first segment that the durable checkpoint needs. Only earlier ones are collected.
+	// firstReplayedNumber is the first segment that the durable checkpoint needs. Of the log, only earlier ones are collected.
 	firstReplayedNumber uint64
 	writebackNumber     uint64
 	writeBuffer         []byte
@@ -204,7 +207,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() (err error) {
-	for _, opened := range s.segments {
+	for _, opened := range slices.Concat(s.segments, s.coldSegments) {
 		err = errors.Join(err, opened.releaseReference())
 	}
 	if s.syncMarkFile != nil {

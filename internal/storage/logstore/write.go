@@ -59,7 +59,7 @@ func validateSizes(updates []storage.Update) (totalBytes int64, _ error) {
 // prepareAppend returns the empty write buffer once the active segment has space.
 func (s *Store) prepareAppend() ([]byte, error) {
 	err := s.getFailure()
-	if err == nil && s.getRemainingBytes() <= 0 {
+	if err == nil && s.getRemainingBytes(s.getActiveSegment()) <= 0 {
 		err = s.startSegment()
 	}
 	return s.writeBuffer[:0], err
@@ -78,7 +78,7 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 	if err != nil {
 		return nil, err
 	}
-	updateCount, limitBytes := 0, min(max(s.getRemainingBytes(), 1), maxBatchBytes)
+	updateCount, limitBytes := 0, min(max(s.getRemainingBytes(s.getActiveSegment()), 1), maxBatchBytes)
 	for ; updateCount < len(updates) && int64(len(buffer)) < limitBytes; updateCount++ {
 		update := &updates[updateCount]
 		header := newUpdateHeader(update)
