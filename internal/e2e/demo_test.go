@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// runDemo runs the demo, and sends it SIGINT at the first line that starts with interruptPrefix, unless that is empty.
+// It fails the test if the demo leaves a file behind.
+func runDemo(t *testing.T, interruptPrefix string) (output string, err error) {
+	t.Helper()
+	directory := t.TempDir()
+	command := exec.CommandContext(t.Context(), executable, "demo")
+	command.Env = append(os.Environ(), "TMPDIR="+directory)
+	pipe, err := command.StdoutPipe()
+	requireNoError(t, err)
+	command.Stderr = command.Stdout
+	requireNoError(t, command.Start())
+	for scanner := bufio.NewScanner(pipe); scanner.Scan(); output += scanner.Text() + "\n" {
+		if interruptPrefix != "" && strings.HasPrefix(scanner.Text(), interruptPrefix) {
+			requireNoError(t, command.Process.Signal(os.Interrupt))
+		}
+	}
+	exitErr := command.Wait()
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
+		t.Errorf("temporary directory has entries %v and error %v, expected neither", entries, err)
+	}
+	return output, exitErr
+}
+
+func TestDemoRefusesFrozenCard(t *testing.T) {
+	output, err := runDemo(t, "")
+	if err != nil || strings.Count(output, "charge REFUSED") != 3 || strings.Count(output, ": 0 violations") != 2 {
+		t.Fatalf("error = %v, expected 3 refused charges and 2 runs without violations:\n%s", err, output)
+	}
+}
+
+func TestDemoCleansUpOnInterrupt(t *testing.T) {
+	if output, err := runDemo(t, "3. "); err == nil || !strings.Contains(output, "interrupt") || strings.Contains(output, "\n4. ") {
+		t.Fatalf("error = %v, expected the demo to end in step 3 and name the signal:\n%s", err, output)
+	}
+}
