@@ -106,7 +106,9 @@ func (r *replica) observeEpoch(epoch uint64) {
 		r.subscribers[index].stopFeed()
 	}
 	if v := r.voter; v != nil && getEpoch(v.getTerm()) < epoch && (v.recovery == nil || !v.recovery.isDeclared) {
-		v.remove() // It rejoins through recovery.
+		// It rejoins through recovery. It keeps its log, since the epoch may not have a majority without it.
+		v.stopRaft()
+		r.createVoter().log = v.log
 	}
 	r.invalidateLease()
 	r.requestRelink()

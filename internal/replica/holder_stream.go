@@ -207,6 +207,8 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 		}
 		if epoch == r.epoch {
 			r.setCover(p, true, base)
+		} else {
+			r.setCover(p, false, 0)
 		}
 	case uncoverRecord:
 		r.setCover(p, false, 0)

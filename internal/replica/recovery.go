@@ -115,23 +115,21 @@ func (v *voter) reviewRecovery() {
 	if r.isSnapshotPending || v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)) {
 		return
 	}
-	if getEpoch(v.getTerm()) < r.epoch && !state.isDeclared && getEpoch(r.log.base.Term) < r.epoch {
-		return // The keys are not verified yet.
-	}
 	r.hasDurableIndex(r.storedIndex)
 	if !e.hasWaitedOutCandidacy(state.startedAt) || e.tickBudget.recoveries <= 0 {
 		return
 	}
 	e.tickBudget.recoveries--
 	v.rebaseOnStore()
-	last := v.log.getLast()
+	// A first round may succeed by rule R6 alone. Stopping the running voters for it could repeat for ever.
+	last, isBlocked := v.log.getLast(), state.isDeclared && state.queriedAt != 0
 	state.nonce, state.queriedAt, state.answers = e.options.Random.Uint64(), e.now, nil
 	voters := slices.Compact(slices.Sorted(slices.Values(append(r.getKnownVoters(), state.extraVoters...))))
 	for _, id := range voters {
 		if id != e.self.id {
 			outbox := e.getOutbox(e.getPeer(id), transport.RaftChannel)
 			*outbox = appendRecord(*outbox, recoveryQueryRecord, r.id, state.nonce, last.Term, last.Index, r.durableIndex,
-				wire.EncodeBool(state.isDeclared))
+				wire.EncodeBool(isBlocked))
 		}
 	}
 	v.finishRecovery()
@@ -235,7 +233,9 @@ func (v *voter) finishRecovery() {
 	if highest.last.Index == 0 {
 		return
 	}
-	if !hasEveryVoter && (!hasMajority || !hasLeader) || getEpoch(term) < r.epoch {
+	if hasEveryVoter {
+		term = max(term, getFirstTerm(r.epoch))
+	} else if !hasMajority || !hasLeader || getEpoch(term) < r.epoch {
 		if !v.hasDeclaredMajority(highest) {
 			return
 		}
@@ -246,6 +246,10 @@ func (v *voter) finishRecovery() {
 			return
 		}
 		if highest.base.Position != own.last {
+			if getEpoch(r.log.base.Term) < r.epoch && !r.log.hasPosition(highest.base.Position) && !state.isDeclared {
+				return // The keys are from an older epoch, and not verified yet.
+			}
+			own.commitIndex = 0
 			v.log, state.requiredIndex = newRaftLog(highest.base), highest.base.Index
 		}
 		for _, next := range highest.entries {
@@ -254,7 +258,9 @@ func (v *voter) finishRecovery() {
 	}
 	commitIndex := max(own.commitIndex, v.log.base.Index)
 	for _, answer := range state.answers {
-		commitIndex = max(commitIndex, answer.commitIndex)
+		if getEpoch(answer.last.Term) == getEpoch(highest.last.Term) {
+			commitIndex = max(commitIndex, answer.commitIndex)
+		}
 	}
 	v.log.hardState = storage.HardState{Term: term, Vote: own.from, Commit: min(commitIndex, v.log.getLastIndex())}
 	r.observeEpoch(getEpoch(term))

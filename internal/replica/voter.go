@@ -215,6 +215,7 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 			update.Base.Voters = append(update.Base.Voters, topology.NodeID(id))
 		}
 		v.log, v.appliedIndex, v.appliedVoters = newRaftLog(*update.Base), update.Base.Index, update.Base.Voters
+		v.log.hardState = hardState // The cover names the epoch of the term.
 		v.coverSubscribers()
 		v.replica.requestRelink()
 	}
