@@ -4,16 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"leasekv/internal/resp"
-	"leasekv/internal/topology"
 )
 
 func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
-		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, IsNodeFailed: s.isPeerFailed,
+		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace,
 		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8),
 	}
 	if s.credentials != nil {
@@ -21,12 +19,6 @@ func (s *server) createClientServer() (func() error, error) {
 	}
 	s.clients = resp.NewServer(s, options)
 	return nil, nil
-}
-
-// isPeerFailed uses the list that GetServingNode has just refreshed.
-func (s *server) isPeerFailed(id topology.NodeID) bool {
-	failed := s.failedPeers.Load()
-	return failed != nil && slices.Contains(failed.nodes, id)
 }
 
 func (s *server) serveClients() (func() error, error) {

@@ -12,7 +12,8 @@ import (
 )
 
 // Each site presents itself as a Redis Cluster of primaries. The slot map only saves clients a hop: any node
-// answers for any key, so no reply is ever a redirection.
+// answers for any key, so no reply is ever a redirection. A second copy is listed in place of a failed primary,
+// and not as a replica: node-redis with useReplicas cannot connect if a node has both roles.
 var clusterSubcommands = subcommands{
 	"SLOTS":   {2, newSiteHandler((*connection).appendClusterSlots)},
 	"SHARDS":  {2, newSiteHandler((*connection).appendClusterShards)},
@@ -31,8 +32,6 @@ type shard struct {
 	host      string
 	port      int
 	intervals []slotInterval
-	// replicas are the other live nodes that hold a copy of all of those slots. Each also leads a shard of its own.
-	replicas []*shard
 }
 
 // siteView lists every slot exactly once.
@@ -77,11 +76,6 @@ func (s *Server) buildSiteView() (siteView, error) {
 			}
 			shardsByID[id], view.shards = current, append(view.shards, current)
 		}
-		holders := cluster.GetHolders(cluster.GetNode(id).Site, topology.RangeID(rangeIndex))
-		if len(current.intervals) == 0 {
-			current.replicas = s.listReplicas(cluster, id, holders)
-		}
-		current.replicas = slices.DeleteFunc(current.replicas, func(replica *shard) bool { return !slices.Contains(holders, replica.id) })
 		if current != previous {
 			current.intervals = append(current.intervals, slotInterval{first: rangeIndex * slotsPerRange})
 		}
@@ -95,21 +89,6 @@ func (s *Server) buildSiteView() (siteView, error) {
 	}
 	return view, nil
 }
-
-func (s *Server) listReplicas(cluster *topology.Cluster, primary topology.NodeID, holders []topology.NodeID) (replicas []*shard) {
-	for _, id := range holders {
-		if id == primary || s.options.IsNodeFailed != nil && s.options.IsNodeFailed(id) {
-			continue
-		}
-		if replica, err := newShard(cluster, id); err == nil {
-			replicas = append(replicas, replica)
-		}
-	}
-	return replicas
-}
-
-// listNodes returns the primary and then the replicas.
-func (s *shard) listNodes() []*shard { return append([]*shard{s}, s.replicas...) }
 
 func newShard(cluster *topology.Cluster, id topology.NodeID) (*shard, error) {
 	node := cluster.GetNode(id)
@@ -135,21 +114,23 @@ func (c *connection) appendClusterSlots(view siteView) {
 	c.appendArrayHeader(intervalCount)
 	for _, shard := range view.shards {
 		for _, interval := range shard.intervals {
-			c.appendArrayHeader(3 + len(shard.replicas))
+			c.appendArrayHeader(3)
 			c.appendInteger(interval.first)
 			c.appendInteger(interval.last)
-			for _, node := range shard.listNodes() {
-				c.appendArrayHeader(4)
-				c.appendBulks(node.host)
-				c.appendInteger(node.port)
-				c.appendBulks(formatNodeID(node.id))
-				c.appendMapHeader(0)
-			}
+			c.appendArrayHeader(4)
+			c.appendBulks(shard.host)
+			c.appendInteger(shard.port)
+			c.appendBulks(formatNodeID(shard.id))
+			c.appendMapHeader(0)
 		}
 	}
 }
 
 func (c *connection) appendClusterShards(view siteView) {
+	portNames := []string{"port"}
+	if c.socket.encrypted != nil {
+		portNames = append(portNames, "tls-port") // Both, because some clients read only "port".
+	}
 	c.appendArrayHeader(len(view.shards))
 	for _, shard := range view.shards {
 		c.appendMapHeader(2)
@@ -160,32 +141,19 @@ func (c *connection) appendClusterShards(view siteView) {
 			c.appendInteger(interval.last)
 		}
 		c.appendBulks("nodes")
-		c.appendArrayHeader(1 + len(shard.replicas))
-		c.appendShardNode(shard, "master")
-		for _, replica := range shard.replicas {
-			c.appendShardNode(replica, "replica")
+		c.appendArrayHeader(1)
+		c.appendMapHeader(6 + len(portNames))
+		c.appendBulks("id", formatNodeID(shard.id))
+		for _, name := range portNames {
+			c.appendBulks(name)
+			c.appendInteger(shard.port)
 		}
+		c.appendBulks("ip", shard.host, "endpoint", shard.host, "role", "master", "replication-offset")
+		c.appendInteger(0)
+		c.appendBulks("health", "online")
 	}
 }
 
-// appendShardNode gives a TLS port under both names, because some clients read only "port".
-func (c *connection) appendShardNode(node *shard, role string) {
-	portNames := []string{"port"}
-	if c.socket.encrypted != nil {
-		portNames = append(portNames, "tls-port")
-	}
-	c.appendMapHeader(6 + len(portNames))
-	c.appendBulks("id", formatNodeID(node.id))
-	for _, name := range portNames {
-		c.appendBulks(name)
-		c.appendInteger(node.port)
-	}
-	c.appendBulks("ip", node.host, "endpoint", node.host, "role", role, "replication-offset")
-	c.appendInteger(0)
-	c.appendBulks("health", "online")
-}
-
-// appendClusterNodes lists no replicas, because its format gives each node one role.
 func (c *connection) appendClusterNodes(view siteView) {
 	var text []byte
 	for _, shard := range slices.Concat(view.shards, view.unassigned) {

@@ -36,8 +36,6 @@ type Options struct {
 	TLSConfig *tls.Config
 	// Users, if not nil, makes every connection authenticate.
 	Users *security.Users
-	// IsNodeFailed, if not nil, keeps failed nodes out of the CLUSTER replies.
-	IsNodeFailed func(topology.NodeID) bool
 	// AuthenticationTimeout disconnects a client that has not authenticated. It defaults to 10 s.
 	AuthenticationTimeout time.Duration
 

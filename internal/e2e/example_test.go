@@ -1,0 +1,21 @@
+package e2e
+
+import (
+	"os/exec"
+	"testing"
+
+	"leasekv/internal/devcluster"
+)
+
+func TestPurchaseExample(t *testing.T) {
+	cluster := startCluster(t, devcluster.Options{Topology: "../../test/clients/testdata/one-site.json", NodesPerSite: 2, RangeCount: 16})
+	output, err := exec.CommandContext(t.Context(), "go", "run", "leasekv/examples/purchase",
+		"-shop", cluster.Nodes[0].ClientAddress, "-issuer", cluster.Nodes[1].ClientAddress).CombinedOutput()
+	const expected = `purchase of 70 approved: 70 of 100 is spent
+purchase of 50 declined: 70 of 100 is spent
+purchase of 10 declined: the card is frozen
+`
+	if err != nil || string(output) != expected {
+		t.Fatalf("the example printed %q with error %v, expected %q", output, err, expected)
+	}
+}

@@ -1,0 +1,63 @@
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+func connectGoRedis(target endpoint, readsReplicas bool) redis.UniversalClient {
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return target.dialAddress(ctx, address, target.tlsConfig)
+	}
+	if target.IsCluster {
+		return redis.NewClusterClient(&redis.ClusterOptions{
+			Addrs: []string{target.Address}, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
+			ReadTimeout: 5 * time.Second, MaxRedirects: -1, Dialer: dial, RouteRandomly: readsReplicas,
+		})
+	}
+	return redis.NewClient(&redis.Options{
+		Addr: target.Address, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
+		ReadTimeout: 5 * time.Second, MaxRetries: -1, Dialer: dial,
+	})
+}
+
+func checkGoRedis(t *testing.T, target endpoint) {
+	ctx, reader, writer := t.Context(), connectGoRedis(target, true), connectGoRedis(target, false)
+	defer reader.Close()
+	defer writer.Close()
+	freeze, spent := "{"+target.Prefix+"}:freeze", "{"+target.Prefix+"}:spent"
+	requireResult(t, "OK")(writer.Set(ctx, freeze, "no", time.Hour).Result())
+	requireResult(t, "OK")(writer.SetIFEQ(ctx, freeze, "yes", "no", 0).Result())
+	requireResult(t, "[70 70]")(writer.Do(ctx, "INCREX", spent, "BYINT", 70, "UBOUND", 100).Result())
+	requireResult(t, "[yes 70]")(reader.MGet(ctx, freeze, spent).Result())
+
+	pipeline := writer.Pipeline()
+	for index := range 100 {
+		pipeline.Set(ctx, fmt.Sprint(target.Prefix, index), index, 0)
+	}
+	_, err := pipeline.Exec(ctx)
+	requireNoError(t, err)
+	for index := range 100 {
+		requireResult(t, fmt.Sprint(index))(reader.Get(ctx, fmt.Sprint(target.Prefix, index)).Result())
+	}
+
+	err = writer.Watch(ctx, func(transaction *redis.Tx) error {
+		requireResult(t, "71")(writer.Incr(ctx, spent).Result())
+		_, err := transaction.TxPipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Incr(ctx, spent).Err() })
+		return err
+	}, spent)
+	if !errors.Is(err, redis.TxFailedErr) {
+		t.Fatalf("a transaction on a modified key returned %v", err)
+	}
+
+	target.isDropArmed.Store(true)
+	if count, err := writer.Incr(ctx, spent).Result(); err == nil {
+		t.Fatalf("INCR was resent after a connection loss, and returned %d", count)
+	}
+}

@@ -1,0 +1,63 @@
+package clients
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+)
+
+func connectValkeyGo(t *testing.T, target endpoint, isCacheDisabled bool) valkey.Client {
+	client, err := valkey.NewClient(valkey.ClientOption{
+		InitAddress: []string{target.Address}, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
+		ForceSingleClient: !target.IsCluster, DisableCache: isCacheDisabled,
+		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, tlsConfig *tls.Config) (net.Conn, error) {
+			return target.dialAddress(ctx, address, tlsConfig)
+		},
+	})
+	requireNoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func checkValkeyGo(t *testing.T, target endpoint) {
+	ctx, reader, writer := t.Context(), connectValkeyGo(t, target, true), connectValkeyGo(t, target, true)
+	if expectedCount := map[bool]int{false: 1, true: 3}[target.IsCluster]; len(reader.Nodes()) != expectedCount {
+		t.Fatalf("the client knows %d nodes, expected %d", len(reader.Nodes()), expectedCount)
+	}
+	freeze, spent, builder := "{"+target.Prefix+"}:freeze", "{"+target.Prefix+"}:spent", writer.B()
+	requireResult(t, "OK")(writer.Do(ctx, builder.Set().Key(freeze).Value("no").Ex(time.Hour).Build()).ToString())
+	requireResult(t, "OK")(writer.Do(ctx, builder.Set().Key(freeze).Value("yes").Ifeq("no").Build()).ToString())
+	requireResult(t, "[70 70]")(writer.Do(ctx, builder.Arbitrary("INCREX").Keys(spent).Args("BYINT", "70", "UBOUND", "100").Build()).AsIntSlice())
+	requireResult(t, "[yes 70]")(reader.Do(ctx, builder.Mget().Key(freeze, spent).Build()).AsStrSlice())
+
+	var commands valkey.Commands
+	for index := range 100 {
+		key := fmt.Sprint(target.Prefix, index)
+		commands = append(commands, builder.Set().Key(key).Value(fmt.Sprint(index)).Build(), builder.Get().Key(key).Build())
+	}
+	results := writer.DoMulti(ctx, commands...)
+	for index := range 100 {
+		requireResult(t, fmt.Sprint(index))(results[2*index+1].ToString())
+	}
+	results = writer.DoMulti(ctx, builder.Multi().Build(), builder.Incr().Key(spent).Build(), builder.Exec().Build())
+	requireResult(t, "[71]")(results[2].AsIntSlice())
+
+	// With caching disabled DoCache is a plain read. With the default settings it fails, and so is never stale.
+	requireResult(t, "yes")(reader.DoCache(ctx, builder.Get().Key(freeze).Cache(), time.Hour).ToString())
+	cachingReader := connectValkeyGo(t, target, false)
+	for range 2 {
+		if value, err := cachingReader.DoCache(ctx, builder.Get().Key(freeze).Cache(), time.Hour).ToString(); err == nil {
+			t.Fatalf("DoCache returned %q, which the client may have cached", value)
+		}
+	}
+
+	target.isDropArmed.Store(true)
+	if count, err := writer.Do(ctx, builder.Incr().Key(spent).Build()).AsInt64(); err == nil {
+		t.Fatalf("INCR was resent after a connection loss, and returned %d", count)
+	}
+}
