@@ -35,3 +35,20 @@ The alternatives were compared before any code existed; none of them was built i
   That keeps the promise that the acknowledgements made, instead of invalidating them.
 - **No ticks and no PreVote.** Leaderless reports do PreVote's job in one message delay instead of a round trip, and
   make every voter agree on the successor, so votes do not split.
+
+## Baseline
+
+Commit `97e16bc9717668c68e32a6eb91dee0b41fbb221f`, tagged `baseline`: Pebble, TCP, no scheduled visibility, no pacing of
+writes. It already had release by every voter. world40 with 4,096 ranges on one 32-core AMD EPYC virtual machine,
+non-voter data on tmpfs, 150,000 keys, 15 s per run (`leasekv bench --size stripe --scale 0.25`).
+
+| Keys | Reads/s, writes/s | Check p99, worst site | Write p50 / p99 | Non-voter CPU |
+|---|---|---|---|---|
+| uniform | 30,000, 600 | 3.7 ms | 369 / 463 ms | 0.18 core |
+| uniform, twice more, straight after the preload | 30,000, 600 | 319 ms; failed | 369 / 467 ms; failed | 0.18 core |
+| uniform | 60,000, 1,200 | 5.9 ms (all sites 5.1) | 369 / 463 ms | 0.27 core |
+| Zipf 0.99, four runs | 30,000, 600 | 315 ms in each; 23% of checks waited | 365 / 446-451 ms | 0.14-0.16 core |
+
+No run had a violation. The 5 ms goal held at 30,000 reads/s and just failed at 60,000. The two bad uniform runs were
+the aftermath of the preload, which had no backpressure: see [overload.md](overload.md). In the failed one a site never
+regained its leases; the simulator later found a cause with that symptom, a snapshot that stayed pending for ever.
