@@ -37,7 +37,8 @@ type Coordinator struct {
 	// PrepareNode is called for each new node before it enters the record. An error refuses the request.
 	PrepareNode func(topology.Node) error
 	// AdoptCluster is called with each committed version.
-	AdoptCluster   func(*topology.Cluster) error
+	AdoptCluster func(*topology.Cluster) error
+	// ReportProgress is called while the change waits, and when it is done.
 	ReportProgress func(Progress)
 }
 
@@ -59,7 +60,7 @@ func (c *Coordinator) Run(ctx context.Context, request Request) error {
 		if err != nil {
 			return err
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && (progress.IsDone || len(progress.WaitingFor) > 0) {
 			c.ReportProgress(progress)
 		}
 		if progress.IsDone {

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"leasekv/internal/admin"
+)
+
+func TestStatusOfAThousandFailedNodesFitsOnAPage(t *testing.T) {
+	report := admin.Report{Sites: make([]admin.SiteReport, 40)}
+	for index := range 1000 {
+		report.Nodes = append(report.Nodes, admin.NodeReport{Name: fmt.Sprint("n", index), Site: fmt.Sprint("s", index/25), Problem: "unreachable"})
+	}
+	if text := formatReport(report, false); strings.Count(text, "\n") > 60 || !strings.Contains(text, "990 more nodes") {
+		t.Errorf("the status is:\n%s", text)
+	}
+}
+
+func TestNodeHostIsValidated(t *testing.T) {
+	for argument, expected := range map[string]string{
+		"db.example.com": "db.example.com:9000", "10.0.0.1:7100": "10.0.0.1:9100", "::1": "[::1]:9000", "[::1]:1": "[::1]:2001",
+		"": "", "a b": "", "a:x": "", "a:64000": "", "0.0.0.0": "",
+	} {
+		var host nodeHost
+		if err := host.UnmarshalText([]byte(argument)); (err != nil) != (expected == "") || err == nil && host.buildNode("n").PeerAddress != expected {
+			t.Errorf("%q gives %v, %v; expected the peer address %q", argument, host, err, expected)
+		}
+	}
+}

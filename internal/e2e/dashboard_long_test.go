@@ -1,0 +1,91 @@
+//go:build long
+
+package e2e
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"os/exec"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"leasekv/internal/security"
+)
+
+// browser drives one page of Chromium through the DevTools protocol, on a pair of pipes.
+type browser struct {
+	t         *testing.T
+	requests  io.Writer
+	replies   *bufio.Reader
+	lastID    int
+	sessionID string
+}
+
+func openPage(t *testing.T, address string) *browser {
+	requestReader, requestWriter, requestErr := os.Pipe()
+	replyReader, replyWriter, replyErr := os.Pipe()
+	requireNoError(t, errors.Join(requestErr, replyErr))
+	// The test's CA is not in the browser's store, and the sandbox does not start as root.
+	command := exec.Command("chromium", "--headless", "--no-sandbox", "--ignore-certificate-errors", "--remote-debugging-pipe",
+		"--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir())
+	command.ExtraFiles = []*os.File{requestReader, replyWriter}
+	requireNoError(t, errors.Join(command.Start(), requestReader.Close(), replyWriter.Close()))
+	// Chromium exits when its pipe closes.
+	t.Cleanup(func() { requireNoError(t, errors.Join(requestWriter.Close(), command.Wait(), replyReader.Close())) })
+	b := &browser{t: t, requests: requestWriter, replies: bufio.NewReader(replyReader)}
+	target := b.callMethod("Target.createTarget", map[string]any{"url": address})
+	b.sessionID = fmt.Sprint(b.callMethod("Target.attachToTarget", map[string]any{"targetId": target["targetId"], "flatten": true})["sessionId"])
+	return b
+}
+
+func (b *browser) callMethod(method string, parameters map[string]any) map[string]any {
+	b.lastID++
+	request, err := json.Marshal(map[string]any{"id": b.lastID, "sessionId": b.sessionID, "method": method, "params": parameters})
+	requireNoError(b.t, err)
+	_, err = b.requests.Write(append(request, 0))
+	requireNoError(b.t, err)
+	for {
+		message, err := b.replies.ReadBytes(0)
+		requireNoError(b.t, err)
+		var reply struct {
+			ID     int
+			Result map[string]any
+		}
+		if requireNoError(b.t, json.Unmarshal(message[:len(message)-1], &reply)); reply.ID == b.lastID {
+			return reply.Result
+		}
+	}
+}
+
+func (b *browser) waitForText(pattern string) {
+	b.t.Helper()
+	waitUntil(b.t, func() error {
+		text := fmt.Sprint(b.callMethod("Runtime.evaluate", map[string]any{"expression": "document.body.innerText"}))
+		if !regexp.MustCompile(pattern).MatchString(text) {
+			return fmt.Errorf("the page does not match %q: %s", pattern, text)
+		}
+		return nil
+	})
+}
+
+func TestDashboardInChromium(t *testing.T) {
+	d := startDeployment(t, []string{"a", "b", "c", "c"})
+	configuration := d.loadConfig()
+	access, err := security.LoadClientAccess(configuration.CredentialsDirectory, security.MonitorUserName)
+	requireNoError(t, err)
+	address := url.URL{Scheme: "https", User: url.UserPassword(access.UserName, access.Password), Host: configuration.Cluster.FindNode("a-0").AdminAddress}
+	page := openPage(t, address.String())
+	page.waitForText(`3 of 3 sites are ready`)
+	page.waitForText(`<b>c</b> · voter, leads \d+\s+2/2\s+16/16`)
+	d.runUnderLoad("dashboard", func() { page.waitForText(`Read p99\s+≤ [\d.]+ ms\s+Writes/s\s+[1-9]\d*\s+Write p50\s+≤`) })
+	d.stopNode("c-0", syscall.SIGKILL)
+	page.waitForText(`(?s)2 of 3 sites are ready.*1/2\s+8/16.*c-0: unreachable`)
+	d.stopNode("a-0", syscall.SIGKILL)
+	page.waitForText(`This node does not answer`)
+}

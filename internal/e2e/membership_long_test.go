@@ -1,0 +1,187 @@
+//go:build long
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/workload"
+)
+
+// startWANDeployment has three voter sites with emulated delay.
+func startWANDeployment(t *testing.T, nodeSites ...string) *deployment {
+	return startDeployment(t, append([]string{"london", "ashburn", "san-jose"}, nodeSites...), "--emulate-wan=world8")
+}
+
+// runUnderLoad runs action during the purchase workload, which checks every reply and reads the writes back.
+// The workload starts without the nodes in excluded, which may be gone at the end.
+func (d *deployment) runUnderLoad(name string, action func(), excluded ...string) workload.Outcomes {
+	d.t.Helper()
+	profile, err := workload.NewProfile("small", 1)
+	requireNoError(d.t, err)
+	profile.ReadRate, profile.WriteRate, profile.HotWriteRate, profile.KeyCount = 600, 40, 10, 1500
+	profile.WarmUp, profile.Duration, profile.Seed = time.Second, 4*time.Minute, uint64(time.Now().UnixNano())
+	options, err := workload.NewOptions(d.loadConfig(), nil, profile)
+	requireNoError(d.t, err)
+	for index, site := range options.Sites {
+		options.Sites[index].Nodes = slices.DeleteFunc(site.Nodes, func(node workload.Node) bool { return slices.Contains(excluded, node.Name) })
+	}
+	options.Sites = slices.DeleteFunc(options.Sites, func(site workload.Site) bool { return len(site.Nodes) == 0 })
+	hasStarted, hasFinished, results := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	options.EndsWithDuring, options.During = true, func(ctx context.Context) error {
+		close(hasStarted)
+		select {
+		case <-hasFinished:
+		case <-ctx.Done():
+		}
+		return nil
+	}
+	var report *workload.Report
+	go func() {
+		var err error
+		report, err = workload.Run(d.t.Context(), options)
+		results <- err
+	}()
+	select {
+	case err := <-results:
+		d.t.Fatalf("%s: the workload did not start: %v", name, err)
+	case <-hasStarted:
+	}
+	action()
+	d.waitUntilReady()
+	close(hasFinished)
+	if err := <-results; err != nil {
+		d.t.Fatalf("%s: %v", name, err)
+	}
+	d.t.Logf("%s: %+v; checks %d, writes %d", name, report.Total.Outcomes, report.Total.Checks.Count, report.Total.Writes.Count)
+	return report.Total.Outcomes
+}
+
+// changeUnderLoad makes a planned change, which must leave the outcome of no write unknown.
+func (d *deployment) changeUnderLoad(newNodes, excluded []string, arguments ...string) {
+	d.t.Helper()
+	outcomes := d.runUnderLoad(fmt.Sprint(arguments[:2]), func() { d.changeMembership(newNodes, arguments...) }, excluded...)
+	if outcomes.UnknownWriteCount > 0 {
+		d.t.Errorf("%q left %d writes with an unknown outcome", arguments, outcomes.UnknownWriteCount)
+	}
+}
+
+func TestSitesChangeUnderLoad(t *testing.T) {
+	d := startWANDeployment(t)
+	keys := d.writeKeys("london-0", 200)
+	d.requireRefusal("2 voter sites", "site", "remove", "london")
+	d.changeUnderLoad([]string{"tokyo-0", "tokyo-1"}, nil, "site", "add", "tokyo", "--region=asia", d.allocateHost(), d.allocateHost())
+	d.changeUnderLoad(nil, nil, "site", "move-voter", "london", "tokyo")
+	d.changeUnderLoad(nil, []string{"london-0"}, "site", "remove", "london")
+	d.changeUnderLoad([]string{"sydney-0"}, nil, "site", "add", "sydney", "--region=oceania", "--voter", d.allocateHost())
+	d.stopNode("san-jose-0", syscall.SIGKILL)
+	d.changeUnderLoad(nil, []string{"san-jose-0"}, "site", "remove", "san-jose")
+	d.requireKeys("sydney-0", keys)
+}
+
+func TestNodesChangeUnderLoad(t *testing.T) {
+	d := startWANDeployment(t)
+	keys := d.writeKeys("london-0", 200)
+	d.runUnderLoad("add a node while a voter crashes", func() {
+		run := d.startTool("node", "add", "london-1", "--site=london", d.allocateHost())
+		d.waitForNewNode("london-1", 0)
+		d.startNode("london-1")
+		d.stopNode("london-0", syscall.SIGKILL)
+		d.startNode("london-0")
+		t.Log(d.finishTool(run))
+	})
+	d.changeUnderLoad(nil, nil, "node", "drain", "london-0")
+	d.requireKeys("london-0", keys)
+	d.changeUnderLoad(nil, []string{"london-0"}, "node", "remove", "london-0")
+	d.requireRefusal("answers", "node", "replace", "ashburn-0")
+	d.runUnderLoad("replace a voter", func() {
+		d.stopNode("ashburn-0", syscall.SIGKILL)
+		d.changeMembership([]string{"ashburn-0"}, "node", "replace", "ashburn-0")
+	})
+	d.runUnderLoad("rolling restart", func() {
+		for _, node := range d.loadConfig().Cluster.Nodes {
+			d.stopNode(node.Name, syscall.SIGTERM)
+			d.startNode(node.Name)
+			d.waitUntilReady()
+		}
+	})
+	// The two nodes that joined are now the only quorum.
+	d.stopNode("san-jose-0", syscall.SIGKILL)
+	d.requireKeys("ashburn-0", keys)
+	setValue(t, d.connectToNode("london-1"), "last", "write")
+}
+
+func TestDeadVoterIsReplacedDuringAChangeThatIsThenAborted(t *testing.T) {
+	d := startWANDeployment(t)
+	keys := d.writeKeys("london-0", 50)
+	stalled := d.startTool("site", "add", "tokyo", "--region=asia", d.allocateHost())
+	d.waitForNewNode("tokyo-0", 0)
+	d.stopNode("london-0", syscall.SIGKILL)
+	replacement := d.startTool("node", "replace", "london-0", "--new-name=london-1", d.allocateHost())
+	d.waitForNewNode("london-1", 0)
+	d.startNode("london-1")
+	d.changeMembership(nil, "node", "abort")
+	for _, run := range []*toolRun{stalled, replacement} {
+		if run.command.Wait() == nil {
+			t.Errorf("%q succeeded although it was aborted:\n%s", run.command.Args[1:], &run.output)
+		}
+	}
+	if cluster := d.loadConfig().Cluster; len(cluster.Nodes) != 3 || cluster.FindNode("london-1") == nil || cluster.GetNextNodeID() != 6 {
+		t.Fatalf("the membership is %s", cluster.Encode())
+	}
+	d.stopNode("ashburn-0", syscall.SIGKILL)
+	d.requireKeys("london-1", keys)
+}
+
+func TestTwoCopiesKeepReadsLocalWhenANodeDies(t *testing.T) {
+	d := startWANDeployment(t, "london")
+	keys := d.writeKeys("ashburn-0", 200)
+	d.changeUnderLoad(nil, nil, "site", "set-copies", "2")
+	d.runUnderLoad("kill a node", func() {
+		d.stopNode("london-0", syscall.SIGKILL)
+		configuration := d.loadConfig()
+		client, err := admin.NewClusterClient(configuration, configuration.Cluster.FindNode("london-1").AdminAddress)
+		requireNoError(t, err)
+		// A loaded machine may cost the node its leases for a moment, but a missing copy would fail every round.
+		waitUntil(t, func() error {
+			before, err := client.GetStatus(t.Context())
+			requireNoError(t, err)
+			d.requireKeys("london-1", keys)
+			after, err := client.GetStatus(t.Context())
+			requireNoError(t, err)
+			if remoteCount := after.RemoteReadCount - before.RemoteReadCount; remoteCount > 0 {
+				return fmt.Errorf("%d reads left the site", remoteCount)
+			}
+			return nil
+		})
+	}, "london-0")
+	d.changeUnderLoad(nil, []string{"london-0"}, "node", "remove", "london-0")
+	d.stopNode("ashburn-0", syscall.SIGKILL)
+	d.requireKeys("london-1", keys)
+}
+
+func TestRebootedVotersAreDeclaredIntact(t *testing.T) {
+	d := startWANDeployment(t)
+	keys := d.writeKeys("london-0", 50)
+	declare := []string{"node", "declare-intact", "--disk-was-not-restored"}
+	d.requireRefusal("only a used disk", append(declare, "london-0")...)
+	for name := range d.processes {
+		d.stopNode(name, syscall.SIGKILL)
+		requireNoError(t, os.RemoveAll(d.getRuntimeDirectory(name)))
+	}
+	for _, name := range []string{"london-0", "ashburn-0"} {
+		d.startNode(name)
+		waitUntil(t, func() error { return d.startTool(append(declare, name)...).command.Wait() })
+	}
+	d.requireKeys("ashburn-0", keys)
+	d.startNode("san-jose-0")
+	d.waitUntilReady()
+	d.requireKeys("san-jose-0", keys)
+}

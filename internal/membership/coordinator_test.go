@@ -1,0 +1,211 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+)
+
+// fakeNodes stores the encoded record. Its nodes adopt each version, and complete it, after some polls.
+type fakeNodes struct {
+	t           *testing.T
+	encoded     []byte
+	downNames   string
+	failureRate float64
+	random      *rand.Rand
+	isComplete  bool // Whether the nodes have completed the stored version.
+}
+
+func buildNode(name string) topology.Node {
+	return topology.Node{Name: name, PeerAddress: name + ":1", ClientAddress: name + ":2", AdminAddress: name + ":3"}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// encodeInitialRecord has the voter sites a, b and c and the site d, with two nodes each.
+func encodeInitialRecord(t testing.TB) []byte {
+	var sites []topology.Site
+	var nodes []topology.Node
+	for index := range 8 {
+		site := string(rune('a' + index/2))
+		if index%2 == 0 {
+			sites = append(sites, topology.Site{Name: site, Region: site, IsVoter: site != "d"})
+		}
+		node := buildNode(fmt.Sprint(site, index%2))
+		node.ID, node.Site = topology.NodeID(index+1), site
+		nodes = append(nodes, node)
+	}
+	cluster, err := topology.NewCluster(8, 1, sites, nodes)
+	requireNoError(t, err)
+	encoded, err := (&Record{Cluster: cluster}).Encode()
+	requireNoError(t, err)
+	return encoded
+}
+
+func newFakeNodes(t *testing.T, seed uint64) *fakeNodes {
+	return &fakeNodes{t: t, encoded: encodeInitialRecord(t), random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (f *fakeNodes) getRecord() *Record {
+	record, err := Decode(f.encoded)
+	requireNoError(f.t, err)
+	return record
+}
+
+func (f *fakeNodes) injectFailure() error {
+	if f.random.Float64() < f.failureRate {
+		return errors.New("injected failure")
+	}
+	return nil
+}
+
+func (f *fakeNodes) ReadRecord(context.Context) (*Record, error) {
+	return f.getRecord(), f.injectFailure()
+}
+
+func (f *fakeNodes) WriteRecord(_ context.Context, next *Record) (err error) {
+	current := f.getRecord()
+	requireNoError(f.t, current.CheckSuccessor(next))
+	if err := f.injectFailure(); err != nil {
+		return err
+	}
+	if next.Change == nil || next.Cluster.Version != current.Cluster.Version && next.Change.Step != stepReplace {
+		if !f.isComplete {
+			f.t.Fatalf("revision %d follows before the nodes have completed version %d", next.Revision, current.Cluster.Version)
+		}
+	}
+	f.isComplete = false
+	f.encoded, err = next.Encode()
+	return errors.Join(err, f.injectFailure())
+}
+
+func (f *fakeNodes) CollectStatuses(_ context.Context, cluster *topology.Cluster) Statuses {
+	statuses := make(Statuses)
+	for _, node := range cluster.Nodes {
+		if !strings.Contains(f.downNames, node.Name) {
+			statuses[node.ID] = &status.Node{ConfigVersion: cluster.Version}
+		}
+	}
+	if f.isComplete = f.isComplete || f.random.IntN(3) == 0; !f.isComplete {
+		delayed := []status.Node{{}, {ConfigVersion: cluster.Version, Protocol: status.Protocol{MovingRangeCount: 1}}}
+		statuses[cluster.FindNode("c1").ID] = &delayed[f.random.IntN(len(delayed))]
+	}
+	return statuses
+}
+
+// runRequest stops the coordinator, like a crash, after maxReportCount reports of progress.
+func (f *fakeNodes) runRequest(request Request, maxReportCount int) error {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	defer cancel()
+	coordinator := Coordinator{
+		Nodes: f, PrepareNode: func(topology.Node) error { return nil }, AdoptCluster: func(*topology.Cluster) error { return nil },
+		ReportProgress: func(Progress) {
+			if maxReportCount--; maxReportCount == 0 {
+				cancel()
+			}
+		},
+	}
+	return coordinator.Run(ctx, request)
+}
+
+func newRemoval(name string) Request {
+	return NewChange("remove "+name, func(cluster *topology.Cluster) (*topology.Cluster, error) { return cluster.RemoveNode(name) })
+}
+
+func newAddition(site string, node topology.Node) Request {
+	return NewChange("add "+node.Name, func(cluster *topology.Cluster) (*topology.Cluster, error) {
+		return cluster.AddNodes(site, []topology.Node{node})
+	})
+}
+
+func newRenaming(name, newName string) Request {
+	return NewReplacement("replace "+name, name, func(node *topology.Node) { *node = buildNode(newName) })
+}
+
+func TestChangeResumesAfterCrashesAndLostReplies(t *testing.T) {
+	for seed := range uint64(30) {
+		nodes := newFakeNodes(t, seed)
+		nodes.failureRate = 0.3
+		for record := nodes.getRecord(); record.Revision == 0 || record.Change != nil; record = nodes.getRecord() {
+			if err := nodes.runRequest(newRemoval("a0"), 2); err != nil && !errors.Is(err, context.Canceled) && err.Error() != "injected failure" {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+		if cluster := nodes.getRecord().Cluster; cluster.Version != 5 || cluster.FindNode("a0") != nil {
+			t.Fatalf("seed %d ends with %s, expected version 5 without a0", seed, cluster.Encode())
+		}
+	}
+}
+
+func TestUnsafeRequestsAreRefused(t *testing.T) {
+	duplicate := buildNode("a0")
+	duplicate.Name = "a2"
+	moveVoter := NewChange("move", func(cluster *topology.Cluster) (*topology.Cluster, error) { return cluster.MoveVoterRole("a", "d") })
+	for _, test := range []struct {
+		downNames, expected string
+		request             Request
+	}{
+		{"a0 b0", "range 0 has no quorum", newRemoval("d0")},
+		{"b0 d0", "after the change, range 0 has no quorum", moveVoter},
+		{"a1", "a1 would receive ranges", newRemoval("a0")},
+		{"", "both have the address", newAddition("a", duplicate)},
+		{"", "a0 answers", newRenaming("a0", "a2")},
+		{"a0 b0", "restart the voters under their IDs", newRenaming("a0", "a2")},
+		{"", "no membership change", NewAbort()},
+	} {
+		nodes := newFakeNodes(t, 1)
+		nodes.downNames = test.downNames
+		if err := nodes.runRequest(test.request, 100); err == nil || !strings.Contains(err.Error(), test.expected) || nodes.getRecord().Revision != 0 {
+			t.Errorf("error is %v at revision %d, expected %q at revision 0", err, nodes.getRecord().Revision, test.expected)
+		}
+	}
+}
+
+func TestOnlyAReplacementInterruptsAChange(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	nodes.downNames = "a2"
+	if err := nodes.runRequest(newAddition("a", buildNode("a2")), 50); !errors.Is(err, context.Canceled) || nodes.getRecord().Change.Step != topology.StepCopy {
+		t.Fatalf("the change did not wait for its new node: %v", err)
+	}
+	if err := nodes.runRequest(newRemoval("d0"), 50); err == nil || !strings.Contains(err.Error(), `"add a2" is in progress`) {
+		t.Fatalf("a second change returned %v", err)
+	}
+	requireNoError(t, nodes.runRequest(newRenaming("a2", "a3"), 100))
+	if cluster := nodes.getRecord().Cluster; cluster.FindNode("a2") != nil || cluster.FindNode("a3").ID != 10 || cluster.CountCopies("a") != 8 {
+		t.Fatalf("the membership is %s", cluster.Encode())
+	}
+}
+
+func TestStaleWriteIsNoSuccessor(t *testing.T) {
+	current := newFakeNodes(t, 1).getRecord()
+	drained, err := current.Cluster.DrainNode("a0")
+	requireNoError(t, err)
+	requireNoError(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: drained}))
+	sameVersion := *drained
+	sameVersion.Version = 1
+	for _, next := range []Record{{Revision: 2, Cluster: drained}, {Revision: 1, Cluster: &sameVersion}, {Revision: 1}} {
+		if current.CheckSuccessor(&next) == nil {
+			t.Errorf("%+v is accepted as a successor", next)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(encodeInitialRecord(f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if record, err := Decode(data); err == nil && record.Cluster.GetVoters(0) == nil {
+			t.Fatal("a decoded record has no voters")
+		}
+	})
+}
