@@ -145,10 +145,14 @@ func (op *operation) route() {
 		if r.lease.isValid(r.engine.now) && r.startRead(op) {
 			return
 		}
+	case len(r.heldWrites) > 0 || r.isLeaving() && len(r.writes) > 0:
+		r.heldWrites = append(r.heldWrites, op)
+		r.activate()
+		return
 	case r.forwardCount > 0 && op.hop != fromRemoteSite:
 		op.forward(r.forwardPeer)
 		return
-	case r.canOriginate():
+	case r.canOriginate() && !r.isLeaving():
 		r.startWrite(op)
 		return
 	case len(r.writes) > 0:

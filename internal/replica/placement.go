@@ -89,6 +89,9 @@ func (r *replica) getKnownVoters() []topology.NodeID {
 	return slices.Compact(voters)
 }
 
+// isLeaving reports whether this node has no role in the range, and will discard any copy of it.
+func (r *replica) isLeaving() bool { return !r.isPlaced && r.voter == nil }
+
 // relink brings the voter role, the subscriptions and the feed source in line with the membership and the
 // configuration. A holder that is no longer needed keeps acknowledging until it has left the roster.
 func (r *replica) relink() {
@@ -106,10 +109,13 @@ func (r *replica) relink() {
 		flags |= isVoterFlag
 	}
 	switch {
-	case r.isPlaced || r.voter != nil:
+	case !r.isLeaving():
 		voters = r.getKnownVoters()
 	case r.isLoaded && r.getCommittedMembership().findMember(e.self.id).process == e.processID:
 		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
+	case r.isLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
+		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
+		r.requestRelink()
 	case r.isLoaded || len(r.links) > 0:
 		r.discardIntents()
 		r.discardState()

@@ -95,6 +95,7 @@ func (r *replica) reviewOperations() (isActive bool) {
 	if len(r.writes) > 0 {
 		r.reviewWrites()
 	}
+	r.reviewHeldWrites()
 	if len(r.unconfirmed) > 0 {
 		// Rule R4: replies to requests that were sent after the read arrived replace the duration and the roster.
 		q := r.buildQuorum()
@@ -106,5 +107,5 @@ func (r *replica) reviewOperations() (isActive bool) {
 			return isOverdue(op) || confirmedAt > op.arrivedAt && r.startRead(op)
 		})
 	}
-	return len(r.waiters)+len(r.writes)+len(r.unconfirmed)+len(r.loading) > 0
+	return len(r.waiters)+len(r.writes)+len(r.heldWrites)+len(r.unconfirmed)+len(r.loading) > 0
 }

@@ -63,6 +63,22 @@ func (r *replica) reviewWrites() {
 	}
 }
 
+// reviewHeldWrites routes the held writes once none is in progress here.
+func (r *replica) reviewHeldWrites() {
+	held := slices.DeleteFunc(r.heldWrites, func(op *operation) bool {
+		if r.engine.now > op.deadline {
+			op.finish(command.EncodeTryAgain("timeout while the key's range moved to another node"), refused)
+		}
+		return op.done == nil
+	})
+	if r.heldWrites = held; len(r.writes) == 0 {
+		r.heldWrites = nil
+		for _, op := range held {
+			op.route()
+		}
+	}
+}
+
 func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
 	if r.observeEpoch(getEpoch(term)); term <= r.leaderTerm {
 		return
