@@ -26,7 +26,7 @@ func (s *Store) findRecord(rangeID topology.RangeID, key fingerprint) (source lo
 			return 0, nil, index.tombstoneFloor.Load()
 		}
 		if source = found.getLocation(); source.isTombstone() {
-			version = found.getVersion()
+			holder, version = nil, found.getVersion() // An earlier attempt may have found a value.
 		} else if holder = s.slots[source.getSlot()].Load(); holder == nil {
 			continue
 		}
