@@ -6,10 +6,8 @@ import (
 	"os"
 	"runtime/debug"
 
-	"leasekv/internal/config"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/logstore"
-	"leasekv/internal/storage/pebblestore"
 	"leasekv/internal/topology"
 )
 
@@ -25,8 +23,8 @@ func limitMemory(memoryLimit int64) {
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.
 func (s *server) openStore() (_ func() error, err error) {
-	path := s.directory.GetPath("store")
-	if s.store, err = openStorageEngine(path, s.options.Config); errors.Is(err, storage.ErrCorrupt) {
+	path, options := s.directory.GetPath("store"), logstore.NewOptions(s.options.Config.MemoryLimit)
+	if s.store, err = logstore.Open(path, options); errors.Is(err, storage.ErrCorrupt) {
 		if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
 			return nil, fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", err, rangeID)
 		}
@@ -36,20 +34,12 @@ func (s *server) openStore() (_ func() error, err error) {
 		if err := errors.Join(os.RemoveAll(retainedPath), os.Rename(path, retainedPath)); err != nil {
 			return nil, fmt.Errorf("rename the corrupt store: %w", err)
 		}
-		s.store, err = openStorageEngine(path, s.options.Config)
+		s.store, err = logstore.Open(path, options)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return s.store.Close, nil
-}
-
-func openStorageEngine(path string, settings *config.Config) (storage.Store, error) {
-	if settings.StorageEngine == config.StorageEnginePebble {
-		return pebblestore.Open(path, pebblestore.Options{MemoryBytes: settings.MemoryLimit / 4})
-	}
-	// The index shares the Go heap with the engine's queues, which take up to a third of the limit.
-	return logstore.Open(path, logstore.Options{CacheBytes: settings.MemoryLimit * 3 / 16, IndexBytes: settings.MemoryLimit / 3})
 }
 
 func findSoleVoterRange(cluster *topology.Cluster, id topology.NodeID) (_ topology.RangeID, isFound bool) {

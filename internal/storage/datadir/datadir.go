@@ -12,10 +12,8 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"leasekv/internal/storage"
-	"leasekv/internal/storage/durable"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 )
 
@@ -56,7 +54,7 @@ func Open(path string, nodeID topology.NodeID, nodeName string) (*Directory, err
 }
 
 func (d *Directory) acquireLock() error {
-	if err := durable.CreateDirectory(vfs.Default, d.path); err != nil {
+	if err := disk.CreateDirectory(disk.OS{}, d.path); err != nil {
 		return err
 	}
 	lockPath := d.GetPath(lockFileName)
@@ -105,7 +103,7 @@ func (d *Directory) saveIdentity(next identity) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.ReplaceFile(vfs.Default, d.GetPath(identityFileName), append(content, '\n')); err != nil {
+	if err := disk.ReplaceFile(disk.OS{}, d.GetPath(identityFileName), append(content, '\n')); err != nil {
 		return err
 	}
 	d.identity = next
@@ -149,7 +147,7 @@ func (d *Directory) LoadConfiguration() ([]byte, error) {
 func (d *Directory) SaveConfiguration(content []byte) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return durable.ReplaceFile(vfs.Default, d.GetPath(configurationFileName), content)
+	return disk.ReplaceFile(disk.OS{}, d.GetPath(configurationFileName), content)
 }
 
 // GetPath returns the path of the file or subdirectory name.

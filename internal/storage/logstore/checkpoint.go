@@ -23,6 +23,8 @@ var errClosing = errors.New("the store is closing")
 // reviewCheckpoint writes a checkpoint once the sealed segments that replay needs are up to four times as large.
 func (s *Store) reviewCheckpoint() error {
 	s.writeMutex.Lock()
+	_, err := s.prepareAppend() // After a Clear, the active segment may be mostly garbage and due to be sealed.
+	err = s.recordFailure("checkpoint", err)
 	checkpointBytes := s.entryCount*entryBytes + s.metadataBytes
 	intervalBytes := max(2*s.options.minSegmentBytes, checkpointBytes, min(4*checkpointBytes, s.liveBytes/8))
 	active := s.getActiveSegment()
@@ -31,8 +33,8 @@ func (s *Store) reviewCheckpoint() error {
 		sealedBytes += replayed.size
 	}
 	s.writeMutex.Unlock()
-	if sealedBytes < intervalBytes {
-		return nil
+	if err != nil || sealedBytes < intervalBytes {
+		return err
 	}
 	if err := s.writeCheckpoint(active.number); !errors.Is(err, errClosing) {
 		return err

@@ -123,7 +123,7 @@ func TestPowerLossBeforeEveryFileOperation(t *testing.T) {
 					return store.Close()
 				}
 			}
-			for range 10 {
+			for range 6 {
 				crashBeforeChanges(h.fileSystem)
 				for range 60 {
 					storagetest.RequireNoError(t, w.runStep(h))

@@ -24,8 +24,8 @@ import (
 	"leasekv/internal/topology"
 )
 
-// IndexBytesPerKey is the mean memory of the index per key or tombstone.
-const IndexBytesPerKey = 46
+// indexBytesPerKey is the mean memory of the index per key or tombstone.
+const indexBytesPerKey = 46
 
 // Options configures a Store.
 type Options struct {
@@ -37,6 +37,12 @@ type Options struct {
 	fileSystem      disk.FileSystem
 	minSegmentBytes int64
 	isManual        bool // Tests run the background work themselves.
+}
+
+// NewOptions returns the store's shares of a process's memory limit. The Go heap is limited to three quarters, and
+// the protocol's queues take up to a third.
+func NewOptions(memoryLimit int64) Options {
+	return Options{CacheBytes: memoryLimit * 3 / 16, IndexBytes: memoryLimit / 3}
 }
 
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
@@ -132,9 +138,9 @@ func (s *Store) checkIndexSize() {
 	s.writeMutex.Lock()
 	entryCount := s.entryCount
 	s.writeMutex.Unlock()
-	if limit := s.options.IndexBytes; limit > 0 && entryCount*IndexBytesPerKey > limit {
+	if limit := s.options.IndexBytes; limit > 0 && entryCount*indexBytesPerKey > limit {
 		slog.Warn("the index exceeds its share of memory_limit: raise memory_limit or add nodes to the site",
-			"key_count", entryCount, "index_bytes", entryCount*IndexBytesPerKey, "share_bytes", limit)
+			"key_count", entryCount, "index_bytes", entryCount*indexBytesPerKey, "share_bytes", limit)
 	}
 }
 

@@ -34,7 +34,7 @@ func runSeeds(t *testing.T, seedCount uint64, runSeed func(*testing.T, *rand.Ran
 	}
 }
 
-// generateBytes returns nil, a short value, or one large enough for a blob file.
+// generateBytes returns nil, a short value, or one that spans many sectors.
 func generateBytes(random *rand.Rand) (data []byte) {
 	for range []int{0, 1, 8, 40, 700}[random.IntN(5)] {
 		data = append(data, byte(random.Uint32()))

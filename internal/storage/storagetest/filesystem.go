@@ -37,10 +37,16 @@ func NewFileSystem() *FileSystem {
 // Crash returns the state after a power loss. Each unsynced directory entry, file size and sector survives
 // independently, with a probability that is drawn for the call. The receiver is unchanged.
 func (f *FileSystem) Crash(random *rand.Rand) *FileSystem {
+	probability := []float64{0, 0.5, 0.9, 0.99, 1}[random.IntN(5)]
+	return f.copyState(func() bool { return random.Float64() < probability })
+}
+
+// Clone returns an independent copy in which everything is durable.
+func (f *FileSystem) Clone() *FileSystem { return f.copyState(func() bool { return true }) }
+
+func (f *FileSystem) copyState(isKept func() bool) *FileSystem {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	probability := []float64{0, 0.5, 0.9, 0.99, 1}[random.IntN(5)]
-	isKept := func() bool { return random.Float64() < probability }
 	paths := maps.Clone(f.synced)
 	maps.Copy(paths, f.current)
 	crashed := NewFileSystem()

@@ -11,11 +11,10 @@ import (
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/logstore"
-	"leasekv/internal/storage/pebblestore"
 )
 
 type options struct {
-	engine, directory                string
+	directory                        string
 	keyCount, valueBytes, rangeCount int
 	memoryBytes                      int64
 	overwriteCount                   int
@@ -25,7 +24,6 @@ type options struct {
 
 func main() {
 	var parsed options
-	flag.StringVar(&parsed.engine, "engine", "log", "log or pebble")
 	flag.StringVar(&parsed.directory, "directory", os.TempDir(), "parent of the temporary store")
 	flag.IntVar(&parsed.keyCount, "keys", 1_000_000, "number of keys")
 	flag.IntVar(&parsed.valueBytes, "value-bytes", 2048, "size of a value, at least 16")
@@ -43,13 +41,7 @@ func main() {
 }
 
 func (o options) openStore() (storage.Store, error) {
-	switch o.engine {
-	case "log":
-		return logstore.Open(o.directory, logstore.Options{CacheBytes: o.memoryBytes * 3 / 16})
-	case "pebble":
-		return pebblestore.Open(o.directory, pebblestore.Options{MemoryBytes: o.memoryBytes / 4})
-	}
-	return nil, fmt.Errorf("engine is %q, expected log or pebble", o.engine)
+	return logstore.Open(o.directory, logstore.NewOptions(o.memoryBytes))
 }
 
 func runBenchmark(parsed options) (err error) {

@@ -1,11 +1,10 @@
 package wal
 
 import (
+	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/storagetest"
@@ -16,26 +15,18 @@ const testSegmentBytes = 2048
 // harness runs a log on a file system in memory, which can lose unsynced writes.
 type harness struct {
 	t          *testing.T
-	fileSystem *vfs.MemFS
+	fileSystem *storagetest.FileSystem
 	log        *Log
-	// beforeOperation, unless nil, is called before each file system operation, and may fail it.
-	beforeOperation errorfs.InjectorFunc
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, fileSystem: vfs.NewCrashableMem()}
+	h := &harness{t: t, fileSystem: storagetest.NewFileSystem()}
 	storagetest.RequireNoError(t, h.openLog())
 	return h
 }
 
 func (h *harness) openLog() (err error) {
-	wrapped := errorfs.Wrap(h.fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if h.beforeOperation == nil {
-			return nil
-		}
-		return h.beforeOperation(operation)
-	}))
-	h.log, err = openOnFileSystem(wrapped, "/data/wal", "/run", Options{SegmentBytes: testSegmentBytes})
+	h.log, err = openOnFileSystem(h.fileSystem, "/data/wal", "/run", Options{SegmentBytes: testSegmentBytes})
 	return err
 }
 
@@ -44,7 +35,9 @@ func (h *harness) GetLog() storage.Log { return h.log }
 func (h *harness) Restart(isIntact bool) {
 	storagetest.RequireNoError(h.t, h.log.Close())
 	if !isIntact {
-		storagetest.RequireNoError(h.t, h.fileSystem.RemoveAll("/run"))
+		if err := h.fileSystem.Remove("/run/" + counterFileName); !errors.Is(err, fs.ErrNotExist) {
+			storagetest.RequireNoError(h.t, err)
+		}
 	}
 	storagetest.RequireNoError(h.t, h.openLog())
 }
@@ -59,20 +52,19 @@ func (h *harness) CrashDuringAppend(random *rand.Rand, updates []storage.LogUpda
 
 // interruptOperation continues with the file system as it was at a random point during or after runOperation.
 func (h *harness) interruptOperation(random *rand.Rand, isIntact bool, runOperation func()) (isComplete bool) {
-	configuration := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}
-	if !isIntact {
-		configuration.UnsyncedDataPercent = 50 * random.IntN(2)
-	}
-	var clones []*vfs.MemFS
-	h.beforeOperation = func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			clones = append(clones, h.fileSystem.CrashClone(configuration))
+	var clones []*storagetest.FileSystem
+	addClone := func(string, string) error {
+		if isIntact {
+			clones = append(clones, h.fileSystem.Clone())
+		} else {
+			clones = append(clones, h.fileSystem.Crash(random))
 		}
 		return nil
 	}
+	h.fileSystem.BeforeChange = addClone
 	runOperation()
-	h.beforeOperation = nil
-	clones = append(clones, h.fileSystem.CrashClone(configuration))
+	h.fileSystem.BeforeChange = nil
+	storagetest.RequireNoError(h.t, addClone("", ""))
 	index := random.IntN(len(clones))
 	h.fileSystem = clones[index]
 	return index == len(clones)-1

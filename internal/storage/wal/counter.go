@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"leasekv/internal/storage/disk"
 )
 
 // Verdict states whether the disk provably holds everything that the log acknowledged (rule R6).
@@ -44,10 +46,10 @@ func (l *Log) GetVerdict() Verdict { return l.openVerdict }
 // checkCounter opens the counter and compares it with the replayed log. Unless that proves the disk intact, it takes
 // a new store ID and marks every range; the caller makes both durable before it writes the counter.
 func (l *Log) checkCounter(runtimeDirectory string) (err error) {
-	if err := l.fileSystem.MkdirAll(runtimeDirectory, 0o700); err != nil {
+	if err := disk.CreateDirectory(l.fileSystem, runtimeDirectory); err != nil {
 		return err
 	}
-	l.counterFile, err = l.fileSystem.OpenReadWrite(l.fileSystem.PathJoin(runtimeDirectory, counterFileName), vfs.WriteCategoryUnspecified)
+	l.counterFile, err = l.fileSystem.OpenFile(filepath.Join(runtimeDirectory, counterFileName), os.O_CREATE)
 	if err != nil {
 		return err
 	}

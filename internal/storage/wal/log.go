@@ -11,10 +11,8 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"leasekv/internal/storage"
-	"leasekv/internal/storage/durable"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/logstate"
 	"leasekv/internal/topology"
 )
@@ -41,7 +39,7 @@ type entryLocation struct {
 
 // Log is a storage.Log on disk. The caller ensures that one process at a time opens its directory.
 type Log struct {
-	fileSystem   vfs.FS
+	fileSystem   disk.FileSystem
 	directory    string
 	segmentBytes int64
 
@@ -51,7 +49,7 @@ type Log struct {
 	ranges      logstate.Ranges[entryLocation]
 	segments    []segment // Consecutive and ascending. The last one is active.
 	active      activeSegment
-	counterFile vfs.File
+	counterFile disk.File
 	buffer      []byte
 	failure     error
 
@@ -65,10 +63,10 @@ type Log struct {
 // A torn last frame is discarded. Any other damage is an error that wraps storage.ErrCorrupt. Damage to an
 // acknowledged last frame looks like a torn write, and yields a verdict other than Intact.
 func Open(directory, runtimeDirectory string, options Options) (*Log, error) {
-	return openOnFileSystem(vfs.Default, directory, runtimeDirectory, options)
+	return openOnFileSystem(disk.OS{}, directory, runtimeDirectory, options)
 }
 
-func openOnFileSystem(fileSystem vfs.FS, directory, runtimeDirectory string, options Options) (*Log, error) {
+func openOnFileSystem(fileSystem disk.FileSystem, directory, runtimeDirectory string, options Options) (*Log, error) {
 	if options.SegmentBytes < 0 {
 		return nil, fmt.Errorf("SegmentBytes is %d, expected at least 0", options.SegmentBytes)
 	}
@@ -86,7 +84,7 @@ func openOnFileSystem(fileSystem vfs.FS, directory, runtimeDirectory string, opt
 }
 
 func (l *Log) recoverState(runtimeDirectory string) error {
-	if err := durable.CreateDirectory(l.fileSystem, l.directory); err != nil {
+	if err := disk.CreateDirectory(l.fileSystem, l.directory); err != nil {
 		return err
 	}
 	if err := l.replaySegments(); err != nil {
@@ -161,7 +159,7 @@ func (l *Log) findLocation(entry rangeEntry) *entryLocation {
 
 // Close implements storage.Log.
 func (l *Log) Close() (err error) {
-	for _, file := range []vfs.File{l.active.file, l.counterFile} {
+	for _, file := range []disk.File{l.active.file, l.counterFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}

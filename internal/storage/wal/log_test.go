@@ -3,15 +3,11 @@ package wal
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/storagetest"
@@ -91,8 +87,8 @@ func TestDamageIsNeverSilent(t *testing.T) {
 	for _, stored := range segments {
 		path := original.log.getSegmentPath(stored.number)
 		for offset := range stored.byteCount {
-			damaged := &harness{t: t, fileSystem: original.fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})}
-			file, err := damaged.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			damaged := &harness{t: t, fileSystem: original.fileSystem.Clone()}
+			file, err := damaged.fileSystem.OpenFile(path, os.O_CREATE)
 			storagetest.RequireNoError(t, err)
 			data := []byte{0}
 			_, readErr := file.ReadAt(data, offset)
@@ -125,7 +121,7 @@ func TestIdleRangesDoNotPinSpace(t *testing.T) {
 		if index > 1900 {
 			h.Restart(true)
 		}
-		names, err := h.fileSystem.List("/data/wal")
+		names, err := h.fileSystem.ListDirectory("/data/wal")
 		storagetest.RequireNoError(t, err)
 		if len(names) > 9 {
 			t.Fatalf("the log has %d files after entry %d, expected at most 9", len(names), index)
@@ -139,19 +135,19 @@ func TestIdleRangesDoNotPinSpace(t *testing.T) {
 
 func TestAppendSyncsOnceBeforeWritingCounter(t *testing.T) {
 	h := newHarness(t)
-	var operations []errorfs.OpKind
-	h.beforeOperation = func(operation errorfs.Op) error {
-		operations = append(operations, operation.Kind)
+	var operations []string
+	h.fileSystem.BeforeChange = func(operation, _ string) error {
+		operations = append(operations, operation)
 		return nil
 	}
 	appendEntries(t, h.log, 1, 1)
-	storagetest.RequireEqual(t, "operations", operations, []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData, errorfs.OpFileWriteAt})
+	storagetest.RequireEqual(t, "operations", operations, []string{"write", "sync", "write"})
 }
 
 func TestWriteErrorIsPermanent(t *testing.T) {
 	for operationIndex := range 3 {
 		h, operationCount := newHarness(t), 0
-		h.beforeOperation = func(errorfs.Op) error {
+		h.fileSystem.BeforeChange = func(string, string) error {
 			if operationCount++; operationCount == operationIndex+1 {
 				return syscall.ENOSPC
 			}

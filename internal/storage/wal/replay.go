@@ -6,10 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"leasekv/internal/storage"
-	"leasekv/internal/storage/durable"
 	"leasekv/internal/storage/logstate"
 )
 
@@ -43,11 +40,11 @@ func (l *Log) replaySegments() error {
 		return err
 	}
 	// A killed process may have left its last frame, or the name of its last segment, in the page cache only.
-	file, err := l.fileSystem.OpenReadWrite(newest.path, vfs.WriteCategoryUnspecified)
+	file, err := l.fileSystem.OpenFile(newest.path, 0)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.SyncData(), file.Close(), durable.SyncDirectory(l.fileSystem, l.directory)); err != nil {
+	if err := errors.Join(file.SyncData(), file.Close(), l.fileSystem.SyncDirectory(l.directory)); err != nil {
 		return err
 	}
 	for _, number := range numbers {
@@ -59,7 +56,7 @@ func (l *Log) replaySegments() error {
 }
 
 func (l *Log) listSegments() (numbers []uint64, err error) {
-	names, err := l.fileSystem.List(l.directory)
+	names, err := l.fileSystem.ListDirectory(l.directory)
 	for _, name := range names {
 		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
 		if number, parseErr := strconv.ParseUint(digits, 10, 63); isSegment && parseErr == nil && number > 0 {

@@ -3,15 +3,14 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"leasekv/internal/storage"
-	"leasekv/internal/storage/durable"
+	"leasekv/internal/storage/disk"
 )
 
 const (
@@ -31,17 +30,17 @@ type segment struct {
 }
 
 type activeSegment struct {
-	file        vfs.File
+	file        disk.File
 	salt        uint64
 	fileBytes   int64
 	updateBytes int64 // Excludes the checkpoint.
 }
 
 func (l *Log) getSegmentPath(number uint64) string {
-	return l.fileSystem.PathJoin(l.directory, fmt.Sprintf("%016d%s", number, segmentSuffix))
+	return filepath.Join(l.directory, fmt.Sprintf("%016d%s", number, segmentSuffix))
 }
 
-func (l *Log) getSparePath() string { return l.fileSystem.PathJoin(l.directory, spareFileName) }
+func (l *Log) getSparePath() string { return filepath.Join(l.directory, spareFileName) }
 
 // writeUpdates durably appends one frame to the active segment.
 func (l *Log) writeUpdates(updates []storage.LogUpdate) error {
@@ -94,7 +93,7 @@ func (l *Log) rotateSegment() error {
 }
 
 func (l *Log) createSegment(number uint64, state *checkpoint) error {
-	file, err := l.fileSystem.OpenReadWrite(l.getSparePath(), vfs.WriteCategoryUnspecified)
+	file, err := l.fileSystem.OpenFile(l.getSparePath(), os.O_CREATE)
 	if err != nil {
 		return err
 	}
@@ -105,16 +104,19 @@ func (l *Log) createSegment(number uint64, state *checkpoint) error {
 			return err
 		}
 	}
-	fileInfo, err := file.Stat()
+	fileBytes, err := file.GetSize()
 	if err != nil {
 		return err
 	}
 	l.batchNumber++
 	content := appendFrame(encodeSegmentHeader(l.active.salt), l.active.salt, l.batchNumber,
 		func(buffer []byte) []byte { return appendCheckpoint(buffer, state) })
-	l.active.fileBytes = max(fileInfo.Size(), int64(len(content)))
+	l.active.fileBytes = max(fileBytes, int64(len(content)))
 	l.segments = append(l.segments, segment{number: number, lastBatchNumber: l.batchNumber, byteCount: int64(len(content))})
-	return durable.PublishFile(l.fileSystem, file, content, l.getSparePath(), l.getSegmentPath(number))
+	if _, err := file.WriteAt(content, 0); err != nil {
+		return err
+	}
+	return disk.PublishFile(l.fileSystem, file, l.getSparePath(), l.getSegmentPath(number))
 }
 
 // segmentContent is a decoded segment. Its entries alias one copy of the file.
@@ -128,19 +130,10 @@ type segmentContent struct {
 
 func (l *Log) readSegment(number uint64) (*segmentContent, error) {
 	path := l.getSegmentPath(number)
-	file, err := l.fileSystem.Open(path)
+	data, err := disk.ReadFile(l.fileSystem, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, newCorruptionError(path, 0, "segment is missing")
 	} else if err != nil {
-		return nil, err
-	}
-	var data []byte
-	fileInfo, err := file.Stat()
-	if err == nil {
-		data = make([]byte, fileInfo.Size())
-		_, err = io.ReadFull(file, data)
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	return decodeSegment(path, number, data)

@@ -1,0 +1,59 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/storage/storagetest"
+	"leasekv/internal/topology"
+)
+
+// repairChecksums lets the fuzzer's input reach the decoders.
+func repairChecksums(data []byte) {
+	for len(data) >= recordHeaderBytes {
+		size := min(max(int(binary.LittleEndian.Uint32(data[4:])), recordHeaderBytes), len(data))
+		finishRecord(data[:size])
+		data = data[size:]
+	}
+}
+
+// FuzzOpen replaces one file of a store that has every kind of record, and then uses the store.
+func FuzzOpen(f *testing.F) {
+	h, w := newHarness(f, true), newWorkload(3)
+	for range 300 {
+		storagetest.RequireNoError(f, w.runStep(h))
+	}
+	names, err := h.fileSystem.ListDirectory(testDirectory)
+	storagetest.RequireNoError(f, err)
+	for index, name := range names {
+		data, err := disk.ReadFile(h.fileSystem, filepath.Join(testDirectory, name))
+		storagetest.RequireNoError(f, err)
+		f.Add(uint8(index), data)
+	}
+	f.Fuzz(func(t *testing.T, fileIndex uint8, data []byte) {
+		fileSystem, data := h.fileSystem.Clone(), append([]byte{}, data...)
+		repairChecksums(data)
+		storagetest.RequireNoError(t, disk.ReplaceFile(fileSystem, filepath.Join(testDirectory, names[int(fileIndex)%len(names)]), data))
+		store, err := openTestStore(fileSystem, true)
+		if err == nil {
+			_, _, err = readContent(store)
+			for rangeID := topology.RangeID(0); rangeID < workloadRangeCount && err == nil; rangeID++ {
+				_, _, scanErr := store.ScanKeys(rangeID, 0, 100)
+				_, _, getErr := store.Get(rangeID, []byte("0"), nil)
+				err = errors.Join(scanErr, getErr)
+			}
+			used, steps := &harness{t: t, store: store}, newWorkload(4)
+			for count := 0; count < 30 && err == nil; count++ {
+				err = steps.runStep(used)
+			}
+		}
+		if err != nil && !errors.Is(err, storage.ErrCorrupt) && !strings.Contains(err.Error(), "format version") {
+			t.Fatalf("unclassified error %v", err)
+		}
+	})
+}
