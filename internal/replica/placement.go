@@ -175,9 +175,21 @@ func (r *replica) reviewVoterRole() {
 		r.createVoter()
 	case v == nil || isMember || r.getCommittedMembership().removedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
 	case slices.Contains(v.log.latestVoters, self) && r.log.getLast().IsBefore(v.log.getLast()):
-	case slices.Contains(r.getMembership(r.visible.Index).voters, self):
-		r.requestRelink() // The removal is not released yet, and its release may need this voter.
+	case r.mayRestartAsVoter():
+		r.hasDurableIndex(r.storedIndex)
+		r.requestRelink()
 	default:
 		v.remove()
 	}
+}
+
+// mayRestartAsVoter reports whether a crash could leave the store with a voter set that includes this node. Without
+// its Raft log, the node would then recover into that obsolete set. The removal's release may need this voter too.
+func (r *replica) mayRestartAsVoter() bool {
+	for index := r.durableIndex; index <= r.log.getLastIndex(); index++ {
+		if index < r.log.base.Index || slices.Contains(r.getMembership(index).voters, r.engine.self.id) {
+			return true
+		}
+	}
+	return false
 }
