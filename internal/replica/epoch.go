@@ -131,7 +131,7 @@ func (r *replica) verifyEpoch(cursor *feedCursor) bool {
 	if getEpoch(cursor.term) >= r.epoch {
 		return getEpoch(cursor.term) == r.epoch
 	}
-	if getEpoch(r.visible.Term) < r.epoch {
+	if getEpoch(r.visible.Term) < r.epoch && (!r.isVoting() || cursor.index >= r.visible.Index) {
 		return false
 	}
 	if !r.log.hasPosition(storage.Position{Term: cursor.term, Index: cursor.index}) {

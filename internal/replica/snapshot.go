@@ -233,7 +233,9 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 		return nil
 	}
 	isNewEpoch := getEpoch(position.Term) > getEpoch(r.log.getLast().Term)
-	if getEpoch(position.Term) < r.epoch || position.Index <= r.log.getLastIndex() && !isNewEpoch || afterIndex > r.visible.Index {
+	// Until the epoch has a visible entry, its voters may need older keys from each other.
+	isObsolete := getEpoch(position.Term) < r.epoch && (!r.isCurrentEpoch(from) || getEpoch(r.log.getLast().Term) == r.epoch)
+	if isObsolete || position.Index <= r.log.getLastIndex() && !isNewEpoch || afterIndex > r.visible.Index {
 		r.followSource()
 		return nil
 	}
