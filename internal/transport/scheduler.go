@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"leasekv/internal/timer"
 	"leasekv/internal/transport/datagram"
 )
 
@@ -14,7 +15,7 @@ const timerInterval = time.Millisecond
 // scheduler runs the timed tasks of all peers with one timer. A peer's mutex is acquired before the scheduler's.
 type scheduler struct {
 	origin time.Time
-	timer  *delayTimer
+	timer  *timer.Timer
 
 	mutex      sync.Mutex
 	tasks      taskHeap
@@ -56,8 +57,8 @@ func (h *taskHeap) Pop() any {
 // machine reach a receiver together.
 func newScheduler() (*scheduler, error) {
 	now := time.Now()
-	timer, err := newDelayTimer()
-	return &scheduler{origin: now.Add(-time.Duration(now.UnixNano()) % time.Second), timer: timer}, err
+	expiryTimer, err := timer.New()
+	return &scheduler{origin: now.Add(-time.Duration(now.UnixNano()) % time.Second), timer: expiryTimer}, err
 }
 
 func (s *scheduler) getTime() time.Duration { return time.Since(s.origin) }
@@ -84,7 +85,7 @@ func (s *scheduler) setTimer() {
 	}
 	if expiryTime := (s.tasks[0].dueTime + timerInterval - 1).Truncate(timerInterval); expiryTime != s.expiryTime {
 		s.expiryTime = expiryTime
-		s.timer.setDelay(expiryTime - s.getTime())
+		s.timer.SetDelay(expiryTime - s.getTime())
 	}
 }
 

@@ -121,8 +121,8 @@ func Listen(options Options) (*Transport, error) {
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{peers: map[topology.NodeID]*peer{}})
 	t.sessionSequence.Store(rand.Uint32())
-	context.AfterFunc(t.context, scheduler.timer.stopTimer)
-	t.startGoroutine(func() { scheduler.timer.runUntilStopped(scheduler.runDueTasks) })
+	context.AfterFunc(t.context, scheduler.timer.Stop)
+	t.startGoroutine(func() { scheduler.timer.RunUntilStopped(scheduler.runDueTasks) })
 	t.startGoroutine(func() { packetSocket.readUntilClosed(t.receivePackets) })
 	return t, nil
 }
