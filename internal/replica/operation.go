@@ -145,7 +145,7 @@ func (op *operation) route() {
 		if r.lease.isValid(r.engine.now) && r.startRead(op) {
 			return
 		}
-	case len(r.heldWrites) > 0 || r.isLeaving() && len(r.writes) > 0:
+	case len(r.heldWrites) > 0 || r.isLeaving() && len(r.writes) > 0 || op.hop != fromRemoteSite && r.isDrainingForwards():
 		r.heldWrites = append(r.heldWrites, op)
 		r.activate()
 		return

@@ -55,7 +55,7 @@ type replica struct {
 	writeTarget  *peer        // Where the writes were last sent; nil for every voter.
 	writes       []*operation // Sent from this node and not yet in the committed log, in sequence order.
 	waiters      []*operation // Wait for the visible prefix to reach their target.
-	heldWrites   []*operation // Wait for writes to end, so that they can be forwarded in order.
+	heldWrites   []*operation // Wait for the writes on the previous path to end, which keeps their order.
 	unconfirmed  []*operation // Reads without a lease that wait for fresh replies of a majority.
 	loading      []*operation // Reads that wait for the store.
 	forwardCount int          // Writes that were forwarded to forwardPeer and are unanswered.

@@ -63,7 +63,13 @@ func (r *replica) reviewWrites() {
 	}
 }
 
-// reviewHeldWrites routes the held writes once none is in progress here.
+// isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again. If they followed
+// them instead, a busy range would forward forever, and its writes would fail with the target.
+func (r *replica) isDrainingForwards() bool {
+	return r.forwardCount > 0 && r.canOriginate() && !r.isLeaving()
+}
+
+// reviewHeldWrites routes the held writes once none is in progress on the previous path.
 func (r *replica) reviewHeldWrites() {
 	held := slices.DeleteFunc(r.heldWrites, func(op *operation) bool {
 		if r.engine.now > op.deadline {
@@ -71,7 +77,11 @@ func (r *replica) reviewHeldWrites() {
 		}
 		return op.done == nil
 	})
-	if r.heldWrites = held; len(r.writes) == 0 {
+	if len(held) > 0 && r.isDrainingForwards() &&
+		(!r.forwardPeer.isLive || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
+		r.abandonForwards()
+	}
+	if r.heldWrites = held; !r.isDrainingForwards() && (len(r.writes) == 0 || !r.isLeaving()) {
 		r.heldWrites = nil
 		for _, op := range held {
 			op.route()
