@@ -22,7 +22,7 @@ func (e *Engine) reviewCongestion() {
 	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount int
 	for _, p := range e.peerList {
 		s := p.voterStream
-		if s == nil || s.responsiveSince == 0 {
+		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.GetMaxGrantDuration() {
 			continue
 		}
 		if holderCount++; p.linkCount > 0 {

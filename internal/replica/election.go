@@ -65,7 +65,7 @@ func (v *voter) updateRole() {
 	if v.role == raft.StateLeader {
 		v.startLeading()
 	}
-	r.requestRelink()
+	r.requestReroute()
 }
 
 // hasWorkingLeader reports whether the leader is known, reachable, and has not restarted since.

@@ -105,6 +105,8 @@ type Engine struct {
 	activeReplicas  []*replica // Reviewed at every tick, until they are idle.
 	timedReplicas   []*replica // Have a client waiting for a visibility time.
 
+	unsweptCount, sweepCursor int
+
 	nextTickAt, nextFlushAt, nextWakeAt clock.Instant
 	lastTickAt                          clock.Instant
 	flushInterval                       time.Duration
@@ -124,6 +126,8 @@ type Engine struct {
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
 }
+
+const sweptRangesPerTick = 256
 
 // tickBudget spreads work that concerns thousands of ranges over several ticks.
 type tickBudget struct{ rosterChanges, transfers, recoveries int }
@@ -285,6 +289,7 @@ func (e *Engine) runTick() {
 	e.reviewVoterPeers(stall)
 	e.reviewHolderPeers(stall)
 	e.reviewHealth()
+	e.sweepReplicas()
 
 	replicas := e.activeReplicas
 	e.activeReplicas = make([]*replica, 0, len(replicas))
@@ -310,10 +315,23 @@ func (e *Engine) settleReplicas() {
 	e.changedReplicas = e.changedReplicas[:0]
 }
 
-// reviewAllReplicas makes every range reconsider its links, leader and roster after a change at node level.
-func (e *Engine) reviewAllReplicas() {
+// handlePeerChange makes the ranges reconsider their feed source and leader after a change of p's liveness or
+// health. Only those that depend on p do so at once: when nodes are short of CPU, peers change state all the time,
+// and work on every range for each change would keep them short.
+func (e *Engine) handlePeerChange(p *peer) {
+	e.unsweptCount = len(e.replicaList)
 	for _, r := range e.replicaList {
-		r.requestRelink()
+		if r.dependsOnPeer(p) {
+			r.requestReroute()
+		}
+	}
+}
+
+// sweepReplicas reroutes a few of the ranges that a peer's change did not concern directly.
+func (e *Engine) sweepReplicas() {
+	for range min(e.unsweptCount, sweptRangesPerTick) {
+		e.unsweptCount, e.sweepCursor = e.unsweptCount-1, (e.sweepCursor+1)%len(e.replicaList)
+		e.replicaList[e.sweepCursor].requestReroute()
 	}
 }
 

@@ -145,7 +145,7 @@ func (r *replica) followSource() {
 func (r *replica) forgetSource(p *peer) {
 	if r.source == p {
 		r.source, r.isSnapshotPending = nil, false
-		r.requestRelink()
+		r.requestReroute()
 	}
 }
 

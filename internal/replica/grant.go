@@ -23,11 +23,11 @@ type grantee struct {
 
 // grantorState is the node-level state of the voter role.
 type grantorState struct {
-	grantees              []*grantee
-	maxHolderRoundTrip    time.Duration
-	followerCount         int
-	lastGeneralFaultAt    clock.Instant
-	needsMembershipReview bool
+	grantees                                        []*grantee
+	maxHolderRoundTrip                              time.Duration
+	followerCount                                   int
+	lastGeneralFaultAt                              clock.Instant
+	needsMembershipReview, hasPostponedRosterChange bool
 }
 
 func (e *Engine) getGrantee(node topology.NodeID, process ProcessID) *grantee {
@@ -109,8 +109,8 @@ func (e *Engine) reviewHolderPeers(stall time.Duration) {
 	}
 	e.updateLead()
 	e.pruneGrantees()
-	if e.needsMembershipReview {
-		e.needsMembershipReview = false
+	if e.needsMembershipReview || e.hasPostponedRosterChange && e.now.Sub(e.lastGeneralFaultAt) > e.timing.Period {
+		e.needsMembershipReview, e.hasPostponedRosterChange = false, false
 		for _, r := range e.replicaList {
 			r.requestMembershipReview()
 		}

@@ -59,7 +59,7 @@ func (e *Engine) reviewHealth() {
 		e.health = healthy
 	}
 	if e.health != previous && e.leaderCount > 0 {
-		e.reviewAllReplicas()
+		e.handlePeerChange(e.self)
 	}
 	e.reviewClock()
 	e.reviewCongestion()

@@ -26,8 +26,9 @@ type holderStream struct {
 
 // holderState is the node-level state of the holder role.
 type holderState struct {
-	grantDuration time.Duration // Requested from the leaders; zero until the round trips are known.
-	maxRoundTrip  time.Duration // To a voter.
+	grantDuration         time.Duration // Requested from the leaders; zero until the round trips are known.
+	grantDurationFittedAt clock.Instant
+	maxRoundTrip          time.Duration // To a voter.
 	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
 	lastPeerChangeAt clock.Instant
 	leaseScratch     []byte
@@ -135,6 +136,9 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 }
 
 func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
+	if !p.isLive && e.now.Sub(p.lastReplyAt) < e.timing.GetMaxRoundTrip() {
+		p.lastFalseAlarmAt = e.now
+	}
 	if !p.isResponsive() {
 		e.setLiveness(p, true)
 	}
@@ -149,7 +153,7 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 	p.isLive, p.stableSince = isLive, e.now
 	if p.linkCount > 0 {
 		e.lastPeerChangeAt = e.now
-		e.reviewAllReplicas()
+		e.handlePeerChange(p)
 	}
 }
 
@@ -163,7 +167,7 @@ func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.
 	p.followerCount = int(followerCount)
 	if p.health != reportedHealth {
 		p.health, p.stableSince = reportedHealth, e.now
-		e.reviewAllReplicas()
+		e.handlePeerChange(p)
 	}
 	if p.hasBoundedClock = earliest != 0; p.hasBoundedClock {
 		e.compareClocks(p, clock.Interval{Earliest: earliest, Latest: earliest + width}, e.now.Sub(echoAt))
@@ -241,6 +245,15 @@ func (r *replica) acknowledgePosition(position storage.Position) {
 	}
 }
 
+// getSilenceTimeout is longer while delay is a likelier cause of silence than failure, because needless
+// elections add to the load that caused the delay.
+func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
+	if e.isShortOfCPU || p.lastFalseAlarmAt != 0 && e.now.Sub(p.lastFalseAlarmAt) < 5*e.timing.Period {
+		return e.timing.GetMaxRoundTrip()
+	}
+	return e.timing.GetSilenceTimeout()
+}
+
 // reviewVoterPeers renews the leases, detects failed voters, and adapts the timing to the measured round trips.
 // stall is the time for which this process did not run, which is no evidence against a peer.
 func (e *Engine) reviewVoterPeers(stall time.Duration) {
@@ -257,7 +270,7 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 		}
 		p.holderStream.needsRenewal = true
 		p.lastReplyAt = p.lastReplyAt.Add(stall)
-		if p.isLive && e.now.Sub(p.lastReplyAt) > e.timing.GetSilenceTimeout() {
+		if p.isLive && e.now.Sub(p.lastReplyAt) > e.getSilenceTimeout(p) {
 			e.setLiveness(p, false)
 		}
 		if p.linkCount > 0 {
@@ -268,7 +281,11 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 		}
 	}
 	if len(roundTrips) > 0 && !isMeasuring {
-		e.grantDuration = e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)
+		// A change costs an entry in every range, so it must be needed for a while.
+		needed := e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)
+		if needed == e.grantDuration || e.grantDuration == 0 || e.now.Sub(e.grantDurationFittedAt) > 2*e.timing.Period {
+			e.grantDuration, e.grantDurationFittedAt = needed, e.now
+		}
 		e.maxRoundTrip = roundTrips[len(roundTrips)-1]
 	}
 	e.flushInterval = min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)

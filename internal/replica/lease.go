@@ -71,7 +71,9 @@ func (r *replica) setCover(p *peer, isCovering bool, base uint64) {
 		l.isCovering, l.base = isCovering, base
 		r.raiseReleasedIndex(base)
 		r.invalidateLease()
-		r.requestRelink()
+		if r.engine.unsweptCount = len(r.engine.replicaList); r.dependsOnPeer(p) {
+			r.requestReroute()
+		}
 	}
 }
 

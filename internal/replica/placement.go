@@ -50,9 +50,9 @@ func (e *Engine) applyPlacement() {
 			r := e.getReplica(rangeID)
 			r.isPlaced = isPlaced
 			r.requestMembershipReview()
+			r.requestRelink()
 		}
 	}
-	e.reviewAllReplicas()
 }
 
 // isPlaced reports whether the configuration assigns a copy of the range to the node.
@@ -97,9 +97,6 @@ func (r *replica) isLeaving() bool { return !r.isPlaced && r.voter == nil }
 func (r *replica) relink() {
 	e := r.engine
 	r.reviewVoterRole()
-	if r.voter != nil && r.voter.leader != nil {
-		r.voter.leader.isBestPossible, r.voter.leader.hasLateVoter = false, true
-	}
 	var voters []topology.NodeID
 	var flags subscriptionFlags
 	if r.isLoaded {
@@ -143,7 +140,19 @@ func (r *replica) relink() {
 			r.writeHolderRecord(p, subscribeRecord, uint64(flags))
 		}
 	}
+}
+
+// reroute reconsiders the feed source and the leadership.
+func (r *replica) reroute() {
+	if r.voter != nil && r.voter.leader != nil {
+		r.voter.leader.isBestPossible, r.voter.leader.hasLateVoter = false, true
+	}
 	r.chooseSource()
+}
+
+// dependsOnPeer reports whether p feeds or leads the range, or nobody does.
+func (r *replica) dependsOnPeer(p *peer) bool {
+	return r.source == p && p != r.engine.self || r.source == nil || r.voter != nil && r.voter.leaderPeer == p
 }
 
 // resubscribe starts the range on a stream that does not cover it yet.

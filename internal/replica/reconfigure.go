@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"leasekv/internal/lease"
 	"leasekv/internal/topology"
 )
 
@@ -43,8 +44,13 @@ func (v *voter) listRosterChanges(current *membership) (changes []member) {
 	for index := range r.subscribers {
 		holder := &r.subscribers[index]
 		admitted := member{node: holder.node, process: holder.stream.grantee.process, grantDuration: holder.stream.grantDuration}
+		existing := current.findMember(holder.node)
+		if existing.process == admitted.process && e.congestion == lease.GeneralCongestion {
+			e.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
+			continue
+		}
 		if holder.stream.isGranted && holder.flags&isLeavingFlag == 0 && admitted.grantDuration != 0 &&
-			e.cluster.GetNode(holder.node) != nil && current.findMember(holder.node) != admitted {
+			e.cluster.GetNode(holder.node) != nil && existing != admitted {
 			changes = append(changes, admitted)
 		}
 	}

@@ -19,9 +19,9 @@ type replica struct {
 	view     atomic.Pointer[view]
 	isLeader atomic.Bool
 
-	isChanged, isActive, isTimed  bool // Membership of the engine's lists.
-	needsRelink, needsLeaseUpdate bool
-	isPlaced                      bool // The configuration assigns the range to this node.
+	isChanged, isActive, isTimed                bool // Membership of the engine's lists.
+	needsRelink, needsReroute, needsLeaseUpdate bool
+	isPlaced                                    bool // The configuration assigns the range to this node.
 
 	// The committed log.
 	epoch          uint64 // The highest seen.
@@ -90,6 +90,11 @@ func (r *replica) activate() {
 
 func (r *replica) requestRelink() {
 	r.needsRelink = true
+	r.requestReroute()
+}
+
+func (r *replica) requestReroute() {
+	r.needsReroute = true
 	r.activate()
 }
 
@@ -134,7 +139,8 @@ func (r *replica) resetState(position storage.Position, stored metadata) {
 	r.resolveIntents()
 	r.abandonWrites()
 	r.requestCheckpoint()
-	r.handleMembershipChange()
+	r.invalidateLease()
+	r.requestRelink()
 	r.lastProgressAt = r.engine.now
 	if r.isVoting() {
 		r.voter.requestStep()
@@ -172,7 +178,10 @@ func (r *replica) appendCommitted(next *entry) {
 	r.lastProgressAt = now
 	r.resolveIntents()
 	if next.membership != preceding {
-		r.handleMembershipChange()
+		r.invalidateLease()
+		if next.kind == voterEntry || preceding.removedVoter != 0 || !r.isPlaced {
+			r.requestRelink()
+		}
 	}
 	if next.request.origin == r.engine.processID {
 		r.completeWrite(next)
@@ -181,11 +190,6 @@ func (r *replica) appendCommitted(next *entry) {
 		r.voter.requestStep()
 	}
 	r.markChanged()
-}
-
-func (r *replica) handleMembershipChange() {
-	r.invalidateLease()
-	r.requestRelink()
 }
 
 func (r *replica) raiseReleasedIndex(index uint64) {
@@ -280,6 +284,10 @@ func (r *replica) review() (isActive bool) {
 	if r.needsRelink {
 		r.needsRelink = false
 		r.relink()
+	}
+	if r.needsReroute {
+		r.needsReroute = false
+		r.reroute()
 	}
 	if next := r.getNextReleased(); next != nil {
 		if isActive = r.engine.getVisibilityTime(next) > r.engine.now; !isActive {

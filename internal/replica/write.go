@@ -98,7 +98,7 @@ func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
 	if r.isVoting() {
 		r.voter.processReady()
 		r.voter.observeTerm(term)
-		r.requestRelink()
+		r.requestReroute()
 	}
 }
 
