@@ -68,7 +68,9 @@ func (c *congestionControl) recordDelivery(now time.Duration, deliveredCount, lo
 	if elapsed < c.roundTrip+piggybackDelay {
 		return
 	}
-	if c.roundLostCount >= minWindow && float64(c.roundLostCount) > congestiveLossRate*float64(c.roundDelivered+c.roundLostCount) {
+	// Congestion lets some packets through. After an outage, a smaller window would only delay the backlog.
+	isOutage := elapsed > 2*(c.roundTrip+maxAcknowledgementDelay)
+	if !isOutage && c.roundLostCount >= minWindow && float64(c.roundLostCount) > congestiveLossRate*float64(c.roundDelivered+c.roundLostCount) {
 		c.lossCeiling = max(c.window/2, minWindow)
 	} else {
 		c.lossCeiling = min(c.lossCeiling+c.lossCeiling/4, maxSegmentSpan)
