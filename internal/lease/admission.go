@@ -32,7 +32,10 @@ const (
 	cautionPeriod = time.Minute
 )
 
-// Ticket is a write's position in the admission queue.
+// MinWindow is the writes that an origin may always have in progress at a leader.
+const MinWindow Ticket = 32
+
+// Ticket is a write's position in the admission queue, or a length of that queue.
 type Ticket float64
 
 // Admission paces the writes of one leader node. Holders that lag do not slow a write down, so without it
@@ -54,6 +57,11 @@ type Admission struct {
 // GetRate returns the current limit, in writes of 2 KiB per second.
 func (a *Admission) GetRate() float64 { return a.rate }
 
+// GetWindow returns the writes that an origin may have in progress, if busyCount origins want more than MinWindow.
+func (a *Admission) GetWindow(busyCount int) Ticket {
+	return Ticket(a.rate * MaxQueueDelay.Seconds() / float64(max(busyCount, 1)))
+}
+
 func (a *Admission) advance(now clock.Instant) {
 	if a.rate == 0 {
 		a.rate, a.maxQueueLength = restingRate, restingRate
@@ -71,14 +79,15 @@ func (a *Admission) IsFull(now clock.Instant, factor float64) bool {
 // IssueTicket queues a write of the given size.
 func (a *Admission) IssueTicket(size int) Ticket {
 	ticket := a.issued
-	a.issued += getCost(size)
+	a.issued += GetCost(size)
 	return ticket
 }
 
 // CancelTicket gives the share of a refused write to the rest of the queue.
-func (a *Admission) CancelTicket(size int) { a.served += getCost(size) }
+func (a *Admission) CancelTicket(size int) { a.served += GetCost(size) }
 
-func getCost(size int) Ticket { return 0.5 + Ticket(size)/4096 }
+// GetCost returns the share of the rate that a write of the given size takes.
+func GetCost(size int) Ticket { return 0.5 + Ticket(size)/4096 }
 
 // IsDue reports whether the write may be proposed.
 func (a *Admission) IsDue(now clock.Instant, ticket Ticket) bool {

@@ -33,7 +33,8 @@ func (r *RoundTrip) GetEstimate() time.Duration {
 }
 
 const (
-	leadBucketCount = 12
+	leadBucketCount   = 12
+	recentBucketCount = 4
 	// ignoredBucketCount is the number of one-second buckets that the stall of one failure can touch.
 	ignoredBucketCount = 2
 )
@@ -66,7 +67,8 @@ func (l *Lead) GetEstimate() time.Duration {
 	}
 	sorted := l.maxima
 	slices.Sort(sorted[:])
-	return sorted[leadBucketCount-1-ignoredBucketCount]
+	// After an overload the delay falls by more than jitter explains, and the older buckets no longer matter.
+	return min(sorted[leadBucketCount-1-ignoredBucketCount], slices.Max(l.maxima[:recentBucketCount])*5/4)
 }
 
 // Backoff withholds grants from a holder whose lease lapses repeatedly, because each lapse stalls writes.

@@ -10,9 +10,10 @@ const congestedFeedBytes = 1 << 20
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
-	isShortOfCPU bool
-	isCongested  bool             // This node, as it reports to the voters.
-	congestion   lease.Congestion // The nodes that this node's proposals load.
+	isShortOfCPU    bool
+	busyOriginCount int
+	isCongested     bool             // This node, as it reports to the voters.
+	congestion      lease.Congestion // The nodes that this node's proposals load.
 }
 
 // SetCPUPressure tells the engine whether the process is short of CPU, which only the Host can measure.
@@ -20,6 +21,7 @@ func (e *Engine) SetCPUPressure(isShortOfCPU bool) { e.isShortOfCPU = isShortOfC
 
 func (e *Engine) reviewCongestion() {
 	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount int
+	e.busyOriginCount = 0
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.GetMaxGrantDuration() {
@@ -27,6 +29,9 @@ func (e *Engine) reviewCongestion() {
 		}
 		if holderCount++; p.linkCount > 0 {
 			voterCount++
+		}
+		if s.isBusy {
+			e.busyOriginCount++
 		}
 		if s.isCongested {
 			if congestedHolderCount++; p.linkCount > 0 {

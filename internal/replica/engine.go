@@ -248,6 +248,9 @@ func (e *Engine) Advance() time.Duration {
 		e.wakeTimedReplicas()
 	}
 	e.settleReplicas()
+	if e.hasWindowRoom {
+		e.advanceWindows()
+	}
 	e.flushRequests()
 	if e.needsFlush && e.now >= e.nextFlushAt {
 		e.flush()
@@ -255,6 +258,9 @@ func (e *Engine) Advance() time.Duration {
 		e.readClock() // The delay counts from now.
 	}
 	deadline := min(e.nextTickAt, e.nextWakeAt)
+	if e.hasWindowRoom {
+		return 0
+	}
 	if e.needsFlush {
 		deadline = min(deadline, e.nextFlushAt)
 	}
@@ -301,6 +307,7 @@ func (e *Engine) runTick() {
 	}
 	e.settleReplicas()
 	e.reviewForwards()
+	e.advanceWindows()
 	e.submitUpdates()
 	e.reviewCheckpoint()
 	e.runMaintenance()

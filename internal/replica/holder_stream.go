@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -78,7 +79,8 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, encodeDuration(grantDuration),
 			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
-			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.isCongested), s.snapshotBytes)
+			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.isCongested),
+			wire.EncodeBool(p.window.used+p.window.queued > lease.MinWindow), s.snapshotBytes)
 	}
 	message = append(message, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false
@@ -159,12 +161,13 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 
 func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.Reader) {
 	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
+	window := lease.Ticket(reader.ReadUvarint())
 	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	if reader.GetError() != nil {
 		return
 	}
 	e.offerConfiguration(p, version)
-	p.followerCount = int(followerCount)
+	p.followerCount, p.window.limit = int(followerCount), window
 	if p.health != reportedHealth {
 		p.health, p.stableSince = reportedHealth, e.now
 		e.handlePeerChange(p)

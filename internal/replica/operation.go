@@ -57,6 +57,7 @@ type operation struct {
 	sequence uint64 // Of the proposal, or of the forward.
 	sentAt   clock.Instant
 	isResent bool
+	window   *writeWindow // In which the write is counted.
 
 	forwardedTo *peer
 	triedPeers  []*peer
@@ -66,6 +67,7 @@ type operation struct {
 type originState struct {
 	lastSequence   uint64
 	operationBytes int64
+	hasWindowRoom  bool
 	forwards       map[uint64]*operation
 	forwardList    []*operation
 }
@@ -102,9 +104,11 @@ func (e *Engine) startOperation(request *command.Request, source hop, timeout ti
 	isOverloaded := e.operationBytes > limit
 	if e.operationBytes += op.getMemorySize(); isOverloaded {
 		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), refused)
-		return
+	} else if op.needsEntry {
+		op.enterWindow()
+	} else {
+		op.route()
 	}
-	op.route()
 }
 
 func (op *operation) getMemorySize() int64 { return 2*int64(op.request.GetSize()) + entryOverhead }
@@ -119,7 +123,11 @@ func (op *operation) getPayload() []byte {
 func (op *operation) finish(reply []byte, result outcome) {
 	if done := op.done; done != nil {
 		op.done = nil
-		op.replica.engine.operationBytes -= op.getMemorySize()
+		e := op.replica.engine
+		e.operationBytes -= op.getMemorySize()
+		if w := op.window; w != nil {
+			w.used, e.hasWindowRoom = w.used-op.getCost(), e.hasWindowRoom || len(w.queue) > 0
+		}
 		done(reply, result)
 	}
 }

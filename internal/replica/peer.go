@@ -42,6 +42,8 @@ type peer struct {
 	hasBoundedClock    bool
 	lastContradictedAt clock.Instant
 
+	window writeWindow
+
 	// The peer as a holder.
 	voterStream *voterStream
 	backoff     lease.Backoff

@@ -60,6 +60,8 @@ type replica struct {
 	loading      []*operation // Reads that wait for the store.
 	forwardCount int          // Writes that were forwarded to forwardPeer and are unanswered.
 	forwardPeer  *peer
+	windowCount  int // Writes that wait in the window of windowPeer.
+	windowPeer   *peer
 	wakeAt       clock.Instant
 
 	// The voter role.

@@ -29,7 +29,7 @@ type voterStream struct {
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead time.Duration
-	isLagging, isCongested         bool
+	isLagging, isCongested, isBusy bool
 
 	snapshotSender
 }
@@ -162,7 +162,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	version, grantDuration := reader.ReadUvarint(), min(readDuration(reader), e.timing.GetMaxGrantDuration())
 	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
-	s.isCongested = reader.ReadBool()
+	s.isCongested, s.isBusy = reader.ReadBool(), reader.ReadBool()
 	snapshotBytes := reader.ReadUvarint()
 	if reader.GetError() != nil {
 		return
@@ -222,7 +222,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 			earliest, width = e.wall.Earliest, e.wall.Latest-e.wall.Earliest
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
-			uint64(earliest), uint64(width))
+			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(earliest), uint64(width))
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false
