@@ -15,10 +15,9 @@ import (
 // short-lived log entries.
 const garbagePercent = 400
 
-// limitMemory leaves a quarter of the limit to the store's cache, which is outside the Go heap, and to the program.
 func limitMemory(memoryLimit int64) {
 	debug.SetGCPercent(garbagePercent)
-	debug.SetMemoryLimit(memoryLimit * 3 / 4)
+	debug.SetMemoryLimit(logstore.GetHeapLimit(memoryLimit))
 }
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.

@@ -25,7 +25,7 @@ import (
 )
 
 // indexBytesPerKey is the mean memory of the index per key or tombstone.
-const indexBytesPerKey = 46
+const indexBytesPerKey = 48
 
 // Options configures a Store.
 type Options struct {
@@ -39,11 +39,14 @@ type Options struct {
 	isManual        bool // Tests run the background work themselves.
 }
 
-// NewOptions returns the store's shares of a process's memory limit. The Go heap is limited to three quarters, and
-// the protocol's queues take up to a third.
+// NewOptions returns the store's shares of a process's memory limit.
 func NewOptions(memoryLimit int64) Options {
-	return Options{CacheBytes: memoryLimit * 3 / 16, IndexBytes: memoryLimit / 3}
+	return Options{CacheBytes: memoryLimit / 8, IndexBytes: memoryLimit / 3}
 }
+
+// GetHeapLimit returns the share of memoryLimit for the Go heap, which holds the index and the protocol's queues, of
+// up to a third each. What the record cache leaves of the rest is for the executable, sockets and the page cache.
+func GetHeapLimit(memoryLimit int64) int64 { return memoryLimit * 11 / 16 }
 
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
 // The lock order is collector.mutex, syncMutex, writeMutex.

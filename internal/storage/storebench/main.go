@@ -48,7 +48,7 @@ func runBenchmark(parsed options) (err error) {
 	if parsed.keyCount < 1 || parsed.rangeCount < 1 || parsed.valueBytes < 16 {
 		return fmt.Errorf("keys is %d, ranges %d and value-bytes %d, expected at least 1, 1 and 16", parsed.keyCount, parsed.rangeCount, parsed.valueBytes)
 	}
-	debug.SetMemoryLimit(parsed.memoryBytes * 3 / 4)
+	debug.SetMemoryLimit(logstore.GetHeapLimit(parsed.memoryBytes))
 	if parsed.directory, err = os.MkdirTemp(parsed.directory, "storebench-"); err != nil {
 		return err
 	}
