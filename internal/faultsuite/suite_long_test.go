@@ -13,6 +13,7 @@ import (
 // runSuite asserts safety and recovery. It only logs timing, which depends on the machine. A failure keeps the output.
 func runSuite(t *testing.T, options Options) {
 	t.Helper()
+	t.Parallel()
 	outputDirectory, err := os.MkdirTemp("", "leasekv-fault-results-")
 	if err != nil {
 		t.Fatal(err)
