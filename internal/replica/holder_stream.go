@@ -132,7 +132,7 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 	if grantAt > p.grantAt {
 		p.grantAt = grantAt
 		for _, group := range e.leaseGroups {
-			group.updateExpiry()
+			group.updateExpiry(e.now)
 		}
 	}
 }

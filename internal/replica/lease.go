@@ -44,10 +44,14 @@ func (q *quorum) getMajorityTime(getTime func(*peer) clock.Instant) clock.Instan
 type leaseGroup struct {
 	quorum
 	expiresAt  atomic.Int64
+	validSince clock.Instant // The lease has not lapsed since then, if it is valid now.
 	rangeCount int
 }
 
-func (g *leaseGroup) updateExpiry() {
+func (g *leaseGroup) updateExpiry(now clock.Instant) {
+	if !g.isValid(now) {
+		g.validSince = now
+	}
 	if grantAt := g.getMajorityTime(func(p *peer) clock.Instant { return p.grantAt }); grantAt != 0 {
 		g.expiresAt.Store(int64(grantAt.Add(g.grantDuration)))
 	}
@@ -140,7 +144,7 @@ func (r *replica) updateLease() {
 	}
 	if r.lease = groups[q]; r.lease == nil {
 		r.lease = &leaseGroup{quorum: q}
-		r.lease.updateExpiry()
+		r.lease.updateExpiry(r.engine.now)
 		groups[q] = r.lease
 	}
 	r.lease.rangeCount++

@@ -114,7 +114,9 @@ func (r *replica) sampleLead() {
 		if ready.visibleAt == 0 || ready.Term != r.leaderTerm || !e.wall.IsBounded() {
 			continue
 		}
-		if delay := time.Duration(e.wall.Latest - ready.getProposalTime()); delay < e.timing.Period {
+		// The entries with which a holder catches up after a lapse measure its outage, not its distance.
+		delay := time.Duration(e.wall.Latest - ready.getProposalTime())
+		if delay < e.timing.Period && r.lease.isValid(e.now) && delay < e.now.Sub(r.lease.validSince) {
 			r.leaderHint.lead.AddSample(ready.getProposalTime(), delay)
 		}
 	}
