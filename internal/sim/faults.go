@@ -66,6 +66,7 @@ var faultKinds = []faultKind{
 			}
 		}
 	}},
+	{"declaration", (*simulation).declareIntact},
 	{"disk rollback", func(s *simulation, target *node, duration time.Duration) {
 		if target.backup != nil {
 			s.replaceDisk(target, target.backup.cloneDisk(), duration)
@@ -187,6 +188,28 @@ func (s *simulation) cutPower(n *node, downtime time.Duration) {
 		n.disk.log.Reopen(false)
 		n.isRecovering = true
 	}
+}
+
+// declareIntact cuts the power of some nodes, keeps target down, and then truthfully declares the disks intact.
+func (s *simulation) declareIntact(target *node, downtime time.Duration) {
+	if !s.drawChance(0.3) {
+		return
+	}
+	affected := s.drawNodeSet(target)
+	s.cutPower(target, 2*s.leasePeriod+downtime)
+	for _, n := range s.selectNodes(func(n *node) bool { return affected[n] && n != target }) {
+		s.cutPower(n, s.drawDuration(0, s.leasePeriod/4))
+	}
+	s.schedule(s.drawDuration(s.leasePeriod/4, s.leasePeriod), func() {
+		for _, n := range s.selectNodes(func(n *node) bool { return n.process != nil && !n.hasLostData }) {
+			p := n.process
+			p.callEngine(localSource, func() {
+				rangeCount := p.engine.DeclareIntact()
+				s.tracef("node %d declares %d ranges intact", n.id, rangeCount)
+				s.result.Counts["declared range"] += rangeCount
+			})
+		}
+	})
 }
 
 // replaceDisk does nothing if more than a minority of some voter set could then lack its data.

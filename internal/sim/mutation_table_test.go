@@ -53,17 +53,18 @@ var mutations = []mutation{
 	{"r5-no-horizon", "replica/proposal.go", "p.afterIndex < v.leader.horizonIndex || ", ""},
 	{"r5-resend-after-snapshot", "replica/write.go", "func (r *replica) abandonWrites() {", "func (r *replica) abandonWrites() {}\nfunc (r *replica) _() {"},
 	{"r5-refusal-of-resent-write", "replica/write.go", "index >= 0 && !r.writes[index].isResent", "index >= 0"},
-	{"r5-write-overtakes-forward", "replica/operation.go", "case r.forwardCount > 0 && op.hop != fromRemoteSite:", "case false:"},
+	{"r5-write-overtakes-forward", "replica/forward.go", "r.forwardCount+1, target", "r.forwardCount, target"},
 	{"r5-read-of-expired-key", "replica/view.go", "record.ExpiresAt != 0 && now.IsBounded() &&", "false &&"},
 
-	{"r6-no-recovery", "replica/voter.go", "if !stored.IsRecovering {", "if true {"},
+	{"r6-no-recovery", "replica/voter.go", "if !stored.IsRecovering &&", "if"},
 	{"r6-no-candidacy-limit", "replica/voter.go", "if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {", "if e.now < 0 {"},
 	{"r6-no-wait-for-candidacy", "replica/recovery.go", "return e.now.Sub(since) > lease.AddDriftMargin(e.timing.GetMaxCandidacy())", "return lease.AddDriftMargin(0) > 0"},
-	{"r6-no-recovery-leader", "replica/recovery.go", "(!hasMajority || !hasLeader)", "(!hasMajority || !hasLeader && false)"},
+	{"r6-no-recovery-leader", "replica/recovery.go", "!hasMajority || !hasLeader", "!hasMajority || !hasLeader && false"},
 	{"r6-no-recovery-majority", "replica/recovery.go", "recoveredCount >= getMajority(len(voters))", "recoveredCount >= 1"},
 	{"r6-log-not-copied", "replica/recovery.go", "range highest.entries {", "range highest.entries[:0] {"},
 	{"r6-cover-while-recovering", "replica/voter_stream.go", "if r.isVoting() {\n\t\t\tr.voter.coverSubscriber(s)", "if r.voter != nil {\nr.voter.coverSubscriber(s)"},
 
+	{"r7-log-removed-before-checkpoint", "replica/placement.go", "index := r.durableIndex; index <=", "index := r.visible.Index; index <="},
 	{"r7-discarded-intents-not-required", "replica/intent.go", "r.required, r.intents = getLaterPosition(r.required, r.acknowledged), nil", "r.intents = nil"},
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.required = getLaterPosition(r.required, r.log.getLast())", ""},
 	{"r7-snapshot-at-commit", "replica/snapshot.go", "position: r.visible,", "position: r.log.getLast(),"},
@@ -72,4 +73,6 @@ var mutations = []mutation{
 	{"r7-interrupted-delta-counts-as-exact", "replica/snapshot.go", "r.exactFrom = max(received.exactFrom, position.Index)", ""},
 	{"r7-chunk-gap-ignored", "replica/snapshot.go", "reader.ReadUvarint() != s.snapshotSequence {", "reader.ReadUvarint() == 0 {"},
 	{"r7-divergence-not-repaired", "replica/maintenance.go", "if other != own {", "if other != own && false {"},
+
+	{"failed-transfer-repeated-at-once", "replica/leader.go", "&& canRetry &&", "&& (canRetry || true) &&"},
 }

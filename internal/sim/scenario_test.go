@@ -92,6 +92,39 @@ var leaseScenarios = []scenario{
 		s.startWrite(leader, 0)
 		s.runFor(2 * time.Second)
 	}},
+	{"transfer-target-misses-raft", 3, 0, nil, func(s *simulation) {
+		// Node 1 prefers node 2 as the leader, but cannot hand over the range.
+		s.dropMessages(nodeIDs{1}, nodeIDs{2}, transport.RaftChannel)
+		for _, id := range (nodeIDs{3, 1}) {
+			s.getNode(id).process.engine.Drain()
+			s.runFor(150 * time.Millisecond)
+		}
+		op := s.startWrite(2, 0)
+		if s.runFor(s.leasePeriod); op.outcome != succeeded {
+			s.failf("unavailable", "%v did not succeed within the lease period", op)
+		}
+		s.restartNode(s.getNode(1), 0)
+		s.restartNode(s.getNode(3), 0)
+	}},
+	{"acknowledgement-of-replaced-suffix", 3, 1, useLongGrants, func(s *simulation) {
+		s.dropMessages(nodeIDs{1}, nodeIDs{2, 3})
+		for range 6 {
+			s.startWrite(1, 1)
+		}
+		s.runFor(700 * time.Millisecond)
+		s.isolateNode(4)
+		s.startWrite(2, 0)
+		s.runFor(2 * time.Second)
+	}},
+	{"forwarded-read-after-pause", 3, 1, nil, func(s *simulation) {
+		// Node 4 can forward only to node 3, which has no lease when it resumes and must ask for fresh replies.
+		s.dropMessages(nodeIDs{3, 4}, nodeIDs{1, 2})
+		s.pauseProcess(s.getNode(3).process, time.Second)
+		s.startWrite(1, 0)
+		s.runFor(1020 * time.Millisecond)
+		s.startCommand(s.getNode(4).process, s.slots[0], step{key: 0})
+		s.runFor(time.Second)
+	}},
 	{"discarded-intents", 1, 1, nil, func(s *simulation) {
 		s.dropFeed(2)
 		s.startWrite(1, 0)
@@ -100,6 +133,16 @@ var leaseScenarios = []scenario{
 }
 
 var recoveryScenarios = []scenario{
+	{"crash-before-log-write", 3, 0, nil, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.diskStalledUntil[replica.LogQueue], n.diskStalledUntil[replica.StateQueue] = s.now+time.Second, s.now+time.Second
+		}
+		s.startWrite(1, 0)
+		s.runFor(150 * time.Millisecond)
+		for _, n := range s.nodes {
+			s.crashNode(n)
+		}
+	}},
 	{"rollback-without-feed", 3, 0, nil, func(s *simulation) {
 		backup := s.backUpDisk(2)
 		s.repeatWrites(1, time.Second)
@@ -131,6 +174,20 @@ var recoveryScenarios = []scenario{
 		s.dropMessages(nodeIDs{1, 3}, nodeIDs{2, 4, 5})
 		s.repeatWrites(4, 2*time.Second)
 	}},
+	{"removed-voter-loses-unsynced-store", 1, 1, nil, func(s *simulation) {
+		sites := slices.Clone(s.cluster.Sites)
+		sites[0].IsVoter, sites[1].IsVoter = false, true
+		old := s.getNode(1)
+		s.requireNoError(old.disk.store.Sync())
+		s.runFor(time.Second)
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.runUntil(func() bool { return old.process.engine.GetStatus().VoterRangeCount == 0 })
+		s.runFor(100 * time.Millisecond)
+		backup := old.disk.cloneDisk()
+		s.isolateNode(1)
+		s.restoreDisk(1, backup)
+		s.repeatWrites(2, 4*time.Second)
+	}},
 	{"lost-vote-arrives-late", 5, 0, nil, func(s *simulation) { delayLostVote(s, 1700*time.Millisecond) }},
 	{"lost-vote-arrives-in-time", 5, 0, nil, func(s *simulation) { delayLostVote(s, 900*time.Millisecond) }},
 }
@@ -158,20 +215,68 @@ func delayLostVote(s *simulation, delay time.Duration) {
 		return candidate != 0 && (to.id == candidate || from.id == candidate && to.id != others[0])
 	}})
 	s.runUntil(func() bool { return candidate != 0 })
+	voteArrivesAt := s.now + delay
 	s.runFor(100 * time.Millisecond)
 	s.linkFaults = s.linkFaults[len(s.linkFaults)-1:]
-	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool {
-		return from.id == candidate && to.id != others[1] || min(from.id, to.id) == 1 && max(from.id, to.id) == others[1]
+	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
+		return from.id == candidate && to.id != others[1] || from.id == 1 && to.id == others[1] && channel == transport.RaftChannel
 	}})
 	s.restoreDisk(others[0], backups[others[0]])
 	s.runFor(delay / 4)
 	s.startWrite(1, 0)
-	s.runFor(delay)
+	s.runFor(voteArrivesAt - s.now)
+	s.crashNode(s.getNode(1))
+	s.crashNode(s.getNode(2))
+	s.runFor(s.leasePeriod)
 }
 
 func useDigests(chosen *settings) { chosen.digestInterval = 500 * time.Millisecond }
 
+func useSnapshots(chosen *settings) {
+	chosen.checkpointInterval, chosen.hasPaddedSnapshots = 50*time.Millisecond, true
+}
+
 var snapshotScenarios = []scenario{
+	{"lost-chunk", 1, 1, useSnapshots, func(s *simulation) {
+		s.isolateNode(2)
+		s.startWrite(1, 0)
+		s.startWrite(1, 1)
+		s.runFor(2 * time.Second)
+		s.healLinks()
+		chunkCount := 0
+		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(_, _ *node, channel transport.Channel) bool {
+			if channel == transport.SnapshotChannel {
+				chunkCount++
+			}
+			return channel == transport.SnapshotChannel && chunkCount == 2
+		}})
+		s.runUntil(func() bool { return chunkCount > 2 })
+	}},
+	{"purged-deletion", 1, 1, useSnapshots, func(s *simulation) {
+		s.startWrite(1, 0)
+		s.runFor(time.Second)
+		s.isolateNode(2)
+		s.startCommand(s.getNode(1).process, s.slots[0], step{kind: deleteStep})
+		s.runFor(2 * time.Second)
+		s.getNode(1).disk.store.PurgeTombstones()
+	}},
+	{"copy-arrives-during-forward", 3, 1, nil, func(s *simulation) {
+		s.addLinkFault(time.Second, linkFault{isStalled: true, isAffected: func(_, _ *node, channel transport.Channel) bool {
+			return channel == transport.SnapshotChannel
+		}})
+		s.addLinkFault(2*time.Second, linkFault{isStalled: true, isAffected: func(_, to *node, channel transport.Channel) bool {
+			return channel == transport.RequestChannel && to.id != 1
+		}})
+		s.addLinkFault(700*time.Millisecond, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool {
+			return from.id == 4 && to.id == 1
+		}})
+		s.restoreDisk(4, newDisk(s.cluster))
+		for range 3 {
+			s.runFor(600 * time.Millisecond)
+			s.startWrite(4, 0)
+		}
+		s.runFor(time.Second)
+	}},
 	{"copy-discarded-during-read", 1, 1, useDigests, func(s *simulation) {
 		s.startWrite(1, 0)
 		s.runFor(time.Second)

@@ -1,0 +1,74 @@
+# Deterministic simulator
+
+## Problem
+The engine was written in one piece, had no tests, and departs from the rules that an earlier one-range model had
+checked: visibility is a log prefix, writes are deduplicated by sequence, silent holders stay in the roster, elections
+use reports, and snapshots are deltas. Process-level fault tests cannot choose an interleaving or repeat one.
+
+## Design
+`internal/sim` runs the production `replica.Engine` on one event queue. A seed chooses the cluster (1 to 5 voter sites,
+up to 2 further sites, 1 or 2 nodes a site, 2 or 4 ranges), the timing, and a random subset of 21 fault kinds.
+
+    go test ./internal/sim                                                 # 60 seeds, the scenarios, 1,000 nodes
+    go test ./internal/sim -run TestSeeds -first-seed 7000 -seed-count 500
+    go test ./internal/sim -run TestSeeds -first-seed 7 -seed-count 1 -trace-events
+    go test ./internal/sim -tags long -v -run TestMutations                # logs what detects each mutation
+
+A seed costs about 0.13 s of CPU and completes about 350 commands. A change of the engine changes what a seed does, so
+a case that must stay covered is a scripted scenario.
+
+- **Probes.** After every call into an engine, and after every store update, the simulator reads every key there with
+  `ReadLocal`. When any node first shows a new version, it reads at all nodes, paused ones too. A stale read therefore
+  needs to be possible for one instant only. Most safety mutations are detected this way, and few by the client history.
+- **History.** Porcupine checks each slot. Every write stores its own ID, so the stores tell which writes with an unknown
+  outcome took effect, and in what order. Both facts go into the model, and no search has reached its timeout.
+- **Snapshots** have 256 KiB chunks. In place of large values, a cursor inserts padding that `Apply` drops again.
+- **Liveness.** After the faults every node must read locally and write, in 40% of the seeds with a minority of the voter
+  sites down. Then ranges must become idle, or a corrupted copy must be repaired.
+
+With 40 sites and 64 ranges, an idle node has at most 41 peers and sends at most 900 messages a second, with 3 nodes a
+site and with 25.
+
+## Bugs found
+The first 600 seeds had 31 failures. Both stale reads needed a voter removal or a new epoch. The rates are rough: several
+rest on one seed.
+
+| Effect | Cause | About one seed in |
+|---|---|---|
+| Second log, stale reads | A removed voter deleted its Raft log before its store had the removal durably, and recovered into the old voter set | 8,000 |
+| Stale read | After a Raft snapshot a cover named epoch 0, so the holder ignored that voter's intents but counted its grants | 2,000 |
+| Pipelined writes reordered | A write overtook one that was forwarded to a peer that seemed to have failed | 90 |
+| No answer in 4 s | A read that waited for the store had no timeout | 200 |
+| Panic | A removed voter sent a record to itself without a stream | 1,200 |
+| No lease, writes refused | The notice of a pending snapshot arrived after the snapshot | 50 |
+| A move never ended | New holders knew only the configured voters, none of which had the range | 100 |
+| No leader | A voter that was added again could not adopt a higher term | 1,500 |
+| No leader | The other voters forgot that a removal was committed, and the removed voter had left | 2,500 |
+| No leader | Endless split votes: a candidate's own report made a waiting voter campaign in the same term | 10,000 |
+| No writes | A failed leadership transfer was repeated before any proposal could run | scenario |
+| Range dead after `DeclareIntact` | Voters deleted their logs for an epoch that only a minority had entered; declared voters stopped each other in turn | 40 |
+| Range dead after `DeclareIntact` | A new epoch fed nobody until it had a visible entry, which needed those voters | 8,000 |
+| A recovery never ended | Logs were compacted faster than the recovering store synced | 3,000 |
+| Wrong status | A voter with an empty disk reported no recovering range for one tick | 5,000 |
+
+## Mutations
+The table has 60 mutations, applied with `go test -overlay`. In its first form, 300 random seeds missed 19 of the 61 that
+compiled, among them nearly all of rule R6 and every restriction of rule R2: each needs four or five faults in order. Scripts detect
+15 of those. The scripts for late votes took five attempts, because a leader that loses sight of three voters hands the
+range over, which ends the old term too early; one of those attempts exposed the repeated transfer.
+
+Four mutations survived 300 seeds and were taken out of the table without a script. Each seems to remove a second line
+of defence; the reasons are arguments, not measurements.
+
+| Mutation | Why no violation is expected |
+|---|---|
+| A recovered voter does not vote for itself | It has the leader's entry of that term, so it rejects other candidates by their logs |
+| The next membership change does not wait for the release | Entries are released in order, each against the membership before it |
+| No new cover after a Raft snapshot | The skipped entries are released, by a majority that has announced them |
+| A Raft snapshot is accepted before the keys are durable | A majority still has those entries; it would take further lost disks |
+
+## Not covered
+A false `DeclareIntact`, a clock outside its bound, data races, disk errors, the real transport and stores, admission
+control under load, and time limits on failover. The simulator avoids two states in which rule R6 waits by design: a
+power loss while a dead voter is being replaced, and a voter that stays down during a recovery or a voter change. It
+builds each configuration with `topology.NewCluster`.
