@@ -23,7 +23,6 @@ func (f *File) Build() (*Config, error) {
 	built := &Config{
 		LeasePeriod:    check.parseDuration("lease_period", f.LeasePeriod, 100*time.Millisecond, time.Minute),
 		MemoryLimit:    check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
-		StorageEngine:  checkChoice(&check, "storage_engine", f.StorageEngine, StorageEnginePebble, StorageEngineLog),
 		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportTCP, LeaseTransportDatagram),
 		Clock: Clock{
 			Source:           checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),

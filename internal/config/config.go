@@ -33,12 +33,6 @@ const (
 	VisibilityNone   VisibilityMode = "none"
 )
 
-// The values of storage_engine.
-const (
-	StorageEnginePebble = "pebble"
-	StorageEngineLog    = "log"
-)
-
 // The values of lease_transport.
 const (
 	LeaseTransportTCP      = "tcp"
@@ -53,7 +47,6 @@ type Config struct {
 	MemoryLimit    int64 // Bytes per node.
 	Clock          Clock
 	Visibility     Visibility
-	StorageEngine  string
 	LeaseTransport string
 	// CredentialsDirectory is the directory of package security, or empty for a cluster without TLS and users.
 	// Load makes it absolute.

@@ -21,7 +21,6 @@ type File struct {
 	CopiesPerSite        int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
 	LeasePeriod          string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
 	MemoryLimit          string             `toml:"memory_limit" comment:"Memory per node."`
-	StorageEngine        string             `toml:"storage_engine"`
 	LeaseTransport       string             `toml:"lease_transport"`
 	CredentialsDirectory string             `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
 	Clock                ClockSection       `toml:"clock"`
@@ -79,7 +78,6 @@ func NewFile() *File {
 		CopiesPerSite:  1,
 		LeasePeriod:    "2s",
 		MemoryLimit:    "2GiB",
-		StorageEngine:  StorageEngineLog,
 		LeaseTransport: LeaseTransportTCP,
 		Clock:          ClockSection{Source: ClockSourceNone},
 		Visibility:     Visibility{Mode: VisibilityAll},
