@@ -152,6 +152,6 @@ func (c *nodeDeclareIntactCommand) Run(ctx context.Context, output io.Writer) er
 	if c.IsJSON {
 		return json.NewEncoder(output).Encode(reply)
 	}
-	_, err = fmt.Fprintf(output, "node %s votes again on %d ranges\n", c.Name, reply.RangeCount)
+	_, err = fmt.Fprintf(output, "node %s is declared intact for %d ranges; each resumes once a majority of its voters is declared or running\n", c.Name, reply.RangeCount)
 	return err
 }

@@ -31,9 +31,12 @@ func openPage(t *testing.T, address string) *browser {
 	requestReader, requestWriter, requestErr := os.Pipe()
 	replyReader, replyWriter, replyErr := os.Pipe()
 	requireNoError(t, errors.Join(requestErr, replyErr))
-	// The test's CA is not in the browser's store, and the sandbox does not start as root.
-	command := exec.Command("chromium", "--headless", "--no-sandbox", "--ignore-certificate-errors", "--remote-debugging-pipe",
-		"--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir())
+	// The test's CA is not in the browser's store.
+	command := exec.Command("chromium", "--headless", "--ignore-certificate-errors", "--remote-debugging-pipe", "--no-first-run",
+		"--disable-background-networking", "--disable-component-update", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir())
+	if os.Geteuid() == 0 {
+		command.Args = append(command.Args, "--no-sandbox") // Chromium does not start as root otherwise.
+	}
 	command.ExtraFiles = []*os.File{requestReader, replyWriter}
 	requireNoError(t, errors.Join(command.Start(), requestReader.Close(), replyWriter.Close()))
 	// Chromium exits when its pipe closes.

@@ -32,12 +32,8 @@ func TestVoterNodeIsAddedAcrossACrashOfTheCommand(t *testing.T) {
 		t.Errorf("SET of the reserved key returned %v", err)
 	}
 	waitUntil(t, func() error {
-		var scanned []string
 		iterator := client.Scan(ctx, 0, "*", 7).Iterator()
-		for iterator.Next(ctx) {
-			scanned = append(scanned, iterator.Val())
-		}
-		slices.Sort(scanned)
+		scanned := slices.Sorted(iterator.Vals(ctx))
 		if keyCount, err := client.DBSize(ctx).Result(); keyCount != int64(len(keys)) || !slices.Equal(scanned, keys) {
 			return fmt.Errorf("DBSIZE returned %d, %w; SCAN returned %q, %w", keyCount, err, scanned, iterator.Err())
 		}

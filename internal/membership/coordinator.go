@@ -146,9 +146,8 @@ func (r *Record) takeStep() (*Record, error) {
 // nothing unless it is required or completes a quorum: it catches up by itself when it returns.
 func (r *Record) MeasureProgress(statuses Statuses) Progress {
 	progress := Progress{Version: r.Cluster.Version, Step: r.Change.Step}
-	isLeaving := func(id topology.NodeID) bool { return r.Change.Target.GetNode(id) == nil }
 	for _, node := range r.Cluster.Nodes {
-		state, isRequired := statuses[node.ID], slices.Contains(r.Change.RequiredNodes, node.ID) && !isLeaving(node.ID)
+		state, isRequired := statuses[node.ID], slices.Contains(r.Change.RequiredNodes, node.ID)
 		if state != nil {
 			progress.MovingRangeCount += state.MovingRangeCount
 		}
@@ -158,8 +157,23 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 	}
 	if err := checkQuorums(r.Cluster, 0, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
 		progress.WaitingFor = append(progress.WaitingFor, err.Error())
+	} else if name := r.findSilentVoter(statuses); name != "" && len(progress.WaitingFor) > 0 && r.Change.Step == topology.StepSwitch {
+		progress.WaitingFor = slices.Insert(progress.WaitingFor, 0, "voter "+name+" does not answer, so its ranges keep their old voters; start or replace it")
 	}
 	return progress
+}
+
+// findSilentVoter returns a voter that does not answer, in a range whose voters change. Such a range does not give
+// up a working voter.
+func (r *Record) findSilentVoter(statuses Statuses) (name string) {
+	for index := range r.Cluster.RangeCount {
+		voters := r.Cluster.GetVoters(topology.RangeID(index))
+		if silentIndex := slices.IndexFunc(voters, func(id topology.NodeID) bool { return statuses[id] == nil }); silentIndex >= 0 &&
+			!slices.Equal(voters, r.Change.Origin.GetVoters(topology.RangeID(index))) {
+			return r.Cluster.GetNode(voters[silentIndex]).Name
+		}
+	}
+	return ""
 }
 
 func describeDelay(state *status.Node, version uint64, isRequired bool) string {

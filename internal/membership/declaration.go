@@ -7,6 +7,6 @@ const DeclarationPath = "/declare-intact"
 type Declaration struct {
 	// NodeName must be the node that receives the request.
 	NodeName string `json:"node"`
-	// RangeCount is set in the reply: the ranges that skipped recovery.
+	// RangeCount is set in the reply: the ranges that the declaration covers.
 	RangeCount int `json:"range_count"`
 }
