@@ -45,6 +45,7 @@ rest on one seed.
 | No leader | A voter that was added again could not adopt a higher term | 1,500 |
 | No leader | The other voters forgot that a removal was committed, and the removed voter had left | 2,500 |
 | No leader | Endless split votes: a candidate's own report made a waiting voter campaign in the same term | 10,000 |
+| No writes | A node dropped its copy before it learned that it had become a voter | 3,000 |
 | No writes | A failed leadership transfer was repeated before any proposal could run | scenario |
 | Range dead after `DeclareIntact` | Voters deleted their logs for an epoch that only a minority had entered; declared voters stopped each other in turn | 40 |
 | Range dead after `DeclareIntact` | A new epoch fed nobody until it had a visible entry, which needed those voters | 8,000 |
