@@ -106,7 +106,7 @@ func (r *replica) relink() {
 		flags |= isVoterFlag
 	}
 	switch {
-	case !r.isLeaving():
+	case !r.isLeaving() || slices.ContainsFunc(r.subscribers, func(s subscriber) bool { return s.flags&isRequiredFlag != 0 }):
 		voters = r.getKnownVoters()
 	case r.isLoaded && r.getCommittedMembership().findMember(e.self.id).process == e.processID:
 		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
@@ -129,7 +129,10 @@ func (r *replica) relink() {
 		return true
 	})
 	for _, id := range voters {
-		p := e.getPeer(id)
+		p, flags := e.getPeer(id), flags
+		if r.voter != nil && r.isLoaded && p != e.self && slices.Contains(r.getVoters(), id) {
+			flags |= isRequiredFlag
+		}
 		if l := r.findLink(p); l == nil {
 			e.openHolderStream(p)
 			p.linkCount++

@@ -78,7 +78,7 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	})
 	var added, removed topology.NodeID
 	for _, id := range configured {
-		if holder := r.findSubscriber(id); !slices.Contains(current, id) && holder != nil && holder.flags&^isVoterFlag == isLoadedFlag && holder.stream.isGranted {
+		if holder := r.findSubscriber(id); !slices.Contains(current, id) && holder != nil && holder.flags&^(isVoterFlag|isRequiredFlag) == isLoadedFlag && holder.stream.isGranted {
 			added = id
 		}
 	}

@@ -48,9 +48,10 @@ type subscriber struct {
 type subscriptionFlags uint8
 
 const (
-	isLeavingFlag subscriptionFlags = 1 << iota // The holder asks to be removed from the roster.
-	isLoadedFlag                                // The holder has a copy.
-	isVoterFlag                                 // The holder has the voter role, so a node without a current copy can find the range there.
+	isLeavingFlag  subscriptionFlags = 1 << iota // The holder asks to be removed from the roster.
+	isLoadedFlag                                 // The holder has a copy.
+	isVoterFlag                                  // The holder has the voter role, so a node without a current copy can find the range there.
+	isRequiredFlag                               // The holder is a voter whose committed voter set includes this node.
 )
 
 func (r *replica) searchSubscribers(node topology.NodeID) (index int, isFound bool) {
@@ -76,7 +77,7 @@ func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags) {
 			r.voter.coverSubscriber(s)
 		}
 	}
-	if (r.subscribers[index].flags^flags)&isVoterFlag != 0 {
+	if (r.subscribers[index].flags^flags)&(isVoterFlag|isRequiredFlag) != 0 {
 		r.requestRelink()
 	}
 	r.subscribers[index].flags = flags
@@ -85,7 +86,7 @@ func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags) {
 
 func (r *replica) removeSubscriber(node topology.NodeID) {
 	if index, isFound := r.searchSubscribers(node); isFound {
-		if r.subscribers[index].flags&isVoterFlag != 0 {
+		if r.subscribers[index].flags&(isVoterFlag|isRequiredFlag) != 0 {
 			r.requestRelink()
 		}
 		r.subscribers[index].stopFeed()
