@@ -56,9 +56,13 @@ var leaseScenarios = []scenario{
 		s.repeatWrites(1, time.Second)
 	}},
 	{"shortened-grant-misses-feed", 1, 1, useLongGrants, func(s *simulation) {
-		s.addLinkFault(15*time.Second, linkFault{delay: 300 * time.Millisecond, isAffected: func(_, _ *node, _ transport.Channel) bool { return true }})
-		s.runFor(15 * time.Second)
+		s.addLinkFault(time.Hour, linkFault{delay: 300 * time.Millisecond, isAffected: func(_, _ *node, _ transport.Channel) bool { return true }})
+		hasLongGrant := func() bool { return s.getNode(2).process.engine.GetStatus().GrantDurationMs > 1500 }
+		s.runUntil(hasLongGrant)
+		s.runFor(3 * time.Second)
+		s.healLinks()
 		s.dropFeed(2)
+		s.runUntil(func() bool { return !hasLongGrant() })
 		s.runFor(time.Second)
 		s.isolateNode(2)
 		s.repeatWrites(1, time.Second)
