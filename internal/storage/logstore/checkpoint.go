@@ -178,7 +178,10 @@ func (s *Store) loadRange(first record, reader *recordReader) error {
 		}
 		entries := s.entryBuffer[:0]
 		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[entryBytes:] {
-			e := decodeEntry(encoded)
+			e, err := decodeEntry(encoded)
+			if err != nil {
+				return err
+			}
 			s.accountRecord(index, 0, location(e.location), e.version)
 			entries = append(entries, e)
 		}

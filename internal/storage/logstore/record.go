@@ -195,9 +195,14 @@ func appendEntry(buffer []byte, e *entry) []byte {
 	return order.AppendUint64(order.AppendUint64(buffer, e.location), e.version)
 }
 
-func decodeEntry(encoded []byte) entry {
+// decodeEntry decodes the first entryBytes of encoded.
+func decodeEntry(encoded []byte) (entry, error) {
 	order := binary.LittleEndian
-	return entry{order.Uint64(encoded), order.Uint32(encoded[8:]), order.Uint32(encoded[12:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
+	e := entry{order.Uint64(encoded), order.Uint32(encoded[8:]), order.Uint32(encoded[12:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
+	if size := location(e.location).getSize(); e.hash == 0 || size < writeHeaderBytes {
+		return entry{}, fmt.Errorf("%w: an index entry has hash %x and a record of %d bytes", storage.ErrCorrupt, e.hash, size)
+	}
+	return e, nil
 }
 
 // recordReader reads the records of a file in order.

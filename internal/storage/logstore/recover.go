@@ -171,14 +171,16 @@ func (s *Store) replayUpdate(reader *recordReader, slot int) error {
 		if next, err = reader.readRecord(); err != nil {
 			return err
 		}
+		replayed := rangeEntry{rangeID: next.getRangeID()}
 		if next.getKind() == moveKind && len(next.getBody()) == entryBytes {
-			entries = append(entries, rangeEntry{next.getRangeID(), decodeEntry(next.getBody())})
-			continue
+			replayed.entry, err = decodeEntry(next.getBody())
+		} else if err = next.decodeWrite(&write); err == nil {
+			replayed.entry = s.newEntry(&write, newLocation(slot, offset, len(next), write.Exists))
 		}
-		if err := next.decodeWrite(&write); err != nil {
+		if err != nil {
 			return err
 		}
-		entries = append(entries, rangeEntry{next.getRangeID(), s.newEntry(&write, newLocation(slot, offset, len(next), write.Exists))})
+		entries = append(entries, replayed)
 	}
 	s.applyHeader(&header)
 	for _, replayed := range entries {
