@@ -18,10 +18,7 @@ type failedPeers struct {
 
 // ReadLocal implements resp.Backend.
 func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
-	startedAt := startLocalRead()
-	now, isServed := s.engine.ReadLocal(slot, keys, records, buffer)
-	s.latencies.finishLocalRead(startedAt, isServed)
-	return now, isServed
+	return s.engine.ReadLocal(slot, keys, records, buffer)
 }
 
 // Submit implements resp.Backend.

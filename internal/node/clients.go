@@ -11,7 +11,7 @@ import (
 
 func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
-		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace,
+		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8),
 	}
 	if s.credentials != nil {

@@ -13,6 +13,10 @@ import (
 // maxLocalKeyCount bounds the keys of a command that is read without building a request.
 const maxLocalKeyCount = 64
 
+// readSampleInterval is the number of a connection's local reads for each that is timed. It is prime, so that the
+// sample does not follow a pattern of the client's pipeline.
+const readSampleInterval = 127
+
 // handler executes a command that is not a request. It appends to the output, or returns an error reply.
 type handler func(c *connection, arguments [][]byte) error
 
@@ -97,6 +101,10 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 	if len(keys) > maxLocalKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
 		return false
 	}
+	var startedAt time.Time
+	if c.server.options.RecordLocalRead != nil && (c.pipeline.localReadCount.Load()+uint64(c.id))%readSampleInterval == 0 {
+		startedAt = time.Now()
+	}
 	records := c.records[:len(keys)]
 	c.values = c.values[:0]
 	var now clock.Interval
@@ -115,6 +123,9 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 	}
 	c.output = spec.AppendReadReply(c.output, c.protocol, records, now)
 	c.pipeline.localReadCount.Add(1)
+	if !startedAt.IsZero() {
+		c.server.options.RecordLocalRead(time.Since(startedAt), readSampleInterval)
+	}
 	return true
 }
 

@@ -32,6 +32,8 @@ type Options struct {
 	Version string
 	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
 	Keyspace Keyspace
+	// RecordLocalRead, if not nil, receives a sample of the reads that did not wait. Each stands for weight reads.
+	RecordLocalRead func(latency time.Duration, weight uint64)
 	// TLSConfig, if not nil, makes every connection use TLS.
 	TLSConfig *tls.Config
 	// Users, if not nil, makes every connection authenticate.
