@@ -35,6 +35,9 @@ const (
 // MinWindow is the writes that an origin may always have in progress at a leader.
 const MinWindow Ticket = 32
 
+// ModestDemand is the writes in progress, at all origins together, that the resting rate serves.
+const ModestDemand Ticket = 2 * restingRate
+
 // Ticket is a write's position in the admission queue, or a length of that queue.
 type Ticket float64
 

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"time"
+
+	"leasekv/internal/clock"
 	"leasekv/internal/lease"
 	"leasekv/internal/transport"
 )
@@ -8,19 +11,24 @@ import (
 // congestedFeedBytes is the unsent feed to one holder that counts as a backlog.
 const congestedFeedBytes = 1 << 20
 
+const maxBatchingLevel = 3
+
 // congestionState is the backpressure on writes.
 type congestionState struct {
-	isShortOfCPU    bool
-	busyOriginCount int
-	isCongested     bool             // This node, as it reports to the voters.
-	congestion      lease.Congestion // The nodes that this node's proposals load.
+	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
+	batchingChangedAt, lastShortOfCPUAt clock.Instant
+	isShortOfCPU                        bool
+	busyOriginCount                     int
+	isCongested                         bool             // This node, as it reports to the voters.
+	congestion                          lease.Congestion // The nodes that this node's proposals load.
 }
 
 // SetCPUPressure tells the engine whether the process is short of CPU, which only the Host can measure.
 func (e *Engine) SetCPUPressure(isShortOfCPU bool) { e.isShortOfCPU = isShortOfCPU }
 
 func (e *Engine) reviewCongestion() {
-	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount int
+	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount, laggingCount int
+	var demand lease.Ticket
 	e.busyOriginCount = 0
 	for _, p := range e.peerList {
 		s := p.voterStream
@@ -30,7 +38,10 @@ func (e *Engine) reviewCongestion() {
 		if holderCount++; p.linkCount > 0 {
 			voterCount++
 		}
-		if s.isBusy {
+		if s.isLagging && p.linkCount > 0 {
+			laggingCount++
+		}
+		if demand += s.demand; s.demand > lease.MinWindow {
 			e.busyOriginCount++
 		}
 		if s.isCongested {
@@ -52,7 +63,39 @@ func (e *Engine) reviewCongestion() {
 	default:
 		e.congestion = lease.NoCongestion
 	}
-	e.admission.Update(e.now, e.congestion, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
+	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
+	pacedCongestion := e.congestion
+	if demand < lease.ModestDemand && laggingCount == 0 {
+		pacedCongestion = lease.NoCongestion
+	}
+	e.admission.Update(e.now, pacedCongestion, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
+	e.reviewFlushInterval()
+}
+
+// reviewFlushInterval keeps the delay of batching small against the round trips. A voter's cost is mostly per
+// message, so while it is short of CPU it batches for longer, and its holders follow.
+func (e *Engine) reviewFlushInterval() {
+	interval := min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
+	sinceChange := e.now.Sub(e.batchingChangedAt)
+	switch {
+	case e.isShortOfCPU && e.leaderCount+e.followerCount > 0:
+		e.lastShortOfCPUAt = e.now
+		if e.batchingLevel < maxBatchingLevel && sinceChange > e.timing.Period {
+			e.batchingLevel, e.batchingChangedAt = e.batchingLevel+1, e.now
+		}
+	case e.batchingLevel > 0 && min(sinceChange, e.now.Sub(e.lastShortOfCPUAt)) > 5*e.timing.Period:
+		e.batchingLevel, e.batchingChangedAt = e.batchingLevel-1, e.now
+	}
+	level := e.batchingLevel
+	for _, p := range e.peerList {
+		if p.linkCount > 0 && p.isLive {
+			level = max(level, p.batchingLevel)
+		}
+	}
+	if interval += interval * time.Duration(level) / 2; interval > e.flushInterval*5/4 {
+		e.lastPeerChangeAt = e.now // The measured leads are too short now.
+	}
+	e.flushInterval = interval
 }
 
 // isOverloaded reports whether a leader has no room for a proposal. One that was resent cannot be refused, only

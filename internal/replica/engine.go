@@ -294,7 +294,9 @@ func (e *Engine) runTick() {
 	e.tickBudget = tickBudget{rosterChanges: 128, transfers: 32, recoveries: 512}
 	e.reviewVoterPeers(stall)
 	e.reviewHolderPeers(stall)
-	e.reviewHealth()
+	if e.reviewHealth(); e.congestion == lease.GeneralCongestion {
+		e.tickBudget.transfers = 4
+	}
 	e.sweepReplicas()
 
 	replicas := e.activeReplicas

@@ -80,7 +80,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		message = wire.AppendUvarints(message, e.cluster.Version, encodeDuration(grantDuration),
 			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
 			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.isCongested),
-			wire.EncodeBool(p.window.used+p.window.queued > lease.MinWindow), s.snapshotBytes)
+			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes)
 	}
 	message = append(message, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false
@@ -161,13 +161,13 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 
 func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.Reader) {
 	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
-	window := lease.Ticket(reader.ReadUvarint())
+	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	if reader.GetError() != nil {
 		return
 	}
 	e.offerConfiguration(p, version)
-	p.followerCount, p.window.limit = int(followerCount), window
+	p.followerCount, p.window.limit, p.batchingLevel = int(followerCount), window, batchingLevel
 	if p.health != reportedHealth {
 		p.health, p.stableSince = reportedHealth, e.now
 		e.handlePeerChange(p)
@@ -291,5 +291,4 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 		}
 		e.maxRoundTrip = roundTrips[len(roundTrips)-1]
 	}
-	e.flushInterval = min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
 }

@@ -196,9 +196,9 @@ func (v *voter) reviewTransfer() (isPending bool) {
 	})
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
-	// When the whole cluster is congested, no voter is really better, and elections would add to the load.
-	isUseful := e.congestion != lease.GeneralCongestion || ownHealth == leaving
-	if best != e.self && canRetry && isUseful && (e.tickBudget.transfers > 0 || ownHealth >= impaired) {
+	// When the whole cluster is congested, an impaired leader is little worse than others, and elections add load.
+	isUrgent := ownHealth == leaving || ownHealth == impaired && e.congestion != lease.GeneralCongestion
+	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--
 		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()), e.now

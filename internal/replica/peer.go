@@ -39,6 +39,7 @@ type peer struct {
 	roundTrip          lease.RoundTrip
 	lead               lease.Lead // Of the entries that the peer proposes.
 	followerCount      int        // The number of nodes that the peer feeds, as it last reported.
+	batchingLevel      uint8
 	hasBoundedClock    bool
 	lastContradictedAt clock.Instant
 

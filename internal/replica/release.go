@@ -146,8 +146,9 @@ func (v *voter) findAccountedIndex(preceding *membership, limit uint64) uint64 {
 	r := v.replica
 	first, _ := searchMembers(preceding.roster, v.blocker)
 	for offset := range preceding.roster {
-		holder := preceding.roster[(first+offset)%len(preceding.roster)]
-		index := v.getAcknowledgedIndex(holder)
+		rosterIndex := (first + offset) % len(preceding.roster)
+		holder := preceding.roster[rosterIndex]
+		index := v.getAcknowledgedIndex(holder, rosterIndex)
 		if index < limit {
 			index = max(index, v.getExpiredIndex(holder, preceding.voters, limit))
 		}
@@ -162,9 +163,9 @@ func (v *voter) findAccountedIndex(preceding *membership, limit uint64) uint64 {
 }
 
 // getAcknowledgedIndex returns an index up to which the holder knows of every committed entry.
-func (v *voter) getAcknowledgedIndex(holder member) uint64 {
+func (v *voter) getAcknowledgedIndex(holder member, rosterIndex int) uint64 {
 	r := v.replica
-	subscription := r.findSubscriber(holder.node)
+	subscription := r.findSubscriberNear(holder.node, &rosterIndex)
 	if subscription == nil || subscription.stream.grantee.process != holder.process {
 		r.engine.getGrantee(holder.node, holder.process) // Its silence is reported from now on.
 		return 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -19,6 +20,7 @@ type voterStream struct {
 	records                       []byte
 	needsReport                   bool
 	subscriptionCount             int
+	subscriberIndex               int // The holder's index among the subscribers of the last range.
 	followCount                   int
 
 	grantee         *grantee
@@ -29,7 +31,8 @@ type voterStream struct {
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead time.Duration
-	isLagging, isCongested, isBusy bool
+	demand                         lease.Ticket // Its writes in progress or waiting for this leader.
+	isLagging, isCongested         bool
 
 	snapshotSender
 }
@@ -62,10 +65,20 @@ func (r *replica) searchSubscribers(node topology.NodeID) (index int, isFound bo
 
 // findSubscriber returns nil, or a pointer that is valid until the subscribers change.
 func (r *replica) findSubscriber(node topology.NodeID) *subscriber {
-	if index, isFound := r.searchSubscribers(node); isFound {
-		return &r.subscribers[index]
+	var index int
+	return r.findSubscriberNear(node, &index)
+}
+
+// findSubscriberNear tries *index first, and updates it. Most ranges have the same subscribers, so that saves
+// the cache misses of a search.
+func (r *replica) findSubscriberNear(node topology.NodeID, index *int) *subscriber {
+	if *index >= len(r.subscribers) || r.subscribers[*index].node != node {
+		var isFound bool
+		if *index, isFound = r.searchSubscribers(node); !isFound {
+			return nil
+		}
 	}
-	return nil
+	return &r.subscribers[*index]
 }
 
 func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags) {
@@ -163,7 +176,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	version, grantDuration := reader.ReadUvarint(), min(readDuration(reader), e.timing.GetMaxGrantDuration())
 	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
-	s.isCongested, s.isBusy = reader.ReadBool(), reader.ReadBool()
+	s.isCongested, s.demand = reader.ReadBool(), lease.Ticket(reader.ReadUvarint())
 	snapshotBytes := reader.ReadUvarint()
 	if reader.GetError() != nil {
 		return
@@ -178,7 +191,7 @@ func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 
 func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) {
 	kind, r := readKind(reader), e.readReplica(reader)
-	switch holder := r.findSubscriber(s.peer.id); kind {
+	switch holder := r.findSubscriberNear(s.peer.id, &s.subscriberIndex); kind {
 	case subscribeRecord:
 		r.addSubscriber(s, subscriptionFlags(reader.ReadUvarint()))
 	case unsubscribeRecord:
@@ -223,7 +236,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 			earliest, width = e.wall.Earliest, e.wall.Latest-e.wall.Earliest
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
-			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(earliest), uint64(width))
+			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), uint64(earliest), uint64(width))
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false
