@@ -151,7 +151,7 @@ func NewEngine(options Options) (*Engine, error) {
 		leaseGroups: map[quorum]*leaseGroup{},
 		nextWakeAt:  clock.Never,
 	}
-	e.forwards = map[uint64]*operation{}
+	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[keyHash]uncertainWrite{}
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
 	e.nextDigestAt = e.now.Add(options.DigestInterval)
@@ -309,6 +309,7 @@ func (e *Engine) runTick() {
 	}
 	e.settleReplicas()
 	e.reviewForwards()
+	e.pruneUncertainWrites()
 	e.advanceWindows()
 	e.submitUpdates()
 	e.reviewCheckpoint()

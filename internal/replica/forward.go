@@ -50,6 +50,9 @@ func (p *peer) getForwardCost() time.Duration {
 }
 
 func (op *operation) forward(target *peer) {
+	if !op.enterPath(target) {
+		return
+	}
 	r, e := op.replica, op.replica.engine
 	e.lastSequence++
 	op.sequence, op.forwardedTo = e.lastSequence, target

@@ -59,17 +59,19 @@ type operation struct {
 	isResent bool
 	window   *writeWindow // In which the write is counted.
 
+	path        *peer // The last node that it was sent to, or this one for a proposal.
 	forwardedTo *peer
 	triedPeers  []*peer
 }
 
 // originState is the node-level state of client operations.
 type originState struct {
-	lastSequence   uint64
-	operationBytes int64
-	hasWindowRoom  bool
-	forwards       map[uint64]*operation
-	forwardList    []*operation
+	lastSequence    uint64
+	operationBytes  int64
+	hasWindowRoom   bool
+	forwards        map[uint64]*operation
+	forwardList     []*operation
+	uncertainWrites map[keyHash]uncertainWrite
 }
 
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
@@ -127,6 +129,9 @@ func (op *operation) finish(reply []byte, result outcome) {
 		e.operationBytes -= op.getMemorySize()
 		if w := op.window; w != nil {
 			w.used, e.hasWindowRoom = w.used-op.getCost(), e.hasWindowRoom || len(w.queue) > 0
+		}
+		if result == uncertain && op.path != nil {
+			op.recordUncertainWrite()
 		}
 		done(reply, result)
 	}

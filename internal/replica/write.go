@@ -21,6 +21,9 @@ func (r *replica) getWriteTarget() *peer {
 }
 
 func (r *replica) startWrite(op *operation) {
+	if !op.enterPath(r.engine.self) {
+		return
+	}
 	r.reviewWrites()
 	r.engine.lastSequence++
 	op.sequence = r.engine.lastSequence
