@@ -1,0 +1,37 @@
+# Overload
+
+**Problem.** A holder that lags does not slow a write, so nothing stopped a bulk load. It showed on the first preload of
+150,000 keys on world40: two of six preloads timed out or took minutes, the nodes logged up to 3,000 liveness changes,
+and reads stayed slow or failed after the load had ended.
+
+The first limit was memory only (a leader refused above 1/32 of `memory_limit` in flight). At 2 GiB that allows about
+80,000 writes a second per leader, far beyond any CPU.
+
+## What was tried, in order
+
+| Step | Change | Result |
+|---|---|---|
+| 1 | Each leader paces proposals, and adapts the rate to congestion that nodes report | world8 at 25 times its write rate: no liveness change, normal again after 1 s. But 112 writes ended unknown, because the rate fell while they were queued |
+| 2 | Refuse a queued write after one second | Removes that cause |
+| 3 | (no change) | **Still collapsed** on world40 with starved CPUs (38,534 liveness changes), and on 40 machines with 4,096 writes in flight per node: up to 299,000 elections per voter, and 1 of 72,136 writes succeeded |
+| 4 | A peer's change reroutes only the ranges that depend on it; the silence timeout grows after a false alarm; grant durations change only after 4 s | 40 machines: no election storm |
+| 5 | Each origin keeps to a window that the leader assigns; the excess waits or is refused at the origin | See docs/benchmarks.md |
+| 6 | Never slow a modest demand; batch for longer under CPU pressure | On two-core voters, permanent CPU pressure had held the rate at its floor and refused 11% of ordinary writes |
+
+## Wrong guesses
+
+- **"Admission control is enough."** The collapse was metastable, and its fuel was not the writes. Each false liveness
+  change relinked all 4,096 ranges at every node (10 ms or more), started elections in 820 ranges, and made every origin
+  resend its writes to five voters. Inflated round trips also changed the grant durations, at one entry per range each.
+  All of that caused more false liveness changes. Any work that is triggered by slowness must be bounded by something
+  other than the number of ranges.
+- **"The leader is the place to refuse."** A refused write has already crossed the world with its value. Forty origins
+  with 4,096 writes each, retrying every 300 ms, offer a gigabyte a second to five voters.
+- **"Grow quickly again five seconds after congestion."** In the model test the rate overshot the capacity by 50%.
+  Growing slowly between half and 1.25 times the last congested rate keeps the peak under 20% above it.
+
+## The signal
+
+A node is short of CPU when, in two windows of 100 ms in a row, the process used over 70% of its CPUs, the engine was
+busy over 70% of the time, or a quarter of its timers fired over 2 ms late. The last one detects other processes, which
+the first two cannot. Disk and network congestion show as unstored bytes, a slow fsync, or a feed backlog.
