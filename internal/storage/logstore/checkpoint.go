@@ -70,7 +70,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	defer file.Close()
 	writer := checkpointWriter{file: file, buffer: s.checkpointBuffer[:0]}
 	writer.buffer = appendIntegerRecord(writer.buffer, checkpointStartKind, formatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
-	for rangeID := range topology.RangeID(topology.SlotCount) {
+	for rangeID := range s.getRangeLimit() {
 		if err := s.writeRange(&writer, rangeID); err != nil {
 			return err
 		}

@@ -121,7 +121,7 @@ func (s *Store) ListExpiredKeys(now int64, limit int, isSelected func(topology.R
 	nowSecond := getExpirySecond(max(now, 1))
 	var buffer []byte
 	var write storage.Write
-	for rangeID := topology.RangeID(0); rangeID < topology.SlotCount && len(keys) < limit && err == nil; rangeID++ {
+	for rangeID := topology.RangeID(0); rangeID < s.getRangeLimit() && len(keys) < limit && err == nil; rangeID++ {
 		index := s.getRange(rangeID)
 		if index == nil || index.earliestExpiry.Load() > nowSecond || !isSelected(rangeID) {
 			continue

@@ -53,8 +53,11 @@ func (s *Store) recoverState() error {
 	if endAddress < requiredAddress {
 		return fmt.Errorf("%w: the log is valid up to %v, but was durable up to %v", storage.ErrCorrupt, endAddress, requiredAddress)
 	}
-	for slot, liveBytes := range s.slotLiveBytes {
-		if holder := s.slots[slot].Load(); liveBytes != 0 && (holder == nil || holder.size < liveBytes || holder.isDiscarded(endAddress)) {
+	for slot, liveBytes := range &s.slotLiveBytes {
+		if liveBytes == 0 {
+			continue
+		}
+		if holder := s.slots[slot].Load(); holder == nil || holder.size < liveBytes || holder.isDiscarded(endAddress) {
 			return fmt.Errorf("%w: the segment *-%05d.*, with %d live bytes, is missing or truncated", storage.ErrCorrupt, slot, liveBytes)
 		}
 	}

@@ -57,6 +57,7 @@ type Store struct {
 	hashKey    [2]uint64
 	cache      *recordCache
 	ranges     [topology.SlotCount]atomic.Pointer[rangeIndex]
+	rangeLimit atomic.Uint32 // Above every range that has been written.
 	slots      [slotCount]atomic.Pointer[segment]
 	failure    atomic.Pointer[error]
 
@@ -162,6 +163,8 @@ func (s *Store) getRange(rangeID topology.RangeID) *rangeIndex {
 	return s.ranges[rangeID].Load()
 }
 
+func (s *Store) getRangeLimit() topology.RangeID { return topology.RangeID(s.rangeLimit.Load()) }
+
 func (s *Store) getFailure() error {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
@@ -190,7 +193,7 @@ func (s *Store) LoadRanges() (map[topology.RangeID]storage.RangeState, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	states := map[topology.RangeID]storage.RangeState{}
-	for rangeID := range topology.RangeID(topology.SlotCount) {
+	for rangeID := range s.getRangeLimit() {
 		if index := s.getRange(rangeID); index != nil && (index.state.Applied != storage.Position{} || index.state.Metadata != nil) {
 			states[rangeID] = index.state
 		}

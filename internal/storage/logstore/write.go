@@ -123,6 +123,7 @@ func (s *Store) getOrCreateRange(rangeID topology.RangeID) *rangeIndex {
 	if index == nil {
 		index = newRangeIndex()
 		s.ranges[rangeID].Store(index)
+		s.rangeLimit.Store(uint32(max(s.getRangeLimit(), rangeID+1)))
 		s.metadataBytes += updateHeaderBytes
 	}
 	return index
@@ -219,7 +220,7 @@ func (s *Store) removeTombstones(index *rangeIndex, purgedVersion uint64) {
 
 // purgeOldTombstones removes tombstones after one to two retention periods.
 func (s *Store) purgeOldTombstones(now time.Time) (err error) {
-	for rangeID := topology.RangeID(0); rangeID < topology.SlotCount && err == nil; rangeID++ {
+	for rangeID := topology.RangeID(0); rangeID < s.getRangeLimit() && err == nil; rangeID++ {
 		if s.getRange(rangeID) != nil {
 			err = s.reviewTombstones(rangeID, now)
 		}
