@@ -15,6 +15,7 @@ const maxBatchingLevel = 3
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
+	lastOverloadAt                      clock.Instant
 	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
 	batchingChangedAt, lastShortOfCPUAt clock.Instant
 	isShortOfCPU                        bool
@@ -32,7 +33,7 @@ func (e *Engine) reviewCongestion() {
 	e.busyOriginCount = 0
 	for _, p := range e.peerList {
 		s := p.voterStream
-		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.GetMaxGrantDuration() {
+		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
 		if holderCount++; p.linkCount > 0 {
@@ -63,6 +64,9 @@ func (e *Engine) reviewCongestion() {
 	default:
 		e.congestion = lease.NoCongestion
 	}
+	if e.congestion == lease.GeneralCongestion {
+		e.lastOverloadAt = e.now
+	}
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
 	pacedCongestion := e.congestion
 	if demand < lease.ModestDemand && laggingCount == 0 {
@@ -70,6 +74,11 @@ func (e *Engine) reviewCongestion() {
 	}
 	e.admission.Update(e.now, pacedCongestion, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
 	e.reviewFlushInterval()
+}
+
+// isOverloadRecent reports whether most voters, or many holders, were congested within the last period.
+func (e *Engine) isOverloadRecent() bool {
+	return e.lastOverloadAt != 0 && e.now.Sub(e.lastOverloadAt) < e.timing.Period
 }
 
 // reviewFlushInterval keeps the delay of batching small against the round trips. A voter's cost is mostly per

@@ -54,6 +54,10 @@ func (v *voter) updateRole() {
 	}
 	if isNewTerm && v.roleTerm != 0 {
 		timeout := e.maxRoundTrip*3/2 + e.timing.GetSilenceTimeout()/2
+		if e.isOverloadRecent() {
+			// Votes queue behind other work, and a second candidate would only lengthen that queue.
+			timeout = max(timeout, e.timing.GetMaxCandidacy()*3/2)
+		}
 		v.undecidedUntil = e.now.Add(timeout + time.Duration(e.options.Random.Int64N(int64(timeout/4))))
 	}
 	if leaderPeer != nil {
@@ -151,7 +155,7 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
 		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 3*interval
 	})
-	if slices.Contains(v.appliedVoters, e.self.id) && v.canWin(last, false) &&
+	if e.tickBudget.campaigns > 0 && slices.Contains(v.appliedVoters, e.self.id) && v.canWin(last, false) &&
 		e.now.Sub(v.leaderlessSince) >= time.Duration(v.countBetterCandidates())*(e.maxRoundTrip+interval) {
 		term := v.getTerm()
 		if v.campaign(); v.getTerm() != term {
@@ -221,5 +225,6 @@ func (v *voter) campaign() {
 	if v.processReady(); v.getTerm() != term {
 		v.candidacyStartedAt = e.now
 		e.counters.ElectionCount++
+		e.tickBudget.campaigns--
 	}
 }

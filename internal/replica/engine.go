@@ -130,7 +130,7 @@ type Engine struct {
 const sweptRangesPerTick = 256
 
 // tickBudget spreads work that concerns thousands of ranges over several ticks.
-type tickBudget struct{ rosterChanges, transfers, recoveries int }
+type tickBudget struct{ rosterChanges, transfers, recoveries, campaigns int }
 
 // NewEngine loads the stored ranges and joins the protocol.
 func NewEngine(options Options) (*Engine, error) {
@@ -271,6 +271,7 @@ func (e *Engine) Advance() time.Duration {
 // so the number of system calls and fsyncs does not grow with the load.
 func (e *Engine) flush() {
 	e.nextFlushAt = e.now.Add(e.flushInterval)
+	e.wakePacedVoters()
 	voters := e.dirtyVoters
 	e.dirtyVoters = nil
 	for _, v := range voters {
@@ -279,7 +280,7 @@ func (e *Engine) flush() {
 	}
 	e.settleReplicas()
 	e.startLogWrite()
-	e.needsFlush = len(e.dirtyVoters) > 0
+	e.needsFlush = len(e.dirtyVoters)+len(e.pacedVoters) > 0
 	for _, p := range e.peerList {
 		e.flushPeer(p)
 	}
@@ -291,11 +292,11 @@ func (e *Engine) runTick() {
 	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
 	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
 	e.needsFlush, e.nextFlushAt = true, e.now
-	e.tickBudget = tickBudget{rosterChanges: 128, transfers: 32, recoveries: 512}
+	e.tickBudget = tickBudget{rosterChanges: 128, transfers: 32, recoveries: 512, campaigns: len(e.replicas)}
 	e.reviewVoterPeers(stall)
 	e.reviewHolderPeers(stall)
-	if e.reviewHealth(); e.congestion == lease.GeneralCongestion {
-		e.tickBudget.transfers = 4
+	if e.reviewHealth(); e.isOverloadRecent() {
+		e.tickBudget.transfers, e.tickBudget.rosterChanges, e.tickBudget.campaigns = 4, 32, 48
 	}
 	e.sweepReplicas()
 

@@ -138,8 +138,12 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 }
 
 func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
-	if !p.isLive && e.now.Sub(p.lastReplyAt) < e.timing.GetMaxRoundTrip() {
-		p.lastFalseAlarmAt = e.now
+	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && p.echoAt != 0 {
+		if e.isOverloadRecent() && silence < 2*e.timing.Period {
+			p.lastFalseAlarmAt, p.overloadTimeout = e.now, min(2*silence, 2*e.timing.Period)
+		} else if silence < e.timing.GetMaxRoundTrip() {
+			p.lastFalseAlarmAt, p.overloadTimeout = e.now, 0
+		}
 	}
 	if !p.isResponsive() {
 		e.setLiveness(p, true)
@@ -251,10 +255,15 @@ func (r *replica) acknowledgePosition(position storage.Position) {
 // getSilenceTimeout is longer while delay is a likelier cause of silence than failure, because needless
 // elections add to the load that caused the delay.
 func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
-	if e.isShortOfCPU || p.lastFalseAlarmAt != 0 && e.now.Sub(p.lastFalseAlarmAt) < 5*e.timing.Period {
+	hadFalseAlarm := p.lastFalseAlarmAt != 0 && e.now.Sub(p.lastFalseAlarmAt) < 5*e.timing.Period
+	switch {
+	case hadFalseAlarm && e.isOverloadRecent():
+		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
+	case hadFalseAlarm || e.isShortOfCPU || e.isOverloadRecent():
 		return e.timing.GetMaxRoundTrip()
+	default:
+		return e.timing.GetSilenceTimeout()
 	}
-	return e.timing.GetSilenceTimeout()
 }
 
 // reviewVoterPeers renews the leases, detects failed voters, and adapts the timing to the measured round trips.

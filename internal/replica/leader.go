@@ -40,6 +40,7 @@ type proposedBatch struct {
 // leaderState is the node-level state of the leader role.
 type leaderState struct {
 	leaderCount    int
+	pacedVoters    []pacedVoter
 	admission      lease.Admission
 	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
 	lastTransferAt clock.Instant
@@ -197,7 +198,7 @@ func (v *voter) reviewTransfer() (isPending bool) {
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
 	// When the whole cluster is congested, an impaired leader is little worse than others, and elections add load.
-	isUrgent := ownHealth == leaving || ownHealth == impaired && e.congestion != lease.GeneralCongestion
+	isUrgent := ownHealth == leaving || ownHealth == impaired && !e.isOverloadRecent() && !e.isShortOfCPU
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--

@@ -30,6 +30,7 @@ type peer struct {
 	// echoAt and grantAt are the local send times of the latest request that the peer answered and granted.
 	echoAt, grantAt    clock.Instant
 	lastFalseAlarmAt   clock.Instant // When the peer last answered just after it had timed out.
+	overloadTimeout    time.Duration // Twice that silence, if the cluster was overloaded.
 	lastReplyAt        clock.Instant
 	lastFeedAt         clock.Instant
 	lastChunkAt        clock.Instant // When a snapshot chunk of the peer was last received or stored.

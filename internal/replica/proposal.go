@@ -181,9 +181,26 @@ func (v *voter) processProposals() {
 	if len(data) > 0 {
 		v.proposeEntries(data...)
 	}
-	if len(v.proposals) > 0 && !e.admission.IsDue(e.now, v.proposals[0].ticket) {
-		v.requestStep()
+	if len(v.proposals) > 0 && !v.isPaced && !e.admission.IsDue(e.now, v.proposals[0].ticket) {
+		v.isPaced, e.pacedVoters = true, append(e.pacedVoters, pacedVoter{v, v.proposals[0].ticket})
 	}
+}
+
+// pacedVoter is a leader whose first proposal waits for its ticket.
+type pacedVoter struct {
+	voter  *voter
+	ticket lease.Ticket
+}
+
+func (e *Engine) wakePacedVoters() {
+	e.pacedVoters = slices.DeleteFunc(e.pacedVoters, func(paced pacedVoter) bool {
+		if !e.admission.IsDue(e.now, paced.ticket) {
+			return false
+		}
+		paced.voter.isPaced = false
+		paced.voter.requestStep()
+		return true
+	})
 }
 
 // evaluateProposal returns the entry that follows the whole log and batch.

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
-	"leasekv/internal/lease"
 	"leasekv/internal/topology"
 )
 
@@ -45,7 +44,7 @@ func (v *voter) listRosterChanges(current *membership) (changes []member) {
 		holder := &r.subscribers[index]
 		admitted := member{node: holder.node, process: holder.stream.grantee.process, grantDuration: holder.stream.grantDuration}
 		existing := current.findMember(holder.node)
-		if existing.process == admitted.process && e.congestion == lease.GeneralCongestion {
+		if existing.process == admitted.process && e.isOverloadRecent() {
 			e.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
 			continue
 		}

@@ -26,6 +26,7 @@ type voter struct {
 	log         raftLog
 	rawNode     *raft.RawNode // Nil while recovering (rule R6), and after removal.
 	isDirty     bool
+	isPaced     bool // It is in the engine's pacedVoters.
 	isRaftDirty bool // Raft may have output.
 
 	role          raft.StateType
@@ -389,7 +390,7 @@ func (v *voter) review() (isActive bool) {
 	}
 	v.dropProposals(func(p *proposal) bool { return e.now.Sub(p.receivedAt) > writeTimeout })
 	if len(v.proposals) > 0 {
-		v.markDirty()
+		v.requestStep()
 		isActive = true
 	}
 	if v.leader != nil {
