@@ -9,10 +9,14 @@ import (
 	"leasekv/internal/resp"
 )
 
+// memoryPerConnection is the share of memory_limit for each connection. One with TLS and a partial command takes
+// about half of it.
+const memoryPerConnection = 128 << 10
+
 func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
 		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, RecordLocalRead: s.latencies.reads.Record,
-		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8),
+		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
 	}
 	if s.credentials != nil {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
