@@ -133,10 +133,19 @@ func (s *simulation) identifyWrites(target *slot) map[int64]appliedWrite {
 // checkEffects checks refusals, the order of pipelined writes, WATCH, and that no deadline is early.
 func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) {
 	previousWrites := map[*process]*operation{}
+	var uncertainWrites []*operation
 	for _, op := range target.operations {
 		effect, isApplied := effects[op.id]
 		if !isApplied {
 			continue
+		}
+		for _, earlier := range uncertainWrites {
+			if op.outcome == succeeded && op.isPipelinedBehind(earlier) && effects[earlier.id].version > effect.version {
+				s.failf("reordered-writes", "%v is applied before %v", op, earlier)
+			}
+		}
+		if op.outcome != succeeded {
+			uncertainWrites = append(uncertainWrites, op)
 		}
 		first := op.steps[0]
 		switch previous := previousWrites[op.process]; {
@@ -152,6 +161,11 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 			previousWrites[op.process] = op
 		}
 	}
+}
+
+// isPipelinedBehind reports whether the operation was submitted on the key of earlier while that was unanswered.
+func (o *operation) isPipelinedBehind(earlier *operation) bool {
+	return o.process == earlier.process && o.calledAt < earlier.returnedAt && o.steps[0].key == earlier.steps[0].key
 }
 
 func getDeadline(write appliedWrite) time.Duration {
