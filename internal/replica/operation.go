@@ -48,6 +48,7 @@ type operation struct {
 
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
+	isLoading  bool   // The store is being read.
 	payload    []byte // The encoded request, once it was sent anywhere.
 
 	// The operation is answered when the visible prefix reaches target, with reply if it has an entry.
@@ -144,53 +145,4 @@ func (op *operation) fail(reason string) {
 	} else {
 		op.finish(command.EncodeUncertain(reason), uncertain)
 	}
-}
-
-// route executes the operation here if possible, and otherwise at another holder. The writes to a range follow
-// the path of those that are still in progress, which keeps their order.
-func (op *operation) route() {
-	r := op.replica
-	if op.needsEntry && r.forwardCount > 0 && !r.forwardPeer.isLive && op.hop != fromRemoteSite {
-		r.abandonForwards()
-	}
-	switch {
-	case !op.needsEntry:
-		if r.lease.isValid(r.engine.now) && r.startRead(op) {
-			return
-		}
-	case len(r.heldWrites) > 0 || r.isLeaving() && len(r.writes) > 0 || op.hop != fromRemoteSite && r.isDrainingForwards():
-		r.heldWrites = append(r.heldWrites, op)
-		r.activate()
-		return
-	case r.forwardCount > 0 && op.hop != fromRemoteSite:
-		op.forward(r.forwardPeer)
-		return
-	case r.canOriginate() && !r.isLeaving():
-		r.startWrite(op)
-		return
-	case len(r.writes) > 0:
-		op.refuse()
-		return
-	}
-	if target := op.chooseForwardTarget(); target != nil {
-		op.forward(target)
-	} else if !op.needsEntry && r.isLoaded && r.hasLiveMajority() {
-		r.unconfirmed = append(r.unconfirmed, op)
-		r.activate()
-	} else {
-		op.refuse()
-	}
-}
-
-func (op *operation) refuse() {
-	if op.replica.hasLiveMajority() {
-		op.finish(command.EncodeLoading("no reachable node has a current copy of the key's range"), refused)
-	} else {
-		op.finish(command.EncodeClusterDown("a majority of the voters of the key's range is unreachable"), refused)
-	}
-}
-
-func (r *replica) hasLiveMajority() bool {
-	voters := r.getVoters()
-	return r.engine.countLiveVoters(voters) >= getMajority(len(voters))
 }

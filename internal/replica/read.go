@@ -56,21 +56,17 @@ func (r *replica) loadRead(op *operation) {
 	e, generation := r.engine, r.generation
 	var records []storage.Record
 	var visibleIndex uint64
-	r.loading = append(r.loading, op)
+	r.loading, op.isLoading = append(r.loading, op), true
 	r.activate()
 	e.run(ReadQueue, func() error {
 		records, visibleIndex = r.loadVisibleRecords(op.request.Keys)
 		return nil
 	}, func() {
-		r.loading = slices.DeleteFunc(r.loading, func(other *operation) bool { return other == op })
+		op.isLoading = false // The next review removes it from r.loading.
 		switch {
 		case op.done == nil:
 		case records == nil || r.generation != generation:
-			if target := op.chooseForwardTarget(); target != nil {
-				op.forward(target)
-			} else {
-				op.refuse()
-			}
+			op.forwardOrRefuse()
 		case finishRecords(records, visibleIndex, e.wall):
 			op.finish(op.request.Evaluate(records, e.wall).Reply, answeredLocally)
 		default:
@@ -91,7 +87,7 @@ func (r *replica) reviewOperations() (isActive bool) {
 	}
 	r.waiters = slices.DeleteFunc(r.waiters, isOverdue)
 	r.writes = slices.DeleteFunc(r.writes, isOverdue)
-	r.loading = slices.DeleteFunc(r.loading, isOverdue)
+	r.loading = slices.DeleteFunc(r.loading, func(op *operation) bool { return !op.isLoading || isOverdue(op) })
 	if len(r.writes) > 0 {
 		r.reviewWrites()
 	}

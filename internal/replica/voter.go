@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"log"
@@ -10,13 +9,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
-	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // voter is the Raft member of one range. Raft is never ticked: elections and retransmissions are driven by the
@@ -128,38 +124,6 @@ func (v *voter) requestStep() {
 }
 
 func (v *voter) getTerm() uint64 { return v.log.hardState.Term }
-
-// coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
-func (v *voter) coverSubscriber(s *voterStream) {
-	r := v.replica
-	base := max(r.releasedIndex, v.log.base.Index)
-	r.writeVoterRecord(s, coverRecord, base, getEpoch(v.getTerm()))
-	for _, announced := range v.log.getEntriesAfter(base) {
-		s.records = appendIntent(s.records, r.id, announced, s.grantee)
-	}
-	if v.leaderPeer != nil {
-		r.writeVoterRecord(s, leaderRecord, v.getTerm(), uint64(v.leaderPeer.id))
-	}
-}
-
-func (v *voter) coverSubscribers() {
-	for index := range v.replica.subscribers {
-		v.coverSubscriber(v.replica.subscribers[index].stream)
-	}
-}
-
-func (v *voter) announceEntry(announced *entry) {
-	r := v.replica
-	if announced.kind != rosterEntry {
-		var scratch [64]byte
-		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil))
-		return
-	}
-	for index := range r.subscribers {
-		s := r.subscribers[index].stream
-		s.records = appendIntent(s.records, r.id, announced, s.grantee)
-	}
-}
 
 // step does all pending work of the voter. It runs in a flush.
 func (v *voter) step() {
@@ -274,91 +238,6 @@ func (v *voter) applyEntries(message *pb.Message) {
 	}
 	for _, response := range message.GetResponses() {
 		v.stepRaft(response)
-	}
-}
-
-// stepRaft passes a message to Raft, which rejects those of nodes that are not voters.
-func (v *voter) stepRaft(message *pb.Message) {
-	if v.rawNode.Step(message) == nil {
-		v.markDirty()
-	}
-}
-
-func (v *voter) sendRaftMessage(message *pb.Message) {
-	e, target := v.replica.engine, topology.NodeID(message.GetTo())
-	if target == e.self.id {
-		v.receiveRaftMessage(message)
-		return
-	}
-	if target == 0 {
-		return
-	}
-	outbox := e.getOutbox(e.getPeer(target), transport.RaftChannel)
-	buffer := binary.AppendUvarint(appendRecord(*outbox, raftRecord, v.replica.id), uint64(proto.Size(message)))
-	buffer, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
-	if err != nil {
-		e.options.Host.Fail(fmt.Errorf("encode a Raft message of range %d: %w", v.replica.id, err))
-		return
-	}
-	*outbox = buffer
-	if message.GetType() == pb.MsgSnap {
-		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
-		v.rawNode.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
-	}
-}
-
-func (v *voter) receiveRaftMessage(message *pb.Message) {
-	r, e := v.replica, v.replica.engine
-	switch message.GetType() {
-	case pb.MsgVoteResp:
-		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
-			return // Rule R6: the voter may have lost its disk since, and voted again.
-		}
-	case pb.MsgTimeoutNow:
-		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
-			v.campaign()
-		}
-		return
-	case pb.MsgSnap:
-		index := message.GetSnapshot().GetMetadata().GetIndex()
-		if r.raiseReleasedIndex(index); !r.hasDurableIndex(index) {
-			return
-		}
-	default:
-	}
-	v.stepRaft(message)
-}
-
-func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
-	var silences []silence
-	for reader.HasMore() {
-		kind, r := readKind(reader), e.readReplica(reader)
-		switch kind {
-		case raftRecord:
-			message := &pb.Message{}
-			if proto.Unmarshal(reader.ReadBytes(), message) != nil || message.GetFrom() != uint64(from.id) {
-				reader.Fail()
-			} else if r.observeEpoch(getEpoch(message.GetTerm())); r.isVoting() {
-				r.voter.receiveRaftMessage(message)
-			}
-		case silenceRecord:
-			silences = readSilences(reader)
-		case durableRecord:
-			if position := readPosition(reader); r.isVoting() && reader.GetError() == nil {
-				r.voter.recordDurableAck(durableAck{voter: from.id, Position: position, receivedAt: e.now, silences: silences})
-			}
-		case leaderlessRecord:
-			report := readLeaderlessReport(from, reader)
-			if r.observeEpoch(getEpoch(report.term)); r.isVoting() && reader.GetError() == nil {
-				r.voter.receiveLeaderlessReport(report)
-			}
-		case recoveryQueryRecord:
-			r.answerRecoveryQuery(from, reader)
-		case recoveryAnswerRecord:
-			r.receiveRecoveryAnswer(from, reader)
-		default:
-			reader.Fail()
-		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
 func (r *replica) canOriginate() bool {
 	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.isSnapshotPending
-	return r.isLoaded && r.install == nil && len(r.links) > 0 && isCurrent && r.hasLiveMajority()
+	return r.isLoaded && r.install == nil && len(r.links) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
 }
 
 // getWriteTarget returns the leader, or nil if it is unknown or has failed.
@@ -63,32 +63,6 @@ func (r *replica) reviewWrites() {
 	e := r.engine
 	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.timing.Period {
 		r.resendWrites()
-	}
-}
-
-// isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again. If they followed
-// them instead, a busy range would forward forever, and its writes would fail with the target.
-func (r *replica) isDrainingForwards() bool {
-	return r.forwardCount > 0 && r.canOriginate() && !r.isLeaving()
-}
-
-// reviewHeldWrites routes the held writes once none is in progress on the previous path.
-func (r *replica) reviewHeldWrites() {
-	held := slices.DeleteFunc(r.heldWrites, func(op *operation) bool {
-		if r.engine.now > op.deadline {
-			op.finish(command.EncodeTryAgain("timeout while the key's range moved to another node"), refused)
-		}
-		return op.done == nil
-	})
-	if len(held) > 0 && r.isDrainingForwards() &&
-		(!r.forwardPeer.isLive || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
-		r.abandonForwards()
-	}
-	if r.heldWrites = held; !r.isDrainingForwards() && (len(r.writes) == 0 || !r.isLeaving()) {
-		r.heldWrites = nil
-		for _, op := range held {
-			op.route()
-		}
 	}
 }
 

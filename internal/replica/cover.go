@@ -1,0 +1,33 @@
+package replica
+
+// coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
+func (v *voter) coverSubscriber(s *voterStream) {
+	r := v.replica
+	base := max(r.releasedIndex, v.log.base.Index)
+	r.writeVoterRecord(s, coverRecord, base, getEpoch(v.getTerm()))
+	for _, announced := range v.log.getEntriesAfter(base) {
+		s.records = appendIntent(s.records, r.id, announced, s.grantee)
+	}
+	if v.leaderPeer != nil {
+		r.writeVoterRecord(s, leaderRecord, v.getTerm(), uint64(v.leaderPeer.id))
+	}
+}
+
+func (v *voter) coverSubscribers() {
+	for index := range v.replica.subscribers {
+		v.coverSubscriber(v.replica.subscribers[index].stream)
+	}
+}
+
+func (v *voter) announceEntry(announced *entry) {
+	r := v.replica
+	if announced.kind != rosterEntry {
+		var scratch [64]byte
+		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil))
+		return
+	}
+	for index := range r.subscribers {
+		s := r.subscribers[index].stream
+		s.records = appendIntent(s.records, r.id, announced, s.grantee)
+	}
+}

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// proposeDigest makes every replica of the next range that this node leads compute a digest at one index.
+func (e *Engine) proposeDigest() {
+	for range e.replicaList {
+		e.digestCursor = (e.digestCursor + 1) % len(e.replicaList)
+		if v := e.replicaList[e.digestCursor].voter; v != nil && v.leader != nil {
+			if v.processReady(); v.canPropose() {
+				v.proposeEntries([]byte{byte(digestEntry)})
+			}
+			return
+		}
+	}
+}
+
+// digestRound collects the digests of a range at one index: this node's own and those of the voters.
+type digestRound struct {
+	index   uint64
+	digests map[topology.NodeID]uint64
+}
+
+// computeDigest hashes the stored keys as of the visible index.
+func (r *replica) computeDigest() {
+	e, index, generation := r.engine, r.visible.Index, r.generation
+	if index < r.exactFrom || e.digestCount >= maxDigestRounds {
+		return
+	}
+	e.digestCount++
+	t := &snapshotTransfer{replica: r}
+	e.openTransfers = append(e.openTransfers, t)
+	var digest uint64
+	e.runAfterUpdates(func() (err error) {
+		t.cursor, err = e.options.Store.OpenCursor(r.id, 0)
+		return err
+	}, func() {
+		e.run(ScanQueue, func() (err error) {
+			digest, err = hashRecords(t.cursor)
+			return err
+		}, func() {
+			e.digestCount--
+			e.closeTransfer(t)
+			if r.generation != generation {
+				return
+			}
+			if r.isVoting() {
+				r.broadcastRecord(digestRecord, index, digest)
+			}
+			r.recordDigest(e.self.id, index, digest)
+		})
+	})
+}
+
+// hashRecords returns a digest of the existing keys that does not depend on their order.
+func hashRecords(cursor storage.Cursor) (digest uint64, _ error) {
+	var buffer []byte
+	for {
+		write, isValid, err := cursor.Next()
+		if err != nil {
+			return 0, fmt.Errorf("compute the digest of a range: %w", err)
+		}
+		if !isValid {
+			return digest, nil
+		}
+		if write.Exists {
+			buffer = appendWrite(binary.AppendUvarint(buffer[:0], write.Version), &write)
+			digest += xxh3.Hash(buffer)
+		}
+	}
+}
+
+// recordDigest fetches the range again if a majority of the voters agrees on another digest than this node's.
+func (r *replica) recordDigest(from topology.NodeID, index, digest uint64) {
+	e := r.engine
+	if r.digests == nil || index > r.digests.index {
+		r.digests = &digestRound{index: index, digests: map[topology.NodeID]uint64{}}
+	}
+	if index < r.digests.index || r.digests.digests == nil {
+		return
+	}
+	digests := r.digests.digests
+	digests[from] = digest
+	own, hasOwn := digests[e.self.id]
+	if !hasOwn {
+		return
+	}
+	voters, counts := r.getVoters(), map[uint64]int{}
+	for _, id := range voters {
+		other, isKnown := digests[id]
+		if !isKnown {
+			continue
+		}
+		if counts[other]++; counts[other] < getMajority(len(voters)) {
+			continue
+		}
+		r.digests.digests = nil
+		if other != own {
+			e.logger.Error("the copy of a range differs from the voters' and is fetched again", "range", r.id, "index", index)
+			e.counters.DivergenceCount++
+			r.discardState()
+			r.followSource()
+		}
+		return
+	}
+}

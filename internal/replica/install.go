@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"leasekv/internal/storage"
+	"leasekv/internal/wire"
+)
+
+// snapshotInstall is a snapshot that is being stored. Meanwhile the range is not read and its log does not grow.
+type snapshotInstall struct {
+	replica    *replica
+	position   storage.Position
+	metadata   metadata
+	isComplete bool // The last chunk is queued, so the installation can no longer be aborted.
+}
+
+func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
+	s, size := from.holderStream, uint64(reader.GetRemainingSize()+1)
+	if s == nil || s.token != reader.ReadUint64() {
+		return
+	}
+	if s.snapshotSequence++; reader.ReadUvarint() != s.snapshotSequence {
+		e.reopenHolderStream(from)
+		return
+	}
+	from.lastChunkAt = e.now
+	r := e.readReplica(reader)
+	update := storage.Update{Range: r.id}
+	if reader.ReadBool() {
+		position, afterIndex := readPosition(reader), reader.ReadUvarint()
+		update.TombstoneFloor = reader.ReadUvarint()
+		if received, err := decodeMetadata(reader.ReadBytes()); err == nil {
+			s.install = r.beginInstall(from, position, afterIndex, received)
+		} else {
+			reader.Fail()
+		}
+	}
+	isLast := false
+	for reader.HasMore() && !isLast {
+		version := reader.ReadUvarint()
+		if isLast = version == 0; !isLast {
+			update.Writes = append(update.Writes, readWrite(reader, version))
+		}
+	}
+	install := s.install
+	if reader.GetError() != nil {
+		e.reopenHolderStream(from)
+		return
+	}
+	if install == nil || r.install != install {
+		s.snapshotBytes += size
+		return
+	}
+	if isLast {
+		s.install, install.isComplete = nil, true
+		update.Applied, update.Metadata = install.position, install.metadata.encode()
+	}
+	e.queueUpdate(update)
+	e.runAfterUpdates(nil, func() {
+		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
+		if isLast && r.install == install {
+			r.install, r.sourceRank = nil, 0
+			r.resetState(install.position, install.metadata)
+			r.followSource()
+			e.counters.SnapshotCount++
+		}
+	})
+}
+
+// beginInstall returns nil if the snapshot is of no use.
+func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex uint64, received metadata) *snapshotInstall {
+	if from != r.source || r.install != nil {
+		return nil
+	}
+	isNewEpoch := getEpoch(position.Term) > getEpoch(r.log.getLast().Term)
+	// Until the epoch has a visible entry, its voters may need older keys from each other.
+	isObsolete := getEpoch(position.Term) < r.epoch && (!r.isCurrentEpoch(from) || getEpoch(r.log.getLast().Term) == r.epoch)
+	if isObsolete || position.Index <= r.log.getLastIndex() && !isNewEpoch || afterIndex > r.visible.Index {
+		r.followSource()
+		return nil
+	}
+	if r.observeEpoch(getEpoch(position.Term)); afterIndex == 0 {
+		r.discardState()
+		if isNewEpoch {
+			r.resetReleasedIndex()
+		}
+	} else {
+		received.exactFrom = max(received.exactFrom, r.exactFrom)
+		r.exactFrom = max(received.exactFrom, position.Index)
+		r.engine.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
+	}
+	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true
+	r.invalidateLease()
+	return r.install
+}
+
+func (r *replica) abortInstall() {
+	r.install = nil
+	r.invalidateLease()
+	r.activate()
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/clock"
+)
+
+func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
+	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && p.echoAt != 0 {
+		if e.isOverloadRecent() && silence < 2*e.timing.Period {
+			p.lastFalseAlarmAt, p.overloadTimeout = e.now, min(2*silence, 2*e.timing.Period)
+		} else if silence < e.timing.GetMaxRoundTrip() {
+			p.lastFalseAlarmAt, p.overloadTimeout = e.now, 0
+		}
+	}
+	if !p.isResponsive() {
+		e.setLiveness(p, true)
+	}
+	p.echoAt, p.lastReplyAt = max(echoAt, 1), e.now
+	p.roundTrip.AddSample(e.now, e.now.Sub(echoAt))
+}
+
+func (e *Engine) setLiveness(p *peer, isLive bool) {
+	if p.isLive != isLive {
+		e.logger.Info("peer liveness changed", "peer", e.getNodeName(p.id), "is_live", isLive)
+	}
+	p.isLive, p.stableSince = isLive, e.now
+	if p.linkCount > 0 {
+		e.lastPeerChangeAt = e.now
+		e.handlePeerChange(p)
+	}
+}
+
+// getSilenceTimeout is longer while delay is a likelier cause of silence than failure, because needless
+// elections add to the load that caused the delay.
+func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
+	hadFalseAlarm := p.lastFalseAlarmAt != 0 && e.now.Sub(p.lastFalseAlarmAt) < 5*e.timing.Period
+	switch {
+	case hadFalseAlarm && e.isOverloadRecent():
+		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
+	case hadFalseAlarm || e.isShortOfCPU || e.isOverloadRecent():
+		return e.timing.GetMaxRoundTrip()
+	default:
+		return e.timing.GetSilenceTimeout()
+	}
+}
+
+// reviewVoterPeers renews the leases, detects failed voters, and adapts the timing to the measured round trips.
+// stall is the time for which this process did not run, which is no evidence against a peer.
+func (e *Engine) reviewVoterPeers(stall time.Duration) {
+	roundTrips := make([]time.Duration, 0, 16)
+	isMeasuring := false
+	for _, p := range e.peerList {
+		if p.holderStream == nil {
+			continue
+		}
+		if p.linkCount == 0 && e.now > p.neededUntil && len(p.holderStream.records) == 0 {
+			e.reopenHolderStream(p)
+			p.holderStream, p.isLive, p.echoAt = nil, false, 0
+			continue
+		}
+		p.holderStream.needsRenewal = true
+		p.lastReplyAt = p.lastReplyAt.Add(stall)
+		if p.isLive && e.now.Sub(p.lastReplyAt) > e.getSilenceTimeout(p) {
+			e.setLiveness(p, false)
+		}
+		if p.linkCount > 0 {
+			isMeasuring = isMeasuring || p.isLive && p.echoAt == 0
+			if roundTrip := p.roundTrip.GetEstimate(); roundTrip != 0 && roundTrip <= e.timing.GetMaxRoundTrip() {
+				roundTrips = append(roundTrips, roundTrip)
+			}
+		}
+	}
+	if len(roundTrips) > 0 && !isMeasuring {
+		// A change costs an entry in every range, so it must be needed for a while.
+		needed := e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)
+		if needed == e.grantDuration || e.grantDuration == 0 || e.now.Sub(e.grantDurationFittedAt) > 2*e.timing.Period {
+			e.grantDuration, e.grantDurationFittedAt = needed, e.now
+		}
+		e.maxRoundTrip = roundTrips[len(roundTrips)-1]
+	}
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// stepRaft passes a message to Raft, which rejects those of nodes that are not voters.
+func (v *voter) stepRaft(message *pb.Message) {
+	if v.rawNode.Step(message) == nil {
+		v.markDirty()
+	}
+}
+
+func (v *voter) sendRaftMessage(message *pb.Message) {
+	e, target := v.replica.engine, topology.NodeID(message.GetTo())
+	if target == e.self.id {
+		v.receiveRaftMessage(message)
+		return
+	}
+	if target == 0 {
+		return
+	}
+	outbox := e.getOutbox(e.getPeer(target), transport.RaftChannel)
+	buffer := binary.AppendUvarint(appendRecord(*outbox, raftRecord, v.replica.id), uint64(proto.Size(message)))
+	buffer, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
+	if err != nil {
+		e.options.Host.Fail(fmt.Errorf("encode a Raft message of range %d: %w", v.replica.id, err))
+		return
+	}
+	*outbox = buffer
+	if message.GetType() == pb.MsgSnap {
+		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
+		v.rawNode.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+	}
+}
+
+func (v *voter) receiveRaftMessage(message *pb.Message) {
+	r, e := v.replica, v.replica.engine
+	switch message.GetType() {
+	case pb.MsgVoteResp:
+		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
+			return // Rule R6: the voter may have lost its disk since, and voted again.
+		}
+	case pb.MsgTimeoutNow:
+		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+			v.campaign()
+		}
+		return
+	case pb.MsgSnap:
+		index := message.GetSnapshot().GetMetadata().GetIndex()
+		if r.raiseReleasedIndex(index); !r.hasDurableIndex(index) {
+			return
+		}
+	default:
+	}
+	v.stepRaft(message)
+}
+
+func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
+	var silences []silence
+	for reader.HasMore() {
+		kind, r := readKind(reader), e.readReplica(reader)
+		switch kind {
+		case raftRecord:
+			message := &pb.Message{}
+			if proto.Unmarshal(reader.ReadBytes(), message) != nil || message.GetFrom() != uint64(from.id) {
+				reader.Fail()
+			} else if r.observeEpoch(getEpoch(message.GetTerm())); r.isVoting() {
+				r.voter.receiveRaftMessage(message)
+			}
+		case silenceRecord:
+			silences = readSilences(reader)
+		case durableRecord:
+			if position := readPosition(reader); r.isVoting() && reader.GetError() == nil {
+				r.voter.recordDurableAck(durableAck{voter: from.id, Position: position, receivedAt: e.now, silences: silences})
+			}
+		case leaderlessRecord:
+			report := readLeaderlessReport(from, reader)
+			if r.observeEpoch(getEpoch(report.term)); r.isVoting() && reader.GetError() == nil {
+				r.voter.receiveLeaderlessReport(report)
+			}
+		case recoveryQueryRecord:
+			r.answerRecoveryQuery(from, reader)
+		case recoveryAnswerRecord:
+			r.receiveRecoveryAnswer(from, reader)
+		default:
+			reader.Fail()
+		}
+	}
+}

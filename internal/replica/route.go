@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"slices"
+
+	"leasekv/internal/command"
+)
+
+// route executes the operation here if possible, and otherwise at another holder.
+func (op *operation) route() {
+	if op.needsEntry {
+		op.routeWrite()
+	} else {
+		op.routeRead()
+	}
+}
+
+func (op *operation) routeRead() {
+	r := op.replica
+	if r.lease.isValid(r.engine.now) && r.startRead(op) {
+		return
+	}
+	if target := op.chooseForwardTarget(); target != nil {
+		op.forward(target)
+	} else if r.isLoaded && r.hasLiveMajority() {
+		r.unconfirmed = append(r.unconfirmed, op)
+		r.activate()
+	} else {
+		op.refuse()
+	}
+}
+
+// routeWrite keeps the writes to a range in order: a write follows the path of those that are in progress, or is
+// held until they have ended.
+func (op *operation) routeWrite() {
+	r, canForward := op.replica, op.hop != fromRemoteSite
+	if canForward && r.forwardCount > 0 && !r.forwardPeer.isLive {
+		r.abandonForwards()
+	}
+	switch {
+	case len(r.heldWrites) > 0 || r.isDrainingProposals() || canForward && r.isDrainingForwards():
+		r.heldWrites = append(r.heldWrites, op)
+		r.activate()
+	case canForward && r.forwardCount > 0:
+		op.forward(r.forwardPeer)
+	case r.canOriginate():
+		r.startWrite(op)
+	case len(r.writes) > 0:
+		op.refuse()
+	default:
+		op.forwardOrRefuse()
+	}
+}
+
+func (op *operation) forwardOrRefuse() {
+	if target := op.chooseForwardTarget(); target != nil {
+		op.forward(target)
+	} else {
+		op.refuse()
+	}
+}
+
+func (op *operation) refuse() {
+	if op.replica.hasLiveMajority() {
+		op.finish(command.EncodeLoading("no reachable node has a current copy of the key's range"), refused)
+	} else {
+		op.finish(command.EncodeClusterDown("a majority of the voters of the key's range is unreachable"), refused)
+	}
+}
+
+func (r *replica) hasLiveMajority() bool {
+	voters := r.getVoters()
+	return r.engine.countLiveVoters(voters) >= getMajority(len(voters))
+}
+
+// isDrainingProposals reports whether new writes wait for those that this node proposed, to be forwarded afterwards.
+func (r *replica) isDrainingProposals() bool { return len(r.writes) > 0 && r.isLeaving() }
+
+// isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again. If they followed
+// them instead, a busy range would forward forever, and its writes would fail with the target.
+func (r *replica) isDrainingForwards() bool { return r.forwardCount > 0 && r.canOriginate() }
+
+// reviewHeldWrites routes the held writes once none is in progress on the previous path.
+func (r *replica) reviewHeldWrites() {
+	held := slices.DeleteFunc(r.heldWrites, func(op *operation) bool {
+		if r.engine.now > op.deadline {
+			op.finish(command.EncodeTryAgain("timeout while the key's range moved to another node"), refused)
+		}
+		return op.done == nil
+	})
+	if len(held) > 0 && r.isDrainingForwards() &&
+		(!r.forwardPeer.isLive || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
+		r.abandonForwards()
+	}
+	if r.heldWrites = held; !r.isDrainingForwards() && !r.isDrainingProposals() {
+		r.heldWrites = nil
+		for _, op := range held {
+			op.route()
+		}
+	}
+}
