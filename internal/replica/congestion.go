@@ -6,6 +6,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/lease"
 	"leasekv/internal/transport"
+	"leasekv/internal/wire"
 )
 
 // congestedFeedBytes is the unsent feed to one holder that counts as a backlog.
@@ -15,13 +16,14 @@ const maxBatchingLevel = 3
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
-	lastOverloadAt                      clock.Instant
-	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
-	batchingChangedAt, lastShortOfCPUAt clock.Instant
-	isShortOfCPU                        bool
-	busyOriginCount                     int
-	isCongested                         bool             // This node, as it reports to the voters.
-	congestion                          lease.Congestion // The nodes that this node's proposals load.
+	lastOverloadAt    clock.Instant
+	batchingLevel     uint8 // Each level adds half of the normal flush interval.
+	batchingChangedAt clock.Instant
+	shortOfCPUShare   float64 // Of the last second or so.
+	isShortOfCPU      bool
+	busyOriginCount   int
+	isCongested       bool             // This node, as it reports to the voters.
+	congestion        lease.Congestion // The nodes that this node's proposals load.
 }
 
 // SetCPUPressure tells the engine whether the process is short of CPU, which only the Host can measure.
@@ -85,14 +87,12 @@ func (e *Engine) isOverloadRecent() bool {
 // message, so while it is short of CPU it batches for longer, and its holders follow.
 func (e *Engine) reviewFlushInterval() {
 	interval := min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
-	sinceChange := e.now.Sub(e.batchingChangedAt)
+	e.shortOfCPUShare += (float64(wire.EncodeBool(e.isShortOfCPU)) - e.shortOfCPUShare) / 16
 	switch {
-	case e.isShortOfCPU && e.leaderCount+e.followerCount > 0:
-		e.lastShortOfCPUAt = e.now
-		if e.batchingLevel < maxBatchingLevel && sinceChange > e.timing.Period {
-			e.batchingLevel, e.batchingChangedAt = e.batchingLevel+1, e.now
-		}
-	case e.batchingLevel > 0 && min(sinceChange, e.now.Sub(e.lastShortOfCPUAt)) > 5*e.timing.Period:
+	case e.now.Sub(e.batchingChangedAt) < e.timing.Period:
+	case e.shortOfCPUShare > 0.5 && e.batchingLevel < maxBatchingLevel && e.leaderCount+e.followerCount > 0:
+		e.batchingLevel, e.batchingChangedAt = e.batchingLevel+1, e.now
+	case e.shortOfCPUShare < 0.02 && e.batchingLevel > 0:
 		e.batchingLevel, e.batchingChangedAt = e.batchingLevel-1, e.now
 	}
 	level := e.batchingLevel
