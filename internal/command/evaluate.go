@@ -1,6 +1,8 @@
 package command
 
 import (
+	"fmt"
+
 	"leasekv/internal/clock"
 	"leasekv/internal/storage"
 )
@@ -11,6 +13,22 @@ type Outcome struct {
 	Reply []byte
 	// Writes holds the final record of each changed key, with Version zero. It aliases the request and the records.
 	Writes []storage.Write
+}
+
+// UnloadedRecord stands for a record that was not loaded because those before it exceed MaxReplySize. A request
+// fails if it is given one, so it never takes it for a real record. Nothing touches the memory of its value.
+var UnloadedRecord = storage.Record{Exists: true, Value: unloadedValue[:]}
+
+var unloadedValue [MaxReplySize + 1]byte
+
+var errValuesTooLarge = fmt.Errorf("ERR total size of the values of the command's keys exceeds the limit of %d", MaxReplySize)
+
+// GetValueSize returns the total size of the values of records.
+func GetValueSize(records []storage.Record) (size int) {
+	for index := range records {
+		size += len(records[index].Value)
+	}
+	return size
 }
 
 // keyState is the record of a key while a request is evaluated.
@@ -33,6 +51,9 @@ type evaluation struct {
 func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome {
 	e := evaluation{protocol: r.protocol, now: now, states: make([]keyState, len(r.Keys))}
 	if !r.IsBlind {
+		if GetValueSize(records) > MaxReplySize {
+			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}
+		}
 		for keyIndex := range e.states {
 			e.states[keyIndex].Record = records[keyIndex]
 			if records[keyIndex].Exists && e.hasExpired(records[keyIndex].ExpiresAt) {

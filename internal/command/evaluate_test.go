@@ -191,7 +191,7 @@ func TestOversizedOutcomeChangesNothing(t *testing.T) {
 	for format, expected := range map[string]string{"GETDEL {a}%d": "-ERR reply size", "EXPIRE {a}%d 5": "-ERR size of written records"} {
 		store, value := testStore{}, make([]byte, MaxValueSize)
 		var commands [][][]byte
-		for index := range 17 {
+		for index := range MaxReplySize / MaxValueSize {
 			store[fmt.Sprint("{a}", index)] = storage.Record{Value: value, Exists: true}
 			commands = append(commands, splitArguments(fmt.Sprintf(format, index)))
 		}
@@ -259,4 +259,15 @@ func FuzzDecode(f *testing.F) {
 			checkEvaluation(t, request)
 		}
 	})
+}
+
+func TestUnloadedRecordFailsTheRequest(t *testing.T) {
+	request, err := Parse(2, [][]byte{[]byte("DEL"), []byte("a"), []byte("{a}2")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	outcome := request.Evaluate([]storage.Record{{Exists: true}, UnloadedRecord}, clock.Unbounded)
+	if len(outcome.Writes) > 0 || string(outcome.Reply) != string(AppendError(nil, errValuesTooLarge)) {
+		t.Errorf("the reply is %q, with %d writes", outcome.Reply, len(outcome.Writes))
+	}
 }

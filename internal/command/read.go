@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"leasekv/internal/clock"
 	"leasekv/internal/storage"
 )
@@ -17,14 +19,11 @@ func readValue(reply []byte, protocol int, records []storage.Record, _ clock.Int
 }
 
 func readValues(reply []byte, protocol int, records []storage.Record, _ clock.Interval) []byte {
-	size := 0
-	for index := range records {
-		size += len(records[index].Value)
-	}
+	size := GetValueSize(records)
 	if size > MaxReplySize {
 		return AppendError(reply, NewLimitError("reply size", size, MaxReplySize))
 	}
-	reply = AppendArrayHeader(reply, len(records))
+	reply = AppendArrayHeader(slices.Grow(reply, size+16*len(records)), len(records))
 	for index := range records {
 		reply = appendValue(reply, protocol, &records[index])
 	}

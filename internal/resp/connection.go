@@ -25,6 +25,7 @@ const (
 // workspace is the memory that a connection needs while it has input. An idle connection holds none.
 type workspace struct {
 	parser
+	prefetcher prefetcher
 	// input holds unparsed bytes. It is backed by inputArray unless a command is larger than that.
 	input []byte
 	// output holds replies that follow every reply in the pipeline.
@@ -130,12 +131,18 @@ func (c *connection) consumeInput(size int) {
 	c.input = c.input[:len(c.input)+size]
 	unparsed := c.input
 	c.receivedAt = time.Time{}
+	prefetchedCount := 0
 	var err error
 	for len(unparsed) > 0 && !c.isClosing {
 		if size, err = c.parseCommand(unparsed); size == 0 {
 			break
 		}
 		unparsed = unparsed[size:]
+		if prefetchedCount > 0 {
+			prefetchedCount--
+		} else if prefetch := c.server.options.PrefetchKeys; prefetch != nil && !c.needsAuthentication() {
+			prefetchedCount = c.prefetcher.prefetchReads(c.arguments, unparsed, prefetch)
+		}
 		if len(c.arguments) > 0 {
 			if c.pipeline.waitForCapacity() {
 				c.receivedAt = time.Time{} // Under backpressure, commands count as unread.
@@ -173,6 +180,7 @@ func (c *connection) retainInput(unparsed []byte) error {
 		c.server.memory.addUsage(-charge)
 		c.input = append(c.inputArray[:0], unparsed...)
 		clear(c.argumentArray[:])
+		c.prefetcher = prefetcher{}
 		c.arguments = c.argumentArray[:0]
 	case len(unparsed) < len(c.input):
 		c.input = append(c.input[:0], unparsed...)

@@ -205,6 +205,7 @@ func startSite(t testing.TB, options Options) *testSite {
 	requireNoError(t, err)
 	for index, listener := range listeners {
 		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
+		options.PrefetchKeys = func([][]byte) {}
 		server := NewServer(site.fakeBackend, options)
 		site.servers = append(site.servers, server)
 		served := make(chan error, 1)

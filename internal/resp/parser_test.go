@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -46,4 +47,14 @@ func FuzzParser(f *testing.F) {
 			t.Fatalf("in segments: %v, %t; at once: %v, %t", commands, isMalformed, expected, isExpectedMalformed)
 		}
 	})
+}
+
+func TestPrefetchCoversConsecutiveReads(t *testing.T) {
+	following := encodeCommand("MGET", "b", "c") + encodeCommand("TTL", "d") + encodeCommand("SET", "e", "1") + encodeCommand("GET", "f")
+	var prefetched string
+	followingCount := new(prefetcher).prefetchReads([][]byte{[]byte("GET"), []byte("a")}, []byte(following),
+		func(keys [][]byte) { prefetched = string(bytes.Join(keys, nil)) })
+	if prefetched != "abcd" || followingCount != 2 {
+		t.Errorf("prefetched keys %q of %d following commands, expected abcd of 2", prefetched, followingCount)
+	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// partOverhead approximates the bytes of bookkeeping for one request or queued reply.
-	partOverhead = 512
+	partOverhead = 1024
 	// largeReplySize is the size above which a reply is replaced by an error when memory is exhausted.
 	largeReplySize = 4 << 10
 )
@@ -123,7 +123,11 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 		p.chargeMemory(pending, request.GetSize())
 		if p.order.addRequest(request, added) {
 			p.mutex.Unlock()
-			p.submitTask(added.task, request)
+			if len(requests) > 1 {
+				p.startTask(added.task) // Most slots of a split read can be read locally.
+			} else {
+				p.submitTask(added.task, request)
+			}
 			p.mutex.Lock()
 		}
 	}

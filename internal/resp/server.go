@@ -34,6 +34,8 @@ type Options struct {
 	Keyspace Keyspace
 	// RecordLocalRead, if not nil, receives a sample of the reads that did not wait. Each stands for weight reads.
 	RecordLocalRead func(latency time.Duration, weight uint64)
+	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them.
+	PrefetchKeys func(keys [][]byte)
 	// TLSConfig, if not nil, makes every connection use TLS.
 	TLSConfig *tls.Config
 	// Users, if not nil, makes every connection authenticate.

@@ -12,7 +12,7 @@ import (
 const timeoutResolution = 20 * time.Millisecond
 
 var (
-	replyNotSubmitted = command.EncodeTryAgain("timeout behind earlier commands of this connection")
+	replyTimeout      = command.EncodeTryAgain("timeout while the command was queued")
 	replyWriteTimeout = command.EncodeUncertain("timeout after waiting behind earlier commands of this connection")
 )
 
@@ -60,8 +60,8 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) { p.finishTask(t, reply, isLocal) })
 }
 
-// startDeferredTask starts a task that has waited for others.
-func (p *pipeline) startDeferredTask(t *task) {
+// startTask reads locally if it can, and otherwise submits.
+func (p *pipeline) startTask(t *task) {
 	request := t.requests[0]
 	if !request.IsReadOnly {
 		p.submitTask(t, request)
@@ -97,10 +97,10 @@ func (p *pipeline) startReadyTasks() {
 			t.isStarted = last.reply == nil && (t.isReadOnly() || time.Since(last.pending.receivedAt) < p.server.options.AnswerTimeout*3/4)
 			if t.isStarted {
 				p.mutex.Unlock()
-				p.startDeferredTask(t)
+				p.startTask(t)
 				p.mutex.Lock()
 			} else {
-				p.answerTask(t, replyNotSubmitted, false)
+				p.answerTask(t, replyTimeout, false)
 			}
 			p.order.markSubmitted(t)
 		}
@@ -175,7 +175,7 @@ func (p *pipeline) answerOverdueCommands() {
 			case overdue.task != nil && overdue.task.isStarted && !overdue.task.isReadOnly():
 				p.answerPart(overdue, replyWriteTimeout, false)
 			default:
-				p.answerPart(overdue, replyNotSubmitted, false)
+				p.answerPart(overdue, replyTimeout, false)
 			}
 		}
 	}
