@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"leasekv/internal/resp"
+	"leasekv/internal/storage/logstore"
+	"leasekv/internal/topology"
 )
 
 // memoryPerConnection is the share of memory_limit for each connection. One with TLS and a partial command takes
@@ -21,8 +23,20 @@ func (s *server) createClientServer() (func() error, error) {
 	if s.credentials != nil {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
 	}
+	if store, isLog := s.store.(*logstore.Store); isLog {
+		options.PrefetchKeys = func(keys [][]byte) { s.prefetchKeys(store, keys) }
+	}
 	s.clients = resp.NewServer(s, options)
 	return nil, nil
+}
+
+func (s *server) prefetchKeys(store *logstore.Store, keys [][]byte) {
+	rangeIDs, rangeCount := make([]topology.RangeID, 0, resp.MaxPrefetchCount), s.GetCluster().RangeCount
+	for _, key := range keys {
+		rangeIDs = append(rangeIDs, topology.HashSlot(key).GetRange(rangeCount))
+	}
+	s.engine.PrefetchViews(rangeIDs)
+	store.PrefetchKeys(rangeIDs, keys)
 }
 
 func (s *server) serveClients() (func() error, error) {

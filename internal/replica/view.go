@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/command"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -61,7 +62,8 @@ func (v *view) findBlocker(hashes []keyHash, visibleIndex uint64, now clock.Inte
 	return storage.Position{}
 }
 
-// loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile.
+// loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
+// *buffer grows large: only the engine bounds the number of concurrent large reads.
 func (r *replica) loadRecords(v *view, visibleIndex uint64, keys [][]byte, hashes []keyHash, records []storage.Record, buffer *[]byte) bool {
 	unstored := v.entries[:visibleIndex-v.storedIndex]
 	for index, key := range keys {
@@ -70,6 +72,9 @@ func (r *replica) loadRecords(v *view, visibleIndex uint64, keys [][]byte, hashe
 				records[index] = *record
 				continue
 			}
+		}
+		if len(*buffer) > command.MaxValueSize {
+			return false
 		}
 		var err error
 		if records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer); err != nil {
@@ -91,8 +96,15 @@ const maxLoadAttempts = 8
 func (r *replica) loadVisibleRecords(keys [][]byte) ([]storage.Record, uint64) {
 	records, hashes := make([]storage.Record, len(keys)), appendKeyHashes(nil, keys)
 	for range maxLoadAttempts {
-		var buffer []byte
-		if v := r.view.Load(); v.generation != 0 && r.loadRecords(v, v.visibleIndex, keys, hashes, records, &buffer) {
+		v := r.view.Load()
+		isLoaded := v.generation != 0
+		for index, size := 0, 0; isLoaded && index < len(keys); index++ {
+			if records[index] = command.UnloadedRecord; size <= command.MaxReplySize {
+				isLoaded = r.loadRecords(v, v.visibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte))
+				size += len(records[index].Value)
+			}
+		}
+		if isLoaded {
 			return records, v.visibleIndex
 		}
 	}
@@ -148,4 +160,16 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 		}
 	}
 	return now, r.loadRecords(v, visibleIndex, keys, hashes, records, buffer) && finishRecords(records[:len(keys)], visibleIndex, now)
+}
+
+// PrefetchViews loads the views that ReadLocal will read into the processor's cache, so that the misses overlap.
+// It is safe for concurrent use. The result has no meaning: it keeps the compiler from removing the loads.
+func (e *Engine) PrefetchViews(rangeIDs []topology.RangeID) (checksum uint64) {
+	for _, id := range rangeIDs {
+		if r := e.replicas[id].Load(); r != nil {
+			v := r.view.Load()
+			checksum += v.generation + uint64(len(v.intents))
+		}
+	}
+	return checksum
 }

@@ -117,10 +117,14 @@ func newPage(depth uint8, entries []entry) *page {
 
 func (p *page) isFull() bool { return (p.usedCount+1)*5 > len(p.entries)*4 }
 
+func (p *page) getFirstIndex(key fingerprint) int {
+	return int(uint64(key.check) * uint64(len(p.entries)) >> 32)
+}
+
 // findEntry returns the entry of key, or else the free entry that key would take.
 func (p *page) findEntry(key fingerprint) (_ *entry, isFound bool) {
 	entries := p.entries
-	for index := int(uint64(key.check) * uint64(len(entries)) >> 32); ; index++ {
+	for index := p.getFirstIndex(key); ; index++ {
 		if index == len(entries) {
 			index = 0
 		}
