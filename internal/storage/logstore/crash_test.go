@@ -112,6 +112,7 @@ func (w *workload) requirePrefix(t *testing.T, fileSystem *storagetest.FileSyste
 
 // TestPowerLossBeforeEveryFileOperation covers each step of Apply, collection, checkpoints and recovery itself.
 func TestPowerLossBeforeEveryFileOperation(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -145,6 +146,7 @@ func TestPowerLossBeforeEveryFileOperation(t *testing.T) {
 
 // TestCheckpointDuringUpdates applies updates between the write calls of one checkpoint.
 func TestCheckpointDuringUpdates(t *testing.T) {
+	t.Parallel()
 	h, w := newHarness(t, true), newWorkload(0)
 	filler := storage.Update{Range: 1}
 	for index := range 2 * writebackBytes / entryBytes {
@@ -169,6 +171,7 @@ func TestCheckpointDuringUpdates(t *testing.T) {
 
 // TestFailedFileOperation fails each operation in turn, once, as a full disk or a failed fsync does.
 func TestFailedFileOperation(t *testing.T) {
+	t.Parallel()
 	for failedCount := 1; failedCount < 250; failedCount++ {
 		h, w, operationCount := newHarness(t, true), newWorkload(1), 0
 		h.fileSystem.BeforeChange = func(string, string) error {
@@ -196,6 +199,7 @@ func TestFailedFileOperation(t *testing.T) {
 
 // TestDamagedFile requires the exact content or ErrCorrupt after a changed byte, a truncation or a deletion.
 func TestDamagedFile(t *testing.T) {
+	t.Parallel()
 	h, w := newHarness(t, true), newWorkload(2)
 	for range 400 {
 		storagetest.RequireNoError(t, w.runStep(h))

@@ -1,0 +1,100 @@
+# Storage engine
+
+## Problem
+
+Every write is applied at 40 sites, and every purchase reads three keys. The first version stored keys in Pebble, with
+values in blob files. A throwaway benchmark had put it at 47 µs of CPU per 2 KB write and 30 to 60 µs per read, against
+7 µs and 2.4 µs for an append-only file without garbage collection. The store needs no key order and no write-ahead log
+of its own, so most of what an LSM tree pays for is unused.
+
+## The two engines
+
+Commit `1d3c9db` has both, with a row cache in front of Pebble and `storebench -engine pebble`. Commit `fb2ca82` removes
+Pebble.
+
+One million keys of 2 KB in a cgroup of 192 MiB, page cache included; one run each, on four cores of a quiet machine:
+
+| | Value log | Pebble with a row cache |
+|---|---|---|
+| Load: CPU per write, writes/s | 4.9 µs, 315,000 | 50 µs, 21,000 |
+| First overwrite | 10.0 µs, 102,000 | 81 µs, 14,000 |
+| Second overwrite | 11.4 µs, 84,000 | Unfinished at the timeout of 150 s |
+| Peak disk over live data | 1.56 | 2.71 |
+| Slowest Apply | 36 ms | 39 s |
+| Check p99 at 2,400 writes/s | 1.7 ms | Not reached |
+| Full disk (100 MB tmpfs, a separate run) | An error with the file and the cause | Hangs: 700 retries logged in 12 s |
+
+That limit leaves Pebble 24 MiB for memtables and block cache, far less than it is designed for.
+With 150,000 keys,
+`-memory-mib 1024` and no cgroup, in three alternating runs on a heavily loaded machine, where CPU times are two to three
+times those above and only the ratios count:
+
+| | Value log | Pebble with a row cache |
+|---|---|---|
+| Second overwrite: CPU per write | 20 to 25 µs | 32 to 43 µs, having collected no garbage yet |
+| Second overwrite: writes/s | 35,000 to 51,000 | 31,000 to 65,000 |
+| Disk over live data | 1.56 to 1.57 | 2.96 to 2.98 |
+| Slowest Apply | 22 to 42 ms | 254 to 765 ms |
+| Read among 1,000 keys | 0.25 to 0.33 µs | 0.33 to 0.49 µs |
+| Read among all keys | 3.0 to 4.9 µs | 18 to 24 µs |
+| Snapshot | 452 to 618 MB/s | 238 to 288 MB/s |
+| Delta of 1% of a range | 0.04 to 0.06 ms | 5.5 to 6.0 ms |
+| Restart | 65 to 145 ms | 22 to 48 ms |
+| Peak resident memory | 229 MiB | 676 to 718 MiB |
+
+Pebble restarts faster, and its index need not fit in memory: the value log takes 47 bytes per key (536 MiB at 12
+million keys, measured with 16-byte values; 13 GiB at 300 million, extrapolated). That is 2.3% of 2 KB values. It would
+matter for billions of tiny keys, which is not this product's use, so Pebble is not kept as a setting.
+
+## Design of the value log
+
+- **Index.** Extendible hashing per range, with pages of at most 640 keys that are replaced as a whole. Readers take no
+  lock, growth never rebuilds more than a page, and the pages hold no pointers. Pages are ordered by scan position, so
+  `SCAN` needs no second structure. A lower bound on the expiry of each page and range replaces an expiry index.
+- **Fingerprints.** Apply must know whether a key exists without reading the disk, so an entry stands for its key by 95
+  bits of hash. Collisions of the public 48 bits can be constructed; the other 47 come from SipHash with a secret key.
+  The chance of any accidental collision among 300 million keys in 4,096 ranges is about 3 in 10^16. Get compares the
+  full key all the same.
+- **Checkpoints instead of hint files.** With a hint file per segment, a tombstone or a Clear must outlive every older
+  segment that mentions its keys, which forces collection in log order or the rewriting of hints. A checkpoint of the
+  whole index has no such dependency, and exposes a missing segment. It costs 0.25 of write amplification, and a restart
+  does read the values written since the checkpoint: at most about a sixteenth of the data.
+- **Cache.** A ring buffer outside the Go heap. A hit copies the record and then checks that the ring has not wrapped, so
+  it writes no shared memory. The checksum is verified on entry, not on each hit. A key is admitted at its second miss,
+  which keeps uniform reads from touching fresh memory. A hit costs 0.22 µs among 1,000 keys and 0.68 µs among 100,000,
+  including the benchmark's own formatting and checks.
+- **Pacing.** Collection scans four bytes per applied byte, in steps of 512 KiB, from 1.44 x live data. Above 1.50 x,
+  Apply does that work itself, which bounds the disk at any write rate.
+
+## What was tried
+
+Write amplification in steady state, with 100,000 to 150,000 keys:
+
+| Collection | Uniform | Zipf |
+|---|---|---|
+| Emptiest segment, copied to the end of the log (`b3e3e23`; limit 1.52) | 2.15 | 3.0 |
+| Emptiest segment, copied to separate cold segments (limit 1.52) | 2.04 | 2.0 |
+| The same with the limit of 1.50 | 2.10 | 2.10 |
+| Weighted by the square root of the segment's age (kept) | 2.10 | 1.94 |
+| Weighted by age | 2.10 | 1.95 |
+
+We expected skew to make collection cheaper. With one log it made it dearer: hot records die at once and leave every
+segment equally sparse, so the cold ones were copied again and again.
+
+The aim of 5 µs per write, collection included, was missed: it is 7.8 µs in memory and 11.4 µs from the disk. A plain
+append costs 3.0 µs, and a disk bound of 1.6 x makes each write two. In a profile of the single-log version 60% of the
+samples were in the kernel.
+
+Two bugs got past the conformance and crash tests. A lookup that retried because a value had become a tombstone kept the
+first attempt's segment, and so reported a healthy store as corrupt; the fault suite found it, and
+`TestReadsDuringBackgroundWork` now fails on it in about two runs of five. Fuzzing found that an index entry of size
+zero escaped the check for missing segments.
+
+## The Raft log
+
+A node votes in thousands of ranges, so a file per range would need thousands of fsyncs. All ranges share one log: an
+append is one frame and one fdatasync. Measured beforehand, overwriting 2 KB of allocated blocks syncs in 0.29 ms and
+extending a file in 0.64 ms, so segments are padded ahead and recycled. A random salt per segment keeps the old content
+of a recycled file, or a client's value, from passing for a frame. Each segment starts with the hard states of all
+ranges and takes over the live entries of the oldest segments, so an idle range pins no space. At most one frame is
+unsynced, so an invalid frame before a valid one is damage and not a torn write. No alternative was built.
