@@ -114,11 +114,16 @@ func (c *connection) acquireWorkspace() {
 	}
 }
 
-func (c *connection) releaseWorkspace() {
+// dropLargeBuffers frees memory that no budget counts. The output has been sent.
+func (c *connection) dropLargeBuffers() {
 	if cap(c.values) > maxPooledSize || cap(c.output) > maxPooledSize {
 		c.values, c.tlsRecords, c.output = nil, nil, c.outputArray[:0]
 		clear(c.records[:])
 	}
+}
+
+func (c *connection) releaseWorkspace() {
+	c.dropLargeBuffers()
 	if len(c.input) == 0 {
 		c.arguments = c.argumentArray[:0]
 		workspacePool.Put(c.workspace)
@@ -149,8 +154,10 @@ func (c *connection) consumeInput(size int) {
 			}
 			c.executeCommand(c.arguments)
 		}
-		if len(c.output) >= outputBatchSize {
-			c.sendOutput()
+		if len(c.output) >= outputBatchSize || cap(c.values) > maxPooledSize {
+			if c.sendOutput(); c.pipeline.isBusy.Load() {
+				c.dropLargeBuffers() // The next command may wait for a client that does not read.
+			}
 		}
 	}
 	if err == nil {
