@@ -41,6 +41,7 @@ start_leasekv() {
   local manifest=$directory/data/leasekv/cluster.json options=()
   if [[ $transport == tls ]]; then options=(--tls); fi
   echo '{"sites": [{"name": "london", "region": "europe", "voter": true}], "rtt_ms": [[0]]}' >"$directory/site.json"
+  rm -f "$directory/leasekv.log"
   # shellcheck disable=SC2086
   taskset -c "$server_cpus" "$LEASEKV" dev --topology "$directory/site.json" --data-dir "$directory/data/leasekv" \
     --base-port 0 --gomaxprocs "$core_count" "${options[@]}" $LEASEKV_SETTINGS >"$directory/leasekv.log" 2>&1 &
@@ -89,14 +90,17 @@ run_client() {
     { cat "$directory/client.log" >&2 && false; }
 }
 
-# valkey-benchmark stops at an error reply but does not check values, so the sizes of a sample are checked here.
 load_keys() {
-  local server=$1 present_count
-  if [[ $server == etcd ]]; then
+  if [[ $1 == etcd ]]; then
     run_client etcd -load -pipeline 16
-    return
+  else
+    run_client "$1" -n "$KEY_COUNT" --sequential -P 50 -c 10 SET 'key:__rand_int__' __data__ >/dev/null
   fi
-  run_client "$server" -n "$KEY_COUNT" --sequential -P 50 -c 10 SET 'key:__rand_int__' __data__ >/dev/null
+}
+
+# Fills the cache. valkey-benchmark stops at an error reply but does not check values, so a sample is checked here.
+check_keys() {
+  local server=$1 present_count
   run_client "$server" -n $((3 * KEY_COUNT)) --sequential -P 100 -c 10 GET 'key:__rand_int__' >/dev/null
   # shellcheck disable=SC2086
   present_count=$(seq -f 'STRLEN key:%012g' 0 97 $((KEY_COUNT - 1)) |
@@ -149,9 +153,14 @@ run_scenario() {
   esac
   local server_cpus=0-$((core_count - 1)) client_cpus=8-$(($(nproc) - 1))
   mkdir "$directory/data"
+  # leasekv paces writes when it is short of CPU, so it loads on 8 cores and then restarts.
+  core_count=8 server_cpus=0-7 start_leasekv
+  load_keys leasekv
+  kill $!
+  wait $!
   start_leasekv
-  for server in ${servers/leasekv/}; do "start_$server"; done
-  for server in $servers; do load_keys "$server"; done
+  for server in ${servers/leasekv/}; do "start_$server" && load_keys "$server"; done
+  for server in ${servers/etcd/}; do check_keys "$server"; done
   for pipeline_depth in "${pipeline_depths[@]}"; do compare_servers "$pipeline_depth"; done
   stop_servers
 }
