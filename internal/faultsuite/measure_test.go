@@ -49,3 +49,15 @@ func TestUnknownScenarioIsAnError(t *testing.T) {
 		t.Errorf("error is %v, expected one that names the pattern", err)
 	}
 }
+
+func TestAnswerTimeExcludesOnlyASuspensionInTheNextEpisode(t *testing.T) {
+	for _, isSuspended := range []bool{false, true} {
+		samples := newSampleLog([]string{"site"})
+		samples.addSample(0, promiseSample, samples.origin, 5*time.Second, false)
+		next := &window{start: time.Second, faultStart: 2 * time.Second, end: time.Minute}
+		next.outages = []outage{{site: "site", end: time.Minute, isSuspended: isSuspended}}
+		if misses := measureWindows(samples, []*window{{end: time.Second}, next})[0].Misses; (len(misses) == 0) != isSuspended {
+			t.Errorf("misses are %v with isSuspended %v", misses, isSuspended)
+		}
+	}
+}

@@ -90,6 +90,15 @@ func (w *window) getSites() (sites []string) {
 	return slices.Compact(sites)
 }
 
+func (w *window) findOutage(site string, instant time.Duration) *outage {
+	for index, o := range w.outages {
+		if o.start <= instant && instant <= o.end && o.site == site {
+			return &w.outages[index]
+		}
+	}
+	return nil
+}
+
 // locatedSample is a sample with its window, and the outage that covers its start, or nil.
 type locatedSample struct {
 	sample
@@ -108,10 +117,11 @@ func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
 				if index == len(windows) || s.start < windows[0].start {
 					continue
 				}
-				located := locatedSample{sample: s, site: site.name, windowIndex: index}
-				for outageIndex, o := range windows[index].outages {
-					if o.start <= s.start && s.start <= o.end && o.site == site.name {
-						located.outage = &windows[index].outages[outageIndex]
+				located := locatedSample{sample: s, site: site.name, windowIndex: index, outage: windows[index].findOutage(site.name, s.start)}
+				// A request that is still unanswered when the next episode suspends its site cannot be answered in time.
+				if next := index + 1; next < len(windows) && s.start+convertMilliseconds(float64(s.milliseconds)) > windows[next].faultStart {
+					if o := windows[next].findOutage(site.name, windows[next].faultStart); o != nil && o.isSuspended {
+						located.outage = o
 					}
 				}
 				if !yield(located) {
