@@ -63,5 +63,49 @@ The 350 ms is one loss that parity did not repair. A bulk transfer through a sim
 with a deep queue, and 65% with a queue of 50 ms, where it loses 15% of its packets. Fairness to competing TCP flows is not measured.
 
 Failed at first: with bursts of 64 packets at any window, retransmissions outside the window, and parity during congestion, a
-2 Mbit/s link with a shallow queue ran at under half its rate. With those fixed the transfer still missed its limit, because an
+2 Mbit/s link with a shallow queue ran at under half its rate. With those fixed a 20 Mbit/s link did the same, because an
 acknowledgement listed only 32 ranges, which bounded repair to 32 gaps for each round trip. It now lists 256.
+
+## Real packets
+world8, two nodes a site, each site in a network namespace behind a user-space forwarder that delays and drops IP packets; MTU 1500,
+TLS, 1,024 ranges, one 32-core machine. The purchase workload at 60,000 reads/s and 1,200 writes/s on 30,000 keys. Each row is one
+run of 10 to 25 s after 8 to 14 s of warm-up. Checks are those of the worst site, times are in ms, and no reply was wrong.
+
+| Transport | Path | Check p99 | p99.9 | Write p50 | p99 | WAN bytes per write | Cores: voter, non-voter |
+|---|---|---|---|---|---|---|---|
+| datagram | no loss | 2.0 | 3.9 | 438 | 524 | 18,045 | 0.35, 0.24 |
+| datagram | 1% loss | 1.9 | 3.9 | 459 | 1,180 | 24,137 | 0.40, 0.27 |
+| datagram | 5% loss | 1.8 | 3.2 | 487 | 623 | 27,134 | 0.42, 0.27 |
+| datagram | 1% loss, 0-50 ms added to each packet | 1.7 | 3.1 | 582 | 680 | 27,820 | 0.50, 0.34 |
+| TCP, BBR | no loss | 5.3 | 188 | 549 | 762 | 17,951 | 0.51, 0.31 |
+| TCP, BBR | 1% loss | 2,163 | 3,310 | 983 | 3,408 | 28,930 | 0.43, 0.28 |
+| TCP, BBR | 1% loss, 0-50 ms added to each packet | refused | | refused | | | |
+
+`datagram` is the default.
+- The TCP runs had 4.5% of their CPU time taken by the host, against 0.1%, so their CPU figures and check p99 without loss are
+  overstated. An earlier TCP run on a still busier host gave check p99 414 ms and write p99 1,753 ms at 1% loss, and the same write
+  latencies without loss (557 and 762 ms).
+- With jitter, which reorders packets, TCP refused 41% of checks and 82% of writes in the first 5 s. Neither attempt at 5% loss
+  finished within its time limit.
+- Unexpected: TCP's writes are 110 ms slower without any loss. BBR's pacing and its periodic reduction to four packets are the likely
+  cause; this was not isolated. The WAN emulation runs over loopback and does not show it.
+- The write p99 of 1,180 ms is from the run in which loss began. Probably the first loss on each path, which has no parity, raised
+  the lead.
+- Thin-stream options for TCP were not tried: they shorten a timeout, but a retransmission still costs a round trip.
+
+After a non-voter site was cut off for 6 s under that load, it stopped refusing reads 0.8 s after the repair with datagrams and 0.7 s
+with TCP (resolution 0.25 s). That is the three round trips of a new connection and a lease request. Reads of recently written keys stayed
+slow for 3.6 and 3.0 s while the site caught up. Doubling the window on every acknowledgement cut a simulated 8 MB catch-up from
+2.4 to 1.9 s, but raised the loss at a shallow queue from 16% to 21%, and was not kept.
+
+## CPU of a non-voter
+world8, emulated, TLS, on a busy machine, one run each; the whole process.
+
+| | Idle | 600 writes/s |
+|---|---|---|
+| TCP | 2.7% of a core, 310 wake-ups/s | 15.9%, 1,989/s |
+| Datagrams: one reader, `recvmmsg`, segmentation and receive offload | 2.5%, 286/s | 15.7%, 1,418/s |
+
+A third of the loaded profile is the Go scheduler going to sleep and waking, and 14% is sending. Five voters that each flush every
+10 ms cause 500 arrivals a second, and the emulator as many timer expiries for the replies. A timer grid of 4 ms in place of 1 ms saved only
+10-12% of the wake-ups and adds 1.5 ms to every emulated hop, so it was not kept. The remaining lever is the engine's flush interval.
