@@ -61,6 +61,9 @@ func (op *operation) forward(target *peer) {
 	}
 	e.forwards[op.sequence] = op
 	if op.needsEntry {
+		if r.forwardCount == 0 {
+			r.firstForwardSequence = op.sequence
+		}
 		r.forwardCount, r.forwardPeer = r.forwardCount+1, target
 	}
 	next := fromRemoteSite
@@ -68,7 +71,8 @@ func (op *operation) forward(target *peer) {
 		next = fromSite
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
-	*outbox = appendRecord(*outbox, forwardRecord, r.id, uint64(e.processID), op.sequence, uint64(next), encodeDuration(op.deadline.Sub(e.now)-hopMargin))
+	*outbox = appendRecord(*outbox, forwardRecord, r.id, uint64(e.processID), op.sequence, uint64(next),
+		encodeDuration(op.deadline.Sub(e.now)-hopMargin), op.getOldestPredecessor())
 	*outbox = wire.AppendBytes(*outbox, op.getPayload())
 }
 
@@ -117,15 +121,21 @@ func (e *Engine) receiveRequestRecords(from *peer, reader *wire.Reader) {
 func (r *replica) receiveForward(from *peer, reader *wire.Reader) {
 	e := r.engine
 	process, sequence, source, timeout := reader.ReadUvarint(), reader.ReadUvarint(), hop(reader.ReadUvarint()), readDuration(reader)
+	oldestPredecessor := reader.ReadUvarint()
 	request, err := command.Decode(reader.ReadBytes())
 	if err != nil || source != fromSite && source != fromRemoteSite {
 		reader.Fail()
 		return
 	}
-	e.startOperation(request, source, min(timeout, clientTimeout), func(reply []byte, result outcome) {
+	sendReply := func(reply []byte, result outcome) {
 		outbox := e.getOutbox(from, transport.RequestChannel)
 		*outbox = wire.AppendBytes(appendRecord(*outbox, forwardReplyRecord, r.id, process, sequence, uint64(result)), reply)
-	})
+	}
+	if from.hasReceivedPredecessor(ProcessID(process), sequence, oldestPredecessor) {
+		e.startOperation(request, source, min(timeout, clientTimeout), sendReply)
+	} else {
+		sendReply(command.EncodeTryAgain("an earlier write may still be in progress from before the restart of another node"), refused)
+	}
 }
 
 func (op *operation) receiveForwardReply(from *peer, result outcome, reply []byte) {

@@ -11,14 +11,19 @@ import (
 // writes behind it, so other paths are closed to its keys for as long as a command that was pipelined behind it can
 // still be waiting.
 type uncertainWrite struct {
-	path  *peer
-	until clock.Instant
+	path     *peer
+	sequence uint64 // Of the first such write.
+	until    clock.Instant
 }
 
 func (op *operation) recordUncertainWrite() {
 	e := op.replica.engine
 	for _, key := range op.request.Keys {
-		e.uncertainWrites[hashKey(key)] = uncertainWrite{path: op.path, until: e.now.Add(clientTimeout)}
+		hash, sequence := hashKey(key), op.sequence
+		if earlier, isFound := e.uncertainWrites[hash]; isFound {
+			sequence = min(sequence, earlier.sequence)
+		}
+		e.uncertainWrites[hash] = uncertainWrite{path: op.path, sequence: sequence, until: e.now.Add(clientTimeout)}
 	}
 }
 
@@ -36,6 +41,30 @@ func (op *operation) enterPath(path *peer) bool {
 	}
 	op.path = path
 	return true
+}
+
+// getOldestPredecessor returns the sequence from which the target of a forward must have received this node's
+// forwards, to keep the operation behind the writes that may still take effect.
+func (op *operation) getOldestPredecessor() uint64 {
+	if op.request.IsReadOnly {
+		return op.sequence
+	}
+	sequence := op.replica.firstForwardSequence
+	for _, key := range op.request.Keys {
+		if earlier, isFound := op.replica.engine.uncertainWrites[hashKey(key)]; isFound {
+			sequence = min(sequence, earlier.sequence)
+		}
+	}
+	return sequence
+}
+
+// hasReceivedPredecessor reports whether p began to forward to this process no later than oldestPredecessor.
+// Otherwise an earlier process of this node may have proposed a write that is still on its way to the leader.
+func (p *peer) hasReceivedPredecessor(process ProcessID, sequence, oldestPredecessor uint64) bool {
+	if p.firstForward.origin != process {
+		p.firstForward = requestID{origin: process, sequence: sequence}
+	}
+	return p.firstForward.sequence <= oldestPredecessor
 }
 
 func (e *Engine) pruneUncertainWrites() {

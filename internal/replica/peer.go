@@ -44,7 +44,8 @@ type peer struct {
 	hasBoundedClock    bool
 	lastContradictedAt clock.Instant
 
-	window writeWindow
+	window       writeWindow
+	firstForward requestID // The first command that the peer's process forwarded to this one.
 
 	// The peer as a holder.
 	voterStream *voterStream

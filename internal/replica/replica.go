@@ -60,9 +60,11 @@ type replica struct {
 	loading      []*operation // Reads that wait for the store.
 	forwardCount int          // Writes that were forwarded to forwardPeer and are unanswered.
 	forwardPeer  *peer
-	windowCount  int // Writes that wait in the window of windowPeer.
-	windowPeer   *peer
-	wakeAt       clock.Instant
+	// firstForwardSequence is the sequence of the write that last raised forwardCount from zero.
+	firstForwardSequence uint64
+	windowCount          int // Writes that wait in the window of windowPeer.
+	windowPeer           *peer
+	wakeAt               clock.Instant
 
 	// The voter role.
 	voter                *voter
