@@ -85,8 +85,8 @@ run of 10 to 25 s after 8 to 14 s of warm-up. Checks are those of the worst site
 - The TCP runs had 4.5% of their CPU time taken by the host, against 0.1%, so their CPU figures and check p99 without loss are
   overstated. An earlier TCP run on a still busier host gave check p99 414 ms and write p99 1,753 ms at 1% loss, and the same write
   latencies without loss (557 and 762 ms).
-- With jitter, which reorders packets, TCP refused 41% of checks and 82% of writes in the first 5 s. Neither attempt at 5% loss
-  finished within its time limit.
+- With jitter, which reorders packets, TCP refused 41% of checks and 82% of writes in the first 5 s. There is no TCP
+  result at 5% loss: both attempts ran out of time.
 - Unexpected: TCP's writes are 110 ms slower without any loss. BBR's pacing and its periodic reduction to four packets are the likely
   cause; this was not isolated. The WAN emulation runs over loopback and does not show it.
 - The write p99 of 1,180 ms is from the run in which loss began. Probably the first loss on each path, which has no parity, raised
