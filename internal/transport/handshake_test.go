@@ -11,6 +11,7 @@ import (
 )
 
 func TestClusterIDIsAdoptedAfterCutHeals(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ senderID, receiverID uint64 }{{0, testClusterID}, {testClusterID, 0}} {
 		emulator := newTestEmulator(t, "b", 0)
 		requireNoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "b", To: "a"}}}))
@@ -32,6 +33,7 @@ func TestClusterIDIsAdoptedAfterCutHeals(t *testing.T) {
 }
 
 func TestIncompatiblePeersAreRefused(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		options        Options
 		senderID       uint64

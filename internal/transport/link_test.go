@@ -9,6 +9,7 @@ import (
 )
 
 func TestFullQueueDropsNewMessages(t *testing.T) {
+	t.Parallel()
 	sender, receiver := testMode{}.newPair(t, nil)
 	for sequence := uint64(1); sequence <= 6; sequence++ {
 		sender.Send(2, LeaseChannel, buildPayload(sequence, 1<<17))
@@ -23,6 +24,7 @@ func TestFullQueueDropsNewMessages(t *testing.T) {
 }
 
 func TestMessagesExpireWithoutConnection(t *testing.T) {
+	t.Parallel()
 	sender, _ := testMode{}.newPair(t, nil)
 	sender.timeouts.message, sender.timeouts.handshake = time.Millisecond, 10*time.Millisecond
 	sender.Send(2, RaftChannel, buildPayload(1, 1))
@@ -32,6 +34,7 @@ func TestMessagesExpireWithoutConnection(t *testing.T) {
 }
 
 func TestBlockedChannelDoesNotDelayAnother(t *testing.T) {
+	t.Parallel()
 	sender, receiver := testMode{}.newPair(t, nil)
 	receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
 		if channel == SnapshotChannel {
@@ -48,6 +51,7 @@ func TestBlockedChannelDoesNotDelayAnother(t *testing.T) {
 }
 
 func TestCutDropsOnlyMessagesSentDuringIt(t *testing.T) {
+	t.Parallel()
 	emulator := newTestEmulator(t, "a", 60)
 	sender, receiver := testMode{}.newPair(t, emulator)
 	receiver.Start(receiver.recordMessage)
@@ -65,6 +69,7 @@ func TestCutDropsOnlyMessagesSentDuringIt(t *testing.T) {
 }
 
 func TestDelayedBytesCountOnlyBeyondWindow(t *testing.T) {
+	t.Parallel()
 	sender, _ := testMode{}.newPair(t, newTestEmulator(t, "a", 3600_000))
 	for _, expected := range []int{0, 0, emulatedWindow / 2} {
 		sender.Send(2, FeedChannel, make([]byte, emulatedWindow/2))

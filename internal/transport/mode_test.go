@@ -59,6 +59,7 @@ func runInAllModes(t *testing.T, test func(*testing.T, testMode)) {
 }
 
 func TestUnauthenticatedPeersAreRefused(t *testing.T) {
+	t.Parallel()
 	trusted, foreign := newTestCredentials(t), newTestCredentials(t)
 	for name, test := range map[string]struct {
 		sender, receiver *security.Credentials
@@ -90,6 +91,7 @@ func TestUnauthenticatedPeersAreRefused(t *testing.T) {
 }
 
 func TestSendDoesNotBlockOnFullSocket(t *testing.T) {
+	t.Parallel()
 	runInAllModes(t, func(t *testing.T, mode testMode) {
 		sender, receiver := mode.newPair(t, nil)
 		released := make(chan struct{})
@@ -113,6 +115,7 @@ func TestSendDoesNotBlockOnFullSocket(t *testing.T) {
 }
 
 func TestBlockedUDPPortIsLogged(t *testing.T) {
+	t.Parallel()
 	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
 	sender.timeouts.stall = time.Millisecond
 	address := receiver.packetSocket.connection.LocalAddr().(*net.UDPAddr)
@@ -126,6 +129,7 @@ func TestBlockedUDPPortIsLogged(t *testing.T) {
 }
 
 func TestDatagramsCrossEmulatedCut(t *testing.T) {
+	t.Parallel()
 	emulator := newTestEmulator(t, "a", 4)
 	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, emulator)
 	receiver.Start(receiver.recordMessage)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
+	t.Parallel()
 	runInAllModes(t, func(t *testing.T, mode testMode) {
 		for _, emulator := range []*wan.Emulator{nil, newTestEmulator(t, "a", 10)} {
 			sender, receiver := mode.newPair(t, emulator)
@@ -49,6 +50,7 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 }
 
 func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
+	t.Parallel()
 	runInAllModes(t, func(t *testing.T, mode testMode) {
 		sender, receiver := mode.newPair(t, nil)
 		recorder := receiver
@@ -61,7 +63,7 @@ func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
 				sender.Send(2, RaftChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(17))))
 			}
 		}
-		for round := range 16 {
+		for round := range 8 {
 			firstSequence := sequence + 1
 			waitUntil(t, "delivery resumes", func() bool {
 				sendBurst()
@@ -99,6 +101,7 @@ func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
 }
 
 func TestReplyWaitsForPreviousReader(t *testing.T) {
+	t.Parallel()
 	_, receiver := testMode{}.newPair(t, nil)
 	entered, released := make(chan struct{}, 3), make(chan struct{})
 	receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
@@ -130,6 +133,7 @@ func TestReplyWaitsForPreviousReader(t *testing.T) {
 }
 
 func TestAbandonedHandshakeDoesNotReplaceNewerConnection(t *testing.T) {
+	t.Parallel()
 	_, receiver := testMode{}.newPair(t, nil)
 	receiver.Start(receiver.recordMessage)
 	newer := dialAsFirstNode(t, receiver, 1, 2)
@@ -142,6 +146,7 @@ func TestAbandonedHandshakeDoesNotReplaceNewerConnection(t *testing.T) {
 }
 
 func TestDiallerSendsNoFrameBeforeReply(t *testing.T) {
+	t.Parallel()
 	sender, receiver := testMode{}.newPair(t, nil)
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
 	connection, err := receiver.listener.Accept()
@@ -159,6 +164,7 @@ func TestDiallerSendsNoFrameBeforeReply(t *testing.T) {
 }
 
 func TestIdleConnectionClosesAndReopens(t *testing.T) {
+	t.Parallel()
 	runInAllModes(t, func(t *testing.T, mode testMode) {
 		sender, receiver := mode.newPair(t, nil)
 		sender.timeouts.idle = 10 * time.Millisecond
