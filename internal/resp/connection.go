@@ -34,9 +34,9 @@ type workspace struct {
 	replyOffset int
 	values      []byte
 	tlsRecords  []byte
-	records     [maxLocalKeyCount]storage.Record
+	records     [maxPooledKeyCount]storage.Record
 	// argumentArray backs parser.arguments for all but long commands.
-	argumentArray [maxLocalKeyCount + 1][]byte
+	argumentArray [maxPooledKeyCount + 1][]byte
 	inputArray    [inputBufferSize]byte
 	outputArray   [initialOutputSize]byte
 }

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"leasekv/internal/clock"
@@ -10,8 +11,8 @@ import (
 	"leasekv/internal/topology"
 )
 
-// maxLocalKeyCount bounds the keys of a command that is read without building a request.
-const maxLocalKeyCount = 64
+// maxPooledKeyCount bounds the keys of a command that is read without allocating.
+const maxPooledKeyCount = 64
 
 // readSampleInterval is the number of a connection's local reads for each that is timed. It is prime, so that the
 // sample does not follow a pattern of the client's pipeline.
@@ -96,16 +97,16 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	return err
 }
 
-// readLocally answers a read if that needs no waiting. It does not allocate.
+// readLocally answers a read if that needs no waiting. It does not allocate for a few keys.
 func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bool) {
-	if len(keys) > maxLocalKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
+	if len(keys) > command.MaxKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
 		return false
 	}
 	var startedAt time.Time
 	if c.server.options.RecordLocalRead != nil && (c.pipeline.localReadCount.Load()+uint64(c.id))%readSampleInterval == 0 {
 		startedAt = time.Now()
 	}
-	records := c.records[:len(keys)]
+	records := slices.Grow(c.records[:0], len(keys))[:len(keys)]
 	c.values = c.values[:0]
 	var now clock.Interval
 	// Each run of keys in one slot is read atomically, and so is a command on one slot.

@@ -76,11 +76,9 @@ func (p *pipeline) startTask(t *task) {
 	}
 	var values []byte
 	records := make([]storage.Record, len(request.Keys))
-	if len(records) <= maxLocalKeyCount {
-		if now, isServed := p.server.backend.ReadLocal(request.Slot, request.Keys, records, &values); isServed {
-			p.finishTask(t, request.Evaluate(records, now).Reply, true)
-			return
-		}
+	if now, isServed := p.server.backend.ReadLocal(request.Slot, request.Keys, records, &values); isServed {
+		p.finishTask(t, request.Evaluate(records, now).Reply, true)
+		return
 	}
 	p.submitTask(t, request)
 }
