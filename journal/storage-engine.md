@@ -46,6 +46,9 @@ Pebble restarts faster, and its index need not fit in memory: the value log take
 million keys, measured with 16-byte values; 13 GiB at 300 million, extrapolated). That is 2.3% of 2 KB values. It would
 matter for billions of tiny keys, which is not this product's use, so Pebble is not kept as a setting.
 
+A restart with those 12 million small keys took 9 s on the loaded machine and read 575 MiB. With 2 KB values at that
+size it has not been timed: the run reached its timeout first.
+
 ## Design of the value log
 
 - **Index.** Extendible hashing per range, with pages of at most 640 keys that are replaced as a whole. Readers take no
