@@ -19,7 +19,9 @@ const (
 	// outputBatchSize is the size at which replies are sent even though more commands are buffered.
 	outputBatchSize = 64 << 10
 	// maxPooledSize is the largest capacity that a pooled output or value buffer keeps.
-	maxPooledSize = 256 << 10
+	maxPooledSize = 2 << 20
+	// maxRetainedSize is the same for a connection that waits, of which there may be many.
+	maxRetainedSize = 2 * outputBatchSize
 )
 
 // workspace is the memory that a connection needs while it has input. An idle connection holds none.
@@ -114,21 +116,24 @@ func (c *connection) acquireWorkspace() {
 	}
 }
 
-// dropLargeBuffers frees memory that no budget counts. The output has been sent.
-func (c *connection) dropLargeBuffers() {
-	if cap(c.values) > maxPooledSize || cap(c.output) > maxPooledSize {
+// dropBuffersAbove frees memory that no budget counts, after it has sent the output.
+func (c *connection) dropBuffersAbove(capacity int) {
+	if cap(c.values) > capacity || cap(c.output) > capacity {
+		c.sendOutput()
 		c.values, c.tlsRecords, c.output = nil, nil, c.outputArray[:0]
 		clear(c.records[:])
 	}
 }
 
 func (c *connection) releaseWorkspace() {
-	c.dropLargeBuffers()
-	if len(c.input) == 0 {
-		c.arguments = c.argumentArray[:0]
-		workspacePool.Put(c.workspace)
-		c.workspace = nil
+	if len(c.input) > 0 {
+		c.dropBuffersAbove(maxRetainedSize)
+		return
 	}
+	c.dropBuffersAbove(maxPooledSize)
+	c.arguments = c.argumentArray[:0]
+	workspacePool.Put(c.workspace)
+	c.workspace = nil
 }
 
 // consumeInput executes the commands that size more bytes of input complete, and sends their replies.
@@ -154,10 +159,11 @@ func (c *connection) consumeInput(size int) {
 			}
 			c.executeCommand(c.arguments)
 		}
-		if len(c.output) >= outputBatchSize || cap(c.values) > maxPooledSize {
-			if c.sendOutput(); c.pipeline.isBusy.Load() {
-				c.dropLargeBuffers() // The next command may wait for a client that does not read.
-			}
+		if len(c.output) >= outputBatchSize {
+			c.sendOutput()
+		}
+		if c.pipeline.isBusy.Load() {
+			c.dropBuffersAbove(maxRetainedSize) // The next command may wait for a client that does not read.
 		}
 	}
 	if err == nil {

@@ -195,7 +195,7 @@ func (p *pipeline) flushReplies() {
 	var batch []*pendingReply
 	for p.isHeadFinished() {
 		depth, memorySize := 0, 0
-		for batch = batch[:0]; p.isHeadFinished() && memorySize < maxPooledSize; p.head = p.head.next {
+		for batch = batch[:0]; p.isHeadFinished() && memorySize < maxRetainedSize; p.head = p.head.next {
 			batch = append(batch, p.head)
 			depth, memorySize = depth+len(p.head.parts), memorySize+p.head.memorySize
 		}

@@ -12,7 +12,7 @@ import (
 // submitPerSlot executes MGET, EXISTS, DEL or UNLINK as one request per slot.
 func (c *connection) submitPerSlot(spec *command.Spec, arguments [][]byte) error {
 	// The parts take many times the size of the command, so their memory is reserved before they are built.
-	if reservedSize := min(len(arguments), topology.SlotCount) * partOverhead; reservedSize > maxPooledSize {
+	if reservedSize := min(len(arguments), topology.SlotCount) * partOverhead; reservedSize > maxRetainedSize {
 		if err := c.server.memory.checkRoom(reservedSize); err != nil {
 			return fmt.Errorf("TRYAGAIN the command was not executed (%w)", err)
 		}
