@@ -91,6 +91,7 @@ run of 10 to 25 s after 8 to 14 s of warm-up. Checks are those of the worst site
   cause; this was not isolated. The WAN emulation runs over loopback and does not show it.
 - The write p99 of 1,180 ms is from the run in which loss began. Probably the first loss on each path, which has no parity, raised
   the lead.
+- Datagrams for the lease stream alone were not measured. The value travels on Raft and the feed, which would still stall.
 - Thin-stream options for TCP were not tried: they shorten a timeout, but a retransmission still costs a round trip.
 
 After a non-voter site was cut off for 6 s under that load, it stopped refusing reads 0.8 s after the repair with datagrams and 0.7 s
