@@ -4,7 +4,14 @@ package replica
 func (v *voter) coverSubscriber(s *voterStream) {
 	r := v.replica
 	base := max(r.releasedIndex, v.log.base.Index)
-	r.writeVoterRecord(s, coverRecord, base, getEpoch(v.getTerm()))
+	announcedBase := base
+	if !r.isVerified() {
+		// A lease needs an entry of the epoch, which follows every entry that the epoch has kept.
+		if base, announcedBase = v.log.base.Index, 0; getEpoch(v.log.base.Term) == r.epoch {
+			announcedBase = base
+		}
+	}
+	r.writeVoterRecord(s, coverRecord, announcedBase, getEpoch(v.getTerm()))
 	for _, announced := range v.log.getEntriesAfter(base) {
 		s.records = appendIntent(s.records, r.id, announced, s.grantee)
 	}

@@ -220,6 +220,9 @@ func (v *voter) countBetterCandidates() (count int) {
 }
 
 func (v *voter) campaign() {
+	if v.isCopyAheadOfLog() {
+		return
+	}
 	e, term := v.replica.engine, v.getTerm()
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
 	if v.processReady(); v.getTerm() != term {

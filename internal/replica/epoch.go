@@ -3,6 +3,9 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -20,7 +23,7 @@ func getFirstTerm(epoch uint64) uint64 { return epoch << epochShift }
 // the number of those ranges. Each resumes when a majority of its voters is declared or running.
 func (e *Engine) DeclareIntact() (rangeCount int) {
 	for _, r := range e.replicaList {
-		if v := r.voter; v != nil && v.recovery != nil && !v.recovery.isDecided && v.log.base.Index != 0 && getEpoch(v.getTerm()) == r.epoch {
+		if v := r.voter; v != nil && v.recovery != nil && !v.recovery.isDecided && v.log.base.Index != 0 {
 			v.recovery.isDeclared = true
 			rangeCount++
 		}
@@ -33,9 +36,15 @@ func (v *voter) joinDeclaration() {
 	if v.processReady(); v.hasWorkingLeader() && v.leader == nil || v.leader != nil && v.countWorkingVoters() >= getMajority(len(v.appliedVoters)) {
 		return
 	}
+	v.restartRecovery().isDeclared = true
+}
+
+// restartRecovery replaces the voter by a recovering one with the same log.
+func (v *voter) restartRecovery() *recovery {
 	v.stopRaft()
 	successor := v.replica.createVoter()
-	successor.log, successor.recovery.isDeclared = v.log, true
+	successor.log = v.log
+	return successor.recovery
 }
 
 func (v *voter) countWorkingVoters() (count int) {
@@ -79,6 +88,52 @@ func (r *replica) isCurrentEpoch(p *peer) bool {
 	return l != nil && l.epoch == r.epoch
 }
 
+// isVerified reports whether the committed log ends in the latest epoch. Until then it may have entries that the
+// epoch has lost, so its released index stays private, and it is no basis for a proposal or a compaction.
+func (r *replica) isVerified() bool { return getEpoch(r.log.getLast().Term) == r.epoch }
+
+// isCopyAheadOfLog reports whether this node's keys may include entries of an older epoch that its Raft log lacks.
+// It must not lead then: the epoch would lose those entries, and the others need a copy without them.
+func (v *voter) isCopyAheadOfLog() bool {
+	r := v.replica
+	last := r.log.getLast()
+	return !r.isVerified() && (r.install != nil || r.exactFrom > v.log.getLastIndex() || v.log.base.IsBefore(last) && !v.log.hasPosition(last))
+}
+
+// mayFollow reports whether the copy may advance to position, which keeps isCopyAheadOfLog false at any voter
+// that has led.
+func (r *replica) mayFollow(position storage.Position) bool {
+	v := r.voter
+	if v == nil || getEpoch(position.Term) == r.epoch || position.IsBefore(v.log.base) || v.log.hasPosition(position) {
+		return true
+	}
+	return v.role == raft.StateFollower && getEpoch(position.Term) >= getEpoch(v.log.getLast().Term)
+}
+
+// acceptsLeaderLog reports whether Raft may process an append or a snapshot. Raft assumes that the leader has every
+// committed entry, which a false declaration breaks: a voter that finds otherwise recovers again.
+func (v *voter) acceptsLeaderLog(message *pb.Message) bool {
+	commitIndex := v.log.hardState.Commit
+	if getEpoch(v.log.getPosition(commitIndex).Term) == v.replica.epoch || message.GetTerm() < v.getTerm() {
+		return true
+	}
+	positions := []storage.Position{{Term: message.GetLogTerm(), Index: message.GetIndex()}}
+	if snapshot := message.GetSnapshot().GetMetadata(); snapshot != nil {
+		positions[0] = storage.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}
+	}
+	for _, appended := range message.GetEntries() {
+		positions = append(positions, storage.Position{Term: appended.GetTerm(), Index: appended.GetIndex()})
+	}
+	for _, position := range positions {
+		if position.Index <= commitIndex && !v.log.hasPosition(position) && (position.Index >= v.log.base.Index || position.Term > v.log.base.Term) {
+			v.restartRecovery()
+			return false
+		}
+	}
+	// Raft would acknowledge a message that ends below the commit index with that index, unchecked.
+	return positions[len(positions)-1].Index >= commitIndex
+}
+
 // observeEpoch forgets everything beyond the visible prefix when a new epoch begins. The feed source then verifies
 // that prefix, or replaces it.
 func (r *replica) observeEpoch(epoch uint64) {
@@ -93,7 +148,7 @@ func (r *replica) observeEpoch(epoch uint64) {
 		r.log.entries = slices.Clip(r.log.entries[:r.visible.Index-r.log.base.Index])
 	}
 	r.releasedIndex, r.announcedRelease, r.sampledIndex = r.visible.Index, r.visible.Index, r.visible.Index
-	r.intents, r.required = nil, storage.Position{Term: getFirstTerm(epoch)}
+	r.intents, r.digests, r.required = nil, nil, storage.Position{Term: getFirstTerm(epoch)}
 	r.abandonWrites()
 	for _, op := range r.waiters {
 		op.fail("the key's range entered a new epoch")
@@ -105,19 +160,18 @@ func (r *replica) observeEpoch(epoch uint64) {
 	for index := range r.subscribers {
 		r.subscribers[index].stopFeed()
 	}
-	if v := r.voter; v != nil && getEpoch(v.getTerm()) < epoch && (v.recovery == nil || !v.recovery.isDeclared) {
-		// It rejoins through recovery. It keeps its log, since the epoch may not have a majority without it.
-		v.stopRaft()
-		r.createVoter().log = v.log
+	if v := r.voter; v != nil && getEpoch(v.getTerm()) < epoch && (v.recovery == nil || v.recovery.isDecided || !v.recovery.isDeclared) {
+		v.restartRecovery() // It keeps its log, since the epoch may not have a majority without it.
 	}
 	r.invalidateLease()
 	r.requestRelink()
 	r.followSource()
 }
 
-// resetReleasedIndex forgets the released index of a discarded copy from an older epoch.
+// resetReleasedIndex forgets what was released in an older epoch, beyond the visible prefix.
 func (r *replica) resetReleasedIndex() {
-	r.releasedIndex, r.announcedRelease = 0, 0
+	r.releasedIndex, r.announcedRelease = r.visible.Index, 0
+	r.sampledIndex = min(r.sampledIndex, r.visible.Index)
 	for _, l := range r.links {
 		if l.epoch == r.epoch {
 			r.raiseReleasedIndex(l.releasedIndex)
@@ -129,12 +183,13 @@ func (r *replica) resetReleasedIndex() {
 // log does not contain, is set back to the start, so that it gets a whole snapshot.
 func (r *replica) verifyEpoch(cursor *feedCursor) bool {
 	if getEpoch(cursor.term) >= r.epoch {
-		return getEpoch(cursor.term) == r.epoch
+		return getEpoch(cursor.term) == r.epoch && r.isVerified()
 	}
-	if getEpoch(r.visible.Term) < r.epoch && (!r.isVoting() || cursor.index >= r.visible.Index) {
+	position := storage.Position{Term: cursor.term, Index: cursor.index}
+	if getEpoch(r.visible.Term) < r.epoch && (!r.isVoting() || !position.IsBefore(r.visible)) {
 		return false
 	}
-	if !r.log.hasPosition(storage.Position{Term: cursor.term, Index: cursor.index}) {
+	if !r.log.hasPosition(position) {
 		cursor.index, cursor.storedIndex = 0, 0
 	}
 	return true

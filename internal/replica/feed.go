@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -92,7 +91,7 @@ func (r *replica) pushFeed(holder *subscriber) (hasBacklog bool) {
 		if len(*outbox) == 0 && e.options.Network.GetQueuedBytes(p.id, transport.FeedChannel) > maxFeedBacklog {
 			return true
 		}
-		*outbox = appendEntry(binary.AppendUvarint(*outbox, uint64(r.id)), next)
+		*outbox = appendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.log.getPosition(cursor.index).Term), next)
 		cursor.index++
 	}
 	return false
@@ -115,16 +114,17 @@ type feedFollower struct {
 func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
 	from.lastFeedAt = e.now
 	for reader.HasMore() {
-		r, next := e.readReplica(reader), readEntry(reader)
+		r, termIncrease, next := e.readReplica(reader), reader.ReadUvarint(), readEntry(reader)
 		if next != nil {
 			r.observeEpoch(getEpoch(next.Term))
 		}
-		if next == nil || !r.canExtendLog() || !r.isCurrentEpoch(from) {
+		if next == nil || !r.canExtendLog() || !r.isCurrentEpoch(from) || !r.mayFollow(next.Position) {
 			continue
 		}
-		if expected := r.log.getLastIndex() + 1; next.Index == expected {
+		// As in Raft, an entry extends only the log that ends at its predecessor. Epochs make logs differ.
+		if last := r.log.getLast(); last == (storage.Position{Term: next.Term - termIncrease, Index: next.Index - 1}) {
 			r.appendCommitted(next)
-		} else if next.Index > expected && from == r.source && e.now.Sub(r.followedAt) > e.getFeedTimeout(from) {
+		} else if next.Index > last.Index && from == r.source && e.now.Sub(r.followedAt) > e.getFeedTimeout(from) {
 			r.followSource()
 		}
 	}
@@ -200,7 +200,7 @@ func (r *replica) chooseSource() {
 
 // getFeedLag returns how long the oldest released entry has been missing from the committed log.
 func (r *replica) getFeedLag() time.Duration {
-	if r.behindSince == 0 || r.isLoaded && r.log.getLastIndex() >= r.behindIndex {
+	if r.behindSince == 0 || r.isLoaded && r.isVerified() && r.log.getLastIndex() >= r.behindIndex {
 		return 0
 	}
 	return r.engine.now.Sub(r.behindSince)
@@ -212,7 +212,7 @@ func (r *replica) reviewFeed() (isBehind bool) {
 	if len(r.intents) > 0 && e.now.Sub(r.intents[0].seenAt) > maxIntentAge {
 		r.discardIntents()
 	}
-	if len(r.links) == 0 || r.isLoaded && r.releasedIndex <= r.log.getLastIndex() {
+	if len(r.links) == 0 || r.isLoaded && r.isVerified() && r.releasedIndex <= r.log.getLastIndex() {
 		r.behindSince = 0
 		if r.sourceRank != 0 && e.now.Sub(r.rankChangedAt) > 5*e.timing.Period {
 			r.sourceRank = 0

@@ -174,7 +174,7 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
 func (r *replica) recordWatermark(p *peer, index uint64) {
 	if r.epoch == 0 {
 		r.engine.filters[r.id].releasedIndex = index
-	} else if l := r.findLink(p); l != nil && l.epoch == r.epoch {
+	} else if l := r.findLink(p); l != nil && l.isCovering {
 		l.releasedIndex = index
 	} else {
 		return
@@ -203,9 +203,10 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 		}
 	case snapshotPendingRecord:
 		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
-		if base := reader.ReadUvarint(); r.source == p && r.isCurrentEpoch(p) {
-			r.raiseReleasedIndex(base)
-			r.isSnapshotPending = base > r.log.getLastIndex()
+		if base := readPosition(reader); r.source == p && r.isCurrentEpoch(p) {
+			if r.isSnapshotPending = r.log.getLast().IsBefore(base); r.isSnapshotPending {
+				r.raiseReleasedIndex(base.Index)
+			}
 		}
 	case digestRecord:
 		if index, digest := reader.ReadUvarint(), reader.ReadUvarint(); reader.GetError() == nil {

@@ -71,18 +71,14 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	if from != r.source || r.install != nil {
 		return nil
 	}
-	isNewEpoch := getEpoch(position.Term) > getEpoch(r.log.getLast().Term)
 	// Until the epoch has a visible entry, its voters may need older keys from each other.
-	isObsolete := getEpoch(position.Term) < r.epoch && (!r.isCurrentEpoch(from) || getEpoch(r.log.getLast().Term) == r.epoch)
-	if isObsolete || position.Index <= r.log.getLastIndex() && !isNewEpoch || afterIndex > r.visible.Index {
+	isObsolete := getEpoch(position.Term) < r.epoch && (!r.isCurrentEpoch(from) || !r.mayFollow(position))
+	if isObsolete || !r.log.getLast().IsBefore(position) || afterIndex > r.visible.Index {
 		r.followSource()
 		return nil
 	}
 	if r.observeEpoch(getEpoch(position.Term)); afterIndex == 0 {
 		r.discardState()
-		if isNewEpoch {
-			r.resetReleasedIndex()
-		}
 	} else {
 		received.exactFrom = max(received.exactFrom, r.exactFrom)
 		r.exactFrom = max(received.exactFrom, position.Index)

@@ -89,7 +89,8 @@ func (f *duplicateFilter) addIntent(position storage.Position) {
 }
 
 func (r *replica) recordIntent(from *peer, announced intent) {
-	if len(r.links) == 0 || !r.isCurrentEpoch(from) {
+	// An acknowledgement stands for all earlier intents, which only follow a cover.
+	if l := r.findLink(from); l == nil || !l.isCovering {
 		return
 	}
 	r.engine.filters[r.id].addIntent(announced.Position)

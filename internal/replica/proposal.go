@@ -123,6 +123,9 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 
 // loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
 func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
+	if getEpoch(v.replica.visible.Term) < v.replica.epoch {
+		return false // The keys may be from entries that the epoch has lost.
+	}
 	if p.request.IsBlind || p.records != nil && p.loadedIndex >= v.log.base.Index {
 		return true
 	}

@@ -57,7 +57,11 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		return
 	case pb.MsgSnap:
 		index := message.GetSnapshot().GetMetadata().GetIndex()
-		if r.raiseReleasedIndex(index); !r.hasDurableIndex(index) {
+		if r.raiseReleasedIndex(index); !v.acceptsLeaderLog(message) || !r.hasDurableIndex(index) {
+			return
+		}
+	case pb.MsgApp:
+		if !v.acceptsLeaderLog(message) {
 			return
 		}
 	default:

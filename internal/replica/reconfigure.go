@@ -19,7 +19,7 @@ func (r *replica) requestMembershipReview() {
 // reviewMembership proposes the next change of the roster or the voter set, once the previous one is released.
 func (v *voter) reviewMembership() {
 	r, e, l := v.replica, v.replica.engine, v.leader
-	if !r.isLoaded || min(r.releasedIndex, r.log.getLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
+	if !r.isLoaded || !r.isVerified() || min(r.releasedIndex, r.log.getLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
 		return
 	}
 	current := r.getCommittedMembership()

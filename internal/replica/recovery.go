@@ -20,10 +20,9 @@ type recovery struct {
 	// extraVoters were named by answers, and are queried too.
 	extraVoters []topology.NodeID
 	// isDecided is set once the log in memory is the recovered one. It replaces the stored log when the store
-	// durably has requiredIndex, its base.
-	isDecided     bool
-	requiredIndex uint64
-	isWriting     bool
+	// durably has its base.
+	isDecided bool
+	isWriting bool
 	// isDeclared is set once the operator has declared the disk intact. See DeclareIntact.
 	isDeclared bool
 }
@@ -62,7 +61,7 @@ func (v *voter) reviewRecovery() {
 		return
 	}
 	if e.nextRecovering++; state.isDecided {
-		if r.raiseReleasedIndex(state.requiredIndex); r.hasDurableIndex(state.requiredIndex) {
+		if r.raiseReleasedIndex(v.log.base.Index); r.hasDurableIndex(v.log.base.Index) {
 			v.writeRecoveredLog()
 		}
 		return
@@ -201,6 +200,11 @@ func (v *voter) finishRecovery() {
 		if !v.hasDeclaredMajority(highest) {
 			return
 		}
+		// The voters of the old epoch stop feeding when they see the new one, so the keys come first.
+		if base := highest.base.Position; base.Index != 0 && base != own.last && !hasLeader && !r.hasDurableIndex(base.Index) {
+			r.raiseReleasedIndex(base.Index)
+			return
+		}
 		term = max(term, getFirstTerm(max(getEpoch(own.term)+1, r.epoch)))
 	}
 	if highest != own {
@@ -212,7 +216,7 @@ func (v *voter) finishRecovery() {
 				return // The keys are from an older epoch, and not verified yet.
 			}
 			own.commitIndex = 0
-			v.log, state.requiredIndex = newRaftLog(highest.base), highest.base.Index
+			v.log = newRaftLog(highest.base)
 		}
 		for _, next := range highest.entries {
 			v.log.appendEntry(next)

@@ -136,6 +136,9 @@ func (r *replica) loadState(state storage.RangeState) error {
 // resetState starts the committed log at a stored position, which is released and visible by construction.
 func (r *replica) resetState(position storage.Position, stored metadata) {
 	r.observeEpoch(getEpoch(position.Term))
+	if !r.isVerified() {
+		r.resetReleasedIndex()
+	}
 	r.isLoaded, r.log, r.baseMembership, r.exactFrom = true, entryLog{base: position}, stored.membership, stored.exactFrom
 	r.visible, r.storedIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
@@ -177,6 +180,9 @@ func (r *replica) appendCommitted(next *entry) {
 	next.membership, next.seenAt, next.committedAt = preceding.applyEntry(next), now, now
 	if len(r.intents) > 0 && r.intents[0].Position == next.Position {
 		next.seenAt = r.intents[0].seenAt
+	}
+	if getEpoch(next.Term) > getEpoch(r.log.getLast().Term) {
+		r.resetReleasedIndex()
 	}
 	r.log.entries = append(r.log.entries, next)
 	r.lastProgressAt = now
@@ -220,7 +226,7 @@ func (r *replica) settle() {
 		r.notifyWaiters()
 	}
 	if r.voter != nil {
-		if r.releasedIndex > r.announcedRelease {
+		if r.releasedIndex > r.announcedRelease && r.isVerified() {
 			r.announcedRelease = r.releasedIndex
 			r.broadcastRecord(releaseRecord, r.releasedIndex)
 		}
@@ -256,6 +262,11 @@ func (r *replica) advanceVisibility() {
 			if r.activate(); len(r.waiters) > 0 {
 				r.scheduleWake(visibleAt)
 			}
+			return
+		}
+		if getEpoch(next.Term) > getEpoch(r.visible.Term) && r.exactFrom >= next.Index {
+			r.discardState() // An interrupted snapshot has left keys from entries that the epoch has lost.
+			r.followSource()
 			return
 		}
 		r.storeEntry(next)

@@ -39,7 +39,7 @@ type snapshotTransfer struct {
 }
 
 func (r *replica) queueSnapshot(s *voterStream) {
-	r.writeVoterRecord(s, snapshotPendingRecord, r.log.base.Index)
+	r.writeVoterRecord(s, snapshotPendingRecord, r.log.base.Term, r.log.base.Index)
 	s.snapshotQueue = append(s.snapshotQueue, r)
 	r.engine.continueSnapshots(s)
 }
@@ -59,7 +59,7 @@ func (e *Engine) continueSnapshots(s *voterStream) {
 		if r.isLoaded && r.install == nil {
 			e.openTransfer(s, r, holder.feed.storedIndex)
 		} else {
-			r.writeVoterRecord(s, snapshotPendingRecord, 0)
+			r.writeVoterRecord(s, snapshotPendingRecord, 0, 0)
 		}
 		holder.stopFeed() // The holder follows again once it has installed the snapshot.
 	}

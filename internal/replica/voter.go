@@ -243,7 +243,7 @@ func (v *voter) applyEntries(message *pb.Message) {
 
 // compactLog drops the entries up to index, which the store has durably.
 func (v *voter) compactLog(index uint64) {
-	if index = min(index, v.appliedIndex); v.rawNode != nil && index > v.log.base.Index {
+	if index = min(index, v.appliedIndex); v.rawNode != nil && v.replica.isVerified() && index > v.log.base.Index {
 		base := v.log.getBase(index)
 		v.log.dropPrefix(index)
 		v.log.baseVoters = base.Voters
