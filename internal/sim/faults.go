@@ -66,7 +66,7 @@ var faultKinds = []faultKind{
 			}
 		}
 	}},
-	{"declaration", (*simulation).declareIntact},
+	{"declaration", (*simulation).injectDeclaration},
 	{"disk rollback", func(s *simulation, target *node, duration time.Duration) {
 		if target.backup != nil {
 			s.replaceDisk(target, target.backup.cloneDisk(), duration)
@@ -91,6 +91,23 @@ var faultKinds = []faultKind{
 	{"clock step", func(s *simulation, target *node, duration time.Duration) {
 		if target.wallOffset = -target.wallOffset; s.hasUnboundedClocks {
 			target.unboundedUntil = s.now + duration
+		}
+		if s.hasWrongClocks {
+			// Nodes that agree on a wrong time do not contradict each other.
+			offset, affected := drawElement[time.Duration](s.random, -1, 1)*s.drawLogDuration(time.Millisecond, time.Hour), s.drawNodeSet(target)
+			for _, n := range s.selectNodes(func(n *node) bool { return affected[n] }) {
+				n.wallOffset = offset
+			}
+		}
+	}},
+	{"CPU pressure", func(s *simulation, target *node, duration time.Duration) {
+		p := target.process
+		p.callEngine(localSource, func() { p.engine.SetCPUPressure(true) })
+		s.schedule(duration, func() { p.callEngine(localSource, func() { p.engine.SetCPUPressure(false) }) })
+	}},
+	{"overload", func(s *simulation, _ *node, _ time.Duration) {
+		if s.drawChance(0.1) {
+			s.sendBulkWrites()
 		}
 	}},
 	{"membership change", func(s *simulation, _ *node, _ time.Duration) { s.changeMembership() }},
@@ -188,28 +205,6 @@ func (s *simulation) cutPower(n *node, downtime time.Duration) {
 		n.disk.log.Reopen(false)
 		n.isRecovering = true
 	}
-}
-
-// declareIntact cuts the power of some nodes, keeps target down, and then truthfully declares the disks intact.
-func (s *simulation) declareIntact(target *node, downtime time.Duration) {
-	if !s.drawChance(0.3) {
-		return
-	}
-	affected := s.drawNodeSet(target)
-	s.cutPower(target, 2*s.leasePeriod+downtime)
-	for _, n := range s.selectNodes(func(n *node) bool { return affected[n] && n != target }) {
-		s.cutPower(n, s.drawDuration(0, s.leasePeriod/4))
-	}
-	s.schedule(s.drawDuration(s.leasePeriod/4, s.leasePeriod), func() {
-		for _, n := range s.selectNodes(func(n *node) bool { return n.process != nil && !n.hasLostData }) {
-			p := n.process
-			p.callEngine(localSource, func() {
-				rangeCount := p.engine.DeclareIntact()
-				s.tracef("node %d declares %d ranges intact", n.id, rangeCount)
-				s.result.Counts["declared range"] += rangeCount
-			})
-		}
-	})
 }
 
 // replaceDisk does nothing if more than a minority of some voter set could then lack its data.

@@ -155,7 +155,7 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 			s.failf("reordered-writes", "%v is applied before %v", op, previous)
 		case op.watch != nil && target.keys[first.key].findWrite(effect.version-1).version > op.watch.Version:
 			s.failf("missed-watch", "%v is applied at index %d, but its key changed after index %d", op, effect.version, op.watch.Version)
-		case first.kind == setStep && first.argument != 0 && getDeadline(effect) < op.calledAt+time.Duration(first.argument)*time.Millisecond:
+		case first.kind == setStep && first.argument != 0 && !s.hasWrongClocks && getDeadline(effect) < op.calledAt+time.Duration(first.argument)*time.Millisecond:
 			s.failf("early-expiry", "%v has the deadline %v", op, getDeadline(effect))
 		case op.outcome == succeeded:
 			previousWrites[op.process] = op
@@ -210,6 +210,9 @@ func (s *simulation) listExpiries(target *slot) (history []porcupine.Operation) 
 				continue
 			}
 			deadline, returnedAt := getDeadline(write), time.Duration(math.MaxInt64)
+			if s.hasWrongClocks {
+				deadline = target.operations[slices.IndexFunc(target.operations, func(op *operation) bool { return op.id == write.value })].calledAt
+			}
 			if index+1 < len(writes) {
 				returnedAt = max(deadline, writes[index+1].appliedAt)
 			}
@@ -224,7 +227,7 @@ func (s *simulation) listExpiries(target *slot) (history []porcupine.Operation) 
 // checkExpiryDelay fails if a read returned the value although every clock had passed its deadline.
 func (s *simulation) checkExpiryDelay(target *slot, keyIndex int, write appliedWrite) {
 	for _, op := range target.operations {
-		if !s.hasUnboundedClocks && op.outcome == succeeded && op.steps[0] == (step{key: keyIndex}) && op.results[0] == write.value &&
+		if !s.hasUnboundedClocks && !s.hasWrongClocks && op.outcome == succeeded && op.steps[0] == (step{key: keyIndex}) && op.results[0] == write.value &&
 			op.calledAt > getDeadline(write)+2*s.clockBound+time.Millisecond {
 			s.failf("late-expiry", "%v returns a value with the deadline %v", op, getDeadline(write))
 		}

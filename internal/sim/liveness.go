@@ -29,6 +29,12 @@ func (s *simulation) checkLiveness() {
 		s.waitUntilServing()
 	}
 	s.checkWrites()
+	if s.hasWrongClocks {
+		// Voters that contradict each other's clocks pass leaderships back and forth.
+		for _, n := range s.nodes {
+			n.wallOffset = 0
+		}
+	}
 	if s.digestInterval == 0 {
 		s.waitUntil("not-idle", s.getConvergenceTimeout(), s.findActivity)
 	} else if !hasMinorityDown {
@@ -106,11 +112,18 @@ func (s *simulation) checkWrites() {
 	s.waitUntilServing()
 }
 
-// findActivity returns the empty string once the nodes exchange nothing but leases and review no range.
+// findActivity returns the empty string once the nodes exchange nothing but leases, review no range, and have
+// returned their memory budgets.
 func (s *simulation) findActivity() string {
 	for _, n := range s.selectNodes(func(n *node) bool { return n.process != nil }) {
-		if count := reflect.ValueOf(n.process.engine).Elem().FieldByName("activeReplicas").Len(); count > 0 {
+		engine := reflect.ValueOf(n.process.engine).Elem()
+		if count := engine.FieldByName("activeReplicas").Len(); count > 0 {
 			return fmt.Sprintf("node %d has %d active ranges", n.id, count)
+		}
+		for _, name := range []string{"operationBytes", "proposalBytes", "unstoredBytes"} {
+			if size := engine.FieldByName(name).Int(); size != 0 {
+				return fmt.Sprintf("node %d has %s = %d, expected 0", n.id, name, size)
+			}
 		}
 	}
 	if s.now-s.lastRangeTrafficAt < s.leasePeriod/2 {

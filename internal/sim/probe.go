@@ -37,7 +37,7 @@ func (s *simulation) parseValue(record storage.Record) int64 {
 // recordAppliedWrite checks that all stores agree on the write. A stored write is visible, so no read may miss it.
 func (s *simulation) recordAppliedWrite(p *process, write storage.Write) {
 	key := s.keysByName[string(write.Key)]
-	if key == nil {
+	if key == nil || s.isHistoryIgnored {
 		return
 	}
 	value := s.parseValue(write.Record)
@@ -70,6 +70,9 @@ func (s *simulation) recordShownVersion(p *process, key *keyHistory, record stor
 // probeReads reads every key at p, paused or not. That finds a stale read that is possible for an instant only,
 // which a client would rarely hit.
 func (s *simulation) probeReads(p *process) {
+	if s.isHistoryIgnored {
+		return
+	}
 	canPreempt := s.canPreempt
 	s.canPreempt = false
 	for _, target := range s.slots {
@@ -84,8 +87,8 @@ func (s *simulation) probeReads(p *process) {
 func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal bool) {
 	key := &target.keys[keyIndex]
 	s.probeBuffer = s.probeBuffer[:0]
-	if _, isLocal = p.engine.ReadLocal(target.id, key.names, s.probeRecords[:], &s.probeBuffer); !isLocal {
-		return false
+	if _, isLocal = p.engine.ReadLocal(target.id, key.names, s.probeRecords[:], &s.probeBuffer); !isLocal || s.isHistoryIgnored {
+		return isLocal
 	}
 	record := s.probeRecords[0]
 	if record.Version < key.existingVersion || record.Exists && record.Version <= key.absentVersion ||

@@ -36,10 +36,16 @@ type settings struct {
 	faultInterval   time.Duration // The mean time between two faults.
 	faultPhase      time.Duration
 	faultNames      []string
+
+	// hasWrongClocks puts wall clocks outside their bound, which only unscheduled writes tolerate.
+	hasWrongClocks bool
+	// hasFalseDeclarations declares rolled-back disks intact. The checks of reads and writes start after the faults.
+	hasFalseDeclarations bool
 }
 
 // drawSettings enables a random subset of the faults, which reaches states that their full mix rarely does.
-func drawSettings(random *rand.Rand) settings {
+func drawSettings(seed uint64) settings {
+	random := rand.New(rand.NewPCG(seed, 0))
 	const millisecond = time.Millisecond
 	period := drawElement(random, time.Second, time.Second, 2*time.Second)
 	chosen := settings{
@@ -52,7 +58,7 @@ func drawSettings(random *rand.Rand) settings {
 			Mode:             drawElement(random, replica.ScheduleNone, replica.ScheduleRecent, replica.ScheduleAll, replica.ScheduleAll),
 			LeadCoversExpiry: random.IntN(5) == 0,
 		},
-		memoryBytes:        drawElement[int64](random, 1<<30, 1<<30, 1<<30, 128<<10),
+		memoryBytes:        drawElement[int64](random, 1<<30, 1<<30, 1<<30, 1<<30, 128<<10, 32<<10),
 		checkpointInterval: drawElement(random, 50*millisecond, 300*millisecond, 10*time.Second),
 		digestInterval:     drawElement(random, 0, 0, period/2),
 		maxLatency:         drawElement(random, 100*time.Microsecond, period/200, period/40, period/14),
@@ -85,6 +91,13 @@ func drawSettings(random *rand.Rand) settings {
 				chosen.faultNames = append(chosen.faultNames, kind.name)
 			}
 		}
+	}
+	chosen.hasWrongClocks = chosen.visibility.Mode == replica.ScheduleNone && random.IntN(2) == 0
+	if chosen.hasWrongClocks {
+		chosen.faultNames = append(chosen.faultNames, "clock step")
+	}
+	if chosen.hasFalseDeclarations = chosen.voterSiteCount >= 3 && random.IntN(8) == 0; chosen.hasFalseDeclarations {
+		chosen.faultNames = append(chosen.faultNames, "declaration")
 	}
 	return chosen
 }

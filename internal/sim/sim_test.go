@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -18,6 +19,8 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds")
 	isTraced  = flag.Bool("trace-events", false, "write the trace of each run to standard output")
+	// requiredSetting makes a search for failures of one rare setting or fault cheaper.
+	requiredSetting = flag.String("setting", "", "run only the seeds whose settings, as the trace prints them, contain this text")
 )
 
 func TestMain(m *testing.M) {
@@ -32,6 +35,10 @@ func getTraceOutput() io.Writer {
 	return nil
 }
 
+func isSelectedSeed(seed uint64) bool {
+	return strings.Contains(fmt.Sprintf("%+v", drawSettings(seed)), *requiredSetting)
+}
+
 func TestSeeds(t *testing.T) {
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
@@ -42,6 +49,9 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for count := startedCount.Add(1); count <= *seedCount && (!stopsAtFailure || !t.Failed()); count = startedCount.Add(1) {
 				seed := *firstSeed + count - 1
+				if !isSelectedSeed(seed) {
+					continue
+				}
 				result := Run(seed, getTraceOutput())
 				if result.Violation != nil {
 					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Violation, seed)
@@ -56,7 +66,7 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("counts: %v", counts)
-	if *seedCount < defaultSeedCount || t.Failed() {
+	if *seedCount < defaultSeedCount || *requiredSetting != "" || t.Failed() {
 		return
 	}
 	for _, name := range []string{"local read", "preempted read", "refused command", "uncertain command", "election", "snapshot", "recovery"} {

@@ -58,12 +58,18 @@ type simulation struct {
 
 // Run simulates the cluster, the faults and the workload that seed selects. It writes a trace unless trace is nil.
 func Run(seed uint64, trace io.Writer) Result {
-	return runScript(seed, trace, drawSettings(rand.New(rand.NewPCG(seed, 0))), func(s *simulation) {
-		s.startClients()
-		s.runFor(s.drawDuration(0, 2*s.leasePeriod))
-		s.injectFaults()
-		s.checkLiveness()
-	})
+	return runScript(seed, trace, drawSettings(seed), (*simulation).runRandomFaults)
+}
+
+func (s *simulation) runRandomFaults() {
+	s.isHistoryIgnored = s.hasFalseDeclarations
+	s.startClients()
+	s.runFor(s.drawDuration(0, 2*s.leasePeriod))
+	s.injectFaults()
+	if s.hasFalseDeclarations {
+		s.checkConvergence()
+	}
+	s.checkLiveness()
 }
 
 // runScript bootstraps a cluster, calls script, and checks the history.
@@ -81,7 +87,7 @@ func runScript(seed uint64, trace io.Writer, chosen settings, script func(*simul
 		result = s.result
 	}()
 	s.tracef("settings %+v", chosen)
-	s.createSlots()
+	s.createSlots(0)
 	s.createCluster()
 	script(s)
 	s.checkHistory()

@@ -33,14 +33,16 @@ type workload struct {
 	keysByName        map[string]*keyHistory
 	lastOperationID   int64
 	areClientsStopped bool
+	// isHistoryIgnored suspends the checks of reads and stored writes, while acknowledged writes may be lost.
+	isHistoryIgnored bool
 	probeBuffer       []byte
 	probeRecords      [1]storage.Record
 }
 
-// createSlots assigns the slots to the ranges in turn.
-func (s *simulation) createSlots() {
-	s.keysByName = map[string]*keyHistory{}
-	for tag := 0; len(s.slots) < s.slotCount; tag++ {
+// createSlots assigns new slots to the ranges in turn. Their hash tags are numbers from firstTag on.
+func (s *simulation) createSlots(firstTag int) {
+	s.slots, s.keysByName = nil, map[string]*keyHistory{}
+	for tag := firstTag; len(s.slots) < s.slotCount; tag++ {
 		next := &slot{id: topology.HashSlot(fmt.Append(nil, tag))}
 		if int(next.id.GetRange(s.rangeCount)) != len(s.slots)%s.rangeCount {
 			continue
