@@ -21,9 +21,9 @@ const (
 
 // Rates are in units per second. A write of 2 KiB costs one unit.
 const (
-	restingRate    = 2000
-	partialMinRate = 1200
-	generalMinRate = 600
+	restingRate    = 1200
+	partialMinRate = 800
+	generalMinRate = 400
 	// MaxQueueDelay is the wait beyond which a write is refused. It is below the origin's resend interval.
 	MaxQueueDelay = time.Second
 	// burstDuration is the unused rate that accumulates.
@@ -33,7 +33,7 @@ const (
 )
 
 // MinWindow is the writes that an origin may always have in progress at a leader.
-const MinWindow Ticket = 32
+const MinWindow Ticket = 24
 
 // ModestDemand is the writes in progress, at all origins together, that the resting rate serves.
 const ModestDemand Ticket = 2 * restingRate

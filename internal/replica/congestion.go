@@ -16,14 +16,14 @@ const maxBatchingLevel = 3
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
-	lastOverloadAt    clock.Instant
-	batchingLevel     uint8 // Each level adds half of the normal flush interval.
-	batchingChangedAt clock.Instant
-	shortOfCPUShare   float64 // Of the last second or so.
-	isShortOfCPU      bool
-	busyOriginCount   int
-	isCongested       bool             // This node, as it reports to the voters.
-	congestion        lease.Congestion // The nodes that this node's proposals load.
+	lastOverloadAt, lastUncongestedAt clock.Instant
+	batchingLevel                     uint8 // Each level adds half of the normal flush interval.
+	batchingChangedAt                 clock.Instant
+	shortOfCPUShare                   float64 // Of the last second or so.
+	isShortOfCPU                      bool
+	busyOriginCount                   int
+	isCongested                       bool             // This node, as it reports to the voters.
+	congestion                        lease.Congestion // The nodes that this node's proposals load.
 }
 
 // SetCPUPressure tells the engine whether the process is short of CPU, which only the Host can measure.
@@ -66,7 +66,10 @@ func (e *Engine) reviewCongestion() {
 	default:
 		e.congestion = lease.NoCongestion
 	}
-	if e.congestion == lease.GeneralCongestion {
+	// The elections after a failure congest the voters briefly, and must not slow themselves down.
+	if e.congestion != lease.GeneralCongestion {
+		e.lastUncongestedAt = e.now
+	} else if e.now.Sub(e.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.lastOverloadAt = e.now
 	}
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.

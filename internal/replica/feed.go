@@ -237,7 +237,11 @@ func (r *replica) reviewFeed() (isBehind bool) {
 	}
 	// A source that is busy with other ranges gets longer, since a second source would only add traffic.
 	stalledFor, timeout := e.now.Sub(max(r.behindSince, r.lastProgressAt, r.followedAt)), e.getFeedTimeout(r.source)
-	if stalledFor > timeout && e.now.Sub(r.source.lastFeedAt) > timeout || stalledFor > e.timing.Period {
+	maxStall := e.timing.Period
+	if r.source.isCongested {
+		maxStall *= 3
+	}
+	if stalledFor > timeout && e.now.Sub(r.source.lastFeedAt) > timeout && !r.source.isCongested || stalledFor > maxStall {
 		previous := r.source
 		r.sourceRank, r.rankChangedAt = r.sourceRank+1, e.now
 		if r.chooseSource(); r.source == previous {

@@ -32,9 +32,11 @@ func (op *operation) chooseForwardTarget() *peer {
 	if op.hop == fromRemoteSite {
 		return nil
 	}
+	// A read that can wait here does so rather than load a congested voter, whose congestion may be why it must wait.
+	canWait := !op.needsEntry && op.replica.isLoaded && op.replica.install == nil && op.replica.hasLiveMajority()
 	var best *peer
 	for _, id := range op.replica.getVoters() {
-		if p := e.watchPeer(id); isUsable(p) && (best == nil || p.getForwardCost() < best.getForwardCost()) {
+		if p := e.watchPeer(id); isUsable(p) && (!canWait || !p.isCongested) && (best == nil || p.getForwardCost() < best.getForwardCost()) {
 			best = p
 		}
 	}

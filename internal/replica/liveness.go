@@ -39,7 +39,7 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 	switch {
 	case hadFalseAlarm && e.isOverloadRecent():
 		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
-	case hadFalseAlarm || e.isShortOfCPU || e.isOverloadRecent():
+	case hadFalseAlarm || e.shortOfCPUShare > 0.5 || e.isOverloadRecent():
 		return e.timing.GetMaxRoundTrip()
 	default:
 		return e.timing.GetSilenceTimeout()

@@ -41,6 +41,7 @@ type peer struct {
 	lead               lease.Lead // Of the entries that the peer proposes.
 	followerCount      int        // The number of nodes that the peer feeds, as it last reported.
 	batchingLevel      uint8
+	isCongested        bool
 	hasBoundedClock    bool
 	lastContradictedAt clock.Instant
 

@@ -236,7 +236,8 @@ func (e *Engine) sendLeaseReply(p *peer) {
 			earliest, width = e.wall.Earliest, e.wall.Latest-e.wall.Earliest
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
-			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), uint64(earliest), uint64(width))
+			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
+			uint64(earliest), uint64(width))
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false
