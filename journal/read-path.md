@@ -33,11 +33,16 @@ Loading whole values lost, presumably because the processor's prefetcher already
 
 ## Not solved
 
-- **Eight cores without a pipeline.** On a quiet machine we served 80,000 to 173,000 GETs a second on 2 to 5 cores, and Valkey
-  with 8 I/O threads 269,000 to 367,000 on all 8. The CPU time per GET was no worse (22 to 28 µs against 26 to 30), so our cores
-  were idle. The suspect is Go's single network poller, which wakes sleeping threads one by one while Valkey's threads spin.
-  An epoll loop per core was not built. At equal kernel cost per GET it could match Valkey, but not double it.
-- **A low rate.** At 1,000 MGETs a second on 4 cores we used about twice Valkey's CPU time, the node's idle work included.
+These figures are from a quiet machine of the same kind, with 50,000 keys and the servers taking turns.
+
+- **One core without TLS** is still behind: 18.9 to 22.8 µs against Valkey's 16.2 to 19.0, and pipelined 2.7 to 3.4 against 2.3
+  to 3.1. The shared core above flattered us. With TLS we are about a fifth ahead in both modes.
+- **Eight cores.** We served 96,000 to 219,000 GETs a second, and Valkey with 8 I/O threads 304,000 to 357,000; pipelined,
+  379,000 to 682,000 against 852,000 to 1,128,000. Our CPU time per GET was the same or, pipelined, a third, so most of our cores were
+  idle: the worst round, with TLS, used 1.4. The cause is unknown. One suspect is Go's single network poller. Another is the guest
+  kernel placing woken threads on few virtual CPUs, which would not affect Valkey's spinning threads. An epoll loop on a
+  pinned thread per core would avoid both, and was not built.
+- **A low rate.** At 1,000 MGETs a second on 4 cores one took 82 to 89 µs, the node's idle work included, against 59 to 65.
 
 ## Order of pipelined reads
 
