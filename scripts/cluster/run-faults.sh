@@ -21,7 +21,7 @@ signal_processes() {
 
 # A node that is down at that moment must not end the schedule.
 set_faults() {
-  call_admin "$directory" "$host" /faults --max-time 5 --request PUT --data "$1" || true
+  call_admin "$directory" "$host" /faults --max-time 5 --request PUT --data "$1" >/dev/null || true
 }
 
 while read -r start end action target; do
