@@ -33,7 +33,7 @@ the busiest voter sent 59 MB/s, and the median one 25.
 
 ## Faults at stripe load
 
-Before the first fault, check p99 was 328 ms at the worst site, and 37 ms at the worst voter site. Writes had a p50 of 672 ms.
+Before the first fault, check p99 was 328 ms at the worst site, whose VM had 39% steal, and 37 ms at the worst voter site. Writes had a p50 of 672 ms.
 
 | Fault | Slowest write elsewhere | Failed elsewhere | Worst check p99 elsewhere |
 |---|---|---|---|
@@ -42,7 +42,8 @@ Before the first fault, check p99 was 328 ms at the worst site, and 37 ms at the
 | Partition of a non-voter site | 3,852 ms | 6 writes | 426 ms |
 | Partition of a voter site | 2,272 ms | none | 74 ms |
 
-Three of these miss their targets. The cause of the failures at the voter site during the pause was not found.
+Three of these miss their targets. The failures at the voter site began when the paused machine resumed, and lasted 6 s.
+The likely cause is that machine's backlog of 5,000 checks, forwarded to its nearest voter while it had no lease.
 
 ## Power loss
 
