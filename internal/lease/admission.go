@@ -21,11 +21,13 @@ const (
 
 // Rates are in units per second. A write of 2 KiB costs one unit.
 const (
-	restingRate    = 1200
-	partialMinRate = 800
-	generalMinRate = 400
+	restingRate    = 600
+	partialMinRate = 500
+	generalMinRate = 300
 	// MaxQueueDelay is the wait beyond which a write is refused. It is below the origin's resend interval.
 	MaxQueueDelay = time.Second
+	// targetUtilization leaves the voters CPU for reads.
+	targetUtilization = 0.55
 	// burstDuration is the unused rate that accumulates.
 	burstDuration = 50 * time.Millisecond
 	// cautionPeriod is how long the rate grows slowly near the one that last caused congestion.
@@ -35,8 +37,8 @@ const (
 // MinWindow is the writes that an origin may always have in progress at a leader.
 const MinWindow Ticket = 24
 
-// ModestDemand is the writes in progress, at all origins together, that the resting rate serves.
-const ModestDemand Ticket = 2 * restingRate
+// ModestDemand is the writes in progress, at all origins together, up to which a leader is not slowed.
+const ModestDemand Ticket = 2400
 
 // Ticket is a write's position in the admission queue, or a length of that queue.
 type Ticket float64
@@ -98,8 +100,9 @@ func (a *Admission) IsDue(now clock.Instant, ticket Ticket) bool {
 	return ticket <= a.served
 }
 
-// Update adapts the rate. feedbackDelay is the time until the effect of a change is reported.
-func (a *Admission) Update(now clock.Instant, congestion Congestion, feedbackDelay time.Duration) {
+// Update adapts the rate. utilization is the CPU share of the busiest voter: growth slows as it rises, so that the
+// rate approaches the capacity instead of passing it. feedbackDelay is the time until a change's effect is reported.
+func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization float64, feedbackDelay time.Duration) {
 	a.advance(now)
 	elapsed := min(now.Sub(a.updatedAt), feedbackDelay).Seconds()
 	if elapsed <= 0 {
@@ -109,7 +112,7 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, feedbackDel
 	a.updatedAt, a.previousIssued = now, a.issued
 
 	// growth is the logarithmic rate of increase per second.
-	growth := 0.35 / feedbackDelay.Seconds()
+	growth := 0.35 / feedbackDelay.Seconds() * min(max(2*(1-utilization/targetUtilization), 0.02), 1)
 	if now.Sub(a.lastDecreaseAt) < cautionPeriod && a.rate > a.congestedRate/2 && a.rate < a.congestedRate*1.25 {
 		growth /= 6
 	}

@@ -78,7 +78,7 @@ func TestAdmissionConvergesBelowCapacityAndRefusesTheExcess(t *testing.T) {
 			if index := len(proposedCounts) - feedbackTickCount; index >= 0 && 20*proposedCounts[index] > capacity {
 				congestion = GeneralCongestion
 			}
-			admission.Update(now, congestion, feedbackTickCount*tick)
+			admission.Update(now, congestion, 0, feedbackTickCount*tick)
 			for range offeredRate / 20 {
 				if admission.IsFull(now, 1) {
 					refusedCount++

@@ -52,7 +52,7 @@ func (d *driver) start(options replica.Options) (err error) {
 func (d *driver) handleTimer() {
 	if now := time.Now(); !d.wakeAt.IsZero() {
 		if isShortOfCPU, isWindowEnd := d.pressure.recordTimer(now, now.Sub(d.wakeAt)); isWindowEnd {
-			d.engine.SetCPUPressure(isShortOfCPU)
+			d.engine.SetCPUPressure(d.pressure.utilization, isShortOfCPU)
 		}
 	}
 	d.wakeAt = time.Time{}

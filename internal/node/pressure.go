@@ -19,6 +19,7 @@ type pressureMonitor struct {
 	windowStart           time.Time
 	cpuTime, engineTime   time.Duration
 	timerCount, lateCount int
+	utilization           float64 // Of the last few windows.
 	wasOverLimit          bool
 }
 
@@ -39,10 +40,9 @@ func (m *pressureMonitor) recordTimer(now time.Time, delay time.Duration) (isSho
 		return false, false
 	}
 	cpuTime := getCPUTime()
-	budget := maxUtilization * float64(window)
-	isOverLimit := float64(cpuTime-m.cpuTime) > budget*float64(runtime.GOMAXPROCS(0)) || float64(m.engineTime) > budget ||
-		m.lateCount > 1 && 4*m.lateCount > m.timerCount
+	utilization := max(float64(cpuTime-m.cpuTime)/float64(runtime.GOMAXPROCS(0)), float64(m.engineTime)) / float64(window)
+	isOverLimit := utilization > maxUtilization || m.lateCount > 1 && 4*m.lateCount > m.timerCount
 	isShortOfCPU = isOverLimit && m.wasOverLimit
-	*m = pressureMonitor{windowStart: now, cpuTime: cpuTime, wasOverLimit: isOverLimit}
+	*m = pressureMonitor{windowStart: now, cpuTime: cpuTime, wasOverLimit: isOverLimit, utilization: (m.utilization + utilization) / 2}
 	return isShortOfCPU, true
 }

@@ -21,17 +21,22 @@ type congestionState struct {
 	batchingChangedAt                 clock.Instant
 	shortOfCPUShare                   float64 // Of the last second or so.
 	isShortOfCPU                      bool
+	utilization                       float64
 	busyOriginCount                   int
 	isCongested                       bool             // This node, as it reports to the voters.
 	congestion                        lease.Congestion // The nodes that this node's proposals load.
 }
 
-// SetCPUPressure tells the engine whether the process is short of CPU, which only the Host can measure.
-func (e *Engine) SetCPUPressure(isShortOfCPU bool) { e.isShortOfCPU = isShortOfCPU }
+// SetCPUPressure tells the engine the share of its CPUs that the process uses, and whether it is short of CPU.
+// Only the Host can measure that.
+func (e *Engine) SetCPUPressure(utilization float64, isShortOfCPU bool) {
+	e.utilization, e.isShortOfCPU = utilization, isShortOfCPU
+}
 
 func (e *Engine) reviewCongestion() {
 	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount, laggingCount int
 	var demand lease.Ticket
+	utilization := e.utilization
 	e.busyOriginCount = 0
 	for _, p := range e.peerList {
 		s := p.voterStream
@@ -40,6 +45,9 @@ func (e *Engine) reviewCongestion() {
 		}
 		if holderCount++; p.linkCount > 0 {
 			voterCount++
+		}
+		if p.linkCount > 0 {
+			utilization = max(utilization, p.utilization)
 		}
 		if s.isLagging && p.linkCount > 0 {
 			laggingCount++
@@ -75,9 +83,9 @@ func (e *Engine) reviewCongestion() {
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
 	pacedCongestion := e.congestion
 	if demand < lease.ModestDemand && laggingCount == 0 {
-		pacedCongestion = lease.NoCongestion
+		pacedCongestion, utilization = lease.NoCongestion, 0
 	}
-	e.admission.Update(e.now, pacedCongestion, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
+	e.admission.Update(e.now, pacedCongestion, utilization, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
 	e.reviewFlushInterval()
 }
 

@@ -140,7 +140,7 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.Reader) {
 	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
 	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
-	p.isCongested = reader.ReadBool()
+	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
 	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	if reader.GetError() != nil {
 		return

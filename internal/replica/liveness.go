@@ -40,7 +40,7 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 	case hadFalseAlarm && e.isOverloadRecent():
 		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
 	case hadFalseAlarm || e.shortOfCPUShare > 0.5 || e.isOverloadRecent():
-		return e.timing.GetMaxRoundTrip()
+		return 2 * e.timing.GetSilenceTimeout()
 	default:
 		return e.timing.GetSilenceTimeout()
 	}

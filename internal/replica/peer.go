@@ -42,6 +42,7 @@ type peer struct {
 	followerCount      int        // The number of nodes that the peer feeds, as it last reported.
 	batchingLevel      uint8
 	isCongested        bool
+	utilization        float64
 	hasBoundedClock    bool
 	lastContradictedAt clock.Instant
 

@@ -237,7 +237,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
 			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
-			uint64(earliest), uint64(width))
+			uint64(100*e.utilization), uint64(earliest), uint64(width))
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false

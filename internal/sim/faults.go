@@ -102,8 +102,8 @@ var faultKinds = []faultKind{
 	}},
 	{"CPU pressure", func(s *simulation, target *node, duration time.Duration) {
 		p := target.process
-		p.callEngine(localSource, func() { p.engine.SetCPUPressure(true) })
-		s.schedule(duration, func() { p.callEngine(localSource, func() { p.engine.SetCPUPressure(false) }) })
+		p.callEngine(localSource, func() { p.engine.SetCPUPressure(0, true) })
+		s.schedule(duration, func() { p.callEngine(localSource, func() { p.engine.SetCPUPressure(0, false) }) })
 	}},
 	{"overload", func(s *simulation, _ *node, _ time.Duration) {
 		if s.drawChance(0.1) {
