@@ -16,7 +16,7 @@ func (v *voter) coverSubscriber(s *voterStream) {
 		s.records = appendIntent(s.records, r.id, announced, s.grantee)
 	}
 	if v.leaderPeer != nil {
-		r.writeVoterRecord(s, leaderRecord, v.getTerm(), uint64(v.leaderPeer.id))
+		r.writeVoterRecord(s, leaderRecord, v.roleTerm, uint64(v.leaderPeer.id))
 	}
 }
 

@@ -138,7 +138,7 @@ func (r *replica) followSource() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	if r.source != nil && r.source != r.engine.self {
 		committed := r.log.getLast()
-		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.visible.Index)
+		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.visible.Index, r.epoch)
 	}
 }
 

@@ -63,10 +63,7 @@ func (op *operation) forward(target *peer) {
 	}
 	e.forwards[op.sequence] = op
 	if op.needsEntry {
-		if r.forwardCount == 0 {
-			r.firstForwardSequence = op.sequence
-		}
-		r.forwardCount, r.forwardPeer = r.forwardCount+1, target
+		r.forwardedWrites, r.forwardPeer = append(r.forwardedWrites, op), target
 	}
 	next := fromRemoteSite
 	if node := e.cluster.GetNode(target.id); op.hop == fromClient && node != nil && node.Site == e.site {
@@ -81,8 +78,8 @@ func (op *operation) forward(target *peer) {
 func (op *operation) endForward() {
 	delete(op.replica.engine.forwards, op.sequence)
 	op.forwardedTo = nil
-	if op.needsEntry {
-		op.replica.forwardCount--
+	for r := op.replica; len(r.forwardedWrites) > 0 && r.forwardedWrites[0].forwardedTo == nil; {
+		r.forwardedWrites[0], r.forwardedWrites = nil, r.forwardedWrites[1:]
 	}
 }
 

@@ -21,6 +21,10 @@ type leader struct {
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex           uint64
 	needsMembershipReview bool
+	// offeredIndex is the base of the last Raft snapshot. The log after it is kept until offerExpiresAt, so that a
+	// follower that needs a while to accept it can continue from there.
+	offeredIndex   uint64
+	offerExpiresAt clock.Instant
 	// pausedUntil stops proposals while a leadership transfer is under way.
 	pausedUntil    clock.Instant
 	lastVisibleAt  int64

@@ -49,7 +49,7 @@ func (op *operation) getOldestPredecessor() uint64 {
 	if op.request.IsReadOnly {
 		return op.sequence
 	}
-	sequence := op.replica.firstForwardSequence
+	sequence := op.replica.forwardedWrites[0].sequence
 	for _, key := range op.request.Keys {
 		if earlier, isFound := op.replica.engine.uncertainWrites[hashKey(key)]; isFound {
 			sequence = min(sequence, earlier.sequence)

@@ -40,6 +40,9 @@ func (v *voter) sendRaftMessage(message *pb.Message) {
 	if message.GetType() == pb.MsgSnap {
 		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
 		v.rawNode.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+		if l := v.leader; l != nil && l.offeredIndex != v.log.base.Index {
+			l.offeredIndex, l.offerExpiresAt = v.log.base.Index, e.now.Add(e.timing.Period)
+		}
 	}
 }
 

@@ -50,21 +50,19 @@ type replica struct {
 	feedFollower
 
 	// Clients.
-	leaderHint   *peer
-	leaderTerm   uint64
-	writeTarget  *peer        // Where the writes were last sent; nil for every voter.
-	writes       []*operation // Sent from this node and not yet in the committed log, in sequence order.
-	waiters      []*operation // Wait for the visible prefix to reach their target.
-	heldWrites   []*operation // Wait for the writes on the previous path to end, which keeps their order.
-	unconfirmed  []*operation // Reads without a lease that wait for fresh replies of a majority.
-	loading      []*operation // Reads that wait for the store.
-	forwardCount int          // Writes that were forwarded to forwardPeer and are unanswered.
-	forwardPeer  *peer
-	// firstForwardSequence is the sequence of the write that last raised forwardCount from zero.
-	firstForwardSequence uint64
-	windowCount          int // Writes that wait in the window of windowPeer.
-	windowPeer           *peer
-	wakeAt               clock.Instant
+	leaderHint      *peer
+	leaderTerm      uint64
+	writeTarget     *peer        // Where the writes were last sent; nil for every voter.
+	writes          []*operation // Sent from this node and not yet in the committed log, in sequence order.
+	waiters         []*operation // Wait for the visible prefix to reach their target.
+	heldWrites      []*operation // Wait for the writes on the previous path to end, which keeps their order.
+	unconfirmed     []*operation // Reads without a lease that wait for fresh replies of a majority.
+	loading         []*operation // Reads that wait for the store.
+	forwardedWrites []*operation // Sent to forwardPeer, from the oldest that is unanswered on.
+	forwardPeer     *peer
+	windowCount     int // Writes that wait in the window of windowPeer.
+	windowPeer      *peer
+	wakeAt          clock.Instant
 
 	// The voter role.
 	voter                *voter

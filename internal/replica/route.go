@@ -34,14 +34,14 @@ func (op *operation) routeRead() {
 // held until they have ended.
 func (op *operation) routeWrite() {
 	r, canForward := op.replica, op.hop != fromRemoteSite
-	if canForward && r.forwardCount > 0 && !r.forwardPeer.isLive {
+	if canForward && len(r.forwardedWrites) > 0 && !r.forwardPeer.isLive {
 		r.abandonForwards()
 	}
 	switch {
 	case len(r.heldWrites) > 0 || r.isDrainingProposals() || canForward && r.isDrainingForwards():
 		r.heldWrites = append(r.heldWrites, op)
 		r.activate()
-	case canForward && r.forwardCount > 0:
+	case canForward && len(r.forwardedWrites) > 0:
 		op.forward(r.forwardPeer)
 	case r.canOriginate():
 		r.startWrite(op)
@@ -78,7 +78,7 @@ func (r *replica) isDrainingProposals() bool { return len(r.writes) > 0 && r.isL
 
 // isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again. If they followed
 // them instead, a busy range would forward forever, and its writes would fail with the target.
-func (r *replica) isDrainingForwards() bool { return r.forwardCount > 0 && r.canOriginate() }
+func (r *replica) isDrainingForwards() bool { return len(r.forwardedWrites) > 0 && r.canOriginate() }
 
 // reviewHeldWrites routes the held writes once none is in progress on the previous path.
 func (r *replica) reviewHeldWrites() {

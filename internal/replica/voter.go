@@ -243,6 +243,9 @@ func (v *voter) applyEntries(message *pb.Message) {
 
 // compactLog drops the entries up to index, which the store has durably.
 func (v *voter) compactLog(index uint64) {
+	if v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
+		return
+	}
 	if index = min(index, v.appliedIndex); v.rawNode != nil && v.replica.isVerified() && index > v.log.base.Index {
 		base := v.log.getBase(index)
 		v.log.dropPrefix(index)

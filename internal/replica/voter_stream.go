@@ -209,7 +209,9 @@ func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) 
 			}
 		}
 	case followRecord:
-		if committed, storedIndex := readPosition(reader), reader.ReadUvarint(); holder != nil {
+		// The holder may be the only node that still knows of an epoch, and it cannot return to an older one.
+		if committed, storedIndex, epoch := readPosition(reader), reader.ReadUvarint(), reader.ReadUvarint(); holder != nil {
+			r.observeEpoch(epoch)
 			r.startFeed(holder, committed, storedIndex)
 		}
 	case unfollowRecord:
