@@ -35,6 +35,7 @@ const (
 
 // The values of lease_transport.
 const (
+	LeaseTransportAuto     = "auto"
 	LeaseTransportTCP      = "tcp"
 	LeaseTransportDatagram = "datagram"
 )

@@ -78,7 +78,7 @@ func NewFile() *File {
 		CopiesPerSite:  1,
 		LeasePeriod:    "2s",
 		MemoryLimit:    "2GiB",
-		LeaseTransport: LeaseTransportDatagram,
+		LeaseTransport: LeaseTransportAuto,
 		Clock:          ClockSection{Source: ClockSourceNone},
 		Visibility:     Visibility{Mode: VisibilityAll},
 	}

@@ -18,7 +18,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 		}
 	}
 	var datagramChannels []transport.Channel
-	if s.options.Config.LeaseTransport == config.LeaseTransportDatagram {
+	if s.options.Config.LeaseTransport != config.LeaseTransportTCP {
 		// A read waits for the slowest of these channels, so all of them need parity (journal/transport.md).
 		datagramChannels = []transport.Channel{transport.LeaseChannel, transport.RaftChannel, transport.FeedChannel, transport.RequestChannel}
 	}
@@ -27,6 +27,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 		GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
 		Credentials: s.credentials, DatagramChannels: datagramChannels,
+		IsAdaptive: s.options.Config.LeaseTransport == config.LeaseTransportAuto,
 	})
 	if err != nil {
 		return nil, err

@@ -112,6 +112,8 @@ func (p *peer) runDatagramTimers() {
 				`allow UDP in both directions on the peer port, or set lease_transport = "tcp"`,
 				"peer", l.session.route.name, "address", l.session.address, "timeout", t.timeouts.stall)
 		}
-		l.socket.resetConnection()
+		if !l.isProbing() {
+			l.socket.resetConnection()
+		}
 	}
 }

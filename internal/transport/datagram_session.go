@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"net"
 	"net/netip"
-	"sync"
 
 	"leasekv/internal/transport/datagram"
 )
@@ -13,20 +12,19 @@ import (
 const exporterLabel = "EXPORTER-leasekv-datagram"
 
 // datagramSession is one end of a datagram stream. It lives exactly as long as the TCP connection whose handshake
-// created it, and takes the place of that connection's frames. Its secret is new in every handshake, so the order of
+// created it, and carries that connection's frames between switchMarkers. Its secret is new in every handshake, so the order of
 // connections (see inboundSlot) is the order of sessions too, across restarts of either node.
 type datagramSession struct {
-	id      datagram.SessionID
-	peer    *peer
-	route   *route
-	channel Channel
-	socket  *stream
-	handler Handler // Nil at the dialler.
+	id     datagram.SessionID
+	peer   *peer
+	route  *route
+	socket *stream
+	// hasFrames wakes the goroutine that calls the Handler. It is nil at the dialler.
+	hasFrames chan struct{}
 
-	// deliveryMutex is held from the decryption of a packet until the handler has returned. It precedes peer.mutex.
-	deliveryMutex sync.Mutex
-	frames        frameAssembler
-	address       netip.AddrPort // Guarded by peer.mutex.
+	// The peer's mutex guards the rest.
+	frames  frameAssembler
+	address netip.AddrPort
 }
 
 // newSessionID never returns zero, which stands for no session in a handshake.
@@ -41,7 +39,7 @@ func (t *Transport) registerSession(session *datagramSession, request, reply han
 		LocalID: request.Session, RemoteID: reply.Session, Secret: sha256.Sum256(append(request.Nonce[:], reply.Nonce[:]...)),
 		Output: func(packet []byte) { session.peer.addPacket(session, packet) },
 	}
-	if session.handler != nil {
+	if session.hasFrames != nil {
 		options.LocalID, options.RemoteID = options.RemoteID, options.LocalID
 	}
 	if session.socket.tls != nil {
@@ -58,7 +56,7 @@ func (t *Transport) registerSession(session *datagramSession, request, reply han
 	return options, nil
 }
 
-// openReceiver starts to pass the messages of session to its handler.
+// openReceiver starts to queue the messages of session.
 func (t *Transport) openReceiver(session *datagramSession, request, reply handshake) error {
 	session.peer.mutex.Lock()
 	defer session.peer.mutex.Unlock()
@@ -69,11 +67,8 @@ func (t *Transport) openReceiver(session *datagramSession, request, reply handsh
 	return err
 }
 
-// closeReceiver returns when the handler will not be called again for session.
 func (t *Transport) closeReceiver(session *datagramSession) {
 	t.sessions.Delete(session.id)
-	session.deliveryMutex.Lock()
-	defer session.deliveryMutex.Unlock()
 	session.peer.mutex.Lock()
 	defer session.peer.mutex.Unlock()
 	session.peer.streams.CloseSession(session.id)
@@ -95,9 +90,8 @@ func (t *Transport) receivePackets(source netip.AddrPort, packets []byte, packet
 // receivePackets processes the leading packets that belong to this session, and returns the others.
 func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, packetSize int) []byte {
 	p := s.peer
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	now := p.transport.scheduler.getTime()
 	for {
 		packet := packets[:min(packetSize, len(packets))]
@@ -106,8 +100,11 @@ func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, 
 		}
 		packets = packets[len(packet):]
 		s.route.counters.received.Add(uint64(len(packet)))
+		if s.frames.queuedBytes >= receiveQueueLimit {
+			continue // The sender's window fills, which stops it.
+		}
 		isAuthentic, err := p.streams.ReceivePacket(now, packet)
-		if isAuthentic && s.handler != nil {
+		if isAuthentic && s.hasFrames != nil {
 			s.address = source
 		}
 		if err = cmp.Or(err, s.frames.err); err != nil {
@@ -117,11 +114,11 @@ func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, 
 		}
 	}
 	p.sendPackets(now)
-	p.mutex.Unlock()
-	for _, payload := range s.frames.payloads {
-		s.handler(p.id, s.channel, payload)
+	if len(s.frames.payloads) > 0 {
+		select {
+		case s.hasFrames <- struct{}{}:
+		default:
+		}
 	}
-	clear(s.frames.payloads)
-	s.frames.payloads = s.frames.payloads[:0]
 	return packets
 }

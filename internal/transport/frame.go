@@ -5,10 +5,21 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 )
 
 // frameHeaderSize is the size of the little-endian payload length that precedes each payload.
 const frameHeaderSize = 4
+
+// Markers are frame headers without a payload.
+const (
+	// switchMarker says that the next frame is on the other stream: the connection or its datagram session.
+	switchMarker = math.MaxUint32 - 1
+	// probeMarker is ignored. Its acknowledgement proves that datagrams pass in both directions.
+	probeMarker = math.MaxUint32 - 2
+)
+
+var switchFrame = binary.LittleEndian.AppendUint32(nil, switchMarker)
 
 func encodeFrame(payload []byte) []byte {
 	frame := make([]byte, frameHeaderSize+len(payload))
@@ -24,10 +35,14 @@ func (e frameSizeError) Error() string {
 	return fmt.Sprintf("payload length %d exceeds the limit of %d bytes", uint32(e), MaxMessageSize)
 }
 
-// readFrame returns the next payload in a new slice.
+// readFrame returns the next payload in a new slice, or nil for a switchMarker.
 func readFrame(reader *bufio.Reader) ([]byte, error) {
 	header, err := reader.Peek(frameHeaderSize)
 	if err != nil {
+		return nil, err
+	}
+	if binary.LittleEndian.Uint32(header) == switchMarker {
+		_, err := reader.Discard(frameHeaderSize)
 		return nil, err
 	}
 	payload, err := allocatePayload(header)
@@ -45,11 +60,12 @@ func readFrame(reader *bufio.Reader) ([]byte, error) {
 
 // frameAssembler decodes frames from the pieces of a stream, where readFrame would block.
 type frameAssembler struct {
-	header     [frameHeaderSize]byte
-	headerSize int
-	payload    []byte   // The incomplete payload, whose capacity is its final length.
-	payloads   [][]byte // Complete, for the caller to remove.
-	err        error
+	header      [frameHeaderSize]byte
+	headerSize  int
+	payload     []byte   // The incomplete payload, whose capacity is its final length.
+	payloads    [][]byte // Complete, for the caller to remove. Nil is a switchMarker.
+	queuedBytes int      // The size of payloads, with messageOverhead for each.
+	err         error
 }
 
 func (a *frameAssembler) addBytes(data []byte) {
@@ -59,6 +75,13 @@ func (a *frameAssembler) addBytes(data []byte) {
 			if data, a.headerSize = data[byteCount:], a.headerSize+byteCount; a.headerSize < frameHeaderSize {
 				return
 			}
+			if marker := binary.LittleEndian.Uint32(a.header[:]); marker == switchMarker {
+				a.finishFrame()
+				continue
+			} else if marker == probeMarker {
+				a.headerSize = 0
+				continue
+			}
 			if a.payload, a.err = allocatePayload(a.header[:]); a.err != nil {
 				return
 			}
@@ -66,9 +89,14 @@ func (a *frameAssembler) addBytes(data []byte) {
 		}
 		byteCount := min(len(data), cap(a.payload)-len(a.payload))
 		if a.payload, data = append(a.payload, data[:byteCount]...), data[byteCount:]; len(a.payload) == cap(a.payload) {
-			a.payloads, a.payload, a.headerSize = append(a.payloads, a.payload), nil, 0
+			a.finishFrame()
 		}
 	}
+}
+
+func (a *frameAssembler) finishFrame() {
+	a.queuedBytes += len(a.payload) + messageOverhead
+	a.payloads, a.payload, a.headerSize = append(a.payloads, a.payload), nil, 0
 }
 
 func allocatePayload(header []byte) ([]byte, error) {

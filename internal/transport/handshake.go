@@ -17,7 +17,7 @@ import (
 
 const (
 	handshakeMagic  = "LKVP"
-	wireVersion     = 2
+	wireVersion     = 3
 	maxSettingsSize = math.MaxUint8
 )
 

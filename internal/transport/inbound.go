@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"net"
@@ -9,10 +8,7 @@ import (
 	"time"
 )
 
-const (
-	readBufferSize       = 64 << 10
-	maxPendingHandshakes = 1024
-)
+const maxPendingHandshakes = 1024
 
 // inboundSlot serializes the connections from one peer on one channel. A connection is answered only while it
 // holds readerToken, and after its predecessor was closed; the dialler sends no frame before the answer. So no
@@ -91,14 +87,15 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	}
 	reply := t.newHandshake(peer.id, request.Channel)
 	reply.IsAccepted = 1
+	reader := newInboundReader(socket, func(payload []byte) { handler(peer.id, request.Channel, payload) })
 	if request.Session != 0 {
 		reply.Session = t.newSessionID()
-		session := &datagramSession{peer: peer, route: route, channel: request.Channel, socket: socket, handler: handler}
-		if err := t.openReceiver(session, request, reply); err != nil {
+		reader.session = &datagramSession{peer: peer, route: route, socket: socket, hasFrames: make(chan struct{}, 1)}
+		if err := t.openReceiver(reader.session, request, reply); err != nil {
 			t.logRefusal(&peer.refusalLog, route.name, err)
 			return
 		}
-		defer t.closeReceiver(session) // Before readerToken is released.
+		defer t.closeReceiver(reader.session)
 	}
 	if writeHandshake(socket, reply) != nil || socket.connection.SetDeadline(time.Time{}) != nil {
 		return
@@ -107,20 +104,8 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 
 	t.connectionCount.Add(1)
 	defer t.connectionCount.Add(-1)
-	if request.Session != 0 {
-		_, _ = socket.Read(make([]byte, 1)) // The dialler sends nothing more, so this waits for the connection to end.
-		return
-	}
-	reader := bufio.NewReaderSize(socket, readBufferSize)
-	for {
-		payload, err := readFrame(reader)
-		if err != nil {
-			if _, isSizeError := errors.AsType[frameSizeError](err); isSizeError {
-				t.logRefusal(&peer.refusalLog, route.name, err)
-			}
-			return
-		}
-		handler(peer.id, request.Channel, payload)
+	if err, isSizeError := errors.AsType[frameSizeError](reader.deliverMessages()); isSizeError {
+		t.logRefusal(&peer.refusalLog, route.name, err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,6 +45,7 @@ type link struct {
 	isRunning  bool // A maintainConnection goroutine exists.
 	isWriting  bool // That goroutine has the exclusive right to write to socket and to pop from ready.
 	isUsed     bool // A message was sent since the last idle check.
+	streamChoice
 }
 
 // usesDatagrams is false within a site, where TCP repairs a loss in well under a millisecond.
@@ -56,17 +58,19 @@ func (l *link) sendMessage(payload []byte) {
 	if route == nil {
 		return
 	}
+	frame := encodeFrame(payload)
+
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
 	var path wan.Path
-	if !l.usesDatagrams(route) { // Datagrams are emulated one by one, in addPacket.
+	// Datagrams are emulated one by one, in addPacket.
+	if !l.isDatagram && (l.transport.options.IsAdaptive || !l.usesDatagrams(route)) {
 		path = l.transport.options.Emulator.GetPath(route.site)
 	}
 	if path.IsOutboundCut {
 		return
 	}
-	frame, delay := encodeFrame(payload), path.GetDelay(len(payload), rand.Float64())
-
-	l.peer.mutex.Lock()
-	defer l.peer.mutex.Unlock()
+	delay := path.GetDelay(len(payload), rand.Float64())
 	if !l.isRunning {
 		if l.isRunning = l.transport.startGoroutine(l.maintainConnection); !l.isRunning {
 			return
@@ -136,18 +140,24 @@ func (l *link) dropExpiredMessages() {
 
 // flushWithoutBlocking makes one write from the calling goroutine, and wakes the writer only for a remainder.
 func (l *link) flushWithoutBlocking() {
-	if l.socket == nil || l.isWriting || l.ready.getLength() == 0 {
+	if l.socket == nil || l.ready.getLength() == 0 {
 		return
 	}
-	if l.sender != nil {
+	if !l.isWriting {
+		l.chooseStream()
+	}
+	if l.isDatagram {
 		l.peer.sendPackets(l.transport.scheduler.getTime())
+		return
+	}
+	if l.isWriting {
 		return
 	}
 	buffer := batchPool.Get().(*[batchSize]byte)
 	byteCount, isFlushed := l.socket.tryWrite(l.buildBatch(buffer))
 	l.consumeBytes(byteCount)
 	batchPool.Put(buffer)
-	if !isFlushed || l.ready.getLength() > 0 {
+	if !isFlushed || l.hasSocketBytes() {
 		l.startWriter()
 	}
 }
@@ -160,40 +170,62 @@ func (l *link) startWriter() {
 	}
 }
 
-// buildBatch returns the next bytes to write: part of a single or large frame, or a copy of several in buffer.
-func (l *link) buildBatch(buffer *[batchSize]byte) []byte {
-	messages := l.ready.getMessages()
-	if len(messages) == 0 {
-		return nil
+func (l *link) hasUnsentBytes() bool { return l.ready.getLength() > 0 || len(l.marker) > 0 }
+
+func (l *link) hasSocketBytes() bool { return !l.isDatagram && l.hasUnsentBytes() }
+
+// getHeadBytes returns the rest of the current frame or marker, and whether later frames may be sent with it.
+// It requires unsent bytes.
+func (l *link) getHeadBytes() (head []byte, isExtensible bool) {
+	if len(l.marker) > 0 && l.headOffset == 0 {
+		return l.marker, false
 	}
-	head := messages[0].frame[l.headOffset:]
-	if len(messages) == 1 || len(head) >= batchSize {
-		return head[:min(len(head), batchSize)]
-	}
-	return buffer[:l.copyReadyBytes(buffer[:])]
+	return l.ready.getHead().frame[l.headOffset:], len(l.marker) == 0 && l.ready.getLength() > 1
 }
 
-// copyReadyBytes requires a ready message.
-func (l *link) copyReadyBytes(buffer []byte) int {
-	messages := l.ready.getMessages()
-	length := copy(buffer, messages[0].frame[l.headOffset:])
-	for index := 1; index < len(messages) && length < len(buffer); index++ {
+// buildBatch returns the next bytes for the socket: part of a single or large frame, or a copy of several in buffer.
+func (l *link) buildBatch(buffer *[batchSize]byte) []byte {
+	if !l.hasSocketBytes() {
+		return nil
+	}
+	if head, isExtensible := l.getHeadBytes(); !isExtensible || len(head) >= batchSize {
+		return head[:min(len(head), batchSize)]
+	}
+	return buffer[:l.copyUnsentBytes(buffer[:])]
+}
+
+// copyUnsentBytes requires unsent bytes.
+func (l *link) copyUnsentBytes(buffer []byte) int {
+	head, isExtensible := l.getHeadBytes()
+	length, messages := copy(buffer, head), l.ready.getMessages()
+	for index := 1; isExtensible && index < len(messages) && length < len(buffer); index++ {
 		length += copy(buffer[length:], messages[index].frame)
 	}
 	return length
 }
 
 // HasBytes implements datagram.Source.
-func (l *link) HasBytes() bool { return l.ready.getLength() > 0 }
+func (l *link) HasBytes() bool { return l.hasProbe || l.isDatagram && l.hasUnsentBytes() }
 
 // ReadBytes implements datagram.Source.
 func (l *link) ReadBytes(buffer []byte) int {
-	length := l.copyReadyBytes(buffer)
+	if l.hasProbe {
+		l.hasProbe = false
+		binary.LittleEndian.PutUint32(buffer, probeMarker)
+		return frameHeaderSize
+	}
+	length := l.copyUnsentBytes(buffer)
 	l.consumeBytes(length)
 	return length
 }
 
 func (l *link) consumeBytes(byteCount int) {
+	if len(l.marker) > 0 && l.headOffset == 0 {
+		if l.marker = l.marker[byteCount:]; len(l.marker) == 0 {
+			l.finishSwitch()
+		}
+		return
+	}
 	l.headOffset += byteCount
 	for l.ready.getLength() > 0 && l.headOffset >= len(l.ready.getHead().frame) {
 		l.headOffset -= len(l.ready.popMessage().frame)

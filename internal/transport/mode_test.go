@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -32,11 +31,12 @@ func newTestCredentials(t testing.TB) (credentials [2]*security.Credentials) {
 type testMode struct {
 	credentials      [2]*security.Credentials
 	datagramChannels []Channel
+	isAdaptive       bool
 }
 
 func (m testMode) newNode(t testing.TB, id topology.NodeID, emulator *wan.Emulator) *testNode {
 	return newTestNode(t, Options{
-		NodeID: id, Emulator: emulator, Credentials: m.credentials[id-1], DatagramChannels: m.datagramChannels,
+		NodeID: id, Emulator: emulator, Credentials: m.credentials[id-1], DatagramChannels: m.datagramChannels, IsAdaptive: m.isAdaptive,
 	}, testClusterID)
 }
 
@@ -52,7 +52,7 @@ func runInAllModes(t *testing.T, test func(*testing.T, testMode)) {
 		for _, channels := range [][]Channel{nil, allChannels} {
 			t.Run(fmt.Sprintf("tls=%v,datagram=%v", credentials[0] != nil, channels != nil), func(t *testing.T) {
 				t.Parallel()
-				test(t, testMode{credentials, channels})
+				test(t, testMode{credentials: credentials, datagramChannels: channels})
 			})
 		}
 	}
@@ -118,11 +118,7 @@ func TestBlockedUDPPortIsLogged(t *testing.T) {
 	t.Parallel()
 	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
 	sender.timeouts.stall = time.Millisecond
-	address := receiver.packetSocket.connection.LocalAddr().(*net.UDPAddr)
-	requireNoError(t, receiver.packetSocket.connection.Close())
-	discarder, err := net.ListenUDP("udp", address)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, discarder.Close()) }()
+	blockUDPPort(t, receiver)
 	receiver.Start(receiver.recordMessage)
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
 	waitUntil(t, "the sender logs the port", func() bool { return sender.countLogLines("not on UDP") == 1 })

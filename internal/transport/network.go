@@ -37,5 +37,5 @@ type Network interface {
 }
 
 // Handler receives messages. Calls for one peer and channel are sequential. The handler owns payload.
-// It must not wait for I/O, because all datagram streams share one goroutine.
+// While it runs, only the messages of that peer and channel wait.
 type Handler func(peer topology.NodeID, channel Channel, payload []byte)

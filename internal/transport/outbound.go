@@ -160,9 +160,13 @@ func (l *link) checkReply(request, reply handshake, socket *stream, route *route
 func (l *link) writeUntilIdle(socket *stream) error {
 	readResult := make(chan error, 1)
 	go func() {
-		// The acceptor sends nothing more, so Read returns when the connection ends.
-		_, err := socket.Read(make([]byte, 1))
-		readResult <- errors.Join(net.ErrClosed, err)
+		// Each byte from the acceptor is an overload report.
+		for report := make([]byte, 1); ; l.peer.recordOverload() {
+			if _, err := socket.Read(report); err != nil {
+				readResult <- errors.Join(net.ErrClosed, err)
+				return
+			}
+		}
 	}()
 	idleTicker := time.NewTicker(l.transport.timeouts.idle)
 	defer idleTicker.Stop()
@@ -187,15 +191,19 @@ func (l *link) attachSocket(socket *stream, route *route, request, reply handsha
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	if request.Session != 0 {
-		session := &datagramSession{peer: l.peer, route: route, channel: l.channel, socket: socket}
+		session := &datagramSession{peer: l.peer, route: route, socket: socket}
 		options, err := l.transport.registerSession(session, request, reply)
 		if err != nil {
 			return err
 		}
 		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.getTime(), options, l)
+		l.hasProbe = l.transport.options.IsAdaptive
 	}
 	l.dropExpiredMessages()
 	l.socket = socket
+	if l.hasProbe {
+		l.peer.sendPackets(l.transport.scheduler.getTime())
+	}
 	l.flushWithoutBlocking()
 	return nil
 }
@@ -213,12 +221,13 @@ func (l *link) clearSocket() {
 		l.peer.streams.CloseSession(l.session.id)
 	}
 	l.socket, l.session, l.sender, l.headOffset, l.isWriting = nil, nil, nil, 0, false
+	l.streamChoice = streamChoice{}
 }
 
 func (l *link) detachIfIdle() bool {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
-	isIdle := !l.isUsed && !l.isWriting && l.getMessageCount() == 0 && (l.sender == nil || l.sender.IsDrained())
+	isIdle := !l.isUsed && !l.isWriting && l.getMessageCount() == 0 && (l.sender == nil || l.sender.IsDrained() || l.isProbing())
 	l.isUsed = l.getMessageCount() > 0
 	if isIdle {
 		l.clearSocket()
@@ -232,6 +241,7 @@ func (l *link) writeBacklog(socket *stream) error {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	for l.isWriting {
+		l.chooseStream()
 		batch := l.buildBatch(buffer) // Empty if only TLS records remain.
 		l.peer.mutex.Unlock()
 		byteCount, err := socket.Write(batch)
@@ -240,7 +250,7 @@ func (l *link) writeBacklog(socket *stream) error {
 		if err != nil {
 			return err
 		}
-		l.isWriting = l.ready.getLength() > 0
+		l.isWriting = l.hasSocketBytes()
 	}
 	return nil
 }

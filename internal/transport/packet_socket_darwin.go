@@ -15,6 +15,9 @@ func newPacketSocket(connection *net.UDPConn) (*packetSocket, error) {
 	return &packetSocket{connection}, nil
 }
 
+// getDropCount is not implemented on Darwin.
+func (s *packetSocket) getDropCount() uint32 { return 0 }
+
 // writePackets does not block, because Darwin drops a datagram for which it has no buffer.
 func (s *packetSocket) writePackets(batch packetBatch) error {
 	for packet := range slices.Chunk(batch.packets, batch.packetSize) {

@@ -82,6 +82,13 @@ func (b *messageBuffers) getAddress() netip.AddrPort {
 	return netip.AddrPortFrom(host, binary.BigEndian.Uint16(b.address[2:]))
 }
 
+// getDropCount returns the number of datagrams that found the receive buffer full, or zero if the socket is closed.
+func (s *packetSocket) getDropCount() uint32 {
+	var counters [unix.SK_MEMINFO_VARS]uint32
+	readSocketOption(s.raw, unix.SOL_SOCKET, unix.SO_MEMINFO, &counters)
+	return counters[unix.SK_MEMINFO_DROPS]
+}
+
 // writePackets never blocks.
 func (s *packetSocket) writePackets(batch packetBatch) error {
 	if !s.isOffloadRefused.Load() {

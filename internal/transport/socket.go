@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 )
@@ -23,6 +24,8 @@ type socket struct {
 	counters   *byteCounters
 	read       socketOperation
 	write      socketOperation
+	closed     chan struct{} // Closed by closeConnection.
+	closeOnce  sync.Once
 }
 
 // socketOperation holds the argument and results of a RawConn callback, so that a call allocates no closure.
@@ -38,7 +41,7 @@ func newSocket(connection *net.TCPConn, counters *byteCounters) (*socket, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{connection: connection, raw: raw, counters: counters}
+	s := &socket{connection: connection, raw: raw, counters: counters, closed: make(chan struct{})}
 	s.read.callback = func(descriptor uintptr) bool {
 		s.read.byteCount, s.read.err = readDescriptor(descriptor, s.read.buffer)
 		return !errors.Is(s.read.err, syscall.EAGAIN)
@@ -87,7 +90,10 @@ func (s *socket) tryWrite(buffer []byte) (int, error) {
 }
 
 // closeConnection lets the kernel finish sending. It may be called repeatedly.
-func (s *socket) closeConnection() { _ = s.connection.Close() }
+func (s *socket) closeConnection() {
+	_ = s.connection.Close()
+	s.closeOnce.Do(func() { close(s.closed) })
+}
 
 // resetConnection discards unsent bytes, and leaves no state in the kernel.
 func (s *socket) resetConnection() {

@@ -34,6 +34,8 @@ type Options struct {
 	Credentials *security.Credentials
 	// DatagramChannels lists the channels on which this node sends to other sites over UDP. Every node receives both.
 	DatagramChannels []Channel
+	// IsAdaptive restricts DatagramChannels to the peers whose path loses packets and who are not overloaded.
+	IsAdaptive bool
 	// Emulator optionally delays and drops the messages that this node sends to other sites.
 	Emulator *wan.Emulator
 	// Logger defaults to slog.Default().
@@ -50,6 +52,12 @@ type Statistics struct {
 	DroppedMessageCount uint64
 	// Datagrams counts the UDP packets sent.
 	Datagrams datagram.Statistics
+	// DatagramStreams is the current number of outbound connections whose messages travel in datagrams.
+	DatagramStreams int
+	// SwitchCount counts the moves of outbound messages from TCP to datagrams, and back.
+	SwitchCount uint64
+	// DatagramDropCount counts the datagrams that found this node's receive buffer full.
+	DatagramDropCount uint64
 }
 
 type timeouts struct {
@@ -60,7 +68,7 @@ type timeouts struct {
 }
 
 // Transport implements Network with one TCP connection for each direction, peer and channel. The connection
-// either carries the messages, or sets up the datagram stream that does.
+// may set up a datagram stream, and the messages then travel on one of the two at a time.
 type Transport struct {
 	options      Options
 	timeouts     timeouts
@@ -84,6 +92,7 @@ type Transport struct {
 	connectionSequence   atomic.Uint64
 	connectionCount      atomic.Int64
 	droppedMessageCount  atomic.Uint64
+	switchCount          atomic.Uint64
 	wanBytes, siteBytes  byteCounters
 	listenerLog, sendLog logLimiter
 }
@@ -161,13 +170,22 @@ func (t *Transport) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
 // GetStatistics returns the traffic counters.
 func (t *Transport) GetStatistics() Statistics {
 	var datagrams datagram.Statistics
+	var datagramStreams int
 	for _, peer := range t.membership.Load().peers {
 		peer.mutex.Lock()
 		datagrams.Add(peer.streams.GetStatistics())
+		for channel := range peer.links {
+			if peer.links[channel].isDatagram {
+				datagramStreams++
+			}
+		}
 		peer.mutex.Unlock()
 	}
 	return Statistics{
 		Datagrams:           datagrams,
+		DatagramStreams:     datagramStreams,
+		SwitchCount:         t.switchCount.Load(),
+		DatagramDropCount:   uint64(t.packetSocket.getDropCount()),
 		WANSentBytes:        t.wanBytes.sent.Load(),
 		WANReceivedBytes:    t.wanBytes.received.Load(),
 		SiteSentBytes:       t.siteBytes.sent.Load(),

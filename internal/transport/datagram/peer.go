@@ -57,6 +57,9 @@ func (p *Peer) CloseSession(id SessionID) {
 	p.receivers = slices.DeleteFunc(p.receivers, func(r *Receiver) bool { return r.LocalID == id })
 }
 
+// EnableParity starts parity as for 1% loss, for a path that is known to lose packets.
+func (p *Peer) EnableParity(now time.Duration) { p.loss.addSample(now, 99, 1) }
+
 // GetStatistics returns totals for all streams, including closed ones.
 func (p *Peer) GetStatistics() Statistics { return p.statistics }
 

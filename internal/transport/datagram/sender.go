@@ -10,6 +10,8 @@ const (
 	parityInterval = 15 * time.Millisecond
 	// probeInterval has no backoff, so a stream resumes as soon as a partition ends.
 	probeInterval = 100 * time.Millisecond
+	// maxInitialProbeInterval bounds the backoff before the first acknowledgement, which a firewall may block forever.
+	maxInitialProbeInterval = 10 * time.Second
 )
 
 // Source provides the bytes of a stream.
@@ -107,7 +109,11 @@ func (s *Sender) getProbeTime() time.Duration {
 	if s.IsDrained() {
 		return Never
 	}
-	return max(s.progressAt+s.congestion.getLossDelay()+maxAcknowledgementDelay, s.probedAt+probeInterval)
+	interval := probeInterval
+	if !s.isAcknowledged {
+		interval = min(max(interval, (s.probedAt-s.progressAt)/4), maxInitialProbeInterval)
+	}
+	return max(s.progressAt+s.congestion.getLossDelay()+maxAcknowledgementDelay, s.probedAt+interval)
 }
 
 func (s *Sender) getDeadline() time.Duration {
