@@ -30,6 +30,8 @@ func (s *server) GetStatus() status.Node {
 		Resources: status.Resources{
 			WANSentBytes: traffic.WANSentBytes, WANReceivedBytes: traffic.WANReceivedBytes,
 			SiteSentBytes: traffic.SiteSentBytes, SiteReceivedBytes: traffic.SiteReceivedBytes, PeerConnections: traffic.PeerConnections,
+			DatagramStreams: traffic.DatagramStreams, TransportSwitchCount: traffic.SwitchCount,
+			DatagramSentCount: traffic.Datagrams.SentCount, DatagramLostCount: traffic.Datagrams.LostCount, DatagramDropCount: traffic.DatagramDropCount,
 		},
 	}
 	if s.credentials != nil {

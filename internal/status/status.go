@@ -84,4 +84,11 @@ type Resources struct {
 	SiteSentBytes     uint64  `json:"site_sent_bytes"` // Socket payload to nodes of this site.
 	SiteReceivedBytes uint64  `json:"site_received_bytes"`
 	PeerConnections   int     `json:"peer_connections"`
+	// DatagramStreams is the current number of outbound streams that use UDP.
+	DatagramStreams      int    `json:"datagram_streams"`
+	TransportSwitchCount uint64 `json:"transport_switch_count"`
+	DatagramSentCount    uint64 `json:"datagram_sent_count"`
+	DatagramLostCount    uint64 `json:"datagram_lost_count"`
+	// DatagramDropCount counts the datagrams that found this node's receive buffer full.
+	DatagramDropCount uint64 `json:"datagram_drop_count"`
 }
