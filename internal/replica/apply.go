@@ -153,9 +153,8 @@ func (e *Engine) reviewCheckpoint() {
 			if isRegular {
 				index := min(r.compactableIndex, r.durableIndex)
 				r.compactLog(index)
-				r.voter.compactLog(index)
 				r.compactableIndex = r.durableIndex
-				if index == r.durableIndex {
+				if r.voter.compactLog(index) && index == r.durableIndex {
 					continue
 				}
 			}

@@ -242,16 +242,18 @@ func (v *voter) applyEntries(message *pb.Message) {
 }
 
 // compactLog drops the entries up to index, which the store has durably.
-func (v *voter) compactLog(index uint64) {
-	if v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
-		return
+// It reports false if that must be repeated later.
+func (v *voter) compactLog(index uint64) (isDone bool) {
+	if !v.replica.isVerified() || v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
+		return false
 	}
-	if index = min(index, v.appliedIndex); v.rawNode != nil && v.replica.isVerified() && index > v.log.base.Index {
+	if index = min(index, v.appliedIndex); v.rawNode != nil && index > v.log.base.Index {
 		base := v.log.getBase(index)
 		v.log.dropPrefix(index)
 		v.log.baseVoters = base.Voters
 		v.replica.engine.queueLogUpdate(&storage.LogUpdate{Range: v.replica.id, Base: &base}, nil)
 	}
+	return true
 }
 
 func (v *voter) review() (isActive bool) {
