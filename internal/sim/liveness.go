@@ -48,11 +48,15 @@ func (s *simulation) retireMinority() {
 	s.random.Shuffle(len(sites), reflect.Swapper(sites))
 	for _, site := range sites[:(len(sites)-1)/2] {
 		for _, id := range s.cluster.GetSiteNodes(site) {
-			s.tracef("node %d stays down", id)
-			s.getNode(id).isRetired = true
-			s.crashNode(s.getNode(id))
+			s.retireNode(id)
 		}
 	}
+}
+
+func (s *simulation) retireNode(id topology.NodeID) {
+	s.tracef("node %d stays down", id)
+	s.getNode(id).isRetired = true
+	s.crashNode(s.getNode(id))
 }
 
 // waitUntilServing stops the clients, and waits until every node is ready and reads each of its slots locally.

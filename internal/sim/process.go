@@ -166,9 +166,13 @@ func (p *process) callEngine(source int, call func()) {
 	} else if p.isRunning() {
 		call()
 		p.simulation.probeReads(p)
-		p.setTimer(p.engine.Advance())
-		p.simulation.probeReads(p)
+		p.advanceEngine()
 	}
+}
+
+func (p *process) advanceEngine() {
+	p.setTimer(p.engine.Advance())
+	p.simulation.probeReads(p)
 }
 
 func (p *process) setTimer(delay time.Duration) {
@@ -180,7 +184,10 @@ func (p *process) setTimer(delay time.Duration) {
 	p.wakeAt = wakeAt
 	s.schedule(wakeAt-s.now, func() {
 		if p.wakeAt == wakeAt {
-			p.callEngine(localSource, func() { p.wakeAt = 0 })
+			p.runWhenResumed(localSource, func() {
+				p.wakeAt = 0
+				p.advanceEngine()
+			})
 		}
 	})
 }

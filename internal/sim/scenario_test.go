@@ -192,6 +192,55 @@ var recoveryScenarios = []scenario{
 		s.restoreDisk(1, backup)
 		s.repeatWrites(2, 4*time.Second)
 	}},
+	{"added-voter-drops-copy", 1, 1, func(chosen *settings) { chosen.rangeCount, chosen.slotCount = 2, 2 }, func(s *simulation) {
+		// Node 2 becomes a voter without learning it, and the next configuration moves one of its ranges away.
+		sites := slices.Clone(s.cluster.Sites)
+		sites[1].IsVoter = true
+		original := s.cluster.Sites
+		s.dropFeed(2)
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.runFor(2 * time.Second)
+		s.applyConfiguration(original, append(slices.Clone(s.cluster.Nodes), s.createNode(s.getNode(2).site)))
+		s.runFor(100 * time.Millisecond)
+		s.restartNode(s.getNode(2), 0)
+		s.runFor(time.Second)
+	}},
+	{"lost-vote-is-requested-again", 3, 0, nil, func(s *simulation) {
+		// Node 1 asks node 3 to campaign, which is the last that node 3 hears of it or of the next term.
+		backup := s.backUpDisk(2)
+		s.addLinkFault(6*time.Second, linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
+			return from.id == 1 && to.id == 3 && channel == transport.RaftChannel
+		}})
+		requestArrivesAt := s.now + 6*time.Second
+		s.getNode(1).process.engine.Drain()
+		s.runFor(150 * time.Millisecond)
+		s.healLinks()
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3}, transport.RaftChannel)
+		// Node 1 wins that term with the vote of node 2, and crashes before it stores or sends an entry.
+		first := s.getNode(1)
+		s.crashNode(first)
+		s.startNode(first)
+		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, _ transport.Channel) bool { return from == first && isLeader(first) }})
+		s.runUntil(func() bool { return first.process.engine.GetStatus().ElectionCount > 0 })
+		s.runFor(500 * time.Microsecond)
+		first.diskStalledUntil[replica.LogQueue] = s.now + 100*time.Millisecond
+		s.runUntil(func() bool { return isLeader(first) })
+		s.crashNode(first)
+		s.startNode(first)
+		term := s.getStoredTerm(1)
+		// Node 2 forgets its vote, and recovers a log that has no entry of the term.
+		s.restoreDisk(2, backup)
+		s.healLinks()
+		s.dropMessages(nodeIDs{1}, nodeIDs{3}, transport.RaftChannel)
+		s.runUntil(func() bool { return s.hasDecidedRecovery(2) })
+		s.dropMessages(nodeIDs{1}, nodeIDs{2}, transport.RaftChannel)
+		s.runFor(requestArrivesAt - s.now + 50*time.Millisecond)
+		if s.getStoredTerm(3) != term {
+			s.failf("precondition", "node 3 has term %d, expected %d", s.getStoredTerm(3), term)
+		} else if isLeader(s.getNode(3)) {
+			s.failf("two-leaders", "nodes 1 and 3 have both won term %d", term)
+		}
+	}},
 	{"lost-vote-arrives-late", 5, 0, nil, func(s *simulation) { delayLostVote(s, 1700*time.Millisecond) }},
 	{"lost-vote-arrives-in-time", 5, 0, nil, func(s *simulation) { delayLostVote(s, 900*time.Millisecond) }},
 }
@@ -280,6 +329,45 @@ var snapshotScenarios = []scenario{
 			s.startWrite(4, 0)
 		}
 		s.runFor(time.Second)
+	}},
+	{"relay-restarts-during-forward", 1, 0, func(chosen *settings) {
+		chosen.siteNodeCounts, chosen.rangeCount, chosen.slotCount = []int{1, 2}, 2, 2
+	}, func(s *simulation) {
+		// One node of the site forwards to the other, whose proposal is delayed past its restart.
+		relay := s.cluster.GetHolders(s.getNode(2).site, 1)[0]
+		s.addLinkFault(time.Second, linkFault{isStalled: true, isAffected: func(_, to *node, channel transport.Channel) bool {
+			return to.id == 1 && channel == transport.RequestChannel
+		}})
+		s.backUpDisk(relay)
+		s.startWrite(5-relay, 0)
+		s.runFor(10 * time.Millisecond)
+		s.healLinks()
+		s.restartNode(s.getNode(relay), 0)
+		// The connection of the new process does not wait for that of the old one.
+		s.getLink(s.getNode(relay), s.getNode(1)).lastDeliveryAt[transport.RequestChannel] = 0
+		s.runFor(300 * time.Millisecond)
+		s.startWrite(5-relay, 0)
+		s.runFor(time.Second)
+	}},
+	{"raft-snapshot-without-keys", 5, 0, useSnapshots, func(s *simulation) {
+		// Nodes 4 and 5 are offered Raft's snapshot but get no keys, so they must not replace nodes 2 and 3.
+		s.dropMessages(nodeIDs{4, 5}, allNodes)
+		s.repeatWrites(1, 2*time.Second)
+		s.runFor(time.Second)
+		s.healLinks()
+		s.dropFeed(4)
+		s.dropFeed(5)
+		sites := slices.Clone(s.cluster.Sites)
+		sites[1].IsVoter, sites[2].IsVoter = false, false
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.runFor(10 * time.Second)
+		s.crashNode(s.getNode(1))
+		s.healLinks()
+		s.runFor(10 * time.Second)
+		op := s.startWrite(4, 0)
+		if s.runFor(answerTimeout); op.outcome != succeeded {
+			s.failf("unavailable", "%v did not succeed with one voter down", op)
+		}
 	}},
 	{"copy-discarded-during-read", 1, 1, useDigests, func(s *simulation) {
 		s.startWrite(1, 0)

@@ -22,13 +22,13 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 	return settings{
 		voterSiteCount: voterCount, siteNodeCounts: slices.Repeat([]int{1}, voterCount+holderCount),
 		copiesPerSite: 1, rangeCount: 1, slotCount: 1,
-		leasePeriod: 2 * time.Second, memoryBytes: 1 << 30, checkpointInterval: time.Minute,
+		leasePeriod: 2 * time.Second, memoryBytes: 1 << 30, checkpointInterval: time.Minute, commandInterval: 100 * time.Millisecond,
 		minLatency: 2 * time.Millisecond, maxLatency: 5 * time.Millisecond, diskLatency: 100 * time.Microsecond,
 	}
 }
 
 func TestScenarios(t *testing.T) {
-	for _, next := range slices.Concat(leaseScenarios, recoveryScenarios, snapshotScenarios) {
+	for _, next := range slices.Concat(leaseScenarios, recoveryScenarios, snapshotScenarios, epochScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)
 			if next.adjustSettings != nil {
@@ -110,6 +110,17 @@ func (s *simulation) restoreDisk(id topology.NodeID, backup disk) {
 	s.crashNode(n)
 	n.disk = backup
 	s.startNode(n)
+}
+
+func (s *simulation) hasDecidedRecovery(id topology.NodeID) bool {
+	return s.getNode(id).process.engine.GetStatus().RecoveryCount > 0
+}
+
+// getStoredTerm returns the term of range 0 in the node's Raft log.
+func (s *simulation) getStoredTerm(id topology.NodeID) uint64 {
+	logs, err := s.getNode(id).disk.cloneDisk().log.LoadRanges()
+	s.requireNoError(err)
+	return logs[0].HardState.Term
 }
 
 // backUpDisk returns a copy that has everything that the node has stored so far.

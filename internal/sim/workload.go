@@ -35,8 +35,8 @@ type workload struct {
 	areClientsStopped bool
 	// isHistoryIgnored suspends the checks of reads and stored writes, while acknowledged writes may be lost.
 	isHistoryIgnored bool
-	probeBuffer       []byte
-	probeRecords      [1]storage.Record
+	probeBuffer      []byte
+	probeRecords     [1]storage.Record
 }
 
 // createSlots assigns new slots to the ranges in turn. Their hash tags are numbers from firstTag on.
