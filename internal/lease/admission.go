@@ -100,6 +100,9 @@ func (a *Admission) IsDue(now clock.Instant, ticket Ticket) bool {
 	return ticket <= a.served
 }
 
+// EndCaution restores at least the resting rate and fast growth, because the demand that caused congestion is gone.
+func (a *Admission) EndCaution() { a.rate, a.congestedRate = max(a.rate, restingRate), 0 }
+
 // Update adapts the rate. utilization is the CPU share of the busiest voter: growth slows as it rises, so that the
 // rate approaches the capacity instead of passing it. feedbackDelay is the time until a change's effect is reported.
 func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization float64, feedbackDelay time.Duration) {

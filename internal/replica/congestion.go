@@ -84,6 +84,7 @@ func (e *Engine) reviewCongestion() {
 	pacedCongestion := e.congestion
 	if demand < lease.ModestDemand && laggingCount == 0 {
 		pacedCongestion, utilization = lease.NoCongestion, 0
+		e.admission.EndCaution()
 	}
 	e.admission.Update(e.now, pacedCongestion, utilization, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
 	e.reviewFlushInterval()

@@ -18,6 +18,9 @@ func (e *Engine) watchPeer(id topology.NodeID) *peer {
 	return p
 }
 
+// maxOptionalForwards keeps the reads that piled up during a pause from overloading the nearest voter.
+const maxOptionalForwards = 256
+
 // chooseForwardTarget returns a holder in this site, or else the nearest healthy voter, or nil.
 func (op *operation) chooseForwardTarget() *peer {
 	e, rangeID := op.replica.engine, op.replica.id
@@ -34,6 +37,9 @@ func (op *operation) chooseForwardTarget() *peer {
 	}
 	// A read that can wait here does so rather than load a congested voter, whose congestion may be why it must wait.
 	canWait := !op.needsEntry && op.replica.isLoaded && op.replica.install == nil && op.replica.hasLiveMajority()
+	if canWait && len(e.forwards) >= maxOptionalForwards {
+		return nil
+	}
 	var best *peer
 	for _, id := range op.replica.getVoters() {
 		if p := e.watchPeer(id); isUsable(p) && (!canWait || !p.isCongested) && (best == nil || p.getForwardCost() < best.getForwardCost()) {
