@@ -81,7 +81,7 @@ run of 10 to 25 s after 8 to 14 s of warm-up. Checks are those of the worst site
 | TCP, BBR | 1% loss | 2,163 | 3,310 | 983 | 3,408 | 28,930 | 0.43, 0.28 |
 | TCP, BBR | 1% loss, 0-50 ms added to each packet | refused | | refused | | | |
 
-`datagram` is the default.
+These figures made `datagram` the default, until it failed under overload (next chapter).
 - The TCP runs had 4.5% of their CPU time taken by the host, against 0.1%, so their CPU figures and check p99 without loss are
   overstated. An earlier TCP run on a still busier host gave check p99 414 ms and write p99 1,753 ms at 1% loss, and the same write
   latencies without loss (557 and 762 ms).
@@ -110,3 +110,38 @@ world8, emulated, TLS, on a busy machine, one run each; the whole process.
 A third of the loaded profile is the Go scheduler going to sleep and waking, and 14% is sending. Five voters that each flush every
 10 ms cause 500 arrivals a second, and the emulator as many timer expiries for the replies. A timer grid of 4 ms in place of 1 ms saved only
 10-12% of the wake-ups and adds 1.5 ms to every emulated hop, so it was not kept. The remaining lever is the engine's flush interval.
+
+# Transport: datagrams only under loss
+
+`datagram` was the wrong default. On 40 virtual machines with 2-core voters it collapsed under the full load and did not recover: the
+voters' kernels dropped 11-14% of datagrams at the receive buffer, and lease streams stalled for 2-4 s, against 20-200 ms with TCP.
+(That run also followed a restart of all nodes, so the transport was not the only difference.) Without loss a voter used 0.49 of a
+core against 0.31. The comparison above missed both: its voters had idle cores, and its TCP runs had a busier host.
+
+## Design of `auto`
+- **Each connection has both streams, and a marker passes the turn.** One goroutine at the receiver reads a stream up to its marker
+  and then the other, so order needs no sequence numbers and a switch needs no round trip. Reconnecting in the other mode was rejected:
+  it takes three round trips and loses what is in flight.
+- **That goroutine calls the handler**, so the UDP reader no longer waits for the engine's lock, and a lease does not queue behind
+  another channel's messages. At 8 MiB a session drops its packets, which stops its sender.
+- **Loss is TCP's acknowledged retransmissions less D-SACKs**, in two consecutive samples 250 ms apart, and not during a timeout.
+  One loss does not switch, two within 30 s do. These thresholds are not tuned.
+- **Overload is reported on the TCP connection**, which the overflow does not affect. It overrides loss for 15 s.
+- **A probe precedes the first switch**, so blocked UDP leaves a path on TCP.
+
+## Results
+The setup of "Real packets" at half the load, one run each. The host took up to 36% of the CPU time, and the load generator was 48-115 ms late
+at p99, so check p99 here measures the machine: **the 5 ms aim is not confirmed for `auto`.** No reply was wrong.
+
+| Path | Datagram streams | Reads without a wait | Check p99 | p99.9 | Generator late, p99 | Write p50 | p99 |
+|---|---|---|---|---|---|---|---|
+| No loss | 0 | 98.9% | 98 | 130 | 88 | 672 | 950 |
+| First 10 s of 1% loss | 163 after 4 s, 209 at the end | 99.0% | 59 | 983 | 48 | 639 | 811 |
+| 1% loss, afterwards | 217 | 99.1% | 133 | 191 | 115 | 623 | 778 |
+
+The onset costs a tail of about 1 s, and one write failed in it. Streams with few packets switch last. At the full load this machine
+was saturated (the generator was 11-13 s late, with and without loss); no stream left TCP until loss began.
+
+At a quarter of the load, both nodes of a voter site shared one CPU with 40 busy loops for 8 s. No other site had a failure. The site
+itself refused no read after the CPU returned, and its last failed write began 1 s later without loss (on TCP) and 2.2 s later at
+1% loss (on datagrams). No buffer overflowed, so only unit tests cover the overload report. The 40-machine run was not repeated.

@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"testing"
+
+	"leasekv/internal/transport/datagram"
+)
+
+func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
+	t.Parallel()
+	sender, receiver := testMode{datagramChannels: allChannels, isAdaptive: true}.newPair(t, nil)
+	requireNoError(t, receiver.packetSocket.connection.SetReadBuffer(8*datagram.MaxPacketSize))
+	receiver.Start(receiver.recordMessage)
+	sender.setLossy(true)
+	var sent []uint64
+	waitUntil(t, "the link uses datagrams", func() bool {
+		sender.sendNext(&sent, 1)
+		return sender.GetStatistics().DatagramStreams == 1
+	})
+	sender.sendNext(&sent, 1)
+	receiver.requireSequences(t, sent...)
+
+	blockedPeer := receiver.membership.Load().peers[1]
+	func() {
+		blockedPeer.mutex.Lock() // This stops the goroutine that reads the UDP socket.
+		defer blockedPeer.mutex.Unlock()
+		waitUntil(t, "the kernel drops datagrams", func() bool {
+			sender.sendNext(&sent, 100)
+			return receiver.packetSocket.getDropCount() > 0
+		})
+	}()
+	waitUntil(t, "the link uses TCP", func() bool {
+		sender.sendNext(&sent, 1)
+		return sender.GetStatistics().DatagramStreams == 0
+	})
+	receiver.requireSequences(t, sent...)
+}
