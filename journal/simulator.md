@@ -7,11 +7,12 @@ use reports, and snapshots are deltas. Process-level fault tests cannot choose a
 
 ## Design
 `internal/sim` runs the production `replica.Engine` on one event queue. A seed chooses the cluster (1 to 5 voter sites,
-up to 2 further sites, 1 or 2 nodes a site, 2 or 4 ranges), the timing, and a random subset of 21 fault kinds.
+up to 2 further sites, 1 or 2 nodes a site, 2 or 4 ranges), the timing, and a random subset of 23 fault kinds.
 
     go test ./internal/sim                                                 # 60 seeds, the scenarios, 1,000 nodes
     go test ./internal/sim -run TestSeeds -first-seed 7000 -seed-count 500
     go test ./internal/sim -run TestSeeds -first-seed 7 -seed-count 1 -trace-events
+    go test ./internal/sim -run TestSeeds -seed-count 20000 -setting hasFalseDeclarations:true
     go test ./internal/sim -tags long -v -run TestMutations                # logs what detects each mutation
 
 A seed costs about 0.13 s of CPU and completes about 350 commands. A change of the engine changes what a seed does, so
@@ -25,6 +26,14 @@ a case that must stay covered is a scripted scenario.
 - **Snapshots** have 256 KiB chunks. In place of large values, a cursor inserts padding that `Apply` drops again.
 - **Liveness.** After the faults every node must read locally and write, in 40% of the seeds with a minority of the voter
   sites down. Then ranges must become idle, or a corrupted copy must be repaired.
+- **False declarations** (one seed in 10). A bare majority commits, all of it but one voter is rolled back, and the
+  rolled-back disks are declared while that voter is down. All copies must become equal, and the usual checks then run on
+  new keys. In about 6,000 such seeds, 1,001 slots lost acknowledged increments, so the fault does what it claims.
+- **Wrong clocks** (one seed in 8, unscheduled writes). Groups of nodes step by up to an hour. Every check applies except
+  the time of an expiry. None failed. Two voters that contradict each other do alternate between suspecting their clocks
+  and trusting them, and pass leaderships back and forth, so the clocks are corrected before the check for idleness.
+- **Overload.** Bursts of 256 KiB commands fill the write windows and the admission queue, with 32 KiB or 128 KiB of memory
+  in a third of the seeds. An idle node must have returned all of its memory budgets.
 
 With 40 sites and 64 ranges, an idle node has at most 41 peers and sends at most 900 messages a second, with 3 nodes a
 site and with 25.
@@ -51,25 +60,53 @@ rest on one seed.
 | Range dead after `DeclareIntact` | A new epoch fed nobody until it had a visible entry, which needed those voters | 8,000 |
 | A recovery never ended | Logs were compacted faster than the recovering store synced | 3,000 |
 | Wrong status | A voter with an empty disk reported no recovering range for one tick | 5,000 |
+| No lease with one voter down | A declared voter had decided on the old epoch, and joined the new one without a cover | 20,000 |
+| Pipelined writes reordered | A relay proposed a write and restarted, and its new process proposed the next one first | 1,500 |
+| Writes refused for ever | The first fix of that: overlapping retries kept the oldest forward's sequence | 40,000 |
+| Writes never sent to the leader | The cover after a Raft snapshot named the previous leader for the new term | 40,000 |
+| A voter never caught up | The leader compacted faster than the follower accepted a Raft snapshot | 40,000 |
+| A move never ended | The first fix of that: a deferred compaction was not repeated | 41st seed |
+| No lease at any holder | The only voter of a new epoch told the holders of it and lost its disk | 40,000 |
+| Range dead after `DeclareIntact` | A voter opened an epoch before it had the keys, and the old epoch stopped feeding it | 20,000 |
+| Range dead after `DeclareIntact` | A voter that had missed an epoch, and that nobody could feed, could not be declared | review |
+| Range dead after a false declaration | A survivor fed its lost entries to every voter, which then elected a shorter log | 5,000 |
+| Two histories after a false declaration | Raft acknowledges its commit index without comparing the entries below it | review |
+| Needless snapshot | A digest from the lost history was compared with the new one | 60,000 |
+| Possible stale read | A holder that had just resubscribed acknowledged an intent without the earlier ones | review |
+
+The first design for lost entries discarded every copy with an interrupted snapshot. In one seed that was every copy of
+the new epoch, so such a voter now does not campaign, which leaves one clean copy at the leader.
+
+Declaring a disk that predates an earlier epoch gave two logs with equal positions in 10 of about 1,500 seeds. Epoch numbers
+from the wall clock would prevent it, but voters would then open competing epochs after a truthful declaration too, which
+is the common case. The simulator does not make that declaration.
 
 ## Mutations
-The table has 60 mutations, applied with `go test -overlay`. In its first form, 300 random seeds missed 19 of the 61 that
+The table has 70 mutations, applied with `go test -overlay`. In its first form, 300 random seeds missed 19 of the 61 that
 compiled, among them nearly all of rule R6 and every restriction of rule R2: each needs four or five faults in order. Scripts detect
 15 of those. The scripts for late votes took five attempts, because a leader that loses sight of three voters hands the
 range over, which ends the old term too early; one of those attempts exposed the repeated transfer.
 
-Four mutations survived 300 seeds and were taken out of the table without a script. Each seems to remove a second line
-of defence; the reasons are arguments, not measurements.
+Four mutations survived 300 seeds and were first dropped as second lines of defence. Two of those arguments were wrong:
 
-| Mutation | Why no violation is expected |
-|---|---|
-| A recovered voter does not vote for itself | It has the leader's entry of that term, so it rejects other candidates by their logs |
-| The next membership change does not wait for the release | Entries are released in order, each against the membership before it |
-| No new cover after a Raft snapshot | The skipped entries are released, by a majority that has announced them |
-| A Raft snapshot is accepted before the keys are durable | A majority still has those entries; it would take further lost disks |
+- *A recovered voter does not vote for itself.* It need not have an entry of the term: the winner may have crashed before it
+  stored one. A delayed request to campaign then gives the term a second leader (`lost-vote-is-requested-again`).
+- *A Raft snapshot is accepted before the keys are durable.* Voters without keys count as up to date, the voters with the
+  keys are removed, and one failure stops the range (`raft-snapshot-without-keys`).
+
+The other two rules are redundant for safety, and stay as slack:
+
+- *A membership change waits for the release of the previous one.* Raft needs only its commit. Entries are released in
+  order, each against the membership before it. So when an entry is released, every holder with a lease knows all earlier
+  changes, as entries or as intents, and R2 applies all of those restrictions together. The wait only keeps their
+  intersection large enough for a lease.
+- *A new cover follows a Raft snapshot.* The snapshot's index is visible at the leader, so the skipped entries were released
+  without the gap. Each holder of their roster had acknowledged them, or every majority of its grants includes a voter that
+  announced them, or that covers from a later base. Neither depends on this voter, and later members have them in their
+  logs. An acknowledgement across the gap can only release them a second time.
 
 ## Not covered
-A false `DeclareIntact`, a clock outside its bound, data races, disk errors, the real transport and stores, admission
-control under load, and time limits on failover. The simulator avoids two states in which rule R6 waits by design: a
+Scheduled writes with a clock outside its bound, data races, disk errors, the real transport and stores, and time limits
+on failover. The simulator avoids two states in which rule R6 waits by design: a
 power loss while a dead voter is being replaced, and a voter that stays down during a recovery or a voter change. It
 builds each configuration with `topology.NewCluster`.

@@ -28,6 +28,7 @@ var epochScenarios = []scenario{
 		s.runUntil(func() bool { return isLeader(s.getNode(2)) || isLeader(s.getNode(3)) })
 		s.runFor(time.Second)
 		s.retireNode(3)
+		s.rebootAndDeclare(2)
 		s.startNode(s.getNode(1))
 		s.runFor(3 * time.Second)
 		s.declareIntact(s.getNode(1))
@@ -48,6 +49,15 @@ var epochScenarios = []scenario{
 		s.dropMessages(nodeIDs{1}, nodeIDs{2, 3}, transport.RaftChannel)
 		s.runFor(8 * time.Second)
 		s.healLinks()
+		s.waitUntilServing()
+		s.runFor(3 * time.Second)
+		s.retireNode(2) // Node 1 must now be a working voter, also beyond the end of the lost entries.
+		s.waitUntilServing()
+		s.repeatWrites(3, 2*time.Second)
+		s.repeatWrites(3, 2*time.Second)
+		s.checkWrites()
+		s.getNode(2).isRetired = false
+		s.startNode(s.getNode(2))
 		s.checkConvergence()
 	}},
 	{"survivor-feeds-lost-entries", 3, 1, nil, func(s *simulation) {
