@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -73,12 +74,27 @@ func (g *generator) getHomeSite(card cardID) (siteIndex int, isLocal bool) {
 	return siteIndex, g.sites[siteIndex] != nil && g.isOwned(card)
 }
 
+// getLoadStride returns the step between consecutive cards of the preload. It is coprime to cardCount, so every card is
+// visited once. Seed 1 loads in ascending order. Other seeds scatter the cards, so that a repeated load leaves segments
+// partly live, as real overwrites do, instead of emptying them in order.
+func getLoadStride(seed, cardCount uint64) uint64 {
+	const multiplier = 2654435761
+	stride := (seed-1)*multiplier%cardCount + 1
+	for new(big.Int).GCD(nil, nil, new(big.Int).SetUint64(stride), new(big.Int).SetUint64(cardCount)).Uint64() != 1 {
+		stride++
+	}
+	return stride
+}
+
 // loadKeys writes each card from its home site.
 func (g *generator) loadKeys(ctx context.Context) error {
 	g.printProgress("loading %d cards", g.traffic.cardCount)
 	nextProgressTime := g.getTime() + progressInterval
+	cardCount := uint64(g.traffic.cardCount)
+	stride := getLoadStride(g.options.Seed, cardCount)
 	err := g.executeAll(ctx, g.getWriteWindow(), func(yield func(request) bool) {
-		for card := range g.traffic.cardCount {
+		for index := range cardCount {
+			card := cardID(index * stride % cardCount)
 			siteIndex, isLocal := g.getHomeSite(card)
 			if !isLocal {
 				continue
@@ -90,7 +106,7 @@ func (g *generator) loadKeys(ctx context.Context) error {
 			}
 			if now := g.getTime(); now > nextProgressTime {
 				nextProgressTime = now + progressInterval
-				g.printProgress("loaded %d%%", card*100/g.traffic.cardCount)
+				g.printProgress("loaded %d%%", index*100/cardCount)
 			}
 		}
 	})
