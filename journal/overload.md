@@ -33,5 +33,5 @@ The first limit was memory only (a leader refused above 1/32 of `memory_limit` i
 ## The signal
 
 A node is short of CPU when, in two windows of 100 ms in a row, the process used over 70% of its CPUs, the engine was
-busy over 70% of the time, or a quarter of its timers fired over 2 ms late. The last one detects other processes, which
+busy over 70% of the time, or a quarter of its timers fired over 4 ms late. The last one detects other processes, which
 the first two cannot. Disk and network congestion show as unstored bytes, a slow fsync, or a feed backlog.

@@ -11,7 +11,7 @@ const (
 	// maxUtilization is the share of the CPUs, or of the engine's time, above which reads start to queue.
 	maxUtilization = 0.7
 	// maxTimerDelay is the lateness of a timer that shows that other processes have the CPUs.
-	maxTimerDelay = 2 * time.Millisecond
+	maxTimerDelay = 4 * time.Millisecond
 )
 
 // pressureMonitor detects a shortage of CPU, so that writes are paced before they delay reads.

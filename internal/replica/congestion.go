@@ -114,7 +114,7 @@ func (e *Engine) reviewFlushInterval() {
 		}
 	}
 	if interval += interval * time.Duration(level) / 2; interval > e.flushInterval*5/4 {
-		e.lastPeerChangeAt = e.now // The measured leads are too short now.
+		e.slowerFlushAt = e.now
 	}
 	e.flushInterval = interval
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/command"
 )
 
@@ -39,6 +40,8 @@ const (
 // scheduler chooses visibility times at a leader.
 type scheduler struct {
 	lead, grid time.Duration
+	// slowerFlushAt is when the flush interval last grew, which the measured leads do not reflect for a while.
+	slowerFlushAt clock.Instant
 	// recentKeys has the keys written in this window and in the previous one.
 	recentKeys       [2]map[keyHash]struct{}
 	recentKeysWindow int64
@@ -65,7 +68,9 @@ func (e *Engine) updateLead() {
 	if !e.options.Visibility.LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
 	}
-	e.lead = lead + e.flushInterval + time.Millisecond
+	if e.lead = lead + e.flushInterval + time.Millisecond; e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
+		e.lead += e.flushInterval
+	}
 	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
 		e.grid /= 2
 	}
