@@ -13,6 +13,7 @@ cd "$(dirname "$0")/.."
 
 : "${SERVERS:=leasekv valkey etcd}" "${TRANSPORTS:=plain tls}" "${ROUND_COUNT:=3}" "${ROUND_SECONDS:=3}" "${KEY_COUNT:=100000}"
 : "${VALKEY_PORT:=16379}" "${ETCD_PORT:=12379}" "${LEASEKV:=}" "${LEASEKV_SETTINGS:=--set=memory_limit=8GiB}"
+: "${FIRST_CPU:=0}" "${CPU_COUNT:=$(nproc)}"
 readonly value_size=2048
 
 directory=$(mktemp -d)
@@ -20,7 +21,10 @@ declare -A process_ids client_arguments
 stop_servers() {
   local job_ids
   mapfile -t job_ids < <(jobs -p)
-  if ((${#job_ids[@]} > 0)); then kill "${job_ids[@]}" || true; fi
+  if ((${#job_ids[@]} > 0)); then
+    kill -CONT "${job_ids[@]}" || true
+    kill "${job_ids[@]}" || true
+  fi
   wait || true
   rm -rf "$directory/data"
 }
@@ -126,11 +130,17 @@ measure_round() {
   jq -nr "\"\($rate) \(($(get_cpu_nanoseconds "$server") - $start_cpu) / 1000 / $read_count)\""
 }
 
+# Valkey's I/O threads spin for about ten seconds after its load ends, which would take the CPUs from the next server.
+signal_valkey() { if [[ $servers == *valkey* ]]; then kill "-$1" "${process_ids[valkey]}"; fi; }
+
 # The servers take turns in each round, so that a change in the machine's load affects all of them.
 compare_servers() {
   local pipeline_depth=$1 server
   for _ in $(seq "$ROUND_COUNT"); do
-    for server in $servers; do measure_round "$server" "$pipeline_depth" >>"$directory/data/$server-$pipeline_depth.txt"; done
+    for server in $servers; do
+      if [[ $server == valkey ]]; then signal_valkey CONT; else signal_valkey STOP; fi
+      measure_round "$server" "$pipeline_depth" >>"$directory/data/$server-$pipeline_depth.txt"
+    done
   done
   for server in $servers; do
     awk -v label="$scenario $transport P$pipeline_depth $server" '
@@ -144,17 +154,17 @@ run_scenario() {
   local servers=$SERVERS read_command=(GET 'key:__rand_int__') server pipeline_depth bundle certificate
   case $scenario in
     one-core) ;;
-    eight-cores) core_count=8 valkey_thread_count=8 connection_count=400 client_thread_count=$(($(nproc) - 12)) ;;
+    eight-cores) core_count=8 valkey_thread_count=8 connection_count=400 client_thread_count=$((CPU_COUNT < 20 ? 8 : CPU_COUNT - 12)) ;;
     low-rate)
       core_count=4 connection_count=10 client_thread_count=1 pipeline_depths=(1) servers=${SERVERS/etcd/}
       read_command=(--rps 1000 MGET 'key:__rand_int__' 'key:__rand_int__' 'key:__rand_int__')
       ;;
     *) echo "unknown scenario $scenario" >&2 && false ;;
   esac
-  local server_cpus=0-$((core_count - 1)) client_cpus=8-$(($(nproc) - 1))
+  local server_cpus=$FIRST_CPU-$((FIRST_CPU + core_count - 1)) client_cpus=$((FIRST_CPU + 8))-$((FIRST_CPU + CPU_COUNT - 1))
   mkdir "$directory/data"
   # leasekv paces writes when it is short of CPU, so it loads on 8 cores and then restarts.
-  core_count=8 server_cpus=0-7 start_leasekv
+  core_count=8 server_cpus=$FIRST_CPU-$((FIRST_CPU + 7)) start_leasekv
   load_keys leasekv
   kill $!
   wait $!
