@@ -50,14 +50,26 @@ func TestUnknownScenarioIsAnError(t *testing.T) {
 	}
 }
 
-func TestAnswerTimeExcludesOnlyASuspensionInTheNextEpisode(t *testing.T) {
-	for _, isSuspended := range []bool{false, true} {
+func TestSuspensionInTheNextEpisodeExcludesOnlyTheTimeAfterIt(t *testing.T) {
+	for _, test := range []struct {
+		kind           sampleKind
+		isSuspended    bool
+		injectionTime  time.Duration
+		expectedMisses []string
+	}{
+		{promiseSample, false, 2 * time.Second, []string{"answer"}},
+		{promiseSample, true, 2 * time.Second, nil},
+		{promiseSample, true, 4500 * time.Millisecond, []string{"answer"}},
+		{writeSample, true, 1100 * time.Millisecond, nil},
+		{writeSample, true, 2 * time.Second, []string{"write"}},
+	} {
 		samples := newSampleLog([]string{"site"})
-		samples.addSample(0, promiseSample, samples.origin, 5*time.Second, false)
-		next := &window{start: time.Second, faultStart: 2 * time.Second, end: time.Minute}
-		next.outages = []outage{{site: "site", end: time.Minute, isSuspended: isSuspended}}
-		if misses := measureWindows(samples, []*window{{end: time.Second}, next})[0].Misses; (len(misses) == 0) != isSuspended {
-			t.Errorf("misses are %v with isSuspended %v", misses, isSuspended)
+		samples.addSample(0, test.kind, samples.origin, 5*time.Second, false)
+		first := &window{end: time.Second, writeLimit: 1200 * time.Millisecond}
+		next := &window{start: time.Second, faultStart: time.Second, end: time.Minute}
+		next.outages = []outage{{site: "site", end: time.Minute, isSuspended: test.isSuspended, injectionTime: test.injectionTime}}
+		if misses := measureWindows(samples, []*window{first, next})[0].Misses; !slices.Equal(misses, test.expectedMisses) {
+			t.Errorf("misses are %v for %+v", misses, test)
 		}
 	}
 }

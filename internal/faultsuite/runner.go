@@ -118,7 +118,7 @@ func (r *runner) runEpisode(ctx context.Context, next episode) error {
 	var group errgroup.Group
 	for _, f := range next.faults {
 		for _, site := range f.sites {
-			r.addOutage(outage{site: site, end: maxRunDuration, isSuspended: f.isSuspended})
+			r.addOutage(outage{site: site, end: maxRunDuration, isSuspended: f.isSuspended, injectionTime: current.faultStart + f.delay})
 		}
 		group.Go(func() error { return r.runFault(ctx, current, f) })
 	}

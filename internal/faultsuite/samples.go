@@ -71,6 +71,8 @@ type outage struct {
 	site        string
 	start, end  time.Duration
 	isSuspended bool
+	// injectionTime is when the fault takes effect, which may be after start.
+	injectionTime time.Duration
 }
 
 // window is the interval of one episode. It owns the requests that start in it.
@@ -107,6 +109,15 @@ type locatedSample struct {
 	outage      *outage
 }
 
+// truncateAtSuspension ends a request that is still unanswered when the next episode suspends its site. The time until
+// then counts against every limit. The rest, and a failure, are effects of the suspension.
+func (s *locatedSample) truncateAtSuspension(next *window) {
+	end := s.start + convertMilliseconds(float64(s.milliseconds))
+	if o := next.findOutage(s.site, end); o != nil && o.isSuspended && end > o.injectionTime {
+		s.milliseconds, s.isFailure = float32((o.injectionTime-s.start).Seconds()*1000), false
+	}
+}
+
 // locateSamples yields the samples that start in a window, site by site. All requests must have completed.
 func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
 	return func(yield func(locatedSample) bool) {
@@ -118,11 +129,8 @@ func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
 					continue
 				}
 				located := locatedSample{sample: s, site: site.name, windowIndex: index, outage: windows[index].findOutage(site.name, s.start)}
-				// A request that is still unanswered when the next episode suspends its site cannot be answered in time.
-				if next := index + 1; next < len(windows) && s.start+convertMilliseconds(float64(s.milliseconds)) > windows[next].faultStart {
-					if o := windows[next].findOutage(site.name, windows[next].faultStart); o != nil && o.isSuspended {
-						located.outage = o
-					}
+				if index+1 < len(windows) {
+					located.truncateAtSuspension(windows[index+1])
 				}
 				if !yield(located) {
 					return
