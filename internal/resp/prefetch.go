@@ -13,6 +13,8 @@ const (
 type prefetcher struct {
 	lookahead parser
 	keys      [MaxPrefetchCount][]byte
+	// argumentArray backs lookahead.arguments for all but long commands.
+	argumentArray [MaxPrefetchCount + 1][]byte
 }
 
 // prefetchReads passes the keys of the reads that start with arguments and continue in following to prefetch. It
@@ -29,7 +31,7 @@ func (p *prefetcher) prefetchReads(arguments [][]byte, following []byte, prefetc
 		if len(following) == 0 || following[0] != '*' {
 			break
 		}
-		p.lookahead.resumeOffset = 0
+		p.lookahead = parser{arguments: p.argumentArray[:0]}
 		size, _ := p.lookahead.parseCommand(following)
 		if arguments, following = p.lookahead.arguments, following[size:]; size == 0 {
 			break
