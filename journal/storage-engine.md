@@ -101,3 +101,10 @@ extending a file in 0.64 ms, so segments are padded ahead and recycled. A random
 of a recycled file, or a client's value, from passing for a frame. Each segment starts with the hard states of all
 ranges and takes over the live entries of the oldest segments, so an idle range pins no space. At most one frame is
 unsynced, so an invalid frame before a valid one is damage and not a torn write. No alternative was built.
+
+## Huge pages for the record cache: removed
+
+They saved a TLB miss per cached read (see read-path.md). But on one-core virtual machines with lazily backed memory,
+the first touch of each 2 MiB page stopped all reads for 7 to 20 ms, about once a second until the cache was full
+(execution traces of two of 40 machines). The read tail matters more. Touching the whole cache at start would avoid
+that, at the price of an eighth of `memory_limit` in every idle node of a dev cluster.

@@ -7,7 +7,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"os"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"leasekv/internal/topology"
 )
@@ -90,6 +93,19 @@ func Load(path string) (*Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return built, nil
+}
+
+// LoadKnownKeys is Load for a tool that drives a cluster of another version: it skips the keys that it does not know.
+func LoadKnownKeys(path string) (*Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	file := NewFile()
+	if err := toml.Unmarshal(content, file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file.BuildAt(path)
 }
 
 // GetListenAddresses returns the addresses that a node of Cluster binds. They default to the advertised ones.

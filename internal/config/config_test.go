@@ -133,3 +133,30 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+func TestLoadKnownKeysSkipsTheSettingsOfOtherVersions(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster.toml")
+	content := `storage_engine = 'pebble'
+range_count = 4
+[[sites]]
+name = 'a'
+region = 'r'
+voter = true
+[[nodes]]
+id = 1
+name = 'a-0'
+site = 'a'
+peer_addr = '127.0.0.1:9000'
+client_addr = '127.0.0.1:7000'
+admin_addr = '127.0.0.1:8000'
+`
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Load(path); err == nil {
+		t.Error("Load accepted an unknown key")
+	}
+	if loaded, err := LoadKnownKeys(path); err != nil || loaded.Cluster.RangeCount != 4 {
+		t.Errorf("LoadKnownKeys returned %+v, %v; expected 4 ranges", loaded, err)
+	}
+}

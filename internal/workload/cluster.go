@@ -51,7 +51,7 @@ func NewOptions(configuration *config.Config, network *wan.Topology, profile Pro
 
 // NewDevOptions returns the options that run profile against a dev cluster.
 func NewDevOptions(manifest *devcluster.Manifest, profile Profile) (Options, error) {
-	configuration, err := config.Load(manifest.GetConfigPath())
+	configuration, err := config.LoadKnownKeys(manifest.GetConfigPath())
 	if err != nil {
 		return Options{}, err
 	}

@@ -43,7 +43,6 @@ func newRecordCache(capacityBytes int64) (*recordCache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("allocate a cache of %d bytes: %w", ringBytes, err)
 	}
-	requestHugePages(ring)
 	cache := &recordCache{ring: ring, buckets: make([]cacheBucket, bucketCount)}
 	cache.head.Store(uint64(ringBytes))
 	// Not released by Close, which a reader may still race with. Munmap fails only on an invalid argument.
