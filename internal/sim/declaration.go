@@ -20,7 +20,7 @@ func (s *simulation) injectDeclaration(target *node, downtime time.Duration) {
 	affected := s.drawNodeSet(target)
 	// A declared disk must not predate an earlier epoch, whose number would then be used twice.
 	var restored []*memory.Store
-	if s.reviewRecoveries(); s.hasFalseDeclarations && len(s.selectNodes(func(n *node) bool { return n.isRecovering })) == 0 {
+	if s.reviewRecoveries(); s.hasFalseDeclarations && len(s.selectNodes(mayBeRecovering)) == 0 {
 		restored = s.loseAcknowledgedWrites(target, affected)
 	}
 	s.cutPower(target, 2*s.leasePeriod+downtime)
@@ -32,6 +32,15 @@ func (s *simulation) injectDeclaration(target *node, downtime time.Duration) {
 			s.declareIntact(n)
 		}
 	})
+}
+
+// mayBeRecovering also counts a new voter, which recovers without any fault.
+func mayBeRecovering(n *node) bool {
+	if n.isRecovering || n.process == nil {
+		return n.isRecovering
+	}
+	status := n.process.engine.GetStatus()
+	return status.RecoveringRangeCount+status.MovingRangeCount > 0
 }
 
 func (s *simulation) declareIntact(n *node) {
