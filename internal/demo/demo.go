@@ -44,7 +44,12 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx) // The step's own error is only a consequence.
+		}
+		err = errors.Join(err, cluster.Stop())
+	}()
 	fmt.Fprintf(output, "   Ready in %.1f s.\n", time.Since(startTime).Seconds())
 
 	// A twentieth of the small size leaves most of two cores to the eight nodes.
