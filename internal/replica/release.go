@@ -102,7 +102,7 @@ func (v *voter) commitThrough(index uint64) {
 // advanceRelease implements rule R3.
 func (v *voter) advanceRelease() {
 	r := v.replica
-	for v.leader != nil && r.isLoaded && r.releasedIndex < r.log.getLastIndex() {
+	for r.isLoaded && r.releasedIndex < r.log.getLastIndex() {
 		// One membership precedes every entry up to the next change.
 		preceding, limit := r.getMembership(r.releasedIndex), r.log.getLastIndex()
 		if preceding != r.getCommittedMembership() {
