@@ -1,0 +1,44 @@
+# Scheduled visibility
+
+**Problem.** With plain quorum leases a key is blocked for about a round trip after each write. On the purchase workload
+23% of all checks waited, and p99 was 315 ms at the baseline.
+
+world40 on one 32-core machine, 30,000 reads/s and 600 writes/s, Zipf 0.99, 15,000 keys, one run of 10 s each (commits
+`4515e21` and `22d15a2`; the machine had bursts of steal):
+
+| `visibility` | Check p99 / p99.9, all sites | Write p50 / p99 |
+|---|---|---|
+| `mode = "none"` | 303 / 311 ms | 365 / 455 ms |
+| `mode = "recent"` | 2.9 / 64.5 ms | 471 / 565 ms |
+| **`mode = "all"`** | 1.9 / 6.7 ms | 471 / 606 ms |
+| `mode = "all"`, `lead_covers_expiry` | 1.5 / 3.2 ms | 1,147 / 1,245 ms |
+
+Scheduling by itself, as the only change to the baseline (three alternating runs, 150,000 keys), took the worst site's
+p99 from 315 ms to 1.9-2.4 ms and the write p50 from 365 to 459-463 ms.
+
+**Which writes.** `recent` gained nothing at the median: in this workload most writes go to keys that were written in the
+last minute, more so with few keys. It cost the p99.9, and on a multiplexed connection each waiting read delays those
+behind it. The default is `all`. `unscheduled_keys` remains for keys that must not depend on the wall clock.
+
+**How far ahead.** A lead that covers a lease's expiry makes every write 2.4 times slower, to avoid about half a second
+of waiting reads, of written keys only, when a site fails. It is off by default. Turn it on if no read may ever wait and
+a freeze may take 1.2 s. Its effect during a fault was not measured.
+
+## The lead
+
+Each holder keeps the longest delay of each of the last 12 seconds of a leader's proposals, and reports the third
+highest. One stall touches two seconds and is ignored, while lasting jitter or loss raises the lead in three.
+
+What went wrong:
+
+- A returning holder sampled the entries that it caught up with, and every write in the cluster took 1.2 s for ten
+  seconds. It now samples only entries proposed during its current lease.
+- After an overload the lead stayed at its cap for ten seconds. It is now at most 1.25 times the last four seconds' maximum.
+- Each increase of the flush interval reset the lead to the worst case of a release by the leader, which on a noisy
+  machine held the write p50 at 510 to 630 ms. It now adds one interval for four seconds.
+
+## The grid
+
+Without a grid, a key written 500 times a second is always within the 2 ms clock uncertainty of some visibility time.
+With 32 ms, 0.7 to 1.4% of checks wait, for at most 2 ms; that is most of the p99. It adds 16 ms to the mean write. Other
+steps were not measured: 64 ms would halve the waits, and by calculation miss the 475 ms write target.
