@@ -9,7 +9,7 @@ scales by adding nodes.
 
 | Change | What the profile showed | Gain |
 |---|---|---|
-| A dense filter for the four duplicate intents and watermarks; reviews only when due | 54 µs per write in the engine on a busy machine, nearly all cache misses on per-range state | Not isolated. Afterwards the engine no longer appears among the top costs of a non-voter |
+| A dense filter for the four duplicate intents and watermarks; reviews only when due | 54 µs per write in the engine on a busy machine, nearly all cache misses on per-range state | Not isolated |
 | The value log instead of Pebble | See storage-engine.md | With the row above, 0.14-0.16 to 0.09-0.11 core at 600 writes/s |
 | A subscriber index hint at voters | The binary search was 7% of a voter | None: the cost was the cache miss, not the search |
 | A timerfd instead of Go's timer | Go rounds a timer up to 1 ms when idle, and a waiting read depends on it | Not isolated |
