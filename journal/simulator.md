@@ -38,6 +38,9 @@ a case that must stay covered is a scripted scenario.
 With 40 sites and 64 ranges, an idle node has at most 41 peers and sends at most 900 messages a second, with 3 nodes a
 site and with 25.
 
+Seeds 1 to 100,000 passed on commit 8d78ac6: 35.5 million successful commands, 1.5 million elections and 570,000
+recoveries, in 19 minutes on 11 cores. The `long` tag (5,000 seeds and all mutations) takes 175 s on 12 cores.
+
 ## Bugs found
 The first 600 seeds had 31 failures. Both stale reads needed a voter removal or a new epoch. The rates are rough: several
 rest on one seed.
