@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"reflect"
 	"strings"
@@ -28,6 +29,15 @@ var valueTypes = map[string]prometheus.ValueType{
 	"cpu_seconds":    prometheus.CounterValue,
 }
 
+// irregularPlurals has the metric names of the STEM_count fields for which STEM and an "s" is not the plural.
+var irregularPlurals = map[string]string{
+	"applied_entry":    "applied_entries",
+	"recovery":         "recoveries",
+	"transport_switch": "transport_switches",
+	"datagram_sent":    "sent_datagrams",
+	"datagram_lost":    "lost_datagrams",
+}
+
 func newFieldMetrics(structType reflect.Type, prefix string, labels ...string) []fieldMetric {
 	var metrics []fieldMetric
 	for _, field := range reflect.VisibleFields(structType) {
@@ -45,7 +55,7 @@ func newFieldMetrics(structType reflect.Type, prefix string, labels ...string) [
 		if stem, isMilliseconds := strings.CutSuffix(name, "_ms"); isMilliseconds {
 			name, metric.scale = stem+"_seconds", 1e-3
 		} else if stem, isCount := strings.CutSuffix(name, "_count"); isCount { // Prometheus reserves _count.
-			name = strings.Replace(stem+"s", "rys", "ries", 1)
+			name = cmp.Or(irregularPlurals[stem], stem+"s")
 		}
 		if metric.valueType == prometheus.CounterValue {
 			name += "_total"

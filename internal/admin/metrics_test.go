@@ -31,6 +31,15 @@ func TestLatencyHistogramIsCumulative(t *testing.T) {
 	}
 }
 
+func TestCountFieldsHavePluralMetricNames(t *testing.T) {
+	metrics := scrapeMetrics(status.Node{})
+	for _, expected := range []string{"writes", "applied_entries", "recoveries", "transport_switches", "sent_datagrams", "lost_datagrams"} {
+		if line := "\nleasekv_" + expected + "_total 0\n"; !strings.Contains(metrics, line) {
+			t.Errorf("the metrics lack %q", line)
+		}
+	}
+}
+
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	if err != nil {
