@@ -166,3 +166,13 @@ func TestReportNamesTheSiteThatDelaysWrites(t *testing.T) {
 		t.Errorf("report is %+v", report)
 	}
 }
+
+func TestSiteReportCountsMovingRangesOnlyAfterBootstrap(t *testing.T) {
+	for clusterID, expected := range map[string]int{"": 0, "32da7a725ed30859": 64} {
+		var site SiteReport
+		site.addStatus(&status.Node{ClusterID: clusterID, Protocol: status.Protocol{MovingRangeCount: 64}})
+		if site.MovingRangeCount != expected {
+			t.Errorf("with cluster ID %q, MovingRangeCount is %d, expected %d", clusterID, site.MovingRangeCount, expected)
+		}
+	}
+}

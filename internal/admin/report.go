@@ -128,7 +128,9 @@ func SummarizeSite(cluster *topology.Cluster, site topology.Site, nodes []NodeRe
 func (s *SiteReport) addStatus(node *status.Node) {
 	s.LeasedRangeCount += node.LeasedRangeCount
 	s.LeaderRangeCount += node.LeaderRangeCount
-	s.MovingRangeCount += node.MovingRangeCount
+	if node.ClusterID != "" { // Before bootstrap a node has none of its copies, but nothing moves.
+		s.MovingRangeCount += node.MovingRangeCount
+	}
 	s.GrantDurationMs = max(s.GrantDurationMs, node.GrantDurationMs)
 	s.FeedLagMs = max(s.FeedLagMs, node.FeedLagMs)
 	if min(s.ClockBoundMs, node.ClockBoundMs) < 0 {
