@@ -31,18 +31,62 @@ Both servers ran at the same time on one core, so they suffered the same noise. 
 A single GET is not prefetched, so the last column shows the noise. Three quarters of its cost is in the kernel.
 Loading whole values lost, presumably because the processor's prefetcher already overlaps that with the copy.
 
+## The idle cores were a bug in the benchmark
+
+On 8 cores we first served 96,000 to 219,000 GETs a second against Valkey's 304,000 to 357,000, and seemed to leave most cores
+idle. The guesses were Go's single network poller and the guest kernel's placement of woken threads. Both were wrong.
+`schedstat` showed our threads runnable for about 5 cores' worth of time, on CPUs that were not idle. Valkey's I/O threads keep spinning
+after its load ends: in consecutive seconds they used 6.8, 6.1, 5.5, 5.0, 4.1 and 3.2 cores, and one still spun minutes later.
+The servers took turns on the same CPUs, so our rounds ran against those threads. The script now suspends Valkey.
+
+`FIRST_CPU=16 CPU_COUNT=16 KEY_COUNT=50000 scripts/compare-reads.sh eight-cores` at 2de919c, without steal, with 8 CPUs for the
+client. Thousands of GETs a second:
+
+| | leasekv | Valkey |
+|---|---|---|
+| No pipeline | 195, 269, 400 | 187, 318, 352 |
+| Pipeline of 16 | 2,337, 2,319, 2,325 | 945, 822, 873 |
+| TLS, no pipeline | 270, 295, 310 | 227, 291, 250 |
+| TLS, pipeline of 16 | 1,845, 1,601, 1,404 | 876, 759, 650 |
+
+## An event loop per core (rejected)
+
+A minimal Go server that sent a constant reply compared the ways to wait. On one core, the median of nine rounds was 17.7 µs
+with a goroutine per connection and 18.2 with an epoll loop inside the runtime's poller. A thread that blocks in `epoll_wait` cost
+440 µs per request at 1,000 a second, or 577 if pinned, against 176, with five to six times the context switches. Loops seemed
+twice as fast on 8 cores only while Valkey's threads were spinning.
+
+The real loop took about 400 lines. Above a rate per processor, an idle connection moved to a loop, which received from 16 sockets,
+prefetched their keys together, and answered inline, with TLS too. It returned the connection to its goroutine before any command
+that could block, which needed a check of the record cache before each read. Alternating rounds, 1 to 7% steal:
+
+| | Goroutines | Loops |
+|---|---|---|
+| One core, µs per GET, median of 7 (Valkey: 19.1) | 20.9 | 18.8 |
+| The same with a pipeline of 16 (Valkey: 2.6) | 3.1 | 3.1 |
+| One core at 12,000 GETs a second, µs | 37, 27, 34 | 35, 31, 33 |
+| One core, one connection, µs | 57, 40, 56 | 41, 68, 68 |
+| Four cores, thousands a second, mean of 6 | 151 | 153 |
+| The same with a pipeline of 16 | 993, 1,108, 1,124, 1,123 | 818, 812, 1,034, 1,106 |
+
+It gained a tenth on one saturated core, probably from the prefetch, and nothing elsewhere. On several cores it lost, presumably because
+an idle processor cannot take part of a loop's work. Prefetching the key of a single GET gained nothing (25.6 µs against 26.1).
+
+## A cache miss woke the runtime's monitor thread
+
+At 1,000 MGETs a second the script measured twice Valkey's CPU time, because its warm-up over ten connections left many keys
+uncached. It now uses one. That showed the cost of a miss: an ordinary `pread` wakes `sysmon`, so an MGET took 3.0 context switches
+instead of 1.2. `preadv2` with `RWF_NOWAIT` does not wait for the disk, so it can be a raw system call, with `pread` as the second
+attempt. With a cold record cache and a warm page cache, an MGET fell from 366, 314, 291 and 305 µs to 246, 213, 196 and 204.
+
 ## Not solved
 
-These figures are from a quiet machine of the same kind, with 50,000 keys and the servers taking turns.
-
-- **One core without TLS** is still behind: 18.9 to 22.8 µs against Valkey's 16.2 to 19.0, and pipelined 2.7 to 3.4 against 2.3
-  to 3.1. The shared core above flattered us. With TLS we are about a fifth ahead in both modes.
-- **Eight cores.** We served 96,000 to 219,000 GETs a second, and Valkey with 8 I/O threads 304,000 to 357,000; pipelined,
-  379,000 to 682,000 against 852,000 to 1,128,000. Our CPU time per GET was the same or, pipelined, a third, so most of our cores were
-  idle: the worst round, with TLS, used 1.4. The cause is unknown. One suspect is Go's single network poller. Another is the guest
-  kernel placing woken threads on few virtual CPUs, which would not affect Valkey's spinning threads. An epoll loop on a
-  pinned thread per core would avoid both, and was not built.
-- **A low rate.** At 1,000 MGETs a second on 4 cores one took 82 to 89 µs, the node's idle work included, against 59 to 65.
+- **Twice Valkey on 8 cores without a pipeline.** We are level. A GET costs at least 16 µs, three quarters of it in the kernel's
+  TCP, which both servers use. Eight cores therefore allow about 500,000 a second, and twice Valkey is up to 700,000.
+- **One core without TLS** is behind: 16.9 to 19.1 µs against 13.9 to 14.4, and pipelined 2.7 to 2.9 against 2.5 to 3.0. Cache misses
+  in the index, the view and the record cache are 12% of the profile, which is half of our time outside the kernel.
+- **A low rate.** At 1,000 MGETs a second one costs 1.3 to 1.4 times as much as in Valkey: 169 to 195 µs against 125 to 147, and 82
+  to 89 against 59 to 65 on a quieter host. The runtime's thread handoffs and lookups in cold memory are each 12% of the profile.
 
 ## Order of pipelined reads
 

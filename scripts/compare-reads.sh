@@ -102,10 +102,11 @@ load_keys() {
   fi
 }
 
-# Fills the cache. valkey-benchmark stops at an error reply but does not check values, so a sample is checked here.
+# Fills the cache, over one connection because it skips an insertion that meets another.
+# valkey-benchmark stops at an error reply but does not check values, so a sample is checked here.
 check_keys() {
   local server=$1 present_count
-  run_client "$server" -n $((3 * KEY_COUNT)) --sequential -P 100 -c 10 GET 'key:__rand_int__' >/dev/null
+  run_client "$server" -n $((3 * KEY_COUNT)) --sequential -P 100 -c 1 GET 'key:__rand_int__' >/dev/null
   # shellcheck disable=SC2086
   present_count=$(seq -f 'STRLEN key:%012g' 0 97 $((KEY_COUNT - 1)) |
     valkey-cli --no-auth-warning ${client_arguments[$server]} | grep -cx "$value_size")
