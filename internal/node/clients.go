@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"leasekv/internal/resp"
@@ -26,11 +25,6 @@ func (s *server) createClientServer() (func() error, error) {
 	}
 	if store, isLog := s.store.(*logstore.Store); isLog {
 		options.PrefetchKeys = func(keys [][]byte) { s.prefetchKeys(store, keys) }
-		options.IsInMemory = func(keys [][]byte) bool {
-			return !slices.ContainsFunc(keys, func(key []byte) bool {
-				return !store.IsInMemory(topology.HashSlot(key).GetRange(s.GetCluster().RangeCount), key)
-			})
-		}
 	}
 	s.clients = resp.NewServer(s, options)
 	return nil, nil

@@ -49,8 +49,7 @@ var workspacePool = sync.Pool{New: func() any {
 	return w
 }}
 
-// connection is one client. Except for pipeline, its fields belong to the goroutine that runs serve, or to
-// an eventLoop while that goroutine waits for it.
+// connection is one client. Except for pipeline, its fields belong to the goroutine that runs serve.
 type connection struct {
 	*workspace
 	server    *Server
@@ -59,15 +58,6 @@ type connection struct {
 	id        int64
 	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
 	receivedAt time.Time
-	// receivedSize and receiveError are the result of a receive call that handleInput has yet to process.
-	receivedSize int
-	receiveError error
-	// reportedReadCount is the part of pipeline.localReadCount that the loopGroup has counted.
-	reportedReadCount uint64
-	// nextLoopReadCount is the reportedReadCount from which the connection may join a loop again.
-	nextLoopReadCount uint64
-	// loopExit is closed when a loop returns the connection to its goroutine.
-	loopExit chan struct{}
 	session
 	access
 	pipeline pipeline
@@ -86,7 +76,7 @@ func newConnection(server *Server, transport net.Conn, id int64) *connection {
 // serve executes commands until the input ends, and closes the connection after the last reply.
 func (c *connection) serve() {
 	if c.resetAccess(); !c.shouldStop() {
-		c.socket.poll(c.handleReadiness)
+		c.socket.poll(c.handleInput)
 	}
 	c.resetSession()
 	if c.workspace != nil {
@@ -100,48 +90,24 @@ func (c *connection) serve() {
 
 func (c *connection) shouldStop() bool { return c.isClosing || c.pipeline.isInputStopped.Load() }
 
-// handleReadiness executes all available input. It returns false to wait for more.
-func (c *connection) handleReadiness() (isFinished bool) {
-	for {
-		c.socket.isDrained = false
-		if c.handleInput(); c.shouldStop() || !c.serveInLoop() {
-			return c.shouldStop()
-		}
-	}
-}
-
-// receiveInput records its result for handleInput. The caller appends the bytes to the input.
-func (c *connection) receiveInput(buffer []byte) {
-	size, err := c.socket.receive(buffer)
-	c.receivedSize, c.receiveError = max(size, 0), err
-}
-
-// handleInput executes all available input. In a loop it returns false instead of blocking or taking a long time,
-// and the next call resumes.
-func (c *connection) handleInput() (isComplete bool) {
+// handleInput executes all available input. It returns false to wait for more.
+func (c *connection) handleInput() (isFinished bool) {
 	c.acquireWorkspace()
-	for receiveCount := 0; c.receivedSize > 0 && !c.isClosing || !c.shouldStop(); receiveCount++ {
-		if c.receivedSize == 0 && c.receiveError == nil {
-			c.receiveInput(c.input[len(c.input):cap(c.input)])
-			c.input = c.input[:len(c.input)+c.receivedSize]
+	for !c.shouldStop() {
+		size, err := c.socket.receive(c.input[len(c.input):cap(c.input)])
+		if size > 0 {
+			c.consumeInput(size)
 		}
-		size, err := c.receivedSize, c.receiveError
-		if size > 0 && (c.socket.isInLoop && receiveCount >= maxLoopReceiveCount || !c.consumeInput()) {
-			return false
-		}
-		c.receivedSize, c.receiveError = 0, nil
 		if err == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and this is the hot path.
 			break
 		}
 		c.isClosing = c.isClosing || err != nil
-		if c.socket.isInLoop && c.pipeline.isBusy.Load() {
-			return false // crypto/tls may write while it reads, and would wait for the goroutine that flushes.
-		} else if size > inputBufferSize/2 && !c.socket.isInLoop {
+		if size > inputBufferSize/2 {
 			runtime.Gosched() // A bulk client must not hold the processor for a whole time slice.
 		}
 	}
 	c.releaseWorkspace()
-	return true
+	return c.shouldStop()
 }
 
 func (c *connection) acquireWorkspace() {
@@ -170,52 +136,43 @@ func (c *connection) releaseWorkspace() {
 	c.workspace = nil
 }
 
-// consumeInput executes the commands that are complete, and sends their replies. In a loop it stops before one
-// that may block, and returns false.
-func (c *connection) consumeInput() (isComplete bool) {
+// consumeInput executes the commands that size more bytes of input complete, and sends their replies.
+func (c *connection) consumeInput(size int) {
+	c.input = c.input[:len(c.input)+size]
 	unparsed := c.input
 	c.receivedAt = time.Time{}
 	prefetchedCount := 0
-	var size int
 	var err error
-	for isComplete = true; len(unparsed) > 0 && !c.isClosing; unparsed = unparsed[size:] {
-		// Parsing an inline command changes the input, so it could not be parsed again.
-		if isComplete = !c.socket.isInLoop || unparsed[0] == '*' && len(c.output) < outputBatchSize && !c.pipeline.isBusy.Load(); !isComplete {
-			break
-		}
+	for len(unparsed) > 0 && !c.isClosing {
 		if size, err = c.parseCommand(unparsed); size == 0 {
 			break
 		}
+		unparsed = unparsed[size:]
 		if prefetchedCount > 0 {
 			prefetchedCount--
 		} else if prefetch := c.server.options.PrefetchKeys; prefetch != nil && !c.needsAuthentication() {
-			prefetchedCount = c.prefetcher.prefetchReads(c.arguments, unparsed[size:], prefetch)
+			prefetchedCount = c.prefetcher.prefetchReads(c.arguments, unparsed, prefetch)
 		}
 		if len(c.arguments) > 0 {
 			if c.pipeline.waitForCapacity() {
 				c.receivedAt = time.Time{} // Under backpressure, commands count as unread.
 			}
-			if isComplete = c.executeCommand(c.arguments); !isComplete {
-				break
-			}
+			c.executeCommand(c.arguments)
 		}
-		if len(c.output) >= outputBatchSize && !c.socket.isInLoop {
+		if len(c.output) >= outputBatchSize {
 			c.sendOutput()
 		}
 		if c.pipeline.isBusy.Load() {
 			c.dropBuffersAbove(maxRetainedSize) // The next command may wait for a client that does not read.
 		}
 	}
-	if !isComplete {
-		c.input = append(c.input[:0], unparsed...)
-	} else if err == nil {
+	if err == nil {
 		err = c.retainInput(unparsed)
 	}
 	if err != nil {
 		c.output, c.isClosing = command.AppendError(c.output, err), true
 	}
 	c.sendOutput()
-	return isComplete
 }
 
 func (c *connection) getInputCharge() int { return cap(c.input) - inputBufferSize }

@@ -45,16 +45,10 @@ var handlers = map[string]handler{
 	"readwrite": (*connection).acknowledgeCommand,
 }
 
-// executeCommand produces exactly one reply, unless a loop cannot execute the command. arguments is valid only
-// during the call.
-func (c *connection) executeCommand(arguments [][]byte) (isExecuted bool) {
-	if c.socket.isInLoop && !c.canExecuteInLoop(arguments) {
-		return false
-	}
+// executeCommand produces exactly one reply. arguments is valid only during the call.
+func (c *connection) executeCommand(arguments [][]byte) {
 	c.replyOffset = len(c.output)
-	if err := c.dispatchCommand(arguments); err == errMayBlock { //nolint:errorlint // It is never wrapped, and this is the hot path.
-		return false
-	} else if err != nil {
+	if err := c.dispatchCommand(arguments); err != nil {
 		c.output = command.AppendError(c.output, err)
 	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
 		// Only commands without effect have large immediate replies.
@@ -62,7 +56,6 @@ func (c *connection) executeCommand(arguments [][]byte) (isExecuted bool) {
 			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
 		}
 	}
-	return true
 }
 
 // dispatchCommand is the one path of every command, so access control belongs here.
@@ -93,8 +86,6 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		return handlers[spec.Name](c, arguments)
 	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, arguments[1:]):
 		return nil
-	case c.socket.isInLoop:
-		return errMayBlock
 	}
 	request, err := command.Parse(c.protocol, arguments)
 	if errors.Is(err, command.ErrCrossSlot) && spec.Flags&command.FlagSplit != 0 {

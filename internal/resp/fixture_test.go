@@ -42,17 +42,11 @@ type fakeBackend struct {
 	isHolding  bool
 	hasNoLease bool
 	held       []submission
-	// diskMutex blocks the local reads of keys that are not in memory.
-	diskMutex sync.RWMutex
 }
 
 var testTime = clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
 
 func (b *fakeBackend) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, _ *[]byte) (clock.Interval, bool) {
-	if !b.isInMemory(keys) {
-		b.diskMutex.RLock()
-		defer b.diskMutex.RUnlock()
-	}
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	for index, key := range keys {
@@ -62,11 +56,6 @@ func (b *fakeBackend) ReadLocal(slot topology.Slot, keys [][]byte, records []sto
 		records[index] = b.records[string(key)]
 	}
 	return testTime, !b.hasNoLease
-}
-
-// isInMemory is false for the keys that start with "disk".
-func (b *fakeBackend) isInMemory(keys [][]byte) bool {
-	return !slices.ContainsFunc(keys, func(key []byte) bool { return strings.HasPrefix(string(key), "disk") })
 }
 
 func (b *fakeBackend) Submit(request *command.Request, done func([]byte, bool)) {
@@ -217,7 +206,6 @@ func startSite(t testing.TB, options Options) *testSite {
 	for index, listener := range listeners {
 		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
 		options.PrefetchKeys = func([][]byte) {}
-		options.IsInMemory = site.isInMemory
 		server := NewServer(site.fakeBackend, options)
 		site.servers = append(site.servers, server)
 		served := make(chan error, 1)

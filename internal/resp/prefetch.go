@@ -1,5 +1,7 @@
 package resp
 
+import "leasekv/internal/command"
+
 const (
 	// MaxPrefetchCount is the largest number of keys in one call of Options.PrefetchKeys.
 	MaxPrefetchCount = 16
@@ -19,26 +21,24 @@ type prefetcher struct {
 // returns how many of the following commands it has covered.
 func (p *prefetcher) prefetchReads(arguments [][]byte, following []byte, prefetch func(keys [][]byte)) (followingCount int) {
 	keys, following := p.keys[:0], following[:min(len(following), maxLookaheadSize)]
-	for followingCount = -1; len(keys)+len(arguments)-1 <= len(p.keys) && isKeyRead(arguments); followingCount++ {
+	for followingCount = -1; len(arguments) > 1 && len(keys)+len(arguments)-1 <= len(p.keys); {
+		if spec := command.FindSpec(arguments[0]); spec == nil || spec.Flags&command.FlagRead == 0 || spec.FirstKey == 0 {
+			break
+		}
 		keys = append(keys, arguments[1:]...)
-		arguments, following = p.peekCommand(following)
+		followingCount++
+		// Parsing an inline command would change the input.
+		if len(following) == 0 || following[0] != '*' {
+			break
+		}
+		p.lookahead = parser{arguments: p.argumentArray[:0]}
+		size, _ := p.lookahead.parseCommand(following)
+		if arguments, following = p.lookahead.arguments, following[size:]; size == 0 {
+			break
+		}
 	}
 	if len(keys) > 1 {
 		prefetch(keys)
 	}
 	return max(followingCount, 0)
-}
-
-// peekCommand returns the first command of input and what follows it, or nil if it is incomplete, long or inline.
-// Parsing an inline command would change the input.
-func (p *prefetcher) peekCommand(input []byte) (arguments [][]byte, following []byte) {
-	if len(input) == 0 || input[0] != '*' {
-		return nil, nil
-	}
-	p.lookahead = parser{arguments: p.argumentArray[:0]}
-	size, _ := p.lookahead.parseCommand(input[:min(len(input), maxLookaheadSize)])
-	if size == 0 {
-		return nil, nil
-	}
-	return p.lookahead.arguments, input[size:]
 }

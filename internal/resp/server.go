@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,12 +36,6 @@ type Options struct {
 	RecordLocalRead func(latency time.Duration, weight uint64)
 	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them.
 	PrefetchKeys func(keys [][]byte)
-	// IsInMemory, if not nil, reports whether Backend.ReadLocal of keys would use no disk. It must not block or retain
-	// them. It enables event loops.
-	IsInMemory func(keys [][]byte) bool
-	// MinLoopReadRate is the number of local reads per second and processor from which event loops run. It
-	// defaults to 15,000.
-	MinLoopReadRate int
 	// TLSConfig, if not nil, makes every connection use TLS.
 	TLSConfig *tls.Config
 	// Users, if not nil, makes every connection authenticate.
@@ -74,7 +67,6 @@ type Server struct {
 	options   Options
 	startTime time.Time
 	memory    *memoryBudget
-	loops     *loopGroup
 	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
 	connectionGroup sync.WaitGroup
 
@@ -96,9 +88,7 @@ func NewServer(backend Backend, options Options) *Server {
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
 	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)
-	options.MinLoopReadRate = cmp.Or(options.MinLoopReadRate, 15000)
 	return &Server{
-		loops:       &loopGroup{options: &options, loops: make([]*eventLoop, runtime.GOMAXPROCS(0)), windowStart: time.Now()},
 		backend:     backend,
 		options:     options,
 		startTime:   time.Now(),

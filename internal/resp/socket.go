@@ -2,7 +2,6 @@ package resp
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/tls"
 	"io"
 	"net"
@@ -25,8 +24,6 @@ type socket struct {
 	// These fields belong to the connection's goroutine. descriptor is valid while isPolled is set.
 	descriptor int
 	isPolled   bool
-	// isInLoop is set while an eventLoop owns the connection.
-	isInLoop bool
 	// A drained socket needs no read that fails with EAGAIN: any later event signals readiness again.
 	// isDrained misses an earlier reset, which a successful write, hasSent, rules out.
 	isDrained, hasSent bool
@@ -55,6 +52,7 @@ func (s *socket) poll(handleInput func() (isFinished bool)) {
 			s.descriptor, s.isPolled = int(descriptor), true
 			enableDrainReports(s.descriptor)
 		}
+		s.isDrained = false
 		return handleInput()
 	})
 	s.isPolled = false
@@ -105,12 +103,6 @@ func (s *socket) sendNow(replies []byte, records *[]byte) (backlogSize int, err 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.capture != nil {
 		*s.capture = append(*s.capture, data...)
-		return len(data), nil
-	}
-	if s.isInLoop { // A reply to a key update, or an alert. A client that has filled the socket is disconnected.
-		if size, err := sendBytes(s.descriptor, data); size < len(data) {
-			return size, cmp.Or(err, io.ErrShortWrite)
-		}
 		return len(data), nil
 	}
 	return len(data), s.writeBuffers(net.Buffers{data})
