@@ -56,7 +56,7 @@ with a goroutine per connection and 18.2 with an epoll loop inside the runtime's
 440 µs per request at 1,000 a second, or 577 if pinned, against 176, with five to six times the context switches. Loops seemed
 twice as fast on 8 cores only while Valkey's threads were spinning.
 
-The real loop took about 400 lines. Above a rate per processor, an idle connection moved to a loop, which received from 16 sockets,
+The real loop, commit `180dd6c`, which the next commit removes, took about 400 lines. Above a rate per processor, an idle connection moved to a loop, which received from 16 sockets,
 prefetched their keys together, and answered inline, with TLS too. It returned the connection to its goroutine before any command
 that could block, which needed a check of the record cache before each read. Alternating rounds, 1 to 7% steal:
 
