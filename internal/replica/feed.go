@@ -124,10 +124,19 @@ func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
 		// As in Raft, an entry extends only the log that ends at its predecessor. Epochs make logs differ.
 		if last := r.log.getLast(); last == (storage.Position{Term: next.Term - termIncrease, Index: next.Index - 1}) {
 			r.appendCommitted(next)
-		} else if next.Index > last.Index && from == r.source && e.now.Sub(r.followedAt) > e.getFeedTimeout(from) {
+		} else if next.Index > last.Index && from == r.source && e.now.Sub(r.followedAt) > e.getFeedTimeout(from) && !r.isFeedQueued() {
 			r.followSource()
 		}
 	}
+}
+
+// isFeedQueued reports whether the missing entries are probably queued behind other ranges' entries, because this node
+// is short of CPU and the source still delivers. Another request would then queue a second copy, and reading the
+// copies would keep the node short of CPU. A range that makes no progress for five lease periods asks again anyway.
+func (r *replica) isFeedQueued() bool {
+	e := r.engine
+	return e.shortOfCPUShare > 0.5 && r.source != nil && r.source != e.self && r.findLink(r.source) != nil &&
+		e.now.Sub(r.source.lastFeedAt) < e.timing.Period && e.now.Sub(max(r.lastProgressAt, r.followedAt)) < 5*e.timing.Period
 }
 
 func (e *Engine) getFeedTimeout(source *peer) time.Duration {
@@ -169,7 +178,7 @@ func (r *replica) getSourceCost(p *peer) time.Duration {
 
 func (r *replica) chooseSource() {
 	e := r.engine
-	if r.isSnapshotPending && r.source.isLive {
+	if r.isSnapshotPending && r.source.isLive || r.isFeedQueued() && !r.canFeedItself() {
 		return
 	}
 	candidates := make([]*peer, 0, 2*maxVoterCount)
@@ -234,6 +243,9 @@ func (r *replica) reviewFeed() (isBehind bool) {
 	}
 	if r.isLoaded {
 		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
+	}
+	if r.isFeedQueued() {
+		return true
 	}
 	// A source that is busy with other ranges gets longer, since a second source would only add traffic.
 	stalledFor, timeout := e.now.Sub(max(r.behindSince, r.lastProgressAt, r.followedAt)), e.getFeedTimeout(r.source)
