@@ -40,6 +40,10 @@ const MinWindow Ticket = 24
 // ModestDemand is the writes in progress, at all origins together, up to which a leader is not slowed.
 const ModestDemand Ticket = 2400
 
+// ModestRate is the writes a second, from all leaders together, up to which a voter is not taken to be overloaded
+// by writes.
+const ModestRate = 2800
+
 // Ticket is a write's position in the admission queue, or a length of that queue.
 type Ticket float64
 

@@ -22,6 +22,8 @@ type congestionState struct {
 	shortOfCPUShare                   float64 // Of the last second or so.
 	isShortOfCPU                      bool
 	utilization                       float64
+	appendCount                       int     // Commands that entered the Raft logs in this tick.
+	appendRate                        float64 // Of those commands, per second.
 	busyOriginCount                   int
 	isCongested                       bool             // This node, as it reports to the voters.
 	congestion                        lease.Congestion // The nodes that this node's proposals load.
@@ -82,7 +84,8 @@ func (e *Engine) reviewCongestion() {
 	}
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
 	pacedCongestion := e.congestion
-	if demand < lease.ModestDemand && laggingCount == 0 {
+	e.appendRate += (float64(e.appendCount)/e.timing.GetRenewalInterval().Seconds() - e.appendRate) / 4
+	if e.appendCount = 0; demand < lease.ModestDemand && e.appendRate < lease.ModestRate && laggingCount == 0 {
 		pacedCongestion, utilization = lease.NoCongestion, 0
 		e.admission.EndCaution()
 	}

@@ -192,6 +192,9 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 		}
 		v.log.appendEntry(next)
 		v.announceEntry(next)
+		if next.kind == commandEntry {
+			v.replica.engine.appendCount++
+		}
 	}
 	if len(ready.Entries) > 0 {
 		update.Entries = buildLogEntries(v.log.entries[len(v.log.entries)-len(ready.Entries):])
