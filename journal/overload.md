@@ -15,11 +15,15 @@ The first limit was memory only (a leader refused above 1/32 of `memory_limit` i
 | 2 | Refuse a queued write after one second | Removes that cause |
 | 3 | (no change) | **Still collapsed** on world40 with starved CPUs (38,534 liveness changes), and on 40 machines with 4,096 writes in flight per node: up to 299,000 elections per voter, and 1 of 72,136 writes succeeded |
 | 4 | A peer's change reroutes only the ranges that depend on it; the silence timeout grows after a false alarm; grant durations change only after 4 s | 40 machines: no election storm |
-| 5 | Each origin keeps to a window that the leader assigns; the excess waits or is refused at the origin | See docs/benchmarks.md |
+| 5 | Each origin keeps to a window that the leader assigns; the excess waits or is refused at the origin | Four times the capacity: no collapse over TCP, but a check p99 of 2.9 s |
 | 6 | Never slow a modest demand; batch for longer under CPU pressure | On two-core voters, permanent CPU pressure had held the rate at its floor and refused 11% of ordinary writes |
+| 7 | Reads that can wait are not forwarded to a congested voter; growth slows as the voters' CPUs fill; the resting rate falls from 2,000 to 600 | Check p99 5.6 and 18 ms in two runs, 2.4 s in a third |
+| 8 | The exemption of step 6 also needs a total rate below 2,800 a second | On a slower machine, from a collapse (a third of checks failed) to a p99 of 6.1 ms with none failed |
 
 ## Wrong guesses
 
+- **"Few writes in progress mean a modest demand."** At half a second each, 2,400 in progress are 4,800 a second for
+  each of five leaders. The status series showed the rate growing from 800 to 4,761 while every voter reported congestion.
 - **"Admission control is enough."** The collapse was metastable, and its fuel was not the writes. Each false liveness
   change relinked all 4,096 ranges at every node (10 ms or more), started elections in 820 ranges, and made every origin
   resend its writes to five voters. Inflated round trips also changed the grant durations, at one entry per range each.
@@ -35,3 +39,11 @@ The first limit was memory only (a leader refused above 1/32 of `memory_limit` i
 A node is short of CPU when, in two windows of 100 ms in a row, the process used over 70% of its CPUs, the engine was
 busy over 70% of the time, or a quarter of its timers fired over 4 ms late. The last one detects other processes, which
 the first two cannot. Disk and network congestion show as unstored bytes, a slow fsync, or a feed backlog.
+
+## Not solved
+
+- A flood and ordinary writes share one queue per origin and leader, so both are refused alike.
+- The rate is per leader, and one hot range at 4,000 a second looks like a flood. It ramps up for seconds, and for a minute
+  after congestion it may not get there. Before step 8 it ran at a p50 of 492 ms; afterwards at 1.6 s.
+- A one-core holder that falls seconds behind can receive its backlog several times over, which keeps it behind (see
+  multi-machine.md). The feed needs a credit that the holder returns as it reads.
