@@ -3,7 +3,7 @@
 One machine hides what a node does when it is short of CPU. These runs used world40 with emulated delay on 40 small VMs, TLS,
 and chrony served by one node. Voters had two cores and the others one, shared with the load generator. The VMs' network
 tunnel took about 0.6 core at a voter and 0.15 elsewhere. The VMs differed in speed by up to a factor of two, with up to 30%
-steal. Each row is one run at stripe load: 120,000 reads and 2,400 writes a second.
+steal. Later sections name their own sizes. Each row is one run at stripe load: 120,000 reads and 2,400 writes a second.
 
 ## What broke
 
@@ -27,7 +27,7 @@ windows at the origins, a longer silence timeout after a false alarm, slower ele
 is that one goroutine reads the socket and waits for the engine's lock for each message, where TCP gives each peer a turn.
 The same binary and data carried the load over TCP. Datagrams did work on 8 sites at a tenth of the load.
 
-**The read tail** follows the machine. Where the node needed 0.18 core, check p99 was 2 to 3 ms; where the same work needed 0.27 to
+**The read tail** seemed to follow the machine alone (but see "Four-core voters"). Where the node needed 0.18 core, check p99 was 2 to 3 ms; where the same work needed 0.27 to
 0.31, it was 7 to 25 ms. `GOMAXPROCS=2` on one core changed nothing. Voter machines were 75 to 85% busy. The feed is spread unevenly:
 the busiest voter sent 59 MB/s, and the median one 25.
 
@@ -62,6 +62,74 @@ and partitions to the first, with an MTU of 60,000. Its voters had two cores, an
 | 1% loss | 952 ms | 946 ms |
 | Non-voter site partitioned | 834 ms | 913 ms |
 | Voter site partitioned | 1,371 ms | 1,246 ms |
+
+## Four-core voters
+
+At c55c72e, with 256 ranges and the `auto` transport, three runs of 40 s had no failure. Writes had a p50 of 532 ms and a p99 of 631 to 639.
+
+| Check p99 in ms | Run 1 | Run 2 | Run 3 | Reads alone |
+|---|---|---|---|---|
+| Worst site (its steal) | 62 (23%) | 39 | 52 (13%) | 35 (15%) |
+| Median non-voter | 7.4 | 9.2 | 9.0 | 1.9 |
+| Median of those with at most 1% steal | 7.0 | 8.3 | 7.9 | 1.6 |
+| Median p99 lateness of the generator | 1.2 | 1.2 | 1.3 | 0.8 |
+| Voters | 4.2 to 17 | 2.8 to 7.9 | 2.0 to 6.5 | 0.9 to 4.5 |
+
+Blaming steal was wrong: it explains the worst site, but the median misses 5 ms without it. The tail comes from the writes, on a core that the
+node shares with the generator and the tunnel. Execution traces showed syncs and compaction steps of 2 to 8 ms, and a 10 ms stall about once a second
+inside a read. That one looked like the first touch of a huge page of the cache, and huge pages were removed. It is not proven: the tail was no better
+once the cache was full, and the comparison was spoiled by machines that joined during it.
+
+| Fault ([timeline](../docs/images/machines-40.svg)) | Slowest write elsewhere | Failed elsewhere | Worst check p99 elsewhere |
+|---|---|---|---|
+| None | 805 ms | none | 53 ms |
+| Power loss of a non-voter | 919 ms | none | 106 ms |
+| Pause of a non-voter for 8 s | 915 ms | none | 45 ms |
+| Partition of a non-voter site | 1,007 ms | none | 98 ms |
+| Partition of a voter site | 1,388 ms | none | 66 ms |
+
+## 200 machines
+
+Five machines a site, 1,024 ranges, 600,000 keys, 600,000 reads and 12,000 writes a second. The median node needed 0.20 to 0.23 core and received 4.9 MB/s, as at 40
+machines; voters needed 0.83 to 0.86 core against 0.71 to 0.77. No run had a violation. But the one-core machines were 45 to 95% busy, and some did not recover from falling behind.
+
+**The collapse.** At 5e25d7f one node lost its leases without a fault, and failed 1,000 checks a second for 70 s. Another did so until the load ended, after
+taking over a dead machine's clients. A pause of 5 s reproduced it on four nodes of four. The first guess, the cost of forwarded reads, was wrong: there were few.
+These nodes received 12 to 33 MB/s for 4.9 MB/s of writes. A node that is short of CPU takes its feed sources for stalled or dead and changes them, and each
+change can leave 8 MiB of duplicates in a queue, which it must then read.
+
+Since efd6fdb such a node keeps a source that still delivers. That is a partial fix. In one repeat, one of the four nodes had its leases back after 5 s, and
+the other three had none after 23 s. Two of them still received 13 to 20 MB/s. Failed checks from 15 to 30 s after the pause fell from at least 27,737 to 12,493, and a fifth
+node collapsed without a pause. Not tried: limiting the feed bytes that a holder has not acknowledged. The generator makes it worse, because its pools grow
+to 2,700 TLS connections on the same core.
+
+| Fault, at fecbd06 | Slowest write elsewhere | Failed checks and writes elsewhere | Failed checks at the site |
+|---|---|---|---|
+| None | 3,955 ms | 1,360 and 42 | |
+| Power loss of a non-voter | 3,898 ms | 251 and 11 | 0, with a p99 of 1,573 ms |
+| Pause of a non-voter for 8 s | 3,381 ms | 827 and 69 | 6,525 |
+| Partition of a non-voter site | 2,543 ms | 1,009 and 95 | 50,441 |
+| Partition of a voter site | 1,985 ms | 0 and 63 | 49,386 |
+
+The failed checks elsewhere were at four sites, and began before the first fault. The median site's check p99 was 43 ms.
+`copies_per_site = 2` doubles the feed to 9.4 MB/s, which one core did not sustain at 5e25d7f: about 1% of checks failed, and writes had a p50 of 1,008 ms. The site that lost a machine failed no check.
+
+## Data larger than memory
+
+At c55c72e, with 256 ranges, no emulated delay, and 3,000 uniform reads and 2,400 writes a second at each node. A full tmpfs limited the memory of the four-core VMs.
+
+| | Ten times the memory | 15 GB | 15 GB on one core |
+|---|---|---|---|
+| Machines | 3 voters, 1 non-voter; 4 cores | 3 voters; 4 cores | 3 voters; 1 core |
+| Live data; node and page cache | 5.5 GB; about 525 MiB | 15.4 GB; 3.4 GiB | 15.4 GB; a 4 GiB VM |
+| Load | 304 s, then two scattered overwrites in 253 and 270 s | 614 s | 1,717 s |
+| Disk over live data | 1.50 | 1.07, without overwrites | 1.07 |
+| Check p99 | 7.1, 5.3, 9.9, 9.9 ms at the worst site; 3.6 to 4.2 at the non-voter | 1.0 and 0.9; 4.3 and 2.1; failures on a VM with 53% steal | 9% of checks and 73% of writes failed |
+| Peak resident memory of `memory_limit` | 358 of 448 MiB | 1.5 of 2 GiB | 1.4 of 2 GiB |
+| Ready after a kill, with a cold page cache | | 2.3 s | 12 s |
+
+An empty voter, on the VM with 53% steal, fetched the 15.4 GB in 310 s. During the first 160 s the other two served their load without a failure, at a check p99 of 1.8 and 7.9 ms.
+A fourth cluster, with 352 MiB for the node, the page cache and the generator together, loaded 2.8 GB three times but ran out of memory in the measurement, with the node below its limit.
 
 ## The procedure
 
