@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -43,6 +44,12 @@ func (d *deployment) runUnderLoad(name string, action func(), excluded ...string
 		}
 		return nil
 	}
+	var writeCount atomic.Int64
+	options.Observe = func(observation workload.Observation) {
+		if observation.IsWrite {
+			writeCount.Add(1)
+		}
+	}
 	var report *workload.Report
 	go func() {
 		var err error
@@ -56,6 +63,14 @@ func (d *deployment) runUnderLoad(name string, action func(), excluded ...string
 	}
 	action()
 	d.waitUntilReady()
+	// An action can end before the first write, and the load should also meet the state that it leaves.
+	writeCount.Store(0)
+	waitUntil(d.t, func() error {
+		if count := writeCount.Load(); count < 40 {
+			return fmt.Errorf("%s: only %d writes have completed since", name, count)
+		}
+		return nil
+	})
 	close(hasFinished)
 	if err := <-results; err != nil {
 		d.t.Fatalf("%s: %v", name, err)

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -96,6 +97,8 @@ func FuzzReadHandshake(f *testing.F) {
 func FuzzReadFrame(f *testing.F) {
 	f.Add(append(encodeFrame(nil), encodeFrame([]byte("payload"))...))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
+	probeFrame := binary.LittleEndian.AppendUint32(nil, probeMarker)
+	f.Add(slices.Concat(switchFrame, encodeFrame([]byte("a")), probeFrame, encodeFrame(nil)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var assembler frameAssembler
 		for piece := range slices.Chunk(input, 3) {
@@ -103,16 +106,21 @@ func FuzzReadFrame(f *testing.F) {
 		}
 		reader := bufio.NewReaderSize(bytes.NewReader(input), 16)
 		for payload, err := readFrame(reader); err == nil; payload, err = readFrame(reader) {
-			remainder, isPrefix := bytes.CutPrefix(input, encodeFrame(payload))
+			frame := switchFrame
+			if payload != nil {
+				frame = encodeFrame(payload)
+			}
+			remainder, isPrefix := bytes.CutPrefix(input, frame)
 			if !isPrefix {
 				t.Fatalf("input %x decodes as %x", input, payload)
 			}
-			if !bytes.Equal(assembler.payloads[0], payload) {
+			if !bytes.Equal(assembler.payloads[0], payload) || (assembler.payloads[0] == nil) != (payload == nil) {
 				t.Fatalf("assembler returned %x, expected %x", assembler.payloads[0], payload)
 			}
 			input, assembler.payloads = remainder, assembler.payloads[1:]
 		}
-		if len(assembler.payloads) != 0 {
+		// Only datagram streams have probes, so readFrame stops at one and the assembler continues.
+		if len(assembler.payloads) != 0 && !bytes.HasPrefix(input, probeFrame) {
 			t.Fatalf("assembler returned the extra payloads %x", assembler.payloads)
 		}
 	})
