@@ -83,7 +83,8 @@ the new epoch, so such a voter now does not campaign, which leaves one clean cop
 Declaring a disk that predates an earlier epoch gave two logs with equal positions in 10 of about 1,500 seeds. Epoch numbers
 from the wall clock would prevent it, but voters would then open competing epochs after a truthful declaration too, which
 is the common case. The simulator avoids that declaration. Its first test for it overlooked a new voter's recovery, and one
-seed produced the same two logs.
+seed produced the same two logs. The present test is wider than it needs to be: no false declaration is made while any
+range moves, so that combination is not covered.
 
 ## Mutations
 The table has 70 mutations, applied with `go test -overlay`. In its first form, 300 random seeds missed 19 of the 61 that

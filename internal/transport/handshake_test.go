@@ -105,7 +105,17 @@ func FuzzReadFrame(f *testing.F) {
 			assembler.addBytes(piece)
 		}
 		reader := bufio.NewReaderSize(bytes.NewReader(input), 16)
-		for payload, err := readFrame(reader); err == nil; payload, err = readFrame(reader) {
+		for {
+			// Only datagram streams have probes, so only the assembler skips them.
+			if remainder, isProbe := bytes.CutPrefix(input, probeFrame); isProbe {
+				input = remainder
+				reader.Reset(bytes.NewReader(input))
+				continue
+			}
+			payload, err := readFrame(reader)
+			if err != nil {
+				break
+			}
 			frame := switchFrame
 			if payload != nil {
 				frame = encodeFrame(payload)
@@ -119,8 +129,7 @@ func FuzzReadFrame(f *testing.F) {
 			}
 			input, assembler.payloads = remainder, assembler.payloads[1:]
 		}
-		// Only datagram streams have probes, so readFrame stops at one and the assembler continues.
-		if len(assembler.payloads) != 0 && !bytes.HasPrefix(input, probeFrame) {
+		if len(assembler.payloads) != 0 {
 			t.Fatalf("assembler returned the extra payloads %x", assembler.payloads)
 		}
 	})
