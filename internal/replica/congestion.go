@@ -36,7 +36,8 @@ func (e *Engine) SetCPUPressure(utilization float64, isShortOfCPU bool) {
 }
 
 func (e *Engine) reviewCongestion() {
-	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount, laggingCount int
+	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount int
+	var hasLaggingVoter bool
 	var demand lease.Ticket
 	utilization := e.utilization
 	e.busyOriginCount = 0
@@ -45,22 +46,20 @@ func (e *Engine) reviewCongestion() {
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
-		if holderCount++; p.linkCount > 0 {
+		holderCount++
+		if s.isCongested {
+			congestedHolderCount++
+		}
+		if isVoter := p.linkCount > 0; isVoter {
 			voterCount++
-		}
-		if p.linkCount > 0 {
 			utilization = max(utilization, p.utilization)
-		}
-		if s.isLagging && p.linkCount > 0 {
-			laggingCount++
+			hasLaggingVoter = hasLaggingVoter || s.isLagging
+			if s.isCongested {
+				congestedVoterCount++
+			}
 		}
 		if demand += s.demand; s.demand > lease.MinWindow {
 			e.busyOriginCount++
-		}
-		if s.isCongested {
-			if congestedHolderCount++; p.linkCount > 0 {
-				congestedVoterCount++
-			}
 		}
 		if s.followCount > 0 && e.options.Network.GetQueuedBytes(p.id, transport.FeedChannel) > congestedFeedBytes {
 			backlogCount++
@@ -85,7 +84,7 @@ func (e *Engine) reviewCongestion() {
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
 	pacedCongestion := e.congestion
 	e.appendRate += (float64(e.appendCount)/e.timing.GetRenewalInterval().Seconds() - e.appendRate) / 4
-	if e.appendCount = 0; demand < lease.ModestDemand && e.appendRate < lease.ModestRate && laggingCount == 0 {
+	if e.appendCount = 0; demand < lease.ModestDemand && e.appendRate < lease.ModestRate && !hasLaggingVoter {
 		pacedCongestion, utilization = lease.NoCongestion, 0
 		e.admission.EndCaution()
 	}

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	expiryInterval  = 250 * time.Millisecond
-	maxExpiryBatch  = 2048
-	maxDigestRounds = 4 * maxVoterCount
+	expiryInterval       = 250 * time.Millisecond
+	maxExpiryBatch       = 2048
+	maxConcurrentDigests = 32
 )
 
 // maintenanceState schedules the entries that no client asks for.
