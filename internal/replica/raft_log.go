@@ -97,7 +97,7 @@ func (e *entry) getRaftEntry() (_ *pb.Entry, err error) {
 func buildLogEntries(entries []*entry) []storage.LogEntry {
 	logEntries := make([]storage.LogEntry, len(entries))
 	for index, e := range entries {
-		logEntries[index] = storage.LogEntry{Position: e.Position, IsVoterChange: e.kind == voterEntry, Data: e.data}
+		logEntries[index] = storage.LogEntry{Position: e.Position, Data: e.data}
 	}
 	return logEntries
 }

@@ -18,8 +18,7 @@ type LogBase struct {
 // LogEntry is a Raft log entry.
 type LogEntry struct {
 	Position
-	IsVoterChange bool
-	Data          []byte
+	Data []byte
 }
 
 // RangeLog is the stored Raft state of one range.

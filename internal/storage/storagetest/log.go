@@ -102,8 +102,8 @@ func (m logModel) generateUpdate(random *rand.Rand) (logModel, storage.LogUpdate
 		state.Entries = state.Entries[:min(len(state.Entries), random.IntN(4*len(state.Entries)+1))]
 		for range entryCount {
 			entry := storage.LogEntry{
-				Position:      storage.Position{Term: random.Uint64(), Index: firstIndex + uint64(len(state.Entries))},
-				IsVoterChange: random.IntN(5) == 0, Data: generateBytes(random),
+				Position: storage.Position{Term: random.Uint64(), Index: firstIndex + uint64(len(state.Entries))},
+				Data:     generateBytes(random),
 			}
 			state.Entries = append(state.Entries, entry)
 			entry.Data = slices.Clone(entry.Data)

@@ -131,9 +131,9 @@ func readBase(reader *wire.Reader) storage.LogBase {
 }
 
 func appendEntry(buffer []byte, entry storage.LogEntry) []byte {
-	return wire.AppendBytes(wire.AppendUvarints(buffer, entry.Term, entry.Index, wire.EncodeBool(entry.IsVoterChange)), entry.Data)
+	return wire.AppendBytes(wire.AppendUvarints(buffer, entry.Term, entry.Index), entry.Data)
 }
 
 func readEntry(reader *wire.Reader) storage.LogEntry {
-	return storage.LogEntry{Position: readPosition(reader), IsVoterChange: reader.ReadBool(), Data: reader.ReadBytes()}
+	return storage.LogEntry{Position: readPosition(reader), Data: reader.ReadBytes()}
 }
