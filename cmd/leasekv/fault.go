@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"leasekv/internal/devcluster"
+	"leasekv/internal/storage/disk"
 )
 
 type nodeArgument struct {
@@ -42,6 +43,10 @@ type faultCommand struct {
 		Node         string  `arg:"" help:"Node name, such as london-0."`
 		Milliseconds float64 `arg:"" name:"offset-ms" help:"Offset in milliseconds, positive or negative; 0 restores the clock."`
 	} `cmd:"" help:"Step the wall clock of a node without telling it."`
+	Disk struct {
+		Node  string `arg:"" help:"Node name, such as london-0."`
+		State string `arg:"" enum:"ok,slow,stalled,hung,full,sync-error" help:"ok, slow (300 ms per sync), stalled (syncs block), hung (writes block too), full (ENOSPC) or sync-error (one sync fails)."`
+	} `cmd:"" help:"Set the state of the disk under a node's log and store."`
 	Heal struct{} `cmd:"" help:"End partitions, cuts, added delay and loss."`
 }
 
@@ -71,6 +76,12 @@ func (c *faultCommand) Run(ctx context.Context, command *kong.Context) error {
 		return manifest.SetLoss(ctx, c.Loss.Percent)
 	case "clock":
 		return manifest.SetClockOffset(ctx, c.Clock.Node, c.Clock.Milliseconds)
+	case "disk":
+		fault := disk.Fault(c.Disk.State)
+		if c.Disk.State == "ok" {
+			fault = disk.NoFault
+		}
+		return manifest.SetDiskFault(ctx, c.Disk.Node, fault)
 	case "heal":
 		return manifest.HealNetwork(ctx)
 	default:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/wan"
 )
 
@@ -144,6 +145,15 @@ func (m *Manifest) SetLoss(ctx context.Context, percent float64) error {
 func (m *Manifest) SetClockOffset(ctx context.Context, name string, milliseconds float64) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
 		faults.SetClockOffset(name, milliseconds)
+		_, err := m.FindNode(name)
+		return err
+	})
+}
+
+// SetDiskFault sets the fault of the disk under the log and the store of a node. It outlasts a restart.
+func (m *Manifest) SetDiskFault(ctx context.Context, name string, fault disk.Fault) error {
+	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
+		faults.SetDiskFault(name, fault)
 		_, err := m.FindNode(name)
 		return err
 	})

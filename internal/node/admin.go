@@ -82,6 +82,7 @@ func (s *server) SetFaults(faults wan.Faults) error {
 	if err := s.emulator.SetFaults(faults); err != nil {
 		return err
 	}
+	s.diskFaults.SetFault(faults.Disks[s.self.Name])
 	s.clock.SetOffset(s.getClockOffset(faults))
 	return nil
 }

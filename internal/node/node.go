@@ -19,6 +19,7 @@ import (
 	"leasekv/internal/security"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/datadir"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/wal"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -61,6 +62,7 @@ type server struct {
 	store       storage.Store
 	clock       *clock.Clock
 	emulator    *wan.Emulator
+	diskFaults  *disk.FaultInjector // nil without emulation.
 	transport   *transport.Transport
 	clients     *resp.Server
 	keyspace    resp.Keyspace
@@ -82,6 +84,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer fail(nil)
 	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail}
 	limitMemory(options.Config.MemoryLimit)
+	if options.Emulation != nil {
+		s.diskFaults = disk.NewFaultInjector(options.DataDirectory)
+	}
 
 	// Resources are closed in reverse order. After a failure the disk may hang, so only the process's exit frees it.
 	var closers []func() error
@@ -182,8 +187,15 @@ func (s *server) selectCluster() (*topology.Cluster, error) {
 	return cluster, nil
 }
 
+func (s *server) getFileSystem() disk.FileSystem {
+	if s.diskFaults == nil {
+		return disk.OS{}
+	}
+	return s.diskFaults
+}
+
 func (s *server) openLog() (_ func() error, err error) {
-	if s.log, err = wal.Open(s.directory.GetPath("log"), s.options.RuntimeDirectory, wal.Options{}); err != nil {
+	if s.log, err = wal.Open(s.directory.GetPath("log"), s.options.RuntimeDirectory, wal.Options{FileSystem: s.getFileSystem()}); err != nil {
 		return nil, err
 	}
 	return s.log.Close, nil

@@ -23,6 +23,7 @@ func limitMemory(memoryLimit int64) {
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.
 func (s *server) openStore() (_ func() error, err error) {
 	path, options := s.directory.GetPath("store"), logstore.NewOptions(s.options.Config.MemoryLimit)
+	options.FileSystem = s.getFileSystem()
 	if s.store, err = logstore.Open(path, options); errors.Is(err, storage.ErrCorrupt) {
 		if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
 			return nil, fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", err, rangeID)

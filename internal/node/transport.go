@@ -16,6 +16,8 @@ func (s *server) openTransport() (_ func() error, err error) {
 		if err := s.emulator.SetFaults(s.options.Faults); err != nil {
 			return nil, err
 		}
+		// Not before the log and the store are open: a stall would keep the admin port, and so the repair, unreachable.
+		s.diskFaults.SetFault(s.options.Faults.Disks[s.self.Name])
 	}
 	var datagramChannels []transport.Channel
 	if s.options.Config.LeaseTransport != config.LeaseTransportTCP {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"leasekv/internal/storage/disk"
 )
 
 // maxClockOffsetMilliseconds is ten years, which keeps every offset wall time representable.
@@ -26,6 +28,8 @@ type Faults struct {
 	LossPercent float64 `json:"loss_percent,omitempty"`
 	// ClockOffsetMilliseconds is the wall-clock offset of a node, by node name.
 	ClockOffsetMilliseconds map[string]float64 `json:"clock_offset_ms,omitempty"`
+	// Disks holds the fault of a node's data disk, by node name.
+	Disks map[string]disk.Fault `json:"disks,omitempty"`
 }
 
 // AddPartition cuts both directions between each of sites and every other site of the topology.
@@ -77,9 +81,12 @@ func (f *Faults) GetClockOffset(node string) (time.Duration, bool) {
 	return convertMilliseconds(milliseconds), isSet
 }
 
-// HealNetwork ends partitions, cuts, added delay and loss. Clock offsets remain.
+// SetDiskFault sets the fault of the data disk of node.
+func (f *Faults) SetDiskFault(node string, fault disk.Fault) { setOrDelete(&f.Disks, node, fault) }
+
+// HealNetwork ends partitions, cuts, added delay and loss. Clock offsets and disk faults remain.
 func (f *Faults) HealNetwork() {
-	*f = Faults{ClockOffsetMilliseconds: f.ClockOffsetMilliseconds}
+	*f = Faults{ClockOffsetMilliseconds: f.ClockOffsetMilliseconds, Disks: f.Disks}
 }
 
 // Validate returns an error that names an invalid field.
@@ -106,16 +113,22 @@ func (f *Faults) Validate(topology *Topology) error {
 			return err
 		}
 	}
+	for node, fault := range f.Disks {
+		if err := fault.Validate(); err != nil {
+			return fmt.Errorf("disks[%q]: %w", node, err)
+		}
+	}
 	return checkRange("loss_percent", f.LossPercent, 100)
 }
 
-func setOrDelete(values *map[string]float64, key string, value float64) {
-	if value == 0 {
+func setOrDelete[Value comparable](values *map[string]Value, key string, value Value) {
+	var zero Value
+	if value == zero {
 		delete(*values, key)
 		return
 	}
 	if *values == nil {
-		*values = map[string]float64{}
+		*values = map[string]Value{}
 	}
 	(*values)[key] = value
 }

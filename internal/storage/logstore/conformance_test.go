@@ -28,7 +28,7 @@ func newHarness(t testing.TB, isManual bool) *harness {
 }
 
 func openTestStore(fileSystem *storagetest.FileSystem, isManual bool) (*Store, error) {
-	return Open(testDirectory, Options{CacheBytes: 32 << 10, fileSystem: fileSystem, minSegmentBytes: 1 << 10, isManual: isManual})
+	return Open(testDirectory, Options{CacheBytes: 32 << 10, FileSystem: fileSystem, minSegmentBytes: 1 << 10, isManual: isManual})
 }
 
 func (h *harness) openStore() {

@@ -33,8 +33,9 @@ type Options struct {
 	CacheBytes int64
 	// IndexBytes, unless zero, is the size of the index above which the store logs a warning every minute.
 	IndexBytes int64
+	// FileSystem is disk.OS if nil.
+	FileSystem disk.FileSystem
 
-	fileSystem      disk.FileSystem
 	minSegmentBytes int64
 	isManual        bool // Tests run the background work themselves.
 }
@@ -103,7 +104,7 @@ func (s signal) notify() {
 func Open(directory string, options Options) (*Store, error) {
 	options.minSegmentBytes = cmp.Or(options.minSegmentBytes, 1<<20)
 	s := &Store{
-		options: options, fileSystem: cmp.Or[disk.FileSystem](options.fileSystem, disk.OS{}), directory: directory,
+		options: options, fileSystem: cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory: directory,
 		writebackSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1), closing: make(chan struct{}),
 	}
 	var err error

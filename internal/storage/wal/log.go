@@ -25,6 +25,8 @@ type Options struct {
 	// SegmentBytes is the amount of updates after which a new segment starts. Zero means DefaultSegmentBytes.
 	// The log occupies about twice its live entries plus six segments at most.
 	SegmentBytes int64
+	// FileSystem is disk.OS if nil.
+	FileSystem disk.FileSystem
 }
 
 // entryLocation is the in-memory representation of an entry.
@@ -63,7 +65,7 @@ type Log struct {
 // A torn last frame is discarded. Any other damage is an error that wraps storage.ErrCorrupt. Damage to an
 // acknowledged last frame looks like a torn write, and yields a verdict other than Intact.
 func Open(directory, runtimeDirectory string, options Options) (*Log, error) {
-	return openOnFileSystem(disk.OS{}, directory, runtimeDirectory, options)
+	return openOnFileSystem(cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory, runtimeDirectory, options)
 }
 
 func openOnFileSystem(fileSystem disk.FileSystem, directory, runtimeDirectory string, options Options) (*Log, error) {
