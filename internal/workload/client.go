@@ -22,6 +22,7 @@ const (
 	monitorInterval = 100 * time.Millisecond
 	// silenceTimeout marks a node as down if a read is that old and the node has sent no reply for that long.
 	silenceTimeout       = 500 * time.Millisecond
+	defaultPoolSize      = 16
 	slotsRefreshInterval = 30 * time.Second
 )
 
@@ -66,7 +67,7 @@ func (c *client) dial(ctx context.Context, address string) (*session, error) {
 // startPollers starts enough pollers for rate replies a second.
 func (c *client) startPollers(rate float64) error {
 	for range getThreadCount(rate) {
-		p, err := newPoller()
+		p, err := newPoller(c.getTime)
 		if err != nil {
 			return err
 		}
@@ -104,13 +105,8 @@ type nodeClient struct {
 
 func (c *client) newNode(address string) *nodeClient {
 	node := &nodeClient{client: c, address: address}
-	node.pools = [classCount]pool{
-		readClass:  {node: node, maxConnectionCount: 1024},
-		writeClass: {node: node, maxConnectionCount: 1024},
-		bulkClass:  {node: node, maxConnectionCount: 16},
-	}
-	if c.options.IsMultiplexed {
-		node.pools[readClass].maxConnectionCount = 1
+	for class := range classCount {
+		node.pools[class] = pool{node: node, maxConnectionCount: defaultPoolSize}
 	}
 	return node
 }

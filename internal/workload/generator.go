@@ -141,14 +141,14 @@ func (g *generator) connectSites() (err error) {
 	if err != nil {
 		return err
 	}
-	return g.startPollers((g.traffic.getCheckRate() + g.traffic.getTotalWriteRate()) * g.getSiteShare() * g.getOwnedSlotShare())
+	rate := g.traffic.getCheckRate() + g.traffic.getTotalWriteRate()*max(g.options.Overload.WriteFactor, 1)
+	return g.startPollers(rate * g.getSiteShare() * g.getOwnedSlotShare())
 }
 
-// openConnections gives each node the connections that its requests occupy during a stall.
+// openConnections sizes the pools of each node for the requests that wait during a fault of another site.
 func (g *generator) openConnections() {
-	const maxCount = 256
-	writeSeconds := min(2, g.options.Duration.Seconds()/10)
-	checkSeconds := writeSeconds / 20
+	const minPoolSize, maxPoolSize, checkSeconds, writeSeconds = 64, 256, 0.2, 2
+	openShare := min(g.options.Duration.Seconds()/10, 1) // A short run is not worth all the handshakes.
 	var group sync.WaitGroup
 	for siteIndex, site := range g.sites {
 		if site == nil {
@@ -156,12 +156,19 @@ func (g *generator) openConnections() {
 		}
 		nodes := site.table.Load().nodes
 		share := g.traffic.getSiteShare(siteIndex) / float64(len(nodes))
-		for _, node := range nodes {
-			if g.shareNode == nil || g.shareNode == node {
-				group.Go(func() {
-					node.pools[readClass].openConnections(min(int(g.traffic.getCheckRate()*share*checkSeconds), maxCount))
-					node.pools[writeClass].openConnections(min(int(g.traffic.getTotalWriteRate()*share*writeSeconds), maxCount))
-				})
+		for class, demand := range [...]float64{
+			readClass: g.traffic.getCheckRate() * share * checkSeconds, writeClass: g.traffic.getTotalWriteRate() * share * writeSeconds,
+		} {
+			size := min(max(int(demand), minPoolSize), maxPoolSize)
+			if requestClass(class) == readClass && g.options.IsMultiplexed {
+				size = 1
+			}
+			for _, node := range nodes {
+				if g.shareNode == nil || g.shareNode == node {
+					group.Go(func() { node.pools[class].openConnections(size, openShare*min(demand/float64(size), 1)) })
+				} else { // The other nodes divide this share while its node is down.
+					node.pools[class].openConnections(max(size/(len(nodes)-1), 1), 0)
+				}
 			}
 		}
 	}

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxThreadRate keeps a pacer or a poller about a tenth busy, so that its own queueing stays negligible.
-const maxThreadRate = 6000
+// maxThreadRate keeps a poller about half busy. More pollers would each sleep more often, which costs more than a request.
+const maxThreadRate = 10_000
 
 func getThreadCount(rate float64) int {
 	return min(int(math.Ceil(rate/maxThreadRate)), max(runtime.NumCPU()/2, 1))
@@ -38,58 +38,77 @@ func (g *generator) startPacers(ctx context.Context, group *errgroup.Group) {
 	})
 }
 
+// startArrivals divides process among the pollers.
 func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, process arrivals) {
-	process.rate *= g.getSiteShare()
-	pacerCount := getThreadCount(process.rate * g.getOwnedSlotShare())
-	process.rate /= float64(pacerCount)
-	for range pacerCount {
+	process.rate *= g.getSiteShare() / float64(len(g.pollers))
+	for _, poller := range g.pollers {
 		g.pacerCount++
-		random := rand.New(rand.NewPCG(g.options.Seed, hashPair(uint64(g.processIndex), uint64(g.pacerCount))))
-		release := reserveProcessor()
+		p := &pacer{
+			generator: g, arrivals: process, next: request{scheduledTime: process.start},
+			random: rand.New(rand.NewPCG(g.options.Seed, hashPair(uint64(g.processIndex), uint64(g.pacerCount)))),
+		}
+		p.drawNext()
+		ended := make(chan struct{})
+		poller.addTask(func() time.Duration {
+			if p.sendDue(); ctx.Err() != nil || p.next.scheduledTime == never {
+				close(ended)
+				return never
+			}
+			return min(p.next.scheduledTime, g.getTime()+monitorInterval)
+		})
 		group.Go(func() error {
-			defer release()
-			return g.runPacer(ctx, random, process)
+			select {
+			case <-ended:
+			case <-poller.stopped:
+			}
+			return context.Cause(ctx)
 		})
 	}
 }
 
-// runPacer never waits for a reply. A share draws the whole load of its site and sends only what its node owns.
-func (g *generator) runPacer(ctx context.Context, random *rand.Rand, process arrivals) error {
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return err
+// pacer sends the requests of a Poisson process, and never waits for a reply.
+type pacer struct {
+	arrivals
+	generator *generator
+	random    *rand.Rand
+	next      request // After the end of the process, its scheduledTime is the constant never.
+	standby   []request
+}
+
+// sendDue sends at most one scheduled request, so that a backlog does not delay the reading of replies.
+func (p *pacer) sendDue() {
+	if g := p.generator; p.next.scheduledTime <= g.getTime() {
+		g.send(p.next, nil)
+		p.standby = g.resolveStandby(p.standby)
+		p.drawNext()
 	}
-	defer timer.close()
-	var standby []request
-	for scheduledTime := process.start; ; {
-		scheduledTime += time.Duration(min(random.ExpFloat64()/process.rate*float64(time.Second), math.MaxInt64/2))
-		if scheduledTime >= process.end {
-			return nil
+}
+
+// drawNext replaces next. A share draws the whole load of its site and sends only what its node owns.
+func (p *pacer) drawNext() {
+	g := p.generator
+	for scheduledTime := p.next.scheduledTime; ; {
+		scheduledTime += time.Duration(min(p.random.ExpFloat64()/p.rate*float64(time.Second), math.MaxInt64/2))
+		if scheduledTime >= p.end {
+			p.next.scheduledTime = never
+			return
 		}
 		siteIndex := g.shareSiteIndex
 		if g.shareNode == nil {
-			siteIndex = g.traffic.drawSite(random)
+			siteIndex = g.traffic.drawSite(p.random)
 		}
-		r := process.draw(random, siteIndex)
+		r := p.draw(p.random, siteIndex)
 		r.scheduledTime, r.isMeasured = scheduledTime, scheduledTime >= g.startTime
 		if card := r.key.getCard(); !g.isOwned(card) {
 			if r.isTakenOver = g.takeover.slots[card.getSlot()]; !r.isTakenOver {
 				continue
 			}
 			if !g.isPreviousSilent() {
-				standby = append(standby, r)
+				p.standby = append(p.standby, r)
 				continue
 			}
 		}
-		for delay := scheduledTime - g.getTime(); delay > 0 && ctx.Err() == nil; delay = scheduledTime - g.getTime() {
-			if err := timer.sleep(min(delay, monitorInterval)); err != nil {
-				return err
-			}
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		g.send(r, nil)
-		standby = g.resolveStandby(standby)
+		p.next = r
+		return
 	}
 }

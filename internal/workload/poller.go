@@ -3,10 +3,11 @@ package workload
 import (
 	"context"
 	"fmt"
+	"math"
 	"runtime"
+	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
+	"time"
 )
 
 var processorMutex sync.Mutex
@@ -23,15 +24,29 @@ func reserveProcessor() (release func()) {
 	return func() { addProcessors(-1) }
 }
 
-// poller handles the events of many sockets on one goroutine.
+// never is the deadline of a task that has ended.
+const never time.Duration = math.MaxInt64
+
+// timedTask does a small amount of the work that is due, without blocking, and returns its next deadline.
+type timedTask func() (deadline time.Duration)
+
+// poller handles the events of many sockets, and timed tasks, on one goroutine. Sending and receiving on one thread
+// saves a context switch whenever the two are close in time.
 type poller struct {
 	queue    eventQueue
+	getTime  func() time.Duration
 	mutex    sync.Mutex
 	handlers map[int]func(isHangUp bool) // By descriptor. Nil once the poller has stopped.
+	newTasks []timedTask
+	stopped  chan struct{}
+
+	// These belong to the poller's goroutine.
+	tasks                   []timedTask
+	deadline, timerDeadline time.Duration
 }
 
-func newPoller() (*poller, error) {
-	p := &poller{handlers: map[int]func(bool){}}
+func newPoller(getTime func() time.Duration) (*poller, error) {
+	p := &poller{getTime: getTime, stopped: make(chan struct{}), handlers: map[int]func(bool){}, deadline: never, timerDeadline: math.MinInt64}
 	if err := p.queue.open(); err != nil {
 		return nil, fmt.Errorf("create event queue: %w", err)
 	}
@@ -50,18 +65,62 @@ func (p *poller) add(descriptor int, handle func(isHangUp bool)) error {
 	return p.queue.add(descriptor)
 }
 
+// addTask calls task soon, and again no later than each deadline that it returns.
+func (p *poller) addTask(task timedTask) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.handlers != nil {
+		p.newTasks = append(p.newTasks, task)
+		p.queue.setTimer(time.Nanosecond)
+	}
+}
+
 func (p *poller) run(ctx context.Context) {
 	defer reserveProcessor()()
 	for ctx.Err() == nil {
-		p.queue.dispatchEvents(monitorInterval, func(descriptor int, isHangUp bool) {
+		p.queue.dispatchEvents(p.prepareWait(), func(descriptor int, isHangUp bool) {
+			p.runDueTasks()
 			p.mutex.Lock()
 			handle := p.handlers[descriptor]
 			p.mutex.Unlock()
 			handle(isHangUp)
 		})
+		p.runDueTasks()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.handlers = nil
-	_ = unix.Close(p.queue.descriptor)
+	p.queue.close()
+	close(p.stopped)
+}
+
+// prepareWait reports whether the poller may block. If so, the timer is set for the next deadline.
+func (p *poller) prepareWait() (mayBlock bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.newTasks) > 0 {
+		p.tasks, p.newTasks, p.deadline, p.timerDeadline = append(p.tasks, p.newTasks...), nil, math.MinInt64, math.MinInt64
+	}
+	now := p.getTime()
+	if p.deadline <= now {
+		return false
+	}
+	// The timer also bounds the wait for the end of the context.
+	if deadline := min(p.deadline, now+monitorInterval); p.timerDeadline <= now || deadline < p.timerDeadline {
+		p.timerDeadline = deadline
+		p.queue.setTimer(deadline - now)
+	}
+	return true
+}
+
+func (p *poller) runDueTasks() {
+	if p.deadline > p.getTime() {
+		return
+	}
+	p.deadline = never
+	p.tasks = slices.DeleteFunc(p.tasks, func(task timedTask) bool {
+		deadline := task()
+		p.deadline = min(p.deadline, deadline)
+		return deadline == never
+	})
 }

@@ -11,25 +11,25 @@ import (
 const (
 	maxPipelineDepth = 4096
 	spareCount       = 2 // Idle connections opened ahead of demand, so that requests rarely wait for a dial.
-	// maxDialCount limits the dials in progress. Otherwise a pause of this process would open a connection for each
-	// overdue request, and that work would prolong the pause.
-	maxDialCount = 8
+	// dialSpacing limits the rate at which a pool grows. A TLS handshake costs as much as dozens of checks at both ends,
+	// so a dial for each overdue request would prolong the stall that caused it.
+	dialSpacing = 25 * time.Millisecond
 )
 
 // errNotSent completes a request of which no byte reached a socket.
 var errNotSent = errors.New("request was not sent")
 
-// pool holds the connections to one node for one class of requests. A request gets a connection to itself until
-// maxConnectionCount or maxDialCount is reached, and is pipelined after that.
+// pool holds the connections to one node for one class of requests. A request gets an idle connection to itself.
+// If there is none, and maxConnectionCount or dialSpacing forbids another, it is pipelined.
 type pool struct {
-	node               *nodeClient
-	maxConnectionCount int
+	node *nodeClient
 
-	mutex       sync.Mutex // Also guards most fields of the connections.
-	connections []*connection
-	idle        []*connection
-	nextIndex   int
-	dialCount   int
+	mutex              sync.Mutex // Also guards most fields of the connections.
+	maxConnectionCount int
+	connections        []*connection
+	idle               []*connection
+	nextIndex          int
+	nextDialTime       time.Time
 }
 
 type connection struct {
@@ -62,8 +62,8 @@ func (p *pool) send(r request, payload []byte) {
 }
 
 func (p *pool) selectConnection() *connection {
-	for len(p.connections) < p.maxConnectionCount && p.dialCount < maxDialCount &&
-		(len(p.idle) == 0 || len(p.idle) <= spareCount && !p.node.isDown.Load()) {
+	needsConnection := len(p.idle) == 0 || len(p.idle) <= spareCount && !p.node.isDown.Load()
+	if len(p.connections) == 0 || needsConnection && len(p.connections) < p.maxConnectionCount && time.Now().After(p.nextDialTime) {
 		p.addConnection()
 	}
 	if last := len(p.idle) - 1; last >= 0 {
@@ -71,17 +71,13 @@ func (p *pool) selectConnection() *connection {
 		p.idle = p.idle[:last]
 		return c
 	}
-	candidates := p.connections
-	if len(candidates) < p.maxConnectionCount {
-		candidates = candidates[len(candidates)-p.dialCount:] // The newest are the least likely to have a waiting request.
-	}
-	p.nextIndex = (p.nextIndex + 1) % len(candidates)
-	return candidates[p.nextIndex]
+	p.nextIndex = (p.nextIndex + 1) % len(p.connections)
+	return p.connections[p.nextIndex]
 }
 
 // addConnection is called with the mutex held. The channel is closed when the dial ends.
 func (p *pool) addConnection() <-chan struct{} {
-	p.dialCount++
+	p.nextDialTime = time.Now().Add(dialSpacing)
 	ctx, cancel := context.WithCancelCause(p.node.client.ctx)
 	c, dialed := &connection{close: cancel}, make(chan struct{})
 	p.connections, p.idle = append(p.connections, c), slices.Insert(p.idle, 0, c)
@@ -89,9 +85,13 @@ func (p *pool) addConnection() <-chan struct{} {
 	return dialed
 }
 
-// openConnections dials ahead of the load, so that handshakes do not compete with measured requests.
-func (p *pool) openConnections(count int) {
-	for range min(count, p.maxConnectionCount) {
+// openConnections bounds the pool at maxCount, and dials openShare of that ahead of the load, so that handshakes do
+// not compete with measured requests.
+func (p *pool) openConnections(maxCount int, openShare float64) {
+	p.mutex.Lock()
+	p.maxConnectionCount = maxCount
+	p.mutex.Unlock()
+	for range int(float64(maxCount) * openShare) {
 		p.mutex.Lock()
 		dialed := p.addConnection()
 		p.mutex.Unlock()
@@ -127,7 +127,6 @@ func (p *pool) runConnection(ctx context.Context, c *connection, dialed chan<- s
 		p.node.markDown()
 	}
 	p.mutex.Lock()
-	p.dialCount--
 	c.session = s
 	p.flushOutbound(c)
 	p.mutex.Unlock()

@@ -31,25 +31,27 @@ func (q *eventQueue) add(descriptor int) error {
 	return err
 }
 
+func (q *eventQueue) close() { _ = unix.Close(q.descriptor) }
+
+// setTimer ends a wait after delay, which must be positive. It replaces the previous timer.
+func (q *eventQueue) setTimer(delay time.Duration) {
+	timer := unix.Kevent_t{Filter: unix.EVFILT_TIMER, Flags: unix.EV_ADD | unix.EV_ONESHOT, Fflags: unix.NOTE_NSECONDS, Data: int64(delay)}
+	_, _ = unix.Kevent(q.descriptor, []unix.Kevent_t{timer}, nil, nil) // It fails only for invalid arguments.
+}
+
 // dispatchEvents may return early without events.
-func (q *eventQueue) dispatchEvents(timeout time.Duration, handle func(descriptor int, isHangUp bool)) {
-	count, err := unix.Kevent(q.descriptor, nil, q.events[:], new(unix.NsecToTimespec(int64(timeout))))
+func (q *eventQueue) dispatchEvents(mayBlock bool, handle func(descriptor int, isHangUp bool)) {
+	var timeout *unix.Timespec
+	if !mayBlock {
+		timeout = &unix.Timespec{}
+	}
+	count, err := unix.Kevent(q.descriptor, nil, q.events[:], timeout)
 	if err != nil {
 		return // A signal of the runtime interrupted the wait.
 	}
 	for _, event := range q.events[:count] {
-		handle(int(event.Ident), event.Flags&unix.EV_EOF != 0)
+		if event.Filter != unix.EVFILT_TIMER {
+			handle(int(event.Ident), event.Flags&unix.EV_EOF != 0)
+		}
 	}
 }
-
-// preciseTimer uses the runtime's timers. The report shows their lateness.
-type preciseTimer struct{}
-
-func newPreciseTimer() (*preciseTimer, error) { return &preciseTimer{}, nil }
-
-func (*preciseTimer) sleep(duration time.Duration) error {
-	time.Sleep(duration)
-	return nil
-}
-
-func (*preciseTimer) close() {}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"fmt"
 	"time"
 	"unsafe"
 
@@ -27,54 +26,53 @@ func writeDescriptor(descriptor int, buffer []byte) (int, error) {
 	return callRaw(unix.SYS_WRITE, descriptor, buffer)
 }
 
-// eventQueue reports edges of the readiness of sockets.
+// eventQueue reports edges of the readiness of sockets. Its timer is a timerfd, which unlike a timeout has no slack,
+// and is not programmed again for each wait.
 type eventQueue struct {
-	descriptor int
-	events     [64]unix.EpollEvent
+	descriptor, timerDescriptor int
+	events                      [64]unix.EpollEvent
 }
 
 func (q *eventQueue) open() (err error) {
-	q.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if q.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	if q.timerDescriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC); err == nil {
+		err = q.add(q.timerDescriptor)
+	}
+	if err != nil {
+		q.close()
+	}
 	return err
 }
+
+func (q *eventQueue) close() { _, _ = unix.Close(q.descriptor), unix.Close(q.timerDescriptor) }
 
 func (q *eventQueue) add(descriptor int) error {
 	return unix.EpollCtl(q.descriptor, unix.EPOLL_CTL_ADD, descriptor,
 		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)})
 }
 
+// setTimer ends a wait after delay, which must be positive. It replaces the previous timer.
+func (q *eventQueue) setTimer(delay time.Duration) {
+	// It fails only for invalid arguments.
+	_ = unix.TimerfdSettime(q.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
+}
+
 // dispatchEvents may return early without events.
-func (q *eventQueue) dispatchEvents(timeout time.Duration, handle func(descriptor int, isHangUp bool)) {
+func (q *eventQueue) dispatchEvents(mayBlock bool, handle func(descriptor int, isHangUp bool)) {
+	timeout := 0
+	if mayBlock {
+		timeout = -1
+	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(q.descriptor),
-		uintptr(unsafe.Pointer(&q.events)), uintptr(len(q.events)), uintptr(timeout.Milliseconds()), 0, 0)
+		uintptr(unsafe.Pointer(&q.events)), uintptr(len(q.events)), uintptr(timeout), 0, 0)
 	if errno != 0 {
 		return // A signal of the runtime interrupted the wait.
 	}
 	for _, event := range q.events[:count] {
-		handle(int(event.Fd), event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
+		if int(event.Fd) != q.timerDescriptor {
+			handle(int(event.Fd), event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0)
+		}
 	}
 }
-
-// preciseTimer sleeps on a timerfd, which unlike nanosleep has no timer slack.
-type preciseTimer struct{ descriptor int }
-
-func newPreciseTimer() (*preciseTimer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create timerfd: %w", err)
-	}
-	return &preciseTimer{descriptor: descriptor}, nil
-}
-
-// sleep needs a positive duration, and may return early.
-func (t *preciseTimer) sleep(duration time.Duration) error {
-	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, nil); err != nil {
-		return fmt.Errorf("set timerfd to %v: %w", duration, err)
-	}
-	// A read would be restarted after the runtime's preemption signal, and so delay garbage collections.
-	poll := unix.PollFd{Fd: int32(t.descriptor), Events: unix.POLLIN}
-	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, 0, 0, 0, 0)
-	return nil
-}
-
-func (t *preciseTimer) close() { _ = unix.Close(t.descriptor) }

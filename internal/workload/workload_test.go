@@ -274,3 +274,35 @@ func TestMergeFindsDivergentSites(t *testing.T) {
 		t.Fatalf("error = %v, expected a report with a stale read", err)
 	}
 }
+
+func TestStalledNodeGetsPipelinedRequestsInsteadOfConnections(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, 1, 1)
+	options := cluster.newOptions()
+	var dialCount atomic.Int64
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		dialCount.Add(1)
+		return DialTCP(ctx, address)
+	}
+	var stallDialCount int64
+	var stallDuration time.Duration
+	options.During = func(ctx context.Context) error {
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		firstCount, start := dialCount.Load(), time.Now()
+		sleep(ctx, options.Duration)
+		stallDialCount, stallDuration = dialCount.Load()-firstCount, time.Since(start)
+		return nil
+	}
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The read pool, the write pool and the health check each dial.
+	if maxCount := 3 * (int64(stallDuration/dialSpacing) + 2); stallDialCount > maxCount {
+		t.Errorf("%d dials during a stall of %v, expected at most %d", stallDialCount, stallDuration, maxCount)
+	}
+	if checks := report.Total.Checks; checks.Count < 300 || checks.FailureCount > 0 {
+		t.Errorf("expected about 400 checks without failures, got %+v", checks)
+	}
+}
