@@ -23,6 +23,11 @@ a case that must stay covered is a scripted scenario.
   needs to be possible for one instant only. Most safety mutations are detected this way, and few by the client history.
 - **History.** Porcupine checks each slot. Every write stores its own ID, so the stores tell which writes with an unknown
   outcome took effect, and in what order. Both facts go into the model, and no search has reached its timeout.
+- **Commands.** A table of 48 forms specifies every command that has keys, and the model predicts each reply byte for
+  byte. Deletions, changes of a deadline, `INCR` and `DECR` leave no ID, so at most three per slot may have an unknown
+  outcome. Expiry was first an extra operation for each stored deadline. A past `PXAT` stores none, so the model is now
+  nondeterministic: a key may expire at any time between its deadline and the moment at which every clock has passed it.
+  `INCREX SATURATE` and `EXPIRE GT` and `LT` have unit tests only.
 - **Snapshots** have 256 KiB chunks. In place of large values, a cursor inserts padding that `Apply` drops again.
 - **Liveness.** After the faults every node must read locally and write, in 40% of the seeds with a minority of the voter
   sites down. Then ranges must become idle, or a corrupted copy must be repaired.

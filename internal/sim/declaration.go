@@ -92,8 +92,8 @@ func (s *simulation) checkConvergence() {
 		}
 		var sum int64
 		for _, op := range target.operations {
-			if op.outcome == succeeded && op.steps[0].kind == incrementStep {
-				sum += op.id
+			if op.outcome == succeeded && op.hasKind(incrementStep) {
+				sum += op.getLastCommand().increment
 			}
 		}
 		if s.readStoredCounter(target) < sum {

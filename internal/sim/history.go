@@ -3,7 +3,7 @@ package sim
 import (
 	"cmp"
 	"maps"
-	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -12,58 +12,6 @@ import (
 
 // searchTimeout bounds the search for a linearization of one slot. Reaching it is a failure.
 const searchTimeout = time.Minute
-
-// slotState is the sequential specification of a slot.
-type slotState struct {
-	values [keyCount]int64
-	// writeCount is the number of identified writes so far. Requiring their log order keeps the search short.
-	writeCount int
-}
-
-// checkedOperation is an operation with the position of its write among those that the stores identify, or zero.
-type checkedOperation struct {
-	*operation
-	writeNumber int
-}
-
-var slotModel = porcupine.Model{
-	Init: func() any { return slotState{} },
-	Step: func(state, input, _ any) (bool, any) {
-		next, op := state.(slotState), input.(checkedOperation)
-		if op.writeNumber != 0 {
-			if next.writeCount++; next.writeCount != op.writeNumber {
-				return false, nil
-			}
-		}
-		for index, current := range op.steps {
-			if result := applyStep(&next.values[current.key], current, op.id); op.results != nil && result != op.results[index] {
-				return false, nil
-			}
-		}
-		return true, next
-	},
-}
-
-func applyStep(value *int64, current step, operationID int64) (result int64) {
-	switch current.kind {
-	case getStep, watchStep:
-		return *value
-	case incrementStep:
-		*value += operationID
-		return *value
-	case deleteStep:
-		result, *value = min(*value, 1), 0
-	case expireStep:
-		if *value == current.argument {
-			*value = 0
-		}
-	case setStep, compareAndSetStep:
-		if current.kind == setStep || *value == current.argument {
-			result, *value = 1, operationID
-		}
-	}
-	return result
-}
 
 func (k *keyHistory) listWrites() []appliedWrite {
 	return slices.SortedFunc(maps.Values(k.writes), func(a, b appliedWrite) int { return cmp.Compare(a.version, b.version) })
@@ -89,10 +37,7 @@ func (s *simulation) checkHistory() {
 			}
 			effects := s.identifyWrites(target)
 			for _, op := range target.operations {
-				last := len(op.steps) - 1
-				kind := op.steps[last].kind
-				isWrite := op.outcome == succeeded && (kind == setStep || kind == incrementStep || kind == compareAndSetStep && op.results[last] == 1)
-				if _, isApplied := effects[op.id]; isWrite && !isApplied {
+				if _, isApplied := effects[op.id]; !isApplied && op.isReportedAsStored() {
 					return "no store has " + op.String()
 				}
 			}
@@ -102,7 +47,7 @@ func (s *simulation) checkHistory() {
 	for _, target := range s.slots {
 		effects := s.identifyWrites(target)
 		s.checkEffects(target, effects)
-		history := slices.Concat(s.listCheckedOperations(target, effects), s.listExpiries(target))
+		history := s.listCheckedOperations(target, effects)
 		if result := porcupine.CheckOperationsTimeout(slotModel, history, searchTimeout); result != porcupine.Ok {
 			s.failf("not-linearizable", "the check of %d operations on %s and its slot has the result %s", len(history), target.keys[0].name, result)
 		}
@@ -113,12 +58,10 @@ func (s *simulation) checkHistory() {
 func (s *simulation) identifyWrites(target *slot) map[int64]appliedWrite {
 	effects := map[int64]appliedWrite{}
 	for keyIndex := range target.keys {
-		var previousValue int64
+		var previous appliedWrite
 		for _, write := range target.keys[keyIndex].listWrites() {
-			id := write.value
-			if keyIndex == counterKey {
-				id, previousValue = write.value-previousValue, write.value
-			}
+			id := findWriter(keyIndex, previous, write)
+			previous = write
 			if known, isKnown := effects[id]; isKnown && known.version != write.version {
 				s.failf("duplicate-write", "command %d is applied at indexes %d and %d", id, known.version, write.version)
 			}
@@ -128,6 +71,22 @@ func (s *simulation) identifyWrites(target *slot) map[int64]appliedWrite {
 		}
 	}
 	return effects
+}
+
+// findWriter returns the ID of the operation that replaced previous by write, or zero for an anonymous write.
+func findWriter(keyIndex int, previous, write appliedWrite) int64 {
+	if !write.exists {
+		return 0
+	}
+	if keyIndex != counterKey {
+		isDeadlineChange := write.value == previous.value && (write.expiresAt != 0 || previous.expiresAt != 0)
+		return chooseValue(isDeadlineChange, 0, write.value)
+	}
+	// No command changes the deadline of a counter, so a different one means that the counter had expired.
+	if previous.expiresAt != 0 && write.expiresAt != previous.expiresAt {
+		previous.value = 0
+	}
+	return max(write.value-previous.value, previous.value-write.value) / amountPerID
 }
 
 // checkEffects checks refusals, the order of pipelined writes, WATCH, and that no deadline is early.
@@ -147,15 +106,15 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 		if op.outcome != succeeded {
 			uncertainWrites = append(uncertainWrites, op)
 		}
-		first := op.steps[0]
+		last := op.getLastCommand()
 		switch previous := previousWrites[op.process]; {
 		case op.outcome == refused:
 			s.failf("refused-write-applied", "%v is applied at index %d", op, effect.version)
 		case op.outcome == succeeded && previous != nil && effects[previous.id].version > effect.version:
 			s.failf("reordered-writes", "%v is applied before %v", op, previous)
-		case op.watch != nil && target.keys[first.key].findWrite(effect.version-1).version > op.watch.Version:
+		case op.watch != nil && target.keys[last.keys[0]].findWrite(effect.version-1).version > op.watch.Version:
 			s.failf("missed-watch", "%v is applied at index %d, but its key changed after index %d", op, effect.version, op.watch.Version)
-		case first.kind == setStep && first.argument != 0 && !s.hasWrongClocks && getDeadline(effect) < op.calledAt+time.Duration(first.argument)*time.Millisecond:
+		case last.deadline == setDeadline && !s.hasWrongClocks && getDeadline(effect) < max(op.calledAt+last.timeToLive, last.absoluteDeadline):
 			s.failf("early-expiry", "%v has the deadline %v", op, getDeadline(effect))
 		case op.outcome == succeeded:
 			previousWrites[op.process] = op
@@ -165,7 +124,7 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 
 // isPipelinedBehind reports whether the operation was submitted on the key of earlier while that was unanswered.
 func (o *operation) isPipelinedBehind(earlier *operation) bool {
-	return o.process == earlier.process && o.calledAt < earlier.returnedAt && o.steps[0].key == earlier.steps[0].key
+	return o.process == earlier.process && o.calledAt < earlier.returnedAt && o.commands[0].keys[0] == earlier.commands[0].keys[0]
 }
 
 func getDeadline(write appliedWrite) time.Duration {
@@ -181,55 +140,61 @@ func (s *simulation) listCheckedOperations(target *slot, effects map[int64]appli
 	}
 	slices.Sort(versions)
 	for _, op := range target.operations {
-		checked, returnedAt, first := checkedOperation{operation: op}, op.returnedAt, op.steps[0]
+		checked := &checkedOperation{operation: op, finishedAt: op.returnedAt}
 		effect, isApplied := effects[op.id]
 		switch {
 		case isApplied:
 			if checked.writeNumber = slices.Index(versions, effect.version) + 1; op.outcome == uncertain {
-				returnedAt = effect.appliedAt
+				checked.finishedAt = effect.appliedAt
 			}
-		case op.outcome == uncertain && first.kind == deleteStep:
-			returnedAt = math.MaxInt64
+		case op.outcome == uncertain && op.isAnonymousWrite():
+			checked.finishedAt = never
 		case op.outcome != succeeded:
 			continue
-		case first.kind == watchStep:
-			op.results = []int64{target.keys[first.key].findWrite(uint64(op.results[0])).value}
 		}
-		history = append(history, porcupine.Operation{Input: checked, Call: int64(op.calledAt), Return: int64(returnedAt)})
+		if op.outcome == succeeded {
+			checked.observedReply = s.normalizeReply(op)
+		}
+		checked.newExpiry = s.getExpiryWindow(checked, effect)
+		history = append(history, porcupine.Operation{Input: checked, Call: int64(op.calledAt), Return: int64(checked.finishedAt)})
 	}
 	return history
 }
 
-// listExpiries returns a conditional deletion for each value with a deadline. It takes effect after the deadline,
-// and before the next write to the key is stored.
-func (s *simulation) listExpiries(target *slot) (history []porcupine.Operation) {
-	for keyIndex := range target.keys {
-		writes := target.keys[keyIndex].listWrites()
-		for index, write := range writes {
-			if write.expiresAt == 0 {
-				continue
-			}
-			deadline, returnedAt := getDeadline(write), time.Duration(math.MaxInt64)
-			if s.hasWrongClocks {
-				deadline = target.operations[slices.IndexFunc(target.operations, func(op *operation) bool { return op.id == write.value })].calledAt
-			}
-			if index+1 < len(writes) {
-				returnedAt = max(deadline, writes[index+1].appliedAt)
-			}
-			expiry := &operation{steps: []step{{expireStep, keyIndex, write.value}}}
-			history = append(history, porcupine.Operation{Input: checkedOperation{operation: expiry}, Call: int64(deadline), Return: int64(returnedAt)})
-			s.checkExpiryDelay(target, keyIndex, write)
-		}
+var nonNegativeReplyPattern = regexp.MustCompile(`^:\d+\r\n$`)
+
+// normalizeReply replaces what the model cannot predict: a version by its value, and a time by zero.
+func (s *simulation) normalizeReply(op *operation) string {
+	switch last := op.getLastCommand(); {
+	case op.hasKind(watchStep):
+		version, err := op.getWatchedVersion()
+		s.requireNoError(err)
+		write := op.slot.keys[last.keys[0]].findWrite(version)
+		return formatValue(modelRecord{exists: write.exists, value: write.value})
+	case last.reply == deadlineReply && nonNegativeReplyPattern.MatchString(op.reply):
+		return formatInteger(0)
+	default:
+		return op.reply
 	}
-	return history
 }
 
-// checkExpiryDelay fails if a read returned the value although every clock had passed its deadline.
-func (s *simulation) checkExpiryDelay(target *slot, keyIndex int, write appliedWrite) {
-	for _, op := range target.operations {
-		if !s.hasUnboundedClocks && !s.hasWrongClocks && op.outcome == succeeded && op.steps[0] == (step{key: keyIndex}) && op.results[0] == write.value &&
-			op.calledAt > getDeadline(write)+2*s.clockBound+time.Millisecond {
-			s.failf("late-expiry", "%v returns a value with the deadline %v", op, getDeadline(write))
-		}
+// getExpiryWindow bounds the expiry of a deadline that op sets. A key never expires before its deadline, and no
+// command that starts after every clock has passed the deadline finds the key.
+func (s *simulation) getExpiryWindow(op *checkedOperation, effect appliedWrite) expiryWindow {
+	last, clockSpread := op.getLastCommand(), 2*s.clockBound+time.Millisecond
+	window := expiryWindow{op.calledAt + last.timeToLive, never}
+	switch {
+	case s.hasWrongClocks:
+		return expiryWindow{0, never}
+	case last.absoluteDeadline != 0:
+		window = expiryWindow{last.absoluteDeadline, last.absoluteDeadline + clockSpread}
+	case effect.expiresAt != 0:
+		window = expiryWindow{max(window.earliest, getDeadline(effect)), getDeadline(effect) + clockSpread}
+	case op.finishedAt != never:
+		window.latest = op.finishedAt + last.timeToLive + 2*clockSpread
 	}
+	if s.hasUnboundedClocks {
+		window.latest = never
+	}
+	return window
 }

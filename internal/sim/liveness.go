@@ -82,7 +82,7 @@ func (s *simulation) findServingProblem(n *node) string {
 	}
 	for _, target := range s.slots {
 		isHolder := slices.Contains(s.cluster.GetHolders(n.site, target.id.GetRange(s.rangeCount)), n.id)
-		if isHolder && !s.probeKey(p, target, counterKey) {
+		if isHolder && !s.canReadLocally(p, target) {
 			return fmt.Sprintf("cannot read slot %d locally", target.id)
 		}
 	}
@@ -91,7 +91,7 @@ func (s *simulation) findServingProblem(n *node) string {
 
 // checkWrites requires that a write and then a read of each slot succeed at every node.
 func (s *simulation) checkWrites() {
-	for _, steps := range [][]step{{{kind: incrementStep, key: counterKey}}, readAllSteps} {
+	for _, kind := range []stepKind{incrementStep, getAllStep} {
 		type source struct {
 			node *node
 			slot *slot
@@ -106,7 +106,7 @@ func (s *simulation) checkWrites() {
 					}
 					problem = fmt.Sprintf("node %d completes no command on slot %d; the last attempt is %v", n.id, target.id, last)
 					if (last == nil || last.outcome != pending) && n.process != nil && len(target.inFlight) < maxSlotConcurrency {
-						attempts[source{n, target}] = s.startCommand(n.process, target, steps...)
+						attempts[source{n, target}] = s.startCommand(n.process, target, step{kind: kind})
 					}
 				}
 			}

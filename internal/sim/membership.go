@@ -65,11 +65,16 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 	}
 }
 
+func (s *simulation) giveConfiguration(p *process) {
+	cluster := s.cluster
+	p.callEngine(localSource, func() { p.engine.SetCluster(cluster) })
+}
+
 // announceCluster gives the latest configuration to a random member, from which it must spread.
 func (s *simulation) announceCluster() {
 	cluster := s.cluster
 	if p := s.getNode(drawElement(s.random, cluster.Nodes...).ID).process; p != nil {
-		p.callEngine(localSource, func() { p.engine.SetCluster(cluster) })
+		s.giveConfiguration(p)
 	}
 	s.schedule(s.leasePeriod/2, func() {
 		// The member may have crashed before it passed the configuration on.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,33 +9,28 @@ import (
 	"leasekv/internal/command"
 )
 
-// Each slot has two registers and a counter. All values are positive integers, and zero stands for an absent key.
+// Each slot has two registers and a counter. All values are integers.
 const (
 	counterKey = 2
 	keyCount   = 3
 )
 
-type stepKind uint8
-
-const (
-	getStep stepKind = iota
-	setStep
-	compareAndSetStep
-	deleteStep
-	incrementStep
-	watchStep
-	// expireStep is no command. It stands for the deletion of the value argument after its deadline.
-	expireStep
-)
-
-// step is the access of a command to one key. Writes store, or add, the ID of their operation.
+// step is one command of an operation.
 type step struct {
-	kind     stepKind
-	key      int
-	argument int64 // The comparand, or the time to live in milliseconds.
+	kind stepKind
+	key  int
 }
 
-var readAllSteps = []step{{key: 0}, {key: 1}, {key: counterKey}}
+// boundCommand is a step with the values of its placeholders.
+type boundCommand struct {
+	*commandForm
+	arguments [][]byte
+	keys      []int
+	// comparand is also the bound of an increment.
+	comparand, increment int64
+	// A command with a deadline has one of these.
+	timeToLive, absoluteDeadline time.Duration
+}
 
 type outcome uint8
 
@@ -47,52 +41,114 @@ const (
 	uncertain
 )
 
-// operation is a client command and its result.
+// operation is a client command or transaction, and its result. Only the last command of a transaction writes.
 type operation struct {
-	id      int64
-	process *process
-	slot    *slot
-	steps   []step
-	watch   *command.Watch
+	id       int64
+	process  *process
+	slot     *slot
+	commands []boundCommand
+	watch    *command.Watch
 
 	calledAt, returnedAt time.Duration
 	outcome              outcome
-	results              []int64 // One for each step.
 	reply                string
 }
 
-func (o *operation) String() string {
-	return fmt.Sprintf("command %d at node %d %s [%v, %v] -> %q", o.id, o.process.node.id, o.listCommands(), o.calledAt, o.returnedAt, o.reply)
-}
+// amountPerID makes the amount that an operation adds differ from that of INCR and DECR.
+const amountPerID = 2
 
-// listCommands returns the arguments of one command for each step, or of a single MGET or MSET.
-func (o *operation) listCommands() (commands [][][]byte) {
-	id := strconv.FormatInt(o.id, 10)
-	for _, next := range o.steps {
-		argument := strconv.FormatInt(next.argument, 10)
-		words := [...][]string{
-			getStep: {"GET"}, setStep: {"SET", id}, compareAndSetStep: {"SET", id, "IFEQ", argument}, deleteStep: {"DEL"},
-			incrementStep: {"INCRBY", id}, watchStep: {"WATCH"}, expireStep: {"(expiry)", argument},
-		}[next.kind]
-		if next.kind == setStep && next.argument != 0 {
-			words = append(words, "PX", argument)
+// bindStep replaces the placeholders of a step. A write stores the ID of op, or adds a multiple of it.
+func (s *simulation) bindStep(op *operation, next step) boundCommand {
+	bound := boundCommand{commandForm: &commandForms[next.kind], increment: 1}
+	for word := range strings.FieldsSeq(bound.template) {
+		keyIndex, number := -1, op.id
+		switch word {
+		case "key":
+			keyIndex = next.key
+		case "other":
+			keyIndex = (next.key + 1) % counterKey
+		case "counter":
+			keyIndex = counterKey
+		case "id":
+		case "amount":
+			number = amountPerID * op.id
+			bound.increment = number
+		case "-amount":
+			number = -amountPerID * op.id
+			bound.increment = number
+		case "comparand":
+			number = op.slot.keys[next.key].latestValue
+			bound.comparand = number
+		case "bound": // The latest sum that any node has shown is just inside or outside.
+			number = op.slot.keys[counterKey].latestValue + bound.increment + s.random.Int64N(3) - 1
+			bound.comparand = number
+		case "seconds":
+			number, bound.timeToLive = 1, time.Second
+		case "milliseconds":
+			number = 1 + s.random.Int64N(500)
+			bound.timeToLive = time.Duration(number) * time.Millisecond
+		case "unix-seconds":
+			bound.absoluteDeadline = (s.now + time.Second).Truncate(time.Second)
+			number = (wallEpoch + int64(bound.absoluteDeadline)) / int64(time.Second)
+		case "unix-milliseconds":
+			bound.absoluteDeadline = (s.now + s.drawDuration(time.Millisecond, time.Second)).Truncate(time.Millisecond)
+			number = (wallEpoch + int64(bound.absoluteDeadline)) / int64(time.Millisecond)
+		default:
+			bound.arguments = append(bound.arguments, []byte(word))
+			continue
 		}
-		arguments := [][]byte{[]byte(words[0]), o.slot.keys[next.key].name}
-		for _, word := range words[1:] {
-			arguments = append(arguments, []byte(word))
-		}
-		if len(commands) == 1 && next.kind == o.steps[0].kind {
-			commands[0] = append(commands[0], arguments[1:]...)
-			commands[0][0] = append([]byte("M"), arguments[0]...)
+		if keyIndex < 0 {
+			bound.arguments = append(bound.arguments, strconv.AppendInt(nil, number, 10))
 		} else {
-			commands = append(commands, arguments)
+			bound.keys, bound.arguments = append(bound.keys, keyIndex), append(bound.arguments, op.slot.keys[keyIndex].name)
 		}
 	}
-	return commands
+	if strings.HasPrefix(bound.template, "DECR") {
+		bound.increment = -bound.increment
+	}
+	return bound
+}
+
+func (o *operation) String() string {
+	return fmt.Sprintf("command %d at node %d %s [%v, %v] -> %q", o.id, o.process.node.id, o.listArguments(), o.calledAt, o.returnedAt, o.reply)
+}
+
+func (o *operation) getLastCommand() *boundCommand { return &o.commands[len(o.commands)-1] }
+
+func (o *operation) hasKind(kind stepKind) bool {
+	return o.getLastCommand().commandForm == &commandForms[kind]
+}
+
+// isAnonymousWrite reports whether the operation can change a key without leaving its ID in a store. An absolute
+// deadline may have passed when the command is evaluated, which deletes the key.
+func (o *operation) isAnonymousWrite() bool {
+	last := o.getLastCommand()
+	return last.effect == deleteEffect || last.effect == deadlineEffect || last.absoluteDeadline != 0 ||
+		last.effect == addEffect && last.increment%amountPerID != 0
+}
+
+// isReportedAsStored reports whether the reply implies that the stores have the operation's ID.
+func (o *operation) isReportedAsStored() bool {
+	last := o.getLastCommand()
+	isRejected := last.condition != always && (o.reply == nullReply || strings.HasSuffix(o.reply, formatInteger(0)))
+	return o.outcome == succeeded && last.effect != noEffect && !o.isAnonymousWrite() && !isRejected
+}
+
+// getWatchedVersion returns the result of a successful WATCH.
+func (o *operation) getWatchedVersion() (version uint64, err error) {
+	_, err = fmt.Sscanf(o.reply, "*1\r\n:%d\r\n", &version)
+	return version, err
+}
+
+func (o *operation) listArguments() (arguments [][][]byte) {
+	for _, next := range o.commands {
+		arguments = append(arguments, next.arguments)
+	}
+	return arguments
 }
 
 func (o *operation) buildRequest() (*command.Request, error) {
-	commands := o.listCommands()
+	commands := o.listArguments()
 	switch {
 	case o.watch != nil:
 		return command.ParseTransaction(2, []command.Watch{*o.watch}, commands)
@@ -103,38 +159,15 @@ func (o *operation) buildRequest() (*command.Request, error) {
 	}
 }
 
-// parseReply sets the outcome and the results. OK counts as 1, and null as 0.
-func (o *operation) parseReply(reply []byte) error {
-	o.reply, o.outcome = string(reply), succeeded
+// classifyReply leaves the check of any other reply to the model.
+func classifyReply(reply string) outcome {
 	for _, prefix := range []string{"-TRYAGAIN", "-CLUSTERDOWN", "-LOADING", "*-1", "-ERR the command needs the current time"} {
-		if strings.HasPrefix(o.reply, prefix) {
-			o.outcome = refused
-			return nil
+		if strings.HasPrefix(reply, prefix) {
+			return refused
 		}
 	}
-	if strings.HasPrefix(o.reply, "-UNCERTAIN") {
-		o.outcome = uncertain
-		return nil
+	if strings.HasPrefix(reply, "-UNCERTAIN") {
+		return uncertain
 	}
-	for line := range bytes.SplitSeq(bytes.TrimSuffix(reply, []byte("\r\n")), []byte("\r\n")) {
-		switch text := string(line); {
-		case text == "+OK":
-			o.results = append(o.results, 1)
-		case text == "$-1":
-			o.results = append(o.results, 0)
-		case !strings.HasPrefix(text, "*") && !strings.HasPrefix(text, "$"):
-			value, err := strconv.ParseInt(strings.TrimPrefix(text, ":"), 10, 64)
-			if err != nil {
-				return fmt.Errorf("unexpected reply of %v: %w", o, err)
-			}
-			o.results = append(o.results, value)
-		}
-	}
-	if len(o.results) == 1 && len(o.steps) == 2 && o.steps[0].kind == setStep {
-		o.results = append(o.results, o.results[0]) // MSET has one reply.
-	}
-	if len(o.results) != len(o.steps) {
-		return fmt.Errorf("%v has %d results, expected %d", o, len(o.results), len(o.steps))
-	}
-	return nil
+	return succeeded
 }

@@ -10,6 +10,7 @@ import (
 // appliedWrite is one version of a key, as the first store that applied it had it.
 type appliedWrite struct {
 	version   uint64
+	exists    bool
 	value     int64
 	expiresAt int64
 	appliedAt time.Duration
@@ -43,7 +44,7 @@ func (s *simulation) recordAppliedWrite(p *process, write storage.Write) {
 	value := s.parseValue(write.Record)
 	if known, isKnown := key.writes[write.Version]; !isKnown {
 		s.tracef("node %d stores %s = %d at index %d", p.node.id, key.name, value, write.Version)
-		key.writes[write.Version] = appliedWrite{write.Version, value, write.ExpiresAt, s.now}
+		key.writes[write.Version] = appliedWrite{write.Version, write.Exists, value, write.ExpiresAt, s.now}
 		s.recordShownVersion(p, key, write.Record)
 	} else if known.value != value {
 		s.failf("divergence", "node %d stores %s = %d at index %d, expected %d", p.node.id, key.name, value, write.Version, known.value)
@@ -98,4 +99,16 @@ func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal b
 	}
 	s.recordShownVersion(p, key, record)
 	return true
+}
+
+// canReadLocally probes the counter. A read of a key past its deadline is an entry (rule R5), and a leader without
+// a correct clock never deletes that key, so an unused key of the slot then stands in for it.
+func (s *simulation) canReadLocally(p *process, target *slot) bool {
+	counter := &target.keys[counterKey]
+	record, _, err := p.node.disk.store.Get(target.id.GetRange(s.rangeCount), counter.name, nil)
+	if s.requireNoError(err); record.ExpiresAt == 0 || !s.hasUnboundedClocks && !s.hasWrongClocks {
+		return s.probeKey(p, target, counterKey)
+	}
+	_, isLocal := p.engine.ReadLocal(target.id, [][]byte{[]byte(string(counter.name) + "-unused")}, s.probeRecords[:], new([]byte))
+	return isLocal
 }

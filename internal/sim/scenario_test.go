@@ -129,6 +129,32 @@ var leaseScenarios = []scenario{
 		s.startCommand(s.getNode(4).process, s.slots[0], step{key: 0})
 		s.runFor(time.Second)
 	}},
+	{"intent-of-voter-without-cover", 3, 1, useLongGrants, func(s *simulation) {
+		dropLeaseMessages := func(senders nodeIDs, receiver topology.NodeID) {
+			s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
+				return slices.Contains(senders, from.id) && to.id == receiver && channel == transport.LeaseChannel
+			}})
+		}
+		// The holder unsubscribes from node 3, which does not learn it, and keeps its Raft log after its removal.
+		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
+		sites[2].IsVoter = false
+		dropLeaseMessages(nodeIDs{4}, 3)
+		s.getNode(3).diskStalledUntil[replica.SyncQueue] = s.now + 3*time.Second
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.runFor(300 * time.Millisecond)
+		// Node 3 returns as a voter. The holder keeps the grants of nodes 1 and 2, but gets only the intents of
+		// node 3: that of key 0 before it subscribes again, and that of key 1 afterwards.
+		s.dropFeed(4)
+		dropLeaseMessages(nodeIDs{1, 2}, 4)
+		s.configureCluster(original, s.cluster.Nodes)
+		for key, receiver := range (nodeIDs{1, 4}) {
+			s.giveConfiguration(s.getNode(receiver).process)
+			s.runFor(200 * time.Millisecond)
+			s.startWrite(1, key)
+			s.runFor(100 * time.Millisecond)
+		}
+		s.runFor(time.Second)
+	}},
 	{"discarded-intents", 1, 1, nil, func(s *simulation) {
 		s.dropFeed(2)
 		s.startWrite(1, 0)

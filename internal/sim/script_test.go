@@ -134,6 +134,6 @@ func (s *simulation) backUpDisk(id topology.NodeID) disk {
 func (s *simulation) applyConfiguration(sites []topology.Site, nodes []topology.Node) {
 	s.configureCluster(sites, nodes)
 	for _, p := range s.listProcesses() {
-		p.callEngine(localSource, func() { p.engine.SetCluster(s.cluster) })
+		s.giveConfiguration(p)
 	}
 }

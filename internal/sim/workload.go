@@ -13,9 +13,9 @@ import (
 const (
 	// answerTimeout is the time within which the client interface promises an answer.
 	answerTimeout = 4 * time.Second
-	// maxSlotConcurrency and maxOpenDeleteCount bound the search for a linearization.
+	// maxSlotConcurrency and maxOpenWriteCount bound the search for a linearization.
 	maxSlotConcurrency = 10
-	maxOpenDeleteCount = 3
+	maxOpenWriteCount  = 3
 )
 
 // slot is the unit of atomicity, and so of the history check.
@@ -24,8 +24,8 @@ type slot struct {
 	keys       [keyCount]keyHistory
 	operations []*operation
 	inFlight   []*operation
-	// openDeleteCount counts the deletions whose outcome is not known. No stored value identifies them.
-	openDeleteCount int
+	// openWriteCount counts the anonymous writes whose outcome is not known.
+	openWriteCount int
 }
 
 type workload struct {
@@ -68,32 +68,38 @@ func (s *simulation) startClients() {
 		return
 	}
 	key := s.random.IntN(counterKey)
-	switch choice := s.random.IntN(14); {
-	case choice == 0:
-		s.startCommand(p, target, readAllSteps...)
-	case choice == 1:
-		s.startCommand(p, target, step{compareAndSetStep, key, max(target.keys[key].latestValue, 1)})
-	case choice == 2 && target.openDeleteCount < maxOpenDeleteCount:
-		target.openDeleteCount++
-		s.startCommand(p, target, step{kind: deleteStep, key: key})
-	case choice == 3 || choice == 4:
-		s.startCommand(p, target, step{kind: incrementStep, key: counterKey})
-	case choice == 5:
-		s.startCommand(p, target, step{kind: setStep, key: 0}, step{kind: setStep, key: 1})
-	case choice == 6:
-		s.startCommand(p, target, step{setStep, key, 1 + s.random.Int64N(500)})
-	case choice == 7:
-		s.startCommand(p, target, step{kind: watchStep, key: key})
-	case choice == 8:
-		for range 3 {
-			s.startCommand(p, target, step{kind: setStep, key: key})
+	// A drawn command is left out if it could exceed maxOpenWriteCount.
+	startDrawnCommand := func(effects ...effect) {
+		op := s.newOperation(p, target, step{drawElement(s.random, stepKindsByEffect[drawElement(s.random, effects...)]...), key})
+		if !op.isAnonymousWrite() || target.openWriteCount < maxOpenWriteCount {
+			s.startOperation(op)
 		}
+	}
+	switch choice := s.random.IntN(16); {
+	case choice == 0:
+		s.startCommand(p, target, step{kind: getAllStep})
+	case choice <= 3:
+		startDrawnCommand(storeEffect)
+	case choice <= 5:
+		startDrawnCommand(deleteEffect, deadlineEffect)
+	case choice <= 7 && s.isHistoryIgnored: // checkConvergence compares the counter with the sum of its increments.
+		s.startCommand(p, target, step{kind: incrementStep})
+	case choice <= 7:
+		startDrawnCommand(addEffect)
+	case choice == 8:
+		s.startCommand(p, target, step{watchStep, key})
 	case choice == 9:
-		s.startCommand(p, target, step{key: key}, step{kind: setStep, key: 1 - key})
+		for range 3 {
+			s.startCommand(p, target, step{setStep, key})
+		}
 	case choice == 10:
-		s.startCommand(p, target, step{kind: setStep, key: key})
+		s.startCommand(p, target, step{getStep, key}, step{setStep, 1 - key})
+	case choice == 11:
+		s.startCommand(p, target, step{setStep, key})
+	case choice <= 13:
+		startDrawnCommand(noEffect)
 	default:
-		s.startCommand(p, target, step{key: s.random.IntN(keyCount)})
+		s.startCommand(p, target, step{getStep, s.random.IntN(keyCount)})
 	}
 }
 
@@ -109,14 +115,24 @@ func (t *slot) acceptsCommand(p *process) bool {
 }
 
 func (s *simulation) startCommand(p *process, target *slot, steps ...step) *operation {
-	return s.startOperation(&operation{process: p, slot: target, steps: steps})
+	return s.startOperation(s.newOperation(p, target, steps...))
+}
+
+func (s *simulation) newOperation(p *process, target *slot, steps ...step) *operation {
+	s.lastOperationID++
+	op := &operation{id: s.lastOperationID, process: p, slot: target, calledAt: s.now}
+	for _, next := range steps {
+		op.commands = append(op.commands, s.bindStep(op, next))
+	}
+	return op
 }
 
 // startOperation does what the client server does: ReadLocal, and Submit if that fails.
 func (s *simulation) startOperation(op *operation) *operation {
 	p, target := op.process, op.slot
-	s.lastOperationID++
-	op.id, op.calledAt = s.lastOperationID, s.now
+	if op.isAnonymousWrite() {
+		target.openWriteCount++
+	}
 	target.operations, target.inFlight = append(target.operations, op), append(target.inFlight, op)
 	request, err := op.buildRequest()
 	s.requireNoError(err)
@@ -158,9 +174,9 @@ func (s *simulation) finishOperation(op *operation, reply []byte) {
 		s.failf("second-answer", "%v is answered again with %q", op, reply)
 	}
 	s.addToFingerprint(reply)
-	s.requireNoError(op.parseReply(reply))
+	op.reply, op.outcome = string(reply), classifyReply(string(reply))
 	s.endOperation(op)
-	if first := op.steps[0]; op.outcome == succeeded && (first.kind != getStep || len(op.steps) == 2 || s.drawChance(0.3)) {
+	if op.outcome == succeeded && (op.getLastCommand().effect != noEffect || op.hasKind(watchStep) || s.drawChance(0.3)) {
 		s.schedule(1, func() { s.continueOperation(op) })
 	}
 }
@@ -168,8 +184,8 @@ func (s *simulation) finishOperation(op *operation, reply []byte) {
 func (s *simulation) endOperation(op *operation) {
 	op.returnedAt = s.now
 	op.slot.inFlight = slices.DeleteFunc(op.slot.inFlight, func(other *operation) bool { return other == op })
-	if op.steps[0].kind == deleteStep && op.outcome != uncertain {
-		op.slot.openDeleteCount--
+	if op.isAnonymousWrite() && op.outcome != uncertain {
+		op.slot.openWriteCount--
 	}
 	s.result.Counts[[...]string{succeeded: "succeeded command", refused: "refused command", uncertain: "uncertain command"}[op.outcome]]++
 	if s.trace != nil {
@@ -179,14 +195,15 @@ func (s *simulation) endOperation(op *operation) {
 
 // continueOperation follows WATCH with a transaction, and any other command with a read at a random node.
 func (s *simulation) continueOperation(op *operation) {
-	key, p := op.steps[len(op.steps)-1].key, drawElement(s.random, s.nodes...).process
+	key, p := op.getLastCommand().keys[0], drawElement(s.random, s.nodes...).process
 	switch {
 	case s.areClientsStopped:
-	case op.steps[0].kind == watchStep && op.process.isRunning():
-		s.startOperation(&operation{
-			process: op.process, slot: op.slot, steps: []step{{key: key}, {kind: setStep, key: key}},
-			watch: &command.Watch{Key: op.slot.keys[key].name, Version: uint64(op.results[0])},
-		})
+	case op.hasKind(watchStep) && op.process.isRunning():
+		version, err := op.getWatchedVersion()
+		s.requireNoError(err)
+		transaction := s.newOperation(op.process, op.slot, step{getStep, key}, step{setStep, key})
+		transaction.watch = &command.Watch{Key: op.slot.keys[key].name, Version: version}
+		s.startOperation(transaction)
 	case op.slot.acceptsCommand(p):
 		s.startCommand(p, op.slot, step{key: key})
 	}
