@@ -16,7 +16,6 @@ type siteCommand struct {
 	Promote   sitePromoteCommand   `cmd:"" help:"Make a site a voter."`
 	Demote    siteDemoteCommand    `cmd:"" help:"End a site's voter role."`
 	SetCopies siteSetCopiesCommand `cmd:"" help:"Set copies_per_site."`
-	Rebalance siteRebalanceCommand `cmd:"" help:"Give each node of a site one interval of ranges again, which minimizes its peers."`
 }
 
 type siteArgument struct {
@@ -88,10 +87,4 @@ func (c *siteSetCopiesCommand) Run(ctx context.Context, output io.Writer) error 
 	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
 		return cluster.SetCopiesPerSite(c.CopyCount)
 	}, "site set-copies", strconv.Itoa(c.CopyCount))
-}
-
-type siteRebalanceCommand struct{ siteArgument }
-
-func (c *siteRebalanceCommand) Run(ctx context.Context, output io.Writer) error {
-	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) { return cluster.RebalanceSite(c.Name) }, "site rebalance", c.Name)
 }

@@ -115,20 +115,26 @@ func (c *Cluster) AddNodes(site string, nodes []Node) (*Cluster, error) {
 	}
 	d := c.newDraft()
 	holders := d.listHolders(site)
+	var added []NodeID
 	for _, node := range nodes {
 		if existing := c.FindNode(node.Name); existing == nil {
 			node.Site = site
-			holders = append(holders, d.addNode(node))
+			added = append(added, d.addNode(node))
 		} else if existing.Site == site && !slices.Contains(holders, existing.ID) {
-			holders = append(holders, existing.ID)
+			added = append(added, existing.ID)
 		} else {
 			return nil, fmt.Errorf("node %q is already in the cluster", node.Name)
 		}
 	}
+	// Even spacing minimizes how far the other intervals shift.
+	nodeCount := len(holders) + len(added)
+	for index, id := range added {
+		holders = slices.Insert(holders, (2*index+1)*nodeCount/(2*len(added)), id)
+	}
 	if len(holders) > c.RangeCount {
 		return nil, fmt.Errorf("site %q would have %d nodes, more than range_count %d", site, len(holders), c.RangeCount)
 	}
-	d.balanceHolders(site, holders)
+	d.placeContiguously(site, holders)
 	return d.buildCluster()
 }
 
@@ -149,7 +155,7 @@ func (c *Cluster) evacuateNode(name string, isRemoved bool) (*Cluster, error) {
 		if len(holders) == 1 {
 			return nil, fmt.Errorf("node %q is the only holder of site %q; add a node first, or remove the site", name, node.Site)
 		}
-		d.balanceHolders(node.Site, slices.Delete(holders, index, index+1))
+		d.placeContiguously(node.Site, slices.Delete(holders, index, index+1))
 	}
 	d.nodes = slices.DeleteFunc(d.nodes, func(other Node) bool { return isRemoved && other.ID == node.ID })
 	return d.buildCluster()
@@ -177,31 +183,7 @@ func (c *Cluster) SetCopiesPerSite(copyCount int) (*Cluster, error) {
 	d := c.newDraft()
 	d.copiesPerSite = copyCount
 	for _, site := range d.sites {
-		nodes := d.listHolders(site.Name)
-		rows := slices.Clone(d.holders[site.Name])
-		// A site with the layout of NewCluster keeps it, which also moves no existing copy.
-		d.placeContiguously(site.Name, nodes)
-		if !slices.EqualFunc(rows, d.holders[site.Name], func(left, right []NodeID) bool { return left[0] == right[0] }) {
-			d.holders[site.Name] = rows
-			d.balanceHolders(site.Name, nodes)
-		}
+		d.placeContiguously(site.Name, d.listHolders(site.Name))
 	}
-	return d.buildCluster()
-}
-
-// RebalanceSite restores one interval per node. That moves more ranges than the other changes, but minimizes the
-// number of each node's peers, which grows with its intervals.
-func (c *Cluster) RebalanceSite(name string) (*Cluster, error) {
-	if err := c.checkSite(name); err != nil {
-		return nil, err
-	}
-	d := c.newDraft()
-	positions := make(map[NodeID]int)
-	for index, row := range d.holders[name] {
-		positions[row[0]] += index
-	}
-	nodes := d.listHolders(name)
-	slices.SortStableFunc(nodes, func(left, right NodeID) int { return positions[left] - positions[right] })
-	d.placeContiguously(name, nodes)
 	return d.buildCluster()
 }

@@ -40,28 +40,41 @@ func countNewCopies(before, after *Cluster, site string) (copyCount int) {
 	return copyCount
 }
 
-func TestChangesMoveTheMinimum(t *testing.T) {
-	for _, copyCount := range []int{1, 2} {
-		cluster := requireCluster(t)(buildUniformCluster(t, 4096, 3, 3, 25).SetCopiesPerSite(copyCount))
-		grown := requireCluster(t)(cluster.AddNodes("s0", []Node{{Name: "new"}}))
-		shrunk := requireCluster(t)(cluster.RemoveNode("s0-7"))
-		if actual, expected := countNewCopies(cluster, grown, "s0"), copyCount*4096/26; actual != expected {
-			t.Errorf("adding a node moves %d copies, expected %d", actual, expected)
-		}
-		if actual, expected := countNewCopies(cluster, shrunk, "s0"), countCopies(cluster.newDraft().holders["s0"])[8]; actual > expected+14 {
-			t.Errorf("removing a node moves %d copies, expected about %d", actual, expected)
-		}
-		for _, changed := range []*Cluster{grown, shrunk} {
-			counts := slices.Collect(maps.Values(countCopies(changed.newDraft().holders["s0"])))
-			if slices.Max(counts)-slices.Min(counts) > 1 || len(changed.HolderIntervals["s0"]) > 150 {
-				t.Errorf("nodes hold %v copies in %d intervals", counts, len(changed.HolderIntervals["s0"]))
+// countMaxPeers returns the largest number of nodes with which one node has a lease stream.
+func countMaxPeers(c *Cluster) (maxCount int) {
+	peers := make(map[NodeID]map[NodeID]bool)
+	for _, node := range c.Nodes {
+		peers[node.ID] = make(map[NodeID]bool)
+	}
+	for rangeID := range RangeID(c.RangeCount) {
+		for _, site := range c.Sites {
+			for _, holder := range c.GetHolders(site.Name, rangeID) {
+				for _, voter := range c.GetVoters(rangeID) {
+					peers[holder][voter], peers[voter][holder] = true, true
+					maxCount = max(maxCount, len(peers[holder]), len(peers[voter]))
+				}
 			}
 		}
-		rebalanced := requireCluster(t)(grown.RebalanceSite("s0"))
-		t.Logf("copies %d: add moves %d (%d intervals), remove %d, rebalance %d", copyCount, countNewCopies(cluster, grown, "s0"),
-			len(grown.HolderIntervals["s0"]), countNewCopies(cluster, shrunk, "s0"), countNewCopies(grown, rebalanced, "s0"))
-		if intervalCount := len(rebalanced.HolderIntervals["s0"]); intervalCount != 26 {
-			t.Errorf("the rebalanced site has %d intervals, expected 26", intervalCount)
+	}
+	return maxCount
+}
+
+func TestPeerCountIsIndependentOfNodesPerSite(t *testing.T) {
+	const rangeCount, siteCount = 1024, 10
+	for _, nodesPerSite := range []int{5, 25} {
+		origin := buildUniformCluster(t, rangeCount, siteCount, 5, nodesPerSite)
+		grown := requireCluster(t)(origin.AddNodes("s0", []Node{{Name: "new"}}))
+		if movedCount := countNewCopies(origin, grown, "s0"); movedCount > rangeCount/3 {
+			t.Errorf("adding a node to %d moves %d of %d ranges, expected about a quarter", nodesPerSite, movedCount, rangeCount)
+		}
+		for _, target := range []*Cluster{grown, requireCluster(t)(origin.RemoveNode("s0-1"))} {
+			for current := origin; current != nil; {
+				if peerCount := countMaxPeers(current); peerCount > 3*siteCount {
+					t.Errorf("version %d with %d nodes per site gives a node %d peers", current.Version, nodesPerSite, peerCount)
+				}
+				next, _, err := current.GetNextStep(target)
+				current = requireCluster(t)(next, err)
+			}
 		}
 	}
 }
@@ -117,8 +130,6 @@ func chooseChange(random *rand.Rand, c *Cluster, name string) (*Cluster, error) 
 		return c.RemoveNode(node.Name)
 	case 6:
 		return c.SetCopiesPerSite(1 + random.IntN(3))
-	case 7:
-		return c.RebalanceSite(site.Name)
 	}
 	return c.AddNodes(site.Name, []Node{{Name: name}})
 }

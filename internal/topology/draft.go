@@ -1,9 +1,6 @@
 package topology
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // draft is a mutable copy of a Cluster, with one row per range instead of intervals.
 type draft struct {
@@ -73,23 +70,18 @@ func (d *draft) findSite(name string) *Site {
 	return nil
 }
 
-// countCopies returns the number of ranges of each node that holds any.
-func countCopies(rows [][]NodeID) map[NodeID]int {
-	counts := make(map[NodeID]int)
-	for _, row := range rows {
-		for _, id := range row {
-			counts[id]++
+// listHolders returns the nodes of a site that are not drained, in the order of their intervals.
+func (d *draft) listHolders(site string) (nodes []NodeID) {
+	for _, row := range d.holders[site] {
+		if !slices.Contains(nodes, row[0]) {
+			nodes = append(nodes, row[0])
 		}
 	}
-	return counts
+	return nodes
 }
 
-// listHolders returns the nodes of a site that are not drained, sorted by ID.
-func (d *draft) listHolders(site string) []NodeID {
-	return slices.Sorted(maps.Keys(countCopies(d.holders[site])))
-}
-
-// placeContiguously gives a site the layout of NewCluster.
+// placeContiguously gives a site the layout of NewCluster. Moving only the excess of each node would move fewer
+// ranges, but give a new node a part of every interval, and so peers in proportion to the nodes per site.
 func (d *draft) placeContiguously(site string, nodes []NodeID) {
 	rows := make([][]NodeID, d.base.RangeCount)
 	for _, interval := range placeHolders(len(rows), d.copiesPerSite, nodes) {
@@ -98,63 +90,6 @@ func (d *draft) placeContiguously(site string, nodes []NodeID) {
 		}
 	}
 	d.holders[site] = rows
-}
-
-// balanceHolders spreads the copies of a site evenly over nodes. A copy moves only from a node that is not listed
-// or is above its quota. Receivers are filled one after another, which keeps their new ranges adjacent.
-func (d *draft) balanceHolders(site string, nodes []NodeID) {
-	rows, copyCount := d.holders[site], min(d.copiesPerSite, len(nodes))
-	for index, row := range rows {
-		row = slices.DeleteFunc(slices.Clone(row), func(id NodeID) bool { return !slices.Contains(nodes, id) })
-		rows[index] = row[:min(len(row), copyCount)]
-	}
-	excess, totalCount := countCopies(rows), len(rows)*copyCount
-	slices.SortStableFunc(nodes, func(left, right NodeID) int { return excess[right] - excess[left] })
-	for index, id := range nodes {
-		excess[id] -= (totalCount + len(nodes) - 1 - index) / len(nodes)
-	}
-	findReceiver := func(row []NodeID) (receiver NodeID) {
-		for _, id := range nodes {
-			if !slices.Contains(row, id) && (receiver == 0 || excess[receiver] >= 0 && excess[id] < excess[receiver]) {
-				receiver = id
-			}
-		}
-		return receiver
-	}
-	for index := range rows {
-		for len(rows[index]) < copyCount {
-			receiver := findReceiver(rows[index])
-			rows[index] = append(rows[index], receiver)
-			excess[receiver]++
-		}
-	}
-	for _, row := range rows {
-		for index, donor := range slices.Backward(row) {
-			if receiver := findReceiver(row); receiver != 0 && excess[donor] > 0 && excess[receiver] < 0 {
-				row[index] = receiver
-				excess[donor]--
-				excess[receiver]++
-			}
-		}
-	}
-	balancePrimaries(rows, len(nodes))
-}
-
-// balancePrimaries reorders the holders of ranges, because the first one also has the voter role.
-func balancePrimaries(rows [][]NodeID, nodeCount int) {
-	counts, quota := make(map[NodeID]int), len(rows)/nodeCount
-	for _, row := range rows {
-		counts[row[0]]++
-	}
-	for _, row := range rows {
-		for index := 1; index < len(row); index++ {
-			if counts[row[0]] > quota && counts[row[0]] > counts[row[index]]+1 {
-				counts[row[0]]--
-				counts[row[index]]++
-				row[0], row[index] = row[index], row[0]
-			}
-		}
-	}
 }
 
 // assignVoters brings the voter sites of each range in line with Site.IsVoter. A range keeps the sites that it can.
