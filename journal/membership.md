@@ -12,8 +12,11 @@ have two tables, a moving range must stay readable in its site, and a change mus
 | Gossip with the highest version winning | Not built: two operators can give one version two tables |
 
 The command drives the steps, and the next step is a function of the current table and the target (93 ms for 1,000
-nodes). Resuming, aborting and replacing a node in mid-change are then the same loop with another target. A coordinator
-inside the nodes would finish unattended, but needs an election and cannot rewrite the operator's `cluster.toml`.
+nodes). Resuming, aborting and replacing a node in mid-change are then the same loop with another target.
+
+At first only the command could resume, on the belief that a coordinator inside the nodes needs an election. It does not:
+every step is a compare-and-set, so several coordinators are safe. The first ready voter of the record's range now takes a
+step that has been due for 15 s. The command stays, because it issues certificates and rewrites `cluster.toml`.
 
 ## Steps
 
@@ -33,9 +36,12 @@ Computed for 4,096 ranges, 40 sites of 25 nodes, and a 26th node at a voter site
 | Before | | 39 for a typical node |
 | Take the excess of every node | 157 | 975 |
 | Then restore one interval per node | 1,133 more | 78 |
+| Keep one interval per node (chosen) | 1,065 | At most 81 for any node, in any step |
 
 Minimal movement gives the new node a piece of every interval, so it shares ranges with every node of every other site.
-It is the default because it is quick, and `site rebalance` is the remedy. The load of 975 peers was not measured.
+It was the default at first, with a separate command to restore the intervals. That made the peers of a node grow with the
+nodes per site unless the operator remembered the command, and took 80 lines of balancing. Every change now keeps one
+interval per node, and inserts new nodes at even distances. The price is a move of about a quarter of the site's ranges.
 
 ## What the tests found
 

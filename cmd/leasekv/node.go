@@ -22,7 +22,7 @@ type nodeCommand struct {
 	Drain         nodeDrainCommand         `cmd:"" help:"Move a node's ranges to the other nodes of its site."`
 	Remove        nodeRemoveCommand        `cmd:"" help:"Drain a node and remove it."`
 	Replace       nodeReplaceCommand       `cmd:"" help:"Replace a dead node by a new one with a new ID."`
-	Resume        nodeResumeCommand        `cmd:"" help:"Continue an interrupted change of nodes or sites."`
+	Resume        nodeResumeCommand        `cmd:"" help:"Follow the change of nodes or sites that is in progress, and update the configuration file."`
 	Abort         nodeAbortCommand         `cmd:"" help:"Undo the change of nodes or sites that is in progress."`
 	DeclareIntact nodeDeclareIntactCommand `cmd:"" help:"Let a rebooted voter vote without recovery. Wrong use loses writes."`
 }

@@ -147,6 +147,11 @@ func (d *deployment) startTool(arguments ...string) *toolRun {
 	return run
 }
 
+func (r *toolRun) killProcess(t *testing.T) {
+	requireNoError(t, r.command.Process.Kill())
+	_ = r.command.Wait() // It reports the signal.
+}
+
 func (d *deployment) finishTool(run *toolRun) string {
 	d.t.Helper()
 	if err := run.command.Wait(); err != nil {

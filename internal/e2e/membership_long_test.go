@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/topology"
 	"leasekv/internal/workload"
 )
 
@@ -131,6 +133,34 @@ func TestNodesChangeUnderLoad(t *testing.T) {
 	d.stopNode("san-jose-0", syscall.SIGKILL)
 	d.requireKeys("ashburn-0", keys)
 	setValue(t, d.connectToNode("london-1"), "last", "write")
+}
+
+func TestNodesFinishAChangeAfterItsCommandAndAVoterCrash(t *testing.T) {
+	d := startWANDeployment(t)
+	keys := d.writeKeys("london-0", 200)
+	d.runUnderLoad("add a node without the command", func() {
+		interrupted := d.startTool("node", "add", "ashburn-1", "--site=ashburn", d.allocateHost())
+		d.waitForNewNode("ashburn-1", 0)
+		interrupted.killProcess(t)
+		d.startNode("ashburn-1")
+		waitForListing := func(expected string) {
+			waitUntil(t, func() error {
+				if run := d.startTool("node", "list"); run.command.Wait() != nil || !strings.Contains(run.output.String(), expected) {
+					return fmt.Errorf("node list lacks %q:\n%s", expected, &run.output)
+				}
+				return nil
+			})
+		}
+		// The voter with the lowest ID continues the change, so the next one must replace it.
+		waitForListing(string(topology.StepDrop))
+		d.stopNode("london-0", syscall.SIGKILL)
+		waitForListing("no change is in progress")
+		d.startNode("london-0")
+	})
+	if output := d.runTool("node", "resume"); !strings.Contains(output, "version 4: done") || d.loadConfig().Cluster.Version != 4 {
+		t.Errorf("node resume did not write version 4 to cluster.toml:\n%s", output)
+	}
+	d.requireKeys("ashburn-1", keys)
 }
 
 func TestDeadVoterIsReplacedDuringAChangeThatIsThenAborted(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"leasekv/internal/command"
@@ -17,8 +16,7 @@ func TestVoterNodeIsAddedAcrossACrashOfTheCommand(t *testing.T) {
 	arguments := []string{"node", "add", "a-1", "--site=a", d.allocateHost()}
 	interrupted := d.startTool(arguments...)
 	d.waitForNewNode("a-1", 0)
-	requireNoError(t, interrupted.command.Process.Signal(syscall.SIGKILL))
-	_ = interrupted.command.Wait() // It reports the signal.
+	interrupted.killProcess(t)
 	d.requireRefusal("is in progress", "site", "set-copies", "2")
 	d.startNode("a-1")
 	d.changeMembership(nil, arguments...)

@@ -56,10 +56,15 @@ func (c *Client) WriteRecord(ctx context.Context, record *Record) error {
 
 // CollectStatuses implements Nodes.
 func (c *Client) CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses {
+	return QueryStatuses(ctx, cluster.Nodes, c.connector)
+}
+
+// QueryStatuses asks each of nodes once.
+func QueryStatuses(ctx context.Context, nodes []topology.Node, connector admin.Connector) Statuses {
 	statuses := make(Statuses)
-	for index, node := range admin.QueryNodes(ctx, cluster.Nodes, c.connector, statusTimeout) {
+	for index, node := range admin.QueryNodes(ctx, nodes, connector, statusTimeout) {
 		if node.Status != nil {
-			statuses[cluster.Nodes[index].ID] = &node.Status.Node
+			statuses[nodes[index].ID] = &node.Status.Node
 		}
 	}
 	return statuses

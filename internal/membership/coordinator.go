@@ -68,7 +68,7 @@ func (c *Coordinator) Run(ctx context.Context, request Request) error {
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("%w; the cluster keeps serving, and leasekv node resume continues the change", context.Cause(ctx))
+			return fmt.Errorf("%w; the nodes continue a change that has begun; follow it with leasekv node resume, or undo it with leasekv node abort", context.Cause(ctx))
 		case <-time.After(c.PollInterval):
 		}
 	}

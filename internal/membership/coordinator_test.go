@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
@@ -144,6 +145,35 @@ func TestChangeResumesAfterCrashesAndLostReplies(t *testing.T) {
 		}
 		if cluster := nodes.getRecord().Cluster; cluster.Version != 5 || cluster.FindNode("a0") != nil {
 			t.Fatalf("seed %d ends with %s, expected version 5 without a0", seed, cluster.Encode())
+		}
+	}
+}
+
+func TestResumersFinishAnInterruptedChange(t *testing.T) {
+	for seed := range uint64(30) {
+		nodes := newFakeNodes(t, seed)
+		nodes.downNames = "a2"
+		if err := nodes.runRequest(newAddition("a", buildNode("a2")), 50); !errors.Is(err, context.Canceled) {
+			t.Fatalf("seed %d: the change did not wait for its new node: %v", seed, err)
+		}
+		// A resumer is sometimes replaced, as by a crash. The new node starts after a minute.
+		nodes.failureRate = 0.2
+		interruptedRevision, resumers := nodes.getRecord().Revision, [2]Resumer{{Nodes: nodes}, {Nodes: nodes}}
+		for elapsed := time.Duration(0); nodes.getRecord().Change != nil; elapsed += time.Second {
+			if elapsed == time.Minute {
+				nodes.downNames = ""
+			}
+			resumer := &resumers[nodes.random.IntN(len(resumers))]
+			if nodes.random.IntN(30) == 0 {
+				*resumer = Resumer{Nodes: nodes}
+			}
+			_ = resumer.Advance(t.Context(), time.Time{}.Add(elapsed)) // The injected failures.
+			if revision := nodes.getRecord().Revision; elapsed > time.Hour || elapsed < time.Minute+resumeDelay && revision != interruptedRevision {
+				t.Fatalf("seed %d: the revision is %d after %v, and was %d at the interruption", seed, revision, elapsed, interruptedRevision)
+			}
+		}
+		if cluster := nodes.getRecord().Cluster; cluster.FindNode("a2") == nil || cluster.CountCopies("a") != 8 {
+			t.Fatalf("seed %d ends with %s, expected a2 and 8 copies at its site", seed, cluster.Encode())
 		}
 	}
 }

@@ -33,7 +33,7 @@ func NewResumption() Request { return Request{} }
 func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Cluster, error)) Request {
 	return Request{Command: command, begin: func(record Record, statuses Statuses) (*Record, error) {
 		if record.Change != nil {
-			return nil, fmt.Errorf("%q is in progress; finish it with leasekv node resume, or undo it with leasekv node abort", record.Change.Commands[0])
+			return nil, fmt.Errorf("%q is in progress; wait for it with leasekv node resume, or undo it with leasekv node abort", record.Change.Commands[0])
 		}
 		current := record.Cluster
 		target, err := getTarget(current)

@@ -41,21 +41,31 @@ func (s *server) startMembership() (func() error, error) {
 	return func() error { cancel(); <-isStopped; return nil }, nil
 }
 
-// watchMembership adopts the table in the local copy of the record, if this node has one. It sends no message.
+// watchMembership adopts the table in the local copy of the record, if this node has one, and continues an
+// interrupted change. It sends no message unless a change is in progress.
 func (s *server) watchMembership(ctx context.Context) {
 	ticker := time.NewTicker(membershipPollInterval)
 	defer ticker.Stop()
 	var adoptedVersion uint64
+	var isChanging bool
+	resumer := &membership.Resumer{Nodes: localMembership{s}}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if stored, _ := s.readLocalMembership(); stored.Exists && stored.Version != adoptedVersion {
-			adoptedVersion = stored.Version
-			if _, err := s.adoptMembership(stored.Value); err != nil {
+		stored, _ := s.readLocalMembership()
+		if stored.Exists && stored.Version != adoptedVersion {
+			record, err := s.adoptMembership(stored.Value)
+			if err != nil {
 				s.logger.Error("ignoring the membership record", "error", err)
+			}
+			adoptedVersion, isChanging = stored.Version, err == nil && record.Change != nil
+		}
+		if stored.Exists && isChanging {
+			if err := s.resumeChange(ctx, resumer); err != nil && ctx.Err() == nil {
+				s.logger.Warn("cannot continue the membership change yet", "error", err)
 			}
 		}
 	}

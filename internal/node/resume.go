@@ -1,0 +1,44 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/membership"
+	"leasekv/internal/topology"
+)
+
+// resumeChange lets the first ready voter of the record's range continue a change, so that one node polls the others.
+func (s *server) resumeChange(ctx context.Context, resumer *membership.Resumer) error {
+	cluster := s.GetCluster()
+	voters := cluster.GetVoters(membershipSlot.GetRange(cluster.RangeCount))
+	ownIndex := slices.Index(voters, s.self.ID)
+	if ownIndex < 0 {
+		return nil
+	}
+	for _, id := range voters[:ownIndex] {
+		if state := membership.QueryStatuses(ctx, []topology.Node{*cluster.GetNode(id)}, s.getConnector())[id]; state != nil && admin.CheckReady(*state) == nil {
+			return nil
+		}
+	}
+	return resumer.Advance(ctx, time.Now())
+}
+
+// localMembership implements membership.Nodes inside a node.
+type localMembership struct{ server *server }
+
+func (m localMembership) ReadRecord(ctx context.Context) (*membership.Record, error) {
+	record, _, err := m.server.readMembership(ctx)
+	return record, err
+}
+
+func (m localMembership) WriteRecord(ctx context.Context, next *membership.Record) error {
+	m.server.logger.Info("continuing a membership change whose command has ended", "revision", next.Revision)
+	return m.server.writeMembership(ctx, next)
+}
+
+func (m localMembership) CollectStatuses(ctx context.Context, cluster *topology.Cluster) membership.Statuses {
+	return membership.QueryStatuses(ctx, cluster.Nodes, m.server.getConnector())
+}
