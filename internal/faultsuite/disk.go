@@ -8,15 +8,18 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"syscall"
 	"time"
 
 	"leasekv/internal/devcluster"
+	"leasekv/internal/storage/disk"
 )
 
 const (
 	corruptionSpacing = 16 << 10
-	// logHeadroom leaves a node with a file size limit room to log why it stops.
-	logHeadroom = 16 << 10
+	// storeSyncInterval is a node's checkpoint interval: a non-voter has no log, and may not sync for that long.
+	storeSyncInterval = 10 * time.Second
 )
 
 func removeDataDirectory(_ *runner, node devcluster.Node) error {
@@ -100,26 +103,63 @@ func corruptLargestFile(directory string, seed uint64) error {
 	return os.WriteFile(largestPath, content, 0o600)
 }
 
-// buildFullDisk emulates a full disk without root: under a file size limit, writes are cut short and then fail.
-// The repair restarts the nodes on the same data.
-func buildFullDisk(r *runner, sites []string, duration time.Duration) fault {
-	limitNode := func(_ context.Context, name string) error {
-		current, err := devcluster.LoadManifest(r.cluster.Directory)
-		if err != nil {
-			return err
+func (r *runner) newDiskFaultSetter(value disk.Fault) nodeAction {
+	return func(ctx context.Context, name string) error { return r.cluster.SetDiskFault(ctx, name, value) }
+}
+
+// buildDiskDelay slows or blocks the disks. A voter must then give up its leaderships.
+func buildDiskDelay(value disk.Fault) faultBuilder {
+	return func(r *runner, sites []string, duration time.Duration) fault {
+		waitForEffect := func(ctx context.Context, name string) error {
+			node := r.getNode(name)
+			if !node.IsVoter {
+				return sleepFor(ctx, storeSyncInterval) // Otherwise the fault could end before any sync.
+			}
+			r.expectReaction(ctx, func(ctx context.Context) error {
+				document, err := r.cluster.GetNodeStatus(ctx, &node)
+				if err == nil && document.LeaderRangeCount > 0 {
+					err = fmt.Errorf("node %s with a %s disk leads %d ranges, expected 0", name, value, document.LeaderRangeCount)
+				}
+				return err
+			})
+			return nil
 		}
-		node, err := current.FindNode(name)
-		if err != nil {
-			return err
+		return fault{
+			sites: sites, duration: duration, waitForEffect: r.runOnSites(sites, waitForEffect),
+			inject: r.runOnSites(sites, r.newDiskFaultSetter(value)), repair: r.runOnSites(sites, r.newDiskFaultSetter(disk.NoFault)),
 		}
-		information, err := os.Stat(node.LogPath)
-		if err != nil || !current.IsRunning(node) {
-			return err
-		}
-		return limitFileSize(node.PID, uint64(information.Size())+logHeadroom)
 	}
-	return fault{
-		sites: sites, duration: duration,
-		inject: r.runOnSites(sites, limitNode), repair: r.runOnSites(sites, r.cluster.KillNode, r.cluster.StartNode),
+}
+
+// buildDiskError makes the disks fail with cause. Each node must exit, and log the file and the cause. The duration
+// starts then, and the repair restarts the nodes on the same data.
+func buildDiskError(value disk.Fault, cause syscall.Errno) faultBuilder {
+	return func(r *runner, sites []string, duration time.Duration) fault {
+		failDisk := func(ctx context.Context, name string) error {
+			node := r.getNode(name)
+			earlierLog, err := os.Stat(node.LogPath)
+			if err != nil {
+				return err
+			}
+			if err := r.cluster.SetDiskFault(ctx, name, value); err != nil {
+				return err
+			}
+			message := regexp.MustCompile(regexp.QuoteMeta(node.DataDirectory) + `/\S+: ` + cause.Error())
+			r.expectReaction(ctx, func(context.Context) error {
+				if r.cluster.IsRunning(&node) {
+					return fmt.Errorf("node %s is running with the disk fault %s, expected an exit", name, value)
+				}
+				log, err := os.ReadFile(node.LogPath)
+				if err == nil && !message.Match(log[earlierLog.Size():]) {
+					err = fmt.Errorf("node %s exited without a log message that matches %q", name, message)
+				}
+				return err
+			})
+			return nil
+		}
+		return fault{
+			sites: sites, duration: duration, inject: r.runOnSites(sites, failDisk),
+			repair: r.runOnSites(sites, r.cluster.KillNode, r.newDiskFaultSetter(disk.NoFault), r.cluster.StartNode),
+		}
 	}
 }

@@ -26,6 +26,8 @@ type fault struct {
 	isSuspended     bool
 	inject, repair  action
 	delay, duration time.Duration
+	// waitForEffect, if not nil, delays the repair in a scenario until the fault has had its effect.
+	waitForEffect action
 }
 
 // faultBuilder returns a fault of the given sites that lasts for duration.
@@ -47,12 +49,13 @@ func newSleep(duration time.Duration) action {
 	return func(ctx context.Context) error { return sleepFor(ctx, duration) }
 }
 
-// runOnSites returns an action that runs steps in order, on all nodes of sites at once.
+// runOnSites returns an action that runs steps in order, on all nodes of sites at once. An element of sites may also
+// name a single node.
 func (r *runner) runOnSites(sites []string, steps ...nodeAction) action {
 	return func(ctx context.Context) error {
 		var group errgroup.Group
 		for _, node := range r.cluster.Nodes {
-			if slices.Contains(sites, node.Site) {
+			if slices.Contains(sites, node.Site) || slices.Contains(sites, node.Name) {
 				group.Go(func() error { return runOnNode(ctx, node.Name, steps...) })
 			}
 		}
@@ -79,6 +82,23 @@ func (r *runner) waitForNode(ctx context.Context, name string) error {
 
 func (r *runner) getOtherSites(sites []string) []string {
 	return slices.DeleteFunc(slices.Concat(r.voterSites, r.nonVoterSites), func(site string) bool { return slices.Contains(sites, site) })
+}
+
+func (r *runner) getSiteNodes(site string) []devcluster.Node {
+	return slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(node devcluster.Node) bool { return node.Site != site })
+}
+
+// buildOnOneNode applies a fault of processes, clocks or disks to only the first node of each site.
+func buildOnOneNode(build faultBuilder) faultBuilder {
+	return func(r *runner, sites []string, duration time.Duration) fault {
+		var names []string
+		for _, site := range sites {
+			names = append(names, r.getSiteNodes(site)[0].Name)
+		}
+		f := build(r, names, duration)
+		f.sites = sites
+		return f
+	}
 }
 
 func buildNothing(_ *runner, _ []string, duration time.Duration) fault {

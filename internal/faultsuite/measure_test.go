@@ -45,8 +45,16 @@ func TestCompactTableKeepsTheWorstRow(t *testing.T) {
 }
 
 func TestUnknownScenarioIsAnError(t *testing.T) {
-	if _, err := selectScenarios([]string{"v-*", "absent"}); err == nil || !strings.Contains(err.Error(), `"absent"`) {
+	if _, err := selectScenarios([]string{"v-*", "absent"}, 1); err == nil || !strings.Contains(err.Error(), `"absent"`) {
 		t.Errorf("error is %v, expected one that names the pattern", err)
+	}
+}
+
+func TestNodeScenariosNeedSeveralNodesPerSite(t *testing.T) {
+	for nodesPerSite, isValid := range map[int]bool{1: false, 2: true} {
+		if _, err := selectScenarios([]string{"node-*"}, nodesPerSite); (err == nil) != isValid {
+			t.Errorf("error is %v with %d nodes per site", err, nodesPerSite)
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ const (
 	settleDuration  = time.Second
 	recoveryTimeout = 2 * time.Minute
 	balanceTimeout  = 40 * time.Second
+	reactionTimeout = 30 * time.Second
 )
 
 // episode is a set of faults, after which the cluster must recover completely.
@@ -148,6 +149,11 @@ func (r *runner) runFault(ctx context.Context, current *window, f fault) error {
 	if err := sleepFor(ctx, f.duration); err != nil {
 		return err
 	}
+	if f.waitForEffect != nil {
+		if err := f.waitForEffect(ctx); err != nil {
+			return err
+		}
+	}
 	r.mutex.Lock()
 	current.faultEnd = r.samples.getTime()
 	r.mutex.Unlock()
@@ -174,6 +180,15 @@ func (r *runner) waitUntilReady(ctx context.Context, names ...string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, recoveryTimeout, fmt.Errorf("no recovery within %v", recoveryTimeout))
 	defer cancel()
 	return r.cluster.WaitUntilReady(ctx, names...)
+}
+
+// expectReaction waits until check succeeds. A timeout is a problem, but the episode continues.
+func (r *runner) expectReaction(ctx context.Context, check action) {
+	ctx, cancel := context.WithTimeoutCause(ctx, reactionTimeout, fmt.Errorf("timeout after %v", reactionTimeout))
+	defer cancel()
+	if err := admin.WaitUntil(ctx, func() error { return check(ctx) }); err != nil {
+		r.addProblem("%s: %v", r.windows[len(r.windows)-1].name, err)
+	}
 }
 
 // waitUntilBalanced waits until each voter site leads its share of the ranges. Otherwise the next fault could hit a

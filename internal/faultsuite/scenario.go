@@ -6,7 +6,10 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
+
+	"leasekv/internal/storage/disk"
 )
 
 // rollingWriteLimit is the slowest write that does not count as a stall during a rolling restart.
@@ -40,8 +43,18 @@ var faultKinds = []faultKind{
 	{"restore", buildRollback(removeRuntimeDirectory)},
 	{"bad-store", buildCorruption("store")},
 	{"bad-log", buildCorruption("log")},
-	{"full-disk", buildFullDisk},
+	{"full-disk", buildDiskError(disk.Full, syscall.ENOSPC)},
+	{"bad-sync", buildDiskError(disk.SyncError, syscall.EIO)},
+	{"slow-disk", buildDiskDelay(disk.Slow)},
+	{"stalled-disk", buildDiskDelay(disk.Stalled)},
+	{"hung-disk", buildDiskDelay(disk.Hung)},
 }
+
+// nodeKindNames are the kinds that can hit one node among several of a site. The emulated network has only sites.
+var nodeKindNames = []string{"crash", "pause", "stop", "clock-fwd", "wipe", "rollback", "bad-store", "full-disk", "hung-disk"}
+
+// nodePrefix starts the names of the scenarios that need several nodes per site.
+const nodePrefix = "node-"
 
 // allSites, as a site count, selects every site of its role.
 const allSites = -1
@@ -53,6 +66,7 @@ type scenario struct {
 }
 
 // getScenarios returns every scenario. The prefix n stands for a non-voter site, v for a voter site, and vv for two.
+// A change scenario has its fault at a voter site during a membership change.
 func getScenarios() []scenario {
 	scenarios := []scenario{{faultKind: faultKind{"none", buildNothing}}}
 	addGroup := func(prefix string, voterCount, nonVoterCount int, names ...string) {
@@ -63,16 +77,31 @@ func getScenarios() []scenario {
 		}
 	}
 	addGroup("n", 0, 1, "crash", "pause", "partition", "cut-out", "cut-in", "half", "most", "slow200", "slow800", "flap",
-		"pause-cut", "clock-fwd", "clock-back", "clock-cut", "wipe", "rollback", "bad-store")
+		"pause-cut", "clock-fwd", "clock-back", "clock-cut", "wipe", "rollback", "bad-store",
+		"full-disk", "bad-sync", "slow-disk", "stalled-disk", "hung-disk")
 	addGroup("v", 1, 0)
-	addGroup("vv", 2, 0, "crash", "pause", "partition", "wipe", "restore")
+	addGroup("vv", 2, 0, "crash", "pause", "partition", "wipe", "restore", "full-disk", "stalled-disk")
 	addGroup("minority", 2, 2, "partition")
 	addGroup("majority", 3, 0, "crash", "pause")
-	addGroup("all", allSites, allSites, "crash", "reboot", "clock-back")
-	return append(scenarios,
+	addGroup("all", allSites, allSites, "crash", "reboot", "clock-back", "full-disk")
+	addGroup("voters", allSites, 0, "bad-sync") // Without voters, a non-voter has nothing to sync.
+	scenarios = append(scenarios,
 		scenario{faultKind{"rolling", buildRollingRestart}, allSites, allSites},
 		scenario{faultKind: faultKind{"loss1", buildLoss(1)}},
-		scenario{faultKind: faultKind{"loss10", buildLoss(10)}})
+		scenario{faultKind: faultKind{"loss10", buildLoss(10)}},
+		scenario{faultKind{"change-add-site", buildSiteAddition(buildCrash())}, 1, 1},
+		scenario{faultKind{"change-replace", buildReplacement(buildPartition)}, 2, 0},
+		scenario{faultKind{"change-move-voter", buildVoterMove(buildCrash())}, 1, 0},
+		scenario{faultKind{nodePrefix + "drain-cut", buildDrain(buildPartition)}, 1, 0},
+		scenario{faultKind{nodePrefix + "drain-crash", buildDrain(buildOnOneNode(buildCrash()))}, 1, 0})
+	for _, kind := range faultKinds {
+		if slices.Contains(nodeKindNames, kind.name) {
+			scenarios = append(scenarios,
+				scenario{faultKind{nodePrefix + "n-" + kind.name, buildOnOneNode(kind.build)}, 0, 1},
+				scenario{faultKind{nodePrefix + "v-" + kind.name, buildOnOneNode(kind.build)}, 1, 0})
+		}
+	}
+	return scenarios
 }
 
 // GetScenarioNames returns the names of all scenarios, in the order in which they run.
@@ -85,19 +114,21 @@ func GetScenarioNames() []string {
 }
 
 // selectScenarios returns the matches of each pattern in turn, so a repeated pattern repeats its scenarios.
-func selectScenarios(patterns []string) (selected []scenario, err error) {
+func selectScenarios(patterns []string, nodesPerSite int) (selected []scenario, err error) {
+	available := slices.DeleteFunc(getScenarios(), func(s scenario) bool { return nodesPerSite < 2 && strings.HasPrefix(s.name, nodePrefix) })
 	if len(patterns) == 0 {
-		return getScenarios(), nil
+		return available, nil
 	}
 	for _, pattern := range patterns {
 		previousCount := len(selected)
-		for _, s := range getScenarios() {
+		for _, s := range available {
 			if isMatch, _ := path.Match(pattern, s.name); isMatch { // A malformed pattern matches nothing.
 				selected = append(selected, s)
 			}
 		}
 		if len(selected) == previousCount {
-			return nil, fmt.Errorf("scenario pattern %q matches none of %s", pattern, strings.Join(GetScenarioNames(), " "))
+			return nil, fmt.Errorf("scenario pattern %q matches none of %s; %s* needs at least 2 nodes per site",
+				pattern, strings.Join(GetScenarioNames(), " "), nodePrefix)
 		}
 	}
 	return selected, nil
@@ -141,11 +172,16 @@ func (r *runner) drawEpisode(random *rand.Rand) episode {
 			if prefix == "n" && kind.name == "bad-log" { // A non-voter has no log entries.
 				kind = faultKinds[0]
 			}
+			name := prefix + "-" + kind.name
+			if r.options.Cluster.NodesPerSite > 1 && slices.Contains(nodeKindNames, kind.name) && random.IntN(2) == 0 {
+				name, kind.build = nodePrefix+name, buildOnOneNode(kind.build)
+			}
 			// Squaring makes faults that are shorter than a lease common.
 			fraction := random.Float64()
 			f := kind.build(r, sites[siteIndex:siteIndex+1], time.Duration(fraction*fraction*2*float64(r.options.FaultDuration)))
 			f.delay = time.Duration(random.Int64N(int64(r.options.FaultDuration))) / 2
-			result.faults, names = append(result.faults, f), append(names, prefix+"-"+kind.name)
+			f.waitForEffect = nil // A repair should also meet a node in the middle of its reaction.
+			result.faults, names = append(result.faults, f), append(names, name)
 		}
 	}
 	addFaults("v", r.voterSites, voterCount)

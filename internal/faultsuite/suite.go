@@ -69,7 +69,7 @@ func (r *Report) Err() error {
 // Run creates a cluster, runs the faults under load, reads the writes back and checks every history.
 // It returns an error only if it could not complete.
 func Run(ctx context.Context, options Options) (_ *Report, err error) {
-	scenarios, err := selectScenarios(options.Scenarios)
+	scenarios, err := selectScenarios(options.Scenarios, options.Cluster.NodesPerSite)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func runSuite(t *testing.T, options Options) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options.Cluster = devcluster.Options{Topology: "world8", RangeCount: 64}
+	options.Cluster.Topology, options.Cluster.RangeCount = "world8", 64
 	options.Scale, options.KeyCount, options.Seed, options.FaultDuration = 0.02, 3000, 1, 3*time.Second
 	options.OutputDirectory, options.Progress = outputDirectory, t.Output()
 	report, err := Run(t.Context(), options)
@@ -36,6 +36,13 @@ func runSuite(t *testing.T, options Options) {
 
 func TestScenarios(t *testing.T) {
 	runSuite(t, Options{Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-pause", "all-reboot", "rolling"}})
+}
+
+func TestDiskAndMembershipScenarios(t *testing.T) {
+	runSuite(t, Options{
+		Cluster:   devcluster.Options{NodesPerSite: 2},
+		Scenarios: []string{"v-stalled-disk", "v-bad-sync", "node-n-full-disk", "node-v-crash", "node-drain-crash", "change-replace"},
+	})
 }
 
 func TestRandomFaults(t *testing.T) {
