@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/config"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
@@ -56,9 +58,7 @@ func newFakeCluster(t *testing.T) (*config.Config, []*fakeNode) {
 		file.Nodes[index].AdminAddress = nodes[index].server.Listener.Addr().String()
 	}
 	configuration, err := file.Build()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, node := range nodes {
 		node.digest = configuration.GetDigest()
 	}
@@ -75,9 +75,7 @@ func TestBootstrapGivesEveryVoterOneIDOnce(t *testing.T) {
 	configuration, nodes := newFakeCluster(t)
 	startServers(nodes[:3])
 	clusterID, err := BootstrapCluster(t.Context(), configuration)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if _, err := BootstrapCluster(t.Context(), configuration); !errors.Is(err, ErrAlreadyBootstrapped) {
 		t.Errorf("a second bootstrap returned %v", err)
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/security"
 )
 
@@ -28,9 +30,7 @@ func TestGuardChecksRolesAndNodeCertificates(t *testing.T) {
 		{Name: "monitor", Role: security.RoleMonitor, PasswordHashes: hashes},
 		{Name: "app", Role: security.RoleReadWrite, KeyPatterns: []string{"*"}, PasswordHashes: hashes},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	guard := Guard{Users: users, IsMember: func(name string) bool { return name == "member" }}
 	usePassword := func(name, password string) func(*http.Request) {
 		return func(request *http.Request) { request.SetBasicAuth(name, password) }

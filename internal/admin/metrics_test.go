@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/status"
 )
 
@@ -42,9 +44,7 @@ func TestCountFieldsHavePluralMetricNames(t *testing.T) {
 
 func TestAlertRulesUseExportedMetrics(t *testing.T) {
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	metrics := scrapeMetrics(status.Node{Protocol: status.Protocol{Peers: []status.Peer{{Name: "a-0"}}}})
 	for _, name := range regexp.MustCompile(`leasekv_\w+`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(metrics) {

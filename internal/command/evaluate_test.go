@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/clock"
 	"leasekv/internal/storage"
 )
@@ -32,9 +34,7 @@ type testStore map[string]storage.Record
 func (s testStore) execute(t *testing.T, request *Request, now clock.Interval) string {
 	t.Helper()
 	decoded, err := Decode(request.Append(nil))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	records := make([]storage.Record, len(decoded.Keys))
 	if !decoded.IsBlind {
 		for index, key := range decoded.Keys {
@@ -196,9 +196,7 @@ func TestOversizedOutcomeChangesNothing(t *testing.T) {
 			commands = append(commands, splitArguments(fmt.Sprintf(format, index)))
 		}
 		request, err := ParseTransaction(2, nil, commands)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		if reply := store.execute(t, request, testTime); !strings.HasPrefix(reply, expected) || store["{a}0"].Version != 0 {
 			t.Errorf("%s: reply is %.80q, version is %d", format, reply, store["{a}0"].Version)
 		}
@@ -263,9 +261,7 @@ func FuzzDecode(f *testing.F) {
 
 func TestUnloadedRecordFailsTheRequest(t *testing.T) {
 	request, err := Parse(2, [][]byte{[]byte("DEL"), []byte("a"), []byte("{a}2")})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	outcome := request.Evaluate([]storage.Record{{Exists: true}, UnloadedRecord}, clock.Unbounded)
 	if len(outcome.Writes) > 0 || string(outcome.Reply) != string(AppendError(nil, errValuesTooLarge)) {
 		t.Errorf("the reply is %q, with %d writes", outcome.Reply, len(outcome.Writes))

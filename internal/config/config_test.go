@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const minimalFile = `
@@ -26,17 +28,13 @@ admin_addr = "[::1]:8000"
 func loadText(t *testing.T, text string) (*Config, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "cluster.toml")
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return Load(path)
 }
 
 func TestLoadAppliesDefaultsAndAcceptsBOMAndCRLF(t *testing.T) {
 	loaded, err := loadText(t, "\uFEFF"+strings.ReplaceAll(minimalFile, "\n", "\r\n"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if loaded.LeasePeriod != 2*time.Second || loaded.MemoryLimit != 2<<30 || loaded.Clock != (Clock{Source: ClockSourceNone}) ||
 		loaded.Cluster.RangeCount != 4096 || loaded.Cluster.FindNode("london-0").ID != 7 {
 		t.Errorf("configuration is %+v", loaded)
@@ -48,9 +46,7 @@ func TestLoadAppliesDefaultsAndAcceptsBOMAndCRLF(t *testing.T) {
 
 func TestListenAddressOverridesAdvertisedAddress(t *testing.T) {
 	loaded, err := loadText(t, minimalFile+`client_listen_addr = ":7001"`)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if addresses := loaded.GetListenAddresses("london-0"); addresses != (Addresses{Peer: "127.0.0.1:9000", Client: ":7001", Admin: "[::1]:8000"}) {
 		t.Errorf("listen addresses are %+v", addresses)
 	}
@@ -82,13 +78,9 @@ func TestErrorsNameFileKeyAndValue(t *testing.T) {
 
 func TestSettingsSurviveWriteAndChangeDigest(t *testing.T) {
 	file := NewFile()
-	if err := file.decode([]byte(minimalFile)); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, file.decode([]byte(minimalFile)))
 	original, err := file.Build()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if err := file.ApplySettings([]string{
 		"lease_period=1500ms", "memory_limit=1.5 GiB", "clock.source=stated", "clock.bound=250us", "visibility.mode=all",
 		`visibility.unscheduled_keys=["x"]`, `visibility.unscheduled_keys=["*:freeze", "a=b"]`, "visibility.lead_covers_expiry=true",
@@ -96,13 +88,9 @@ func TestSettingsSurviveWriteAndChangeDigest(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := filepath.Join(t.TempDir(), "cluster.toml")
-	if err := file.Write(path); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, file.Write(path))
 	loaded, err := Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	expected := *original
 	expected.file = loaded.file
 	expected.LeasePeriod, expected.MemoryLimit = 1500*time.Millisecond, 3<<29
@@ -150,9 +138,7 @@ peer_addr = '127.0.0.1:9000'
 client_addr = '127.0.0.1:7000'
 admin_addr = '127.0.0.1:8000'
 `
-	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	if _, err := Load(path); err == nil {
 		t.Error("Load accepted an unknown key")
 	}

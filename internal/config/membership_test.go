@@ -7,28 +7,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/topology"
 )
 
 func TestWriteForClusterKeepsSettingsVersionAndPlacement(t *testing.T) {
 	existing, err := loadText(t, "lease_period = '3s'\ncredentials_dir = 'keys'"+minimalFile+`peer_listen_addr = ":9000"`)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	added := topology.Node{ID: 9, Name: "london-1", Site: "london", PeerAddress: "b:1", ClientAddress: "b:2", AdminAddress: "b:3"}
 	live, err := topology.NewCluster(4096, 1, existing.Cluster.Sites, []topology.Node{existing.Cluster.Nodes[0], added})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	live.Version, live.HolderIntervals["london"][1].FirstRange = 5, 100
 	path := filepath.Join(t.TempDir(), "cluster.toml")
-	if err := WriteForCluster(path, existing, live); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, WriteForCluster(path, existing, live))
 	loaded, err := Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if !bytes.Equal(loaded.Cluster.Encode(), live.Encode()) || loaded.LeasePeriod != existing.LeasePeriod ||
 		loaded.CredentialsDirectory != filepath.Join(filepath.Dir(path), "keys") ||
 		loaded.GetListenAddresses("london-0").Peer != ":9000" || loaded.GetListenAddresses("london-1").Peer != "b:1" {
@@ -36,9 +30,7 @@ func TestWriteForClusterKeepsSettingsVersionAndPlacement(t *testing.T) {
 	}
 
 	content, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	for _, edit := range []struct{ original, replacement, expected string }{
 		{"'b:1'", "'c:1'", "PeerAddress:c:1"},
 		{"version = 5", "version = 6", "membership.version is 6"},

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -27,13 +29,6 @@ func buildNode(name string) topology.Node {
 	return topology.Node{Name: name, PeerAddress: name + ":1", ClientAddress: name + ":2", AdminAddress: name + ":3"}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // encodeInitialRecord has the voter sites a, b and c and the site d, with two nodes each.
 func encodeInitialRecord(t testing.TB) []byte {
 	var sites []topology.Site
@@ -48,9 +43,9 @@ func encodeInitialRecord(t testing.TB) []byte {
 		nodes = append(nodes, node)
 	}
 	cluster, err := topology.NewCluster(8, 1, sites, nodes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	encoded, err := (&Record{Cluster: cluster}).Encode()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
@@ -60,7 +55,7 @@ func newFakeNodes(t *testing.T, seed uint64) *fakeNodes {
 
 func (f *fakeNodes) getRecord() *Record {
 	record, err := Decode(f.encoded)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return record
 }
 
@@ -77,7 +72,7 @@ func (f *fakeNodes) ReadRecord(context.Context) (*Record, error) {
 
 func (f *fakeNodes) WriteRecord(_ context.Context, next *Record) (err error) {
 	current := f.getRecord()
-	requireNoError(f.t, current.CheckSuccessor(next))
+	require.NoError(f.t, current.CheckSuccessor(next))
 	if err := f.injectFailure(); err != nil {
 		return err
 	}
@@ -211,7 +206,7 @@ func TestOnlyAReplacementInterruptsAChange(t *testing.T) {
 	if err := nodes.runRequest(newRemoval("d0"), 50); err == nil || !strings.Contains(err.Error(), `"add a2" is in progress`) {
 		t.Fatalf("a second change returned %v", err)
 	}
-	requireNoError(t, nodes.runRequest(newRenaming("a2", "a3"), 100))
+	require.NoError(t, nodes.runRequest(newRenaming("a2", "a3"), 100))
 	if cluster := nodes.getRecord().Cluster; cluster.FindNode("a2") != nil || cluster.FindNode("a3").ID != 10 || cluster.CountCopies("a") != 8 {
 		t.Fatalf("the membership is %s", cluster.Encode())
 	}
@@ -220,8 +215,8 @@ func TestOnlyAReplacementInterruptsAChange(t *testing.T) {
 func TestStaleWriteIsNoSuccessor(t *testing.T) {
 	current := newFakeNodes(t, 1).getRecord()
 	drained, err := current.Cluster.DrainNode("a0")
-	requireNoError(t, err)
-	requireNoError(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: drained}))
+	require.NoError(t, err)
+	require.NoError(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: drained}))
 	sameVersion := *drained
 	sameVersion.Version = 1
 	for _, next := range []Record{{Revision: 2, Cluster: drained}, {Revision: 1, Cluster: &sameVersion}, {Revision: 1}} {

@@ -8,9 +8,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/topology"
 )
@@ -21,44 +22,30 @@ var testNodes = []topology.Node{
 	{Name: "b", PeerAddress: "a:1", ClientAddress: "a:2", AdminAddress: "a:3"},
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected %q", err, expected)
-	}
-}
-
 func createTestDirectory(t testing.TB) string {
 	t.Helper()
 	directory := t.TempDir()
-	requireNoError(t, CreateDirectory(directory, testNodes))
+	require.NoError(t, CreateDirectory(directory, testNodes))
 	return directory
 }
 
 func loadTestCredentials(t *testing.T, directory, nodeName string) *Credentials {
 	t.Helper()
 	credentials, err := LoadCredentials(directory, nodeName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return credentials
 }
 
 func reloadCredentials(t *testing.T, credentials *Credentials) {
 	t.Helper()
 	_, err := credentials.Reload()
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func readTestFile(t testing.TB, path string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -66,13 +53,13 @@ func readTestFile(t testing.TB, path string) []byte {
 func runHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (serverName, clientName string, err error) {
 	t.Helper()
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", serverConfig)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	socket, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer socket.Close()
 	accepted, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer accepted.Close()
 	client, server, serverErr := tls.Client(socket, clientConfig), accepted.(*tls.Conn), make(chan error)
 	go func() { serverErr <- server.Handshake() }()
@@ -83,8 +70,8 @@ func runHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (serverN
 
 func TestCreateDirectoryProtectsSecretsAndOverwritesNothing(t *testing.T) {
 	directory := createTestDirectory(t)
-	requireNoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		requireNoError(t, err)
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(t, err)
 		info, err := entry.Info()
 		if err == nil && path != directory && path != GetBundlePath(directory) && info.Mode().Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %v", path, info.Mode())
@@ -95,11 +82,11 @@ func TestCreateDirectoryProtectsSecretsAndOverwritesNothing(t *testing.T) {
 	if len(password) < 26 || bytes.Contains(readTestFile(t, GetUsersPath(directory)), password) {
 		t.Errorf("the password has %d characters, or is in the users file", len(password))
 	}
-	requireError(t, CreateDirectory(directory, testNodes), "already exists")
+	require.ErrorContains(t, CreateDirectory(directory, testNodes), "already exists")
 
 	directory = t.TempDir()
-	requireError(t, CreateDirectory(directory, []topology.Node{{Name: "../a"}}), "not a valid file name")
-	requireNoError(t, CreateDirectory(directory, testNodes))
+	require.ErrorContains(t, CreateDirectory(directory, []topology.Node{{Name: "../a"}}), "not a valid file name")
+	require.NoError(t, CreateDirectory(directory, testNodes))
 }
 
 func TestPeersAreBoundToTheirNameAndCA(t *testing.T) {
@@ -109,40 +96,40 @@ func TestPeersAreBoundToTheirNameAndCA(t *testing.T) {
 		t.Fatalf("the server is %q, the client %q and the error %v", serverName, clientName, err)
 	}
 	_, _, err := runHandshake(t, a.GetPeerClientConfig("a"), b.GetPeerServerConfig())
-	requireError(t, err, `that of node "b", expected "a"`)
+	require.ErrorContains(t, err, `that of node "b", expected "a"`)
 
 	foreign := loadTestCredentials(t, createTestDirectory(t), "b")
 	_, _, err = runHandshake(t, a.GetPeerClientConfig("b"), foreign.GetPeerServerConfig())
-	requireError(t, err, "unknown authority")
+	require.ErrorContains(t, err, "unknown authority")
 	foreignClient := foreign.GetPeerClientConfig("a")
 	foreignClient.VerifyConnection = nil
 	for _, serverConfig := range []*tls.Config{a.GetPeerServerConfig(), a.GetAdminListenerConfig()} {
 		_, _, err = runHandshake(t, foreignClient, serverConfig)
-		requireError(t, err, "unknown authority")
+		require.ErrorContains(t, err, "unknown authority")
 	}
 	foreignClient.GetClientCertificate = nil
 	_, _, err = runHandshake(t, foreignClient, a.GetPeerServerConfig())
-	requireError(t, err, "didn't provide a certificate")
+	require.ErrorContains(t, err, "didn't provide a certificate")
 }
 
 func TestCertificateOfTheSameCAWithoutTheNodeUnitIsNotANode(t *testing.T) {
 	directory := createTestDirectory(t)
 	authority, err := loadAuthority(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	template, err := buildNodeTemplate(testNodes[0], CertificateOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	template.Subject.OrganizationalUnit = nil
 	_, err = writeKeyPair(GetNodeCertificatePath(directory, "a"), template, authority)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = LoadCredentials(directory, "a")
-	requireError(t, err, "as OU")
+	require.ErrorContains(t, err, "as OU")
 }
 
 func TestClientsVerifyEveryHostOfANode(t *testing.T) {
 	directory := createTestDirectory(t)
-	requireNoError(t, IssueNodeCertificates(directory, testNodes[:1], CertificateOptions{ExtraHosts: []string{"kv.example.com"}}))
+	require.NoError(t, IssueNodeCertificates(directory, testNodes[:1], CertificateOptions{ExtraHosts: []string{"kv.example.com"}}))
 	access, err := LoadClientAccess(directory, ReaderUserName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	serverConfig := loadTestCredentials(t, directory, "a").GetClientListenerConfig()
 	for host, isValid := range map[string]bool{
 		"a": true, "10.0.0.1": true, "a.example.com": true, "::1": true, "localhost": true, "kv.example.com": true, "b": false,
@@ -158,10 +145,10 @@ func TestInvalidFilesKeepThePreviousCredentials(t *testing.T) {
 	directory := createTestDirectory(t)
 	a, b := loadTestCredentials(t, directory, "a"), loadTestCredentials(t, directory, "b")
 	access, err := LoadClientAccess(directory, ApplicationUserName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bundlePath, keyPath, usersPath := GetBundlePath(directory), GetNodeCertificatePath(directory, "a"), GetUsersPath(directory)
 	bundle, key := readTestFile(t, bundlePath), readTestFile(t, keyPath)
-	requireNoError(t, IssueNodeCertificates(directory, testNodes[:1], CertificateOptions{Validity: -time.Hour}))
+	require.NoError(t, IssueNodeCertificates(directory, testNodes[:1], CertificateOptions{Validity: -time.Hour}))
 	for _, test := range []struct{ path, content, expected string }{
 		{keyPath, string(readTestFile(t, keyPath)), "is valid only from"},
 		{keyPath, string(key[:len(key)-60]), "private key"},
@@ -171,11 +158,11 @@ func TestInvalidFilesKeepThePreviousCredentials(t *testing.T) {
 		{bundlePath, string(readTestFile(t, GetBundlePath(createTestDirectory(t)))), "unknown authority"},
 		{usersPath, "format_version = 1", "no users"},
 	} {
-		requireNoError(t, errors.Join(os.WriteFile(bundlePath, bundle, 0o600), os.WriteFile(keyPath, key, 0o600)))
-		requireNoError(t, os.WriteFile(test.path, []byte(test.content), 0o600))
+		require.NoError(t, errors.Join(os.WriteFile(bundlePath, bundle, 0o600), os.WriteFile(keyPath, key, 0o600)))
+		require.NoError(t, os.WriteFile(test.path, []byte(test.content), 0o600))
 		isChanged, err := a.Reload()
-		requireError(t, err, test.expected)
-		requireError(t, err, test.path)
+		require.ErrorContains(t, err, test.expected)
+		require.ErrorContains(t, err, test.path)
 		_, _, err = runHandshake(t, b.GetPeerClientConfig("a"), a.GetPeerServerConfig())
 		if err != nil || isChanged || a.GetUsers().Authenticate(access.UserName, access.Password) == nil {
 			t.Fatalf("the reload that failed with %q changed the credentials: %v", test.expected, err)
@@ -190,18 +177,18 @@ func TestCARotationNeverBreaksAHandshake(t *testing.T) {
 	for _, step := range []func() error{
 		func() error { return RotateAuthority(directory) },
 		func() error {
-			requireError(t, RetireAuthorities(directory, testNodes), "renew it first")
+			require.ErrorContains(t, RetireAuthorities(directory, testNodes), "renew it first")
 			return IssueNodeCertificates(directory, testNodes, CertificateOptions{})
 		},
 		func() error { return RetireAuthorities(directory, testNodes) },
 	} {
-		requireNoError(t, step())
+		require.NoError(t, step())
 		for _, credentials := range []*Credentials{a, b} {
 			reloadCredentials(t, credentials)
 			_, _, err := runHandshake(t, clientConfig, serverConfig)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 	_, _, err := runHandshake(t, clientConfig, stale.GetPeerServerConfig())
-	requireError(t, err, "unknown authority")
+	require.ErrorContains(t, err, "unknown authority")
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestAuthenticatedUsersFollowReloads(t *testing.T) {
@@ -13,13 +15,13 @@ func TestAuthenticatedUsersFollowReloads(t *testing.T) {
 	users := credentials.GetUsers()
 	applyEdit := func(edit func(*UsersFile) error) {
 		t.Helper()
-		requireNoError(t, EditUsers(directory, edit))
+		require.NoError(t, EditUsers(directory, edit))
 		reloadCredentials(t, credentials)
 	}
 	authenticateUser := func(name string) *User {
 		t.Helper()
 		access, err := LoadClientAccess(directory, name)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if users.Authenticate(name, access.Password+"x") != nil || users.Authenticate(name, "") != nil || users.Authenticate("absent", access.Password) != nil {
 			t.Fatal("a wrong name or password was accepted")
 		}
@@ -48,7 +50,7 @@ func TestAuthenticatedUsersFollowReloads(t *testing.T) {
 	if first.HasAllKeys() || !authenticateUser(ReaderUserName).HasAllKeys() {
 		t.Error("HasAllKeys is wrong")
 	}
-	requireError(t, EditUsers(directory, func(file *UsersFile) error { return file.AddUser("fraud", RoleAdmin, nil) }), "already exists")
+	require.ErrorContains(t, EditUsers(directory, func(file *UsersFile) error { return file.AddUser("fraud", RoleAdmin, nil) }), "already exists")
 	applyEdit(func(file *UsersFile) error { return file.ChangeUser("fraud", RoleReadOnly, nil) })
 	requirePermissions(first, "true false false false")
 
@@ -74,7 +76,7 @@ func TestConcurrentEditsAreAllKept(t *testing.T) {
 	}
 	group.Wait()
 	file, err := ReadUsersFile(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(file.Entries) != 12 {
 		t.Errorf("there are %d users, expected 12", len(file.Entries))
 	}
@@ -96,8 +98,8 @@ func TestUsersFileErrorsNameTheCauseButNoPassword(t *testing.T) {
 		strings.Replace(header, "'u'", "'../u'", 1) + hash: `user name is "../u"`,
 	} {
 		_, err := parseUsersFile("directory", []byte(content))
-		requireError(t, err, expected)
-		requireError(t, err, "users.toml")
+		require.ErrorContains(t, err, expected)
+		require.ErrorContains(t, err, "users.toml")
 		if strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("error %q has the password", err)
 		}
@@ -112,7 +114,7 @@ func FuzzUsersFile(f *testing.F) {
 			return
 		}
 		users, err := NewUsers(file.Entries)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, entry := range file.Entries {
 			if users.Authenticate(entry.Name, "") != nil {
 				t.Fatalf("user %q has an empty password", entry.Name)

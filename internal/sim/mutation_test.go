@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var mutationSeedCount = flag.Int("mutation-seed-count", 1000, "number of seeds that may run to detect one mutation")
@@ -38,25 +40,19 @@ func TestMutations(t *testing.T) {
 
 // buildMutant returns the path of the test binary. An overlay applies the mutation, so no source file changes.
 func buildMutant(t *testing.T, applied mutation) string {
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	sourcePath, err := filepath.Abs(filepath.Join("..", applied.file))
-	requireNoError(err)
+	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
-	requireNoError(err)
+	require.NoError(t, err)
 	if count := strings.Count(string(source), applied.oldText); count != 1 {
 		t.Fatalf("%s contains %q %d times, expected once: update the mutation", applied.file, applied.oldText, count)
 	}
 	directory := t.TempDir()
 	mutantPath, overlayPath, binaryPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "sim.test")
-	requireNoError(os.WriteFile(mutantPath, []byte(strings.Replace(string(source), applied.oldText, applied.newText, 1)), 0o600))
+	require.NoError(t, os.WriteFile(mutantPath, []byte(strings.Replace(string(source), applied.oldText, applied.newText, 1)), 0o600))
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutantPath}})
-	requireNoError(err)
-	requireNoError(os.WriteFile(overlayPath, overlay, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", overlayPath, "-o", binaryPath)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build the mutant: %v\n%s", err, output)

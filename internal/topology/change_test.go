@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func buildUniformCluster(t *testing.T, rangeCount, siteCount, voterCount, nodesPerSite int) *Cluster {
@@ -25,9 +27,7 @@ func buildUniformCluster(t *testing.T, rangeCount, siteCount, voterCount, nodesP
 func requireCluster(t *testing.T) func(*Cluster, error) *Cluster {
 	return func(cluster *Cluster, err error) *Cluster {
 		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		return cluster
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // buildMembers returns one site per element of nodeCounts. The first voterSiteCount of them vote.
@@ -27,9 +29,7 @@ func buildCluster(t testing.TB, rangeCount, copiesPerSite int, nodeCounts []int,
 	t.Helper()
 	sites, nodes := buildMembers(nodeCounts, voterSiteCount, regionCount)
 	cluster, err := NewCluster(rangeCount, copiesPerSite, sites, nodes)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return cluster
 }
 

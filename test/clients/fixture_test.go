@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // endpoint is what a client needs to connect. Only Address is set without TLS.
@@ -33,13 +35,6 @@ type endpoint struct {
 	isDropArmed *atomic.Bool
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // requireResult takes the results of a call, so that it can be written requireResult(t, expected)(call()).
 func requireResult(t *testing.T, expected string) func(any, error) {
 	return func(actual any, err error) {
@@ -52,7 +47,7 @@ func requireResult(t *testing.T, expected string) func(any, error) {
 
 func readFile(t *testing.T, path string) []byte {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -63,8 +58,8 @@ func startCluster(t *testing.T, executable string, usesTLS bool) endpoint {
 		"--ranges=16", "--set=copies_per_site=2", "--base-port=0", "--data-dir="+directory, fmt.Sprint("--tls=", usesTLS))
 	process.Stderr, process.Cancel = os.Stderr, func() error { return process.Process.Signal(os.Interrupt) }
 	output, err := process.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, process.Start())
+	require.NoError(t, err)
+	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() })
 	for lines := bufio.NewScanner(output); !strings.HasPrefix(lines.Text(), "ready"); {
 		if !lines.Scan() {
@@ -80,7 +75,7 @@ func startCluster(t *testing.T, executable string, usesTLS bool) endpoint {
 			PasswordFiles map[string]string `json:"password_files"`
 		}
 	}
-	requireNoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, "cluster.json")), &manifest))
+	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, "cluster.json")), &manifest))
 	target := endpoint{Address: manifest.Nodes[0].Address, CAFile: manifest.TLS.CAFile}
 	if usesTLS {
 		target.Username, target.Password = "app", string(bytes.TrimSpace(readFile(t, manifest.TLS.PasswordFiles["app"])))
@@ -143,7 +138,7 @@ func TestClients(t *testing.T) {
 func newNodeCheck(library string) func(*testing.T, endpoint) {
 	return func(t *testing.T, target endpoint) {
 		encoded, err := json.Marshal(target)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if output, err := exec.CommandContext(t.Context(), "node", "check.mjs", library, string(encoded)).CombinedOutput(); err != nil {
 			t.Fatalf("%v\n%s", err, output)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 )
 
 func connectGoRedis(target endpoint, readsReplicas bool) redis.UniversalClient {
@@ -42,7 +43,7 @@ func checkGoRedis(t *testing.T, target endpoint) {
 		pipeline.Set(ctx, fmt.Sprint(target.Prefix, index), index, 0)
 	}
 	_, err := pipeline.Exec(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range 100 {
 		requireResult(t, fmt.Sprint(index))(reader.Get(ctx, fmt.Sprint(target.Prefix, index)).Result())
 	}

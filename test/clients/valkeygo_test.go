@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"github.com/valkey-io/valkey-go"
 )
 
@@ -19,7 +20,7 @@ func connectValkeyGo(t *testing.T, target endpoint, isCacheDisabled bool) valkey
 			return target.dialAddress(ctx, address, tlsConfig)
 		},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
 }
