@@ -19,7 +19,7 @@ type Timing struct {
 func (t Timing) GetRenewalInterval() time.Duration { return min(t.Period/40, 50*time.Millisecond) }
 
 // GetSlack returns the extra delay that a lease tolerates.
-func (t Timing) GetSlack() time.Duration { return t.Period / 8 }
+func (t Timing) GetSlack() time.Duration { return t.Period / 10 }
 
 // GetSilenceTimeout returns the time without a reply after which a peer counts as failed.
 func (t Timing) GetSilenceTimeout() time.Duration { return t.Period / 10 }

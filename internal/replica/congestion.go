@@ -5,12 +5,8 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/lease"
-	"leasekv/internal/transport"
 	"leasekv/internal/wire"
 )
-
-// congestedFeedBytes is the unsent feed to one holder that counts as a backlog.
-const congestedFeedBytes = 1 << 20
 
 const maxBatchingLevel = 3
 
@@ -61,7 +57,7 @@ func (e *Engine) reviewCongestion() {
 		if demand += s.demand; s.demand > lease.MinWindow {
 			e.busyOriginCount++
 		}
-		if s.followCount > 0 && e.options.Network.GetQueuedBytes(p.id, transport.FeedChannel) > congestedFeedBytes {
+		if len(s.heldFeeds) > 0 {
 			backlogCount++
 		}
 	}

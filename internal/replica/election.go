@@ -19,14 +19,24 @@ import (
 // position. Each then derives the same successor, which campaigns once a majority has reported: one message
 // delay after the failure is detected, and never by a voter that is cut off.
 type election struct {
-	roleTerm           uint64 // The term when updateRole last ran.
-	leaderlessSince    clock.Instant
+	roleTerm uint64 // The term when updateRole last ran.
+	// electableSince is since when a majority has reported logs that this voter's is not behind.
+	electableSince     clock.Instant
 	lastReportAt       clock.Instant
 	candidacyStartedAt clock.Instant
-	// undecidedUntil gives a candidate the time to win before this voter reports again.
-	undecidedUntil clock.Instant
-	reports        []leaderlessReport
+	// undecidedUntil gives candidate, if it is known, the time to win before this voter reports again.
+	undecidedUntil  clock.Instant
+	candidate       *peer
+	voteRequestedAt clock.Instant
+	reports         []leaderlessReport
+	// deferredAppends come from a leader that this voter has reported, and wait until frozenUntil. They would make
+	// the log longer than the report says, and the successor would lose the vote that it counts on.
+	deferredAppends          []*pb.Message
+	frozenSince, frozenUntil clock.Instant
 }
+
+// maxDeferredAppends bounds their memory. The leader sends the rest again.
+const maxDeferredAppends = 64
 
 type leaderlessReport struct {
 	from       *peer
@@ -52,19 +62,26 @@ func (v *voter) updateRole() {
 	if !isNewTerm && status.RaftState == v.role && leaderPeer == v.leaderPeer {
 		return
 	}
-	if isNewTerm && v.roleTerm != 0 {
+	if isNewTerm {
 		timeout := e.maxRoundTrip*3/2 + e.timing.GetSilenceTimeout()/2
 		if e.isOverloadRecent() {
 			// Votes queue behind other work, and a second candidate would only lengthen that queue.
 			timeout = max(timeout, e.timing.GetMaxCandidacy()*3/2)
 		}
-		v.undecidedUntil = e.now.Add(timeout + time.Duration(e.options.Random.Int64N(int64(timeout/4))))
+		v.undecidedUntil = e.now.Add(timeout)
+		v.candidate, v.deferredAppends, v.frozenUntil = nil, nil, 0
+	} else if v.role == raft.StateCandidate {
+		v.undecidedUntil = 0 // It has won or lost.
 	}
 	if leaderPeer != nil {
 		v.undecidedUntil = 0
+		if leaderPeer != v.leaderPeer {
+			v.reports = nil // They do not concern this leader.
+		}
 		r.broadcastRecord(leaderRecord, status.GetTerm(), status.Lead)
 	}
-	v.roleTerm, v.role, v.leaderPeer, v.leaderlessSince, v.lastReportAt = status.GetTerm(), status.RaftState, leaderPeer, 0, 0
+	v.roleTerm, v.role, v.leaderPeer, v.electableSince, v.lastReportAt = status.GetTerm(), status.RaftState, leaderPeer, 0, 0
+	e.logger.Debug("role changed", "range", r.id, "term", v.roleTerm, "role", v.role, "leader", status.Lead)
 	v.stopLeading()
 	if v.role == raft.StateLeader {
 		v.startLeading()
@@ -72,9 +89,51 @@ func (v *voter) updateRole() {
 	r.requestReroute()
 }
 
-// hasWorkingLeader reports whether the leader is known, reachable, and has not restarted since.
+// hasWorkingLeader reports whether the leader is known, reachable, and has not restarted since. This voter joins
+// a majority that has reported the leader, or any report of an impaired leader, which may reach no majority.
 func (v *voter) hasWorkingLeader() bool {
-	return v.leader != nil || v.leaderPeer != nil && v.replica.isCoveredBy(v.leaderPeer)
+	p, reportCount := v.leaderPeer, len(v.reports)
+	if v.leader != nil || p == nil || !v.replica.isCoveredBy(p) {
+		return v.leader != nil
+	}
+	if reportCount > 0 && v.replica.engine.now < v.frozenUntil {
+		reportCount++ // This voter's own.
+	}
+	return reportCount == 0 || p.health != impaired && reportCount < getMajority(len(v.appliedVoters))
+}
+
+// freezeLog defers appends for the time in which a report leads to a vote request. It does so for at most a third of
+// the time, because the reports may never become a majority, and the leader may need this voter.
+func (v *voter) freezeLog() {
+	e := v.replica.engine
+	if v.frozenUntil == 0 || e.now.Sub(v.frozenUntil) > e.timing.Period {
+		v.frozenSince = e.now
+	}
+	v.frozenUntil = min(e.now.Add(e.maxRoundTrip+e.timing.GetSilenceTimeout()/2), v.frozenSince.Add(e.timing.Period/2))
+}
+
+// deferAppend reports whether the message must wait, and keeps it if so.
+func (v *voter) deferAppend(message *pb.Message) bool {
+	if message.GetTerm() != v.getTerm() || len(v.deferredAppends) == 0 && v.replica.engine.now >= v.frozenUntil {
+		return false
+	}
+	if len(v.deferredAppends) < maxDeferredAppends {
+		v.deferredAppends = append(v.deferredAppends, message)
+	}
+	v.replica.activate()
+	return true
+}
+
+// resumeAppends processes the deferred appends if no election has followed the report.
+func (v *voter) resumeAppends() {
+	if deferred := v.deferredAppends; v.replica.engine.now >= v.frozenUntil {
+		v.deferredAppends = nil
+		for _, message := range deferred {
+			if v.rawNode != nil {
+				v.receiveRaftMessage(message)
+			}
+		}
+	}
 }
 
 // isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
@@ -105,13 +164,39 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 		v.observeTerm(report.term)
 		v.undecidedUntil = 0
 	}
-	if report.term == v.getTerm() && report.from.id == v.log.hardState.Vote {
+	if report.term == v.getTerm() && report.from == v.candidate {
 		v.undecidedUntil = 0 // The candidate has given up.
+	}
+	if !slices.Contains(v.appliedVoters, report.from.id) {
+		return
 	}
 	report.receivedAt = v.replica.engine.now
 	v.reports = append(slices.DeleteFunc(v.reports, func(old leaderlessReport) bool { return old.from == report.from }), report)
 	if v.reviewElection() {
 		v.replica.activate()
+	}
+}
+
+// receiveVoteRequest campaigns at once if the candidate cannot win without this voter, whose log is longer. The
+// candidate would otherwise wait for votes of failed voters until its timeout.
+func (v *voter) receiveVoteRequest(message *pb.Message) {
+	r, e := v.replica, v.replica.engine
+	v.stepRaft(message)
+	if v.processReady(); message.GetTerm() != v.getTerm() || v.role != raft.StateFollower || v.leaderPeer != nil {
+		return
+	}
+	v.candidate, v.voteRequestedAt = e.getPeer(topology.NodeID(message.GetFrom())), e.now
+	if !(storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}).IsBefore(v.log.getLast()) || v.getHealth() >= impaired {
+		return
+	}
+	var otherCount int
+	for _, id := range v.appliedVoters {
+		if p := e.getPeer(id); p != e.self && r.isCoveredBy(p) && p.health != impaired {
+			otherCount++
+		}
+	}
+	if otherCount+1 == getMajority(len(v.appliedVoters)) {
+		v.campaign(false)
 	}
 }
 
@@ -141,29 +226,32 @@ func (v *voter) compareLeaders(first topology.NodeID, firstHealth health, second
 
 func (v *voter) reviewElection() (isLeaderless bool) {
 	r, e := v.replica, v.replica.engine
-	if v.hasWorkingLeader() {
-		v.leaderlessSince, v.lastReportAt = 0, 0
-		return false
-	}
-	if e.now < v.undecidedUntil {
-		return true
-	}
-	if v.leaderlessSince == 0 {
-		v.leaderlessSince = e.now
-	}
 	last, interval := v.log.getLast(), e.timing.GetSilenceTimeout()
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
-		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 3*interval
+		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*interval
 	})
-	if e.tickBudget.campaigns > 0 && slices.Contains(v.appliedVoters, e.self.id) && v.canWin(last, false) &&
-		e.now.Sub(v.leaderlessSince) >= time.Duration(v.countBetterCandidates())*(e.maxRoundTrip+interval) {
+	if v.hasWorkingLeader() {
+		v.electableSince, v.lastReportAt = 0, 0
+		return len(v.reports)+len(v.deferredAppends) > 0
+	}
+	if e.now < v.undecidedUntil && (v.candidate == nil || v.candidate.isLive || v.candidate.stableSince < v.voteRequestedAt) {
+		return true
+	}
+	if !slices.Contains(v.appliedVoters, e.self.id) || !v.canWin(last, false) {
+		v.electableSince = 0
+	} else if v.electableSince == 0 {
+		v.electableSince = e.now
+	}
+	if e.tickBudget.campaigns > 0 && v.electableSince != 0 && e.now.Sub(v.electableSince) >= v.getCampaignDelay() {
 		term := v.getTerm()
-		if v.campaign(); v.getTerm() != term {
-			return true // A report ahead of the vote requests would make a waiting voter campaign in the same term.
+		if v.campaign(false); v.getTerm() != term {
+			return true // A report ahead of the vote requests would make a waiting voter campaign too.
 		}
 	}
 	if v.lastReportAt == 0 || e.now.Sub(v.lastReportAt) >= interval {
-		v.lastReportAt = e.now
+		if v.lastReportAt = e.now; v.leaderPeer != nil {
+			v.freezeLog()
+		}
 		for index := range r.links {
 			if p := r.links[index].peer; p != e.self && p.isLive {
 				outbox := e.getOutbox(p, transport.RaftChannel)
@@ -203,27 +291,40 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 	return voteCount >= getMajority(len(v.appliedVoters))
 }
 
-// countBetterCandidates counts the voters that precede this one and may be able to win.
-func (v *voter) countBetterCandidates() (count int) {
+// getCampaignDelay returns the time in which the vote request of a voter would arrive that precedes this one and may
+// be able to win. Needless candidates cost work but no time, since their terms differ.
+func (v *voter) getCampaignDelay() (delay time.Duration) {
 	e := v.replica.engine
 	for _, id := range v.appliedVoters {
 		p, report := e.getPeer(id), v.findReport(id)
-		isAble, candidateHealth := v.replica.isCoveredBy(p), p.health
+		isAble, candidateHealth := p != v.leaderPeer && v.replica.isCoveredBy(p), p.health
 		if report != nil {
 			isAble, candidateHealth = v.canWin(report.last, true), report.health
 		}
 		if p != e.self && isAble && v.compareLeaders(id, candidateHealth, e.self.id, v.getHealth()) < 0 {
-			count++
+			delay = max(delay, p.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()/2) + e.timing.GetRenewalInterval()
 		}
 	}
-	return count
+	if e.isOverloadRecent() {
+		return 3 * delay
+	}
+	return delay
 }
 
-func (v *voter) campaign() {
+// campaign skips a term for each voter of a worse rank, so that simultaneous candidates split no vote: the best wins.
+// The target of a transfer has the longest log, and precedes them all.
+func (v *voter) campaign(isTransfer bool) {
 	if v.isCopyAheadOfLog() {
 		return
 	}
 	e, term := v.replica.engine, v.getTerm()
+	skippedCount := len(v.appliedVoters)
+	if !isTransfer {
+		skippedCount -= 1 + v.getRank(e.self.id)
+	}
+	if skippedCount > 0 {
+		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term + uint64(skippedCount))})
+	}
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
 	if v.processReady(); v.getTerm() != term {
 		v.candidacyStartedAt = e.now

@@ -152,6 +152,7 @@ func NewEngine(options Options) (*Engine, error) {
 		nextWakeAt:  clock.Never,
 	}
 	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[keyHash]uncertainWrite{}
+	e.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
 	e.nextDigestAt = e.now.Add(options.DigestInterval)
@@ -217,6 +218,9 @@ func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payloa
 }
 
 func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload []byte) {
+	if len(payload) == 0 {
+		return // See keepConnected.
+	}
 	reader := wire.NewReader(payload)
 	switch channel {
 	case transport.LeaseChannel:

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
-	"time"
+	"encoding/binary"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/storage"
@@ -11,8 +9,50 @@ import (
 	"leasekv/internal/wire"
 )
 
-// maxFeedBacklog is the number of unsent feed bytes for one holder at which its cursors pause.
-const maxFeedBacklog = 8 << 20
+// maxFeedWindow bounds the feed bytes that a holder has not confirmed. It is the most that the holder reads twice
+// after a change of source, and allows 12 MB/s at a round trip of 250 ms.
+const maxFeedWindow = 4 << 20
+
+// feedSender sends the committed entries of all ranges that one holder follows.
+type feedSender struct {
+	followCount                         int
+	feedSentOffset, feedConfirmedOffset uint64
+	// heldFeeds wait, in order, for room in the window.
+	heldFeeds []*replica
+	// feedCompleteAt is the holder's time of the last request at whose arrival no feed was held.
+	feedCompleteAt clock.Instant
+}
+
+func getFeedCost(sent *entry) uint64 { return uint64(len(sent.data)) + 64 }
+
+func (e *Engine) hasFeedRoom(s *voterStream) bool {
+	return s.feedSentOffset-s.feedConfirmedOffset < uint64(min(maxFeedWindow, e.options.MemoryBytes/32))
+}
+
+// getFeedOutbox returns the buffer of the next feed message to a holder, after its header.
+func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
+	outbox := e.getOutbox(s.peer, transport.FeedChannel)
+	if len(*outbox) == 0 {
+		*outbox = wire.AppendUvarints(binary.LittleEndian.AppendUint64(*outbox, s.token), s.feedSentOffset, encodeInstant(s.feedCompleteAt))
+	}
+	return outbox
+}
+
+// resumeFeeds continues the held feeds as far as the window allows.
+func (e *Engine) resumeFeeds(s *voterStream, confirmedOffset uint64) {
+	s.feedConfirmedOffset = max(s.feedConfirmedOffset, min(confirmedOffset, s.feedSentOffset))
+	for len(s.heldFeeds) > 0 && e.hasFeedRoom(s) {
+		r := s.heldFeeds[0]
+		s.heldFeeds = s.heldFeeds[1:]
+		if holder := r.findSubscriber(s.peer.id); holder != nil && holder.isFeedHeld {
+			holder.isFeedHeld = false
+			r.pushFeed(holder)
+		}
+	}
+	if len(s.heldFeeds) > 0 {
+		e.getFeedOutbox(s) // If the last messages were lost, only a header makes the holder confirm their offset.
+	}
+}
 
 // feedCursor is a voter's position in the committed entries that it sends to one holder.
 type feedCursor struct {
@@ -36,17 +76,12 @@ func (r *replica) startFeed(holder *subscriber, committed storage.Position, stor
 		holder.stream.followCount++
 	}
 	holder.feed = feedCursor{state: feedRequested, term: committed.Term, index: committed.Index, storedIndex: storedIndex}
-	if r.voter != nil && r.pushFeed(holder) {
-		r.holdFeed()
-	} else if r.voter == nil || !r.isLoaded {
+	if r.voter == nil || !r.isLoaded {
 		r.fedIndex = 0
 	}
-}
-
-// holdFeed makes the next review try again.
-func (r *replica) holdFeed() {
-	r.fedIndex = 0
-	r.activate()
+	if r.voter != nil {
+		r.pushFeed(holder)
+	}
 }
 
 func (s *subscriber) stopFeed() {
@@ -60,19 +95,24 @@ func (s *subscriber) stopFeed() {
 func (r *replica) pushFeeds() {
 	r.fedIndex = r.log.getLastIndex()
 	for index := range r.subscribers {
-		if holder := &r.subscribers[index]; holder.feed.state != feedStopped && r.pushFeed(holder) {
-			r.holdFeed()
-		}
+		r.pushFeed(&r.subscribers[index])
 	}
 }
 
-func (r *replica) pushFeed(holder *subscriber) (hasBacklog bool) {
-	e, cursor := r.engine, &holder.feed
+func (r *replica) pushFeed(holder *subscriber) {
+	e, s, cursor := r.engine, holder.stream, &holder.feed
+	if cursor.state == feedStopped || holder.isFeedHeld {
+		return
+	}
 	if cursor.state == feedRequested && !r.verifyEpoch(cursor) {
-		return r.isLoaded
+		if r.isLoaded {
+			r.fedIndex = 0 // The next review tries again.
+			r.activate()
+		}
+		return
 	}
 	if !r.isLoaded || cursor.state == feedAwaitingSnapshot || cursor.index >= r.log.getLastIndex() {
-		return false
+		return
 	}
 	if cursor.index < r.log.base.Index {
 		if cursor.state == feedRequested {
@@ -81,184 +121,16 @@ func (r *replica) pushFeed(holder *subscriber) (hasBacklog bool) {
 		} else {
 			holder.stopFeed() // The holder asks again, with its current stored index.
 		}
-		return false
-	}
-	cursor.state = feedStreaming
-	p := holder.stream.peer
-	for _, next := range r.log.getEntriesAfter(cursor.index) {
-		// The queue can only have grown when the outbox was sent.
-		outbox := e.getOutbox(p, transport.FeedChannel)
-		if len(*outbox) == 0 && e.options.Network.GetQueuedBytes(p.id, transport.FeedChannel) > maxFeedBacklog {
-			return true
-		}
-		*outbox = appendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.log.getPosition(cursor.index).Term), next)
-		cursor.index++
-	}
-	return false
-}
-
-// feedFollower is a holder's choice of the voter that sends it committed entries.
-type feedFollower struct {
-	source *peer // This node itself while its own Raft log is the source.
-	// sourceRank skips that many of the best sources, because they were overdue until rankChangedAt.
-	sourceRank        int
-	rankChangedAt     clock.Instant
-	followedAt        clock.Instant
-	lastProgressAt    clock.Instant
-	behindIndex       uint64 // The released index at behindSince, which the log has not reached.
-	behindSince       clock.Instant
-	isSnapshotPending bool
-	install           *snapshotInstall
-}
-
-func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
-	from.lastFeedAt = e.now
-	for reader.HasMore() {
-		r, termIncrease, next := e.readReplica(reader), reader.ReadUvarint(), readEntry(reader)
-		if next != nil {
-			r.observeEpoch(getEpoch(next.Term))
-		}
-		if next == nil || !r.canExtendLog() || !r.isCurrentEpoch(from) || !r.mayFollow(next.Position) {
-			continue
-		}
-		// As in Raft, an entry extends only the log that ends at its predecessor. Epochs make logs differ.
-		if last := r.log.getLast(); last == (storage.Position{Term: next.Term - termIncrease, Index: next.Index - 1}) {
-			r.appendCommitted(next)
-		} else if next.Index > last.Index && from == r.source && e.now.Sub(r.followedAt) > e.getFeedTimeout(from) && !r.isFeedQueued() {
-			r.followSource()
-		}
-	}
-}
-
-// isFeedQueued reports whether the missing entries are probably queued behind other ranges' entries, because this node
-// is short of CPU and the source still delivers. Another request would then queue a second copy, and reading the
-// copies would keep the node short of CPU. A range that makes no progress for five lease periods asks again anyway.
-func (r *replica) isFeedQueued() bool {
-	e := r.engine
-	return e.shortOfCPUShare > 0.5 && r.source != nil && r.source != e.self && r.findLink(r.source) != nil &&
-		e.now.Sub(r.source.lastFeedAt) < e.timing.Period && e.now.Sub(max(r.lastProgressAt, r.followedAt)) < 5*e.timing.Period
-}
-
-func (e *Engine) getFeedTimeout(source *peer) time.Duration {
-	return source.roundTrip.GetEstimate() + e.timing.GetSilenceTimeout()
-}
-
-func (r *replica) followSource() {
-	r.followedAt, r.isSnapshotPending = r.engine.now, false
-	if r.source != nil && r.source != r.engine.self {
-		committed := r.log.getLast()
-		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.visible.Index, r.epoch)
-	}
-}
-
-func (r *replica) forgetSource(p *peer) {
-	if r.source == p {
-		r.source, r.isSnapshotPending = nil, false
-		r.requestReroute()
-	}
-}
-
-// canFeedItself reports whether this node's Raft log continues its committed log, and is being extended.
-func (r *replica) canFeedItself() bool {
-	return r.isVoting() && r.isLoaded && r.log.getLastIndex() >= r.voter.log.base.Index && !r.voter.isCutOffFromLeader()
-}
-
-// getSourceCost orders the feed sources of a range: by health, then by distance, with a penalty for load and a
-// bonus for the current source, so that near ties neither pile up on one voter nor oscillate.
-func (r *replica) getSourceCost(p *peer) time.Duration {
-	cost := p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*time.Millisecond
-	if p.health >= impaired || !r.isCoveredBy(p) {
-		cost += time.Minute
-	}
-	if p == r.source {
-		cost -= 15 * time.Millisecond
-	}
-	return cost
-}
-
-func (r *replica) chooseSource() {
-	e := r.engine
-	if r.isSnapshotPending && r.source.isLive || r.isFeedQueued() && !r.canFeedItself() {
 		return
 	}
-	candidates := make([]*peer, 0, 2*maxVoterCount)
-	for index := range r.links {
-		if p := r.links[index].peer; p != e.self && p.isResponsive() {
-			candidates = append(candidates, p)
+	cursor.state = feedStreaming
+	for _, next := range r.log.getEntriesAfter(cursor.index) {
+		if !e.hasFeedRoom(s) {
+			holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
+			return
 		}
+		outbox := e.getFeedOutbox(s)
+		*outbox = appendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.log.getPosition(cursor.index).Term), next)
+		cursor.index, s.feedSentOffset = cursor.index+1, s.feedSentOffset+getFeedCost(next)
 	}
-	slices.SortStableFunc(candidates, func(a, b *peer) int { return cmp.Compare(r.getSourceCost(a), r.getSourceCost(b)) })
-	if r.canFeedItself() {
-		candidates = slices.Insert(candidates, 0, e.self)
-	}
-	var source *peer
-	if len(candidates) > 0 {
-		source = candidates[r.sourceRank%len(candidates)]
-	}
-	if source != r.source {
-		if r.source != nil && r.source != e.self {
-			r.writeHolderRecord(r.source, unfollowRecord)
-			if r.install != nil && !r.install.isComplete {
-				r.abortInstall()
-			}
-		}
-		r.source = source
-		r.followSource()
-	}
-}
-
-// getFeedLag returns how long the oldest released entry has been missing from the committed log.
-func (r *replica) getFeedLag() time.Duration {
-	if r.behindSince == 0 || r.isLoaded && r.isVerified() && r.log.getLastIndex() >= r.behindIndex {
-		return 0
-	}
-	return r.engine.now.Sub(r.behindSince)
-}
-
-// reviewFeed changes the source of a log that is behind and does not advance.
-func (r *replica) reviewFeed() (isBehind bool) {
-	e := r.engine
-	if len(r.intents) > 0 && e.now.Sub(r.intents[0].seenAt) > maxIntentAge {
-		r.discardIntents()
-	}
-	if len(r.links) == 0 || r.isLoaded && r.isVerified() && r.releasedIndex <= r.log.getLastIndex() {
-		r.behindSince = 0
-		if r.sourceRank != 0 && e.now.Sub(r.rankChangedAt) > 5*e.timing.Period {
-			r.sourceRank = 0
-			r.chooseSource()
-		}
-		return false
-	}
-	if r.getFeedLag() == 0 {
-		r.behindSince, r.behindIndex = e.now, r.releasedIndex
-	}
-	if r.isSnapshotPending && e.now.Sub(max(r.followedAt, r.source.lastChunkAt)) > 5*e.timing.Period {
-		if r.install != nil && !r.install.isComplete {
-			r.abortInstall()
-		}
-		r.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
-	}
-	if r.source == nil || r.isSnapshotPending || r.install != nil || r.isLoaded && !r.canExtendLog() {
-		return true
-	}
-	if r.isLoaded {
-		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
-	}
-	if r.isFeedQueued() {
-		return true
-	}
-	// A source that is busy with other ranges gets longer, since a second source would only add traffic.
-	stalledFor, timeout := e.now.Sub(max(r.behindSince, r.lastProgressAt, r.followedAt)), e.getFeedTimeout(r.source)
-	maxStall := e.timing.Period
-	if r.source.isCongested {
-		maxStall *= 3
-	}
-	if stalledFor > timeout && e.now.Sub(r.source.lastFeedAt) > timeout && !r.source.isCongested || stalledFor > maxStall {
-		previous := r.source
-		r.sourceRank, r.rankChangedAt = r.sourceRank+1, e.now
-		if r.chooseSource(); r.source == previous {
-			r.followSource()
-		}
-	}
-	return true
 }

@@ -22,6 +22,7 @@ const (
 type healthState struct {
 	health          health
 	lastImpairedAt  clock.Instant
+	lastBehindAt    clock.Instant // When this node last lacked entries of a range of which it is a voter.
 	drainStartedAt  clock.Instant
 	feedLag         time.Duration // The highest of any loaded range in the last tick.
 	nextFeedLag     time.Duration
@@ -34,18 +35,10 @@ func (e *Engine) reviewHealth() {
 	e.feedLag, e.nextFeedLag = e.nextFeedLag, 0
 	e.recoveringCount, e.nextRecovering = e.nextRecovering, 0
 	e.isLagging = e.feedLag > e.timing.GetMaxGrantDuration() || e.unstoredBytes > e.options.MemoryBytes/32
-	var voterCount, nearCount int
-	for _, p := range e.peerList {
-		if p.linkCount > 0 {
-			voterCount++
-			if p.isLive && p.roundTrip.GetEstimate() <= e.timing.GetMaxRoundTrip() {
-				nearCount++
-			}
+	if reason := e.findImpairment(); reason != "" {
+		if e.lastImpairedAt = e.now; e.health < impaired && e.leaderCount > 0 {
+			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leaderCount)
 		}
-	}
-	if e.getLogWriteDelay() > e.timing.GetMaxRoundTrip() || e.unstoredBytes > e.options.MemoryBytes/12 ||
-		e.recoveringCount > 0 || 2*nearCount < voterCount {
-		e.lastImpairedAt = e.now
 	}
 	previous := e.health
 	switch {
@@ -63,6 +56,28 @@ func (e *Engine) reviewHealth() {
 	}
 	e.reviewClock()
 	e.reviewCongestion()
+}
+
+// findImpairment returns the reason why this node should not lead, or the empty string.
+func (e *Engine) findImpairment() string {
+	delay, timeout := e.getLogWriteDelay(), e.timing.GetSilenceTimeout()
+	switch {
+	case delay > timeout*3/2 || min(delay, e.lastLogWriteDuration) > timeout:
+		return "the disk is slow to sync the log"
+	case e.unstoredBytes > e.options.MemoryBytes/12:
+		return "the disk is slow to store writes"
+	case e.recoveringCount > 0:
+		return "ranges are recovering"
+	case 2*e.timelyVoterCount < e.linkedVoterCount:
+		return "most voters are unreachable or answer late"
+	default:
+		return ""
+	}
+}
+
+// isCatchingUp reports whether this node may lack entries that its followers need, without knowing it yet.
+func (e *Engine) isCatchingUp() bool {
+	return e.now.Sub(max(e.startedAt, e.lastBehindAt, e.lastImpairedAt)) < e.timing.Period*3/2
 }
 
 func (e *Engine) getLogWriteDelay() time.Duration {

@@ -20,6 +20,10 @@ type holderStream struct {
 	needsRenewal                  bool
 	voterSentAt                   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
 
+	feedOffset uint64 // Confirmed, which reopens the voter's window.
+	// feedCompleteAt is a local time by which the voter had committed no entry that it has not delivered.
+	feedCompleteAt clock.Instant
+
 	snapshotSequence uint64 // The last snapshot chunk received.
 	snapshotBytes    uint64 // Snapshot bytes stored or discarded, which reopen the voter's window.
 	install          *snapshotInstall
@@ -31,8 +35,9 @@ type holderState struct {
 	grantDurationFittedAt clock.Instant
 	maxRoundTrip          time.Duration // To a voter.
 	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
-	lastPeerChangeAt clock.Instant
-	leaseScratch     []byte
+	lastPeerChangeAt                   clock.Instant
+	linkedVoterCount, timelyVoterCount int
+	leaseScratch                       []byte
 }
 
 // openHolderStream starts to request leases from p. The peer counts as live until it had time to answer.
@@ -67,6 +72,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		return
 	}
 	s.sendSequence++
+	e.keepConnected(p, s.sendSequence, transport.RequestChannel)
 	message := e.beginLeaseMessage(p, leaseRequestMessage, s.token, s.sendSequence)
 	if s.sendSequence == 1 {
 		message = binary.LittleEndian.AppendUint64(message, uint64(e.processID))
@@ -80,7 +86,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		message = wire.AppendUvarints(message, e.cluster.Version, encodeDuration(grantDuration),
 			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
 			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.isCongested),
-			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes)
+			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes, s.feedOffset)
 	}
 	message = append(message, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false
@@ -141,12 +147,16 @@ func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.
 	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
 	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
+	isCatchingUp := reader.ReadBool()
 	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	if reader.GetError() != nil {
 		return
 	}
 	e.offerConfiguration(p, version)
 	p.followerCount, p.window.limit, p.batchingLevel = int(followerCount), window, batchingLevel
+	if p.isCatchingUp != isCatchingUp {
+		p.isCatchingUp, e.unsweptCount = isCatchingUp, len(e.replicaList)
+	}
 	if p.health != reportedHealth {
 		p.health, p.stableSince = reportedHealth, e.now
 		e.handlePeerChange(p)

@@ -58,7 +58,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 	e.runAfterUpdates(nil, func() {
 		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
 		if isLast && r.install == install {
-			r.install, r.sourceRank = nil, 0
+			r.install = nil
 			r.resetState(install.position, install.metadata)
 			r.followSource()
 			e.counters.SnapshotCount++

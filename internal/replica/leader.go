@@ -27,6 +27,7 @@ type leader struct {
 	offerExpiresAt clock.Instant
 	// pausedUntil stops proposals while a leadership transfer is under way.
 	pausedUntil    clock.Instant
+	transferTarget *peer
 	lastVisibleAt  int64
 	nextCheckAt    clock.Instant
 	checkedIndex   uint64 // The last index at the previous check of the followers.
@@ -159,6 +160,9 @@ func (v *voter) reviewLeadership() (isActive bool) {
 		})
 	}
 	isActive = l.hasLateVoter || l.checkedIndex < v.log.getLastIndex() || len(l.unreleased) > 0
+	if l.transferTarget != nil && !r.isCoveredBy(l.transferTarget) {
+		l.pausedUntil, l.transferTarget, l.isBestPossible = 0, nil, false
+	}
 	if !v.canPropose() {
 		return true
 	}
@@ -192,7 +196,7 @@ func (v *voter) reviewTransfer() (isPending bool) {
 		}
 		isPending = true
 		holder := r.findSubscriber(p.id)
-		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period
+		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
 		hasLog := progress.State == tracker.StateReplicate && progress.Next > v.log.getLastIndex()
 		if isStable && hasLog && holder != nil && holder.flags&isLoadedFlag != 0 &&
 			v.compareLeaders(p.id, candidateHealth, best.id, bestHealth) < 0 {
@@ -206,6 +210,7 @@ func (v *voter) reviewTransfer() (isPending bool) {
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--
+		v.leader.transferTarget = best
 		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()), e.now
 		v.sendDirectMessage(best, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 	}

@@ -14,9 +14,10 @@ type link struct {
 	peer          *peer
 	flags         subscriptionFlags // As last sent.
 	isCovering    bool
-	epoch         uint64 // Of the voter, as of its last cover.
-	releasedIndex uint64 // The voter's last watermark in that epoch.
-	base          uint64 // The voter's grants count once the committed log has reached this index.
+	epoch         uint64        // Of the voter, as of its last cover.
+	releasedIndex uint64        // The voter's last watermark in that epoch.
+	avoidedUntil  clock.Instant // As a feed source, because it stalled.
+	base          uint64        // The voter's grants count once the committed log has reached this index.
 }
 
 // quorum names the voters whose grants count for a range, and how many of them a lease needs.

@@ -7,18 +7,49 @@ import (
 )
 
 func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
-	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && p.echoAt != 0 {
+	p.roundTrip.AddSample(e.now, e.now.Sub(echoAt))
+	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
+	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
+	isUsable := e.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
+	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && isUsable && p.echoAt != 0 {
 		if e.isOverloadRecent() && silence < 2*e.timing.Period {
 			p.lastFalseAlarmAt, p.overloadTimeout = e.now, min(2*silence, 2*e.timing.Period)
 		} else if silence < e.timing.GetMaxRoundTrip() {
 			p.lastFalseAlarmAt, p.overloadTimeout = e.now, 0
 		}
 	}
-	if !p.isResponsive() {
+	if !p.isResponsive() && (isUsable || p.isLive) {
 		e.setLiveness(p, true)
 	}
 	p.echoAt, p.lastReplyAt = max(echoAt, 1), e.now
-	p.roundTrip.AddSample(e.now, e.now.Sub(echoAt))
+}
+
+// isTimely reports whether the peer's replies take little longer than the longest round trip that leases allow.
+func (e *Engine) isTimely(p *peer) bool {
+	return p.isLive && p.echoAt == 0 || e.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
+}
+
+// hasTimelyMajority reports whether a voter that answers late counts as failed. If most are late, the cause is more
+// likely this node, or a load that a failover would add to.
+func (e *Engine) hasTimelyMajority() bool {
+	return 2*e.timelyVoterCount > e.linkedVoterCount && !e.isOverloadRecent()
+}
+
+func (e *Engine) reviewLateness() {
+	e.linkedVoterCount, e.timelyVoterCount = 0, 0
+	for _, p := range e.peerList {
+		if p.linkCount == 0 {
+			continue
+		}
+		if e.linkedVoterCount++; p.isLive && e.isTimely(p) {
+			e.timelyVoterCount++
+		}
+	}
+	for _, p := range e.peerList {
+		if p.linkCount > 0 && p.isLive && !e.isTimely(p) && e.hasTimelyMajority() {
+			e.setLiveness(p, false)
+		}
+	}
 }
 
 func (e *Engine) setLiveness(p *peer, isLive bool) {
@@ -61,7 +92,9 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 			continue
 		}
 		p.holderStream.needsRenewal = true
-		p.lastReplyAt = p.lastReplyAt.Add(stall)
+		if stall > 0 {
+			p.lastReplyAt, p.replyDueAt = p.lastReplyAt.Add(stall), p.replyDueAt.Add(stall)
+		}
 		if p.isLive && e.now.Sub(p.lastReplyAt) > e.getSilenceTimeout(p) {
 			e.setLiveness(p, false)
 		}
@@ -72,6 +105,7 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 			}
 		}
 	}
+	e.reviewLateness()
 	if len(roundTrips) > 0 && !isMeasuring {
 		// A change costs an entry in every range, so it must be needed for a while.
 		needed := e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/storage"
@@ -13,7 +14,8 @@ type logWriter struct {
 	logCompletions []func()
 	logBatchNumber uint64
 	// logWriteStartedAt is zero while no batch is being written.
-	logWriteStartedAt clock.Instant
+	logWriteStartedAt    clock.Instant
+	lastLogWriteDuration time.Duration
 }
 
 // queueLogUpdate calls done, if any, once update and all earlier ones are durable. update may be nil.
@@ -42,7 +44,7 @@ func (e *Engine) startLogWrite() {
 		}
 		return nil
 	}, func() {
-		e.logWriteStartedAt, e.needsFlush = 0, true
+		e.lastLogWriteDuration, e.logWriteStartedAt, e.needsFlush = e.getLogWriteDelay(), 0, true
 		e.logBatchNumber++
 		for _, done := range completions {
 			done()

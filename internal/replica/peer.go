@@ -28,23 +28,24 @@ type peer struct {
 	linkCount    int           // The number of ranges to which this node subscribes there.
 	neededUntil  clock.Instant // Keeps the stream open, for liveness, without a link.
 	// echoAt and grantAt are the local send times of the latest request that the peer answered and granted.
-	echoAt, grantAt    clock.Instant
-	lastFalseAlarmAt   clock.Instant // When the peer last answered just after it had timed out.
-	overloadTimeout    time.Duration // Twice that silence, if the cluster was overloaded.
-	lastReplyAt        clock.Instant
-	lastFeedAt         clock.Instant
-	lastChunkAt        clock.Instant // When a snapshot chunk of the peer was last received or stored.
-	isLive             bool
-	health             health
-	stableSince        clock.Instant // The last change of isLive or health.
-	roundTrip          lease.RoundTrip
-	lead               lease.Lead // Of the entries that the peer proposes.
-	followerCount      int        // The number of nodes that the peer feeds, as it last reported.
-	batchingLevel      uint8
-	isCongested        bool
-	utilization        float64
-	hasBoundedClock    bool
-	lastContradictedAt clock.Instant
+	echoAt, grantAt           clock.Instant
+	lastFalseAlarmAt          clock.Instant // When the peer last answered just after it had timed out.
+	overloadTimeout           time.Duration // Twice that silence, if the cluster was overloaded.
+	lastReplyAt               clock.Instant
+	replyDueAt                clock.Instant // The latest echo plus the longest round trip that leases allow.
+	lastFeedAt                clock.Instant
+	lastChunkAt               clock.Instant // When a snapshot chunk of the peer was last received or stored.
+	isLive                    bool
+	health                    health
+	stableSince               clock.Instant // The last change of isLive or health.
+	roundTrip                 lease.RoundTrip
+	lead                      lease.Lead // Of the entries that the peer proposes.
+	followerCount             int        // The number of nodes that the peer feeds, as it last reported.
+	batchingLevel             uint8
+	isCongested, isCatchingUp bool
+	utilization               float64
+	hasBoundedClock           bool
+	lastContradictedAt        clock.Instant
 
 	window       writeWindow
 	firstForward requestID // The first command that the peer's process forwarded to this one.
@@ -110,6 +111,16 @@ func (e *Engine) sendMessage(p *peer, channel transport.Channel, payload []byte)
 		e.dispatchMessage(p, channel, payload)
 	} else {
 		e.options.Network.Send(p.id, channel, payload)
+	}
+}
+
+// keepConnected sends an empty message with the first message of a lease stream, and then every minute or sooner.
+// A failover would otherwise wait three round trips for a connection.
+func (e *Engine) keepConnected(p *peer, sequence uint64, channels ...transport.Channel) {
+	if sequence%1024 == 1 && p != e.self {
+		for _, channel := range channels {
+			e.options.Network.Send(p.id, channel, nil)
+		}
 	}
 }
 

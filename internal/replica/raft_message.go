@@ -55,7 +55,7 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		}
 	case pb.MsgTimeoutNow:
 		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
-			v.campaign()
+			v.campaign(true)
 		}
 		return
 	case pb.MsgSnap:
@@ -64,9 +64,12 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 			return
 		}
 	case pb.MsgApp:
-		if !v.acceptsLeaderLog(message) {
+		if v.deferAppend(message) || !v.acceptsLeaderLog(message) {
 			return
 		}
+	case pb.MsgVote:
+		v.receiveVoteRequest(message)
+		return
 	default:
 	}
 	v.stepRaft(message)

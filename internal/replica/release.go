@@ -95,7 +95,6 @@ func (v *voter) commitThrough(index uint64) {
 	r := v.replica
 	for r.log.getLastIndex() < index && r.canExtendLog() {
 		r.appendCommitted(v.log.getEntry(r.log.getLastIndex() + 1))
-		r.engine.self.lastFeedAt = r.engine.now
 	}
 }
 

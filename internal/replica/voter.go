@@ -90,6 +90,7 @@ func (v *voter) startRaft() {
 		return
 	}
 	v.rawNode, v.recovery, v.appliedIndex, v.appliedVoters = rawNode, nil, v.log.base.Index, v.log.baseVoters
+	v.roleTerm = v.getTerm()
 	v.coverSubscribers()
 	v.markDirty()
 	r.requestRelink()
@@ -262,6 +263,9 @@ func (v *voter) compactLog(index uint64) (isDone bool) {
 func (v *voter) review() (isActive bool) {
 	if v.rawNode == nil {
 		v.reviewRecovery()
+		return true
+	}
+	if v.resumeAppends(); v.rawNode == nil {
 		return true
 	}
 	e := v.replica.engine

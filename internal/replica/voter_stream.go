@@ -9,6 +9,7 @@ import (
 	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
+	"leasekv/internal/transport"
 	"leasekv/internal/wire"
 )
 
@@ -21,7 +22,6 @@ type voterStream struct {
 	needsReport                   bool
 	subscriptionCount             int
 	subscriberIndex               int // The holder's index among the subscribers of the last range.
-	followCount                   int
 
 	grantee         *grantee
 	echoAt, grantAt clock.Instant // In the holder's time: the latest request received, and the latest granted.
@@ -34,6 +34,7 @@ type voterStream struct {
 	demand                         lease.Ticket // Its writes in progress or waiting for this leader.
 	isLagging, isCongested         bool
 
+	feedSender
 	snapshotSender
 }
 
@@ -44,6 +45,7 @@ type subscriber struct {
 	// acknowledged is the highest position that the holder confirmed, and previous the highest of an earlier term.
 	acknowledged, previous storage.Position
 	flags                  subscriptionFlags
+	isFeedHeld             bool // The range is in the stream's heldFeeds.
 	feed                   feedCursor
 }
 
@@ -135,6 +137,7 @@ func (e *Engine) closeVoterStream(p *peer) {
 		return
 	}
 	p.voterStream = nil
+	e.sendOutbox(p, transport.FeedChannel) // Its header names this stream.
 	for index := 0; index < len(e.replicaList) && s.subscriptionCount > 0; index++ {
 		e.replicaList[index].removeSubscriber(p.id)
 	}
@@ -170,6 +173,9 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 		return
 	}
 	s.echoAt, s.lastRequestAt = requestAt, e.now
+	if len(s.heldFeeds) == 0 {
+		s.feedCompleteAt = requestAt
+	}
 	e.decideGrant(s, confirmedAt)
 }
 
@@ -177,13 +183,14 @@ func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	version, grantDuration := reader.ReadUvarint(), min(readDuration(reader), e.timing.GetMaxGrantDuration())
 	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
 	s.isCongested, s.demand = reader.ReadBool(), lease.Ticket(reader.ReadUvarint())
-	snapshotBytes := reader.ReadUvarint()
+	snapshotBytes, feedOffset := reader.ReadUvarint(), reader.ReadUvarint()
 	if reader.GetError() != nil {
 		return
 	}
 	s.needsReport, e.needsFlush = true, true
 	e.offerConfiguration(s.peer, version)
 	e.recordSnapshotProgress(s, snapshotBytes)
+	e.resumeFeeds(s, feedOffset)
 	if grantDuration != s.grantDuration {
 		s.grantDuration, e.needsMembershipReview = grantDuration, true
 	}
@@ -230,6 +237,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		return
 	}
 	s.sendSequence++
+	e.keepConnected(p, s.sendSequence, transport.RequestChannel, transport.FeedChannel)
 	message := wire.AppendUvarints(e.beginLeaseMessage(p, leaseReplyMessage, s.token, s.sendSequence),
 		encodeInstant(e.now), encodeInstant(s.echoAt), encodeDuration(s.echoAt.Sub(s.grantAt)), wire.EncodeBool(s.needsReport))
 	if s.needsReport {
@@ -239,7 +247,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
 			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
-			uint64(100*e.utilization), uint64(earliest), uint64(width))
+			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), uint64(earliest), uint64(width))
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false

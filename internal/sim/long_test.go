@@ -3,3 +3,4 @@
 package sim
 
 const defaultSeedCount = 5000
+const defaultFailoverSeedCount = 200

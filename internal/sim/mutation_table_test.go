@@ -14,6 +14,7 @@ var mutations = []mutation{
 		"if !slices.ContainsFunc(v.replica.intents, func(known intent) bool { return known.Index == next.Index }) {\nv.announceEntry(next)\n}"},
 	{"r1-stream-gap-ignored", "replica/holder_stream.go", "reader.ReadUvarint() != s.receiveSequence {", "reader.ReadUvarint() == 0 {"},
 	{"r1-cover-survives-new-stream", "replica/placement.go", "if l.isCovering {\n", "if false {\n"},
+	{"r1-intent-without-cover", "replica/intent.go", "l == nil || !l.isCovering {", "l == nil {"},
 
 	{"r2-grant-from-receipt", "replica/holder_stream.go", "p.grantAt = grantAt", "p.grantAt = e.now"},
 	{"r2-minority-of-grants", "replica/lease.go", "quorum{requiredCount: getMajority(len(voters))}", "quorum{requiredCount: max(len(voters)/2, 1)}"},
@@ -55,6 +56,7 @@ var mutations = []mutation{
 	{"r5-refusal-of-resent-write", "replica/write.go", "index >= 0 && !r.writes[index].isResent", "index >= 0"},
 	{"r5-write-overtakes-forward", "replica/forward.go", "append(r.forwardedWrites, op), target", "append(r.forwardedWrites[:0], op), target"},
 	{"r5-read-of-expired-key", "replica/view.go", "record.ExpiresAt != 0 && now.IsBounded() &&", "false &&"},
+	{"r5-expiry-by-latest", "command/expiry.go", "expiresAt <= e.now.Earliest/", "expiresAt <= e.now.Latest/"},
 	{"r5-write-overtakes-relay-restart", "replica/order.go", "return p.firstForward.sequence <= oldestPredecessor", "return true"},
 
 	{"r6-no-vote-after-recovery", "replica/recovery.go", "Vote: own.from, ", ""},

@@ -42,7 +42,9 @@ func (s *simulation) getLink(from, to *node) *link {
 	if l == nil {
 		l = &link{latency: siteLatency}
 		if sites := [2]string{min(from.site, to.site), max(from.site, to.site)}; from.site != to.site {
-			if s.siteLatencies[sites] == 0 {
+			if s.getLatency != nil {
+				s.siteLatencies[sites] = s.getLatency(int(from.id)-1, int(to.id)-1)
+			} else if s.siteLatencies[sites] == 0 {
 				s.siteLatencies[sites] = s.drawDuration(s.minLatency, s.maxLatency)
 			}
 			l.latency = s.siteLatencies[sites]
@@ -66,7 +68,7 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	from, to := p.node, s.getNode(peer)
 	from.sentMessageCount++
 	s.addToFingerprint(payload)
-	if channel != transport.LeaseChannel {
+	if channel != transport.LeaseChannel && len(payload) > 0 {
 		s.lastRangeTrafficAt = s.now
 	}
 	l := s.getLink(from, to)
@@ -93,13 +95,4 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 			})
 		}
 	})
-}
-
-// GetQueuedBytes implements transport.Network. A channel that is stalled for long reports a full queue.
-func (p *process) GetQueuedBytes(peer topology.NodeID, channel transport.Channel) int {
-	s := p.simulation
-	if l := s.links[linkID{p.node.id, peer}]; l != nil && l.lastDeliveryAt[channel] > s.now+s.leasePeriod {
-		return transport.MaxMessageSize
-	}
-	return 0
 }

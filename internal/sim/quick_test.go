@@ -3,3 +3,4 @@
 package sim
 
 const defaultSeedCount = 60
+const defaultFailoverSeedCount = 2

@@ -56,7 +56,7 @@ var leaseScenarios = []scenario{
 		s.repeatWrites(1, time.Second)
 	}},
 	{"shortened-grant-misses-feed", 1, 1, useLongGrants, func(s *simulation) {
-		s.addLinkFault(time.Hour, linkFault{delay: 300 * time.Millisecond, isAffected: func(_, _ *node, _ transport.Channel) bool { return true }})
+		s.addLinkFault(time.Hour, linkFault{delay: 400 * time.Millisecond, isAffected: func(_, _ *node, _ transport.Channel) bool { return true }})
 		hasLongGrant := func() bool { return s.getNode(2).process.engine.GetStatus().GrantDurationMs > 1500 }
 		s.runUntil(hasLongGrant)
 		s.runFor(3 * time.Second)
@@ -243,10 +243,17 @@ var recoveryScenarios = []scenario{
 		s.healLinks()
 		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3}, transport.RaftChannel)
 		// Node 1 wins that term with the vote of node 2, and crashes before it stores or sends an entry.
-		first := s.getNode(1)
+		// It campaigns for the same term as node 3 only after a failed candidacy of node 2.
+		first, second := s.getNode(1), s.getNode(2)
 		s.crashNode(first)
 		s.startNode(first)
-		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, _ transport.Channel) bool { return from == first && isLeader(first) }})
+		isMuted := true
+		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, channel transport.Channel) bool {
+			return from == first && isLeader(first) || from == second && isMuted && channel == transport.RaftChannel
+		}})
+		firstTerm := s.getStoredTerm(2)
+		s.runUntil(func() bool { return s.getStoredTerm(2) > firstTerm })
+		isMuted = false
 		s.runUntil(func() bool { return first.process.engine.GetStatus().ElectionCount > 0 })
 		s.runFor(500 * time.Microsecond)
 		first.diskStalledUntil[replica.LogQueue] = s.now + 100*time.Millisecond

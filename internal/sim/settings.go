@@ -24,10 +24,12 @@ type settings struct {
 
 	// The one-way delay between two sites is drawn once from this interval.
 	minLatency, maxLatency time.Duration
-	jitter                 time.Duration
-	diskLatency            time.Duration
-	clockBound             time.Duration
-	hasUnboundedClocks     bool
+	// getLatency, if not nil, gives it instead, from the indexes of the nodes.
+	getLatency         func(from, to int) time.Duration
+	jitter             time.Duration
+	diskLatency        time.Duration
+	clockBound         time.Duration
+	hasUnboundedClocks bool
 	// hasPaddedSnapshots makes each existing key of a snapshot fill a chunk, so that installations get interrupted.
 	hasPaddedSnapshots bool
 	preemptionChance   float64

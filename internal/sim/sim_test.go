@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds and TestFailoverTime")
 	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds")
 	isTraced  = flag.Bool("trace-events", false, "write the trace of each run to standard output")
 	// requiredSetting makes a search for failures of one rare setting or fault cheaper.
@@ -39,32 +39,38 @@ func isSelectedSeed(seed uint64) bool {
 	return strings.Contains(fmt.Sprintf("%+v", drawSettings(seed)), *requiredSetting)
 }
 
-func TestSeeds(t *testing.T) {
+// runSeeds calls run for count seeds from first-seed on, on all CPUs.
+func runSeeds(t *testing.T, count uint64, run func(seed uint64)) {
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
-	var mutex sync.Mutex
-	counts := map[string]int{}
 	stopsAtFailure := flag.Lookup("test.failfast").Value.String() == "true"
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for count := startedCount.Add(1); count <= *seedCount && (!stopsAtFailure || !t.Failed()); count = startedCount.Add(1) {
-				seed := *firstSeed + count - 1
-				if !isSelectedSeed(seed) {
-					continue
-				}
-				result := Run(seed, getTraceOutput())
-				if result.Violation != nil {
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Violation, seed)
-				}
-				mutex.Lock()
-				for name, count := range result.Counts {
-					counts[name] += count
-				}
-				mutex.Unlock()
+			for number := startedCount.Add(1); number <= count && (!stopsAtFailure || !t.Failed()); number = startedCount.Add(1) {
+				run(*firstSeed + number - 1)
 			}
 		})
 	}
 	workers.Wait()
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	runSeeds(t, *seedCount, func(seed uint64) {
+		if !isSelectedSeed(seed) {
+			return
+		}
+		result := Run(seed, getTraceOutput())
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v\nreplay: go test ./internal/sim -run TestSeeds -first-seed %d -seed-count 1 -trace-events", seed, result.Violation, seed)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+	})
 	t.Logf("counts: %v", counts)
 	if *seedCount < defaultSeedCount || *requiredSetting != "" || t.Failed() {
 		return

@@ -59,6 +59,8 @@ type Counters struct {
 	RosterChangeCount   uint64 `json:"roster_change_count"`
 	SnapshotCount       uint64 `json:"snapshot_count"`
 	RecoveryCount       uint64 `json:"recovery_count"`
+	// DuplicateEntryCount counts the entries that a feed delivered although the log had them.
+	DuplicateEntryCount uint64 `json:"duplicate_entry_count"`
 	DivergenceCount     uint64 `json:"divergence_count"`
 }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	handshakeMagic  = "LKVP"
-	wireVersion     = 3
+	wireVersion     = 4
 	maxSettingsSize = math.MaxUint8
 )
 

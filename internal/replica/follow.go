@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+	"leasekv/internal/wire"
+)
+
+// feedFollower is a holder's choice of the voter that sends it committed entries.
+type feedFollower struct {
+	source *peer // This node itself while its own Raft log is the source.
+	// avoidsUntil is when no voter is avoided any longer for having stalled this range, or zero.
+	avoidsUntil       clock.Instant
+	followedAt        clock.Instant
+	lastProgressAt    clock.Instant
+	behindIndex       uint64 // The released index at behindSince, which the log has not reached.
+	behindSince       clock.Instant
+	isSnapshotPending bool
+	install           *snapshotInstall
+}
+
+func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
+	token, offset, completeAt := reader.ReadUint64(), reader.ReadUvarint(), readInstant(reader)
+	from.lastFeedAt = e.now
+	for reader.HasMore() {
+		r, termIncrease := e.readReplica(reader), reader.ReadUvarint()
+		if next := readEntry(reader); next != nil {
+			offset += getFeedCost(next)
+			r.receiveFeedEntry(from, next, next.Term-termIncrease)
+		}
+	}
+	// The entries of an earlier stream are as good as any, but its offsets and times have no meaning.
+	if s := from.holderStream; s != nil && s.token == token {
+		s.feedOffset, s.feedCompleteAt = offset, completeAt
+	}
+}
+
+func (r *replica) receiveFeedEntry(from *peer, next *entry, precedingTerm uint64) {
+	e := r.engine
+	r.observeEpoch(getEpoch(next.Term))
+	if !r.canExtendLog() || !r.isCurrentEpoch(from) || !r.mayFollow(next.Position) {
+		return
+	}
+	// As in Raft, an entry extends only the log that ends at its predecessor. Epochs make logs differ.
+	switch last := r.log.getLast(); {
+	case last == storage.Position{Term: precedingTerm, Index: next.Index - 1}:
+		r.appendCommitted(next)
+	case next.Index <= last.Index:
+		e.counters.DuplicateEntryCount++
+	case from == r.source && from.holderStream.feedCompleteAt > r.followedAt:
+		r.followSource()
+	}
+}
+
+func (r *replica) followSource() {
+	r.followedAt, r.isSnapshotPending = r.engine.now, false
+	if r.source != nil && r.source != r.engine.self {
+		committed := r.log.getLast()
+		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.visible.Index, r.epoch)
+	}
+}
+
+func (r *replica) forgetSource(p *peer) {
+	if r.source == p {
+		r.source, r.isSnapshotPending = nil, false
+		r.requestReroute()
+	}
+}
+
+// canFeedItself reports whether this node's Raft log continues its committed log, and is being extended.
+func (r *replica) canFeedItself() bool {
+	return r.isVoting() && r.isLoaded && r.log.getLastIndex() >= r.voter.log.base.Index && !r.voter.isCutOffFromLeader()
+}
+
+// getSourceCost orders the feed sources of a range: by the time since they stalled it, by health, and then by
+// distance, with a penalty for load and a bonus for the current source, so that near ties neither pile up on one
+// voter nor oscillate. A voter that is catching up gets no new followers, but loses those only that it stalls.
+func (r *replica) getSourceCost(l *link) time.Duration {
+	e, p := r.engine, l.peer
+	var cost time.Duration
+	if l.avoidedUntil > e.now {
+		cost = time.Hour + 100*l.avoidedUntil.Sub(e.now)
+	}
+	if p == e.self {
+		return cost - time.Second
+	}
+	cost += p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*time.Millisecond
+	if p.health >= impaired || !l.isCovering {
+		cost += time.Minute
+	}
+	if p == r.source {
+		cost -= 15 * time.Millisecond
+	} else if p.isCatchingUp {
+		cost += time.Second
+	}
+	return cost
+}
+
+// isSourceDelivering reports whether the feed of the source still arrives, for any range.
+func (r *replica) isSourceDelivering() bool {
+	return r.engine.now.Sub(r.source.lastFeedAt) < r.engine.getSilenceTimeout(r.source)
+}
+
+func (r *replica) chooseSource() {
+	e := r.engine
+	if r.isSnapshotPending && r.source.isLive {
+		return
+	}
+	var best *link
+	for index := range r.links {
+		l := &r.links[index]
+		// A node that is short of CPU misjudges its peers, and a change of source makes it read entries twice.
+		if l.peer == r.source && l.peer != e.self && e.shortOfCPUShare > 0.5 && l.avoidedUntil <= e.now && r.isSourceDelivering() && !r.canFeedItself() {
+			return
+		}
+		isUsable := l.peer == e.self && r.canFeedItself() || l.peer != e.self && l.peer.isResponsive()
+		if isUsable && (best == nil || r.getSourceCost(l) < r.getSourceCost(best)) {
+			best = l
+		}
+	}
+	if best == nil || best.peer == r.source {
+		return
+	}
+	if r.source != nil && r.source != e.self {
+		r.writeHolderRecord(r.source, unfollowRecord)
+		if r.install != nil && !r.install.isComplete {
+			r.abortInstall()
+		}
+	}
+	e.logger.Debug("feed source changed", "range", r.id, "source", best.peer.id)
+	r.source = best.peer
+	r.followSource()
+}
+
+// getFeedLag returns how long the oldest released entry has been missing from the committed log.
+func (r *replica) getFeedLag() time.Duration {
+	if r.behindSince == 0 || r.isLoaded && r.isVerified() && r.log.getLastIndex() >= r.behindIndex {
+		return 0
+	}
+	return r.engine.now.Sub(r.behindSince)
+}
+
+// isSourceStalled reports whether the entries that the log lacks are not on their way. Entries that are queued behind
+// those of other ranges are on their way, and a second request would only add a copy.
+func (r *replica) isSourceStalled() bool {
+	e, source := r.engine, r.source
+	since, timeout := max(r.behindSince, r.lastProgressAt, r.followedAt), e.getSilenceTimeout(source)
+	switch {
+	case e.now.Sub(since) > 5*e.timing.Period:
+		return true
+	case source == e.self && (e.isCongested || e.isOverloadRecent()):
+		return e.now.Sub(since) > e.timing.Period
+	case source == e.self:
+		return e.now.Sub(since) > timeout
+	}
+	deadline := since.Add(timeout / 2)
+	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.echoAt > deadline
+}
+
+// reviewFeed changes the source of a log that is behind and does not advance.
+func (r *replica) reviewFeed() (isBehind bool) {
+	e := r.engine
+	if len(r.intents) > 0 && e.now.Sub(r.intents[0].seenAt) > maxIntentAge {
+		r.discardIntents()
+	}
+	if len(r.links) == 0 || r.isLoaded && r.isVerified() && r.releasedIndex <= r.log.getLastIndex() {
+		r.behindSince = 0
+		if r.avoidsUntil != 0 && e.now > r.avoidsUntil {
+			r.avoidsUntil = 0
+			r.chooseSource()
+		}
+		return false
+	}
+	if r.getFeedLag() == 0 {
+		r.behindSince, r.behindIndex = e.now, r.releasedIndex
+	}
+	if r.voter != nil && r.getFeedLag() > e.timing.GetSilenceTimeout() {
+		e.lastBehindAt = e.now
+	}
+	if r.isSnapshotPending && e.now.Sub(max(r.followedAt, r.source.lastChunkAt)) > 5*e.timing.Period {
+		if r.install != nil && !r.install.isComplete {
+			r.abortInstall()
+		}
+		r.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
+	}
+	if r.source == nil || r.isSnapshotPending || r.install != nil || r.isLoaded && !r.canExtendLog() {
+		return true
+	}
+	if r.isLoaded {
+		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
+	}
+	if previous := r.source; !previous.isLive {
+		r.chooseSource()
+	} else if r.isSourceStalled() {
+		r.avoidsUntil = e.now.Add(5 * e.timing.Period)
+		r.findLink(previous).avoidedUntil = r.avoidsUntil
+		if r.chooseSource(); r.source == previous {
+			r.followSource()
+		}
+	}
+	return true
+}

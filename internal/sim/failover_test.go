@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/replica"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wan"
+)
+
+var (
+	failoverTopology  = flag.String("failover-topology", "world8", "topology of TestFailoverTime")
+	failoverSeedCount = flag.Uint64("failover-seed-count", defaultFailoverSeedCount, "number of seeds of TestFailoverTime, from first-seed on")
+)
+
+const (
+	// With 32 ranges, each pair of a leader and its successor occurs.
+	failoverRangeCount    = 32
+	failoverWriteInterval = 4 * time.Millisecond
+	episodesPerSeed       = 3
+)
+
+// promisedWriteTime is the lease period plus the clock bound. No write at an untouched site may take longer.
+const promisedWriteTime = 2001 * time.Millisecond
+
+// writeTargets are for one fault, by the number of faulted voter sites. Faults that overlap with each other or with
+// a transfer of leadership can add up, so the targets are required of nine episodes in ten.
+var writeTargets = [...]time.Duration{1200 * time.Millisecond, 1500 * time.Millisecond, promisedWriteTime}
+
+// episode is a set of overlapping faults that leave a majority, and what clients at the other sites measured.
+type episode struct {
+	name          string
+	voterCount    int
+	touched       map[*node]bool
+	slowestWrite  time.Duration
+	slowestDetail string
+	failureCount  int
+	// blockedTime is for how long reads of a key that is written all the time did not get an immediate answer.
+	blockedTime time.Duration
+}
+
+// failoverRun measures write latency through faults, with the round trips of a real topology and default settings.
+// The simulator charges nothing for CPU, so the figures are those of the protocol alone.
+type failoverRun struct {
+	*simulation
+	rangeKeys [][]byte
+	current   *episode
+}
+
+var failoverFaults = []faultKind{
+	{"crash", (*simulation).restartNode},
+	{"pause", func(s *simulation, target *node, duration time.Duration) { s.pauseProcess(target.process, duration) }},
+	{"partition", cutFromNearestVoters(topology.MaxVoterCount, 1)},
+	{"half", cutFromNearestVoters(2, 2)},
+	{"most", cutFromNearestVoters(3, 2)},
+	{"cut-out", func(s *simulation, target *node, duration time.Duration) {
+		s.cutLinks(duration, func(from, _ *node, _ transport.Channel) bool { return from == target })
+	}},
+	{"cut-in", func(s *simulation, target *node, duration time.Duration) {
+		s.cutLinks(duration, func(_, to *node, _ transport.Channel) bool { return to == target })
+	}},
+	{"slow200", addRoundTrip(200 * time.Millisecond)},
+	{"slow800", addRoundTrip(800 * time.Millisecond)},
+	{"flap", func(s *simulation, target *node, duration time.Duration) {
+		for start := time.Duration(0); start < duration; {
+			period := drawElement[time.Duration](s.random, 150, 300, 600, 900) * time.Millisecond
+			s.schedule(start, func() { cutFromNearestVoters(topology.MaxVoterCount, 1)(s, target, period) })
+			start += 2 * period
+		}
+	}},
+	{"stop", (*simulation).drainNode},
+	{"reboot", (*simulation).cutPower},
+	{"wipe", func(s *simulation, target *node, duration time.Duration) {
+		s.replaceDisk(target, newDisk(target.disk.cluster), duration)
+	}},
+	{"rollback", func(s *simulation, target *node, duration time.Duration) {
+		backup := target.disk.cloneDisk()
+		s.restartNode(target, 100*time.Millisecond)
+		s.schedule(duration+2*time.Second, func() { s.replaceDisk(target, backup, 100*time.Millisecond) })
+	}},
+	{"stalled-disk", func(s *simulation, target *node, duration time.Duration) {
+		for queue := range replica.QueueCount {
+			target.diskStalledUntil[queue] = s.now + duration
+		}
+	}},
+	{"clock", func(s *simulation, target *node, duration time.Duration) { target.unboundedUntil = s.now + duration }},
+}
+
+// cutFromNearestVoters cuts the target off from voterCount voters, and from every nonVoterStride-th other node.
+func cutFromNearestVoters(voterCount, nonVoterStride int) func(*simulation, *node, time.Duration) {
+	return func(s *simulation, target *node, duration time.Duration) {
+		voters := slices.DeleteFunc(slices.Clone(s.nodes[:s.voterSiteCount]), func(n *node) bool { return n == target })
+		slices.SortFunc(voters, func(a, b *node) int { return cmp.Compare(s.getLink(target, a).latency, s.getLink(target, b).latency) })
+		isCut := func(n *node) bool {
+			return slices.Contains(voters[:min(voterCount, len(voters))], n) || int(n.id) > s.voterSiteCount && int(n.id)%nonVoterStride == 0
+		}
+		s.cutLinks(duration, func(from, to *node, _ transport.Channel) bool {
+			return from == target && isCut(to) || to == target && isCut(from)
+		})
+	}
+}
+
+func addRoundTrip(roundTrip time.Duration) func(*simulation, *node, time.Duration) {
+	return func(s *simulation, target *node, duration time.Duration) {
+		s.addLinkFault(duration, linkFault{delay: roundTrip / 2, isAffected: func(from, to *node, _ transport.Channel) bool {
+			return from == target || to == target
+		}})
+	}
+}
+
+func getFailoverSettings(network *wan.Topology) settings {
+	sites := slices.Clone(network.Sites)
+	slices.SortStableFunc(sites, func(a, b topology.Site) int { return strings.Compare(fmt.Sprint(b.IsVoter), fmt.Sprint(a.IsVoter)) })
+	chosen := getScenarioSettings(5, len(sites)-5)
+	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = failoverRangeCount, replica.ScheduleAll, 2*time.Second
+	chosen.clockBound, chosen.diskLatency, chosen.jitter = time.Millisecond, 2*time.Millisecond, time.Millisecond
+	chosen.getLatency = func(from, to int) time.Duration { return network.GetRoundTrip(sites[from].Name, sites[to].Name) / 2 }
+	return chosen
+}
+
+func (f *failoverRun) createKeys() {
+	f.rangeKeys = make([][]byte, f.rangeCount)
+	for number := 0; slices.ContainsFunc(f.rangeKeys, func(key []byte) bool { return key == nil }); number++ {
+		key := fmt.Appendf(nil, "key-%d", number)
+		f.rangeKeys[topology.HashSlot(key).GetRange(f.rangeCount)] = key
+	}
+}
+
+// sendCommands sends one write and tries one local read, and schedules itself again.
+func (f *failoverRun) sendCommands() {
+	f.schedule(f.drawDuration(0, 2*failoverWriteInterval), f.sendCommands)
+	origin, rangeID, startedAt, current := drawElement(f.random, f.nodes...), f.random.IntN(f.rangeCount), f.now, f.current
+	p, key := origin.process, f.rangeKeys[rangeID]
+	if p == nil || p.isPaused {
+		return
+	}
+	_, isLocal := p.engine.ReadLocal(topology.HashSlot(key), [][]byte{key}, make([]storage.Record, 1), new([]byte))
+	if !isLocal && !current.touched[origin] {
+		current.blockedTime += failoverWriteInterval
+	}
+	request, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
+	f.requireNoError(err)
+	p.callEngine(localSource, func() {
+		p.engine.Submit(request, func(reply []byte, _ bool) {
+			if current.touched[origin] || f.current.touched[origin] {
+				return
+			}
+			if bytes.HasPrefix(reply, []byte("-")) {
+				f.tracef("a write of node %d to range %d fails: %q", origin.id, rangeID, reply)
+				current.failureCount++
+			}
+			if latency := f.now - startedAt; latency > current.slowestWrite {
+				current.slowestWrite = latency
+				current.slowestDetail = fmt.Sprintf("node %d, range %d, from %.3f s", origin.id, rangeID, startedAt.Seconds())
+			}
+		})
+	})
+}
+
+// runEpisode faults up to two voter sites and two other sites. Some episodes end before the leaderships have
+// spread out again.
+func (f *failoverRun) runEpisode() *episode {
+	const faultDuration = 3 * time.Second
+	voterCount := f.random.IntN(3)
+	next := &episode{voterCount: voterCount, touched: map[*node]bool{}}
+	f.current = next
+	end := f.now
+	addFaults := func(prefix string, nodes []*node, count int) {
+		for _, index := range f.random.Perm(len(nodes))[:count] {
+			kind, target, fraction := drawElement(f.random, failoverFaults...), nodes[index], f.random.Float64()
+			delay, duration := time.Second+f.drawDuration(0, faultDuration/2), time.Duration(fraction*fraction*2*float64(faultDuration))
+			next.touched[target], next.name, end = true, next.name+" "+prefix+"-"+kind.name, max(end, f.now+delay+duration)
+			f.schedule(delay, func() {
+				f.tracef("fault %q at node %d for %v", kind.name, target.id, duration)
+				kind.inject(f.simulation, target, duration)
+			})
+		}
+	}
+	addFaults("v", f.nodes[:f.voterSiteCount], voterCount)
+	addFaults("n", f.nodes[f.voterSiteCount:], max(f.random.IntN(3), 1-voterCount))
+	f.runFor(end - f.now + 2500*time.Millisecond)
+	f.waitUntilServing()
+	f.runFor(f.drawDuration(answerTimeout, 5*f.leasePeriod))
+	return next
+}
+
+func TestFailoverTime(t *testing.T) {
+	network, err := wan.LoadTopology(*failoverTopology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var mutex sync.Mutex
+	var episodes [len(writeTargets)][]*episode
+	var missCounts [len(writeTargets)]int
+	runSeeds(t, *failoverSeedCount, func(seed uint64) {
+		var completed []*episode
+		result := runScript(seed, getTraceOutput(), getFailoverSettings(network), func(s *simulation) {
+			f := &failoverRun{simulation: s, current: &episode{}}
+			s.isHistoryIgnored = true
+			f.createKeys()
+			f.waitUntilServing()
+			f.sendCommands()
+			f.runFor(5 * f.leasePeriod)
+			for range episodesPerSeed {
+				completed = append(completed, f.runEpisode())
+			}
+			f.runFor(answerTimeout)
+		})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+		for _, e := range completed {
+			episodes[e.voterCount] = append(episodes[e.voterCount], e)
+			description := fmt.Sprintf("seed %d,%s: %d failed writes and one of %v (%s)",
+				seed, e.name, e.failureCount, e.slowestWrite.Truncate(time.Millisecond), e.slowestDetail)
+			if e.slowestWrite > promisedWriteTime || e.failureCount > 0 {
+				t.Errorf("%s, expected none above %v", description, promisedWriteTime)
+			} else if e.slowestWrite > writeTargets[e.voterCount] {
+				missCounts[e.voterCount]++
+				t.Log(description)
+			}
+		}
+	})
+	for voterCount, group := range episodes {
+		if 10*missCounts[voterCount] > len(group) {
+			t.Errorf("%d of %d episodes exceed %v, expected at most a tenth", missCounts[voterCount], len(group), writeTargets[voterCount])
+		}
+		t.Logf("%d voter sites, %d episodes: slowest write %s; blocked reads %s", voterCount, len(group),
+			describeQuantiles(group, func(e *episode) time.Duration { return e.slowestWrite }),
+			describeQuantiles(group, func(e *episode) time.Duration { return e.blockedTime }))
+	}
+}
+
+func describeQuantiles(episodes []*episode, getValue func(*episode) time.Duration) string {
+	values := []time.Duration{0}
+	for _, e := range episodes {
+		values = append(values, getValue(e))
+	}
+	slices.Sort(values)
+	last := len(values) - 1
+	return fmt.Sprintf("median %d ms, p90 %d ms, maximum %d ms",
+		values[(last+1)/2].Milliseconds(), values[last*9/10].Milliseconds(), values[last].Milliseconds())
+}
