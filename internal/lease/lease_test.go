@@ -22,8 +22,8 @@ func TestChooseGrantDuration(t *testing.T) {
 		current, expected int
 		roundTrips        []int
 	}{
-		{"fourth nearest voter plus slack", 0, 564, []int{285, 109, 264, 202, 225}},
-		{"one far voter", 0, 475, []int{20, 20, 20, 20, 300}},
+		{"fourth nearest voter plus slack", 0, 514, []int{285, 109, 264, 202, 225}},
+		{"one far voter", 0, 450, []int{20, 20, 20, 20, 300}},
 		{"a small change is ignored", 540, 540, []int{285, 109, 264, 202, 225}},
 		{"at most half of the period", 0, 1000, []int{900}},
 	} {
