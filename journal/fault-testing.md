@@ -81,10 +81,11 @@ These patterns are open. The explanations come from the logs and are not verifie
 - **Clock drift, suspend, or a wrong clock without a step.** All nodes read one oscillator. The simulator covers drift and
   wrong clocks; nothing suspends a machine.
 - **Staleness that is shorter than the gap between two reads** of a key. The simulator reads at every event.
-- **A slow or stalled disk, `ENOSPC` and a failed fsync.** No scenario slows a disk, and `full-disk` yields `EFBIG`.
+- **Slow or failed disk reads, and the pages that a failed fsync loses.** [disk-faults.md](disk-faults.md) has the emulated faults.
 - **Detection of corruption.** Only answers count, so damage in bytes that nothing reads passes.
 - **TCP under real loss, and TLS.** The faults are emulated inside the nodes, which run without TLS.
-- **Faults during overload or a membership change**, large data, and a fault of one node among several of a site.
+- **Faults during overload**, large data, and a network fault of one node among several of a site.
+- **Failed or slow writes at the other nodes of a faulted node's site**: the whole site is exempt from the timing targets.
 - **A late answer at a site that its episode pauses**, also after the resume: the whole episode is exempt there.
 - **Long overlaps of network faults.** The first repair in a random episode heals all of its links.
 - **Failed compare-and-sets that contradict only each other**, since each is checked by itself.

@@ -18,8 +18,8 @@ import (
 
 const (
 	corruptionSpacing = 16 << 10
-	// storeSyncInterval is a node's checkpoint interval: a non-voter has no log, and may not sync for that long.
-	storeSyncInterval = 10 * time.Second
+	// storeSyncDelay is the wait for a sync of a non-voter, which has no log. Its store syncs every few MiB of writes.
+	storeSyncDelay = 10 * time.Second
 )
 
 func removeDataDirectory(_ *runner, node devcluster.Node) error {
@@ -113,7 +113,7 @@ func buildDiskDelay(value disk.Fault) faultBuilder {
 		waitForEffect := func(ctx context.Context, name string) error {
 			node := r.getNode(name)
 			if !node.IsVoter {
-				return sleepFor(ctx, storeSyncInterval) // Otherwise the fault could end before any sync.
+				return sleepFor(ctx, storeSyncDelay)
 			}
 			r.expectReaction(ctx, func(ctx context.Context) error {
 				document, err := r.cluster.GetNodeStatus(ctx, &node)
@@ -143,6 +143,12 @@ func buildDiskError(value disk.Fault, cause syscall.Errno) faultBuilder {
 			}
 			if err := r.cluster.SetDiskFault(ctx, name, value); err != nil {
 				return err
+			}
+			if value == disk.SyncError && !node.IsVoter {
+				// Under a low write rate the node may not have synced yet. It does when it stops.
+				if err := runInOrder(newSleep(storeSyncDelay), r.runOnSites([]string{name}, r.cluster.StopNode))(ctx); err != nil {
+					return err
+				}
 			}
 			message := regexp.MustCompile(regexp.QuoteMeta(node.DataDirectory) + `/\S+: ` + cause.Error())
 			r.expectReaction(ctx, func(context.Context) error {
