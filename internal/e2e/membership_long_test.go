@@ -135,6 +135,17 @@ func TestNodesChangeUnderLoad(t *testing.T) {
 	setValue(t, d.connectToNode("london-1"), "last", "write")
 }
 
+// The other nodes of the site gain and lose ranges and votes in the same change.
+func TestIntervalsShiftUnderLoad(t *testing.T) {
+	d := startWANDeployment(t, "london", "london")
+	keys := d.writeKeys("ashburn-0", 200)
+	d.changeUnderLoad([]string{"london-3"}, nil, "node", "add", "london-3", "--site=london", d.allocateHost())
+	d.changeUnderLoad(nil, nil, "node", "drain", "london-0")
+	d.changeUnderLoad(nil, []string{"london-0"}, "node", "remove", "london-0")
+	d.stopNode("ashburn-0", syscall.SIGKILL)
+	d.requireKeys("london-1", keys)
+}
+
 func TestNodesFinishAChangeAfterItsCommandAndAVoterCrash(t *testing.T) {
 	d := startWANDeployment(t)
 	keys := d.writeKeys("london-0", 200)

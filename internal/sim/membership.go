@@ -47,14 +47,19 @@ func (s *simulation) createNode(site string) topology.Node {
 	return topology.Node{ID: n.id, Name: fmt.Sprintf("node-%d", n.id), Site: site}
 }
 
-// configureCluster creates the next configuration, and starts the nodes that are new in it.
+// configureCluster adopts a configuration with the initial placement of sites and nodes.
 func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.Node) {
 	next, err := topology.NewCluster(s.rangeCount, s.copiesPerSite, sites, nodes)
 	s.requireNoError(err)
 	if s.cluster != nil {
 		next.Version = s.cluster.Version + 1
-		s.tracef("configuration %d has sites %v and nodes %v", next.Version, sites, nodes)
 	}
+	s.adoptCluster(next)
+}
+
+// adoptCluster makes next the latest configuration, and starts the nodes that are new in it.
+func (s *simulation) adoptCluster(next *topology.Cluster) {
+	s.tracef("configuration %d has sites %v and nodes %v", next.Version, next.Sites, next.Nodes)
 	s.cluster = next
 	s.minVoterCount = min(s.minVoterCount, len(next.GetVoters(0)))
 	for _, n := range s.nodes {

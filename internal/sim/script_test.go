@@ -133,6 +133,10 @@ func (s *simulation) backUpDisk(id topology.NodeID) disk {
 // applyConfiguration gives the next configuration to every node at once.
 func (s *simulation) applyConfiguration(sites []topology.Site, nodes []topology.Node) {
 	s.configureCluster(sites, nodes)
+	s.distributeConfiguration()
+}
+
+func (s *simulation) distributeConfiguration() {
 	for _, p := range s.listProcesses() {
 		s.giveConfiguration(p)
 	}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/replica"
+	"leasekv/internal/topology"
+)
+
+// takeSteps moves the cluster to target as the membership commands do, each step after the previous one is complete.
+func (s *simulation) takeSteps(target *topology.Cluster, err error) {
+	s.requireNoError(err)
+	for {
+		next, _, err := s.cluster.GetNextStep(target)
+		if s.requireNoError(err); next == nil {
+			return
+		}
+		s.adoptCluster(next)
+		s.distributeConfiguration()
+		s.waitUntil("unavailable", s.getConvergenceTimeout(), s.findMembershipProblem)
+	}
+}
+
+func TestPlannedMovesFailNoCommand(t *testing.T) {
+	chosen := getScenarioSettings(3, 0)
+	chosen.siteNodeCounts, chosen.rangeCount, chosen.slotCount = []int{3, 1, 1}, 8, 8
+	chosen.minLatency, chosen.maxLatency, chosen.commandInterval = 40*time.Millisecond, 75*time.Millisecond, 20*time.Millisecond
+	chosen.visibility.Mode, chosen.clockBound = replica.ScheduleAll, time.Millisecond
+	for seed := uint64(1); seed <= 3; seed++ {
+		result := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
+			s.waitUntilServing()
+			s.areClientsStopped = false
+			s.startClients()
+			added := s.createNode("site-1")
+			s.takeSteps(s.cluster.AddNodes(added.Site, []topology.Node{added}))
+			s.takeSteps(s.cluster.DrainNode("node-1"))
+			s.runFor(answerTimeout)
+			for _, target := range s.slots {
+				for _, op := range target.operations {
+					if op.outcome == uncertain || op.outcome == refused && op.watch == nil {
+						t.Errorf("seed %d: range %d %v", seed, target.id.GetRange(8), op)
+					}
+				}
+			}
+		})
+		require.Nil(t, result.Violation, "seed %d", seed)
+	}
+}
