@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options) (err error) {
 			closers = append(closers, closer)
 		}
 	}
-	s.logger.Info("serving", "version", options.Version, "tls", s.credentials != nil, "disk", s.log.GetVerdict())
+	s.logger.Info("serving", "version", options.Version, "tls", s.credentials != nil, "disk", s.log.GetVerdict().String())
 	select {
 	case <-ctx.Done():
 		s.logger.Info("stopping")
