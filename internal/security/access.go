@@ -3,7 +3,6 @@ package security
 import (
 	"crypto/tls"
 	"fmt"
-	"os"
 	"strings"
 )
 
@@ -22,7 +21,7 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	if directory == "" {
 		return ClientAccess{}, nil
 	}
-	bundle, err := os.ReadFile(GetBundlePath(directory))
+	bundle, err := readTextFile(GetBundlePath(directory))
 	if err != nil {
 		return ClientAccess{}, fmt.Errorf("read the CA bundle: %w", err)
 	}
@@ -30,7 +29,7 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	if err != nil {
 		return ClientAccess{}, err
 	}
-	password, err := os.ReadFile(GetPasswordPath(directory, userName))
+	password, err := readTextFile(GetPasswordPath(directory, userName))
 	if err != nil {
 		return ClientAccess{}, fmt.Errorf("read the password of user %q: %w", userName, err)
 	}

@@ -109,7 +109,7 @@ func buildNodeTemplate(node topology.Node, options CertificateOptions) (*x509.Ce
 
 // RotateAuthority replaces the issuing CA, and adds the new one to the trusted bundle.
 func RotateAuthority(directory string) error {
-	bundle, err := os.ReadFile(GetBundlePath(directory))
+	bundle, err := readTextFile(GetBundlePath(directory))
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func RetireAuthorities(directory string, nodes []topology.Node) error {
 // ReadNodeCertificate returns the certificate of a node, without verifying it.
 func ReadNodeCertificate(directory, nodeName string) (*x509.Certificate, error) {
 	path := GetNodeCertificatePath(directory, nodeName)
-	pair, err := tls.LoadX509KeyPair(path, path)
+	pair, err := readKeyPair(path)
 	if err != nil {
 		return nil, fmt.Errorf("certificate of node %q: %w", nodeName, err)
 	}
@@ -165,7 +165,7 @@ func createAuthority(directory string, previousBundle []byte) error {
 
 func loadAuthority(directory string) (*tls.Certificate, error) {
 	path := getAuthorityPath(directory)
-	authority, err := tls.LoadX509KeyPair(path, path)
+	authority, err := readKeyPair(path)
 	if err != nil {
 		return nil, fmt.Errorf("load the CA key from %s, which only the operator's machine has: %w", path, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,10 +62,10 @@ func (c *Credentials) Reload() (isChanged bool, err error) {
 
 func (c *Credentials) reloadIdentity() (isChanged bool, err error) {
 	next, path, bundlePath := new(identity), GetNodeCertificatePath(c.directory, c.nodeName), GetBundlePath(c.directory)
-	if next.bundleContent, err = os.ReadFile(bundlePath); err != nil {
+	if next.bundleContent, err = readTextFile(bundlePath); err != nil {
 		return false, err
 	}
-	if next.keyContent, err = os.ReadFile(path); err != nil {
+	if next.keyContent, err = readTextFile(path); err != nil {
 		return false, err
 	}
 	if current := c.identity.Load(); current != nil &&
@@ -93,7 +92,7 @@ func (c *Credentials) reloadIdentity() (isChanged bool, err error) {
 }
 
 func (c *Credentials) reloadUsers() (isChanged bool, err error) {
-	content, err := os.ReadFile(GetUsersPath(c.directory))
+	content, err := readTextFile(GetUsersPath(c.directory))
 	if err != nil || c.users != nil && bytes.Equal(content, c.usersContent) {
 		return false, err
 	}

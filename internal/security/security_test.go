@@ -192,3 +192,20 @@ func TestCARotationNeverBreaksAHandshake(t *testing.T) {
 	_, _, err := runHandshake(t, clientConfig, stale.GetPeerServerConfig())
 	require.ErrorContains(t, err, "unknown authority")
 }
+
+func TestFilesMayHaveByteOrderMarkAndCRLF(t *testing.T) {
+	directory := createTestDirectory(t)
+	expected, err := LoadClientAccess(directory, AdminUserName)
+	require.NoError(t, err)
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.WriteFile(path, append([]byte("\uFEFF"), bytes.ReplaceAll(readTestFile(t, path), []byte("\n"), []byte("\r\n"))...), 0o600)
+	}))
+	require.NoError(t, IssueNodeCertificate(directory, testNodes[1]))
+	loadTestCredentials(t, directory, "a")
+	actual, err := LoadClientAccess(directory, AdminUserName)
+	require.NoError(t, err)
+	require.Equal(t, expected.Password, actual.Password)
+}

@@ -60,7 +60,7 @@ type UsersFile struct {
 
 // ReadUsersFile reads and validates the users file in directory.
 func ReadUsersFile(directory string) (*UsersFile, error) {
-	content, err := os.ReadFile(GetUsersPath(directory))
+	content, err := readTextFile(GetUsersPath(directory))
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func EditUsers(directory string, edit func(*UsersFile) error) error {
 func parseUsersFile(directory string, content []byte) (*UsersFile, error) {
 	file := &UsersFile{directory: directory}
 	// These errors are logged, so they give the line number but do not quote the line.
-	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\uFEFF")))).DisallowUnknownFields().Decode(file)
+	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(file)
 	if missing, isMissing := errors.AsType[*toml.StrictMissingError](err); isMissing {
 		lineNumber, _ := missing.Errors[0].Position()
 		err = fmt.Errorf("line %d: unknown key %q", lineNumber, strings.Join(missing.Errors[0].Key(), "."))
