@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -15,22 +14,33 @@ type siteLayout struct {
 	sites       []topology.Site
 	hostsBySite map[string][]string
 	regions     map[string]string // By site name.
-	// spellings maps a site or region name, in lower case and without trailing punctuation, to its first spelling.
-	spellings map[string]string
 }
 
 func newSiteLayout() *siteLayout {
-	return &siteLayout{hostsBySite: make(map[string][]string), regions: make(map[string]string), spellings: make(map[string]string)}
+	return &siteLayout{hostsBySite: make(map[string][]string), regions: make(map[string]string)}
+}
+
+// checkSpelling refuses a site or region name that differs from a known one only in case or trailing punctuation.
+// A misspelled name would put two voters in one failure domain.
+func checkSpelling(site topology.Site, knownSites []topology.Site) error {
+	isMisspelled := func(name, known string) bool {
+		return name != known && strings.EqualFold(strings.TrimRight(name, "._-"), strings.TrimRight(known, "._-"))
+	}
+	for _, known := range knownSites {
+		if isMisspelled(site.Name, known.Name) {
+			return fmt.Errorf("site %q was spelled %q earlier", site.Name, known.Name)
+		}
+		if isMisspelled(site.Region, known.Region) {
+			return fmt.Errorf("region %q was spelled %q earlier", site.Region, known.Region)
+		}
+	}
+	return nil
 }
 
 // addNode adds a node on host, and its site if that is new.
 func (l *siteLayout) addNode(site topology.Site, host string) error {
-	// A misspelled name would put two voters in one failure domain.
-	for kind, name := range map[string]string{"site": site.Name, "region": site.Region} {
-		key := kind + " " + strings.ToLower(strings.TrimRight(name, "._-"))
-		if l.spellings[key] = cmp.Or(l.spellings[key], name); l.spellings[key] != name {
-			return fmt.Errorf("%s %q was spelled %q earlier", kind, name, l.spellings[key])
-		}
+	if err := checkSpelling(site, l.sites); err != nil {
+		return err
 	}
 	if region, isKnown := l.regions[site.Name]; !isKnown {
 		l.sites, l.regions[site.Name] = append(l.sites, site), site.Region

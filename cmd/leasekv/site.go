@@ -40,7 +40,11 @@ func (c *siteAddCommand) Run(ctx context.Context, output io.Writer) error {
 		command = append(command, "--voter")
 	}
 	return c.runChange(ctx, output, func(cluster *topology.Cluster) (*topology.Cluster, error) {
-		return cluster.AddSite(topology.Site{Name: c.Name, Region: c.Region, IsVoter: c.IsVoter}, nodes)
+		site := topology.Site{Name: c.Name, Region: c.Region, IsVoter: c.IsVoter}
+		if err := checkSpelling(site, cluster.Sites); err != nil {
+			return nil, err
+		}
+		return cluster.AddSite(site, nodes)
 	}, command...)
 }
 

@@ -41,7 +41,7 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config) (uint64
 		var answer Status
 		if err := WaitUntil(queryContext, func() (err error) {
 			answer, err = clients[index].GetStatus(queryContext)
-			if isCredentialError(err) {
+			if IsCredentialError(err) {
 				cancelQueries(refusalError{fmt.Errorf("voter %s: %w", voter.Name, err)})
 			}
 			return err
@@ -75,8 +75,8 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config) (uint64
 // refusalError is a voter's answer that rules out bootstrap, so that waiting for the others is pointless.
 type refusalError struct{ error }
 
-// isCredentialError reports whether err is a refusal of the password or of the node's certificate.
-func isCredentialError(err error) bool {
+// IsCredentialError reports whether err is a refusal of the password or of the node's certificate.
+func IsCredentialError(err error) bool {
 	if response, isResponse := errors.AsType[*ResponseError](err); isResponse {
 		return response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden
 	}

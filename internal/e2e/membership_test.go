@@ -13,6 +13,11 @@ func TestVoterNodeIsAddedAcrossACrashOfTheCommand(t *testing.T) {
 	d := startDeployment(t, []string{"a", "b", "c"})
 	keys, ctx := d.writeKeys("b-0", 100), t.Context()
 
+	d.requireRefusal(`site "A" was spelled "a"`, "site", "add", "A", "--region=asia", d.allocateHost())
+	t.Setenv("LEASEKV_ADMIN_USER", "monitor")
+	d.requireRefusal("error: PUT", "site", "set-copies", "2")
+	t.Setenv("LEASEKV_ADMIN_USER", "admin")
+
 	arguments := []string{"node", "add", "a-1", "--site=a", d.allocateHost()}
 	interrupted := d.startTool(arguments...)
 	d.waitForNewNode("a-1", 0)

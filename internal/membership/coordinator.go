@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/admin"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -52,7 +53,7 @@ type execution struct {
 }
 
 // Run returns when the request is complete or refused, or when ctx ends. Once it has read the record, it waits
-// through failures of nodes and of the network.
+// through failures of nodes and of the network, but not through a refusal of its credentials.
 func (c *Coordinator) Run(ctx context.Context, request Request) error {
 	e := &execution{Coordinator: c, request: request, hasBegun: request.begin == nil}
 	for {
@@ -107,7 +108,9 @@ func (e *execution) advance(ctx context.Context) (progress Progress, err error) 
 		return progress, err
 	}
 	next.Revision = record.Revision + 1
-	if err := e.Nodes.WriteRecord(ctx, next); err != nil {
+	if err := e.Nodes.WriteRecord(ctx, next); admin.IsCredentialError(err) {
+		return progress, err
+	} else if err != nil {
 		progress.WaitingFor = []string{err.Error()}
 	} else {
 		e.hasBegun = true
