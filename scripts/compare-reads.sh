@@ -4,9 +4,10 @@
 # Usage: scripts/compare-reads.sh [SCENARIO...]
 #   one-core     reads per CPU-second at saturation, without and with a pipeline of 16
 #   eight-cores  reads per second on 8 cores; Valkey gets 8 I/O threads
-#   low-rate     CPU time per MGET of three keys at 1,000 a second, on 4 cores
+#   low-rate     CPU time per MGET of three keys at 1,000 a second, on up to 4 cores
 #
-# Needs Linux, Go, jq, at least 16 cores, and valkey-server, valkey-cli, valkey-benchmark (9.0 or later) and etcd.
+# Needs Linux, Go, jq, valkey-server, valkey-cli, valkey-benchmark (9.0 or later) and etcd. Half of the cores, and at
+# most 8, are for the servers, so eight-cores needs 16.
 # The variables below can be set in the environment. Each line of output has the result of every round.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -14,7 +15,7 @@ cd "$(dirname "$0")/.."
 : "${SERVERS:=leasekv valkey etcd}" "${TRANSPORTS:=plain tls}" "${ROUND_COUNT:=3}" "${ROUND_SECONDS:=3}" "${KEY_COUNT:=100000}"
 : "${VALKEY_PORT:=16379}" "${ETCD_PORT:=12379}" "${LEASEKV:=}" "${LEASEKV_SETTINGS:=--set=memory_limit=8GiB}"
 : "${FIRST_CPU:=0}" "${CPU_COUNT:=$(nproc)}"
-readonly value_size=2048
+readonly value_size=2048 server_cpu_count=$((CPU_COUNT < 16 ? CPU_COUNT / 2 : 8))
 
 directory=$(mktemp -d)
 declare -A process_ids client_arguments
@@ -157,15 +158,16 @@ run_scenario() {
     one-core) ;;
     eight-cores) core_count=8 valkey_thread_count=8 connection_count=400 client_thread_count=$((CPU_COUNT < 20 ? 8 : CPU_COUNT - 12)) ;;
     low-rate)
-      core_count=4 connection_count=10 client_thread_count=1 pipeline_depths=(1) servers=${SERVERS/etcd/}
+      core_count=$((server_cpu_count < 4 ? server_cpu_count : 4)) connection_count=10 client_thread_count=1 pipeline_depths=(1) servers=${SERVERS/etcd/}
       read_command=(--rps 1000 MGET 'key:__rand_int__' 'key:__rand_int__' 'key:__rand_int__')
       ;;
     *) echo "unknown scenario $scenario" >&2 && false ;;
   esac
-  local server_cpus=$FIRST_CPU-$((FIRST_CPU + core_count - 1)) client_cpus=$((FIRST_CPU + 8))-$((FIRST_CPU + CPU_COUNT - 1))
+  ((core_count <= server_cpu_count)) || { echo "$scenario needs $((2 * core_count)) cores, and CPU_COUNT is $CPU_COUNT" >&2 && false; }
+  local server_cpus=$FIRST_CPU-$((FIRST_CPU + core_count - 1)) client_cpus=$((FIRST_CPU + server_cpu_count))-$((FIRST_CPU + CPU_COUNT - 1))
   mkdir "$directory/data"
-  # leasekv paces writes when it is short of CPU, so it loads on 8 cores and then restarts.
-  core_count=8 server_cpus=$FIRST_CPU-$((FIRST_CPU + 7)) start_leasekv
+  # leasekv paces writes when it is short of CPU, so it loads on all server cores and then restarts.
+  core_count=$server_cpu_count server_cpus=$FIRST_CPU-$((FIRST_CPU + server_cpu_count - 1)) start_leasekv
   load_keys leasekv
   kill $!
   wait $!
