@@ -6,6 +6,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/cpucache"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -163,13 +164,11 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 }
 
 // PrefetchViews loads the views that ReadLocal will read into the processor's cache, so that the misses overlap.
-// It is safe for concurrent use. The result has no meaning: it keeps the compiler from removing the loads.
-func (e *Engine) PrefetchViews(rangeIDs []topology.RangeID) (checksum uint64) {
+// It is safe for concurrent use.
+func (e *Engine) PrefetchViews(rangeIDs []topology.RangeID) {
 	for _, id := range rangeIDs {
 		if r := e.replicas[id].Load(); r != nil {
-			v := r.view.Load()
-			checksum += v.generation + uint64(len(v.intents))
+			cpucache.Prefetch(r.view.Load())
 		}
 	}
-	return checksum
 }

@@ -9,7 +9,8 @@ const (
 	maxLookaheadSize = 2 << 10
 )
 
-// prefetcher looks ahead in a pipeline, so that the cache misses of consecutive reads overlap.
+// prefetcher looks ahead in a pipeline, so that the cache misses of consecutive reads overlap. A single key gains
+// too, because the lines of its value are requested together.
 type prefetcher struct {
 	lookahead parser
 	keys      [MaxPrefetchCount][]byte
@@ -37,7 +38,7 @@ func (p *prefetcher) prefetchReads(arguments [][]byte, following []byte, prefetc
 			break
 		}
 	}
-	if len(keys) > 1 {
+	if len(keys) > 0 {
 		prefetch(keys)
 	}
 	return max(followingCount, 0)

@@ -1,9 +1,7 @@
 package logstore
 
 import (
-	"runtime"
-	"sync/atomic"
-
+	"leasekv/internal/cpucache"
 	"leasekv/internal/topology"
 )
 
@@ -11,19 +9,20 @@ const (
 	// PrefetchKeyCount is the largest number of keys that PrefetchKeys accepts.
 	PrefetchKeyCount = 16
 	// prefetchBytes is the part of a cached item that is loaded. The processor's own prefetcher follows from there.
-	prefetchBytes = 256
+	prefetchBytes = 4 << 10
+	// prefetchEntryCount covers most probe sequences.
+	prefetchEntryCount = 3
 )
 
 // PrefetchKeys loads the memory that Get of each key will read into the processor's cache. Get is a chain of
 // dependent cache misses; here each step is taken for all keys before the next, so their misses overlap.
-// The result has no meaning: it keeps the compiler from removing the loads.
-func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) (checksum uint64) {
+func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) {
 	var states [PrefetchKeyCount]struct {
 		key       fingerprint
 		index     *rangeIndex
 		directory *directory
 		page      *page
-		position  uint64
+		item      []byte
 	}
 	active := states[:0]
 	for keyIndex, key := range keys {
@@ -35,7 +34,7 @@ func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) (checks
 	for index := range active {
 		state := &active[index]
 		state.directory = state.index.directory.Load()
-		checksum += s.cache.getBucket(state.key)[0].Load()
+		cpucache.Prefetch(s.cache.getBucket(state.key))
 	}
 	for index := range active {
 		state := &active[index]
@@ -43,17 +42,17 @@ func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) (checks
 	}
 	for index := range active {
 		state := &active[index]
-		checksum += atomic.LoadUint64(&state.page.entries[state.page.getFirstIndex(state.key)].hash)
-	}
-	for index := range active {
-		_, active[index].position = s.cache.getBucket(active[index].key).findWord(active[index].key)
-	}
-	for index := range active {
-		item := s.cache.ring[active[index].position%uint64(len(s.cache.ring)):]
-		for offset := 0; offset < min(len(item), prefetchBytes); offset += itemAlignment {
-			checksum += uint64(item[offset])
+		entries := state.page.entries[state.page.getFirstIndex(state.key):]
+		cpucache.PrefetchSlice(entries[:min(len(entries), prefetchEntryCount)])
+		if _, position := s.cache.getBucket(state.key).findWord(state.key); position != 0 {
+			state.item = s.cache.ring[position%uint64(len(s.cache.ring)):]
+			cpucache.Prefetch(&state.item[0]) // Its size is in the entry, which has not arrived yet.
 		}
 	}
-	runtime.KeepAlive(s.cache)
-	return checksum
+	for index := range active {
+		state := &active[index]
+		if found, isFound := state.page.findEntry(state.key); isFound {
+			cpucache.PrefetchSlice(state.item[:min(len(state.item), itemHeaderBytes+found.getLocation().getSize(), prefetchBytes)])
+		}
+	}
 }

@@ -1,0 +1,15 @@
+// Package cpucache starts loading memory into the processor's cache. Unlike a load, a prefetch instruction does not
+// hold up the instructions after it, so many cache misses overlap with each other and with useful work.
+package cpucache
+
+import "unsafe"
+
+// Prefetch covers *value. It reads nothing, so it needs no synchronization, and value may be nil.
+func Prefetch[T any](value *T) { prefetchMemory(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
+// PrefetchSlice is Prefetch for each element of values.
+func PrefetchSlice[T any](values []T) {
+	if len(values) > 0 {
+		prefetchMemory(unsafe.Pointer(&values[0]), uintptr(len(values))*unsafe.Sizeof(values[0]))
+	}
+}
