@@ -38,3 +38,6 @@ The new scenarios found three defects in that engine.
 | `v-slow-disk` | A voter with 300 ms syncs still led its ranges after 30 s | Only a log write of more than a quarter of `lease_period` counted as impaired |
 | `change-move-voter`, two nodes per site | In 6 of 10 episodes, 5 to 20 writes timed out at the site that gave up the voter role, also with no fault in force | The removed voter fed itself from a Raft log that no longer grew. The lag made it congested, which tripled the wait for another source to 6 s |
 | `node-*-stop` | Each of 6 graceful stops left writes `UNCERTAIN` at the other node of the site | That node kept forwarding to the one that was stopping |
+
+The first two did not recur after the failover changes of commit `5fe394f`: `v-slow-disk` passed in one run, and four
+episodes of `change-move-voter` failed no request at an untouched site, although one write took 2,067 ms.
