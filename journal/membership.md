@@ -50,6 +50,10 @@ with no violation.
 
 - A drain answered 5 of 301 writes with `UNCERTAIN`. The departing holder kept originating writes, and then discarded the
   log that would have told their outcome. It now forwards new writes, and keeps its copy until its own are answered: 0 of 270.
+- The simulator crashed the leader in mid-change, after its last messages had reached only some voters. With five voter
+  sites writes resumed in 300 of 300 seeds. With three they stopped in 196 of 300 until the crashed voter returned: the new
+  voter counts towards the majority of four before it has recovered, and its recovery needs that majority. Adding it as a
+  Raft learner first would close this window; that is not built.
 - Moving the voter role while another voter was down did not finish, because a range keeps a working sixth voter until all
   are up. That is safe, but the progress gave no reason. It now names the voter. Replacing two dead voters of five during
   such a change, with two commands at once, completed it.

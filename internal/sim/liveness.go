@@ -89,8 +89,14 @@ func (s *simulation) findServingProblem(n *node) string {
 	return ""
 }
 
-// checkWrites requires that a write and then a read of each slot succeed at every node.
+// checkWrites requires that commands succeed, and then that every node serves locally.
 func (s *simulation) checkWrites() {
+	s.waitForCommands()
+	s.waitUntilServing()
+}
+
+// waitForCommands requires that a write and then a read of each slot succeed at every node.
+func (s *simulation) waitForCommands() {
 	for _, kind := range []stepKind{incrementStep, getAllStep} {
 		type source struct {
 			node *node
@@ -113,7 +119,6 @@ func (s *simulation) checkWrites() {
 			return problem
 		})
 	}
-	s.waitUntilServing()
 }
 
 // findActivity returns the empty string once the nodes exchange nothing but leases, review no range, and have

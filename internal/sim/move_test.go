@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,40 @@ func TestPlannedMovesFailNoCommand(t *testing.T) {
 					}
 				}
 			}
+		})
+		require.Nil(t, result.Violation, "seed %d", seed)
+	}
+}
+
+// The leader's last messages reach only some voters, so they may disagree on the voter set when it crashes.
+func TestElectionSucceedsDuringVoterChange(t *testing.T) {
+	const voterCount = 5
+	for seed := uint64(1); seed <= 30; seed++ {
+		result := runScript(seed, getTraceOutput(), getScenarioSettings(voterCount, 1), func(s *simulation) {
+			s.waitUntilServing()
+			s.checkWrites()
+			leader, sites := s.selectNodes(isLeader)[0], slices.Clone(s.cluster.Sites)
+			sites[s.random.IntN(voterCount)].IsVoter, sites[voterCount].IsVoter = false, true
+			s.applyConfiguration(sites, s.cluster.Nodes)
+			// The first change of the log adds the new voter, and the second removes the old one or elects a leader.
+			for range 1 + s.random.IntN(2) {
+				entryCount := len(s.entryHashes)
+				s.runUntil(func() bool { return len(s.entryHashes) > entryCount })
+			}
+			s.runFor(s.drawDuration(0, 3*s.maxLatency))
+			for _, n := range s.nodes {
+				if s.drawChance(0.6) {
+					s.dropMessages(nodeIDs{leader.id}, nodeIDs{n.id})
+				}
+			}
+			s.runFor(s.drawDuration(0, 3*s.maxLatency))
+			s.retireNode(leader.id)
+			s.waitForCommands()
+			// The change itself waits for every voter.
+			leader.isRetired = false
+			s.healLinks()
+			s.startNode(leader)
+			s.checkWrites()
 		})
 		require.Nil(t, result.Violation, "seed %d", seed)
 	}
