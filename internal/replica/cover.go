@@ -1,5 +1,7 @@
 package replica
 
+import "go.etcd.io/raft/v3"
+
 // coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
 func (v *voter) coverSubscriber(s *voterStream) {
 	r := v.replica
@@ -26,15 +28,17 @@ func (v *voter) coverSubscribers() {
 	}
 }
 
+// announceEntry sends the intent at once only from the leader, whose copy reaches the holders first.
 func (v *voter) announceEntry(announced *entry) {
 	r := v.replica
 	if announced.kind != rosterEntry {
 		var scratch [64]byte
-		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil))
+		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil), v.role != raft.StateFollower)
 		return
 	}
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
 		s.records = appendIntent(s.records, r.id, announced, s.grantee)
 	}
+	r.broadcastBytes(nil, v.role != raft.StateFollower)
 }

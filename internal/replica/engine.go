@@ -107,11 +107,13 @@ type Engine struct {
 
 	unsweptCount, sweepCursor int
 
-	nextTickAt, nextFlushAt, nextWakeAt clock.Instant
-	lastTickAt                          clock.Instant
-	flushInterval                       time.Duration
-	needsFlush, hasRequestOutput        bool
-	tickBudget                          tickBudget
+	nextTickAt, nextWakeAt clock.Instant
+	// A flush runs at flushDueAt, but not before nextFlushAt.
+	flushDueAt, nextFlushAt clock.Instant
+	lastTickAt              clock.Instant
+	flushInterval           time.Duration
+	hasRequestOutput        bool
+	tickBudget              tickBudget
 
 	holderState
 	grantorState
@@ -256,19 +258,15 @@ func (e *Engine) Advance() time.Duration {
 		e.advanceWindows()
 	}
 	e.flushRequests()
-	if e.needsFlush && e.now >= e.nextFlushAt {
+	if e.now >= max(e.flushDueAt, e.nextFlushAt) {
 		e.flush()
 		e.flushRequests()
 		e.readClock() // The delay counts from now.
 	}
-	deadline := min(e.nextTickAt, e.nextWakeAt)
 	if e.hasWindowRoom {
 		return 0
 	}
-	if e.needsFlush {
-		deadline = min(deadline, e.nextFlushAt)
-	}
-	return max(deadline.Sub(e.now), 0)
+	return max(min(e.nextTickAt, e.nextWakeAt, max(e.flushDueAt, e.nextFlushAt)).Sub(e.now), 0)
 }
 
 // flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
@@ -276,6 +274,7 @@ func (e *Engine) Advance() time.Duration {
 func (e *Engine) flush() {
 	e.nextFlushAt = e.now.Add(e.flushInterval)
 	e.wakePacedVoters()
+	e.openBatch()
 	voters := e.dirtyVoters
 	e.dirtyVoters = nil
 	for _, v := range voters {
@@ -284,7 +283,12 @@ func (e *Engine) flush() {
 	}
 	e.settleReplicas()
 	e.startLogWrite()
-	e.needsFlush = len(e.dirtyVoters)+len(e.pacedVoters) > 0
+	if e.flushDueAt = clock.Never; len(e.dirtyVoters)+len(e.pacedVoters) > 0 {
+		e.requestFlush()
+	}
+	if len(e.batchedVoters) > 0 {
+		e.flushDueAt = min(e.flushDueAt, e.nextBatchAt)
+	}
 	for _, p := range e.peerList {
 		e.flushPeer(p)
 	}
@@ -295,7 +299,7 @@ func (e *Engine) runTick() {
 	interval := e.timing.GetRenewalInterval()
 	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
 	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
-	e.needsFlush, e.nextFlushAt = true, e.now
+	e.flushDueAt, e.nextFlushAt = e.now, e.now
 	e.tickBudget = tickBudget{rosterChanges: 128, transfers: 32, recoveries: 512, campaigns: len(e.replicas)}
 	e.reviewVoterPeers(stall)
 	e.reviewHolderPeers(stall)

@@ -17,6 +17,7 @@ const maxFeedWindow = 4 << 20
 type feedSender struct {
 	followCount                         int
 	feedSentOffset, feedConfirmedOffset uint64
+	feedDeadline                        sendDeadline
 	// heldFeeds wait, in order, for room in the window.
 	heldFeeds []*replica
 	// feedCompleteAt is the holder's time of the last request at whose arrival no feed was held.
@@ -129,6 +130,7 @@ func (r *replica) pushFeed(holder *subscriber) {
 			holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
 			return
 		}
+		e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
 		outbox := e.getFeedOutbox(s)
 		*outbox = appendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.log.getPosition(cursor.index).Term), next)
 		cursor.index, s.feedSentOffset = cursor.index+1, s.feedSentOffset+getFeedCost(next)

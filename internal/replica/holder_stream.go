@@ -17,6 +17,7 @@ type holderStream struct {
 	token                         uint64
 	sendSequence, receiveSequence uint64
 	records                       []byte
+	deadline                      sendDeadline
 	needsRenewal                  bool
 	voterSentAt                   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
 
@@ -45,7 +46,7 @@ func (e *Engine) openHolderStream(p *peer) {
 	if p.holderStream == nil {
 		p.holderStream = &holderStream{token: e.options.Random.Uint64(), needsRenewal: true}
 		p.isLive, p.lastReplyAt, p.stableSince = true, e.now.Add(e.timing.GetMaxGrantDuration()), e.now
-		e.needsFlush = true
+		e.requestFlush()
 	}
 }
 
@@ -54,7 +55,7 @@ func (e *Engine) reopenHolderStream(p *peer) {
 		install.replica.abortInstall()
 	}
 	p.holderStream = &holderStream{token: e.options.Random.Uint64(), needsRenewal: true}
-	e.needsFlush = true
+	e.requestFlush()
 	for index := 0; index < len(e.replicaList) && p.linkCount > 0; index++ {
 		e.replicaList[index].resubscribe(p)
 	}
@@ -63,12 +64,12 @@ func (e *Engine) reopenHolderStream(p *peer) {
 // writeHolderRecord appends a record about r to the stream to voter p.
 func (r *replica) writeHolderRecord(p *peer, kind recordKind, fields ...uint64) {
 	p.holderStream.records = appendRecord(p.holderStream.records, kind, r.id, fields...)
-	r.engine.needsFlush = true
+	r.engine.requireArrival(&p.holderStream.deadline, 0, 0)
 }
 
 func (e *Engine) sendLeaseRequest(p *peer) {
 	s := p.holderStream
-	if s == nil || !s.needsRenewal && len(s.records) == 0 {
+	if !s.needsRenewal && len(s.records) == 0 {
 		return
 	}
 	s.sendSequence++
@@ -148,6 +149,7 @@ func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.
 	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
 	isCatchingUp := reader.ReadBool()
+	p.maxHolderRoundTrip = readDuration(reader)
 	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	if reader.GetError() != nil {
 		return
@@ -229,11 +231,13 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 }
 
 // acknowledgePosition tells the voters that this holder knows of position and of every earlier entry in its log.
-func (r *replica) acknowledgePosition(position storage.Position) {
-	if r.acknowledged.IsBefore(position) {
+func (r *replica) acknowledgePosition(position storage.Position, when schedule) {
+	if e := r.engine; r.acknowledged.IsBefore(position) {
 		r.acknowledged = position
 		for index := range r.links {
-			r.writeHolderRecord(r.links[index].peer, acknowledgeRecord, position.Term, position.Index)
+			p := r.links[index].peer
+			p.holderStream.records = appendRecord(p.holderStream.records, acknowledgeRecord, r.id, position.Term, position.Index)
+			e.requireArrival(&p.holderStream.deadline, e.getArrivalDeadline(when, acknowledgementShare, p.maxHolderRoundTrip), p.roundTrip.GetEstimate())
 		}
 	}
 }

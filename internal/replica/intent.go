@@ -94,7 +94,7 @@ func (r *replica) recordIntent(from *peer, announced intent) {
 		return
 	}
 	r.engine.filters[r.id].addIntent(announced.Position)
-	r.acknowledgePosition(announced.Position)
+	r.acknowledgePosition(announced.Position, announced.schedule)
 	if r.isResolved(announced.Position) || !r.required.IsBefore(announced.Position) {
 		return
 	}

@@ -26,7 +26,7 @@ func (e *Engine) queueLogUpdate(update *storage.LogUpdate, done func()) {
 	if done != nil {
 		e.logCompletions = append(e.logCompletions, done)
 	}
-	e.needsFlush = true
+	e.requestFlush()
 }
 
 func (e *Engine) startLogWrite() {
@@ -44,7 +44,8 @@ func (e *Engine) startLogWrite() {
 		}
 		return nil
 	}, func() {
-		e.lastLogWriteDuration, e.logWriteStartedAt, e.needsFlush = e.getLogWriteDelay(), 0, true
+		e.lastLogWriteDuration, e.logWriteStartedAt = e.getLogWriteDelay(), 0
+		e.requestFlush()
 		e.logBatchNumber++
 		for _, done := range completions {
 			done()

@@ -41,6 +41,7 @@ type peer struct {
 	roundTrip                 lease.RoundTrip
 	lead                      lease.Lead // Of the entries that the peer proposes.
 	followerCount             int        // The number of nodes that the peer feeds, as it last reported.
+	maxHolderRoundTrip        time.Duration
 	batchingLevel             uint8
 	isCongested, isCatchingUp bool
 	utilization               float64
@@ -88,8 +89,8 @@ func (e *Engine) getOutbox(p *peer, channel transport.Channel) *[]byte {
 	}
 	if channel == transport.RequestChannel {
 		e.hasRequestOutput = true
-	} else {
-		e.needsFlush = true
+	} else if channel == transport.RaftChannel {
+		e.requestFlush()
 	}
 	return &p.outbox[channel]
 }
@@ -125,10 +126,21 @@ func (e *Engine) keepConnected(p *peer, sequence uint64, channels ...transport.C
 }
 
 func (e *Engine) flushPeer(p *peer) {
-	e.sendLeaseRequest(p)
-	e.sendLeaseReply(p)
+	if s := p.holderStream; s != nil && e.takeDeadline(&s.deadline, s.needsRenewal || p == e.self) {
+		e.sendLeaseRequest(p)
+	}
 	e.sendOutbox(p, transport.RaftChannel)
-	e.sendOutbox(p, transport.FeedChannel)
+	s := p.voterStream
+	if s == nil {
+		return
+	}
+	isRenewal := s.needsReport
+	if e.takeDeadline(&s.deadline, isRenewal || p == e.self) {
+		e.sendLeaseReply(p)
+	}
+	if e.takeDeadline(&s.feedDeadline, isRenewal) {
+		e.sendOutbox(p, transport.FeedChannel)
+	}
 }
 
 // flushRequests sends commands and their replies without batching delay.

@@ -156,7 +156,7 @@ func (v *voter) processProposals() {
 			return true
 		})
 	}
-	if !v.canPropose() {
+	if !v.canPropose() || v.awaitBatch() {
 		return
 	}
 	e := v.replica.engine

@@ -121,6 +121,25 @@ func (v *voter) advanceRelease() {
 	})
 }
 
+// announceRelease sends the watermark. While there is time, only the holders that this voter feeds need it promptly:
+// the others have a nearer voter.
+func (v *voter) announceRelease() {
+	r, e := v.replica, v.replica.engine
+	var first schedule
+	if index := r.announcedRelease + 1; index > v.log.base.Index && index <= v.log.getLastIndex() {
+		first = v.log.getEntry(index).schedule
+	}
+	r.announcedRelease = r.releasedIndex
+	var scratch [32]byte
+	r.broadcastBytes(appendRecord(scratch[:0], releaseRecord, r.id, r.releasedIndex), first.mayBeVisible(e.wall))
+	arrivalAt := e.getArrivalDeadline(first, deliveryShare, e.maxHolderRoundTrip)
+	for index := range r.subscribers {
+		if holder := &r.subscribers[index]; holder.feed.state != feedStopped {
+			e.requireArrival(&holder.stream.deadline, arrivalAt, holder.stream.roundTrip)
+		}
+	}
+}
+
 // awaitExpiry arranges another evaluation for the time at which the wait for holder may end without a message.
 func (v *voter) awaitExpiry(holder member) {
 	r, now := v.replica, v.replica.engine.now

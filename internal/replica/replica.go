@@ -225,8 +225,7 @@ func (r *replica) settle() {
 	}
 	if r.voter != nil {
 		if r.releasedIndex > r.announcedRelease && r.isVerified() {
-			r.announcedRelease = r.releasedIndex
-			r.broadcastRecord(releaseRecord, r.releasedIndex)
+			r.voter.announceRelease()
 		}
 		if r.fedIndex != r.log.getLastIndex() {
 			r.pushFeeds()

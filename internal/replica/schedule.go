@@ -40,6 +40,10 @@ const (
 // scheduler chooses visibility times at a leader.
 type scheduler struct {
 	lead, grid time.Duration
+	// batchedVoters have proposals that wait for nextBatchAt. isBatchOpen is set in the flush that proposes them.
+	batchedVoters []*voter
+	nextBatchAt   clock.Instant
+	isBatchOpen   bool
 	// slowerFlushAt is when the flush interval last grew, which the measured leads do not reflect for a while.
 	slowerFlushAt clock.Instant
 	// recentKeys has the keys written in this window and in the previous one.
@@ -68,7 +72,7 @@ func (e *Engine) updateLead() {
 	if !e.options.Visibility.LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
 	}
-	if e.lead = lead + e.flushInterval + time.Millisecond; e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
+	if e.lead = lead + e.flushInterval/2 + time.Millisecond; e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
 		e.lead += e.flushInterval
 	}
 	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
@@ -76,17 +80,55 @@ func (e *Engine) updateLead() {
 	}
 }
 
+func (e *Engine) maySchedule(request *command.Request) bool {
+	policy := &e.options.Visibility
+	return policy.Mode != ScheduleNone && !request.IsReadOnly && e.wall.IsBounded() && len(e.cluster.Nodes) > 1 &&
+		(policy.IsUnscheduledKey == nil || !slices.ContainsFunc(request.Keys, policy.IsUnscheduledKey))
+}
+
+// getNextVisibleAt returns the first step of the grid that is a lead ahead.
+func (e *Engine) getNextVisibleAt() int64 {
+	grid := int64(max(e.grid, time.Millisecond))
+	return (e.wall.Latest+int64(e.lead))/grid*grid + grid
+}
+
+// openBatch decides whether this flush proposes the scheduled writes. All writes of one step of the grid become visible
+// together, so they lose nothing by waiting for its last flush, and then share their messages and syncs.
+func (e *Engine) openBatch() {
+	if e.isBatchOpen = true; e.wall.IsBounded() && e.grid >= 2*e.flushInterval {
+		remaining := time.Duration(e.getNextVisibleAt()-e.wall.Latest) - e.lead
+		// A flush that is too late for its step proposes anyway, or late timers could hold the writes for ever.
+		isOverdue := len(e.batchedVoters) > 0 && e.now >= e.nextBatchAt
+		e.isBatchOpen, e.nextBatchAt = isOverdue || remaining <= e.flushInterval*5/4, e.now.Add(remaining-e.flushInterval/2)
+	}
+	if e.isBatchOpen {
+		for _, v := range e.batchedVoters {
+			v.isBatched = false
+			v.requestStep()
+		}
+		e.batchedVoters = e.batchedVoters[:0]
+	}
+}
+
+// awaitBatch reports whether the proposals wait for a later flush.
+func (v *voter) awaitBatch() bool {
+	e := v.replica.engine
+	if e.isBatchOpen || e.options.Visibility.Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
+		return false
+	}
+	if !v.isBatched {
+		v.isBatched, e.batchedVoters = true, append(e.batchedVoters, v)
+	}
+	return true
+}
+
 // scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
 // before that of an earlier entry, which would only make reads wait.
 func (e *Engine) scheduleWrite(l *leader, request *command.Request) schedule {
-	policy := &e.options.Visibility
-	if policy.Mode == ScheduleNone || request.IsReadOnly || !e.wall.IsBounded() || len(e.cluster.Nodes) == 1 ||
-		policy.IsUnscheduledKey != nil && slices.ContainsFunc(request.Keys, policy.IsUnscheduledKey) ||
-		policy.Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) {
+	if !e.maySchedule(request) || e.options.Visibility.Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) {
 		return schedule{}
 	}
-	grid := int64(max(e.grid, time.Millisecond))
-	visibleAt := (e.wall.Latest+int64(e.lead))/grid*grid + grid
+	visibleAt := e.getNextVisibleAt()
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}

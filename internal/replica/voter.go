@@ -23,6 +23,7 @@ type voter struct {
 	rawNode     *raft.RawNode // Nil while recovering (rule R6), and after removal.
 	isDirty     bool
 	isPaced     bool // It is in the engine's pacedVoters.
+	isBatched   bool // It is in the engine's batchedVoters.
 	isRaftDirty bool // Raft may have output.
 
 	role          raft.StateType
@@ -120,7 +121,8 @@ func (v *voter) markDirty() {
 
 func (v *voter) requestStep() {
 	if e := v.replica.engine; !v.isDirty {
-		v.isDirty, e.needsFlush, e.dirtyVoters = true, true, append(e.dirtyVoters, v)
+		v.isDirty, e.dirtyVoters = true, append(e.dirtyVoters, v)
+		e.requestFlush()
 	}
 }
 

@@ -19,6 +19,7 @@ type voterStream struct {
 	token                         uint64
 	sendSequence, receiveSequence uint64
 	records                       []byte
+	deadline                      sendDeadline
 	needsReport                   bool
 	subscriptionCount             int
 	subscriberIndex               int // The holder's index among the subscribers of the last range.
@@ -114,20 +115,22 @@ func (r *replica) removeSubscriber(node topology.NodeID) {
 // writeVoterRecord appends a record about r to the stream to one holder.
 func (r *replica) writeVoterRecord(s *voterStream, kind recordKind, fields ...uint64) {
 	s.records = appendRecord(s.records, kind, r.id, fields...)
-	r.engine.needsFlush = true
+	r.engine.requireArrival(&s.deadline, 0, 0)
 }
 
 // broadcastRecord appends a record about r to the stream to each of its holders.
 func (r *replica) broadcastRecord(kind recordKind, fields ...uint64) {
 	var scratch [48]byte
-	r.broadcastBytes(appendRecord(scratch[:0], kind, r.id, fields...))
+	r.broadcastBytes(appendRecord(scratch[:0], kind, r.id, fields...), true)
 }
 
-func (r *replica) broadcastBytes(record []byte) {
+// broadcastBytes appends an encoded record, which waits for the next message of each stream unless it is urgent.
+func (r *replica) broadcastBytes(record []byte, isUrgent bool) {
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		s.records = append(s.records, record...)
-		r.engine.needsFlush = true
+		if s.records = append(s.records, record...); isUrgent {
+			r.engine.requireArrival(&s.deadline, 0, 0)
+		}
 	}
 }
 
@@ -187,7 +190,8 @@ func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	if reader.GetError() != nil {
 		return
 	}
-	s.needsReport, e.needsFlush = true, true
+	s.needsReport = true
+	e.requestFlush()
 	e.offerConfiguration(s.peer, version)
 	e.recordSnapshotProgress(s, snapshotBytes)
 	e.resumeFeeds(s, feedOffset)
@@ -233,7 +237,7 @@ func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) 
 // sendLeaseReply sends the pending records, followed in effect by the latest grant.
 func (e *Engine) sendLeaseReply(p *peer) {
 	s := p.voterStream
-	if s == nil || !s.needsReport && len(s.records) == 0 {
+	if !s.needsReport && len(s.records) == 0 {
 		return
 	}
 	s.sendSequence++
@@ -247,7 +251,8 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
 			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
-			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), uint64(earliest), uint64(width))
+			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), encodeDuration(e.maxHolderRoundTrip),
+			uint64(earliest), uint64(width))
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false

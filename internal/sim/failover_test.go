@@ -20,15 +20,14 @@ import (
 )
 
 var (
-	failoverTopology  = flag.String("failover-topology", "world8", "topology of TestFailoverTime")
+	timingTopology    = flag.String("topology", "world8", "topology of TestFailoverTime and TestSteadyState")
 	failoverSeedCount = flag.Uint64("failover-seed-count", defaultFailoverSeedCount, "number of seeds of TestFailoverTime, from first-seed on")
 )
 
 const (
 	// With 32 ranges, each pair of a leader and its successor occurs.
-	failoverRangeCount    = 32
-	failoverWriteInterval = 4 * time.Millisecond
-	episodesPerSeed       = 3
+	timingRangeCount = 32
+	episodesPerSeed  = 3
 )
 
 // promisedWriteTime is the lease period plus the clock bound. No write at an untouched site may take longer.
@@ -40,22 +39,24 @@ var writeTargets = [...]time.Duration{1200 * time.Millisecond, 1500 * time.Milli
 
 // episode is a set of overlapping faults that leave a majority, and what clients at the other sites measured.
 type episode struct {
-	name          string
-	voterCount    int
-	touched       map[*node]bool
-	slowestWrite  time.Duration
-	slowestDetail string
-	failureCount  int
+	name           string
+	voterCount     int
+	touched        map[*node]bool
+	slowestWrite   time.Duration
+	slowestDetail  string
+	failureCount   int
+	writeLatencies []time.Duration
 	// blockedTime is for how long reads of a key that is written all the time did not get an immediate answer.
 	blockedTime time.Duration
 }
 
-// failoverRun measures write latency through faults, with the round trips of a real topology and default settings.
+// timingRun measures write latency through faults, with the round trips of a real topology and default settings.
 // The simulator charges nothing for CPU, so the figures are those of the protocol alone.
-type failoverRun struct {
+type timingRun struct {
 	*simulation
-	rangeKeys [][]byte
-	current   *episode
+	rangeKeys     [][]byte
+	writeInterval time.Duration
+	current       *episode
 }
 
 var failoverFaults = []faultKind{
@@ -119,17 +120,26 @@ func addRoundTrip(roundTrip time.Duration) func(*simulation, *node, time.Duratio
 	}
 }
 
-func getFailoverSettings(network *wan.Topology) settings {
+func getTimingSettings(network *wan.Topology) settings {
 	sites := slices.Clone(network.Sites)
 	slices.SortStableFunc(sites, func(a, b topology.Site) int { return strings.Compare(fmt.Sprint(b.IsVoter), fmt.Sprint(a.IsVoter)) })
 	chosen := getScenarioSettings(5, len(sites)-5)
-	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = failoverRangeCount, replica.ScheduleAll, 2*time.Second
+	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = timingRangeCount, replica.ScheduleAll, 2*time.Second
 	chosen.clockBound, chosen.diskLatency, chosen.jitter = time.Millisecond, 2*time.Millisecond, time.Millisecond
 	chosen.getLatency = func(from, to int) time.Duration { return network.GetRoundTrip(sites[from].Name, sites[to].Name) / 2 }
 	return chosen
 }
 
-func (f *failoverRun) createKeys() {
+func startTimingRun(s *simulation, writeInterval time.Duration) *timingRun {
+	f := &timingRun{simulation: s, writeInterval: writeInterval, current: &episode{}}
+	s.isHistoryIgnored = true
+	f.createKeys()
+	f.waitUntilServing()
+	f.sendCommands()
+	return f
+}
+
+func (f *timingRun) createKeys() {
 	f.rangeKeys = make([][]byte, f.rangeCount)
 	for number := 0; slices.ContainsFunc(f.rangeKeys, func(key []byte) bool { return key == nil }); number++ {
 		key := fmt.Appendf(nil, "key-%d", number)
@@ -138,8 +148,8 @@ func (f *failoverRun) createKeys() {
 }
 
 // sendCommands sends one write and tries one local read, and schedules itself again.
-func (f *failoverRun) sendCommands() {
-	f.schedule(f.drawDuration(0, 2*failoverWriteInterval), f.sendCommands)
+func (f *timingRun) sendCommands() {
+	f.schedule(f.drawDuration(0, 2*f.writeInterval), f.sendCommands)
 	origin, rangeID, startedAt, current := drawElement(f.random, f.nodes...), f.random.IntN(f.rangeCount), f.now, f.current
 	p, key := origin.process, f.rangeKeys[rangeID]
 	if p == nil || p.isPaused {
@@ -147,7 +157,7 @@ func (f *failoverRun) sendCommands() {
 	}
 	_, isLocal := p.engine.ReadLocal(topology.HashSlot(key), [][]byte{key}, make([]storage.Record, 1), new([]byte))
 	if !isLocal && !current.touched[origin] {
-		current.blockedTime += failoverWriteInterval
+		current.blockedTime += f.writeInterval
 	}
 	request, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
 	f.requireNoError(err)
@@ -160,7 +170,8 @@ func (f *failoverRun) sendCommands() {
 				f.tracef("a write of node %d to range %d fails: %q", origin.id, rangeID, reply)
 				current.failureCount++
 			}
-			if latency := f.now - startedAt; latency > current.slowestWrite {
+			latency := f.now - startedAt
+			if current.writeLatencies = append(current.writeLatencies, latency); latency > current.slowestWrite {
 				current.slowestWrite = latency
 				current.slowestDetail = fmt.Sprintf("node %d, range %d, from %.3f s", origin.id, rangeID, startedAt.Seconds())
 			}
@@ -170,7 +181,7 @@ func (f *failoverRun) sendCommands() {
 
 // runEpisode faults up to two voter sites and two other sites. Some episodes end before the leaderships have
 // spread out again.
-func (f *failoverRun) runEpisode() *episode {
+func (f *timingRun) runEpisode() *episode {
 	const faultDuration = 3 * time.Second
 	voterCount := f.random.IntN(3)
 	next := &episode{voterCount: voterCount, touched: map[*node]bool{}}
@@ -196,7 +207,7 @@ func (f *failoverRun) runEpisode() *episode {
 }
 
 func TestFailoverTime(t *testing.T) {
-	network, err := wan.LoadTopology(*failoverTopology)
+	network, err := wan.LoadTopology(*timingTopology)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -205,12 +216,8 @@ func TestFailoverTime(t *testing.T) {
 	var missCounts [len(writeTargets)]int
 	runSeeds(t, *failoverSeedCount, func(seed uint64) {
 		var completed []*episode
-		result := runScript(seed, getTraceOutput(), getFailoverSettings(network), func(s *simulation) {
-			f := &failoverRun{simulation: s, current: &episode{}}
-			s.isHistoryIgnored = true
-			f.createKeys()
-			f.waitUntilServing()
-			f.sendCommands()
+		result := runScript(seed, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
+			f := startTimingRun(s, 4*time.Millisecond)
 			f.runFor(5 * f.leasePeriod)
 			for range episodesPerSeed {
 				completed = append(completed, f.runEpisode())

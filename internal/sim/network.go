@@ -67,6 +67,7 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	}
 	from, to := p.node, s.getNode(peer)
 	from.sentMessageCount++
+	to.receivedMessageCount++
 	s.addToFingerprint(payload)
 	if channel != transport.LeaseChannel && len(payload) > 0 {
 		s.lastRangeTrafficAt = s.now

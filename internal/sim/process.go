@@ -29,9 +29,9 @@ type node struct {
 	diskStalledUntil [replica.QueueCount]time.Duration
 
 	// hasLostData and isRecovering are set from the fault until the node reports that it has recovered.
-	hasLostData, isRecovering bool
-	isRetired                 bool // It never starts again.
-	sentMessageCount          int
+	hasLostData, isRecovering              bool
+	isRetired                              bool // It never starts again.
+	sentMessageCount, receivedMessageCount int
 }
 
 // process is one run of an engine. It implements replica.Host, clock.Source and transport.Network.
