@@ -85,6 +85,12 @@ func (a *Admission) IsFull(now clock.Instant, factor float64) bool {
 	return float64(a.issued-a.served) > factor*a.maxQueueLength
 }
 
+// HasQueue reports whether a new write would wait for longer than a burst lasts.
+func (a *Admission) HasQueue(now clock.Instant) bool {
+	a.advance(now)
+	return float64(a.issued-a.served) > a.rate*burstDuration.Seconds()
+}
+
 // IssueTicket queues a write of the given size.
 func (a *Admission) IssueTicket(size int) Ticket {
 	ticket := a.issued

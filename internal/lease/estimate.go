@@ -71,6 +71,52 @@ func (l *Lead) GetEstimate() time.Duration {
 	return min(sorted[leadBucketCount-1-ignoredBucketCount], slices.Max(l.maxima[:recentBucketCount])*5/4)
 }
 
+// tailSeconds is how long a LeadTail remembers a delay.
+const tailSeconds = 64
+
+// LeadTail estimates the delay that a leader's releases exceed about once a minute without any failure. A busy machine
+// at any site causes such delays, too rarely for Lead to follow, and each makes reads wait at every site.
+type LeadTail struct {
+	maxima  [tailSeconds]time.Duration
+	seconds [tailSeconds]int64
+}
+
+// AddSample records the delay of an entry that was released at now.
+func (t *LeadTail) AddSample(now clock.Instant, delay time.Duration) {
+	second := int64(now) / int64(time.Second)
+	if index := second % tailSeconds; t.seconds[index] != second || delay > t.maxima[index] {
+		t.seconds[index], t.maxima[index] = second, delay
+	}
+}
+
+// DiscardSince forgets the delays that a failure explains.
+func (t *LeadTail) DiscardSince(since clock.Instant) {
+	for index, second := range t.seconds {
+		if second >= int64(since)/int64(time.Second) {
+			t.maxima[index] = 0
+		}
+	}
+}
+
+// GetEstimate returns the second highest delay of separate stalls, or zero.
+func (t *LeadTail) GetEstimate(now clock.Instant) (estimate time.Duration) {
+	oldestSecond := int64(now)/int64(time.Second) - tailSeconds
+	highestIndex := 0
+	for index, second := range t.seconds {
+		if second <= oldestSecond {
+			t.maxima[index] = 0
+		} else if t.maxima[index] > t.maxima[highestIndex] {
+			highestIndex = index
+		}
+	}
+	for index, second := range t.seconds {
+		if distance := second - t.seconds[highestIndex]; distance < -1 || distance > 1 {
+			estimate = max(estimate, t.maxima[index])
+		}
+	}
+	return estimate
+}
+
 // Backoff withholds grants from a holder whose lease lapses repeatedly, because each lapse stalls writes.
 type Backoff struct {
 	lastLapseAt clock.Instant

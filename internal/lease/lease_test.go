@@ -106,3 +106,32 @@ func TestAdmissionConvergesBelowCapacityAndRefusesTheExcess(t *testing.T) {
 		t.Errorf("3 s after the overload %d writes were refused and %d are queued", refusedCount, len(queue))
 	}
 }
+
+func TestLeadTailFollowsRepeatedStallsOnly(t *testing.T) {
+	var tail LeadTail
+	const usual, stall = 300 * time.Millisecond, 450 * time.Millisecond
+	now := clock.Instant(time.Hour)
+	runSeconds := func(count int, delay time.Duration) {
+		for range count {
+			now = now.Add(time.Second)
+			tail.AddSample(now, delay)
+		}
+	}
+	requireEstimate := func(description string, expected time.Duration) {
+		t.Helper()
+		if actual := tail.GetEstimate(now); actual != expected {
+			t.Errorf("%s: estimate is %v, expected %v", description, actual, expected)
+		}
+	}
+	runSeconds(10, usual)
+	runSeconds(2, stall)
+	runSeconds(20, usual)
+	requireEstimate("one stall", usual)
+	runSeconds(1, stall)
+	tail.DiscardSince(now)
+	requireEstimate("a second stall that a failure explains", usual)
+	runSeconds(1, stall)
+	requireEstimate("a second stall", stall)
+	runSeconds(tailSeconds, usual)
+	requireEstimate("a minute later", usual)
+}

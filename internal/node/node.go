@@ -94,6 +94,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		for index := len(closers) - 1; index >= 0 && failure.Err() == nil; index-- {
 			err = errors.Join(err, closers[index]())
 		}
+		if err == nil {
+			err = context.Cause(failure) // A disk can fail during the stop.
+		}
 	}()
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine,

@@ -58,11 +58,12 @@ func FuzzDecodeMetadata(f *testing.F) {
 // isolatedHost is a Host, Network and clock that runs no work and delivers nothing.
 type isolatedHost struct{ failure error }
 
-func (*isolatedHost) Run(Queue, func(), func())                       {}
-func (*isolatedHost) SaveCluster(*topology.Cluster)                   {}
-func (h *isolatedHost) Fail(err error)                                { h.failure = err }
-func (*isolatedHost) Send(topology.NodeID, transport.Channel, []byte) {}
-func (h *isolatedHost) ReadFast() clock.Reading                       { return h.Read() }
+func (*isolatedHost) Run(Queue, func(), func())                             {}
+func (*isolatedHost) SaveCluster(*topology.Cluster)                         {}
+func (h *isolatedHost) Fail(err error)                                      { h.failure = err }
+func (*isolatedHost) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }
+func (*isolatedHost) Send(topology.NodeID, transport.Channel, []byte)       {}
+func (h *isolatedHost) ReadFast() clock.Reading                             { return h.Read() }
 func (*isolatedHost) Read() clock.Reading {
 	return clock.Reading{Elapsed: clock.Instant(time.Hour), Wall: clock.Unbounded}
 }

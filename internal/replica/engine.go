@@ -37,6 +37,8 @@ const (
 	ScanQueue
 	// ReadQueue reads single keys, with any concurrency.
 	ReadQueue
+	// LargeReadQueue reads the keys of commands that have several large values. It is serial.
+	LargeReadQueue
 	// QueueCount is the number of queues.
 	QueueCount
 )

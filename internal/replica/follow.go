@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"leasekv/internal/clock"
@@ -71,7 +72,8 @@ func (r *replica) forgetSource(p *peer) {
 
 // canFeedItself reports whether this node's Raft log continues its committed log, and is being extended.
 func (r *replica) canFeedItself() bool {
-	return r.isVoting() && r.isLoaded && r.log.getLastIndex() >= r.voter.log.base.Index && !r.voter.isCutOffFromLeader()
+	return r.isVoting() && r.isLoaded && r.log.getLastIndex() >= r.voter.log.base.Index && !r.voter.isCutOffFromLeader() &&
+		slices.Contains(r.getVoters(), r.engine.self.id)
 }
 
 // getSourceCost orders the feed sources of a range: by the time since they stalled it, by health, and then by
@@ -150,7 +152,7 @@ func (r *replica) isSourceStalled() bool {
 	switch {
 	case e.now.Sub(since) > 5*e.timing.Period:
 		return true
-	case source == e.self && (e.isCongested || e.isOverloadRecent()):
+	case source == e.self && (e.shortOfCPUShare > 0.5 || e.isOverloadRecent()):
 		return e.now.Sub(since) > e.timing.Period
 	case source == e.self:
 		return e.now.Sub(since) > timeout

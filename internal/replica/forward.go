@@ -27,7 +27,7 @@ func (op *operation) chooseForwardTarget() *peer {
 	isUsable := func(p *peer) bool { return p != e.self && p.isLive && !slices.Contains(op.triedPeers, p) }
 	if op.hop == fromClient {
 		for _, id := range e.cluster.GetHolders(e.site, rangeID) {
-			if p := e.watchPeer(id); isUsable(p) {
+			if p := e.watchPeer(id); isUsable(p) && p.health != leaving {
 				return p
 			}
 		}
@@ -123,6 +123,9 @@ func (e *Engine) receiveRequestRecords(from *peer, reader *wire.Reader) {
 	}
 }
 
+// maxQueuedReplyBytes leaves room for the largest reply in the transport's queue, which drops every message when full.
+const maxQueuedReplyBytes = 32 << 20
+
 func (r *replica) receiveForward(from *peer, reader *wire.Reader) {
 	e := r.engine
 	process, sequence, source, timeout := reader.ReadUvarint(), reader.ReadUvarint(), hop(reader.ReadUvarint()), readDuration(reader)
@@ -133,6 +136,10 @@ func (r *replica) receiveForward(from *peer, reader *wire.Reader) {
 		return
 	}
 	sendReply := func(reply []byte, result outcome) {
+		if request.IsReadOnly && len(reply) > 16<<10 &&
+			int64(e.options.Network.GetQueuedBytes(from.id, transport.RequestChannel)) > min(e.options.MemoryBytes/8, maxQueuedReplyBytes) {
+			reply, result = command.EncodeTryAgain("too many large replies are queued for this node"), refused
+		}
 		outbox := e.getOutbox(from, transport.RequestChannel)
 		*outbox = wire.AppendBytes(appendRecord(*outbox, forwardReplyRecord, r.id, process, sequence, uint64(result)), reply)
 	}

@@ -149,7 +149,7 @@ func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.
 	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
 	isCatchingUp := reader.ReadBool()
-	p.maxHolderRoundTrip = readDuration(reader)
+	p.maxHolderRoundTrip, p.hasQueuedWrites = readDuration(reader), reader.ReadBool()
 	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	if reader.GetError() != nil {
 		return

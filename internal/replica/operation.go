@@ -129,7 +129,7 @@ func (op *operation) finish(reply []byte, result outcome) {
 		e := op.replica.engine
 		e.operationBytes -= op.getMemorySize()
 		if w := op.window; w != nil {
-			w.used, e.hasWindowRoom = w.used-op.getCost(), e.hasWindowRoom || len(w.queue) > 0
+			w.used, e.hasWindowRoom = w.used-op.getCost(), e.hasWindowRoom || len(w.queues[0])+len(w.queues[1]) > 0
 		}
 		if result == uncertain && op.path != nil {
 			op.recordUncertainWrite()

@@ -42,6 +42,7 @@ type peer struct {
 	lead                      lease.Lead // Of the entries that the peer proposes.
 	followerCount             int        // The number of nodes that the peer feeds, as it last reported.
 	maxHolderRoundTrip        time.Duration
+	hasQueuedWrites           bool
 	batchingLevel             uint8
 	isCongested, isCatchingUp bool
 	utilization               float64

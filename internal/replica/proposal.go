@@ -131,12 +131,7 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 	}
 	if !p.isLoading {
 		p.isLoading = true
-		var records []storage.Record
-		var index uint64
-		v.replica.engine.run(ReadQueue, func() error {
-			records, index = v.replica.loadVisibleRecords(p.request.Keys)
-			return nil
-		}, func() {
+		v.replica.startLoad(p.request.Keys, func(records []storage.Record, index uint64) {
 			p.records, p.loadedIndex, p.isLoading = records, index, false
 			if records != nil && index >= v.log.base.Index {
 				v.markDirty()

@@ -54,14 +54,9 @@ func (r *replica) notifyWaiters() {
 // loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
 func (r *replica) loadRead(op *operation) {
 	e, generation := r.engine, r.generation
-	var records []storage.Record
-	var visibleIndex uint64
 	r.loading, op.isLoading = append(r.loading, op), true
 	r.activate()
-	e.run(ReadQueue, func() error {
-		records, visibleIndex = r.loadVisibleRecords(op.request.Keys)
-		return nil
-	}, func() {
+	r.startLoad(op.request.Keys, func(records []storage.Record, visibleIndex uint64) {
 		op.isLoading = false // The next review removes it from r.loading.
 		switch {
 		case op.done == nil:

@@ -76,9 +76,12 @@ func (r *replica) hasLiveMajority() bool {
 // isDrainingProposals reports whether new writes wait for those that this node proposed, to be forwarded afterwards.
 func (r *replica) isDrainingProposals() bool { return len(r.writes) > 0 && r.isLeaving() }
 
-// isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again. If they followed
-// them instead, a busy range would forward forever, and its writes would fail with the target.
-func (r *replica) isDrainingForwards() bool { return len(r.forwardedWrites) > 0 && r.canOriginate() }
+// isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again or to avoid a
+// target that is about to stop. If they followed them instead, a busy range would forward forever, and its writes would
+// fail with the target.
+func (r *replica) isDrainingForwards() bool {
+	return len(r.forwardedWrites) > 0 && (r.canOriginate() || r.forwardPeer.health == leaving)
+}
 
 // reviewHeldWrites routes the held writes once none is in progress on the previous path.
 func (r *replica) reviewHeldWrites() {

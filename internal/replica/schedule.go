@@ -6,6 +6,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/lease"
 )
 
 // VisibilityMode selects the writes whose visibility is scheduled.
@@ -40,6 +41,7 @@ const (
 // scheduler chooses visibility times at a leader.
 type scheduler struct {
 	lead, grid time.Duration
+	leadTail   lease.LeadTail
 	// batchedVoters have proposals that wait for nextBatchAt. isBatchOpen is set in the flush that proposes them.
 	batchedVoters []*voter
 	nextBatchAt   clock.Instant
@@ -52,7 +54,8 @@ type scheduler struct {
 }
 
 // updateLead sets the lead to the highest that a holder has measured. After a failure or a return the measurements
-// are out of date, and the lead is at least that of a release by this node alone.
+// are out of date, and the lead is at least that of a release by this node alone. A late holder delays this node's
+// own releases as much as those of others, so their rare delays are added.
 func (e *Engine) updateLead() {
 	isSettled := e.now.Sub(e.lastPeerChangeAt) > 3*e.timing.Period
 	var lead time.Duration
@@ -68,6 +71,12 @@ func (e *Engine) updateLead() {
 		if e.options.Visibility.LeadCoversExpiry {
 			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+3*e.flushInterval)
 		}
+	}
+	if e.now.Sub(e.lastPeerChangeAt) < e.timing.Period || e.isOverloadRecent() {
+		e.leadTail.DiscardSince(e.now.Add(-e.timing.Period))
+	}
+	if own := e.self.lead.GetEstimate(); own != 0 && isSettled {
+		lead += min(max(e.leadTail.GetEstimate(e.now)-own, 0), e.timing.GetSlack())
 	}
 	if !e.options.Visibility.LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
@@ -165,6 +174,9 @@ func (r *replica) sampleLead() {
 		delay := time.Duration(e.wall.Latest - ready.getProposalTime())
 		if delay < e.timing.Period && r.lease.isValid(e.now) && delay < e.now.Sub(r.lease.validSince) {
 			r.leaderHint.lead.AddSample(ready.getProposalTime(), delay)
+			if r.leaderHint == e.self {
+				e.leadTail.AddSample(e.now, delay)
+			}
 		}
 	}
 }

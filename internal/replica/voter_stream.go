@@ -252,7 +252,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
 			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
 			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), encodeDuration(e.maxHolderRoundTrip),
-			uint64(earliest), uint64(width))
+			wire.EncodeBool(e.admission.HasQueue(e.now)), uint64(earliest), uint64(width))
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false

@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/lease"
+	"leasekv/internal/wire"
 )
 
 // maxWindowDelay is how long a write waits for room in a window. It leaves time for the leader's queue and a failover.
@@ -15,14 +16,16 @@ const maxWindowDelay = 1500 * time.Millisecond
 // world, and forty origins that retry would overload the leader with nothing else.
 type writeWindow struct {
 	limit, used, queued lease.Ticket
-	queue               []*operation
+	// The first queue has the writes that are alone on their connections, so that a pipelined bulk load does not
+	// get them refused. No earlier write of their connections can be in the second.
+	queues [2][]*operation
 }
 
 func (w *writeWindow) hasRoom() bool { return w.used < max(w.limit, lease.MinWindow) }
 
 func (op *operation) getCost() lease.Ticket { return lease.GetCost(op.request.GetSize()) }
 
-// enterWindow routes a write when its leader's window has room. The writes to a range share a queue while any
+// enterWindow routes a write when its leader's window has room. The writes to a range share a window while any
 // of them waits, which keeps their order.
 func (op *operation) enterWindow() {
 	r := op.replica
@@ -34,18 +37,25 @@ func (op *operation) enterWindow() {
 		return
 	}
 	w := &r.windowPeer.window
-	r.windowCount, w.queue, w.queued = r.windowCount+1, append(w.queue, op), w.queued+op.getCost()
+	queue := &w.queues[wire.EncodeBool(!op.request.IsAlone)]
+	r.windowCount, *queue, w.queued = r.windowCount+1, append(*queue, op), w.queued+op.getCost()
 	r.engine.advanceWindow(w)
 }
 
 func (e *Engine) advanceWindow(w *writeWindow) {
-	for len(w.queue) > 0 {
-		op := w.queue[0]
+	for index := range w.queues {
+		e.advanceQueue(w, &w.queues[index])
+	}
+}
+
+func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
+	for len(*queue) > 0 {
+		op := (*queue)[0]
 		isOverdue := e.now.Sub(op.arrivedAt) > maxWindowDelay || e.now > op.deadline
 		if !isOverdue && !w.hasRoom() {
 			return
 		}
-		w.queue[0], w.queue, w.queued = nil, w.queue[1:], w.queued-op.getCost()
+		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()
 		if op.replica.windowCount--; isOverdue {
 			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), refused)
 		} else {

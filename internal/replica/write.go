@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"leasekv/internal/command"
 )
@@ -58,10 +59,19 @@ func (r *replica) resendWrites() {
 	}
 }
 
+// getResendTimeout returns the time within which a write commits unless it was lost. A write that may be queued at
+// the leader gets longer, because a second copy would add to the load, and could not be refused.
+func (e *Engine) getResendTimeout(target *peer) time.Duration {
+	if target == nil || target.hasQueuedWrites || target.isCongested || e.isCongested {
+		return e.timing.Period
+	}
+	return min(2*max(target.maxHolderRoundTrip, e.maxRoundTrip)+e.timing.GetSilenceTimeout(), e.timing.Period)
+}
+
 // reviewWrites sends the writes again if the leader has failed, or if the oldest may have been lost.
 func (r *replica) reviewWrites() {
 	e := r.engine
-	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.timing.Period {
+	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.getResendTimeout(r.writeTarget) {
 		r.resendWrites()
 	}
 }

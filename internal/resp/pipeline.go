@@ -41,6 +41,7 @@ type pipeline struct {
 	isBusy         atomic.Bool
 	isInputStopped atomic.Bool
 	localReadCount atomic.Uint64
+	submittedCount atomic.Int32 // Of requests that the Backend has not answered.
 
 	// mutex is taken under the Backend's locks, so it is never held during I/O or a call of the Backend.
 	mutex      sync.Mutex

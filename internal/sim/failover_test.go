@@ -46,7 +46,7 @@ type episode struct {
 	slowestDetail  string
 	failureCount   int
 	writeLatencies []time.Duration
-	// blockedTime is for how long reads of a key that is written all the time did not get an immediate answer.
+	// blockedTime is for how long reads of a key that is written all the time waited for more than 10 ms.
 	blockedTime time.Duration
 }
 
@@ -147,7 +147,7 @@ func (f *timingRun) createKeys() {
 	}
 }
 
-// sendCommands sends one write and tries one local read, and schedules itself again.
+// sendCommands sends one write and one read, and schedules itself again.
 func (f *timingRun) sendCommands() {
 	f.schedule(f.drawDuration(0, 2*f.writeInterval), f.sendCommands)
 	origin, rangeID, startedAt, current := drawElement(f.random, f.nodes...), f.random.IntN(f.rangeCount), f.now, f.current
@@ -155,14 +155,19 @@ func (f *timingRun) sendCommands() {
 	if p == nil || p.isPaused {
 		return
 	}
-	_, isLocal := p.engine.ReadLocal(topology.HashSlot(key), [][]byte{key}, make([]storage.Record, 1), new([]byte))
-	if !isLocal && !current.touched[origin] {
-		current.blockedTime += f.writeInterval
-	}
-	request, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
+	read, err := command.Parse(2, [][]byte{[]byte("GET"), key})
+	f.requireNoError(err)
+	write, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
 	f.requireNoError(err)
 	p.callEngine(localSource, func() {
-		p.engine.Submit(request, func(reply []byte, _ bool) {
+		if _, isLocal := p.engine.ReadLocal(read.Slot, read.Keys, make([]storage.Record, 1), new([]byte)); !isLocal && !current.touched[origin] {
+			p.engine.Submit(read, func([]byte, bool) {
+				if f.now-startedAt > 10*time.Millisecond {
+					current.blockedTime += f.writeInterval
+				}
+			})
+		}
+		p.engine.Submit(write, func(reply []byte, _ bool) {
 			if current.touched[origin] || f.current.touched[origin] {
 				return
 			}
@@ -200,7 +205,7 @@ func (f *timingRun) runEpisode() *episode {
 	}
 	addFaults("v", f.nodes[:f.voterSiteCount], voterCount)
 	addFaults("n", f.nodes[f.voterSiteCount:], max(f.random.IntN(3), 1-voterCount))
-	f.runFor(end - f.now + 2500*time.Millisecond)
+	f.runFor(end - f.now + answerTimeout)
 	f.waitUntilServing()
 	f.runFor(f.drawDuration(answerTimeout, 5*f.leasePeriod))
 	return next

@@ -97,3 +97,6 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 		}
 	})
 }
+
+// GetQueuedBytes implements transport.Network. The simulated links have no limit of bandwidth.
+func (*process) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }

@@ -169,11 +169,3 @@ func writeSequences(t testing.TB, connection net.Conn, sequences ...uint64) {
 	_, err := connection.Write(frames)
 	requireNoError(t, err)
 }
-
-// getQueuedBytes returns the payload bytes for peer and channel that wait for the network to accept them.
-func (t *Transport) getQueuedBytes(peer topology.NodeID, channel Channel) int {
-	state := t.membership.Load().peers[peer]
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	return state.links[channel].getQueuedBytes()
-}

@@ -14,7 +14,7 @@ func TestFullQueueDropsNewMessages(t *testing.T) {
 	for sequence := uint64(1); sequence <= 6; sequence++ {
 		sender.Send(2, LeaseChannel, buildPayload(sequence, 1<<17))
 	}
-	if queuedBytes := sender.getQueuedBytes(2, LeaseChannel); queuedBytes != leaseQueueLimit {
+	if queuedBytes := sender.GetQueuedBytes(2, LeaseChannel); queuedBytes != leaseQueueLimit {
 		t.Fatalf("%d bytes are queued, expected %d", queuedBytes, leaseQueueLimit)
 	}
 	receiver.Start(receiver.recordMessage)
@@ -29,7 +29,7 @@ func TestMessagesExpireWithoutConnection(t *testing.T) {
 	sender.timeouts.message, sender.timeouts.handshake = time.Millisecond, 10*time.Millisecond
 	sender.Send(2, RaftChannel, buildPayload(1, 1))
 	waitUntil(t, "the message expires", func() bool {
-		return sender.getQueuedBytes(2, RaftChannel) == 0 && sender.GetStatistics().DroppedMessageCount == 1
+		return sender.GetQueuedBytes(2, RaftChannel) == 0 && sender.GetStatistics().DroppedMessageCount == 1
 	})
 }
 
@@ -73,7 +73,7 @@ func TestDelayedBytesCountOnlyBeyondWindow(t *testing.T) {
 	sender, _ := testMode{}.newPair(t, newTestEmulator(t, "a", 3600_000))
 	for _, expected := range []int{0, 0, emulatedWindow / 2} {
 		sender.Send(2, FeedChannel, make([]byte, emulatedWindow/2))
-		if actual := sender.getQueuedBytes(2, FeedChannel); actual != expected {
+		if actual := sender.GetQueuedBytes(2, FeedChannel); actual != expected {
 			t.Fatalf("%d bytes are queued, expected %d", actual, expected)
 		}
 	}
@@ -84,7 +84,7 @@ func BenchmarkSend(b *testing.B) {
 	receiver.Start(func(topology.NodeID, Channel, []byte) {})
 	payload := make([]byte, 100)
 	sender.Send(2, FeedChannel, payload)
-	waitUntil(b, "the sender connects", func() bool { return sender.getQueuedBytes(2, FeedChannel) == 0 })
+	waitUntil(b, "the sender connects", func() bool { return sender.GetQueuedBytes(2, FeedChannel) == 0 })
 	for b.Loop() {
 		sender.Send(2, FeedChannel, payload)
 	}

@@ -105,7 +105,7 @@ func TestSendDoesNotBlockOnFullSocket(t *testing.T) {
 		expected := []uint64{1}
 		sender.Send(2, FeedChannel, buildPayload(1, 1))
 		receiver.requireSequences(t, 1)
-		for sender.getQueuedBytes(2, FeedChannel) < 1<<20 {
+		for sender.GetQueuedBytes(2, FeedChannel) < 1<<20 {
 			expected = append(expected, uint64(len(expected)+1))
 			sender.Send(2, FeedChannel, buildPayload(uint64(len(expected)), 5000))
 		}

@@ -32,6 +32,8 @@ const MaxMessageSize = 64 << 20
 type Network interface {
 	// Send queues a copy of payload. It never blocks, never calls the Handler, and connects on demand.
 	Send(peer topology.NodeID, channel Channel, payload []byte)
+	// GetQueuedBytes returns the payload bytes for peer and channel that wait for the network to accept them.
+	GetQueuedBytes(peer topology.NodeID, channel Channel) int
 }
 
 // Handler receives messages. Calls for one peer and channel are sequential. The handler owns payload.

@@ -43,7 +43,7 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 				isEqual := sent.WANSentBytes == received.WANReceivedBytes || sent.Datagrams.LostCount > 0
 				return received.WANReceivedBytes > uint64(lastSize) && isEqual && (sent.Datagrams.SentCount > 0) == (mode.datagramChannels != nil) &&
 					sent.WANReceivedBytes == received.WANSentBytes && sent.SiteSentBytes == 0 &&
-					sent.PeerConnections == 1 && sender.getQueuedBytes(2, FeedChannel) == 0
+					sent.PeerConnections == 1 && sender.GetQueuedBytes(2, FeedChannel) == 0
 			})
 		}
 	})

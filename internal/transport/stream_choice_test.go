@@ -51,7 +51,7 @@ func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 			var sent []uint64
 			waitUntil(t, "the link has switched 100 times", func() bool {
 				for range 5 {
-					if sender.getQueuedBytes(2, FeedChannel) < 1<<20 {
+					if sender.GetQueuedBytes(2, FeedChannel) < 1<<20 {
 						sender.setLossy(random.IntN(2) == 0)
 						sender.sendNext(&sent, 1+random.IntN(1<<random.IntN(15)))
 					}

@@ -156,6 +156,17 @@ func (t *Transport) Send(peer topology.NodeID, channel Channel, payload []byte) 
 	}
 }
 
+// GetQueuedBytes implements Network.
+func (t *Transport) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
+	state := t.membership.Load().peers[peer]
+	if state == nil {
+		return 0
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	return state.links[channel].getQueuedBytes()
+}
+
 // GetStatistics returns the traffic counters.
 func (t *Transport) GetStatistics() Statistics {
 	var datagrams datagram.Statistics
