@@ -184,7 +184,7 @@ func (c *connection) retainInput(unparsed []byte) error {
 	case len(unparsed) >= inputBufferSize && c.needsAuthentication():
 		return command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, inputBufferSize)
 	case len(unparsed) == cap(c.input):
-		if err := c.server.memory.checkRoom(len(unparsed)); err != nil {
+		if err := c.server.memory.checkAdmission(len(unparsed)); err != nil {
 			return err
 		}
 		c.server.memory.addUsage(len(unparsed))

@@ -130,6 +130,21 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 	return true
 }
 
+// evaluateLocally returns the reply to request if that is a read which needs no waiting, and otherwise nil.
+func (c *connection) evaluateLocally(request *command.Request) []byte {
+	if !request.IsReadOnly || c.pipeline.hasUnfinishedRequest(request.Keys) {
+		return nil
+	}
+	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
+	c.values = c.values[:0]
+	now, isServed := c.server.backend.ReadLocal(request.Slot, request.Keys, records, &c.values)
+	if !isServed {
+		return nil
+	}
+	c.pipeline.localReadCount.Add(1)
+	return request.Evaluate(records, now).Reply
+}
+
 // getReceiveTime reads the clock once per input, and never for input that consists of local reads.
 func (c *connection) getReceiveTime() time.Time {
 	if c.receivedAt.IsZero() {

@@ -213,3 +213,23 @@ func TestOverdueCommandsAreAnswered(t *testing.T) {
 		return client.readReply() == "1"
 	})
 }
+
+func TestReadOnlyTransactionAndWatchAreLocalUnlessTheyMustWait(t *testing.T) {
+	site := startSite(t, Options{})
+	client := site.dialServer(t, 0)
+	client.runScript("SET a 1 => +OK")
+	site.holdRequests()
+	client.sendCommands("MULTI", "STRLEN a", "EXEC", "WATCH a", "UNWATCH")
+	client.expectReplies("+OK", "+QUEUED", "[:1]", "+OK", "+OK")
+
+	client.sendCommands("SET a 22", "MULTI", "STRLEN a", "EXEC")
+	site.completeRequests(site.takeRequests(t, 1)...)
+	client.expectReplies("+OK", "+OK", "+QUEUED", "[:2]")
+
+	site.update(func() { site.hasNoLease = true })
+	client.sendCommands("MULTI", "STRLEN a", "EXEC", "WATCH a")
+	for range 2 {
+		site.completeRequests(site.takeRequests(t, 1)...)
+	}
+	client.expectReplies("+OK", "+QUEUED", "[:2]", "+OK")
+}

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/command"
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 )
@@ -213,7 +212,15 @@ func (b *memoryBudget) addUsage(size int) { b.used.Add(int64(size)) }
 // checkRoom returns an error if size more bytes would exceed the limit.
 func (b *memoryBudget) checkRoom(size int) error {
 	if total := int(b.used.Load()) + size; total > b.limit {
-		return command.NewLimitError("total client memory", total, b.limit)
+		return fmt.Errorf("total client memory %d exceeds the limit of %d", total, b.limit)
+	}
+	return nil
+}
+
+// checkAdmission is checkRoom for a command that has had no effect, and that may fit later.
+func (b *memoryBudget) checkAdmission(size int) error {
+	if err := b.checkRoom(size); err != nil {
+		return fmt.Errorf("TRYAGAIN the command was not executed (%w)", err)
 	}
 	return nil
 }

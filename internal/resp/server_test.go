@@ -215,10 +215,10 @@ func TestMemoryLimits(t *testing.T) {
 	value := strings.Repeat("v", 100<<10)
 	client.runScript("SET a " + value + " => +OK")
 	client.runScript("GET a => " + value)
-	client.runScript("MGET a a a a a a => -TRYAGAIN the reply was discarded (ERR total client memory...")
+	client.runScript("MGET a a a a a a => -TRYAGAIN the reply was discarded (total client memory...")
 	site.update(func() { site.hasNoLease = true })
 	client.runScript("MGET a a => -TRYAGAIN the reply was discarded (ERR connection memory...")
-	client.runScript("SET a " + strings.Repeat("v", 600<<10) + " => -ERR total client memory...")
+	client.runScript("SET a " + strings.Repeat("v", 600<<10) + " => -TRYAGAIN the command was not executed (total client memory...")
 }
 
 func TestClientThatStopsReadingIsDisconnected(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 func (c *connection) submitPerSlot(spec *command.Spec, arguments [][]byte) error {
 	// The parts take many times the size of the command, so their memory is reserved before they are built.
 	if reservedSize := min(len(arguments), topology.SlotCount) * partOverhead; reservedSize > maxRetainedSize {
-		if err := c.server.memory.checkRoom(reservedSize); err != nil {
-			return fmt.Errorf("TRYAGAIN the command was not executed (%w)", err)
+		if err := c.server.memory.checkAdmission(reservedSize); err != nil {
+			return err
 		}
 		c.server.memory.addUsage(reservedSize)
 		defer c.server.memory.addUsage(-reservedSize)

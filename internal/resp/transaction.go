@@ -80,7 +80,7 @@ func (t *transaction) addCommand(arguments [][]byte, memory *memoryBudget) error
 		return command.NewLimitError("transaction size", t.size, command.MaxRequestSize)
 	}
 	memorySize := size + argumentOverhead*len(arguments)
-	if err := memory.checkRoom(memorySize); err != nil {
+	if err := memory.checkAdmission(memorySize); err != nil {
 		return err
 	}
 	memory.addUsage(memorySize)
@@ -113,7 +113,11 @@ func (c *connection) handleExec([][]byte) error {
 	case len(request.Keys) == 0:
 		c.output = append(c.output, request.Evaluate(nil, clock.Unbounded).Reply...)
 	default:
-		c.submitRequests(nil, request)
+		if reply := c.evaluateLocally(request); reply != nil {
+			c.output = append(c.output, reply...)
+		} else {
+			c.submitRequests(nil, request)
+		}
 	}
 	return nil
 }
@@ -143,19 +147,25 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 		err = command.NewLimitError("count of watched keys", count, command.MaxKeyCount)
 	}
 	if err == nil {
-		err = c.server.memory.checkRoom(request.GetSize())
+		err = c.server.memory.checkAdmission(request.GetSize())
 	}
 	if err != nil {
 		c.watchSet.hasFailed = true
 		return err
 	}
-	pending := c.submitRequests(hideVersions, request)
-	c.pipeline.waitUntil(func() bool { return pending.unfinishedCount == 0 })
-	if isErrorReply(pending.parts[0].reply) {
+	reply := c.evaluateLocally(request)
+	if reply != nil {
+		c.output = append(c.output, hideVersions([][]byte{reply})...)
+	} else {
+		pending := c.submitRequests(hideVersions, request)
+		c.pipeline.waitUntil(func() bool { return pending.unfinishedCount == 0 })
+		reply = pending.parts[0].reply
+	}
+	if isErrorReply(reply) {
 		c.watchSet.hasFailed = true
 		return nil
 	}
-	for index, element := range splitArrayReply(pending.parts[0].reply) {
+	for index, element := range splitArrayReply(reply) {
 		key := keys[index]
 		if !slices.ContainsFunc(c.watchSet.watches, func(watch command.Watch) bool { return bytes.Equal(watch.Key, key) }) {
 			c.watchSet.watches = append(c.watchSet.watches,
