@@ -27,3 +27,6 @@ func (t *Timer) RunUntilStopped(onExpiry func()) {
 
 // Stop ends RunUntilStopped.
 func (t *Timer) Stop() { close(t.stopped) }
+
+// Sleep is time.Sleep, which is precise on macOS.
+func Sleep(delay time.Duration) { time.Sleep(delay) }

@@ -49,3 +49,32 @@ func (t *Timer) RunUntilStopped(onExpiry func()) {
 
 // Stop ends RunUntilStopped.
 func (t *Timer) Stop() { _ = t.file.Close() }
+
+// idleTimers keeps the timers of Sleep for reuse.
+var idleTimers = make(chan *Timer, 64)
+
+// Sleep is time.Sleep for delays below a millisecond, which an idle runtime would round up to that.
+func Sleep(delay time.Duration) {
+	var t *Timer
+	select {
+	case t = <-idleTimers:
+	default:
+		var err error
+		if t, err = New(); err != nil { // No descriptor is free.
+			time.Sleep(delay)
+			return
+		}
+	}
+	callCount := 0
+	_ = t.raw.Read(func(uintptr) bool { // It fails only after Stop.
+		if callCount++; callCount == 1 {
+			t.SetDelay(delay)
+		}
+		return callCount > 1
+	})
+	select {
+	case idleTimers <- t:
+	default:
+		t.Stop()
+	}
+}

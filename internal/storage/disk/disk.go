@@ -28,6 +28,9 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// ReadCached fills buffer if that needs no wait for the disk, and otherwise starts reading the range into the
+	// page cache. It holds the processor meanwhile, so buffer must be small. ReadAt reports any error.
+	ReadCached(buffer []byte, offset int64) CacheResult
 	GetSize() (int64, error)
 	Truncate(size int64) error
 	// SyncData makes the content and the size durable.
@@ -35,6 +38,18 @@ type File interface {
 	// Advise passes a hint about a byte range to the page cache. A length of zero extends to the end of the file.
 	Advise(advice Advice, offset, length int64)
 }
+
+// CacheResult is the result of File.ReadCached.
+type CacheResult uint8
+
+const (
+	// NotRead means an error, the end of the file, or a file system that cannot read without waiting.
+	NotRead CacheResult = iota
+	// Pending means that the disk is reading the range.
+	Pending
+	// Filled means that the whole range was in the page cache.
+	Filled
+)
 
 // Advice is a hint that affects performance only.
 type Advice uint8

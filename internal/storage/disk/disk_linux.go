@@ -6,27 +6,33 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxRawReadSize bounds the time for which a read hides its thread from the scheduler.
-const maxRawReadSize = 32 << 10
+// maxRawPrefetchBytes bounds the time for which a prefetch hides its thread from the scheduler.
+const maxRawPrefetchBytes = 32 << 10
 
-// ReadAt copies a small range from the page cache without the scheduler's system call accounting, which wakes the
-// runtime's monitor thread and costs more than the read. A range that needs the disk takes the ordinary call, which
-// also reports every error. See journal/read-path.md.
-func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if len(buffer) > 0 && len(buffer) <= maxRawReadSize && offset >= 0 {
-		var size uintptr
-		_ = f.callWithDescriptor("read", func(descriptor int) error {
-			vector := unix.Iovec{Base: &buffer[0]}
-			vector.SetLen(len(buffer))
-			size, _, _ = unix.RawSyscall6(unix.SYS_PREADV2,
+// ReadCached omits the scheduler's system call accounting, which wakes the runtime's monitor thread and costs more
+// than a small read (journal/read-path.md). After a short read, the next call tells the reason.
+func (f osFile) ReadCached(buffer []byte, offset int64) (result CacheResult) {
+	_ = f.callWithDescriptor("read", func(descriptor int) error {
+		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+		vector.SetLen(len(buffer))
+		for readBytes := 0; ; {
+			size, _, errno := unix.RawSyscall6(unix.SYS_PREADV2,
 				uintptr(descriptor), uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
-			return nil
-		})
-		if int(size) == len(buffer) {
-			return len(buffer), nil
+			if errno == unix.EAGAIN {
+				result = Pending
+			}
+			if errno != 0 || size == 0 {
+				return nil
+			}
+			if readBytes, offset = readBytes+int(size), offset+int64(size); readBytes == len(buffer) {
+				result = Filled
+				return nil
+			}
+			vector.Base = &buffer[readBytes]
+			vector.SetLen(len(buffer) - readBytes)
 		}
-	}
-	return f.File.ReadAt(buffer, offset)
+	})
+	return result
 }
 
 func (f osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
@@ -36,6 +42,10 @@ func (f osFile) Advise(advice Advice, offset, length int64) {
 	_ = f.callWithDescriptor("advise", func(descriptor int) error {
 		if advice == StartWriteback {
 			return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+		}
+		if advice == Prefetch && length <= maxRawPrefetchBytes { // It is raw for the same reason as ReadCached.
+			_, _, _ = unix.RawSyscall6(unix.SYS_FADVISE64, uintptr(descriptor), uintptr(offset), uintptr(length), unix.FADV_WILLNEED, 0, 0)
+			return nil
 		}
 		codes := [...]int{DisableReadahead: unix.FADV_RANDOM, Prefetch: unix.FADV_WILLNEED, Evict: unix.FADV_DONTNEED}
 		return unix.Fadvise(descriptor, offset, length, codes[advice])

@@ -5,3 +5,5 @@ package disk
 func (f osFile) SyncData() error { return f.Sync() }
 
 func (osFile) Advise(Advice, int64, int64) {}
+
+func (osFile) ReadCached([]byte, int64) CacheResult { return NotRead }

@@ -81,24 +81,31 @@ func (b *cacheBucket) chooseWord(key fingerprint, oldestPosition uint64) (chosen
 	return chosen
 }
 
+// getItem returns the record at position, or nil unless it has that address. An insertion may be overwriting it.
+func (c *recordCache) getItem(position uint64, address logAddress, size int) record {
+	item := c.ring[position%uint64(len(c.ring)):]
+	if position == 0 || len(item) < itemHeaderBytes+size || logAddress(binary.LittleEndian.Uint64(item)) != address {
+		return nil
+	}
+	return record(item[itemHeaderBytes:][:size])
+}
+
 // appendCached appends the value of the record at address, if it is cached and its key is keyBytes. It also returns
 // the record's version and expiry.
 func (c *recordCache) appendCached(buffer []byte, key fingerprint, keyBytes []byte, address logAddress, size int) (_ []byte, version uint64, expiresAt int64, isHit bool) {
 	_, position := c.getBucket(key).findWord(key)
-	ringBytes := uint64(len(c.ring))
-	item, valueStart := c.ring[position%ringBytes:], writeHeaderBytes+len(keyBytes)
-	if position == 0 || len(item) < itemHeaderBytes+size || size < valueStart || logAddress(binary.LittleEndian.Uint64(item)) != address {
+	cached, valueStart := c.getItem(position, address, size), writeHeaderBytes+len(keyBytes)
+	if len(cached) < valueStart {
 		runtime.KeepAlive(c)
 		return buffer, 0, 0, false
 	}
-	cached := record(item[itemHeaderBytes:][:size])
 	body := cached.getBody()
 	version, expiresAt = binary.LittleEndian.Uint64(body), int64(binary.LittleEndian.Uint64(body[8:]))
 	isHit = int(binary.LittleEndian.Uint16(body[16:])) == len(keyBytes) && string(cached[writeHeaderBytes:valueStart]) == string(keyBytes)
 	extended := append(buffer, cached[valueStart:]...)
 	var fence atomic.Uint32
 	fence.Store(1) // Orders the loads above before the next one on processors that reorder loads.
-	if !isHit || c.head.Load() > position+ringBytes {
+	if !isHit || c.head.Load() > position+uint64(len(c.ring)) {
 		return buffer, 0, 0, false
 	}
 	return extended, version, expiresAt, true

@@ -44,14 +44,15 @@ func (s *Store) reviewCheckpoint() error {
 
 // checkpointWriter writes in units that it hands to the disk at once and then drops from the page cache.
 type checkpointWriter struct {
-	file   disk.File
-	offset int64
-	buffer []byte
+	file    disk.File
+	offset  int64
+	buffer  []byte
+	yielder *yielder
 }
 
 func (w *checkpointWriter) flushBuffer() error {
 	const evictionLagBytes = 16 * writebackBytes
-	_, err := w.file.WriteAt(w.buffer, w.offset)
+	err := w.yielder.writeAt(w.file, w.buffer, w.offset)
 	w.file.Advise(disk.StartWriteback, w.offset, int64(len(w.buffer)))
 	if w.offset > evictionLagBytes {
 		w.file.Advise(disk.Evict, max(0, w.offset-2*evictionLagBytes), evictionLagBytes)
@@ -68,7 +69,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 		return err
 	}
 	defer file.Close()
-	writer := checkpointWriter{file: file, buffer: s.checkpointBuffer[:0]}
+	writer := checkpointWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
 	writer.buffer = appendIntegerRecord(writer.buffer, checkpointStartKind, formatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
 	for rangeID := range s.getRangeLimit() {
 		if err := s.writeRange(&writer, rangeID); err != nil {
@@ -113,6 +114,7 @@ func (s *Store) writeRange(writer *checkpointWriter, rangeID topology.RangeID) e
 			buffer = appendEntry(buffer, &e)
 		}
 		finishRecord(buffer[start:])
+		writer.yielder.addWork(len(buffer) - start)
 		if writer.buffer = buffer; len(buffer) < writebackBytes {
 			continue
 		}

@@ -27,7 +27,7 @@ const (
 	stepBytes = 2 * readChunkBytes
 	// maxMoveCount bounds the memory of unpublished moves, and moveBatchCount the time for which they hold writeMutex.
 	maxMoveCount   = 1 << 15
-	moveBatchCount = 1 << 10
+	moveBatchCount = 1 << 8
 	// idleStepInterval paces collection without writes, to 32 MiB/s.
 	idleStepInterval = 16 * time.Millisecond
 )
@@ -58,6 +58,7 @@ type collector struct {
 	isOutputListed bool
 	moves          []move // Copied to output and not published yet.
 	buffer         []byte
+	yielder        yielder
 }
 
 // move is a record of the victim that was live when it was copied.
@@ -152,7 +153,7 @@ func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 		if c.victim = s.chooseVictim(); c.victim == nil {
 			return false, nil
 		}
-		c.reader.resetTo(c.victim.file)
+		c.reader.resetTo(yieldingReader{c.victim.file, &c.yielder})
 		c.isScanned = false
 	}
 	if s.getLiveBytes(c.victim) > 0 {
@@ -226,7 +227,7 @@ func (s *Store) copyLiveRecords() error {
 		}
 	}
 	offset := c.output.size // Only the collector changes it.
-	if _, err := c.output.file.WriteAt(c.buffer, offset); err != nil {
+	if err := c.yielder.writeAt(c.output.file, c.buffer, offset); err != nil {
 		return err
 	}
 	s.writeMutex.Lock()
@@ -278,6 +279,7 @@ func (s *Store) publishMoves() error {
 	for batch := range slices.Chunk(c.moves, moveBatchCount) {
 		if err == nil {
 			err = s.applyMoves(batch)
+			c.yielder.addWork(yieldBytes)
 		}
 	}
 	c.moves = c.moves[:0]

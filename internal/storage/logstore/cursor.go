@@ -9,8 +9,12 @@ import (
 	"leasekv/internal/topology"
 )
 
-// prefetchCount is the number of records that a cursor requests from the disk at a time.
-const prefetchCount = 16
+const (
+	// prefetchCount is the number of records that a cursor requests from the disk at a time.
+	prefetchCount = 16
+	// minRecordWorkBytes makes a cursor that yields do so once per prefetch.
+	minRecordWorkBytes = yieldBytes / prefetchCount
+)
 
 // cursor holds the locations of its records, and keeps their segments open even if they are collected.
 type cursor struct {
@@ -22,6 +26,7 @@ type cursor struct {
 	returnedCount   int
 	prefetchedCount int
 	buffer          []byte
+	yielder         yielder
 }
 
 // OpenCursor implements storage.Store. It visits the range's index, and keeps 8 bytes per selected key.
@@ -31,7 +36,7 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	opened, index := &cursor{store: s, rangeID: rangeID, segments: map[int]*segment{}}, s.getRange(rangeID)
+	opened, index := &cursor{store: s, rangeID: rangeID, segments: map[int]*segment{}, yielder: s.newYielder()}, s.getRange(rangeID)
 	if index == nil {
 		return opened, nil
 	}
@@ -69,10 +74,11 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 	}
 	source := c.locations[c.returnedCount]
 	c.buffer = slices.Grow(c.buffer[:0], source.getSize())[:source.getSize()]
-	if err := c.segments[source.getSlot()].readWrite(source, c.buffer, &write); err != nil {
+	if err := c.store.readWrite(c.segments[source.getSlot()], source, c.buffer, &write); err != nil {
 		return storage.Write{}, false, c.store.recordFailure("read", err)
 	}
 	c.returnedCount++
+	c.yielder.addWork(max(source.getSize(), minRecordWorkBytes))
 	return write, true, nil
 }
 

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"leasekv/internal/cpucache"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 )
 
@@ -12,10 +13,14 @@ const (
 	prefetchBytes = 4 << 10
 	// prefetchEntryCount covers most probe sequences.
 	prefetchEntryCount = 3
+	// diskPrefetchesPerMiss calls of PrefetchKeys start disk reads after each miss of the page cache. For keys that
+	// are in memory that is a wasted system call.
+	diskPrefetchesPerMiss = 8
 )
 
 // PrefetchKeys loads the memory that Get of each key will read into the processor's cache. Get is a chain of
 // dependent cache misses; here each step is taken for all keys before the next, so their misses overlap.
+// While reads miss the page cache, it also starts the disk reads, so that those overlap too.
 func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) {
 	var states [PrefetchKeyCount]struct {
 		key       fingerprint
@@ -49,10 +54,27 @@ func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) {
 			cpucache.Prefetch(&state.item[0]) // Its size is in the entry, which has not arrived yet.
 		}
 	}
+	shouldReadDisk := len(active) > 1 && s.diskPrefetchCount.Load() > 0
+	if shouldReadDisk {
+		s.diskPrefetchCount.Add(-1)
+	}
 	for index := range active {
 		state := &active[index]
 		if found, isFound := state.page.findEntry(state.key); isFound {
-			cpucache.PrefetchSlice(state.item[:min(len(state.item), itemHeaderBytes+found.getLocation().getSize(), prefetchBytes)])
+			source := found.getLocation()
+			cpucache.PrefetchSlice(state.item[:min(len(state.item), itemHeaderBytes+source.getSize(), prefetchBytes)])
+			if shouldReadDisk && !source.isTombstone() {
+				s.startDiskRead(state.key, source)
+			}
 		}
+	}
+}
+
+// startDiskRead skips a record that the record cache seems to have. A race only wastes or omits a read.
+func (s *Store) startDiskRead(key fingerprint, source location) {
+	_, position := s.cache.getBucket(key).findWord(key)
+	holder := s.slots[source.getSlot()].Load()
+	if holder != nil && s.cache.getItem(position, holder.getAddress(source.getOffset()), source.getSize()) == nil {
+		holder.file.Advise(disk.Prefetch, source.getOffset(), int64(source.getSize()))
 	}
 }

@@ -48,7 +48,7 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 		}
 		*buffer = slices.Grow(*buffer, source.getSize())
 		encoded := record((*buffer)[len(*buffer):][:source.getSize()])
-		err := holder.readWrite(source, encoded, write)
+		err := s.readWrite(holder, source, encoded, write)
 		if errors.Is(err, fs.ErrClosed) && s.slots[holder.slot].Load() != holder {
 			continue // Garbage collection has moved the record.
 		}
@@ -59,7 +59,7 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 	}
 }
 
-// Get implements storage.Store. It takes no lock, and makes at most one read call unless it races with the deletion
+// Get implements storage.Store. It takes no lock, and reads at most one record unless it races with the deletion
 // of a segment. It may overwrite the spare capacity of buffer, and allocates only to extend that.
 func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
 	keyFingerprint, start := s.getFingerprint(key), len(buffer)

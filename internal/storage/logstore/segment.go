@@ -68,14 +68,17 @@ func (g *segment) releaseReference() error {
 }
 
 // readWrite reads the record at source into encoded, which has its size, and verifies it.
-func (g *segment) readWrite(source location, encoded record, write *storage.Write) error {
-	_, err := g.file.ReadAt(encoded, source.getOffset())
+func (s *Store) readWrite(holder *segment, source location, encoded record, write *storage.Write) error {
+	_, isMiss, err := readPolling(holder.file, encoded, source.getOffset(), s.options.ShouldYield)
+	if isMiss {
+		s.diskPrefetchCount.Store(diskPrefetchesPerMiss)
+	}
 	if errors.Is(err, io.EOF) || err == nil && !encoded.isValid() {
 		err = errInvalidRecord
 	} else if err == nil {
 		err = encoded.decodeWrite(write)
 	}
-	return g.wrapError(source.getOffset(), err)
+	return holder.wrapError(source.getOffset(), err)
 }
 
 func (g *segment) wrapError(offset int64, err error) error {
@@ -163,11 +166,11 @@ func (s *Store) startSegment() error {
 	return err
 }
 
-// appendRecords writes to the active segment with one system call, and returns the offset.
+// appendRecords writes to the active segment, and returns the offset.
 func (s *Store) appendRecords(records []byte) (offset int64, err error) {
 	active := s.getActiveSegment()
 	offset = active.size
-	if _, err := active.file.WriteAt(records, offset); err != nil {
+	if err := s.logYielder.writeAt(active.file, records, offset); err != nil {
 		return 0, err
 	}
 	active.size += int64(len(records))

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,14 +36,16 @@ type Options struct {
 	IndexBytes int64
 	// FileSystem is disk.OS if nil.
 	FileSystem disk.FileSystem
+	// ShouldYield makes the store pause its work often, so that a process with one processor answers reads meanwhile.
+	ShouldYield bool
 
 	minSegmentBytes int64
 	isManual        bool // Tests run the background work themselves.
 }
 
-// NewOptions returns the store's shares of a process's memory limit.
+// NewOptions returns the options for this process, with the store's shares of its memory limit.
 func NewOptions(memoryLimit int64) Options {
-	return Options{CacheBytes: memoryLimit / 8, IndexBytes: memoryLimit / 3}
+	return Options{CacheBytes: memoryLimit / 8, IndexBytes: memoryLimit / 3, ShouldYield: runtime.GOMAXPROCS(0) == 1}
 }
 
 // GetHeapLimit returns the share of memoryLimit for the Go heap, which holds the index and the protocol's queues, of
@@ -61,6 +64,8 @@ type Store struct {
 	rangeLimit atomic.Uint32 // Above every range that has been written.
 	slots      [slotCount]atomic.Pointer[segment]
 	failure    atomic.Pointer[error]
+	// diskPrefetchCount is the number of further calls of PrefetchKeys that start disk reads.
+	diskPrefetchCount atomic.Int32
 
 	writeMutex        sync.Mutex
 	segments          []*segment // The log, ascending. The last one is active.
@@ -75,14 +80,16 @@ type Store struct {
 	writebackNumber     uint64
 	writeBuffer         []byte
 	entryBuffer         []entry
+	logYielder          yielder
 
 	syncMutex     sync.Mutex
 	syncedAddress logAddress
 	syncMarkFile  disk.File
 
-	checkpointBuffer []byte
-	expiryMutex      sync.Mutex
-	collector        collector
+	checkpointBuffer  []byte
+	checkpointYielder yielder
+	expiryMutex       sync.Mutex
+	collector         collector
 
 	writebackSignal, checkpointSignal, collectionSignal signal
 	closing                                             chan struct{}
@@ -107,6 +114,7 @@ func Open(directory string, options Options) (*Store, error) {
 		options: options, fileSystem: cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory: directory,
 		writebackSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1), closing: make(chan struct{}),
 	}
+	s.logYielder, s.checkpointYielder, s.collector.yielder = s.newYielder(), s.newYielder(), s.newYielder()
 	var err error
 	if s.cache, err = newRecordCache(options.CacheBytes); err == nil {
 		err = s.recoverState()

@@ -18,8 +18,7 @@ const (
 	minTombstoneRetention = 50 * time.Second
 )
 
-// Apply implements storage.Store. It makes one write call per segment and per maxBatchBytes, and reads nothing
-// unless garbage collection is behind.
+// Apply implements storage.Store. It reads nothing unless garbage collection is behind.
 func (s *Store) Apply(updates []storage.Update) error {
 	byteCount, err := validateSizes(updates)
 	if err != nil {

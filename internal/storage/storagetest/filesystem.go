@@ -214,6 +214,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (readBytes int, err error) {
 	return readBytes, err
 }
 
+// ReadCached leaves every read to ReadAt, which can fail.
+func (f *file) ReadCached([]byte, int64) disk.CacheResult { return disk.NotRead }
+
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	write := f.requireOpen(func(node *inode) {
 		node.current = resizeContent(node.current, max(len(node.current), int(offset)+len(data)))

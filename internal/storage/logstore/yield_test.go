@@ -1,0 +1,130 @@
+package logstore
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/storage/storagetest"
+	"leasekv/internal/topology"
+)
+
+// coldFileSystem reports the first pendingCount calls of ReadCached as pending, and counts the calls.
+type coldFileSystem struct {
+	disk.FileSystem
+	pendingCount, blockingReadCount, prefetchCount, maxTransferBytes int
+}
+
+type coldFile struct {
+	disk.File
+	fileSystem *coldFileSystem
+}
+
+func (c *coldFileSystem) OpenFile(path string, flags int) (disk.File, error) {
+	file, err := c.FileSystem.OpenFile(path, flags)
+	return coldFile{file, c}, err
+}
+
+func (f coldFile) ReadCached(buffer []byte, offset int64) disk.CacheResult {
+	f.fileSystem.maxTransferBytes = max(f.fileSystem.maxTransferBytes, len(buffer))
+	if f.fileSystem.pendingCount > 0 {
+		f.fileSystem.pendingCount--
+		return disk.Pending
+	}
+	if _, err := f.File.ReadAt(buffer, offset); err != nil {
+		return disk.NotRead
+	}
+	return disk.Filled
+}
+
+func (f coldFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fileSystem.blockingReadCount++
+	f.fileSystem.maxTransferBytes = max(f.fileSystem.maxTransferBytes, len(buffer))
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f coldFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.fileSystem.maxTransferBytes = max(f.fileSystem.maxTransferBytes, len(data))
+	return f.File.WriteAt(data, offset)
+}
+
+func (f coldFile) Advise(advice disk.Advice, _, _ int64) {
+	if advice == disk.Prefetch {
+		f.fileSystem.prefetchCount++
+	}
+}
+
+func openColdStore(t *testing.T, fileSystem *coldFileSystem, cacheBytes int64) *Store {
+	store, err := Open(testDirectory, Options{CacheBytes: cacheBytes, FileSystem: fileSystem, ShouldYield: true, minSegmentBytes: 256 << 10, isManual: true})
+	storagetest.RequireNoError(t, err)
+	fileSystem.blockingReadCount, fileSystem.prefetchCount, fileSystem.maxTransferBytes = 0, 0, 0
+	return store
+}
+
+func requireValue(t *testing.T, store *Store, keyIndex int, expected []byte) {
+	record, _, err := store.Get(0, getKey(keyIndex), nil)
+	storagetest.RequireNoError(t, err)
+	storagetest.RequireEqual(t, fmt.Sprintf("whether key %d has its value", keyIndex), bytes.Equal(record.Value, expected), true)
+}
+
+func TestReadBlocksOnlyAfterMaxPollCount(t *testing.T) {
+	fileSystem, value := &coldFileSystem{FileSystem: storagetest.NewFileSystem()}, []byte("value")
+	store := openColdStore(t, fileSystem, 0)
+	for keyIndex, pendingCount := range []int{0, 1, maxPollCount, maxPollCount + 1} {
+		storagetest.RequireNoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: true}))
+		fileSystem.pendingCount = pendingCount
+		requireValue(t, store, keyIndex, value)
+		storagetest.RequireEqual(t, "blocking read count", fileSystem.blockingReadCount, pendingCount/(maxPollCount+1))
+	}
+	storagetest.RequireNoError(t, store.Close())
+}
+
+func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
+	fileSystem, value := &coldFileSystem{FileSystem: storagetest.NewFileSystem()}, []byte("value")
+	store := openColdStore(t, fileSystem, 1<<20)
+	// Key 0 will be cached, 1 and 2 are not, 3 is deleted and 4 is absent.
+	var keys [][]byte
+	for keyIndex := range 4 {
+		storagetest.RequireNoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: keyIndex < 3}))
+		keys = append(keys, getKey(keyIndex))
+	}
+	keys = append(keys, getKey(4))
+	for missCount := range 2 {
+		fileSystem.pendingCount = missCount
+		requireValue(t, store, 0, value)
+		for range 2 * diskPrefetchesPerMiss {
+			store.PrefetchKeys(make([]topology.RangeID, len(keys)), keys)
+		}
+		storagetest.RequireEqual(t, "prefetch count", fileSystem.prefetchCount, missCount*2*diskPrefetchesPerMiss)
+	}
+	storagetest.RequireNoError(t, store.Close())
+}
+
+// TestYieldingStoreKeepsValues has records that span the steps of Apply and of collection.
+func TestYieldingStoreKeepsValues(t *testing.T) {
+	memory, source := storagetest.NewFileSystem(), rand.NewChaCha8([32]byte{})
+	fileSystem, random := &coldFileSystem{FileSystem: memory}, rand.New(source)
+	store, values := openColdStore(t, fileSystem, 0), make([][]byte, 60)
+	for version := range uint64(200) {
+		keyIndex := random.IntN(1 + random.IntN(len(values)))
+		values[keyIndex] = make([]byte, random.IntN(3*yieldBytes))
+		_, _ = source.Read(values[keyIndex]) // It never fails.
+		storagetest.RequireNoError(t, applyWrite(store, keyIndex, storage.Record{Value: values[keyIndex], Version: version + 1, Exists: true}))
+		fileSystem.pendingCount = random.IntN(2)
+		finishBackgroundWork(t, store)
+	}
+	storagetest.RequireEqual(t, "bytes of the largest read or write", fileSystem.maxTransferBytes, yieldBytes)
+	storagetest.RequireEqual(t, "whether collection has copied records", slices.ContainsFunc(store.coldSegments, func(cold *segment) bool { return cold.size > yieldBytes }), true)
+	storagetest.RequireNoError(t, store.Sync())
+	crashed := &coldFileSystem{FileSystem: memory.Crash(random)}
+	_ = store.Close() // Its file system has lost power.
+	store = openColdStore(t, crashed, 0)
+	for keyIndex, value := range values {
+		requireValue(t, store, keyIndex, value)
+	}
+	storagetest.RequireNoError(t, store.Close())
+}
