@@ -20,13 +20,13 @@ const checkpointName = "index"
 
 var errClosing = errors.New("the store is closing")
 
-// reviewCheckpoint writes a checkpoint once the sealed segments that replay needs are up to four times as large.
+// reviewCheckpoint writes a checkpoint once the sealed segments that replay needs are up to eight times as large.
 func (s *Store) reviewCheckpoint() error {
 	s.writeMutex.Lock()
 	_, err := s.prepareAppend() // After a Clear, the active segment may be mostly garbage and due to be sealed.
 	err = s.recordFailure("checkpoint", err)
 	checkpointBytes := s.entryCount*entryBytes + s.metadataBytes
-	intervalBytes := max(2*s.options.minSegmentBytes, checkpointBytes, min(4*checkpointBytes, s.liveBytes/8))
+	intervalBytes := max(2*s.options.minSegmentBytes, checkpointBytes, min(8*checkpointBytes, s.liveBytes/8))
 	active := s.getActiveSegment()
 	sealedBytes := -active.size
 	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
