@@ -37,6 +37,20 @@ What went wrong:
 - Each increase of the flush interval reset the lead to the worst case of a release by the leader, which on a noisy
   machine held the write p50 at 510 to 630 ms. It now adds one interval for four seconds.
 
+**Rare delays.** On 40 virtual machines, one holder with 25% steal made 1.3 to 1.6% of all checks wait, at every site. Delays that
+come less often than every 6 s never reach the estimate. Each leader therefore also remembers the second highest delay of its own
+releases in 64 s, leaving out the seconds around a failure, and adds the excess to the lead, up to 200 ms. In the simulator, with pauses
+of 20 to 250 ms at three non-voters of world8, three runs of 120 s each:
+
+| Mean time between pauses | Time with waiting reads of a hot key, without and with | Write p50, without and with |
+|---|---|---|
+| None | 0 and 0 | 433 and 433 ms |
+| 10 s | 52-58 and 2-54 ms | 433-438 and 465-496 ms |
+| 3 s | 70-144 and 6-12 ms | 446-452 and 531-562 ms |
+| 1 s | 76-102 and 0 ms | 498-517 and 620-629 ms |
+
+The read tail has priority, so it stays. It is left out for 6 s after a failure, when it would add to the stall of writes.
+
 ## The grid
 
 Without a grid, a key written 500 times a second is always within the 2 ms clock uncertainty of some visibility time.

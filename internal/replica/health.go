@@ -22,7 +22,8 @@ const (
 type healthState struct {
 	health          health
 	lastImpairedAt  clock.Instant
-	lastBehindAt    clock.Instant // When this node last lacked entries of a range of which it is a voter.
+	isolatedSince   clock.Instant // Zero unless most voters are unreachable or answer late.
+	lastBehindAt    clock.Instant // When this node was last isolated, or lacked entries of a range of which it is a voter.
 	drainStartedAt  clock.Instant
 	feedLag         time.Duration // The highest of any loaded range in the last tick.
 	nextFeedLag     time.Duration
@@ -40,11 +41,16 @@ func (e *Engine) reviewHealth() {
 			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leaderCount)
 		}
 	}
+	if 2*e.timelyVoterCount >= e.linkedVoterCount {
+		e.isolatedSince = 0
+	} else if e.lastBehindAt = e.now; e.isolatedSince == 0 {
+		e.isolatedSince = e.now
+	}
 	previous := e.health
 	switch {
 	case e.drainStartedAt != 0:
 		e.health = leaving
-	case e.lastImpairedAt != 0 && e.now.Sub(e.lastImpairedAt) < e.timing.Period:
+	case e.isolatedSince != 0, e.lastImpairedAt != 0 && e.now.Sub(e.lastImpairedAt) < e.timing.Period:
 		e.health = impaired
 	case !e.wall.IsBounded():
 		e.health = unboundedClock
@@ -68,8 +74,6 @@ func (e *Engine) findImpairment() string {
 		return "the disk is slow to store writes"
 	case e.recoveringCount > 0:
 		return "ranges are recovering"
-	case 2*e.timelyVoterCount < e.linkedVoterCount:
-		return "most voters are unreachable or answer late"
 	default:
 		return ""
 	}

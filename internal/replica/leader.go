@@ -179,6 +179,9 @@ func (v *voter) reviewLeadership() (isActive bool) {
 // whether that is pending. A voter that has just returned must be stable for a while first.
 func (v *voter) reviewTransfer() (isPending bool) {
 	r, e := v.replica, v.replica.engine
+	if e.isolatedSince != 0 && e.now.Sub(e.isolatedSince) < e.timing.Period/2 {
+		return true // The other voters probably elect a leader by themselves, whom a transfer would unseat.
+	}
 	configured := e.cluster.GetVoters(r.id)
 	getHealth := func(id topology.NodeID, reported health) health {
 		if !slices.Contains(configured, id) {

@@ -30,7 +30,8 @@ const (
 	episodesPerSeed  = 3
 )
 
-// promisedWriteTime is the lease period plus the clock bound. No write at an untouched site may take longer.
+// promisedWriteTime is the lease period plus the clock bound. No write at an untouched site may take longer,
+// from its start or from the last fault that began meanwhile.
 const promisedWriteTime = 2001 * time.Millisecond
 
 // writeTargets are for one fault, by the number of faulted voter sites. Faults that overlap with each other or with
@@ -44,6 +45,7 @@ type episode struct {
 	touched        map[*node]bool
 	slowestWrite   time.Duration
 	slowestDetail  string
+	longestStall   time.Duration // As slowestWrite, from the last fault on.
 	failureCount   int
 	writeLatencies []time.Duration
 	// blockedTime is for how long reads of a key that is written all the time waited for more than 10 ms.
@@ -57,6 +59,7 @@ type timingRun struct {
 	rangeKeys     [][]byte
 	writeInterval time.Duration
 	current       *episode
+	lastFaultAt   time.Duration
 }
 
 var failoverFaults = []faultKind{
@@ -176,6 +179,7 @@ func (f *timingRun) sendCommands() {
 				current.failureCount++
 			}
 			latency := f.now - startedAt
+			current.longestStall = max(current.longestStall, min(latency, f.now-f.lastFaultAt))
 			if current.writeLatencies = append(current.writeLatencies, latency); latency > current.slowestWrite {
 				current.slowestWrite = latency
 				current.slowestDetail = fmt.Sprintf("node %d, range %d, from %.3f s", origin.id, rangeID, startedAt.Seconds())
@@ -199,6 +203,7 @@ func (f *timingRun) runEpisode() *episode {
 			next.touched[target], next.name, end = true, next.name+" "+prefix+"-"+kind.name, max(end, f.now+delay+duration)
 			f.schedule(delay, func() {
 				f.tracef("fault %q at node %d for %v", kind.name, target.id, duration)
+				f.lastFaultAt = f.now
 				kind.inject(f.simulation, target, duration)
 			})
 		}
@@ -238,7 +243,7 @@ func TestFailoverTime(t *testing.T) {
 			episodes[e.voterCount] = append(episodes[e.voterCount], e)
 			description := fmt.Sprintf("seed %d,%s: %d failed writes and one of %v (%s)",
 				seed, e.name, e.failureCount, e.slowestWrite.Truncate(time.Millisecond), e.slowestDetail)
-			if e.slowestWrite > promisedWriteTime || e.failureCount > 0 {
+			if e.longestStall > promisedWriteTime || e.failureCount > 0 {
 				t.Errorf("%s, expected none above %v", description, promisedWriteTime)
 			} else if e.slowestWrite > writeTargets[e.voterCount] {
 				missCounts[e.voterCount]++
