@@ -12,6 +12,8 @@ exactly the stalls that a fault test measures.
 
 ## Design
 
+This is the first redesign. Later sections change its threads and its pools.
+
 - Replies are read by a few pollers, one for 6,000 requests a second, each with an edge-triggered epoll set. A socket is
   duplicated out of the runtime's poller after its handshake. `crypto/tls` runs on it unchanged, because it resumes a record
   after a temporary error.
@@ -35,6 +37,41 @@ together, and not timed one by one.
 
 A third of the 2 ms target is still the generator's at p99, and the worst case did not improve. The cause of the rest was
 not isolated.
+
+## One thread sends and receives
+
+On one core at 1,000 checks a second, 40% of the profile was context switches and wake-ups. Checksums, the history and the
+histograms together were 5%, and no garbage collection ran during a measurement. So the pacers became timed tasks of the
+pollers, with one timerfd in each epoll set, and a poller now takes 10,000 requests a second. With TLS, alternating runs:
+
+| | Before | After |
+|---|---|---|
+| 1,000 checks/s on the node's core: cores | 0.15, 0.13, 0.14 | 0.12, 0.11, 0.13 |
+| Check p99; lateness p99, ms | 2.1, 1.4, 2.0; 1.1, 0.8, 0.9 | 1.8, 1.2, 2.2; 1.1, 0.6, 1.1 |
+| 8,000 checks/s on four cores with world8: cores | 0.77, 0.75 | 0.58, 0.59 |
+| Check p99; lateness p99, ms | 6.7, 5.4; 3.1, 2.4 | 5.7, 5.6; 2.7, 2.4 |
+
+The lateness did not improve. A C program that only sleeps was 0.3 to 0.6 ms late at p99 on an idle core of the same
+virtual machine, and paid 45 µs for each wake-up. Rejected, at 8,000 checks/s:
+
+| | Cores | Lateness p99, ms |
+|---|---|---|
+| Two pollers | 0.72, 0.71 | 4.6, 3.1 |
+| Two pollers with a scheduler slice of 0.1 ms (`sched_setattr`) | 0.72, 0.74 | 5.6, 3.5 |
+| One poller that spins when a send is due within 1 ms | 0.92, 0.92 | 4.2, 3.5; the median fell from 0.07 to 0.00 |
+
+## Bounded pools
+
+A request that found no idle connection opened one, eight at a time, up to 1,024 for each node and class. On separate
+machines a slow node took a generator to 2,700 TLS connections, whose handshakes ran on the node's own core.
+
+A pool now holds the checks of 0.2 s or the writes of 2 s, between 64 and 256 connections, and the expected demand is opened
+before the warm-up. It grows by one in 25 ms, and pipelines otherwise. The site's other nodes divide one such pool. A
+smaller pool would put unrelated reads behind one that waits for a write, and so measure the client.
+
+One node and the generator shared a core at 2,000 checks/s, and eight spinning processes joined them for 3 s. The check p99 of
+the 10 s fell from 983, 901 and 504 ms to 223, 221 and 336, with both changes. The lateness p99 rose from 9 to 14 ms to 35 to 61,
+presumably because one thread gets less of a contended core than two. A pause of the node for 1 s measured the same as before.
 
 ## What failed
 

@@ -79,14 +79,43 @@ uncached. It now uses one. That showed the cost of a miss: an ordinary `pread` w
 instead of 1.2. `preadv2` with `RWF_NOWAIT` does not wait for the disk, so it can be a raw system call, with `pread` as the second
 attempt. With a cold record cache and a warm page cache, an MGET fell from 366, 314, 291 and 305 µs to 246, 213, 196 and 204.
 
+## Prefetch instructions
+
+An unpipelined GET makes one receive and one send, as in Valkey, so the gap was not in system calls. Servers took turns on one core in rounds of half a
+second, under one `perf record`, whose stacks were classified. Nanoseconds per GET of 2 KB, 50,000 keys, 19 to 25 rounds:
+
+| | Before | After | Valkey | Pipeline of 16: before | After | Valkey |
+|---|---|---|---|---|---|---|
+| Send, receive, epoll and other system calls | 12,544 | 12,210 | 12,009 | 1,198 | 1,093 | 1,320 |
+| Waking the client on loopback | 4,600 | 4,310 | 3,028 | 546 | 390 | 344 |
+| Copying the value | 374 | 200 | 524 | 482 | 207 | 494 |
+| Prefetch and lookup | 3,483 | 2,842 | | 1,129 | 913 | |
+| Other user code, with Valkey's lookup | 2,713 | 2,779 | 3,846 | 554 | 522 | 1,185 |
+| Median ratio to Valkey in the same round | 1.21 | 1.15 | | 1.19 | 0.93 | |
+
+The prefetch used ordinary loads. Those block the retirement of later instructions, which is why loading whole values had lost.
+The compiler had also inlined `PrefetchViews` and removed its loads, since the caller ignored the checksum. The steps, each
+against the old code in the same run, in ns per pipelined GET: prefetch instructions for 256 bytes, 3,461 against 3,663; 1 KB, 3,469;
+2 KB, 3,252. A fixed size would waste bandwidth on small values, so the size comes from the index entry. Waiting for that entry
+before the item's first line cost 3,446 against 3,128. The ratio of one build moved by 0.1 between runs.
+
+Rejected:
+
+- **Stages across connections, with goroutines.** Each goroutine yields after its receive, the first to resume prefetches the keys
+  of all, and each yields again before its send. On one saturated core the ratio fell from 1.15 to 1.08, 1.20 to 1.01, 1.12 to 1.11
+  and 1.21 to 1.14. Half of that is a loopback client that sleeps less between replies. A pipeline of 16 lost 13%. A yield also
+  puts a read behind the engine, and takes the scheduler's global lock. The prototype was safe only with one processor.
+- **`recvfrom` in place of `recvmsg` with `TCP_INQ`:** 1.17 against 1.15.
+- **Huge pages for the Go heap, and for the record cache too:** pipelined 1.21 and 1.14 against 1.21, and no gain otherwise.
+
 ## Not solved
 
 - **Twice Valkey on 8 cores without a pipeline.** We are level. A GET costs at least 16 µs, three quarters of it in the kernel's
   TCP, which both servers use. Eight cores therefore allow about 500,000 a second, and twice Valkey is up to 700,000.
-- **One core without TLS** is behind: 16.9 to 19.1 µs against 13.9 to 14.4, and pipelined 2.7 to 2.9 against 2.5 to 3.0. Cache misses
-  in the index, the view and the record cache are 12% of the profile, which is half of our time outside the kernel.
-- **A low rate.** At 1,000 MGETs a second one costs 1.3 to 1.4 times as much as in Valkey: 169 to 195 µs against 125 to 147, and 82
-  to 89 against 59 to 65 on a quieter host. The runtime's thread handoffs and lookups in cold memory are each 12% of the profile.
+- **One core without TLS or a pipeline** is behind: 15.0 to 16.7 µs against 13.8 to 15.9. A lookup is five dependent cache misses
+  (range, directory, page pointer, page, entry), and Valkey sends its replies in bursts.
+- **A low rate.** At 1,000 MGETs a second on two or three cores one costs 1.2 to 1.3 times as much as in Valkey, and on one core
+  the same. The runtime makes 0.7 futex calls per request to wake and park other threads.
 
 ## Order of pipelined reads
 
@@ -107,6 +136,10 @@ CPU time per command on a site of two nodes, 20 connections, one short run each:
 
 The MGET of 300 keys entered the engine, but reading it locally gained nothing. Pooling buffers of up to 2 MiB did: the median
 fell from 16 ms to 4 ms. A forwarded read still costs six local ones, which a cluster client avoids.
+
+`scripts/breadth` then showed that a read-only transaction cost 3.5 times its MGET, because it went through the engine's lock
+and two more goroutines, as did WATCH. Both now try a local read first. For three keys the transaction fell from 59, 61 and 56 µs to
+25, 23 and 24, and WATCH from 35, 44 and 37 to 17, 15 and 24. EXISTS, STRLEN and TTL still copy the value: 0.2 to 0.5 ms for 1 MiB.
 
 At `memory_limit = "256MiB"`, 40 clients that sent an MGET of 64 values of 1 MiB took the process to 9 GB: values were loaded
 before the reply limit was checked. Local reads now give up after 1 MiB and the engine after 16 MiB. Buffers of clients that
