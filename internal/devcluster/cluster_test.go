@@ -5,48 +5,35 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/admin"
 )
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected %q", err, expected)
-	}
-}
 
 // newOptions describes the voter sites a and b.
 func newOptions(t *testing.T) Options {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "two-sites.json")
 	content := `{"sites": [{"name": "a", "voter": true}, {"name": "b", "voter": true}], "rtt_ms": [[0, 20], [20, 0]]}`
-	requireSuccess(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return Options{Directory: t.TempDir(), Topology: path, RangeCount: 8}
 }
 
 func startCluster(t *testing.T, options Options) *Cluster {
 	t.Helper()
 	cluster, err := Start(t.Context(), options)
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	return cluster
 }
 
 func getStatus(t *testing.T, node Node) admin.Status {
 	t.Helper()
 	answer, err := admin.NewClient(node.AdminAddress).GetStatus(t.Context())
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return answer
 }
 
@@ -60,31 +47,31 @@ func TestFaultsReachRunningRestartedAndResumedNodes(t *testing.T) {
 			}
 		}
 	}
-	requireSuccess(t, cluster.KillNode(ctx, "a-0"))
-	requireSuccess(t, cluster.PauseNode(ctx, "b-0"))
-	requireSuccess(t, cluster.CutLink(ctx, "a", "b"))
-	requireError(t, cluster.PauseNode(ctx, "a-0"), "not running")
-	requireError(t, cluster.StartNode(ctx, "b-0"), "already running")
-	requireSuccess(t, cluster.StartNode(ctx, "a-0"))
-	requireSuccess(t, cluster.ResumeNode(ctx, "b-0"))
+	require.NoError(t, cluster.KillNode(ctx, "a-0"))
+	require.NoError(t, cluster.PauseNode(ctx, "b-0"))
+	require.NoError(t, cluster.CutLink(ctx, "a", "b"))
+	require.ErrorContains(t, cluster.PauseNode(ctx, "a-0"), "not running")
+	require.ErrorContains(t, cluster.StartNode(ctx, "b-0"), "already running")
+	require.NoError(t, cluster.StartNode(ctx, "a-0"))
+	require.NoError(t, cluster.ResumeNode(ctx, "b-0"))
 	requireFaults(`{"cuts":[{"from":"a","to":"b"}]}`)
 
-	requireError(t, cluster.PartitionSites(ctx, "c"), `site "c"`)
-	requireError(t, cluster.SetLoss(ctx, 101), "101")
-	requireError(t, cluster.SetClockOffset(ctx, "c-0", 1), `node "c-0"`)
-	requireSuccess(t, cluster.SetClockOffset(ctx, "a-0", -5))
-	requireSuccess(t, cluster.SlowSite(ctx, "a", 10))
-	requireSuccess(t, cluster.HealNetwork(ctx))
+	require.ErrorContains(t, cluster.PartitionSites(ctx, "c"), `site "c"`)
+	require.ErrorContains(t, cluster.SetLoss(ctx, 101), "101")
+	require.ErrorContains(t, cluster.SetClockOffset(ctx, "c-0", 1), `node "c-0"`)
+	require.NoError(t, cluster.SetClockOffset(ctx, "a-0", -5))
+	require.NoError(t, cluster.SlowSite(ctx, "a", 10))
+	require.NoError(t, cluster.HealNetwork(ctx))
 	requireFaults(`{"clock_offset_ms":{"a-0":-5}}`)
 
-	requireSuccess(t, cluster.PauseNode(ctx, "b-0"))
-	requireSuccess(t, cluster.Stop())
+	require.NoError(t, cluster.PauseNode(ctx, "b-0"))
+	require.NoError(t, cluster.Stop())
 	for _, node := range cluster.Nodes {
 		if cluster.IsRunning(&node) {
 			t.Errorf("%s runs after Stop", node.Name)
 		}
 	}
-	requireError(t, cluster.StartNode(ctx, "a-0"), "is not running")
+	require.ErrorContains(t, cluster.StartNode(ctx, "a-0"), "is not running")
 }
 
 func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
@@ -92,8 +79,8 @@ func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
 	first := startCluster(t, options)
 	clusterID := getStatus(t, first.Nodes[0]).ClusterID
 	_, err := Start(t.Context(), options)
-	requireError(t, err, "already running")
-	requireSuccess(t, first.Stop())
+	require.ErrorContains(t, err, "already running")
+	require.NoError(t, first.Stop())
 
 	for expected, conflicting := range map[string]Options{
 		"topology is world8":   {Topology: "world8"},
@@ -104,7 +91,7 @@ func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
 	} {
 		conflicting.Directory = options.Directory
 		_, err := Start(t.Context(), conflicting)
-		requireError(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 	second := startCluster(t, Options{Directory: options.Directory, Settings: []string{"lease_period=1s"}})
 	if id := getStatus(t, second.Nodes[0]).ClusterID; id != clusterID || second.LeasePeriodMs != 1000 {
@@ -118,12 +105,12 @@ func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
 func TestStartReportsTheLogOfANodeThatExits(t *testing.T) {
 	options := newOptions(t)
 	cluster := startCluster(t, options)
-	requireSuccess(t, cluster.Stop())
-	requireSuccess(t, os.RemoveAll(cluster.Nodes[1].DataDirectory))
-	requireSuccess(t, os.WriteFile(cluster.Nodes[1].DataDirectory, nil, 0o600))
+	require.NoError(t, cluster.Stop())
+	require.NoError(t, os.RemoveAll(cluster.Nodes[1].DataDirectory))
+	require.NoError(t, os.WriteFile(cluster.Nodes[1].DataDirectory, nil, 0o600))
 	_, err := Start(t.Context(), options)
-	requireError(t, err, "node b-0 exited")
-	requireError(t, err, "not a directory")
+	require.ErrorContains(t, err, "node b-0 exited")
+	require.ErrorContains(t, err, "not a directory")
 	if cluster.IsRunning(&cluster.Nodes[0]) {
 		t.Error("a-0 runs after a failed start")
 	}
@@ -131,23 +118,23 @@ func TestStartReportsTheLogOfANodeThatExits(t *testing.T) {
 
 func TestNodesExitWithTheirSupervisor(t *testing.T) {
 	cluster, err := Start(t.Context(), newOptions(t))
-	requireSuccess(t, err)
-	requireSuccess(t, cluster.supervisorLock.Close()) // The kernel does this when the supervisor is killed.
+	require.NoError(t, err)
+	require.NoError(t, cluster.supervisorLock.Close()) // The kernel does this when the supervisor is killed.
 	for _, node := range cluster.Nodes {
-		requireSuccess(t, cluster.waitForExit(t.Context(), &node, time.Minute))
+		require.NoError(t, cluster.waitForExit(t.Context(), &node, time.Minute))
 	}
 }
 
 func TestReusedPIDIsNotSignalled(t *testing.T) {
 	cluster := startCluster(t, newOptions(t))
-	requireSuccess(t, cluster.StopNode(t.Context(), "a-0"))
+	require.NoError(t, cluster.StopNode(t.Context(), "a-0"))
 	unrelated := exec.Command("cat")
 	input, err := unrelated.StdinPipe()
-	requireSuccess(t, err)
-	requireSuccess(t, unrelated.Start())
+	require.NoError(t, err)
+	require.NoError(t, unrelated.Start())
 	cluster.Nodes[0].PID = unrelated.Process.Pid
-	requireSuccess(t, cluster.writeFile())
-	requireSuccess(t, cluster.KillNode(t.Context(), "a-0"))
-	requireSuccess(t, input.Close())
-	requireSuccess(t, unrelated.Wait())
+	require.NoError(t, cluster.writeFile())
+	require.NoError(t, cluster.KillNode(t.Context(), "a-0"))
+	require.NoError(t, input.Close())
+	require.NoError(t, unrelated.Wait())
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/devcluster"
 )
@@ -26,13 +27,13 @@ func TestWorld8(t *testing.T) {
 
 	t.Run("a partitioned site refuses reads and never answers stale", func(t *testing.T) {
 		setValue(t, london, "{card:2}:freeze", "open")
-		requireNoError(t, cluster.PartitionSites(ctx, "sydney"))
+		require.NoError(t, cluster.PartitionSites(ctx, "sydney"))
 		setValue(t, london, "{card:2}:freeze", "frozen")
 		if value, err := sydney.Get(ctx, "{card:2}:freeze").Result(); !redis.IsClusterDownError(err) {
 			t.Errorf("the partitioned site answered %q, %v; expected CLUSTERDOWN", value, err)
 		}
 		requireValue(t, london, "{card:2}:freeze", "frozen")
-		requireNoError(t, cluster.HealNetwork(ctx))
+		require.NoError(t, cluster.HealNetwork(ctx))
 		requireValue(t, sydney, "{card:2}:freeze", "frozen")
 	})
 
@@ -48,13 +49,13 @@ func TestWorld8(t *testing.T) {
 			return err
 		})
 		for _, node := range cluster.Nodes {
-			requireNoError(t, cluster.KillNode(ctx, node.Name))
+			require.NoError(t, cluster.KillNode(ctx, node.Name))
 		}
 		for _, node := range cluster.Nodes {
 			if node.Site == "london" || node.Site == "ashburn" {
-				requireNoError(t, os.RemoveAll(node.DataDirectory))
+				require.NoError(t, os.RemoveAll(node.DataDirectory))
 			}
-			requireNoError(t, cluster.StartNode(ctx, node.Name))
+			require.NoError(t, cluster.StartNode(ctx, node.Name))
 		}
 		waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
 		for index := range keyCount {
@@ -66,20 +67,20 @@ func TestWorld8(t *testing.T) {
 
 func TestStandaloneAndClusterClientsOnASiteOfThreeNodes(t *testing.T) {
 	topologyPath := t.TempDir() + "/topology.json"
-	requireNoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"r","voter":true}],"rtt_ms":[[0]]}`), 0o600))
+	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"r","voter":true}],"rtt_ms":[[0]]}`), 0o600))
 	cluster := startCluster(t, devcluster.Options{Topology: topologyPath, NodesPerSite: 3, RangeCount: 16})
 	standalone := connectToNode(t, cluster, "a-0")
 	routed := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{cluster.Nodes[1].ClientAddress}})
-	defer func() { requireNoError(t, routed.Close()) }()
+	defer func() { require.NoError(t, routed.Close()) }()
 	ctx := t.Context()
 	for index := range 30 {
 		key := fmt.Sprint("key:", index)
-		requireNoError(t, standalone.Set(ctx, key, 1, 0).Err())
-		requireNoError(t, routed.Do(ctx, "SET", key, 2, "IFEQ", 1).Err())
+		require.NoError(t, standalone.Set(ctx, key, 1, 0).Err())
+		require.NoError(t, routed.Do(ctx, "SET", key, 2, "IFEQ", 1).Err())
 		if err := standalone.Do(ctx, "SET", key, 3, "IFEQ", 1).Err(); !errors.Is(err, redis.Nil) {
 			t.Fatalf("SET IFEQ with an old value returned %v, expected nil", err)
 		}
-		requireNoError(t, standalone.IncrBy(ctx, key, 40).Err())
+		require.NoError(t, standalone.IncrBy(ctx, key, 40).Err())
 		requireValue(t, routed, key, "42")
 	}
 }

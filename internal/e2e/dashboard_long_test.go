@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/security"
 )
 
@@ -30,7 +32,7 @@ type browser struct {
 func openPage(t *testing.T, address string) *browser {
 	requestReader, requestWriter, requestErr := os.Pipe()
 	replyReader, replyWriter, replyErr := os.Pipe()
-	requireNoError(t, errors.Join(requestErr, replyErr))
+	require.NoError(t, errors.Join(requestErr, replyErr))
 	// The test's CA is not in the browser's store.
 	command := exec.Command("chromium", "--headless", "--ignore-certificate-errors", "--remote-debugging-pipe", "--no-first-run",
 		"--disable-background-networking", "--disable-component-update", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir())
@@ -38,9 +40,9 @@ func openPage(t *testing.T, address string) *browser {
 		command.Args = append(command.Args, "--no-sandbox") // Chromium does not start as root otherwise.
 	}
 	command.ExtraFiles = []*os.File{requestReader, replyWriter}
-	requireNoError(t, errors.Join(command.Start(), requestReader.Close(), replyWriter.Close()))
+	require.NoError(t, errors.Join(command.Start(), requestReader.Close(), replyWriter.Close()))
 	// Chromium exits when its pipe closes.
-	t.Cleanup(func() { requireNoError(t, errors.Join(requestWriter.Close(), command.Wait(), replyReader.Close())) })
+	t.Cleanup(func() { require.NoError(t, errors.Join(requestWriter.Close(), command.Wait(), replyReader.Close())) })
 	b := &browser{t: t, requests: requestWriter, replies: bufio.NewReader(replyReader)}
 	target := b.callMethod("Target.createTarget", map[string]any{"url": address})
 	b.sessionID = fmt.Sprint(b.callMethod("Target.attachToTarget", map[string]any{"targetId": target["targetId"], "flatten": true})["sessionId"])
@@ -50,17 +52,17 @@ func openPage(t *testing.T, address string) *browser {
 func (b *browser) callMethod(method string, parameters map[string]any) map[string]any {
 	b.lastID++
 	request, err := json.Marshal(map[string]any{"id": b.lastID, "sessionId": b.sessionID, "method": method, "params": parameters})
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	_, err = b.requests.Write(append(request, 0))
-	requireNoError(b.t, err)
+	require.NoError(b.t, err)
 	for {
 		message, err := b.replies.ReadBytes(0)
-		requireNoError(b.t, err)
+		require.NoError(b.t, err)
 		var reply struct {
 			ID     int
 			Result map[string]any
 		}
-		if requireNoError(b.t, json.Unmarshal(message[:len(message)-1], &reply)); reply.ID == b.lastID {
+		if require.NoError(b.t, json.Unmarshal(message[:len(message)-1], &reply)); reply.ID == b.lastID {
 			return reply.Result
 		}
 	}
@@ -81,7 +83,7 @@ func TestDashboardInChromium(t *testing.T) {
 	d := startDeployment(t, []string{"a", "b", "c", "c"})
 	configuration := d.loadConfig()
 	access, err := security.LoadClientAccess(configuration.CredentialsDirectory, security.MonitorUserName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	address := url.URL{Scheme: "https", User: url.UserPassword(access.UserName, access.Password), Host: configuration.Cluster.FindNode("a-0").AdminAddress}
 	page := openPage(t, address.String())
 	page.waitForText(`3 of 3 sites are ready`)

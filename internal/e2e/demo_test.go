@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // runDemo runs the demo, and sends it SIGINT at the first line that starts with interruptPrefix, unless that is empty.
@@ -16,12 +18,12 @@ func runDemo(t *testing.T, interruptPrefix string) (output string, err error) {
 	command := exec.CommandContext(t.Context(), executable, "demo")
 	command.Env = append(os.Environ(), "TMPDIR="+directory)
 	pipe, err := command.StdoutPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	command.Stderr = command.Stdout
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	for scanner := bufio.NewScanner(pipe); scanner.Scan(); output += scanner.Text() + "\n" {
 		if interruptPrefix != "" && strings.HasPrefix(scanner.Text(), interruptPrefix) {
-			requireNoError(t, command.Process.Signal(os.Interrupt))
+			require.NoError(t, command.Process.Signal(os.Interrupt))
 		}
 	}
 	exitErr := command.Wait()

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
@@ -69,7 +70,7 @@ func startDeployment(t *testing.T, nodeSites []string, serveArguments ...string)
 	for _, site := range nodeSites {
 		fmt.Fprintf(&hosts, "%s <b>%[1]s</b> 127.0.0.1\n", site) // A region is free text.
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(d.directory, "hosts"), []byte(hosts.String()), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(d.directory, "hosts"), []byte(hosts.String()), 0o600))
 	d.runTool("init", "--hosts=hosts", "--ranges=16", fmt.Sprint("--base-port=", basePort), "--clock=stated", "--set=clock.bound=1ms", "--set=memory_limit=512MiB")
 	for _, node := range d.loadConfig().Cluster.Nodes {
 		d.startNode(node.Name)
@@ -81,7 +82,7 @@ func startDeployment(t *testing.T, nodeSites []string, serveArguments ...string)
 
 func (d *deployment) loadConfig() *config.Config {
 	configuration, err := config.Load(filepath.Join(d.directory, "cluster.toml"))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return configuration
 }
 
@@ -98,13 +99,13 @@ func (d *deployment) getRuntimeDirectory(name string) string {
 func (d *deployment) startNode(name string) {
 	id := d.loadConfig().Cluster.FindNode(name).ID
 	logFile, err := os.OpenFile(filepath.Join(d.directory, "nodes.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	defer logFile.Close()
 	command := exec.Command(executable, append([]string{
 		"serve", "--node=" + name, fmt.Sprint("--data-dir=data-", id), "--runtime-dir=" + d.getRuntimeDirectory(name),
 	}, d.serveArguments...)...)
 	command.Dir, command.Stderr, command.Env = d.directory, logFile, append(os.Environ(), "GOMAXPROCS=2")
-	requireNoError(d.t, command.Start())
+	require.NoError(d.t, command.Start())
 	d.processes[name] = &nodeProcess{id: id, command: command}
 }
 
@@ -112,7 +113,7 @@ func (d *deployment) startNode(name string) {
 func (d *deployment) stopNode(name string, signal syscall.Signal) {
 	command := d.processes[name].command
 	delete(d.processes, name)
-	requireNoError(d.t, command.Process.Signal(signal))
+	require.NoError(d.t, command.Process.Signal(signal))
 	if err := command.Wait(); signal == syscall.SIGTERM && err != nil || signal == syscall.SIGKILL && command.ProcessState.Exited() {
 		d.t.Errorf("node %s ended with %v after %v", name, command.ProcessState, signal)
 	}
@@ -143,12 +144,12 @@ func (d *deployment) startTool(arguments ...string) *toolRun {
 	d.t.Cleanup(cancel)
 	run := &toolRun{command: exec.CommandContext(ctx, executable, arguments...)}
 	run.command.Dir, run.command.Stdout, run.command.Stderr = d.directory, &run.output, &run.output
-	requireNoError(d.t, run.command.Start())
+	require.NoError(d.t, run.command.Start())
 	return run
 }
 
 func (r *toolRun) killProcess(t *testing.T) {
-	requireNoError(t, r.command.Process.Kill())
+	require.NoError(t, r.command.Process.Kill())
 	_ = r.command.Wait() // It reports the signal.
 }
 
@@ -205,12 +206,12 @@ func (d *deployment) changeMembership(newNodes []string, arguments ...string) {
 func (d *deployment) connectToNode(name string) *redis.Client {
 	configuration := d.loadConfig()
 	access, err := security.LoadClientAccess(configuration.CredentialsDirectory, security.ApplicationUserName)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	client := redis.NewClient(&redis.Options{
 		Addr: configuration.Cluster.FindNode(name).ClientAddress, TLSConfig: access.TLSConfig, Username: access.UserName, Password: access.Password,
 		MaxRetries: -1, ReadTimeout: 10 * time.Second,
 	})
-	d.t.Cleanup(func() { requireNoError(d.t, client.Close()) })
+	d.t.Cleanup(func() { require.NoError(d.t, client.Close()) })
 	return client
 }
 

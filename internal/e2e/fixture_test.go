@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/devcluster"
@@ -37,20 +38,13 @@ func TestMain(m *testing.M) {
 	os.Exit(exitCode)
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startCluster starts a dev cluster on free ports, and removes it when the test ends.
 func startCluster(t *testing.T, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
 	options.Executable, options.Directory = executable, filepath.Join(t.TempDir(), "cluster")
 	cluster, err := devcluster.Start(t.Context(), options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Remove()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Remove()) })
 	return cluster
 }
 
@@ -58,9 +52,9 @@ func startCluster(t *testing.T, options devcluster.Options) *devcluster.Cluster 
 func connectToNode(t *testing.T, cluster *devcluster.Cluster, name string) *redis.Client {
 	t.Helper()
 	node, err := cluster.FindNode(name)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress, MaxRetries: -1, ReadTimeout: 10 * time.Second})
-	t.Cleanup(func() { requireNoError(t, client.Close()) })
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
 	return client
 }
 
@@ -69,7 +63,7 @@ func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	requireNoError(t, admin.WaitUntil(ctx, check))
+	require.NoError(t, admin.WaitUntil(ctx, check))
 }
 
 // setValue writes a value, and retries while the cluster refuses it or cannot tell the outcome.

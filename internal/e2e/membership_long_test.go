@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/admin"
 	"leasekv/internal/topology"
 	"leasekv/internal/workload"
@@ -28,11 +30,11 @@ func startWANDeployment(t *testing.T, nodeSites ...string) *deployment {
 func (d *deployment) runUnderLoad(name string, action func(), excluded ...string) workload.Outcomes {
 	d.t.Helper()
 	profile, err := workload.NewProfile("small", 1)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	profile.ReadRate, profile.WriteRate, profile.HotWriteRate, profile.KeyCount = 600, 40, 10, 1500
 	profile.WarmUp, profile.Duration, profile.Seed = time.Second, 4*time.Minute, uint64(time.Now().UnixNano())
 	options, err := workload.NewOptions(d.loadConfig(), nil, profile)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	for index, site := range options.Sites {
 		options.Sites[index].Nodes = slices.DeleteFunc(site.Nodes, func(node workload.Node) bool { return slices.Contains(excluded, node.Name) })
 	}
@@ -204,14 +206,14 @@ func TestTwoCopiesKeepReadsLocalWhenANodeDies(t *testing.T) {
 		d.stopNode("london-0", syscall.SIGKILL)
 		configuration := d.loadConfig()
 		client, err := admin.NewClusterClient(configuration, configuration.Cluster.FindNode("london-1").AdminAddress)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		// A loaded machine may cost the node its leases for a moment, but a missing copy would fail every round.
 		waitUntil(t, func() error {
 			before, err := client.GetStatus(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			d.requireKeys("london-1", keys)
 			after, err := client.GetStatus(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if remoteCount := after.RemoteReadCount - before.RemoteReadCount; remoteCount > 0 {
 				return fmt.Errorf("%d reads left the site", remoteCount)
 			}
@@ -230,7 +232,7 @@ func TestRebootedVotersAreDeclaredIntact(t *testing.T) {
 	d.requireRefusal("only a used disk", append(declare, "london-0")...)
 	for name := range d.processes {
 		d.stopNode(name, syscall.SIGKILL)
-		requireNoError(t, os.RemoveAll(d.getRuntimeDirectory(name)))
+		require.NoError(t, os.RemoveAll(d.getRuntimeDirectory(name)))
 	}
 	for _, name := range []string{"london-0", "ashburn-0"} {
 		d.startNode(name)

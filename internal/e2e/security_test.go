@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/atomicfile"
@@ -35,12 +36,12 @@ func newSecureDeployment(t *testing.T) *secureDeployment {
 	t.Helper()
 	d := &secureDeployment{operatorDirectory: t.TempDir(), hostsDirectory: t.TempDir()}
 	basePort, err := devcluster.FindFreeBasePort(3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	hosts := "london europe 127.0.0.1\nsydney oceania 127.0.0.1\ntokyo asia 127.0.0.1\n"
-	requireNoError(t, os.WriteFile(filepath.Join(d.operatorDirectory, "hosts"), []byte(hosts), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(d.operatorDirectory, "hosts"), []byte(hosts), 0o600))
 	d.runTool(t, fmt.Sprintf("init --hosts hosts --ranges 8 --base-port %d --clock none --set memory_limit=128MiB", basePort))
 	configuration, err := config.Load(filepath.Join(d.operatorDirectory, "cluster.toml"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.cluster = configuration.Cluster
 	return d
 }
@@ -59,10 +60,10 @@ func (d *secureDeployment) runTool(t *testing.T, arguments string) string {
 func (d *secureDeployment) copyFile(t *testing.T, source, nodeName, destination string) {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(d.operatorDirectory, source))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	path := filepath.Join(d.hostsDirectory, nodeName, destination)
-	requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	requireNoError(t, atomicfile.Write(path, content, 0o600))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, atomicfile.Write(path, content, 0o600))
 }
 
 func (d *secureDeployment) distributeFiles(t *testing.T) {
@@ -78,11 +79,11 @@ func (d *secureDeployment) distributeFiles(t *testing.T) {
 func (d *secureDeployment) startNode(t *testing.T, nodeName string) *exec.Cmd {
 	t.Helper()
 	logFile, err := os.Create(filepath.Join(d.hostsDirectory, nodeName, "log"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer logFile.Close()
 	command := exec.CommandContext(t.Context(), executable, "serve", "--node", nodeName, "--data-dir", "data", "--runtime-dir", "run", "--log-format", "json")
 	command.Dir, command.Stderr = filepath.Join(d.hostsDirectory, nodeName), logFile
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of t.Context has killed it.
 	return command
 }
@@ -90,7 +91,7 @@ func (d *secureDeployment) startNode(t *testing.T, nodeName string) *exec.Cmd {
 func (d *secureDeployment) readLog(t *testing.T, nodeName string) string {
 	t.Helper()
 	content, err := os.ReadFile(filepath.Join(d.hostsDirectory, nodeName, "log"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -107,7 +108,7 @@ func (d *secureDeployment) waitForLog(t *testing.T, nodeName, expected string) {
 func (d *secureDeployment) loadAccess(t *testing.T, userName string) security.ClientAccess {
 	t.Helper()
 	access, err := security.LoadClientAccess(d.operatorDirectory, userName)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return access
 }
 
@@ -117,7 +118,7 @@ func (d *secureDeployment) connectWithAccess(t *testing.T, nodeName string, acce
 		Addr: d.cluster.FindNode(nodeName).ClientAddress, MaxRetries: -1, DialerRetries: 1, ReadTimeout: 10 * time.Second,
 		TLSConfig: access.TLSConfig, Username: access.UserName, Password: access.Password,
 	})
-	t.Cleanup(func() { requireNoError(t, client.Close()) })
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
 	return client
 }
 
@@ -151,13 +152,13 @@ func TestSecureDeployment(t *testing.T) {
 			"NOPERM":            d.loadAccess(t, security.MonitorUserName),
 			"":                  {UserName: applicationAccess.UserName, Password: applicationAccess.Password}, // No TLS: any error.
 		} {
-			requireNoError(t, checkErrorText(d.connectWithAccess(t, "london-0", access).Get(ctx, key).Err(), expected))
+			require.NoError(t, checkErrorText(d.connectWithAccess(t, "london-0", access).Get(ctx, key).Err(), expected))
 		}
 	})
 
 	t.Run("an edge reader cannot unfreeze a card", func(t *testing.T) {
 		for _, command := range [][]any{{"SET", key, "open"}, {"DEL", key}, {"GETDEL", key}, {"PEXPIRE", key, 1}, {"INCR", key}} {
-			requireNoError(t, checkErrorText(reader.Do(ctx, command...).Err(), "NOPERM"))
+			require.NoError(t, checkErrorText(reader.Do(ctx, command...).Err(), "NOPERM"))
 		}
 		requireValue(t, reader, key, value)
 	})
@@ -167,8 +168,8 @@ func TestSecureDeployment(t *testing.T) {
 		d.distributeFiles(t)
 		client := d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, "limits"))
 		setValue(t, client, "limit:1", "500")
-		requireNoError(t, checkErrorText(client.Del(ctx, key).Err(), "NOPERM"))
-		requireNoError(t, checkErrorText(client.MGet(ctx, "limit:1", key).Err(), "NOPERM"))
+		require.NoError(t, checkErrorText(client.Del(ctx, key).Err(), "NOPERM"))
+		require.NoError(t, checkErrorText(client.MGet(ctx, "limit:1", key).Err(), "NOPERM"))
 		d.runTool(t, "user remove limits")
 		d.distributeFiles(t)
 		waitUntil(t, func() error { return checkErrorText(client.Get(ctx, "limit:1").Err(), "WRONGPASS") })
@@ -176,10 +177,10 @@ func TestSecureDeployment(t *testing.T) {
 
 	t.Run("the admin port checks roles", func(t *testing.T) {
 		credentials, err := security.LoadCredentials(filepath.Join(d.hostsDirectory, "tokyo-0"), "tokyo-0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		anonymous := admin.NewUserClient(security.ClientAccess{TLSConfig: applicationAccess.TLSConfig}, london.AdminAddress)
 		monitor := admin.NewUserClient(d.loadAccess(t, security.MonitorUserName), london.AdminAddress)
-		requireNoError(t, errors.Join(
+		require.NoError(t, errors.Join(
 			anonymous.Call(ctx, http.MethodGet, "/healthz", nil, nil),
 			checkErrorText(anonymous.Call(ctx, http.MethodGet, "/metrics", nil, nil), "401"),
 			checkErrorText(anonymous.Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil), "401"),
@@ -196,14 +197,14 @@ func TestSecureDeployment(t *testing.T) {
 
 	t.Run("the peer port refuses a certificate of another CA", func(t *testing.T) {
 		credentials, err := security.LoadCredentials(foreign.operatorDirectory, "tokyo-0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		clientConfig := credentials.GetPeerClientConfig("london-0")
 		clientConfig.VerifyConnection = nil
 		connection, err := tls.Dial("tcp", london.PeerAddress, clientConfig)
-		requireNoError(t, err) // In TLS 1.3 the server's refusal follows the handshake.
+		require.NoError(t, err) // In TLS 1.3 the server's refusal follows the handshake.
 		defer connection.Close()
 		_, err = connection.Read(make([]byte, 1))
-		requireNoError(t, checkErrorText(err, "bad certificate"))
+		require.NoError(t, checkErrorText(err, "bad certificate"))
 	})
 
 	t.Run("an invalid certificate is ignored, and a new CA is loaded without a restart", func(t *testing.T) {
@@ -221,22 +222,22 @@ func TestSecureDeployment(t *testing.T) {
 	})
 
 	t.Run("the certificate of one node is not accepted for another", func(t *testing.T) {
-		requireNoError(t, processes["tokyo-0"].Process.Kill())
+		require.NoError(t, processes["tokyo-0"].Process.Kill())
 		_ = processes["tokyo-0"].Wait() // It reports the signal.
 		d.copyFile(t, "nodes/sydney-0.pem", "tokyo-0", "nodes/tokyo-0.pem")
-		requireNoError(t, checkErrorText(d.startNode(t, "tokyo-0").Wait(), "exit status 1"))
+		require.NoError(t, checkErrorText(d.startNode(t, "tokyo-0").Wait(), "exit status 1"))
 		const refusal = `that of node \"sydney-0\", expected \"tokyo-0\"`
 		d.waitForLog(t, "tokyo-0", refusal)
 
 		credentials, err := security.LoadCredentials(d.operatorDirectory, "sydney-0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		listener, err := net.Listen("tcp", d.cluster.FindNode("tokyo-0").PeerAddress)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer listener.Close()
 		connection, err := listener.Accept()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer connection.Close()
-		requireNoError(t, checkErrorText(tls.Server(connection, credentials.GetPeerServerConfig()).Handshake(), "bad certificate"))
+		require.NoError(t, checkErrorText(tls.Server(connection, credentials.GetPeerServerConfig()).Handshake(), "bad certificate"))
 	})
 
 	t.Run("a node rejoins under the new CA", func(t *testing.T) {
@@ -259,13 +260,13 @@ func TestSecureDeployment(t *testing.T) {
 func TestServeLeavesLoopbackOnlyWithTLSOrInsecure(t *testing.T) {
 	d := &secureDeployment{operatorDirectory: t.TempDir()}
 	basePort, err := devcluster.FindFreeBasePort(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.runTool(t, fmt.Sprint("init --insecure --clock none --site london:europe:127.0.0.1 --base-port ", basePort))
 	path := filepath.Join(d.operatorDirectory, "cluster.toml")
 	file, err := config.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file.Nodes[0].ClientListenAddress = fmt.Sprint(":", basePort)
-	requireNoError(t, file.Write(path))
+	require.NoError(t, file.Write(path))
 	command := exec.CommandContext(t.Context(), executable, "serve", "--node", "london-0", "--data-dir", "data")
 	command.Dir = d.operatorDirectory
 	if output, err := command.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("pass --insecure")) {
@@ -275,9 +276,9 @@ func TestServeLeavesLoopbackOnlyWithTLSOrInsecure(t *testing.T) {
 
 func TestDevClusterWithTLS(t *testing.T) {
 	cluster := startCluster(t, devcluster.Options{Topology: "world8", RangeCount: 8, UsesTLS: true})
-	requireNoError(t, cluster.SlowSite(t.Context(), "london", 1))
+	require.NoError(t, cluster.SlowSite(t.Context(), "london", 1))
 	manifest, err := devcluster.LoadManifest(cluster.Directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if manifest.TLS == nil || manifest.TLS.PasswordPaths[security.ReaderUserName] != security.GetPasswordPath(cluster.Directory, security.ReaderUserName) {
 		t.Errorf("the TLS files of the manifest are %+v", manifest.TLS)
 	}

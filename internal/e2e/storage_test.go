@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/devcluster"
 )
 
@@ -43,7 +45,7 @@ func checkNodeLog(node devcluster.Node, expected string) error {
 
 func TestCorruptStoreIsFetchedAgain(t *testing.T) {
 	topologyPath := filepath.Join(t.TempDir(), "topology.json")
-	requireNoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"a","voter":true},{"name":"b","region":"b","voter":true},
+	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"a","voter":true},{"name":"b","region":"b","voter":true},
 		{"name":"c","region":"c","voter":true},{"name":"d","region":"d"}],"rtt_ms":[[0,2,2,2],[2,0,2,2],[2,2,0,2],[2,2,2,0]]}`), 0o600))
 	cluster, ctx := startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 4}), t.Context()
 	setValue(t, connectToNode(t, cluster, "b-0"), "key", damagedValue)
@@ -59,21 +61,21 @@ func TestCorruptStoreIsFetchedAgain(t *testing.T) {
 		waitUntil(t, func() error { return checkNodeLog(node, node.Name+" stops") })
 		waitUntil(t, func() error { return cluster.StartNode(ctx, node.Name) })
 		requireValue(t, client, "key", damagedValue)
-		requireNoError(t, checkNodeLog(node, "the store is corrupt"))
-		requireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "store.corrupt")))
+		require.NoError(t, checkNodeLog(node, "the store is corrupt"))
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "store.corrupt")))
 		waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
 	}
 }
 
 func TestCorruptStoreOfSoleVoterIsKept(t *testing.T) {
 	topologyPath := filepath.Join(t.TempDir(), "topology.json")
-	requireNoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"r","voter":true}],"rtt_ms":[[0]]}`), 0o600))
+	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"r","voter":true}],"rtt_ms":[[0]]}`), 0o600))
 	cluster := startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 4})
 	node := cluster.Nodes[0]
 	setValue(t, connectToNode(t, cluster, node.Name), "key", damagedValue)
-	requireNoError(t, cluster.StopNode(t.Context(), node.Name))
+	require.NoError(t, cluster.StopNode(t.Context(), node.Name))
 	indexPath := filepath.Join(node.DataDirectory, "store", "index")
-	requireNoError(t, os.WriteFile(indexPath, []byte("damaged"), 0o600))
+	require.NoError(t, os.WriteFile(indexPath, []byte("damaged"), 0o600))
 	_ = cluster.StartNode(t.Context(), node.Name) // It may notice that the process exits.
 	waitUntil(t, func() error { return checkNodeLog(node, "this node is the only voter") })
 	if content, err := os.ReadFile(indexPath); string(content) != "damaged" {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/security"
 )
 
@@ -22,7 +24,7 @@ func createUsers(t testing.TB) *security.Users {
 		newUserEntry("default", security.RoleReadWrite, "*"), newUserEntry("edge", security.RoleReadOnly, "{card}*"),
 		newUserEntry("debit", security.RoleReadWrite, "*:limit"), newUserEntry("operator", security.RoleAdmin),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return users
 }
 
@@ -72,7 +74,7 @@ func TestReloadChangesOpenConnections(t *testing.T) {
 	reader, writer := site.dialServer(t, 0), site.dialServer(t, 0)
 	reader.runScript("AUTH edge edge-password => +OK\nGET {card} => nil")
 	writer.runScript("AUTH default-password => +OK\nMULTI => +OK\nSET a 1 => +QUEUED")
-	requireNoError(t, users.Replace([]security.UserEntry{newUserEntry("default", security.RoleReadOnly, "*")}))
+	require.NoError(t, users.Replace([]security.UserEntry{newUserEntry("default", security.RoleReadOnly, "*")}))
 	writer.runScript("EXEC => -NOPERM...\nGET a => nil")
 	reader.runScript("GET {card} => -NOAUTH...")
 	reader.expectEOF()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
 )
 
 func requireResult[T comparable](t *testing.T, result interface{ Result() (T, error) }, expected T) {
@@ -19,7 +20,7 @@ func requireResult[T comparable](t *testing.T, result interface{ Result() (T, er
 }
 
 func exerciseClient(t *testing.T, client redis.UniversalClient) {
-	defer func() { requireNoError(t, client.Close()) }()
+	defer func() { require.NoError(t, client.Close()) }()
 	ctx := t.Context()
 	if err := client.Get(ctx, "card").Err(); !errors.Is(err, redis.Nil) {
 		t.Fatalf("GET of an absent key returned %v", err)
@@ -36,12 +37,12 @@ func exerciseClient(t *testing.T, client redis.UniversalClient) {
 		reads = append(reads, pipeline.Get(ctx, fmt.Sprint("key", index)))
 	}
 	_, err := pipeline.Exec(ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, read := range reads {
 		requireResult(t, read, fmt.Sprint(index))
 	}
 
-	requireNoError(t, client.Watch(ctx, func(transaction *redis.Tx) error {
+	require.NoError(t, client.Watch(ctx, func(transaction *redis.Tx) error {
 		_, err := transaction.TxPipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Incr(ctx, "key1").Err() })
 		return err
 	}, "key1"))
@@ -66,14 +67,14 @@ func TestGoRedis(t *testing.T) {
 func TestClusterReplies(t *testing.T) {
 	site := startSite(t, Options{})
 	client := redis.NewClient(&redis.Options{Addr: site.addresses[1]})
-	defer func() { requireNoError(t, client.Close()) }()
+	defer func() { require.NoError(t, client.Close()) }()
 	requireResult(t, client.ClusterNodes(t.Context()), fmt.Sprintf(
 		"%040d %s@0 master - 0 0 1 connected 0-8191\n%040d %s@0 myself,master - 0 0 1 connected 8192-16383\n",
 		1, site.addresses[0], 2, site.addresses[1]))
 	site.dialServer(t, 1).runScript(fmt.Sprintf("CLUSTER SLOTS => [[:0 :8191 [%s %040d []]] [:8192 :16383 [%s %040d []]]]",
 		strings.Replace(site.addresses[0], ":", " :", 1), 1, strings.Replace(site.addresses[1], ":", " :", 1), 2))
 	shards, err := client.ClusterShards(t.Context()).Result()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(shards) != 2 || shards[0].Slots[0].End != 8191 || !strings.HasSuffix(site.addresses[0], fmt.Sprint(":", shards[0].Nodes[0].Port)) {
 		t.Errorf("CLUSTER SHARDS returned %+v", shards)
 	}
@@ -81,7 +82,7 @@ func TestClusterReplies(t *testing.T) {
 
 func TestScan(t *testing.T) {
 	client := redis.NewClient(&redis.Options{Addr: startSite(t, Options{}).addresses[0]})
-	defer func() { requireNoError(t, client.Close()) }()
+	defer func() { require.NoError(t, client.Close()) }()
 	for index := range 30 {
 		requireResult(t, client.Set(t.Context(), fmt.Sprint("card/", index), 1, 0), "OK")
 	}
@@ -89,7 +90,7 @@ func TestScan(t *testing.T) {
 	var keys []string
 	for cursor, isFinished := uint64(0), false; !isFinished; {
 		page, next, err := client.ScanType(t.Context(), cursor, "*[12]5", 7, "string").Result()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		keys, cursor, isFinished = append(keys, page...), next, next == 0
 	}
 	if !slices.Equal(keys, []string{"card/15", "card/25"}) {

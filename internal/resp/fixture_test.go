@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/security"
@@ -153,13 +155,6 @@ func waitUntil(t testing.TB, condition func() bool) {
 	}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // testSite is two servers on one backend.
 type testSite struct {
 	*fakeBackend
@@ -174,12 +169,12 @@ var siteStarters = []func(testing.TB, Options) *testSite{startSite, startTLSSite
 func startTLSSite(t testing.TB, options Options) *testSite {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	const address = "127.0.0.1:1"
-	requireNoError(t, security.CreateDirectory(directory,
+	require.NoError(t, security.CreateDirectory(directory,
 		[]topology.Node{{Name: "london", ClientAddress: address, PeerAddress: address, AdminAddress: address}}))
 	credentials, err := security.LoadCredentials(directory, "london")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bundle, err := os.ReadFile(security.GetBundlePath(directory))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.TLSConfig = credentials.GetClientListenerConfig()
 	site := startSite(t, options)
 	site.clientTLS = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
@@ -193,7 +188,7 @@ func startSite(t testing.TB, options Options) *testSite {
 	var nodes []topology.Node
 	for index := range 2 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		listeners, site.addresses = append(listeners, listener), append(site.addresses, listener.Addr().String())
 		nodes = append(nodes, topology.Node{
 			ID: topology.NodeID(index + 1), Name: fmt.Sprint("london-", index), Site: "london", ClientAddress: site.addresses[index],
@@ -202,7 +197,7 @@ func startSite(t testing.TB, options Options) *testSite {
 	}
 	var err error
 	site.cluster, err = topology.NewCluster(16, 1, []topology.Site{{Name: "london", Region: "europe", IsVoter: true}}, nodes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, listener := range listeners {
 		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
 		options.PrefetchKeys = func([][]byte) {}
@@ -214,8 +209,8 @@ func startSite(t testing.TB, options Options) *testSite {
 			site.releaseRequests()
 			ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 			defer cancel()
-			requireNoError(t, server.Shutdown(ctx))
-			requireNoError(t, <-served)
+			require.NoError(t, server.Shutdown(ctx))
+			require.NoError(t, <-served)
 			if used := server.memory.used.Load(); used != 0 {
 				t.Errorf("%d bytes are still accounted after shutdown", used)
 			}
@@ -235,9 +230,9 @@ type testClient struct {
 
 func (s *testSite) dialServer(t testing.TB, serverIndex int) *testClient {
 	socket, err := net.Dial("tcp", s.addresses[serverIndex])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
 	client := &testClient{t: t, socket: socket.(*net.TCPConn)}
 	if s.clientTLS != nil {
 		client.socket = tls.Client(socket, s.clientTLS)
@@ -257,7 +252,7 @@ func encodeCommand(arguments ...string) string {
 func (c *testClient) sendText(text string) {
 	c.t.Helper()
 	_, err := io.WriteString(c.socket, text)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 }
 
 // sendCommands sends one pipeline. Spaces separate the arguments of each command.
@@ -274,7 +269,7 @@ func (c *testClient) sendCommands(commands ...string) {
 func (c *testClient) readReply() string {
 	c.t.Helper()
 	line, err := c.reader.ReadString('\n')
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	length, _ := parseLength([]byte(line), 1)
 	switch line = strings.TrimSuffix(line, "\r\n"); {
 	case line == "_" || line == "$-1" || line == "*-1":
@@ -282,7 +277,7 @@ func (c *testClient) readReply() string {
 	case line[0] == '$' || line[0] == '=':
 		value := make([]byte, length+2)
 		_, err := io.ReadFull(c.reader, value)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		return string(value[:length])
 	case line[0] == '%':
 		length *= 2

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/command"
 	"leasekv/internal/storage"
 )
@@ -192,7 +194,7 @@ func TestPipelinedReadsAreMonotonic(t *testing.T) {
 	for _, line := range commands {
 		var versions [2]int
 		_, err := fmt.Sscanf(client.readReply(), "[%d %d]", &versions[0], &versions[1])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index, key := range strings.Fields(line)[1:] {
 			if versions[index] < lastVersions[key] {
 				t.Fatalf("key %s has version %d after version %d", key, versions[index], lastVersions[key])

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/command"
 )
 
@@ -193,7 +195,7 @@ func TestHalfCloseEndsConnection(t *testing.T) {
 	for index := range 100 {
 		client := sites[index%2].dialServer(t, 0)
 		client.sendCommands("GET a")
-		requireNoError(t, client.socket.CloseWrite())
+		require.NoError(t, client.socket.CloseWrite())
 		client.expectReplies("nil")
 		client.expectEOF()
 	}
@@ -204,7 +206,7 @@ func TestConnectionLimit(t *testing.T) {
 	first := site.dialServer(t, 0)
 	first.runScript("PING => +PONG")
 	site.dialServer(t, 0).expectReplies("-ERR max number of clients reached: the limit is 1")
-	requireNoError(t, first.socket.Close())
+	require.NoError(t, first.socket.Close())
 	waitUntil(t, func() bool { return site.servers[0].GetConnectionCount() == 0 })
 	site.dialServer(t, 0).runScript("PING => +PONG")
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
@@ -29,13 +31,6 @@ type testNode struct {
 	mutex     sync.Mutex
 	sequences []uint64
 	log       bytes.Buffer
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -62,9 +57,9 @@ func newTestNode(t testing.TB, options Options, clusterID uint64) *testNode {
 	}
 	var err error
 	node.Transport, err = Listen(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node.timeouts.message, node.timeouts.handshake, node.timeouts.stall = testTimeout, testTimeout, testTimeout
-	t.Cleanup(func() { requireNoError(t, node.Close()) })
+	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	return node
 }
 
@@ -87,7 +82,7 @@ func newTestEmulator(t testing.TB, localSite string, roundTripMilliseconds float
 		Sites:                 []topology.Site{{Name: "a"}, {Name: "b"}},
 		RoundTripMilliseconds: [][]float64{{0, roundTripMilliseconds}, {roundTripMilliseconds, 0}},
 	}, localSite)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return emulator
 }
 
@@ -144,10 +139,10 @@ func (n *testNode) waitForFailedHandshakes(t testing.TB) {
 // dialAsFirstNode sends node 1's handshake to receiver.
 func dialAsFirstNode(t testing.TB, receiver *testNode, incarnation, sequence uint64) net.Conn {
 	connection, err := net.Dial("tcp", receiver.GetAddress())
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, connection.Close()) })
-	requireNoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
-	requireNoError(t, writeHandshake(connection, handshake{handshakeHeader: handshakeHeader{
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, writeHandshake(connection, handshake{handshakeHeader: handshakeHeader{
 		Sender: 1, Receiver: 2, ClusterID: testClusterID, RangeCount: 16, Incarnation: incarnation, Sequence: sequence,
 	}}))
 	return connection
@@ -167,5 +162,5 @@ func writeSequences(t testing.TB, connection net.Conn, sequences ...uint64) {
 		frames = append(frames, encodeFrame(buildPayload(sequence, 1))...)
 	}
 	_, err := connection.Write(frames)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/wan"
 )
 
@@ -15,7 +17,7 @@ func TestClusterIDIsAdoptedAfterCutHeals(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ senderID, receiverID uint64 }{{0, testClusterID}, {testClusterID, 0}} {
 		emulator := newTestEmulator(t, "b", 0)
-		requireNoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "b", To: "a"}}}))
+		require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "b", To: "a"}}}))
 		sender := newTestNode(t, Options{NodeID: 1}, test.senderID)
 		receiver := newTestNode(t, Options{NodeID: 2, Emulator: emulator}, test.receiverID)
 		linkNodes(sender, receiver)
@@ -25,7 +27,7 @@ func TestClusterIDIsAdoptedAfterCutHeals(t *testing.T) {
 		if sender.clusterID.Load() != test.senderID || receiver.clusterID.Load() != test.receiverID {
 			t.Fatalf("a cluster ID was adopted across a cut: %+v", test)
 		}
-		requireNoError(t, emulator.SetFaults(wan.Faults{}))
+		require.NoError(t, emulator.SetFaults(wan.Faults{}))
 		receiver.requireSequences(t, 1)
 		if sender.clusterID.Load() != testClusterID || receiver.clusterID.Load() != testClusterID {
 			t.Fatalf("a message arrived before the adoption: %+v", test)
@@ -78,7 +80,7 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 
 func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
-	requireNoError(f, writeHandshake(&seed, handshake{handshakeHeader{Sender: 1, Channel: FeedChannel}, "lease_period=2s"}))
+	require.NoError(f, writeHandshake(&seed, handshake{handshakeHeader{Sender: 1, Channel: FeedChannel}, "lease_period=2s"}))
 	f.Add(seed.Bytes())
 	f.Add([]byte("LKVP\x01\x00"))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -87,7 +89,7 @@ func FuzzReadHandshake(f *testing.F) {
 			return
 		}
 		var encoded bytes.Buffer
-		requireNoError(t, writeHandshake(&encoded, decoded))
+		require.NoError(t, writeHandshake(&encoded, decoded))
 		if !bytes.HasPrefix(input, encoded.Bytes()) || decoded.Channel >= ChannelCount {
 			t.Fatalf("input %x decodes as %+v", input, decoded)
 		}

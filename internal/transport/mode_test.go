@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 	"leasekv/internal/wan"
@@ -19,10 +21,10 @@ func newTestCredentials(t testing.TB) (credentials [2]*security.Credentials) {
 		nodes[index].ClientAddress, nodes[index].AdminAddress = nodes[index].PeerAddress, nodes[index].PeerAddress
 	}
 	err := security.CreateDirectory(directory, nodes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, node := range nodes {
 		credentials[index], err = security.LoadCredentials(directory, node.Name)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return credentials
 }
@@ -131,10 +133,10 @@ func TestDatagramsCrossEmulatedCut(t *testing.T) {
 	receiver.Start(receiver.recordMessage)
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
 	receiver.requireSequences(t, 1)
-	requireNoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "a", To: "b"}}}))
+	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "a", To: "b"}}}))
 	sender.Send(2, LeaseChannel, buildPayload(2, 1000))
 	waitUntil(t, "the sender retransmits", func() bool { return sender.GetStatistics().Datagrams.RetransmittedCount > 2 })
 	receiver.requireSequences(t, 1)
-	requireNoError(t, emulator.SetFaults(wan.Faults{}))
+	require.NoError(t, emulator.SetFaults(wan.Faults{}))
 	receiver.requireSequences(t, 1, 2)
 }

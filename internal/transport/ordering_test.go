@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
@@ -24,7 +26,7 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 				if emulator != nil {
 					faults := wan.Faults{LossPercent: 5}
 					faults.SetSlow("b", float64(random.IntN(20)))
-					requireNoError(t, emulator.SetFaults(faults))
+					require.NoError(t, emulator.SetFaults(faults))
 				}
 				sender.Send(2, FeedChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(13))))
 				expected = append(expected, sequence)
@@ -79,14 +81,14 @@ func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
 				slot.socket.resetConnection()
 				slot.mutex.Unlock()
 			case 2:
-				requireNoError(t, sender.Close())
+				require.NoError(t, sender.Close())
 				sender = mode.newNode(t, 1, nil)
 				sender.SetCluster(newTestCluster(sender.GetAddress(), receiver.GetAddress()))
 			case 3:
 				previous := receiver
 				receiver = mode.newNode(t, 2, nil)
 				linkNodes(sender, receiver)
-				requireNoError(t, previous.Close())
+				require.NoError(t, previous.Close())
 				receiver.Start(recorder.recordMessage)
 			}
 			sendBurst()
@@ -124,12 +126,12 @@ func TestReplyWaitsForPreviousReader(t *testing.T) {
 	if _, err := readHandshake(first); !errors.Is(err, io.EOF) {
 		t.Fatalf("previous connection returned %v, expected EOF", err)
 	}
-	requireNoError(t, restarted.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	require.NoError(t, restarted.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
 	if _, err := readHandshake(restarted); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("handshake returned %v while the previous reader was running, expected a timeout", err)
 	}
 	close(released)
-	requireNoError(t, restarted.SetReadDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, restarted.SetReadDeadline(time.Now().Add(testTimeout)))
 	requireAccepted(t, restarted)
 	writeSequences(t, restarted, 3)
 	receiver.requireSequences(t, 1, 2, 3)
@@ -153,15 +155,15 @@ func TestDiallerSendsNoFrameBeforeReply(t *testing.T) {
 	sender, receiver := testMode{}.newPair(t, nil)
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
 	connection, err := receiver.listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = readHandshake(connection)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sender.Send(2, LeaseChannel, buildPayload(2, 1))
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("read before the reply returned %v, expected a timeout", err)
 	}
-	requireNoError(t, connection.Close())
+	require.NoError(t, connection.Close())
 	receiver.Start(receiver.recordMessage)
 	receiver.requireSequences(t, 1, 2)
 }

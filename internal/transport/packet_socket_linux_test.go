@@ -3,13 +3,15 @@ package transport
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/transport/datagram"
 )
 
 func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
 	t.Parallel()
 	sender, receiver := testMode{datagramChannels: allChannels, isAdaptive: true}.newPair(t, nil)
-	requireNoError(t, receiver.packetSocket.connection.SetReadBuffer(8*datagram.MaxPacketSize))
+	require.NoError(t, receiver.packetSocket.connection.SetReadBuffer(8*datagram.MaxPacketSize))
 	receiver.Start(receiver.recordMessage)
 	sender.setLossy(true)
 	var sent []uint64

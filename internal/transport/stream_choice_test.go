@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 	"leasekv/internal/wan"
@@ -43,7 +45,7 @@ func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 	t.Parallel()
 	runInAdaptiveModes(t, func(t *testing.T, mode testMode) {
 		emulator := newTestEmulator(t, "a", 4)
-		requireNoError(t, emulator.SetFaults(wan.Faults{LossPercent: 5}))
+		require.NoError(t, emulator.SetFaults(wan.Faults{LossPercent: 5}))
 		for _, emulator := range []*wan.Emulator{nil, emulator} {
 			sender, receiver := mode.newPair(t, emulator)
 			receiver.Start(receiver.recordMessage)
@@ -87,7 +89,7 @@ func TestLossSelectsDatagramsAndOverloadSelectsTCP(t *testing.T) {
 			receiver.requireSequences(t, sent...)
 		}
 		sendUntilStreamCount(0)
-		requireNoError(t, emulator.SetFaults(wan.Faults{LossPercent: 0.01}))
+		require.NoError(t, emulator.SetFaults(wan.Faults{LossPercent: 0.01}))
 		sendUntilStreamCount(1)
 
 		sender.sendNext(&sent, 2)
@@ -125,10 +127,10 @@ func TestBlockedUDPPortKeepsTCP(t *testing.T) {
 
 func blockUDPPort(t *testing.T, node *testNode) {
 	address := node.packetSocket.connection.LocalAddr().(*net.UDPAddr)
-	requireNoError(t, node.packetSocket.connection.Close())
+	require.NoError(t, node.packetSocket.connection.Close())
 	discarder, err := net.ListenUDP("udp", address)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, discarder.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, discarder.Close()) })
 }
 
 func TestSpuriousRetransmissionsAreNotLosses(t *testing.T) {

@@ -4,46 +4,33 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected it to contain %q", err, expected)
-	}
-}
 
 func newLondonEmulator(t *testing.T) *Emulator {
 	t.Helper()
 	world, err := LoadTopology("world8")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	emulator, err := NewEmulator(world, "london")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return emulator
 }
 
 func TestLoadTopology(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "single.json")
-	requireNoError(t, os.WriteFile(path, []byte(`{"sites":[{"name":"a","voter":true}],"rtt_ms":[[0]]}`), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(`{"sites":[{"name":"a","voter":true}],"rtt_ms":[[0]]}`), 0o600))
 	for name, siteCount := range map[string]int{"world8": 8, "world40": 40, path: 1} {
 		loaded, err := LoadTopology(name)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if len(loaded.Sites) != siteCount {
 			t.Errorf("%s has %d sites, expected %d", name, len(loaded.Sites), siteCount)
 		}
 	}
 	_, err := LoadTopology("world9")
-	requireErrorText(t, err, `"world9"`)
+	require.ErrorContains(t, err, `"world9"`)
 }
 
 func TestParseTopologyNamesInvalidField(t *testing.T) {
@@ -57,7 +44,7 @@ func TestParseTopologyNamesInvalidField(t *testing.T) {
 		`{"sites":[{"name":"a"},{"name":"a"}],"rtt_ms":[[0,1],[1,0]]}`: "sites[1].name",
 	} {
 		_, err := ParseTopology([]byte(content))
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
@@ -66,7 +53,7 @@ func FuzzParseTopology(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if parsed, err := ParseTopology(content); err == nil {
 			_, err = NewEmulator(parsed, parsed.Sites[0].Name)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }
@@ -74,18 +61,18 @@ func FuzzParseTopology(f *testing.F) {
 func TestFaultsDeterminePaths(t *testing.T) {
 	emulator := newLondonEmulator(t)
 	var original, faults Faults
-	requireNoError(t, original.AddPartition(emulator.topology, []string{"london", "tokyo"}))
+	require.NoError(t, original.AddPartition(emulator.topology, []string{"london", "tokyo"}))
 	original.AddCut("tokyo", "london")
 	original.SetSlow("london", 10)
 	original.SetSlow("tokyo", 20)
 	original.SetLoss(1)
 	original.SetClockOffset("london-0", -1.5)
 	encoded, err := json.Marshal(original)
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(encoded, &faults))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &faults))
 	checkPaths := func(expectedPaths map[string]Path) {
 		t.Helper()
-		requireNoError(t, emulator.SetFaults(faults))
+		require.NoError(t, emulator.SetFaults(faults))
 		for site, expected := range expectedPaths {
 			if actual := emulator.GetPath(site); actual != expected {
 				t.Errorf("path to %s is %+v, expected %+v", site, actual, expected)
@@ -113,7 +100,7 @@ func TestSetFaultsRejectsInvalidFields(t *testing.T) {
 		"loss_percent is 101": {LossPercent: 101},
 		"clock_offset_ms":     {ClockOffsetMilliseconds: map[string]float64{"london-0": -1e18}},
 	} {
-		requireErrorText(t, emulator.SetFaults(faults), expected)
+		require.ErrorContains(t, emulator.SetFaults(faults), expected)
 	}
 }
 

@@ -5,61 +5,55 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/storage/storagetest"
 )
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected %q", err, expected)
-	}
-}
 
 func TestStateSurvivesReopening(t *testing.T) {
 	const clusterID = 1<<64 - 1
 	path := filepath.Join(t.TempDir(), "parent", "node")
 	directory, err := Open(path, 1, "tokyo-1")
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	configuration, err := directory.LoadConfiguration()
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	storagetest.RequireEqual(t, "configuration", configuration, nil)
 	storagetest.RequireEqual(t, "cluster ID", directory.GetClusterID(), 0)
-	requireErrorText(t, directory.SetClusterID(0), "cluster ID 0")
-	storagetest.RequireNoError(t, errors.Join(directory.SetClusterID(clusterID),
+	require.ErrorContains(t, directory.SetClusterID(0), "cluster ID 0")
+	require.NoError(t, errors.Join(directory.SetClusterID(clusterID),
 		directory.SaveConfiguration([]byte("first version")), directory.SaveConfiguration([]byte("second")), directory.Close()))
 
 	directory, err = Open(path, 1, "tokyo-1")
-	storagetest.RequireNoError(t, err)
-	requireErrorText(t, directory.SetClusterID(7), "cluster 18446744073709551615, not to cluster 7")
+	require.NoError(t, err)
+	require.ErrorContains(t, directory.SetClusterID(7), "cluster 18446744073709551615, not to cluster 7")
 	storagetest.RequireEqual(t, "cluster ID", directory.GetClusterID(), clusterID)
 	configuration, err = directory.LoadConfiguration()
 	storagetest.RequireEqual(t, "configuration", string(configuration), "second")
-	storagetest.RequireNoError(t, errors.Join(err, directory.SetClusterID(clusterID), directory.Close()))
+	require.NoError(t, errors.Join(err, directory.SetClusterID(clusterID), directory.Close()))
 }
 
 func TestOpenRefusesUnusableDirectory(t *testing.T) {
 	path := t.TempDir()
 	directory, err := Open(path, 1, "tokyo-1")
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	_, err = Open(path, 1, "tokyo-1")
-	requireErrorText(t, err, fmt.Sprintf("in use by process %d", os.Getpid()))
-	storagetest.RequireNoError(t, directory.Close())
+	require.ErrorContains(t, err, fmt.Sprintf("in use by process %d", os.Getpid()))
+	require.NoError(t, directory.Close())
 
 	_, err = Open(path, 2, "tokyo-1")
-	requireErrorText(t, err, `node "tokyo-1" (ID 1), not to node "tokyo-1" (ID 2)`)
+	require.ErrorContains(t, err, `node "tokyo-1" (ID 1), not to node "tokyo-1" (ID 2)`)
 	_, err = Open(path, 1, "paris-1")
-	requireErrorText(t, err, `node "tokyo-1" (ID 1), not to node "paris-1" (ID 1)`)
+	require.ErrorContains(t, err, `node "tokyo-1" (ID 1), not to node "paris-1" (ID 1)`)
 
 	for content, expected := range map[string]string{
 		`{"format_version": 2, "node_id": "x"}`: "version is 2, but this program supports at most 1",
 		`{"format_version": 1, "node`:           "corrupt",
 		`{}`:                                    "corrupt",
 	} {
-		storagetest.RequireNoError(t, os.WriteFile(directory.GetPath(identityFileName), []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(directory.GetPath(identityFileName), []byte(content), 0o600))
 		_, err = Open(path, 1, "tokyo-1")
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/storagetest"
 )
@@ -33,14 +35,14 @@ func openTestStore(fileSystem *storagetest.FileSystem, isManual bool) (*Store, e
 
 func (h *harness) openStore() {
 	store, err := openTestStore(h.fileSystem, h.isManual)
-	storagetest.RequireNoError(h.t, err)
+	require.NoError(h.t, err)
 	h.store = store
 }
 
 func (h *harness) GetStore() storage.Store { return h.store }
 
 func (h *harness) Restart() {
-	storagetest.RequireNoError(h.t, h.store.Close())
+	require.NoError(h.t, h.store.Close())
 	h.openStore()
 }
 
@@ -52,7 +54,7 @@ func (h *harness) Crash(random *rand.Rand) {
 func (h *harness) PurgeTombstones() {
 	for range 2 {
 		h.now = h.now.Add(2 * tombstoneRetention)
-		storagetest.RequireNoError(h.t, h.store.purgeOldTombstones(h.now))
+		require.NoError(h.t, h.store.purgeOldTombstones(h.now))
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/storagetest"
@@ -100,9 +102,9 @@ func readContent(store *Store) (stored content, version int, _ error) {
 func (w *workload) requirePrefix(t *testing.T, fileSystem *storagetest.FileSystem) (*Store, int) {
 	t.Helper()
 	store, err := openTestStore(fileSystem, true)
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	stored, version, err := readContent(store)
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	if version < w.syncedVersion {
 		t.Fatalf("the store has version %d, expected at least %d", version, w.syncedVersion)
 	}
@@ -127,7 +129,7 @@ func TestPowerLossBeforeEveryFileOperation(t *testing.T) {
 			for range 6 {
 				crashBeforeChanges(h.fileSystem)
 				for range 60 {
-					storagetest.RequireNoError(t, w.runStep(h))
+					require.NoError(t, w.runStep(h))
 				}
 				crashed := h.fileSystem.Crash(w.random)
 				crashBeforeChanges(crashed)
@@ -153,19 +155,19 @@ func TestCheckpointDuringUpdates(t *testing.T) {
 		filler.Writes = append(filler.Writes, storage.Write{Key: fmt.Append(nil, "filler", index), Record: storage.Record{Version: 1}})
 	}
 	for range 3 {
-		storagetest.RequireNoError(t, h.store.Apply([]storage.Update{filler}))
+		require.NoError(t, h.store.Apply([]storage.Update{filler}))
 		h.fileSystem.BeforeChange = func(operation, path string) (err error) {
 			for count := 0; operation == "write" && strings.HasSuffix(path, disk.TemporarySuffix) && count < 50 && err == nil; count++ {
 				err = h.store.Apply([]storage.Update{w.generateUpdate()})
 			}
 			return err
 		}
-		storagetest.RequireNoError(t, h.store.writeCheckpoint(h.store.getActiveSegment().number))
+		require.NoError(t, h.store.writeCheckpoint(h.store.getActiveSegment().number))
 		w.syncedVersion = len(w.history) - 1
 		store, _ := w.requirePrefix(t, h.fileSystem.Crash(w.random))
 		storagetest.RequireEqual(t, "entry count", store.entryCount, h.store.entryCount)
 		storagetest.RequireEqual(t, "live bytes", store.liveBytes, h.store.liveBytes)
-		storagetest.RequireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 	}
 }
 
@@ -192,7 +194,7 @@ func TestFailedFileOperation(t *testing.T) {
 		}
 		for _, fileSystem := range []*storagetest.FileSystem{h.fileSystem.Crash(w.random), h.fileSystem} {
 			store, _ := w.requirePrefix(t, fileSystem)
-			storagetest.RequireNoError(t, store.Close())
+			require.NoError(t, store.Close())
 		}
 	}
 }
@@ -202,16 +204,16 @@ func TestDamagedFile(t *testing.T) {
 	t.Parallel()
 	h, w := newHarness(t, true), newWorkload(2)
 	for range 400 {
-		storagetest.RequireNoError(t, w.runStep(h))
+		require.NoError(t, w.runStep(h))
 	}
-	storagetest.RequireNoError(t, errors.Join(h.store.Sync(), h.store.syncMarkFile.SyncData(), h.fileSystem.SyncDirectory(testDirectory)))
+	require.NoError(t, errors.Join(h.store.Sync(), h.store.syncMarkFile.SyncData(), h.fileSystem.SyncDirectory(testDirectory)))
 	names, err := h.fileSystem.ListDirectory(testDirectory)
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	var openErrorCount, readErrorCount int
 	for trial := range 600 {
 		fileSystem, path := h.fileSystem.Crash(w.random), filepath.Join(testDirectory, names[trial%len(names)])
 		data, err := disk.ReadFile(fileSystem, path)
-		storagetest.RequireNoError(t, err)
+		require.NoError(t, err)
 		switch offset := w.random.IntN(len(data)); w.random.IntN(6) {
 		case 0:
 			err = fileSystem.Remove(path)
@@ -221,13 +223,13 @@ func TestDamagedFile(t *testing.T) {
 			data[offset] ^= 1 << w.random.IntN(8)
 			err = disk.ReplaceFile(fileSystem, path, data)
 		}
-		storagetest.RequireNoError(t, err)
+		require.NoError(t, err)
 		store, err := openTestStore(fileSystem, true)
 		if errors.Is(err, storage.ErrCorrupt) {
 			openErrorCount++
 			continue
 		}
-		storagetest.RequireNoError(t, err)
+		require.NoError(t, err)
 		stored, _, err := readContent(store)
 		if err == nil {
 			storagetest.RequireEqual(t, "content after damage to "+path, stored, w.history[len(w.history)-1])

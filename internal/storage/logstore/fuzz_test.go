@@ -7,9 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/storagetest"
 	"leasekv/internal/topology"
 )
 
@@ -26,19 +27,19 @@ func repairChecksums(data []byte) {
 func FuzzOpen(f *testing.F) {
 	h, w := newHarness(f, true), newWorkload(3)
 	for range 300 {
-		storagetest.RequireNoError(f, w.runStep(h))
+		require.NoError(f, w.runStep(h))
 	}
 	names, err := h.fileSystem.ListDirectory(testDirectory)
-	storagetest.RequireNoError(f, err)
+	require.NoError(f, err)
 	for index, name := range names {
 		data, err := disk.ReadFile(h.fileSystem, filepath.Join(testDirectory, name))
-		storagetest.RequireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(uint8(index), data)
 	}
 	f.Fuzz(func(t *testing.T, fileIndex uint8, data []byte) {
 		fileSystem, data := h.fileSystem.Clone(), append([]byte{}, data...)
 		repairChecksums(data)
-		storagetest.RequireNoError(t, disk.ReplaceFile(fileSystem, filepath.Join(testDirectory, names[int(fileIndex)%len(names)]), data))
+		require.NoError(t, disk.ReplaceFile(fileSystem, filepath.Join(testDirectory, names[int(fileIndex)%len(names)]), data))
 		store, err := openTestStore(fileSystem, true)
 		if err == nil {
 			_, _, err = readContent(store)

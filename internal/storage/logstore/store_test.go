@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"leasekv/internal/storage"
@@ -27,11 +28,11 @@ func applyWrite(store *Store, keyIndex int, record storage.Record) error {
 
 // finishBackgroundWork runs checkpoints and collection until neither has work.
 func finishBackgroundWork(t *testing.T, store *Store) {
-	storagetest.RequireNoError(t, store.reviewCheckpoint())
+	require.NoError(t, store.reviewCheckpoint())
 	for hasVictim := true; hasVictim; {
 		var err error
 		hasVictim, err = store.runCollectionStep()
-		storagetest.RequireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -46,14 +47,14 @@ func TestIndexWithManyPages(t *testing.T) {
 		}
 		update.Writes = append(update.Writes, storage.Write{Key: getKey(index), Record: record})
 	}
-	storagetest.RequireNoError(t, h.store.Apply([]storage.Update{update}))
+	require.NoError(t, h.store.Apply([]storage.Update{update}))
 	for _, changeStore := range []func(){func() {}, h.Restart, h.PurgeTombstones, func() { finishBackgroundWork(t, h.store); h.Restart() }} {
 		changeStore()
 		storagetest.RequireEqual(t, "key count", h.store.CountKeys(0), keyCount*3/4)
 		scanned := map[string]bool{}
 		for position := uint64(0); position != 0 || len(scanned) == 0; {
 			keys, nextPosition, err := h.store.ScanKeys(0, position, 700)
-			storagetest.RequireNoError(t, err)
+			require.NoError(t, err)
 			for _, key := range keys {
 				record, _, err := h.store.Get(0, key, nil)
 				if err != nil || scanned[string(key)] || !bytes.Equal(record.Value, key) {
@@ -66,7 +67,7 @@ func TestIndexWithManyPages(t *testing.T) {
 		storagetest.RequireEqual(t, "count of scanned keys", len(scanned), keyCount*3/4)
 		for now, expectedCount := range map[int64]int{999: 0, 1000: 1, keyCount * 500: keyCount / 200, keyCount * 1000: keyCount / 100} {
 			keys, err := h.store.ListExpiredKeys(now, keyCount, func(topology.RangeID) bool { return true })
-			storagetest.RequireNoError(t, err)
+			require.NoError(t, err)
 			storagetest.RequireEqual(t, fmt.Sprint("count of keys expired at ", now), len(keys), expectedCount)
 		}
 	}
@@ -85,14 +86,14 @@ func TestDiskSpaceIsBounded(t *testing.T) {
 			} else if index >= keyCount {
 				keyIndex = random.IntN(keyCount)
 			}
-			storagetest.RequireNoError(t, applyWrite(h.store, keyIndex, storage.Record{Value: make([]byte, valueBytes), Version: 1, Exists: true}))
+			require.NoError(t, applyWrite(h.store, keyIndex, storage.Record{Value: make([]byte, valueBytes), Version: 1, Exists: true}))
 			if finishBackgroundWork(t, h.store); h.store.segmentBytes > keyCount*valueBytes*3/2 {
 				t.Fatalf("segments have %d bytes for %d bytes of values", h.store.segmentBytes, keyCount*valueBytes)
 			}
 		}
 		opened, err := h.store.OpenCursor(0, 0)
-		storagetest.RequireNoError(t, err)
-		storagetest.RequireNoError(t, h.store.Apply([]storage.Update{{Clear: true}}))
+		require.NoError(t, err)
+		require.NoError(t, h.store.Apply([]storage.Update{{Clear: true}}))
 		if finishBackgroundWork(t, h.store); h.store.segmentBytes > 8*h.store.options.minSegmentBytes {
 			t.Errorf("segments have %d bytes after Clear", h.store.segmentBytes)
 		}
@@ -111,16 +112,16 @@ func TestTombstoneRetention(t *testing.T) {
 	requireFloorAfter := func(elapsed time.Duration, expected uint64) {
 		t.Helper()
 		h.now = h.now.Add(elapsed)
-		storagetest.RequireNoError(t, h.store.purgeOldTombstones(h.now))
+		require.NoError(t, h.store.purgeOldTombstones(h.now))
 		storagetest.RequireEqual(t, "tombstone floor", h.store.getRange(0).tombstoneFloor.Load(), expected)
 	}
-	storagetest.RequireNoError(t, applyWrite(h.store, 0, storage.Record{Version: 1}))
+	require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 1}))
 	requireFloorAfter(0, 0)
-	storagetest.RequireNoError(t, applyWrite(h.store, 1, storage.Record{Version: 2}))
+	require.NoError(t, applyWrite(h.store, 1, storage.Record{Version: 2}))
 	requireFloorAfter(tombstoneRetention-time.Second, 0)
 	requireFloorAfter(time.Second, 1)
 	for index := range 100 {
-		storagetest.RequireNoError(t, applyWrite(h.store, 2+index, storage.Record{Version: 3}))
+		require.NoError(t, applyWrite(h.store, 2+index, storage.Record{Version: 3}))
 	}
 	requireFloorAfter(minTombstoneRetention, 2)
 	requireFloorAfter(minTombstoneRetention, 3)
@@ -130,7 +131,7 @@ func TestTombstoneRetention(t *testing.T) {
 func TestReadsDuringBackgroundWork(t *testing.T) {
 	const keyCount, lastVersion = 40, 30000
 	store, err := Open(t.TempDir(), Options{CacheBytes: 16 << 10, minSegmentBytes: 256 << 10})
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	getRecord := func(version uint64) storage.Record {
 		if version%3 == 0 {
 			return storage.Record{Version: version}
@@ -165,32 +166,32 @@ func TestReadsDuringBackgroundWork(t *testing.T) {
 	}
 	isDone.Store(true)
 	for _, err := range []error{err, group.Wait(), store.Close()} {
-		storagetest.RequireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
 func TestGetDoesNotAllocate(t *testing.T) {
 	for _, cacheBytes := range []int64{0, 1 << 20} {
 		store, err := Open(t.TempDir(), Options{CacheBytes: cacheBytes, isManual: true})
-		storagetest.RequireNoError(t, err)
-		storagetest.RequireNoError(t, applyWrite(store, 0, storage.Record{Value: make([]byte, 2048), Version: 1, Exists: true}))
+		require.NoError(t, err)
+		require.NoError(t, applyWrite(store, 0, storage.Record{Value: make([]byte, 2048), Version: 1, Exists: true}))
 		keys, buffer := [][]byte{getKey(0), getKey(1)}, make([]byte, 0, 4096)
 		allocationCount := testing.AllocsPerRun(10, func() {
 			for _, key := range keys {
 				_, _, err := store.Get(0, key, buffer)
-				storagetest.RequireNoError(t, err)
+				require.NoError(t, err)
 			}
 		})
 		storagetest.RequireEqual(t, "allocation count", allocationCount, 0)
 		storagetest.RequireEqual(t, "whether the record is cached", store.cache.head.Load() > uint64(len(store.cache.ring)), cacheBytes > 0)
-		storagetest.RequireNoError(t, store.Close())
+		require.NoError(t, store.Close())
 	}
 }
 
 func TestOpenRefusesOtherFormats(t *testing.T) {
 	for name, expected := range map[string]string{"MANIFEST-000001": "not a file of this storage engine", checkpointName: "version is 2, but this program supports 1"} {
 		directory := t.TempDir()
-		storagetest.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), appendIntegerRecord(nil, checkpointStartKind, 2), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), appendIntegerRecord(nil, checkpointStartKind, 2), 0o600))
 		if _, err := Open(directory, Options{}); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), storage.ErrCorrupt.Error()) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
@@ -202,5 +203,5 @@ func TestOversizedWriteIsRefused(t *testing.T) {
 	if err := applyWrite(store, 0, storage.Record{Value: make([]byte, maxWriteBytes), Exists: true}); err == nil || !strings.Contains(err.Error(), "above the maximum") {
 		t.Fatalf("error is %v, expected the size limit", err)
 	}
-	storagetest.RequireNoError(t, applyWrite(store, 0, storage.Record{Value: make([]byte, 1<<20), Exists: true}))
+	require.NoError(t, applyWrite(store, 0, storage.Record{Value: make([]byte, 1<<20), Exists: true}))
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/storagetest"
@@ -60,14 +62,14 @@ func (f coldFile) Advise(advice disk.Advice, _, _ int64) {
 
 func openColdStore(t *testing.T, fileSystem *coldFileSystem, cacheBytes int64) *Store {
 	store, err := Open(testDirectory, Options{CacheBytes: cacheBytes, FileSystem: fileSystem, ShouldYield: true, minSegmentBytes: 256 << 10, isManual: true})
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	fileSystem.blockingReadCount, fileSystem.prefetchCount, fileSystem.maxTransferBytes = 0, 0, 0
 	return store
 }
 
 func requireValue(t *testing.T, store *Store, keyIndex int, expected []byte) {
 	record, _, err := store.Get(0, getKey(keyIndex), nil)
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	storagetest.RequireEqual(t, fmt.Sprintf("whether key %d has its value", keyIndex), bytes.Equal(record.Value, expected), true)
 }
 
@@ -75,12 +77,12 @@ func TestReadBlocksOnlyAfterMaxPollCount(t *testing.T) {
 	fileSystem, value := &coldFileSystem{FileSystem: storagetest.NewFileSystem()}, []byte("value")
 	store := openColdStore(t, fileSystem, 0)
 	for keyIndex, pendingCount := range []int{0, 1, maxPollCount, maxPollCount + 1} {
-		storagetest.RequireNoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: true}))
+		require.NoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: true}))
 		fileSystem.pendingCount = pendingCount
 		requireValue(t, store, keyIndex, value)
 		storagetest.RequireEqual(t, "blocking read count", fileSystem.blockingReadCount, pendingCount/(maxPollCount+1))
 	}
-	storagetest.RequireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
@@ -89,7 +91,7 @@ func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
 	// Key 0 will be cached, 1 and 2 are not, 3 is deleted and 4 is absent.
 	var keys [][]byte
 	for keyIndex := range 4 {
-		storagetest.RequireNoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: keyIndex < 3}))
+		require.NoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: keyIndex < 3}))
 		keys = append(keys, getKey(keyIndex))
 	}
 	keys = append(keys, getKey(4))
@@ -101,7 +103,7 @@ func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
 		}
 		storagetest.RequireEqual(t, "prefetch count", fileSystem.prefetchCount, missCount*2*diskPrefetchesPerMiss)
 	}
-	storagetest.RequireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }
 
 // TestYieldingStoreKeepsValues has records that span the steps of Apply and of collection.
@@ -113,18 +115,18 @@ func TestYieldingStoreKeepsValues(t *testing.T) {
 		keyIndex := random.IntN(1 + random.IntN(len(values)))
 		values[keyIndex] = make([]byte, random.IntN(3*yieldBytes))
 		_, _ = source.Read(values[keyIndex]) // It never fails.
-		storagetest.RequireNoError(t, applyWrite(store, keyIndex, storage.Record{Value: values[keyIndex], Version: version + 1, Exists: true}))
+		require.NoError(t, applyWrite(store, keyIndex, storage.Record{Value: values[keyIndex], Version: version + 1, Exists: true}))
 		fileSystem.pendingCount = random.IntN(2)
 		finishBackgroundWork(t, store)
 	}
 	storagetest.RequireEqual(t, "bytes of the largest read or write", fileSystem.maxTransferBytes, yieldBytes)
 	storagetest.RequireEqual(t, "whether collection has copied records", slices.ContainsFunc(store.coldSegments, func(cold *segment) bool { return cold.size > yieldBytes }), true)
-	storagetest.RequireNoError(t, store.Sync())
+	require.NoError(t, store.Sync())
 	crashed := &coldFileSystem{FileSystem: memory.Crash(random)}
 	_ = store.Close() // Its file system has lost power.
 	store = openColdStore(t, crashed, 0)
 	for keyIndex, value := range values {
 		requireValue(t, store, keyIndex, value)
 	}
-	storagetest.RequireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 }

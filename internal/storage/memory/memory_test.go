@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/storagetest"
 )
@@ -17,15 +19,15 @@ type storeHarness struct {
 func (h *storeHarness) GetStore() storage.Store { return h.Store }
 
 func (h *storeHarness) Restart() {
-	storagetest.RequireNoError(h.t, h.Close())
+	require.NoError(h.t, h.Close())
 	h.Store.Crash(0)
 }
 
 func (h *storeHarness) Crash(random *rand.Rand) {
 	original := h.Store
 	h.Store = original.Clone()
-	storagetest.RequireNoError(h.t, original.Apply([]storage.Update{{Writes: []storage.Write{{Record: storage.Record{Version: 1 << 40}}}}}))
-	storagetest.RequireNoError(h.t, original.Sync())
+	require.NoError(h.t, original.Apply([]storage.Update{{Writes: []storage.Write{{Record: storage.Record{Version: 1 << 40}}}}}))
+	require.NoError(h.t, original.Sync())
 	h.Store.Crash(random.IntN(h.GetUnsyncedCount() + 1))
 }
 
@@ -35,11 +37,11 @@ func TestStoreConformance(t *testing.T) {
 
 func TestCrashKeepsExactUpdateCount(t *testing.T) {
 	store := NewStore()
-	storagetest.RequireNoError(t, store.Apply([]storage.Update{{TombstoneFloor: 1}, {TombstoneFloor: 2}, {TombstoneFloor: 3}}))
+	require.NoError(t, store.Apply([]storage.Update{{TombstoneFloor: 1}, {TombstoneFloor: 2}, {TombstoneFloor: 3}}))
 	storagetest.RequireEqual(t, "unsynced count", store.GetUnsyncedCount(), 3)
 	store.Crash(2)
 	record, _, err := store.Get(0, nil, nil)
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	storagetest.RequireEqual(t, "tombstone floor", record.Version, 2)
 	storagetest.RequireEqual(t, "unsynced count", store.GetUnsyncedCount(), 0)
 }
@@ -55,9 +57,9 @@ func (h *logHarness) Restart(isIntact bool) { h.log.Reopen(isIntact) }
 
 func (h *logHarness) CrashDuringAppend(random *rand.Rand, updates []storage.LogUpdate, isIntact bool) bool {
 	original, keptCount := h.log, random.IntN(len(updates)+1)
-	storagetest.RequireNoError(h.t, original.Append(updates[:keptCount]))
+	require.NoError(h.t, original.Append(updates[:keptCount]))
 	h.log = original.Clone()
-	storagetest.RequireNoError(h.t, original.Append(updates[keptCount:]))
+	require.NoError(h.t, original.Append(updates[keptCount:]))
 	original.Reopen(false)
 	h.log.Reopen(isIntact)
 	return false

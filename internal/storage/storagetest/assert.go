@@ -9,14 +9,6 @@ import (
 	"testing"
 )
 
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // RequireEqual ends the test unless actual and expected are deeply equal. name identifies the value.
 func RequireEqual[Value any](t testing.TB, name string, actual, expected Value) {
 	t.Helper()

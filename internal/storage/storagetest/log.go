@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -48,7 +50,7 @@ func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logMo
 	if operation := random.IntN(20); operation < 2 {
 		isAcknowledged = harness.CrashDuringAppend(random, updates, isIntact)
 	} else {
-		RequireNoError(t, harness.GetLog().Append(updates))
+		require.NoError(t, harness.GetLog().Append(updates))
 		for _, update := range updates { // The log must not have retained this memory.
 			for _, entry := range update.Entries {
 				clear(entry.Data)
@@ -123,7 +125,7 @@ func (m logModel) generateUpdate(random *rand.Rand) (logModel, storage.LogUpdate
 
 func loadLog(t *testing.T, log storage.Log) logModel {
 	ranges, err := log.LoadRanges()
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := log.LoadRanges(); err == nil {
 		t.Fatal("a second LoadRanges succeeded")
 	}
@@ -143,7 +145,7 @@ func checkInvalidUpdates(t *testing.T, harness LogHarness) {
 	}
 	base := storage.LogBase{Position: storage.Position{Term: 1, Index: 5}}
 	// Entries up to the base are dropped, and a range without a base is not loaded.
-	RequireNoError(t, harness.GetLog().Append([]storage.LogUpdate{
+	require.NoError(t, harness.GetLog().Append([]storage.LogUpdate{
 		{Base: &base, Entries: getEntries(4, 5, 6)}, {Range: 1, HardState: storage.HardState{Term: 1}},
 	}))
 	for name, invalid := range map[string]storage.LogUpdate{

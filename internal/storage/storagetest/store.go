@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -82,7 +84,7 @@ func (r *storeRun) runStep() {
 }
 
 func (r *storeRun) syncStore() {
-	RequireNoError(r.t, r.harness.GetStore().Sync())
+	require.NoError(r.t, r.harness.GetStore().Sync())
 	r.crashStates = []storeModel{r.model}
 }
 
@@ -93,7 +95,7 @@ func (r *storeRun) applyUpdates() {
 		updates = append(updates, r.model.generateUpdate(r.random, r.version))
 		r.crashStates = append(r.crashStates, r.model)
 	}
-	RequireNoError(r.t, r.harness.GetStore().Apply(updates))
+	require.NoError(r.t, r.harness.GetStore().Apply(updates))
 	for _, update := range updates { // The store must not have retained this memory.
 		clear(update.Metadata)
 		for _, write := range update.Writes {
@@ -107,7 +109,7 @@ func (r *storeRun) checkCursorIsolation() {
 	rangeIndex, afterVersion := r.random.IntN(len(modelRangeIDs)), r.random.Uint64N(r.version+1)
 	expected := r.model[rangeIndex]
 	cursor, err := r.harness.GetStore().OpenCursor(modelRangeIDs[rangeIndex], afterVersion)
-	RequireNoError(r.t, err)
+	require.NoError(r.t, err)
 	r.applyUpdates()
 	if r.random.IntN(2) == 0 {
 		r.harness.PurgeTombstones()
@@ -128,7 +130,7 @@ func (r *storeRun) checkKeys(rangeIndex int) {
 			expected.version = state.tombstoneFloor
 		}
 		record, buffer, err := store.Get(rangeID, []byte(key), []byte("prefix"))
-		RequireNoError(t, err)
+		require.NoError(t, err)
 		RequireEqual(t, "record", convertRecord(record), expected)
 		RequireEqual(t, "buffer", string(buffer), "prefix"+expected.value)
 	}
@@ -138,7 +140,7 @@ func (r *storeRun) checkKeys(rangeIndex int) {
 	var scannedKeys [][]byte
 	for position, limit := uint64(0), 1+r.random.IntN(8); ; {
 		keys, nextPosition, err := store.ScanKeys(rangeID, position, limit)
-		RequireNoError(t, err)
+		require.NoError(t, err)
 		if len(keys) > limit || nextPosition >= 1<<48 || len(scannedKeys) > modelKeyCount {
 			t.Fatalf("ScanKeys with limit %d returned %d keys and position %d", limit, len(keys), nextPosition)
 		}
@@ -152,10 +154,10 @@ func (r *storeRun) checkKeys(rangeIndex int) {
 	expired := state.selectRecords(func(record modelRecord) bool { return record.expiresAt > 0 && record.expiresAt <= now })
 	isSelected := func(candidate topology.RangeID) bool { return candidate == rangeID }
 	keys, err := store.ListExpiredKeys(now, modelKeyCount, isSelected)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	RequireEqual(t, "expired keys", sortKeys(keys), slices.Sorted(maps.Keys(expired)))
 	keys, err = store.ListExpiredKeys(now, 2, isSelected)
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	RequireEqual(t, "limited count of expired keys", len(keys), min(2, len(expired)))
 }
 
@@ -169,10 +171,10 @@ func sortKeys(keys [][]byte) (sorted []string) {
 
 func readStore(t *testing.T, store storage.Store) (content storeModel) {
 	states, err := store.LoadRanges()
-	RequireNoError(t, err)
+	require.NoError(t, err)
 	for index, rangeID := range modelRangeIDs {
 		cursor, err := store.OpenCursor(rangeID, 0)
-		RequireNoError(t, err)
+		require.NoError(t, err)
 		state, hasState := states[rangeID]
 		delete(states, rangeID)
 		content[index] = modelRange{
@@ -189,7 +191,7 @@ func readCursor(t *testing.T, cursor storage.Cursor) map[string]modelRecord {
 	records := map[string]modelRecord{}
 	for writeCount := 0; ; writeCount++ {
 		write, isValid, err := cursor.Next()
-		RequireNoError(t, err)
+		require.NoError(t, err)
 		if !isValid {
 			RequireEqual(t, "count of distinct keys", len(records), writeCount)
 			return records
@@ -227,7 +229,7 @@ func checkConcurrentReads(t *testing.T, store storage.Store) {
 	}
 	for version := uint64(1); version <= lastVersion; version++ {
 		record := storage.Record{Value: getValue(version), Version: version, ExpiresAt: int64(version), Exists: true}
-		RequireNoError(t, store.Apply([]storage.Update{{Writes: []storage.Write{{Key: key, Record: record}}}}))
+		require.NoError(t, store.Apply([]storage.Update{{Writes: []storage.Write{{Key: key, Record: record}}}}))
 		completedVersion.Store(version)
 	}
 }

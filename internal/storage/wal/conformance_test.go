@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/storagetest"
 )
@@ -21,7 +23,7 @@ type harness struct {
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, fileSystem: storagetest.NewFileSystem()}
-	storagetest.RequireNoError(t, h.openLog())
+	require.NoError(t, h.openLog())
 	return h
 }
 
@@ -33,18 +35,18 @@ func (h *harness) openLog() (err error) {
 func (h *harness) GetLog() storage.Log { return h.log }
 
 func (h *harness) Restart(isIntact bool) {
-	storagetest.RequireNoError(h.t, h.log.Close())
+	require.NoError(h.t, h.log.Close())
 	if !isIntact {
 		if err := h.fileSystem.Remove("/run/" + counterFileName); !errors.Is(err, fs.ErrNotExist) {
-			storagetest.RequireNoError(h.t, err)
+			require.NoError(h.t, err)
 		}
 	}
-	storagetest.RequireNoError(h.t, h.openLog())
+	require.NoError(h.t, h.openLog())
 }
 
 // CrashDuringAppend kills the process if isIntact, and otherwise cuts the power. It then interrupts the restart too.
 func (h *harness) CrashDuringAppend(random *rand.Rand, updates []storage.LogUpdate, isIntact bool) bool {
-	isAcknowledged := h.interruptOperation(random, isIntact, func() { storagetest.RequireNoError(h.t, h.log.Append(updates)) })
+	isAcknowledged := h.interruptOperation(random, isIntact, func() { require.NoError(h.t, h.log.Append(updates)) })
 	h.interruptOperation(random, isIntact, func() { h.Restart(isIntact) })
 	h.Restart(isIntact)
 	return isAcknowledged
@@ -64,7 +66,7 @@ func (h *harness) interruptOperation(random *rand.Rand, isIntact bool, runOperat
 	h.fileSystem.BeforeChange = addClone
 	runOperation()
 	h.fileSystem.BeforeChange = nil
-	storagetest.RequireNoError(h.t, addClone("", ""))
+	require.NoError(h.t, addClone("", ""))
 	index := random.IntN(len(clones))
 	h.fileSystem = clones[index]
 	return index == len(clones)-1

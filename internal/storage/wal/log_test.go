@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/storagetest"
 	"leasekv/internal/topology"
@@ -24,7 +26,7 @@ func newEntryUpdate(rangeID topology.RangeID, baseIndex, index uint64) []storage
 
 func appendEntries(t testing.TB, log *Log, firstIndex, lastIndex uint64) {
 	for index := firstIndex; index <= lastIndex; index++ {
-		storagetest.RequireNoError(t, log.Append(newEntryUpdate(0, 0, index)))
+		require.NoError(t, log.Append(newEntryUpdate(0, 0, index)))
 	}
 }
 
@@ -34,10 +36,10 @@ func TestVerdictsOnDisk(t *testing.T) {
 	checkOpen := func(expectedVerdict Verdict, expectedMarkCount int, updates ...storage.LogUpdate) {
 		t.Helper()
 		log, err := Open(directory, runtimeDirectory, Options{})
-		storagetest.RequireNoError(t, err)
+		require.NoError(t, err)
 		storagetest.RequireEqual(t, "verdict", log.GetVerdict().String(), expectedVerdict.String())
 		ranges, err := log.LoadRanges()
-		storagetest.RequireNoError(t, errors.Join(err, log.Append(updates), log.Close()))
+		require.NoError(t, errors.Join(err, log.Append(updates), log.Close()))
 		markCount := 0
 		for _, state := range ranges {
 			if state.IsRecovering {
@@ -50,27 +52,27 @@ func TestVerdictsOnDisk(t *testing.T) {
 		return storage.LogUpdate{Range: rangeID, Clear: true, Base: &storage.LogBase{}}
 	}
 	restoreBackup := func() {
-		storagetest.RequireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))))
+		require.NoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))))
 	}
 	checkOpen(Empty, 0)
 	checkOpen(Empty, 0, newReset(0), newReset(1))
 	checkOpen(Intact, 0)
-	storagetest.RequireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
 	checkOpen(Intact, 0, newEntryUpdate(0, 0, 1)...)
 
 	restoreBackup() // The counter is ahead.
 	checkOpen(RolledBack, 2, newReset(0))
 	checkOpen(RolledBack, 1)
-	storagetest.RequireNoError(t, os.RemoveAll(runtimeDirectory))
+	require.NoError(t, os.RemoveAll(runtimeDirectory))
 	checkOpen(RolledBack, 2, newReset(0), newReset(1)) // A reboot does not erase the evidence.
 	checkOpen(Intact, 0)
 
-	storagetest.RequireNoError(t, os.WriteFile(filepath.Join(runtimeDirectory, counterFileName), []byte("damaged"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(runtimeDirectory, counterFileName), []byte("damaged"), 0o600))
 	checkOpen(CounterMissing, 2, newReset(0))
 	checkOpen(CounterMissing, 1, newReset(1))
 	checkOpen(Intact, 0)
 
-	storagetest.RequireNoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.RemoveAll(directory))
 	checkOpen(Empty, 0)
 	restoreBackup() // The counter is behind, but of another store.
 	checkOpen(RolledBack, 2)
@@ -82,21 +84,21 @@ func TestDamageIsNeverSilent(t *testing.T) {
 	segments := original.log.segments
 	storagetest.RequireEqual(t, "segment count", len(segments), 2)
 	content, err := original.log.readSegment(2)
-	storagetest.RequireNoError(t, err)
+	require.NoError(t, err)
 	lastFrameOffset := int64(content.frames[len(content.frames)-1].offset)
 	for _, stored := range segments {
 		path := original.log.getSegmentPath(stored.number)
 		for offset := range stored.byteCount {
 			damaged := &harness{t: t, fileSystem: original.fileSystem.Clone()}
 			file, err := damaged.fileSystem.OpenFile(path, os.O_CREATE)
-			storagetest.RequireNoError(t, err)
+			require.NoError(t, err)
 			data := []byte{0}
 			_, readErr := file.ReadAt(data, offset)
 			_, writeErr := file.WriteAt([]byte{data[0] ^ 0x10}, offset)
-			storagetest.RequireNoError(t, errors.Join(readErr, writeErr, file.Close()))
+			require.NoError(t, errors.Join(readErr, writeErr, file.Close()))
 			err = damaged.openLog()
 			if stored.number == 2 && offset >= lastFrameOffset {
-				storagetest.RequireNoError(t, err)
+				require.NoError(t, err)
 				storagetest.RequireEqual(t, "verdict", damaged.log.GetVerdict(), RolledBack)
 				storagetest.RequireEqual(t, "entry count", len(damaged.log.openedRanges[0].Entries), 11)
 			} else if !errors.Is(err, storage.ErrCorrupt) || !strings.Contains(err.Error(), path+" at offset") {
@@ -104,7 +106,7 @@ func TestDamageIsNeverSilent(t *testing.T) {
 			}
 		}
 	}
-	storagetest.RequireNoError(t, original.fileSystem.Remove(original.log.getSegmentPath(1)))
+	require.NoError(t, original.fileSystem.Remove(original.log.getSegmentPath(1)))
 	if err := original.openLog(); !errors.Is(err, storage.ErrCorrupt) {
 		t.Fatalf("a missing segment gave error %v", err)
 	}
@@ -115,14 +117,14 @@ func TestIdleRangesDoNotPinSpace(t *testing.T) {
 	const idleRangeCount = 10
 	for index := uint64(1); index <= 2000; index++ {
 		if index%100 == 0 && index/100 <= idleRangeCount {
-			storagetest.RequireNoError(t, h.log.Append(newEntryUpdate(topology.RangeID(index/100), index-1, index)))
+			require.NoError(t, h.log.Append(newEntryUpdate(topology.RangeID(index/100), index-1, index)))
 		}
-		storagetest.RequireNoError(t, h.log.Append(newEntryUpdate(0, index-1, index)))
+		require.NoError(t, h.log.Append(newEntryUpdate(0, index-1, index)))
 		if index > 1900 {
 			h.Restart(true)
 		}
 		names, err := h.fileSystem.ListDirectory("/data/wal")
-		storagetest.RequireNoError(t, err)
+		require.NoError(t, err)
 		if len(names) > 9 {
 			t.Fatalf("the log has %d files after entry %d, expected at most 9", len(names), index)
 		}
@@ -172,12 +174,12 @@ func TestNewerFormatIsRefused(t *testing.T) {
 
 func BenchmarkAppend(b *testing.B) {
 	log, err := Open(b.TempDir(), b.TempDir(), Options{})
-	storagetest.RequireNoError(b, err)
+	require.NoError(b, err)
 	data := make([]byte, 2048)
 	for index := uint64(1); b.Loop(); index++ {
 		updates := newEntryUpdate(0, index-1, index)
 		updates[0].Entries[0].Data = data
-		storagetest.RequireNoError(b, log.Append(updates))
+		require.NoError(b, log.Append(updates))
 	}
-	storagetest.RequireNoError(b, log.Close())
+	require.NoError(b, log.Close())
 }
