@@ -26,7 +26,7 @@ The third row also lengthened the pause between episodes, because a site still r
 | A voter with 800 ms more delay kept leading | Its replies kept arriving, and it noticed the delay only when its 8 s minimum rose | A late voter counts as failed, if the timely ones are a majority |
 | 1.7 s after a cut of 200 ms | An append of the old leader arrived between a voter's report and the vote request, so the candidate lost, and all waited 500 ms | Reporting voters defer appends |
 | 2.9 s with three voters left | Split votes, twice | Candidates skip terms by rank |
-| 2.5 s with a half-connected leader | Its one follower had the longest log and did not report | That follower joins the reports, and campaigns if it cannot be outvoted |
+| 2.5 s with a half-connected leader | Its one follower had the longest log and did not report | That follower joins the reports, and a candidate that cannot win without it passes the candidacy on |
 | 2.6 s with a stalled disk | The transfer's target had just crashed, and the retry waited a second | Retry when the target fails |
 | 2.6 s after a cut of 6 ms | A lost proposal was resent after a lease period | Resend after two round trips unless the leader reports a queue |
 
@@ -38,6 +38,8 @@ The third row also lengthened the pause between episodes, because a site still r
   The deferral now lasts at most a third of the time.
 - **Handing over the leaderships as soon as a leader loses its majority.** The transfer unseated the successor that the others had
   just elected. It now waits half a lease period.
+- **Letting a voter campaign when it rejects a candidate that seems to need it.** A half-connected voter misjudges that, and
+  unseated the winner. The candidate decides instead, which costs one more message delay.
 - **Blaming the deaf voter for looking live again.** That guess from the logs was wrong; its case was the first row above.
 
 Not built: sending votes with the reports, as Viewstamped Replication does, would save one message delay of up to 130 ms. Rule R6

@@ -33,7 +33,7 @@ func (e *Engine) SetCPUPressure(utilization float64, isShortOfCPU bool) {
 
 func (e *Engine) reviewCongestion() {
 	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount int
-	var hasLaggingVoter bool
+	var laggingVoterCount, recoveringVoterCount int
 	var demand lease.Ticket
 	utilization := e.utilization
 	e.busyOriginCount = 0
@@ -48,10 +48,12 @@ func (e *Engine) reviewCongestion() {
 		}
 		if isVoter := p.linkCount > 0; isVoter {
 			voterCount++
-			utilization = max(utilization, p.utilization)
-			hasLaggingVoter = hasLaggingVoter || s.isLagging
-			if s.isCongested {
-				congestedVoterCount++
+			laggingVoterCount += int(wire.EncodeBool(s.isLagging))
+			congestedVoterCount += int(wire.EncodeBool(s.isCongested))
+			if p.health < impaired && !p.isCatchingUp {
+				utilization = max(utilization, p.utilization)
+			} else if s.isCongested {
+				recoveringVoterCount++
 			}
 		}
 		if demand += s.demand; s.demand > lease.MinWindow {
@@ -66,7 +68,7 @@ func (e *Engine) reviewCongestion() {
 	switch {
 	case 2*congestedVoterCount > voterCount || congestedHolderCount > 1 && 3*congestedHolderCount > holderCount:
 		e.congestion = lease.GeneralCongestion
-	case congestedVoterCount > 0 || e.isCongested:
+	case congestedVoterCount > recoveringVoterCount || e.isCongested: // A voter that is recovering must not slow the others.
 		e.congestion = lease.PartialCongestion
 	default:
 		e.congestion = lease.NoCongestion
@@ -80,7 +82,7 @@ func (e *Engine) reviewCongestion() {
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
 	pacedCongestion := e.congestion
 	e.appendRate += (float64(e.appendCount)/e.timing.GetRenewalInterval().Seconds() - e.appendRate) / 4
-	if e.appendCount = 0; demand < lease.ModestDemand && e.appendRate < lease.ModestRate && !hasLaggingVoter {
+	if e.appendCount = 0; demand < lease.ModestDemand && e.appendRate < lease.ModestRate && 2*laggingVoterCount <= voterCount {
 		pacedCongestion, utilization = lease.NoCongestion, 0
 		e.admission.EndCaution()
 	}

@@ -24,6 +24,7 @@ type election struct {
 	electableSince     clock.Instant
 	lastReportAt       clock.Instant
 	candidacyStartedAt clock.Instant
+	rejectionCount     int
 	// undecidedUntil gives candidate, if it is known, the time to win before this voter reports again.
 	undecidedUntil  clock.Instant
 	candidate       *peer
@@ -177,26 +178,37 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 	}
 }
 
-// receiveVoteRequest campaigns at once if the candidate cannot win without this voter, whose log is longer. The
-// candidate would otherwise wait for votes of failed voters until its timeout.
+// receiveVoteRequest campaigns again at once if a late candidate, which cannot win, unseats this voter as the winner.
 func (v *voter) receiveVoteRequest(message *pb.Message) {
-	r, e := v.replica, v.replica.engine
+	e := v.replica.engine
+	isNewLeader := v.leader != nil && e.now.Sub(v.leader.electedAt) < e.maxRoundTrip+e.timing.GetSilenceTimeout()
 	v.stepRaft(message)
 	if v.processReady(); message.GetTerm() != v.getTerm() || v.role != raft.StateFollower || v.leaderPeer != nil {
 		return
 	}
 	v.candidate, v.voteRequestedAt = e.getPeer(topology.NodeID(message.GetFrom())), e.now
-	if !(storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}).IsBefore(v.log.getLast()) || v.getHealth() >= impaired {
+	last := storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	if isNewLeader && last.IsBefore(v.log.getLast()) && v.getHealth() < impaired {
+		v.campaign(true)
+	}
+}
+
+// receiveRejection passes the candidacy to a voter with a longer log if the other working voters are no majority.
+// This one would otherwise wait for the votes of failed voters until its timeout.
+func (v *voter) receiveRejection(from *peer) {
+	r, e := v.replica, v.replica.engine
+	isWorking := func(p *peer) bool { return r.isCoveredBy(p) && p.health != impaired }
+	if v.role != raft.StateCandidate || !isWorking(from) {
 		return
 	}
-	var otherCount int
+	possibleCount := 1
 	for _, id := range v.appliedVoters {
-		if p := e.getPeer(id); p != e.self && r.isCoveredBy(p) && p.health != impaired {
-			otherCount++
+		if p := e.getPeer(id); p != e.self && isWorking(p) {
+			possibleCount++
 		}
 	}
-	if otherCount+1 == getMajority(len(v.appliedVoters)) {
-		v.campaign(false)
+	if v.rejectionCount++; possibleCount-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
+		v.sendDirectMessage(from, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 	}
 }
 
@@ -207,6 +219,10 @@ func (v *voter) getHealth() health {
 		return max(r.engine.health, impaired)
 	}
 	return r.engine.health
+}
+
+func (v *voter) getCandidateHealth() health {
+	return v.getHealth().penalize(v.replica.engine.isCatchingUp())
 }
 
 // getRank orders the voters as leaders of the range. The first ranks spread evenly over the voters, and so do
@@ -255,7 +271,7 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		for index := range r.links {
 			if p := r.links[index].peer; p != e.self && p.isLive {
 				outbox := e.getOutbox(p, transport.RaftChannel)
-				*outbox = appendRecord(*outbox, leaderlessRecord, r.id, v.getTerm(), last.Term, last.Index, uint64(v.getHealth()))
+				*outbox = appendRecord(*outbox, leaderlessRecord, r.id, v.getTerm(), last.Term, last.Index, uint64(v.getCandidateHealth()))
 			}
 		}
 	}
@@ -282,7 +298,7 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 		} else if report != nil {
 			isVote = !last.IsBefore(report.last)
 		} else {
-			isVote = isOptimistic && v.replica.isCoveredBy(e.peers[id])
+			isVote = isOptimistic && e.peers[id] != v.leaderPeer && v.replica.isCoveredBy(e.peers[id])
 		}
 		if isVote {
 			voteCount++
@@ -297,11 +313,11 @@ func (v *voter) getCampaignDelay() (delay time.Duration) {
 	e := v.replica.engine
 	for _, id := range v.appliedVoters {
 		p, report := e.getPeer(id), v.findReport(id)
-		isAble, candidateHealth := p != v.leaderPeer && v.replica.isCoveredBy(p), p.health
+		isAble, candidateHealth := p != v.leaderPeer && v.replica.isCoveredBy(p), p.health.penalize(p.isCatchingUp)
 		if report != nil {
 			isAble, candidateHealth = v.canWin(report.last, true), report.health
 		}
-		if p != e.self && isAble && v.compareLeaders(id, candidateHealth, e.self.id, v.getHealth()) < 0 {
+		if p != e.self && isAble && v.compareLeaders(id, candidateHealth, e.self.id, v.getCandidateHealth()) < 0 {
 			delay = max(delay, p.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()/2) + e.timing.GetRenewalInterval()
 		}
 	}
@@ -312,14 +328,14 @@ func (v *voter) getCampaignDelay() (delay time.Duration) {
 }
 
 // campaign skips a term for each voter of a worse rank, so that simultaneous candidates split no vote: the best wins.
-// The target of a transfer has the longest log, and precedes them all.
-func (v *voter) campaign(isTransfer bool) {
+// A voter that is known to have a longer log precedes them all.
+func (v *voter) campaign(hasLongerLog bool) {
 	if v.isCopyAheadOfLog() {
 		return
 	}
 	e, term := v.replica.engine, v.getTerm()
 	skippedCount := len(v.appliedVoters)
-	if !isTransfer {
+	if !hasLongerLog {
 		skippedCount -= 1 + v.getRank(e.self.id)
 	}
 	if skippedCount > 0 {
@@ -327,7 +343,7 @@ func (v *voter) campaign(isTransfer bool) {
 	}
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
 	if v.processReady(); v.getTerm() != term {
-		v.candidacyStartedAt = e.now
+		v.candidacyStartedAt, v.rejectionCount = e.now, 0
 		e.counters.ElectionCount++
 		e.tickBudget.campaigns--
 	}

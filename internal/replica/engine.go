@@ -302,6 +302,9 @@ func (e *Engine) runTick() {
 	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
 	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
 	e.flushDueAt, e.nextFlushAt = e.now, e.now
+	if stall > e.timing.GetSilenceTimeout() {
+		e.lastBehindAt = e.now
+	}
 	e.tickBudget = tickBudget{rosterChanges: 128, transfers: 32, recoveries: 512, campaigns: len(e.replicas)}
 	e.reviewVoterPeers(stall)
 	e.reviewHolderPeers(stall)

@@ -19,11 +19,19 @@ const (
 	leaving
 )
 
+// penalize ranks a voter that has just returned behind the healthy ones, since it may fail again.
+func (h health) penalize(isCatchingUp bool) health {
+	if isCatchingUp {
+		return max(h, unboundedClock)
+	}
+	return h
+}
+
 type healthState struct {
 	health          health
 	lastImpairedAt  clock.Instant
 	isolatedSince   clock.Instant // Zero unless most voters are unreachable or answer late.
-	lastBehindAt    clock.Instant // When this node was last isolated, or lacked entries of a range of which it is a voter.
+	lastBehindAt    clock.Instant // When this node was last paused or isolated, or lacked entries of a range of which it is a voter.
 	drainStartedAt  clock.Instant
 	feedLag         time.Duration // The highest of any loaded range in the last tick.
 	nextFeedLag     time.Duration

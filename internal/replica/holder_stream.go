@@ -148,7 +148,7 @@ func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.
 	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
 	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
-	isCatchingUp := reader.ReadBool()
+	isCatchingUp := reader.ReadBool() || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
 	p.maxHolderRoundTrip, p.hasQueuedWrites = readDuration(reader), reader.ReadBool()
 	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
 	if reader.GetError() != nil {

@@ -53,6 +53,9 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
 			return // Rule R6: the voter may have lost its disk since, and voted again.
 		}
+		if message.GetReject() && message.GetTerm() == v.getTerm() {
+			v.receiveRejection(e.getPeer(topology.NodeID(message.GetFrom())))
+		}
 	case pb.MsgTimeoutNow:
 		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
 			v.campaign(true)
