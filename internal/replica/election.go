@@ -40,15 +40,18 @@ type election struct {
 const maxDeferredAppends = 64
 
 type leaderlessReport struct {
-	from       *peer
-	term       uint64
-	last       storage.Position
-	health     health
-	receivedAt clock.Instant
+	from          *peer
+	term          uint64
+	last          storage.Position
+	health        health
+	reachesLeader bool // The voter only joins the reports of others.
+	receivedAt    clock.Instant
 }
 
 func readLeaderlessReport(from *peer, reader *wire.Reader) leaderlessReport {
-	return leaderlessReport{from: from, term: reader.ReadUvarint(), last: readPosition(reader), health: health(reader.ReadUvarint())}
+	return leaderlessReport{
+		from: from, term: reader.ReadUvarint(), last: readPosition(reader), health: health(reader.ReadUvarint()), reachesLeader: reader.ReadBool(),
+	}
 }
 
 // updateRole follows a change of Raft's term, role or leader.
@@ -90,17 +93,27 @@ func (v *voter) updateRole() {
 	r.requestReroute()
 }
 
-// hasWorkingLeader reports whether the leader is known, reachable, and has not restarted since. This voter joins
-// a majority that has reported the leader, or any report of an impaired leader, which may reach no majority.
+// reachesLeader reports whether the leader is known, reachable, and has not restarted since.
+func (v *voter) reachesLeader() bool {
+	return v.leader != nil || v.leaderPeer != nil && v.replica.isCoveredBy(v.leaderPeer)
+}
+
+// hasWorkingLeader also requires that the voters that have lost the leader leave it a majority. Otherwise this voter
+// joins their reports, which would be too few to replace it.
 func (v *voter) hasWorkingLeader() bool {
-	p, reportCount := v.leaderPeer, len(v.reports)
-	if v.leader != nil || p == nil || !v.replica.isCoveredBy(p) {
-		return v.leader != nil
+	r, e := v.replica, v.replica.engine
+	if v.leader != nil || len(v.reports) == 0 || !v.reachesLeader() {
+		return v.reachesLeader()
 	}
-	if reportCount > 0 && v.replica.engine.now < v.frozenUntil {
-		reportCount++ // This voter's own.
+	var lostCount, supporterCount int
+	for _, id := range v.appliedVoters {
+		if report := v.findReport(id); report != nil && !report.reachesLeader {
+			lostCount++
+		} else if id == e.self.id && e.now >= v.frozenUntil || id != e.self.id && r.isCoveredBy(e.peers[id]) {
+			supporterCount++
+		}
 	}
-	return reportCount == 0 || p.health != impaired && reportCount < getMajority(len(v.appliedVoters))
+	return lostCount == 0 || supporterCount >= getMajority(len(v.appliedVoters)) && v.leaderPeer.health != impaired
 }
 
 // freezeLog defers appends for the time in which a report leads to a vote request. It does so for at most a third of
@@ -125,8 +138,8 @@ func (v *voter) deferAppend(message *pb.Message) bool {
 	return true
 }
 
-// resumeAppends processes the deferred appends if no election has followed the report.
-func (v *voter) resumeAppends() {
+// resumeAppends processes the deferred appends if no election has followed the report. One of them can stop Raft.
+func (v *voter) resumeAppends() (isVoting bool) {
 	if deferred := v.deferredAppends; v.replica.engine.now >= v.frozenUntil {
 		v.deferredAppends = nil
 		for _, message := range deferred {
@@ -135,6 +148,7 @@ func (v *voter) resumeAppends() {
 			}
 		}
 	}
+	return v.rawNode != nil
 }
 
 // isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
@@ -271,7 +285,8 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		for index := range r.links {
 			if p := r.links[index].peer; p != e.self && p.isLive {
 				outbox := e.getOutbox(p, transport.RaftChannel)
-				*outbox = appendRecord(*outbox, leaderlessRecord, r.id, v.getTerm(), last.Term, last.Index, uint64(v.getCandidateHealth()))
+				*outbox = appendRecord(*outbox, leaderlessRecord, r.id, v.getTerm(), last.Term, last.Index, uint64(v.getCandidateHealth()),
+					wire.EncodeBool(v.reachesLeader()))
 			}
 		}
 	}
@@ -334,9 +349,9 @@ func (v *voter) campaign(hasLongerLog bool) {
 		return
 	}
 	e, term := v.replica.engine, v.getTerm()
-	skippedCount := len(v.appliedVoters)
-	if !hasLongerLog {
-		skippedCount -= 1 + v.getRank(e.self.id)
+	skippedCount := len(v.appliedVoters) - 1 - v.getRank(e.self.id)
+	if hasLongerLog {
+		skippedCount += len(v.appliedVoters)
 	}
 	if skippedCount > 0 {
 		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term + uint64(skippedCount))})

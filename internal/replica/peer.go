@@ -88,10 +88,12 @@ func (e *Engine) getOutbox(p *peer, channel transport.Channel) *[]byte {
 	if len(p.outbox[channel]) >= maxBatchBytes && p != e.self {
 		e.sendOutbox(p, channel)
 	}
-	if channel == transport.RequestChannel {
+	switch channel {
+	case transport.RequestChannel:
 		e.hasRequestOutput = true
-	} else if channel == transport.RaftChannel {
+	case transport.RaftChannel:
 		e.requestFlush()
+	default: // The feed has deadlines.
 	}
 	return &p.outbox[channel]
 }

@@ -57,6 +57,9 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 			v.receiveRejection(e.getPeer(topology.NodeID(message.GetFrom())))
 		}
 	case pb.MsgTimeoutNow:
+		if v.frozenUntil = 0; !v.resumeAppends() {
+			return
+		}
 		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
 			v.campaign(true)
 		}

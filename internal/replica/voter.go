@@ -267,7 +267,7 @@ func (v *voter) review() (isActive bool) {
 		v.reviewRecovery()
 		return true
 	}
-	if v.resumeAppends(); v.rawNode == nil {
+	if !v.resumeAppends() {
 		return true
 	}
 	e := v.replica.engine

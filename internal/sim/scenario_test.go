@@ -243,16 +243,25 @@ var recoveryScenarios = []scenario{
 		s.healLinks()
 		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3}, transport.RaftChannel)
 		// Node 1 wins that term with the vote of node 2, and crashes before it stores or sends an entry.
-		// It campaigns for the same term as node 3 only after a failed candidacy of node 2.
+		// It campaigns for the same term as node 3 only after two failed candidacies of node 2.
 		first, second := s.getNode(1), s.getNode(2)
 		s.crashNode(first)
 		s.startNode(first)
 		isMuted := true
+		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, _ transport.Channel) bool { return from == first && isLeader(first) }})
+		firstTerm, electionCount := s.getStoredTerm(2), second.process.engine.GetStatus().ElectionCount
+		var requestedAt time.Duration
 		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, channel transport.Channel) bool {
-			return from == first && isLeader(first) || from == second && isMuted && channel == transport.RaftChannel
+			if !isMuted || channel != transport.RaftChannel {
+				return false
+			}
+			if from == second && requestedAt == 0 && second.process.engine.GetStatus().ElectionCount > electionCount {
+				requestedAt = s.now
+				return false // Node 1 learns of the first candidacy, and its vote is lost.
+			}
+			return from == second || from == first && s.now-requestedAt < 20*time.Millisecond
 		}})
-		firstTerm := s.getStoredTerm(2)
-		s.runUntil(func() bool { return s.getStoredTerm(2) > firstTerm })
+		s.runUntil(func() bool { return s.getStoredTerm(2) > firstTerm+1 })
 		isMuted = false
 		s.runUntil(func() bool { return first.process.engine.GetStatus().ElectionCount > 0 })
 		s.runFor(500 * time.Microsecond)
