@@ -28,17 +28,18 @@ func (v *voter) coverSubscribers() {
 	}
 }
 
-// announceEntry sends the intent at once only from the leader, whose copy reaches the holders first.
+// announceEntry sends the intent of a scheduled entry at once only from the leader, whose copy arrives first.
 func (v *voter) announceEntry(announced *entry) {
 	r := v.replica
+	isUrgent := v.role != raft.StateFollower || announced.mayBeVisible(r.engine.wall)
 	if announced.kind != rosterEntry {
 		var scratch [64]byte
-		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil), v.role != raft.StateFollower)
+		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil), isUrgent)
 		return
 	}
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
 		s.records = appendIntent(s.records, r.id, announced, s.grantee)
 	}
-	r.broadcastBytes(nil, v.role != raft.StateFollower)
+	r.broadcastBytes(nil, isUrgent)
 }

@@ -25,15 +25,23 @@ func TestMutations(t *testing.T) {
 	for _, next := range mutations {
 		t.Run(next.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), buildMutant(t, next), "-test.run=^(TestScenarios|TestSeeds)$", "-test.failfast",
-				"-seed-count="+strconv.Itoa(*mutationSeedCount))
-			command.Env = append(os.Environ(), "GOMAXPROCS=1")
-			output, err := command.CombinedOutput()
-			detection := detectionPattern.FindSubmatch(output)
-			if detection == nil {
-				t.Fatalf("no scenario and none of %d seeds detects the mutation: %v\n%s", *mutationSeedCount, err, output)
+			mutantPath := buildMutant(t, next)
+			for _, arguments := range [][]string{
+				{"-test.run=^TestScenarios$"},
+				{"-test.run=^TestSeeds$", "-test.failfast", "-seed-count=" + strconv.Itoa(*mutationSeedCount)},
+			} {
+				command := exec.CommandContext(t.Context(), mutantPath, arguments...)
+				command.Env = append(os.Environ(), "GOMAXPROCS=1")
+				output, _ := command.CombinedOutput() // A detection makes it fail.
+				for _, detection := range detectionPattern.FindAllStringSubmatch(string(output), -1) {
+					// A script that takes another course proves nothing about the rule.
+					if detection[2] != "precondition" {
+						t.Logf("%s is detected by %s as %s", next.name, detection[1], detection[2])
+						return
+					}
+				}
 			}
-			t.Logf("%s is detected by %s as %s", next.name, detection[1], detection[2])
+			t.Errorf("no scenario and none of %d seeds detects the mutation", *mutationSeedCount)
 		})
 	}
 }

@@ -306,6 +306,7 @@ func delayLostVote(s *simulation, delay time.Duration) {
 	}})
 	s.dropMessages(nodeIDs{1, 2}, cutOff)
 	s.dropMessages(nodeIDs{1}, nodeIDs{2}, transport.RaftChannel) // Node 1 must not hand over the range.
+	s.dropMessages(nodeIDs{3}, nodeIDs{4}, transport.RaftChannel) // Only node 5 gets a majority of reports.
 	s.addLinkFault(time.Hour, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
 		return candidate != 0 && (to.id == candidate || from.id == candidate && to.id != others[0])
 	}})
@@ -314,7 +315,8 @@ func delayLostVote(s *simulation, delay time.Duration) {
 	s.runFor(100 * time.Millisecond)
 	s.linkFaults = s.linkFaults[len(s.linkFaults)-1:]
 	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
-		return from.id == candidate && to.id != others[1] || from.id == 1 && to.id == others[1] && channel == transport.RaftChannel
+		return from.id == candidate && to.id != others[1] ||
+			channel == transport.RaftChannel && (from.id == 1 && to.id == others[1] || from.id == others[1] && to.id == 2)
 	}})
 	s.restoreDisk(others[0], backups[others[0]])
 	s.runFor(delay / 4)
