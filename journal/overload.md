@@ -19,6 +19,9 @@ The first limit was memory only (a leader refused above 1/32 of `memory_limit` i
 | 6 | Never slow a modest demand; batch for longer under CPU pressure | On two-core voters, permanent CPU pressure had held the rate at its floor and refused 11% of ordinary writes |
 | 7 | Reads that can wait are not forwarded to a congested voter; growth slows as the voters' CPUs fill; the resting rate falls from 2,000 to 600 | Check p99 5.6 and 18 ms in two runs, 2.4 s in a third |
 | 8 | The exemption of step 6 also needs a total rate below 2,800 a second | On a slower machine, from a collapse (a third of checks failed) to a p99 of 6.1 ms with none failed |
+| 9 | A write that is alone on its connection passes pipelined ones at the origin | Not enough: a flood of 12,000 a second still got 2,489 of 6,600 ordinary writes refused, by the leaders. Forty minimum windows are more than a second of a leader's rate |
+| 10 | It passes them at the leader too, for up to 80% of the rate | In the simulator no ordinary write fails while 10,727 of the flood do. docs/benchmarks.md has the real figures |
+| 11 | The congestion of a voter that is recovering does not count | One that caught up after a hung disk had made a leader refuse 58 ordinary writes |
 
 ## Wrong guesses
 
@@ -37,13 +40,11 @@ The first limit was memory only (a leader refused above 1/32 of `memory_limit` i
 ## The signal
 
 A node is short of CPU when, in two windows of 100 ms in a row, the process used over 70% of its CPUs, the engine was
-busy over 70% of the time, or a quarter of its timers fired over 4 ms late. The last one detects other processes, which
+busy over 87% of the time, or a quarter of its timers fired over 4 ms late. The last one detects other processes, which
 the first two cannot. Disk and network congestion show as unstored bytes, a slow fsync, or a feed backlog.
 
 ## Not solved
 
-- A flood and ordinary writes share one queue per origin and leader, so both are refused alike.
-- The rate is per leader, and one hot range at 4,000 a second looks like a flood. It ramps up for seconds, and for a minute
-  after congestion it may not get there. Before step 8 it ran at a p50 of 492 ms; afterwards at 1.6 s.
-- A one-core holder that falls seconds behind can receive its backlog several times over, which keeps it behind (see
-  multi-machine.md). The feed needs a credit that the holder returns as it reads.
+- A flood from thousands of connections, one write on each, is not told apart from ordinary writes.
+- The rate is per leader, and one hot range at 4,000 a second looks like a flood. With two cores per voter it ramps up for
+  10 s, with 206 refusals, and then runs without a queue. A higher resting rate would repeat step 7.

@@ -30,6 +30,9 @@ const (
 	targetUtilization = 0.55
 	// burstDuration is the unused rate that accumulates.
 	burstDuration = 50 * time.Millisecond
+	// priorityShare of the rate, with priorityBurst of it saved up, may pass the queue.
+	priorityShare = 0.8
+	priorityBurst = 250 * time.Millisecond
 	// cautionPeriod is how long the rate grows slowly near the one that last caused congestion.
 	cautionPeriod = time.Minute
 )
@@ -44,6 +47,9 @@ const ModestDemand Ticket = 2400
 // by writes.
 const ModestRate = 2800
 
+// PriorityTicket is always due.
+const PriorityTicket = Ticket(-math.MaxFloat64)
+
 // Ticket is a write's position in the admission queue, or a length of that queue.
 type Ticket float64
 
@@ -55,6 +61,7 @@ type Admission struct {
 	issued, served Ticket
 	servedAt       clock.Instant
 	maxQueueLength float64
+	priorityCredit Ticket
 
 	usage                     float64 // A moving average of the admitted rate.
 	previousIssued            Ticket
@@ -76,6 +83,7 @@ func (a *Admission) advance(now clock.Instant) {
 		a.rate, a.maxQueueLength = restingRate, restingRate
 	}
 	a.served = min(a.served+Ticket(a.rate*now.Sub(a.servedAt).Seconds()), a.issued+Ticket(a.rate*burstDuration.Seconds()))
+	a.priorityCredit = min(a.priorityCredit+Ticket(priorityShare*a.rate*now.Sub(a.servedAt).Seconds()), Ticket(a.rate*priorityBurst.Seconds()))
 	a.servedAt = now
 }
 
@@ -96,6 +104,16 @@ func (a *Admission) IssueTicket(size int) Ticket {
 	ticket := a.issued
 	a.issued += GetCost(size)
 	return ticket
+}
+
+// PassQueue reports whether a write of the given size may be proposed ahead of a queue, which it then delays.
+func (a *Admission) PassQueue(now clock.Instant, size int) bool {
+	cost := GetCost(size)
+	if !a.HasQueue(now) || a.priorityCredit < cost {
+		return false
+	}
+	a.priorityCredit, a.served, a.previousIssued = a.priorityCredit-cost, a.served-cost, a.previousIssued-cost
+	return true
 }
 
 // CancelTicket gives the share of a refused write to the rest of the queue.

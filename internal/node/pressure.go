@@ -8,8 +8,10 @@ import (
 
 const (
 	pressureWindow = 100 * time.Millisecond
-	// maxUtilization is the share of the CPUs, or of the engine's time, above which reads start to queue.
+	// maxUtilization is the share of the CPUs above which reads start to queue.
 	maxUtilization = 0.7
+	// engineWeight lets the engine be busier than the CPUs, since local reads do not wait for it.
+	engineWeight = 0.8
 	// maxTimerDelay is the lateness of a timer that shows that other processes have the CPUs.
 	maxTimerDelay = 4 * time.Millisecond
 )
@@ -40,7 +42,7 @@ func (m *pressureMonitor) recordTimer(now time.Time, delay time.Duration) (isSho
 		return false, false
 	}
 	cpuTime := getCPUTime()
-	utilization := max(float64(cpuTime-m.cpuTime)/float64(runtime.GOMAXPROCS(0)), float64(m.engineTime)) / float64(window)
+	utilization := max(float64(cpuTime-m.cpuTime)/float64(runtime.GOMAXPROCS(0)), engineWeight*float64(m.engineTime)) / float64(window)
 	isOverLimit := utilization > maxUtilization || m.lateCount > 1 && 4*m.lateCount > m.timerCount
 	isShortOfCPU = isOverLimit && m.wasOverLimit
 	*m = pressureMonitor{windowStart: now, cpuTime: cpuTime, wasOverLimit: isOverLimit, utilization: (m.utilization + utilization) / 2}

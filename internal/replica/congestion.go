@@ -119,11 +119,22 @@ func (e *Engine) reviewFlushInterval() {
 	e.flushInterval = interval
 }
 
-// isOverloaded reports whether a leader has no room for a proposal. One that was resent cannot be refused, only
+// assignTicket reports whether the leader has room for a proposal. One that was resent cannot be refused, only
 // ignored, which leaves its client uncertain, so it gets more room.
-func (e *Engine) isOverloaded(isResent bool) bool {
-	if isResent {
-		return e.admission.IsFull(e.now, 2)
+func (e *Engine) assignTicket(p *proposal) bool {
+	queueFactor := 1.0
+	if p.isResent {
+		queueFactor = 2
+	} else if max(e.proposalBytes, e.unstoredBytes) > e.options.MemoryBytes/16 {
+		return false
 	}
-	return e.admission.IsFull(e.now, 1) || e.proposalBytes > e.options.MemoryBytes/16 || e.unstoredBytes > e.options.MemoryBytes/16
+	switch {
+	case p.isAlone && e.admission.PassQueue(e.now, len(p.payload)):
+		p.ticket = lease.PriorityTicket
+	case e.admission.IsFull(e.now, queueFactor):
+		return false
+	default:
+		p.ticket = e.admission.IssueTicket(len(p.payload))
+	}
+	return true
 }

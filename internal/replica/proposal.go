@@ -27,6 +27,7 @@ type proposal struct {
 	afterIndex uint64
 	// isResent is set if another copy may exist. A refusal of such a request would prove nothing.
 	isResent   bool
+	isAlone    bool // See command.Request.
 	relayCount uint64
 	payload    []byte
 
@@ -59,7 +60,7 @@ func (p *proposal) getMemorySize() int64 { return int64(len(p.payload)) + entryO
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getOutbox(target, transport.RequestChannel)
 	buffer := appendRecord(*outbox, proposalRecord, r.id, p.sequence, uint64(p.originNode), p.previous, p.afterIndex,
-		wire.EncodeBool(p.isResent), p.relayCount)
+		wire.EncodeBool(p.isResent), wire.EncodeBool(p.isAlone), p.relayCount)
 	*outbox = wire.AppendBytes(binary.LittleEndian.AppendUint64(buffer, uint64(p.origin)), p.payload)
 }
 
@@ -67,8 +68,8 @@ func (r *replica) receiveProposal(reader *wire.Reader) {
 	e := r.engine
 	p := &proposal{
 		requestID: requestID{sequence: reader.ReadUvarint()}, originNode: readNodeID(reader), previous: reader.ReadUvarint(),
-		afterIndex: reader.ReadUvarint(), isResent: reader.ReadBool(), relayCount: reader.ReadUvarint(),
-		receivedAt: e.now,
+		afterIndex: reader.ReadUvarint(), isResent: reader.ReadBool(), isAlone: reader.ReadBool(),
+		relayCount: reader.ReadUvarint(), receivedAt: e.now,
 	}
 	p.origin, p.payload = ProcessID(reader.ReadUint64()), reader.ReadBytes()
 	var err error
@@ -95,13 +96,13 @@ func (v *voter) admitProposal(p *proposal) bool {
 		return false
 	}
 	progress.ordered = max(progress.ordered, p.sequence)
-	if p.afterIndex < v.leader.horizonIndex || e.isOverloaded(p.isResent) {
+	if p.afterIndex < v.leader.horizonIndex || !e.assignTicket(p) {
 		if !p.isResent {
 			r.sendRefusal(p)
 		}
 		return false
 	}
-	progress.accepted, p.ticket = p.sequence, e.admission.IssueTicket(len(p.payload))
+	progress.accepted = p.sequence
 	v.loadRecords(p)
 	return true
 }

@@ -21,7 +21,13 @@ type writeWindow struct {
 	queues [2][]*operation
 }
 
-func (w *writeWindow) hasRoom() bool { return w.used < max(w.limit, lease.MinWindow) }
+func (w *writeWindow) hasRoom(op *operation) bool {
+	limit := max(w.limit, lease.MinWindow)
+	if op.request.IsAlone {
+		limit += lease.MinWindow
+	}
+	return w.used < limit
+}
 
 func (op *operation) getCost() lease.Ticket { return lease.GetCost(op.request.GetSize()) }
 
@@ -52,7 +58,7 @@ func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
 	for len(*queue) > 0 {
 		op := (*queue)[0]
 		isOverdue := e.now.Sub(op.arrivedAt) > maxWindowDelay || e.now > op.deadline
-		if !isOverdue && !w.hasRoom() {
+		if !isOverdue && !w.hasRoom(op) {
 			return
 		}
 		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()

@@ -40,7 +40,7 @@ func (r *replica) sendWrite(index int) {
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
 	p := proposal{
 		requestID: requestID{origin: e.processID, sequence: op.sequence}, originNode: e.self.id,
-		afterIndex: r.log.getLastIndex(), isResent: op.isResent, payload: op.getPayload(),
+		afterIndex: r.log.getLastIndex(), isResent: op.isResent, isAlone: op.request.IsAlone, payload: op.getPayload(),
 	}
 	if index > 0 {
 		p.previous = r.writes[index-1].sequence

@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
 	"leasekv/internal/replica"
 	"leasekv/internal/wan"
 )
@@ -50,4 +55,35 @@ func TestSteadyState(t *testing.T) {
 			t.Error(result.Violation)
 		}
 	}
+}
+
+func TestSingleWritesSurviveBulkLoad(t *testing.T) {
+	t.Parallel()
+	network, err := wan.LoadTopology("world8")
+	require.NoError(t, err)
+	result := runScript(1, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
+		run := startTimingRun(s, 5*time.Millisecond)
+		run.runFor(5 * run.leasePeriod)
+		for _, p := range s.listProcesses() {
+			p.engine.SetCPUPressure(1, true) // The leaders' rates cannot grow.
+		}
+		measured := &episode{}
+		run.current = measured
+		var refusedCount int
+		for index := 0; index < 18_000; index++ {
+			request, err := command.Parse(2, [][]byte{[]byte("SET"), fmt.Appendf(nil, "bulk-%d", index), make([]byte, 2048)})
+			s.requireNoError(err)
+			p := s.nodes[index%len(s.nodes)].process
+			p.callEngine(localSource, func() {
+				p.engine.Submit(request, func(reply []byte, _ bool) { refusedCount += bytes.Count(reply, []byte("TRYAGAIN")) })
+			})
+			s.runFor(time.Second / 6000)
+		}
+		s.runFor(answerTimeout)
+		t.Logf("%d bulk writes refused; slowest single write %v", refusedCount, measured.slowestWrite)
+		if refusedCount < 1000 || measured.failureCount > 0 {
+			t.Errorf("%d bulk and %d single writes failed, expected at least 1000 and none", refusedCount, measured.failureCount)
+		}
+	})
+	require.Nil(t, result.Violation)
 }
