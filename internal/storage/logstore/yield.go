@@ -15,8 +15,8 @@ const (
 	// yieldBytes is the most that is read or written between two pauses.
 	yieldBytes    = 64 << 10
 	pauseDuration = 300 * time.Microsecond
-	// Pauses take at most 1/pauseShareDivisor of the time, apart from a burst of maxPauseBudget. That bounds the loss
-	// of throughput when the processor is saturated, and each pause lasts as long as all other work.
+	// A yielder waits for at most 1/pauseShareDivisor of the time, apart from a burst of maxPauseBudget.
+	// That bounds the loss of throughput when the processor is saturated, and each pause lasts as long as all other work.
 	pauseShareDivisor = 3
 	maxPauseBudget    = 50 * time.Millisecond
 	// A read polls the page cache up to maxPollCount times, and then blocks.
@@ -52,16 +52,26 @@ type yielder struct {
 
 func (s *Store) newYielder() yielder { return yielder{isEnabled: s.options.ShouldYield} }
 
-// addWork pauses after every yieldBytes.
-func (y *yielder) addWork(byteCount int) {
-	if y.workBytes += byteCount; !y.isEnabled || y.workBytes < yieldBytes {
-		return
+// runWithinBudget calls wait and charges its duration, unless the budget is used up.
+func (y *yielder) runWithinBudget(wait func()) (hasRun bool) {
+	if !y.isEnabled {
+		return false
 	}
 	now := time.Now()
 	y.budget = min(y.budget+now.Sub(y.replenishedAt)/pauseShareDivisor, maxPauseBudget)
-	if y.workBytes, y.replenishedAt = 0, now; y.budget > 0 {
-		timer.Sleep(pauseDuration)
-		y.budget -= time.Since(now)
+	if y.replenishedAt = now; y.budget <= 0 {
+		return false
+	}
+	wait()
+	y.budget -= time.Since(now)
+	return true
+}
+
+// addWork pauses after every yieldBytes.
+func (y *yielder) addWork(byteCount int) {
+	if y.workBytes += byteCount; y.workBytes >= yieldBytes {
+		y.workBytes = 0
+		y.runWithinBudget(func() { timer.Sleep(pauseDuration) })
 	}
 }
 
@@ -80,19 +90,21 @@ func (y *yielder) writeAt(file io.WriterAt, data []byte, offset int64) (err erro
 	return err
 }
 
-// yieldingReader reads a file in steps.
+// yieldingReader reads a file in steps while its yielder has budget.
 type yieldingReader struct {
 	file    disk.File
 	yielder *yielder
 }
 
 func (r yieldingReader) ReadAt(buffer []byte, offset int64) (readBytes int, err error) {
-	if !r.yielder.isEnabled {
-		return r.file.ReadAt(buffer, offset)
-	}
 	for readBytes < len(buffer) && err == nil {
 		var byteCount int
-		byteCount, _, err = readPolling(r.file, buffer[readBytes:min(len(buffer), readBytes+yieldBytes)], offset+int64(readBytes), true)
+		unread, unreadOffset := buffer[readBytes:], offset+int64(readBytes)
+		if !r.yielder.runWithinBudget(func() {
+			byteCount, _, err = readPolling(r.file, unread[:min(len(unread), yieldBytes)], unreadOffset, true)
+		}) {
+			byteCount, err = r.file.ReadAt(unread, unreadOffset)
+		}
 		readBytes += byteCount
 		r.yielder.addWork(byteCount)
 	}

@@ -2,10 +2,14 @@ package logstore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,7 +49,6 @@ func (f coldFile) ReadCached(buffer []byte, offset int64) disk.CacheResult {
 
 func (f coldFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fileSystem.blockingReadCount++
-	f.fileSystem.maxTransferBytes = max(f.fileSystem.maxTransferBytes, len(buffer))
 	return f.File.ReadAt(buffer, offset)
 }
 
@@ -119,7 +122,7 @@ func TestYieldingStoreKeepsValues(t *testing.T) {
 		fileSystem.pendingCount = random.IntN(2)
 		finishBackgroundWork(t, store)
 	}
-	storagetest.RequireEqual(t, "bytes of the largest read or write", fileSystem.maxTransferBytes, yieldBytes)
+	storagetest.RequireEqual(t, "bytes of the largest write or cached read", fileSystem.maxTransferBytes, yieldBytes)
 	storagetest.RequireEqual(t, "whether collection has copied records", slices.ContainsFunc(store.coldSegments, func(cold *segment) bool { return cold.size > yieldBytes }), true)
 	require.NoError(t, store.Sync())
 	crashed := &coldFileSystem{FileSystem: memory.Crash(random)}
@@ -129,4 +132,19 @@ func TestYieldingStoreKeepsValues(t *testing.T) {
 		requireValue(t, store, keyIndex, value)
 	}
 	require.NoError(t, store.Close())
+}
+
+func TestReaderWithoutBudgetMakesOneRead(t *testing.T) {
+	fileSystem, content := &coldFileSystem{FileSystem: disk.OS{}}, bytes.Repeat([]byte("content"), yieldBytes)
+	file, err := fileSystem.OpenFile(filepath.Join(t.TempDir(), "file"), os.O_CREATE)
+	require.NoError(t, err)
+	_, err = file.WriteAt(content, 0)
+	require.NoError(t, err)
+	fileSystem.maxTransferBytes = 0
+	buffer := make([]byte, len(content))
+	_, err = yieldingReader{file, &yielder{isEnabled: true, budget: -time.Hour, replenishedAt: time.Now()}}.ReadAt(buffer, 0)
+	require.NoError(t, errors.Join(err, file.Close()))
+	storagetest.RequireEqual(t, "whether the content was read", bytes.Equal(buffer, content), true)
+	storagetest.RequireEqual(t, "blocking read count", fileSystem.blockingReadCount, 1)
+	storagetest.RequireEqual(t, "bytes of the largest cached read", fileSystem.maxTransferBytes, 0)
 }
