@@ -60,8 +60,8 @@ size it has not been timed: the run reached its timeout first.
   full key all the same.
 - **Checkpoints instead of hint files.** With a hint file per segment, a tombstone or a Clear must outlive every older
   segment that mentions its keys, which forces collection in log order or the rewriting of hints. A checkpoint of the
-  whole index has no such dependency, and exposes a missing segment. It costs 0.25 of write amplification, and a restart
-  does read the values written since the checkpoint: at most about a sixteenth of the data.
+  whole index has no such dependency, and exposes a missing segment. It costs 0.13 of write amplification, and a restart
+  does read the values written since the checkpoint: at most about an eighth of the data.
 - **Cache.** A ring buffer outside the Go heap. A hit copies the record and then checks that the ring has not wrapped, so
   it writes no shared memory. The checksum is verified on entry, not on each hit. A key is admitted at its second miss,
   which keeps uniform reads from touching fresh memory. A hit costs 0.22 µs among 1,000 keys and 0.68 µs among 100,000,
@@ -92,6 +92,30 @@ Two bugs got past the conformance and crash tests. A lookup that retried because
 first attempt's segment, and so reported a healthy store as corrupt; the fault suite found it, and
 `TestReadsDuringBackgroundWork` now fails on it in about two runs of five. Fuzzing found that an index entry of size
 zero escaped the check for missing segments.
+
+## The cost of a write
+
+A profile of `storebench -keys 150000 -zipf` on a one-core VM put about a quarter of the write phases in the kernel's zeroing of new
+page cache pages, and a seventh in checkpoints. Writing those after eight times their size instead of four lowered the write amplification from
+1.84-1.87 to 1.72-1.73 with Zipf writes, and from 2.10-2.12 to 1.97-1.99 with uniform ones (three alternating runs, fourth overwrite). CPU per write was
+10.6, 11.2 and 11.1 µs before and 7.7, 7.3 and 11.0 after with Zipf writes, and 7.7, 12.4 and 6.6 against 9.3, 7.7 and 12.6 with uniform ones.
+That machine was too noisy to show the expected 7%.
+
+Not built:
+- Overwriting collected segments in place would save the allocation, zeroing and freeing of pages and blocks. But their old records have valid
+  checksums, so replay would need a salt per segment, and a read would have to detect that its file was reused.
+- A fifth of a batch may be overwritten within it (an estimate from the workload). Dropping those writes needs batches that replay takes whole or not at all.
+
+## Concurrent disk reads for one command
+
+The three keys of a check were read one after the other. `PrefetchKeys` now starts them all with `fadvise`, but only for eight calls after a
+read has missed the page cache, because for a resident page that is a wasted system call. With data ten times the memory (multi-machine.md), on VMs with at most 5% steal:
+
+| Check latency in ms | Before | After |
+|---|---|---|
+| p50 at three voters | 0.82-1.01, 0.74-0.82, 0.53-0.62 | 0.51-0.80, 0.51-0.74, 0.41-0.51 |
+| p99 at those voters | 4.5-7.1, 3.3-5.2, 1.6-3.1 | 3.6-4.5, 1.9-4.2, 1.4-2.8 |
+| p50 and p99 at a non-voter | 0.48-0.58 and 1.7-3.0 | 0.38-0.42 and 1.4-1.9 |
 
 ## The Raft log
 
