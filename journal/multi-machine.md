@@ -131,9 +131,77 @@ At c55c72e, with 256 ranges, no emulated delay, and 3,000 uniform reads and 2,40
 An empty voter, on the VM with 53% steal, fetched the 15.4 GB in 310 s. During the first 160 s the other two served their load without a failure, at a check p99 of 1.8 and 7.9 ms.
 A fourth cluster, with 352 MiB for the node, the page cache and the generator together, loaded 2.8 GB three times but ran out of memory in the measurement, with the node below its limit.
 
+### The second round
+
+Five four-core VMs held 5.5 GB each in 576 MiB, three of them as voters. Before the keys of a check were read concurrently (storage-engine.md), check p99 was 1.6 to
+7.1 ms on VMs with at most 5% steal, and afterwards 1.4 to 4.5. So the serial reads were part of the miss. The rest followed the VM and not the role: a voter without steal
+had 1.4 ms at 540 disk writes a second, and a non-voter with 30% steal had 37 ms at 10. That speaks against the guess that reads queue behind the log's syncs.
+
+The one-core voters did not fail because of their 15 GB. With 300 MB and 4,096 ranges, three of them failed 40% of the writes and had 1 to 9% idle time beside
+11 to 17% steal. The node took about half of the core, the tunnel a fifth and the generator an eighth. The profile was flat, mostly Raft and messages, with under 35 disk reads a second.
+Pacing had lowered the write limit to its minimum. At a round trip of 2 ms the flush interval is at its shortest, so little is batched.
+
+For the same reason the load of the four-core voters ran at 3,000 writes a second, with half of their CPUs idle. A build without pacing by CPU
+pressure, and with a flush interval of 4 ms, loaded 9,000.
+
+## The read tail on one core
+
+world40 at stripe load with 4,096 ranges and TLS, on five four-core voters and 33 one-core non-voters.
+
+**Method.** The tail of one binary varied tenfold between VMs, and a VM's speed changed within minutes. So each run of 30 s had all variants at once, and they rotated
+among the VMs between runs. A least-squares fit of the logarithm removed the run, the steal and the VM's speed, for which the generator's CPU time stood. Results with
+over 6% steal were left out. The fit found that **the p99 grows with the cube of a VM's slowness**: this is a queue at 35 to 60% utilization, not one stall.
+"Typical second" is the median of the per-second p99, which ignores waits that another machine causes. "Adjusted" is for a fast VM without steal.
+
+**Causes**, from `perf` with scheduler events and from execution traces:
+- The VMs' kernel reclaims idle page cache although 3 GB are free. So up to 330 reads a second went to the disk, and each held the only processor until the runtime's monitor
+  thread took it. That thread also used 1 to 2% of the core.
+- A batch of writes, a step of collection and a checkpoint each ran for 1 to 8 ms, and the network was not polled meanwhile. The kernel is not preemptive, and much of that time
+  was its zeroing of new pages.
+- Most of the load is not the store's. Of about 400 ms a second, the node's messages took 100, the reads 75, the generator 75 and the store 30; the tunnel and the kernel's workers had most of the rest.
+- The host stops a VM for 5 to 20 ms at a time. Nothing inside helps with that.
+
+| Variant | Typical second, against its baseline (±5 to 12%) | Node's CPU | Kept |
+|---|---|---|---|
+| Data on tmpfs, as a bound | -25% | +4% | |
+| Data on a loop device | -1% | -2% | |
+| Concurrent keys, and releasing the processor before each blocking call | -1% | +2% | No |
+| Concurrent keys, and reads through io_uring | +18% | -1% | No |
+| A pause after every 64 KiB, with 8 MiB segments | 0% | +11% | |
+| Those pauses with io_uring | -22 to -28% | +2 to 4% | No |
+| Those pauses with the early release | -21% | +5% | No: it needs the runtime's internals |
+| **Those pauses, and polling the page cache on a timer** | **-22%** | +6% | Yes, with the old segment size |
+| Batches of 64 KiB from the engine, and pauses of 1 ms by `time.Sleep` | -2 to +11% | +9% | No |
+| `GOMAXPROCS=2` with concurrent keys, without pauses | -20 to -24% | -1 to +2% | No |
+| Added to the kept design: `GOMAXPROCS=2` | +19% | +8% | No |
+| Added: dropping a collected segment's pages in steps | -1% | -1% | No |
+| Added: delayed TCP acknowledgements, and raw system calls for queued replies | -4% | -3% | No |
+| Added: twice the flush interval at the non-voter | -7% | -4% | No: it delays writes |
+| Added: the generator at nice -10 | -3% | -2% | No |
+| Added: the node at nice -10 | +84% | +16% | No: the generator waits instead |
+
+Neither the pauses nor a non-blocking read helped alone. With pauses only, collection makes four times as many blocking reads. Polling equalled io_uring in a tenth of the code,
+and containers often forbid io_uring. A second processor on the one core came close for no code at all. It was 13% behind in one comparison of 30 results each and level in two others, and
+it would need the CPU pressure monitor to count cores. It is the fallback if the pauses' cost in throughput (docs/storage.md) ever matters. Pauses take at most a third of the time, because on a
+saturated core each lasts as long as all other work.
+
+| Check p99 of a whole run, about 30 results each | Median before | Median after | Adjusted |
+|---|---|---|---|
+| Zipf | 5.9 ms | 3.9 ms | 3.9 to 2.7 |
+| Zipf, after messages were sent by deadline | 4.4 ms | 3.5 ms | 3.0 to 2.5 |
+| Uniform keys and a cold page cache: 800 disk reads a second | 8.8 ms | 5.8 ms | 4.2 to 3.1 |
+
+A last run of 90 s had the kept design everywhere, and left no machine out. Check p99 was 1.8 to 13.4 ms at the non-voters, with a median of 3.5; 21 of the 33 were under 5 ms.
+It was 1.8 to 6.7 ms at the voters, and 4.7 over all checks. No check or write failed. Two VMs with about 20% steal or more had been removed before these comparisons, so the goal is not met at the worst site.
+After a pause of 5 s, four nodes with the pauses and four without all recovered within 3 s.
+
+**One slow machine delays reads everywhere.** In a run where one non-voter had 25% steal and fell behind, and in one where two voters had 22%, check p99.9 was 230 to 360 ms at the
+other nodes. The cause was not traced. Hot keys were affected most, so these were waits in the protocol.
+
 ## The procedure
 
 - Partitions in a schedule use the emulation, which each node applies by its own clock, so that they start everywhere at once.
 - `chronyc waitsync` never returns on the reference, and elsewhere returns with a bound of half a second unless it also limits the skew.
   With that limit, chrony needs 6 to 11 s, and the bound is 0.4 to 2.1 ms.
+- Starting a process on a one-core VM during a measurement raised that second's p99 to 27-66 ms.
 - The preload ran at about 3,000 keys a second, limited by the voters' CPU.
