@@ -34,7 +34,7 @@ The third row also lengthened the pause between episodes, because a site still r
 
 - **Lateness against each peer's own round trip.** A voter with 200 ms more delay then failed over again and again, which cost
   1.75 s where waiting costs 1.0. The limit is now the longest round trip that leases allow.
-- **Deferring appends without a limit.** A removed voter's reports kept a follower frozen for ever, which a safety seed found.
+- **Deferring appends without a limit.** A removed voter's reports kept a follower deferring for ever, which a safety seed found.
   The deferral now lasts at most a third of the time.
 - **Handing over the leaderships as soon as a leader loses its majority.** The transfer unseated the successor that the others had
   just elected. It now waits half a lease period.

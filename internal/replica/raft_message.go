@@ -57,7 +57,7 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 			v.receiveRejection(e.getPeer(topology.NodeID(message.GetFrom())))
 		}
 	case pb.MsgTimeoutNow:
-		if v.frozenUntil = 0; !v.resumeAppends() {
+		if v.deferralEndsAt = 0; !v.resumeAppends() {
 			return
 		}
 		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {

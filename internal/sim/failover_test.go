@@ -1,19 +1,15 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"leasekv/internal/command"
 	"leasekv/internal/replica"
-	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wan"
@@ -37,30 +33,6 @@ const promisedWriteTime = 2001 * time.Millisecond
 // writeTargets are for one fault, by the number of faulted voter sites. Faults that overlap with each other or with
 // a transfer of leadership can add up, so the targets are required of nine episodes in ten.
 var writeTargets = [...]time.Duration{1200 * time.Millisecond, 1500 * time.Millisecond, promisedWriteTime}
-
-// episode is a set of overlapping faults that leave a majority, and what clients at the other sites measured.
-type episode struct {
-	name           string
-	voterCount     int
-	touched        map[*node]bool
-	slowestWrite   time.Duration
-	slowestDetail  string
-	longestStall   time.Duration // As slowestWrite, from the last fault on.
-	failureCount   int
-	writeLatencies []time.Duration
-	// blockedTime is for how long reads of a key that is written all the time waited for more than 10 ms.
-	blockedTime time.Duration
-}
-
-// timingRun measures write latency through faults, with the round trips of a real topology and default settings.
-// The simulator charges nothing for CPU, so the figures are those of the protocol alone.
-type timingRun struct {
-	*simulation
-	rangeKeys     [][]byte
-	writeInterval time.Duration
-	current       *episode
-	lastFaultAt   time.Duration
-}
 
 var failoverFaults = []faultKind{
 	{"crash", (*simulation).restartNode},
@@ -121,72 +93,6 @@ func addRoundTrip(roundTrip time.Duration) func(*simulation, *node, time.Duratio
 			return from == target || to == target
 		}})
 	}
-}
-
-func getTimingSettings(network *wan.Topology) settings {
-	sites := slices.Clone(network.Sites)
-	slices.SortStableFunc(sites, func(a, b topology.Site) int { return strings.Compare(fmt.Sprint(b.IsVoter), fmt.Sprint(a.IsVoter)) })
-	chosen := getScenarioSettings(5, len(sites)-5)
-	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = timingRangeCount, replica.ScheduleAll, 2*time.Second
-	chosen.clockBound, chosen.diskLatency, chosen.jitter = time.Millisecond, 2*time.Millisecond, time.Millisecond
-	chosen.getLatency = func(from, to int) time.Duration { return network.GetRoundTrip(sites[from].Name, sites[to].Name) / 2 }
-	return chosen
-}
-
-func startTimingRun(s *simulation, writeInterval time.Duration) *timingRun {
-	f := &timingRun{simulation: s, writeInterval: writeInterval, current: &episode{}}
-	s.isHistoryIgnored = true
-	f.createKeys()
-	f.waitUntilServing()
-	f.sendCommands()
-	return f
-}
-
-func (f *timingRun) createKeys() {
-	f.rangeKeys = make([][]byte, f.rangeCount)
-	for number := 0; slices.ContainsFunc(f.rangeKeys, func(key []byte) bool { return key == nil }); number++ {
-		key := fmt.Appendf(nil, "key-%d", number)
-		f.rangeKeys[topology.HashSlot(key).GetRange(f.rangeCount)] = key
-	}
-}
-
-// sendCommands sends one write and one read, and schedules itself again.
-func (f *timingRun) sendCommands() {
-	f.schedule(f.drawDuration(0, 2*f.writeInterval), f.sendCommands)
-	origin, rangeID, startedAt, current := drawElement(f.random, f.nodes...), f.random.IntN(f.rangeCount), f.now, f.current
-	p, key := origin.process, f.rangeKeys[rangeID]
-	if p == nil || p.isPaused {
-		return
-	}
-	read, err := command.Parse(2, [][]byte{[]byte("GET"), key})
-	f.requireNoError(err)
-	write, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
-	f.requireNoError(err)
-	write.IsAlone = true
-	p.callEngine(localSource, func() {
-		if _, isLocal := p.engine.ReadLocal(read.Slot, read.Keys, make([]storage.Record, 1), new([]byte)); !isLocal && !current.touched[origin] {
-			p.engine.Submit(read, func([]byte, bool) {
-				if f.now-startedAt > 10*time.Millisecond {
-					current.blockedTime += f.writeInterval
-				}
-			})
-		}
-		p.engine.Submit(write, func(reply []byte, _ bool) {
-			if current.touched[origin] || f.current.touched[origin] {
-				return
-			}
-			if bytes.HasPrefix(reply, []byte("-")) {
-				f.tracef("a write of node %d to range %d fails: %q", origin.id, rangeID, reply)
-				current.failureCount++
-			}
-			latency := f.now - startedAt
-			current.longestStall = max(current.longestStall, min(latency, f.now-f.lastFaultAt))
-			if current.writeLatencies = append(current.writeLatencies, latency); latency > current.slowestWrite {
-				current.slowestWrite = latency
-				current.slowestDetail = fmt.Sprintf("node %d, range %d, from %.3f s", origin.id, rangeID, startedAt.Seconds())
-			}
-		})
-	})
 }
 
 // runEpisode faults up to two voter sites and two other sites. Some episodes end before the leaderships have

@@ -72,7 +72,7 @@ var mutations = []mutation{
 	{"epoch-missed-and-not-declarable", "replica/epoch.go", "v.log.base.Index != 0 {", "v.log.base.Index != 0 && getEpoch(v.getTerm()) == r.epoch {"},
 	{"epoch-of-holder-ignored", "replica/voter_stream.go", "r.observeEpoch(epoch)", "_ = epoch"},
 	{"epoch-conflict-ignored", "replica/epoch.go", "|| message.GetTerm() < v.getTerm() {", "|| true {"},
-	{"epoch-led-with-lost-keys", "replica/election.go", "if v.isCopyAheadOfLog() {", "if false {"},
+	{"epoch-led-with-lost-keys", "replica/candidate.go", "if v.isCopyAheadOfLog() {", "if false {"},
 	{"epoch-cover-with-lost-base", "replica/cover.go", "if !r.isVerified() {", "if false {"},
 
 	{"r7-raft-snapshot-before-keys", "replica/raft_message.go", " || !r.hasDurableIndex(index)", ""},

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// getHealth returns this node's fitness to lead the range.
+func (v *voter) getHealth() health {
+	r := v.replica
+	if !r.isLoaded || r.install != nil || r.log.getLastIndex() < v.log.base.Index {
+		return max(r.engine.health, impaired)
+	}
+	return r.engine.health
+}
+
+func (v *voter) getCandidateHealth() health {
+	return v.getHealth().penalize(v.replica.engine.isCatchingUp())
+}
+
+// getRank orders the voters as leaders of the range. The first ranks spread evenly over the voters, and so do
+// the successors of each.
+func (v *voter) getRank(id topology.NodeID) int {
+	count, rangeID := len(v.appliedVoters), int(v.replica.id)
+	offset := (slices.Index(v.appliedVoters, id) + count - rangeID%count) % count
+	if offset == 0 {
+		return 0
+	}
+	return 1 + (offset+rangeID/count)%(count-1)
+}
+
+func (v *voter) compareLeaders(first topology.NodeID, firstHealth health, second topology.NodeID, secondHealth health) int {
+	return cmp.Or(cmp.Compare(firstHealth, secondHealth), cmp.Compare(v.getRank(first), v.getRank(second)))
+}
+
+// canWin reports whether a majority would vote for a log that ends at last. If isOptimistic is set, working
+// voters that have not reported yet count in favour.
+func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
+	e, voteCount := v.replica.engine, 0
+	for _, id := range v.appliedVoters {
+		var isVote bool
+		if report := v.findReport(id); id == e.self.id {
+			isVote = !last.IsBefore(v.log.getLast())
+		} else if report != nil {
+			isVote = !last.IsBefore(report.last)
+		} else {
+			isVote = isOptimistic && e.peers[id] != v.leaderPeer && v.replica.isCoveredBy(e.peers[id])
+		}
+		if isVote {
+			voteCount++
+		}
+	}
+	return voteCount >= getMajority(len(v.appliedVoters))
+}
+
+// getCampaignDelay returns the time in which the vote request of a voter would arrive that precedes this one and may
+// be able to win. Needless candidates cost work but no time, since their terms differ.
+func (v *voter) getCampaignDelay() (delay time.Duration) {
+	e := v.replica.engine
+	for _, id := range v.appliedVoters {
+		p, report := e.getPeer(id), v.findReport(id)
+		isAble, candidateHealth := p != v.leaderPeer && v.replica.isCoveredBy(p), p.health.penalize(p.isCatchingUp)
+		if report != nil {
+			isAble, candidateHealth = v.canWin(report.last, true), report.health
+		}
+		if p != e.self && isAble && v.compareLeaders(id, candidateHealth, e.self.id, v.getCandidateHealth()) < 0 {
+			delay = max(delay, p.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()/2) + e.timing.GetRenewalInterval()
+		}
+	}
+	if e.isOverloadRecent() {
+		return 3 * delay
+	}
+	return delay
+}
+
+// campaign skips a term for each voter of a worse rank, so that simultaneous candidates split no vote: the best wins.
+// A voter that is known to have a longer log precedes them all.
+func (v *voter) campaign(hasLongerLog bool) {
+	if v.isCopyAheadOfLog() {
+		return
+	}
+	e, term := v.replica.engine, v.getTerm()
+	skippedCount := len(v.appliedVoters) - 1 - v.getRank(e.self.id)
+	if hasLongerLog {
+		skippedCount += len(v.appliedVoters)
+	}
+	if skippedCount > 0 {
+		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term + uint64(skippedCount))})
+	}
+	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
+	if v.processReady(); v.getTerm() != term {
+		v.candidacyStartedAt, v.rejectionCount = e.now, 0
+		e.counters.ElectionCount++
+		e.tickBudget.campaigns--
+	}
+}
+
+// receiveVoteRequest campaigns again at once if a late candidate, which cannot win, unseats this voter as the winner.
+func (v *voter) receiveVoteRequest(message *pb.Message) {
+	e := v.replica.engine
+	isNewLeader := v.leader != nil && e.now.Sub(v.leader.electedAt) < e.maxRoundTrip+e.timing.GetSilenceTimeout()
+	v.stepRaft(message)
+	if v.processReady(); message.GetTerm() != v.getTerm() || v.role != raft.StateFollower || v.leaderPeer != nil {
+		return
+	}
+	v.candidate, v.voteRequestedAt = e.getPeer(topology.NodeID(message.GetFrom())), e.now
+	last := storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	if isNewLeader && last.IsBefore(v.log.getLast()) && v.getHealth() < impaired {
+		v.campaign(true)
+	}
+}
+
+// receiveRejection passes the candidacy to a voter with a longer log if the other working voters are no majority.
+// This one would otherwise wait for the votes of failed voters until its timeout.
+func (v *voter) receiveRejection(from *peer) {
+	r, e := v.replica, v.replica.engine
+	isWorking := func(p *peer) bool { return r.isCoveredBy(p) && p.health != impaired }
+	if v.role != raft.StateCandidate || !isWorking(from) {
+		return
+	}
+	possibleCount := 1
+	for _, id := range v.appliedVoters {
+		if p := e.getPeer(id); p != e.self && isWorking(p) {
+			possibleCount++
+		}
+	}
+	if v.rejectionCount++; possibleCount-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
+		v.sendDirectMessage(from, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+	}
+}
