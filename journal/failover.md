@@ -40,6 +40,10 @@ The third row also lengthened the pause between episodes, because a site still r
   just elected. It now waits half a lease period.
 - **Letting a voter campaign when it rejects a candidate that seems to need it.** A half-connected voter misjudges that, and
   unseated the winner. The candidate decides instead, which costs one more message delay.
+- **Letting a new leader campaign again when a late candidate unseats it.** A winner's log is always the longer one, so two
+  voters unseated each other for ever: in 41 of 819 ranges at the start of 200 machines, and in 24 of 400 random topologies without
+  jitter. The timing test has two fixed topologies, and the safety seeds have jitter, so both missed it. The rule is gone, the
+  election timeout has jitter again and doubles while elections fail, and `TestElectionsEndOnRandomTopologies` holds that.
 - **Blaming the deaf voter for looking live again.** That guess from the logs was wrong; its case was the first row above.
 
 Not built: sending votes with the reports, as Viewstamped Replication does, would save one message delay of up to 130 ms. Rule R6

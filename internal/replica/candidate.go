@@ -102,19 +102,24 @@ func (v *voter) campaign(hasLongerLog bool) {
 	}
 }
 
-// receiveVoteRequest campaigns again at once if a late candidate, which cannot win, unseats this voter as the winner.
 func (v *voter) receiveVoteRequest(message *pb.Message) {
 	e := v.replica.engine
-	isNewLeader := v.leader != nil && e.now.Sub(v.leader.electedAt) < e.maxRoundTrip+e.timing.GetSilenceTimeout()
 	v.stepRaft(message)
-	if v.processReady(); message.GetTerm() != v.getTerm() || v.role != raft.StateFollower || v.leaderPeer != nil {
-		return
+	if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+		v.candidate, v.voteRequestedAt = e.getPeer(topology.NodeID(message.GetFrom())), e.now
 	}
-	v.candidate, v.voteRequestedAt = e.getPeer(topology.NodeID(message.GetFrom())), e.now
-	last := storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
-	if isNewLeader && last.IsBefore(v.log.getLast()) && v.getHealth() < impaired {
-		v.campaign(true)
+}
+
+// getElectionTimeout returns the time that a candidate gets to win. It doubles while elections fail, since slow syncs
+// or a queue of other work can delay every vote, and a further candidate would only add to that.
+func (v *voter) getElectionTimeout() time.Duration {
+	e := v.replica.engine
+	timeout, maxTimeout := e.maxRoundTrip*3/2+e.timing.GetSilenceTimeout()/2, e.timing.GetMaxCandidacy()*3/2
+	if e.isOverloadRecent() {
+		timeout = maxTimeout
 	}
+	timeout = max(timeout, min(timeout<<min(max(v.failedElectionCount-1, 0), 4), maxTimeout))
+	return timeout + time.Duration(e.options.Random.Int64N(int64(timeout/8)))
 }
 
 // receiveRejection passes the candidacy to a voter with a longer log if the other working voters are no majority.

@@ -19,10 +19,11 @@ import (
 type election struct {
 	roleTerm uint64 // The term when updateRole last ran.
 	// electableSince is since when a majority has reported logs that this voter's is not behind.
-	electableSince     clock.Instant
-	lastReportAt       clock.Instant
-	candidacyStartedAt clock.Instant
-	rejectionCount     int
+	electableSince      clock.Instant
+	lastReportAt        clock.Instant
+	candidacyStartedAt  clock.Instant
+	rejectionCount      int
+	failedElectionCount int // Since this voter last knew a leader.
 	// undecidedUntil gives candidate, if it is known, the time to win before this voter reports again.
 	undecidedUntil  clock.Instant
 	candidate       *peer
@@ -62,18 +63,16 @@ func (v *voter) updateRole() {
 		return
 	}
 	if isNewTerm {
-		timeout := e.maxRoundTrip*3/2 + e.timing.GetSilenceTimeout()/2
-		if e.isOverloadRecent() {
-			// Votes queue behind other work, and a second candidate would only lengthen that queue.
-			timeout = max(timeout, e.timing.GetMaxCandidacy()*3/2)
+		if v.leaderPeer == nil && e.now >= v.undecidedUntil {
+			v.failedElectionCount++
 		}
-		v.undecidedUntil = e.now.Add(timeout)
+		v.undecidedUntil = e.now.Add(v.getElectionTimeout())
 		v.candidate, v.deferredAppends, v.deferralEndsAt = nil, nil, 0
 	} else if v.role == raft.StateCandidate {
 		v.undecidedUntil = 0 // It has won or lost.
 	}
 	if leaderPeer != nil {
-		v.undecidedUntil = 0
+		v.undecidedUntil, v.failedElectionCount = 0, 0
 		if leaderPeer != v.leaderPeer {
 			v.reports = nil // They do not concern this leader.
 		}
