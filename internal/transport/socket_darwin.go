@@ -2,7 +2,7 @@ package transport
 
 import "syscall"
 
-func configureOutboundSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func configureOutboundSocket(syscall.RawConn, string) error { return nil }
 
 // getLostSegmentCount is not implemented on Darwin, which therefore reacts to emulated loss only.
 func (s *socket) getLostSegmentCount() (count int, isValid bool) { return 0, false }

@@ -15,11 +15,11 @@ const (
 	maxRTOMilliseconds = 1000
 )
 
-// configureOutboundSocket requests BBR, which keeps its throughput under loss, and bounds the retransmission
-// backoff, which would outlast a partition. The options only affect speed, so a refusal is ignored.
-func configureOutboundSocket(_, _ string, raw syscall.RawConn) error {
+// configureOutboundSocket requests a congestion control, and bounds the retransmission backoff, which would outlast
+// a partition. The options only affect speed, so a refusal is ignored.
+func configureOutboundSocket(raw syscall.RawConn, congestionControl string) error {
 	return raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxOption, maxRTOMilliseconds)
 	})
