@@ -102,11 +102,21 @@ func (v *voter) campaign(hasLongerLog bool) {
 	}
 }
 
+// isDisruptive reports whether a higher term of p must be ignored: it is slow or half connected, so it cannot lead,
+// and the leader works. The term takes effect once p is live again.
+func (v *voter) isDisruptive(p *peer) bool {
+	return !p.isLive && p.linkCount > 0 && v.hasWorkingLeader()
+}
+
 func (v *voter) receiveVoteRequest(message *pb.Message) {
 	e := v.replica.engine
+	from := e.getPeer(topology.NodeID(message.GetFrom()))
+	if v.isDisruptive(from) {
+		return
+	}
 	v.stepRaft(message)
 	if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
-		v.candidate, v.voteRequestedAt = e.getPeer(topology.NodeID(message.GetFrom())), e.now
+		v.candidate, v.voteRequestedAt = from, e.now
 	}
 }
 

@@ -125,7 +125,9 @@ func (v *voter) observeTerm(term uint64) {
 }
 
 func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
-	v.processReady()
+	if v.processReady(); report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from) {
+		return
+	}
 	if v.leader != nil && report.term <= v.getTerm() {
 		v.sendHeartbeats(func(id topology.NodeID, _ uint64) bool { return id == report.from.id })
 		return

@@ -103,9 +103,17 @@ func (f *timingRun) runEpisode() *episode {
 	next := &episode{voterCount: voterCount, touched: map[*node]bool{}}
 	f.current = next
 	end := f.now
+	// In some episodes the touched sites form one side of a partition instead.
+	isMinority := f.drawChance(0.1)
+	minority := faultKind{"minority", func(s *simulation, _ *node, duration time.Duration) {
+		s.cutLinks(duration, func(from, to *node, _ transport.Channel) bool { return next.touched[from] != next.touched[to] })
+	}}
 	addFaults := func(prefix string, nodes []*node, count int) {
 		for _, index := range f.random.Perm(len(nodes))[:count] {
 			kind, target, fraction := drawElement(f.random, failoverFaults...), nodes[index], f.random.Float64()
+			if isMinority {
+				kind = minority
+			}
 			delay, duration := time.Second+f.drawDuration(0, faultDuration/2), time.Duration(fraction*fraction*2*float64(faultDuration))
 			next.touched[target], next.name, end = true, next.name+" "+prefix+"-"+kind.name, max(end, f.now+delay+duration)
 			f.schedule(delay, func() {

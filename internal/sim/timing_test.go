@@ -86,7 +86,14 @@ func (f *timingRun) sendCommands() {
 				}
 			})
 		}
+		isAnswered := false
+		f.schedule(answerTimeout, func() {
+			if !isAnswered && !current.touched[origin] && !f.current.touched[origin] && p.isRunning() {
+				f.failf("no-answer", "a write of node %d to range %d has no answer", origin.id, rangeID)
+			}
+		})
 		p.engine.Submit(write, func(reply []byte, _ bool) {
+			isAnswered = true
 			if current.touched[origin] || f.current.touched[origin] {
 				return
 			}
