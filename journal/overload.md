@@ -22,6 +22,7 @@ The first limit was memory only (a leader refused above 1/32 of `memory_limit` i
 | 9 | A write that is alone on its connection passes pipelined ones at the origin | Not enough: a flood of 12,000 a second still got 2,489 of 6,600 ordinary writes refused, by the leaders. Forty minimum windows are more than a second of a leader's rate |
 | 10 | It passes them at the leader too, for up to 80% of the rate | In the simulator no ordinary write fails while 10,727 of the flood do. docs/benchmarks.md has the real figures |
 | 11 | The congestion of a voter that is recovering does not count | One that caught up after a hung disk had made a leader refuse 58 ordinary writes |
+| 12 | A brief congestion does not cut the rate below 1.4 times the load of the last seconds without a queue | On 200 machines a leader with a hot card takes about 1,000 writes a second, and each hiccup of a voter had halved its rate for many seconds |
 
 ## Wrong guesses
 

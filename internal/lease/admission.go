@@ -33,6 +33,8 @@ const (
 	// priorityShare of the rate, with priorityBurst of it saved up, may pass the queue.
 	priorityShare = 0.8
 	priorityBurst = 250 * time.Millisecond
+	// steadyPeriod is the time constant of steadyUsage.
+	steadyPeriod = 5 * time.Second
 	// cautionPeriod is how long the rate grows slowly near the one that last caused congestion.
 	cautionPeriod = time.Minute
 )
@@ -63,7 +65,9 @@ type Admission struct {
 	maxQueueLength float64
 	priorityCredit Ticket
 
-	usage                     float64 // A moving average of the admitted rate.
+	usage float64 // A moving average of the admitted rate.
+	// steadyUsage follows usage while nothing queues and nobody is congested, and decays while congestion lasts.
+	steadyUsage               float64
 	previousIssued            Ticket
 	updatedAt, lastDecreaseAt clock.Instant
 	congestedRate             float64 // The rate at which the last congestion began.
@@ -142,6 +146,12 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization
 	a.usage += (float64(a.issued-a.previousIssued)/elapsed - a.usage) / 8
 	a.updatedAt, a.previousIssued = now, a.issued
 
+	if weight := elapsed / steadyPeriod.Seconds(); congestion != NoCongestion {
+		a.steadyUsage -= a.steadyUsage * weight
+	} else if !a.HasQueue(now) {
+		a.steadyUsage += (a.usage - a.steadyUsage) * weight
+	}
+
 	// growth is the logarithmic rate of increase per second.
 	growth := 0.35 / feedbackDelay.Seconds() * min(max(2*(1-utilization/targetUtilization), 0.02), 1)
 	if now.Sub(a.lastDecreaseAt) < cautionPeriod && a.rate > a.congestedRate/2 && a.rate < a.congestedRate*1.25 {
@@ -153,6 +163,7 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization
 			a.congestedRate = a.rate
 		}
 		minRate := map[Congestion]float64{PartialCongestion: partialMinRate, GeneralCongestion: generalMinRate}[congestion]
+		minRate = max(minRate, 1.4*a.steadyUsage) // A load that the nodes have carried so far is not the cause.
 		if now.Sub(a.lastDecreaseAt) >= feedbackDelay && a.rate > minRate {
 			a.rate, a.lastDecreaseAt = max(a.rate*0.6, minRate), now
 		}

@@ -135,3 +135,28 @@ func TestLeadTailFollowsRepeatedStallsOnly(t *testing.T) {
 	runSeconds(tailSeconds, usual)
 	requireEstimate("a minute later", usual)
 }
+
+func TestAdmissionKeepsSteadyLoadThroughBriefCongestion(t *testing.T) {
+	const writesPerStep, step = 50, 50 * time.Millisecond
+	var admission Admission
+	now := clock.Instant(time.Hour)
+	runSteps := func(duration time.Duration, congestion Congestion) {
+		for range duration / step {
+			now = now.Add(step)
+			for range writesPerStep {
+				if !admission.IsFull(now, 1) {
+					admission.IssueTicket(2048)
+				}
+			}
+			admission.Update(now, congestion, 0.3, 300*time.Millisecond)
+		}
+	}
+	const demand = writesPerStep * float64(time.Second/step)
+	runSteps(30*time.Second, NoCongestion)
+	if runSteps(time.Second, GeneralCongestion); admission.GetRate() < demand {
+		t.Errorf("rate is %.0f after a second of congestion, expected at least the steady %v", admission.GetRate(), demand)
+	}
+	if runSteps(5*time.Second, GeneralCongestion); admission.GetRate() > demand/2 {
+		t.Errorf("rate is %.0f after six seconds of congestion, expected at most %v", admission.GetRate(), demand/2)
+	}
+}
