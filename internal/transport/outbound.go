@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"syscall"
 	"time"
 )
 
@@ -38,12 +37,7 @@ func (l *link) continueIfQueued() bool {
 
 func (l *link) runConnection(route *route) {
 	t := l.transport
-	// BBR keeps its throughput under loss, but delays bursts, and almost stops for a round trip every ten seconds.
-	congestionControl := "bbr"
-	if l.usesDatagrams(route) {
-		congestionControl = "cubic" // Loss moves this link to datagrams.
-	}
-	connection, err := dialConcurrently(route.context, route.address, congestionControl, t.timeouts.handshake)
+	connection, err := dialConcurrently(route.context, route.address, t.timeouts.handshake)
 	if err != nil {
 		if route.context.Err() == nil {
 			t.logRateLimited(&l.peer.dialLog, "cannot connect to peer", "peer", route.name, "error", err)
@@ -75,7 +69,7 @@ func (l *link) runConnection(route *route) {
 
 // dialConcurrently starts another attempt every redialInterval and returns the first result. The kernel repeats
 // a lost SYN only after a second or more, which would prolong every partition.
-func dialConcurrently(parent context.Context, address, congestionControl string, timeout time.Duration) (*net.TCPConn, error) {
+func dialConcurrently(parent context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
 	type dialResult struct {
 		connection *net.TCPConn
 		err        error
@@ -85,9 +79,7 @@ func dialConcurrently(parent context.Context, address, congestionControl string,
 	results := make(chan dialResult)
 	dialOnce := func(attemptTimeout time.Duration) {
 		// Go enables TCP_NODELAY by default. Keep-alive probes are left to the acceptor.
-		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
-			return configureOutboundSocket(raw, congestionControl)
-		}}
+		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: configureOutboundSocket}
 		connection, err := dialer.DialContext(dialContext, "tcp", address)
 		if networkError, isNetworkError := errors.AsType[net.Error](err); isNetworkError && networkError.Timeout() {
 			return

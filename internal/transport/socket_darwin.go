@@ -2,10 +2,10 @@ package transport
 
 import "syscall"
 
-func configureOutboundSocket(syscall.RawConn, string) error { return nil }
+func configureOutboundSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
-// getLostSegmentCount is not implemented on Darwin, which therefore reacts to emulated loss only.
-func (s *socket) getLostSegmentCount() (count int, isValid bool) { return 0, false }
+// samplePath is not implemented on Darwin, which therefore reacts to emulated loss only.
+func (s *socket) samplePath() (_ pathSample, isValid bool) { return pathSample{}, false }
 
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)

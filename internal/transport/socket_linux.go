@@ -2,6 +2,7 @@ package transport
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,22 +16,24 @@ const (
 	maxRTOMilliseconds = 1000
 )
 
-// configureOutboundSocket requests a congestion control, and bounds the retransmission backoff, which would outlast
-// a partition. The options only affect speed, so a refusal is ignored.
-func configureOutboundSocket(raw syscall.RawConn, congestionControl string) error {
+// configureOutboundSocket requests BBR, which keeps its throughput under loss, and bounds the retransmission
+// backoff, which would outlast a partition. The options only affect speed, so a refusal is ignored.
+func configureOutboundSocket(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxOption, maxRTOMilliseconds)
 	})
 }
 
-// getLostSegmentCount returns the acknowledged retransmissions, less those that the peer reported as duplicates.
-// It is not valid during a retransmission timeout, when a paused peer cannot be told from a lossy path.
-func (s *socket) getLostSegmentCount() (count int, isValid bool) {
+// samplePath is not valid during a retransmission timeout, when a paused peer cannot be told from a lossy path.
+func (s *socket) samplePath() (_ pathSample, isValid bool) {
 	var info unix.TCPInfo
 	isValid = readSocketOption(s.raw, unix.IPPROTO_TCP, unix.TCP_INFO, &info)
-	return int(info.Total_retrans) - int(info.Retrans) - int(info.Dsack_dups), isValid && info.Retransmits == 0
+	return pathSample{
+		lostCount: int(info.Total_retrans) - int(info.Retrans) - int(info.Dsack_dups),
+		roundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+	}, isValid && info.Retransmits == 0
 }
 
 // readSocketOption reports whether getsockopt succeeded. See transferBytes for the use of RawSyscall6.
