@@ -219,12 +219,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*entry) (*entry, error) {
 			records[index] = *record
 		}
 	}
-	now, when := e.wall, e.scheduleWrite(v.leader, request)
-	now.Latest = max(now.Latest, when.visibleAt)
-	outcome := request.Evaluate(records, now)
-	if len(outcome.Writes) == 0 {
-		when = schedule{}
-	}
+	outcome, when := evaluateScheduled(request, records, e.wall, e.scheduleWrite(v.leader, request))
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.visibleAt)
 	position := storage.Position{Term: v.getTerm(), Index: v.log.getLastIndex() + uint64(len(batch)) + 1}
 	return decodeEntry(position, encodeCommand(p.requestID, when, outcome.Reply, outcome.Writes))

@@ -7,6 +7,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/lease"
+	"leasekv/internal/storage"
 )
 
 // VisibilityMode selects the writes whose visibility is scheduled.
@@ -142,6 +143,20 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request) schedule {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}
 	return schedule{visibleAt: visibleAt, maxWait: time.Duration(visibleAt-e.wall.Earliest).Truncate(time.Millisecond) + time.Millisecond}
+}
+
+// evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes
+// nothing, but only if that also holds now: a relative deadline may equal the stored one at just one of the two times.
+func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when schedule) (command.Outcome, schedule) {
+	scheduledTime := now
+	scheduledTime.Latest = max(now.Latest, when.visibleAt)
+	outcome := request.Evaluate(records, scheduledTime)
+	if len(outcome.Writes) == 0 && when != (schedule{}) {
+		if immediate := request.Evaluate(records, now); len(immediate.Writes) == 0 {
+			return immediate, schedule{}
+		}
+	}
+	return outcome, when
 }
 
 // recordRecentKeys reports whether one of the keys was written recently.
