@@ -49,6 +49,7 @@ func (s *simulation) declareIntact(n *node) {
 			rangeCount := p.engine.DeclareIntact()
 			s.tracef("node %d declares %d ranges intact", n.id, rangeCount)
 			s.result.Counts["declared range"] += rangeCount
+			s.isEpochPending = s.isEpochPending || rangeCount > 0
 		})
 	}
 }

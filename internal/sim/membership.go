@@ -133,7 +133,7 @@ func (s *simulation) changeMembership() {
 			name := site.Name
 			sites = slices.DeleteFunc(sites, func(other topology.Site) bool { return other.Name == name })
 		}
-	case choice == 3 && site.IsVoter && isSettled && voterCount >= 3 && s.countLostDisks() == 0:
+	case choice == 3 && site.IsVoter && isSettled && voterCount >= 3 && s.countLostDisks() == 0 && !s.isEpochPending:
 		removed, s.isReplacingVoter = []topology.NodeID{drawElement(s.random, siteNodes...)}, true
 		nodes = append(nodes, s.createNode(site.Name))
 		s.result.Counts["voter replacement"]++
