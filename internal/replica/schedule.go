@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -146,14 +147,14 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request) schedule {
 }
 
 // evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes
-// nothing, but only if that also holds now: a relative deadline may equal the stored one at just one of the two times.
+// nothing, but only if the outcome is the same now: deadlines and remaining times in it depend on the time.
 func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when schedule) (command.Outcome, schedule) {
 	scheduledTime := now
 	scheduledTime.Latest = max(now.Latest, when.visibleAt)
 	outcome := request.Evaluate(records, scheduledTime)
 	if len(outcome.Writes) == 0 && when != (schedule{}) {
-		if immediate := request.Evaluate(records, now); len(immediate.Writes) == 0 {
-			return immediate, schedule{}
+		if immediate := request.Evaluate(records, now); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {
+			return outcome, schedule{}
 		}
 	}
 	return outcome, when

@@ -17,11 +17,19 @@ func TestRequestWithoutWritesKeepsItsScheduleIfTheTimeMatters(t *testing.T) {
 	when := schedule{visibleAt: 1_000_400e6, maxWait: 403 * time.Millisecond}
 	// The key expires 5,000 ms after the scheduled time.
 	records := []storage.Record{{Exists: true, Value: []byte("value"), ExpiresAt: 1_005_400}}
-	for line, expected := range map[string]schedule{"GETEX key PX 5000": when, "SET key other NX": {}} {
-		request, err := command.Parse(2, bytes.Fields([]byte(line)))
+	for lines, expected := range map[string]schedule{
+		"GETEX key PX 5000":          when,
+		"SET key other NX; PTTL key": when,
+		"SET key other NX":           {},
+	} {
+		var commands [][][]byte
+		for line := range bytes.SplitSeq([]byte(lines), []byte(";")) {
+			commands = append(commands, bytes.Fields(line))
+		}
+		request, err := command.ParseTransaction(2, nil, commands)
 		require.NoError(t, err)
 		outcome, actual := evaluateScheduled(request, records, now, when)
-		require.Empty(t, outcome.Writes, line)
-		require.Equal(t, expected, actual, line)
+		require.Empty(t, outcome.Writes, lines)
+		require.Equal(t, expected, actual, lines)
 	}
 }
