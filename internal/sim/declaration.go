@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -41,6 +42,22 @@ func mayBeRecovering(n *node) bool {
 	}
 	status := n.process.engine.GetStatus()
 	return status.RecoveringRangeCount+status.MovingRangeCount > 0
+}
+
+// hasDifferentEpochs reports whether two voters of a range are in different epochs. Every voter must be running.
+func (s *simulation) hasDifferentEpochs() bool {
+	for rangeID := range s.rangeCount {
+		epochs := map[uint64]bool{}
+		for _, id := range s.cluster.GetVoters(topology.RangeID(rangeID)) {
+			pointer := reflect.ValueOf(s.getNode(id).process.engine).Elem().FieldByName("replicas").Index(rangeID)
+			replica := reflect.NewAt(pointer.Type(), pointer.Addr().UnsafePointer()).MethodByName("Load").Call(nil)[0]
+			epochs[replica.Elem().FieldByName("epoch").Uint()] = true
+		}
+		if len(epochs) > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *simulation) declareIntact(n *node) {

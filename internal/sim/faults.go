@@ -13,9 +13,9 @@ type faultState struct {
 	minVoterCount int
 	// isReplacingVoter is set while a retired node may be a voter. Rule R6 can then block a recovery for ever.
 	isReplacingVoter bool
-	// isEpochPending is set from a declaration until every node serves. A voter that missed the new epoch starts a
+	// isEpochPending is set from a declaration until every voter is in its epoch. A voter that missed it starts a
 	// recovery only when it learns of it, so isRecovering does not cover that voter.
-	isEpochPending bool
+	isEpochPending   bool
 	corruptedProcess *process
 }
 
@@ -232,5 +232,6 @@ func (s *simulation) reviewRecoveries() {
 			}
 		}
 	}
+	s.isEpochPending = s.isEpochPending && (s.findMembershipProblem() != "" || s.hasDifferentEpochs())
 	s.isReplacingVoter = s.isReplacingVoter && s.findMembershipProblem() != ""
 }

@@ -70,7 +70,6 @@ func (s *simulation) waitUntilServing() {
 		}
 		return ""
 	})
-	s.isEpochPending = false
 }
 
 func (s *simulation) findServingProblem(n *node) string {
