@@ -114,6 +114,26 @@ to 2,700 TLS connections on the same core.
 The failed checks elsewhere were at four sites, and began before the first fault. The median site's check p99 was 43 ms.
 `copies_per_site = 2` doubles the feed to 9.4 MB/s, which one core did not sustain at 5e25d7f: about 1% of checks failed, and writes had a p50 of 1,008 ms. The site that lost a machine failed no check.
 
+## 200 and 1,000 machines with the feed window
+
+The collapse above is gone since a holder limits the feed bytes that it has not acknowledged ([failover.md](failover.md)) and the generator bounds its pools.
+docs/benchmarks.md has the figures: 200 machines at 5b0aab4, `copies_per_site = 2` at 2728bde, 40 machines at 3dcb090 and 1,000 at 18136a1. Each size found a new fault.
+
+| Run | Symptom | Cause | Change |
+|---|---|---|---|
+| 200, start | 41 of 819 ranges never had a leader | Two winners unseated each other | failover.md |
+| 200, steady load | Writes were refused after a brief congestion | The admission limit fell below the steady load | A floor at that load ([overload.md](overload.md)) |
+| 200, steady load | Check p99 of a non-voter alternated between 3 to 5 and 20 to 60 ms from second to second | The VM network's tunnel has a burst every 2 s, which grows with the number of machines | None: it is outside the store |
+
+Four 40-machine clusters inside the 205-machine network had the same tail as the 200-machine cluster, and five times that of 40 machines in their own network. So
+the step from 40 to 200 comes from the environment, not from the number of nodes. A fifth such cluster, with two-core voters, was saturated. Its history had 205 violations of the kind
+"absent key" or "two initial values", because two machines were still loading their keys when the run began.
+
+The run on 1,000 machines happened once, so what follows is correlation. Check failures outside the partitioned sites were at 26 of 949 machines, and 133,022 of them at one
+with 26% steal and no idle time. Failed writes followed the ranges, not the origin: 72,280 in the group of that machine, whose London voter also had 30% steal, 33,671 in
+one more group, and 3,600 in the other 23. Both groups have hot keys. A third group with the same write rate failed 158. The likely cause is backpressure from saturated
+holders and voters. Not tried: dropping a holder that stays saturated from the rosters for longer, so that its site forwards and the writes of the other 39 do not wait for it.
+
 ## Data larger than memory
 
 At c55c72e, with 256 ranges, no emulated delay, and 3,000 uniform reads and 2,400 writes a second at each node. A full tmpfs limited the memory of the four-core VMs.
