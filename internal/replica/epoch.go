@@ -92,6 +92,12 @@ func (r *replica) isCurrentEpoch(p *peer) bool {
 // epoch has lost, so its released index stays private, and it is no basis for a proposal or a compaction.
 func (r *replica) isVerified() bool { return getEpoch(r.log.getLast().Term) == r.epoch }
 
+// hasLostPosition reports whether the committed log has passed position without containing it, which only a false
+// declaration causes.
+func (r *replica) hasLostPosition(position storage.Position) bool {
+	return r.isLoaded && position.IsBefore(r.log.getLast()) && position.Index >= r.log.base.Index && !r.log.hasPosition(position)
+}
+
 // isCopyAheadOfLog reports whether this node's keys may include entries of an older epoch that its Raft log lacks.
 // It must not lead then: the epoch would lose those entries, and the others need a copy without them.
 func (v *voter) isCopyAheadOfLog() bool {

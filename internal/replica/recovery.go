@@ -61,7 +61,9 @@ func (v *voter) reviewRecovery() {
 		return
 	}
 	if e.nextRecovering++; state.isDecided {
-		if r.raiseReleasedIndex(v.log.base.Index); r.hasDurableIndex(v.log.base.Index) {
+		if r.hasLostPosition(v.log.base) {
+			v.restartRecovery()
+		} else if r.raiseReleasedIndex(v.log.base.Index); r.hasDurableIndex(v.log.base.Index) {
 			v.writeRecoveredLog()
 		}
 		return

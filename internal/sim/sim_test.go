@@ -97,3 +97,12 @@ func TestRunsOfOneSeedAreIdentical(t *testing.T) {
 		}
 	}
 }
+
+// TestRareSeeds replays seeds whose defect appeared once in 100,000. A change of the engine's timing can move it to another seed.
+func TestRareSeeds(t *testing.T) {
+	for seed, defect := range map[uint64]string{19084: "a recovery waits for a log base that the new epoch has lost"} {
+		if result := Run(seed, getTraceOutput()); result.Violation != nil {
+			t.Errorf("seed %d (%s): %v", seed, defect, result.Violation)
+		}
+	}
+}
