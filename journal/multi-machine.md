@@ -125,8 +125,8 @@ docs/benchmarks.md has the figures: 200 machines at 5b0aab4, `copies_per_site = 
 | 200, steady load | Writes were refused after a brief congestion | The admission limit fell below the steady load | A floor at that load ([overload.md](overload.md)) |
 | 200, steady load | Check p99 of a non-voter alternated between 3 to 5 and 20 to 60 ms from second to second | The VM network's tunnel has a burst every 2 s, which grows with the number of machines | None: it is outside the store |
 
-Four 40-machine clusters inside the 205-machine network had the same tail as the 200-machine cluster, and five times that of 40 machines in their own network. So
-the step from 40 to 200 comes from the environment, not from the number of nodes. A fifth such cluster, with two-core voters, was saturated. Its history had 205 violations of the kind
+Four 40-machine clusters inside the 205-machine network had a median per-second p99 of 22 to 39 ms (one had a voter with 62% steal), against 37 ms for the 200-machine cluster and a p99 of 4.7 ms in a network of 40. So
+the step from 40 to 200 comes mostly from the environment, not from the number of nodes. A fifth such cluster, with two-core voters, was saturated. Its history had 205 violations of the kind
 "absent key" or "two initial values", because two machines were still loading their keys when the run began.
 
 The run on 1,000 machines happened once, so what follows is correlation. Check failures outside the partitioned sites were at 26 of 949 machines, and 133,022 of them at one
