@@ -34,46 +34,47 @@ also excluded writes, requests that had already missed their limit, and requests
 Such a request now counts with its time until the SIGSTOP.
 
 ## Thirty minutes of random faults
-Commit 7294463, three runs of 10 minutes per topology, each on a new cluster: `--random 600s --keys 15000 --non-voter-dir /dev/shm`,
-seeds 102 to 104 on world40 and 202 to 204 on world8. No violation in 291 episodes, but 48 missed their write target, most
-of them without CPU steal. Check p99 exceeded 5 ms in 230, which are far shorter than the minute that this target is meant for.
+Three runs of 10 minutes per topology, each on a new cluster: `--random 10m --keys 15000 --non-voter-dir /dev/shm`.
+
+At 7294463 there was no violation in 291 episodes, but 25 of 193 with a voter fault exceeded 2,001 ms, most of them without
+CPU steal, and 131 writes failed. The logs suggested four patterns: a voter that returns far behind, one that sends but
+does not receive, a slow voter beside a failed one, and a quick restart on an old disk. [failover.md](failover.md) has their causes.
+
+The table is from 18136a1, with seeds 101 to 103 on world40 and 201 to 203 on world8. It has no violation in 298 episodes.
+Giving world40 only 16 CPUs, beside two other test runs and builds, was a mistake: it mixes the protocol's time with the
+machine's. The steal exceeded 20% for two minutes, which contain both 4 s episodes.
 
 Each cell is the slowest write at untouched sites in ms, then the failed writes, over the episodes that contain the
 fault. Faults overlap, so one slow episode appears under each of its kinds. `n`, `v` and `vv` are episodes with 0, 1 and 2 voter sites.
 
 | Fault | world40 n | v | vv | world8 n | v | vv |
 |---|---|---|---|---|---|---|
-| bad-log | - | 1333 | 1750 | - | 881 | 2141 |
-| bad-store | 1344 | 1260/14 | 3847/109 | 1181 | 1080 | 3840/2 |
-| clock-back | 848 | 1233 | 2259 | 741 | 1419 | 1421 |
-| clock-cut | 1026 | 1381 | 2193 | 1244 | 1162 | 1709 |
-| clock-fwd | 1344 | 1122 | 3830/1 | 1268 | 1077 | 1301 |
-| crash | 1319 | 1549 | 3001 | 1140 | 1569 | 2141 |
-| cut-in | 1079 | 2030 | 2193 | 686 | 1170 | 2340/2 |
-| cut-out | - | - | 1830 | 931 | 1324 | 2340 |
-| flap | 1126 | 1356 | 2114 | 907 | 1188 | 1429 |
-| full-disk | 953 | 1649 | 3847/109 | 1269 | 1502 | 2041/2 |
-| half | 842 | 1534 | 3001 | - | 1838 | 1583 |
-| most | 1244 | - | 2248 | 1181 | 1333 | 2145 |
-| partition | 957 | 1423 | 1385 | - | 1177 | 2021 |
-| pause | 972 | 1569 | 1812 | 931 | 1606 | 1579 |
-| pause-cut | 1187 | 1249 | 3837/4 | 939 | 1319 | 1619 |
-| reboot | 1244 | 1248 | 2127 | 946 | - | 1559 |
-| restore | 1042 | 1976 | 2248 | 1269 | 1358 | 1589 |
-| rollback | 987 | 1961 | 2230 | 1223 | - | 3840/2 |
-| slow200 | 567 | 1194 | 1570 | 930 | 906 | 1603 |
-| slow800 | 1102 | - | 3837/3 | 1140 | 1927 | 1473 |
-| stop | 1187 | 1561 | 1602 | 686 | 1112 | 1249 |
-| wipe | 1056 | 2035 | 1717 | 1244 | 1540 | 2073 |
-
-These patterns are open. The explanations come from the logs and are not verified.
-
-- **A voter that returns far behind.** `v-bad-store` alone failed 14 writes at one site, from 0.2 s after the voter served
-  again with an empty store. A voter that had been down for 48 s failed 258. Holders may choose it as a source too early.
-- **A voter that sends but does not receive** (`v-cut-in`): 1,661 ms alone, up to 2,340 ms with a second voter. Its peers
-  mark it live again during the cut.
-- **A slow or half-connected voter beside a failed one**: 2.1 to 3.8 s.
-- **A voter that restarts at once on an old disk**: 1.8 to 2.0 s in three episodes, with no second voter.
+| bad-log | - | 1308 | 1694 | - | - | 1554 |
+| bad-store | 1296 | 4211/431 | 1794 | 1104/1 | 1320 | 1584 |
+| bad-sync | 1492 | 1562 | 3854/17 | 873 | 1297 | 1826 |
+| clock-back | 819 | 1425 | 1997 | 848 | 1502 | 1615 |
+| clock-cut | 1117 | 1628 | 2021 | 1274 | 1264 | 1739 |
+| clock-fwd | 1117 | 1602 | 2479 | 652 | 1261/2 | 1739 |
+| crash | 1586/2 | 1880 | 2868 | 1296 | 1478/2 | 1718 |
+| cut-in | 902 | 1282 | 2583 | 913 | 1261 | 1851/2 |
+| cut-out | 1313 | 1863 | 2088 | 909 | 1340 | 1605 |
+| flap | 1005 | 1766 | 2479 | 884 | 1418 | 1536 |
+| full-disk | 896 | 2036 | 2583 | 910 | 1380 | 1851/2 |
+| half | 846 | 4211/431 | 2298 | 891 | 1320 | 1697 |
+| hung-disk | 1039 | 1766 | 2088 | 886 | 1221 | 2536 |
+| most | 811 | 1561 | 2868 | 1089 | 1200 | 1466 |
+| partition | 1080 | 1662 | 2755 | - | 1329 | 1718 |
+| pause | 920 | 1602 | 1997 | 1062 | 1380 | 1851/2 |
+| pause-cut | 949 | 1707 | 2755 | 892 | 1379 | 2536 |
+| reboot | 1365 | 1628 | 2755 | 956 | 1502 | 2536 |
+| restore | 871 | 1630 | 2298 | 2389/41 | 1418 | 1492 |
+| rollback | - | 4211/431 | 3854/34 | 1028 | 1382 | 1584 |
+| slow-disk | - | 1365 | 2868 | 782 | 1403 | 1718 |
+| slow200 | 713 | 2036 | 2003 | 893 | 1130 | 1511 |
+| slow800 | 904 | 2036 | 1794 | 1208 | - | 1615 |
+| stalled-disk | 875 | 1636 | 1779 | 1312 | 1478 | 1467 |
+| stop | 1049 | 1425 | 3854/17 | 913 | 1245 | 1575 |
+| wipe | 1049 | 1927 | 2319 | 937 | 1282 | 2536 |
 
 ## What the suite cannot detect
 - **A missing fsync.** Killed processes share the kernel's page cache. The simulator and the power losses in

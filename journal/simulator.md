@@ -45,6 +45,9 @@ site and with 25.
 
 Seeds 1 to 100,000 passed on commit 8d78ac6: 35.5 million successful commands, 1.5 million elections and 570,000
 recoveries, in 19 minutes on 11 cores. The `long` tag (5,000 seeds and all mutations) takes 175 s on 12 cores.
+They passed again on eabdbe2, with every command and the new election. That took three rounds. The first found the `GETEX` bug below, and
+four seeds in which the simulator failed a voter while another had missed a declared epoch, which R6 does not tolerate and
+the docs now say. A review rejected the first correction of the simulator, which avoided far more than that case. The second round found the lost log base.
 
 ## Bugs found
 The first 600 seeds had 31 failures. Both stale reads needed a voter removal or a new epoch. The rates are rough: several
@@ -81,6 +84,9 @@ rest on one seed.
 | Two histories after a false declaration | Raft acknowledges its commit index without comparing the entries below it | review |
 | Needless snapshot | A digest from the lost history was compared with the new one | 60,000 |
 | Possible stale read | A holder that had just resubscribed acknowledged an intent without the earlier ones | review |
+| A deadline took effect early | `GETEX` wrote nothing at its scheduled time, since the deadline was the stored one, and so lost its schedule | 100,000 |
+| `PTTL` above the requested duration | The first fix of that returned the reply for the current time | review |
+| A recovery never ended, and released entries early | It had decided on a log base that a false declaration then lost | 100,000 |
 
 The first design for lost entries discarded every copy with an interrupted snapshot. In one seed that was every copy of
 the new epoch, so such a voter now does not campaign, which leaves one clean copy at the leader.
