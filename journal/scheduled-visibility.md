@@ -22,7 +22,24 @@ behind it. The default is `all`. `unscheduled_keys` remains for keys that must n
 
 **How far ahead.** A lead that covers a lease's expiry makes every write 2.4 times slower, to avoid about half a second
 of waiting reads, of written keys only, when a site fails. It is off by default. Turn it on if no read may ever wait and
-a freeze may take 1.2 s. Its effect during a fault was not measured.
+a freeze may take 1.2 s.
+
+## Under a fault
+
+`faultsuite --topology world40 --keys 15000 --non-voter-dir /dev/shm --scenarios n-crash,v-crash --seed N` for the seeds 1, 2 and 3,
+alternating, at commit `3dcb090` on one 32-core machine. Figures are in ms, at the untouched sites. The check p99 is the worst site's over
+an episode of only 6 or 12 s, so it varies widely with the stall's share of it. The default's second run had 5% steal.
+
+| | Non-voter crash: slowest write | Check p99 | Voter crash: slowest write | Check p99 |
+|---|---|---|---|---|
+| `mode = "none"` | 815, 808, 875 | 406, 449, 481 | 982, 1,066, 1,419 | 388, 403, 543 |
+| `mode = "recent"` | 786, 820, 868 | 112, 215, 159 | 1,233, 1,163, 1,949 | 71, 134, 333 |
+| **`mode = "all"`** | 897, 804, 880 | 5.0, 169, 207 | 1,259, 1,306, 1,517 | 7.0, 32, 74 |
+| `lead_covers_expiry` | 1,222, 1,266, 1,215 | 4.0, 3.7, 4.4 | 1,718, 1,775, 2,183 | 3.2, 3.3, 4.2 |
+
+`lead_covers_expiry` does remove the waiting reads, and misses the write limits of 1.2 and 1.5 s in every run. With it, 2, 3 and 1 writes
+failed at untouched sites in the non-voter crashes. A fourth run, at `18136a1`, had no failure, and the cause is unknown. Scheduling
+costs 100 to 280 ms of the slowest write when a voter crashes, and next to nothing when a non-voter does.
 
 ## The lead
 

@@ -145,3 +145,32 @@ was saturated (the generator was 11-13 s late, with and without loss); no stream
 At a quarter of the load, both nodes of a voter site shared one CPU with 40 busy loops for 8 s. No other site had a failure. The site
 itself refused no read after the CPU returned, and its last failed write began 1 s later without loss (on TCP) and 2.2 s later at
 1% loss (on datagrams). No buffer overflowed, so only unit tests cover the overload report. The 40-machine run was not repeated.
+
+# Transport: congestion control on long paths
+
+The setup of "Real packets" at the full load, without steal. The first row is what `auto` did on a path without loss.
+
+| Without loss | Check p99 | p99.9 | Write p50 | p99 | First 8-10 s of 1% loss: check p99; write p99 |
+|---|---|---|---|---|---|
+| TCP, BBR, three runs | 97, 2.2, 2.3 | 299, 160, 141 | 647, 598, 590 | 1,065, 1,163, 942 | 87; 967 (one run) |
+| TCP, CUBIC, two runs | 2.2, 1.9 | 4.2, 3.3 | 496, 479 | 770, 696 | 2,589, 2,458; 2% failed, 2,621 |
+| The same with `tcp_slow_start_after_idle = 0`, one run | 1.8 | 3.2 | 451 | 532 | Not run |
+| **Datagrams from a round trip of 10 ms** (`aef105e`), three runs | 2.2, 2.0, 2.0 | 3.9, 3.5, 4.0 | 455 | 541 | 21; 721 (one run) |
+
+BBR was indeed why TCP's writes were slow, but the guess that CUBIC is the cure was wrong: it stalls for seconds when loss begins.
+Under lasting loss `auto` now meets the aim, with a check p99 of 1.8-2.0 ms at 1%, at 5%, and with jitter. The emulation on loopback shows none
+of this, and datagrams as the default were not run again on voters that are short of CPU.
+
+## Under a fault
+
+`faultsuite --topology world40 --keys 15000 --non-voter-dir /dev/shm --scenarios n-crash,v-crash --seed N` for the seeds 1, 2 and 3,
+alternating, at commit `3dcb090` on one 32-core machine. Figures are in ms, at the untouched sites. The check p99 is the worst site's over
+an episode of only 6 or 12 s, so it varies widely with the stall's share of it. The default's second run had 5% steal.
+
+| | Non-voter crash: slowest write | Check p99 | Voter crash: slowest write | Check p99 |
+|---|---|---|---|---|
+| `auto` (TCP under emulation) | 897, 804, 880 | 5.0, 169, 207 | 1,259, 1,306, 1,517 | 7.0, 32, 74 |
+| `tcp` (up to 3% steal) | 782, 792, 878 | 65, 179, 194 | 1,211, 1,256, 1,588 | 5.8, 4.9, 40 |
+| `datagram` | 1,085, 849, 867 | 14, 73, 114 | 1,184, 1,361, 1,954 | 6.6, 11, 358 |
+
+The first two rows use the same transport, so they show the noise. Only two of `datagram`'s writes and one of its p99s lie well outside it.
