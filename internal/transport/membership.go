@@ -27,7 +27,7 @@ type peer struct {
 	mutex sync.Mutex
 	links [ChannelCount]link
 	datagramPath
-	pathQuality pathQuality
+	pathLoss pathLoss
 }
 
 // route is the immutable location of a peer. Cancelling its context closes the connections that use it.

@@ -4,8 +4,8 @@ import "syscall"
 
 func configureOutboundSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
-// samplePath is not implemented on Darwin, which therefore reacts to emulated loss only.
-func (s *socket) samplePath() (_ pathSample, isValid bool) { return pathSample{}, false }
+// getLostSegmentCount is not implemented on Darwin, which therefore reacts to emulated loss only.
+func (s *socket) getLostSegmentCount() (count int, isValid bool) { return 0, false }
 
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,14 +25,12 @@ func configureOutboundSocket(_, _ string, raw syscall.RawConn) error {
 	})
 }
 
-// samplePath is not valid during a retransmission timeout, when a paused peer cannot be told from a lossy path.
-func (s *socket) samplePath() (_ pathSample, isValid bool) {
+// getLostSegmentCount returns the acknowledged retransmissions, less those that the peer reported as duplicates.
+// It is not valid during a retransmission timeout, when a paused peer cannot be told from a lossy path.
+func (s *socket) getLostSegmentCount() (count int, isValid bool) {
 	var info unix.TCPInfo
 	isValid = readSocketOption(s.raw, unix.IPPROTO_TCP, unix.TCP_INFO, &info)
-	return pathSample{
-		lostCount: int(info.Total_retrans) - int(info.Retrans) - int(info.Dsack_dups),
-		roundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
-	}, isValid && info.Retransmits == 0
+	return int(info.Total_retrans) - int(info.Retrans) - int(info.Dsack_dups), isValid && info.Retransmits == 0
 }
 
 // readSocketOption reports whether getsockopt succeeded. See transferBytes for the use of RawSyscall6.

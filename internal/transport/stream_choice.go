@@ -7,28 +7,18 @@ const (
 	lossSampleInterval = 250 * time.Millisecond
 	// lossPeriod is the time within which two losses select datagrams, and after which no loss selects TCP again.
 	lossPeriod = 30 * time.Second
-	// longRoundTrip selects datagrams without any loss. TCP's congestion control makes a burst wait for round trips,
-	// and only on shorter paths does the lead of a write absorb that.
-	longRoundTrip = 10 * time.Millisecond
 	// overloadPeriod is the time for which a peer's overload report selects TCP, whatever the loss.
 	overloadPeriod = 15 * time.Second
 )
 
-// pathSample is what the kernel has measured on a TCP connection.
-type pathSample struct {
-	lostCount int           // Acknowledged retransmissions, less those that the peer reported as duplicates.
-	roundTrip time.Duration // The minimum.
-}
-
-// pathQuality decides whether the messages to a peer should travel in datagrams. The peer's mutex guards it.
-type pathQuality struct {
+// pathLoss decides whether the messages to a peer should travel in datagrams. The peer's mutex guards it.
+type pathLoss struct {
 	// recentUntil is lossPeriod after the last loss.
 	recentUntil, lossyUntil, overloadedUntil time.Duration
 	datagramLostCount                        uint64
-	roundTrip                                time.Duration
 }
 
-func (p *pathQuality) recordLosses(now time.Duration, lostCount int) {
+func (p *pathLoss) recordLosses(now time.Duration, lostCount int) {
 	if lostCount <= 0 || now < p.overloadedUntil {
 		return
 	}
@@ -38,20 +28,16 @@ func (p *pathQuality) recordLosses(now time.Duration, lostCount int) {
 	p.recentUntil = now + lossPeriod
 }
 
-func (p *pathQuality) recordOverload(now time.Duration) {
+func (p *pathLoss) recordOverload(now time.Duration) {
 	p.recentUntil, p.lossyUntil, p.overloadedUntil = 0, 0, now+overloadPeriod
 }
 
-func (p *pathQuality) isLossy(now time.Duration) bool { return now < p.lossyUntil }
-
-func (p *pathQuality) prefersDatagrams(now time.Duration) bool {
-	return p.isLossy(now) || p.roundTrip >= longRoundTrip && now >= p.overloadedUntil
-}
+func (p *pathLoss) isLossy(now time.Duration) bool { return now < p.lossyUntil }
 
 func (p *peer) recordOverload() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.pathQuality.recordOverload(p.transport.scheduler.getTime())
+	p.pathLoss.recordOverload(p.transport.scheduler.getTime())
 }
 
 // lossCounter follows the lost segments of a TCP connection. A spurious retransmission raises the kernel's count
@@ -89,9 +75,9 @@ func (l *link) chooseStream() {
 	if l.transport.options.IsAdaptive {
 		now := l.transport.scheduler.getTime()
 		if now >= l.nextSampleAt {
-			l.samplePath(now)
+			l.sampleLosses(now)
 		}
-		if prefersDatagrams = l.peer.pathQuality.prefersDatagrams(now); l.peer.pathQuality.isLossy(now) && !l.isDatagram {
+		if prefersDatagrams = l.peer.pathLoss.isLossy(now); prefersDatagrams && !l.isDatagram {
 			l.peer.streams.EnableParity(now)
 		}
 	}
@@ -100,22 +86,18 @@ func (l *link) chooseStream() {
 	}
 }
 
-func (l *link) samplePath(now time.Duration) {
+func (l *link) sampleLosses(now time.Duration) {
 	l.nextSampleAt = now + lossSampleInterval
-	path := &l.peer.pathQuality
-	if sample, isValid := l.socket.samplePath(); isValid {
-		path.recordLosses(now, l.tcpLosses.addSample(sample.lostCount))
-		// A busy peer delays the few packets of one connection, but not those of all.
-		if path.roundTrip == 0 || sample.roundTrip < path.roundTrip {
-			path.roundTrip = sample.roundTrip
-		}
+	loss := &l.peer.pathLoss
+	if sample, isValid := l.socket.getLostSegmentCount(); isValid {
+		loss.recordLosses(now, l.tcpLosses.addSample(sample))
 	}
-	previousCount := path.datagramLostCount
-	path.datagramLostCount = l.peer.streams.GetStatistics().LostCount
+	previousCount := loss.datagramLostCount
+	loss.datagramLostCount = l.peer.streams.GetStatistics().LostCount
 	if l.isDatagram { // Otherwise the lost packets were probes, or precede a switch to TCP.
-		path.recordLosses(now, int(path.datagramLostCount-previousCount))
+		loss.recordLosses(now, int(loss.datagramLostCount-previousCount))
 	} else if l.transport.options.Emulator.GetPath(l.session.route.site).LossProbability > 0 {
-		path.recordLosses(now, 1) // The emulator drops no TCP packets.
+		loss.recordLosses(now, 1) // The emulator drops no TCP packets.
 	}
 }
 

@@ -29,9 +29,9 @@ func (n *testNode) setLossy(isLossy bool) {
 	peer := n.membership.Load().peers[2]
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.pathQuality.lossyUntil = 0
+	peer.pathLoss.lossyUntil = 0
 	if isLossy {
-		peer.pathQuality.lossyUntil = time.Hour
+		peer.pathLoss.lossyUntil = time.Hour
 	}
 }
 
@@ -144,8 +144,8 @@ func TestSpuriousRetransmissionsAreNotLosses(t *testing.T) {
 	}
 }
 
-func TestPathQualityThresholds(t *testing.T) {
-	var loss pathQuality
+func TestPathLossThresholds(t *testing.T) {
+	var loss pathLoss
 	for _, step := range []struct {
 		second, lostCount      int
 		isOverloaded, expected bool
@@ -161,14 +161,4 @@ func TestPathQualityThresholds(t *testing.T) {
 			t.Errorf("isLossy is %v after %+v", !step.expected, step)
 		}
 	}
-}
-
-func TestLongPathPrefersDatagramsUnlessOverloaded(t *testing.T) {
-	const now = time.Hour
-	short, long := pathQuality{roundTrip: time.Millisecond}, pathQuality{roundTrip: 20 * time.Millisecond}
-	require.False(t, short.prefersDatagrams(now))
-	require.True(t, long.prefersDatagrams(now))
-	long.recordOverload(now)
-	require.False(t, long.prefersDatagrams(now+overloadPeriod/2))
-	require.True(t, long.prefersDatagrams(now+overloadPeriod))
 }
