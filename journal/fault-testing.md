@@ -43,6 +43,9 @@ does not receive, a slow voter beside a failed one, and a quick restart on an ol
 The table is from 18136a1, with seeds 101 to 103 on world40 and 201 to 203 on world8. It has no violation in 298 episodes.
 Giving world40 only 16 CPUs, beside two other test runs and builds, was a mistake: it mixes the protocol's time with the
 machine's. The steal exceeded 20% for two minutes, which contain both 4 s episodes.
+Seed 101 on 25 CPUs, at 5c1574f, shows that the machine is not the whole cause: 11 of 54 episodes missed, with maxima of 1,479, 1,879 and 2,300 ms
+for 0, 1 and 2 voter sites, and 7 writes failed in episodes without a voter fault. Four of the five misses with one voter site were at singapore. The simulator's
+maxima are 200 to 500 ms lower; it has 32 ranges and no CPU cost.
 
 Each cell is the slowest write at untouched sites in ms, then the failed writes, over the episodes that contain the
 fault. Faults overlap, so one slow episode appears under each of its kinds. `n`, `v` and `vv` are episodes with 0, 1 and 2 voter sites.

@@ -158,8 +158,13 @@ The setup of "Real packets" at the full load, without steal. The first row is wh
 | **Datagrams from a round trip of 10 ms** (`aef105e`), three runs | 2.2, 2.0, 2.0 | 3.9, 3.5, 4.0 | 455 | 541 | 21; 721 (one run) |
 
 BBR was indeed why TCP's writes were slow, but the guess that CUBIC is the cure was wrong: it stalls for seconds when loss begins.
-Under lasting loss `auto` now meets the aim, with a check p99 of 1.8-2.0 ms at 1%, at 5%, and with jitter. The emulation on loopback shows none
-of this, and datagrams as the default were not run again on voters that are short of CPU.
+Datagrams met the aim under lasting loss too, with a check p99 of 1.8-2.0 ms at 1%, at 5%, and with jitter. The emulation on loopback shows none of this.
+
+**They were the default for an hour, and were reverted.** On 40 VMs with a real round trip of 120 ms at stripe load, the voters lost 0.3 to 0.9% of their datagrams
+without any injected loss, probably in the VMs' tunnel. No receive buffer overflowed, so the overload report almost never came and the streams stayed on datagrams. One voter fell
+seconds behind, elections followed, and 11% of the checks failed. On the same VMs `tcp` failed nothing in 30 s, and neither did `auto` with BBR in 60 s, which never switched. With 1% injected loss
+`auto` failed nothing either, but the worst voter site had a check p99 of 2.2 s. A slow tail is the smaller harm, so `auto` is again TCP with BBR until a path loses packets.
+The cause of the collapse was not traced. Next to try: a fallback that reacts to queueing delay, and CUBIC with a quicker switch at the first loss.
 
 ## Under a fault
 
