@@ -44,7 +44,8 @@ The table is from 18136a1, with seeds 101 to 103 on world40 and 201 to 203 on wo
 Giving world40 only 16 CPUs, beside two other test runs and builds, was a mistake: it mixes the protocol's time with the
 machine's. The steal exceeded 20% for two minutes, which contain both 4 s episodes.
 Seed 101 on 25 CPUs, at 5c1574f, shows that the machine is not the whole cause: 11 of 54 episodes missed, with maxima of 1,479, 1,879 and 2,300 ms
-for 0, 1 and 2 voter sites, and 7 writes failed in episodes without a voter fault. Four of the five misses with one voter site were at singapore. The simulator's
+for 0, 1 and 2 voter sites. Seven writes were refused at once at a site that had flapped in the episode before, which fits the 3.8 s of refusals after `UNCERTAIN`.
+Four of the five misses with one voter site were at singapore. The simulator's
 maxima are 200 to 500 ms lower; it has 32 ranges and no CPU cost.
 
 Each cell is the slowest write at untouched sites in ms, then the failed writes, over the episodes that contain the
