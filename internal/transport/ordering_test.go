@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -150,14 +151,25 @@ func TestAbandonedHandshakeDoesNotReplaceNewerConnection(t *testing.T) {
 	receiver.requireSequences(t, 1)
 }
 
+// acceptHandshake skips the connections that a slow dialler opened concurrently and closed unused.
+func acceptHandshake(t *testing.T, listener net.Listener) net.Conn {
+	t.Helper()
+	for {
+		connection, err := listener.Accept()
+		require.NoError(t, err)
+		if _, err = readHandshake(connection); !errors.Is(err, io.EOF) {
+			require.NoError(t, err)
+			return connection
+		}
+		require.NoError(t, connection.Close())
+	}
+}
+
 func TestDiallerSendsNoFrameBeforeReply(t *testing.T) {
 	t.Parallel()
 	sender, receiver := testMode{}.newPair(t, nil)
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
-	connection, err := receiver.listener.Accept()
-	require.NoError(t, err)
-	_, err = readHandshake(connection)
-	require.NoError(t, err)
+	connection := acceptHandshake(t, receiver.listener)
 	sender.Send(2, LeaseChannel, buildPayload(2, 1))
 	require.NoError(t, connection.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
