@@ -316,7 +316,7 @@ func delayLostVote(s *simulation, delay time.Duration) {
 	s.linkFaults = s.linkFaults[len(s.linkFaults)-1:]
 	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
 		return from.id == candidate && to.id != others[1] ||
-			channel == transport.RaftChannel && (from.id == 1 && to.id == others[1] || from.id == others[1] && to.id == 2)
+			from.id == 1 && to.id == others[1] || channel == transport.RaftChannel && from.id == others[1] && to.id == 2
 	}})
 	s.restoreDisk(others[0], backups[others[0]])
 	s.runFor(delay / 4)
