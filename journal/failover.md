@@ -44,6 +44,11 @@ The third row also lengthened the pause between episodes, because a site still r
   voters unseated each other for ever: in 41 of 819 ranges at the start of 200 machines, and in 24 of 400 random topologies without
   jitter. The timing test has two fixed topologies, and the safety seeds have jitter, so both missed it. The rule is gone, the
   election timeout has jitter again and doubles while elections fail, and `TestElectionsEndOnRandomTopologies` holds that.
+- **Dropping the lead's margin of half a flush interval** (18136a1, reverted). Write p50 fell from 467-487 to 463-467 ms, but
+  `TestFailoverTime` then had a write of 2,138 ms. The revert probably only shifts the timing: with the margin, a seed outside
+  the test's 200 had 2,197 ms.
+- **Ignoring a failed voter's term without rerunning the mutations** (3dcb090). The late vote request of `delayLostVote` was then
+  ignored too, so two mutations of R6 went undetected. The scenario now cuts every channel from the leader to that voter.
 - **Blaming the deaf voter for looking live again.** That guess from the logs was wrong; its case was the first row above.
 
 Not built: sending votes with the reports, as Viewstamped Replication does, would save one message delay of up to 130 ms. Rule R6
