@@ -164,6 +164,22 @@ Pacing had lowered the write limit to its minimum. At a round trip of 2 ms the f
 For the same reason the load of the four-core voters ran at 3,000 writes a second, with half of their CPUs idle. A build without pacing by CPU
 pressure, and with a flush interval of 4 ms, loaded 9,000.
 
+### After two overwrites
+
+At 17cfd94, four four-core VMs loaded 2.8 million keys and overwrote them twice, in 164 to 208 s a pass, with all of their memory. Pacing no longer
+held the load back. The tmpfs was then filled until `MemAvailable` and the node had 576 MiB. That left the node and the page cache about 600 MiB, a ninth of the data,
+because `MemAvailable` omits a part of the cache. So three more runs followed with 76 to 84 MiB less; docs/storage.md has those. Check p99 in ms, and steal, with 600 MiB:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Voter 1 | 4.5 (2%) | 3.6 (1%) | 3.1 (2%) |
+| Voter 2 | 1.1 (0%) | 1.9 (1%) | 27.1 (17%) |
+| Voter 3 | 3.1 (3%) | 2.2 (1%) | 1.8 (1%) |
+| Non-voter | 2.5 (3%) | 1.6 (1%) | 1.5 (1%) |
+
+All four VMs had at most 1% steal when they started, so a check at the start does not predict it. In all 24 results the p99 was 3.1 to 6.2 times that of the
+generator's own lateness, which does not involve the store.
+
 ## The read tail on one core
 
 world40 at stripe load with 4,096 ranges and TLS, on five four-core voters and 33 one-core non-voters.
