@@ -36,6 +36,10 @@ func (t Timing) GetMaxCandidacy() time.Duration { return t.Period / 2 }
 // GetMaxLead bounds the time by which a write is scheduled ahead.
 func (t Timing) GetMaxLead() time.Duration { return t.Period / 2 }
 
+// GetFailoverBudget returns the latency at which a write that has waited for an election should become visible.
+// The rest of the period is for a second fault.
+func (t Timing) GetFailoverBudget() time.Duration { return t.Period * 5 / 8 }
+
 // ChooseGrantDuration returns the grant duration that a holder requests, given its round trips to the voters.
 // It has full slack when one voter fails, and half of it when only the farthest majority remains. The result
 // stays at current while the difference is small, because a change costs an entry in every range.

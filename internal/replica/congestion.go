@@ -119,17 +119,24 @@ func (e *Engine) reviewFlushInterval() {
 	e.flushInterval = interval
 }
 
+// isDelayedByElection reports whether the proposal probably waited for this leader's election. Such writes arrive in a
+// burst, but their rate is the one that the previous leader carried, and the origins' windows bound their number.
+func (v *voter) isDelayedByElection(p *proposal) bool {
+	e := v.replica.engine
+	return p.isResent && e.now.Sub(v.leader.electedAt) < e.timing.GetMaxRoundTrip() && !e.isOverloadRecent()
+}
+
 // assignTicket reports whether the leader has room for a proposal. One that was resent cannot be refused, only
 // ignored, which leaves its client uncertain, so it gets more room.
-func (e *Engine) assignTicket(p *proposal) bool {
-	queueFactor := 1.0
+func (v *voter) assignTicket(p *proposal) bool {
+	e, queueFactor := v.replica.engine, 1.0
 	if p.isResent {
 		queueFactor = 2
 	} else if max(e.proposalBytes, e.unstoredBytes) > e.options.MemoryBytes/16 {
 		return false
 	}
 	switch {
-	case p.isAlone && e.admission.PassQueue(e.now, len(p.payload)):
+	case v.isDelayedByElection(p), p.isAlone && e.admission.PassQueue(e.now, len(p.payload)):
 		p.ticket = lease.PriorityTicket
 	case e.admission.IsFull(e.now, queueFactor):
 		return false

@@ -131,7 +131,12 @@ type Engine struct {
 	counters      status.Counters
 }
 
-const sweptRangesPerTick = 256
+const (
+	sweptRangesPerTick = 256
+	// tickEntryCost bounds the entries of one tick that no client waits for. An entry costs a voter one unit for each
+	// site and ten for Raft, and five leaders at this rate use about half of its engine.
+	tickEntryCost = 1200
+)
 
 // tickBudget spreads work that concerns thousands of ranges over several ticks.
 type tickBudget struct{ rosterChanges, transfers, recoveries, campaigns int }
@@ -305,11 +310,12 @@ func (e *Engine) runTick() {
 	if stall > e.timing.GetSilenceTimeout() {
 		e.lastBehindAt = e.now
 	}
-	e.tickBudget = tickBudget{rosterChanges: 128, transfers: 32, recoveries: 512, campaigns: len(e.replicas)}
+	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
+	e.tickBudget = tickBudget{rosterChanges: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas)}
 	e.reviewVoterPeers(stall)
 	e.reviewHolderPeers(stall)
 	if e.reviewHealth(); e.isOverloadRecent() {
-		e.tickBudget.transfers, e.tickBudget.rosterChanges, e.tickBudget.campaigns = 4, 32, 48
+		e.tickBudget.transfers, e.tickBudget.rosterChanges, e.tickBudget.campaigns = min(entryCount/4, 4), min(entryCount, 32), 48
 	}
 	e.sweepReplicas()
 

@@ -95,8 +95,10 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 		if stall > 0 {
 			p.lastReplyAt, p.replyDueAt = p.lastReplyAt.Add(stall), p.replyDueAt.Add(stall)
 		}
-		if p.isLive && e.now.Sub(p.lastReplyAt) > e.getSilenceTimeout(p) {
+		if timeoutAt := p.lastReplyAt.Add(e.getSilenceTimeout(p)); p.isLive && e.now >= timeoutAt {
 			e.setLiveness(p, false)
+		} else if p.isLive {
+			e.nextTickAt = min(e.nextTickAt, timeoutAt)
 		}
 		if p.linkCount > 0 {
 			isMeasuring = isMeasuring || p.isLive && p.echoAt == 0

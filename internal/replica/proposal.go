@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
@@ -30,6 +31,8 @@ type proposal struct {
 	isAlone    bool // See command.Request.
 	relayCount uint64
 	payload    []byte
+	// startedAt estimates when the client sent the request, in this node's time.
+	startedAt clock.Instant
 
 	receivedAt clock.Instant
 	ticket     lease.Ticket
@@ -60,7 +63,8 @@ func (p *proposal) getMemorySize() int64 { return int64(len(p.payload)) + entryO
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getOutbox(target, transport.RequestChannel)
 	buffer := appendRecord(*outbox, proposalRecord, r.id, p.sequence, uint64(p.originNode), p.previous, p.afterIndex,
-		wire.EncodeBool(p.isResent), wire.EncodeBool(p.isAlone), p.relayCount)
+		wire.EncodeBool(p.isResent), wire.EncodeBool(p.isAlone), p.relayCount,
+		encodeDuration(r.engine.now.Sub(p.startedAt)+target.roundTrip.GetEstimate()/2))
 	*outbox = wire.AppendBytes(binary.LittleEndian.AppendUint64(buffer, uint64(p.origin)), p.payload)
 }
 
@@ -69,7 +73,7 @@ func (r *replica) receiveProposal(reader *wire.Reader) {
 	p := &proposal{
 		requestID: requestID{sequence: reader.ReadUvarint()}, originNode: readNodeID(reader), previous: reader.ReadUvarint(),
 		afterIndex: reader.ReadUvarint(), isResent: reader.ReadBool(), isAlone: reader.ReadBool(),
-		relayCount: reader.ReadUvarint(), receivedAt: e.now,
+		relayCount: reader.ReadUvarint(), startedAt: e.now.Add(-readDuration(reader)), receivedAt: e.now,
 	}
 	p.origin, p.payload = ProcessID(reader.ReadUint64()), reader.ReadBytes()
 	var err error
@@ -90,13 +94,13 @@ func (r *replica) receiveProposal(reader *wire.Reader) {
 // only if it has no request of that origin with the same or a higher sequence. So the origin may send a request
 // to any voter in any term, any number of times.
 func (v *voter) admitProposal(p *proposal) bool {
-	r, e := v.replica, v.replica.engine
+	r := v.replica
 	progress := v.leader.getOriginProgress(p.origin)
 	if p.sequence <= progress.accepted || p.previous > progress.ordered {
 		return false
 	}
 	progress.ordered = max(progress.ordered, p.sequence)
-	if p.afterIndex < v.leader.horizonIndex || !e.assignTicket(p) {
+	if p.afterIndex < v.leader.horizonIndex || !v.assignTicket(p) {
 		if !p.isResent {
 			r.sendRefusal(p)
 		}
@@ -158,7 +162,7 @@ func (v *voter) processProposals() {
 	e := v.replica.engine
 	var batch []*entry
 	var data [][]byte
-	isBlocked := false
+	isBlocked, lead := false, v.getBatchLead()
 	v.dropProposals(func(p *proposal) bool {
 		if !p.isResent && e.now.Sub(p.receivedAt) > lease.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
 			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
@@ -169,7 +173,7 @@ func (v *voter) processProposals() {
 		if isBlocked = isBlocked || !e.admission.IsDue(e.now, p.ticket) || !v.loadRecords(p); isBlocked {
 			return false
 		}
-		next, err := v.evaluateProposal(p, batch)
+		next, err := v.evaluateProposal(p, batch, lead)
 		if err != nil {
 			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
 			return true
@@ -203,7 +207,7 @@ func (e *Engine) wakePacedVoters() {
 }
 
 // evaluateProposal returns the entry that follows the whole log and batch.
-func (v *voter) evaluateProposal(p *proposal, batch []*entry) (*entry, error) {
+func (v *voter) evaluateProposal(p *proposal, batch []*entry, lead time.Duration) (*entry, error) {
 	e, request := v.replica.engine, p.request
 	records := make([]storage.Record, len(request.Keys))
 	if !request.IsBlind {
@@ -219,7 +223,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*entry) (*entry, error) {
 			records[index] = *record
 		}
 	}
-	outcome, when := evaluateScheduled(request, records, e.wall, e.scheduleWrite(v.leader, request))
+	outcome, when := evaluateScheduled(request, records, e.wall, e.scheduleWrite(v.leader, request, lead))
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.visibleAt)
 	position := storage.Position{Term: v.getTerm(), Index: v.log.getLastIndex() + uint64(len(batch)) + 1}
 	return decodeEntry(position, encodeCommand(p.requestID, when, outcome.Reply, outcome.Writes))

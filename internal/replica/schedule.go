@@ -98,16 +98,16 @@ func (e *Engine) maySchedule(request *command.Request) bool {
 }
 
 // getNextVisibleAt returns the first step of the grid that is a lead ahead.
-func (e *Engine) getNextVisibleAt() int64 {
+func (e *Engine) getNextVisibleAt(lead time.Duration) int64 {
 	grid := int64(max(e.grid, time.Millisecond))
-	return (e.wall.Latest+int64(e.lead))/grid*grid + grid
+	return (e.wall.Latest+int64(lead))/grid*grid + grid
 }
 
 // openBatch decides whether this flush proposes the scheduled writes. All writes of one step of the grid become visible
 // together, so they lose nothing by waiting for its last flush, and then share their messages and syncs.
 func (e *Engine) openBatch() {
 	if e.isBatchOpen = true; e.wall.IsBounded() && e.grid >= 2*e.flushInterval {
-		remaining := time.Duration(e.getNextVisibleAt()-e.wall.Latest) - e.lead
+		remaining := time.Duration(e.getNextVisibleAt(e.lead)-e.wall.Latest) - e.lead
 		// A flush that is too late for its step proposes anyway, or late timers could hold the writes for ever.
 		isOverdue := len(e.batchedVoters) > 0 && e.now >= e.nextBatchAt
 		e.isBatchOpen, e.nextBatchAt = isOverdue || remaining <= e.flushInterval*5/4, e.now.Add(remaining-e.flushInterval/2)
@@ -133,13 +133,26 @@ func (v *voter) awaitBatch() bool {
 	return true
 }
 
+// getBatchLead returns the lead for the queued proposals. After a failover it gives up its margins as far as the time
+// bound on writes needs, so reads of these keys may wait a little. No release takes less than the longest round trip.
+func (v *voter) getBatchLead() time.Duration {
+	e := v.replica.engine
+	lead := e.lead
+	for _, p := range v.proposals {
+		if v.isDelayedByElection(p) {
+			lead = min(lead, max(e.timing.GetFailoverBudget()-e.now.Sub(p.startedAt), e.maxHolderRoundTrip))
+		}
+	}
+	return lead
+}
+
 // scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
 // before that of an earlier entry, which would only make reads wait.
-func (e *Engine) scheduleWrite(l *leader, request *command.Request) schedule {
+func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) schedule {
 	if !e.maySchedule(request) || e.options.Visibility.Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) {
 		return schedule{}
 	}
-	visibleAt := e.getNextVisibleAt()
+	visibleAt := e.getNextVisibleAt(lead)
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}

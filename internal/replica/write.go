@@ -41,6 +41,7 @@ func (r *replica) sendWrite(index int) {
 	p := proposal{
 		requestID: requestID{origin: e.processID, sequence: op.sequence}, originNode: e.self.id,
 		afterIndex: r.log.getLastIndex(), isResent: op.isResent, isAlone: op.request.IsAlone, payload: op.getPayload(),
+		startedAt: op.arrivedAt,
 	}
 	if index > 0 {
 		p.previous = r.writes[index-1].sequence
