@@ -40,6 +40,31 @@ func (v *voter) compareLeaders(first topology.NodeID, firstHealth health, second
 	return cmp.Or(cmp.Compare(firstHealth, secondHealth), cmp.Compare(v.getRank(first), v.getRank(second)))
 }
 
+// countUsableVoters includes this voter.
+func (v *voter) countUsableVoters() (count int) {
+	for _, id := range v.appliedVoters {
+		if v.replica.isUsableVoter(v.replica.engine.peers[id]) {
+			count++
+		}
+	}
+	return count
+}
+
+func (v *voter) hasUsableMajority() bool {
+	return v.countUsableVoters() >= getMajority(len(v.appliedVoters))
+}
+
+// isElectable reports whether this voter could win an election soon, if its log is long enough.
+func (v *voter) isElectable() bool {
+	return v.replica.engine.health != stalled && v.hasUsableMajority()
+}
+
+// hasCandidateFailed reports whether waiting for the result of the current election is useless.
+func (v *voter) hasCandidateFailed() bool {
+	p := v.candidate
+	return p != nil && (!p.isLive && p.stableSince >= v.voteRequestedAt || !p.health.canWinElection() && v.replica.engine.isolatedSince == 0)
+}
+
 // canWin reports whether a majority would vote for a log that ends at last. If isOptimistic is set, working
 // voters that have not reported yet count in favour.
 func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
@@ -49,9 +74,9 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 		if report := v.findReport(id); id == e.self.id {
 			isVote = !last.IsBefore(v.log.getLast())
 		} else if report != nil {
-			isVote = !last.IsBefore(report.last)
+			isVote = !last.IsBefore(report.last) && (report.health != stalled || !v.hasUsableMajority())
 		} else {
-			isVote = isOptimistic && e.peers[id] != v.leaderPeer && v.replica.isCoveredBy(e.peers[id])
+			isVote = isOptimistic && e.peers[id] != v.leaderPeer && v.replica.isUsableVoter(e.peers[id])
 		}
 		if isVote {
 			voteCount++
@@ -63,14 +88,17 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 // getCampaignDelay returns the time in which the vote request of a voter would arrive that precedes this one and may
 // be able to win. Needless candidates cost work but no time, since their terms differ.
 func (v *voter) getCampaignDelay() (delay time.Duration) {
-	e := v.replica.engine
+	e, ownHealth := v.replica.engine, v.getCandidateHealth()
+	if !v.isElectable() {
+		delay = e.timing.GetMaxCandidacy() // Its term would only unseat the winner among the voters that it cannot hear.
+	}
 	for _, id := range v.appliedVoters {
 		p, report := e.getPeer(id), v.findReport(id)
 		isAble, candidateHealth := p != v.leaderPeer && v.replica.isCoveredBy(p), p.health.penalize(p.isCatchingUp)
 		if report != nil {
 			isAble, candidateHealth = v.canWin(report.last, true), report.health
 		}
-		if p != e.self && isAble && v.compareLeaders(id, candidateHealth, e.self.id, v.getCandidateHealth()) < 0 {
+		if p != e.self && isAble && v.compareLeaders(id, candidateHealth, e.self.id, ownHealth) < 0 {
 			delay = max(delay, p.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()/2) + e.timing.GetRenewalInterval()
 		}
 	}
@@ -103,9 +131,9 @@ func (v *voter) campaign(hasLongerLog bool) {
 }
 
 // isDisruptive reports whether a higher term of p must be ignored: it is slow or half connected, so it cannot lead,
-// and the leader works. The term takes effect once p is live again.
+// and the leader works or the other voters can elect one. The term takes effect once p is live again.
 func (v *voter) isDisruptive(p *peer) bool {
-	return !p.isLive && p.linkCount > 0 && v.hasWorkingLeader()
+	return !p.isLive && p.linkCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
 }
 
 func (v *voter) receiveVoteRequest(message *pb.Message) {
@@ -135,18 +163,10 @@ func (v *voter) getElectionTimeout() time.Duration {
 // receiveRejection passes the candidacy to a voter with a longer log if the other working voters are no majority.
 // This one would otherwise wait for the votes of failed voters until its timeout.
 func (v *voter) receiveRejection(from *peer) {
-	r, e := v.replica, v.replica.engine
-	isWorking := func(p *peer) bool { return r.isCoveredBy(p) && p.health != impaired }
-	if v.role != raft.StateCandidate || !isWorking(from) {
+	if v.role != raft.StateCandidate || !v.replica.isUsableVoter(from) {
 		return
 	}
-	possibleCount := 1
-	for _, id := range v.appliedVoters {
-		if p := e.getPeer(id); p != e.self && isWorking(p) {
-			possibleCount++
-		}
-	}
-	if v.rejectionCount++; possibleCount-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
+	if v.rejectionCount++; v.countUsableVoters()-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
 		v.sendDirectMessage(from, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 	}
 }

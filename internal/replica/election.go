@@ -103,11 +103,11 @@ func (v *voter) hasWorkingLeader() bool {
 	for _, id := range v.appliedVoters {
 		if report := v.findReport(id); report != nil && !report.reachesLeader {
 			lostCount++
-		} else if id == e.self.id && e.now >= v.deferralEndsAt || id != e.self.id && r.isCoveredBy(e.peers[id]) {
+		} else if id == e.self.id && e.now >= v.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]) {
 			supporterCount++
 		}
 	}
-	return lostCount == 0 || supporterCount >= getMajority(len(v.appliedVoters)) && v.leaderPeer.health != impaired
+	return lostCount == 0 || supporterCount >= getMajority(len(v.appliedVoters)) && !v.leaderPeer.health.isFaulty()
 }
 
 // isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
@@ -163,7 +163,7 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		v.electableSince, v.lastReportAt = 0, 0
 		return len(v.reports)+len(v.deferredAppends) > 0
 	}
-	if e.now < v.undecidedUntil && (v.candidate == nil || v.candidate.isLive || v.candidate.stableSince < v.voteRequestedAt) {
+	if e.now < v.undecidedUntil && !v.hasCandidateFailed() {
 		return true
 	}
 	if !slices.Contains(v.appliedVoters, e.self.id) || !v.canWin(last, false) {
@@ -178,7 +178,7 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		}
 	}
 	if v.lastReportAt == 0 || e.now.Sub(v.lastReportAt) >= interval {
-		if v.lastReportAt = e.now; v.leaderPeer != nil {
+		if v.lastReportAt = e.now; v.leaderPeer != nil || v.candidate != nil && !v.candidate.isLive {
 			v.startDeferral()
 		}
 		for index := range r.links {

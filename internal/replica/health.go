@@ -16,8 +16,18 @@ const (
 	unboundedClock
 	// impaired means that the node's disk or network is slow, or that it is catching up.
 	impaired
+	// isolated means that the voters that answer the node in time, and are not stalled, are no majority.
+	isolated
+	// stalled means that the node's votes and acknowledgements wait for its disk.
+	stalled
 	leaving
 )
+
+// isFaulty reports whether the node should not lead, for another reason than a planned stop.
+func (h health) isFaulty() bool { return h >= impaired && h < leaving }
+
+// canWinElection reports whether the node can be expected to collect a majority of votes soon.
+func (h health) canWinElection() bool { return h != isolated && h != stalled }
 
 // penalize ranks a voter that has just returned behind the healthy ones, since it may fail again.
 func (h health) penalize(isCatchingUp bool) health {
@@ -30,7 +40,7 @@ func (h health) penalize(isCatchingUp bool) health {
 type healthState struct {
 	health          health
 	lastImpairedAt  clock.Instant
-	isolatedSince   clock.Instant // Zero unless most voters are unreachable or answer late.
+	isolatedSince   clock.Instant // Zero unless the node is isolated.
 	lastBehindAt    clock.Instant // When this node was last paused or isolated, or lacked entries of a range of which it is a voter.
 	drainStartedAt  clock.Instant
 	feedLag         time.Duration // The highest of any loaded range in the last tick.
@@ -49,16 +59,20 @@ func (e *Engine) reviewHealth() {
 			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leaderCount)
 		}
 	}
-	if 2*e.timelyVoterCount >= e.linkedVoterCount {
+	if 2*(e.timelyVoterCount-e.stalledVoterCount) >= e.linkedVoterCount {
 		e.isolatedSince = 0
 	} else if e.lastBehindAt = e.now; e.isolatedSince == 0 {
 		e.isolatedSince = e.now
 	}
-	previous := e.health
+	previous, isImpaired := e.health, e.lastImpairedAt != 0 && e.now.Sub(e.lastImpairedAt) < e.timing.Period
 	switch {
 	case e.drainStartedAt != 0:
 		e.health = leaving
-	case e.isolatedSince != 0, e.lastImpairedAt != 0 && e.now.Sub(e.lastImpairedAt) < e.timing.Period:
+	case isImpaired && max(e.getLogWriteDelay(), e.lastLogWriteDuration) > e.timing.GetSilenceTimeout():
+		e.health = stalled
+	case e.isolatedSince != 0:
+		e.health = isolated
+	case isImpaired:
 		e.health = impaired
 	case !e.wall.IsBounded():
 		e.health = unboundedClock

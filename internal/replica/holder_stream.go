@@ -38,6 +38,7 @@ type holderState struct {
 	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
 	lastPeerChangeAt                   clock.Instant
 	linkedVoterCount, timelyVoterCount int
+	stalledVoterCount                  int // Of the timely ones, without this node.
 	leaseScratch                       []byte
 }
 

@@ -66,6 +66,25 @@ func (v *voter) startLeading() {
 	e.leaderCount++
 	v.replica.isLeader.Store(true)
 	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
+	v.resendUnreleased()
+}
+
+// resendUnreleased starts the term's appends at the released index. Raft assumes that every follower has the whole log,
+// and would need a round trip to learn of the entries that the previous leader had still been sending.
+func (v *voter) resendUnreleased() {
+	index := max(v.replica.releasedIndex, v.log.base.Index)
+	var rejections []*pb.Message
+	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
+		if p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
+			rejections = append(rejections, &pb.Message{
+				Type: pb.MsgAppResp.Enum(), From: new(uint64(p.id)), Term: new(v.getTerm()),
+				Reject: new(true), Index: new(progress.Next - 1), RejectHint: &index,
+			})
+		}
+	})
+	for _, rejection := range rejections {
+		v.stepRaft(rejection)
+	}
 }
 
 func (v *voter) stopLeading() {
@@ -160,7 +179,7 @@ func (v *voter) reviewLeadership() (isActive bool) {
 		})
 	}
 	isActive = l.hasLateVoter || l.checkedIndex < v.log.getLastIndex() || len(l.unreleased) > 0
-	if l.transferTarget != nil && !r.isCoveredBy(l.transferTarget) {
+	if target := l.transferTarget; target != nil && (!r.isCoveredBy(target) || !target.health.canWinElection()) {
 		l.pausedUntil, l.transferTarget, l.isBestPossible = 0, nil, false
 	}
 	if !v.canPropose() {
@@ -193,7 +212,7 @@ func (v *voter) reviewTransfer() (isPending bool) {
 	best, bestHealth := e.self, ownHealth
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
 		candidateHealth := getHealth(p.id, p.health)
-		if !r.isCoveredBy(p) || candidateHealth >= impaired && candidateHealth >= ownHealth ||
+		if !r.isCoveredBy(p) || candidateHealth >= impaired && (ownHealth != leaving || candidateHealth > impaired) ||
 			v.compareLeaders(p.id, candidateHealth, e.self.id, ownHealth) >= 0 {
 			return
 		}
@@ -209,7 +228,7 @@ func (v *voter) reviewTransfer() (isPending bool) {
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
 	// When the whole cluster is congested, an impaired leader is little worse than others, and elections add load.
-	isUrgent := ownHealth == leaving || ownHealth == impaired && !e.isOverloadRecent() && !e.isShortOfCPU
+	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isOverloadRecent() && !e.isShortOfCPU
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--

@@ -88,6 +88,9 @@ func (r *replica) isCoveredBy(p *peer) bool {
 	return l != nil && l.isCovering && p.isLive
 }
 
+// isUsableVoter reports whether p can also be expected to make votes and appends durable.
+func (r *replica) isUsableVoter(p *peer) bool { return r.isCoveredBy(p) && p.health != stalled }
+
 // buildQuorum implements rule R2, except for the time. A zero grantDuration means that this process is not in
 // the roster, or may be removed from it.
 func (r *replica) buildQuorum() quorum {

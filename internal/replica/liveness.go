@@ -36,13 +36,15 @@ func (e *Engine) hasTimelyMajority() bool {
 }
 
 func (e *Engine) reviewLateness() {
-	e.linkedVoterCount, e.timelyVoterCount = 0, 0
+	e.linkedVoterCount, e.timelyVoterCount, e.stalledVoterCount = 0, 0, 0
 	for _, p := range e.peerList {
 		if p.linkCount == 0 {
 			continue
 		}
 		if e.linkedVoterCount++; p.isLive && e.isTimely(p) {
-			e.timelyVoterCount++
+			if e.timelyVoterCount++; p.health == stalled && p != e.self {
+				e.stalledVoterCount++
+			}
 		}
 	}
 	for _, p := range e.peerList {

@@ -155,6 +155,8 @@ func (v *voter) processProposals() {
 			}
 			return true
 		})
+	} else if v.leaderPeer == nil && v.candidate != nil {
+		v.copyProposals(v.candidate)
 	}
 	if !v.canPropose() || v.awaitBatch() {
 		return
@@ -186,6 +188,16 @@ func (v *voter) processProposals() {
 	}
 	if len(v.proposals) > 0 && !v.isPaced && !e.admission.IsDue(e.now, v.proposals[0].ticket) {
 		v.isPaced, e.pacedVoters = true, append(e.pacedVoters, pacedVoter{v, v.proposals[0].ticket})
+	}
+}
+
+// copyProposals sends the candidate the proposals that only this voter has, so that they are there when it wins.
+func (v *voter) copyProposals(candidate *peer) {
+	for _, p := range v.proposals {
+		if !p.isResent {
+			p.isResent = true
+			v.replica.sendProposal(candidate, p)
+		}
 	}
 }
 

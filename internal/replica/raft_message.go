@@ -60,7 +60,7 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		if v.deferralEndsAt = 0; !v.resumeAppends() {
 			return
 		}
-		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower && v.isElectable() {
 			v.campaign(true)
 		}
 		return
