@@ -124,7 +124,7 @@ func (v *voter) campaign(hasLongerLog bool) {
 	}
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
 	if v.processReady(); v.getTerm() != term {
-		v.candidacyStartedAt, v.rejectionCount = e.now, 0
+		v.candidacyStartedAt, v.rejectionCount, v.rejecter = e.now, 0, nil
 		e.counters.ElectionCount++
 		e.tickBudget.campaigns--
 	}
@@ -140,6 +140,9 @@ func (v *voter) receiveVoteRequest(message *pb.Message) {
 	e := v.replica.engine
 	from := e.getPeer(topology.NodeID(message.GetFrom()))
 	if v.isDisruptive(from) {
+		if !v.hasWorkingLeader() && message.GetTerm() > v.getTerm() {
+			v.ignoredRequest = message
+		}
 		return
 	}
 	v.stepRaft(message)
@@ -160,13 +163,18 @@ func (v *voter) getElectionTimeout() time.Duration {
 	return timeout + time.Duration(e.options.Random.Int64N(int64(timeout/8)))
 }
 
-// receiveRejection passes the candidacy to a voter with a longer log if the other working voters are no majority.
-// This one would otherwise wait for the votes of failed voters until its timeout.
 func (v *voter) receiveRejection(from *peer) {
-	if v.role != raft.StateCandidate || !v.replica.isUsableVoter(from) {
-		return
+	if v.role == raft.StateCandidate && v.replica.isUsableVoter(from) {
+		v.rejectionCount, v.rejecter = v.rejectionCount+1, from
+		v.reviewCandidacy()
 	}
-	if v.rejectionCount++; v.countUsableVoters()-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
-		v.sendDirectMessage(from, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+}
+
+// reviewCandidacy passes the candidacy to a voter with a longer log if the other usable voters are no majority.
+// This one would otherwise wait for the votes of failed voters until its timeout.
+func (v *voter) reviewCandidacy() {
+	if v.role == raft.StateCandidate && v.rejecter != nil && v.countUsableVoters()-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
+		v.sendDirectMessage(v.rejecter, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+		v.rejecter = nil
 	}
 }

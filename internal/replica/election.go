@@ -23,12 +23,15 @@ type election struct {
 	lastReportAt        clock.Instant
 	candidacyStartedAt  clock.Instant
 	rejectionCount      int
-	failedElectionCount int // Since this voter last knew a leader.
+	rejecter            *peer // The last usable voter that rejected this candidacy, until it is passed on.
+	failedElectionCount int   // Since this voter last knew a leader.
 	// undecidedUntil gives candidate, if it is known, the time to win before this voter reports again.
 	undecidedUntil  clock.Instant
 	candidate       *peer
 	voteRequestedAt clock.Instant
-	reports         []leaderlessReport
+	// ignoredRequest is a vote request that arrived during an election from a voter that seemed to have failed.
+	ignoredRequest *pb.Message
+	reports        []leaderlessReport
 	// deferredAppends come from a leader that this voter has reported, and wait until deferralEndsAt. They would make
 	// the log longer than the report says, and the successor would lose the vote that it counts on.
 	deferredAppends                   []*pb.Message
@@ -72,7 +75,7 @@ func (v *voter) updateRole() {
 		v.undecidedUntil = 0 // It has won or lost.
 	}
 	if leaderPeer != nil {
-		v.undecidedUntil, v.failedElectionCount = 0, 0
+		v.undecidedUntil, v.failedElectionCount, v.ignoredRequest = 0, 0, nil
 		if leaderPeer != v.leaderPeer {
 			v.reports = nil // They do not concern this leader.
 		}
@@ -155,6 +158,11 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 
 func (v *voter) reviewElection() (isLeaderless bool) {
 	r, e := v.replica, v.replica.engine
+	if request := v.ignoredRequest; request != nil {
+		v.ignoredRequest = nil
+		v.receiveVoteRequest(request)
+	}
+	v.reviewCandidacy()
 	last, interval := v.log.getLast(), e.timing.GetSilenceTimeout()
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
 		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*interval

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -95,11 +96,18 @@ func addRoundTrip(roundTrip time.Duration) func(*simulation, *node, time.Duratio
 	}
 }
 
+// episodeMix selects the faults of an episode.
+type episodeMix struct {
+	drawVoterCount func(*rand.Rand) int
+	// maxStagger bounds the time between the starts of two faults.
+	maxStagger time.Duration
+}
+
 // runEpisode faults up to two voter sites and two other sites. Some episodes end before the leaderships have
 // spread out again.
-func (f *timingRun) runEpisode() *episode {
+func (f *timingRun) runEpisode(mix episodeMix) *episode {
 	const faultDuration = 3 * time.Second
-	voterCount := f.random.IntN(3)
+	voterCount := mix.drawVoterCount(f.random)
 	next := &episode{voterCount: voterCount, touched: map[*node]bool{}}
 	f.current = next
 	end := f.now
@@ -114,7 +122,7 @@ func (f *timingRun) runEpisode() *episode {
 			if isMinority {
 				kind = minority
 			}
-			delay, duration := time.Second+f.drawDuration(0, faultDuration/2), time.Duration(fraction*fraction*2*float64(faultDuration))
+			delay, duration := time.Second+f.drawDuration(0, mix.maxStagger), time.Duration(fraction*fraction*2*float64(faultDuration))
 			next.touched[target], next.name, end = true, next.name+" "+prefix+"-"+kind.name, max(end, f.now+delay+duration)
 			f.schedule(delay, func() {
 				f.tracef("fault %q at node %d for %v", kind.name, target.id, duration)
@@ -132,6 +140,15 @@ func (f *timingRun) runEpisode() *episode {
 }
 
 func TestFailoverTime(t *testing.T) {
+	checkFailoverTime(t, episodeMix{func(random *rand.Rand) int { return random.IntN(3) }, 1500 * time.Millisecond})
+}
+
+// TestFaultDuringElection starts the second voter's fault while the first one's ranges elect their leaders.
+func TestFaultDuringElection(t *testing.T) {
+	checkFailoverTime(t, episodeMix{func(*rand.Rand) int { return 2 }, 600 * time.Millisecond})
+}
+
+func checkFailoverTime(t *testing.T, mix episodeMix) {
 	network, err := wan.LoadTopology(*timingTopology)
 	if err != nil {
 		t.Fatal(err)
@@ -145,7 +162,7 @@ func TestFailoverTime(t *testing.T) {
 			f := startTimingRun(s, 4*time.Millisecond)
 			f.runFor(5 * f.leasePeriod)
 			for range episodesPerSeed {
-				completed = append(completed, f.runEpisode())
+				completed = append(completed, f.runEpisode(mix))
 			}
 			f.runFor(answerTimeout)
 		})
