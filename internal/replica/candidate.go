@@ -119,7 +119,7 @@ func (v *voter) campaign(hasLongerLog bool) {
 	if hasLongerLog {
 		skippedCount += len(v.appliedVoters)
 	}
-	if skippedCount > 0 {
+	if v.candidacyReports = slices.Clone(v.reports); skippedCount > 0 {
 		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term + uint64(skippedCount))})
 	}
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.

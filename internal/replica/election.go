@@ -22,6 +22,7 @@ type election struct {
 	electableSince      clock.Instant
 	lastReportAt        clock.Instant
 	candidacyStartedAt  clock.Instant
+	candidacyReports    []leaderlessReport // Those on which this voter last campaigned.
 	rejectionCount      int
 	rejecter            *peer // The last usable voter that rejected this candidacy, until it is passed on.
 	failedElectionCount int   // Since this voter last knew a leader.

@@ -66,16 +66,21 @@ func (v *voter) startLeading() {
 	e.leaderCount++
 	v.replica.isLeader.Store(true)
 	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
-	v.resendUnreleased()
+	v.rewindFollowers()
 }
 
-// resendUnreleased starts the term's appends at the released index. Raft assumes that every follower has the whole log,
-// and would need a round trip to learn of the entries that the previous leader had still been sending.
-func (v *voter) resendUnreleased() {
-	index := max(v.replica.releasedIndex, v.log.base.Index)
+// rewindFollowers starts the term's appends at the released index, or where a follower has reported that its log ends.
+// Raft assumes that every follower has the whole log, and would need a round trip to learn otherwise.
+func (v *voter) rewindFollowers() {
 	var rejections []*pb.Message
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
-		if p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
+		index := v.replica.releasedIndex
+		for _, report := range v.candidacyReports {
+			if report.from == p {
+				index = min(index, report.last.Index)
+			}
+		}
+		if index = max(index, v.log.base.Index); p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
 			rejections = append(rejections, &pb.Message{
 				Type: pb.MsgAppResp.Enum(), From: new(uint64(p.id)), Term: new(v.getTerm()),
 				Reject: new(true), Index: new(progress.Next - 1), RejectHint: &index,
