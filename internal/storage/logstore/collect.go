@@ -10,7 +10,6 @@ import (
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
 )
 
 const (
@@ -57,15 +56,21 @@ type collector struct {
 	// isOutputListed is set once the directory entry of output is durable.
 	isOutputListed bool
 	moves          []move // Copied to output and not published yet.
+	candidates     []candidate
 	buffer         []byte
 	yielder        yielder
 }
 
 // move is a record of the victim that was live when it was copied.
 type move struct {
-	rangeID        topology.RangeID
-	key            fingerprint
+	indexKey
 	source, target location
+}
+
+// candidate is a record of the victim whose entry has not been looked up yet. encoded refers to the reader's buffer.
+type candidate struct {
+	move
+	encoded record
 }
 
 func (s *Store) getGarbagePressure() garbagePressure {
@@ -220,12 +225,16 @@ func (s *Store) copyLiveRecords() error {
 		offset := c.reader.offset
 		next, err := c.reader.readRecord()
 		if c.isScanned = errors.Is(err, errInvalidRecord); err == nil && next.isWrite() {
-			err = s.copyIfLive(next, offset)
+			err = s.addCandidate(next, offset)
 		}
 		if err != nil && !c.isScanned {
 			return c.victim.wrapError(offset, err)
 		}
+		if len(c.candidates) == PrefetchKeyCount || !c.reader.hasBufferedRecord() {
+			s.copyLiveCandidates()
+		}
 	}
+	s.copyLiveCandidates()
 	offset := c.output.size // Only the collector changes it.
 	if err := c.yielder.writeAt(c.output.file, c.buffer, offset); err != nil {
 		return err
@@ -240,20 +249,27 @@ func (s *Store) copyLiveRecords() error {
 	return nil
 }
 
-func (s *Store) copyIfLive(encoded record, offset int64) error {
+func (s *Store) addCandidate(encoded record, offset int64) error {
 	c := &s.collector
 	var write storage.Write
 	if err := encoded.decodeWrite(&write); err != nil {
 		return err
 	}
-	next := move{
-		rangeID: encoded.getRangeID(), key: s.getFingerprint(write.Key), source: newLocation(c.victim.slot, offset, len(encoded), write.Exists),
-		target: newLocation(c.output.slot, c.output.size+int64(len(c.buffer)), len(encoded), write.Exists),
-	}
-	if s.findMovedEntry(&next) != nil {
-		c.moves, c.buffer = append(c.moves, next), append(c.buffer, encoded...)
-	}
+	key, source := indexKey{encoded.getRangeID(), s.getFingerprint(write.Key)}, newLocation(c.victim.slot, offset, len(encoded), write.Exists)
+	c.candidates = append(c.candidates, candidate{move{indexKey: key, source: source}, encoded})
 	return nil
+}
+
+func (s *Store) copyLiveCandidates() {
+	c := &s.collector
+	s.prefetchEntries(len(c.candidates), func(index int) indexKey { return c.candidates[index].indexKey })
+	for _, next := range c.candidates {
+		if s.findMovedEntry(&next.move) != nil {
+			next.target = newLocation(c.output.slot, c.output.size+int64(len(c.buffer)), len(next.encoded), !next.source.isTombstone())
+			c.moves, c.buffer = append(c.moves, next.move), append(c.buffer, next.encoded...)
+		}
+	}
+	c.candidates = c.candidates[:0]
 }
 
 // findMovedEntry returns nil unless the index still refers to the source of the move.
@@ -294,6 +310,9 @@ func (s *Store) applyMoves(moves []move) error {
 	var header updateHeader
 	buffer = header.appendTo(buffer)
 	for index := range moves {
+		if index%PrefetchKeyCount == 0 {
+			s.prefetchEntries(len(moves)-index, func(distance int) indexKey { return moves[index+distance].indexKey })
+		}
 		pending := &moves[index]
 		found := s.findMovedEntry(pending)
 		if found == nil {

@@ -15,6 +15,8 @@ type directory struct {
 	pages []atomic.Pointer[page]
 }
 
+func (d *directory) getPage(hash uint64) *page { return d.pages[hash>>(64-d.depth)].Load() }
+
 // maxDepth keeps the keys of one scan position in one page.
 const maxDepth = 32
 
@@ -71,10 +73,7 @@ func (r *rangeIndex) setPages(pages []*page) {
 	r.directory.Store(built)
 }
 
-func (r *rangeIndex) getPage(hash uint64) *page {
-	current := r.directory.Load()
-	return current.pages[hash>>(64-current.depth)].Load()
-}
+func (r *rangeIndex) getPage(hash uint64) *page { return r.directory.Load().getPage(hash) }
 
 // iteratePages yields the page of hash and all later ones, each with its first hash or with hash.
 func (r *rangeIndex) iteratePages(hash uint64) iter.Seq2[uint64, *page] {

@@ -18,6 +18,42 @@ const (
 	diskPrefetchesPerMiss = 8
 )
 
+// indexKey identifies an entry of the index.
+type indexKey struct {
+	rangeID topology.RangeID
+	key     fingerprint
+}
+
+// prefetchEntries loads the entries of up to PrefetchKeyCount keys into the processor's cache. A lookup is a chain of
+// dependent cache misses; here each step is taken for all keys before the next, so their misses overlap.
+func (s *Store) prefetchEntries(keyCount int, getKey func(index int) indexKey) {
+	var states [PrefetchKeyCount]struct {
+		key       fingerprint
+		index     *rangeIndex
+		directory *directory
+		page      *page
+	}
+	active := states[:0]
+	for keyIndex := range min(keyCount, PrefetchKeyCount) {
+		next := getKey(keyIndex)
+		if index := s.getRange(next.rangeID); index != nil {
+			cpucache.Prefetch(index)
+			active = active[:len(active)+1]
+			active[len(active)-1].key, active[len(active)-1].index = next.key, index
+		}
+	}
+	for index := range active {
+		active[index].directory = active[index].index.directory.Load()
+	}
+	for index := range active {
+		active[index].page = active[index].directory.getPage(active[index].key.hash)
+	}
+	for index := range active {
+		entries := active[index].page.entries[active[index].page.getFirstIndex(active[index].key):]
+		cpucache.PrefetchSlice(entries[:min(len(entries), prefetchEntryCount)])
+	}
+}
+
 // PrefetchKeys loads the memory that Get of each key will read into the processor's cache. Get is a chain of
 // dependent cache misses; here each step is taken for all keys before the next, so their misses overlap.
 // While reads miss the page cache, it also starts the disk reads, so that those overlap too.

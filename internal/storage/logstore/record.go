@@ -236,6 +236,11 @@ func (r *recordReader) readRecord() (record, error) {
 	return next, nil
 }
 
+// hasBufferedRecord reports whether the next call of readRecord leaves the earlier records intact.
+func (r *recordReader) hasBufferedRecord() bool {
+	return len(r.unread) >= recordHeaderBytes && int(binary.LittleEndian.Uint32(r.unread[4:])) <= len(r.unread)
+}
+
 func (r *recordReader) fillBuffer(requiredBytes int) error {
 	if len(r.unread) >= requiredBytes {
 		return nil

@@ -178,7 +178,7 @@ func (s *Store) replayUpdate(reader *recordReader, slot int) error {
 		if next.getKind() == moveKind && len(next.getBody()) == entryBytes {
 			replayed.entry, err = decodeEntry(next.getBody())
 		} else if err = next.decodeWrite(&write); err == nil {
-			replayed.entry = s.newEntry(&write, newLocation(slot, offset, len(next), write.Exists))
+			replayed.entry = newEntry(s.getFingerprint(write.Key), &write, newLocation(slot, offset, len(next), write.Exists))
 		}
 		if err != nil {
 			return err

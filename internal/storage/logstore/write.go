@@ -77,6 +77,7 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 	if err != nil {
 		return nil, err
 	}
+	keys := s.batchKeys[:0]
 	updateCount, limitBytes := 0, min(max(s.getRemainingBytes(s.getActiveSegment()), 1), maxBatchBytes)
 	for ; updateCount < len(updates) && int64(len(buffer)) < limitBytes; updateCount++ {
 		update := &updates[updateCount]
@@ -84,33 +85,37 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 		buffer = header.appendTo(buffer)
 		for index := range update.Writes {
 			buffer = appendWrite(buffer, update.Range, &update.Writes[index])
+			keys = append(keys, indexKey{update.Range, s.getFingerprint(update.Writes[index].Key)})
 		}
 	}
 	if cap(buffer) <= 2*maxBatchBytes {
-		s.writeBuffer = buffer
+		s.writeBuffer, s.batchKeys = buffer, keys
 	}
 	offset, err := s.appendRecords(buffer)
 	if err != nil {
 		return nil, err
 	}
-	slot := s.getActiveSegment().slot
+	slot, keyIndex := s.getActiveSegment().slot, 0
 	for updateIndex := range updateCount {
 		update := &updates[updateIndex]
 		header := newUpdateHeader(update)
 		s.applyHeader(&header)
 		offset += int64(updateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
+			if keyIndex%PrefetchKeyCount == 0 {
+				s.prefetchEntries(len(keys)-keyIndex, func(distance int) indexKey { return keys[keyIndex+distance] })
+			}
 			write := &update.Writes[index]
 			size := getWriteSize(write)
-			s.putEntry(update.Range, s.newEntry(write, newLocation(slot, offset, size, write.Exists)))
-			offset += int64(size)
+			s.putEntry(update.Range, newEntry(keys[keyIndex].key, write, newLocation(slot, offset, size, write.Exists)))
+			offset, keyIndex = offset+int64(size), keyIndex+1
 		}
 	}
 	return updates[updateCount:], nil
 }
 
-func (s *Store) newEntry(write *storage.Write, target location) entry {
-	key, expiry := s.getFingerprint(write.Key), expirySecond(noExpiry)
+func newEntry(key fingerprint, write *storage.Write, target location) entry {
+	expiry := expirySecond(noExpiry)
 	if write.Exists {
 		expiry = getExpirySecond(write.ExpiresAt)
 	}
