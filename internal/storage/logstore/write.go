@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"leasekv/internal/cpucache"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -103,7 +104,10 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 		offset += int64(updateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
 			if keyIndex%PrefetchKeyCount == 0 {
-				s.prefetchEntries(len(keys)-keyIndex, func(distance int) indexKey { return keys[keyIndex+distance] })
+				s.prefetchEntries(len(keys)-keyIndex, func(distance int) indexKey {
+					cpucache.Prefetch(s.cache.getBucket(keys[keyIndex+distance].key))
+					return keys[keyIndex+distance]
+				})
 			}
 			write := &update.Writes[index]
 			size := getWriteSize(write)
@@ -136,6 +140,7 @@ func (s *Store) getOrCreateRange(rangeID topology.RangeID) *rangeIndex {
 func (s *Store) putEntry(rangeID topology.RangeID, next entry) {
 	index := s.getOrCreateRange(rangeID)
 	s.accountRecord(index, index.putEntry(&next, &s.entryBuffer), location(next.location), next.version)
+	s.cache.invalidateKey(next.getFingerprint())
 }
 
 // accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
@@ -196,6 +201,7 @@ func (s *Store) clearRange(rangeID topology.RangeID) {
 	for _, current := range index.iteratePages(0) {
 		for removed := range current.iterateEntries() {
 			s.accountRecord(index, location(removed.location), 0, 0)
+			s.cache.invalidateKey(removed.getFingerprint())
 		}
 	}
 	s.metadataBytes -= int64(updateHeaderBytes + len(index.state.Metadata))
