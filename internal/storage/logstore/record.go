@@ -144,6 +144,7 @@ func (r record) decodeWrite(write *storage.Write) error {
 type updateHeader struct {
 	rangeID        topology.RangeID
 	isClear        bool
+	isContinued    bool // Replay applies the update only together with the next one.
 	writeCount     uint32
 	tombstoneFloor uint64
 	purgedVersion  uint64 // Unless zero, the tombstones up to this version are removed.
@@ -153,6 +154,7 @@ type updateHeader struct {
 const (
 	clearFlag = 1 << iota
 	metadataFlag
+	continuedFlag
 )
 
 func (h *updateHeader) appendTo(buffer []byte) []byte {
@@ -162,6 +164,9 @@ func (h *updateHeader) appendTo(buffer []byte) []byte {
 	}
 	if h.state.Metadata != nil {
 		flags |= metadataFlag
+	}
+	if h.isContinued {
+		flags |= continuedFlag
 	}
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(append(beginRecord(buffer, updateKind, h.rangeID), flags), h.writeCount)
@@ -178,8 +183,8 @@ func (r record) decodeUpdate() (updateHeader, error) {
 	}
 	body, order := r.getBody(), binary.LittleEndian
 	header := updateHeader{
-		rangeID: r.getRangeID(), isClear: body[0]&clearFlag != 0, writeCount: order.Uint32(body[1:]),
-		tombstoneFloor: order.Uint64(body[5:]), purgedVersion: order.Uint64(body[13:]),
+		rangeID: r.getRangeID(), isClear: body[0]&clearFlag != 0, isContinued: body[0]&continuedFlag != 0,
+		writeCount: order.Uint32(body[1:]), tombstoneFloor: order.Uint64(body[5:]), purgedVersion: order.Uint64(body[13:]),
 		state: storage.RangeState{Applied: storage.Position{Term: order.Uint64(body[21:]), Index: order.Uint64(body[29:])}},
 	}
 	if body[0]&metadataFlag != 0 {

@@ -133,7 +133,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 		}
 		for err == nil {
 			endAddress = replayed.getAddress(reader.offset)
-			err = s.replayUpdate(&reader, replayed.slot)
+			err = s.replayBatch(&reader, replayed.slot)
 		}
 		if !errors.Is(err, errInvalidRecord) {
 			return 0, replayed.wrapError(reader.offset, err)
@@ -152,44 +152,59 @@ func (r prefetchingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	return r.file.ReadAt(buffer, offset)
 }
 
-// replayUpdate applies the next update if it is complete.
-func (s *Store) replayUpdate(reader *recordReader, slot int) error {
-	next, err := reader.readRecord()
-	if err != nil {
-		return err
-	}
-	header, err := next.decodeUpdate()
-	if err != nil {
-		return err
-	}
-	header.state.Metadata = slices.Clone(header.state.Metadata)
-	type rangeEntry struct {
-		rangeID topology.RangeID
-		entry
-	}
-	entries := make([]rangeEntry, 0, 4)
-	var write storage.Write
-	for range header.writeCount {
-		offset := reader.offset
-		if next, err = reader.readRecord(); err != nil {
-			return err
-		}
-		replayed := rangeEntry{rangeID: next.getRangeID()}
-		if next.getKind() == moveKind && len(next.getBody()) == entryBytes {
-			replayed.entry, err = decodeEntry(next.getBody())
-		} else if err = next.decodeWrite(&write); err == nil {
-			replayed.entry = newEntry(s.getFingerprint(write.Key), &write, newLocation(slot, offset, len(next), write.Exists))
-		}
+// rangeEntry is an entry that replay has read and not applied yet.
+type rangeEntry struct {
+	rangeID topology.RangeID
+	entry
+}
+
+// replayBatch applies the updates up to the next one that is not continued, if all of them are complete.
+func (s *Store) replayBatch(reader *recordReader, slot int) error {
+	var headers []updateHeader
+	var entries []rangeEntry
+	for len(headers) == 0 || headers[len(headers)-1].isContinued {
+		next, err := reader.readRecord()
 		if err != nil {
 			return err
 		}
-		entries = append(entries, replayed)
+		header, err := next.decodeUpdate()
+		if err != nil {
+			return err
+		}
+		header.state.Metadata = slices.Clone(header.state.Metadata)
+		headers = append(headers, header)
+		for range header.writeCount {
+			replayed, err := s.readEntry(reader, slot)
+			if err != nil {
+				return err
+			}
+			entries = append(entries, replayed)
+		}
 	}
-	s.applyHeader(&header)
-	for _, replayed := range entries {
-		s.putEntry(replayed.rangeID, replayed.entry)
+	for _, header := range headers {
+		s.applyHeader(&header)
+		for _, replayed := range entries[:header.writeCount] {
+			s.putEntry(replayed.rangeID, replayed.entry)
+		}
+		entries = entries[header.writeCount:]
 	}
 	return nil
+}
+
+// readEntry reads a write or a move.
+func (s *Store) readEntry(reader *recordReader, slot int) (result rangeEntry, _ error) {
+	offset := reader.offset
+	next, err := reader.readRecord()
+	if err != nil {
+		return result, err
+	}
+	var write storage.Write
+	if result.rangeID = next.getRangeID(); next.getKind() == moveKind && len(next.getBody()) == entryBytes {
+		result.entry, err = decodeEntry(next.getBody())
+	} else if err = next.decodeWrite(&write); err == nil {
+		result.entry = newEntry(s.getFingerprint(write.Key), &write, newLocation(slot, offset, len(next), write.Exists))
+	}
+	return result, err
 }
 
 // isDiscarded reports whether the segment is a part of the log that follows endAddress.

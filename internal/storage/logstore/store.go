@@ -80,7 +80,7 @@ type Store struct {
 	writebackNumber     uint64
 	writeBuffer         []byte
 	entryBuffer         []entry
-	batchKeys           []indexKey // Of each write in writeBuffer.
+	batchWrites         []batchWrite
 	logYielder          yielder
 
 	syncMutex     sync.Mutex

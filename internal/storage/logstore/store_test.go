@@ -107,6 +107,24 @@ func TestDiskSpaceIsBounded(t *testing.T) {
 	}
 }
 
+// TestCollectionAcrossReadChunks has victims that refill the reader's buffer while candidates refer to it.
+func TestCollectionAcrossReadChunks(t *testing.T) {
+	store, err := Open(testDirectory, Options{FileSystem: storagetest.NewFileSystem(), minSegmentBytes: 4 * readChunkBytes, isManual: true})
+	require.NoError(t, err)
+	random, values := rand.New(rand.NewPCG(0, 0)), make([][]byte, 400)
+	for version := range uint64(2000) {
+		keyIndex := random.IntN(len(values))
+		values[keyIndex] = bytes.Repeat(binary.LittleEndian.AppendUint64(nil, version), random.IntN(2000))
+		require.NoError(t, applyWrite(store, keyIndex, storage.Record{Value: values[keyIndex], Version: version + 1, Exists: true}))
+		finishBackgroundWork(t, store)
+	}
+	require.NotEmpty(t, store.coldSegments)
+	for keyIndex, value := range values {
+		requireValue(t, store, keyIndex, value)
+	}
+	require.NoError(t, store.Close())
+}
+
 func TestTombstoneRetention(t *testing.T) {
 	h := newHarness(t, true)
 	requireFloorAfter := func(elapsed time.Duration, expected uint64) {
@@ -204,4 +222,26 @@ func TestOversizedWriteIsRefused(t *testing.T) {
 		t.Fatalf("error is %v, expected the size limit", err)
 	}
 	require.NoError(t, applyWrite(store, 0, storage.Record{Value: make([]byte, 1<<20), Exists: true}))
+}
+
+func TestSupersededWritesAreOmitted(t *testing.T) {
+	const valueBytes = 100
+	h := newHarness(t, true)
+	var updates []storage.Update
+	for index, rangeID := range []topology.RangeID{0, 1, 0, 0} {
+		record := storage.Record{Value: bytes.Repeat([]byte{byte(index)}, valueBytes), Version: uint64(index + 1), Exists: true}
+		updates = append(updates, storage.Update{Range: rangeID, Writes: []storage.Write{{Key: getKey(0), Record: record}}})
+	}
+	initialBytes := h.store.segmentBytes
+	require.NoError(t, h.store.Apply(updates))
+	expectedBytes := len(updates)*updateHeaderBytes + 2*getWriteSize(&updates[0].Writes[0])
+	storagetest.RequireEqual(t, "appended bytes", h.store.segmentBytes-initialBytes, int64(expectedBytes))
+	for range 2 {
+		for _, expected := range []storage.Update{updates[1], updates[3]} {
+			record, _, err := h.store.Get(expected.Range, getKey(0), nil)
+			require.NoError(t, err)
+			require.Equal(t, expected.Writes[0].Record, record)
+		}
+		h.Restart()
+	}
 }

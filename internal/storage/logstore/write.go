@@ -67,55 +67,96 @@ func (s *Store) prepareAppend() ([]byte, error) {
 
 func newUpdateHeader(update *storage.Update) updateHeader {
 	return updateHeader{
-		rangeID: update.Range, isClear: update.Clear, writeCount: uint32(len(update.Writes)), tombstoneFloor: update.TombstoneFloor,
+		rangeID: update.Range, isClear: update.Clear, tombstoneFloor: update.TombstoneFloor,
 		state: storage.RangeState{Applied: update.Applied, Metadata: update.Metadata},
 	}
 }
 
-// appendBatch stores at least one update, and returns the remaining ones.
+// batchWrite is a write of the batch that is being appended.
+type batchWrite struct {
+	indexKey
+	isSuperseded bool // By a later write of the batch.
+}
+
+// selectBatch returns the number of updates that the next write call takes, which is at least one, and their writes.
+func (s *Store) selectBatch(updates []storage.Update) (updateCount int, writes []batchWrite) {
+	writes, remainingBytes := s.batchWrites[:0], min(max(s.getRemainingBytes(s.getActiveSegment()), 1), maxBatchBytes)
+	for ; updateCount < len(updates) && remainingBytes > 0; updateCount++ {
+		update := &updates[updateCount]
+		remainingBytes -= int64(updateHeaderBytes + len(update.Metadata))
+		for index := range update.Writes {
+			remainingBytes -= int64(getWriteSize(&update.Writes[index]))
+			writes = append(writes, batchWrite{indexKey: indexKey{update.Range, s.getFingerprint(update.Writes[index].Key)}})
+		}
+	}
+	// A collision in latestIndexes only keeps a write that could have been omitted.
+	var latestIndexes [1 << 10]int32
+	for index := range writes {
+		latest := &latestIndexes[(writes[index].key.check+uint32(writes[index].rangeID))%uint32(len(latestIndexes))]
+		if index > 0 && writes[*latest].indexKey == writes[index].indexKey {
+			writes[*latest].isSuperseded = true
+		}
+		*latest = int32(index)
+	}
+	return updateCount, writes
+}
+
+// appendBatch stores at least one update, and returns the remaining ones. It omits superseded writes, so replay must
+// apply all of these updates or none.
 func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) {
 	buffer, err := s.prepareAppend()
 	if err != nil {
 		return nil, err
 	}
-	keys := s.batchKeys[:0]
-	updateCount, limitBytes := 0, min(max(s.getRemainingBytes(s.getActiveSegment()), 1), maxBatchBytes)
-	for ; updateCount < len(updates) && int64(len(buffer)) < limitBytes; updateCount++ {
-		update := &updates[updateCount]
-		header := newUpdateHeader(update)
+	updateCount, writes := s.selectBatch(updates)
+	remaining := writes
+	for updateIndex := range updateCount {
+		update := &updates[updateIndex]
+		header, start := newUpdateHeader(update), len(buffer)
 		buffer = header.appendTo(buffer)
 		for index := range update.Writes {
-			buffer = appendWrite(buffer, update.Range, &update.Writes[index])
-			keys = append(keys, indexKey{update.Range, s.getFingerprint(update.Writes[index].Key)})
+			if !remaining[index].isSuperseded {
+				buffer = appendWrite(buffer, update.Range, &update.Writes[index])
+				header.writeCount++
+			}
 		}
+		header.isContinued, remaining = updateIndex < updateCount-1, remaining[len(update.Writes):]
+		header.appendTo(buffer[:start])
 	}
 	if cap(buffer) <= 2*maxBatchBytes {
-		s.writeBuffer, s.batchKeys = buffer, keys
+		s.writeBuffer, s.batchWrites = buffer, writes
 	}
 	offset, err := s.appendRecords(buffer)
 	if err != nil {
 		return nil, err
 	}
-	slot, keyIndex := s.getActiveSegment().slot, 0
-	for updateIndex := range updateCount {
+	s.applyBatch(updates[:updateCount], writes, offset)
+	return updates[updateCount:], nil
+}
+
+// applyBatch changes the state in memory, once the records are at offset of the active segment.
+func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, offset int64) {
+	slot, writeIndex := s.getActiveSegment().slot, 0
+	for updateIndex := range updates {
 		update := &updates[updateIndex]
 		header := newUpdateHeader(update)
 		s.applyHeader(&header)
 		offset += int64(updateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
-			if keyIndex%PrefetchKeyCount == 0 {
-				s.prefetchEntries(len(keys)-keyIndex, func(distance int) indexKey {
-					cpucache.Prefetch(s.cache.getBucket(keys[keyIndex+distance].key))
-					return keys[keyIndex+distance]
+			if writeIndex%PrefetchKeyCount == 0 {
+				s.prefetchEntries(len(writes)-writeIndex, func(distance int) indexKey {
+					cpucache.Prefetch(s.cache.getBucket(writes[writeIndex+distance].key))
+					return writes[writeIndex+distance].indexKey
 				})
 			}
-			write := &update.Writes[index]
-			size := getWriteSize(write)
-			s.putEntry(update.Range, newEntry(keys[keyIndex].key, write, newLocation(slot, offset, size, write.Exists)))
-			offset, keyIndex = offset+int64(size), keyIndex+1
+			if write := &update.Writes[index]; !writes[writeIndex].isSuperseded {
+				size := getWriteSize(write)
+				s.putEntry(update.Range, newEntry(writes[writeIndex].key, write, newLocation(slot, offset, size, write.Exists)))
+				offset += int64(size)
+			}
+			writeIndex++
 		}
 	}
-	return updates[updateCount:], nil
 }
 
 func newEntry(key fingerprint, write *storage.Write, target location) entry {
