@@ -66,7 +66,7 @@ type Admission struct {
 	priorityCredit Ticket
 
 	usage float64 // A moving average of the admitted rate.
-	// steadyUsage follows usage while nothing queues and nobody is congested, and decays while congestion lasts.
+	// steadyUsage follows usage while nothing queues, and decays while general congestion lasts.
 	steadyUsage               float64
 	previousIssued            Ticket
 	updatedAt, lastDecreaseAt clock.Instant
@@ -146,7 +146,7 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization
 	a.usage += (float64(a.issued-a.previousIssued)/elapsed - a.usage) / 8
 	a.updatedAt, a.previousIssued = now, a.issued
 
-	if weight := elapsed / steadyPeriod.Seconds(); congestion != NoCongestion {
+	if weight := elapsed / steadyPeriod.Seconds(); congestion == GeneralCongestion {
 		a.steadyUsage -= a.steadyUsage * weight
 	} else if !a.HasQueue(now) {
 		a.steadyUsage += (a.usage - a.steadyUsage) * weight
@@ -166,6 +166,8 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization
 		minRate = max(minRate, 1.4*a.steadyUsage) // A load that the nodes have carried so far is not the cause.
 		if now.Sub(a.lastDecreaseAt) >= feedbackDelay && a.rate > minRate {
 			a.rate, a.lastDecreaseAt = max(a.rate*0.6, minRate), now
+		} else if congestion == PartialCongestion {
+			a.rate = max(a.rate, minRate)
 		}
 	case a.rate < restingRate || a.issued > a.served || a.usage > a.rate/2:
 		a.rate *= math.Exp(growth * elapsed)

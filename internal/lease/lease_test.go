@@ -136,7 +136,7 @@ func TestLeadTailFollowsRepeatedStallsOnly(t *testing.T) {
 	requireEstimate("a minute later", usual)
 }
 
-func TestAdmissionKeepsSteadyLoadThroughBriefCongestion(t *testing.T) {
+func TestAdmissionKeepsSteadyLoadUnlessGeneralCongestionLasts(t *testing.T) {
 	const writesPerStep, step = 50, 50 * time.Millisecond
 	var admission Admission
 	now := clock.Instant(time.Hour)
@@ -153,6 +153,9 @@ func TestAdmissionKeepsSteadyLoadThroughBriefCongestion(t *testing.T) {
 	}
 	const demand = writesPerStep * float64(time.Second/step)
 	runSteps(30*time.Second, NoCongestion)
+	if runSteps(time.Minute, PartialCongestion); admission.GetRate() < demand {
+		t.Errorf("rate is %.0f after a minute with one congested voter, expected at least the steady %v", admission.GetRate(), demand)
+	}
 	if runSteps(time.Second, GeneralCongestion); admission.GetRate() < demand {
 		t.Errorf("rate is %.0f after a second of congestion, expected at least the steady %v", admission.GetRate(), demand)
 	}
