@@ -83,7 +83,7 @@ func (e *Engine) updateLead() {
 	if !e.options.Visibility.LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
 	}
-	if e.lead = lead + e.flushInterval/2 + time.Millisecond; e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
+	if e.lead = lead + time.Millisecond; e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
 		e.lead += e.flushInterval
 	}
 	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
