@@ -29,6 +29,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write to {{ $value }} ranges: it is cut off, or they have no quorum."
+      - alert: LeasekvElectionsRepeated
+        # A failure and the return from it end within seconds.
+        expr: increase(leasekv_elections_total[30s]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps starting elections. Check the voters' CPUs, disks and links."
       - alert: LeasekvLeasesMissing
         expr: leasekv_leased_ranges < leasekv_ranges and leasekv_moving_ranges == 0
         for: 1m
