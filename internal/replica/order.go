@@ -17,14 +17,24 @@ type uncertainWrite struct {
 }
 
 func (op *operation) recordUncertainWrite() {
-	e := op.replica.engine
+	r, e := op.replica, op.replica.engine
+	r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(clientTimeout)
 	for _, key := range op.request.Keys {
 		hash, sequence := hashKey(key), op.sequence
 		if earlier, isFound := e.uncertainWrites[hash]; isFound {
 			sequence = min(sequence, earlier.sequence)
 		}
-		e.uncertainWrites[hash] = uncertainWrite{path: op.path, sequence: sequence, until: e.now.Add(clientTimeout)}
+		e.uncertainWrites[hash] = uncertainWrite{path: op.path, sequence: sequence, until: r.uncertainUntil}
 	}
+}
+
+// getPinnedPath returns the node to which an uncertain write was forwarded, while it works and other paths are closed
+// to that write's keys, and otherwise nil.
+func (r *replica) getPinnedPath() *peer {
+	if p := r.uncertainPath; p != nil && p != r.engine.self && r.engine.now <= r.uncertainUntil && p.isLive && p.health < impaired {
+		return p
+	}
+	return nil
 }
 
 // enterPath reports whether the operation may be sent to path, which is this node for a proposal. If it is a write

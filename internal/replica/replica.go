@@ -60,6 +60,8 @@ type replica struct {
 	loading         []*operation // Reads that wait for the store.
 	forwardedWrites []*operation // Sent to forwardPeer, from the oldest that is unanswered on.
 	forwardPeer     *peer
+	uncertainPath   *peer // Of the last uncertain write.
+	uncertainUntil  clock.Instant
 	windowCount     int // Writes that wait in the window of windowPeer.
 	windowPeer      *peer
 	wakeAt          clock.Instant

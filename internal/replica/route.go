@@ -43,6 +43,8 @@ func (op *operation) routeWrite() {
 		r.activate()
 	case canForward && len(r.forwardedWrites) > 0:
 		op.forward(r.forwardPeer)
+	case canForward && len(r.writes) == 0 && r.getPinnedPath() != nil:
+		op.forward(r.uncertainPath)
 	case r.canOriginate():
 		r.startWrite(op)
 	case len(r.writes) > 0:
@@ -80,7 +82,7 @@ func (r *replica) isDrainingProposals() bool { return len(r.writes) > 0 && r.isL
 // target that is about to stop. If they followed them instead, a busy range would forward forever, and its writes would
 // fail with the target.
 func (r *replica) isDrainingForwards() bool {
-	return len(r.forwardedWrites) > 0 && (r.canOriginate() || r.forwardPeer.health == leaving)
+	return len(r.forwardedWrites) > 0 && (r.canOriginate() && r.forwardPeer != r.getPinnedPath() || r.forwardPeer.health == leaving)
 }
 
 // reviewHeldWrites routes the held writes once none is in progress on the previous path.
