@@ -63,7 +63,11 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 // of a segment. It may overwrite the spare capacity of buffer, and allocates only to extend that.
 func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
 	keyFingerprint, start := s.getFingerprint(key), len(buffer)
-	buffer, version, expiresAt, isHit := s.cache.appendCached(buffer, indexKey{rangeID, keyFingerprint}, key)
+	source, holder, version := s.findRecord(rangeID, keyFingerprint)
+	if holder == nil {
+		return storage.Record{Version: version}, buffer, nil
+	}
+	buffer, version, expiresAt, isHit := s.cache.appendCached(buffer, keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
 	if !isHit {
 		var write storage.Write
 		encoded, address, err := s.readCurrent(rangeID, keyFingerprint, &buffer, &write)
@@ -73,10 +77,7 @@ func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Recor
 		if !bytes.Equal(write.Key, key) {
 			return storage.Record{}, buffer, s.recordFailure("read", fmt.Errorf("%w: the record at %v has another key", storage.ErrCorrupt, address))
 		}
-		s.cache.offerRecord(keyFingerprint, encoded, func() bool {
-			source, holder, _ := s.findRecord(rangeID, keyFingerprint)
-			return holder != nil && holder.getAddress(source.getOffset()) == address
-		})
+		s.cache.offerRecord(keyFingerprint, address, encoded)
 		buffer, version, expiresAt = append(buffer, write.Value...), write.Version, write.ExpiresAt
 	}
 	return storage.Record{Value: buffer[start:len(buffer):len(buffer)], Version: version, ExpiresAt: expiresAt, Exists: true}, buffer, nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"leasekv/internal/cpucache"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -144,10 +143,7 @@ func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, offset
 		offset += int64(updateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
 			if writeIndex%PrefetchKeyCount == 0 {
-				s.prefetchEntries(len(writes)-writeIndex, func(distance int) indexKey {
-					cpucache.Prefetch(s.cache.getBucket(writes[writeIndex+distance].key))
-					return writes[writeIndex+distance].indexKey
-				})
+				s.prefetchEntries(len(writes)-writeIndex, func(distance int) indexKey { return writes[writeIndex+distance].indexKey })
 			}
 			if write := &update.Writes[index]; !writes[writeIndex].isSuperseded {
 				size := getWriteSize(write)
@@ -181,7 +177,6 @@ func (s *Store) getOrCreateRange(rangeID topology.RangeID) *rangeIndex {
 func (s *Store) putEntry(rangeID topology.RangeID, next entry) {
 	index := s.getOrCreateRange(rangeID)
 	s.accountRecord(index, index.putEntry(&next, &s.entryBuffer), location(next.location), next.version)
-	s.cache.invalidateKey(next.getFingerprint())
 }
 
 // accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
@@ -242,7 +237,6 @@ func (s *Store) clearRange(rangeID topology.RangeID) {
 	for _, current := range index.iteratePages(0) {
 		for removed := range current.iterateEntries() {
 			s.accountRecord(index, location(removed.location), 0, 0)
-			s.cache.invalidateKey(removed.getFingerprint())
 		}
 	}
 	s.metadataBytes -= int64(updateHeaderBytes + len(index.state.Metadata))
