@@ -274,10 +274,8 @@ func (s *Store) copyLiveCandidates() {
 
 // findMovedEntry returns nil unless the index still refers to the source of the move.
 func (s *Store) findMovedEntry(pending *move) *entry {
-	if index := s.getRange(pending.rangeID); index != nil {
-		if found := index.findEntry(pending.key); found != nil && found.getLocation() == pending.source {
-			return found
-		}
+	if found := s.findEntry(pending.indexKey); found != nil && found.getLocation() == pending.source {
+		return found
 	}
 	return nil
 }

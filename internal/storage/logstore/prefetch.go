@@ -24,6 +24,14 @@ type indexKey struct {
 	key     fingerprint
 }
 
+// findEntry returns nil if the key has neither a value nor a tombstone.
+func (s *Store) findEntry(target indexKey) *entry {
+	if index := s.getRange(target.rangeID); index != nil {
+		return index.findEntry(target.key)
+	}
+	return nil
+}
+
 // prefetchEntries loads the entries of up to PrefetchKeyCount keys into the processor's cache. A lookup is a chain of
 // dependent cache misses; here each step is taken for all keys before the next, so their misses overlap.
 func (s *Store) prefetchEntries(keyCount int, getKey func(index int) indexKey) {
@@ -54,53 +62,32 @@ func (s *Store) prefetchEntries(keyCount int, getKey func(index int) indexKey) {
 	}
 }
 
-// PrefetchKeys loads the memory that Get of each key will read into the processor's cache. Get is a chain of
-// dependent cache misses; here each step is taken for all keys before the next, so their misses overlap.
-// While reads miss the page cache, it also starts the disk reads, so that those overlap too.
+// PrefetchKeys loads the memory that Get of each key will read into the processor's cache: the entry and the cached
+// item. While reads miss the page cache, it also starts the disk reads, so that those overlap too.
 func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) {
-	var states [PrefetchKeyCount]struct {
-		key       fingerprint
-		index     *rangeIndex
-		directory *directory
-		page      *page
-		item      []byte
-	}
-	active := states[:0]
-	for keyIndex, key := range keys {
-		if index := s.getRange(rangeIDs[keyIndex]); index != nil {
-			active = active[:len(active)+1]
-			active[len(active)-1].key, active[len(active)-1].index = s.getFingerprint(key), index
+	var fingerprints [PrefetchKeyCount]fingerprint
+	var items [PrefetchKeyCount][]byte
+	s.prefetchEntries(len(keys), func(index int) indexKey {
+		fingerprints[index] = s.getFingerprint(keys[index])
+		cpucache.Prefetch(s.cache.getBucket(fingerprints[index]))
+		return indexKey{rangeIDs[index], fingerprints[index]}
+	})
+	for index, key := range fingerprints[:len(keys)] {
+		if _, position := s.cache.getBucket(key).findWord(key); position != 0 {
+			items[index] = s.cache.ring[position%uint64(len(s.cache.ring)):]
+			cpucache.Prefetch(&items[index][0]) // Its size is in the entry, which has not arrived yet.
 		}
 	}
-	for index := range active {
-		state := &active[index]
-		state.directory = state.index.directory.Load()
-		cpucache.Prefetch(s.cache.getBucket(state.key))
-	}
-	for index := range active {
-		state := &active[index]
-		state.page = state.directory.pages[state.key.hash>>(64-state.directory.depth)].Load()
-	}
-	for index := range active {
-		state := &active[index]
-		entries := state.page.entries[state.page.getFirstIndex(state.key):]
-		cpucache.PrefetchSlice(entries[:min(len(entries), prefetchEntryCount)])
-		if _, position := s.cache.getBucket(state.key).findWord(state.key); position != 0 {
-			state.item = s.cache.ring[position%uint64(len(s.cache.ring)):]
-			cpucache.Prefetch(&state.item[0]) // Its size is in the entry, which has not arrived yet.
-		}
-	}
-	shouldReadDisk := len(active) > 1 && s.diskPrefetchCount.Load() > 0
+	shouldReadDisk := len(keys) > 1 && s.diskPrefetchCount.Load() > 0
 	if shouldReadDisk {
 		s.diskPrefetchCount.Add(-1)
 	}
-	for index := range active {
-		state := &active[index]
-		if found, isFound := state.page.findEntry(state.key); isFound {
-			source := found.getLocation()
-			cpucache.PrefetchSlice(state.item[:min(len(state.item), itemHeaderBytes+source.getSize(), prefetchBytes)])
+	for keyIndex, key := range fingerprints[:len(keys)] {
+		if found := s.findEntry(indexKey{rangeIDs[keyIndex], key}); found != nil {
+			source, item := found.getLocation(), items[keyIndex]
+			cpucache.PrefetchSlice(item[:min(len(item), itemHeaderBytes+source.getSize(), prefetchBytes)])
 			if shouldReadDisk && !source.isTombstone() {
-				s.startDiskRead(state.key, source)
+				s.startDiskRead(key, source)
 			}
 		}
 	}
