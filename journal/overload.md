@@ -23,6 +23,7 @@ The first limit was memory only (a leader refused above 1/32 of `memory_limit` i
 | 10 | It passes them at the leader too, for up to 80% of the rate | In the simulator no ordinary write fails while 10,727 of the flood do. docs/benchmarks.md has the real figures |
 | 11 | The congestion of a voter that is recovering does not count | One that caught up after a hung disk had made a leader refuse 58 ordinary writes |
 | 12 | A brief congestion does not cut the rate below 1.4 times the load of the last seconds without a queue | On 200 machines a leader with a hot card takes about 1,000 writes a second, and each hiccup of a voter had halved its rate for many seconds |
+| 13 | That floor decays only while most voters are congested | world8 at 3,300 writes a second, with one voter sharing a CPU with three busy loops: 7,289 of 82,908 writes were refused before, at every site, and none after; write p50 fell from 1,065 to 524 ms (one run each). A non-voter beside five such loops affected no other site |
 
 ## Wrong guesses
 

@@ -37,8 +37,8 @@ an episode of only 6 or 12 s, so it varies widely with the stall's share of it. 
 | **`mode = "all"`** | 897, 804, 880 | 5.0, 169, 207 | 1,259, 1,306, 1,517 | 7.0, 32, 74 |
 | `lead_covers_expiry` | 1,222, 1,266, 1,215 | 4.0, 3.7, 4.4 | 1,718, 1,775, 2,183 | 3.2, 3.3, 4.2 |
 
-`lead_covers_expiry` does remove the waiting reads, and misses the write limits of 1.2 and 1.5 s in every run. With it, 2, 3 and 1 writes
-failed at untouched sites in the non-voter crashes. A fourth run, at `18136a1`, had no failure, and the cause is unknown. Scheduling
+`lead_covers_expiry` does remove the waiting reads, and misses the write limits of 1.2 and 1.5 s in every run. The suite also counted 1 to 3 failed
+writes with it. In a repeat, those were at the site that the next episode crashed, a second later. Scheduling
 costs 100 to 280 ms of the slowest write when a voter crashes, and next to nothing when a non-voter does.
 
 ## The lead
