@@ -31,44 +31,61 @@ func (e *Engine) SetCPUPressure(utilization float64, isShortOfCPU bool) {
 	e.utilization, e.isShortOfCPU = utilization, isShortOfCPU
 }
 
-func (e *Engine) reviewCongestion() {
-	var holderCount, congestedHolderCount, voterCount, congestedVoterCount, backlogCount int
-	var laggingVoterCount, recoveringVoterCount int
-	var demand lease.Ticket
-	utilization := e.utilization
-	e.busyOriginCount = 0
+// nodeCensus counts the nodes of one role by what they last reported.
+type nodeCensus struct{ count, congestedCount, laggingCount int }
+
+func (c *nodeCensus) addNode(s *voterStream) {
+	if c.count++; s.isCongested {
+		c.congestedCount++
+	}
+	if s.isLagging {
+		c.laggingCount++
+	}
+}
+
+// loadSummary describes the nodes that this node's proposals load.
+type loadSummary struct {
+	holders, voters nodeCensus
+	// settledVoters leaves out those that are recovering, which must not slow the others.
+	settledVoters   nodeCensus
+	utilization     float64 // Of the busiest of those.
+	demand          lease.Ticket
+	busyOriginCount int
+	backlogCount    int // Holders whose feed waits for its window.
+}
+
+func (e *Engine) summarizeLoad() loadSummary {
+	load := loadSummary{utilization: e.utilization}
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
-		holderCount++
-		if s.isCongested {
-			congestedHolderCount++
-		}
-		if isVoter := p.linkCount > 0; isVoter {
-			voterCount++
-			laggingVoterCount += int(wire.EncodeBool(s.isLagging))
-			congestedVoterCount += int(wire.EncodeBool(s.isCongested))
-			if p.health < impaired && !p.isCatchingUp {
-				utilization = max(utilization, p.utilization)
-			} else if s.isCongested {
-				recoveringVoterCount++
+		if load.holders.addNode(s); p.linkCount > 0 {
+			if load.voters.addNode(s); p.health < impaired && !p.isCatchingUp {
+				load.settledVoters.addNode(s)
+				load.utilization = max(load.utilization, p.utilization)
 			}
 		}
-		if demand += s.demand; s.demand > lease.MinWindow {
-			e.busyOriginCount++
+		if load.demand += s.demand; s.demand > lease.MinWindow {
+			load.busyOriginCount++
 		}
 		if len(s.heldFeeds) > 0 {
-			backlogCount++
+			load.backlogCount++
 		}
 	}
+	return load
+}
+
+func (e *Engine) reviewCongestion() {
+	load := e.summarizeLoad()
+	e.busyOriginCount = load.busyOriginCount
 	e.isCongested = e.isShortOfCPU || e.isLagging || e.unstoredBytes > e.options.MemoryBytes/64 ||
-		e.getLogWriteDelay() > e.timing.GetSilenceTimeout() || backlogCount > 1 && 2*backlogCount > e.followerCount
-	switch {
-	case 2*congestedVoterCount > voterCount || congestedHolderCount > 1 && 3*congestedHolderCount > holderCount:
+		e.getLogWriteDelay() > e.timing.GetSilenceTimeout() || load.backlogCount > 1 && 2*load.backlogCount > e.followerCount
+	switch holders := load.holders; {
+	case 2*load.voters.congestedCount > load.voters.count || holders.congestedCount > 1 && 3*holders.congestedCount > holders.count:
 		e.congestion = lease.GeneralCongestion
-	case congestedVoterCount > recoveringVoterCount || e.isCongested: // A voter that is recovering must not slow the others.
+	case load.settledVoters.congestedCount > 0 || e.isCongested:
 		e.congestion = lease.PartialCongestion
 	default:
 		e.congestion = lease.NoCongestion
@@ -80,9 +97,9 @@ func (e *Engine) reviewCongestion() {
 		e.lastOverloadAt = e.now
 	}
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
-	pacedCongestion := e.congestion
+	pacedCongestion, utilization := e.congestion, load.utilization
 	e.appendRate += (float64(e.appendCount)/e.timing.GetRenewalInterval().Seconds() - e.appendRate) / 4
-	if e.appendCount = 0; demand < lease.ModestDemand && e.appendRate < lease.ModestRate && 2*laggingVoterCount <= voterCount {
+	if e.appendCount = 0; load.demand < lease.ModestDemand && e.appendRate < lease.ModestRate && 2*load.voters.laggingCount <= load.voters.count {
 		pacedCongestion, utilization = lease.NoCongestion, 0
 		e.admission.EndCaution()
 	}

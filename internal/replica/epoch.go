@@ -33,7 +33,7 @@ func (e *Engine) DeclareIntact() (rangeCount int) {
 
 // joinDeclaration stops a running voter that has no leader, so that it enters the new epoch with those declared.
 func (v *voter) joinDeclaration() {
-	if v.processReady(); v.hasWorkingLeader() && v.leader == nil || v.leader != nil && v.countWorkingVoters() >= getMajority(len(v.appliedVoters)) {
+	if v.processReady(); v.hasWorkingLeader() && v.leader == nil || v.leader != nil && v.countCoveringVoters() >= getMajority(len(v.appliedVoters)) {
 		return
 	}
 	v.restartRecovery().isDeclared = true
@@ -47,7 +47,7 @@ func (v *voter) restartRecovery() *recovery {
 	return successor.recovery
 }
 
-func (v *voter) countWorkingVoters() (count int) {
+func (v *voter) countCoveringVoters() (count int) {
 	for _, id := range v.appliedVoters {
 		if v.replica.isCoveredBy(v.replica.engine.peers[id]) {
 			count++

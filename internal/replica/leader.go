@@ -9,6 +9,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/lease"
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
@@ -123,29 +124,24 @@ func (v *voter) proposeEntries(data ...[]byte) {
 		batch.size += int64(len(data[index])) + entryOverhead
 	}
 	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
-	if e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
-		// Raft sends a follower nothing more until it has answered the term's first append, which would add
-		// a round trip to the writes that waited for the election.
-		defer v.resumeProbes()
-	}
+	previous := v.log.getLast()
 	v.stepRaft(message)
-	v.processReady()
+	if v.processReady(); v.leader != nil && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
+		v.pipelineAppend(previous)
+	}
 }
 
-func (v *voter) resumeProbes() {
-	if v.leader == nil {
-		return
-	}
-	var probed []uint64
+// pipelineAppend sends the entries after previous to the followers that have not answered the term's first append.
+// Raft sends them nothing more until then, which would add a round trip to the writes that waited for the election.
+func (v *voter) pipelineAppend(previous storage.Position) {
+	entries, err := v.log.Entries(previous.Index+1, v.log.getLastIndex()+1, maxBatchBytes)
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
-		if progress.State == tracker.StateProbe && p.isLive {
-			probed = append(probed, uint64(p.id))
+		if err == nil && progress.State == tracker.StateProbe && p.isLive {
+			v.sendDirectMessage(p, &pb.Message{
+				Type: pb.MsgApp.Enum(), LogTerm: &previous.Term, Index: &previous.Index, Entries: entries, Commit: new(v.log.hardState.Commit),
+			})
 		}
 	})
-	for _, id := range probed {
-		v.stepRaft(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &id, Term: new(v.getTerm())})
-	}
-	v.processReady()
 }
 
 func (v *voter) visitFollowers(visit func(p *peer, progress *tracker.Progress)) {
