@@ -22,7 +22,13 @@ func (v *voter) getHealth() health {
 }
 
 func (v *voter) getCandidateHealth() health {
-	return v.getHealth().penalize(v.replica.engine.isCatchingUp())
+	var timelyCount int
+	for _, l := range v.replica.links {
+		if l.peer.isLive && !l.peer.isSlowed {
+			timelyCount++
+		}
+	}
+	return v.getHealth().penalize(v.replica.engine.isCatchingUp() || timelyCount < getMajority(len(v.appliedVoters)))
 }
 
 // getRank orders the voters as leaders of the range. The first ranks spread evenly over the voters, and so do
@@ -61,8 +67,12 @@ func (v *voter) isElectable() bool {
 
 // hasCandidateFailed reports whether waiting for the result of the current election is useless.
 func (v *voter) hasCandidateFailed() bool {
-	p := v.candidate
-	return p != nil && (!p.isLive && p.stableSince >= v.voteRequestedAt || !p.health.canWinElection() && v.replica.engine.isolatedSince == 0)
+	e, p := v.replica.engine, v.candidate
+	if p == nil {
+		return false
+	}
+	isHealthCurrent := e.now.Sub(v.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
+	return !p.isLive && p.stableSince >= v.voteRequestedAt || isHealthCurrent && !p.health.canWinElection() && e.isolatedSince == 0
 }
 
 // canWin reports whether a majority would vote for a log that ends at last. If isOptimistic is set, working
@@ -94,7 +104,7 @@ func (v *voter) getCampaignDelay() (delay time.Duration) {
 	}
 	for _, id := range v.appliedVoters {
 		p, report := e.getPeer(id), v.findReport(id)
-		isAble, candidateHealth := p != v.leaderPeer && v.replica.isCoveredBy(p), p.health.penalize(p.isCatchingUp)
+		isAble, candidateHealth := p != v.leaderPeer && v.replica.isCoveredBy(p), p.health.penalize(p.isCatchingUp || p.isSlowed)
 		if report != nil {
 			isAble, candidateHealth = v.canWin(report.last, true), report.health
 		}
@@ -124,7 +134,7 @@ func (v *voter) campaign(hasLongerLog bool) {
 	}
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
 	if v.processReady(); v.getTerm() != term {
-		v.candidacyStartedAt, v.rejectionCount, v.rejecter = e.now, 0, nil
+		v.candidacyStartedAt, v.rejectionCount, v.rejecter, v.isCandidacyPassedOn = e.now, 0, nil, false
 		e.counters.ElectionCount++
 		e.tickBudget.campaigns--
 	}
@@ -147,6 +157,9 @@ func (v *voter) receiveVoteRequest(message *pb.Message) {
 	}
 	v.stepRaft(message)
 	if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+		if v.candidate == nil && v.leaderPeer == nil && v.undecidedUntil == 0 { // It had learned of the term from a report.
+			v.undecidedUntil = e.now.Add(v.getElectionTimeout())
+		}
 		v.candidate, v.voteRequestedAt = from, e.now
 	}
 }
@@ -175,6 +188,6 @@ func (v *voter) receiveRejection(from *peer) {
 func (v *voter) reviewCandidacy() {
 	if v.role == raft.StateCandidate && v.rejecter != nil && v.countUsableVoters()-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
 		v.sendDirectMessage(v.rejecter, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
-		v.rejecter = nil
+		v.rejecter, v.isCandidacyPassedOn = nil, true
 	}
 }

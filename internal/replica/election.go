@@ -25,7 +25,8 @@ type election struct {
 	candidacyReports    []leaderlessReport // Those on which this voter last campaigned.
 	rejectionCount      int
 	rejecter            *peer // The last usable voter that rejected this candidacy, until it is passed on.
-	failedElectionCount int   // Since this voter last knew a leader.
+	isCandidacyPassedOn bool
+	failedElectionCount int // Since this voter last knew a leader.
 	// undecidedUntil gives candidate, if it is known, the time to win before this voter reports again.
 	undecidedUntil  clock.Instant
 	candidate       *peer
@@ -187,9 +188,8 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		}
 	}
 	if v.lastReportAt == 0 || e.now.Sub(v.lastReportAt) >= interval {
-		if v.lastReportAt = e.now; v.leaderPeer != nil || v.candidate != nil && !v.candidate.isLive {
-			v.startDeferral()
-		}
+		v.lastReportAt = e.now
+		v.startDeferral()
 		for index := range r.links {
 			if p := r.links[index].peer; p != e.self && p.isLive {
 				outbox := e.getOutbox(p, transport.RaftChannel)

@@ -29,9 +29,9 @@ func (h health) isFaulty() bool { return h >= impaired && h < leaving }
 // canWinElection reports whether the node can be expected to collect a majority of votes soon.
 func (h health) canWinElection() bool { return h != isolated && h != stalled }
 
-// penalize ranks a voter that has just returned behind the healthy ones, since it may fail again.
-func (h health) penalize(isCatchingUp bool) health {
-	if isCatchingUp {
+// penalize ranks a voter that has just returned or slowed down behind the healthy ones, since it may fail.
+func (h health) penalize(isUnstable bool) health {
+	if isUnstable {
 		return max(h, unboundedClock)
 	}
 	return h

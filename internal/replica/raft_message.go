@@ -53,6 +53,9 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
 			return // Rule R6: the voter may have lost its disk since, and voted again.
 		}
+		if v.isCandidacyPassedOn {
+			return // A winner's log would be longer than that of the next candidate, which would unseat it and lose.
+		}
 		if message.GetReject() && message.GetTerm() == v.getTerm() {
 			v.receiveRejection(e.getPeer(topology.NodeID(message.GetFrom())))
 		}
