@@ -23,7 +23,7 @@ func (f *File) Build() (*Config, error) {
 	built := &Config{
 		LeasePeriod:    check.parseDuration("lease_period", f.LeasePeriod, 100*time.Millisecond, time.Minute),
 		MemoryLimit:    check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
-		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportAuto, LeaseTransportTCP, LeaseTransportDatagram),
+		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportAuto, LeaseTransportTCP),
 		Clock: Clock{
 			Source:           checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),
 			ChronyAddress:    f.Clock.ChronyAddress,

@@ -38,9 +38,8 @@ const (
 
 // The values of lease_transport.
 const (
-	LeaseTransportAuto     = "auto"
-	LeaseTransportTCP      = "tcp"
-	LeaseTransportDatagram = "datagram"
+	LeaseTransportAuto = "auto"
+	LeaseTransportTCP  = "tcp"
 )
 
 // Config is a validated cluster.toml.

@@ -29,7 +29,6 @@ func (s *server) openTransport() (_ func() error, err error) {
 		GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
 		Credentials: s.credentials, DatagramChannels: datagramChannels,
-		IsAdaptive: s.options.Config.LeaseTransport == config.LeaseTransportAuto,
 	})
 	if err != nil {
 		return nil, err

@@ -28,8 +28,11 @@ type packetBatch struct {
 	dueTime    time.Duration
 }
 
-// maxBatchPacketCount keeps a batch within the 64 KiB of one UDP send.
-const maxBatchPacketCount = 48
+// The limits of one UDP send with segmentation offload.
+const (
+	maxBatchPacketCount = 64
+	maxBatchSize        = 65000
+)
 
 // addPacket appends a packet to the batch, unless the emulator drops it.
 func (p *peer) addPacket(session *datagramSession, packet []byte) {
@@ -38,12 +41,16 @@ func (p *peer) addPacket(session *datagramSession, packet []byte) {
 		return
 	}
 	session.route.counters.sent.Add(uint64(len(packet)))
-	if path.LossProbability > 0 && rand.Float64() < path.LossProbability {
-		return
+	if path.LossProbability > 0 {
+		p.streams.ReducePacketSize() // The probability is that of a packet on a path without jumbo frames.
+		if rand.Float64() < path.LossProbability {
+			return
+		}
 	}
 	batch := &p.batch
 	if len(batch.packets) > 0 && (batch.address != session.address || len(packet) > batch.packetSize ||
-		len(batch.packets)%batch.packetSize != 0 || len(batch.packets) == maxBatchPacketCount*batch.packetSize) {
+		len(batch.packets)%batch.packetSize != 0 || len(batch.packets) == maxBatchPacketCount*batch.packetSize ||
+		len(batch.packets)+len(packet) > maxBatchSize) {
 		p.finishBatch()
 	}
 	if len(batch.packets) == 0 {
@@ -70,7 +77,11 @@ func (p *peer) finishBatch() {
 // writeBatch treats an error as the loss of the packets.
 func (p *peer) writeBatch(batch packetBatch) {
 	t := p.transport
-	if err := t.packetSocket.writePackets(batch); err != nil && !errors.Is(err, syscall.EAGAIN) && t.context.Err() == nil {
+	exceedsMTU, err := t.packetSocket.writePackets(batch)
+	if exceedsMTU {
+		p.streams.ReducePacketSize()
+	}
+	if err != nil && !errors.Is(err, syscall.EAGAIN) && t.context.Err() == nil {
 		t.logRateLimited(&p.dialLog, "cannot send datagram to peer", "address", batch.address, "error", err)
 	}
 }

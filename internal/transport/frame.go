@@ -19,7 +19,10 @@ const (
 	probeMarker = math.MaxUint32 - 2
 )
 
-var switchFrame = binary.LittleEndian.AppendUint32(nil, switchMarker)
+var (
+	switchFrame = binary.LittleEndian.AppendUint32(nil, switchMarker)
+	probeFrame  = binary.LittleEndian.AppendUint32(nil, probeMarker)
+)
 
 func encodeFrame(payload []byte) []byte {
 	frame := make([]byte, frameHeaderSize+len(payload))

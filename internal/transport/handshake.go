@@ -17,7 +17,7 @@ import (
 
 const (
 	handshakeMagic  = "LKVP"
-	wireVersion     = 4
+	wireVersion     = 5
 	maxSettingsSize = math.MaxUint8
 )
 

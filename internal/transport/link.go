@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"encoding/binary"
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -64,7 +64,7 @@ func (l *link) sendMessage(payload []byte) {
 	defer l.peer.mutex.Unlock()
 	var path wan.Path
 	// Datagrams are emulated one by one, in addPacket.
-	if !l.isDatagram && (l.transport.options.IsAdaptive || !l.usesDatagrams(route)) {
+	if !l.isDatagram && (!l.usesDatagrams(route) || l.peer.isOverloaded()) {
 		path = l.transport.options.Emulator.GetPath(route.site)
 	}
 	if path.IsOutboundCut {
@@ -211,8 +211,8 @@ func (l *link) HasBytes() bool { return l.hasProbe || l.isDatagram && l.hasUnsen
 func (l *link) ReadBytes(buffer []byte) int {
 	if l.hasProbe {
 		l.hasProbe = false
-		binary.LittleEndian.PutUint32(buffer, probeMarker)
-		return frameHeaderSize
+		// A full segment tests the packet size too.
+		return copy(buffer, bytes.Repeat(probeFrame, len(buffer)/frameHeaderSize))
 	}
 	length := l.copyUnsentBytes(buffer)
 	l.consumeBytes(length)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"leasekv/internal/topology"
 )
@@ -27,7 +28,7 @@ type peer struct {
 	mutex sync.Mutex
 	links [ChannelCount]link
 	datagramPath
-	pathLoss pathLoss
+	overloadedUntil time.Duration // Until then, the links to the peer use TCP.
 }
 
 // route is the immutable location of a peer. Cancelling its context closes the connections that use it.

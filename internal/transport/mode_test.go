@@ -3,7 +3,6 @@ package transport
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,12 +32,11 @@ func newTestCredentials(t testing.TB) (credentials [2]*security.Credentials) {
 type testMode struct {
 	credentials      [2]*security.Credentials
 	datagramChannels []Channel
-	isAdaptive       bool
 }
 
 func (m testMode) newNode(t testing.TB, id topology.NodeID, emulator *wan.Emulator) *testNode {
 	return newTestNode(t, Options{
-		NodeID: id, Emulator: emulator, Credentials: m.credentials[id-1], DatagramChannels: m.datagramChannels, IsAdaptive: m.isAdaptive,
+		NodeID: id, Emulator: emulator, Credentials: m.credentials[id-1], DatagramChannels: m.datagramChannels,
 	}, testClusterID)
 }
 
@@ -114,16 +112,6 @@ func TestSendDoesNotBlockOnFullSocket(t *testing.T) {
 		close(released)
 		receiver.requireSequences(t, expected...)
 	})
-}
-
-func TestBlockedUDPPortIsLogged(t *testing.T) {
-	t.Parallel()
-	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
-	sender.timeouts.stall = time.Millisecond
-	blockUDPPort(t, receiver)
-	receiver.Start(receiver.recordMessage)
-	sender.Send(2, LeaseChannel, buildPayload(1, 1))
-	waitUntil(t, "the sender logs the port", func() bool { return sender.countLogLines("not on UDP") == 1 })
 }
 
 func TestDatagramsCrossEmulatedCut(t *testing.T) {

@@ -54,7 +54,7 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 
 func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
 	t.Parallel()
-	test := func(t *testing.T, mode testMode) {
+	runInAllModes(t, func(t *testing.T, mode testMode) {
 		sender, receiver := mode.newPair(t, nil)
 		recorder := receiver
 		receiver.Start(recorder.recordMessage)
@@ -63,7 +63,7 @@ func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
 		sendBurst := func() {
 			for range 20 {
 				sequence++
-				sender.setLossy(random.IntN(2) == 0)
+				sender.setOverloaded(random.IntN(2) == 0)
 				sender.Send(2, RaftChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(17))))
 			}
 		}
@@ -101,9 +101,7 @@ func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
 			}
 			previous = current
 		}
-	}
-	runInAllModes(t, test)
-	runInAdaptiveModes(t, test)
+	})
 }
 
 func TestReplyWaitsForPreviousReader(t *testing.T) {

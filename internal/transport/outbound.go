@@ -191,13 +191,17 @@ func (l *link) attachSocket(socket *stream, route *route, request, reply handsha
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	if request.Session != 0 {
+		packetSize, err := socket.getMaxSegmentSize()
+		if err != nil {
+			return err
+		}
 		session := &datagramSession{peer: l.peer, route: route, socket: socket}
 		options, err := l.transport.registerSession(session, request, reply)
 		if err != nil {
 			return err
 		}
-		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.getTime(), options, l)
-		l.hasProbe = l.transport.options.IsAdaptive
+		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.getTime(), options, packetSize, l)
+		l.hasProbe = l.transport.needsProbes()
 	}
 	l.dropExpiredMessages()
 	l.socket = socket

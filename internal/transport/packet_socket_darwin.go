@@ -19,13 +19,13 @@ func newPacketSocket(connection *net.UDPConn) (*packetSocket, error) {
 func (s *packetSocket) getDropCount() uint32 { return 0 }
 
 // writePackets does not block, because Darwin drops a datagram for which it has no buffer.
-func (s *packetSocket) writePackets(batch packetBatch) error {
+func (s *packetSocket) writePackets(batch packetBatch) (exceedsMTU bool, err error) {
 	for packet := range slices.Chunk(batch.packets, batch.packetSize) {
 		if _, err := s.connection.WriteToUDPAddrPort(packet, batch.address); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return false, nil
 }
 
 func (s *packetSocket) readUntilClosed(receive func(source netip.AddrPort, packets []byte, packetSize int)) {

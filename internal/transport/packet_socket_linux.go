@@ -89,21 +89,25 @@ func (s *packetSocket) getDropCount() uint32 {
 	return counters[unix.SK_MEMINFO_DROPS]
 }
 
-// writePackets never blocks.
-func (s *packetSocket) writePackets(batch packetBatch) error {
-	if !s.isOffloadRefused.Load() {
-		err := s.writeMessage(batch.address, batch.packets, batch.packetSize)
-		if len(batch.packets) == batch.packetSize || !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EMSGSIZE) {
-			return err
+// writePackets never blocks. If the path's MTU has fallen below batch.packetSize, the kernel fragments the packets,
+// and writePackets reports it for a batch of several.
+func (s *packetSocket) writePackets(batch packetBatch) (exceedsMTU bool, err error) {
+	if len(batch.packets) > batch.packetSize && !s.isOffloadRefused.Load() {
+		switch err := s.writeMessage(batch.address, batch.packets, batch.packetSize); {
+		case errors.Is(err, unix.EIO):
+			s.isOffloadRefused.Store(true)
+		case errors.Is(err, unix.EMSGSIZE), errors.Is(err, unix.EINVAL): // Older kernels return EINVAL.
+			exceedsMTU = true
+		default:
+			return false, err
 		}
-		s.isOffloadRefused.Store(true)
 	}
 	for packet := range slices.Chunk(batch.packets, batch.packetSize) {
 		if err := s.writeMessage(batch.address, packet, len(packet)); err != nil {
-			return err
+			return exceedsMTU, err
 		}
 	}
-	return nil
+	return exceedsMTU, nil
 }
 
 func (s *packetSocket) writeMessage(address netip.AddrPort, packets []byte, packetSize int) error {

@@ -10,10 +10,9 @@ import (
 
 func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
 	t.Parallel()
-	sender, receiver := testMode{datagramChannels: allChannels, isAdaptive: true}.newPair(t, nil)
-	require.NoError(t, receiver.packetSocket.connection.SetReadBuffer(8*datagram.MaxPacketSize))
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
+	require.NoError(t, receiver.packetSocket.connection.SetReadBuffer(8*datagram.MinPacketSize))
 	receiver.Start(receiver.recordMessage)
-	sender.setLossy(true)
 	var sent []uint64
 	waitUntil(t, "the link uses datagrams", func() bool {
 		sender.sendNext(&sent, 1)

@@ -89,6 +89,15 @@ func (s *socket) tryWrite(buffer []byte) (int, error) {
 	return s.write.byteCount, nil
 }
 
+// getMaxSegmentSize returns TCP's MSS, which reflects the MTUs of both nodes, any clamping by routers, and the path MTU
+// that the kernel knows.
+func (s *socket) getMaxSegmentSize() (size int, err error) {
+	controlErr := s.raw.Control(func(descriptor uintptr) {
+		size, err = syscall.GetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
+	})
+	return size, cmp.Or(controlErr, err)
+}
+
 // closeConnection lets the kernel finish sending. It may be called repeatedly.
 func (s *socket) closeConnection() {
 	_ = s.connection.Close()

@@ -25,14 +25,6 @@ func configureOutboundSocket(_, _ string, raw syscall.RawConn) error {
 	})
 }
 
-// getLostSegmentCount returns the acknowledged retransmissions, less those that the peer reported as duplicates.
-// It is not valid during a retransmission timeout, when a paused peer cannot be told from a lossy path.
-func (s *socket) getLostSegmentCount() (count int, isValid bool) {
-	var info unix.TCPInfo
-	isValid = readSocketOption(s.raw, unix.IPPROTO_TCP, unix.TCP_INFO, &info)
-	return int(info.Total_retrans) - int(info.Retrans) - int(info.Dsack_dups), isValid && info.Retransmits == 0
-}
-
 // readSocketOption reports whether getsockopt succeeded. See transferBytes for the use of RawSyscall6.
 func readSocketOption[Value any](raw syscall.RawConn, level, option uintptr, value *Value) bool {
 	var errno syscall.Errno

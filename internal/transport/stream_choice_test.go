@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,26 +11,27 @@ import (
 
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
+	"leasekv/internal/transport/datagram"
 	"leasekv/internal/wan"
 )
 
-func runInAdaptiveModes(t *testing.T, test func(*testing.T, testMode)) {
+func runInDatagramModes(t *testing.T, test func(*testing.T, testMode)) {
 	for _, credentials := range [][2]*security.Credentials{{}, newTestCredentials(t)} {
-		t.Run(fmt.Sprintf("tls=%v,adaptive", credentials[0] != nil), func(t *testing.T) {
+		t.Run(fmt.Sprintf("tls=%v", credentials[0] != nil), func(t *testing.T) {
 			t.Parallel()
-			test(t, testMode{credentials: credentials, datagramChannels: allChannels, isAdaptive: true})
+			test(t, testMode{credentials: credentials, datagramChannels: allChannels})
 		})
 	}
 }
 
-// setLossy overrides the loss history of the path to node 2.
-func (n *testNode) setLossy(isLossy bool) {
+// setOverloaded overrides the overload reports of node 2.
+func (n *testNode) setOverloaded(isOverloaded bool) {
 	peer := n.membership.Load().peers[2]
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.pathLoss.lossyUntil = 0
-	if isLossy {
-		peer.pathLoss.lossyUntil = time.Hour
+	peer.overloadedUntil = 0
+	if isOverloaded {
+		peer.overloadedUntil = time.Hour
 	}
 }
 
@@ -43,7 +43,7 @@ func (n *testNode) sendNext(sent *[]uint64, wordCount int) {
 
 func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 	t.Parallel()
-	runInAdaptiveModes(t, func(t *testing.T, mode testMode) {
+	runInDatagramModes(t, func(t *testing.T, mode testMode) {
 		emulator := newTestEmulator(t, "a", 4)
 		require.NoError(t, emulator.SetFaults(wan.Faults{LossPercent: 5}))
 		for _, emulator := range []*wan.Emulator{nil, emulator} {
@@ -54,7 +54,7 @@ func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 			waitUntil(t, "the link has switched 100 times", func() bool {
 				for range 5 {
 					if sender.GetQueuedBytes(2, FeedChannel) < 1<<20 {
-						sender.setLossy(random.IntN(2) == 0)
+						sender.setOverloaded(random.IntN(2) == 0)
 						sender.sendNext(&sent, 1+random.IntN(1<<random.IntN(15)))
 					}
 				}
@@ -65,11 +65,10 @@ func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 	})
 }
 
-func TestLossSelectsDatagramsAndOverloadSelectsTCP(t *testing.T) {
+func TestOverloadSelectsTCPTemporarily(t *testing.T) {
 	t.Parallel()
-	runInAdaptiveModes(t, func(t *testing.T, mode testMode) {
-		emulator := newTestEmulator(t, "a", 2)
-		sender, receiver := mode.newPair(t, emulator)
+	runInDatagramModes(t, func(t *testing.T, mode testMode) {
+		sender, receiver := mode.newPair(t, nil)
 		released := make(chan struct{})
 		receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
 			receiver.recordMessage(peer, channel, payload)
@@ -88,8 +87,6 @@ func TestLossSelectsDatagramsAndOverloadSelectsTCP(t *testing.T) {
 			})
 			receiver.requireSequences(t, sent...)
 		}
-		sendUntilStreamCount(0)
-		require.NoError(t, emulator.SetFaults(wan.Faults{LossPercent: 0.01}))
 		sendUntilStreamCount(1)
 
 		sender.sendNext(&sent, 2)
@@ -106,16 +103,17 @@ func TestLossSelectsDatagramsAndOverloadSelectsTCP(t *testing.T) {
 		})
 		close(released)
 		sendUntilStreamCount(0)
+		sender.setOverloaded(false)
+		sendUntilStreamCount(1)
 	})
 }
 
 func TestBlockedUDPPortKeepsTCP(t *testing.T) {
 	t.Parallel()
-	sender, receiver := testMode{datagramChannels: allChannels, isAdaptive: true}.newPair(t, nil)
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
 	sender.timeouts.stall = time.Millisecond
 	blockUDPPort(t, receiver)
 	receiver.Start(receiver.recordMessage)
-	sender.setLossy(true)
 	var sent []uint64
 	waitUntil(t, "the sender logs the port", func() bool {
 		sender.sendNext(&sent, 1)
@@ -125,40 +123,27 @@ func TestBlockedUDPPortKeepsTCP(t *testing.T) {
 	receiver.requireSequences(t, sent...)
 }
 
+// The loopback device's MTU exceeds the maximum packet size.
+func TestPacketSizeFollowsTCP(t *testing.T) {
+	t.Parallel()
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
+	receiver.Start(receiver.recordMessage)
+	var sent []uint64
+	waitUntil(t, "the link uses datagrams", func() bool {
+		sender.sendNext(&sent, 1)
+		return sender.GetStatistics().DatagramStreams == 1
+	})
+	before := sender.GetStatistics().Datagrams
+	sender.sendNext(&sent, 100*datagram.MinPacketSize/8)
+	receiver.requireSequences(t, sent...)
+	after := sender.GetStatistics().Datagrams
+	require.Less(t, after.SentCount-after.RetransmittedCount-(before.SentCount-before.RetransmittedCount), uint64(100))
+}
+
 func blockUDPPort(t *testing.T, node *testNode) {
 	address := node.packetSocket.connection.LocalAddr().(*net.UDPAddr)
 	require.NoError(t, node.packetSocket.connection.Close())
 	discarder, err := net.ListenUDP("udp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, discarder.Close()) })
-}
-
-func TestSpuriousRetransmissionsAreNotLosses(t *testing.T) {
-	var counter lossCounter
-	var actual []int
-	for _, sample := range []int{0, 3, 0, 0, 2, 2, 2} {
-		actual = append(actual, counter.addSample(sample))
-	}
-	if expected := []int{0, 0, 0, 0, 0, 2, 0}; !slices.Equal(actual, expected) {
-		t.Errorf("confirmed losses are %v, expected %v", actual, expected)
-	}
-}
-
-func TestPathLossThresholds(t *testing.T) {
-	var loss pathLoss
-	for _, step := range []struct {
-		second, lostCount      int
-		isOverloaded, expected bool
-	}{
-		{1, 1, false, false}, {40, 1, false, false}, {50, 1, false, true}, {79, 0, false, true}, {80, 0, false, false},
-		{90, 2, false, true}, {91, 0, true, false}, {105, 9, false, false}, {106, 2, false, true},
-	} {
-		now := time.Duration(step.second) * time.Second
-		if step.isOverloaded {
-			loss.recordOverload(now)
-		}
-		if loss.recordLosses(now, step.lostCount); loss.isLossy(now) != step.expected {
-			t.Errorf("isLossy is %v after %+v", !step.expected, step)
-		}
-	}
 }

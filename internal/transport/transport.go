@@ -32,10 +32,9 @@ type Options struct {
 	SharedSettings string
 	// Credentials optionally authenticates peers and encrypts all traffic.
 	Credentials *security.Credentials
-	// DatagramChannels lists the channels on which this node sends to other sites over UDP. Every node receives both.
+	// DatagramChannels lists the channels on which this node sends to other sites over UDP, unless UDP is
+	// blocked or the peer is overloaded. Every node receives both.
 	DatagramChannels []Channel
-	// IsAdaptive restricts DatagramChannels to the peers whose path loses packets and who are not overloaded.
-	IsAdaptive bool
 	// Emulator optionally delays and drops the messages that this node sends to other sites.
 	Emulator *wan.Emulator
 	// Logger defaults to slog.Default().

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -10,25 +11,48 @@ const (
 	// minRoundTripLifetime is the time after which a longer route replaces the minimum round trip.
 	minRoundTripLifetime = 10 * time.Second
 
-	// Windows count segments. A stream that has been quiet may have restingWindow in flight.
-	restingWindow = 256
-	minWindow     = 16
+	// Windows are sums of getCost. A stream that has been quiet may have restingWindow in flight, or on a long path
+	// restingRate bytes a second, so that a rise of the load does not wait for several doublings.
+	restingWindow = 256 * baseSegmentSize
+	restingRate   = 4 << 20
+	// bottleneckLifetime is the time after a sign of congestion for which restingRate does not apply.
+	bottleneckLifetime = 30 * time.Second
+	// drainWindow is the least to which queueing delay reduces a window.
+	drainWindow = 48 * baseSegmentSize
+	minWindow   = 16 * baseSegmentSize
+	maxWindow   = maxSegmentSpan * baseSegmentSize
 	// maxBurst fits in a socket buffer of Linux's default size, 208 KiB.
-	maxBurst = 64
+	maxBurst = 64 * baseSegmentSize
+	// minCongestiveLossCount is the number of losses in a round below which their rate is not significant.
+	minCongestiveLossCount = 16
 	// congestiveLossRate separates congestion from the random loss of a long path.
 	congestiveLossRate = 0.15
 )
 
+// getCost returns the bytes that a segment counts for. The minimum bounds the rate of small packets too.
+func getCost(data []byte) int { return max(len(data), baseSegmentSize) }
+
 // congestionControl limits a stream to twice its measured bandwidth-delay product, as BBR does, and halves that
 // after a round of heavy loss. A loss-based window would collapse at 1% loss and 300 ms.
+//
+// After a round of long round trips, the stream drains its share of the queue. If the delay outlasts that, the route has
+// changed or the queue is not the stream's own, and the delay becomes the new minimum.
 type congestionControl struct {
 	roundTrip, roundTripDeviation time.Duration
 	minRoundTrip, minRoundTripAt  time.Duration // minRoundTrip is zero before the first sample.
 
-	window, lossCeiling int
+	// delayedSince is the time of the first of the consecutive long round trips, and drainStartAt that of the reaction.
+	// Both are Never if the last round trip was normal.
+	delayedSince, drainStartAt time.Duration
+
+	window, ceiling int
+	bottleneckUntil time.Duration
+	// isCongested means that heavy loss limits the window. Parity would then add to the cause.
+	isCongested bool
 
 	roundStartAt                   time.Duration
 	roundDelivered, roundLostCount int
+	roundCost                      int
 
 	// pacedUntil is the time at which everything sent so far would have left at the pacing rate.
 	pacedUntil time.Duration
@@ -37,14 +61,14 @@ type congestionControl struct {
 func newCongestionControl(now time.Duration) congestionControl {
 	return congestionControl{
 		roundTrip: initialRoundTrip, roundTripDeviation: initialRoundTrip / 8,
-		window: restingWindow, lossCeiling: maxSegmentSpan, roundStartAt: now,
+		window: getRestingWindow(initialRoundTrip), ceiling: maxWindow, roundStartAt: now, delayedSince: Never, drainStartAt: Never,
 	}
 }
 
 func (c *congestionControl) addRoundTripSample(now, sample time.Duration) {
 	sample = max(sample, time.Millisecond)
 	if c.minRoundTrip == 0 {
-		c.roundTrip, c.roundTripDeviation = sample, sample/8
+		c.roundTrip, c.roundTripDeviation, c.window = sample, sample/8, getRestingWindow(sample)
 	}
 	if c.minRoundTrip == 0 || sample <= c.minRoundTrip {
 		c.minRoundTrip, c.minRoundTripAt = sample, now
@@ -52,8 +76,24 @@ func (c *congestionControl) addRoundTripSample(now, sample time.Duration) {
 		// A gradual rise keeps a queue that this stream built from doubling its window.
 		c.minRoundTrip, c.minRoundTripAt = min(sample, c.minRoundTrip*5/4), now
 	}
+	switch {
+	case sample <= c.getRoundTripLimit():
+		c.delayedSince, c.drainStartAt = Never, Never
+	case now-2*sample > c.drainStartAt: // The segment was sent a round trip after the drain began.
+		c.minRoundTrip, c.minRoundTripAt, c.delayedSince, c.drainStartAt = sample, now, Never, Never
+		if !c.isCongested {
+			c.ceiling = maxWindow
+		}
+	default:
+		c.delayedSince = min(c.delayedSince, now)
+	}
 	c.roundTripDeviation += ((sample - c.roundTrip).Abs() - c.roundTripDeviation) / 4
 	c.roundTrip += (sample - c.roundTrip) / 8
+}
+
+// getRoundTripLimit returns the longest round trip that is no sign of a queue.
+func (c *congestionControl) getRoundTripLimit() time.Duration {
+	return cmp.Or(c.minRoundTrip, initialRoundTrip)*3/2 + 100*time.Millisecond
 }
 
 // getLossDelay returns the time after which a segment that an acknowledgement omits counts as lost.
@@ -61,7 +101,8 @@ func (c *congestionControl) getLossDelay() time.Duration {
 	return c.roundTrip + max(3*c.roundTripDeviation, c.roundTrip/16, 2*time.Millisecond)
 }
 
-func (c *congestionControl) recordDelivery(now time.Duration, deliveredCount, lostCount int) {
+func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost, deliveredCount, lostCount int) {
+	c.roundCost += deliveredCost
 	c.roundDelivered += deliveredCount
 	c.roundLostCount += lostCount
 	elapsed := now - c.roundStartAt
@@ -70,39 +111,54 @@ func (c *congestionControl) recordDelivery(now time.Duration, deliveredCount, lo
 	}
 	// Congestion lets some packets through. After an outage, a smaller window would only delay the backlog.
 	isOutage := elapsed > 2*(c.roundTrip+maxAcknowledgementDelay)
-	if !isOutage && c.roundLostCount >= minWindow && float64(c.roundLostCount) > congestiveLossRate*float64(c.roundDelivered+c.roundLostCount) {
-		c.lossCeiling = max(c.window/2, minWindow)
-	} else {
-		c.lossCeiling = min(c.lossCeiling+c.lossCeiling/4, maxSegmentSpan)
+	bandwidthDelayProduct := int(time.Duration(c.roundCost) * (c.minRoundTrip + 2*piggybackDelay) / elapsed)
+	switch {
+	case !isOutage && c.roundLostCount >= minCongestiveLossCount &&
+		float64(c.roundLostCount) > congestiveLossRate*float64(c.roundDelivered+c.roundLostCount):
+		c.ceiling, c.isCongested = max(min(c.window/2, 2*bandwidthDelayProduct), minWindow), true
+		c.bottleneckUntil = now + bottleneckLifetime
+	case now-4*c.roundTrip > c.drainStartAt: // Retransmissions, which give no samples, have filled the window.
+		c.delayedSince, c.drainStartAt = Never, Never
+	case c.drainStartAt != Never:
+	case !isOutage && c.delayedSince <= c.roundStartAt:
+		c.ceiling, c.drainStartAt = min(c.ceiling, max(bandwidthDelayProduct, drainWindow)), now
+		c.bottleneckUntil = now + bottleneckLifetime
+	default:
+		c.ceiling = min(c.ceiling+c.ceiling/4, maxWindow)
 	}
-	bandwidthDelayProduct := int(time.Duration(c.roundDelivered) * (c.minRoundTrip + 2*piggybackDelay) / elapsed)
-	c.window = min(max(2*bandwidthDelayProduct, c.window*7/8, restingWindow), c.lossCeiling)
-	c.roundStartAt, c.roundDelivered, c.roundLostCount = now, 0, 0
+	floor := restingWindow
+	if now >= c.bottleneckUntil {
+		floor = getRestingWindow(c.minRoundTrip)
+	}
+	c.window = min(max(2*bandwidthDelayProduct, c.window*7/8, floor), c.ceiling)
+	c.isCongested = c.isCongested && c.window == c.ceiling && c.ceiling < maxWindow
+	c.roundStartAt, c.roundCost, c.roundDelivered, c.roundLostCount = now, 0, 0, 0
 }
 
-// getPacingInterval spreads a window over a round trip.
-func (c *congestionControl) getPacingInterval() time.Duration {
-	return c.roundTrip / time.Duration(c.window)
+// getPacingInterval spreads a window over a round trip. The limit applies when a queue has inflated the estimate.
+func (c *congestionControl) getPacingInterval(cost int) time.Duration {
+	return min(c.roundTrip, c.getRoundTripLimit()) * time.Duration(cost) / time.Duration(c.window)
 }
 
 // getSendTimes returns the earliest time at which a packet may leave, and the time at which a quarter of a burst may.
 func (c *congestionControl) getSendTimes() (packetAt, batchAt time.Duration) {
-	burstDuration := time.Duration(min(maxBurst, c.window/4)-1) * c.getPacingInterval()
+	burstDuration := c.getPacingInterval(min(maxBurst, c.window/4) - baseSegmentSize)
 	return c.pacedUntil - burstDuration, c.pacedUntil - burstDuration*3/4
 }
 
-// isCongested reports whether heavy loss limits the window. Parity would then add to the cause.
-func (c *congestionControl) isCongested() bool {
-	return c.window == c.lossCeiling && c.window < maxSegmentSpan
+func getRestingWindow(roundTrip time.Duration) int {
+	return max(restingWindow, int(restingRate*roundTrip.Seconds()))
 }
 
-func (c *congestionControl) recordPacket(now time.Duration) {
-	c.pacedUntil = max(c.pacedUntil, now) + c.getPacingInterval()
+func (c *congestionControl) recordPacket(now time.Duration, cost int) {
+	c.pacedUntil = max(c.pacedUntil, now) + c.getPacingInterval(cost)
 }
 
 const (
+	// baseParityRatio applies to every path, because the first loss would otherwise cost a round trip.
+	baseParityRatio  = 1.0 / 20
 	lossTimeConstant = 15 * time.Second
-	// minLossCount keeps parity on for 18 s after a single loss.
+	// minLossCount keeps the added parity on for 18 s after a single loss.
 	minLossCount = 0.3
 	// maxLossesPerSample keeps the end of an outage from counting as a lossy path for minutes.
 	maxLossesPerSample = 8
@@ -122,12 +178,12 @@ func (e *lossEstimate) addSample(now time.Duration, deliveredCount, lostCount in
 	e.updatedAt = now
 }
 
-// getRedundancy returns the parity packets for each segment of a busy stream, and after the last of a burst.
-// Both are zero on a path without recent loss.
+// getRedundancy returns the parity bytes for each byte of a stream, and the parity packets after the last segment of
+// a burst. The latter are zero on a path without recent loss.
 func (e *lossEstimate) getRedundancy() (ratio float64, tailCount int) {
 	if e.lostCount < minLossCount {
-		return 0, 0
+		return baseParityRatio, 0
 	}
 	lossRate := min(e.lostCount/e.totalCount, 0.1)
-	return 1.0/16 + 4*lossRate, 1 + int(math.Sqrt(200*lossRate))
+	return baseParityRatio + 4*lossRate, 1 + int(math.Sqrt(200*lossRate))
 }

@@ -12,17 +12,21 @@ import (
 )
 
 const (
-	// MaxPacketSize is the UDP payload that fits in an IPv6 packet of 1,280 bytes.
-	MaxPacketSize = 1232
+	// MinPacketSize is the UDP payload that fits in an IPv6 packet of 1,280 bytes. Every path must carry it.
+	MinPacketSize = 1232
+	// MaxPacketSize is the same for a jumbo frame of 9,000 bytes.
+	MaxPacketSize = 8952
 
 	headerSize       = 8 // Session ID and packet number.
 	tagSize          = 16
-	maxPlaintextSize = MaxPacketSize - headerSize - tagSize
 	parityHeaderSize = 14
-	maxSegmentSize   = maxPlaintextSize - 1 - parityHeaderSize
+	// segmentOverhead is the difference between a stream's packet size and the size of its full segments.
+	segmentOverhead = headerSize + 1 + parityHeaderSize + tagSize
+	baseSegmentSize = MinPacketSize - segmentOverhead
+	maxSegmentSize  = MaxPacketSize - segmentOverhead
 
 	maxRangeCount = 256
-	// maxSegmentSpan bounds the distance from a stream's first missing segment to its last, and so its memory.
+	// maxSegmentSpan bounds the distance from a stream's first missing segment to its last.
 	maxSegmentSpan = 8192
 )
 
@@ -44,7 +48,11 @@ const (
 	noBody bodyKind = iota
 	segmentBody
 	parityBody
+	// pairBody is the length of a parityBody, that body, and a segmentBody.
+	pairBody
 )
+
+const pairHeaderSize = 2
 
 // body is a segment of a stream, or the XOR of several, each padded with zeros.
 type body struct {
@@ -89,9 +97,33 @@ func appendBody(buffer []byte, b *body) []byte {
 	return append(buffer, b.data...)
 }
 
+// appendBodies appends the rest of a packet whose kind is that of b, or pairBody if parity is not empty.
+func appendBodies(buffer []byte, parity, b *body) []byte {
+	if parity.kind != noBody {
+		buffer = appendBody(binary.LittleEndian.AppendUint16(buffer, uint16(parity.getSize())), parity)
+	}
+	return appendBody(buffer, b)
+}
+
+// decodeBodies returns an empty parity unless kind is pairBody.
+func decodeBodies(kind bodyKind, encoded []byte) (parity, b body, err error) {
+	if kind == pairBody {
+		if len(encoded) < pairHeaderSize {
+			return parity, b, errMalformedPacket
+		}
+		end := min(pairHeaderSize+int(binary.LittleEndian.Uint16(encoded)), len(encoded))
+		if parity, err = decodeBody(parityBody, encoded[pairHeaderSize:end]); err != nil {
+			return parity, b, err
+		}
+		kind, encoded = segmentBody, encoded[end:]
+	}
+	b, err = decodeBody(kind, encoded)
+	return parity, b, err
+}
+
 func decodeBody(kind bodyKind, encoded []byte) (body, error) {
 	b := body{kind: kind}
-	if kind > parityBody || len(encoded) < b.getSize() {
+	if len(encoded) < b.getSize() {
 		return body{}, errMalformedPacket
 	}
 	b.data = encoded[b.getSize():]

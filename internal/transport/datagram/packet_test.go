@@ -61,9 +61,12 @@ func FuzzReceivePacket(f *testing.F) {
 	segment := appendBody([]byte{byte(segmentBody)}, &body{kind: segmentBody, sequence: 1, data: []byte("data")})
 	parity := appendBody([]byte{byte(parityBody)}, &body{kind: parityBody, sequence: 1, mask: 3, length: 1, data: []byte("other")})
 	f.Add(segment, parity, appendAcknowledgement([]byte{1 << 2}, &acknowledgement{1, 1, 0, 1, []segmentRange{{2, 4}}}))
+	pair := appendBodies([]byte{byte(pairBody)}, &body{kind: parityBody, mask: 1, length: 1, data: []byte("a")},
+		&body{kind: segmentBody, sequence: 1, data: []byte("data")})
+	f.Add(pair, pair[:20], pair[:2])
 	f.Fuzz(func(t *testing.T, first, second, third []byte) {
 		path := newTestPath(t, 1)
-		path.sendMessage(1, 8*maxSegmentSize)
+		path.sendMessage(1, 8*baseSegmentSize)
 		target := &path.ends[1]
 		for _, plaintext := range [][]byte{first, second, third} {
 			path.now += time.Second

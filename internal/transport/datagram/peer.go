@@ -36,12 +36,13 @@ type Peer struct {
 	packet          []byte
 }
 
-// OpenSender starts a stream to the peer.
-func (p *Peer) OpenSender(now time.Duration, options SessionOptions, source Source) *Sender {
+// OpenSender starts a stream to the peer. packetSize is clamped to the range from MinPacketSize to MaxPacketSize.
+func (p *Peer) OpenSender(now time.Duration, options SessionOptions, packetSize int, source Source) *Sender {
 	sender := &Sender{
 		session: newSession(options, 0), peer: p, source: source, congestion: newCongestionControl(now),
 		random: rand.NewPCG(uint64(options.LocalID), uint64(options.RemoteID)), parityAt: Never,
 	}
+	sender.packetSize = min(max(packetSize, MinPacketSize), MaxPacketSize)
 	p.senders = append(p.senders, sender)
 	return sender
 }
@@ -57,8 +58,12 @@ func (p *Peer) CloseSession(id SessionID) {
 	p.receivers = slices.DeleteFunc(p.receivers, func(r *Receiver) bool { return r.LocalID == id })
 }
 
-// EnableParity starts parity as for 1% loss, for a path that is known to lose packets.
-func (p *Peer) EnableParity(now time.Duration) { p.loss.addSample(now, 99, 1) }
+// ReducePacketSize limits the new segments of all open streams to MinPacketSize. An Output function may call it.
+func (p *Peer) ReducePacketSize() {
+	for _, sender := range p.senders {
+		sender.packetSize = MinPacketSize
+	}
+}
 
 // GetStatistics returns totals for all streams, including closed ones.
 func (p *Peer) GetStatistics() Statistics { return p.statistics }
@@ -109,15 +114,18 @@ func (p *Peer) receivePlaintext(now time.Duration, receiver *Receiver, plaintext
 			}
 		}
 	}
-	decoded, err := decodeBody(bodyKind(plaintext[0]&3), rest)
+	parity, decoded, err := decodeBodies(bodyKind(plaintext[0]&3), rest)
 	switch {
 	case err != nil || decoded.kind == noBody:
 		return err
 	case receiver == nil:
 		return errMalformedPacket
-	default:
-		return receiver.receiveBody(now, decoded)
+	case parity.kind != noBody:
+		if err := receiver.receiveBody(now, parity); err != nil {
+			return err
+		}
 	}
+	return receiver.receiveBody(now, decoded)
 }
 
 // SendPackets sends whatever is due and permitted on all streams.
@@ -127,7 +135,7 @@ func (p *Peer) SendPackets(now time.Duration) {
 	}
 	for _, receiver := range p.receivers {
 		if receiver.acknowledgeAt <= now {
-			p.sendPacket(now, &receiver.session, body{})
+			p.sendPacket(now, &receiver.session, body{}, body{})
 		}
 	}
 }
@@ -144,26 +152,28 @@ func (p *Peer) GetDeadline() time.Duration {
 	return deadline
 }
 
-// sendPacket sends b together with the pending acknowledgements that fit.
-func (p *Peer) sendPacket(now time.Duration, carrier *session, b body) {
-	if p.packet == nil {
-		p.packet = make([]byte, 2*MaxPacketSize)
+// sendPacket sends b together with parity, which may be empty, and the pending acknowledgements that fit.
+func (p *Peer) sendPacket(now time.Duration, carrier *session, parity, b body) {
+	packet := append(append(p.packet[:0], make([]byte, headerSize)...), byte(b.kind))
+	sizeLimit := carrier.packetSize - tagSize - b.getSize()
+	if parity.kind != noBody {
+		packet[headerSize] = byte(pairBody)
+		sizeLimit -= pairHeaderSize + parity.getSize()
 	}
-	packet := append(p.packet[:headerSize], byte(b.kind))
-	sizeLimit := MaxPacketSize - tagSize - b.getSize()
 	for _, receiver := range p.receivers {
 		isDue := b.kind == noBody || now-receiver.acknowledgedAt >= piggybackDelay
 		// Full segments carry no acknowledgement, so that a burst has equal sizes, as segmentation offload requires.
-		if receiver.acknowledgeAt == Never || !isDue || len(b.data) == maxSegmentSize {
+		if receiver.acknowledgeAt == Never || !isDue || len(b.data) >= carrier.getSegmentSize() {
 			continue
 		}
 		receiver.buildAcknowledgement(now, &p.acknowledgement)
 		if extended := appendAcknowledgement(packet, &p.acknowledgement); len(extended) <= sizeLimit {
 			packet = extended
 			packet[headerSize] += 1 << 2
-			receiver.acknowledgedAt, receiver.acknowledgeAt, receiver.unacknowledgedCount = now, Never, 0
+			receiver.acknowledgedAt, receiver.acknowledgeAt, receiver.unacknowledgedCost = now, Never, 0
 		}
 	}
 	p.statistics.SentCount++
-	carrier.Output(carrier.sealPacket(appendBody(packet, &b)))
+	p.packet = carrier.sealPacket(appendBodies(packet, &parity, &b))
+	carrier.Output(p.packet)
 }

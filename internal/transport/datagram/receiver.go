@@ -12,7 +12,7 @@ const (
 	maxAcknowledgementDelay = 80 * time.Millisecond
 	// urgentAcknowledgementDelay applies while a segment is missing, and after a duplicate.
 	urgentAcknowledgementDelay = 10 * time.Millisecond
-	maxUnacknowledgedPackets   = 64
+	maxUnacknowledgedCost      = 64 * baseSegmentSize
 )
 
 // Receiver is the receiving end of a stream.
@@ -28,9 +28,9 @@ type Receiver struct {
 	knownLimit   uint64 // One more than the highest known segment.
 	knownLimitAt time.Duration
 
-	unacknowledgedCount int
-	acknowledgedAt      time.Duration
-	acknowledgeAt       time.Duration
+	unacknowledgedCost int
+	acknowledgedAt     time.Duration
+	acknowledgeAt      time.Duration
 }
 
 // receivedSlot is an equation: value is the XOR of the segments that mask selects, where bit i is the segment i
@@ -62,7 +62,7 @@ func (r *Receiver) receiveBody(now time.Duration, b body) error {
 	case isNew:
 		r.acknowledgeAt = min(r.acknowledgeAt, now+maxAcknowledgementDelay)
 	}
-	if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedPackets {
+	if r.unacknowledgedCost += getCost(b.data); r.unacknowledgedCost >= maxUnacknowledgedCost {
 		r.acknowledgeAt = now
 	}
 	return nil
@@ -89,7 +89,7 @@ func (r *Receiver) insertEquation(now time.Duration, sequence uint64, equation r
 		equation.mask ^= slot.mask
 		equation.value.xorSegment(slot.value)
 	}
-	segmentPool.Put(equation.value)
+	releaseSegment(equation.value)
 }
 
 func (r *Receiver) recordKnown(now time.Duration, sequence uint64) {
@@ -109,14 +109,14 @@ func (r *Receiver) deliverSegments(now time.Duration) error {
 			slot.value.xorSegment(r.slots.getValue(r.nextSequence - uint64(bits.TrailingZeros64(mask))).value)
 		}
 		slot.mask = 1
-		if int(slot.value.length) > slot.value.size {
+		if int(slot.value.length) > len(slot.value.data) {
 			return errMalformedPacket
 		}
-		slot.value.size = int(slot.value.length)
+		slot.value.data = slot.value.data[:slot.value.length]
 		r.recordKnown(now, r.nextSequence)
-		r.deliver(slot.value.getData())
+		r.deliver(slot.value.data)
 		if r.nextSequence-r.slots.start >= parityWindow {
-			segmentPool.Put(r.slots.removeFirst().value)
+			releaseSegment(r.slots.removeFirst().value)
 		}
 	}
 	return nil

@@ -11,23 +11,38 @@ const parityWindow = 64
 // segment holds the bytes of one segment of a stream, or the XOR of several.
 type segment struct {
 	length uint16 // The length of the segment, or the XOR of the lengths.
-	size   int    // The bytes in use. The rest count as zeros.
-	bytes  [maxSegmentSize]byte
+	data   []byte // The bytes that follow count as zeros.
 }
 
-var segmentPool = sync.Pool{New: func() any { return new(segment) }}
+// capacityStep separates the size classes. Most segments are small, and each receiver retains parityWindow of them.
+const capacityStep = 512
+
+// segmentPools holds at index i the segments with a capacity of at least i times capacityStep.
+var segmentPools [maxSegmentSize/capacityStep + 2]sync.Pool
+
+// allocateSegment returns an empty segment.
+func allocateSegment(capacity int) *segment {
+	index := (capacity + capacityStep - 1) / capacityStep
+	if s, isReused := segmentPools[index].Get().(*segment); isReused {
+		return s
+	}
+	return &segment{data: make([]byte, 0, index*capacityStep)}
+}
 
 func newSegment(data []byte, length uint16) *segment {
-	s := segmentPool.Get().(*segment)
-	s.length, s.size = length, copy(s.bytes[:], data)
+	s := allocateSegment(len(data))
+	s.length, s.data = length, append(s.data, data...)
 	return s
 }
 
-func (s *segment) getData() []byte { return s.bytes[:s.size] }
+func releaseSegment(s *segment) {
+	s.length, s.data = 0, s.data[:0]
+	segmentPools[min(cap(s.data)/capacityStep, len(segmentPools)-1)].Put(s)
+}
 
 func (s *segment) xorSegment(other *segment) {
-	commonSize := subtle.XORBytes(s.bytes[:], s.getData(), other.getData())
-	s.size += copy(s.bytes[commonSize:], other.bytes[commonSize:other.size])
+	commonSize := subtle.XORBytes(s.data, s.data, other.data)
+	s.data = append(s.data, other.data[commonSize:]...)
 	s.length ^= other.length
 }
 

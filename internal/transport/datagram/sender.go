@@ -30,6 +30,7 @@ type Sender struct {
 
 	slots         ring[sentSlot] // From the first unacknowledged segment.
 	inFlightCount int
+	inFlightCost  int      // Without the segments that wait for retransmission.
 	lostSequences []uint64 // Segments that wait for retransmission.
 	missingCount  uint64   // The highest that the receiver has reported.
 	congestion    congestionControl
@@ -37,8 +38,9 @@ type Sender struct {
 	progressAt, probedAt time.Duration
 
 	random         *rand.PCG
-	parityCredit   float64
+	parityCredit   int    // In bytes.
 	parityLimit    uint64 // The first segment that no parity has covered.
+	uncoveredSize  int    // Of the largest segment from parityLimit on.
 	tailCount      int    // The parity packets that are still to follow the last segment.
 	parityAt       time.Duration
 	isAcknowledged bool
@@ -100,9 +102,10 @@ func (s *Sender) SendPackets(now time.Duration) {
 	}
 }
 
+// canSend also bounds the memory of the segments that the receiver holds behind a gap.
 func (s *Sender) canSend() bool {
-	return s.inFlightCount-len(s.lostSequences) < s.congestion.window &&
-		(len(s.lostSequences) > 0 || s.source.HasBytes() && s.slots.end-s.slots.start < maxSegmentSpan)
+	return s.inFlightCost < s.congestion.window &&
+		(len(s.lostSequences) > 0 || s.source.HasBytes() && int(s.slots.end-s.slots.start)*s.getSegmentSize() < maxWindow)
 }
 
 func (s *Sender) getProbeTime() time.Duration {
@@ -129,21 +132,32 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 	if s.IsDrained() {
 		s.progressAt = now
 	}
-	next := newSegment(nil, 0)
-	next.size = s.source.ReadBytes(next.bytes[:])
-	next.length = uint16(next.size)
-	s.slots.appendValue().segment = next
-	s.inFlightCount++
-	s.sendSegment(now, s.slots.end-1)
-
+	buffer := allocateSegment(s.getSegmentSize())
+	defer releaseSegment(buffer)
+	data := buffer.data[:s.source.ReadBytes(buffer.data[:s.getSegmentSize()])]
 	ratio, tailCount := s.peer.loss.getRedundancy()
-	if s.congestion.isCongested() {
+	if s.congestion.isCongested {
 		ratio, tailCount = 0, 0
 	}
+
+	// Parity for small segments travels with the next one, so a quiet stream needs no more packets or timers.
+	var parity body
+	paritySize := pairHeaderSize + parityHeaderSize + s.uncoveredSize
+	if tailCount == 0 && paritySize <= min(s.parityCredit, s.getSegmentSize()-len(data)) {
+		value := allocateSegment(s.uncoveredSize)
+		defer releaseSegment(value)
+		parity, s.parityCredit = s.buildParity(value, 0), 0
+	}
+	s.slots.appendValue().segment = newSegment(data, uint16(len(data)))
+	s.inFlightCount++
+	s.inFlightCost += getCost(data)
+	s.sendSegment(now, parity, s.slots.end-1)
+
+	s.uncoveredSize = max(s.uncoveredSize, len(data))
 	if s.tailCount = tailCount; tailCount > 0 {
 		s.parityAt = min(s.parityAt, now+parityInterval)
 	}
-	if s.parityCredit += ratio; s.parityCredit >= 1 {
+	if s.parityCredit += int(ratio * float64(getCost(data))); s.parityCredit >= max(s.uncoveredSize, baseSegmentSize) {
 		s.sendParity(now)
 	}
 }
@@ -151,41 +165,53 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 func (s *Sender) retransmitSegment(now time.Duration, sequence uint64) {
 	s.slots.getValue(sequence).isRetransmitted = true
 	s.peer.statistics.RetransmittedCount++
-	s.sendSegment(now, sequence)
+	s.sendSegment(now, body{}, sequence)
 }
 
-func (s *Sender) sendSegment(now time.Duration, sequence uint64) {
+func (s *Sender) sendSegment(now time.Duration, parity body, sequence uint64) {
 	slot := s.slots.getValue(sequence)
+	if slot.isLost {
+		s.inFlightCost += getCost(slot.segment.data)
+	}
 	slot.sentAt, slot.isLost = now, false
-	s.congestion.recordPacket(now)
-	s.peer.sendPacket(now, &s.session, body{kind: segmentBody, sequence: uint32(sequence), data: slot.segment.getData()})
+	s.congestion.recordPacket(now, getCost(slot.segment.data))
+	s.peer.sendPacket(now, &s.session, parity, body{kind: segmentBody, sequence: uint32(sequence), data: slot.segment.data})
 }
 
-// sendParity sends the XOR of the first missing segment, of all that no parity has covered, and of a random half
-// of the other recent ones. One loss is then repaired by the next parity packet, and k losses by about k+2.
+// sendParity also covers the first missing segment and a random half of the other recent ones. One loss is then
+// repaired by the next parity packet, and k losses by about k+2.
 func (s *Sender) sendParity(now time.Duration) {
-	last, selection := s.slots.end-1, s.random.Uint64()
-	parity := newSegment(nil, 0)
-	defer segmentPool.Put(parity)
-	var mask uint64
-	for offset := range min(parityWindow, s.slots.end-s.slots.start) {
-		sequence := last - offset
-		covered := s.slots.getValue(sequence).segment
-		if covered != nil && (sequence >= s.parityLimit || sequence == s.slots.start || selection>>offset&1 != 0) {
-			mask |= 1 << offset
-			parity.xorSegment(covered)
-		}
-	}
-	s.parityLimit, s.parityCredit, s.parityAt = s.slots.end, max(s.parityCredit-1, 0), Never
+	value := allocateSegment(s.getSegmentSize())
+	defer releaseSegment(value)
+	parity := s.buildParity(value, s.random.Uint64()|1<<(s.slots.end-1-s.slots.start))
+	s.parityCredit, s.parityAt = max(s.parityCredit-getCost(parity.data), 0), Never
 	if s.tailCount--; s.tailCount > 0 {
 		s.parityAt = now + parityInterval
 	}
-	if mask != 0 {
+	if parity.kind != noBody {
 		s.peer.statistics.ParityCount++
-		s.congestion.recordPacket(now)
-		s.peer.sendPacket(now, &s.session,
-			body{kind: parityBody, sequence: uint32(last), mask: mask, length: parity.length, data: parity.getData()})
+		s.congestion.recordPacket(now, getCost(parity.data))
+		s.peer.sendPacket(now, &s.session, body{}, parity)
 	}
+}
+
+// buildParity stores in value the XOR of the unacknowledged segments that no parity has covered or that selection
+// names, where bit i is the segment i before the last. The body is empty if there are none.
+func (s *Sender) buildParity(value *segment, selection uint64) body {
+	last := s.slots.end - 1
+	var mask uint64
+	for offset := range min(parityWindow, s.slots.end-s.slots.start) {
+		covered := s.slots.getValue(last - offset).segment
+		if covered != nil && (last-offset >= s.parityLimit || selection>>offset&1 != 0) {
+			mask |= 1 << offset
+			value.xorSegment(covered)
+		}
+	}
+	s.parityLimit, s.uncoveredSize = s.slots.end, 0
+	if mask == 0 {
+		return body{}
+	}
+	return body{kind: parityBody, sequence: uint32(last), mask: mask, length: value.length, data: value.data}
 }
 
 func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) error {
@@ -204,9 +230,9 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 		}
 	}
 	previousCount := s.inFlightCount
-	s.releaseSegments(segmentRange{0, a.nextSequence})
+	deliveredCost := s.releaseSegments(segmentRange{0, a.nextSequence})
 	for _, received := range a.ranges {
-		s.releaseSegments(received)
+		deliveredCost += s.releaseSegments(received)
 	}
 	for s.slots.start < s.slots.end && s.slots.getValue(s.slots.start).segment == nil {
 		s.slots.removeFirst()
@@ -216,7 +242,7 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	if deliveredCount > 0 {
 		s.progressAt = now
 	}
-	s.congestion.recordDelivery(now, deliveredCount, lostCount)
+	s.congestion.recordDelivery(now, deliveredCost, deliveredCount, lostCount)
 	s.peer.loss.addSample(now, deliveredCount, lostCount)
 	s.peer.statistics.LostCount += uint64(lostCount)
 
@@ -224,18 +250,24 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	for sequence := s.slots.start; sequence < limit; sequence++ {
 		if slot := s.slots.getValue(sequence); slot.segment != nil && !slot.isLost && slot.sentAt <= latestLostTime {
 			slot.isLost = true
+			s.inFlightCost -= getCost(slot.segment.data)
 			s.lostSequences = append(s.lostSequences, sequence)
 		}
 	}
 	return nil
 }
 
-func (s *Sender) releaseSegments(received segmentRange) {
+func (s *Sender) releaseSegments(received segmentRange) (cost int) {
 	for sequence := max(received.start, s.slots.start); sequence < received.end; sequence++ {
 		if slot := s.slots.getValue(sequence); slot.segment != nil {
-			segmentPool.Put(slot.segment)
+			cost += getCost(slot.segment.data)
+			if !slot.isLost {
+				s.inFlightCost -= getCost(slot.segment.data)
+			}
+			releaseSegment(slot.segment)
 			*slot = sentSlot{}
 			s.inFlightCount--
 		}
 	}
+	return cost
 }

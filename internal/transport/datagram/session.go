@@ -49,6 +49,7 @@ func (k *keySchedule) getKey(packetNumber uint64) (key cipher.AEAD, nonce []byte
 // session encrypts and decrypts the packets of one end of a stream.
 type session struct {
 	SessionOptions
+	packetSize       int // The limit for new packets.
 	sealing, opening keySchedule
 	sentCount        uint64
 	receivedCount    uint64
@@ -60,10 +61,13 @@ type session struct {
 func newSession(options SessionOptions, direction byte) session {
 	return session{
 		SessionOptions: options,
+		packetSize:     MinPacketSize,
 		sealing:        keySchedule{secret: options.Secret, direction: direction},
 		opening:        keySchedule{secret: options.Secret, direction: 1 - direction},
 	}
 }
+
+func (s *session) getSegmentSize() int { return s.packetSize - segmentOverhead }
 
 // sealPacket encrypts in place the plaintext that follows headerSize unused bytes.
 func (s *session) sealPacket(packet []byte) []byte {

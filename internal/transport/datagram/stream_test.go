@@ -52,20 +52,26 @@ type testPath struct {
 	ends    [2]testEnd
 	packets []testPacket
 
+	packetSize int
+	byteCount  int         // Of the packets sent to the second node.
+	isDropped  func() bool // Optionally selects among those packets.
+
 	lossRate, duplicateRate float64
-	jitter                  time.Duration
+	delay, jitter           time.Duration
 	// The bottleneck forwards one packet in serviceTime, and drops those that would wait longer than maxQueueDelay.
 	serviceTime, maxQueueDelay, busyUntil time.Duration
 }
 
-func newTestPath(t testing.TB, seed byte) *testPath {
-	p := &testPath{TB: t, source: rand.NewChaCha8([32]byte{seed})}
+func newTestPath(t testing.TB, seed byte) *testPath { return newSizedTestPath(t, seed, MinPacketSize) }
+
+func newSizedTestPath(t testing.TB, seed byte, packetSize int) *testPath {
+	p := &testPath{TB: t, packetSize: packetSize, delay: testDelay, source: rand.NewChaCha8([32]byte{seed})}
 	p.random = rand.New(p.source)
 	for index := range p.ends {
 		from, to := &p.ends[index], &p.ends[1-index]
 		options := SessionOptions{LocalID: 1, RemoteID: 2, Secret: [32]byte{byte(index)}}
 		options.Output = func(packet []byte) { p.transmitPacket(1-index, packet) }
-		from.sender = from.OpenSender(0, options, from)
+		from.sender = from.OpenSender(0, options, packetSize, from)
 		options.LocalID, options.RemoteID = 2, 1
 		options.Output = func(packet []byte) { p.transmitPacket(index, packet) }
 		to.OpenReceiver(options, func(data []byte) {
@@ -79,18 +85,21 @@ func newTestPath(t testing.TB, seed byte) *testPath {
 }
 
 func (p *testPath) transmitPacket(target int, packet []byte) {
-	if len(packet) > MaxPacketSize {
-		p.Fatalf("packet has %d bytes, expected at most %d", len(packet), MaxPacketSize)
+	if len(packet) > p.packetSize {
+		p.Fatalf("packet has %d bytes, expected at most %d", len(packet), p.packetSize)
 	}
 	departureAt := p.now
 	if target == 1 {
+		if p.byteCount += len(packet); p.isDropped != nil && p.isDropped() {
+			return
+		}
 		if departureAt = max(p.busyUntil, p.now); departureAt-p.now > p.maxQueueDelay {
 			return
 		}
 		p.busyUntil = departureAt + p.serviceTime
 	}
 	for isSent := p.random.Float64() >= p.lossRate; isSent; isSent = p.random.Float64() < p.duplicateRate {
-		arrivalAt := departureAt + testDelay + time.Duration(p.random.Float64()*float64(p.jitter))
+		arrivalAt := departureAt + p.delay + time.Duration(p.random.Float64()*float64(p.jitter))
 		index, _ := slices.BinarySearchFunc(p.packets, arrivalAt+1, func(queued testPacket, at time.Duration) int {
 			return cmp.Compare(queued.arrivalAt, at)
 		})
@@ -150,8 +159,11 @@ func (p *testPath) requireDelivery(timeout time.Duration) {
 
 func TestStreamSurvivesLossReorderingAndDuplication(t *testing.T) {
 	for seed := range byte(20) {
-		path := newTestPath(t, seed)
+		path := newSizedTestPath(t, seed, []int{MinPacketSize, 1448, MaxPacketSize}[seed%3])
 		for range 200 {
+			if path.random.IntN(400) == 0 {
+				path.ends[0].ReducePacketSize()
+			}
 			if path.random.IntN(20) == 0 {
 				path.lossRate = []float64{0, 0.01, 0.1, 0.4, 1}[path.random.IntN(5)]
 				path.duplicateRate, path.jitter = path.random.Float64()/4, time.Millisecond<<path.random.IntN(10)
@@ -161,6 +173,9 @@ func TestStreamSurvivesLossReorderingAndDuplication(t *testing.T) {
 		}
 		path.lossRate = 0.02
 		path.requireDelivery(time.Minute)
+		if cost := path.ends[0].sender.inFlightCost; cost != 0 {
+			t.Fatalf("seed %d: inFlightCost is %d after delivery, expected 0", seed, cost)
+		}
 	}
 }
 
@@ -182,6 +197,81 @@ func TestParityHidesLoss(t *testing.T) {
 			if lateness > testDelay/2 {
 				t.Errorf("p99 is %v late, expected at most %v", lateness, testDelay/2)
 			}
+		}
+	}
+}
+
+// requireMaxDelay checks the messages of the first node from firstIndex on.
+func (p *testPath) requireMaxDelay(firstIndex int, limit time.Duration) {
+	p.Helper()
+	p.requireDelivery(time.Minute)
+	delay := slices.Max(p.ends[0].delays[firstIndex:])
+	p.Logf("maximum delay %v, %+v", delay, p.ends[0].GetStatistics())
+	if delay > limit {
+		p.Errorf("a message took %v, expected at most %v", delay, limit)
+	}
+}
+
+func TestFirstLossNeedsNoRetransmission(t *testing.T) {
+	for _, traffic := range []struct {
+		size     int
+		interval time.Duration
+	}{{40, 50 * time.Millisecond}, {300, 10 * time.Millisecond}, {12000, 10 * time.Millisecond}} {
+		for lostIndex := range 20 {
+			path := newTestPath(t, 1)
+			packetCount := 0
+			path.isDropped = func() bool {
+				packetCount++
+				return packetCount == 50+lostIndex
+			}
+			path.exchangeMessages(100, traffic.size, traffic.interval)
+			path.requireMaxDelay(0, testDelay+70*time.Millisecond)
+		}
+	}
+}
+
+func TestOverheadWithoutLoss(t *testing.T) {
+	path := newTestPath(t, 1)
+	path.exchangeMessages(500, 12000, 10*time.Millisecond)
+	if ratio := float64(path.byteCount) / float64(len(path.ends[0].sent)); ratio > 1.1 {
+		t.Errorf("the packets have %v times the bytes of the messages, expected at most 1.1", ratio)
+	}
+}
+
+// The path forwards 500 packets a second of any size, as a tunnel in user space does.
+func TestLargePacketsFitPacketRateLimit(t *testing.T) {
+	path := newSizedTestPath(t, 1, MaxPacketSize)
+	path.serviceTime, path.maxQueueDelay = 2*time.Millisecond, 2*time.Second
+	path.exchangeMessages(500, 12000, 10*time.Millisecond)
+	path.requireMaxDelay(100, testDelay+20*time.Millisecond)
+}
+
+func TestRiseOfLoadIsNotDelayed(t *testing.T) {
+	path := newTestPath(t, 1)
+	path.exchangeMessages(40, 40, 50*time.Millisecond)
+	path.exchangeMessages(300, 30000, 10*time.Millisecond)
+	path.requireMaxDelay(0, testDelay+20*time.Millisecond)
+}
+
+func TestWindowFollowsLongerRoute(t *testing.T) {
+	path := newTestPath(t, 1)
+	path.delay = 10 * time.Millisecond
+	path.exchangeMessages(100, 20000, 10*time.Millisecond)
+	path.delay = testDelay
+	path.exchangeMessages(600, 20000, 10*time.Millisecond)
+	path.requireMaxDelay(500, testDelay+20*time.Millisecond)
+}
+
+// The other streams of a path wait in the same queue.
+func TestBulkTransferKeepsQueueShort(t *testing.T) {
+	path := newTestPath(t, 1)
+	path.serviceTime, path.maxQueueDelay = 2*time.Millisecond, time.Minute
+	path.sendMessage(0, 25000*baseSegmentSize)
+	path.advanceTime(10 * time.Second)
+	for range 400 {
+		path.advanceTime(100 * time.Millisecond)
+		if queueDelay := path.busyUntil - path.now; queueDelay > 5*testDelay {
+			t.Fatalf("the queue holds %v at %v, expected at most %v", queueDelay, path.now, 5*testDelay)
 		}
 	}
 }
@@ -217,7 +307,7 @@ func TestBulkTransferAdaptsToBottleneck(t *testing.T) {
 		for _, maxQueueDelay := range []time.Duration{50 * time.Millisecond, 2 * time.Second} {
 			path := newTestPath(t, 1)
 			path.serviceTime, path.maxQueueDelay = serviceTime, maxQueueDelay
-			path.sendMessage(0, segmentCount*maxSegmentSize)
+			path.sendMessage(0, segmentCount*baseSegmentSize)
 			path.requireDelivery(2*segmentCount*serviceTime + 2*time.Second)
 			statistics := path.ends[0].GetStatistics()
 			t.Logf("service time %v, queue %v: %v, %+v", serviceTime, maxQueueDelay, path.now, statistics)
