@@ -20,6 +20,9 @@ const (
 	emulatedWindow = 16 << 20
 	// batchSize is the capacity of the buffer that coalesces small frames into one write.
 	batchSize = 64 << 10
+	// maxInlinePacketCount bounds the datagrams that Send encrypts and writes itself. Its caller holds the engine's
+	// lock, which a busy voter would otherwise saturate (journal/transport.md).
+	maxInlinePacketCount = 4
 )
 
 var batchPool = sync.Pool{New: func() any { return new([batchSize]byte) }}
@@ -138,7 +141,8 @@ func (l *link) dropExpiredMessages() {
 	}
 }
 
-// flushWithoutBlocking makes one write from the calling goroutine, and wakes the writer only for a remainder.
+// flushWithoutBlocking makes one write from the calling goroutine, and wakes the writer only for a remainder or
+// for many datagrams.
 func (l *link) flushWithoutBlocking() {
 	if l.socket == nil || l.ready.getLength() == 0 {
 		return
@@ -147,7 +151,11 @@ func (l *link) flushWithoutBlocking() {
 		l.chooseStream()
 	}
 	if l.isDatagram {
-		l.peer.sendPackets(l.transport.scheduler.getTime())
+		if l.ready.payloadBytes > maxInlinePacketCount*l.sender.GetPacketSize() {
+			l.signalWriter()
+		} else {
+			l.peer.sendPackets(l.transport.scheduler.getTime())
+		}
 		return
 	}
 	if l.isWriting {
@@ -164,6 +172,10 @@ func (l *link) flushWithoutBlocking() {
 
 func (l *link) startWriter() {
 	l.isWriting = true
+	l.signalWriter()
+}
+
+func (l *link) signalWriter() {
 	select {
 	case l.wakeWriter <- struct{}{}:
 	default:

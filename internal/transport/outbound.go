@@ -244,6 +244,9 @@ func (l *link) writeBacklog(socket *stream) error {
 	defer batchPool.Put(buffer)
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
+	if l.isDatagram {
+		l.peer.sendPackets(l.transport.scheduler.getTime())
+	}
 	for l.isWriting {
 		l.chooseStream()
 		batch := l.buildBatch(buffer) // Empty if only TLS records remain.

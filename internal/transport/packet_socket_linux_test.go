@@ -10,14 +10,8 @@ import (
 
 func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
 	t.Parallel()
-	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
+	sender, receiver, sent := newDatagramPair(t)
 	require.NoError(t, receiver.packetSocket.connection.SetReadBuffer(8*datagram.MinPacketSize))
-	receiver.Start(receiver.recordMessage)
-	var sent []uint64
-	waitUntil(t, "the link uses datagrams", func() bool {
-		sender.sendNext(&sent, 1)
-		return sender.GetStatistics().DatagramStreams == 1
-	})
 	sender.sendNext(&sent, 1)
 	receiver.requireSequences(t, sent...)
 

@@ -123,16 +123,37 @@ func TestBlockedUDPPortKeepsTCP(t *testing.T) {
 	receiver.requireSequences(t, sent...)
 }
 
-// The loopback device's MTU exceeds the maximum packet size.
-func TestPacketSizeFollowsTCP(t *testing.T) {
-	t.Parallel()
-	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
+// newDatagramPair returns two nodes whose feed link has switched to datagrams, and the messages sent until then.
+func newDatagramPair(t *testing.T) (sender, receiver *testNode, sent []uint64) {
+	sender, receiver = testMode{datagramChannels: allChannels}.newPair(t, nil)
 	receiver.Start(receiver.recordMessage)
-	var sent []uint64
 	waitUntil(t, "the link uses datagrams", func() bool {
 		sender.sendNext(&sent, 1)
 		return sender.GetStatistics().DatagramStreams == 1
 	})
+	return sender, receiver, sent
+}
+
+func TestSendLeavesManyDatagramsToWriter(t *testing.T) {
+	t.Parallel()
+	sender, receiver, sent := newDatagramPair(t)
+	sent = append(sent, uint64(len(sent)+1))
+	payload := buildPayload(uint64(len(sent)), (maxInlinePacketCount+1)*datagram.MaxPacketSize/8)
+	peer := sender.membership.Load().peers[2]
+	peer.mutex.Lock()
+	countBefore := peer.streams.GetStatistics().SentCount
+	peer.links[FeedChannel].ready.pushMessage(queuedMessage{frame: encodeFrame(payload)})
+	peer.links[FeedChannel].flushWithoutBlocking()
+	countAfter := peer.streams.GetStatistics().SentCount
+	peer.mutex.Unlock()
+	require.Equal(t, countBefore, countAfter)
+	receiver.requireSequences(t, sent...)
+}
+
+// The loopback device's MTU exceeds the maximum packet size.
+func TestPacketSizeFollowsTCP(t *testing.T) {
+	t.Parallel()
+	sender, receiver, sent := newDatagramPair(t)
 	before := sender.GetStatistics().Datagrams
 	sender.sendNext(&sent, 100*datagram.MinPacketSize/8)
 	receiver.requireSequences(t, sent...)

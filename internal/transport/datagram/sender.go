@@ -60,6 +60,9 @@ func (s *Sender) GetStallDuration(now time.Duration) time.Duration {
 	return now - s.progressAt
 }
 
+// GetPacketSize returns the size limit of new packets.
+func (s *Sender) GetPacketSize() int { return s.packetSize }
+
 // IsDrained reports whether every byte read from the Source is acknowledged.
 func (s *Sender) IsDrained() bool { return s.inFlightCount == 0 }
 
