@@ -177,7 +177,7 @@ because `MemAvailable` omits a part of the cache. So three more runs followed wi
 | Voter 3 | 3.1 (3%) | 2.2 (1%) | 1.8 (1%) |
 | Non-voter | 2.5 (3%) | 1.6 (1%) | 1.5 (1%) |
 
-All four VMs had at most 1% steal when they started, so a check at the start does not predict it. In all 24 results the p99 was 3.1 to 6.2 times that of the
+All four VMs had at most 1% steal when they started, so a check at the start does not predict it. In all 24 results the p99 was 3.2 to 6.2 times that of the
 generator's own lateness, which does not involve the store.
 
 ## The read tail on one core

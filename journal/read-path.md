@@ -108,12 +108,31 @@ Rejected:
 - **`recvfrom` in place of `recvmsg` with `TCP_INQ`:** 1.17 against 1.15.
 - **Huge pages for the Go heap, and for the record cache too:** pipelined 1.21 and 1.14 against 1.21, and no gain otherwise.
 
+## Cached reads without the index (rejected)
+
+A hit of the record cache is validated by its log address, which takes the five dependent misses of the index. In `ad182ff`, which a later commit reverts, writers
+invalidated the key's cache word instead, so a hit touched only the bucket and the record. Two instances of each build and Valkey took turns on one core, in 31 rounds
+under one `perf record`. Nanoseconds per GET of 2 KB, 50,000 keys:
+
+| | User, no pipeline | Kernel | User, pipeline of 16 | Kernel |
+|---|---|---|---|---|
+| With the index | 3,649 and 3,546 | 12,939 and 12,627 | 1,362 and 1,387 | 1,506 and 1,484 |
+| Without | 3,435 and 3,551 | 13,106 and 14,097 | 1,377 and 1,432 | 1,479 and 1,531 |
+| Without, and the views prefetched after the values | 3,131 and 3,282 | 13,079 and 12,977 | 1,413 and 1,445 | 1,489 and 1,516 |
+| Valkey | 3,014 | 11,020 | 1,320 | 1,175 |
+
+The first comparison had promised more: 1.23 to 1.16 times Valkey, and 1.11 to 0.98 in a pipeline. It did not repeat. Two instances of one build differ by up to 0.07
+in that ratio. The index's misses had already overlapped with those of the bucket and the value. With the index, the order of the prefetches made no difference.
+
+Most of the gap is in the kernel. A pipeline of 16 spent 8.2 µs in the lock release that ends the client's wake-up, against 2.8 in Valkey. That is 0.34 µs per GET, and the whole kernel
+gap. Valkey answers all ready connections in one burst, so presumably its loopback client sleeps less often. A client on another machine is not woken by the server's core; that was not measured.
+
 ## Not solved
 
 - **Twice Valkey on 8 cores without a pipeline.** We are level. A GET costs at least 16 µs, three quarters of it in the kernel's
   TCP, which both servers use. Eight cores therefore allow about 500,000 a second, and twice Valkey is up to 700,000.
-- **One core without TLS or a pipeline** is behind: 15.0 to 16.7 µs against 13.8 to 15.9. A lookup is five dependent cache misses
-  (range, directory, page pointer, page, entry), and Valkey sends its replies in bursts.
+- **One core without TLS or a pipeline** is behind: 15.0 to 16.7 µs against 13.8 to 15.9. Three quarters of that gap is in the kernel,
+  and Valkey sends its replies in bursts.
 - **A low rate.** At 1,000 MGETs a second on two or three cores one costs 1.2 to 1.3 times as much as in Valkey, and on one core
   the same. The runtime makes 0.7 futex calls per request to wake and park other threads.
 

@@ -104,7 +104,38 @@ That machine was too noisy to show the expected 7%.
 Not built:
 - Overwriting collected segments in place would save the allocation, zeroing and freeing of pages and blocks. But their old records have valid
   checksums, so replay would need a salt per segment, and a read would have to detect that its file was reused.
-- A fifth of a batch may be overwritten within it (an estimate from the workload). Dropping those writes needs batches that replay takes whole or not at all.
+
+## The store inside a node
+
+A Go profile had put the store at half of a non-voter's 50 µs per write, twice its cost alone. That share was of the profile's samples, which covered only 33 µs,
+and of a store of 15,000 keys, where checkpoints of 4,096 ranges cost 2.0 µs instead of 0.6.
+
+**Method.** world8 with 4,096 ranges and 150,000 keys ran on three CPUs and tmpfs, at 2,400 Zipf writes a second that entered at the voters. Each of the three non-voters ran another
+variant, and they rotated between rounds of 15 s. CPU time is from `schedstat`. Each variant needs its own file, apart from the voters' too: a non-voter that
+shared their executable was 1 to 3 µs cheaper, presumably through the processor's caches, which reversed the first comparison.
+
+`perf` with kernel stacks, in µs per write. Its sampling inflates the total by about a quarter:
+
+| Apply | Collection | Checkpoints | Engine | Go scheduler | Its monitor thread | Socket reads | Emulator's sends |
+|---|---|---|---|---|---|---|---|
+| 4.6-5.1 | 6.9-8.8 | 0.5-0.9 | 14.7-16.3 | 9.2-12.2 | 2.4-3.0 | 5.1-6.5 | 4.3-6.2 |
+
+So the store was a quarter of the node. It took 12 to 15 µs, against 6 to 8 in storebench on the same CPUs, for two reasons that the profile showed. Over 3 µs were cache misses in the
+index, which stays in the processor's cache at 170,000 writes a second and does not at 2,400. And each file system call wakes the runtime's monitor thread, which then polls while the node is busy.
+
+| Change | µs per write saved, by round, of 39 to 54 | Kept |
+|---|---|---|
+| Prefetch the entries of 16 keys in stages, in Apply, the collector's scan and its moves | 0.0, 2.3, 1.5. With a cache change that saves nothing here: 2.7, 2.2, 1.8, 2.2, 1.8, 1.8 | Yes |
+| Omit writes that the same batch supersedes | 0.9, 1.3, 0.1, 0.8, 0.8, 1.4, 1.1, 0.2, 1.1; 8 to 23% fewer bytes written | Yes |
+| Both, on the final code | 3.0, 1.6, 0.7 | |
+| A batch every 200 ms instead of every 50, in the engine | 2.3, 4.4, 3.7; without the omission 1.2, 2.1, 1.3 | Not here: its effect on the read tail is not measured |
+| Raw system calls for queued replies, with 300 client writes a second at the node | 0.5, -0.3, 1.4 | No |
+
+An omitted write belongs to an earlier update than the one that supersedes it, so replay takes a batch whole or not at all. Without that, the power loss tests fail.
+Uniform writes gain nothing from the omission, and storebench at full speed shows no gain from either change. Its check p99 under `-paced` is 1.2 to 1.3 ms before and after.
+
+The store now takes 9 to 11 µs in that profile, about 3 of them to allocate and free pages, which only the overwriting of segments above would save.
+Without any store the node would still need over 30 µs, so the goal of 20 depends on the engine and on the number of wake-ups.
 
 ## Concurrent disk reads for one command
 
