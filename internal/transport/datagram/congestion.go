@@ -17,6 +17,8 @@ const (
 	restingRate   = 4 << 20
 	// bottleneckLifetime is the time after a sign of congestion for which restingRate does not apply.
 	bottleneckLifetime = 30 * time.Second
+	// maxRouteChangeCount allows one sudden rise of the delay in each direction.
+	maxRouteChangeCount = 2
 	// drainWindow is the least to which queueing delay reduces a window.
 	drainWindow = 48 * baseSegmentSize
 	minWindow   = 16 * baseSegmentSize
@@ -35,8 +37,8 @@ func getCost(data []byte) int { return max(len(data), baseSegmentSize) }
 // congestionControl limits a stream to twice its measured bandwidth-delay product, as BBR does, and halves that
 // after a round of heavy loss. A loss-based window would collapse at 1% loss and 300 ms.
 //
-// After a round of long round trips, the stream drains its share of the queue. If the delay outlasts that, the route has
-// changed or the queue is not the stream's own, and the delay becomes the new minimum.
+// A stream without a backlog takes a long round trip for a longer route. If the delay keeps growing, or there is a
+// backlog, it drains its share of the queue. A delay that outlasts the drain becomes the new minimum.
 type congestionControl struct {
 	roundTrip, roundTripDeviation time.Duration
 	minRoundTrip, minRoundTripAt  time.Duration // minRoundTrip is zero before the first sample.
@@ -44,6 +46,8 @@ type congestionControl struct {
 	// delayedSince is the time of the first of the consecutive long round trips, and drainStartAt that of the reaction.
 	// Both are Never if the last round trip was normal.
 	delayedSince, drainStartAt time.Duration
+
+	routeChangeCount int // Since minRoundTrip last fell or aged.
 
 	window, ceiling int
 	bottleneckUntil time.Duration
@@ -65,10 +69,13 @@ func newCongestionControl(now time.Duration) congestionControl {
 	}
 }
 
-func (c *congestionControl) addRoundTripSample(now, sample time.Duration) {
+func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBacklog bool) {
 	sample = max(sample, time.Millisecond)
 	if c.minRoundTrip == 0 {
 		c.roundTrip, c.roundTripDeviation, c.window = sample, sample/8, getRestingWindow(sample)
+	}
+	if sample < c.minRoundTrip*3/4 || now-c.minRoundTripAt > minRoundTripLifetime {
+		c.routeChangeCount = 0
 	}
 	if c.minRoundTrip == 0 || sample <= c.minRoundTrip {
 		c.minRoundTrip, c.minRoundTripAt = sample, now
@@ -79,6 +86,10 @@ func (c *congestionControl) addRoundTripSample(now, sample time.Duration) {
 	switch {
 	case sample <= c.getRoundTripLimit():
 		c.delayedSince, c.drainStartAt = Never, Never
+	case !hadBacklog && c.routeChangeCount < maxRouteChangeCount && now >= c.bottleneckUntil:
+		c.routeChangeCount++
+		c.minRoundTrip, c.minRoundTripAt, c.delayedSince = sample, now, Never
+		c.window = min(max(c.window, getRestingWindow(sample)), c.ceiling)
 	case now-2*sample > c.drainStartAt: // The segment was sent a round trip after the drain began.
 		c.minRoundTrip, c.minRoundTripAt, c.delayedSince, c.drainStartAt = sample, now, Never, Never
 		if !c.isCongested {

@@ -44,12 +44,14 @@ type Sender struct {
 	tailCount      int    // The parity packets that are still to follow the last segment.
 	parityAt       time.Duration
 	isAcknowledged bool
+	hasBacklog     bool // The last SendPackets left bytes in the Source.
 }
 
 type sentSlot struct {
 	segment                 *segment // Nil once acknowledged.
 	sentAt                  time.Duration
 	isLost, isRetransmitted bool
+	hadBacklog              bool // The value of hasBacklog when the segment was first sent.
 }
 
 // GetStallDuration returns the time for which segments have been in flight without an acknowledgement of any.
@@ -85,6 +87,7 @@ func (s *Sender) SendPackets(now time.Duration) {
 			s.retransmitSegment(now, sequence)
 		}
 	}
+	s.hasBacklog = s.source.HasBytes()
 	if s.IsDrained() {
 		s.tailCount, s.parityAt = 0, Never
 	}
@@ -151,7 +154,7 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 		defer releaseSegment(value)
 		parity, s.parityCredit = s.buildParity(value, 0), 0
 	}
-	s.slots.appendValue().segment = newSegment(data, uint16(len(data)))
+	*s.slots.appendValue() = sentSlot{segment: newSegment(data, uint16(len(data))), hadBacklog: s.hasBacklog}
 	s.inFlightCount++
 	s.inFlightCost += getCost(data)
 	s.sendSegment(now, parity, s.slots.end-1)
@@ -229,7 +232,7 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	// holdTime belongs to the highest known segment, which a full list of ranges may omit.
 	if limit > s.slots.start && len(a.ranges) < maxRangeCount {
 		if highest := s.slots.getValue(limit - 1); highest.segment != nil && !highest.isRetransmitted {
-			s.congestion.addRoundTripSample(now, now-highest.sentAt-a.holdTime)
+			s.congestion.addRoundTripSample(now, now-highest.sentAt-a.holdTime, highest.hadBacklog)
 		}
 	}
 	previousCount := s.inFlightCount

@@ -259,7 +259,17 @@ func TestWindowFollowsLongerRoute(t *testing.T) {
 	path.exchangeMessages(100, 20000, 10*time.Millisecond)
 	path.delay = testDelay
 	path.exchangeMessages(600, 20000, 10*time.Millisecond)
-	path.requireMaxDelay(500, testDelay+20*time.Millisecond)
+	path.requireMaxDelay(0, testDelay+100*time.Millisecond)
+}
+
+func TestBacklogRecoversOnLongerRoute(t *testing.T) {
+	path := newTestPath(t, 1)
+	path.delay = 10 * time.Millisecond
+	path.sendMessage(0, 4<<20)
+	path.advanceTime(50 * time.Millisecond)
+	path.delay = testDelay
+	path.exchangeMessages(800, 20000, 10*time.Millisecond)
+	path.requireMaxDelay(700, testDelay+20*time.Millisecond)
 }
 
 // The other streams of a path wait in the same queue.
