@@ -71,6 +71,9 @@ func (v *voter) hasCandidateFailed() bool {
 	if p == nil {
 		return false
 	}
+	if len(v.reports) >= getMajority(len(v.appliedVoters)) {
+		return true // They no longer wait for it.
+	}
 	isHealthCurrent := e.now.Sub(v.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
 	return !p.isLive && p.stableSince >= v.voteRequestedAt || isHealthCurrent && !p.health.canWinElection() && e.isolatedSince == 0
 }
@@ -99,8 +102,8 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 // be able to win. Needless candidates cost work but no time, since their terms differ.
 func (v *voter) getCampaignDelay() (delay time.Duration) {
 	e, ownHealth := v.replica.engine, v.getCandidateHealth()
-	if !v.isElectable() {
-		delay = e.timing.GetMaxCandidacy() // Its term would only unseat the winner among the voters that it cannot hear.
+	if e.now < v.uninformedUntil {
+		delay = e.timing.GetMaxCandidacy() // Its term would only unseat a winner among the voters that it could not hear.
 	}
 	for _, id := range v.appliedVoters {
 		p, report := e.getPeer(id), v.findReport(id)
@@ -186,8 +189,14 @@ func (v *voter) receiveRejection(from *peer) {
 // reviewCandidacy passes the candidacy to a voter with a longer log if the other usable voters are no majority.
 // This one would otherwise wait for the votes of failed voters until its timeout.
 func (v *voter) reviewCandidacy() {
-	if v.role == raft.StateCandidate && v.rejecter != nil && v.countUsableVoters()-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
+	if v.role != raft.StateCandidate || v.rejecter == nil {
+		return
+	}
+	if !v.isCandidacyPassedOn && v.countUsableVoters()-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
 		v.sendDirectMessage(v.rejecter, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
-		v.rejecter, v.isCandidacyPassedOn = nil, true
+		v.isCandidacyPassedOn = true
+	}
+	if v.isCandidacyPassedOn && !v.rejecter.health.canWinElection() {
+		v.undecidedUntil = 0 // It declines, so the next report ends the others' wait.
 	}
 }

@@ -18,13 +18,15 @@ import (
 // delay after the failure is detected, and never by a voter that is cut off.
 type election struct {
 	roleTerm uint64 // The term when updateRole last ran.
+	// uninformedUntil is a round trip after this voter last lacked a usable majority.
+	uninformedUntil clock.Instant
 	// electableSince is since when a majority has reported logs that this voter's is not behind.
 	electableSince      clock.Instant
 	lastReportAt        clock.Instant
 	candidacyStartedAt  clock.Instant
 	candidacyReports    []leaderlessReport // Those on which this voter last campaigned.
 	rejectionCount      int
-	rejecter            *peer // The last usable voter that rejected this candidacy, until it is passed on.
+	rejecter            *peer // The last usable voter that rejected this candidacy.
 	isCandidacyPassedOn bool
 	failedElectionCount int // Since this voter last knew a leader.
 	// undecidedUntil gives candidate, if it is known, the time to win before this voter reports again.
@@ -130,6 +132,9 @@ func (v *voter) observeTerm(term uint64) {
 }
 
 func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
+	if v.ignoredRequest.GetFrom() == uint64(report.from.id) {
+		v.ignoredRequest = nil // That candidate has given up.
+	}
 	if v.processReady(); report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from) {
 		return
 	}
@@ -172,6 +177,9 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 	if v.hasWorkingLeader() {
 		v.electableSince, v.lastReportAt = 0, 0
 		return len(v.reports)+len(v.deferredAppends) > 0
+	}
+	if !v.isElectable() {
+		v.uninformedUntil = e.now.Add(e.maxRoundTrip + e.timing.GetRenewalInterval())
 	}
 	if e.now < v.undecidedUntil && !v.hasCandidateFailed() {
 		return true

@@ -61,6 +61,7 @@ type operation struct {
 	window   *writeWindow // In which the write is counted.
 
 	path        *peer // The last node that it was sent to, or this one for a proposal.
+	isPinned    bool  // path was pinned when the operation entered it.
 	forwardedTo *peer
 	triedPeers  []*peer
 }

@@ -18,7 +18,9 @@ type uncertainWrite struct {
 
 func (op *operation) recordUncertainWrite() {
 	r, e := op.replica, op.replica.engine
-	r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(clientTimeout)
+	if r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(clientTimeout); op.isPinned {
+		r.uncertainPath = nil // The path has failed twice. Otherwise its timeouts would renew the pin for ever.
+	}
 	for _, key := range op.request.Keys {
 		hash, sequence := hashKey(key), op.sequence
 		if earlier, isFound := e.uncertainWrites[hash]; isFound {
@@ -49,7 +51,7 @@ func (op *operation) enterPath(path *peer) bool {
 			}
 		}
 	}
-	op.path = path
+	op.path, op.isPinned = path, path == op.replica.getPinnedPath()
 	return true
 }
 

@@ -13,12 +13,22 @@ func (r *replica) canOriginate() bool {
 	return r.isLoaded && r.install == nil && len(r.links) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
 }
 
-// getWriteTarget returns the leader, or nil if it is unknown or has failed.
+// getWriteTarget returns the leader, or nil if it is unknown, has failed, or is cut off from voters that can replace it.
 func (r *replica) getWriteTarget() *peer {
-	if r.isCoveredBy(r.leaderHint) {
+	if r.isCoveredBy(r.leaderHint) && (r.leaderHint.health != isolated || !r.hasElectableMajority()) {
 		return r.leaderHint
 	}
 	return nil
+}
+
+func (r *replica) hasElectableMajority() bool {
+	voters, count := r.getVoters(), 0
+	for _, id := range voters {
+		if p := r.engine.peers[id]; r.isCoveredBy(p) && p.health.canWinElection() {
+			count++
+		}
+	}
+	return count >= getMajority(len(voters))
 }
 
 func (r *replica) startWrite(op *operation) {

@@ -29,22 +29,6 @@ var leaseScenarios = []scenario{
 		s.runFor(time.Second) // The grant's age is now reported, which makes the release as early as it can be.
 		s.repeatWrites(1, time.Second)
 	}},
-	{"write-follows-lost-forward", 3, 1, nil, func(s *simulation) {
-		s.dropFeed(4)
-		s.startWrite(1, 1)
-		s.runFor(s.leasePeriod) // Node 4 now lags, so it forwards its writes.
-		s.repeatWrites(4, s.leasePeriod/10)
-		s.dropMessages(nodeIDs{4}, allNodes, transport.RequestChannel)
-		lost := s.startWrite(4, 0)
-		s.runFor(s.leasePeriod / 10)
-		s.healLinks()
-		s.runUntil(func() bool { return lost.outcome != pending })
-		next := s.startWrite(4, 0)
-		s.runUntil(func() bool { return next.outcome != pending })
-		if lost.outcome != uncertain || next.outcome != succeeded {
-			s.failf("availability", "the outcomes are %d and %d, expected an uncertain write and then a successful one", lost.outcome, next.outcome)
-		}
-	}},
 	{"voter-restarts-during-lease", 1, 1, useLongGrants, func(s *simulation) {
 		s.isolateNode(2)
 		s.crashNode(s.getNode(1))

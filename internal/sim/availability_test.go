@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// availabilityScenarios require that writes resume.
+var availabilityScenarios = []scenario{
+	{"write-follows-lost-forward", 3, 1, nil, func(s *simulation) {
+		s.startForwarding(4)
+		s.repeatWrites(4, s.leasePeriod/10)
+		lost := s.loseWrite(4, allNodes)
+		s.runUntil(func() bool { return lost.outcome != pending })
+		next := s.startWrite(4, 0)
+		s.runUntil(func() bool { return next.outcome != pending })
+		if lost.outcome != uncertain || next.outcome != succeeded {
+			s.failf("availability", "the outcomes are %d and %d, expected an uncertain write and then a successful one", lost.outcome, next.outcome)
+		}
+	}},
+	{"forwards-keep-timing-out", 3, 1, nil, func(s *simulation) {
+		s.startForwarding(4)
+		s.loseWrite(4, nodeIDs{2, 3})
+		s.dropMessages(nodeIDs{4}, nodeIDs{2, 3}, transport.RequestChannel)
+		s.requireWriteWithin(4, 15*time.Second)
+	}},
+	{"first-append-of-epoch-lost", 3, 0, nil, func(s *simulation) {
+		// The followers' commit indexes are then more than one append ahead of the stores that survive the reboot.
+		write, err := command.Parse(3, [][]byte{[]byte("SET"), []byte("large"), make([]byte, 200<<10)})
+		s.requireNoError(err)
+		for range 40 {
+			p := s.getNode(1).process
+			p.callEngine(localSource, func() { p.engine.Submit(write, func([]byte, bool) {}) })
+			s.runFor(300 * time.Millisecond)
+		}
+		s.cutPower(s.getNode(1), time.Hour)
+		s.rebootAndDeclare(2, 3)
+		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, channel transport.Channel) bool {
+			return channel == transport.RaftChannel && isLeader(from)
+		}})
+		s.runUntil(func() bool { return isLeader(s.getNode(2)) || isLeader(s.getNode(3)) })
+		s.runFor(20 * time.Millisecond)
+		s.healLinks()
+		s.requireWriteWithin(2, 5*time.Second)
+	}},
+}
+
+// startForwarding makes a holder lag, so that it forwards its writes.
+func (s *simulation) startForwarding(id topology.NodeID) {
+	s.dropFeed(id)
+	s.startWrite(1, 1)
+	s.runFor(s.leasePeriod)
+}
+
+// loseWrite starts a write whose request to any of targets is dropped, and heals all links.
+func (s *simulation) loseWrite(id topology.NodeID, targets nodeIDs) *operation {
+	s.dropMessages(nodeIDs{id}, targets, transport.RequestChannel)
+	op := s.startWrite(id, 0)
+	s.runFor(s.leasePeriod / 10)
+	s.healLinks()
+	return op
+}
+
+// requireWriteWithin sends a write every 100 ms until one succeeds.
+func (s *simulation) requireWriteWithin(id topology.NodeID, timeout time.Duration) {
+	write, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("counter")})
+	s.requireNoError(err)
+	p, hasSucceeded := s.getNode(id).process, false
+	for deadline := s.now + timeout; !hasSucceeded; s.runFor(100 * time.Millisecond) {
+		if s.now > deadline {
+			s.failf("availability", "no write of node %d succeeds within %v", id, timeout)
+		}
+		p.callEngine(localSource, func() {
+			p.engine.Submit(write, func(reply []byte, _ bool) { hasSucceeded = hasSucceeded || !bytes.HasPrefix(reply, []byte("-")) })
+		})
+	}
+}
