@@ -179,3 +179,72 @@ an episode of only 6 or 12 s, so it varies widely with the stall's share of it. 
 | `datagram` | 1,085, 849, 867 | 14, 73, 114 | 1,184, 1,361, 1,954 | 6.6, 11, 358 |
 
 The first two rows use the same transport, so they show the noise. Only two of `datagram`'s writes and one of its p99s lie well outside it.
+
+# Transport: datagrams by default
+
+TCP missed the goals on real paths without loss, and datagrams had collapsed on 40 VMs for an unknown reason. `auto` now uses
+datagrams wherever a probe passes. The detection of loss from TCP's counters and the value `datagram` are deleted.
+
+## Why the VMs collapsed
+Five 4-core voters and 35 2-core non-voters, a real round trip of 120 ms, stripe load, 25 to 35 s, one run a row. "Contended"
+is eight busy loops on each voter. Times are in ms, and checks are those of the worst site. The median site's p99 was 4 ms in every run without failures.
+
+| MTU | Voters | Transport | Failed checks | Check p99 | Write p50 / p99 | Voter cores |
+|---|---|---|---|---|---|---|
+| 60,000 | | 1,232-byte datagrams, as before | 0 | 12 | 504 / 573 | 0.78 |
+| 60,000 | | The same, 1% loss | 0 | 13 | 418 / 492 | 1.02 |
+| 60,000 | | Datagrams of TCP's segment size | 0 | 34 | 463 / 508 | 0.81 |
+| 60,000 | | The same, from the onset of 1% loss | 0 | 9.7 | 446 / 520 | 1.00 |
+| 60,000 | Contended | 1,232-byte datagrams | 25% | | | 0.76 |
+| 60,000 | Contended | TCP | 0 | 41 | 496 / 598 | 0.51 |
+| 60,000 | Contended | Datagrams of TCP's segment size | 0 | 29 | 475 / 557 | 0.63 |
+| 1,500 | | TCP | 0 | 18 (p99.9 438) | 705 / 778 | 0.82 |
+| 1,500 | | Datagrams, all written by `Send` | 0.09% | Failed; all sites 2,261 | 885 / 2,294 | 1.12 |
+| 1,500 | | **Bursts written by the link's goroutine**, two clusters | 0, 0 | 7.2, 9.5 | 360 / 406, 397 / 557 | 1.01, 1.07 |
+| 1,500 | | **The same, with the onset of 1% loss** | 0 | 10 | 471 / 549 | 1.06 |
+| 1,500 | Contended | TCP; datagrams by `Send`; by the goroutine | 41%; 36%; 49% | | | 0.70; 0.81; 0.81 |
+
+**The cost of each packet was paid under the engine's lock.** The engine calls `Send`, which encrypted and wrote up to 70,000 packets
+a second. Even with large packets that was half of the engine's time in a profile. A voter on a slow machine fell behind, and
+the elections that followed kept the engines busy: in a collapsed cluster, the review of ranges took three times the CPU of sending.
+TCP had looked safe partly because the VMs' MTU gave it far fewer packets. So datagrams now have TCP's segment size, and
+`Send` leaves more than four of them to a goroutine.
+
+- **The first guess, a queue in the VMs' tunnel, was wrong.** During a collapse the tunnel used under half a core, and a TCP handshake took 122 to 160 ms.
+  A packet rate limit on one machine did give the same symptoms, with TCP too, so the symptoms alone proved nothing.
+- **The loss without injected loss** matched the drops of the tunnel device's transmit queue (7,288 and 7,428 at one voter). It turns on more parity, which adds packets.
+- The earlier collapse did not recur on uncontended voters at an MTU of 60,000, so the machines of that day were probably slower.
+- **Not solved:** voters that are short of CPU at an MTU of 1,500 collapse with every transport. Datagrams need a quarter more CPU than TCP there, so they probably reach that point earlier.
+
+## Parity before the first loss
+Parity used to start a round trip after a path's first loss. That loss stalled its stream and raised the lead for every site. Now a
+stream always spends 5% of its bytes on parity, counting a small segment as a full one. The parity of small segments travels in the next packet, so
+idle nodes send no more packets. The setup of "Real packets" on 12 cores, in the 12 s after 1% loss begins:
+
+| | Check p99 | p99.9 | Write p99 | WAN bytes per write without loss |
+|---|---|---|---|---|
+| Datagrams, parity after a loss, two runs | 467, 141 | 770, 422 | 1,245, 1,311 | 17,800 |
+| 6.25% always, one run | 2.5 | 6.3 | 541 | 19,450 |
+| **5% always**, three runs | 2.3, 2.1, 2.7 | 42, 10, 4.9 | 606, 533, 549 | 19,160 |
+| The previous `auto`, alternating with those | 6.7, 6.9, 475 | 1,049, 356, 1,016 | 1,196, 827, 1,262 | 19,000-19,800 |
+
+The goal for bytes is 19,660. Without loss, the same three pairs gave a check p99 of 2.5-2.9 against 2.9-516, a p99.9 of 4.6-5.4 against 97-975,
+and writes of 451 / 533 against 565-582 / 860-1,163. The generator was 1.0-1.5 ms late. At half the load it was 0.3 ms late, and the check p99 was 1.2.
+
+## The window
+- **A quiet stream may send 4 MiB/s at once.** With 256 segments, the write p99 after a bulk load on emulated world40 was 614 to 1,163 ms; it is now 565 to 639.
+  Applied always, that floor kept a simulated queue of a second at 4.8 Mbit/s, so a sign of congestion suspends it. The queue then stays under 400 ms,
+  after a first burst of 2.5 s.
+- **A long round trip drains the queue.** A site was limited to 80% of the packet rate that it needed, behind a queue of 3 s. It fails either way, but with the
+  larger floor and a drain to 128 segments that queue overflowed (10,000 drops), and with a drain to 48 it does not.
+- **Draining at every rise of the delay was wrong.** When a voter site became 200 ms slower, the slowest write elsewhere took 1,376 and 1,963 ms, against 839 and 846 with TCP.
+  A stream without a backlog now assumes a longer route first: 842 and 848 ms. The cost is at the limited site above, where
+  35,900 checks failed in 15 s instead of 18,400 (TCP: 37,700).
+
+## Emulation
+Emulated clusters use datagrams too, so the fault suite tests the transport that users run. On world40 at 600 writes/s that costs 6 to 15% more CPU than TCP,
+and an idle non-voter uses 2.0-2.2% of a core instead of 1.6%. With real packets it uses 2.4-2.9% instead of 1.8-1.9%.
+
+## Not tried
+CUBIC with a switch that resends what TCP has not delivered would need sequence numbers across both streams, and CUBIC missed the write goal anyway.
+A fallback to TCP on queueing delay would not have helped the contended voters. Small messages are still written under the engine's lock, which is 15% of a voter's CPU on the VMs.
