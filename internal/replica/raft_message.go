@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -68,7 +69,12 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		}
 		return
 	case pb.MsgSnap:
-		index := message.GetSnapshot().GetMetadata().GetIndex()
+		snapshot := message.GetSnapshot().GetMetadata()
+		index := snapshot.GetIndex()
+		if message.GetTerm() >= v.getTerm() && index > v.log.getLastIndex() && !slices.Contains(snapshot.GetConfState().GetVoters(), uint64(e.self.id)) {
+			v.restartRecovery() // It was removed and added again. Raft ignores a snapshot from between the two.
+			return
+		}
 		if r.raiseReleasedIndex(index); !v.acceptsLeaderLog(message) || !r.hasDurableIndex(index) {
 			return
 		}

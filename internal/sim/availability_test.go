@@ -2,9 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/replica"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -27,6 +29,20 @@ var availabilityScenarios = []scenario{
 		s.loseWrite(4, nodeIDs{2, 3})
 		s.dropMessages(nodeIDs{4}, nodeIDs{2, 3}, transport.RequestChannel)
 		s.requireWriteWithin(4, 15*time.Second)
+	}},
+	{"voter-returns-with-old-log", 2, 0, func(chosen *settings) { chosen.checkpointInterval = 100 * time.Millisecond }, func(s *simulation) {
+		// Node 2 keeps its Raft log after its removal, and the leader compacts its own beyond that.
+		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
+		sites[1].IsVoter = false
+		s.getNode(2).diskStalledUntil[replica.SyncQueue] = s.now + 4*time.Second
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.repeatWrites(1, 3*time.Second)
+		// A restart before the next checkpoint leaves the leader's log base between the removal and the addition.
+		s.getNode(1).diskStalledUntil[replica.SyncQueue] = s.now + time.Second
+		s.applyConfiguration(original, s.cluster.Nodes)
+		s.restoreDisk(1, s.backUpDisk(1))
+		s.runFor(2 * time.Second)
+		s.requireWriteWithin(1, 5*time.Second)
 	}},
 	{"first-append-of-epoch-lost", 3, 0, nil, func(s *simulation) {
 		// The followers' commit indexes are then more than one append ahead of the stores that survive the reboot.
