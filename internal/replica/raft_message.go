@@ -71,9 +71,9 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 	case pb.MsgSnap:
 		snapshot := message.GetSnapshot().GetMetadata()
 		index := snapshot.GetIndex()
-		if message.GetTerm() >= v.getTerm() && index > v.log.getLastIndex() && !slices.Contains(snapshot.GetConfState().GetVoters(), uint64(e.self.id)) {
-			v.restartRecovery() // It was removed and added again. Raft ignores a snapshot from between the two.
-			return
+		if state := snapshot.GetConfState(); state != nil && !slices.Contains(state.GetVoters(), uint64(e.self.id)) {
+			// The snapshot precedes this voter's addition, and Raft ignores one that does not name it.
+			state.Learners = []uint64{uint64(e.self.id)}
 		}
 		if r.raiseReleasedIndex(index); !v.acceptsLeaderLog(message) || !r.hasDurableIndex(index) {
 			return
