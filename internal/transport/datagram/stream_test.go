@@ -260,6 +260,7 @@ func TestWindowFollowsLongerRoute(t *testing.T) {
 	path.delay = testDelay
 	path.exchangeMessages(600, 20000, 10*time.Millisecond)
 	path.requireMaxDelay(0, testDelay+100*time.Millisecond)
+	path.requireMaxDelay(500, testDelay+20*time.Millisecond)
 }
 
 func TestBacklogRecoversOnLongerRoute(t *testing.T) {
