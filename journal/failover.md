@@ -53,9 +53,16 @@ A second search ran only episodes with two voter faults that start within 750 ms
 | The table above, and a stalled voter no longer counts as a supporter of the leader | 23 | 5 | 3,237 ms |
 | Stalled and isolated voters are told apart from impaired ones, and stay out of elections | 4 | 0 | 2,054 ms |
 | A candidacy is passed on when a supporter fails; an ignored vote request is kept (3,600 episodes) | 7 | 1 | 2,148 ms |
+| A candidate that passes on discards its votes; a slowed voter ranks last (3,600) | 11 | 0 | 2,036 ms |
+| A reconnected voter waits a round trip; origins bypass an isolated leader (3,600) | 7 | 0 | 2,059 ms |
 
 The worst cases had a half-connected voter whose majority included a stalled one. Each side thought that an election was under way, and the
-timeouts doubled. The last row's one case is a flapping voter, which fails twice during one write.
+timeouts doubled. The last rows differ by less than the noise; each change removed the case that it was made for.
+On real processes, a crash of two voter sites fell from 1,727-1,811 ms to 1,191-1,245 ms, and that of one from 1,196-1,223 to 1,129-1,159
+(three alternating runs, all changes together).
+
+A review found two livelocks in these changes, and 100,000 seeds an older one; `availabilityScenarios` holds all three. The first fix of the
+older one made the voter recover, which needs a majority without it, and the next 100,000 seeds failed on that.
 
 Considered and not built:
 - **One queue for all incoming messages**, so that a saturated engine knows how late it reads them. Leases would then wait behind bulk data.

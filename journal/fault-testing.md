@@ -40,45 +40,50 @@ At 7294463 there was no violation in 291 episodes, but 25 of 193 with a voter fa
 CPU steal, and 131 writes failed. The logs suggested four patterns: a voter that returns far behind, one that sends but
 does not receive, a slow voter beside a failed one, and a quick restart on an old disk. [failover.md](failover.md) has their causes.
 
-The table is from 18136a1, with seeds 101 to 103 on world40 and 201 to 203 on world8. It has no violation in 298 episodes.
-Giving world40 only 16 CPUs, beside two other test runs and builds, was a mistake: it mixes the protocol's time with the
-machine's. The steal exceeded 20% for two minutes, which contain both 4 s episodes.
-Seed 101 on 25 CPUs, at 5c1574f, shows that the machine is not the whole cause: 11 of 54 episodes missed, with maxima of 1,479, 1,879 and 2,300 ms
-for 0, 1 and 2 voter sites. Seven writes were refused at once at a site that had flapped in the episode before, which fits the 3.8 s of refusals after `UNCERTAIN`.
-Four of the five misses with one voter site were at singapore. The simulator's
-maxima are 200 to 500 ms lower; it has 32 ranges and no CPU cost.
+At 18136a1, 13 of 198 did, on a busy machine. Blaming the machine was wrong: a run on 25 CPUs missed too, and failover.md has those causes.
+
+The table is from fa73810, with seeds 101 to 103 on world40 and 201 to 203 on world8. It has no violation in 268 episodes. The misses:
+
+| Episode | Write | What is known |
+|---|---|---|
+| world40 `v-wipe` | 1,546 ms | In a traced repeat of this seed (1,518 ms), the write first waited for a transfer to the voter that then crashed |
+| world40 `v-rollback+v-half+n-restore` | 2,058 ms | The host took over 15% of the CPU time |
+| world8, two with one voter site | 1,533 and 1,561 ms | The first had about 20% steal. Neither was traced |
+| world8 `n-clock-cut` | 2,023 ms | It began before the fault, at a site that the previous episode had cut off |
+| world8, two with non-voter faults | 1,704 and 1,555 ms; 4 refused | A voter and its peers did not hear each other for 200 to 300 ms, so it failed over. Eight nodes shared 6 CPUs; why it stalled is not known |
+| world8 with two voter sites | 5 failed | All at one voter at one instant; not traced |
 
 Each cell is the slowest write at untouched sites in ms, then the failed writes, over the episodes that contain the
 fault. Faults overlap, so one slow episode appears under each of its kinds. `n`, `v` and `vv` are episodes with 0, 1 and 2 voter sites.
 
 | Fault | world40 n | v | vv | world8 n | v | vv |
 |---|---|---|---|---|---|---|
-| bad-log | - | 1308 | 1694 | - | - | 1554 |
-| bad-store | 1296 | 4211/431 | 1794 | 1104/1 | 1320 | 1584 |
-| bad-sync | 1492 | 1562 | 3854/17 | 873 | 1297 | 1826 |
-| clock-back | 819 | 1425 | 1997 | 848 | 1502 | 1615 |
-| clock-cut | 1117 | 1628 | 2021 | 1274 | 1264 | 1739 |
-| clock-fwd | 1117 | 1602 | 2479 | 652 | 1261/2 | 1739 |
-| crash | 1586/2 | 1880 | 2868 | 1296 | 1478/2 | 1718 |
-| cut-in | 902 | 1282 | 2583 | 913 | 1261 | 1851/2 |
-| cut-out | 1313 | 1863 | 2088 | 909 | 1340 | 1605 |
-| flap | 1005 | 1766 | 2479 | 884 | 1418 | 1536 |
-| full-disk | 896 | 2036 | 2583 | 910 | 1380 | 1851/2 |
-| half | 846 | 4211/431 | 2298 | 891 | 1320 | 1697 |
-| hung-disk | 1039 | 1766 | 2088 | 886 | 1221 | 2536 |
-| most | 811 | 1561 | 2868 | 1089 | 1200 | 1466 |
-| partition | 1080 | 1662 | 2755 | - | 1329 | 1718 |
-| pause | 920 | 1602 | 1997 | 1062 | 1380 | 1851/2 |
-| pause-cut | 949 | 1707 | 2755 | 892 | 1379 | 2536 |
-| reboot | 1365 | 1628 | 2755 | 956 | 1502 | 2536 |
-| restore | 871 | 1630 | 2298 | 2389/41 | 1418 | 1492 |
-| rollback | - | 4211/431 | 3854/34 | 1028 | 1382 | 1584 |
-| slow-disk | - | 1365 | 2868 | 782 | 1403 | 1718 |
-| slow200 | 713 | 2036 | 2003 | 893 | 1130 | 1511 |
-| slow800 | 904 | 2036 | 1794 | 1208 | - | 1615 |
-| stalled-disk | 875 | 1636 | 1779 | 1312 | 1478 | 1467 |
-| stop | 1049 | 1425 | 3854/17 | 913 | 1245 | 1575 |
-| wipe | 1049 | 1927 | 2319 | 937 | 1282 | 2536 |
+| bad-log | - | 1109 | 1500 | - | - | 1292 |
+| bad-store | 862 | 1157 | 1447 | 1165 | 1533 | 1793 |
+| bad-sync | - | 1281 | 1869 | 876 | 1190 | 1660 |
+| clock-back | 788 | 1197 | 1645 | 869 | 1264 | 1551 |
+| clock-cut | 1000 | 1197 | 1734 | 2023/4 | 1533 | 1552 |
+| clock-fwd | 1000 | 1160 | 1248 | 661 | 1171 | 1509 |
+| crash | 1147 | 1266 | 1535 | 1003 | 1283 | 1793/5 |
+| cut-in | - | 1301 | 1734 | 892 | 1171 | 1660 |
+| cut-out | 1087 | 1282 | 1447 | 904 | 1267 | 1552 |
+| flap | 887 | 1432 | 1541 | 921 | 1561 | 1947 |
+| full-disk | 843 | 1336 | 1741 | 910 | 1267 | 1598/5 |
+| half | 844 | 1276 | 2058 | 887 | 1196 | 1499 |
+| hung-disk | 846 | 1432 | 1294 | 1003 | - | 1498 |
+| most | 875 | 1253 | 1871 | 956 | 1271 | 1499 |
+| partition | 915 | 1426 | 1871 | - | 1285 | 1598/5 |
+| pause | 943 | 1190 | 1869 | 904 | 1286 | 1332 |
+| pause-cut | 1147 | 1426 | 1657 | 1171 | 1173 | 1552 |
+| reboot | 1116 | 1253 | 1657 | 1704 | 1405 | 1947 |
+| restore | 783 | 1320 | 2058 | 1555/4 | 1561 | 1947 |
+| rollback | - | 1432 | 2058 | 1077 | 1285 | 1299 |
+| slow-disk | - | 1156 | 1541 | 756 | 1171 | 1598/5 |
+| slow200 | 727 | 1336 | 1741 | 1157 | 1264 | 1509 |
+| slow800 | 915 | 1445 | 1507 | 1171 | - | 1552 |
+| stalled-disk | 807 | 1283 | 1294 | 951 | 1283 | 1284 |
+| stop | 1123 | 1147 | 1382 | 892 | 1098 | 1191 |
+| wipe | 881 | 1546 | 1871 | 884 | 1280 | 1551 |
 
 ## What the suite cannot detect
 - **A missing fsync.** Killed processes share the kernel's page cache. The simulator and the power losses in

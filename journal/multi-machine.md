@@ -134,6 +134,13 @@ with 26% steal and no idle time. Failed writes followed the ranges, not the orig
 one more group, and 3,600 in the other 23. Both groups have hot keys. A third group with the same write rate failed 158. The likely cause is backpressure from saturated
 holders and voters. Not tried: dropping a holder that stays saturated from the rosters for longer, so that its site forwards and the writes of the other 39 do not wait for it.
 
+## With datagrams and the faster failover
+
+docs/benchmarks.md has a run on 40 machines at 2e6ff28 and one on 200 at e3b704f. With two cores a non-voter, the check p99 mostly follows the VM's
+steal: 1.1 to 3.0 ms without any, and 8 and 19 ms at 20 and 29%. So the shared core and the steal cause most of the tail. With one core, three machines
+fell behind without a fault, where the earlier TCP run had failed 20 checks. Datagrams cost about a tenth more CPU, but the VMs differed too,
+and no run compared the two. The refusals of the 1,000-machine run were reproduced on one machine and removed ([overload.md](overload.md), step 13).
+
 ## Data larger than memory
 
 At c55c72e, with 256 ranges, no emulated delay, and 3,000 uniform reads and 2,400 writes a second at each node. A full tmpfs limited the memory of the four-core VMs.
