@@ -314,8 +314,9 @@ func delayLostVote(s *simulation, delay time.Duration) {
 	voteArrivesAt := s.now + delay
 	s.runFor(100 * time.Millisecond)
 	s.linkFaults = s.linkFaults[len(s.linkFaults)-1:]
+	// The candidate's later reports are lost too, since they would withdraw the request that is on its way to others[1].
 	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
-		return from.id == candidate && to.id != others[1] ||
+		return from.id == candidate && (to.id != others[1] || channel == transport.RaftChannel) ||
 			from.id == 1 && to.id == others[1] || channel == transport.RaftChannel && from.id == others[1] && to.id == 2
 	}})
 	s.restoreDisk(others[0], backups[others[0]])
