@@ -314,7 +314,7 @@ func delayLostVote(s *simulation, delay time.Duration) {
 	voteArrivesAt := s.now + delay
 	s.runFor(100 * time.Millisecond)
 	s.linkFaults = s.linkFaults[len(s.linkFaults)-1:]
-	// The candidate's later reports are lost too, since they would withdraw the request that is on its way to others[1].
+	// The candidate's later Raft messages are lost too, since a report would withdraw the request that is on its way to others[1].
 	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
 		return from.id == candidate && (to.id != others[1] || channel == transport.RaftChannel) ||
 			from.id == 1 && to.id == others[1] || channel == transport.RaftChannel && from.id == others[1] && to.id == 2
