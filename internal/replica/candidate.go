@@ -47,13 +47,8 @@ func (v *voter) compareLeaders(first topology.NodeID, firstHealth health, second
 }
 
 // countUsableVoters includes this voter.
-func (v *voter) countUsableVoters() (count int) {
-	for _, id := range v.appliedVoters {
-		if v.replica.isUsableVoter(v.replica.engine.peers[id]) {
-			count++
-		}
-	}
-	return count
+func (v *voter) countUsableVoters() int {
+	return v.replica.engine.countVoters(v.appliedVoters, v.replica.isUsableVoter)
 }
 
 func (v *voter) hasUsableMajority() bool {

@@ -47,13 +47,8 @@ func (v *voter) restartRecovery() *recovery {
 	return successor.recovery
 }
 
-func (v *voter) countCoveringVoters() (count int) {
-	for _, id := range v.appliedVoters {
-		if v.replica.isCoveredBy(v.replica.engine.peers[id]) {
-			count++
-		}
-	}
-	return count
+func (v *voter) countCoveringVoters() int {
+	return v.replica.engine.countVoters(v.appliedVoters, v.replica.isCoveredBy)
 }
 
 // hasDeclaredMajority reports whether the declared voters, and those already in the new epoch, are a majority.

@@ -74,14 +74,19 @@ func (e *Engine) getPeer(id topology.NodeID) *peer {
 // isResponsive reports whether the peer has answered a lease request, and still does.
 func (p *peer) isResponsive() bool { return p.isLive && p.echoAt != 0 }
 
-// countLiveVoters counts the voters that are not known to have failed.
-func (e *Engine) countLiveVoters(voters []topology.NodeID) (liveCount int) {
+// countVoters counts the voters that isCounted accepts. It passes nil for a voter that this node has no record of.
+func (e *Engine) countVoters(voters []topology.NodeID, isCounted func(*peer) bool) (count int) {
 	for _, id := range voters {
-		if p := e.peers[id]; p == nil || p.holderStream == nil || p.isLive {
-			liveCount++
+		if isCounted(e.peers[id]) {
+			count++
 		}
 	}
-	return liveCount
+	return count
+}
+
+// countLiveVoters counts the voters that are not known to have failed.
+func (e *Engine) countLiveVoters(voters []topology.NodeID) int {
+	return e.countVoters(voters, func(p *peer) bool { return p == nil || p.holderStream == nil || p.isLive })
 }
 
 // getOutbox returns the buffer to which the caller appends whole records.

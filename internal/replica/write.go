@@ -22,13 +22,9 @@ func (r *replica) getWriteTarget() *peer {
 }
 
 func (r *replica) hasElectableMajority() bool {
-	voters, count := r.getVoters(), 0
-	for _, id := range voters {
-		if p := r.engine.peers[id]; r.isCoveredBy(p) && p.health.canWinElection() {
-			count++
-		}
-	}
-	return count >= getMajority(len(voters))
+	voters := r.getVoters()
+	isElectable := func(p *peer) bool { return r.isCoveredBy(p) && p.health.canWinElection() }
+	return r.engine.countVoters(voters, isElectable) >= getMajority(len(voters))
 }
 
 func (r *replica) startWrite(op *operation) {
