@@ -64,6 +64,10 @@ On real processes, a crash of two voter sites fell from 1,727-1,811 ms to 1,191-
 A review found two livelocks in these changes, and 100,000 seeds an older one; `availabilityScenarios` holds all three. The first fix of the
 older one made the voter recover, which needs a majority without it, and the next 100,000 seeds failed on that.
 
+**Writes after a lost forward.** A site that had flapped failed 7 to 12 writes in the next episode: one forward timed out, and for 3.8 s
+every other path was closed to its key. The range now keeps that path meanwhile. The first version renewed the pin at each timeout, so a path
+that dropped only requests was never left. A second timeout now ends it. That case costs 9.4 s without a write at that node, against 5.5 s before.
+
 Considered and not built:
 - **One queue for all incoming messages**, so that a saturated engine knows how late it reads them. Leases would then wait behind bulk data.
 - **A central voter as the successor.** By calculation it saves up to 150 ms, but takes all of the failed voter's ranges, which must then move again.
