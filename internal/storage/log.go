@@ -28,12 +28,14 @@ type RangeLog struct {
 	Entries   []LogEntry // Contiguous from Base.Index+1.
 	// IsRecovering is set while the stored state may lack something that this voter acknowledged (rule R6).
 	IsRecovering bool
+	// Metadata is the last LogUpdate.Metadata, or nil if that is empty or there is none.
+	Metadata []byte
 }
 
 // LogUpdate changes the Raft state of one range. The log applies its fields in the order of their declaration.
 type LogUpdate struct {
 	Range topology.RangeID
-	// Clear removes all state of the range, including IsRecovering.
+	// Clear removes all state of the range, including IsRecovering and Metadata.
 	Clear bool
 	// Base, unless nil, replaces the base and removes the entries up to its index.
 	Base *LogBase
@@ -41,12 +43,25 @@ type LogUpdate struct {
 	Entries []LogEntry
 	// HardState replaces the hard state unless its term is zero.
 	HardState HardState
+	// Metadata replaces RangeLog.Metadata unless it is nil. It is opaque to the log.
+	Metadata []byte
+	// NodeMetadata replaces the result of Log.GetNodeMetadata unless it is nil. It is opaque to the log and
+	// independent of Range: an update that has no other field changes no range.
+	NodeMetadata []byte
 }
 
 // Log is the Raft log of all ranges of a node. One goroutine uses it at a time.
 type Log interface {
-	// LoadRanges returns the state, at the time of opening, of every range that has a base. It is called once.
+	// LoadRanges returns the state, at the time of opening, of every range that has a base or metadata.
+	// It is called once.
 	LoadRanges() (map[topology.RangeID]*RangeLog, error)
+	// GetNodeMetadata returns a copy of the last LogUpdate.NodeMetadata, or nil if that is empty or there is none.
+	GetNodeMetadata() []byte
+	// IsIntact reports whether this opening proved that the disk holds every batch that was acknowledged under
+	// the store ID. It is false for a new log.
+	IsIntact() bool
+	// GetStoreID returns a random nonzero ID, which every opening that is not intact replaces durably.
+	GetStoreID() uint64
 	// Append makes the updates durable, with one fsync. After a crash each update is stored whole or not at all,
 	// and the stored ones are a prefix. After an error, every later call fails.
 	Append(updates []LogUpdate) error

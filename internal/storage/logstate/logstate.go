@@ -4,6 +4,7 @@ package logstate
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"leasekv/internal/storage"
@@ -18,6 +19,7 @@ type Range[Entry any] struct {
 	HardState    storage.HardState
 	Base         storage.LogBase
 	Entries      []Entry // Contiguous from Base.Index+1.
+	Metadata     []byte  // Immutable, and nil if empty.
 	HasBase      bool
 	IsRecovering bool
 }
@@ -49,8 +51,9 @@ func (r Ranges[Entry]) ApplyUpdate(update *storage.LogUpdate, convertEntry func(
 	if update.HardState.Term != 0 {
 		next.HardState = update.HardState
 	}
+	next.Metadata = ReplaceMetadata(next.Metadata, update.Metadata)
 	switch {
-	case !next.HasBase && len(next.Entries) == 0 && next.HardState.Term == 0:
+	case !next.HasBase && len(next.Entries) == 0 && next.HardState.Term == 0 && next.Metadata == nil:
 		delete(r, update.Range)
 	case stored != nil:
 		*stored = next
@@ -99,14 +102,16 @@ func (r Ranges[Entry]) MarkRecovering() {
 	}
 }
 
-// ExportRanges returns a deep copy of every range that has a base.
+// ExportRanges returns a deep copy of every range that has a base or metadata.
 func (r Ranges[Entry]) ExportRanges(getEntry func(Entry) storage.LogEntry) map[topology.RangeID]*storage.RangeLog {
 	exported := make(map[topology.RangeID]*storage.RangeLog, len(r))
 	for rangeID, state := range r {
-		if !state.HasBase {
+		if !state.HasBase && state.Metadata == nil {
 			continue
 		}
-		rangeLog := &storage.RangeLog{HardState: state.HardState, Base: cloneBase(state.Base), IsRecovering: state.IsRecovering}
+		rangeLog := &storage.RangeLog{
+			HardState: state.HardState, Base: cloneBase(state.Base), IsRecovering: state.IsRecovering, Metadata: slices.Clone(state.Metadata),
+		}
 		for _, entry := range state.Entries {
 			rangeLog.Entries = append(rangeLog.Entries, CloneEntry(getEntry(entry)))
 		}
@@ -114,6 +119,17 @@ func (r Ranges[Entry]) ExportRanges(getEntry func(Entry) storage.LogEntry) map[t
 	}
 	return exported
 }
+
+// ReplaceMetadata returns current if replacement is nil, and otherwise a copy of replacement, which is nil if empty.
+func ReplaceMetadata(current, replacement []byte) []byte {
+	if replacement == nil {
+		return current
+	}
+	return append([]byte(nil), replacement...)
+}
+
+// GenerateStoreID returns a new value for storage.Log.GetStoreID.
+func GenerateStoreID() uint64 { return max(rand.Uint64(), 1) }
 
 // CloneEntry returns a deep copy of entry, in which empty data is nil.
 func CloneEntry(entry storage.LogEntry) storage.LogEntry {

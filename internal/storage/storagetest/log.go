@@ -26,7 +26,8 @@ type LogHarness interface {
 func RunLogSuite(t *testing.T, newHarness func(*testing.T) LogHarness) {
 	t.Run("model", func(t *testing.T) {
 		runSeeds(t, 16, func(t *testing.T, random *rand.Rand) {
-			harness, model := newHarness(t), logModel{}
+			harness, model := newHarness(t), logModel{ranges: rangeModels{}}
+			RequireEqual(t, "IsIntact of a new log", harness.GetLog().IsIntact(), false)
 			for range 400 {
 				model = runLogStep(t, random, harness, model)
 			}
@@ -36,7 +37,12 @@ func RunLogSuite(t *testing.T, newHarness func(*testing.T) LogHarness) {
 }
 
 // logModel is immutable: each change returns a copy.
-type logModel map[topology.RangeID]storage.RangeLog
+type logModel struct {
+	ranges       rangeModels
+	nodeMetadata []byte
+}
+
+type rangeModels map[topology.RangeID]storage.RangeLog
 
 func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logModel) logModel {
 	prefixes := []logModel{model}
@@ -46,12 +52,15 @@ func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logMo
 		model, update = model.generateUpdate(random)
 		prefixes, updates = append(prefixes, model), append(updates, update)
 	}
+	storeID := harness.GetLog().GetStoreID()
 	isIntact, isAcknowledged := random.IntN(3) > 0, true
 	if operation := random.IntN(20); operation < 2 {
 		isAcknowledged = harness.CrashDuringAppend(random, updates, isIntact)
 	} else {
 		require.NoError(t, harness.GetLog().Append(updates))
 		for _, update := range updates { // The log must not have retained this memory.
+			clear(update.Metadata)
+			clear(update.NodeMetadata)
 			for _, entry := range update.Entries {
 				clear(entry.Data)
 			}
@@ -64,32 +73,56 @@ func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logMo
 	if isAcknowledged {
 		prefixes = prefixes[len(updates):]
 	}
+	RequireEqual(t, "IsIntact", harness.GetLog().IsIntact(), isIntact)
+	RequireEqual(t, "whether the store ID is unchanged", harness.GetLog().GetStoreID() == storeID, isIntact)
 	actual := loadLog(t, harness.GetLog())
 	for _, prefix := range prefixes {
-		expected := logModel{}
-		for rangeID, state := range prefix {
+		expected := logModel{rangeModels{}, prefix.nodeMetadata}
+		for rangeID, state := range prefix.ranges {
 			state.IsRecovering = state.IsRecovering || !isIntact
-			expected[rangeID] = state
+			expected.ranges[rangeID] = state
 		}
 		if reflect.DeepEqual(actual, expected) {
 			return expected
 		}
 	}
 	t.Fatalf("the state after a restart is none of the %d allowed prefixes", len(prefixes))
-	return nil
+	return logModel{}
 }
 
 func (m logModel) generateUpdate(random *rand.Rand) (logModel, storage.LogUpdate) {
+	var update storage.LogUpdate
+	if random.IntN(10) > 0 {
+		m.ranges, update = m.ranges.generateUpdate(random)
+	}
+	if random.IntN(40) == 0 { // Rare, so that the value outlives segments.
+		m.nodeMetadata = generateBytes(random)
+		update.NodeMetadata = append([]byte{}, m.nodeMetadata...)
+	}
+	return m, update
+}
+
+func (m rangeModels) generateUpdate(random *rand.Rand) (rangeModels, storage.LogUpdate) {
 	// The minimum of three draws makes the last ranges mostly idle, so their entries outlive segments.
 	const rangeCount = 8
 	update := storage.LogUpdate{Range: topology.RangeID(min(random.IntN(rangeCount), random.IntN(rangeCount), random.IntN(rangeCount)))}
 	next := maps.Clone(m)
-	state, hasBase := m[update.Range]
-	if update.Clear = random.IntN(30) == 0; update.Clear {
-		delete(next, update.Range)
-		if state, hasBase = (storage.RangeLog{}), false; random.IntN(2) == 0 {
-			return next, update
+	state := m[update.Range]
+	update.Clear = random.IntN(30) == 0
+	if update.Clear {
+		state = storage.RangeLog{}
+	}
+	if random.IntN(4) == 0 {
+		state.Metadata = generateBytes(random)
+		update.Metadata = append([]byte{}, state.Metadata...)
+	}
+	hasBase := state.Base.Voters != nil
+	if !hasBase && random.IntN(2) == 0 {
+		next[update.Range] = state
+		if state.Metadata == nil {
+			delete(next, update.Range)
 		}
+		return next, update
 	}
 	if !hasBase || random.IntN(5) == 0 {
 		state.Base = storage.LogBase{
@@ -129,9 +162,9 @@ func loadLog(t *testing.T, log storage.Log) logModel {
 	if _, err := log.LoadRanges(); err == nil {
 		t.Fatal("a second LoadRanges succeeded")
 	}
-	content := logModel{}
+	content := logModel{rangeModels{}, log.GetNodeMetadata()}
 	for rangeID, state := range ranges {
-		content[rangeID] = *state
+		content.ranges[rangeID] = *state
 	}
 	return content
 }
@@ -161,6 +194,6 @@ func checkInvalidUpdates(t *testing.T, harness LogHarness) {
 			t.Fatalf("Append succeeded after the error for %s", name)
 		}
 		harness.Restart(true)
-		RequireEqual(t, "content", loadLog(t, harness.GetLog()), logModel{0: {Base: base, Entries: getEntries(6)}})
+		RequireEqual(t, "content", loadLog(t, harness.GetLog()).ranges, rangeModels{0: {Base: base, Entries: getEntries(6)}})
 	}
 }

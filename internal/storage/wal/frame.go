@@ -19,7 +19,7 @@ import (
 // value can be taken for a frame.
 const (
 	segmentMagic       = "leasekvW"
-	formatVersion      = 1
+	formatVersion      = 2
 	segmentHeaderBytes = 24
 	frameHeaderBytes   = 28
 )
@@ -40,6 +40,10 @@ func hasValidChecksum(data []byte) bool {
 func encodeSegmentHeader(salt uint64) []byte {
 	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), formatVersion)
 	return appendChecksum(binary.LittleEndian.AppendUint64(header, salt))
+}
+
+func getFormatVersion(header []byte) uint32 {
+	return binary.LittleEndian.Uint32(header[len(segmentMagic):])
 }
 
 // appendFrame appends a frame whose payload is what appendPayload appends.
@@ -82,8 +86,8 @@ func parseSegment(path string, data []byte) ([]frame, error) {
 	if len(data) < segmentHeaderBytes || !bytes.HasPrefix(data, []byte(segmentMagic)) || !hasValidChecksum(data[:segmentHeaderBytes]) {
 		return nil, newCorruptionError(path, 0, "invalid segment header")
 	}
-	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, but this program supports %d", path, version, formatVersion)
+	if version := getFormatVersion(data); version < 1 || version > formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, but this program supports 1 to %d", path, version, formatVersion)
 	}
 	salt := data[12:20]
 	var frames []frame

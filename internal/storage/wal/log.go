@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -45,16 +46,18 @@ type Log struct {
 	directory    string
 	segmentBytes int64
 
-	storeID     uint64
-	batchNumber uint64 // Of the last frame.
-	verdict     Verdict
-	ranges      logstate.Ranges[entryLocation]
-	segments    []segment // Consecutive and ascending. The last one is active.
-	active      activeSegment
-	counterFile disk.File
-	buffer      []byte
-	failure     error
+	storeID      uint64
+	batchNumber  uint64 // Of the last frame.
+	verdict      Verdict
+	ranges       logstate.Ranges[entryLocation]
+	nodeMetadata []byte
+	segments     []segment // Consecutive and ascending. The last one is active.
+	active       activeSegment
+	counterFile  disk.File
+	buffer       []byte
+	failure      error
 
+	isIntact     bool
 	openVerdict  Verdict
 	openedRanges map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
 }
@@ -116,6 +119,9 @@ func (l *Log) LoadRanges() (ranges map[topology.RangeID]*storage.RangeLog, err e
 	return ranges, nil
 }
 
+// GetNodeMetadata implements storage.Log.
+func (l *Log) GetNodeMetadata() []byte { return slices.Clone(l.nodeMetadata) }
+
 // Append implements storage.Log. It retains none of the updates' memory.
 func (l *Log) Append(updates []storage.LogUpdate) error {
 	if l.failure == nil && len(updates) > 0 {
@@ -135,7 +141,7 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 	segmentNumber := l.segments[len(l.segments)-1].number
 	getLocation := func(entry storage.LogEntry) entryLocation { return newEntryLocation(segmentNumber, entry) }
 	for index := range updates {
-		if err := l.ranges.ApplyUpdate(&updates[index], getLocation); err != nil {
+		if err := l.applyUpdate(&updates[index], getLocation); err != nil {
 			return err
 		}
 	}
@@ -143,6 +149,14 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 		return err
 	}
 	return l.writeCounter()
+}
+
+func (l *Log) applyUpdate(update *storage.LogUpdate, getLocation func(storage.LogEntry) entryLocation) error {
+	if err := l.ranges.ApplyUpdate(update, getLocation); err != nil {
+		return err
+	}
+	l.nodeMetadata = logstate.ReplaceMetadata(l.nodeMetadata, update.NodeMetadata)
+	return nil
 }
 
 func newEntryLocation(segmentNumber uint64, entry storage.LogEntry) entryLocation {

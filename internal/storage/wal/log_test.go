@@ -167,7 +167,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	header := encodeSegmentHeader(1)[:segmentHeaderBytes-4]
 	header[len(segmentMagic)]++
 	_, err := parseSegment("file", appendChecksum(header))
-	if err == nil || !strings.Contains(err.Error(), "version 2, but this program supports 1") {
+	if err == nil || !strings.Contains(err.Error(), "version 3, but this program supports 1 to 2") {
 		t.Fatalf("error is %v, expected both format versions", err)
 	}
 }

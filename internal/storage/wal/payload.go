@@ -13,6 +13,7 @@ type checkpoint struct {
 	verdict Verdict
 	// firstSegmentNumber is the oldest segment that the log still needs.
 	firstSegmentNumber uint64
+	nodeMetadata       []byte // Since format 2.
 	ranges             []rangeSummary
 	// relocatedEntries are the live entries of the segments that this checkpoint makes obsolete.
 	relocatedEntries []rangeEntry
@@ -24,6 +25,7 @@ type rangeSummary struct {
 	entryCount            uint64
 	hardState             storage.HardState
 	base                  storage.LogBase
+	metadata              []byte // Since format 2.
 }
 
 type rangeEntry struct {
@@ -32,11 +34,12 @@ type rangeEntry struct {
 }
 
 func appendCheckpoint(buffer []byte, state *checkpoint) []byte {
-	buffer = wire.AppendUvarints(buffer, state.storeID, uint64(state.verdict), state.firstSegmentNumber, uint64(len(state.ranges)))
+	buffer = wire.AppendUvarints(buffer, state.storeID, uint64(state.verdict), state.firstSegmentNumber)
+	buffer = wire.AppendUvarints(wire.AppendBytes(buffer, state.nodeMetadata), uint64(len(state.ranges)))
 	for _, summary := range state.ranges {
 		buffer = wire.AppendUvarints(buffer, uint64(summary.rangeID), wire.EncodeBool(summary.hasBase),
 			wire.EncodeBool(summary.isRecovering), summary.entryCount)
-		buffer = appendBase(appendHardState(buffer, summary.hardState), summary.base)
+		buffer = wire.AppendBytes(appendBase(appendHardState(buffer, summary.hardState), summary.base), summary.metadata)
 	}
 	for _, entry := range state.relocatedEntries {
 		buffer = appendEntry(wire.AppendUvarints(buffer, uint64(entry.rangeID)), entry.LogEntry)
@@ -44,16 +47,18 @@ func appendCheckpoint(buffer []byte, state *checkpoint) []byte {
 	return buffer
 }
 
-func decodeCheckpoint(payload []byte) (checkpoint, error) {
+func decodeCheckpoint(payload []byte, version uint32) (checkpoint, error) {
 	reader := wire.NewReader(payload)
 	state := checkpoint{storeID: reader.ReadUvarint(), verdict: Verdict(reader.ReadUvarint()), firstSegmentNumber: reader.ReadUvarint()}
 	if state.verdict > RolledBack {
 		reader.Fail()
 	}
+	state.nodeMetadata = readOptionalBytes(&reader, version > 1)
 	for range reader.ReadCount() {
 		state.ranges = append(state.ranges, rangeSummary{
 			rangeID: readRangeID(&reader), hasBase: reader.ReadBool(), isRecovering: reader.ReadBool(),
 			entryCount: reader.ReadUvarint(), hardState: readHardState(&reader), base: readBase(&reader),
+			metadata: readOptionalBytes(&reader, version > 1),
 		})
 	}
 	for reader.HasMore() {
@@ -62,9 +67,19 @@ func decodeCheckpoint(payload []byte) (checkpoint, error) {
 	return state, reader.GetError()
 }
 
+// The flags of an update. Format 1 has only flagClear.
+const (
+	flagClear = 1 << iota
+	flagMetadata
+	flagNodeMetadata
+	flagLimit
+)
+
 func appendUpdates(buffer []byte, updates []storage.LogUpdate) []byte {
 	for _, update := range updates {
-		buffer = wire.AppendUvarints(buffer, uint64(update.Range), wire.EncodeBool(update.Clear), wire.EncodeBool(update.Base != nil))
+		flags := flagClear*wire.EncodeBool(update.Clear) | flagMetadata*wire.EncodeBool(update.Metadata != nil) |
+			flagNodeMetadata*wire.EncodeBool(update.NodeMetadata != nil)
+		buffer = wire.AppendUvarints(buffer, uint64(update.Range), flags, wire.EncodeBool(update.Base != nil))
 		if update.Base != nil {
 			buffer = appendBase(buffer, *update.Base)
 		}
@@ -73,6 +88,11 @@ func appendUpdates(buffer []byte, updates []storage.LogUpdate) []byte {
 			buffer = appendEntry(buffer, entry)
 		}
 		buffer = appendHardState(buffer, update.HardState)
+		for _, metadata := range [...][]byte{update.Metadata, update.NodeMetadata} {
+			if metadata != nil {
+				buffer = wire.AppendBytes(buffer, metadata)
+			}
+		}
 	}
 	return buffer
 }
@@ -81,7 +101,12 @@ func decodeUpdates(payload []byte) ([]storage.LogUpdate, error) {
 	reader := wire.NewReader(payload)
 	var updates []storage.LogUpdate
 	for reader.HasMore() {
-		update := storage.LogUpdate{Range: readRangeID(&reader), Clear: reader.ReadBool()}
+		update := storage.LogUpdate{Range: readRangeID(&reader)}
+		flags := reader.ReadUvarint()
+		if flags >= flagLimit {
+			reader.Fail()
+		}
+		update.Clear = flags&flagClear != 0
 		if reader.ReadBool() {
 			update.Base = new(readBase(&reader))
 		}
@@ -89,9 +114,19 @@ func decodeUpdates(payload []byte) ([]storage.LogUpdate, error) {
 			update.Entries = append(update.Entries, readEntry(&reader))
 		}
 		update.HardState = readHardState(&reader)
+		update.Metadata = readOptionalBytes(&reader, flags&flagMetadata != 0)
+		update.NodeMetadata = readOptionalBytes(&reader, flags&flagNodeMetadata != 0)
 		updates = append(updates, update)
 	}
 	return updates, reader.GetError()
+}
+
+// readOptionalBytes returns nil unless isPresent, and otherwise a copy that is not nil.
+func readOptionalBytes(reader *wire.Reader, isPresent bool) []byte {
+	if !isPresent {
+		return nil
+	}
+	return append([]byte{}, reader.ReadBytes()...)
 }
 
 func readRangeID(reader *wire.Reader) topology.RangeID {

@@ -75,7 +75,7 @@ func (l *Log) replayContents(contents []*segmentContent, maxEntryCount uint64) e
 		}
 		l.ranges[summary.rangeID] = &logstate.Range[entryLocation]{
 			HardState: summary.hardState, Base: summary.base, HasBase: summary.hasBase,
-			Entries: make([]entryLocation, summary.entryCount),
+			Entries: make([]entryLocation, summary.entryCount), Metadata: logstate.ReplaceMetadata(nil, summary.metadata),
 		}
 	}
 	for _, content := range contents {
@@ -99,6 +99,7 @@ func (l *Log) replayContent(content *segmentContent) error {
 		return location
 	}
 	l.storeID, l.verdict = content.checkpoint.storeID, content.checkpoint.verdict
+	l.nodeMetadata = logstate.ReplaceMetadata(nil, content.checkpoint.nodeMetadata)
 	for _, summary := range content.checkpoint.ranges {
 		state := l.ranges[summary.rangeID]
 		if state == nil {
@@ -115,7 +116,7 @@ func (l *Log) replayContent(content *segmentContent) error {
 	}
 	for batchIndex, batch := range content.batches {
 		for index := range batch {
-			if err := l.ranges.ApplyUpdate(&batch[index], getLocation); err != nil {
+			if err := l.applyUpdate(&batch[index], getLocation); err != nil {
 				return newCorruptionError(content.path, content.frames[batchIndex+1].offset, "%v", err)
 			}
 		}

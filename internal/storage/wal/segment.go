@@ -151,7 +151,7 @@ func decodeSegment(path string, number uint64, data []byte) (*segmentContent, er
 	}
 	for index, encoded := range frames {
 		if index == 0 {
-			content.checkpoint, err = decodeCheckpoint(encoded.payload)
+			content.checkpoint, err = decodeCheckpoint(encoded.payload, getFormatVersion(data))
 		} else {
 			content.batches[index-1], err = decodeUpdates(encoded.payload)
 		}
