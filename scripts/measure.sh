@@ -3,6 +3,7 @@
 #
 #   scripts/measure.sh 'DEV_FLAGS' 'COMMON_BENCH_FLAGS' ['BENCH_FLAGS'...]
 #
+# With --asymmetry-seed N in DEV_FLAGS, a tenth of the site pairs are 10% asymmetric.
 # Non-voter data is on tmpfs. SERVER names the leasekv binary under test, and BENCH the one that drives it.
 # shellcheck disable=SC2086 # The arguments are lists of flags.
 set -euo pipefail

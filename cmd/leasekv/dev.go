@@ -18,6 +18,7 @@ const defaultBasePort = 7000
 // devCommand has no kong defaults: an absent flag takes the value of the cluster in DataDirectory.
 type devCommand struct {
 	Topology          string        `placeholder:"world8|world40|FILE" help:"Sites and round-trip times (default: world8)."`
+	AsymmetrySeed     *int          `placeholder:"N" help:"Make a tenth of the site pairs, chosen by this seed, 10% slower in one direction and 10% faster in the other."`
 	NodesPerSite      *int          `placeholder:"N" help:"Nodes at each site (default: 1)."`
 	RangeCount        *int          `name:"ranges" placeholder:"N" help:"Number of ranges, a power of two (default: 1024)."`
 	DataDirectory     string        `name:"data-dir" placeholder:"DIR" help:"Directory to create or reuse (default: a temporary one, deleted on exit)."`
@@ -41,6 +42,7 @@ func (c *devCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	if err := errors.Join(
 		copyPositive("--nodes-per-site", c.NodesPerSite, &options.NodesPerSite),
+		copyPositive("--asymmetry-seed", c.AsymmetrySeed, &options.AsymmetrySeed),
 		copyPositive("--ranges", c.RangeCount, &options.RangeCount),
 	); err != nil {
 		return err

@@ -11,10 +11,16 @@ import (
 
 	"leasekv/internal/devcluster"
 	"leasekv/internal/storage/disk"
+	"leasekv/internal/wan"
 )
 
 type nodeArgument struct {
 	Node string `arg:"" help:"Node name, such as london-0."`
+}
+
+type linkArguments struct {
+	From string `arg:"" help:"Sending site."`
+	To   string `arg:"" help:"Receiving site."`
 }
 
 type faultCommand struct {
@@ -28,10 +34,11 @@ type faultCommand struct {
 	Partition struct {
 		Sites []string `arg:"" help:"Site names, separated by commas."`
 	} `cmd:"" help:"Cut sites off from all other sites."`
-	Cut struct {
-		From string `arg:"" help:"Sending site."`
-		To   string `arg:"" help:"Receiving site."`
-	} `cmd:"" help:"Drop the traffic from one site to another, in that direction only."`
+	Cut   linkArguments `cmd:"" help:"Drop the traffic from one site to another, in that direction only."`
+	Delay struct {
+		Link         linkArguments `embed:""`
+		Milliseconds float64       `arg:"" name:"ms" help:"Added delay in milliseconds; 0 removes it."`
+	} `cmd:"" help:"Add delay from one site to another, in that direction only."`
 	Slow struct {
 		Site         string  `arg:"" help:"Site name."`
 		Milliseconds float64 `arg:"" name:"ms" help:"Added delay in milliseconds; 0 removes it."`
@@ -70,6 +77,8 @@ func (c *faultCommand) Run(ctx context.Context, command *kong.Context) error {
 		return manifest.PartitionSites(ctx, strings.Split(strings.Join(c.Partition.Sites, ","), ",")...)
 	case "cut":
 		return manifest.CutLink(ctx, c.Cut.From, c.Cut.To)
+	case "delay":
+		return manifest.DelayLink(ctx, wan.Link(c.Delay.Link), c.Delay.Milliseconds)
 	case "slow":
 		return manifest.SlowSite(ctx, c.Slow.Site, c.Slow.Milliseconds)
 	case "loss":

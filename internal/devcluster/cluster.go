@@ -29,9 +29,11 @@ type Options struct {
 	// Directory holds the cluster. The default is a temporary directory that Stop removes.
 	Directory string
 	// Topology is "world8" (the default), "world40" or the path of a topology file.
-	Topology     string
-	NodesPerSite int
-	RangeCount   int
+	Topology string
+	// AsymmetrySeed, if positive, replaces the asymmetries of Topology: see wan.Topology.DrawAsymmetries.
+	AsymmetrySeed int
+	NodesPerSite  int
+	RangeCount    int
 	// BasePort is the client port of the first node. By default free ports are chosen.
 	BasePort int
 	// Settings are KEY=VALUE assignments to cluster.toml. They persist in Directory.

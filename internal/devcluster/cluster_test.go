@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/wan"
 )
 
 // newOptions describes the voter sites a and b.
@@ -50,13 +51,15 @@ func TestFaultsReachRunningRestartedAndResumedNodes(t *testing.T) {
 	require.NoError(t, cluster.KillNode(ctx, "a-0"))
 	require.NoError(t, cluster.PauseNode(ctx, "b-0"))
 	require.NoError(t, cluster.CutLink(ctx, "a", "b"))
+	require.NoError(t, cluster.DelayLink(ctx, wan.Link{From: "b", To: "a"}, 35))
 	require.ErrorContains(t, cluster.PauseNode(ctx, "a-0"), "not running")
 	require.ErrorContains(t, cluster.StartNode(ctx, "b-0"), "already running")
 	require.NoError(t, cluster.StartNode(ctx, "a-0"))
 	require.NoError(t, cluster.ResumeNode(ctx, "b-0"))
-	requireFaults(`{"cuts":[{"from":"a","to":"b"}]}`)
+	requireFaults(`{"cuts":[{"from":"a","to":"b"}],"delays":[{"from":"b","to":"a","ms":35}]}`)
 
 	require.ErrorContains(t, cluster.PartitionSites(ctx, "c"), `site "c"`)
+	require.ErrorContains(t, cluster.DelayLink(ctx, wan.Link{From: "a", To: "c"}, 0), `site "c"`)
 	require.ErrorContains(t, cluster.SetLoss(ctx, 101), "101")
 	require.ErrorContains(t, cluster.SetClockOffset(ctx, "c-0", 1), `node "c-0"`)
 	require.NoError(t, cluster.SetClockOffset(ctx, "a-0", -5))
@@ -76,6 +79,7 @@ func TestFaultsReachRunningRestartedAndResumedNodes(t *testing.T) {
 
 func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
 	options := newOptions(t)
+	options.AsymmetrySeed = 1
 	first := startCluster(t, options)
 	clusterID := getStatus(t, first.Nodes[0]).ClusterID
 	_, err := Start(t.Context(), options)
@@ -86,6 +90,7 @@ func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
 		"topology is world8":   {Topology: "world8"},
 		"nodes per site is 2":  {NodesPerSite: 2},
 		"range count is 16":    {RangeCount: 16},
+		"asymmetry seed is 6":  {AsymmetrySeed: 6}, // Draws the other direction.
 		"base port is 1":       {BasePort: 1},
 		"change the placement": {Settings: []string{"range_count=16"}},
 	} {
@@ -93,7 +98,10 @@ func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
 		_, err := Start(t.Context(), conflicting)
 		require.ErrorContains(t, err, expected)
 	}
-	second := startCluster(t, Options{Directory: options.Directory, Settings: []string{"lease_period=1s"}})
+	second := startCluster(t, Options{Directory: options.Directory, Topology: options.Topology, Settings: []string{"lease_period=1s"}})
+	network, err := wan.LoadTopology(second.GetTopologyPath())
+	require.NoError(t, err)
+	require.Len(t, network.Asymmetries, 1)
 	if id := getStatus(t, second.Nodes[0]).ClusterID; id != clusterID || second.LeasePeriodMs != 1000 {
 		t.Errorf("cluster ID is %s and lease_period_ms %v, expected %s and 1000", id, second.LeasePeriodMs, clusterID)
 	}

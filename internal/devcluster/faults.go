@@ -116,12 +116,20 @@ func (m *Manifest) CutLink(ctx context.Context, fromSite, toSite string) error {
 }
 
 // CutLinks is CutLink for several links at once.
-func (m *Manifest) CutLinks(ctx context.Context, cuts []wan.Cut) error {
+func (m *Manifest) CutLinks(ctx context.Context, cuts []wan.Link) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
 		for _, cut := range cuts {
 			faults.AddCut(cut.From, cut.To)
 		}
 		return nil
+	})
+}
+
+// DelayLink adds milliseconds to the traffic of link. Zero restores it.
+func (m *Manifest) DelayLink(ctx context.Context, link wan.Link, milliseconds float64) error {
+	return m.updateFaults(ctx, func(faults *wan.Faults, topology *wan.Topology) error {
+		faults.SetDelay(link, milliseconds)
+		return topology.CheckLink(link)
 	})
 }
 

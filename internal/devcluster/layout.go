@@ -52,6 +52,9 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.AsymmetrySeed > 0 {
+		topology.Asymmetries = topology.DrawAsymmetries(uint64(options.AsymmetrySeed))
+	}
 	nodesPerSite := cmp.Or(options.NodesPerSite, 1)
 	if maximum := config.PortSpacing / len(topology.Sites); nodesPerSite < 1 || nodesPerSite > maximum {
 		return nil, fmt.Errorf("nodes per site is %d, expected 1 to %d for %d sites", nodesPerSite, maximum, len(topology.Sites))
@@ -106,11 +109,23 @@ func (m *Manifest) reuseLayout(options Options) (*config.File, error) {
 	compare("TLS", options.UsesTLS && file.CredentialsDirectory == "", "on", "TLS off")
 	compare("non-voter directory", options.NonVoterDirectory != "", options.NonVoterDirectory,
 		filepath.Dir(cmp.Or(m.NonVoterDirectory, m.getPath("data", "none"))))
+	existing, err := wan.LoadTopology(m.GetTopologyPath())
+	if err != nil {
+		return nil, err
+	}
+	if options.AsymmetrySeed > 0 {
+		isDifferent := !slices.Equal(existing.DrawAsymmetries(uint64(options.AsymmetrySeed)), existing.Asymmetries)
+		compare("asymmetry seed", isDifferent, strconv.Itoa(options.AsymmetrySeed), "another seed or none")
+	}
 	if options.Topology != "" {
-		given, givenErr := wan.LoadTopology(options.Topology)
-		existing, existingErr := wan.LoadTopology(m.GetTopologyPath())
-		errs = append(errs, givenErr, existingErr)
-		compare("topology", givenErr == nil && !reflect.DeepEqual(given, existing), options.Topology, "another topology")
+		given, err := wan.LoadTopology(options.Topology)
+		if err != nil {
+			return nil, err
+		}
+		if len(given.Asymmetries) == 0 || options.AsymmetrySeed > 0 {
+			given.Asymmetries = existing.Asymmetries
+		}
+		compare("topology", !reflect.DeepEqual(given, existing), options.Topology, "another topology")
 	}
 	return file, errors.Join(errs...)
 }

@@ -132,14 +132,14 @@ func buildPauseAndPartition(r *runner, sites []string, duration time.Duration) f
 }
 
 func (r *runner) newCutFault(sites, peers []string, cutsOutbound, cutsInbound bool, duration time.Duration) fault {
-	var cuts []wan.Cut
+	var cuts []wan.Link
 	for _, site := range sites {
 		for _, peer := range peers {
 			if cutsOutbound {
-				cuts = append(cuts, wan.Cut{From: site, To: peer})
+				cuts = append(cuts, wan.Link{From: site, To: peer})
 			}
 			if cutsInbound {
-				cuts = append(cuts, wan.Cut{From: peer, To: site})
+				cuts = append(cuts, wan.Link{From: peer, To: site})
 			}
 		}
 	}

@@ -55,8 +55,8 @@ func (p *peer) addPacket(session *datagramSession, packet []byte) {
 	}
 	if len(batch.packets) == 0 {
 		batch.address, batch.packetSize, batch.dueTime = session.address, len(packet), 0
-		if path.RoundTrip > 0 {
-			batch.dueTime = p.transport.scheduler.getTime() + path.RoundTrip/2
+		if path.OutboundDelay > 0 {
+			batch.dueTime = p.transport.scheduler.getTime() + path.OutboundDelay
 		}
 	}
 	batch.packets = append(batch.packets, packet...)

@@ -17,7 +17,7 @@ func TestClusterIDIsAdoptedAfterCutHeals(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ senderID, receiverID uint64 }{{0, testClusterID}, {testClusterID, 0}} {
 		emulator := newTestEmulator(t, "b", 0)
-		require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "b", To: "a"}}}))
+		require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "b", To: "a"}}}))
 		sender := newTestNode(t, Options{NodeID: 1}, test.senderID)
 		receiver := newTestNode(t, Options{NodeID: 2, Emulator: emulator}, test.receiverID)
 		linkNodes(sender, receiver)

@@ -59,13 +59,13 @@ func TestCutDropsOnlyMessagesSentDuringIt(t *testing.T) {
 	receiver.Start(receiver.recordMessage)
 	start := time.Now()
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
-	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "a", To: "b"}}}))
+	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "a", To: "b"}}}))
 	sender.Send(2, LeaseChannel, buildPayload(2, 1))
 	receiver.requireSequences(t, 1)
 	if delay := time.Since(start); delay < 30*time.Millisecond {
 		t.Fatalf("delay is %v, expected at least 30ms", delay)
 	}
-	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "b", To: "a"}}}))
+	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "b", To: "a"}}}))
 	sender.Send(2, LeaseChannel, buildPayload(3, 1))
 	receiver.requireSequences(t, 1, 3)
 }

@@ -121,7 +121,7 @@ func TestDatagramsCrossEmulatedCut(t *testing.T) {
 	receiver.Start(receiver.recordMessage)
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
 	receiver.requireSequences(t, 1)
-	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Cut{{From: "a", To: "b"}}}))
+	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "a", To: "b"}}}))
 	sender.Send(2, LeaseChannel, buildPayload(2, 1000))
 	waitUntil(t, "the sender retransmits", func() bool { return sender.GetStatistics().Datagrams.RetransmittedCount > 2 })
 	receiver.requireSequences(t, 1)

@@ -11,7 +11,8 @@ const segmentSize = 1400
 
 // Path is the state of the network from the local site to another. The zero value is a perfect network.
 type Path struct {
-	RoundTrip       time.Duration
+	OutboundDelay   time.Duration
+	InboundDelay    time.Duration
 	LossProbability float64
 	IsOutboundCut   bool
 	IsInboundCut    bool
@@ -20,11 +21,11 @@ type Path struct {
 // GetDelay returns the one-way delay of a message of byteCount bytes, given random, uniform in [0, 1).
 // The loss of any segment costs one more round trip, as a TCP retransmission does. A loss of 100% is a cut.
 func (p Path) GetDelay(byteCount int, random float64) time.Duration {
-	delay := p.RoundTrip / 2
+	delay := p.OutboundDelay
 	if p.LossProbability > 0 {
 		segmentCount := max(1, (byteCount+segmentSize-1)/segmentSize)
 		if random >= math.Pow(1-p.LossProbability, float64(segmentCount)) {
-			delay += p.RoundTrip
+			delay += p.OutboundDelay + p.InboundDelay
 		}
 	}
 	return delay
@@ -53,14 +54,16 @@ func (e *Emulator) SetFaults(faults Faults) error {
 		return err
 	}
 	isTotalLoss := faults.LossPercent == 100
+	getDelay := func(link Link) time.Duration { return e.topology.getOneWayDelay(link) + faults.getAddedDelay(link) }
 	paths := make(map[string]Path, len(e.topology.Sites))
 	for _, site := range e.topology.Sites {
 		if site.Name == e.localSite {
 			continue
 		}
-		addedDelay := convertMilliseconds(faults.SlowMilliseconds[e.localSite] + faults.SlowMilliseconds[site.Name])
+		outbound := Link{From: e.localSite, To: site.Name}
 		paths[site.Name] = Path{
-			RoundTrip:       e.topology.GetRoundTrip(e.localSite, site.Name) + addedDelay,
+			OutboundDelay:   getDelay(outbound),
+			InboundDelay:    getDelay(outbound.GetReverse()),
 			LossProbability: faults.LossPercent / 100,
 			IsOutboundCut:   isTotalLoss || faults.IsCut(e.localSite, site.Name),
 			IsInboundCut:    isTotalLoss || faults.IsCut(site.Name, e.localSite),

@@ -12,16 +12,18 @@ import (
 // maxClockOffsetMilliseconds is ten years, which keeps every offset wall time representable.
 const maxClockOffsetMilliseconds = 10 * 365 * 24 * 3600 * 1000
 
-// Cut drops the traffic from one site to another, in that direction only.
-type Cut struct {
-	From string `json:"from"`
-	To   string `json:"to"`
+// Delay is added to the traffic of one Link.
+type Delay struct {
+	Link
+	Milliseconds float64 `json:"ms"`
 }
 
 // Faults is the set of active faults of a cluster. The zero value has none.
 // The methods that add a fault do not check their arguments; call Validate afterwards.
 type Faults struct {
-	Cuts []Cut `json:"cuts,omitempty"`
+	// Cuts are the links that drop all traffic.
+	Cuts   []Link  `json:"cuts,omitempty"`
+	Delays []Delay `json:"delays,omitempty"`
 	// SlowMilliseconds is added to every round trip of a site, by site name.
 	SlowMilliseconds map[string]float64 `json:"slow_ms,omitempty"`
 	// LossPercent is the packet loss between sites.
@@ -53,13 +55,32 @@ func (f *Faults) AddPartition(topology *Topology, sites []string) error {
 // AddCut drops the traffic from site from to site to.
 func (f *Faults) AddCut(from, to string) {
 	if !f.IsCut(from, to) {
-		f.Cuts = append(f.Cuts, Cut{From: from, To: to})
+		f.Cuts = append(f.Cuts, Link{From: from, To: to})
 	}
+}
+
+// SetDelay adds milliseconds to the traffic of link, replacing its previous value.
+func (f *Faults) SetDelay(link Link, milliseconds float64) {
+	f.Delays = slices.DeleteFunc(f.Delays, func(delay Delay) bool { return delay.Link == link })
+	if milliseconds != 0 {
+		f.Delays = append(f.Delays, Delay{link, milliseconds})
+	}
+}
+
+// getAddedDelay returns what Delays and SlowMilliseconds add to the one-way delay of link.
+func (f *Faults) getAddedDelay(link Link) time.Duration {
+	milliseconds := (f.SlowMilliseconds[link.From] + f.SlowMilliseconds[link.To]) / 2
+	for _, delay := range f.Delays {
+		if delay.Link == link {
+			milliseconds += delay.Milliseconds
+		}
+	}
+	return convertMilliseconds(milliseconds)
 }
 
 // IsCut reports whether the traffic from site from to site to is dropped.
 func (f *Faults) IsCut(from, to string) bool {
-	return slices.Contains(f.Cuts, Cut{From: from, To: to})
+	return slices.Contains(f.Cuts, Link{From: from, To: to})
 }
 
 // SetSlow adds milliseconds to the round trips of site, replacing its previous value.
@@ -92,11 +113,17 @@ func (f *Faults) HealNetwork() {
 // Validate returns an error that names an invalid field.
 func (f *Faults) Validate(topology *Topology) error {
 	for _, cut := range f.Cuts {
-		if err := topology.CheckSites(cut.From, cut.To); err != nil {
+		if err := topology.CheckLink(cut); err != nil {
 			return fmt.Errorf("cuts: %w", err)
 		}
-		if cut.From == cut.To {
-			return fmt.Errorf("cuts: from and to are both %q, expected different sites", cut.From)
+	}
+	for _, delay := range f.Delays {
+		if err := topology.CheckLink(delay.Link); err != nil {
+			return fmt.Errorf("delays: %w", err)
+		}
+		field := fmt.Sprintf("the delay in ms from %q to %q", delay.From, delay.To)
+		if err := checkRange(field, delay.Milliseconds, maxDelayMilliseconds); err != nil {
+			return err
 		}
 	}
 	for site, milliseconds := range f.SlowMilliseconds {

@@ -25,7 +25,18 @@ type Topology struct {
 	Sites []topology.Site `json:"sites"`
 	// RoundTripMilliseconds is a square matrix in the order of Sites.
 	RoundTripMilliseconds [][]float64 `json:"rtt_ms"`
+	// Asymmetries lists the site pairs whose directions do not each take half of the round trip.
+	Asymmetries []Asymmetry `json:"asymmetries,omitempty"`
 }
+
+// Link is one direction between two sites.
+type Link struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// GetReverse returns the other direction.
+func (l Link) GetReverse() Link { return Link{From: l.To, To: l.From} }
 
 // LoadTopology returns the embedded topology "world8" or "world40", or else reads the file at nameOrPath.
 func LoadTopology(nameOrPath string) (*Topology, error) {
@@ -82,7 +93,7 @@ func (t *Topology) Validate() error {
 			}
 		}
 	}
-	return nil
+	return t.validateAsymmetries()
 }
 
 // GetRoundTrip returns the round-trip time between two sites. It is zero within a site and for an unknown site.
@@ -102,6 +113,14 @@ func (t *Topology) CheckSites(sites ...string) error {
 		}
 	}
 	return nil
+}
+
+// CheckLink returns an error unless link connects two different sites of the topology.
+func (t *Topology) CheckLink(link Link) error {
+	if link.From == link.To {
+		return fmt.Errorf("from and to are both %q, expected different sites", link.From)
+	}
+	return t.CheckSites(link.From, link.To)
 }
 
 func (t *Topology) findSite(name string) int {

@@ -50,6 +50,7 @@ func TestParseTopologyNamesInvalidField(t *testing.T) {
 
 func FuzzParseTopology(f *testing.F) {
 	f.Add([]byte(`{"sites":[{"name":"a"},{"name":"b"}],"rtt_ms":[[0,1],[1,0]]}`))
+	f.Add([]byte(`{"sites":[{"name":"a"},{"name":"b"}],"rtt_ms":[[0,1],[1,0]],"asymmetries":[{"from":"a","to":"b","percent":10}]}`))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if parsed, err := ParseTopology(content); err == nil {
 			_, err = NewEmulator(parsed, parsed.Sites[0].Name)
@@ -65,6 +66,9 @@ func TestFaultsDeterminePaths(t *testing.T) {
 	original.AddCut("tokyo", "london")
 	original.SetSlow("london", 10)
 	original.SetSlow("tokyo", 20)
+	original.SetDelay(Link{From: "london", To: "tokyo"}, 99)
+	original.SetDelay(Link{From: "london", To: "tokyo"}, 7)
+	original.SetDelay(Link{From: "sydney", To: "london"}, 40)
 	original.SetLoss(1)
 	original.SetClockOffset("london-0", -1.5)
 	encoded, err := json.Marshal(original)
@@ -81,11 +85,14 @@ func TestFaultsDeterminePaths(t *testing.T) {
 	}
 	checkPaths(map[string]Path{
 		"london": {},
-		"tokyo":  {RoundTrip: 193 * time.Millisecond, LossProbability: 0.01, IsInboundCut: true},
-		"sydney": {RoundTrip: 295 * time.Millisecond, LossProbability: 0.01, IsInboundCut: true, IsOutboundCut: true},
+		"tokyo":  {OutboundDelay: convertMilliseconds(103.5), InboundDelay: convertMilliseconds(96.5), LossProbability: 0.01, IsInboundCut: true},
+		"sydney": {
+			OutboundDelay: convertMilliseconds(147.5), InboundDelay: convertMilliseconds(187.5),
+			LossProbability: 0.01, IsInboundCut: true, IsOutboundCut: true,
+		},
 	})
 	faults.HealNetwork()
-	checkPaths(map[string]Path{"sydney": {RoundTrip: 285 * time.Millisecond}})
+	checkPaths(map[string]Path{"sydney": {OutboundDelay: convertMilliseconds(142.5), InboundDelay: convertMilliseconds(142.5)}})
 	if offset, _ := faults.GetClockOffset("london-0"); offset != -1500*time.Microsecond {
 		t.Errorf("clock offset after HealNetwork is %v, expected -1.5ms", offset)
 	}
@@ -94,9 +101,11 @@ func TestFaultsDeterminePaths(t *testing.T) {
 func TestSetFaultsRejectsInvalidFields(t *testing.T) {
 	emulator := newLondonEmulator(t)
 	for expected, faults := range map[string]Faults{
-		`"paris"`:             {Cuts: []Cut{{From: "paris", To: "london"}}},
-		"different sites":     {Cuts: []Cut{{From: "london", To: "london"}}},
+		`"paris"`:             {Cuts: []Link{{From: "paris", To: "london"}}},
+		"different sites":     {Cuts: []Link{{From: "london", To: "london"}}},
 		`slow_ms["tokyo"]`:    {SlowMilliseconds: map[string]float64{"tokyo": -1}},
+		`delays: site "rome"`: {Delays: []Delay{{Link{"london", "rome"}, 1}}},
+		`to "tokyo" is -1`:    {Delays: []Delay{{Link{"london", "tokyo"}, -1}}},
 		"loss_percent is 101": {LossPercent: 101},
 		"clock_offset_ms":     {ClockOffsetMilliseconds: map[string]float64{"london-0": -1e18}},
 	} {
@@ -105,7 +114,7 @@ func TestSetFaultsRejectsInvalidFields(t *testing.T) {
 }
 
 func TestLossProbabilityGrowsWithSegmentCount(t *testing.T) {
-	path := Path{RoundTrip: 100, LossProbability: 0.1}
+	path := Path{OutboundDelay: 50, InboundDelay: 50, LossProbability: 0.1}
 	for _, test := range []struct {
 		byteCount int
 		random    float64
@@ -114,5 +123,39 @@ func TestLossProbabilityGrowsWithSegmentCount(t *testing.T) {
 		if actual := path.GetDelay(test.byteCount, test.random); actual != test.expected {
 			t.Errorf("delay is %v for %+v", actual, test)
 		}
+	}
+}
+
+func TestDrawnAsymmetriesKeepTheRoundTrips(t *testing.T) {
+	world, err := LoadTopology("world40")
+	require.NoError(t, err)
+	world.Asymmetries = world.DrawAsymmetries(1)
+	require.NoError(t, world.Validate())
+	require.Equal(t, world.Asymmetries, world.DrawAsymmetries(1))
+	require.NotEqual(t, world.Asymmetries, world.DrawAsymmetries(2))
+	linkCounts := map[int]int{} // By the one-way delay, in percent of half of the round trip.
+	for _, from := range world.Sites {
+		emulator, err := NewEmulator(world, from.Name)
+		require.NoError(t, err)
+		for _, to := range world.Sites {
+			if from != to {
+				path, roundTrip := emulator.GetPath(to.Name), world.GetRoundTrip(from.Name, to.Name)
+				require.Equal(t, roundTrip, path.OutboundDelay+path.InboundDelay)
+				linkCounts[int(200*path.OutboundDelay/roundTrip)]++
+			}
+		}
+	}
+	require.Equal(t, map[int]int{90: 78, 100: 1404, 110: 78}, linkCounts)
+}
+
+func TestInvalidAsymmetriesAreRefused(t *testing.T) {
+	world, link := newLondonEmulator(t).topology, Link{From: "london", To: "tokyo"}
+	for expected, asymmetries := range map[string][]Asymmetry{
+		`asymmetries[0]: site "rome"`:   {{Link{From: "rome", To: "tokyo"}, 10}},
+		"asymmetries[0].percent is 101": {{link, 101}},
+		"asymmetries[1] repeats":        {{link, 10}, {link.GetReverse(), 10}},
+	} {
+		world.Asymmetries = asymmetries
+		require.ErrorContains(t, world.Validate(), expected)
 	}
 }
