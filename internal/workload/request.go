@@ -30,7 +30,8 @@ type request struct {
 	isOverload    bool
 	isTakenOver   bool // It belongs to the share of a machine that has failed.
 	siteIndex     int
-	key           keyID // For a check, the first key of the card.
+	node          *nodeClient // Set by send.
+	key           keyID       // For a check, the first key of the card.
 	value         uint64
 	expected      uint64
 	scheduledTime time.Duration
@@ -67,13 +68,13 @@ func (g *generator) send(r request, expectedValue []byte) {
 	}
 	payload := payloadPool.Get().(*[]byte)
 	*payload = g.appendCommand((*payload)[:0], r, expectedValue)
-	node := g.sites[r.siteIndex].selectNode(r.key.getCard().getSlot())
+	r.node = g.sites[r.siteIndex].selectNode(r.key.getCard().getSlot())
 	if r.isTakenOver && !g.shareNode.isDown.Load() {
-		node = g.shareNode
+		r.node = g.shareNode
 	}
 	g.inFlight.Add(1)
 	r.sentTime = g.getTime()
-	node.pools[class].send(r, *payload)
+	r.node.pools[class].send(r, *payload)
 	payloadPool.Put(payload)
 }
 
