@@ -12,6 +12,7 @@ import (
 	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
 	"leasekv/internal/security"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
@@ -58,7 +59,7 @@ func (c *initCommand) Run(output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(c.ConfigPath), 0o755); err != nil {
+	if err := disk.CreateDirectory(disk.OS{}, filepath.Dir(c.ConfigPath), 0o755); err != nil {
 		return err
 	}
 	instructions := insecureInstructions

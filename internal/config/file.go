@@ -11,7 +11,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"leasekv/internal/atomicfile"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 )
 
@@ -167,5 +167,5 @@ func (f *File) Write(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return atomicfile.Write(path, content, 0o644)
+	return disk.ReplaceFile(disk.OS{}, path, content, 0o644)
 }

@@ -22,6 +22,7 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/security"
+	"leasekv/internal/storage/disk"
 )
 
 const (
@@ -160,8 +161,5 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	if err := os.WriteFile(path+".tmp", append(content, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return disk.ReplaceFile(disk.OS{}, path, append(content, '\n'), 0o644)
 }

@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
-	"leasekv/internal/atomicfile"
 	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
 	"leasekv/internal/security"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 )
 
@@ -63,7 +63,7 @@ func (d *secureDeployment) copyFile(t *testing.T, source, nodeName, destination 
 	require.NoError(t, err)
 	path := filepath.Join(d.hostsDirectory, nodeName, destination)
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-	require.NoError(t, atomicfile.Write(path, content, 0o600))
+	require.NoError(t, disk.ReplaceFile(disk.OS{}, path, content, 0o600))
 }
 
 func (d *secureDeployment) distributeFiles(t *testing.T) {

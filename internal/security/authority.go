@@ -11,14 +11,13 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"leasekv/internal/atomicfile"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 )
 
@@ -56,7 +55,7 @@ func IssueNodeCertificates(directory string, nodes []topology.Node, options Cert
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(directory, nodesDirectoryName), privateDirectoryMode); err != nil {
+	if err := disk.CreateDirectory(fileSystem, filepath.Join(directory, nodesDirectoryName), privateDirectoryMode); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -135,7 +134,7 @@ func RetireAuthorities(directory string, nodes []topology.Node) error {
 			return fmt.Errorf("the certificate of node %q is from an earlier CA; renew it first: %w", node.Name, err)
 		}
 	}
-	return atomicfile.Write(GetBundlePath(directory), encodeCertificate(authority.Leaf.Raw), publicFileMode)
+	return disk.ReplaceFile(fileSystem, GetBundlePath(directory), encodeCertificate(authority.Leaf.Raw), publicFileMode)
 }
 
 // ReadNodeCertificate returns the certificate of a node, without verifying it.
@@ -149,7 +148,7 @@ func ReadNodeCertificate(directory, nodeName string) (*x509.Certificate, error) 
 }
 
 func createAuthority(directory string, previousBundle []byte) error {
-	if err := os.MkdirAll(filepath.Join(directory, privateDirectoryName), privateDirectoryMode); err != nil {
+	if err := disk.CreateDirectory(fileSystem, filepath.Join(directory, privateDirectoryName), privateDirectoryMode); err != nil {
 		return err
 	}
 	certificate, err := writeKeyPair(getAuthorityPath(directory), &x509.Certificate{
@@ -160,7 +159,7 @@ func createAuthority(directory string, previousBundle []byte) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(GetBundlePath(directory), append(certificate, previousBundle...), publicFileMode)
+	return disk.ReplaceFile(fileSystem, GetBundlePath(directory), append(certificate, previousBundle...), publicFileMode)
 }
 
 func loadAuthority(directory string) (*tls.Certificate, error) {
@@ -197,7 +196,7 @@ func writeKeyPair(path string, template *x509.Certificate, issuer *tls.Certifica
 	}
 	certificate := encodeCertificate(certificateBytes)
 	content := slices.Concat(certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyBytes}))
-	return certificate, atomicfile.Write(path, content, privateFileMode)
+	return certificate, disk.ReplaceFile(fileSystem, path, content, privateFileMode)
 }
 
 func encodeCertificate(certificateBytes []byte) []byte {

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 )
 
@@ -76,7 +77,7 @@ func CreateDirectory(directory string, nodes []topology.Node) error {
 }
 
 func populateDirectory(directory string, nodes []topology.Node) error {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := disk.CreateDirectory(fileSystem, directory, 0o755); err != nil {
 		return err
 	}
 	if err := createAuthority(directory, nil); err != nil {

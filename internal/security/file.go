@@ -4,7 +4,12 @@ import (
 	"bytes"
 	"crypto/tls"
 	"os"
+
+	"leasekv/internal/storage/disk"
 )
+
+// fileSystem receives every change of a credentials directory. A test replaces it.
+var fileSystem disk.FileSystem = disk.OS{}
 
 // readTextFile omits the byte order mark that some editors add, which would hide the first PEM block or
 // become a part of a password.

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,7 +16,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"leasekv/internal/atomicfile"
+	"leasekv/internal/storage/disk"
 )
 
 const usersFormatVersion = 1
@@ -165,10 +164,7 @@ func (f *UsersFile) RemoveUser(name string) error {
 		if err := f.writeFile(); err != nil {
 			return err
 		}
-		if err := os.Remove(GetPasswordPath(f.directory, name)); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
+		return disk.RemoveFile(fileSystem, GetPasswordPath(f.directory, name))
 	})
 }
 
@@ -199,10 +195,10 @@ func (f *UsersFile) addPassword(entry *UserEntry) error {
 		return err
 	}
 	path := GetPasswordPath(f.directory, entry.Name)
-	if err := os.MkdirAll(filepath.Dir(path), privateDirectoryMode); err != nil {
+	if err := disk.CreateDirectory(fileSystem, filepath.Dir(path), privateDirectoryMode); err != nil {
 		return err
 	}
-	return atomicfile.Write(path, []byte(password+"\n"), privateFileMode)
+	return disk.ReplaceFile(fileSystem, path, []byte(password+"\n"), privateFileMode)
 }
 
 func (f *UsersFile) writeFile() error {
@@ -214,5 +210,5 @@ func (f *UsersFile) writeFile() error {
 	if err != nil {
 		return fmt.Errorf("encode the users: %w", err)
 	}
-	return atomicfile.Write(GetUsersPath(f.directory), content, privateFileMode)
+	return disk.ReplaceFile(fileSystem, GetUsersPath(f.directory), content, privateFileMode)
 }

@@ -54,7 +54,7 @@ func Open(path string, nodeID topology.NodeID, nodeName string) (*Directory, err
 }
 
 func (d *Directory) acquireLock() error {
-	if err := disk.CreateDirectory(disk.OS{}, d.path); err != nil {
+	if err := disk.CreateDirectory(disk.OS{}, d.path, disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	lockPath := d.GetPath(lockFileName)
@@ -103,7 +103,7 @@ func (d *Directory) saveIdentity(next identity) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.ReplaceFile(disk.OS{}, d.GetPath(identityFileName), append(content, '\n')); err != nil {
+	if err := disk.ReplaceFile(disk.OS{}, d.GetPath(identityFileName), append(content, '\n'), disk.PrivateFileMode); err != nil {
 		return err
 	}
 	d.identity = next
@@ -147,7 +147,7 @@ func (d *Directory) LoadConfiguration() ([]byte, error) {
 func (d *Directory) SaveConfiguration(content []byte) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return disk.ReplaceFile(disk.OS{}, d.GetPath(configurationFileName), content)
+	return disk.ReplaceFile(disk.OS{}, d.GetPath(configurationFileName), content, disk.PrivateFileMode)
 }
 
 // GetPath returns the path of the file or subdirectory name.

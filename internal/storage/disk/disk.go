@@ -1,4 +1,4 @@
-// Package disk is the file system as the storage packages use it. Tests replace it with one that loses unsynced
+// Package disk is the file system as leasekv uses it for durable files. Tests replace it with one that loses unsynced
 // writes and injects errors.
 package disk
 
@@ -9,14 +9,14 @@ import (
 	"os"
 )
 
-// FileSystem creates files and directories that are accessible to the owner only.
+// FileSystem creates files that are accessible to the owner only.
 type FileSystem interface {
 	// OpenFile opens path for reading and writing. flags is a combination of os.O_CREATE and os.O_TRUNC.
 	OpenFile(path string, flags int) (File, error)
 	// ListDirectory returns the names in the directory at path, in ascending order.
 	ListDirectory(path string) ([]string, error)
 	// MakeDirectory creates one directory, whose parent exists.
-	MakeDirectory(path string) error
+	MakeDirectory(path string, mode fs.FileMode) error
 	// SyncDirectory makes the entries of the directory at path durable.
 	SyncDirectory(path string) error
 	Rename(oldPath, newPath string) error
@@ -33,8 +33,11 @@ type File interface {
 	ReadCached(buffer []byte, offset int64) CacheResult
 	GetSize() (int64, error)
 	Truncate(size int64) error
+	Chmod(mode fs.FileMode) error
 	// SyncData makes the content and the size durable.
 	SyncData() error
+	// Sync is SyncData, and also makes the mode durable.
+	Sync() error
 	// Advise passes a hint about a byte range to the page cache. A length of zero extends to the end of the file.
 	Advise(advice Advice, offset, length int64)
 }
@@ -51,7 +54,7 @@ const (
 	Filled
 )
 
-// Advice is a hint that affects performance only.
+// Advice is a hint, which the kernel may ignore.
 type Advice uint8
 
 const (
@@ -89,7 +92,7 @@ func (OS) ListDirectory(path string) (names []string, err error) {
 }
 
 // MakeDirectory implements FileSystem.
-func (OS) MakeDirectory(path string) error { return os.Mkdir(path, 0o700) }
+func (OS) MakeDirectory(path string, mode fs.FileMode) error { return os.Mkdir(path, mode) }
 
 // SyncDirectory implements FileSystem.
 func (OS) SyncDirectory(path string) error {

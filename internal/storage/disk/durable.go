@@ -1,38 +1,52 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
-// TemporarySuffix ends the name of a file that is not published yet.
-const TemporarySuffix = ".tmp"
+const (
+	// TemporarySuffix ends the name of a file that is not published yet.
+	TemporarySuffix = ".tmp"
+	// PrivateFileMode gives access to the owner only.
+	PrivateFileMode fs.FileMode = 0o600
+	// PrivateDirectoryMode gives access to the owner only.
+	PrivateDirectoryMode fs.FileMode = 0o700
+)
 
 // CreateDirectory durably creates path and its missing parents.
-func CreateDirectory(fileSystem FileSystem, path string) error {
+func CreateDirectory(fileSystem FileSystem, path string, mode fs.FileMode) error {
 	parent := filepath.Dir(filepath.Clean(path))
-	err := fileSystem.MakeDirectory(path)
+	err := fileSystem.MakeDirectory(path, mode)
 	if errors.Is(err, fs.ErrNotExist) && parent != path {
-		if err := CreateDirectory(fileSystem, parent); err != nil {
+		if err := CreateDirectory(fileSystem, parent, mode); err != nil {
 			return err
 		}
-		err = fileSystem.MakeDirectory(path)
+		err = fileSystem.MakeDirectory(path, mode)
 	}
-	if errors.Is(err, fs.ErrExist) {
-		return nil
-	} else if err != nil {
+	isExisting := errors.Is(err, fs.ErrExist)
+	if err != nil && !isExisting {
 		return err
 	}
-	return fileSystem.SyncDirectory(parent)
+	// An earlier call may have been killed before this sync, but not under a parent that does not permit the sync.
+	err = fileSystem.SyncDirectory(parent)
+	if isExisting && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)) {
+		return nil
+	}
+	return err
 }
 
 // PublishFile makes file, which is open at temporaryPath, durable and then atomically and durably renames it to
 // path in the same directory. The file stays open.
 func PublishFile(fileSystem FileSystem, file File, temporaryPath, path string) error {
-	if err := file.SyncData(); err != nil {
+	if err := file.Sync(); err != nil {
 		return err
 	}
 	if err := fileSystem.Rename(temporaryPath, path); err != nil {
@@ -41,20 +55,60 @@ func PublishFile(fileSystem FileSystem, file File, temporaryPath, path string) e
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
-// ReplaceFile atomically and durably replaces the content of the file at path.
-func ReplaceFile(fileSystem FileSystem, path string, content []byte) error {
-	file, err := fileSystem.OpenFile(path+TemporarySuffix, os.O_CREATE|os.O_TRUNC)
+// ReplaceFile durably replaces the file at path. A reader, also after a power loss, sees either the old or the
+// new content in full. Concurrent calls use different temporary files.
+func ReplaceFile(fileSystem FileSystem, path string, content []byte, mode fs.FileMode) error {
+	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()+TemporarySuffix)
+	file, err := fileSystem.OpenFile(temporaryPath, os.O_CREATE)
 	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	_, err = file.WriteAt(content, 0)
+	err = errors.Join(err, file.Chmod(mode))
+	if err == nil {
+		err = PublishFile(fileSystem, file, temporaryPath, path)
+	}
+	err = errors.Join(err, file.Close())
+	if err != nil {
+		return errors.Join(fmt.Errorf("write %s: %w", path, err), RemoveFile(fileSystem, temporaryPath))
+	}
+	return nil
+}
+
+// RemoveFile durably removes the file at path, if it exists.
+func RemoveFile(fileSystem FileSystem, path string) error {
+	err := fileSystem.Remove(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(content, 0); err == nil {
-		err = PublishFile(fileSystem, file, path+TemporarySuffix, path)
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// RewriteRange makes durable whatever later reads of the range return, for a range that an earlier process wrote.
+//
+// A sync alone does not: after a failed writeback Linux marks the pages clean and keeps their content, and the next
+// sync succeeds. Eviction reveals what the disk has, and the rewrite covers pages that the kernel did not evict.
+func RewriteRange(file File, offset, length int64) error {
+	if err := file.SyncData(); err != nil {
+		return err
 	}
-	return errors.Join(err, file.Close())
+	file.Advise(Evict, 0, 0) // A partial range would leave the pages that cross its ends.
+	buffer := make([]byte, min(length+1, 1<<20))
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, length), buffer); err != nil {
+		return err
+	}
+	return file.SyncData()
 }
 
 // ReadFile returns the content of the file at path.
 func ReadFile(fileSystem FileSystem, path string) ([]byte, error) {
+	return ReadPrefix(fileSystem, path, math.MaxInt64)
+}
+
+// ReadPrefix returns at most maxBytes from the start of the file at path.
+func ReadPrefix(fileSystem FileSystem, path string, maxBytes int64) ([]byte, error) {
 	file, err := fileSystem.OpenFile(path, 0)
 	if err != nil {
 		return nil, err
@@ -64,7 +118,7 @@ func ReadFile(fileSystem FileSystem, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, size)
+	content := make([]byte, min(size, maxBytes))
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), content)
 	return content, err
 }

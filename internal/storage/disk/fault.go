@@ -107,12 +107,16 @@ func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	return byteCount, errors.Join(err, &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC})
 }
 
-func (f faultyFile) SyncData() error {
+func (f faultyFile) Sync() error { return f.runSync(f.File.Sync) }
+
+func (f faultyFile) SyncData() error { return f.runSync(f.File.SyncData) }
+
+func (f faultyFile) runSync(syncFile func() error) error {
 	switch f.injector.waitForDisk(true) {
 	case Slow:
 		time.Sleep(slowSyncDelay)
 	case SyncError:
 		return &fs.PathError{Op: "fdatasync", Path: f.path, Err: syscall.EIO}
 	}
-	return f.File.SyncData()
+	return syncFile()
 }

@@ -199,6 +199,29 @@ func TestFailedFileOperation(t *testing.T) {
 	}
 }
 
+// TestFailedSyncLosesNoLaterUpdate fails each sync in turn, restarts the process, syncs more updates, and cuts the power.
+func TestFailedSyncLosesNoLaterUpdate(t *testing.T) {
+	t.Parallel()
+	for _, ignoresEviction := range []bool{false, true} {
+		for failedCount := 1; failedCount < 60; failedCount++ {
+			h, w := newHarness(t, true), newWorkload(1)
+			h.fileSystem.IgnoresEviction = ignoresEviction
+			h.fileSystem.FailSync(failedCount)
+			var err error
+			for err == nil {
+				err = w.runStep(h)
+			}
+			h.store, w.syncedVersion = w.requirePrefix(t, h.fileSystem)
+			w.history = w.history[:w.syncedVersion+1]
+			require.NoError(t, h.store.Apply([]storage.Update{w.generateUpdate()}))
+			require.NoError(t, h.store.writeCheckpoint(h.store.getActiveSegment().number))
+			w.syncedVersion++
+			store, _ := w.requirePrefix(t, h.fileSystem.DiscardUnsynced())
+			require.NoError(t, store.Close())
+		}
+	}
+}
+
 // TestDamagedFile requires the exact content or ErrCorrupt after a changed byte, a truncation or a deletion.
 func TestDamagedFile(t *testing.T) {
 	t.Parallel()
@@ -218,10 +241,10 @@ func TestDamagedFile(t *testing.T) {
 		case 0:
 			err = fileSystem.Remove(path)
 		case 1:
-			err = disk.ReplaceFile(fileSystem, path, data[:offset])
+			err = disk.ReplaceFile(fileSystem, path, data[:offset], disk.PrivateFileMode)
 		default:
 			data[offset] ^= 1 << w.random.IntN(8)
-			err = disk.ReplaceFile(fileSystem, path, data)
+			err = disk.ReplaceFile(fileSystem, path, data, disk.PrivateFileMode)
 		}
 		require.NoError(t, err)
 		store, err := openTestStore(fileSystem, true)

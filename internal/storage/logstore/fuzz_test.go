@@ -39,7 +39,7 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, fileIndex uint8, data []byte) {
 		fileSystem, data := h.fileSystem.Clone(), append([]byte{}, data...)
 		repairChecksums(data)
-		require.NoError(t, disk.ReplaceFile(fileSystem, filepath.Join(testDirectory, names[int(fileIndex)%len(names)]), data))
+		require.NoError(t, disk.ReplaceFile(fileSystem, filepath.Join(testDirectory, names[int(fileIndex)%len(names)]), data, disk.PrivateFileMode))
 		store, err := openTestStore(fileSystem, true)
 		if err == nil {
 			_, _, err = readContent(store)

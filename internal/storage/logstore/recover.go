@@ -22,7 +22,7 @@ const (
 )
 
 func (s *Store) recoverState() error {
-	if err := disk.CreateDirectory(s.fileSystem, s.directory); err != nil {
+	if err := disk.CreateDirectory(s.fileSystem, s.directory, disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	if report, err := disk.ReadFile(s.fileSystem, s.getPath(damageReportName)); err == nil {
@@ -44,6 +44,9 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	if err := s.openSegments(names); err != nil {
+		return err
+	}
+	if err := s.rewriteLog(requiredAddress); err != nil {
 		return err
 	}
 	endAddress, err := s.replaySegments()
@@ -112,6 +115,20 @@ func (s *Store) openSegments(names []string) error {
 			if err := s.openSegment(parsed, 0); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// rewriteLog makes the log after syncedAddress durable before replay reads it, since its last sync may have failed.
+func (s *Store) rewriteLog(syncedAddress logAddress) error {
+	for _, written := range s.getSegmentsFrom(s.firstReplayedNumber) {
+		offset := int64(max(syncedAddress, written.getAddress(0)) - written.getAddress(0))
+		if offset >= written.size {
+			continue
+		}
+		if err := disk.RewriteRange(written.file, offset, written.size-offset); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -213,7 +230,6 @@ func (g *segment) isDiscarded(endAddress logAddress) bool {
 }
 
 // truncateLog durably removes everything after endAddress, and the segments whose deletion a crash has undone.
-// It then syncs the rest, which a killed process may have left in the page cache only.
 func (s *Store) truncateLog(endAddress logAddress) error {
 	for _, opened := range slices.Concat(s.segments, s.coldSegments) {
 		if opened.isDiscarded(endAddress) || s.slots[opened.slot].Load() != opened {

@@ -218,8 +218,6 @@ func (s *Store) syncSegments() error {
 	}
 	for _, written := range pending {
 		if err := written.file.SyncData(); err != nil {
-			// Linux marks the failed pages clean. The next process must not take them for the content of the disk.
-			written.file.Advise(disk.Evict, 0, 0)
 			return err
 		}
 	}

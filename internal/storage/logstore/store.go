@@ -191,7 +191,7 @@ func (s *Store) recordFailure(operation string, err error) error {
 	if s.failure.CompareAndSwap(nil, &failure) {
 		var markErr error
 		if errors.Is(err, storage.ErrCorrupt) {
-			markErr = disk.ReplaceFile(s.fileSystem, s.getPath(damageReportName), []byte(err.Error()))
+			markErr = disk.ReplaceFile(s.fileSystem, s.getPath(damageReportName), []byte(err.Error()), disk.PrivateFileMode)
 		}
 		slog.Error("the store has failed", "error", errors.Join(failure, markErr))
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"leasekv/internal/storage/disk"
 )
@@ -21,17 +22,62 @@ type FileSystem struct {
 	// BeforeChange, unless nil, is called before each operation that changes or syncs something. An error that it
 	// returns fails the operation; a write then stores half of its bytes. It may call Crash.
 	BeforeChange func(operation, path string) error
+	// A failed sync marks the unsynced sectors clean, as Linux does: reads return them, and no later sync stores them.
+	// That lasts until disk.Evict or, if IgnoresEviction is set, until they are written again.
+	IgnoresEviction bool
 
 	mutex           sync.Mutex
 	current, synced map[string]*inode
 }
 
-type inode struct{ current, synced []byte }
+type inode struct {
+	current, synced []byte
+	// failedSectors has the offsets of the sectors that a failed sync has marked clean.
+	failedSectors map[int]bool
+}
+
+func getSector(content []byte, offset int) []byte {
+	return content[min(offset, len(content)):min(offset+sectorBytes, len(content))]
+}
+
+func (n *inode) failUnsyncedSectors() {
+	n.failedSectors = map[int]bool{}
+	for offset := 0; offset < len(n.current); offset += sectorBytes {
+		if !slices.Equal(getSector(n.current, offset), getSector(n.synced, offset)) {
+			n.failedSectors[offset] = true
+		}
+	}
+}
+
+// getContentAfterSync returns a copy of current in which the failed sectors have the content of the disk.
+func (n *inode) getContentAfterSync() []byte {
+	content := slices.Clone(n.current)
+	for offset := range n.failedSectors {
+		clear(getSector(content, offset))
+		copy(getSector(content, offset), getSector(n.synced, offset))
+	}
+	return content
+}
 
 // NewFileSystem returns a file system with an empty root directory.
 func NewFileSystem() *FileSystem {
 	root := &inode{}
 	return &FileSystem{current: map[string]*inode{"/": root}, synced: map[string]*inode{"/": root}}
+}
+
+// FailSync sets BeforeChange so that the sync of a file with that count, starting at 1, fails with EIO.
+func (f *FileSystem) FailSync(failedCount int) {
+	syncCount := 0
+	f.BeforeChange = func(operation, _ string) error {
+		if operation != "sync" {
+			return nil
+		}
+		syncCount++
+		if syncCount == failedCount {
+			return syscall.EIO
+		}
+		return nil
+	}
 }
 
 // Crash returns the state after a power loss. Each unsynced directory entry, file size and sector survives
@@ -41,7 +87,10 @@ func (f *FileSystem) Crash(random *rand.Rand) *FileSystem {
 	return f.copyState(func() bool { return random.Float64() < probability })
 }
 
-// Clone returns an independent copy in which everything is durable.
+// DiscardUnsynced returns the state after a power loss that nothing unsynced survives. The receiver is unchanged.
+func (f *FileSystem) DiscardUnsynced() *FileSystem { return f.copyState(func() bool { return false }) }
+
+// Clone returns an independent copy in which everything but the sectors of a failed sync is durable.
 func (f *FileSystem) Clone() *FileSystem { return f.copyState(func() bool { return true }) }
 
 func (f *FileSystem) copyState(isKept func() bool) *FileSystem {
@@ -63,7 +112,7 @@ func (f *FileSystem) copyState(isKept func() bool) *FileSystem {
 			content = resizeContent(content, len(source.current))
 		}
 		for offset, size := 0, min(len(content), len(source.current)); offset < size; offset += sectorBytes {
-			if isKept() {
+			if isKept() && !source.failedSectors[offset] {
 				copy(content[offset:], source.current[offset:min(offset+sectorBytes, size)])
 			}
 		}
@@ -121,7 +170,7 @@ func (f *FileSystem) OpenFile(path string, flags int) (disk.File, error) {
 			return fs.ErrNotExist
 		}
 		if opened.inode = f.current[path]; flags&os.O_TRUNC != 0 {
-			opened.inode.current = nil
+			opened.inode.current, opened.inode.failedSectors = nil, nil
 		}
 		return nil
 	})
@@ -145,7 +194,7 @@ func (f *FileSystem) ListDirectory(path string) (names []string, _ error) {
 }
 
 // MakeDirectory implements disk.FileSystem.
-func (f *FileSystem) MakeDirectory(path string) error {
+func (f *FileSystem) MakeDirectory(path string, _ fs.FileMode) error {
 	return f.runChange("mkdir", path, func() error { return f.createInode(path) })
 }
 
@@ -221,6 +270,9 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	write := f.requireOpen(func(node *inode) {
 		node.current = resizeContent(node.current, max(len(node.current), int(offset)+len(data)))
 		copy(node.current[offset:], data)
+		maps.DeleteFunc(node.failedSectors, func(start int, _ bool) bool {
+			return f.fileSystem.IgnoresEviction && start+sectorBytes > int(offset) && start < int(offset)+len(data)
+		})
 	})
 	err := f.fileSystem.runChange("write", f.path, write)
 	if err != nil {
@@ -239,11 +291,26 @@ func (f *file) Truncate(size int64) error {
 	return f.fileSystem.runChange("truncate", f.path, f.requireOpen(func(node *inode) { node.current = resizeContent(node.current, int(size)) }))
 }
 
+func (f *file) Chmod(fs.FileMode) error { return nil }
+
+func (f *file) Sync() error { return f.SyncData() }
+
 func (f *file) SyncData() error {
-	return f.fileSystem.runChange("sync", f.path, f.requireOpen(func(node *inode) { node.synced = slices.Clone(node.current) }))
+	err := f.fileSystem.runChange("sync", f.path, f.requireOpen(func(node *inode) { node.synced = node.getContentAfterSync() }))
+	if err != nil {
+		_ = f.fileSystem.runLocked("sync", f.path, f.requireOpen((*inode).failUnsyncedSectors)) // It fails only after Close.
+	}
+	return err
 }
 
-func (f *file) Advise(disk.Advice, int64, int64) {}
+func (f *file) Advise(advice disk.Advice, _, _ int64) {
+	if advice == disk.Evict && !f.fileSystem.IgnoresEviction {
+		// A hint reports no error.
+		_ = f.fileSystem.runLocked("advise", f.path, f.requireOpen(func(node *inode) {
+			node.current, node.failedSectors = node.getContentAfterSync(), nil
+		}))
+	}
+}
 
 func (f *file) Close() error {
 	return f.fileSystem.runLocked("close", f.path, f.requireOpen(func(*inode) { f.inode = nil }))

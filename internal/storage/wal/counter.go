@@ -53,7 +53,7 @@ func (l *Log) GetStoreID() uint64 { return l.storeID }
 // checkCounter opens the counter and compares it with the replayed log. Unless that proves the disk intact, it takes
 // a new store ID and marks every range; the caller makes both durable before it writes the counter.
 func (l *Log) checkCounter(runtimeDirectory string) (err error) {
-	if err := disk.CreateDirectory(l.fileSystem, runtimeDirectory); err != nil {
+	if err := disk.CreateDirectory(l.fileSystem, runtimeDirectory, disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	l.counterFile, err = l.fileSystem.OpenFile(filepath.Join(runtimeDirectory, counterFileName), os.O_CREATE)

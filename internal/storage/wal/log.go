@@ -89,7 +89,7 @@ func openOnFileSystem(fileSystem disk.FileSystem, directory, runtimeDirectory st
 }
 
 func (l *Log) recoverState(runtimeDirectory string) error {
-	if err := disk.CreateDirectory(l.fileSystem, l.directory); err != nil {
+	if err := disk.CreateDirectory(l.fileSystem, l.directory, disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	if err := l.replaySegments(); err != nil {
@@ -103,6 +103,10 @@ func (l *Log) recoverState(runtimeDirectory string) error {
 		for index := range state.Entries {
 			state.Entries[index].entry = nil
 		}
+	}
+	// The spare file may have pages of a failed sync.
+	if err := disk.RemoveFile(l.fileSystem, l.getSparePath()); err != nil {
+		return err
 	}
 	// A new segment stores the store ID and the marks atomically, and leaves any torn tail behind.
 	if err := l.rotateSegment(); err != nil {

@@ -183,3 +183,29 @@ func BenchmarkAppend(b *testing.B) {
 	}
 	require.NoError(b, log.Close())
 }
+
+// TestFailedSyncLosesNoLaterBatch fails each sync in turn, restarts the process, appends, and cuts the power.
+func TestFailedSyncLosesNoLaterBatch(t *testing.T) {
+	for _, ignoresEviction := range []bool{false, true} {
+		for failedCount := 1; failedCount < 30; failedCount++ {
+			h := newHarness(t)
+			h.fileSystem.IgnoresEviction = ignoresEviction
+			h.fileSystem.FailSync(failedCount)
+			acknowledgedCount := uint64(0)
+			for h.log.Append(newEntryUpdate(0, 0, acknowledgedCount+1)) == nil {
+				acknowledgedCount++
+			}
+			h.Restart(true)
+			require.True(t, h.log.IsIntact())
+			entryCount := uint64(0)
+			if state := h.log.openedRanges[0]; state != nil {
+				entryCount = uint64(len(state.Entries))
+			}
+			require.GreaterOrEqual(t, entryCount, acknowledgedCount)
+			appendEntries(t, h.log, entryCount+1, entryCount+2)
+			h.fileSystem = h.fileSystem.DiscardUnsynced()
+			h.Restart(false)
+			require.Len(t, h.log.openedRanges[0].Entries, int(entryCount+2))
+		}
+	}
+}

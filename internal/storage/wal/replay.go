@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/logstate"
 )
 
@@ -16,7 +17,7 @@ func (l *Log) replaySegments() error {
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
-	newest, err := l.readSegment(slices.Max(numbers))
+	newest, err := l.readNewestSegment(slices.Max(numbers))
 	if err != nil {
 		return err
 	}
@@ -39,12 +40,8 @@ func (l *Log) replaySegments() error {
 	if err := l.replayContents(contents, maxEntryCount); err != nil {
 		return err
 	}
-	// A killed process may have left its last frame, or the name of its last segment, in the page cache only.
-	file, err := l.fileSystem.OpenFile(newest.path, 0)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.SyncData(), file.Close(), l.fileSystem.SyncDirectory(l.directory)); err != nil {
+	// A killed process may have left the name of its last segment in the page cache only.
+	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {
 		return err
 	}
 	for _, number := range numbers {
@@ -53,6 +50,23 @@ func (l *Log) replaySegments() error {
 		}
 	}
 	return err
+}
+
+// readNewestSegment returns only durable frames. The sync of the last frame may have failed or never have started.
+func (l *Log) readNewestSegment(number uint64) (*segmentContent, error) {
+	cached, err := l.readSegment(number)
+	if err != nil {
+		return nil, err
+	}
+	file, err := l.fileSystem.OpenFile(cached.path, 0)
+	if err != nil {
+		return nil, err
+	}
+	offset := int64(cached.frames[len(cached.frames)-1].offset)
+	if err := errors.Join(disk.RewriteRange(file, offset, cached.byteCount-offset), file.Close()); err != nil {
+		return nil, err
+	}
+	return l.readSegment(number)
 }
 
 func (l *Log) listSegments() (numbers []uint64, err error) {
