@@ -38,10 +38,11 @@ type keyState struct {
 }
 
 type evaluation struct {
-	protocol int
-	now      clock.Interval
-	states   []keyState
-	reply    []byte
+	entryIndex uint64 // Zero for a read outside the log.
+	protocol   int
+	now        clock.Interval
+	states     []keyState
+	reply      []byte
 }
 
 // Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
@@ -49,7 +50,13 @@ type evaluation struct {
 // A record whose deadline now.Earliest has reached counts as absent, and is deleted. Relative deadlines count
 // from now.Latest. A request whose reply or writes would exceed their limit fails and changes nothing.
 func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome {
-	e := evaluation{protocol: r.protocol, now: now, states: make([]keyState, len(r.Keys))}
+	return r.EvaluateEntry(records, now, 0)
+}
+
+// EvaluateEntry is Evaluate for a request that becomes the log entry at entryIndex. WATCH reports entryIndex for
+// an absent key, which includes a key that the entry itself deletes as expired.
+func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, entryIndex uint64) Outcome {
+	e := evaluation{entryIndex: entryIndex, protocol: r.protocol, now: now, states: make([]keyState, len(r.Keys))}
 	if !r.IsBlind {
 		if GetValueSize(records) > MaxReplySize {
 			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}
@@ -86,15 +93,6 @@ func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome
 	return Outcome{Reply: e.reply, Writes: writes}
 }
 
-func (e *evaluation) isAnyModified(watches []watchedVersion) bool {
-	for _, watch := range watches {
-		if state := e.states[watch.keyIndex]; state.isChanged || state.Version > watch.version {
-			return true
-		}
-	}
-	return false
-}
-
 func (e *evaluation) execute(o *operation) error {
 	if o.err != nil {
 		return o.err
@@ -105,6 +103,9 @@ func (e *evaluation) execute(o *operation) error {
 	records := make([]storage.Record, len(o.keyIndexes))
 	for index, keyIndex := range o.keyIndexes {
 		records[index] = e.states[keyIndex].Record
+		if !records[index].Exists {
+			records[index].Version = max(records[index].Version, e.entryIndex)
+		}
 	}
 	e.reply = o.spec.read(e.reply, e.protocol, records, e.now)
 	return nil

@@ -167,26 +167,6 @@ func TestUnboundedClock(t *testing.T) {
 		GET a => $-1`, "REFUSAL", string(errClockUnbounded)))
 }
 
-func TestWatchedVersions(t *testing.T) {
-	request, err := ParseTransaction(3, []Watch{{[]byte("a"), 7}}, [][][]byte{splitArguments("EXISTS {a}b")})
-	if err != nil || request.IsReadOnly {
-		t.Fatalf("request is %+v, error is %v", request, err)
-	}
-	for _, test := range []struct {
-		record   storage.Record
-		expected string
-	}{
-		{storage.Record{Version: 3}, "*1 :0"},
-		{storage.Record{Version: 7, Exists: true}, "*1 :0"},
-		{storage.Record{Version: 8}, "_"},
-		{storage.Record{Version: 7, Exists: true, ExpiresAt: 5}, "_"},
-	} {
-		if reply := (testStore{"a": test.record}).execute(t, request, testTime); reply != test.expected {
-			t.Errorf("record %+v: reply is %q, expected %q", test.record, reply, test.expected)
-		}
-	}
-}
-
 func TestOversizedOutcomeChangesNothing(t *testing.T) {
 	for format, expected := range map[string]string{"GETDEL {a}%d": "-ERR reply size", "EXPIRE {a}%d 5": "-ERR size of written records"} {
 		store, value := testStore{}, make([]byte, MaxValueSize)
@@ -250,7 +230,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(NewExpiryRequest([]byte("a")).Append(nil))
 	for _, seed := range fuzzSeeds {
 		f.Add(parseLine(f, seed).Append(nil))
-		f.Add(encodeRequest(3, kindTransaction, []Watch{{[]byte("a"), 1}}, [][][]byte{splitArguments(seed), splitArguments("PING")}))
+		f.Add(encodeRequest(3, kindTransaction, []Watch{{[]byte("a"), 1, 1}}, [][][]byte{splitArguments(seed), splitArguments("PING")}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := Decode(data); err == nil {

@@ -50,11 +50,3 @@ func readType(reply []byte, _ int, records []storage.Record, _ clock.Interval) [
 	}
 	return AppendStatus(reply, "none")
 }
-
-func readVersions(reply []byte, _ int, records []storage.Record, _ clock.Interval) []byte {
-	reply = AppendArrayHeader(reply, len(records))
-	for index := range records {
-		reply = AppendInteger(reply, int64(records[index].Version))
-	}
-	return reply
-}

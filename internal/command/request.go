@@ -21,7 +21,7 @@ const (
 	MaxKeyCount = 1024
 )
 
-const encodingVersion = 1
+const encodingVersion = 2
 
 type requestKind uint64
 
@@ -48,21 +48,8 @@ type Request struct {
 	encoded    []byte
 	protocol   int
 	kind       requestKind
-	watches    []watchedVersion
+	watches    []watchedKey
 	operations []operation
-}
-
-// Watch is a key and the Record.Version that WATCH saw. The key counts as modified if and only if it has
-// expired or its Version at the leader is greater. Equality is not required, because the Version of an absent
-// key differs between replicas; a read reports at least the index of the last write that it observed.
-type Watch struct {
-	Key     []byte
-	Version uint64
-}
-
-type watchedVersion struct {
-	keyIndex int
-	version  uint64
 }
 
 // operation is one parsed command.
@@ -114,7 +101,7 @@ func encodeRequest(protocol int, kind requestKind, watches []Watch, commands [][
 	buffer := make([]byte, 0, capacity)
 	buffer = wire.AppendUvarints(buffer, encodingVersion, uint64(protocol), uint64(kind), uint64(len(watches)))
 	for _, watch := range watches {
-		buffer = wire.AppendUvarints(wire.AppendBytes(buffer, watch.Key), watch.Version)
+		buffer = wire.AppendUvarints(wire.AppendBytes(buffer, watch.Key), watch.Version, watch.Digest)
 	}
 	for _, arguments := range commands {
 		buffer = wire.AppendUvarints(buffer, uint64(len(arguments)))
@@ -176,7 +163,7 @@ func (b *requestBuilder) readBody(reader *wire.Reader) error {
 		if err != nil {
 			return err
 		}
-		b.request.watches = append(b.request.watches, watchedVersion{keyIndex, reader.ReadUvarint()})
+		b.request.watches = append(b.request.watches, watchedKey{keyIndex, reader.ReadUvarint(), reader.ReadUvarint()})
 	}
 	for reader.HasMore() {
 		count := reader.ReadCount()

@@ -78,8 +78,8 @@ var specs = []*Spec{
 	{"getex", -2, FlagWrite, 1, 1, 1, parseGetAndExpire, nil, evaluateGetAndExpire},
 	{"persist", 2, FlagWrite, 1, 1, 1, nil, nil, evaluatePersist},
 
-	// The reply of a WATCH request is the array of versions, which the server keeps and replaces with OK.
-	{"watch", -2, FlagRead | FlagTransaction, 1, -1, 1, nil, readVersions, nil},
+	// The reply of a WATCH request is for ParseWatchReply. The server replaces it with OK.
+	{"watch", -2, FlagRead | FlagTransaction, 1, -1, 1, nil, readWatches, nil},
 	{Name: "unwatch", Arity: 1, evaluate: evaluateUnwatch},
 	{Name: "multi", Arity: 1, Flags: FlagTransaction},
 	{Name: "exec", Arity: 1, Flags: FlagTransaction},

@@ -161,12 +161,12 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Du
 
 // evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes
 // nothing, but only if the outcome is the same now: deadlines and remaining times in it depend on the time.
-func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when schedule) (command.Outcome, schedule) {
+func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when schedule, entryIndex uint64) (command.Outcome, schedule) {
 	scheduledTime := now
 	scheduledTime.Latest = max(now.Latest, when.visibleAt)
-	outcome := request.Evaluate(records, scheduledTime)
+	outcome := request.EvaluateEntry(records, scheduledTime, entryIndex)
 	if len(outcome.Writes) == 0 && when != (schedule{}) {
-		if immediate := request.Evaluate(records, now); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {
+		if immediate := request.EvaluateEntry(records, now, entryIndex); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {
 			return outcome, schedule{}
 		}
 	}

@@ -161,15 +161,13 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 		c.pipeline.waitUntil(func() bool { return pending.unfinishedCount == 0 })
 		reply = pending.parts[0].reply
 	}
-	if isErrorReply(reply) {
-		c.watchSet.hasFailed = true
-		return nil
-	}
-	for index, element := range splitArrayReply(reply) {
-		key := keys[index]
+	watches, err := command.ParseWatchReply(keys, reply)
+	c.watchSet.hasFailed = c.watchSet.hasFailed || err != nil // The client already has the error reply.
+	for _, added := range watches {
+		key := added.Key
 		if !slices.ContainsFunc(c.watchSet.watches, func(watch command.Watch) bool { return bytes.Equal(watch.Key, key) }) {
-			c.watchSet.watches = append(c.watchSet.watches,
-				command.Watch{Key: bytes.Clone(key), Version: uint64(parseIntegerReply(element))})
+			added.Key = bytes.Clone(key)
+			c.watchSet.watches = append(c.watchSet.watches, added)
 			c.watchSet.memorySize += len(key) + argumentOverhead
 			c.server.memory.addUsage(len(key) + argumentOverhead)
 		}

@@ -167,9 +167,9 @@ var nonNegativeReplyPattern = regexp.MustCompile(`^:\d+\r\n$`)
 func (s *simulation) normalizeReply(op *operation) string {
 	switch last := op.getLastCommand(); {
 	case op.hasKind(watchStep):
-		version, err := op.getWatchedVersion()
+		watch, err := op.parseWatch()
 		s.requireNoError(err)
-		write := op.slot.keys[last.keys[0]].findWrite(version)
+		write := op.slot.keys[last.keys[0]].findWrite(watch.Version)
 		return formatValue(modelRecord{exists: write.exists, value: write.value})
 	case last.reply == deadlineReply && nonNegativeReplyPattern.MatchString(op.reply):
 		return formatInteger(0)

@@ -134,10 +134,13 @@ func (o *operation) isReportedAsStored() bool {
 	return o.outcome == succeeded && last.effect != noEffect && !o.isAnonymousWrite() && !isRejected
 }
 
-// getWatchedVersion returns the result of a successful WATCH.
-func (o *operation) getWatchedVersion() (version uint64, err error) {
-	_, err = fmt.Sscanf(o.reply, "*1\r\n:%d\r\n", &version)
-	return version, err
+// parseWatch returns the result of a successful WATCH.
+func (o *operation) parseWatch() (*command.Watch, error) {
+	watches, err := command.ParseWatchReply(o.getLastCommand().arguments[1:], []byte(o.reply))
+	if err != nil {
+		return nil, err
+	}
+	return &watches[0], nil
 }
 
 func (o *operation) listArguments() (arguments [][][]byte) {

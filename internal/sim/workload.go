@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/command"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -200,10 +199,10 @@ func (s *simulation) continueOperation(op *operation) {
 	switch {
 	case s.areClientsStopped:
 	case op.hasKind(watchStep) && op.process.isRunning():
-		version, err := op.getWatchedVersion()
+		watch, err := op.parseWatch()
 		s.requireNoError(err)
 		transaction := s.newOperation(op.process, op.slot, step{getStep, key}, step{setStep, key})
-		transaction.watch = &command.Watch{Key: op.slot.keys[key].name, Version: version}
+		transaction.watch = watch
 		s.startOperation(transaction)
 	case op.slot.acceptsCommand(p):
 		s.startCommand(p, op.slot, step{key: key})

@@ -1,0 +1,72 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+)
+
+// Watch is a key and the state in which WATCH found it.
+type Watch struct {
+	Key []byte
+	// Version is the Record.Version of an existing key. For an absent key it is the log index as of which WATCH
+	// read, because the tombstones and the tombstone floor differ between replicas.
+	Version uint64
+	// Digest is the result of computeDigest. It detects a write that Version misses: after a recovery that drops
+	// entries, the log uses their indexes again.
+	Digest uint64
+}
+
+// watchedKey is a Watch of Request.Keys[keyIndex].
+type watchedKey struct {
+	keyIndex        int
+	version, digest uint64
+}
+
+// computeDigest returns zero for an absent key, and otherwise a nonzero hash that fits a RESP integer.
+func computeDigest(record *storage.Record) uint64 {
+	if !record.Exists {
+		return 0
+	}
+	return xxh3.HashSeed(record.Value, uint64(record.ExpiresAt))>>1 | 1
+}
+
+// readWatches appends the Version and the Digest of each record.
+func readWatches(reply []byte, _ int, records []storage.Record, _ clock.Interval) []byte {
+	reply = AppendArrayHeader(reply, 2*len(records))
+	for index := range records {
+		reply = AppendInteger(reply, int64(records[index].Version))
+		reply = AppendInteger(reply, int64(computeDigest(&records[index])))
+	}
+	return reply
+}
+
+// ParseWatchReply returns the watches in the reply to a WATCH request for keys. The watches alias keys.
+func ParseWatchReply(keys [][]byte, reply []byte) ([]Watch, error) {
+	reader, watches := bytes.NewReader(reply), make([]Watch, len(keys))
+	_, err := fmt.Fscanf(reader, "*%d\n", new(int))
+	for index := 0; index < len(keys) && err == nil; index++ {
+		watches[index].Key = keys[index]
+		_, err = fmt.Fscanf(reader, ":%d\n:%d\n", &watches[index].Version, &watches[index].Digest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("parse the WATCH reply %.100q: %w", reply, err)
+	}
+	return watches, nil
+}
+
+// isAnyModified reports whether a watched key has expired or was written since WATCH. A tombstone floor above the
+// watched version counts as a write, because a purged tombstone may have been that of the key.
+func (e *evaluation) isAnyModified(watches []watchedKey) bool {
+	for _, watch := range watches {
+		state := &e.states[watch.keyIndex]
+		if state.isChanged || state.Version > watch.version || computeDigest(&state.Record) != watch.digest {
+			return true
+		}
+	}
+	return false
+}
