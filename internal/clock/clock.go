@@ -17,6 +17,9 @@ const (
 	maxSampleAttempts = 8
 	// slewPercent covers a monotonic clock slewed by -10%, against which raw time runs 11.1% faster.
 	slewPercent = 12
+	// maxSuspendError bounds the error of the time in suspend. Linux may take that time from two readings of a
+	// real-time clock that counts whole seconds, and adjusts it by the rounding of earlier suspends.
+	maxSuspendError = 2 * time.Second
 )
 
 // Options configures a Clock.
@@ -44,14 +47,19 @@ type Clock struct {
 	initialSuspended int64
 	checkedSkew      int64 // The skew at the last check for suspend.
 	suspended        int64 // Since New. It never decreases.
+	suspendMargin    int64 // maxSuspendError for each suspend.
+	resumedAt        Instant
 	isStepped        bool
+	wasBounded       bool // The source has vouched for the clock at some time.
 }
 
 // anchor is an immutable checked reading, from which later readings are extrapolated.
 type anchor struct {
 	sample    sample // Taken before reading, so that the time since it is never underestimated.
 	reading   Reading
-	suspended int64
+	suspended int64 // With its margin.
+	// readDuration is the monotonic time from sample until after reading.
+	readDuration int64
 	// maxWallLead is how much more than the monotonic clock the wall clock may advance without a step.
 	maxWallLead int64
 }
@@ -92,14 +100,18 @@ func (c *Clock) Close() {
 // Read implements Source. It normally makes one system call.
 func (c *Clock) Read() Reading {
 	anchor := c.anchor.Load()
-	monotonicAge, wallAge := anchor.getAges(c.readSample())
+	// The sample is taken last, so that it reveals a suspend that elapsed omits.
+	elapsed, now := Instant(c.system.readRaw()+anchor.suspended), c.readSample()
+	monotonicAge, wallAge := anchor.getAges(now)
 	if monotonicAge >= refreshInterval || isBeyondTolerance(wallAge-monotonicAge) {
 		return c.refreshAnchor()
 	}
-	return Reading{
-		Elapsed: Instant(c.system.readRaw() + anchor.suspended),
-		Wall:    anchor.extrapolateWall(monotonicAge, wallAge),
+	reading := anchor.reading
+	reading.Elapsed, reading.Wall = elapsed, anchor.extrapolateWall(monotonicAge, wallAge)
+	if reading.SystemTime != 0 {
+		reading.SystemTime = now.wall
 	}
+	return reading
 }
 
 // ReadFast implements Source. It writes no shared memory.
@@ -107,9 +119,14 @@ func (c *Clock) ReadFast() Reading {
 	anchor := c.anchor.Load() // Loaded before the sample is taken, so monotonicAge is not negative.
 	monotonicAge, wallAge := anchor.getAges(c.readSample())
 	age := max(monotonicAge, wallAge) // Only the wall clock includes suspend.
+	maxAge := age + age/100*slewPercent + skewTolerance
+	if wallAge-monotonicAge > skewTolerance {
+		maxAge += int64(maxSuspendError)
+	}
+	minAge := max(monotonicAge-anchor.readDuration, 0) / 100 * (100 - slewPercent)
 	return Reading{
-		Elapsed: anchor.reading.Elapsed + Instant(age+age/100*slewPercent+skewTolerance),
-		Wall:    anchor.extrapolateWall(monotonicAge, wallAge),
+		Elapsed: anchor.reading.Elapsed + Instant(maxAge), ElapsedError: time.Duration(maxAge - minAge),
+		ResumedAt: anchor.reading.ResumedAt, Wall: anchor.extrapolateWall(monotonicAge, wallAge),
 	}
 }
 
@@ -150,15 +167,14 @@ func (c *Clock) refreshAnchor() Reading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	before, after, skew := c.measureSkew()
-	if isBeyondTolerance(skew.low-c.checkedSkew) || isBeyondTolerance(skew.high-c.checkedSkew) {
-		c.suspended = max(c.suspended, c.system.readSuspended()-c.initialSuspended)
-		c.checkedSkew = skew.low
+	hasResumed := c.checkSuspend(skew)
+	next := &anchor{sample: before, suspended: c.suspended + c.suspendMargin}
+	elapsed := Instant(c.system.readRaw() + next.suspended)
+	next.readDuration = c.readSample().monotonic - before.monotonic
+	if hasResumed {
+		c.resumedAt = elapsed
 	}
-	next := &anchor{
-		sample:    before,
-		reading:   Reading{Elapsed: Instant(c.system.readRaw() + c.suspended), Wall: Unbounded},
-		suspended: c.suspended,
-	}
+	next.reading = Reading{Elapsed: elapsed, ResumedAt: c.resumedAt, Wall: Unbounded}
 	expected := skewRange{low: c.trustedSkew.low + c.suspended, high: c.trustedSkew.high + c.suspended}
 	bound, isKnown := c.getErrorBound()
 	if c.checkStep(skew, expected, bound, isKnown) {
@@ -168,9 +184,27 @@ func (c *Clock) refreshAnchor() Reading {
 			Latest:   max(after.wall, after.monotonic+expected.high) + bound,
 		}
 		next.maxWallLead = bound + skewTolerance + skew.high - skew.low
+		c.wasBounded = true
+	}
+	if !c.isStepped || !c.wasBounded {
+		next.reading.SystemTime = after.wall
 	}
 	c.anchor.Store(next)
 	return next.reading
+}
+
+// checkSuspend updates the time in suspend, and reports whether the machine has resumed since the last check.
+func (c *Clock) checkSuspend(skew skewRange) (hasResumed bool) {
+	if !isBeyondTolerance(skew.low-c.checkedSkew) && !isBeyondTolerance(skew.high-c.checkedSkew) {
+		return false
+	}
+	increase := max(c.system.readSuspended()-c.initialSuspended-c.suspended, 0)
+	c.suspended, c.checkedSkew = c.suspended+increase, skew.low
+	if !isBeyondTolerance(increase) {
+		return false
+	}
+	c.suspendMargin += int64(maxSuspendError)
+	return true
 }
 
 func (c *Clock) getErrorBound() (int64, bool) {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const testBound = time.Millisecond
@@ -72,13 +74,14 @@ func checkReadings(t *testing.T, clock *Clock, system *fakeClocks) Reading {
 		if expected := start.raw + start.suspended; int64(reading.Elapsed) < expected {
 			t.Fatalf("Elapsed is %d, expected at least %d", reading.Elapsed, expected)
 		}
+		if limit := system.raw + system.suspended + clock.suspendMargin; int64(reading.Elapsed.Add(-reading.ElapsedError)) > limit {
+			t.Fatalf("Elapsed is %d with an error of %v, expected at most %d", reading.Elapsed, reading.ElapsedError, limit)
+		}
 		if reading.Wall.Earliest > system.wall || reading.Wall.Latest < start.wall {
 			t.Fatalf("Wall is %+v, but the call lasted from %d to %d", reading.Wall, start.wall, system.wall)
 		}
 	}
-	if expected := system.raw + system.suspended; int64(reading.Elapsed) != expected {
-		t.Fatalf("Elapsed of Read is %d, expected %d", reading.Elapsed, expected)
-	}
+	require.Zero(t, reading.ElapsedError, "ElapsedError of Read")
 	return reading
 }
 
@@ -95,6 +98,27 @@ func TestReadingsUnderSlewPreemptionAndSuspend(t *testing.T) {
 			t.Fatalf("Read is unbounded without a step; log: %s", output)
 		}
 	}
+}
+
+func TestMismeasuredSuspendShortensNoLeaseAndNoWait(t *testing.T) {
+	const trueDuration = 1200 * time.Millisecond
+	for _, measurementError := range []time.Duration{-time.Second, time.Second} {
+		clock, system, _ := newFakeClock(0)
+		start := clock.Read().Elapsed
+		system.suspendSystem(trueDuration + measurementError)
+		require.GreaterOrEqual(t, clock.ReadFast().Elapsed.Sub(start), trueDuration, "age of a lease in a local read")
+		require.GreaterOrEqual(t, clock.Read().Elapsed.Sub(start), trueDuration, "age of a lease in the engine")
+		require.LessOrEqual(t, clock.Read().GetMinAge(start), trueDuration, "age of a grant")
+		system.advanceTime(time.Minute)
+		require.Equal(t, time.Minute, clock.Read().GetMinAge(start))
+	}
+}
+
+func TestSystemTimeIsWithheldAfterAStepFromTheSource(t *testing.T) {
+	clock, system, _ := newFakeClock(0)
+	require.Equal(t, Interval{system.wall, system.wall}, newClock(Options{}, system).Read().GetOwnTime())
+	clock.SetOffset(time.Hour)
+	require.Equal(t, Unbounded, clock.Read().GetOwnTime())
 }
 
 func TestStepIsUnboundedUntilReverted(t *testing.T) {

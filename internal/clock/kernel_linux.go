@@ -24,6 +24,11 @@ func buildKernelMeasurement(result int, state *unix.Timex) (measurement, error) 
 	if result == unix.TIME_ERROR || state.Status&unix.STA_UNSYNC != 0 {
 		return measurement{}, errors.New("adjtimex reports an unsynchronized clock")
 	}
+	// systemd-timesyncd measures no error, and writes zero to both fields. Only maxerror grows afterwards.
+	if state.Maxerror == 0 || state.Esterror == 0 {
+		return measurement{}, fmt.Errorf("adjtimex reports maxerror %d and esterror %d, so the time daemon measures no error, "+
+			"as with systemd-timesyncd; run chronyd and set clock.source to chrony", state.Maxerror, state.Esterror)
+	}
 	offset := time.Duration(state.Offset).Abs()
 	if state.Status&unix.STA_NANO == 0 {
 		offset *= time.Microsecond

@@ -1,4 +1,5 @@
-// Package clock provides elapsed time for leases, and wall time with an error bound for scheduled visibility.
+// Package clock provides elapsed time for leases, and wall time with an error bound for scheduled visibility and
+// expiry. The wall time has two witnesses: the local clock source (Clock), and the voters' clocks (Path, Estimate).
 package clock
 
 import (
@@ -18,22 +19,36 @@ func (i Instant) Add(duration time.Duration) Instant { return i + Instant(durati
 // Sub returns the duration from earlier to i.
 func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
 
-// Interval contains the true time, in Unix nanoseconds.
-type Interval struct{ Earliest, Latest int64 }
-
-// Unbounded is the interval of a node that has no trustworthy error bound.
-var Unbounded = Interval{Earliest: 0, Latest: math.MaxInt64}
-
-// IsBounded reports whether the interval says anything about the true time.
-func (i Interval) IsBounded() bool { return i.Latest != math.MaxInt64 }
-
 // Reading is one observation of both clocks.
 type Reading struct {
+	// Elapsed never measures a duration as too short, apart from drift. Use GetMinAge where too long is unsafe.
 	Elapsed Instant
-	Wall    Interval
+	// ElapsedError is the most by which Elapsed exceeds that of Source.Read.
+	ElapsedError time.Duration
+	// ResumedAt is the end of the last suspend of the machine, or zero.
+	ResumedAt Instant
+	// Wall is what the clock source vouches for.
+	Wall Interval
+	// SystemTime is the wall clock in Unix nanoseconds, with no error bound. It is zero while the clock is known to
+	// have stepped away from its source, and in the result of Source.ReadFast.
+	SystemTime int64
 }
 
-// MaxDrift bounds the relative rate difference between the elapsed clocks of any two nodes.
+// GetMinAge returns the time since an earlier instant, without any part that a suspend may have inflated.
+func (r Reading) GetMinAge(since Instant) time.Duration {
+	return r.Elapsed.Sub(max(since, r.ResumedAt))
+}
+
+// GetOwnTime returns Wall, or SystemTime if Wall is unbounded.
+func (r Reading) GetOwnTime() Interval {
+	if r.Wall.IsBounded() || r.SystemTime == 0 {
+		return r.Wall
+	}
+	return Interval{Earliest: r.SystemTime, Latest: r.SystemTime}
+}
+
+// MaxDrift bounds the relative rate difference between the elapsed clocks of any two nodes. Each is within
+// half of it of the true rate.
 const MaxDrift = 0.002
 
 // Source is the time input of the protocol. Both methods are safe for concurrent use.

@@ -28,6 +28,7 @@ func (f *File) Build() (*Config, error) {
 			Source:           checkChoice(&check, "clock.source", f.Clock.Source, ClockSourceNone, ClockSourceStated, ClockSourceChrony, ClockSourceKernel),
 			ChronyAddress:    f.Clock.ChronyAddress,
 			ChronyAllowLocal: f.Clock.ChronyAllowLocal,
+			SiteAsymmetries:  check.parseAsymmetries(f),
 		},
 		Visibility:           f.Visibility,
 		CredentialsDirectory: f.CredentialsDirectory,

@@ -67,6 +67,8 @@ type Clock struct {
 	ChronyAddress string
 	// ChronyAllowLocal accepts a chronyd whose reference is its own clock, which all other nodes must then follow.
 	ChronyAllowLocal bool
+	// SiteAsymmetries has, by site name, the known delay of messages from the site minus that of messages to it.
+	SiteAsymmetries map[string]time.Duration
 }
 
 // Visibility configures scheduled visibility.

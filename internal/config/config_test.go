@@ -35,7 +35,7 @@ func loadText(t *testing.T, text string) (*Config, error) {
 func TestLoadAppliesDefaultsAndAcceptsBOMAndCRLF(t *testing.T) {
 	loaded, err := loadText(t, "\uFEFF"+strings.ReplaceAll(minimalFile, "\n", "\r\n"))
 	require.NoError(t, err)
-	if loaded.LeasePeriod != 2*time.Second || loaded.MemoryLimit != 2<<30 || loaded.Clock != (Clock{Source: ClockSourceNone}) ||
+	if loaded.LeasePeriod != 2*time.Second || loaded.MemoryLimit != 2<<30 || !reflect.DeepEqual(loaded.Clock, Clock{Source: ClockSourceNone}) ||
 		loaded.Cluster.RangeCount != 4096 || loaded.Cluster.FindNode("london-0").ID != 7 {
 		t.Errorf("configuration is %+v", loaded)
 	}

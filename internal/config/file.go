@@ -32,10 +32,11 @@ type File struct {
 
 // ClockSection is the [clock] table.
 type ClockSection struct {
-	Source           ClockSource `toml:"source" comment:"chrony, kernel, none, or stated together with a maximum wall-clock error such as bound = '1ms'."`
-	Bound            string      `toml:"bound,omitempty"`
-	ChronyAddress    string      `toml:"chrony_addr,omitempty"`
-	ChronyAllowLocal bool        `toml:"chrony_allow_local,omitempty"`
+	Source           ClockSource       `toml:"source" comment:"chrony, kernel, none, or stated together with a maximum wall-clock error such as bound = '1ms'."`
+	Bound            string            `toml:"bound,omitempty"`
+	ChronyAddress    string            `toml:"chrony_addr,omitempty"`
+	ChronyAllowLocal bool              `toml:"chrony_allow_local,omitempty"`
+	Asymmetries      map[string]string `toml:"asymmetry,omitempty"`
 }
 
 // SiteEntry is one [[sites]] table.

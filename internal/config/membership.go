@@ -23,6 +23,7 @@ type MembershipSection struct {
 func WriteForCluster(path string, existing *Config, cluster *topology.Cluster) error {
 	file := existing.file
 	file.setMembers(cluster)
+	file.dropRemovedAsymmetries()
 	file.Membership = &MembershipSection{Version: cluster.Version, Encoded: base64.StdEncoding.EncodeToString(cluster.Encode())}
 	if _, err := file.Build(); err != nil {
 		return fmt.Errorf("configuration version %d: %w", cluster.Version, err)

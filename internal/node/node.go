@@ -212,7 +212,8 @@ func (s *server) startEngine() (func() error, error) {
 	err := s.start(replica.Options{
 		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: buildVisibilityPolicy(settings.Visibility),
 		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
-		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Store: s.store, Log: s.log, Host: s, Logger: s.logger,
+		SiteAsymmetries: settings.Clock.SiteAsymmetries,
+		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Store: s.store, Log: s.log, Host: s, Logger: s.logger,
 	})
 	if err != nil {
 		s.stop()

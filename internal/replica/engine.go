@@ -65,6 +65,8 @@ type Options struct {
 	CheckpointInterval time.Duration
 	// DigestInterval is the time between two comparisons of a range's replicas that one leader starts.
 	DigestInterval time.Duration
+	// SiteAsymmetries has, by site name, the known delay of messages from the site minus that of messages to it.
+	SiteAsymmetries map[string]time.Duration
 
 	Clock   clock.Source
 	Random  *rand.Rand
@@ -85,14 +87,11 @@ type Engine struct {
 	site      string
 	logger    *slog.Logger
 
-	now       clock.Instant
-	wall      clock.Interval // Unbounded while peers contradict rawWall.
-	rawWall   clock.Interval
+	clockState
 	startedAt clock.Instant
 
-	// Readers access these fields without the caller's lock.
-	replicas       []atomic.Pointer[replica] // Indexed by range; allocated on first use.
-	isClockSuspect atomic.Bool
+	// Readers access this field without the caller's lock.
+	replicas []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.
@@ -162,6 +161,7 @@ func NewEngine(options Options) (*Engine, error) {
 	}
 	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[keyHash]uncertainWrite{}
 	e.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
+	e.witness.Store(&clock.Estimate{})
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
 	e.nextDigestAt = e.now.Add(options.DigestInterval)
@@ -200,11 +200,6 @@ func (e *Engine) loadRanges() error {
 
 // GetProcessID returns the incarnation of this node. It is safe for concurrent use.
 func (e *Engine) GetProcessID() ProcessID { return e.processID }
-
-func (e *Engine) readClock() {
-	reading := e.options.Clock.Read()
-	e.now, e.rawWall, e.wall = reading.Elapsed, reading.Wall, e.maskWall(reading.Wall)
-}
 
 // run executes work on queue. If it fails the node stops, and done is not called.
 func (e *Engine) run(queue Queue, work func() error, done func()) {
@@ -312,6 +307,7 @@ func (e *Engine) runTick() {
 	}
 	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
 	e.tickBudget = tickBudget{rosterChanges: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas)}
+	e.checkClock()
 	e.reviewVoterPeers(stall)
 	e.reviewHolderPeers(stall)
 	if e.reviewHealth(); e.isOverloadRecent() {

@@ -147,7 +147,7 @@ type silence struct {
 // already in this voter's log, because a later grant follows that entry's intent (rule R3).
 func (e *Engine) appendSilences(buffer []byte) []byte {
 	for _, g := range e.grantees {
-		if age := e.now.Sub(g.lastGrantAt); age > 2*e.timing.GetRenewalInterval() {
+		if age := e.reading.GetMinAge(g.lastGrantAt); age > 2*e.timing.GetRenewalInterval() {
 			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(g.process))
 			buffer = binary.AppendUvarint(buffer, encodeDuration(min(age, e.timing.Period)))
 		}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/lease"
 )
 
 // health is a node's fitness to lead and to feed, as it reports it. Lower is better.
@@ -74,7 +73,7 @@ func (e *Engine) reviewHealth() {
 		e.health = isolated
 	case isImpaired:
 		e.health = impaired
-	case !e.wall.IsBounded():
+	case !e.hasStableBound():
 		e.health = unboundedClock
 	default:
 		e.health = healthy
@@ -82,7 +81,6 @@ func (e *Engine) reviewHealth() {
 	if e.health != previous && e.leaderCount > 0 {
 		e.handlePeerChange(e.self)
 	}
-	e.reviewClock()
 	e.reviewCongestion()
 }
 
@@ -111,47 +109,6 @@ func (e *Engine) getLogWriteDelay() time.Duration {
 		return 0
 	}
 	return e.now.Sub(e.logWriteStartedAt)
-}
-
-// maskWall returns the unbounded interval while peers contradict this node's clock. It is safe for concurrent use.
-func (e *Engine) maskWall(wall clock.Interval) clock.Interval {
-	if e.isClockSuspect.Load() {
-		return clock.Unbounded
-	}
-	return wall
-}
-
-// compareClocks checks an interval that the peer read within the last roundTrip.
-func (e *Engine) compareClocks(p *peer, theirs clock.Interval, roundTrip time.Duration) {
-	if e.rawWall.IsBounded() && (theirs.Earliest > e.rawWall.Latest || theirs.Latest < e.rawWall.Earliest-int64(lease.AddDriftMargin(roundTrip))) {
-		p.lastContradictedAt = e.now
-		e.reviewClock()
-	}
-}
-
-// reviewClock distrusts this node's clock while two voters contradict it, or the only one that can. One wrong
-// voter thus distrusts itself, and nobody else does.
-func (e *Engine) reviewClock() {
-	var boundedCount, contradictionCount int
-	for _, p := range e.peerList {
-		isContradicting := p.lastContradictedAt != 0 && e.now.Sub(p.lastContradictedAt) < e.timing.Period
-		if isContradicting {
-			contradictionCount++
-		}
-		if p != e.self && (isContradicting || p.hasBoundedClock && p.isLive) {
-			boundedCount++
-		}
-	}
-	isSuspect := contradictionCount > 0 && contradictionCount >= min(2, boundedCount)
-	if e.isClockSuspect.Swap(isSuspect) == isSuspect {
-		return
-	}
-	e.wall = e.maskWall(e.rawWall)
-	if isSuspect {
-		e.logger.Warn("the clock is outside its bound: peers contradict it", "peer_count", contradictionCount)
-	} else {
-		e.logger.Info("peers no longer contradict the clock")
-	}
 }
 
 // Drain prepares a planned stop: the node hands over its leaderships and stops asking for grants, while it keeps

@@ -89,6 +89,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
 			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.isCongested),
 			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes, s.feedOffset)
+		message = e.appendClockRequest(message)
 	}
 	message = append(message, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false
@@ -122,7 +123,7 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 	sentAt, echoAt := readInstant(reader), readInstant(reader)
 	grantAt := echoAt.Add(-readDuration(reader))
 	if reader.ReadBool() {
-		e.receiveVoterReport(p, echoAt, reader)
+		e.receiveVoterReport(p, reader)
 	}
 	for reader.HasMore() {
 		e.receiveVoterStreamRecord(p, reader)
@@ -134,24 +135,24 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 	s.voterSentAt = sentAt
 	// Rule R1: readers must see the intents before the grant that follows them.
 	e.settleReplicas()
-	if echoAt > p.echoAt || p.echoAt == 0 {
-		e.recordEcho(p, echoAt)
-	}
 	if grantAt > p.grantAt {
 		p.grantAt = grantAt
 		for _, group := range e.leaseGroups {
 			group.updateExpiry(e.now)
 		}
 	}
+	if echoAt > p.echoAt || p.echoAt == 0 {
+		e.recordEcho(p, echoAt)
+	}
 }
 
-func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.Reader) {
+func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {
 	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
 	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
 	isCatchingUp := reader.ReadBool() || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
 	p.maxHolderRoundTrip, p.hasQueuedWrites = readDuration(reader), reader.ReadBool()
-	earliest, width := int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	exchange := e.readClockReport(reader)
 	if reader.GetError() != nil {
 		return
 	}
@@ -164,9 +165,7 @@ func (e *Engine) receiveVoterReport(p *peer, echoAt clock.Instant, reader *wire.
 		p.health, p.stableSince = reportedHealth, e.now
 		e.handlePeerChange(p)
 	}
-	if p.hasBoundedClock = earliest != 0; p.hasBoundedClock {
-		e.compareClocks(p, clock.Interval{Earliest: earliest, Latest: earliest + width}, e.now.Sub(echoAt))
-	}
+	e.recordClockExchange(p, version, exchange)
 }
 
 func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {

@@ -33,7 +33,7 @@ func (e *Engine) runMaintenance() {
 	if e.leaderCount == 0 {
 		return
 	}
-	if e.now >= e.nextExpiryAt && e.expiringCount == 0 && e.wall.IsBounded() {
+	if e.now >= e.nextExpiryAt && e.expiringCount == 0 && e.expiryTime != clock.Unbounded {
 		e.nextExpiryAt = e.now.Add(expiryInterval)
 		e.deleteExpiredKeys()
 	}
@@ -46,7 +46,7 @@ func (e *Engine) runMaintenance() {
 // deleteExpiredKeys proposes the deletion of expired keys in the ranges that this node leads.
 func (e *Engine) deleteExpiredKeys() {
 	e.expiringCount++
-	now := e.wall.Earliest / int64(time.Millisecond)
+	now := e.expiryTime.Earliest / int64(time.Millisecond)
 	var keys [][]byte
 	e.run(ScanQueue, func() (err error) {
 		keys, err = e.options.Store.ListExpiredKeys(now, maxExpiryBatch, func(rangeID topology.RangeID) bool {

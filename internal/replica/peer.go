@@ -47,8 +47,7 @@ type peer struct {
 	batchingLevel             uint8
 	isCongested, isCatchingUp bool
 	utilization               float64
-	hasBoundedClock           bool
-	lastContradictedAt        clock.Instant
+	clockPath                 clock.Path
 
 	window       writeWindow
 	firstForward requestID // The first command that the peer's process forwarded to this one.

@@ -236,7 +236,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*entry, lead time.Duration
 		}
 	}
 	position := storage.Position{Term: v.getTerm(), Index: v.log.getLastIndex() + uint64(len(batch)) + 1}
-	outcome, when := evaluateScheduled(request, records, e.wall, e.scheduleWrite(v.leader, request, lead), position.Index)
+	outcome, when := evaluateScheduled(request, records, e.expiryTime, e.scheduleWrite(v.leader, request, lead), position.Index)
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.visibleAt)
 	return decodeEntry(position, encodeCommand(p.requestID, when, outcome.Reply, outcome.Writes))
 }

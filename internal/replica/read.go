@@ -62,8 +62,8 @@ func (r *replica) loadRead(op *operation) {
 		case op.done == nil:
 		case records == nil || r.generation != generation:
 			op.forwardOrRefuse()
-		case finishRecords(records, visibleIndex, e.wall):
-			op.finish(op.request.Evaluate(records, e.wall).Reply, answeredLocally)
+		case finishRecords(records, visibleIndex, e.expiryTime):
+			op.finish(op.request.Evaluate(records, e.expiryTime).Reply, answeredLocally)
 		default:
 			op.needsEntry = true
 			op.route()

@@ -42,7 +42,7 @@ type recoveryAnswer struct {
 
 // hasWaitedOutCandidacy reports whether every vote that an earlier state of this voter cast has lost its effect.
 func (e *Engine) hasWaitedOutCandidacy(since clock.Instant) bool {
-	return e.now.Sub(since) > lease.AddDriftMargin(e.timing.GetMaxCandidacy())
+	return e.reading.GetMinAge(since) > lease.AddDriftMargin(e.timing.GetMaxCandidacy())
 }
 
 // rebaseOnStore replaces a log that ends before the stored state by an empty one that starts there.

@@ -22,13 +22,13 @@ type durableAck struct {
 }
 
 // getGrantAge returns a lower bound of the time since the voter last granted to process without the intents.
-func (a *durableAck) getGrantAge(now clock.Instant, process ProcessID) time.Duration {
+func (a *durableAck) getGrantAge(now clock.Reading, process ProcessID) time.Duration {
 	for _, s := range a.silences {
 		if s.process == process {
-			return now.Sub(a.receivedAt) + s.age
+			return now.GetMinAge(a.receivedAt) + s.age
 		}
 	}
-	return now.Sub(a.receivedAt)
+	return now.GetMinAge(a.receivedAt)
 }
 
 // broadcastDurableAck tells every voter, so that each commits and releases without the leader's relay.
@@ -142,12 +142,12 @@ func (v *voter) announceRelease() {
 
 // awaitExpiry arranges another evaluation for the time at which the wait for holder may end without a message.
 func (v *voter) awaitExpiry(holder member) {
-	r, now := v.replica, v.replica.engine.now
-	age := now.Sub(r.log.getEntry(r.releasedIndex + 1).committedAt)
+	r, now := v.replica, v.replica.engine.reading
+	age := now.GetMinAge(r.log.getEntry(r.releasedIndex + 1).committedAt)
 	for index := range v.durableAcks {
 		age = max(age, v.durableAcks[index].getGrantAge(now, holder.process))
 	}
-	v.blockerExpiresAt = now.Add(holder.grantDuration - age)
+	v.blockerExpiresAt = now.Elapsed.Add(holder.grantDuration - age)
 	if r.activate(); v.isExpiryNear() {
 		v.requestStep()
 	}
@@ -199,13 +199,13 @@ func (v *voter) getAcknowledgedIndex(holder member, rosterIndex int) uint64 {
 
 // getExpiredIndex returns an index up to which every lease of the holder carries the intents, or has expired.
 func (v *voter) getExpiredIndex(holder member, voters []topology.NodeID, limit uint64) uint64 {
-	r, now := v.replica, v.replica.engine.now
+	r, now := v.replica, v.replica.engine.reading
 	wait := lease.AddDriftMargin(holder.grantDuration)
 	// The committed log has an entry of its last term, so acknowledgements of that term cover all of it.
 	index := v.findMajorityIndex(voters, r.log.getLast().Term, func(ack *durableAck) bool {
 		return ack.getGrantAge(now, holder.process) > wait
 	})
-	for index = max(index, r.releasedIndex); index < limit && now.Sub(r.log.getEntry(index+1).committedAt) > wait; {
+	for index = max(index, r.releasedIndex); index < limit && now.GetMinAge(r.log.getEntry(index+1).committedAt) > wait; {
 		index++
 	}
 	return index

@@ -248,7 +248,7 @@ func (e *Engine) getVisibilityTime(scheduled *entry) clock.Instant {
 	if scheduled.isPast(e.wall) {
 		return e.now
 	}
-	visibleAt := scheduled.seenAt.Add(lease.AddDriftMargin(scheduled.maxWait))
+	visibleAt := e.now.Add(lease.AddDriftMargin(scheduled.maxWait) - e.reading.GetMinAge(scheduled.seenAt))
 	if e.wall.IsBounded() {
 		visibleAt = min(visibleAt, e.now+clock.Instant(scheduled.visibleAt-e.wall.Earliest))
 	}

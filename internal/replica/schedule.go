@@ -200,7 +200,8 @@ func (r *replica) sampleLead() {
 			continue
 		}
 		// The entries with which a holder catches up after a lapse measure its outage, not its distance.
-		delay := time.Duration(e.wall.Latest - ready.getProposalTime())
+		// What the witness adds to the interval is omitted: a longer lead would not shorten the waits that it causes.
+		delay := time.Duration(e.wall.Earliest-ready.getProposalTime()) + e.reading.Wall.GetWidth()
 		if delay < e.timing.Period && r.lease.isValid(e.now) && delay < e.now.Sub(r.lease.validSince) {
 			r.leaderHint.lead.AddSample(ready.getProposalTime(), delay)
 			if r.leaderHint == e.self {

@@ -16,12 +16,10 @@ func convertToMilliseconds(duration time.Duration) float64 {
 func (e *Engine) GetStatus() status.Protocol {
 	e.readClock()
 	result := status.Protocol{
-		IsDraining: e.drainStartedAt != 0, LeaderRangeCount: e.leaderCount, Counters: e.counters, ClockBoundMs: -1,
+		IsDraining: e.drainStartedAt != 0, LeaderRangeCount: e.leaderCount, Counters: e.counters,
 		GrantDurationMs: convertToMilliseconds(e.grantDuration), FeedLagMs: convertToMilliseconds(e.feedLag),
 	}
-	if e.wall.IsBounded() {
-		result.ClockBoundMs = convertToMilliseconds(time.Duration(e.wall.Latest-e.wall.Earliest) / 2)
-	}
+	e.addClockToStatus(&result)
 	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.lead)
 	}

@@ -99,11 +99,15 @@ func appendKeyHashes(hashes []keyHash, keys [][]byte) []keyHash {
 // finishRecords prepares the records of a read as of visibleIndex. It reports false if a key may have expired:
 // only an entry expires a key (rule R5).
 func finishRecords(records []storage.Record, visibleIndex uint64, now clock.Interval) bool {
+	horizon := now.Latest
+	if !now.IsBounded() {
+		horizon = now.Earliest // Otherwise every read of a key with a deadline would become an entry.
+	}
 	for index := range records {
 		record := &records[index]
 		if !record.Exists {
 			record.Version = visibleIndex // WATCH compares it with the leader's tombstone.
-		} else if record.ExpiresAt != 0 && now.IsBounded() && record.ExpiresAt <= now.Latest/1e6 {
+		} else if record.ExpiresAt != 0 && record.ExpiresAt <= horizon/1e6 {
 			return false
 		}
 	}
@@ -111,20 +115,21 @@ func finishRecords(records []storage.Record, visibleIndex uint64, now clock.Inte
 }
 
 // ReadLocal implements rule R4 for a read that needs no waiting. It is safe for concurrent use, takes no lock,
-// and does not allocate for up to eight keys.
+// and does not allocate for up to eight keys. The interval is the time against which deadlines are evaluated.
 func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
 	r := e.replicas[slot.GetRange(len(e.replicas))].Load()
 	if r == nil {
 		return clock.Unbounded, false
 	}
-	reading := e.options.Clock.ReadFast()
-	now := e.maskWall(reading.Wall)
-	group := r.view.Load().lease
+	v := r.view.Load()
+	group, reading := v.lease, e.options.Clock.ReadFast()
+	times := e.witness.Load().GetTimes(reading)
+	now := times.Expiry
 	if !group.isValid(reading.Elapsed) {
 		return now, false
 	}
 	// The view is loaded again, because only a view that is newer than the grant has all of its intents.
-	v := r.view.Load()
+	v = r.view.Load()
 	if v.lease != group {
 		return now, false
 	}
@@ -132,8 +137,8 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	var scratch [8]keyHash
 	hashes := scratch[:0]
 	if len(v.entries) > 0 || len(v.intents) > 0 {
-		hashes, visibleIndex = appendKeyHashes(hashes, keys), v.getVisibleIndex(now)
-		if v.findBlocker(hashes, visibleIndex, now).Index != 0 {
+		hashes, visibleIndex = appendKeyHashes(hashes, keys), v.getVisibleIndex(times.Visibility)
+		if v.findBlocker(hashes, visibleIndex, times.Visibility).Index != 0 {
 			return now, false
 		}
 	}

@@ -27,6 +27,7 @@ type voterStream struct {
 	grantee         *grantee
 	echoAt, grantAt clock.Instant // In the holder's time: the latest request received, and the latest granted.
 	lastRequestAt   clock.Instant
+	clockRequest    clockRequest  // Of the latest renewal.
 	responsiveSince clock.Instant // Zero while the holder does not keep up.
 	isGranted       bool
 
@@ -187,6 +188,7 @@ func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
 	s.isCongested, s.demand = reader.ReadBool(), lease.Ticket(reader.ReadUvarint())
 	snapshotBytes, feedOffset := reader.ReadUvarint(), reader.ReadUvarint()
+	s.clockRequest = e.readClockRequest(reader)
 	if reader.GetError() != nil {
 		return
 	}
@@ -245,14 +247,11 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	message := wire.AppendUvarints(e.beginLeaseMessage(p, leaseReplyMessage, s.token, s.sendSequence),
 		encodeInstant(e.now), encodeInstant(s.echoAt), encodeDuration(s.echoAt.Sub(s.grantAt)), wire.EncodeBool(s.needsReport))
 	if s.needsReport {
-		var earliest, width int64
-		if e.wall.IsBounded() {
-			earliest, width = e.wall.Earliest, e.wall.Latest-e.wall.Earliest
-		}
 		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
 			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
 			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), encodeDuration(e.maxHolderRoundTrip),
-			wire.EncodeBool(e.admission.HasQueue(e.now)), uint64(earliest), uint64(width))
+			wire.EncodeBool(e.admission.HasQueue(e.now)))
+		message = e.appendClockReport(message, s.clockRequest)
 	}
 	message = append(message, s.records...)
 	s.records, s.needsReport = s.records[:0], false

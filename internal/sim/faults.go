@@ -103,6 +103,8 @@ var faultKinds = []faultKind{
 			}
 		}
 	}},
+	{"wrong source", (*simulation).injectWrongSource},
+	{"suspend", (*simulation).suspendNode},
 	{"CPU pressure", func(s *simulation, target *node, duration time.Duration) {
 		p := target.process
 		p.callEngine(localSource, func() { p.engine.SetCPUPressure(0, true) })

@@ -155,6 +155,7 @@ func (s *simulation) listCheckedOperations(target *slot, effects map[int64]appli
 		if op.outcome == succeeded {
 			checked.observedReply = s.normalizeReply(op)
 		}
+		checked.clockUncertainty = s.clockUncertainties.getMaximum(op.calledAt, checked.finishedAt)
 		checked.newExpiry = s.getExpiryWindow(checked, effect)
 		history = append(history, porcupine.Operation{Input: checked, Call: int64(op.calledAt), Return: int64(checked.finishedAt)})
 	}
@@ -191,10 +192,7 @@ func (s *simulation) getExpiryWindow(op *checkedOperation, effect appliedWrite) 
 	case effect.expiresAt != 0:
 		window = expiryWindow{max(window.earliest, getDeadline(effect)), getDeadline(effect) + clockSpread}
 	case op.finishedAt != never:
-		window.latest = op.finishedAt + last.timeToLive + 2*clockSpread
-	}
-	if s.hasUnboundedClocks {
-		window.latest = never
+		window.latest = op.finishedAt + op.clockUncertainty + last.timeToLive + 2*clockSpread
 	}
 	return window
 }

@@ -29,12 +29,6 @@ func (s *simulation) checkLiveness() {
 		s.waitUntilServing()
 	}
 	s.checkWrites()
-	if s.hasWrongClocks {
-		// Voters that contradict each other's clocks pass leaderships back and forth.
-		for _, n := range s.nodes {
-			n.wallOffset = 0
-		}
-	}
 	if s.digestInterval == 0 {
 		s.waitUntil("not-idle", s.getConvergenceTimeout(), s.findActivity)
 	} else if !hasMinorityDown {

@@ -61,6 +61,7 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 func (s *simulation) adoptCluster(next *topology.Cluster) {
 	s.tracef("configuration %d has sites %v and nodes %v", next.Version, next.Sites, next.Nodes)
 	s.cluster = next
+	s.configureClocks()
 	s.minVoterCount = min(s.minVoterCount, len(next.GetVoters(0)))
 	for _, n := range s.nodes {
 		if n.disk.store == nil {
@@ -145,6 +146,9 @@ func (s *simulation) changeMembership() {
 				site.IsVoter, voterCount = true, voterCount+1
 			}
 			site = &sites[s.random.IntN(len(sites))]
+		}
+		if s.hasWrongMajority(sites) {
+			return
 		}
 	default:
 		return

@@ -43,7 +43,9 @@ type checkedOperation struct {
 	writeNumber int
 	// finishedAt is the time by which it took effect.
 	finishedAt time.Duration
-	newExpiry  expiryWindow
+	// clockUncertainty is the most by which an end of any holder's interval differed from the true time during the operation.
+	clockUncertainty time.Duration
+	newExpiry        expiryWindow
 	// observedReply is empty if the outcome is unknown.
 	observedReply string
 }
@@ -75,7 +77,7 @@ func (s slotState) listExpiredStates(op *checkedOperation) []slotState {
 			next.records[key], next.expiredAt = modelRecord{}, max(next.expiredAt, record.expiry.earliest)
 			states = append(states, next)
 		}
-		if op.calledAt > record.expiry.latest {
+		if op.calledAt-op.clockUncertainty > record.expiry.latest {
 			states = states[unexpiredCount:]
 		}
 	}

@@ -47,7 +47,7 @@ func (s *simulation) getLink(from, to *node) *link {
 			} else if s.siteLatencies[sites] == 0 {
 				s.siteLatencies[sites] = s.drawDuration(s.minLatency, s.maxLatency)
 			}
-			l.latency = s.siteLatencies[sites]
+			l.latency = s.siteLatencies[sites] + s.getDirectionalDelay(from.site, to.site)
 		}
 		s.links[linkID{from.id, to.id}] = l
 	}
@@ -88,10 +88,13 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	}
 	deliveryAt = max(deliveryAt, l.lastDeliveryAt[channel])
 	l.lastDeliveryAt[channel] = deliveryAt
-	payload = bytes.Clone(payload)
+	payload, sentAt := bytes.Clone(payload), s.now
 	s.schedule(deliveryAt-s.now, func() {
 		if receiver := to.process; receiver != nil && receiver.cluster.GetNode(from.id) != nil {
 			receiver.callEngine(1+int(from.id)*int(transport.ChannelCount)+int(channel), func() {
+				if channel == transport.LeaseChannel {
+					s.recordLeaseMessage(p, receiver, payload, s.now-sentAt)
+				}
 				receiver.engine.Receive(from.id, channel, payload)
 			})
 		}

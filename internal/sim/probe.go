@@ -88,7 +88,11 @@ func (s *simulation) probeReads(p *process) {
 func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal bool) {
 	key := &target.keys[keyIndex]
 	s.probeBuffer = s.probeBuffer[:0]
-	if _, isLocal = p.engine.ReadLocal(target.id, key.names, s.probeRecords[:], &s.probeBuffer); !isLocal || s.isHistoryIgnored {
+	now, isLocal := p.engine.ReadLocal(target.id, key.names, s.probeRecords[:], &s.probeBuffer)
+	if keyIndex == 0 {
+		s.checkExpiryTime(p, target, now)
+	}
+	if !isLocal || s.isHistoryIgnored {
 		return isLocal
 	}
 	record := s.probeRecords[0]
@@ -106,7 +110,7 @@ func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal b
 func (s *simulation) canReadLocally(p *process, target *slot) bool {
 	counter := &target.keys[counterKey]
 	record, _, err := p.node.disk.store.Get(target.id.GetRange(s.rangeCount), counter.name, nil)
-	if s.requireNoError(err); record.ExpiresAt == 0 || !s.hasUnboundedClocks && !s.hasWrongClocks {
+	if s.requireNoError(err); record.ExpiresAt == 0 || !s.hasWrongClocks && !s.hasWrongSources {
 		return s.probeKey(p, target, counterKey)
 	}
 	_, isLocal := p.engine.ReadLocal(target.id, [][]byte{[]byte(string(counter.name) + "-unused")}, s.probeRecords[:], new([]byte))

@@ -25,6 +25,7 @@ type node struct {
 
 	drift            float64 // Zero or clock.MaxDrift.
 	wallOffset       time.Duration
+	sourceError      sourceError
 	unboundedUntil   time.Duration
 	diskStalledUntil [replica.QueueCount]time.Duration
 
@@ -43,6 +44,7 @@ type process struct {
 
 	startedAt   time.Duration
 	clockOrigin time.Duration
+	resumedAt   clock.Instant
 	wakeAt      time.Duration // Zero while no timer is set.
 	queues      [replica.QueueCount][]task
 	// keptLogShare is below one only for the log write that a crash interrupts.
@@ -51,6 +53,7 @@ type process struct {
 	isPaused   bool
 	pausedTime time.Duration // The sum of all pauses, the current one included.
 	deferred   []deferredCall
+	pathState
 }
 
 type task struct {
@@ -95,8 +98,8 @@ func (s *simulation) startNode(n *node) {
 	var err error
 	p.engine, err = replica.NewEngine(replica.Options{
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: s.leasePeriod, Visibility: s.visibility, MemoryBytes: s.memoryBytes,
-		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval,
-		Clock: p, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Network: p, Host: p, Logger: slog.New(handler),
+		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, SiteAsymmetries: s.statedAsymmetries,
+		Clock: p, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Network: p, Host: p, Logger: slog.New(probingHandler{handler, p}),
 		Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p},
 	})
 	s.requireNoError(err)
@@ -177,7 +180,7 @@ func (p *process) advanceEngine() {
 
 func (p *process) setTimer(delay time.Duration) {
 	s := p.simulation
-	wakeAt := s.now + delay + time.Microsecond
+	wakeAt := s.now + time.Duration(float64(delay)/(minClockRate*(1+p.node.drift))) + time.Microsecond
 	if p.wakeAt != 0 && p.wakeAt-wakeAt <= 100*time.Microsecond {
 		return
 	}
@@ -261,25 +264,4 @@ func (p *process) SaveCluster(cluster *topology.Cluster) {
 // Fail implements replica.Host.
 func (p *process) Fail(err error) {
 	p.simulation.requireNoError(fmt.Errorf("node %d stops: %w", p.node.id, err))
-}
-
-// Read implements clock.Source.
-func (p *process) Read() clock.Reading {
-	s, n := p.simulation, p.node
-	uptime := s.now - p.startedAt
-	reading := clock.Reading{
-		Elapsed: clock.Instant(p.clockOrigin + uptime + time.Duration(float64(uptime)*n.drift)), Wall: clock.Unbounded,
-	}
-	if s.now >= n.unboundedUntil {
-		wall := wallEpoch + int64(s.now+n.wallOffset)
-		reading.Wall = clock.Interval{Earliest: wall - int64(s.clockBound), Latest: wall + int64(s.clockBound)}
-	}
-	return reading
-}
-
-// ReadFast implements clock.Source. Only ReadLocal calls it.
-func (p *process) ReadFast() clock.Reading {
-	reading := p.Read()
-	p.simulation.preemptRead()
-	return reading
 }

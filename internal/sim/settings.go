@@ -39,7 +39,8 @@ type settings struct {
 	faultPhase      time.Duration
 	faultNames      []string
 
-	// hasWrongClocks puts wall clocks outside their bound, which only unscheduled writes tolerate.
+	clockSettings
+	// hasWrongClocks puts any number of wall clocks outside their bound, which only unscheduled writes tolerate.
 	hasWrongClocks bool
 	// hasFalseDeclarations declares rolled-back disks intact. The checks of reads and writes start after the faults.
 	hasFalseDeclarations bool
@@ -101,6 +102,7 @@ func drawSettings(seed uint64) settings {
 	if chosen.hasFalseDeclarations = chosen.voterSiteCount >= 3 && random.IntN(8) == 0; chosen.hasFalseDeclarations {
 		chosen.faultNames = append(chosen.faultNames, "declaration")
 	}
+	chosen.drawClockSettings(seed)
 	return chosen
 }
 

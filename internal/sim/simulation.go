@@ -54,6 +54,8 @@ type simulation struct {
 	network
 	workload
 	faultState
+	clockFaultState
+	clockUncertainties clockUncertainties
 }
 
 // Run simulates the cluster, the faults and the workload that seed selects. It writes a trace unless trace is nil.

@@ -41,7 +41,14 @@ type Protocol struct {
 	LeadMs          float64 `json:"lead_ms"`
 	FeedLagMs       float64 `json:"feed_lag_ms"`
 	ClockBoundMs    float64 `json:"clock_bound_ms"` // Negative if the clock is unbounded.
-	Peers           []Peer  `json:"peers"`
+	// ClockOffsetMs is by how much the node's own time is ahead of the voters', or zero if that is unknown.
+	ClockOffsetMs float64 `json:"clock_offset_ms"`
+	// IsClockDisputed is set while the error bounds do not explain ClockOffsetMs.
+	IsClockDisputed bool `json:"is_clock_disputed"`
+	// HasClockSource is set while the node's clock source reports an error bound.
+	HasClockSource bool `json:"has_clock_source"`
+
+	Peers []Peer `json:"peers"`
 	Counters
 }
 

@@ -1,0 +1,107 @@
+package clock
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MaxEstimateAge is the time after its last exchange at which a voter's estimate is unbounded.
+	MaxEstimateAge = time.Minute
+	// maxWitnessExcess is how much wider than two correct sources side by side the combined interval may be before
+	// scheduling stops. A leader adds the width of its interval to the latency of every write.
+	maxWitnessExcess = 100 * time.Millisecond
+	// maxExpiryWidth bounds how late a relative deadline is set, and the error of a remaining time.
+	maxExpiryWidth = 5 * time.Second
+)
+
+// Estimate is the clock of one voter, or of the majority of them (the witness), at the local elapsed time At.
+// It does not depend on the local wall clock. The zero value is unbounded.
+type Estimate struct {
+	At Instant
+	// Causal assumes only that no message arrives before it is sent, so it is a round trip wide. A voter without a
+	// clock source contributes its system time.
+	Causal Interval
+	// Symmetric also assumes that no message is faster than its direction's share of the shortest round trip.
+	// Only clock sources contribute.
+	Symmetric Interval
+}
+
+// advance returns the estimate as of reading.
+func (e Estimate) advance(reading Reading) Estimate {
+	age := reading.Elapsed.Sub(e.At)
+	if e.At <= reading.ResumedAt || age > MaxEstimateAge {
+		return Estimate{At: reading.Elapsed, Causal: Unbounded, Symmetric: Unbounded}
+	}
+	minAge := age - reading.ElapsedError
+	return Estimate{At: reading.Elapsed, Causal: e.Causal.advance(minAge, age), Symmetric: e.Symmetric.advance(minAge, age)}
+}
+
+// IsNarrowerThan orders estimates by their Symmetric intervals, and then by their Causal ones.
+func (e Estimate) IsNarrowerThan(other Estimate) bool {
+	if e.Symmetric.GetWidth() != other.Symmetric.GetWidth() {
+		return e.Symmetric.GetWidth() < other.Symmetric.GetWidth()
+	}
+	return e.Causal.GetWidth() < other.Causal.GetWidth()
+}
+
+// BuildWitness combines the estimates of all voters of a range, which have the same At. Each interval of the result
+// contains the true time if those of half of the voters do, which an unbounded one does. It is bounded if those of
+// a majority are.
+func BuildWitness(votes []Estimate) Estimate {
+	return Estimate{
+		At:        votes[0].At,
+		Causal:    selectMedianEnds(votes, func(vote Estimate) Interval { return vote.Causal }),
+		Symmetric: selectMedianEnds(votes, func(vote Estimate) Interval { return vote.Symmetric }),
+	}
+}
+
+func selectMedianEnds(votes []Estimate, getInterval func(Estimate) Interval) Interval {
+	earliest, latest := make([]int64, 0, 8), make([]int64, 0, 8)
+	for _, vote := range votes {
+		interval := getInterval(vote)
+		earliest, latest = append(earliest, interval.Earliest), append(latest, interval.Latest)
+	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	minorityCount := (len(votes) - 1) / 2
+	return Interval{Earliest: earliest[minorityCount], Latest: latest[len(votes)-1-minorityCount]}
+}
+
+// Times are the two intervals that a node acts on. Each contains the true time.
+type Times struct {
+	// Visibility contains the intervals of both the source and the witness, so either may be wrong. It is Unbounded
+	// if either is, or if they are far apart.
+	Visibility Interval
+	// Expiry needs no clock source. If it is too wide to compute a deadline from, it has only its Earliest.
+	Expiry Interval
+}
+
+// GetTimes combines the witness with the node's own reading, which may be older or newer. It does not allocate.
+func (e *Estimate) GetTimes(reading Reading) Times {
+	witness := e.advance(reading)
+	combined := reading.Wall.enclose(witness.Symmetric)
+	times := Times{Visibility: combined, Expiry: combined.intersect(witness.Causal)}
+	if ownWidth := reading.Wall.GetWidth(); combined.GetWidth()-ownWidth-ownWidth > maxWitnessExcess {
+		times.Visibility = Unbounded
+	}
+	if times.Expiry.GetWidth() > maxExpiryWidth {
+		times.Expiry.Latest = Unbounded.Latest
+	}
+	return times
+}
+
+// CompareClock returns by how much the node's own time is ahead of the witness, and the distance between the two
+// intervals, which is zero if they overlap. Both are zero if either time is unknown.
+func (e *Estimate) CompareClock(reading Reading) (offset, gap time.Duration) {
+	witness, own := e.advance(reading), reading.GetOwnTime()
+	reference := witness.Symmetric.intersect(witness.Causal)
+	if !own.IsBounded() || !reference.IsBounded() {
+		return 0, 0
+	}
+	gap = max(-own.intersect(reference).GetWidth(), 0)
+	if gap == 0 && reference.GetWidth()-own.GetWidth() > maxWitnessExcess {
+		return 0, 0 // The midpoint of a wide witness is no evidence against this node.
+	}
+	return time.Duration(own.getMidpoint() - reference.getMidpoint()), gap
+}

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/lease"
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// disputeGap is the distance between the node's own time and the witness above which the node reports its clock.
+// The report ends at half of it. Safety depends on neither.
+const disputeGap = 2 * time.Millisecond
+
+// clockState is the time of the current call into the engine, and the witness that checks the node's clock source.
+type clockState struct {
+	reading clock.Reading
+	now     clock.Instant
+	// wall is for scheduled visibility, and expiryTime for the deadlines of keys: see clock.Times.
+	wall, expiryTime clock.Interval
+
+	witness atomic.Pointer[clock.Estimate] // Readers load it without the caller's lock.
+	// voterSets are the distinct voter sets of this node's ranges in configuration voterSetsVersion.
+	voterSets        [][]topology.NodeID
+	voterSetsVersion uint64
+	isClockDisputed  bool
+	// wasBounded is the state of wall at the last tick, and boundLostAt the last tick at which that became false.
+	wasBounded  bool
+	boundLostAt clock.Instant
+}
+
+func (e *Engine) readClock() {
+	e.reading = e.options.Clock.Read()
+	e.now = e.reading.Elapsed
+	e.applyWitness()
+}
+
+func (e *Engine) applyWitness() {
+	times := e.witness.Load().GetTimes(e.reading)
+	e.wall, e.expiryTime = times.Visibility, times.Expiry
+}
+
+// clockRequest is the first half of a clock.Exchange, at the voter.
+type clockRequest struct {
+	sentAt    uint64 // In nanoseconds of the holder's elapsed time. The stamp of a lease request has only milliseconds.
+	atArrival clock.Reading
+}
+
+// appendClockRequest starts an exchange. Each of its four steps reads the clock: e.reading precedes the work of the
+// current call, and a voter's exchange with itself happens within one call.
+func (e *Engine) appendClockRequest(message []byte) []byte {
+	return wire.AppendUvarints(message, uint64(e.options.Clock.Read().Elapsed))
+}
+
+func (e *Engine) readClockRequest(reader *wire.Reader) clockRequest {
+	return clockRequest{sentAt: reader.ReadUvarint(), atArrival: e.options.Clock.Read()}
+}
+
+// appendClockReport answers request with the voter's own time, even if the witness contradicts that: votes that
+// depended on each other would let a minority move the majority.
+func (e *Engine) appendClockReport(message []byte, request clockRequest) []byte {
+	atRequest, atReply := request.atArrival, e.options.Clock.Read()
+	return wire.AppendUvarints(message, request.sentAt, uint64(atReply.Elapsed.Sub(atRequest.Elapsed)),
+		uint64(atRequest.GetOwnTime().Latest), uint64(atReply.GetOwnTime().Earliest),
+		wire.EncodeBool(atRequest.Wall.IsBounded() && atReply.Wall.IsBounded()))
+}
+
+func (e *Engine) readClockReport(reader *wire.Reader) clock.Exchange {
+	return clock.Exchange{
+		SentAt: clock.Instant(reader.ReadUvarint()), ReceivedAt: e.options.Clock.Read().Elapsed, HoldTime: time.Duration(reader.ReadUvarint()),
+		LatestAtRequest: int64(reader.ReadUvarint()), EarliestAtReply: int64(reader.ReadUvarint()), HasSource: reader.ReadBool(),
+	}
+}
+
+// recordClockExchange takes an exchange with p, whose configuration has the given version.
+func (e *Engine) recordClockExchange(p *peer, version uint64, exchange clock.Exchange) {
+	if version > e.cluster.Version {
+		return // The peer may no longer be a voter.
+	}
+	p.clockPath.AddExchange(exchange, e.reading.ResumedAt)
+	if !e.expiryTime.IsBounded() {
+		e.updateWitness()
+	}
+}
+
+// updateWitness publishes the narrowest witness of any voter set. A set has one node of each of its sites, so a site
+// has one vote however many of its nodes answer.
+func (e *Engine) updateWitness() {
+	var witness clock.Estimate
+	for index, voters := range e.getVoterSets() {
+		votes := make([]clock.Estimate, 0, maxVoterCount)
+		for _, id := range voters {
+			votes = append(votes, e.estimateVoterClock(id))
+		}
+		if candidate := clock.BuildWitness(votes); index == 0 || candidate.IsNarrowerThan(witness) {
+			witness = candidate
+		}
+	}
+	e.witness.Store(&witness)
+	e.applyWitness()
+}
+
+func (e *Engine) getVoterSets() [][]topology.NodeID {
+	if e.voterSetsVersion != e.cluster.Version {
+		var sets [][]topology.NodeID
+		for _, r := range e.replicaList {
+			sets = append(sets, e.cluster.GetVoters(r.id))
+		}
+		slices.SortFunc(sets, slices.Compare)
+		e.voterSets, e.voterSetsVersion = slices.Clone(slices.CompactFunc(sets, slices.Equal)), e.cluster.Version
+	}
+	return e.voterSets
+}
+
+func (e *Engine) estimateVoterClock(id topology.NodeID) clock.Estimate {
+	path := &clock.Path{}
+	if p := e.peers[id]; p != nil {
+		path = &p.clockPath
+	}
+	asymmetries := e.options.SiteAsymmetries
+	return path.GetEstimate(e.reading, asymmetries[e.site]-asymmetries[e.cluster.GetNode(id).Site])
+}
+
+// checkClock renews the witness, and logs when it starts or stops to contradict the node's own time.
+func (e *Engine) checkClock() {
+	e.updateWitness()
+	if e.wasBounded && !e.wall.IsBounded() {
+		e.boundLostAt = e.now
+		for _, p := range e.peerList {
+			p.lead = lease.Lead{} // No sample would replace the estimates.
+		}
+	}
+	e.wasBounded = e.wall.IsBounded()
+	switch offset, gap := e.witness.Load().CompareClock(e.reading); {
+	case gap > disputeGap && !e.isClockDisputed:
+		e.isClockDisputed = true
+		e.logger.Warn("the voters contradict this node's clock: its time source is wrong, or its paths are asymmetric", "offset", offset)
+	case gap < disputeGap/2 && e.isClockDisputed:
+		e.isClockDisputed = false
+		e.logger.Info("the voters no longer contradict this node's clock")
+	}
+}
+
+// hasStableBound reports whether the node's clock is fit to lead. It is false for a lease period after each loss of the
+// bound, so that a clock at the limit does not change the node's health at every tick.
+func (e *Engine) hasStableBound() bool {
+	return e.wall.IsBounded() && (e.boundLostAt == 0 || e.now.Sub(e.boundLostAt) > e.timing.Period)
+}
+
+func (e *Engine) addClockToStatus(result *status.Protocol) {
+	offset, _ := e.witness.Load().CompareClock(e.reading)
+	result.ClockBoundMs, result.ClockOffsetMs = -1, convertToMilliseconds(offset)
+	result.HasClockSource, result.IsClockDisputed = e.reading.Wall.IsBounded(), e.isClockDisputed
+	if e.wall.IsBounded() {
+		result.ClockBoundMs = convertToMilliseconds(e.wall.GetWidth() / 2)
+	}
+}
