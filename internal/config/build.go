@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"leasekv/internal/topology"
 )
 
 // MinMemoryLimit is the smallest accepted memory_limit, in bytes.
@@ -30,15 +32,16 @@ func (f *File) Build() (*Config, error) {
 			ChronyAllowLocal: f.Clock.ChronyAllowLocal,
 			SiteAsymmetries:  check.parseAsymmetries(f),
 		},
-		Visibility:           f.Visibility,
-		CredentialsDirectory: f.CredentialsDirectory,
-		file:                 *f,
+		Visibility:              f.Visibility,
+		ClusterClientPortOffset: f.ClusterClientPortOffset,
+		CredentialsDirectory:    f.CredentialsDirectory,
+		file:                    *f,
 	}
 	checkChoice(&check, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
 	if f.Clock.Source == ClockSourceStated {
 		built.Clock.Bound = check.parseDuration("clock.bound", f.Clock.Bound, time.Microsecond, time.Second)
 	}
-	built.listenAddresses = check.parseAddresses(f.Nodes)
+	built.listenAddresses = check.parseAddresses(f.Nodes, f.ClusterClientPortOffset)
 	var err error
 	built.Cluster, err = f.buildCluster()
 	if err := errors.Join(append(check.errors, err)...); err != nil {
@@ -98,29 +101,46 @@ func (v *validator) parseByteSize(key, value string, minimum int64) int64 {
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,252}$`)
 
 // parseAddresses returns the listen addresses by node name.
-func (v *validator) parseAddresses(nodes []NodeEntry) map[string]Addresses {
+func (v *validator) parseAddresses(nodes []NodeEntry, clusterClientPortOffset int) map[string]Addresses {
 	listenAddresses := make(map[string]Addresses, len(nodes))
 	keysByAddress := make(map[string]string)
+	claimAddress := func(key, address string) {
+		if otherKey, isUsed := keysByAddress[address]; isUsed {
+			v.rejectValue(key, address, "an address other than "+otherKey)
+		}
+		keysByAddress[address] = key
+	}
 	for _, node := range nodes {
 		parse := func(server, advertised, listen string) string {
 			key := fmt.Sprintf("%s_addr of node %q", server, node.Name)
 			host, isValid := splitHost(advertised)
 			if !isValid || net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
 				v.rejectValue(key, advertised, "a HOST:PORT that other machines can connect to")
-			} else if otherKey, isUsed := keysByAddress[advertised]; isUsed {
-				v.rejectValue(key, advertised, "an address other than "+otherKey)
+			} else {
+				claimAddress(key, advertised)
 			}
-			keysByAddress[advertised] = key
 			if _, isValid := splitHost(listen); listen != "" && !isValid {
 				v.rejectValue(fmt.Sprintf("%s_listen_addr of node %q", server, node.Name), listen, "[HOST]:PORT")
 			}
 			return cmp.Or(listen, advertised)
 		}
-		listenAddresses[node.Name] = Addresses{
+		addresses := Addresses{
 			Peer:   parse("peer", node.PeerAddress, node.PeerListenAddress),
 			Client: parse("client", node.ClientAddress, node.ClientListenAddress),
 			Admin:  parse("admin", node.AdminAddress, node.AdminListenAddress),
 		}
+		if clusterClientPortOffset != 0 {
+			key := fmt.Sprintf("client_addr of node %q plus cluster_client_port_offset", node.Name)
+			advertised, advertisedErr := topology.AddPortOffset(node.ClientAddress, clusterClientPortOffset)
+			listen, listenErr := topology.AddPortOffset(addresses.Client, clusterClientPortOffset)
+			if err := cmp.Or(advertisedErr, listenErr); err != nil {
+				v.errors = append(v.errors, fmt.Errorf("%s: %w", key, err))
+			} else {
+				claimAddress(key, advertised)
+			}
+			addresses.ClusterClient = listen
+		}
+		listenAddresses[node.Name] = addresses
 	}
 	return listenAddresses
 }

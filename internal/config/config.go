@@ -51,6 +51,8 @@ type Config struct {
 	Clock          Clock
 	Visibility     Visibility
 	LeaseTransport string
+	// ClusterClientPortOffset is added to a client port to get the port for cluster clients. Zero turns that port off.
+	ClusterClientPortOffset int
 	// CredentialsDirectory is the directory of package security, or empty for a cluster without TLS and users.
 	// Load makes it absolute.
 	CredentialsDirectory string
@@ -81,6 +83,7 @@ type Visibility struct {
 // Addresses holds the host:port of each server of a node.
 type Addresses struct {
 	Peer, Client, Admin string
+	ClusterClient       string // Empty if Config.ClusterClientPortOffset is zero.
 }
 
 // Load reads and validates the file at path.

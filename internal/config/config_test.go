@@ -146,3 +146,19 @@ admin_addr = '127.0.0.1:8000'
 		t.Errorf("LoadKnownKeys returned %+v, %v; expected 4 ranges", loaded, err)
 	}
 }
+
+func TestClusterClientPort(t *testing.T) {
+	for text, expected := range map[string]string{
+		minimalFile: "",
+		"cluster_client_port_offset = 500" + minimalFile:                                  "localhost:7500",
+		"cluster_client_port_offset = 500" + minimalFile + `client_listen_addr = ":7001"`: ":7501",
+	} {
+		loaded, err := loadText(t, text)
+		require.NoError(t, err)
+		require.Equal(t, expected, loaded.GetListenAddresses("london-0").ClusterClient)
+	}
+	_, err := loadText(t, "cluster_client_port_offset = 60000"+minimalFile)
+	require.ErrorContains(t, err, `plus cluster_client_port_offset: the port of "localhost:7000" plus offset 60000`)
+	_, err = loadText(t, "cluster_client_port_offset = 1000"+strings.Replace(minimalFile, "[::1]", "localhost", 1))
+	require.ErrorContains(t, err, `plus cluster_client_port_offset is "localhost:8000", expected an address other than admin_addr`)
+}

@@ -17,17 +17,18 @@ import (
 
 // File is cluster.toml as written, before validation.
 type File struct {
-	RangeCount           int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
-	CopiesPerSite        int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
-	LeasePeriod          string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
-	MemoryLimit          string             `toml:"memory_limit" comment:"Memory per node."`
-	LeaseTransport       string             `toml:"lease_transport"`
-	CredentialsDirectory string             `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
-	Clock                ClockSection       `toml:"clock"`
-	Visibility           Visibility         `toml:"visibility"`
-	Sites                []SiteEntry        `toml:"sites"`
-	Nodes                []NodeEntry        `toml:"nodes"`
-	Membership           *MembershipSection `toml:"membership,omitempty" comment:"Written by the node and site commands. Do not edit."`
+	RangeCount              int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
+	CopiesPerSite           int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
+	LeasePeriod             string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
+	MemoryLimit             string             `toml:"memory_limit" comment:"Memory per node."`
+	LeaseTransport          string             `toml:"lease_transport"`
+	ClusterClientPortOffset int                `toml:"cluster_client_port_offset" comment:"The slot map sends cluster clients to each client port plus this. 0 turns that port off."`
+	CredentialsDirectory    string             `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
+	Clock                   ClockSection       `toml:"clock"`
+	Visibility              Visibility         `toml:"visibility"`
+	Sites                   []SiteEntry        `toml:"sites"`
+	Nodes                   []NodeEntry        `toml:"nodes"`
+	Membership              *MembershipSection `toml:"membership,omitempty" comment:"Written by the node and site commands. Do not edit."`
 }
 
 // ClockSection is the [clock] table.
@@ -66,6 +67,10 @@ type Ports struct {
 
 // PortSpacing is the distance from a client port to the admin port, and from that to the peer port.
 const PortSpacing = 1000
+
+// StandardClusterClientPortOffset is the cluster_client_port_offset of a new cluster. NewFile leaves the setting zero,
+// because a file without it may belong to a cluster whose firewalls block that port.
+const StandardClusterClientPortOffset = PortSpacing / 2
 
 // NewPorts returns the standard layout for the client port basePort.
 func NewPorts(basePort int) Ports {

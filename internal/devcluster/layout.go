@@ -75,6 +75,7 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	memoryLimit := memorySize / 2 / uint64(nodeCount)
 
 	file := config.NewFile()
+	file.ClusterClientPortOffset = getClusterClientPortOffset(nodeCount)
 	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)
 	file.MemoryLimit = fmt.Sprintf("%dMiB", min(max(memoryLimit, config.MinMemoryLimit), maxMemoryLimit)>>20)
 	file.Clock = config.ClockSection{Source: config.ClockSourceStated, Bound: "1ms"}
@@ -85,6 +86,14 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 		file.AddSite(site, slices.Repeat([]string{loopbackHost}, nodesPerSite), config.NewPorts(options.BasePort))
 	}
 	return file, writeJSON(m.GetTopologyPath(), topology)
+}
+
+// getClusterClientPortOffset uses the ports below the client ports if those before the admin ports do not suffice.
+func getClusterClientPortOffset(nodeCount int) int {
+	if nodeCount > config.StandardClusterClientPortOffset {
+		return -config.PortSpacing
+	}
+	return config.StandardClusterClientPortOffset
 }
 
 // reuseLayout returns the configuration of the existing cluster, or an error if an option contradicts it.
@@ -156,7 +165,8 @@ func (m *Manifest) prepareDirectory(options Options) (*config.Config, error) {
 	}
 	for _, node := range configuration.Cluster.Nodes {
 		// A node of another cluster on one of these ports would otherwise be mistaken for ours.
-		if err := checkFree(node.ClientAddress, node.AdminAddress, node.PeerAddress); err != nil {
+		clusterClientAddress := cmp.Or(configuration.GetListenAddresses(node.Name).ClusterClient, node.ClientAddress)
+		if err := checkFree(node.ClientAddress, clusterClientAddress, node.AdminAddress, node.PeerAddress); err != nil {
 			return nil, fmt.Errorf("a port of node %s is not available: %w", node.Name, err)
 		}
 	}
@@ -251,7 +261,7 @@ func FindFreeBasePort(nodeCount int) (int, error) {
 		ports := config.NewPorts(minFreePort + rand.IntN(maxFreePort-minFreePort-3*config.PortSpacing))
 		var addresses []string
 		for index := range nodeCount {
-			for _, port := range []int{ports.Client, ports.Admin, ports.Peer} {
+			for _, port := range []int{ports.Client, ports.Client + getClusterClientPortOffset(nodeCount), ports.Admin, ports.Peer} {
 				addresses = append(addresses, net.JoinHostPort(loopbackHost, strconv.Itoa(port+index)))
 			}
 		}

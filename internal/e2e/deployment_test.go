@@ -44,8 +44,8 @@ type nodeProcess struct {
 func findBasePort() int {
 	for {
 		basePort, isFree := 12000+rand.IntN(16000), true
-		for index := 0; index < 3*maxDeploymentNodeCount && isFree; index++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+index%3*config.PortSpacing+index/3))
+		for index := 0; index < 5*maxDeploymentNodeCount && isFree; index++ {
+			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+index%5*config.StandardClusterClientPortOffset+index/5))
 			isFree = err == nil && listener.Close() == nil
 		}
 		if isFree {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -19,6 +20,7 @@ func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
 		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
+		ClusterClientPortOffset: s.options.Config.ClusterClientPortOffset,
 	}
 	if s.credentials != nil {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
@@ -27,7 +29,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.PrefetchKeys = func(keys [][]byte) { s.prefetchKeys(store, keys) }
 	}
 	s.clients = resp.NewServer(s, options)
-	return nil, nil
+	return s.startSlotMap(), nil
 }
 
 func (s *server) prefetchKeys(store *logstore.Store, keys [][]byte) {
@@ -40,16 +42,31 @@ func (s *server) prefetchKeys(store *logstore.Store, keys [][]byte) {
 }
 
 func (s *server) serveClients() (func() error, error) {
-	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Client)
+	addresses := s.options.Config.GetListenAddresses(s.self.Name)
+	if addresses.ClusterClient != "" {
+		if err := s.listenForClients("cluster client port", addresses.ClusterClient, resp.ClusterClient); err != nil {
+			return nil, err
+		}
+	} else if len(s.GetCluster().GetSiteNodes(s.self.Site)) > 1 {
+		s.logger.Warn("cluster_client_port_offset is 0, so cluster clients list and count each key once per node")
+	}
+	if err := s.listenForClients("client port", addresses.Client, resp.StandaloneClient); err != nil {
+		return nil, errors.Join(err, s.drain())
+	}
+	return s.drain, nil
+}
+
+func (s *server) listenForClients(portName, address string, kind resp.ClientKind) error {
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("client port: %w", err)
+		return fmt.Errorf("%s: %w", portName, err)
 	}
 	go func() {
-		if err := s.clients.Serve(listener); err != nil {
-			s.Fail(fmt.Errorf("client port: %w", err))
+		if err := s.clients.Serve(listener, kind); err != nil {
+			s.Fail(fmt.Errorf("%s: %w", portName, err))
 		}
 	}()
-	return s.drain, nil
+	return nil
 }
 
 // drain answers the commands in progress, and then waits until no other node depends on this one.

@@ -9,31 +9,27 @@ import (
 	"time"
 
 	"leasekv/internal/admin"
-	"leasekv/internal/command"
+	"leasekv/internal/resp"
 	"leasekv/internal/topology"
 )
 
 // These routes use POST because a user with the monitor role, who may GET anything, must not see keys.
 const (
-	countPath = "/keyspace/count"
-	scanPath  = "/keyspace/scan"
+	countPath   = "/keyspace/count"
+	scanPath    = "/keyspace/scan"
+	servingPath = "/keyspace/serving"
 )
 
-const (
-	// A cursor is a range, followed by a position of Store.ScanKeys.
-	positionBitCount = 48
-	// maxPageSize keeps a page of the largest keys within the size limit of the admin port.
-	maxPageSize = 500
-	// holderTimeout leaves time to ask a second holder.
-	holderTimeout = 1400 * time.Millisecond
-)
+// holderTimeout leaves time to ask a second holder.
+const holderTimeout = 1400 * time.Millisecond
 
 // keyspace implements resp.Keyspace on the nodes of this site.
 type keyspace struct{ *server }
 
 type scanRequest struct {
-	Cursor uint64 `json:"cursor"`
-	Limit  int    `json:"limit"`
+	Position uint64           `json:"position"`
+	End      topology.RangeID `json:"end"`
+	Limit    int              `json:"limit"`
 }
 
 type scanPage struct {
@@ -44,7 +40,8 @@ type scanPage struct {
 func (s *server) startKeyspace() {
 	k := keyspace{s}
 	s.keyspace = k
-	s.adminRoutes = append(s.adminRoutes, admin.NewJSONRoute("POST "+countPath, k.countLocalKeys), admin.NewJSONRoute("POST "+scanPath, k.scanLocalKeys))
+	s.adminRoutes = append(s.adminRoutes, admin.NewJSONRoute("POST "+countPath, k.countLocalKeys), admin.NewJSONRoute("POST "+scanPath, k.scanLocalKeys),
+		admin.NewJSONRoute("POST "+servingPath, k.checkServedRanges))
 }
 
 // callHolder runs handle at the first of holders where it succeeds.
@@ -53,7 +50,10 @@ func callHolder[Body, Reply any](ctx context.Context, k keyspace, cluster *topol
 ) (reply Reply, err error) {
 	err = fmt.Errorf("site %s holds no data", k.self.Site)
 	if slices.Contains(holders, k.self.ID) {
-		if reply, err = handle(ctx, body); err == nil {
+		localContext, cancel := context.WithTimeout(ctx, holderTimeout)
+		defer cancel()
+		reply, err = handle(localContext, body)
+		if err == nil {
 			return reply, nil
 		}
 	}
@@ -67,93 +67,69 @@ func callHolder[Body, Reply any](ctx context.Context, k keyspace, cluster *topol
 	return reply, err
 }
 
-// checkCopy returns an error unless this node has a lease on the range, which proves that its copy is complete.
-func (k keyspace) checkCopy(rangeID topology.RangeID) error {
-	if rangeCount := k.GetCluster().RangeCount; int(rangeID) < rangeCount {
-		if _, isServed := k.engine.ReadLocal(topology.Slot(int(rangeID)*topology.SlotCount/rangeCount), nil, nil, nil); isServed {
-			return nil
-		}
-	}
-	return fmt.Errorf("node %s has no lease on range %d", k.self.Name, rangeID)
-}
-
 // CountKeys implements resp.Keyspace.
-func (k keyspace) CountKeys(ctx context.Context) (int64, error) {
+func (k keyspace) CountKeys(ctx context.Context, intervals []resp.RangeInterval) (int64, error) {
 	cluster := k.GetCluster()
-	var groups [][]topology.RangeID // The ranges of each group have the same holders.
-	for index := range cluster.RangeCount {
-		rangeID := topology.RangeID(index)
-		if index == 0 || !slices.Equal(cluster.GetHolders(k.self.Site, rangeID), cluster.GetHolders(k.self.Site, rangeID-1)) {
-			groups = append(groups, nil)
+	var groups []resp.RangeInterval // The ranges of each group have the same holders.
+	for _, interval := range intervals {
+		for rangeID := interval.Start; rangeID < interval.End; rangeID++ {
+			if rangeID == interval.Start || !slices.Equal(cluster.GetHolders(k.self.Site, rangeID), cluster.GetHolders(k.self.Site, rangeID-1)) {
+				groups = append(groups, resp.RangeInterval{Start: rangeID})
+			}
+			groups[len(groups)-1].End = rangeID + 1
 		}
-		groups[len(groups)-1] = append(groups[len(groups)-1], rangeID)
 	}
 	var total atomic.Int64
-	err := admin.CallEach(groups, func(_ int, ranges []topology.RangeID) error {
-		keyCount, err := callHolder(ctx, k, cluster, cluster.GetHolders(k.self.Site, ranges[0]), countPath, ranges, k.countLocalKeys)
+	err := admin.CallEach(groups, func(_ int, ranges resp.RangeInterval) error {
+		keyCount, err := callHolder(ctx, k, cluster, k.listHolders(cluster, ranges.Start), countPath, ranges, k.countLocalKeys)
 		total.Add(keyCount)
 		return err
 	})
 	return total.Load(), err
 }
 
-func (k keyspace) countLocalKeys(_ context.Context, ranges []topology.RangeID) (keyCount int64, _ error) {
-	for _, rangeID := range ranges {
-		if err := k.checkCopy(rangeID); err != nil {
-			return 0, err
-		}
-		if rangeID == membershipSlot.GetRange(k.GetCluster().RangeCount) {
-			record, _, err := k.store.Get(rangeID, []byte(command.MembershipKey), nil)
-			if err != nil {
-				return 0, err
-			} else if record.Exists {
-				keyCount--
-			}
-		}
-		keyCount += k.store.CountKeys(rangeID)
+// ScanKeys implements resp.Keyspace. Positions are hashes of keys, so a position is valid at every node.
+func (k keyspace) ScanKeys(ctx context.Context, position uint64, end topology.RangeID, limit int) ([][]byte, uint64, error) {
+	if ctx.Err() != nil {
+		return nil, 0, ctx.Err()
 	}
-	return keyCount, nil
-}
-
-// ScanKeys implements resp.Keyspace. Positions are hashes of keys, so a cursor is valid at every node.
-func (k keyspace) ScanKeys(ctx context.Context, cursor uint64, limit int) ([][]byte, uint64, error) {
-	cluster, rangeID := k.GetCluster(), topology.RangeID(cursor>>positionBitCount)
-	if int(rangeID) >= cluster.RangeCount {
-		return nil, 0, nil
-	}
-	page, err := callHolder(ctx, k, cluster, cluster.GetHolders(k.self.Site, rangeID), scanPath, scanRequest{Cursor: cursor, Limit: limit}, k.scanLocalKeys)
+	cluster, request := k.GetCluster(), scanRequest{Position: position, End: end, Limit: limit}
+	page, err := callHolder(ctx, k, cluster, k.listHolders(cluster, getRange(position)), scanPath, request, k.scanLocalKeys)
 	return page.Keys, page.Next, err
 }
 
-// scanLocalKeys continues through adjacent ranges until the page is full or a range is not here.
-func (k keyspace) scanLocalKeys(_ context.Context, request scanRequest) (scanPage, error) {
-	page, limit := scanPage{Next: request.Cursor}, min(request.Limit, maxPageSize)
-	for len(page.Keys) < limit {
-		rangeID := topology.RangeID(page.Next >> positionBitCount)
-		keys, position, err := k.scanRange(rangeID, page.Next%(1<<positionBitCount), limit-len(page.Keys))
-		if err != nil && page.Next == request.Cursor {
-			return scanPage{}, err
-		} else if err != nil {
-			break
-		}
-		page.Keys = append(page.Keys, slices.DeleteFunc(keys, func(key []byte) bool { return string(key) == command.MembershipKey })...)
-		if position == 0 {
-			rangeID = (rangeID + 1) % topology.RangeID(k.GetCluster().RangeCount)
-		}
-		if page.Next = uint64(rangeID)<<positionBitCount | position; page.Next == 0 {
-			break
-		}
-	}
-	return page, nil
+// listHolders returns the range's holders in this site, with those that precede the serving node, and so have failed, last.
+func (k keyspace) listHolders(cluster *topology.Cluster, rangeID topology.RangeID) []topology.NodeID {
+	holders := cluster.GetHolders(k.self.Site, rangeID)
+	index := max(slices.Index(holders, k.GetSlotMap().ServingNodes[rangeID]), 0)
+	return slices.Concat(holders[index:], holders[:index])
 }
 
-// scanRange checks the copy afterwards too, because a node may discard it during the scan.
-func (k keyspace) scanRange(rangeID topology.RangeID, position uint64, limit int) (keys [][]byte, nextPosition uint64, err error) {
-	if err = k.checkCopy(rangeID); err == nil {
-		keys, nextPosition, err = k.store.ScanKeys(rangeID, position, limit)
+// CheckSubstitutes implements resp.Keyspace.
+func (k keyspace) CheckSubstitutes(ctx context.Context, slotMap *resp.SlotMap) error {
+	cluster, rangesByNode := k.GetCluster(), make(map[topology.NodeID][]topology.RangeID)
+	for index, id := range slotMap.ServingNodes {
+		if id != slotMap.Primaries[index] {
+			rangesByNode[id] = append(rangesByNode[id], topology.RangeID(index))
+		}
 	}
-	if err == nil {
-		err = k.checkCopy(rangeID)
+	for id, ranges := range rangesByNode {
+		if cluster.GetNode(id) == nil {
+			return fmt.Errorf("node %d of the slot map has been removed", id)
+		}
+		if _, err := callHolder(ctx, k, cluster, []topology.NodeID{id}, servingPath, ranges, k.checkServedRanges); err != nil {
+			return err
+		}
 	}
-	return keys, nextPosition, err
+	return nil
+}
+
+func (k keyspace) checkServedRanges(_ context.Context, ranges []topology.RangeID) (struct{}, error) {
+	servingNodes := k.GetSlotMap().ServingNodes
+	for _, rangeID := range ranges {
+		if int(rangeID) >= len(servingNodes) || servingNodes[rangeID] != k.self.ID {
+			return struct{}{}, fmt.Errorf("the slot map of node %s does not assign it range %d", k.self.Name, rangeID)
+		}
+	}
+	return struct{}{}, nil
 }

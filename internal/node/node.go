@@ -70,7 +70,7 @@ type server struct {
 	latencies   latencyRecorders
 
 	hadClusterID bool // When this process started.
-	failedPeers  atomic.Pointer[failedPeers]
+	slotMap      atomic.Pointer[resp.SlotMap]
 }
 
 // Run serves until ctx ends, and then stops without stalling the other nodes. It returns earlier, with the

@@ -30,6 +30,7 @@ func createUsers(t testing.TB) *security.Users {
 
 func TestPermissions(t *testing.T) {
 	site := startTLSSite(t, Options{Users: createUsers(t)})
+	site.setSlotMap(newSlotMap(16, nodeIDs{1}, nodeIDs{1})) // A page of SCAN covers one primary.
 	site.dialServer(t, 0).runScript(`
 		GET a => -NOAUTH Authentication required.
 		PING => -NOAUTH...

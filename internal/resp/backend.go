@@ -19,8 +19,8 @@ type Backend interface {
 	Submit(request *command.Request, done func(reply []byte, isLocal bool))
 	// GetCluster returns the current configuration, which is immutable.
 	GetCluster() *topology.Cluster
-	// GetServingNode returns the node of this site to which clients should send the range's commands.
-	GetServingNode(rangeID topology.RangeID) topology.NodeID
+	// GetSlotMap returns the nodes of this site to which clients should send each range's commands. It does not block.
+	GetSlotMap() *SlotMap
 	// IsReady reports whether the node has joined the cluster and finished loading.
 	IsReady() bool
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"leasekv/internal/command"
 	"leasekv/internal/topology"
@@ -18,7 +19,7 @@ var clusterSubcommands = subcommands{
 	"SLOTS":   {2, newSiteHandler((*connection).appendClusterSlots)},
 	"SHARDS":  {2, newSiteHandler((*connection).appendClusterShards)},
 	"NODES":   {2, newSiteHandler((*connection).appendClusterNodes)},
-	"INFO":    {2, newSiteHandler((*connection).appendClusterInfo)},
+	"INFO":    {2, (*connection).handleClusterInfo},
 	"KEYSLOT": {3, (*connection).handleClusterKeySlot},
 	"MYID":    {2, (*connection).handleClusterMyID},
 }
@@ -46,7 +47,7 @@ func formatNodeID(id topology.NodeID) string { return fmt.Sprintf("%040x", id) }
 
 func newSiteHandler(appendReply func(*connection, siteView)) handler {
 	return func(c *connection, _ [][]byte) error {
-		view, err := c.server.buildSiteView()
+		view, err := c.server.buildSiteView(true)
 		if err == nil {
 			appendReply(c, view)
 		}
@@ -54,7 +55,7 @@ func newSiteHandler(appendReply func(*connection, siteView)) handler {
 	}
 }
 
-func (s *Server) buildSiteView() (siteView, error) {
+func (s *Server) buildSiteView(isAdvertised bool) (siteView, error) {
 	cluster := s.backend.GetCluster()
 	if cluster == nil {
 		return siteView{}, command.Error("LOADING the node has not joined a cluster")
@@ -63,15 +64,14 @@ func (s *Server) buildSiteView() (siteView, error) {
 	shardsByID := make(map[topology.NodeID]*shard)
 	slotsPerRange := topology.SlotCount / cluster.RangeCount
 	var previous *shard
-	for rangeIndex := range cluster.RangeCount {
-		id := s.backend.GetServingNode(topology.RangeID(rangeIndex))
+	for rangeIndex, id := range s.scopes.updateScopes(time.Now(), isAdvertised).slotMap.ServingNodes {
 		if cluster.GetNode(id) == nil {
 			id = s.options.NodeID
 		}
 		current := shardsByID[id]
 		if current == nil {
 			var err error
-			if current, err = newShard(cluster, id); err != nil {
+			if current, err = s.newShard(cluster, id); err != nil {
 				return siteView{}, err
 			}
 			shardsByID[id], view.shards = current, append(view.shards, current)
@@ -83,14 +83,14 @@ func (s *Server) buildSiteView() (siteView, error) {
 		previous = current
 	}
 	if shardsByID[s.options.NodeID] == nil {
-		local, err := newShard(cluster, s.options.NodeID)
+		local, err := s.newShard(cluster, s.options.NodeID)
 		view.unassigned = []*shard{local}
 		return view, err
 	}
 	return view, nil
 }
 
-func newShard(cluster *topology.Cluster, id topology.NodeID) (*shard, error) {
+func (s *Server) newShard(cluster *topology.Cluster, id topology.NodeID) (*shard, error) {
 	node := cluster.GetNode(id)
 	if node == nil {
 		return nil, fmt.Errorf("CLUSTERDOWN node %d is not in version %d of the configuration", id, cluster.Version)
@@ -103,7 +103,7 @@ func newShard(cluster *topology.Cluster, id topology.NodeID) (*shard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ERR client address of node %s: %w", node.Name, err)
 	}
-	return &shard{id: id, host: host, port: port}, nil
+	return &shard{id: id, host: host, port: port + s.options.ClusterClientPortOffset}, nil
 }
 
 func (c *connection) appendClusterSlots(view siteView) {
@@ -170,7 +170,11 @@ func (c *connection) appendClusterNodes(view siteView) {
 	c.appendText(string(text))
 }
 
-func (c *connection) appendClusterInfo(view siteView) {
+func (c *connection) handleClusterInfo([][]byte) error {
+	view, err := c.server.buildSiteView(false)
+	if err != nil {
+		return err
+	}
 	state := "fail"
 	if c.server.backend.IsReady() {
 		state = "ok"
@@ -179,6 +183,7 @@ func (c *connection) appendClusterInfo(view siteView) {
 		"cluster_slots_fail:0\ncluster_known_nodes:%[3]d\ncluster_size:%[3]d\ncluster_current_epoch:%[4]d\ncluster_my_epoch:%[4]d\n",
 		state, topology.SlotCount, len(view.shards), view.version)
 	c.appendText(strings.ReplaceAll(text, "\n", "\r\n"))
+	return nil
 }
 
 func (c *connection) handleClusterKeySlot(arguments [][]byte) error {

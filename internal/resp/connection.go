@@ -52,10 +52,12 @@ var workspacePool = sync.Pool{New: func() any {
 // connection is one client. Except for pipeline, its fields belong to the goroutine that runs serve.
 type connection struct {
 	*workspace
-	server    *Server
-	socket    socket
-	isClosing bool
-	id        int64
+	server *Server
+	socket socket
+	// clientKind is that of the listener, so RESET keeps it.
+	clientKind ClientKind
+	isClosing  bool
+	id         int64
 	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
 	receivedAt time.Time
 	session

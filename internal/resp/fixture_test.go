@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,14 +38,17 @@ type submission struct {
 
 // fakeBackend executes requests at once or, while isHolding is set, when the test completes them.
 type fakeBackend struct {
-	cluster *topology.Cluster
+	cluster         *topology.Cluster
+	slotMap         atomic.Pointer[SlotMap]
+	scannedKeyCount atomic.Int64
 
-	mutex      sync.RWMutex
-	records    map[string]storage.Record
-	version    uint64
-	isHolding  bool
-	hasNoLease bool
-	held       []submission
+	mutex           sync.RWMutex
+	records         map[string]storage.Record
+	version         uint64
+	isHolding       bool
+	hasNoLease      bool
+	held            []submission
+	substituteError error
 }
 
 var testTime = clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
@@ -87,26 +92,46 @@ func (b *fakeBackend) execute(s submission) {
 func (b *fakeBackend) GetCluster() *topology.Cluster { return b.cluster }
 func (b *fakeBackend) IsReady() bool                 { return true }
 
-func (b *fakeBackend) GetServingNode(rangeID topology.RangeID) topology.NodeID {
-	return b.cluster.GetHolders("london", rangeID)[0]
-}
+func (b *fakeBackend) GetSlotMap() *SlotMap { return b.slotMap.Load() }
 
-func (b *fakeBackend) listKeys() []string {
+// indexKeys returns the existing keys from position up to the range end, by position.
+func (b *fakeBackend) indexKeys(position uint64, end topology.RangeID) map[uint64][]byte {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.records)), func(key string) bool { return !b.records[key].Exists })
+	keys := map[uint64][]byte{}
+	for name, record := range b.records {
+		key := []byte(name)
+		rangeID := topology.HashSlot(key).GetRange(len(b.GetSlotMap().Primaries))
+		keyPosition := uint64(rangeID)<<storage.ScanPositionBitCount | storage.GetScanPosition(key)
+		if record.Exists && keyPosition >= position && rangeID < end {
+			keys[keyPosition] = key
+		}
+	}
+	return keys
 }
 
-func (b *fakeBackend) CountKeys(context.Context) (int64, error) { return int64(len(b.listKeys())), nil }
-
-func (b *fakeBackend) ScanKeys(_ context.Context, cursor uint64, limit int) (keys [][]byte, next uint64, err error) {
-	for _, key := range b.listKeys()[cursor:] {
-		if len(keys) == limit {
-			return keys, cursor + uint64(limit), nil
-		}
-		keys = append(keys, []byte(key))
+func (b *fakeBackend) CountKeys(_ context.Context, intervals []RangeInterval) (keyCount int64, _ error) {
+	for _, interval := range intervals {
+		keyCount += int64(len(b.indexKeys(uint64(interval.Start)<<storage.ScanPositionBitCount, interval.End)))
 	}
-	return keys, 0, nil
+	return keyCount, nil
+}
+
+func (b *fakeBackend) ScanKeys(_ context.Context, position uint64, end topology.RangeID, limit int) (keys [][]byte, next uint64, err error) {
+	keysByPosition := b.indexKeys(position, end)
+	for _, next := range slices.Sorted(maps.Keys(keysByPosition)) {
+		if len(keys) == limit {
+			return keys, next, nil
+		}
+		keys = append(keys, keysByPosition[next])
+		b.scannedKeyCount.Add(1)
+	}
+	return keys, uint64(end) << storage.ScanPositionBitCount, nil
+}
+
+func (b *fakeBackend) CheckSubstitutes(context.Context, *SlotMap) (err error) {
+	b.update(func() { err = b.substituteError })
+	return err
 }
 
 func (b *fakeBackend) update(change func()) {
@@ -158,9 +183,10 @@ func waitUntil(t testing.TB, condition func() bool) {
 // testSite is two servers on one backend.
 type testSite struct {
 	*fakeBackend
-	servers   []*Server
-	addresses []string
-	clientTLS *tls.Config // Nil without TLS.
+	servers                []*Server
+	addresses              []string
+	clusterClientAddresses []string
+	clientTLS              *tls.Config // Nil without TLS.
 }
 
 // siteStarters lets a test run without and with TLS.
@@ -198,19 +224,24 @@ func startSite(t testing.TB, options Options) *testSite {
 	var err error
 	site.cluster, err = topology.NewCluster(16, 1, []topology.Site{{Name: "london", Region: "europe", IsVoter: true}}, nodes)
 	require.NoError(t, err)
+	site.slotMap.Store(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{1, 2}))
 	for index, listener := range listeners {
+		clusterListener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		site.clusterClientAddresses = append(site.clusterClientAddresses, clusterListener.Addr().String())
 		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
 		options.PrefetchKeys = func([][]byte) {}
 		server := NewServer(site.fakeBackend, options)
 		site.servers = append(site.servers, server)
-		served := make(chan error, 1)
-		go func() { served <- server.Serve(listener) }()
+		served := make(chan error, 2)
+		go func() { served <- server.Serve(listener, StandaloneClient) }()
+		go func() { served <- server.Serve(clusterListener, ClusterClient) }()
 		t.Cleanup(func() {
 			site.releaseRequests()
 			ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 			defer cancel()
 			require.NoError(t, server.Shutdown(ctx))
-			require.NoError(t, <-served)
+			require.NoError(t, errors.Join(<-served, <-served))
 			if used := server.memory.used.Load(); used != 0 {
 				t.Errorf("%d bytes are still accounted after shutdown", used)
 			}
@@ -229,7 +260,15 @@ type testClient struct {
 }
 
 func (s *testSite) dialServer(t testing.TB, serverIndex int) *testClient {
-	socket, err := net.Dial("tcp", s.addresses[serverIndex])
+	return s.dialAddress(t, s.addresses[serverIndex])
+}
+
+func (s *testSite) dialClusterPort(t testing.TB, serverIndex int) *testClient {
+	return s.dialAddress(t, s.clusterClientAddresses[serverIndex])
+}
+
+func (s *testSite) dialAddress(t testing.TB, address string) *testClient {
+	socket, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))

@@ -19,6 +19,8 @@ const (
 	maxPatternSize = 1024
 )
 
+const errInvalidCursor command.Error = "ERR invalid cursor"
+
 // queryKeyspace blocks the connection, so it first sends the replies that are ready.
 func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) error {
 	if c.server.options.Keyspace == nil {
@@ -33,9 +35,25 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 	return nil
 }
 
+// checkSlotMap returns an error if the nodes in this node's slot map would together omit a range for a cluster client.
+func (c *connection) checkSlotMap(ctx context.Context, keyspace Keyspace, scopes *scopeSet) error {
+	if c.clientKind != ClusterClient {
+		return nil
+	}
+	return keyspace.CheckSubstitutes(ctx, scopes.slotMap)
+}
+
 func (c *connection) handleDatabaseSize([][]byte) error {
+	scopes := c.server.scopes.updateScopes(time.Now(), false)
+	selected := scopes.site
+	if c.clientKind == ClusterClient {
+		selected = scopes.served
+	}
 	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
-		count, err := keyspace.CountKeys(ctx)
+		if err := c.checkSlotMap(ctx, keyspace, scopes); err != nil {
+			return err
+		}
+		count, err := keyspace.CountKeys(ctx, selected.intervals)
 		if err == nil {
 			c.output = command.AppendInteger(c.output, count)
 		}
@@ -43,10 +61,27 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 	})
 }
 
+// selectScanScope returns the scope of a new iteration, or the one in which cursor was created.
+func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64) (scope, error) {
+	candidates := []scope{scopes.site}
+	if c.clientKind == ClusterClient {
+		candidates = []scope{scopes.extended, scopes.served, scopes.configured, scopes.expired}
+	}
+	for _, candidate := range candidates {
+		if cursor == 0 || cursor>>bucketBitCount == candidate.tag {
+			return candidate, nil
+		}
+	}
+	if c.clientKind == ClusterClient {
+		return scope{}, errInvalidCursor + ": it is from another node, or the slot map has changed; restart the scan at every node"
+	}
+	return scope{}, errInvalidCursor
+}
+
 func (c *connection) handleScan(arguments [][]byte) error {
 	cursor, err := strconv.ParseUint(string(arguments[1]), 10, 64)
 	if err != nil {
-		return command.Error("ERR invalid cursor")
+		return errInvalidCursor
 	}
 	pattern, count, isTypeMatched := []byte("*"), int64(10), true
 	for options := arguments[2:]; len(options) > 0; options = options[2:] {
@@ -72,16 +107,35 @@ func (c *connection) handleScan(arguments [][]byte) error {
 	if len(pattern) > maxPatternSize {
 		return command.NewLimitError("pattern size", len(pattern), maxPatternSize)
 	}
+	return c.appendScanPage(cursor, int(min(count, maxScanCount)), func(key []byte) bool { return isTypeMatched && glob.Match(pattern, key) })
+}
+
+func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key []byte) bool) error {
+	scopes := c.server.scopes.updateScopes(time.Now(), false)
+	selected, err := c.selectScanScope(scopes, cursor)
+	if err != nil {
+		return err
+	}
 	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
-		keys, next, err := keyspace.ScanKeys(ctx, cursor, int(min(count, maxScanCount)))
+		if cursor == 0 {
+			if err := c.checkSlotMap(ctx, keyspace, scopes); err != nil {
+				return err
+			}
+		}
+		scanner := pageScanner{keyspace: keyspace, rangeCount: len(scopes.slotMap.Primaries), limit: limit}
+		if c.user != nil && !c.user.HasAllKeys() {
+			scanner.isReadable = func(key []byte) bool { return c.user.IsAllowed(key, false) }
+			if !c.user.GetRole().HasKeys() {
+				selected = scope{}
+			}
+		}
+		nextCursor, err := scanner.scanPage(ctx, selected, cursor%(1<<bucketBitCount))
 		if err != nil {
 			return err
 		}
-		keys = slices.DeleteFunc(keys, func(key []byte) bool {
-			return !isTypeMatched || !glob.Match(pattern, key) || c.user != nil && !c.user.IsAllowed(key, false)
-		})
+		keys := slices.DeleteFunc(scanner.keys, func(key []byte) bool { return !isMatched(key) })
 		c.appendArrayHeader(2)
-		c.appendBulks(strconv.FormatUint(next, 10))
+		c.appendBulks(strconv.FormatUint(nextCursor, 10))
 		c.appendArrayHeader(len(keys))
 		for _, key := range keys {
 			c.output = command.AppendBulk(c.output, key)

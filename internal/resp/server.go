@@ -16,17 +16,34 @@ import (
 	"leasekv/internal/topology"
 )
 
-// Keyspace enumerates the keys of a site, without linearizability. Its methods are safe for concurrent use.
+// Keyspace enumerates the keys of a site. A result reflects every write that was acknowledged before the call, but is
+// not atomic. Its methods are safe for concurrent use.
 type Keyspace interface {
-	CountKeys(ctx context.Context) (int64, error)
-	// ScanKeys returns about limit keys from cursor, which starts at zero. next is zero at the end.
-	ScanKeys(ctx context.Context, cursor uint64, limit int) (keys [][]byte, next uint64, err error)
+	CountKeys(ctx context.Context, intervals []RangeInterval) (int64, error)
+	// ScanKeys returns about limit keys in the order of their positions: all keys from position up to next, which is
+	// above position and at most the start of the range end. A key's position is its range, followed by its
+	// storage.GetScanPosition.
+	ScanKeys(ctx context.Context, position uint64, end topology.RangeID, limit int) (keys [][]byte, next uint64, err error)
+	// CheckSubstitutes returns an error unless each substitute in slotMap serves those ranges in its own slot map too.
+	CheckSubstitutes(ctx context.Context, slotMap *SlotMap) error
 }
+
+// ClientKind says how the clients of a listener distribute their commands.
+type ClientKind uint8
+
+const (
+	// StandaloneClient sends every command to one node.
+	StandaloneClient ClientKind = iota
+	// ClusterClient has taken the address from the slot map, and combines SCAN and DBSIZE over the map's nodes.
+	ClusterClient
+)
 
 // Options configures a Server. A limit of zero selects its default.
 type Options struct {
 	// NodeID is the local node.
 	NodeID topology.NodeID
+	// ClusterClientPortOffset is added to each node's client port in the slot map.
+	ClusterClientPortOffset int
 	// Version is the product version that INFO reports.
 	Version string
 	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
@@ -66,6 +83,7 @@ type Server struct {
 	options   Options
 	startTime time.Time
 	memory    *memoryBudget
+	scopes    scopeTracker
 	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
 	connectionGroup sync.WaitGroup
 
@@ -92,12 +110,13 @@ func NewServer(backend Backend, options Options) *Server {
 		options:     options,
 		startTime:   time.Now(),
 		memory:      &memoryBudget{limit: options.MaxTotalMemory},
+		scopes:      scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections: make(map[*connection]struct{}),
 	}
 }
 
-// Serve accepts clients from a TCP listener until Shutdown, which closes it, and then returns nil.
-func (s *Server) Serve(listener net.Listener) error {
+// Serve accepts clients of one kind from a TCP listener until Shutdown, which closes it, and then returns nil.
+func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 	s.mutex.Lock()
 	if s.isShutDown {
 		s.mutex.Unlock()
@@ -109,7 +128,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.admitConnection(socket)
+			s.admitConnection(socket, kind)
 		case !errors.Is(err, net.ErrClosed):
 			// The usual cause is a lack of file descriptors, which ends when clients disconnect.
 			slog.Warn("cannot accept a client connection", "address", listener.Addr(), "error", err)
@@ -125,13 +144,14 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) admitConnection(socket net.Conn) {
+func (s *Server) admitConnection(socket net.Conn, kind ClientKind) {
 	s.mutex.Lock()
 	connectionCount := len(s.connections)
 	if !s.isShutDown && connectionCount < s.options.MaxConnections {
 		defer s.mutex.Unlock()
 		s.lastConnectionID++
 		client := newConnection(s, socket, s.lastConnectionID)
+		client.clientKind = kind
 		s.connections[client] = struct{}{}
 		s.connectionGroup.Go(client.serve)
 		return

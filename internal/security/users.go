@@ -23,7 +23,8 @@ const (
 // allKeysPattern matches every key.
 const allKeysPattern = "*"
 
-func (r Role) hasKeys() bool { return r == RoleReadOnly || r == RoleReadWrite }
+// HasKeys reports whether a user with the role has key patterns.
+func (r Role) HasKeys() bool { return r == RoleReadOnly || r == RoleReadWrite }
 
 // Users authenticates users. It is safe for concurrent use, and follows reloads.
 type Users struct {

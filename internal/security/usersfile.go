@@ -118,9 +118,9 @@ func validateEntries(entries []UserEntry) error {
 			return fmt.Errorf("user %q already exists", entry.Name)
 		case !slices.Contains(roles, entry.Role):
 			return fmt.Errorf("role of user %q is %.80q, expected one of %q", entry.Name, entry.Role, roles)
-		case entry.Role.hasKeys() && (len(entry.KeyPatterns) == 0 || slices.Contains(entry.KeyPatterns, "")):
+		case entry.Role.HasKeys() && (len(entry.KeyPatterns) == 0 || slices.Contains(entry.KeyPatterns, "")):
 			return fmt.Errorf("keys of user %q is %.80q, expected non-empty patterns, or %q for all keys", entry.Name, entry.KeyPatterns, allKeysPattern)
-		case !entry.Role.hasKeys() && len(entry.KeyPatterns) > 0:
+		case !entry.Role.HasKeys() && len(entry.KeyPatterns) > 0:
 			return fmt.Errorf("keys of user %q is %.80q, but role %s has no access to keys", entry.Name, entry.KeyPatterns, entry.Role)
 		case len(entry.PasswordHashes) == 0 || slices.Contains(entry.PasswordHashes, HashPassword("")):
 			return fmt.Errorf("password_sha256 of user %q is empty or has the hash of an empty password", entry.Name)
@@ -172,7 +172,7 @@ func (e *UserEntry) setPermissions(role Role, keyPatterns []string) {
 	if role != "" {
 		e.Role = role
 	}
-	if len(keyPatterns) > 0 || !e.Role.hasKeys() {
+	if len(keyPatterns) > 0 || !e.Role.HasKeys() {
 		e.KeyPatterns = keyPatterns
 	} else if len(e.KeyPatterns) == 0 {
 		e.KeyPatterns = []string{allKeysPattern}

@@ -2,9 +2,12 @@ package storage
 
 import "github.com/zeebo/xxh3"
 
-// GetScanPosition returns the position of key in the order of Store.ScanKeys: a 48-bit hash.
+// ScanPositionBitCount is the size of a position of Store.ScanKeys.
+const ScanPositionBitCount = 48
+
+// GetScanPosition returns the position of key in the order of Store.ScanKeys: a hash.
 // It is part of the disk format.
-func GetScanPosition(key []byte) uint64 { return xxh3.Hash(key) >> 16 }
+func GetScanPosition(key []byte) uint64 { return xxh3.Hash(key) >> (64 - ScanPositionBitCount) }
 
 // ScanPage collects the result of one call of Store.ScanKeys.
 type ScanPage struct {

@@ -153,7 +153,7 @@ type siteClient struct {
 func (c *client) connectSite(site Site) (*siteClient, error) {
 	s, table := &siteClient{client: c}, &routingTable{}
 	for _, node := range site.Nodes {
-		table.nodes = append(table.nodes, c.newNode(node.ClientAddress))
+		table.nodes = append(table.nodes, c.newNode(cmp.Or(node.ClusterClientAddress, node.ClientAddress)))
 	}
 	s.table.Store(table)
 	if err := s.refreshSlots(0); err != nil {

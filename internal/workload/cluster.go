@@ -3,15 +3,13 @@ package workload
 import (
 	"context"
 	"fmt"
-	"math"
-	"net"
-	"strconv"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
 	"leasekv/internal/security"
 	"leasekv/internal/status"
+	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
 
@@ -35,8 +33,13 @@ func NewOptions(configuration *config.Config, network *wan.Topology, profile Pro
 		site := Site{Name: clusterSite.Name}
 		for _, id := range cluster.GetSiteNodes(site.Name) {
 			node := cluster.GetNode(id)
+			clusterClientAddress, err := topology.AddPortOffset(node.ClientAddress, configuration.ClusterClientPortOffset)
+			if err != nil {
+				return Options{}, err
+			}
 			site.Nodes = append(site.Nodes, Node{
 				Name: node.Name, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress, IsVoter: clusterSite.IsVoter,
+				ClusterClientAddress: clusterClientAddress,
 			})
 		}
 		for _, other := range cluster.Sites {
@@ -66,15 +69,11 @@ func NewDevOptions(manifest *devcluster.Manifest, profile Profile) (Options, err
 func (o *Options) SetProbePorts(offset int) error {
 	for siteIndex, site := range o.Sites {
 		for index, node := range site.Nodes {
-			host, portText, err := net.SplitHostPort(node.ClientAddress)
+			address, err := topology.AddPortOffset(node.ClientAddress, offset)
 			if err != nil {
-				return err
+				return fmt.Errorf("probe port offset: %w", err)
 			}
-			port, err := strconv.Atoi(portText)
-			if port += offset; err != nil || port < 1 || port > math.MaxUint16 {
-				return fmt.Errorf("client port %s plus probe port offset %d is not a port", portText, offset)
-			}
-			site.Nodes[index].HeartbeatAddress = net.JoinHostPort(host, strconv.Itoa(port))
+			site.Nodes[index].HeartbeatAddress = address
 		}
 		o.Sites[siteIndex].ProbeAddress = site.Nodes[0].HeartbeatAddress
 	}

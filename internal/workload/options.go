@@ -20,6 +20,8 @@ type Node struct {
 	ClientAddress string
 	AdminAddress  string
 	IsVoter       bool
+	// ClusterClientAddress is the address in the slot map. It defaults to ClientAddress.
+	ClusterClientAddress string
 	// HeartbeatAddress is the UDP address of the node's Share. Without it, no other process takes that share over.
 	HeartbeatAddress string
 }

@@ -46,12 +46,16 @@ func newRunner(ctx context.Context, cluster *devcluster.Cluster) (*runner, error
 	r := &runner{cluster: cluster, tags: map[bool][]string{}, client: redis.NewClient(&redis.Options{
 		Addr: node.ClientAddress, Protocol: 2, PoolSize: connectionCount, MaxRetries: -1, ReadTimeout: operationTimeout,
 	})}
+	nodeID, err := r.client.ClusterMyID(ctx).Result()
+	if err != nil {
+		return nil, err
+	}
 	intervals, err := r.client.ClusterSlots(ctx).Result() //nolint:staticcheck // Cluster clients route by this reply.
 	for index := range 64 {
 		tag := fmt.Sprintf("{%d}", index)
 		for _, interval := range intervals {
 			if slot := int(topology.HashSlot([]byte(tag))); interval.Start <= slot && slot <= interval.End {
-				isForwarded := interval.Nodes[0].Addr != node.ClientAddress
+				isForwarded := interval.Nodes[0].ID != nodeID
 				r.tags[isForwarded] = append(r.tags[isForwarded], tag)
 			}
 		}

@@ -1,9 +1,10 @@
-// Usage: node check.mjs ioredis|node-redis ENDPOINT_JSON. fixture_test.go runs it.
+// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|scan. fixture_test.go runs it.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import net from "node:net";
 import { Cluster, Redis } from "ioredis";
-import { createClient, createCluster } from "redis";
+import nodeRedis from "redis";
+import nodeRedis4 from "redis4"; // Version 4 converts cursors to numbers.
 
 const { address, caFile, username, password, isCluster, prefix } = JSON.parse(process.argv[3]);
 const [host, port] = [address.split(":")[0], Number(address.split(":")[1])];
@@ -21,16 +22,18 @@ async function connectIORedis(readsReplicas) {
     })
     : new Redis({ host, port, ...options, lazyConnect: true });
   await client.on("error", ignoreError).connect();
-  if (isCluster) assert.equal(client.nodes("master").length, 3);
   return {
     client,
+    nodes: isCluster ? client.nodes("master") : [client],
+    scanNode: (node) => node.scanStream(),
+    countKeys: (node) => node.dbsize(),
     readValues: (keys) => client.mget(keys),
     sendCommand: (name, ...rest) => client.call(name, ...rest),
     incrementInTransaction: async (key) => (await client.multi().incr(key).exec())[0][1],
   };
 }
 
-async function connectNodeRedis(readsReplicas) {
+async function connectNodeRedis({ createClient, createCluster }, readsReplicas) {
   const options = { username, password, socket: { tls: Boolean(ca), ca }, disableOfflineQueue: true };
   const url = `${ca ? "rediss" : "redis"}://${address}`;
   const client = isCluster
@@ -39,6 +42,9 @@ async function connectNodeRedis(readsReplicas) {
   await client.on("error", ignoreError).connect();
   return {
     client,
+    nodes: isCluster ? await Promise.all(client.masters.map((master) => client.nodeClient(master))) : [client],
+    scanNode: (node) => node.scanIterator(),
+    countKeys: (node) => node.dbSize(),
     readValues: (keys) => client.mGet(keys),
     sendCommand: (...command) => (isCluster ? client.sendCommand(command[1], false, command) : client.sendCommand(command)),
     incrementInTransaction: async (key) => (await client.multi().incr(key).exec())[0],
@@ -59,20 +65,42 @@ function dropAfterIncrement() {
   };
 }
 
-const connect = { ioredis: connectIORedis, "node-redis": connectNodeRedis }[process.argv[2]];
-const [reader, writer] = [await connect(true), await connect(false)];
-const [freeze, spent] = [`{${prefix}}:freeze`, `{${prefix}}:spent`];
-assert.equal(await writer.client.set(freeze, "no"), "OK");
-assert.equal(await writer.sendCommand("SET", freeze, "yes", "IFEQ", "no"), "OK");
-assert.deepEqual(await writer.sendCommand("INCREX", spent, "BYINT", "70", "UBOUND", "100"), [70, 70]);
-assert.deepEqual(await reader.readValues([freeze, spent, `{${prefix}}:absent`]), ["yes", "70", null]);
+const connect = {
+  ioredis: connectIORedis,
+  "node-redis": (readsReplicas) => connectNodeRedis(nodeRedis, readsReplicas),
+  "node-redis-4": (readsReplicas) => connectNodeRedis(nodeRedis4, readsReplicas),
+}[process.argv[2]];
 
-const values = Array.from({ length: 100 }, (_, index) => String(index));
-await Promise.all(values.map((value) => writer.client.set(prefix + value, value)));
-assert.deepEqual(await Promise.all(values.map((value) => reader.client.get(prefix + value))), values);
-assert.equal(await writer.incrementInTransaction(spent), 71);
+async function checkCommands() {
+  const [reader, writer] = [await connect(true), await connect(false)];
+  assert.equal(reader.nodes.length, isCluster ? 3 : 1);
+  const [freeze, spent] = [`{${prefix}}:freeze`, `{${prefix}}:spent`];
+  assert.equal(await writer.client.set(freeze, "no"), "OK");
+  assert.equal(await writer.sendCommand("SET", freeze, "yes", "IFEQ", "no"), "OK");
+  assert.deepEqual(await writer.sendCommand("INCREX", spent, "BYINT", "70", "UBOUND", "100"), [70, 70]);
+  assert.deepEqual(await reader.readValues([freeze, spent, `{${prefix}}:absent`]), ["yes", "70", null]);
 
-dropAfterIncrement();
-await assert.rejects(writer.client.incr(spent), "INCR was resent after a connection loss");
-assert.equal(await reader.client.get(spent), "72");
+  const values = Array.from({ length: 100 }, (_, index) => String(index));
+  await Promise.all(values.map((value) => writer.client.set(prefix + value, value)));
+  assert.deepEqual(await Promise.all(values.map((value) => reader.client.get(prefix + value))), values);
+  assert.equal(await writer.incrementInTransaction(spent), 71);
+
+  dropAfterIncrement();
+  await assert.rejects(writer.client.incr(spent), "INCR was resent after a connection loss");
+  assert.equal(await reader.client.get(spent), "72");
+}
+
+async function checkScan() {
+  const { nodes, scanNode, countKeys } = await connect(false);
+  const expected = Array.from({ length: 300 }, (_, index) => `key:${index}`);
+  let [keys, totalCount] = [[], 0];
+  for (const node of nodes) {
+    for await (const page of scanNode(node)) keys = keys.concat(page);
+    totalCount += await countKeys(node);
+  }
+  assert.deepEqual(keys.sort(), expected.sort());
+  assert.equal(totalCount, expected.length);
+}
+
+await { commands: checkCommands, scan: checkScan }[process.argv[4]]();
 process.exit(0);

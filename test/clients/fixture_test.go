@@ -51,11 +51,17 @@ func readFile(t *testing.T, path string) []byte {
 	return content
 }
 
-// startCluster starts one site of three nodes that keeps two copies of each key.
-func startCluster(t *testing.T, executable string, usesTLS bool) endpoint {
+type siteLayout struct {
+	nodeCount, copyCount, rangeCount int
+	usesTLS                          bool
+}
+
+// startCluster starts one site.
+func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
 	directory := filepath.Join(t.TempDir(), "cluster")
-	process := exec.CommandContext(t.Context(), executable, "dev", "--topology=testdata/one-site.json", "--nodes-per-site=3",
-		"--ranges=16", "--set=copies_per_site=2", "--base-port=0", "--data-dir="+directory, fmt.Sprint("--tls=", usesTLS))
+	process := exec.CommandContext(t.Context(), executable, "dev", "--topology=testdata/one-site.json", "--base-port=0", "--data-dir="+directory,
+		fmt.Sprint("--nodes-per-site=", layout.nodeCount), fmt.Sprint("--set=copies_per_site=", layout.copyCount),
+		fmt.Sprint("--ranges=", layout.rangeCount), fmt.Sprint("--tls=", layout.usesTLS))
 	process.Stderr, process.Cancel = os.Stderr, func() error { return process.Process.Signal(os.Interrupt) }
 	output, err := process.StdoutPipe()
 	require.NoError(t, err)
@@ -77,7 +83,7 @@ func startCluster(t *testing.T, executable string, usesTLS bool) endpoint {
 	}
 	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, "cluster.json")), &manifest))
 	target := endpoint{Address: manifest.Nodes[0].Address, CAFile: manifest.TLS.CAFile}
-	if usesTLS {
+	if layout.usesTLS {
 		target.Username, target.Password = "app", string(bytes.TrimSpace(readFile(t, manifest.TLS.PasswordFiles["app"])))
 		target.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		target.tlsConfig.RootCAs.AppendCertsFromPEM(readFile(t, target.CAFile))
@@ -111,35 +117,45 @@ func (e endpoint) dialAddress(ctx context.Context, address string, tlsConfig *tl
 	return droppingConnection{connection, e.isDropArmed}, nil
 }
 
-func TestClients(t *testing.T) {
+func buildExecutable(t *testing.T) string {
 	executable := filepath.Join(t.TempDir(), "leasekv")
 	if output, err := exec.Command("go", "build", "-C", "../..", "-o", executable, "./cmd/leasekv").CombinedOutput(); err != nil {
 		t.Fatalf("build the binary: %v\n%s", err, output)
 	}
+	return executable
+}
+
+// runChecks runs each check with a standalone client and with a cluster client.
+func runChecks(t *testing.T, target endpoint, checks map[string]func(*testing.T, endpoint)) {
+	for name, check := range checks {
+		for _, target.IsCluster = range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/cluster=", target.IsCluster), func(t *testing.T) {
+				target.Prefix, target.isDropArmed = t.Name(), new(atomic.Bool)
+				check(t, target)
+			})
+		}
+	}
+}
+
+func TestClients(t *testing.T) {
+	executable := buildExecutable(t)
 	checks := map[string]func(*testing.T, endpoint){
-		"go-redis": checkGoRedis, "valkey-go": checkValkeyGo, "ioredis": newNodeCheck("ioredis"), "node-redis": newNodeCheck("node-redis"),
+		"go-redis": checkGoRedis, "valkey-go": checkValkeyGo,
+		"ioredis": newNodeCheck("ioredis", "commands"), "node-redis": newNodeCheck("node-redis", "commands"),
 	}
 	for _, usesTLS := range []bool{false, true} {
 		t.Run(fmt.Sprint("tls=", usesTLS), func(t *testing.T) {
-			target := startCluster(t, executable, usesTLS)
-			for name, check := range checks {
-				for _, target.IsCluster = range []bool{false, true} {
-					t.Run(fmt.Sprint(name, "/cluster=", target.IsCluster), func(t *testing.T) {
-						target.Prefix, target.isDropArmed = t.Name(), new(atomic.Bool)
-						check(t, target)
-					})
-				}
-			}
+			runChecks(t, startCluster(t, executable, siteLayout{nodeCount: 3, copyCount: 2, rangeCount: 16, usesTLS: usesTLS}), checks)
 		})
 	}
 }
 
 // newNodeCheck needs node on the PATH, and npm ci in this directory.
-func newNodeCheck(library string) func(*testing.T, endpoint) {
+func newNodeCheck(library, checkName string) func(*testing.T, endpoint) {
 	return func(t *testing.T, target endpoint) {
 		encoded, err := json.Marshal(target)
 		require.NoError(t, err)
-		if output, err := exec.CommandContext(t.Context(), "node", "check.mjs", library, string(encoded)).CombinedOutput(); err != nil {
+		if output, err := exec.CommandContext(t.Context(), "node", "check.mjs", library, string(encoded), checkName).CombinedOutput(); err != nil {
 			t.Fatalf("%v\n%s", err, output)
 		}
 	}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/replica"
+	"leasekv/internal/resp"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+const (
+	// maxPageSize keeps a page of the largest keys within the size limit of the admin port.
+	maxPageSize         = 500
+	barrierPollInterval = time.Millisecond
+)
+
+// copyReader reads this node's copies of the ranges before end from the store, in ascending order.
+type copyReader struct {
+	*server
+	end topology.RangeID
+	// barriers is filled for all remaining ranges at the first wait, so that the waits overlap.
+	barriers map[topology.RangeID]replica.StoreBarrier
+}
+
+// readRange calls read while the store has a complete copy of the range with every acknowledged write.
+func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, read func() error) error {
+	if rangeCount := r.GetCluster().RangeCount; int(r.end) > rangeCount {
+		return fmt.Errorf("end range is %d, expected at most range_count %d", r.end, rangeCount)
+	}
+	barrier, isCreated := r.barriers[rangeID]
+	if !isCreated {
+		barrier = r.engine.CreateStoreBarrier(rangeID)
+	}
+	isValid, isStored := barrier.GetState()
+	for ; isValid && !isStored && ctx.Err() == nil; isValid, isStored = barrier.GetState() {
+		r.createBarriers(rangeID + 1)
+		time.Sleep(barrierPollInterval)
+	}
+	if isStored {
+		if err := read(); err != nil {
+			return err
+		}
+		isValid, isStored = barrier.GetState()
+	}
+	switch {
+	case !isValid:
+		return fmt.Errorf("node %s has no lease on range %d", r.self.Name, rangeID)
+	case !isStored:
+		return fmt.Errorf("node %s has not stored the latest writes of range %d", r.self.Name, rangeID)
+	}
+	return nil
+}
+
+func (r *copyReader) createBarriers(start topology.RangeID) {
+	if r.barriers == nil {
+		r.barriers = make(map[topology.RangeID]replica.StoreBarrier, r.end-start)
+		for rangeID := start; rangeID < r.end; rangeID++ {
+			r.barriers[rangeID] = r.engine.CreateStoreBarrier(rangeID)
+		}
+	}
+}
+
+func (k keyspace) countLocalKeys(ctx context.Context, ranges resp.RangeInterval) (keyCount int64, err error) {
+	reader := copyReader{server: k.server, end: ranges.End}
+	for rangeID := ranges.Start; rangeID < ranges.End && err == nil; rangeID++ {
+		err = reader.readRange(ctx, rangeID, func() error {
+			keyCount += k.store.CountKeys(rangeID)
+			if rangeID != membershipSlot.GetRange(k.GetCluster().RangeCount) {
+				return nil
+			}
+			record, _, err := k.store.Get(rangeID, []byte(command.MembershipKey), nil)
+			if record.Exists {
+				keyCount--
+			}
+			return err
+		})
+	}
+	return keyCount, err
+}
+
+// scanLocalKeys continues through adjacent ranges until the page is full or a range is not readable here.
+func (k keyspace) scanLocalKeys(ctx context.Context, request scanRequest) (scanPage, error) {
+	page, limit := scanPage{Next: request.Position}, min(request.Limit, maxPageSize)
+	reader := copyReader{server: k.server, end: request.End}
+	for len(page.Keys) < limit && getRange(page.Next) < request.End {
+		rangeID := getRange(page.Next)
+		var keys [][]byte
+		var position uint64
+		err := reader.readRange(ctx, rangeID, func() (err error) {
+			keys, position, err = k.store.ScanKeys(rangeID, page.Next%(1<<storage.ScanPositionBitCount), limit-len(page.Keys))
+			return err
+		})
+		if err != nil && page.Next == request.Position {
+			return scanPage{}, err
+		} else if err != nil {
+			break
+		}
+		page.Keys = append(page.Keys, slices.DeleteFunc(keys, func(key []byte) bool { return string(key) == command.MembershipKey })...)
+		if position == 0 {
+			rangeID++
+		}
+		page.Next = uint64(rangeID)<<storage.ScanPositionBitCount | position
+	}
+	return page, nil
+}
+
+func getRange(position uint64) topology.RangeID {
+	return topology.RangeID(position >> storage.ScanPositionBitCount)
+}

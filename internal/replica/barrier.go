@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"slices"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/topology"
+)
+
+// StoreBarrier lets a reader that bypasses the log, such as a scan, use the store's copy of a range. Its methods
+// are safe for concurrent use. The zero value is invalid.
+type StoreBarrier struct {
+	replica    *replica
+	generation uint64
+	// index is that of the last write that any node may have shown when the barrier was created (rule R4).
+	index uint64
+}
+
+// CreateStoreBarrier returns an invalid barrier unless this node has a lease on the range. It takes no lock.
+func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
+	r := e.replicas[rangeID].Load()
+	if r == nil {
+		return StoreBarrier{}
+	}
+	v, now := r.getLeasedView()
+	if v == nil {
+		return StoreBarrier{}
+	}
+	barrier := StoreBarrier{replica: r, generation: v.generation, index: v.visibleIndex}
+	for _, pending := range v.entries {
+		if pending.keys.count > 0 && pending.mayBeVisible(now) {
+			barrier.index = max(barrier.index, pending.Index)
+		}
+	}
+	for _, pending := range v.intents {
+		if pending.keys.count > 0 && pending.mayBeVisible(now) {
+			barrier.index = max(barrier.index, pending.Index)
+		}
+	}
+	return barrier
+}
+
+// GetState reports whether the node has a lease and still has the barrier's copy of the range, and whether the store
+// has every write that preceded the barrier. A store read is complete if isStored holds both before and after it.
+func (b StoreBarrier) GetState() (isValid, isStored bool) {
+	if b.replica == nil {
+		return false, false
+	}
+	v, _ := b.replica.getLeasedView()
+	if v == nil || v.generation != b.generation {
+		return false, false
+	}
+	hasEntry := len(v.entries) > 0 && v.storedIndex < b.index
+	return true, !hasEntry && !slices.ContainsFunc(v.intents, func(pending intent) bool { return pending.Index <= b.index })
+}
+
+// getLeasedView returns the wall time, and a view with every intent that precedes the lease, or nil without a lease.
+func (r *replica) getLeasedView() (*view, clock.Interval) {
+	e, group := r.engine, r.view.Load().lease
+	now, hasLease := e.ReadLocal(topology.Slot(int(r.id)*topology.SlotCount/len(e.replicas)), nil, nil, nil)
+	v := r.view.Load()
+	if !hasLease || group == nil || v.lease != group {
+		return nil, now
+	}
+	return v, now
+}

@@ -1,0 +1,82 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+)
+
+// scannedKeyCount is also in check.mjs.
+const scannedKeyCount = 300
+
+func listScannedKeys() (keys []string) {
+	for index := range scannedKeyCount {
+		keys = append(keys, fmt.Sprint("key:", index))
+	}
+	return keys
+}
+
+func checkGoRedisScan(t *testing.T, target endpoint) {
+	client := connectGoRedis(target, false)
+	defer client.Close()
+	var mutex sync.Mutex
+	var keys []string
+	scanNode := func(ctx context.Context, node *redis.Client) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		iterator := node.Scan(ctx, 0, "*", 10).Iterator()
+		keys = slices.AppendSeq(keys, iterator.Vals(ctx))
+		return iterator.Err()
+	}
+	switch client := client.(type) {
+	case *redis.ClusterClient:
+		require.NoError(t, client.ForEachMaster(t.Context(), scanNode))
+	case *redis.Client:
+		require.NoError(t, scanNode(t.Context(), client))
+	}
+	require.ElementsMatch(t, listScannedKeys(), keys)
+	requireResult(t, fmt.Sprint(scannedKeyCount))(client.DBSize(t.Context()).Result())
+}
+
+func checkValkeyGoScan(t *testing.T, target endpoint) {
+	var keys []string
+	var totalCount int64
+	for _, node := range connectValkeyGo(t, target, true).Nodes() {
+		for cursor, isFinished := uint64(0), false; !isFinished; isFinished = cursor == 0 {
+			page, err := node.Do(t.Context(), node.B().Scan().Cursor(cursor).Build()).AsScanEntry()
+			require.NoError(t, err)
+			keys, cursor = append(keys, page.Elements...), page.Cursor
+		}
+		keyCount, err := node.Do(t.Context(), node.B().Dbsize().Build()).AsInt64()
+		require.NoError(t, err)
+		totalCount += keyCount
+	}
+	require.ElementsMatch(t, listScannedKeys(), keys)
+	require.EqualValues(t, scannedKeyCount, totalCount)
+}
+
+func TestEachKeyIsListedAndCountedOnce(t *testing.T) {
+	executable := buildExecutable(t)
+	checks := map[string]func(*testing.T, endpoint){
+		"go-redis": checkGoRedisScan, "valkey-go": checkValkeyGoScan, "ioredis": newNodeCheck("ioredis", "scan"),
+		"node-redis": newNodeCheck("node-redis", "scan"), "node-redis-4": newNodeCheck("node-redis-4", "scan"),
+	}
+	for _, layout := range []siteLayout{{1, 1, 4096, false}, {3, 1, 16, false}, {3, 2, 16, true}} {
+		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
+			target := startCluster(t, executable, layout)
+			target.isDropArmed = new(atomic.Bool)
+			writer := connectGoRedis(target, false)
+			defer writer.Close()
+			for _, key := range listScannedKeys() {
+				require.NoError(t, writer.Set(t.Context(), key, 1, 0).Err())
+			}
+			runChecks(t, target, checks)
+		})
+	}
+}
