@@ -57,6 +57,9 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 	coordinator := membership.Coordinator{
 		Nodes: membership.NewClient(configuration), PollInterval: changePollInterval,
 		PrepareNode: func(node topology.Node) error {
+			if err := configuration.CheckNewNode(node); err != nil {
+				return err
+			}
 			return security.IssueNodeCertificate(configuration.CredentialsDirectory, node)
 		},
 		ReportProgress: func(progress membership.Progress) { printEvent(changeEvent{Progress: &progress}) },

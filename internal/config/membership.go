@@ -31,6 +31,18 @@ func WriteForCluster(path string, existing *Config, cluster *topology.Cluster) e
 	return file.Write(path)
 }
 
+// CheckNewNode returns an error if a port of node, which includes its cluster client port, is invalid or in use. A
+// member with the same client, admin or peer address does not count, because node may replace that member.
+func (c *Config) CheckNewNode(node topology.Node) error {
+	entries := slices.DeleteFunc(slices.Clone(c.file.Nodes), func(entry NodeEntry) bool {
+		return entry.ClientAddress == node.ClientAddress || entry.AdminAddress == node.AdminAddress || entry.PeerAddress == node.PeerAddress
+	})
+	added := NodeEntry{Name: node.Name, PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress}
+	var check validator
+	check.parseAddresses(append(entries, added), c.ClusterClientPortOffset)
+	return errors.Join(check.errors...)
+}
+
 // setMembers replaces the sites and nodes, and keeps the listen addresses of the nodes that remain.
 // It does not modify the previous slices.
 func (f *File) setMembers(cluster *topology.Cluster) {

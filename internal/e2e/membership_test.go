@@ -14,6 +14,7 @@ func TestVoterNodeIsAddedAcrossACrashOfTheCommand(t *testing.T) {
 	keys, ctx := d.writeKeys("b-0", 100), t.Context()
 
 	d.requireRefusal(`site "A" was spelled "a"`, "site", "add", "A", "--region=asia", d.allocateHost())
+	d.requireRefusal("plus cluster_client_port_offset", "node", "add", "a-1", "--site=a", "--host="+d.loadConfig().GetListenAddresses("a-0").ClusterClient)
 	t.Setenv("LEASEKV_ADMIN_USER", "monitor")
 	d.requireRefusal("error: PUT", "site", "set-copies", "2")
 	t.Setenv("LEASEKV_ADMIN_USER", "admin")
