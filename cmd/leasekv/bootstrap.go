@@ -11,8 +11,9 @@ import (
 )
 
 type bootstrapCommand struct {
-	ConfigPath string        `name:"config" default:"cluster.toml" help:"The configuration that the nodes were started with."`
-	Timeout    time.Duration `default:"1m" help:"How long to wait for every voter to answer."`
+	ConfigPath   string        `name:"config" default:"cluster.toml" help:"The configuration that the nodes were started with."`
+	Timeout      time.Duration `default:"1m" help:"How long to wait for every node to answer."`
+	NotInstalled []string      `placeholder:"NODE|SITE" help:"Non-voters that have never run, and need not answer. Never name one that may have data."`
 }
 
 func (c *bootstrapCommand) Run(ctx context.Context, output io.Writer) error {
@@ -22,7 +23,7 @@ func (c *bootstrapCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("--timeout of %v exceeded", c.Timeout))
 	defer cancel()
-	clusterID, err := admin.BootstrapCluster(ctx, configuration)
+	clusterID, err := admin.BootstrapCluster(ctx, configuration, c.NotInstalled...)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func startServers(nodes []*fakeNode) {
 
 func TestBootstrapGivesEveryVoterOneIDOnce(t *testing.T) {
 	configuration, nodes := newFakeCluster(t)
-	startServers(nodes[:3])
+	startServers(nodes)
 	clusterID, err := BootstrapCluster(t.Context(), configuration)
 	require.NoError(t, err)
 	if _, err := BootstrapCluster(t.Context(), configuration); !errors.Is(err, ErrAlreadyBootstrapped) {
@@ -112,6 +112,50 @@ func TestBootstrapRequiresEveryVoter(t *testing.T) {
 	defer cancel()
 	if _, err := BootstrapCluster(ctx, configuration); !errors.Is(err, context.DeadlineExceeded) || nodes[0].GetStatus().ClusterID != "" {
 		t.Errorf("error is %v and the first voter has cluster ID %q", err, nodes[0].GetStatus().ClusterID)
+	}
+}
+
+func TestBootstrapRequiresEveryNonVoterToBeEmpty(t *testing.T) {
+	configuration, nodes := newFakeCluster(t)
+	nodes[3].state.ClusterID = "1"
+	startServers(nodes)
+	for _, notInstalled := range [][]string{nil, {"site3-0"}} {
+		_, err := BootstrapCluster(t.Context(), configuration, notInstalled...)
+		require.ErrorIs(t, err, ErrAlreadyBootstrapped)
+		require.ErrorContains(t, err, "leasekv recover")
+	}
+	nodes[3].server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err := BootstrapCluster(ctx, configuration)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	for name, expected := range map[string]string{"site0": "includes voter site0-0", "other": "neither a node nor a site"} {
+		_, err := BootstrapCluster(t.Context(), configuration, "site3", name)
+		require.ErrorContains(t, err, expected)
+	}
+	require.Empty(t, nodes[0].GetStatus().ClusterID)
+	_, err = BootstrapCluster(t.Context(), configuration, "site3")
+	require.NoError(t, err)
+}
+
+func TestRequestForAnotherTargetIsRefused(t *testing.T) {
+	const clusterID = 7
+	for _, test := range []struct {
+		requested, actual Target
+		expectedCode      int
+	}{
+		{Target{1, "a-0"}, Target{1, "a-0"}, http.StatusOK},
+		{Target{0, ""}, Target{clusterID, "a-0"}, http.StatusOK},
+		{Target{clusterID, "a-0"}, Target{0, "a-0"}, http.StatusOK},
+		{Target{2, "a-0"}, Target{1, "a-0"}, http.StatusMisdirectedRequest},
+		{Target{0, "a-0"}, Target{1, "a-0"}, http.StatusMisdirectedRequest},
+		{Target{1, "a-0"}, Target{0, "a-0"}, http.StatusMisdirectedRequest},
+		{Target{0, "b-0"}, Target{0, "a-0"}, http.StatusMisdirectedRequest},
+	} {
+		recorder, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/status", nil)
+		test.requested.setHeaders(request.Header)
+		test.actual.WrapHandler(NewHandler(&fakeNode{}), func() uint64 { return clusterID }).ServeHTTP(recorder, request)
+		require.Equal(t, test.expectedCode, recorder.Code, "%+v", test)
 	}
 }
 

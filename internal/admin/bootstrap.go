@@ -9,70 +9,115 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"leasekv/internal/config"
 	"leasekv/internal/topology"
 )
 
-// ErrAlreadyBootstrapped means that an initial voter already has a cluster ID.
+// absentNodeTimeout bounds the only query of a node that is declared not installed.
+const absentNodeTimeout = 2 * time.Second
+
+// ErrAlreadyBootstrapped means that a node of the configuration has been a member of the running cluster.
 var ErrAlreadyBootstrapped = errors.New("the cluster is already bootstrapped")
 
-// BootstrapCluster creates the cluster and returns its random ID (rule R6). It waits, until ctx ends, for every
-// initial voter to answer, and changes nothing unless all are empty and were started with this configuration.
-// Each request names the process that answered, so a node that has restarted since then refuses it.
-func BootstrapCluster(ctx context.Context, configuration *config.Config) (uint64, error) {
-	if version := configuration.Cluster.Version; version != 1 {
-		return 0, fmt.Errorf("%w: the configuration has membership.version %d", ErrAlreadyBootstrapped, version)
+const recoveryHint = "if the voters have lost their data, run `leasekv recover`"
+
+// BootstrapCluster creates the cluster and returns its random ID (rule R6). It waits, until ctx ends, for every node
+// to answer, and changes nothing unless none has ever joined a cluster and all voters were started with this
+// configuration. Any copy proves an earlier history, so only the non-voters that notInstalled names, by node or by
+// site, need not answer. Each request names the process that answered, so a voter that has restarted refuses it.
+func BootstrapCluster(ctx context.Context, configuration *config.Config, notInstalled ...string) (uint64, error) {
+	cluster, connector := configuration.Cluster, NewToolConnector(configuration)
+	if cluster.Version != 1 {
+		return 0, fmt.Errorf("%w: the configuration has membership.version %d; %s", ErrAlreadyBootstrapped, cluster.Version, recoveryHint)
 	}
-	voters := listVoters(configuration.Cluster)
-	clients := make([]*Client, len(voters))
-	for index, voter := range voters {
-		var err error
-		if clients[index], err = NewClusterClient(configuration, voter.AdminAddress); err != nil {
+	voters := listVoters(cluster)
+	for _, name := range notInstalled {
+		if cluster.FindNode(name) == nil && cluster.FindSite(name) == nil {
+			return 0, fmt.Errorf("--not-installed names %q, which is neither a node nor a site", name)
+		}
+	}
+	participants := make([]*participant, len(cluster.Nodes))
+	for index, node := range cluster.Nodes {
+		client, err := connector(&node)
+		if err != nil {
 			return 0, err
 		}
-	}
-	expectedDigest := configuration.GetDigest()
-	processIDs := make([]string, len(voters))
-	queryContext, cancelQueries := context.WithCancelCause(ctx)
-	defer cancelQueries(nil)
-	var refusal refusalError
-	err := CallEach(voters, func(index int, voter *topology.Node) error {
-		var answer Status
-		if err := WaitUntil(queryContext, func() (err error) {
-			answer, err = clients[index].GetStatus(queryContext)
-			if IsCredentialError(err) {
-				cancelQueries(refusalError{fmt.Errorf("voter %s: %w", voter.Name, err)})
-			}
-			return err
-		}); err != nil {
-			return fmt.Errorf("voter %s did not answer: %w", voter.Name, err)
+		participants[index] = &participant{
+			Node: node, client: client, isVoter: slices.Contains(voters, cluster.GetNode(node.ID)),
+			isOptional: slices.Contains(notInstalled, node.Name) || slices.Contains(notInstalled, node.Site),
 		}
-		processIDs[index] = answer.ProcessID
-		if err := checkVoter(voter, answer, expectedDigest); err != nil {
-			cancelQueries(refusalError{err})
+		if participants[index].isVoter && participants[index].isOptional {
+			return 0, fmt.Errorf("--not-installed includes voter %s, but every voter must answer", node.Name)
 		}
-		return nil
-	})
-	if errors.As(context.Cause(queryContext), &refusal) {
-		return 0, refusal.error
 	}
-	if err != nil {
+	if err := queryParticipants(ctx, participants, configuration.GetDigest()); err != nil {
 		return 0, err
 	}
 
 	// An interruption from here on would leave only some voters bootstrapped. requestTimeout still applies.
 	ctx = context.WithoutCancel(ctx)
 	clusterID := rand.Uint64N(math.MaxUint64) + 1
-	return clusterID, CallEach(voters, func(index int, voter *topology.Node) error {
-		if err := clients[index].Bootstrap(ctx, clusterID, processIDs[index]); err != nil {
+	participants = slices.DeleteFunc(participants, func(node *participant) bool { return !node.isVoter })
+	return clusterID, CallEach(participants, func(_ int, voter *participant) error {
+		if err := voter.client.Bootstrap(ctx, clusterID, voter.processID); err != nil {
 			return fmt.Errorf("voter %s did not confirm cluster ID %016x, which other voters may have: %w", voter.Name, clusterID, err)
 		}
 		return nil
 	})
 }
 
-// refusalError is a voter's answer that rules out bootstrap, so that waiting for the others is pointless.
+// participant is a node that bootstrap queries.
+type participant struct {
+	topology.Node
+	client              *Client
+	isVoter, isOptional bool
+	processID           string // Of the process that answered.
+}
+
+// queryParticipants returns nil if every answer permits bootstrap, and only optional ones are missing.
+func queryParticipants(ctx context.Context, participants []*participant, expectedDigest string) error {
+	ctx, cancelQueries := context.WithCancelCause(ctx)
+	defer cancelQueries(nil)
+	err := CallEach(participants, func(_ int, node *participant) error {
+		queryStatus := func(ctx context.Context) error {
+			answer, err := node.client.GetStatus(ctx)
+			response, isResponse := errors.AsType[*ResponseError](err)
+			if IsCredentialError(err) || isResponse && response.StatusCode == http.StatusMisdirectedRequest {
+				cancelQueries(refusalError{fmt.Errorf("node %s: %w", node.Name, err)})
+			}
+			if err != nil {
+				return err
+			}
+			node.processID = answer.ProcessID
+			if err := node.checkAnswer(answer, expectedDigest); err != nil {
+				cancelQueries(refusalError{err})
+			}
+			return nil
+		}
+		if node.isOptional {
+			ctx, cancel := context.WithTimeout(ctx, absentNodeTimeout)
+			defer cancel()
+			_ = queryStatus(ctx) // Only an answer can contradict the operator.
+			return nil
+		}
+		err := WaitUntil(ctx, func() error { return queryStatus(ctx) })
+		if err != nil && node.isVoter {
+			return fmt.Errorf("voter %s did not answer: %w", node.Name, err)
+		} else if err != nil {
+			return fmt.Errorf("node %s did not answer, and may have data of this cluster: %w\n"+
+				"if the node has never run, add --not-installed=%[1]s; %[3]s", node.Name, err, recoveryHint)
+		}
+		return nil
+	})
+	if refusal, isRefused := errors.AsType[refusalError](context.Cause(ctx)); isRefused {
+		return refusal.error
+	}
+	return err
+}
+
+// refusalError is a node's answer that rules out bootstrap, so that waiting for the others is pointless.
 type refusalError struct{ error }
 
 // IsCredentialError reports whether err is a refusal of the password or of the node's certificate.
@@ -84,15 +129,15 @@ func IsCredentialError(err error) bool {
 	return isUnverified || errors.Is(err, http.ErrSchemeMismatch)
 }
 
-func checkVoter(voter *topology.Node, answer Status, expectedDigest string) error {
+func (p *participant) checkAnswer(answer Status, expectedDigest string) error {
 	switch {
-	case answer.Name != voter.Name:
-		return fmt.Errorf("%s is node %q, expected %q", voter.AdminAddress, answer.Name, voter.Name)
+	case answer.Name != p.Name:
+		return fmt.Errorf("%s is node %q, expected %q", p.AdminAddress, answer.Name, p.Name)
 	case answer.ClusterID != "":
-		return fmt.Errorf("%w: voter %s has cluster ID %s", ErrAlreadyBootstrapped, voter.Name, answer.ClusterID)
-	case answer.ConfigDigest != expectedDigest:
+		return fmt.Errorf("%w: node %s has cluster ID %s; %s", ErrAlreadyBootstrapped, p.Name, answer.ClusterID, recoveryHint)
+	case p.isVoter && answer.ConfigDigest != expectedDigest:
 		return fmt.Errorf("voter %s was started with another configuration: its digest is %q, expected %q",
-			voter.Name, answer.ConfigDigest, expectedDigest)
+			p.Name, answer.ConfigDigest, expectedDigest)
 	}
 	return nil
 }

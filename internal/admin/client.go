@@ -34,6 +34,8 @@ const userVariable = "LEASEKV_ADMIN_USER"
 type Client struct {
 	address string
 	access  security.ClientAccess
+	// target, unless nil, is the only node that may serve the requests.
+	target *Target
 }
 
 // ResponseError is a reply with a status code other than 200.
@@ -56,12 +58,12 @@ func NewClusterClient(configuration *config.Config, address string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	return &Client{address: address, access: access}, nil
+	return &Client{address: address, access: access, target: &Target{DeploymentID: configuration.DeploymentID}}, nil
 }
 
 // NewNodeClient returns a client with which one node calls the node peer. credentials is nil without TLS.
-func NewNodeClient(credentials *security.Credentials, peer *topology.Node) *Client {
-	client := NewClient(peer.AdminAddress)
+func NewNodeClient(credentials *security.Credentials, deploymentID uint64, peer *topology.Node) *Client {
+	client := &Client{address: peer.AdminAddress, target: &Target{DeploymentID: deploymentID, NodeName: peer.Name}}
 	if credentials != nil {
 		client.access.TLSConfig = credentials.GetPeerClientConfig(peer.Name)
 	}
@@ -117,6 +119,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 	request, err := http.NewRequestWithContext(ctx, method, scheme+c.address+path, &encoded)
 	if err != nil {
 		return nil, err
+	}
+	if c.target != nil {
+		c.target.setHeaders(request.Header)
 	}
 	if c.access.UserName != "" {
 		request.SetBasicAuth(c.access.UserName, c.access.Password)

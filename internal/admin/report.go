@@ -71,7 +71,13 @@ type Connector func(node *topology.Node) (*Client, error)
 
 // NewToolConnector returns a Connector with the credentials of NewClusterClient.
 func NewToolConnector(configuration *config.Config) Connector {
-	return func(node *topology.Node) (*Client, error) { return NewClusterClient(configuration, node.AdminAddress) }
+	return func(node *topology.Node) (*Client, error) {
+		client, err := NewClusterClient(configuration, node.AdminAddress)
+		if err == nil {
+			client.target.NodeName = node.Name
+		}
+		return client, err
+	}
 }
 
 // CallNode is Client.Call on the node, with a timeout.

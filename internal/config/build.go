@@ -23,6 +23,7 @@ const MinMemoryLimit = 64 << 20
 func (f *File) Build() (*Config, error) {
 	var check validator
 	built := &Config{
+		DeploymentID:   check.parseID("deployment_id", f.DeploymentID),
 		LeasePeriod:    check.parseDuration("lease_period", f.LeasePeriod, 100*time.Millisecond, time.Minute),
 		MemoryLimit:    check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
 		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportAuto, LeaseTransportTCP),
@@ -81,6 +82,15 @@ func (v *validator) parseDuration(key, value string, minimum, maximum time.Durat
 		v.rejectValue(key, value, fmt.Sprintf("a duration from %v to %v", minimum, maximum))
 	}
 	return duration
+}
+
+// parseID returns zero for an empty value.
+func (v *validator) parseID(key, value string) uint64 {
+	id, err := topology.ParseID(value)
+	if err != nil {
+		v.rejectValue(key, value, "16 hexadecimal digits")
+	}
+	return id
 }
 
 var byteUnits = map[string]float64{

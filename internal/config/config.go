@@ -44,6 +44,8 @@ const (
 
 // Config is a validated cluster.toml.
 type Config struct {
+	// DeploymentID is zero if the file has no deployment_id. The cluster ID then stands for it.
+	DeploymentID uint64
 	// Cluster is the membership and placement that the file describes. A running cluster may have a later version.
 	Cluster        *topology.Cluster
 	LeasePeriod    time.Duration

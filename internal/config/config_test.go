@@ -58,6 +58,7 @@ func TestListenAddressOverridesAdvertisedAddress(t *testing.T) {
 func TestErrorsNameFileKeyAndValue(t *testing.T) {
 	for text, expected := range map[string]string{
 		`lease_periodd = "2s"` + minimalFile:                      `unknown key "lease_periodd"`,
+		`deployment_id = "12ab"` + minimalFile:                    `deployment_id is "12ab"`,
 		`lease_period = 2` + minimalFile:                          "line 1 (lease_period = 2)",
 		`lease_period = "2"` + minimalFile:                        `lease_period is "2"`,
 		`memory_limit = "2"` + minimalFile:                        `memory_limit is "2"`,

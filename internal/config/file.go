@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"strconv"
@@ -17,6 +18,7 @@ import (
 
 // File is cluster.toml as written, before validation.
 type File struct {
+	DeploymentID            string             `toml:"deployment_id,omitempty" comment:"Random. Nodes and commands with different values refuse each other. Do not edit it or copy it to another cluster."`
 	RangeCount              int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
 	CopiesPerSite           int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
 	LeasePeriod             string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
@@ -89,6 +91,9 @@ func NewFile() *File {
 		Visibility:     Visibility{Mode: VisibilityAll},
 	}
 }
+
+// GenerateDeploymentID returns the deployment_id of a new cluster.
+func GenerateDeploymentID() string { return topology.FormatID(max(rand.Uint64(), 1)) }
 
 // ReadFile parses the file at path over the defaults. It refuses unknown keys; Build checks the values.
 func ReadFile(path string) (*File, error) {

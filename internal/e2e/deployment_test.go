@@ -54,10 +54,9 @@ func findBasePort() int {
 	}
 }
 
-// startDeployment starts one node for each element of nodeSites. Every site is a voter.
-func startDeployment(t *testing.T, nodeSites []string, serveArguments ...string) *deployment {
-	basePort := findBasePort()
-	d := &deployment{t: t, directory: t.TempDir(), nextClientPort: basePort + len(nodeSites), serveArguments: serveArguments, processes: map[string]*nodeProcess{}}
+// newDeployment returns a deployment with an empty directory.
+func newDeployment(t *testing.T) *deployment {
+	d := &deployment{t: t, directory: t.TempDir(), processes: map[string]*nodeProcess{}}
 	t.Cleanup(func() {
 		for name := range d.processes {
 			d.stopNode(name, syscall.SIGKILL)
@@ -66,6 +65,13 @@ func startDeployment(t *testing.T, nodeSites []string, serveArguments ...string)
 			t.Logf("the nodes' log ends with:\n%s", log[max(0, len(log)-12000):])
 		}
 	})
+	return d
+}
+
+// startDeployment starts one node for each element of nodeSites. Every site is a voter.
+func startDeployment(t *testing.T, nodeSites []string, serveArguments ...string) *deployment {
+	d, basePort := newDeployment(t), findBasePort()
+	d.nextClientPort, d.serveArguments = basePort+len(nodeSites), serveArguments
 	var hosts strings.Builder
 	for _, site := range nodeSites {
 		fmt.Fprintf(&hosts, "%s <b>%[1]s</b> 127.0.0.1\n", site) // A region is free text.

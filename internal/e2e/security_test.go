@@ -30,6 +30,7 @@ type secureDeployment struct {
 	operatorDirectory string
 	hostsDirectory    string
 	cluster           *topology.Cluster
+	deploymentID      uint64
 }
 
 func newSecureDeployment(t *testing.T) *secureDeployment {
@@ -42,7 +43,7 @@ func newSecureDeployment(t *testing.T) *secureDeployment {
 	d.runTool(t, fmt.Sprintf("init --hosts hosts --ranges 8 --base-port %d --clock none --set memory_limit=128MiB", basePort))
 	configuration, err := config.Load(filepath.Join(d.operatorDirectory, "cluster.toml"))
 	require.NoError(t, err)
-	d.cluster = configuration.Cluster
+	d.cluster, d.deploymentID = configuration.Cluster, configuration.DeploymentID
 	return d
 }
 
@@ -188,7 +189,7 @@ func TestSecureDeployment(t *testing.T) {
 			checkErrorText(monitor.Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil), "403"),
 			checkErrorText(monitor.Bootstrap(ctx, 1, ""), "403"),
 			admin.NewUserClient(d.loadAccess(t, security.AdminUserName), london.AdminAddress).Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil),
-			admin.NewNodeClient(credentials, london).Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil),
+			admin.NewNodeClient(credentials, d.deploymentID, london).Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil),
 		))
 		if output := d.runTool(t, "status"); !strings.Contains(output, "london") {
 			t.Errorf("status printed %s", output)

@@ -10,22 +10,16 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/status"
+	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
-
-func formatID(id uint64) string {
-	if id == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%016x", id)
-}
 
 // GetStatus implements admin.Node.
 func (s *server) GetStatus() status.Node {
 	traffic := s.transport.GetStatistics()
 	result := status.Node{
 		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, ConfigVersion: s.GetCluster().Version,
-		ClusterID: formatID(s.directory.GetClusterID()), ProcessID: formatID(uint64(s.engine.GetProcessID())),
+		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: topology.FormatID(uint64(s.engine.GetProcessID())),
 		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
 		Resources: status.Resources{
 			WANSentBytes: traffic.WANSentBytes, WANReceivedBytes: traffic.WANReceivedBytes,
@@ -55,7 +49,7 @@ func (s *server) GetConfigDigest() string { return s.options.Config.GetDigest() 
 
 // Bootstrap implements admin.Node.
 func (s *server) Bootstrap(clusterID uint64, expectedProcessID string) error {
-	if processID := formatID(uint64(s.engine.GetProcessID())); processID != expectedProcessID {
+	if processID := topology.FormatID(uint64(s.engine.GetProcessID())); processID != expectedProcessID {
 		return fmt.Errorf("node %s has restarted: its process ID is %s, not %s", s.self.Name, processID, expectedProcessID)
 	}
 	if s.hadClusterID {

@@ -29,9 +29,10 @@ func (s *server) serveAdmin() (func() error, error) {
 		guard.Users = s.credentials.GetUsers()
 		listener = tls.NewListener(listener, s.credentials.GetAdminListenerConfig())
 	}
+	self := admin.Target{DeploymentID: s.options.Config.DeploymentID, NodeName: s.self.Name}
 	var connectionCount atomic.Int32
 	httpServer := &http.Server{
-		Handler:           guard.WrapHandler(admin.NewHandler(s, s.adminRoutes...)),
+		Handler:           guard.WrapHandler(self.WrapHandler(admin.NewHandler(s, s.adminRoutes...), s.directory.GetClusterID)),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		// Anyone can cause a failed handshake, so it must not be able to fill the log.
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),

@@ -166,5 +166,7 @@ func (s *server) declareIntact(_ context.Context, declaration membership.Declara
 
 // getConnector returns this node's access to the admin ports of the others.
 func (s *server) getConnector() admin.Connector {
-	return func(node *topology.Node) (*admin.Client, error) { return admin.NewNodeClient(s.credentials, node), nil }
+	return func(node *topology.Node) (*admin.Client, error) {
+		return admin.NewNodeClient(s.credentials, s.options.Config.DeploymentID, node), nil
+	}
 }

@@ -151,7 +151,10 @@ func (s *server) openCredentials() (_ func() error, err error) {
 
 // openDirectory also loads the configuration.
 func (s *server) openDirectory() (_ func() error, err error) {
-	if s.directory, err = datadir.Open(s.options.DataDirectory, s.self.ID, s.self.Name); err != nil {
+	s.directory, err = datadir.Open(s.options.DataDirectory, datadir.Options{
+		NodeID: s.self.ID, NodeName: s.self.Name, DeploymentID: s.options.Config.DeploymentID, RuntimeDirectory: s.options.RuntimeDirectory,
+	})
+	if err != nil {
 		return nil, err
 	}
 	s.hadClusterID = s.directory.GetClusterID() != 0
@@ -198,7 +201,9 @@ func (s *server) getFileSystem() disk.FileSystem {
 }
 
 func (s *server) openLog() (_ func() error, err error) {
-	if s.log, err = wal.Open(s.directory.GetPath("log"), s.options.RuntimeDirectory, wal.Options{FileSystem: s.getFileSystem()}); err != nil {
+	options := wal.Options{FileSystem: s.getFileSystem(), Ownership: s.directory.GetOwnership()}
+	s.log, err = wal.Open(s.directory.GetPath(datadir.LogName), s.options.RuntimeDirectory, options)
+	if err != nil {
 		return nil, err
 	}
 	return s.log.Close, nil

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/datadir"
 	"leasekv/internal/storage/logstore"
 	"leasekv/internal/topology"
 )
@@ -22,8 +23,8 @@ func limitMemory(memoryLimit int64) {
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.
 func (s *server) openStore() (_ func() error, err error) {
-	path, options := s.directory.GetPath("store"), logstore.NewOptions(s.options.Config.MemoryLimit)
-	options.FileSystem = s.getFileSystem()
+	path, options := s.directory.GetPath(datadir.StoreName), logstore.NewOptions(s.options.Config.MemoryLimit)
+	options.FileSystem, options.Ownership = s.getFileSystem(), s.directory.GetOwnership()
 	if s.store, err = logstore.Open(path, options); errors.Is(err, storage.ErrCorrupt) {
 		if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
 			return nil, fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", err, rangeID)
@@ -38,6 +39,9 @@ func (s *server) openStore() (_ func() error, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if err := s.directory.FinishMigration(); err != nil { // The log is already open.
+		return nil, errors.Join(err, s.store.Close())
 	}
 	return s.store.Close, nil
 }

@@ -26,7 +26,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 	}
 	s.transport, err = transport.Listen(transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
-		GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
+		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
 		Credentials: s.credentials, DatagramChannels: datagramChannels,
 	})

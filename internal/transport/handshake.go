@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -11,13 +12,15 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
+
 	"leasekv/internal/topology"
 	"leasekv/internal/transport/datagram"
 )
 
 const (
 	handshakeMagic  = "LKVP"
-	wireVersion     = 5
+	wireVersion     = 6
 	maxSettingsSize = math.MaxUint8
 )
 
@@ -32,8 +35,10 @@ type handshakePrefix struct {
 
 // handshakeHeader is the fixed-size part of a handshake, in wire order.
 type handshakeHeader struct {
-	Sender, Receiver topology.NodeID
-	ClusterID        uint64
+	Sender, Receiver        topology.NodeID
+	DeploymentID, ClusterID uint64
+	// EndpointDigest is the result of getEndpointDigest for Sender and Receiver.
+	EndpointDigest uint64
 	// Incarnation identifies the dialling Transport, and Sequence orders its connections.
 	Incarnation, Sequence uint64
 	// Session is zero if the frames follow on the connection, and otherwise the sender's end of a datagram stream.
@@ -101,15 +106,27 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 	rand.Read(nonce[:])
 	return handshake{
 		handshakeHeader: handshakeHeader{
-			Nonce:      nonce,
-			Sender:     t.options.NodeID,
-			Receiver:   receiver,
-			ClusterID:  t.options.GetClusterID(),
-			RangeCount: t.membership.Load().rangeCount,
-			Channel:    channel,
+			Nonce:          nonce,
+			Sender:         t.options.NodeID,
+			Receiver:       receiver,
+			DeploymentID:   t.options.DeploymentID,
+			EndpointDigest: t.getEndpointDigest(receiver),
+			ClusterID:      t.options.GetClusterID(),
+			RangeCount:     t.membership.Load().rangeCount,
+			Channel:        channel,
 		},
 		settings: t.options.SharedSettings,
 	}
+}
+
+// getEndpointDigest returns a hash of the names and addresses of this node and peerID, which is equal at both nodes.
+func (t *Transport) getEndpointDigest(peerID topology.NodeID) (digest uint64) {
+	for _, id := range []topology.NodeID{t.options.NodeID, peerID} {
+		if route := t.membership.Load().getRoute(id); route != nil {
+			digest ^= xxh3.HashString(fmt.Sprintf("%d %q %q", id, route.name, route.address))
+		}
+	}
+	return digest
 }
 
 // admitPeer returns nil if the sender of message is an authenticated, compatible member of this node's cluster.
@@ -133,13 +150,19 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	if err := socket.checkCertificate(route); err != nil {
 		return err
 	}
-	return t.reconcileClusterID(message.ClusterID, route)
+	return t.reconcileClusterID(message, route)
 }
 
-func (t *Transport) reconcileClusterID(peerClusterID uint64, route *route) error {
+func (t *Transport) reconcileClusterID(message handshake, route *route) error {
 	t.adoptionMutex.Lock()
 	defer t.adoptionMutex.Unlock()
-	localClusterID := t.options.GetClusterID()
+	localClusterID, peerClusterID := t.options.GetClusterID(), message.ClusterID
+	if localClusterID == 0 && peerClusterID == 0 && (message.DeploymentID == 0 || t.options.DeploymentID == 0) {
+		return errNotReady // Without a cluster ID, a missing deployment ID cannot be compared.
+	}
+	if err := topology.CheckDeployment(message.DeploymentID, t.options.DeploymentID, cmp.Or(localClusterID, peerClusterID)); err != nil {
+		return err
+	}
 	if localClusterID != 0 && peerClusterID != 0 {
 		if localClusterID != peerClusterID {
 			return fmt.Errorf("peer's cluster ID is %016x, expected %016x", peerClusterID, localClusterID)
@@ -149,6 +172,12 @@ func (t *Transport) reconcileClusterID(peerClusterID uint64, route *route) error
 	path := t.options.Emulator.GetPath(route.site)
 	if localClusterID == peerClusterID || path.IsInboundCut || path.IsOutboundCut {
 		return errNotReady
+	}
+	// An adopter without a deployment ID has only the names and addresses to recognize its cluster by.
+	isAdopterUnidentified := localClusterID == 0 && t.options.DeploymentID == 0 || peerClusterID == 0 && message.DeploymentID == 0
+	if isAdopterUnidentified && message.EndpointDigest != t.getEndpointDigest(message.Sender) {
+		return fmt.Errorf("peer has another name or peer_addr for node %d or %d, so it may belong to another cluster; "+
+			"if it does not, set deployment_id to %q", message.Sender, message.Receiver, topology.FormatID(cmp.Or(localClusterID, peerClusterID)))
 	}
 	if localClusterID == 0 {
 		if err := t.options.AdoptClusterID(peerClusterID); err != nil {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -75,6 +76,42 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 				t.Errorf("log has %d lines with %q, expected 1", lineCount, test.expectedReason)
 			}
 		})
+	}
+}
+
+func TestClusterIDOfAnotherDeploymentIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		memberDeploymentID, emptyDeploymentID uint64
+		expectedReason                        string
+	}{
+		"both have an ID":               {1, 2, "different clusters"},
+		"only the member has an ID":     {1, 0, "different clusters"},
+		"only the empty node has an ID": {0, 2, "different clusters"},
+		"neither has an ID":             {0, 0, "another name or peer_addr"},
+	} {
+		for _, isSenderEmpty := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isSenderEmpty=%t", name, isSenderEmpty), func(t *testing.T) {
+				member := newTestNode(t, Options{NodeID: 1, DeploymentID: test.memberDeploymentID}, testClusterID)
+				empty := newTestNode(t, Options{NodeID: 2, DeploymentID: test.emptyDeploymentID}, 0)
+				linkNodes(member, empty)
+				if test.memberDeploymentID == test.emptyDeploymentID {
+					cluster := newTestCluster(member.GetAddress(), empty.GetAddress())
+					cluster.Nodes[0].Name = "other-0"
+					empty.SetCluster(cluster)
+				}
+				sender, receiver := member, empty
+				if isSenderEmpty {
+					sender, receiver = empty, member
+				}
+				receiver.Start(receiver.recordMessage)
+				sender.Send(receiver.options.NodeID, RaftChannel, buildPayload(1, 1))
+				waitUntil(t, "the handshake ends", func() bool {
+					return receiver.countLogLines(test.expectedReason) > 0 || empty.clusterID.Load() != 0
+				})
+				require.Zero(t, empty.clusterID.Load())
+			})
+		}
 	}
 }
 

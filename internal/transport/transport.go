@@ -22,6 +22,8 @@ import (
 type Options struct {
 	NodeID        topology.NodeID
 	ListenAddress string
+	// DeploymentID is the deployment_id of the configuration, or zero if it has none.
+	DeploymentID uint64
 	// GetClusterID returns the local cluster ID, or zero if the node has not joined. Calls are concurrent.
 	GetClusterID func() uint64
 	// AdoptClusterID durably stores a peer's cluster ID, which GetClusterID must return afterwards.

@@ -2,7 +2,8 @@
 package datadir
 
 import (
-	"encoding/json"
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,40 +15,52 @@ import (
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
+	"leasekv/internal/storage/logstore"
+	"leasekv/internal/storage/wal"
 	"leasekv/internal/topology"
 )
 
+// The names in a data directory.
 const (
-	formatVersion         = 1
+	LogName               = "log"
+	StoreName             = "store"
 	lockFileName          = "lock"
-	identityFileName      = "identity.json"
 	configurationFileName = "configuration"
 )
 
-type identity struct {
-	FormatVersion int             `json:"format_version"`
-	NodeID        topology.NodeID `json:"node_id"`
-	NodeName      string          `json:"node_name"`
-	ClusterID     uint64          `json:"cluster_id,string"`
+// The configuration file is configurationMagic, the owner and the content. Format 1 has only the content.
+const configurationMagic = "leasekvC"
+
+// Options names the node that opens a data directory.
+type Options struct {
+	NodeID   topology.NodeID
+	NodeName string
+	// DeploymentID is zero if the configuration has no deployment_id.
+	DeploymentID     uint64
+	RuntimeDirectory string
+	// FileSystem is disk.OS if nil. The creation of the directory and its lock do not use it.
+	FileSystem disk.FileSystem
 }
 
 // Directory is an open data directory, locked against every other Open. It is safe for concurrent use.
 type Directory struct {
 	path     string
+	options  Options
 	lockFile *os.File
 
-	mutex    sync.Mutex // Guards identity, and serializes file replacement.
+	mutex    sync.Mutex // Guards identity and its file.
 	identity identity
 }
 
-// Open creates or opens the data directory at path.
-// It refuses a directory that is in use, belongs to another node or has a newer format.
-func Open(path string, nodeID topology.NodeID, nodeName string) (*Directory, error) {
-	directory := &Directory{path: path}
+// Open creates or opens the data directory at path. It refuses a directory that is in use, has a newer format or has
+// any file of another owner, and then modifies only the lock. For format 1 it starts what FinishMigration ends.
+func Open(path string, options Options) (*Directory, error) {
+	options.FileSystem = cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{})
+	directory := &Directory{path: path, options: options}
 	if err := directory.acquireLock(); err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
-	if err := directory.loadIdentity(nodeID, nodeName); err != nil {
+	if err := directory.loadIdentity(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
 	}
 	return directory, nil
@@ -76,78 +89,46 @@ func (d *Directory) acquireLock() error {
 	return nil
 }
 
-func (d *Directory) loadIdentity(nodeID topology.NodeID, nodeName string) error {
-	content, err := os.ReadFile(d.GetPath(identityFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return d.saveIdentity(identity{FormatVersion: formatVersion, NodeID: nodeID, NodeName: nodeName})
-	} else if err != nil {
+// checkFiles verifies the owner of every file. It leaves damage to the caller, which opens the log and the store.
+func (d *Directory) checkFiles() error {
+	if _, err := d.LoadConfiguration(); err != nil {
 		return err
 	}
-	stored := &d.identity
-	err = json.Unmarshal(content, stored)
-	switch {
-	case stored.FormatVersion > formatVersion: // Checked first: a newer format may have changed the field types.
-		return fmt.Errorf("format version is %d, but this program supports at most %d", stored.FormatVersion, formatVersion)
-	case err != nil:
-		return fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, identityFileName, err)
-	case stored.FormatVersion < 1:
-		return fmt.Errorf("%w: %s has format version %d", storage.ErrCorrupt, identityFileName, stored.FormatVersion)
-	case stored.NodeID != nodeID || stored.NodeName != nodeName:
-		return fmt.Errorf("belongs to node %q (ID %d), not to node %q (ID %d)", stored.NodeName, stored.NodeID, nodeName, nodeID)
-	}
-	return nil
-}
-
-func (d *Directory) saveIdentity(next identity) error {
-	content, err := json.MarshalIndent(next, "", "  ")
-	if err != nil {
+	fileSystem, ownership := d.options.FileSystem, d.GetOwnership()
+	err := logstore.CheckOwner(d.GetPath(StoreName), logstore.Options{FileSystem: fileSystem, Ownership: ownership})
+	if err != nil && !errors.Is(err, storage.ErrCorrupt) {
 		return err
 	}
-	if err := disk.ReplaceFile(disk.OS{}, d.GetPath(identityFileName), append(content, '\n'), disk.PrivateFileMode); err != nil {
-		return err
-	}
-	d.identity = next
-	return nil
-}
-
-// GetClusterID returns the stored cluster ID, or zero if there is none.
-func (d *Directory) GetClusterID() uint64 {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.identity.ClusterID
-}
-
-// SetClusterID durably stores clusterID. It may be repeated with the same ID, and refuses any other.
-func (d *Directory) SetClusterID(clusterID uint64) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	next := d.identity
-	switch {
-	case clusterID == 0:
-		return fmt.Errorf("data directory %s: cluster ID 0 is invalid", d.path)
-	case clusterID == next.ClusterID:
-		return nil
-	case next.ClusterID != 0:
-		return fmt.Errorf("data directory %s: belongs to cluster %d, not to cluster %d", d.path, next.ClusterID, clusterID)
-	}
-	next.ClusterID = clusterID
-	return d.saveIdentity(next)
+	return wal.CheckOwner(d.GetPath(LogName), d.options.RuntimeDirectory, wal.Options{FileSystem: fileSystem, Ownership: ownership})
 }
 
 // LoadConfiguration returns the last saved configuration, or nil if there is none.
 func (d *Directory) LoadConfiguration() ([]byte, error) {
-	content, err := os.ReadFile(d.GetPath(configurationFileName))
-	if errors.Is(err, fs.ErrNotExist) {
+	path, ownership := d.GetPath(configurationFileName), d.GetOwnership()
+	content, err := disk.ReadFile(d.options.FileSystem, path)
+	content, hasOwner := bytes.CutPrefix(content, []byte(configurationMagic))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
+	case err != nil:
+		return nil, err
+	case len(content) < storage.OwnerBytes:
+		return nil, fmt.Errorf("%w: %s is truncated", storage.ErrCorrupt, path)
+	case hasOwner:
+		return content[storage.OwnerBytes:], ownership.CheckFile(path, storage.DecodeOwner(content))
+	case !ownership.AcceptsFormat1:
+		return nil, ownership.NewFormat1Error(path)
 	}
-	return content, err
+	return content, nil
 }
 
 // SaveConfiguration replaces the configuration atomically and durably.
 func (d *Directory) SaveConfiguration(content []byte) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return disk.ReplaceFile(disk.OS{}, d.GetPath(configurationFileName), content, disk.PrivateFileMode)
+	return d.replaceFile(configurationFileName, append(d.GetOwnership().Owner.AppendTo([]byte(configurationMagic)), content...))
+}
+
+func (d *Directory) replaceFile(name string, content []byte) error {
+	return disk.ReplaceFile(d.options.FileSystem, d.GetPath(name), content, disk.PrivateFileMode)
 }
 
 // GetPath returns the path of the file or subdirectory name.

@@ -15,7 +15,7 @@ import (
 func TestStateSurvivesReopening(t *testing.T) {
 	const clusterID = 1<<64 - 1
 	path := filepath.Join(t.TempDir(), "parent", "node")
-	directory, err := Open(path, 1, "tokyo-1")
+	directory, err := Open(path, Options{NodeID: 1, NodeName: "tokyo-1"})
 	require.NoError(t, err)
 	configuration, err := directory.LoadConfiguration()
 	require.NoError(t, err)
@@ -25,7 +25,7 @@ func TestStateSurvivesReopening(t *testing.T) {
 	require.NoError(t, errors.Join(directory.SetClusterID(clusterID),
 		directory.SaveConfiguration([]byte("first version")), directory.SaveConfiguration([]byte("second")), directory.Close()))
 
-	directory, err = Open(path, 1, "tokyo-1")
+	directory, err = Open(path, Options{NodeID: 1, NodeName: "tokyo-1"})
 	require.NoError(t, err)
 	require.ErrorContains(t, directory.SetClusterID(7), "cluster 18446744073709551615, not to cluster 7")
 	storagetest.RequireEqual(t, "cluster ID", directory.GetClusterID(), clusterID)
@@ -36,24 +36,24 @@ func TestStateSurvivesReopening(t *testing.T) {
 
 func TestOpenRefusesUnusableDirectory(t *testing.T) {
 	path := t.TempDir()
-	directory, err := Open(path, 1, "tokyo-1")
+	directory, err := Open(path, Options{NodeID: 1, NodeName: "tokyo-1"})
 	require.NoError(t, err)
-	_, err = Open(path, 1, "tokyo-1")
+	_, err = Open(path, Options{NodeID: 1, NodeName: "tokyo-1"})
 	require.ErrorContains(t, err, fmt.Sprintf("in use by process %d", os.Getpid()))
 	require.NoError(t, directory.Close())
 
-	_, err = Open(path, 2, "tokyo-1")
+	_, err = Open(path, Options{NodeID: 2, NodeName: "tokyo-1"})
 	require.ErrorContains(t, err, `node "tokyo-1" (ID 1), not to node "tokyo-1" (ID 2)`)
-	_, err = Open(path, 1, "paris-1")
+	_, err = Open(path, Options{NodeID: 1, NodeName: "paris-1"})
 	require.ErrorContains(t, err, `node "tokyo-1" (ID 1), not to node "paris-1" (ID 1)`)
 
 	for content, expected := range map[string]string{
-		`{"format_version": 2, "node_id": "x"}`: "version is 2, but this program supports at most 1",
+		`{"format_version": 3, "node_id": "x"}`: "version is 3, but this program supports at most 2",
 		`{"format_version": 1, "node`:           "corrupt",
 		`{}`:                                    "corrupt",
 	} {
 		require.NoError(t, os.WriteFile(directory.GetPath(identityFileName), []byte(content), 0o600))
-		_, err = Open(path, 1, "tokyo-1")
+		_, err = Open(path, Options{NodeID: 1, NodeName: "tokyo-1"})
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -3,7 +3,6 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math/bits"
 	"os"
 
@@ -12,7 +11,8 @@ import (
 	"leasekv/internal/topology"
 )
 
-// A checkpoint is a start record, then an update header and the pages of each range, then an end record.
+// A checkpoint is a start record, the owner and the manifest, then an update header and the pages of each range, then
+// an end record. Format 1 lacks the owner and the manifest.
 //
 // It is written while Apply continues, so it may reflect any part of the updates between its start and its end.
 // Replay repairs that: it begins before the start, and every change sets the state without depending on it.
@@ -71,6 +71,10 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	defer file.Close()
 	writer := checkpointWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
 	writer.buffer = appendIntegerRecord(writer.buffer, checkpointStartKind, formatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
+	writer.buffer, err = s.appendManifest(s.appendOwner(writer.buffer))
+	if err != nil {
+		return err
+	}
 	for rangeID := range s.getRangeLimit() {
 		if err := s.writeRange(&writer, rangeID); err != nil {
 			return err
@@ -80,7 +84,8 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	endAddress := s.getEndAddress()
 	s.writeMutex.Unlock()
 	writer.buffer = appendIntegerRecord(writer.buffer, checkpointEndKind, uint64(endAddress))
-	if err := errors.Join(writer.flushBuffer(), s.Sync()); err != nil {
+	// The directory is synced so that no deleted segment, which the manifest omits, returns after a power loss.
+	if err := errors.Join(writer.flushBuffer(), s.Sync(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 		return err
 	}
 	if err := disk.PublishFile(s.fileSystem, file, path+disk.TemporarySuffix, path); err != nil {
@@ -130,34 +135,69 @@ func (s *Store) writeRange(writer *checkpointWriter, rangeID topology.RangeID) e
 	return nil
 }
 
-// loadCheckpoint returns the address that the log must reach.
-func (s *Store) loadCheckpoint(file io.ReaderAt) (endAddress uint64, err error) {
-	reader := recordReader{file: file}
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("%s near offset %d: %w", checkpointName, reader.offset, err)
-		}
-	}()
-	var version uint64
+// checkpointHeader is the content of the records before the first range.
+type checkpointHeader struct {
+	version, firstReplayedNumber uint64
+	hashKey                      [2]uint64
+	owner                        storage.Owner
+	manifest                     manifest
+}
+
+func readCheckpointHeader(reader *recordReader) (header checkpointHeader, _ error) {
 	next, err := reader.readRecord()
 	if err == nil {
-		err = next.decodeIntegers(checkpointStartKind, &version)
+		err = next.decodeIntegers(checkpointStartKind, &header.version)
 	}
 	if err != nil {
-		return 0, err
+		return header, err
 	}
-	if version != formatVersion {
-		return 0, fmt.Errorf("format version is %d, but this program supports %d", version, formatVersion)
+	if header.version < 1 || header.version > formatVersion {
+		return header, fmt.Errorf("the store's format version is %d, but this program supports 1 to %d", header.version, formatVersion)
 	}
-	for err = next.decodeIntegers(checkpointStartKind, &version, &s.hashKey[0], &s.hashKey[1], &s.firstReplayedNumber); err == nil; {
-		if next, err = reader.readRecord(); err == nil && next.getKind() == checkpointEndKind {
+	err = next.decodeIntegers(checkpointStartKind, &header.version, &header.hashKey[0], &header.hashKey[1], &header.firstReplayedNumber)
+	if err != nil || header.version == 1 {
+		return header, err
+	}
+	next, err = reader.readRecord()
+	if err != nil {
+		return header, err
+	}
+	if !next.isOwner() {
+		return header, next.newFormatError("an owner")
+	}
+	header.owner = storage.DecodeOwner(next.getBody())
+	next, err = reader.readRecord()
+	if err == nil {
+		header.manifest, err = next.decodeManifest()
+	}
+	return header, err
+}
+
+// loadCheckpoint also returns the address that the log must reach.
+func (s *Store) loadCheckpoint() (header checkpointHeader, endAddress uint64, _ error) {
+	file, err := s.fileSystem.OpenFile(s.getPath(checkpointName), 0)
+	if err != nil {
+		return header, 0, err
+	}
+	defer file.Close()
+	reader := recordReader{file: file}
+	header, err = readCheckpointHeader(&reader)
+	s.hashKey, s.firstReplayedNumber = header.hashKey, header.firstReplayedNumber
+	for err == nil {
+		var next record
+		next, err = reader.readRecord()
+		if err == nil && next.getKind() == checkpointEndKind {
 			err = next.decodeIntegers(checkpointEndKind, &endAddress)
 			break
 		} else if err == nil {
 			err = s.loadRange(next, &reader)
 		}
 	}
-	return endAddress, err
+	if err != nil {
+		return header, 0, fmt.Errorf("%s near offset %d: %w", checkpointName, reader.offset, err)
+	}
+	file.Advise(disk.Evict, 0, 0)
+	return header, endAddress, nil
 }
 
 func (s *Store) loadRange(first record, reader *recordReader) error {

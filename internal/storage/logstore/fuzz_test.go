@@ -53,7 +53,7 @@ func FuzzOpen(f *testing.F) {
 				err = steps.runStep(used)
 			}
 		}
-		if err != nil && !errors.Is(err, storage.ErrCorrupt) && !strings.Contains(err.Error(), "format version") {
+		if err != nil && !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, storage.ErrForeign) && !strings.Contains(err.Error(), "format version") {
 			t.Fatalf("unclassified error %v", err)
 		}
 	})

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,10 +20,11 @@ import (
 // The checksum is the CRC-32C of the rest of the record, and size includes the header. A record does not depend on
 // its position, so garbage collection copies it verbatim.
 const (
-	formatVersion     = 1
+	formatVersion     = 2
 	recordHeaderBytes = 11
 	writeHeaderBytes  = recordHeaderBytes + 18
 	updateHeaderBytes = recordHeaderBytes + 37
+	ownerRecordBytes  = recordHeaderBytes + storage.OwnerBytes
 	maxKeyBytes       = 1<<16 - 1
 	// maxUpdateBytes bounds the records of one update, and so any record.
 	maxUpdateBytes = 32 << 20
@@ -41,6 +43,8 @@ const (
 	checkpointEndKind                         // The log address up to which the checkpoint may reflect updates[8].
 	syncMarkKind                              // A log address up to which the log is durable[8].
 	moveKind                                  // The entry of a record that garbage collection has copied.
+	ownerKind                                 // storage.Owner. Since format 2 it is the second record of a checkpoint, and the first of any other file.
+	manifestKind                              // number[8] size[8] digest[8] for each segment
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -216,6 +220,8 @@ type recordReader struct {
 	offset int64  // Of the next record.
 	unread []byte // The bytes at offset; part of buffer.
 	buffer []byte
+	// chunkBytes is the minimum size of a read. Zero means readChunkBytes.
+	chunkBytes int
 }
 
 func (r *recordReader) resetTo(file io.ReaderAt) { r.file, r.offset, r.unread = file, 0, nil }
@@ -250,8 +256,8 @@ func (r *recordReader) fillBuffer(requiredBytes int) error {
 	if len(r.unread) >= requiredBytes {
 		return nil
 	}
-	r.buffer = slices.Grow(r.buffer[:0], max(requiredBytes, readChunkBytes))
-	r.buffer = r.buffer[:max(requiredBytes, readChunkBytes)]
+	bufferBytes := max(requiredBytes, cmp.Or(r.chunkBytes, readChunkBytes))
+	r.buffer = slices.Grow(r.buffer[:0], bufferBytes)[:bufferBytes]
 	keptBytes := copy(r.buffer, r.unread)
 	readBytes, err := r.file.ReadAt(r.buffer[keptBytes:], r.offset+int64(keptBytes))
 	r.unread = r.buffer[:keptBytes+readBytes]

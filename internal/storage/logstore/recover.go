@@ -22,11 +22,14 @@ const (
 )
 
 func (s *Store) recoverState() error {
+	if err := CheckOwner(s.directory, s.options); err != nil {
+		return err
+	}
 	if err := disk.CreateDirectory(s.fileSystem, s.directory, disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	if report, err := disk.ReadFile(s.fileSystem, s.getPath(damageReportName)); err == nil {
-		return fmt.Errorf("%w: the file %s reports: %s", storage.ErrCorrupt, s.getPath(damageReportName), report)
+		return fmt.Errorf("%w: the file %s reports: %s", storage.ErrCorrupt, s.getPath(damageReportName), trimOwner(report))
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -39,13 +42,31 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
-	requiredAddress, err := s.loadIndex()
+	header, checkpointAddress, err := s.loadCheckpoint()
+	if err != nil {
+		return err
+	}
+	markAddress, err := s.openSyncMark()
 	if err != nil {
 		return err
 	}
 	if err := s.openSegments(names); err != nil {
 		return err
 	}
+	if err := s.recoverLog(logAddress(max(checkpointAddress, markAddress))); err != nil {
+		return err
+	}
+	if err := s.prepareSamples(header.manifest); err != nil {
+		return err
+	}
+	if header.version == 1 {
+		return s.migrateStore()
+	}
+	return nil
+}
+
+// recoverLog replays the log, which must reach requiredAddress, and removes its torn end.
+func (s *Store) recoverLog(requiredAddress logAddress) error {
 	if err := s.rewriteLog(requiredAddress); err != nil {
 		return err
 	}
@@ -83,29 +104,19 @@ func (s *Store) createStore(names []string) error {
 	return s.writeCheckpoint(1)
 }
 
-// loadIndex loads the checkpoint, and returns the address up to which the log is known to have been durable.
-func (s *Store) loadIndex() (logAddress, error) {
-	file, err := s.fileSystem.OpenFile(s.getPath(checkpointName), 0)
+// openSyncMark returns an address up to which the log is known to have been durable.
+func (s *Store) openSyncMark() (markAddress uint64, err error) {
+	s.syncMarkFile, err = s.fileSystem.OpenFile(s.getPath(syncMarkName), os.O_CREATE)
 	if err != nil {
 		return 0, err
 	}
-	defer file.Close()
-	checkpointAddress, err := s.loadCheckpoint(file)
-	if err != nil {
-		return 0, err
-	}
-	file.Advise(disk.Evict, 0, 0)
-	if s.syncMarkFile, err = s.fileSystem.OpenFile(s.getPath(syncMarkName), os.O_CREATE); err != nil {
-		return 0, err
-	}
-	var markAddress uint64
-	mark, err := (&recordReader{file: s.syncMarkFile}).readRecord()
+	mark, err := (&recordReader{file: s.syncMarkFile}).readAfterOwner()
 	if err == nil {
 		err = mark.decodeIntegers(syncMarkKind, &markAddress)
 	} else if errors.Is(err, errInvalidRecord) { // The mark is not synced.
 		err = nil
 	}
-	return logAddress(max(checkpointAddress, markAddress)), err
+	return markAddress, err
 }
 
 // openSegments opens the segments in the order of their numbers, so the newest one of a slot takes it.
@@ -140,7 +151,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
 		reader.resetTo(prefetchingReader{replayed.file})
 		var previousEnd uint64
-		start, err := reader.readRecord()
+		start, err := reader.readAfterOwner()
 		if err == nil {
 			err = start.decodeIntegers(segmentStartKind, &previousEnd)
 		}

@@ -36,7 +36,8 @@ type segment struct {
 	number uint64
 	slot   int
 	file   disk.File
-	size   int64 // Guarded by Store.writeMutex.
+	size   int64         // Guarded by Store.writeMutex.
+	sample segmentSample // As in the last manifest. Guarded by collector.mutex.
 	// referenceCount counts the store and its cursors. Get takes no reference, and retries if the file is closed.
 	referenceCount atomic.Int32
 }
@@ -152,10 +153,15 @@ func (s *Store) createSegment(isCold bool) (*segment, error) {
 			return nil, fmt.Errorf("the store has reached the maximum of %d segments", slotCount)
 		}
 	}
-	return created, s.openSegment(created, os.O_CREATE|os.O_TRUNC)
+	if err := s.openSegment(created, os.O_CREATE|os.O_TRUNC); err != nil {
+		return nil, err
+	}
+	created.size, s.segmentBytes = ownerRecordBytes, s.segmentBytes+ownerRecordBytes
+	_, err := created.file.WriteAt(s.appendOwner(nil), 0)
+	return created, err
 }
 
-// startSegment syncs nothing: its first record lets replay detect that the previous segment lost its end.
+// startSegment syncs nothing: its start record lets replay detect that the previous segment lost its end.
 func (s *Store) startSegment() error {
 	endAddress := s.getEndAddress()
 	if _, err := s.createSegment(false); err != nil {
@@ -227,7 +233,11 @@ func (s *Store) syncSegments() error {
 		}
 	}
 	s.syncedAddress = endAddress
-	// The mark is not synced. Any earlier one is also a lower bound, which tells damage from a torn write.
-	_, err := s.syncMarkFile.WriteAt(appendIntegerRecord(nil, syncMarkKind, uint64(endAddress)), 0)
+	return s.writeSyncMark()
+}
+
+// writeSyncMark does not sync. Any earlier mark is also a lower bound, which tells damage from a torn write.
+func (s *Store) writeSyncMark() error {
+	_, err := s.syncMarkFile.WriteAt(appendIntegerRecord(s.appendOwner(nil), syncMarkKind, uint64(s.syncedAddress)), 0)
 	return err
 }

@@ -36,11 +36,16 @@ type Options struct {
 	IndexBytes int64
 	// FileSystem is disk.OS if nil.
 	FileSystem disk.FileSystem
+	Ownership  storage.Ownership
 	// ShouldYield makes the store pause its work often, so that a process with one processor answers reads meanwhile.
 	ShouldYield bool
 
 	minSegmentBytes int64
 	isManual        bool // Tests run the background work themselves.
+}
+
+func (o Options) getFileSystem() disk.FileSystem {
+	return cmp.Or[disk.FileSystem](o.FileSystem, disk.OS{})
 }
 
 // NewOptions returns the options for this process, with the store's shares of its memory limit.
@@ -109,10 +114,11 @@ func (s signal) notify() {
 
 // Open creates or opens the store in directory. It discards a torn end of the log. Other damage, including damage
 // that an earlier process found, is an error that wraps storage.ErrCorrupt and leaves the data as it is.
+// So is a file of another owner, with storage.ErrForeign. A store of format 1 is migrated.
 func Open(directory string, options Options) (*Store, error) {
 	options.minSegmentBytes = cmp.Or(options.minSegmentBytes, 1<<20)
 	s := &Store{
-		options: options, fileSystem: cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory: directory,
+		options: options, fileSystem: options.getFileSystem(), directory: directory,
 		writebackSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1), closing: make(chan struct{}),
 	}
 	s.logYielder, s.checkpointYielder, s.collector.yielder = s.newYielder(), s.newYielder(), s.newYielder()
@@ -191,7 +197,7 @@ func (s *Store) recordFailure(operation string, err error) error {
 	if s.failure.CompareAndSwap(nil, &failure) {
 		var markErr error
 		if errors.Is(err, storage.ErrCorrupt) {
-			markErr = disk.ReplaceFile(s.fileSystem, s.getPath(damageReportName), []byte(err.Error()), disk.PrivateFileMode)
+			markErr = disk.ReplaceFile(s.fileSystem, s.getPath(damageReportName), append(s.appendOwner(nil), err.Error()...), disk.PrivateFileMode)
 		}
 		slog.Error("the store has failed", "error", errors.Join(failure, markErr))
 	}

@@ -207,9 +207,9 @@ func TestGetDoesNotAllocate(t *testing.T) {
 }
 
 func TestOpenRefusesOtherFormats(t *testing.T) {
-	for name, expected := range map[string]string{"MANIFEST-000001": "not a file of this storage engine", checkpointName: "version is 2, but this program supports 1"} {
+	for name, expected := range map[string]string{"MANIFEST-000001": "not a file of this storage engine", checkpointName: "version is 3, but this program supports 1 to 2"} {
 		directory := t.TempDir()
-		require.NoError(t, os.WriteFile(filepath.Join(directory, name), appendIntegerRecord(nil, checkpointStartKind, 2), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), appendIntegerRecord(nil, checkpointStartKind, 3), 0o600))
 		if _, err := Open(directory, Options{}); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), storage.ErrCorrupt.Error()) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}

@@ -33,7 +33,8 @@ func (l *Log) buildCheckpoint(number uint64) (state *checkpoint, obsoleteCount i
 	var relocatedSegmentCount int
 	for index, stored := range l.segments {
 		if liveBytes[index] > 0 {
-			if excessBytes <= 0 || relocatedBytes >= l.segmentBytes || relocatedSegmentCount == maxRelocatedSegmentCount {
+			isSufficient := excessBytes <= 0 || relocatedBytes >= l.segmentBytes || relocatedSegmentCount >= maxRelocatedSegmentCount
+			if isSufficient && !stored.isFormat1 { // The first rotation replaces every segment that names no owner.
 				break
 			}
 			if err := l.relocateEntries(stored, number, state); err != nil {

@@ -19,6 +19,7 @@ type harness struct {
 	t          *testing.T
 	fileSystem *storagetest.FileSystem
 	log        *Log
+	bootID     uint64
 }
 
 func newHarness(t *testing.T) *harness {
@@ -28,7 +29,7 @@ func newHarness(t *testing.T) *harness {
 }
 
 func (h *harness) openLog() (err error) {
-	h.log, err = openOnFileSystem(h.fileSystem, "/data/wal", "/run", Options{SegmentBytes: testSegmentBytes})
+	h.log, err = Open("/data/wal", "/run", Options{SegmentBytes: testSegmentBytes, FileSystem: h.fileSystem, bootID: h.bootID})
 	return err
 }
 

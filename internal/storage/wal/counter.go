@@ -4,10 +4,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 
+	"github.com/zeebo/xxh3"
+
+	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/logstate"
 )
@@ -32,13 +38,52 @@ func (v Verdict) String() string {
 	return [...]string{"intact", "counter missing", "empty", "rolled back"}[v]
 }
 
-// The counter file is counterVersion[4] storeID[8] batchNumber[8] checksum[4]. It is never synced: it has to survive
-// only the death of the process, and must not survive a reboot.
+// The counter file is formatVersion[4] storeID[8] batchNumber[8] bootID[8] owner[36] checksum[4]. Format 1 lacks bootID
+// and owner. The file is never synced, so it is up to date only until the next boot.
 const (
-	counterFileName = "wal-counter"
-	counterBytes    = 24
-	counterVersion  = 1
+	counterFileName     = "wal-counter"
+	format1CounterBytes = 24
+	counterBytes        = format1CounterBytes + 8 + storage.OwnerBytes
 )
+
+// counter is the content of the counter file. It is zero if the file is missing or invalid.
+type counter struct {
+	version                      uint32
+	storeID, batchNumber, bootID uint64
+	owner                        storage.Owner
+}
+
+// getBootID returns a hash of the kernel's boot ID. Without one, each process counts as a new boot.
+var getBootID = sync.OnceValue(func() uint64 {
+	bootID, err := readBootID()
+	if err != nil || len(bootID) == 0 {
+		slog.Warn("the kernel's boot ID is unavailable, so every restart is treated as a reboot", "error", err)
+		return rand.Uint64()
+	}
+	return xxh3.Hash(bootID)
+})
+
+func (l *Log) readCounter() (counter, error) {
+	data, err := disk.ReadPrefix(l.fileSystem, l.counterPath, counterBytes)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return counter{}, err
+	}
+	return decodeCounter(data), nil
+}
+
+func decodeCounter(data []byte) counter {
+	if len(data) < format1CounterBytes || !hasValidChecksum(data) {
+		return counter{}
+	}
+	order := binary.LittleEndian
+	decoded := counter{version: order.Uint32(data), storeID: order.Uint64(data[4:]), batchNumber: order.Uint64(data[12:])}
+	if decoded.version == formatVersion && len(data) == counterBytes {
+		decoded.bootID, decoded.owner = order.Uint64(data[20:]), storage.DecodeOwner(data[28:])
+	} else if decoded.version != 1 {
+		return counter{}
+	}
+	return decoded
+}
 
 // GetVerdict returns the verdict at the time of opening. A verdict other than Intact persists across restarts while
 // any range is recovering or the log has no range, and only a higher one replaces it.
@@ -52,26 +97,30 @@ func (l *Log) GetStoreID() uint64 { return l.storeID }
 
 // checkCounter opens the counter and compares it with the replayed log. Unless that proves the disk intact, it takes
 // a new store ID and marks every range; the caller makes both durable before it writes the counter.
-func (l *Log) checkCounter(runtimeDirectory string) (err error) {
-	if err := disk.CreateDirectory(l.fileSystem, runtimeDirectory, disk.PrivateDirectoryMode); err != nil {
-		return err
-	}
-	l.counterFile, err = l.fileSystem.OpenFile(filepath.Join(runtimeDirectory, counterFileName), os.O_CREATE)
+func (l *Log) checkCounter() error {
+	stored, err := l.readCounter()
 	if err != nil {
 		return err
 	}
-	counter := make([]byte, counterBytes)
-	if _, err := l.counterFile.ReadAt(counter, 0); err != nil && !errors.Is(err, io.EOF) {
+	if err := disk.CreateDirectory(l.fileSystem, filepath.Dir(l.counterPath), disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
-	verdict := Intact
+	verdict, flags := Intact, os.O_CREATE
 	switch {
 	case len(l.segments) == 0:
-		verdict = Empty
-	case !hasValidChecksum(counter) || binary.LittleEndian.Uint32(counter) != counterVersion:
+		verdict, flags = Empty, os.O_CREATE|os.O_TRUNC // The counter may have another owner.
+	case stored.version == 0:
 		verdict = CounterMissing
-	case binary.LittleEndian.Uint64(counter[4:]) != l.storeID || binary.LittleEndian.Uint64(counter[12:]) > l.batchNumber:
+	case stored.storeID == l.storeID && stored.batchNumber > l.batchNumber: // A counter of any boot is a lower bound.
 		verdict = RolledBack
+	case stored.bootID != l.bootID:
+		verdict = CounterMissing
+	case stored.storeID != l.storeID:
+		verdict = RolledBack
+	}
+	l.counterFile, err = l.fileSystem.OpenFile(l.counterPath, flags)
+	if err != nil {
+		return err
 	}
 	l.expireVerdict()
 	l.verdict = max(l.verdict, verdict)
@@ -97,10 +146,11 @@ func (l *Log) expireVerdict() {
 
 // writeCounter records that every batch up to batchNumber is durable.
 func (l *Log) writeCounter() error {
-	counter := binary.LittleEndian.AppendUint32(make([]byte, 0, counterBytes), counterVersion)
-	counter = binary.LittleEndian.AppendUint64(counter, l.storeID)
-	counter = binary.LittleEndian.AppendUint64(counter, l.batchNumber)
-	if _, err := l.counterFile.WriteAt(appendChecksum(counter), 0); err != nil {
+	data := binary.LittleEndian.AppendUint32(make([]byte, 0, counterBytes), formatVersion)
+	for _, field := range [...]uint64{l.storeID, l.batchNumber, l.bootID} {
+		data = binary.LittleEndian.AppendUint64(data, field)
+	}
+	if _, err := l.counterFile.WriteAt(appendChecksum(l.ownership.Owner.AppendTo(data)), 0); err != nil {
 		return fmt.Errorf("write the intact-disk counter: %w", err)
 	}
 	return nil

@@ -11,8 +11,10 @@ import (
 
 // A segment file is a header followed by frames. Integers are little-endian.
 //
-//	header: magic[8] formatVersion[4] salt[8] checksum[4]
+//	header: magic[8] formatVersion[4] salt[8] checksum[4] previousSalt[8] owner[36] checksum[4]
 //	frame:  salt[8] checksum[4] batchNumber[8] payloadLength[8] payload
+//
+// A header of format 1 ends after its first checksum.
 //
 // The first frame holds a checkpoint, and every later one the updates of one Append. Batch numbers are consecutive
 // across segments. The salt is random per segment, so neither the old content of a recycled file nor a client's
@@ -20,7 +22,8 @@ import (
 const (
 	segmentMagic       = "leasekvW"
 	formatVersion      = 2
-	segmentHeaderBytes = 24
+	format1HeaderBytes = 24
+	segmentHeaderBytes = format1HeaderBytes + 12 + storage.OwnerBytes
 	frameHeaderBytes   = 28
 )
 
@@ -37,13 +40,36 @@ func hasValidChecksum(data []byte) bool {
 	return crc32.Checksum(data[:end], castagnoliTable) == binary.LittleEndian.Uint32(data[end:])
 }
 
-func encodeSegmentHeader(salt uint64) []byte {
-	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), formatVersion)
-	return appendChecksum(binary.LittleEndian.AppendUint64(header, salt))
+type segmentHeader struct {
+	version uint32
+	salt    uint64
+	// previousSalt is the salt of the segment with the preceding number.
+	previousSalt uint64
+	owner        storage.Owner
 }
 
-func getFormatVersion(header []byte) uint32 {
-	return binary.LittleEndian.Uint32(header[len(segmentMagic):])
+func encodeSegmentHeader(salt, previousSalt uint64, owner storage.Owner) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), formatVersion)
+	header = appendChecksum(binary.LittleEndian.AppendUint64(header, salt))
+	return appendChecksum(owner.AppendTo(binary.LittleEndian.AppendUint64(header, previousSalt)))
+}
+
+// decodeSegmentHeader decodes the start of data. path is for error messages.
+func decodeSegmentHeader(path string, data []byte) (segmentHeader, error) {
+	if len(data) < format1HeaderBytes || !bytes.HasPrefix(data, []byte(segmentMagic)) || !hasValidChecksum(data[:format1HeaderBytes]) {
+		return segmentHeader{}, newCorruptionError(path, 0, "invalid segment header")
+	}
+	header := segmentHeader{version: binary.LittleEndian.Uint32(data[8:]), salt: binary.LittleEndian.Uint64(data[12:])}
+	switch {
+	case header.version == 1:
+		return header, nil
+	case header.version != formatVersion:
+		return segmentHeader{}, fmt.Errorf("%s has format version %d, but this program supports 1 to %d", path, header.version, formatVersion)
+	case len(data) < segmentHeaderBytes || !hasValidChecksum(data[:segmentHeaderBytes]):
+		return segmentHeader{}, newCorruptionError(path, format1HeaderBytes, "invalid segment header")
+	}
+	header.previousSalt, header.owner = binary.LittleEndian.Uint64(data[format1HeaderBytes:]), storage.DecodeOwner(data[format1HeaderBytes+8:])
+	return header, nil
 }
 
 // appendFrame appends a frame whose payload is what appendPayload appends.
@@ -82,16 +108,13 @@ func parseFrame(data []byte, offset int, salt []byte) (parsed frame, isValid boo
 
 // parseSegment returns the valid frames of a segment, at least one. At most one frame is unsynced at a time, so an
 // invalid frame is a torn tail only if no valid frame follows it. path is for error messages.
-func parseSegment(path string, data []byte) ([]frame, error) {
-	if len(data) < segmentHeaderBytes || !bytes.HasPrefix(data, []byte(segmentMagic)) || !hasValidChecksum(data[:segmentHeaderBytes]) {
-		return nil, newCorruptionError(path, 0, "invalid segment header")
-	}
-	if version := getFormatVersion(data); version < 1 || version > formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, but this program supports 1 to %d", path, version, formatVersion)
-	}
-	salt := data[12:20]
+func parseSegment(path string, header segmentHeader, data []byte) ([]frame, error) {
+	salt := binary.LittleEndian.AppendUint64(nil, header.salt)
 	var frames []frame
 	offset := segmentHeaderBytes
+	if header.version == 1 {
+		offset = format1HeaderBytes
+	}
 	for {
 		parsed, isValid := parseFrame(data, offset, salt)
 		if !isValid {

@@ -12,7 +12,7 @@ import (
 
 func encodeSegment(payloads ...[]byte) []byte {
 	const salt = 0x0123456789abcdef
-	data := encodeSegmentHeader(salt)
+	data := encodeSegmentHeader(salt, 0, storage.Owner{})
 	for index, payload := range payloads {
 		data = appendFrame(data, salt, uint64(index), func(buffer []byte) []byte { return append(buffer, payload...) })
 	}
@@ -57,6 +57,17 @@ func FuzzReplayPayloads(f *testing.F) {
 			for offset, location := range state.Entries {
 				storagetest.RequireEqual(t, "entry index", location.entry.Index, state.Base.Index+1+uint64(offset))
 			}
+		}
+	})
+}
+
+func FuzzDecodeCounter(f *testing.F) {
+	f.Add(append([]byte{1}, make([]byte, format1CounterBytes-5)...))
+	f.Add(append([]byte{formatVersion}, make([]byte, counterBytes-5)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = appendChecksum(data[:len(data):len(data)])
+		if decoded := decodeCounter(data); decoded.bootID != 0 && (decoded.version != formatVersion || len(data) != counterBytes) {
+			t.Fatalf("%x decodes as %+v", data, decoded)
 		}
 	})
 }

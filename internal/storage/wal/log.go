@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"leasekv/internal/storage"
@@ -28,6 +29,9 @@ type Options struct {
 	SegmentBytes int64
 	// FileSystem is disk.OS if nil.
 	FileSystem disk.FileSystem
+	Ownership  storage.Ownership
+
+	bootID uint64 // Unless zero, it replaces the kernel's in tests.
 }
 
 // entryLocation is the in-memory representation of an entry.
@@ -45,6 +49,9 @@ type Log struct {
 	fileSystem   disk.FileSystem
 	directory    string
 	segmentBytes int64
+	counterPath  string
+	bootID       uint64
+	ownership    storage.Ownership
 
 	storeID      uint64
 	batchNumber  uint64 // Of the last frame.
@@ -63,39 +70,44 @@ type Log struct {
 }
 
 // Open creates or opens the log in directory. runtimeDirectory holds the intact-disk counter: it belongs to this node
-// alone, is not on the data disk, and must be emptied by a reboot.
+// alone, and is not on the data disk.
 //
+// A file of another owner is an error that wraps storage.ErrForeign. A log of format 1 is migrated.
 // A torn last frame is discarded. Any other damage is an error that wraps storage.ErrCorrupt. Damage to an
 // acknowledged last frame looks like a torn write, and yields a verdict other than Intact.
 func Open(directory, runtimeDirectory string, options Options) (*Log, error) {
-	return openOnFileSystem(cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory, runtimeDirectory, options)
-}
-
-func openOnFileSystem(fileSystem disk.FileSystem, directory, runtimeDirectory string, options Options) (*Log, error) {
 	if options.SegmentBytes < 0 {
 		return nil, fmt.Errorf("SegmentBytes is %d, expected at least 0", options.SegmentBytes)
 	}
 	if runtimeDirectory == "" {
 		return nil, errors.New("runtimeDirectory is empty")
 	}
-	log := &Log{
-		fileSystem: fileSystem, directory: directory, segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes),
-		ranges: logstate.Ranges[entryLocation]{},
-	}
-	if err := log.recoverState(runtimeDirectory); err != nil {
+	log := newLog(directory, runtimeDirectory, options)
+	if err := log.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open Raft log %s: %w", directory, err), log.Close())
 	}
 	return log, nil
 }
 
-func (l *Log) recoverState(runtimeDirectory string) error {
+func newLog(directory, runtimeDirectory string, options Options) *Log {
+	return &Log{
+		fileSystem: cmp.Or[disk.FileSystem](options.FileSystem, disk.OS{}), directory: directory,
+		segmentBytes: cmp.Or(options.SegmentBytes, DefaultSegmentBytes), counterPath: filepath.Join(runtimeDirectory, counterFileName),
+		bootID: cmp.Or(options.bootID, getBootID()), ownership: options.Ownership, ranges: logstate.Ranges[entryLocation]{},
+	}
+}
+
+func (l *Log) recoverState() error {
+	if err := l.checkOwner(); err != nil {
+		return err
+	}
 	if err := disk.CreateDirectory(l.fileSystem, l.directory, disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	if err := l.replaySegments(); err != nil {
 		return err
 	}
-	if err := l.checkCounter(runtimeDirectory); err != nil {
+	if err := l.checkCounter(); err != nil {
 		return err
 	}
 	l.openedRanges = l.ranges.ExportRanges(func(location entryLocation) storage.LogEntry { return *location.entry })
@@ -110,6 +122,10 @@ func (l *Log) recoverState(runtimeDirectory string) error {
 	}
 	// A new segment stores the store ID and the marks atomically, and leaves any torn tail behind.
 	if err := l.rotateSegment(); err != nil {
+		return err
+	}
+	// A segment of format 1 would be refused if a power loss undid its removal.
+	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {
 		return err
 	}
 	return l.writeCounter()

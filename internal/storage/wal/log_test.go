@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/storagetest"
 	"leasekv/internal/topology"
 )
@@ -164,9 +165,9 @@ func TestWriteErrorIsPermanent(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	header := encodeSegmentHeader(1)[:segmentHeaderBytes-4]
+	header := encodeSegmentHeader(1, 0, storage.Owner{})[:format1HeaderBytes-4]
 	header[len(segmentMagic)]++
-	_, err := parseSegment("file", appendChecksum(header))
+	_, err := decodeSegmentHeader("file", appendChecksum(header))
 	if err == nil || !strings.Contains(err.Error(), "version 3, but this program supports 1 to 2") {
 		t.Fatalf("error is %v, expected both format versions", err)
 	}
@@ -208,4 +209,25 @@ func TestFailedSyncLosesNoLaterBatch(t *testing.T) {
 			require.Len(t, h.log.openedRanges[0].Entries, int(entryCount+2))
 		}
 	}
+}
+
+// A container's runtime directory survives a reboot, but the unsynced counter in it may then be behind.
+func TestCounterOfEarlierBootDoesNotProveIntactDisk(t *testing.T) {
+	h := newHarness(t)
+	appendEntries(t, h.log, 1, 1)
+	backup := h.fileSystem.Clone()
+	appendEntries(t, h.log, 2, 2)
+	laterCounter, err := disk.ReadFile(h.fileSystem, h.log.counterPath)
+	require.NoError(t, err)
+	h.bootID = 2
+	h.Restart(true)
+	require.Equal(t, CounterMissing, h.log.GetVerdict())
+	require.False(t, h.log.IsIntact())
+	h.Restart(true)
+	require.True(t, h.log.IsIntact())
+
+	require.NoError(t, disk.ReplaceFile(backup, h.log.counterPath, laterCounter, disk.PrivateFileMode))
+	h.fileSystem = backup
+	h.Restart(true)
+	require.Equal(t, RolledBack, h.log.GetVerdict())
 }

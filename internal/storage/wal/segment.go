@@ -24,6 +24,8 @@ const (
 )
 
 type segment struct {
+	isFormat1       bool
+	salt            uint64
 	number          uint64
 	lastBatchNumber uint64
 	byteCount       int64 // Up to the end of the last frame.
@@ -31,7 +33,6 @@ type segment struct {
 
 type activeSegment struct {
 	file        disk.File
-	salt        uint64
 	fileBytes   int64
 	updateBytes int64 // Excludes the checkpoint.
 }
@@ -46,7 +47,7 @@ func (l *Log) getSparePath() string { return filepath.Join(l.directory, spareFil
 func (l *Log) writeUpdates(updates []storage.LogUpdate) error {
 	current := &l.segments[len(l.segments)-1]
 	l.batchNumber++
-	buffer := appendFrame(l.buffer[:0], l.active.salt, l.batchNumber, func(buffer []byte) []byte { return appendUpdates(buffer, updates) })
+	buffer := appendFrame(l.buffer[:0], current.salt, l.batchNumber, func(buffer []byte) []byte { return appendUpdates(buffer, updates) })
 	frameBytes := int64(len(buffer))
 	if padding := min(paddingBytes, l.segmentBytes); current.byteCount+frameBytes > l.active.fileBytes && frameBytes < padding/4 {
 		buffer = append(buffer, make([]byte, padding)...)
@@ -98,7 +99,7 @@ func (l *Log) createSegment(number uint64, state *checkpoint) error {
 		return err
 	}
 	previousFile := l.active.file
-	l.active = activeSegment{file: file, salt: rand.Uint64()}
+	l.active = activeSegment{file: file}
 	if previousFile != nil {
 		if err := previousFile.Close(); err != nil {
 			return err
@@ -109,10 +110,15 @@ func (l *Log) createSegment(number uint64, state *checkpoint) error {
 		return err
 	}
 	l.batchNumber++
-	content := appendFrame(encodeSegmentHeader(l.active.salt), l.active.salt, l.batchNumber,
+	var previousSalt uint64
+	if len(l.segments) > 0 {
+		previousSalt = l.segments[len(l.segments)-1].salt
+	}
+	salt := rand.Uint64()
+	content := appendFrame(encodeSegmentHeader(salt, previousSalt, l.ownership.Owner), salt, l.batchNumber,
 		func(buffer []byte) []byte { return appendCheckpoint(buffer, state) })
 	l.active.fileBytes = max(fileBytes, int64(len(content)))
-	l.segments = append(l.segments, segment{number: number, lastBatchNumber: l.batchNumber, byteCount: int64(len(content))})
+	l.segments = append(l.segments, segment{salt: salt, number: number, lastBatchNumber: l.batchNumber, byteCount: int64(len(content))})
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
@@ -140,18 +146,25 @@ func (l *Log) readSegment(number uint64) (*segmentContent, error) {
 }
 
 func decodeSegment(path string, number uint64, data []byte) (*segmentContent, error) {
-	frames, err := parseSegment(path, data)
+	header, err := decodeSegmentHeader(path, data)
+	if err != nil {
+		return nil, err
+	}
+	frames, err := parseSegment(path, header, data)
 	if err != nil {
 		return nil, err
 	}
 	lastFrame := frames[len(frames)-1]
 	content := &segmentContent{
-		segment: segment{number: number, lastBatchNumber: lastFrame.batchNumber, byteCount: int64(lastFrame.getEndOffset())},
-		path:    path, frames: frames, batches: make([][]storage.LogUpdate, len(frames)-1),
+		segment: segment{
+			isFormat1: header.version == 1, salt: header.salt, number: number,
+			lastBatchNumber: lastFrame.batchNumber, byteCount: int64(lastFrame.getEndOffset()),
+		},
+		path: path, frames: frames, batches: make([][]storage.LogUpdate, len(frames)-1),
 	}
 	for index, encoded := range frames {
 		if index == 0 {
-			content.checkpoint, err = decodeCheckpoint(encoded.payload, getFormatVersion(data))
+			content.checkpoint, err = decodeCheckpoint(encoded.payload, header.version)
 		} else {
 			content.batches[index-1], err = decodeUpdates(encoded.payload)
 		}

@@ -1,0 +1,161 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/dchest/siphash"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+)
+
+// appendOwner appends the record that binds a file to this store. hashKey is random and constant, also in a store of
+// format 1, so the instance ID is derived from it.
+func (s *Store) appendOwner(buffer []byte) []byte {
+	start, owner := len(buffer), s.options.Ownership.Owner
+	owner.InstanceID = siphash.Hash(s.hashKey[0], s.hashKey[1], []byte("instance ID"))
+	buffer = owner.AppendTo(beginRecord(buffer, ownerKind, 0))
+	finishRecord(buffer[start:])
+	return buffer
+}
+
+func (r record) isOwner() bool { return len(r) == ownerRecordBytes && r.getKind() == ownerKind }
+
+// readAfterOwner is readRecord at the start of a file. It skips the owner record, which format 1 lacks.
+func (r *recordReader) readAfterOwner() (record, error) {
+	first, err := r.readRecord()
+	if first.isOwner() {
+		return r.readRecord()
+	}
+	return first, err
+}
+
+// trimOwner returns the content of a file without its owner record, if it has one.
+func trimOwner(content []byte) []byte {
+	if first := record(content[:min(len(content), ownerRecordBytes)]); first.isOwner() && first.isValid() {
+		return content[ownerRecordBytes:]
+	}
+	return content
+}
+
+// ownerCheck is the state of CheckOwner.
+type ownerCheck struct {
+	storage.InstanceCheck
+	// manifest is nil unless the checkpoint has format 2 and a valid start.
+	manifest manifest
+	reader   recordReader
+}
+
+// CheckOwner verifies that the files in directory belong to one store of options.Ownership, and modifies nothing.
+// A foreign file takes precedence over a damaged one, because the caller may discard a damaged store.
+func CheckOwner(directory string, options Options) error {
+	names, err := options.getFileSystem().ListDirectory(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if index := slices.Index(names, checkpointName); index > 0 {
+		names[0], names[index] = names[index], names[0]
+	}
+	check := ownerCheck{InstanceCheck: storage.InstanceCheck{Ownership: options.Ownership}, reader: recordReader{chunkBytes: sampleBytes}}
+	var damage error
+	for _, name := range names {
+		if _, isSegment := parseSegmentName(name); !isSegment && name != checkpointName && name != syncMarkName && name != damageReportName {
+			continue // The store never reads it.
+		}
+		path := filepath.Join(directory, name)
+		file, err := options.getFileSystem().OpenFile(path, 0)
+		if err != nil {
+			return err
+		}
+		err = errors.Join(check.checkContent(path, file), file.Close())
+		if errors.Is(err, storage.ErrCorrupt) {
+			damage = fmt.Errorf("%s: %w", path, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return damage
+}
+
+func (c *ownerCheck) checkContent(path string, file disk.File) error {
+	c.reader.resetTo(file)
+	name := filepath.Base(path)
+	if name == checkpointName {
+		return c.checkCheckpoint(path)
+	}
+	first, err := c.reader.readRecord()
+	if err != nil && !errors.Is(err, errInvalidRecord) {
+		return err
+	}
+	if first.isOwner() {
+		if err := c.CheckFile(path, storage.DecodeOwner(first.getBody())); err != nil {
+			return err
+		}
+	}
+	parsed, isSegment := parseSegmentName(name)
+	if listed, isListed := c.manifest[parsed.number]; isSegment && isListed {
+		return c.checkListedSegment(path, file, listed, first.isOwner())
+	}
+	isTorn := first == nil && name != damageReportName // A damage report of format 1 is plain text.
+	if c.manifest != nil && !first.isOwner() && !isTorn {
+		return c.Ownership.NewFormat1Error(path)
+	}
+	return nil
+}
+
+func (c *ownerCheck) checkCheckpoint(path string) error {
+	header, err := readCheckpointHeader(&c.reader)
+	switch {
+	case err != nil:
+		return err
+	case header.version > 1:
+		c.manifest = header.manifest
+		return c.CheckFile(path, header.owner)
+	case !c.Ownership.AcceptsFormat1:
+		return c.Ownership.NewFormat1Error(path)
+	}
+	return nil
+}
+
+func (c *ownerCheck) checkListedSegment(path string, file disk.File, listed segmentSample, hasOwner bool) error {
+	actual, err := sampleSegment(file, listed.size)
+	if err != nil || actual == listed {
+		return err
+	}
+	// The checksums of the records tell damage from different content.
+	for err == nil && c.reader.offset < listed.size {
+		_, err = c.reader.readRecord()
+	}
+	if err != nil && !errors.Is(err, errInvalidRecord) {
+		return err
+	}
+	size, err := file.GetSize()
+	isDamaged := size == 0 || c.reader.offset < min(size, listed.size)
+	switch {
+	case err != nil:
+		return err
+	case hasOwner && size < listed.size, !hasOwner && isDamaged:
+		return fmt.Errorf("offset %d: %w", c.reader.offset, errInvalidRecord)
+	case !hasOwner:
+		return c.Ownership.NewFormat1Error(path)
+	case isDamaged:
+		return nil // The record may be garbage. Otherwise its first read reports the damage.
+	}
+	return fmt.Errorf("%w: %s and %s come from different copies of the store of %v", storage.ErrForeign, path, checkpointName, c.Ownership.Owner)
+}
+
+// migrateStore binds a store of format 1 to its owner. The new checkpoint is the commit point.
+func (s *Store) migrateStore() error {
+	if err := errors.Join(s.writeSyncMark(), s.syncMarkFile.SyncData()); err != nil {
+		return err
+	}
+	// The manifest then covers every segment without an owner record up to its final size.
+	if err := s.startSegment(); err != nil {
+		return err
+	}
+	return s.writeCheckpoint(s.getActiveSegment().number)
+}
