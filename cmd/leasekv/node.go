@@ -6,25 +6,21 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
-	"time"
 
-	"leasekv/internal/admin"
 	"leasekv/internal/config"
 	"leasekv/internal/membership"
 	"leasekv/internal/topology"
 )
 
 type nodeCommand struct {
-	List          nodeListCommand          `cmd:"" help:"List the nodes, and the change in progress."`
-	Add           nodeAddCommand           `cmd:"" help:"Add a node to a site, or refill a drained one."`
-	Drain         nodeDrainCommand         `cmd:"" help:"Move a node's ranges to the other nodes of its site."`
-	Remove        nodeRemoveCommand        `cmd:"" help:"Drain a node and remove it."`
-	Replace       nodeReplaceCommand       `cmd:"" help:"Replace a dead node by a new one with a new ID."`
-	Resume        nodeResumeCommand        `cmd:"" help:"Follow the change of nodes or sites that is in progress, and update the configuration file."`
-	Abort         nodeAbortCommand         `cmd:"" help:"Undo the change of nodes or sites that is in progress."`
-	DeclareIntact nodeDeclareIntactCommand `cmd:"" help:"Let a rebooted voter vote without recovery. Wrong use loses writes."`
+	List    nodeListCommand    `cmd:"" help:"List the nodes, and the change in progress."`
+	Add     nodeAddCommand     `cmd:"" help:"Add a node to a site, or refill a drained one."`
+	Drain   nodeDrainCommand   `cmd:"" help:"Move a node's ranges to the other nodes of its site."`
+	Remove  nodeRemoveCommand  `cmd:"" help:"Drain a node and remove it."`
+	Replace nodeReplaceCommand `cmd:"" help:"Replace a dead node by a new one with a new ID."`
+	Resume  nodeResumeCommand  `cmd:"" help:"Follow the change of nodes or sites that is in progress, and update the configuration file."`
+	Abort   nodeAbortCommand   `cmd:"" help:"Undo the change of nodes or sites that is in progress."`
 }
 
 type nodeListCommand struct{ changeFlags }
@@ -127,31 +123,4 @@ type nodeAbortCommand struct{ changeFlags }
 
 func (c *nodeAbortCommand) Run(ctx context.Context, output io.Writer) error {
 	return c.runRequest(ctx, output, membership.NewAbort())
-}
-
-type nodeDeclareIntactCommand struct {
-	memberArgument
-	IsConfirmed bool `name:"disk-was-not-restored" required:"" help:"Confirm that the node's disk has not been replaced, restored or rolled back."`
-}
-
-// Run needs no quorum, so it takes the node's address from the file.
-func (c *nodeDeclareIntactCommand) Run(ctx context.Context, output io.Writer) error {
-	configuration, err := config.Load(c.ConfigPath)
-	if err != nil {
-		return err
-	}
-	node := configuration.Cluster.FindNode(c.Name)
-	if node == nil {
-		return fmt.Errorf("node %q is not in %s", c.Name, c.ConfigPath)
-	}
-	var reply membership.Declaration
-	request := membership.Declaration{NodeName: c.Name}
-	if err := admin.NewToolConnector(configuration).CallNode(ctx, node, time.Minute, http.MethodPost, membership.DeclarationPath, request, &reply); err != nil {
-		return err
-	}
-	if c.IsJSON {
-		return json.NewEncoder(output).Encode(reply)
-	}
-	_, err = fmt.Fprintf(output, "node %s is declared intact for %d ranges; each resumes once a majority of its voters is declared or running\n", c.Name, reply.RangeCount)
-	return err
 }

@@ -5,7 +5,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -223,23 +222,4 @@ func TestTwoCopiesKeepReadsLocalWhenANodeDies(t *testing.T) {
 	d.changeUnderLoad(nil, []string{"london-0"}, "node", "remove", "london-0")
 	d.stopNode("ashburn-0", syscall.SIGKILL)
 	d.requireKeys("london-1", keys)
-}
-
-func TestRebootedVotersAreDeclaredIntact(t *testing.T) {
-	d := startWANDeployment(t)
-	keys := d.writeKeys("london-0", 50)
-	declare := []string{"node", "declare-intact", "--disk-was-not-restored"}
-	d.requireRefusal("only a used disk", append(declare, "london-0")...)
-	for name := range d.processes {
-		d.stopNode(name, syscall.SIGKILL)
-		require.NoError(t, os.RemoveAll(d.getRuntimeDirectory(name)))
-	}
-	for _, name := range []string{"london-0", "ashburn-0"} {
-		d.startNode(name)
-		waitUntil(t, func() error { return d.startTool(append(declare, name)...).command.Wait() })
-	}
-	d.requireKeys("ashburn-0", keys)
-	d.startNode("san-jose-0")
-	d.waitUntilReady()
-	d.requireKeys("san-jose-0", keys)
 }

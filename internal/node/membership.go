@@ -11,7 +11,6 @@ import (
 	"leasekv/internal/command"
 	"leasekv/internal/membership"
 	"leasekv/internal/storage"
-	"leasekv/internal/storage/wal"
 	"leasekv/internal/topology"
 )
 
@@ -30,8 +29,7 @@ func (s *server) startMembership() (func() error, error) {
 		}),
 		admin.NewJSONRoute("PUT "+membership.Path, func(ctx context.Context, next membership.Record) (struct{}, error) {
 			return struct{}{}, s.writeMembership(ctx, &next)
-		}),
-		admin.NewJSONRoute("POST "+membership.DeclarationPath, s.declareIntact))
+		}))
 	ctx, cancel := context.WithCancel(context.Background())
 	isStopped := make(chan struct{})
 	go func() {
@@ -146,22 +144,6 @@ func (s *server) executeOnMembership(ctx context.Context, name string, arguments
 		}
 		return reply, nil
 	}
-}
-
-// declareIntact overrides rule R6 where it has no evidence. It never overrides evidence of a lost or older disk.
-func (s *server) declareIntact(_ context.Context, declaration membership.Declaration) (membership.Declaration, error) {
-	if declaration.NodeName != s.self.Name {
-		return declaration, fmt.Errorf("this is node %s, not %q", s.self.Name, declaration.NodeName)
-	}
-	if verdict := s.log.GetVerdict(); verdict != wal.CounterMissing || !s.hadClusterID {
-		return declaration, fmt.Errorf("node %s started with the disk verdict %q; only a used disk with the verdict %q can be declared intact",
-			s.self.Name, verdict, wal.CounterMissing)
-	}
-	if !s.callEngine(func() { declaration.RangeCount = s.engine.DeclareIntact() }) {
-		return declaration, fmt.Errorf("node %s is stopping", s.self.Name)
-	}
-	s.logger.Warn("an operator declared the disk intact", "range_count", declaration.RangeCount)
-	return declaration, nil
 }
 
 // getConnector returns this node's access to the admin ports of the others.

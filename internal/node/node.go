@@ -219,6 +219,7 @@ func (s *server) startEngine() (func() error, error) {
 		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries,
 		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Store: s.store, Log: s.log, Host: s, Logger: s.logger,
+		IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
 	})
 	if err != nil {
 		s.stop()

@@ -35,16 +35,13 @@ type indexMark struct {
 	generation, index uint64
 }
 
-func (r *replica) encodeMetadata() []byte {
-	return metadata{membership: r.getMembership(r.visible.Index), exactFrom: r.exactFrom}.encode()
-}
-
 // storeEntry extends the visible prefix by next, and queues its writes.
 func (r *replica) storeEntry(next *entry) {
 	e := r.engine
+	isNewTerm := next.Term != r.visible.Term
 	r.visible = next.Position
 	update := storage.Update{Range: r.id, Writes: next.writes, Applied: next.Position}
-	if next.change != nil {
+	if next.change != nil || isNewTerm {
 		update.Metadata = r.encodeMetadata()
 	}
 	e.queueUpdate(update)

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -19,9 +20,8 @@ func (e *Engine) Bootstrap(done func()) {
 		if !slices.Contains(voters, e.self.id) || r.voter != nil && (r.voter.recovery == nil || r.voter.recovery.isDecided) {
 			continue
 		}
-		v := r.createVoter()
-		v.log = newRaftLog(storage.LogBase{Position: initialPosition, Voters: voters})
-		v.log.hardState = storage.HardState{Term: initialPosition.Term, Commit: initialPosition.Index}
+		v := r.createVoter(0, recovery.Lost)
+		v.resetLog(initialPosition, voters)
 		if !r.isLoaded && r.install == nil {
 			r.createInitialState(voters)
 		}
@@ -32,15 +32,6 @@ func (e *Engine) Bootstrap(done func()) {
 }
 
 func (r *replica) createInitialState(voters []topology.NodeID) {
-	initial := metadata{membership: &membership{voters: voters}}
-	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true, Applied: initialPosition, Metadata: initial.encode()})
-	// Leftovers of an interrupted snapshot must be gone before the range is read.
-	install := &snapshotInstall{replica: r, isComplete: true}
-	r.install = install
-	r.engine.runAfterUpdates(nil, func() {
-		if r.install == install {
-			r.install = nil
-			r.resetState(initialPosition, initial)
-		}
-	})
+	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true}) // An interrupted snapshot may have left keys.
+	r.installLocalState(initialPosition, metadata{membership: &membership{voters: voters}}, func() {})
 }

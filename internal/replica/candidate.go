@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -119,17 +120,13 @@ func (v *voter) getCampaignDelay() (delay time.Duration) {
 // campaign skips a term for each voter of a worse rank, so that simultaneous candidates split no vote: the best wins.
 // A voter that is known to have a longer log precedes them all.
 func (v *voter) campaign(hasLongerLog bool) {
-	if v.isCopyAheadOfLog() {
-		return
-	}
 	e, term := v.replica.engine, v.getTerm()
 	skippedCount := len(v.appliedVoters) - 1 - v.getRank(e.self.id)
 	if hasLongerLog {
 		skippedCount += len(v.appliedVoters)
 	}
-	if v.candidacyReports = slices.Clone(v.reports); skippedCount > 0 {
-		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(term + uint64(skippedCount))})
-	}
+	v.candidacyReports = slices.Clone(v.reports)
+	v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(lineage.GetNextTerm(term, skippedCount, uint64(e.processID)) - 1)})
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
 	if v.processReady(); v.getTerm() != term {
 		v.candidacyStartedAt, v.rejectionCount, v.rejecter, v.isCandidacyPassedOn = e.now, 0, nil, false

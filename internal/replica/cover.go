@@ -1,19 +1,21 @@
 package replica
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+
+	"leasekv/internal/wire"
+)
 
 // coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
-func (v *voter) coverSubscriber(s *voterStream) {
-	r := v.replica
+// The holder counts the grants only if this voter vouches that its history has the holder's copy (rule R8).
+func (v *voter) coverSubscriber(holder *subscriber) {
+	r, s := v.replica, holder.stream
 	base := max(r.releasedIndex, v.log.base.Index)
-	announcedBase := base
-	if !r.isVerified() {
-		// A lease needs an entry of the epoch, which follows every entry that the epoch has kept.
-		if base, announcedBase = v.log.base.Index, 0; getEpoch(v.log.base.Term) == r.epoch {
-			announcedBase = base
-		}
+	holder.isVouchedFor = holder.isVouchedFor || v.canVouchFor(holder.report.position)
+	if !holder.isVouchedFor {
+		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}
-	r.writeVoterRecord(s, coverRecord, announcedBase, getEpoch(v.getTerm()))
+	r.writeVoterRecord(s, coverRecord, base, uint64(v.epoch), wire.EncodeBool(holder.isVouchedFor))
 	for _, announced := range v.log.getEntriesAfter(base) {
 		s.records = appendIntent(s.records, r.id, announced, s.grantee)
 	}
@@ -24,7 +26,7 @@ func (v *voter) coverSubscriber(s *voterStream) {
 
 func (v *voter) coverSubscribers() {
 	for index := range v.replica.subscribers {
-		v.coverSubscriber(v.replica.subscribers[index].stream)
+		v.coverSubscriber(&v.replica.subscribers[index])
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
@@ -45,7 +46,7 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func FuzzDecodeMetadata(f *testing.F) {
-	f.Add(metadata{membership: &membership{voters: []topology.NodeID{1, 2}, roster: sampleMembers}, exactFrom: 4}.encode())
+	f.Add(metadata{membership: &membership{voters: []topology.NodeID{1, 2}, roster: sampleMembers}, exactFrom: storage.Position{Term: 2, Index: 4}, lineage: lineage.Lineage{}.AddTermEnd(initialPosition)}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeMetadata(data); err == nil {
 			if again, err := decodeMetadata(decoded.encode()); err != nil || !reflect.DeepEqual(again, decoded) {

@@ -32,7 +32,7 @@ type digestRound struct {
 // computeDigest hashes the stored keys as of the visible index.
 func (r *replica) computeDigest() {
 	e, index, generation := r.engine, r.visible.Index, r.generation
-	if index < r.exactFrom || e.digestCount >= maxConcurrentDigests {
+	if index < r.exactFrom.Index || e.digestCount >= maxConcurrentDigests {
 		return
 	}
 	e.digestCount++

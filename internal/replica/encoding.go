@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -40,6 +42,8 @@ const (
 	leaderRecord
 	snapshotPendingRecord
 	digestRecord
+	epochRecord
+	blockageRecord
 )
 
 // Records of the Raft channel.
@@ -97,6 +101,22 @@ func readDuration(reader *wire.Reader) time.Duration {
 func readInstant(reader *wire.Reader) clock.Instant { return clock.Instant(readDuration(reader)) }
 
 func readNodeID(reader *wire.Reader) topology.NodeID { return topology.NodeID(reader.ReadUvarint()) }
+
+// readEnum fails the reader unless the value is below count.
+func readEnum[Enum ~uint8 | ~uint16](reader *wire.Reader, count Enum) Enum {
+	value := reader.ReadUvarint()
+	if value >= uint64(count) {
+		reader.Fail()
+		return 0
+	}
+	return Enum(value)
+}
+
+func readEpoch(reader *wire.Reader) lineage.Epoch { return readEnum(reader, lineage.MaxEpoch+1) }
+
+func readBlockage(reader *wire.Reader) recovery.Blockage {
+	return recovery.Blockage{Cause: readEnum(reader, recovery.CauseCount), Node: readNodeID(reader)}
+}
 
 func appendVoters(buffer []byte, voters []topology.NodeID) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(voters)))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/lease"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
@@ -67,6 +68,8 @@ type Options struct {
 	DigestInterval time.Duration
 	// SiteAsymmetries has, by site name, the known delay of messages from the site minus that of messages to it.
 	SiteAsymmetries map[string]time.Duration
+	// IsLogRolledBack is set if the ranges that Log marks as recovering are known to lack something, not only without proof.
+	IsLogRolledBack bool
 
 	Clock   clock.Source
 	Random  *rand.Rand
@@ -128,6 +131,8 @@ type Engine struct {
 	scheduler
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
+
+	nextBlockageLogAt [recovery.CauseCount]clock.Instant
 }
 
 const (

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -105,14 +106,10 @@ func (r *replica) pushFeed(holder *subscriber) {
 	if cursor.state == feedStopped || holder.isFeedHeld {
 		return
 	}
-	if cursor.state == feedRequested && !r.verifyEpoch(cursor) {
-		if r.isLoaded {
-			r.fedIndex = 0 // The next review tries again.
-			r.activate()
-		}
+	if !r.isLoaded || !r.isCopyInEpoch() || cursor.state == feedRequested && !r.verifyFollower(holder) {
 		return
 	}
-	if !r.isLoaded || cursor.state == feedAwaitingSnapshot || cursor.index >= r.log.getLastIndex() {
+	if cursor.state == feedAwaitingSnapshot || cursor.index >= r.log.getLastIndex() {
 		return
 	}
 	if cursor.index < r.log.base.Index {
@@ -135,4 +132,19 @@ func (r *replica) pushFeed(holder *subscriber) {
 		*outbox = appendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.log.getPosition(cursor.index).Term), next)
 		cursor.index, s.feedSentOffset = cursor.index+1, s.feedSentOffset+getFeedCost(next)
 	}
+}
+
+// verifyFollower reports whether a requested feed can start (rule R8). A holder whose copy is not known to be a prefix
+// of this one is set back to the start, so that it gets a whole snapshot. A conflict within the epoch is left to the operator.
+func (r *replica) verifyFollower(holder *subscriber) bool {
+	cursor := &holder.feed
+	for _, position := range [...]storage.Position{holder.report.position, {Term: cursor.term, Index: cursor.index}} {
+		switch relation := r.locatePosition(position); {
+		case relation == lineage.Ahead || relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == r.epoch:
+			return false
+		case relation != lineage.Contained:
+			cursor.index, cursor.storedIndex = 0, 0
+		}
+	}
+	return true
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
 	"leasekv/internal/wire"
 )
@@ -40,11 +41,10 @@ func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
 
 func (r *replica) receiveFeedEntry(from *peer, next *entry, precedingTerm uint64) {
 	e := r.engine
-	r.observeEpoch(getEpoch(next.Term))
-	if !r.canExtendLog() || !r.isCurrentEpoch(from) || !r.mayFollow(next.Position) {
+	if !r.canExtendLog() || !r.isCopyInEpoch() || lineage.GetEpoch(next.Term) != r.epoch || next.Term < precedingTerm {
 		return
 	}
-	// As in Raft, an entry extends only the log that ends at its predecessor. Epochs make logs differ.
+	// As in Raft, an entry extends only the log that ends at its predecessor.
 	switch last := r.log.getLast(); {
 	case last == storage.Position{Term: precedingTerm, Index: next.Index - 1}:
 		r.appendCommitted(next)
@@ -57,9 +57,10 @@ func (r *replica) receiveFeedEntry(from *peer, next *entry, precedingTerm uint64
 
 func (r *replica) followSource() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
+	r.reportCopy()
 	if r.source != nil && r.source != r.engine.self {
 		committed := r.log.getLast()
-		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.visible.Index, r.epoch)
+		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.visible.Index)
 	}
 }
 
@@ -138,7 +139,7 @@ func (r *replica) chooseSource() {
 
 // getFeedLag returns how long the oldest released entry has been missing from the committed log.
 func (r *replica) getFeedLag() time.Duration {
-	if r.behindSince == 0 || r.isLoaded && r.isVerified() && r.log.getLastIndex() >= r.behindIndex {
+	if r.behindSince == 0 || r.isLoaded && r.isCopyInEpoch() && r.log.getLastIndex() >= r.behindIndex {
 		return 0
 	}
 	return r.engine.now.Sub(r.behindSince)
@@ -167,7 +168,7 @@ func (r *replica) reviewFeed() (isBehind bool) {
 	if len(r.intents) > 0 && e.now.Sub(r.intents[0].seenAt) > maxIntentAge {
 		r.discardIntents()
 	}
-	if len(r.links) == 0 || r.isLoaded && r.isVerified() && r.releasedIndex <= r.log.getLastIndex() {
+	if len(r.links) == 0 || r.isLoaded && r.isCopyInEpoch() && r.releasedIndex <= r.log.getLastIndex() {
 		r.behindSince = 0
 		if r.avoidsUntil != 0 && e.now > r.avoidsUntil {
 			r.avoidsUntil = 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
@@ -185,28 +186,29 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
 }
 
 func (r *replica) recordWatermark(p *peer, index uint64) {
-	if r.epoch == 0 {
+	if l := r.findLink(p); l != nil && l.isCovering {
 		r.engine.filters[r.id].releasedIndex = index
-	} else if l := r.findLink(p); l != nil && l.isCovering {
-		l.releasedIndex = index
-	} else {
-		return
+		r.raiseReleasedIndex(index)
 	}
-	r.raiseReleasedIndex(index)
 }
 
 func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wire.Reader) {
 	switch e := r.engine; kind {
 	case coverRecord:
-		base, epoch := reader.ReadUvarint(), reader.ReadUvarint()
+		base, epoch, isVouchedFor := reader.ReadUvarint(), readEpoch(reader), reader.ReadBool()
 		r.observeEpoch(epoch)
-		if l := r.findLink(p); l != nil {
-			l.epoch, l.releasedIndex = epoch, base
-		}
-		if epoch == r.epoch {
+		if l := r.findLink(p); l != nil && epoch == r.epoch {
+			l.isVouchedFor = isVouchedFor
 			r.setCover(p, true, base)
-		} else {
-			r.setCover(p, false, 0)
+			if !isVouchedFor {
+				r.writeSubscription(l) // The last report may be older than the voter's lineage.
+			}
+		}
+	case epochRecord:
+		r.observeEpoch(readEpoch(reader))
+	case blockageRecord:
+		if blockage, l := readBlockage(reader), r.findLink(p); l != nil {
+			l.blockage = blockage
 		}
 	case uncoverRecord:
 		r.setCover(p, false, 0)
@@ -216,7 +218,7 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 		}
 	case snapshotPendingRecord:
 		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
-		if base := readPosition(reader); r.source == p && r.isCurrentEpoch(p) {
+		if base := readPosition(reader); r.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.epoch) {
 			if r.isSnapshotPending = r.log.getLast().IsBefore(base); r.isSnapshotPending {
 				r.raiseReleasedIndex(base.Index)
 			}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
 	"leasekv/internal/wire"
 )
@@ -58,9 +59,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 	e.runAfterUpdates(nil, func() {
 		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
 		if isLast && r.install == install {
-			r.install = nil
-			r.resetState(install.position, install.metadata)
-			r.followSource()
+			r.finishInstall()
 			e.counters.SnapshotCount++
 		}
 	})
@@ -71,17 +70,15 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	if from != r.source || r.install != nil {
 		return nil
 	}
-	// Until the epoch has a visible entry, its voters may need older keys from each other.
-	isObsolete := getEpoch(position.Term) < r.epoch && (!r.isCurrentEpoch(from) || !r.mayFollow(position))
-	if isObsolete || !r.log.getLast().IsBefore(position) || afterIndex > r.visible.Index {
+	if lineage.GetEpoch(position.Term) != r.epoch || !r.log.getLast().IsBefore(position) || afterIndex > r.visible.Index {
 		r.followSource()
 		return nil
 	}
-	if r.observeEpoch(getEpoch(position.Term)); afterIndex == 0 {
+	if afterIndex == 0 {
 		r.discardState()
 	} else {
-		received.exactFrom = max(received.exactFrom, r.exactFrom)
-		r.exactFrom = max(received.exactFrom, position.Index)
+		received.exactFrom = getLaterPosition(received.exactFrom, r.exactFrom)
+		r.exactFrom = getLaterPosition(received.exactFrom, position)
 		r.engine.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
 	}
 	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true
@@ -93,4 +90,25 @@ func (r *replica) abortInstall() {
 	r.install = nil
 	r.invalidateLease()
 	r.activate()
+}
+
+// installLocalState makes the keys that the store has after the queued updates the state at position, and then calls done.
+func (r *replica) installLocalState(position storage.Position, installed metadata, done func()) {
+	r.engine.queueUpdate(storage.Update{Range: r.id, Applied: position, Metadata: installed.encode()})
+	install := &snapshotInstall{replica: r, position: position, metadata: installed, isComplete: true}
+	r.install = install
+	r.invalidateLease()
+	r.engine.runAfterUpdates(nil, func() {
+		if r.install == install {
+			r.finishInstall()
+			done()
+		}
+	})
+}
+
+func (r *replica) finishInstall() {
+	install := r.install
+	r.install = nil
+	r.resetState(install.position, install.metadata)
+	r.followSource()
 }

@@ -73,9 +73,6 @@ func (v *voter) startLeading() {
 // rewindFollowers starts the term's appends at the released index, or where a follower has reported that its log ends.
 // Raft assumes that every follower has the whole log, and would need a round trip to learn otherwise.
 func (v *voter) rewindFollowers() {
-	if getEpoch(v.replica.visible.Term) != v.replica.epoch {
-		return // acceptsLeaderLog drops an append that ends below a commit index of an older epoch.
-	}
 	var rejections []*pb.Message
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
 		index := v.replica.releasedIndex

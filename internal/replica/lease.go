@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
 )
 
 // link is this holder's subscription to one range at one voter.
 type link struct {
-	peer          *peer
-	flags         subscriptionFlags // As last sent.
-	isCovering    bool
-	epoch         uint64        // Of the voter, as of its last cover.
-	releasedIndex uint64        // The voter's last watermark in that epoch.
-	avoidedUntil  clock.Instant // As a feed source, because it stalled.
-	base          uint64        // The voter's grants count once the committed log has reached this index.
+	peer         *peer
+	flags        subscriptionFlags // As last sent.
+	isCovering   bool
+	isVouchedFor bool // The voter's history has this holder's copy (rule R8).
+	blockage     recovery.Blockage
+	avoidedUntil clock.Instant // As a feed source, because it stalled.
+	base         uint64        // The voter's grants count once the committed log has reached this index.
 }
 
 // quorum names the voters whose grants count for a range, and how many of them a lease needs.
@@ -119,7 +120,7 @@ func (r *replica) buildQuorum() quorum {
 		}
 	}
 	for _, id := range voters {
-		if l := r.findLink(r.engine.peers[id]); l != nil && l.isCovering {
+		if l := r.findLink(r.engine.peers[id]); l != nil && l.isCovering && l.isVouchedFor {
 			if l.base > committed.Index {
 				r.isAwaitingLog = true
 				continue

@@ -21,6 +21,9 @@ type logWriter struct {
 // queueLogUpdate calls done, if any, once update and all earlier ones are durable. update may be nil.
 func (e *Engine) queueLogUpdate(update *storage.LogUpdate, done func()) {
 	if update != nil {
+		if update.Clear {
+			update.Metadata = e.getReplica(update.Range).voterMetadata.encode()
+		}
 		e.logUpdates = append(e.logUpdates, *update)
 	}
 	if done != nil {

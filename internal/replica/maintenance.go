@@ -17,11 +17,12 @@ const (
 
 // maintenanceState schedules the entries that no client asks for.
 type maintenanceState struct {
-	nextExpiryAt  clock.Instant
-	expiringCount int // Unfinished deletions, and the search for them.
-	nextDigestAt  clock.Instant
-	digestCursor  int
-	digestCount   int // Being computed.
+	nextExpiryAt    clock.Instant
+	expiringCount   int // Unfinished deletions, and the search for them.
+	nextDigestAt    clock.Instant
+	nextDiscoveryAt clock.Instant
+	digestCursor    int
+	digestCount     int // Being computed.
 }
 
 func (e *Engine) runMaintenance() {
@@ -29,6 +30,13 @@ func (e *Engine) runMaintenance() {
 	nodes := e.cluster.GetSiteNodes(e.site)
 	if index := slices.Index(nodes, e.self.id); len(nodes) > 1 || index < 0 && len(nodes) > 0 {
 		e.watchPeer(nodes[(index+1)%len(nodes)])
+	}
+	// A node whose disk was restored may know only voters that are gone. Any other node can tell it of the current ones.
+	if e.recoveringCount == 0 && e.isolatedSince == 0 {
+		e.nextDiscoveryAt = e.now.Add(e.timing.Period)
+	} else if e.now >= e.nextDiscoveryAt {
+		e.nextDiscoveryAt = e.now.Add(e.timing.Period / 2)
+		e.watchPeer(e.cluster.Nodes[e.options.Random.IntN(len(e.cluster.Nodes))].ID)
 	}
 	if e.leaderCount == 0 {
 		return

@@ -27,6 +27,9 @@ type membership struct {
 	// removedVoter is set from a voter's removal until the next change. That voter keeps its role meanwhile: the
 	// others may forget, in a crash, that the removal is committed, and would then need its vote.
 	removedVoter topology.NodeID
+	// isForming is set from the start of an epoch until the first holder is admitted. The range takes no command
+	// meanwhile, because its voters are not yet a majority of the configured ones (rule R8).
+	isForming bool
 }
 
 func getMajority(voterCount int) int { return voterCount/2 + 1 }
@@ -49,7 +52,7 @@ func (m *membership) findMember(node topology.NodeID) member {
 func (m *membership) applyEntry(next *entry) *membership {
 	switch next.kind {
 	case voterEntry:
-		changed := &membership{voters: next.change.voters, roster: m.roster}
+		changed := &membership{voters: next.change.voters, roster: m.roster, isForming: m.isForming}
 		if !slices.Contains(changed.voters, next.change.changedVoter) {
 			changed.removedVoter = next.change.changedVoter
 		}
@@ -65,7 +68,7 @@ func (m *membership) applyEntry(next *entry) *membership {
 				roster = slices.Insert(roster, index, change)
 			}
 		}
-		return &membership{voters: m.voters, roster: roster}
+		return &membership{voters: m.voters, roster: roster, isForming: m.isForming && len(roster) == 0}
 	default:
 		return m
 	}
@@ -88,32 +91,4 @@ func readMembers(reader *wire.Reader) []member {
 		}
 	}
 	return members
-}
-
-const metadataVersion = 1
-
-// metadata is stored with the keys of a range, and sent with its snapshots.
-type metadata struct {
-	membership *membership
-	// exactFrom is the index of the last snapshot that was being installed. Until the applied index reaches it,
-	// some keys may be ahead of the applied index. Replaying the log corrects that.
-	exactFrom uint64
-}
-
-func (m metadata) encode() []byte {
-	buffer := wire.AppendUvarints(nil, metadataVersion, m.exactFrom, uint64(m.membership.removedVoter))
-	return appendMembers(appendVoters(buffer, m.membership.voters), m.membership.roster)
-}
-
-func decodeMetadata(data []byte) (metadata, error) {
-	reader := wire.NewReader(data)
-	if reader.ReadUvarint() != metadataVersion {
-		reader.Fail()
-	}
-	decoded := metadata{exactFrom: reader.ReadUvarint()}
-	decoded.membership = &membership{removedVoter: readNodeID(&reader), voters: readVoters(&reader), roster: readMembers(&reader)}
-	if len(decoded.membership.voters) == 0 {
-		reader.Fail()
-	}
-	return decoded, reader.GetError()
 }

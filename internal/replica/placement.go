@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -84,6 +85,9 @@ func (r *replica) getKnownVoters() []topology.NodeID {
 	}
 	if v := r.voter; v != nil {
 		voters = append(append(voters, v.appliedVoters...), v.log.latestVoters...)
+		if v.recovery != nil {
+			voters = append(voters, v.recovery.extraVoters...)
+		}
 	}
 	slices.Sort(voters)
 	return slices.Compact(voters)
@@ -99,7 +103,7 @@ func (r *replica) relink() {
 	r.reviewVoterRole()
 	var voters []topology.NodeID
 	var flags subscriptionFlags
-	if r.isLoaded {
+	if r.isLoaded && r.isCopyInEpoch() {
 		flags = isLoadedFlag
 	}
 	if r.voter != nil {
@@ -140,7 +144,7 @@ func (r *replica) relink() {
 			r.resubscribe(p)
 		} else if l.flags != flags {
 			l.flags = flags
-			r.writeHolderRecord(p, subscribeRecord, uint64(flags))
+			r.writeSubscription(l)
 		}
 	}
 }
@@ -168,7 +172,12 @@ func (r *replica) resubscribe(p *peer) {
 		r.setCover(p, false, 0)
 	}
 	r.forgetSource(p)
-	r.writeHolderRecord(p, subscribeRecord, uint64(l.flags))
+	l.blockage = recovery.Blockage{}
+	if r.forgetUnbackedRelease() {
+		r.reportCopy()
+	} else {
+		r.writeSubscription(l)
+	}
 	if r.acknowledged.Index != 0 {
 		r.writeHolderRecord(p, acknowledgeRecord, r.acknowledged.Term, r.acknowledged.Index)
 	}
@@ -177,14 +186,20 @@ func (r *replica) resubscribe(p *peer) {
 // reviewVoterRole starts the voter role when the committed log assigns it, and ends it when nothing does.
 // A new voter has no Raft log, so it begins with recovery like one that lost its disk.
 func (r *replica) reviewVoterRole() {
-	if !r.isLoaded {
+	if !r.isLoaded || !r.isCopyInEpoch() || r.log.getLast().IsBefore(r.removedAt) {
 		return
 	}
 	self := r.engine.self.id
 	isMember := slices.Contains(r.getCommittedMembership().voters, self)
 	switch v := r.voter; {
 	case v == nil && isMember:
-		r.createVoter()
+		r.createVoter(r.epoch, recovery.Lost)
+	case v != nil && v.epoch < r.epoch:
+		// Until the new epoch is durable here, the old log may be needed to begin another one.
+		if r.hasDurableIndex(r.log.base.Index) {
+			v.remove()
+		}
+		r.requestRelink()
 	case v == nil || isMember || r.getCommittedMembership().removedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
 	case slices.Contains(v.log.latestVoters, self) && r.log.getLast().IsBefore(v.log.getLast()):
 	case r.mayRestartAsVoter():

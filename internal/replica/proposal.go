@@ -100,7 +100,7 @@ func (v *voter) admitProposal(p *proposal) bool {
 		return false
 	}
 	progress.ordered = max(progress.ordered, p.sequence)
-	if p.afterIndex < v.leader.horizonIndex || !v.assignTicket(p) {
+	if p.afterIndex < v.leader.horizonIndex || r.isLoaded && r.getCommittedMembership().isForming || !v.assignTicket(p) {
 		if !p.isResent {
 			r.sendRefusal(p)
 		}
@@ -128,9 +128,6 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 
 // loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
 func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
-	if getEpoch(v.replica.visible.Term) < v.replica.epoch {
-		return false // The keys may be from entries that the epoch has lost.
-	}
 	if p.request.IsBlind || p.records != nil && p.loadedIndex >= v.log.base.Index {
 		return true
 	}

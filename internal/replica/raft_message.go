@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -75,11 +77,17 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 			// The snapshot precedes this voter's addition, and Raft ignores one that does not name it.
 			state.Learners = []uint64{uint64(e.self.id)}
 		}
-		if r.raiseReleasedIndex(index); !v.acceptsLeaderLog(message) || !r.hasDurableIndex(index) {
+		r.raiseReleasedIndex(index)
+		if !r.hasDurablePosition(storage.Position{Term: snapshot.GetTerm(), Index: index}) {
 			return
 		}
 	case pb.MsgApp:
-		if v.deferAppend(message) || !v.acceptsLeaderLog(message) {
+		if v.deferAppend(message) || v.conflictsWithCommitted(message) {
+			return
+		}
+	case pb.MsgHeartbeat:
+		if message.GetTerm() >= v.getTerm() && message.GetCommit() > v.log.getLastIndex() {
+			v.markLogLost() // The leader sends only a commit index that this voter has acknowledged.
 			return
 		}
 	case pb.MsgVote:
@@ -88,6 +96,22 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 	default:
 	}
 	v.stepRaft(message)
+}
+
+// conflictsWithCommitted reports whether an append contradicts a committed entry, which Raft assumes to be impossible.
+// If the leader's entry is committed too, checkCopies stops the range.
+func (v *voter) conflictsWithCommitted(message *pb.Message) bool {
+	isConflict := func(term, index uint64) bool {
+		return index >= v.log.base.Index && index <= v.log.hardState.Commit && v.log.getPosition(index).Term != term
+	}
+	return isConflict(message.GetLogTerm(), message.GetIndex()) ||
+		slices.ContainsFunc(message.GetEntries(), func(appended *pb.Entry) bool { return isConflict(appended.GetTerm(), appended.GetIndex()) })
+}
+
+// acceptsTerm observes the epoch of a peer's term, and reports whether a running voter of that epoch is here.
+func (r *replica) acceptsTerm(term uint64) bool {
+	r.observeEpoch(lineage.GetEpoch(term))
+	return r.isVoting() && lineage.GetEpoch(term) == r.epoch
 }
 
 func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
@@ -99,7 +123,7 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 			message := &pb.Message{}
 			if proto.Unmarshal(reader.ReadBytes(), message) != nil || message.GetFrom() != uint64(from.id) {
 				reader.Fail()
-			} else if r.observeEpoch(getEpoch(message.GetTerm())); r.isVoting() {
+			} else if r.acceptsTerm(message.GetTerm()) {
 				r.voter.receiveRaftMessage(message)
 			}
 		case silenceRecord:
@@ -110,13 +134,18 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 			}
 		case leaderlessRecord:
 			report := readLeaderlessReport(from, reader)
-			if r.observeEpoch(getEpoch(report.term)); r.isVoting() && reader.GetError() == nil {
+			if reader.GetError() == nil && r.acceptsTerm(report.term) {
 				r.voter.receiveLeaderlessReport(report)
 			}
 		case recoveryQueryRecord:
-			r.answerRecoveryQuery(from, reader)
+			if query := readRecoveryQuery(reader); reader.GetError() == nil {
+				r.receiveRecoveryQuery(from, query)
+			}
 		case recoveryAnswerRecord:
-			r.receiveRecoveryAnswer(from, reader)
+			nonce, answer := readRecoveryAnswer(from, reader)
+			if reader.GetError() == nil && !r.acceptsTerm(answer.Term) && r.voter != nil {
+				r.voter.receiveRecoveryAnswer(nonce, answer)
+			}
 		default:
 			reader.Fail()
 		}

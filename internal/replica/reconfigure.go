@@ -19,17 +19,22 @@ func (r *replica) requestMembershipReview() {
 // reviewMembership proposes the next change of the roster or the voter set, once the previous one is released.
 func (v *voter) reviewMembership() {
 	r, e, l := v.replica, v.replica.engine, v.leader
-	if !r.isLoaded || !r.isVerified() || min(r.releasedIndex, r.log.getLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
+	if !r.isLoaded || min(r.releasedIndex, r.log.getLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
 		return
 	}
 	current := r.getCommittedMembership()
-	if changes := v.listRosterChanges(current); len(changes) > 0 || current.removedVoter != 0 {
+	changes, configured := v.listRosterChanges(current), e.cluster.GetVoters(r.id)
+	if current.isForming && !v.hasWorkingMajority(configured) {
+		changes = nil
+	}
+	switch {
+	case len(changes) > 0 || current.removedVoter != 0:
 		v.proposeEntries(encodeRosterChange(changes))
 		e.counters.RosterChangeCount++
-	} else if configured := e.cluster.GetVoters(r.id); slices.Equal(current.voters, configured) {
-		l.needsMembershipReview = false
+	case slices.Equal(current.voters, configured):
+		l.needsMembershipReview = current.isForming
 		return
-	} else if !v.proposeVoterChange(current.voters, configured) {
+	case !v.proposeVoterChange(current.voters, configured):
 		return
 	}
 	e.tickBudget.rosterChanges--
@@ -65,16 +70,27 @@ func (v *voter) listRosterChanges(current *membership) (changes []member) {
 	return changes
 }
 
+// listWorkingVoters returns the leader, and the followers that run and have the last change.
+func (v *voter) listWorkingVoters() []topology.NodeID {
+	working := []topology.NodeID{v.replica.engine.self.id}
+	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
+		if v.replica.isCoveredBy(p) && progress.Match >= v.leader.changeIndex {
+			working = append(working, p.id)
+		}
+	})
+	return working
+}
+
+func (v *voter) hasWorkingMajority(voters []topology.NodeID) bool {
+	working := slices.DeleteFunc(v.listWorkingVoters(), func(id topology.NodeID) bool { return !slices.Contains(voters, id) })
+	return len(working) >= getMajority(len(voters))
+}
+
 // proposeVoterChange takes one step from the current voter set towards the configured one (rule R7), if the
 // voters that are up to date remain a majority.
 func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	r, e := v.replica, v.replica.engine
-	working := []topology.NodeID{e.self.id}
-	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
-		if r.isCoveredBy(p) && progress.Match >= v.leader.changeIndex {
-			working = append(working, p.id)
-		}
-	})
+	working := v.listWorkingVoters()
 	var added, removed topology.NodeID
 	for _, id := range configured {
 		if holder := r.findSubscriber(id); !slices.Contains(current, id) && holder != nil && holder.flags&^(isVoterFlag|isRequiredFlag) == isLoadedFlag && holder.stream.isGranted {

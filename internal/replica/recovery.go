@@ -2,245 +2,294 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
-	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
-// recovery implements rule R6 for a voter whose disk may lack something that it acknowledged.
-type recovery struct {
+// recoveryState is the progress of rule R6 at a voter that has not started Raft.
+type recoveryState struct {
+	// logState is Intact, Unproven or Lost.
+	logState  recovery.State
 	startedAt clock.Instant
-	nonce     uint64
-	queriedAt clock.Instant
-	answers   []*recoveryAnswer
+
+	// The current round. priorGeneration is this voter's generation before it.
+	nonce           uint64
+	priorGeneration recovery.Generation
+	queriedAt       clock.Instant
+	answers         []*recoveryAnswer
 	// extraVoters were named by answers, and are queried too.
 	extraVoters []topology.NodeID
+
 	// isDecided is set once the log in memory is the recovered one. It replaces the stored log when the store
 	// durably has its base.
 	isDecided bool
 	isWriting bool
-	// isDeclared is set once the operator has declared the disk intact. See DeclareIntact.
-	isDeclared bool
 }
 
-// recoveryAnswer is a voter's Raft state as held in memory.
-type recoveryAnswer struct {
-	from                               topology.NodeID
-	term, commitIndex                  uint64
-	last                               storage.Position
-	committedVoters, latestVoters      []topology.NodeID
-	isRecovering, isLeader, isDeclared bool
-	// entries follow base, which is the end of the querier's log or a committed position near its store's.
-	// They are absent if the querier's log is not behind.
-	base    storage.LogBase
-	entries []*entry
-}
-
-// hasWaitedOutCandidacy reports whether every vote that an earlier state of this voter cast has lost its effect.
+// hasWaitedOutCandidacy reports whether every vote and answer that an earlier state of this voter gave has lost its effect.
 func (e *Engine) hasWaitedOutCandidacy(since clock.Instant) bool {
 	return e.reading.GetMinAge(since) > lease.AddDriftMargin(e.timing.GetMaxCandidacy())
+}
+
+// restartRecovery replaces the voter by a recovering one with the same log, which is worth at most logState.
+func (v *voter) restartRecovery(logState recovery.State) {
+	if v.recovery != nil {
+		logState = min(logState, v.recovery.logState)
+	}
+	v.stopRaft()
+	v.replica.createVoter(v.epoch, logState).log = v.log
+}
+
+// markLogLost makes the voter recover as one whose log lacks something that it has acknowledged.
+func (v *voter) markLogLost() {
+	r := v.replica
+	r.isLogLost = true
+	r.saveVoterMetadata(nil)
+	if v.recovery == nil || v.recovery.logState == recovery.Intact {
+		r.engine.counters.LostLogCount++
+		v.restartRecovery(recovery.Lost)
+	} else {
+		v.recovery.logState = recovery.Lost
+	}
+}
+
+// checkGeneration takes the generation that another node knows of this voter. It is higher than expected only if this
+// node has run on another disk.
+func (v *voter) checkGeneration(known, expected recovery.Generation) {
+	if r := v.replica; known > expected {
+		r.mergeGenerations(recovery.Generations{r.engine.self.id: known})
+		v.markLogLost()
+	}
 }
 
 // rebaseOnStore replaces a log that ends before the stored state by an empty one that starts there.
 func (v *voter) rebaseOnStore() {
 	r := v.replica
 	if r.isLoaded && r.durableIndex >= r.log.base.Index && v.log.getLast().IsBefore(r.log.getPosition(r.durableIndex)) {
-		position, hardState := r.log.getPosition(r.durableIndex), v.log.hardState
-		v.log = newRaftLog(storage.LogBase{Position: position, Voters: r.getMembership(position.Index).voters})
-		v.log.hardState = storage.HardState{Term: max(hardState.Term, position.Term), Commit: position.Index}
+		v.resetLog(r.log.getPosition(r.durableIndex), r.getMembership(r.durableIndex).voters)
 	}
+}
+
+// resetLog replaces the log in memory by an empty one that starts at a committed position.
+func (v *voter) resetLog(base storage.Position, voters []topology.NodeID) {
+	term := max(v.getTerm(), base.Term)
+	v.log = newRaftLog(storage.LogBase{Position: base, Voters: voters})
+	v.log.hardState = storage.HardState{Term: term, Commit: base.Index}
 }
 
 func (v *voter) reviewRecovery() {
 	r, e, state := v.replica, v.replica.engine, v.recovery
-	if state.isWriting {
-		return
+	isIntact := state.logState == recovery.Intact
+	if !isIntact || r.blockage.Cause != recovery.NotBlocked {
+		e.nextRecovering++
 	}
-	if e.nextRecovering++; state.isDecided {
-		if r.hasLostPosition(v.log.base) {
-			v.restartRecovery()
-		} else if r.raiseReleasedIndex(v.log.base.Index); r.hasDurableIndex(v.log.base.Index) {
+	switch {
+	case state.isWriting:
+	case state.isDecided:
+		r.raiseReleasedIndex(v.log.base.Index)
+		if r.hasDurablePosition(v.log.base) {
 			v.writeRecoveredLog()
 		}
-		return
-	}
-	if state.queriedAt != 0 && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
-		if state.isDeclared {
-			v.finishRecovery()
-		}
-		return
-	}
+	case state.queriedAt != 0 && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy():
+		v.finishRecovery() // The witnesses report, and the wait ends, without an answer.
+	case state.queriedAt != 0:
+		r.setBlockage(v.buildRound().FindBlockage())
+		state.queriedAt, state.answers = 0, nil
+	case isIntact && e.tickBudget.recoveries > 0:
+		e.tickBudget.recoveries--
+		state.priorGeneration = r.generations[e.self.id]
+		v.sendRecoveryQueries(0)
 	// The keys come first, through the feed, so that the answers need to carry only the end of the log.
-	if r.isSnapshotPending || v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)) {
-		return
+	case r.isSnapshotPending || v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)):
+	default:
+		r.hasDurableIndex(r.storedIndex)
+		if e.hasWaitedOutCandidacy(state.startedAt) && e.tickBudget.recoveries > 0 {
+			e.tickBudget.recoveries--
+			v.proposeGeneration()
+		}
 	}
-	r.hasDurableIndex(r.storedIndex)
-	if !e.hasWaitedOutCandidacy(state.startedAt) || e.tickBudget.recoveries <= 0 {
-		return
+}
+
+// proposeGeneration starts a round under a new generation, once that is durable here. The wall clock is only a hint: with
+// it, a voter that has forgotten its generation rarely proposes one that is too low.
+func (v *voter) proposeGeneration() {
+	r, e, state := v.replica, v.replica.engine, v.recovery
+	state.priorGeneration, state.isWriting = r.generations[e.self.id], true
+	generation := state.priorGeneration + 1
+	if e.wall.IsBounded() {
+		generation = max(generation, recovery.Generation(max(e.wall.Earliest, 0)/int64(time.Millisecond)))
 	}
-	e.tickBudget.recoveries--
-	v.rebaseOnStore()
-	// A first round may succeed by rule R6 alone. Stopping the running voters for it could repeat for ever.
-	last, isBlocked := v.log.getLast(), state.isDeclared && state.queriedAt != 0
-	state.nonce, state.queriedAt, state.answers = e.options.Random.Uint64(), e.now, nil
-	voters := slices.Compact(slices.Sorted(slices.Values(append(r.getKnownVoters(), state.extraVoters...))))
-	for _, id := range voters {
+	r.mergeGenerations(recovery.Generations{e.self.id: generation})
+	r.saveVoterMetadata(func() {
+		state.isWriting = false
+		if r.voter == v {
+			v.rebaseOnStore()
+			v.sendRecoveryQueries(generation)
+		}
+	})
+}
+
+// sendRecoveryQueries starts a round. A zero generation asks only for a confirmation of this voter's own log.
+func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
+	r, e, state := v.replica, v.replica.engine, v.recovery
+	state.nonce, state.queriedAt = e.options.Random.Uint64(), e.now
+	query := recoveryQuery{nonce: state.nonce, epoch: r.epoch, generation: generation, last: v.log.getLast(), durableIndex: r.durableIndex}
+	for _, id := range r.getKnownVoters() {
 		if id != e.self.id {
-			outbox := e.getOutbox(e.getPeer(id), transport.RaftChannel)
-			*outbox = appendRecord(*outbox, recoveryQueryRecord, r.id, state.nonce, last.Term, last.Index, r.durableIndex,
-				wire.EncodeBool(isBlocked))
+			r.sendRecoveryQuery(e.getPeer(id), query)
 		}
 	}
 	v.finishRecovery()
 }
 
+// getLogState ignores a fence.
+func (r *replica) getLogState() recovery.State {
+	switch v := r.voter; {
+	case v == nil || v.epoch < r.epoch:
+		return recovery.Lost
+	case v.recovery == nil:
+		return recovery.Running
+	default:
+		return v.recovery.logState
+	}
+}
+
 func (r *replica) describeLog() *recoveryAnswer {
-	answer := &recoveryAnswer{from: r.engine.self.id, isRecovering: !r.isVoting()}
-	if v := r.voter; v != nil && v.log.base.Index != 0 {
-		answer.term, answer.commitIndex, answer.last, answer.isLeader = v.getTerm(), v.log.hardState.Commit, v.log.getLast(), v.leader != nil
-		answer.isDeclared = v.recovery != nil && v.recovery.isDeclared
-		answer.committedVoters, answer.latestVoters = v.log.getVoters(answer.commitIndex), v.log.latestVoters
+	e := r.engine
+	answer := &recoveryAnswer{Answer: recovery.Answer{
+		From: e.self.id, State: r.getLogState(), Term: r.epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
+		Generations: r.generations, ConfigurationVersion: e.cluster.Version,
+	}}
+	switch v := r.voter; {
+	case r.isFenced():
+		answer.State = recovery.Stopped
+	case v != nil && v.epoch == r.epoch && v.log.base.Index != 0:
+		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getTerm(), v.log.hardState.Commit, v.log.getLast(), v.leader != nil
+		answer.CommittedVoters, answer.LatestVoters = v.log.getVoters(answer.CommitIndex), v.log.latestVoters
+	case r.isLoaded && r.removedAt.IsBefore(r.log.getLast()):
+		answer.LatestVoters = r.getVoters()
+	default:
+		answer.LatestVoters = r.successors
 	}
 	return answer
 }
 
-func (r *replica) answerRecoveryQuery(from *peer, reader *wire.Reader) {
+func (r *replica) receiveRecoveryQuery(from *peer, query recoveryQuery) {
 	e := r.engine
-	nonce, querierLast, durableIndex := reader.ReadUvarint(), readPosition(reader), reader.ReadUvarint()
-	if reader.ReadBool() && r.isVoting() && getEpoch(querierLast.Term) >= r.epoch {
-		r.voter.joinDeclaration()
-	}
-	v := r.voter
-	if reader.GetError() != nil || !r.isVoting() && !e.hasWaitedOutCandidacy(e.startedAt) {
+	r.observeEpoch(query.epoch)
+	if query.generation == 0 {
+		r.sendRecoveryAnswer(from, query.nonce, r.describeLog())
 		return
 	}
-	if r.isVoting() {
-		v.processReady()
+	if v := r.voter; r.isVoting() {
 		// The channel's order guarantees that no acknowledgement of the querier's earlier state is still in flight.
 		v.durableAcks = slices.DeleteFunc(v.durableAcks, func(ack durableAck) bool { return ack.voter == from.id })
-	}
-	answer := r.describeLog()
-	if querierLast.IsBefore(answer.last) {
-		if v.log.hasPosition(querierLast) {
-			answer.base.Position = querierLast
-		} else {
-			answer.base = v.log.getBase(max(min(durableIndex, answer.commitIndex), v.log.base.Index))
-		}
-		answer.entries = v.log.getEntriesAfter(answer.base.Index)
-	}
-	outbox := e.getOutbox(from, transport.RaftChannel)
-	buffer := appendRecord(*outbox, recoveryAnswerRecord, r.id, nonce, answer.term, answer.commitIndex, answer.last.Term, answer.last.Index,
-		wire.EncodeBool(answer.isRecovering), wire.EncodeBool(answer.isLeader), wire.EncodeBool(answer.isDeclared),
-		answer.base.Term, answer.base.Index)
-	buffer = appendVoters(appendVoters(appendVoters(buffer, answer.base.Voters), answer.committedVoters), answer.latestVoters)
-	buffer = wire.AppendUvarints(buffer, uint64(len(answer.entries)))
-	for _, next := range answer.entries {
-		buffer = appendEntry(buffer, next)
-	}
-	*outbox = buffer
-}
-
-func (r *replica) receiveRecoveryAnswer(from *peer, reader *wire.Reader) {
-	e, nonce := r.engine, reader.ReadUvarint()
-	answer := &recoveryAnswer{
-		from: from.id, term: reader.ReadUvarint(), commitIndex: reader.ReadUvarint(), last: readPosition(reader),
-		isRecovering: reader.ReadBool(), isLeader: reader.ReadBool(), isDeclared: reader.ReadBool(),
-		base:            storage.LogBase{Position: readPosition(reader), Voters: readVoters(reader)},
-		committedVoters: readVoters(reader), latestVoters: readVoters(reader),
-	}
-	for offset := range uint64(reader.ReadCount()) {
-		next := readEntry(reader)
-		if next == nil || next.Index != answer.base.Index+offset+1 {
-			reader.Fail()
-			return
-		}
-		answer.entries = append(answer.entries, next)
-	}
-	if r.observeEpoch(getEpoch(answer.term)); reader.GetError() != nil || r.voter == nil || r.voter.recovery == nil {
+	} else if !e.hasWaitedOutCandidacy(e.startedAt) {
 		return
 	}
-	if state := r.voter.recovery; state.nonce == nonce && !state.isDecided && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy() {
-		state.answers = append(state.answers, answer)
-		r.voter.finishRecovery()
-	}
-}
-
-// finishRecovery adopts the highest log if the answers must include every entry that this voter helped to commit.
-func (v *voter) finishRecovery() {
-	r, state := v.replica, v.recovery
-	own := r.describeLog()
-	highest, term := own, own.term
-	for _, answer := range state.answers {
-		if term = max(term, answer.term); highest.last.IsBefore(answer.last) {
-			highest = answer
+	priorGeneration := r.generations[from.id]
+	r.mergeGenerations(recovery.Generations{from.id: query.generation})
+	r.saveVoterMetadata(func() {
+		if r.isVoting() {
+			r.voter.processReady()
 		}
-	}
-	state.extraVoters = slices.Concat(highest.committedVoters, highest.latestVoters)
-	hasLeader := slices.ContainsFunc(state.answers, func(a *recoveryAnswer) bool { return a.isLeader && a.term == term })
-	hasMajority, hasEveryVoter := true, true
-	for _, voters := range [...][]topology.NodeID{highest.committedVoters, highest.latestVoters} {
-		var recoveredCount int
-		for _, id := range voters {
-			index := slices.IndexFunc(state.answers, func(a *recoveryAnswer) bool { return a.from == id })
-			hasEveryVoter = hasEveryVoter && (index >= 0 || id == own.from)
-			if index >= 0 && !state.answers[index].isRecovering {
-				recoveredCount++
+		answer := r.describeLog()
+		answer.Generations = answer.Generations.Merge(nil)
+		answer.Generations[from.id] = priorGeneration
+		if v := r.voter; query.last.IsBefore(answer.Last) {
+			if v.log.hasPosition(query.last) {
+				answer.base.Position = query.last
+			} else {
+				answer.base = v.log.getBase(max(min(query.durableIndex, answer.CommitIndex), v.log.base.Index))
 			}
+			answer.entries = v.log.getEntriesAfter(answer.base.Index)
 		}
-		hasMajority = hasMajority && recoveredCount >= getMajority(len(voters))
-	}
-	if highest.last.Index == 0 {
+		r.sendRecoveryAnswer(from, query.nonce, answer)
+	})
+}
+
+func (v *voter) receiveRecoveryAnswer(nonce uint64, answer *recoveryAnswer) {
+	r, e, state := v.replica, v.replica.engine, v.recovery
+	if state == nil || state.nonce != nonce || state.isDecided || state.queriedAt == 0 || e.now.Sub(state.queriedAt) > e.timing.GetMaxCandidacy() {
 		return
 	}
-	if hasEveryVoter {
-		term = max(term, getFirstTerm(r.epoch))
-	} else if !hasMajority || !hasLeader || getEpoch(term) < r.epoch {
-		if !v.hasDeclaredMajority(highest) {
-			return
+	for _, id := range slices.Concat(answer.CommittedVoters, answer.LatestVoters) {
+		if !slices.Contains(state.extraVoters, id) {
+			state.extraVoters = append(state.extraVoters, id)
+			r.requestRelink()
 		}
-		// The voters of the old epoch stop feeding when they see the new one, so the keys come first.
-		if base := highest.base.Position; base.Index != 0 && base != own.last && !hasLeader && !r.hasDurableIndex(base.Index) {
-			r.raiseReleasedIndex(base.Index)
-			return
-		}
-		term = max(term, getFirstTerm(max(getEpoch(own.term)+1, r.epoch)))
 	}
-	if highest != own {
+	// A node that knew a generation as high as the proposed one ends the round. It may have learned of this very
+	// proposal from a third node, so only another generation proves that this log is old.
+	known, proposed := answer.Generations[e.self.id], r.generations[e.self.id]
+	if known != proposed {
+		v.checkGeneration(known, state.priorGeneration)
+	}
+	if known > state.priorGeneration && known >= proposed {
+		state.queriedAt, state.answers = 0, nil
+		return
+	}
+	state.answers = append(state.answers, answer)
+	v.finishRecovery()
+}
+
+func (v *voter) buildRound() *recovery.Round {
+	r, e := v.replica, v.replica.engine
+	round := &recovery.Round{
+		Answers: []*recovery.Answer{&r.describeLog().Answer}, ConfiguredVoters: e.cluster.GetVoters(r.id),
+		HasWaited: e.now.Sub(v.recovery.startedAt) > e.timing.GetMaxCandidacy()*3/4,
+	}
+	for _, answer := range v.recovery.answers {
+		round.Answers = append(round.Answers, &answer.Answer)
+	}
+	round.Witnesses, round.HasWitnessMajority = r.listWitnesses()
+	return round
+}
+
+// finishRecovery starts Raft, or adopts the highest log, if the round allows it.
+func (v *voter) finishRecovery() {
+	r, state, round := v.replica, v.recovery, v.buildRound()
+	if round.FindBlockage().Cause != recovery.NotBlocked {
+		return
+	}
+	if state.logState == recovery.Intact {
+		v.startRaft()
+		return
+	}
+	highestIndex := slices.Index(round.Answers, round.FindHighest())
+	if highestIndex > 0 {
+		highest := state.answers[highestIndex-1]
 		if highest.base.Index == 0 {
 			return
 		}
-		if highest.base.Position != own.last {
-			if getEpoch(r.log.base.Term) < r.epoch && !r.log.hasPosition(highest.base.Position) && !state.isDeclared {
-				return // The keys are from an older epoch, and not verified yet.
-			}
-			own.commitIndex = 0
+		if highest.base.Position != v.log.getLast() {
 			v.log = newRaftLog(highest.base)
 		}
 		for _, next := range highest.entries {
 			v.log.appendEntry(next)
 		}
 	}
-	commitIndex := max(own.commitIndex, v.log.base.Index)
-	for _, answer := range state.answers {
-		if getEpoch(answer.last.Term) == getEpoch(highest.last.Term) {
-			commitIndex = max(commitIndex, answer.commitIndex)
-		}
+	commitIndex := v.log.base.Index
+	for _, answer := range round.Answers {
+		commitIndex = max(commitIndex, answer.CommitIndex)
 	}
-	v.log.hardState = storage.HardState{Term: term, Vote: own.from, Commit: min(commitIndex, v.log.getLastIndex())}
-	r.observeEpoch(getEpoch(term))
+	v.log.hardState = storage.HardState{Term: round.GetHighestTerm(), Vote: r.engine.self.id, Commit: min(commitIndex, v.log.getLastIndex())}
+	r.mergeGenerations(round.MergeGenerations())
 	r.engine.counters.RecoveryCount++
 	state.isDecided, state.answers = true, nil
+	r.setBlockage(recovery.Blockage{})
 	v.reviewRecovery()
 }
 
 // writeRecoveredLog replaces the stored log by the one in memory, and then starts Raft.
 func (v *voter) writeRecoveredLog() {
 	r := v.replica
-	v.recovery.isDecided, v.recovery.isWriting = true, true
+	v.recovery.isDecided, v.recovery.isWriting, r.isLogLost = true, true, false
 	base := v.log.getBase(v.log.base.Index)
 	r.engine.queueLogUpdate(&storage.LogUpdate{
 		Range: r.id, Clear: true, Base: &base, Entries: buildLogEntries(v.log.entries), HardState: v.log.hardState,

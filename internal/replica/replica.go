@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -24,7 +26,8 @@ type replica struct {
 	isPlaced                                    bool // The configuration assigns the range to this node.
 
 	// The committed log.
-	epoch          uint64 // The highest seen.
+	epoch          lineage.Epoch   // The highest seen.
+	lineage        lineage.Lineage // Of the whole committed log.
 	isLoaded       bool
 	log            entryLog
 	baseMembership *membership
@@ -32,8 +35,8 @@ type replica struct {
 	// visible is the end of the longest prefix whose entries are all released and past their visibility time.
 	visible      storage.Position
 	storedIndex  uint64
-	durableIndex uint64 // Maintained at voters only.
-	exactFrom    uint64 // See metadata.
+	durableIndex uint64           // Maintained at voters only.
+	exactFrom    storage.Position // See metadata.
 	// generation changes whenever the stored keys are replaced other than by applying the log.
 	generation   uint64
 	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
@@ -67,7 +70,11 @@ type replica struct {
 	wakeAt          clock.Instant
 
 	// The voter role.
-	voter                *voter
+	voter *voter
+	voterMetadata
+	blockage             recovery.Blockage
+	resumption           *resumption
+	hasUncheckedCopy     bool         // Of a subscriber.
 	subscribers          []subscriber // Sorted by node.
 	fedIndex             uint64       // The end of the log when no follower last lacked an entry.
 	announcedRelease     uint64
@@ -135,10 +142,11 @@ func (r *replica) loadState(state storage.RangeState) error {
 
 // resetState starts the committed log at a stored position, which is released and visible by construction.
 func (r *replica) resetState(position storage.Position, stored metadata) {
-	r.observeEpoch(getEpoch(position.Term))
-	if !r.isVerified() {
-		r.resetReleasedIndex()
+	r.observeEpoch(lineage.GetEpoch(position.Term))
+	if !r.isCopyInEpoch() {
+		r.releasedIndex, r.announcedRelease, r.durableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
 	}
+	r.lineage = stored.lineage
 	r.isLoaded, r.log, r.baseMembership, r.exactFrom = true, entryLog{base: position}, stored.membership, stored.exactFrom
 	r.visible, r.storedIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
@@ -158,8 +166,8 @@ func (r *replica) resetState(position storage.Position, stored metadata) {
 func (r *replica) discardState() {
 	r.abortInstall()
 	r.required = getLaterPosition(r.required, r.log.getLast())
-	r.isLoaded, r.log, r.baseMembership = false, entryLog{}, nil
-	r.visible, r.storedIndex, r.durableIndex, r.exactFrom = storage.Position{}, 0, 0, 0
+	r.isLoaded, r.log, r.baseMembership, r.lineage = false, entryLog{}, nil, lineage.Lineage{}
+	r.visible, r.storedIndex, r.durableIndex, r.exactFrom = storage.Position{}, 0, 0, storage.Position{}
 	r.generation++
 	r.abandonWrites()
 	r.publishView()
@@ -181,8 +189,8 @@ func (r *replica) appendCommitted(next *entry) {
 	if len(r.intents) > 0 && r.intents[0].Position == next.Position {
 		next.seenAt = r.intents[0].seenAt
 	}
-	if getEpoch(next.Term) > getEpoch(r.log.getLast().Term) {
-		r.resetReleasedIndex()
+	if last := r.log.getLast(); next.Term != last.Term {
+		r.lineage = r.lineage.AddTermEnd(last)
 	}
 	r.log.entries = append(r.log.entries, next)
 	r.lastProgressAt = now
@@ -214,6 +222,9 @@ func (r *replica) raiseReleasedIndex(index uint64) {
 
 // settle derives everything that follows from a change of the log, the intents or the released index.
 func (r *replica) settle() {
+	if v := r.voter; r.hasUncheckedCopy && v != nil && !v.isStopped() {
+		v.checkCopies()
+	}
 	if r.isLoaded {
 		r.sampleLead()
 		r.advanceVisibility()
@@ -221,12 +232,13 @@ func (r *replica) settle() {
 	if r.needsLeaseUpdate {
 		r.updateLease()
 	}
+	r.checkInvariants()
 	r.publishView()
 	if len(r.waiters) > 0 {
 		r.notifyWaiters()
 	}
 	if r.voter != nil {
-		if r.releasedIndex > r.announcedRelease && r.isVerified() {
+		if r.releasedIndex > r.announcedRelease && r.isVoting() {
 			r.voter.announceRelease()
 		}
 		if r.fedIndex != r.log.getLastIndex() {
@@ -261,11 +273,6 @@ func (r *replica) advanceVisibility() {
 			if r.activate(); len(r.waiters) > 0 {
 				r.scheduleWake(visibleAt)
 			}
-			return
-		}
-		if getEpoch(next.Term) > getEpoch(r.visible.Term) && r.exactFrom >= next.Index {
-			r.discardState() // An interrupted snapshot has left keys from entries that the epoch has lost.
-			r.followSource()
 			return
 		}
 		r.storeEntry(next)
@@ -309,7 +316,9 @@ func (r *replica) review() (isActive bool) {
 		}
 	}
 	isActive = r.reviewFeed() || isActive
+	r.checkMissingCopy()
 	isActive = r.reviewOperations() || isActive
+	isActive = r.resumption != nil && r.resumeIfDue() || isActive
 	if r.voter != nil {
 		if r.fedIndex != r.log.getLastIndex() {
 			r.pushFeeds()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/recovery"
 )
 
 // route executes the operation here if possible, and otherwise at another holder.
@@ -63,7 +64,9 @@ func (op *operation) forwardOrRefuse() {
 }
 
 func (op *operation) refuse() {
-	if op.replica.hasLiveMajority() {
+	if blockage := op.replica.findMajorityBlockage(); blockage.Cause != recovery.NotBlocked {
+		op.finish(command.EncodeClusterDown("the key's range is blocked: "+op.replica.engine.describeBlockage(blockage)), refused)
+	} else if op.replica.hasLiveMajority() {
 		op.finish(command.EncodeLoading("no reachable node has a current copy of the key's range"), refused)
 	} else {
 		op.finish(command.EncodeClusterDown("a majority of the voters of the key's range is unreachable"), refused)
@@ -72,7 +75,7 @@ func (op *operation) refuse() {
 
 func (r *replica) hasLiveMajority() bool {
 	voters := r.getVoters()
-	return r.engine.countLiveVoters(voters) >= getMajority(len(voters))
+	return r.engine.countLiveVoters(voters) >= getMajority(len(voters)) && r.findMajorityBlockage().Cause == recovery.NotBlocked
 }
 
 // isDrainingProposals reports whether new writes wait for those that this node proposed, to be forwarded afterwards.

@@ -33,6 +33,10 @@ func (e *Engine) GetStatus() status.Protocol {
 			blocking[r.voter.blocker] = max(blocking[r.voter.blocker], e.now.Sub(r.log.getEntry(r.releasedIndex+1).committedAt))
 		}
 	}
+	result.Blockages = e.listBlockages()
+	for _, blockage := range result.Blockages {
+		result.BlockedRangeCount += blockage.RangeCount
+	}
 	result.IsReady = result.LeasedRangeCount == result.RangeCount && result.LeaderlessRangeCount == 0 &&
 		result.RecoveringRangeCount == 0 && !result.IsDraining
 	for _, p := range e.peerList {

@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -19,6 +21,7 @@ import (
 // liveness of node pairs, so an idle range costs nothing.
 type voter struct {
 	replica     *replica
+	epoch       lineage.Epoch
 	log         raftLog
 	rawNode     *raft.RawNode // Nil while recovering (rule R6), and after removal.
 	isDirty     bool
@@ -36,7 +39,7 @@ type voter struct {
 	blockerExpiresAt clock.Instant   // No later than its expiry, by what is known so far.
 	proposals        []*proposal
 	leader           *leader
-	recovery         *recovery
+	recovery         *recoveryState
 	election
 }
 
@@ -50,16 +53,35 @@ var silentRaftLogger = raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard
 
 func (r *replica) isVoting() bool { return r.voter != nil && r.voter.rawNode != nil }
 
-func (r *replica) createVoter() *voter {
-	r.voter = &voter{replica: r, recovery: &recovery{startedAt: r.engine.now}}
+func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *voter {
+	r.voter = &voter{replica: r, epoch: epoch, recovery: &recoveryState{logState: logState, startedAt: r.engine.now}}
 	r.requestCheckpoint()
 	r.requestRelink()
 	return r.voter
 }
 
-func (r *replica) loadVoter(stored *storage.RangeLog) error {
-	r.observeEpoch(getEpoch(stored.HardState.Term))
-	v := r.createVoter()
+func (r *replica) loadVoter(stored *storage.RangeLog) (err error) {
+	if r.voterMetadata, err = decodeVoterMetadata(stored.Metadata); err != nil {
+		return err
+	}
+	r.observeEpoch(lineage.GetEpoch(max(stored.HardState.Term, r.removedAt.Term)))
+	r.required = getLaterPosition(r.required, r.removedAt)
+	r.stopObsoleteVoter()
+	if stored.Base.Index == 0 {
+		return nil
+	}
+	logState := recovery.Intact
+	r.isLogLost = r.isLogLost || stored.IsRecovering && r.engine.options.IsLogRolledBack
+	if r.isLogLost {
+		logState = recovery.Lost
+	} else if stored.IsRecovering {
+		logState = recovery.Unproven
+	}
+	v := r.createVoter(lineage.GetEpoch(stored.Base.Term), logState)
+	if r.isLoaded && !r.isCopyInEpoch() && v.epoch == r.epoch {
+		r.discardState() // Only the store was restored, from before the epoch of the log.
+		r.forgetUnbackedRelease()
+	}
 	v.log = newRaftLog(stored.Base)
 	for _, logEntry := range stored.Entries {
 		decoded, err := decodeEntry(logEntry.Position, logEntry.Data)
@@ -72,9 +94,6 @@ func (r *replica) loadVoter(stored *storage.RangeLog) error {
 	v.log.hardState.Commit = min(max(stored.HardState.Commit, stored.Base.Index), v.log.getLastIndex())
 	if !r.isLoaded && stored.Base.Position == initialPosition {
 		r.createInitialState(stored.Base.Voters)
-	}
-	if !stored.IsRecovering && getEpoch(v.getTerm()) == r.epoch {
-		v.startRaft()
 	}
 	return nil
 }
@@ -92,6 +111,7 @@ func (v *voter) startRaft() {
 	}
 	v.rawNode, v.recovery, v.appliedIndex, v.appliedVoters = rawNode, nil, v.log.base.Index, v.log.baseVoters
 	v.roleTerm = v.getTerm()
+	r.setBlockage(recovery.Blockage{})
 	v.coverSubscribers()
 	v.markDirty()
 	r.requestRelink()
@@ -109,6 +129,10 @@ func (v *voter) remove() {
 	r := v.replica
 	v.stopRaft()
 	r.voter, r.durableIndex, r.compactableIndex = nil, 0, 0
+	r.removedAt, r.successors, r.isLogLost = r.log.getLast(), r.getVoters(), false
+	if !r.isFenced() {
+		r.setBlockage(recovery.Blockage{})
+	}
 	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Clear: true}, nil)
 	r.compactLog(r.storedIndex)
 }
@@ -141,6 +165,7 @@ func (v *voter) step() {
 	}
 	v.advanceCommit()
 	v.advanceRelease()
+	v.checkInvariants()
 }
 
 // processReady moves Raft's output into the log and the outboxes. An entry is announced as it enters the log.
@@ -183,7 +208,6 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 			update.Base.Voters = append(update.Base.Voters, topology.NodeID(id))
 		}
 		v.log, v.appliedIndex, v.appliedVoters = newRaftLog(*update.Base), update.Base.Index, update.Base.Voters
-		v.log.hardState = hardState // The cover names the epoch of the term.
 		v.coverSubscribers()
 		v.replica.requestRelink()
 	}
@@ -250,7 +274,7 @@ func (v *voter) applyEntries(message *pb.Message) {
 // compactLog drops the entries up to index, which the store has durably.
 // It reports false if that must be repeated later.
 func (v *voter) compactLog(index uint64) (isDone bool) {
-	if !v.replica.isVerified() || v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
+	if v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
 		return false
 	}
 	if index = min(index, v.appliedIndex); v.rawNode != nil && index > v.log.base.Index {
@@ -263,6 +287,13 @@ func (v *voter) compactLog(index uint64) (isDone bool) {
 }
 
 func (v *voter) review() (isActive bool) {
+	if v.isStopped() {
+		return false
+	}
+	if v.hasConflictingCopy() {
+		v.stopForConflict(v.replica.engine.self.id)
+		return false
+	}
 	if v.rawNode == nil {
 		v.reviewRecovery()
 		return true

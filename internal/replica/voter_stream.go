@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -48,7 +50,10 @@ type subscriber struct {
 	acknowledged, previous storage.Position
 	flags                  subscriptionFlags
 	isFeedHeld             bool // The range is in the stream's heldFeeds.
-	feed                   feedCursor
+	// isVouchedFor is set once this voter's log has had a reported position, and isCopyChecked once report needs no further check.
+	isVouchedFor, isCopyChecked bool
+	feed                        feedCursor
+	report                      copyReport
 }
 
 // subscriptionFlags describes the holder's copy.
@@ -85,19 +90,26 @@ func (r *replica) findSubscriberNear(node topology.NodeID, index *int) *subscrib
 	return &r.subscribers[*index]
 }
 
-func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags) {
+func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags, report copyReport) {
 	index, isFound := r.searchSubscribers(s.peer.id)
 	if !isFound {
 		r.subscribers = slices.Insert(r.subscribers, index, subscriber{node: s.peer.id, stream: s})
 		s.subscriptionCount++
-		if r.isVoting() {
-			r.voter.coverSubscriber(s)
-		}
 	}
-	if (r.subscribers[index].flags^flags)&(isVoterFlag|isRequiredFlag) != 0 {
+	holder := &r.subscribers[index]
+	if (holder.flags^flags)&(isVoterFlag|isRequiredFlag) != 0 {
 		r.requestRelink()
 	}
-	r.subscribers[index].flags = flags
+	holder.flags = flags
+	r.receiveCopyReport(holder, report)
+	switch {
+	case r.isVoting() && isFound:
+		r.writeVoterRecord(s, releaseRecord, r.releasedIndex)
+	case r.isVoting():
+		r.voter.coverSubscriber(holder)
+	case !isFound && r.blockage.Cause != recovery.NotBlocked:
+		r.writeVoterRecord(s, blockageRecord, uint64(r.blockage.Cause), uint64(r.blockage.Node))
+	}
 	r.requestMembershipReview()
 }
 
@@ -206,7 +218,9 @@ func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) 
 	kind, r := readKind(reader), e.readReplica(reader)
 	switch holder := r.findSubscriberNear(s.peer.id, &s.subscriberIndex); kind {
 	case subscribeRecord:
-		r.addSubscriber(s, subscriptionFlags(reader.ReadUvarint()))
+		if flags, report := subscriptionFlags(reader.ReadUvarint()), readCopyReport(reader); reader.GetError() == nil {
+			r.addSubscriber(s, flags, report)
+		}
 	case unsubscribeRecord:
 		// The holder may have subscribed again, and must not take a cover that is in flight for the new one.
 		r.removeSubscriber(s.peer.id)
@@ -222,9 +236,8 @@ func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) 
 			}
 		}
 	case followRecord:
-		// The holder may be the only node that still knows of an epoch, and it cannot return to an older one.
-		if committed, storedIndex, epoch := readPosition(reader), reader.ReadUvarint(), reader.ReadUvarint(); holder != nil {
-			r.observeEpoch(epoch)
+		// Until the holder knows the epoch, its copy can still grow by entries that the epoch has lost.
+		if committed, storedIndex := readPosition(reader), reader.ReadUvarint(); holder != nil && lineage.GetEpoch(holder.report.term) == r.epoch {
 			r.startFeed(holder, committed, storedIndex)
 		}
 	case unfollowRecord:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/lineage"
 )
 
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
@@ -84,7 +85,7 @@ func (r *replica) reviewWrites() {
 }
 
 func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
-	if r.observeEpoch(getEpoch(term)); term <= r.leaderTerm {
+	if term <= r.leaderTerm || lineage.GetEpoch(term) != r.epoch {
 		return
 	}
 	r.leaderTerm, r.leaderHint = term, leaderPeer

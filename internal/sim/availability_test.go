@@ -44,25 +44,6 @@ var availabilityScenarios = []scenario{
 		s.runFor(2 * time.Second)
 		s.requireWriteWithin(1, 5*time.Second)
 	}},
-	{"first-append-of-epoch-lost", 3, 0, nil, func(s *simulation) {
-		// The followers' commit indexes are then more than one append ahead of the stores that survive the reboot.
-		write, err := command.Parse(3, [][]byte{[]byte("SET"), []byte("large"), make([]byte, 200<<10)})
-		s.requireNoError(err)
-		for range 40 {
-			p := s.getNode(1).process
-			p.callEngine(localSource, func() { p.engine.Submit(write, func([]byte, bool) {}) })
-			s.runFor(300 * time.Millisecond)
-		}
-		s.cutPower(s.getNode(1), time.Hour)
-		s.rebootAndDeclare(2, 3)
-		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, channel transport.Channel) bool {
-			return channel == transport.RaftChannel && isLeader(from)
-		}})
-		s.runUntil(func() bool { return isLeader(s.getNode(2)) || isLeader(s.getNode(3)) })
-		s.runFor(20 * time.Millisecond)
-		s.healLinks()
-		s.requireWriteWithin(2, 5*time.Second)
-	}},
 }
 
 // startForwarding makes a holder lag, so that it forwards its writes.

@@ -16,16 +16,24 @@ type disk struct {
 	store   *memory.Store
 	log     *memory.Log
 	cluster *topology.Cluster
+	// isRolledBack is set if the runtime directory contradicts the log at the next start.
+	isRolledBack bool
 }
 
 func newDisk(cluster *topology.Cluster) disk {
 	return disk{store: memory.NewStore(), log: memory.NewLog(), cluster: cluster}
 }
 
+// copyDisk returns what a crash would leave at this moment, together with the runtime directory.
+func (d disk) copyDisk() disk {
+	d.store, d.log = d.store.Clone(), d.log.Clone()
+	d.store.Crash(0)
+	return d
+}
+
 // cloneDisk returns what a power loss would leave at this moment.
 func (d disk) cloneDisk() disk {
-	clone := disk{store: d.store.Clone(), log: d.log.Clone(), cluster: d.cluster}
-	clone.store.Crash(0)
+	clone := d.copyDisk()
 	clone.log.Reopen(false)
 	return clone
 }

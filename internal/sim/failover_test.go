@@ -59,12 +59,12 @@ var failoverFaults = []faultKind{
 	{"stop", (*simulation).drainNode},
 	{"reboot", (*simulation).cutPower},
 	{"wipe", func(s *simulation, target *node, duration time.Duration) {
-		s.replaceDisk(target, newDisk(target.disk.cluster), duration)
+		s.replaceDisk(target, duration, func() disk { return newDisk(target.disk.cluster) })
 	}},
 	{"rollback", func(s *simulation, target *node, duration time.Duration) {
 		backup := target.disk.cloneDisk()
 		s.restartNode(target, 100*time.Millisecond)
-		s.schedule(duration+2*time.Second, func() { s.replaceDisk(target, backup, 100*time.Millisecond) })
+		s.schedule(duration+2*time.Second, func() { s.replaceDisk(target, 100*time.Millisecond, backup.copyDisk) })
 	}},
 	{"stalled-disk", func(s *simulation, target *node, duration time.Duration) {
 		for queue := range replica.QueueCount {

@@ -9,14 +9,11 @@ import (
 )
 
 type faultState struct {
-	// minVoterCount is the size of the smallest voter set so far. It bounds the number of lost disks.
-	minVoterCount int
-	// isReplacingVoter is set while a retired node may be a voter. Rule R6 can then block a recovery for ever.
-	isReplacingVoter bool
-	// isEpochPending is set from a declaration until every voter is in its epoch. A voter that missed it starts a
-	// recovery only when it learns of it, so isRecovering does not cover that voter.
-	isEpochPending   bool
+	faultKinds       []faultKind // Those of this run.
+	previousTarget   *node
 	corruptedProcess *process
+	lossState
+	operatorState
 }
 
 // faultKind injects a fault at a target node that is running. The fault ends by itself after duration.
@@ -69,15 +66,11 @@ var faultKinds = []faultKind{
 			}
 		}
 	}},
-	{"declaration", (*simulation).injectDeclaration},
-	{"disk rollback", func(s *simulation, target *node, duration time.Duration) {
-		if target.backup != nil {
-			s.replaceDisk(target, target.backup.cloneDisk(), duration)
-		}
-	}},
-	{"empty disk", func(s *simulation, target *node, duration time.Duration) {
-		s.replaceDisk(target, newDisk(target.disk.cluster), duration)
-	}},
+	{"operator recovery", (*simulation).injectOperatorRecovery},
+	{"restored disk", (*simulation).restoreOneDisk},
+	{"many restored disks", (*simulation).restoreManyDisks},
+	{"restored machine", (*simulation).restoreMachine},
+	{"host change", (*simulation).changeHost},
 	{"slow disk", func(s *simulation, target *node, duration time.Duration) {
 		for queue := range replica.QueueCount {
 			if s.drawChance(0.5) {
@@ -120,31 +113,33 @@ var faultKinds = []faultKind{
 
 // injectFaults runs the fault phase.
 func (s *simulation) injectFaults() {
-	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !slices.Contains(s.faultNames, kind.name) })
-	var previousTarget *node
+	s.faultKinds = slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !slices.Contains(s.faultNames, kind.name) })
 	for end := s.now + s.faultPhase; s.now < end; s.runFor(s.drawDuration(0, 2*s.faultInterval)) {
-		running := s.selectNodes(func(n *node) bool { return n.process != nil })
-		if len(running) == 0 {
-			continue
-		}
-		copied := drawElement(s.random, running...)
-		copied.backup = new(copied.disk.cloneDisk())
-		kind, target := drawElement(s.random, kinds...), drawElement(s.random, running...)
-		duration := s.drawLogDuration(s.leasePeriod/20, 3*s.leasePeriod)
-		if s.drawChance(0.01) {
-			duration = 12 * time.Second // Longer than a holder keeps an intent, or a voter a stream.
-		}
-		// Faults that overlap at one node reach more states, and so do those at a leader.
-		if leaders := s.selectNodes(isLeader); len(leaders) > 0 && s.drawChance(0.25) {
-			target = drawElement(s.random, leaders...)
-		} else if slices.Contains(running, previousTarget) && s.drawChance(0.3) {
-			target = previousTarget
-		}
-		previousTarget = target
-		s.tracef("fault %q at node %d for %v", kind.name, target.id, duration)
-		s.result.Counts[kind.name]++
-		kind.inject(s, target, duration)
+		s.injectFault()
 	}
+}
+
+func (s *simulation) injectFault() {
+	running := s.selectNodes(func(n *node) bool { return n.process != nil })
+	if len(running) == 0 {
+		return
+	}
+	s.backUpNodes()
+	kind, target := drawElement(s.random, s.faultKinds...), drawElement(s.random, running...)
+	duration := s.drawLogDuration(s.leasePeriod/20, 3*s.leasePeriod)
+	if s.drawChance(0.01) {
+		duration = 12 * time.Second // Longer than a holder keeps an intent, or a voter a stream.
+	}
+	// Faults that overlap at one node reach more states, and so do those at a leader.
+	if leaders := s.selectNodes(isLeader); len(leaders) > 0 && s.drawChance(0.25) {
+		target = drawElement(s.random, leaders...)
+	} else if slices.Contains(running, s.previousTarget) && s.drawChance(0.3) {
+		target = s.previousTarget
+	}
+	s.previousTarget = target
+	s.tracef("fault %q at node %d for %v", kind.name, target.id, duration)
+	s.result.Counts[kind.name]++
+	kind.inject(s, target, duration)
 }
 
 func isLeader(n *node) bool {
@@ -201,39 +196,4 @@ func (s *simulation) drainNode(n *node, downtime time.Duration) {
 		})
 	}
 	poll()
-}
-
-// cutPower also loses the proof that the disk is intact, so the node recovers by rule R6.
-func (s *simulation) cutPower(n *node, downtime time.Duration) {
-	if s.reviewRecoveries(); !s.isReplacingVoter {
-		s.restartNode(n, downtime)
-		n.disk.log.Reopen(false)
-		n.isRecovering = true
-	}
-}
-
-// replaceDisk does nothing if more than a minority of some voter set could then lack its data.
-func (s *simulation) replaceDisk(n *node, replacement disk, downtime time.Duration) {
-	if s.reviewRecoveries(); !s.isReplacingVoter && (n.hasLostData || s.countLostDisks() < (s.minVoterCount-1)/2) {
-		s.tracef("node %d loses its disk", n.id)
-		s.restartNode(n, downtime)
-		n.disk, n.hasLostData, n.isRecovering = replacement, true, true
-	}
-}
-
-func (s *simulation) countLostDisks() int {
-	return len(s.selectNodes(func(n *node) bool { return n.hasLostData }))
-}
-
-// reviewRecoveries notes the recoveries and the voter replacement that have finished.
-func (s *simulation) reviewRecoveries() {
-	for _, p := range s.listProcesses() {
-		if n := p.node; n.isRecovering && p.cluster.Version == s.cluster.Version {
-			if status := p.engine.GetStatus(); status.RecoveringRangeCount+status.MovingRangeCount == 0 {
-				n.isRecovering, n.hasLostData = false, false
-			}
-		}
-	}
-	s.isEpochPending = s.isEpochPending && (s.findMembershipProblem() != "" || s.hasDifferentEpochs())
-	s.isReplacingVoter = s.isReplacingVoter && s.findMembershipProblem() != ""
 }

@@ -19,7 +19,7 @@ func (s *simulation) checkLiveness() {
 	s.reviewRecoveries()
 	hasMinorityDown := s.drawChance(0.4)
 	// A recovery or a voter change may need every voter (rules R6 and R7), so those finish first.
-	isSettled := s.cluster.Version == 1 && !s.isEpochPending && len(s.selectNodes(func(n *node) bool { return n.isRecovering })) == 0
+	isSettled := s.cluster.Version == 1 && !s.hasOperatorActed && len(s.selectNodes(func(n *node) bool { return n.isRecovering })) == 0
 	if hasMinorityDown && isSettled {
 		s.retireMinority()
 	}

@@ -22,7 +22,7 @@ func (s *simulation) createCluster() {
 		}
 	}
 	s.configureCluster(sites, nodes)
-	s.minVoterCount = s.voterSiteCount
+	s.minVoterCount, s.settledVersion = s.voterSiteCount, s.cluster.Version
 	pendingCount := len(s.nodes)
 	for _, p := range s.listProcesses() {
 		p.callEngine(localSource, func() { p.engine.Bootstrap(func() { pendingCount-- }) })
@@ -134,11 +134,11 @@ func (s *simulation) changeMembership() {
 			name := site.Name
 			sites = slices.DeleteFunc(sites, func(other topology.Site) bool { return other.Name == name })
 		}
-	case choice == 3 && site.IsVoter && isSettled && voterCount >= 3 && s.countLostDisks() == 0 && !s.isEpochPending:
+	case choice == 3 && site.IsVoter && isSettled && voterCount >= 3 && s.mayLoseDisks(false, s.getNode(siteNodes[0])):
 		removed, s.isReplacingVoter = []topology.NodeID{drawElement(s.random, siteNodes...)}, true
 		nodes = append(nodes, s.createNode(site.Name))
 		s.result.Counts["voter replacement"]++
-	case choice >= 4 && s.countLostDisks() == 0:
+	case choice >= 4:
 		for range choice - 3 {
 			if site.IsVoter && voterCount > 1 {
 				site.IsVoter, voterCount = false, voterCount-1
@@ -152,6 +152,12 @@ func (s *simulation) changeMembership() {
 		}
 	default:
 		return
+	}
+	if lostCount := len(s.selectNodes(func(n *node) bool { return n.hasLostData })); lostCount > 0 {
+		if !s.mayLoseDisks(lostCount > (voterCount-1)/2) {
+			return
+		}
+		s.isOperatorOnCall = true // A new voter has no log either.
 	}
 	for _, id := range removed {
 		// Half of the removed nodes keep running, and must not answer from their old copies.

@@ -21,7 +21,8 @@ type node struct {
 	site    string
 	process *process // Nil while the node is down.
 	disk    disk
-	backup  *disk
+	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.
+	backups, formerHosts []archivedDisk
 
 	drift            float64 // Zero or clock.MaxDrift.
 	wallOffset       time.Duration
@@ -99,11 +100,27 @@ func (s *simulation) startNode(n *node) {
 	p.engine, err = replica.NewEngine(replica.Options{
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: s.leasePeriod, Visibility: s.visibility, MemoryBytes: s.memoryBytes,
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, SiteAsymmetries: s.statedAsymmetries,
-		Clock: p, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Network: p, Host: p, Logger: slog.New(probingHandler{handler, p}),
-		Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p},
+		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
+		Network: p, Host: p, Logger: slog.New(probingHandler{handler, p}),
+		Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p}, IsLogRolledBack: n.disk.isRolledBack,
 	})
+	n.disk.isRolledBack = false
 	s.requireNoError(err)
 	p.setTimer(s.drawDuration(0, time.Millisecond))
+}
+
+// processRandom can clear the high half of the first number, which is the process ID.
+type processRandom struct {
+	rand.Source
+	clearsNonce bool
+}
+
+func (r *processRandom) Uint64() uint64 {
+	if r.clearsNonce {
+		r.clearsNonce = false
+		return r.Source.Uint64() >> 32
+	}
+	return r.Source.Uint64()
 }
 
 func dropTimeAttribute(_ []string, attribute slog.Attr) slog.Attr {
@@ -144,6 +161,11 @@ func (p *process) collectCounters() {
 	counts["election"] += int(counters.ElectionCount)
 	counts["snapshot"] += int(counters.SnapshotCount)
 	counts["recovery"] += int(counters.RecoveryCount)
+	counts["lost log"] += int(counters.LostLogCount)
+	counts["history conflict"] += int(counters.HistoryConflictCount)
+	if s := p.simulation; counters.HistoryConflictCount > 0 && !s.hasLostWrites && !s.hasOperatorActed {
+		s.failf("false-conflict", "node %d has stopped %d ranges, though no write was lost", p.node.id, counters.HistoryConflictCount)
+	}
 	if counters.DivergenceCount > 0 && p != p.simulation.corruptedProcess {
 		p.simulation.failf("divergence", "node %d reports %d ranges with a wrong digest", p.node.id, counters.DivergenceCount)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/replica"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -231,7 +232,7 @@ var recoveryScenarios = []scenario{
 		s.restartNode(s.getNode(2), 0)
 		s.runFor(time.Second)
 	}},
-	{"lost-vote-is-requested-again", 3, 0, nil, func(s *simulation) {
+	{"lost-vote-is-requested-again", 3, 0, func(chosen *settings) { chosen.hasEqualNonces = true }, func(s *simulation) {
 		// Node 1 asks node 3 to campaign, which is the last that node 3 hears of it or of the next term.
 		backup := s.backUpDisk(2)
 		s.addLinkFault(6*time.Second, linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
@@ -247,6 +248,7 @@ var recoveryScenarios = []scenario{
 		first, second := s.getNode(1), s.getNode(2)
 		s.crashNode(first)
 		s.startNode(first)
+		s.runUntilVoting(1)
 		isMuted := true
 		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, _ *node, _ transport.Channel) bool { return from == first && isLeader(first) }})
 		firstTerm, electionCount := s.getStoredTerm(2), second.process.engine.GetStatus().ElectionCount
@@ -261,7 +263,7 @@ var recoveryScenarios = []scenario{
 			}
 			return from == second || from == first && s.now-requestedAt < 20*time.Millisecond
 		}})
-		s.runUntil(func() bool { return s.getStoredTerm(2) > firstTerm+1 })
+		s.runUntil(func() bool { return s.getStoredTerm(2) > lineage.GetNextTerm(firstTerm, 0, 0) })
 		isMuted = false
 		s.runUntil(func() bool { return first.process.engine.GetStatus().ElectionCount > 0 })
 		s.runFor(500 * time.Microsecond)
@@ -269,6 +271,7 @@ var recoveryScenarios = []scenario{
 		s.runUntil(func() bool { return isLeader(first) })
 		s.crashNode(first)
 		s.startNode(first)
+		s.runUntilVoting(1)
 		term := s.getStoredTerm(1)
 		// Node 2 forgets its vote, and recovers a log that has no entry of the term.
 		s.restoreDisk(2, backup)

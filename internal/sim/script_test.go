@@ -28,7 +28,7 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 }
 
 func TestScenarios(t *testing.T) {
-	for _, next := range slices.Concat(leaseScenarios, recoveryScenarios, snapshotScenarios, epochScenarios, availabilityScenarios) {
+	for _, next := range slices.Concat(leaseScenarios, recoveryScenarios, snapshotScenarios, availabilityScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)
 			if next.adjustSettings != nil {
@@ -114,6 +114,10 @@ func (s *simulation) restoreDisk(id topology.NodeID, backup disk) {
 
 func (s *simulation) hasDecidedRecovery(id topology.NodeID) bool {
 	return s.getNode(id).process.engine.GetStatus().RecoveryCount > 0
+}
+
+func (s *simulation) runUntilVoting(id topology.NodeID) {
+	s.runUntil(func() bool { return s.getNode(id).process.engine.GetStatus().RecoveringRangeCount == 0 })
 }
 
 // getStoredTerm returns the term of range 0 in the node's Raft log.

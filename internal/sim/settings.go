@@ -42,8 +42,10 @@ type settings struct {
 	clockSettings
 	// hasWrongClocks puts any number of wall clocks outside their bound, which only unscheduled writes tolerate.
 	hasWrongClocks bool
-	// hasFalseDeclarations declares rolled-back disks intact. The checks of reads and writes start after the faults.
-	hasFalseDeclarations bool
+	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.
+	hasEqualNonces bool
+	// exceedsAssumptions lets any number of disks lose data. The checks of reads and writes then start again on new keys.
+	exceedsAssumptions bool
 }
 
 // drawSettings enables a random subset of the faults, which reaches states that their full mix rarely does.
@@ -99,8 +101,14 @@ func drawSettings(seed uint64) settings {
 	if chosen.hasWrongClocks {
 		chosen.faultNames = append(chosen.faultNames, "clock step")
 	}
-	if chosen.hasFalseDeclarations = chosen.voterSiteCount >= 3 && random.IntN(8) == 0; chosen.hasFalseDeclarations {
-		chosen.faultNames = append(chosen.faultNames, "declaration")
+	chosen.exceedsAssumptions = random.IntN(5) == 0
+	if chosen.exceedsAssumptions {
+		chosen.faultNames = append(chosen.faultNames, drawElement(random, "many restored disks", "many restored disks", "host change"))
+	}
+	// Rare faults over a long time let changes of the voter set finish, so that a backup can precede several of them.
+	if random.IntN(8) == 0 {
+		chosen.faultInterval, chosen.faultPhase, chosen.commandInterval = period, 24*period, period/8
+		chosen.faultNames = append(chosen.faultNames[:1], "membership change", drawElement(random, "restored disk", "host change"), "many restored disks")
 	}
 	chosen.drawClockSettings(seed)
 	return chosen

@@ -64,11 +64,10 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 func (s *simulation) runRandomFaults() {
-	s.isHistoryIgnored = s.hasFalseDeclarations
 	s.startClients()
 	s.runFor(s.drawDuration(0, 2*s.leasePeriod))
 	s.injectFaults()
-	if s.hasFalseDeclarations {
+	if s.isOperatorOnCall {
 		s.checkConvergence()
 	}
 	s.checkLiveness()
@@ -136,11 +135,20 @@ func (s *simulation) runFor(duration time.Duration) {
 	s.now = max(s.now, end)
 }
 
+// maxOperatorRunCount bounds the runs of leasekv recover in one wait. A fault that has not ended can defeat a run.
+const maxOperatorRunCount = 5
+
 // waitUntil runs events until getProblem returns the empty string, and fails with its last result at the timeout.
 func (s *simulation) waitUntil(kind string, timeout time.Duration, getProblem func() string) {
-	deadline := s.now + timeout
+	startedAt, operatorRunCount := s.now, 0
 	for problem := getProblem(); problem != ""; problem = getProblem() {
-		if s.now > deadline {
+		if s.isOperatorOnCall && operatorRunCount < maxOperatorRunCount && s.now > startedAt+4*s.leasePeriod {
+			(&operator{simulation: s}).recoverRanges()
+			startedAt, operatorRunCount = s.now, operatorRunCount+1
+		} else if s.now > startedAt+timeout {
+			for _, p := range s.listProcesses() {
+				s.tracef("node %d has the copies %v", p.node.id, p.engine.ListCopies())
+			}
 			s.failf(kind, "timeout of %v: %s", timeout, problem)
 		}
 		s.runFor(s.leasePeriod / 10)

@@ -29,6 +29,7 @@ type slot struct {
 
 type workload struct {
 	slots             []*slot
+	retiredSlots      []*slot // No longer checked.
 	keysByName        map[string]*keyHistory
 	lastOperationID   int64
 	areClientsStopped bool
@@ -211,7 +212,7 @@ func (s *simulation) continueOperation(op *operation) {
 
 // abandonCommands ends the commands of a process that has crashed.
 func (s *simulation) abandonCommands(p *process) {
-	for _, target := range s.slots {
+	for _, target := range slices.Concat(s.retiredSlots, s.slots) {
 		for _, op := range slices.Clone(target.inFlight) {
 			if op.process == p {
 				op.outcome = uncertain

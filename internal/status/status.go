@@ -36,6 +36,9 @@ type Protocol struct {
 	RecoveringRangeCount int `json:"recovering_range_count"`
 	// MovingRangeCount counts the ranges whose copy or voter set does not match the configuration yet.
 	MovingRangeCount int `json:"moving_range_count"`
+	// BlockedRangeCount counts the ranges in which this node, or a majority of the voters, cannot finish its recovery.
+	BlockedRangeCount int        `json:"blocked_range_count"`
+	Blockages         []Blockage `json:"blockages,omitempty"`
 
 	GrantDurationMs float64 `json:"grant_duration_ms"`
 	LeadMs          float64 `json:"lead_ms"`
@@ -69,6 +72,18 @@ type Counters struct {
 	// DuplicateEntryCount counts the entries that a feed delivered although the log had them.
 	DuplicateEntryCount uint64 `json:"duplicate_entry_count"`
 	DivergenceCount     uint64 `json:"divergence_count"`
+	// LostLogCount counts the Raft logs that seemed intact, until another node proved them superseded or old.
+	LostLogCount uint64 `json:"lost_log_count"`
+	// HistoryConflictCount counts the ranges that this voter stopped because a holder had another history.
+	HistoryConflictCount uint64 `json:"history_conflict_count"`
+	// ResumedRangeCount counts the epochs that leasekv recover began from this node's copies.
+	ResumedRangeCount uint64 `json:"resumed_range_count"`
+}
+
+// Blockage says why some ranges are blocked.
+type Blockage struct {
+	Cause      string `json:"cause"`
+	RangeCount int    `json:"range_count"`
 }
 
 // Peer is one node's view of another.

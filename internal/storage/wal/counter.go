@@ -135,7 +135,7 @@ func (l *Log) checkCounter() error {
 // expireVerdict resets the stored verdict once the log has ranges and none is recovering.
 func (l *Log) expireVerdict() {
 	for _, state := range l.ranges {
-		if state.IsRecovering {
+		if state.IsRecovering && state.HasBase {
 			return
 		}
 	}

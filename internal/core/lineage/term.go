@@ -1,0 +1,30 @@
+// Package lineage gives every history of a range a unique identity (rule R8).
+//
+// Raft keeps a term unique only while a majority remembers its votes. Here a term also contains a random number of the
+// process that campaigned for it, so a position names one entry, and everything before it, whatever disks were restored.
+package lineage
+
+// From its high bits, a term has an epoch, a counter and a nonce.
+const (
+	nonceBits  = 24
+	epochShift = 50
+)
+
+// Epoch counts the times at which an operator has resumed a range from one copy. Every term of an epoch is higher than
+// those of earlier epochs.
+type Epoch uint16
+
+// MaxEpoch is the highest epoch that a term can hold.
+const MaxEpoch Epoch = 1<<(64-epochShift) - 1
+
+// GetEpoch returns the epoch of term.
+func GetEpoch(term uint64) Epoch { return Epoch(term >> epochShift) }
+
+// GetFirstTerm returns the lowest term of the epoch. No entry has that term.
+func (e Epoch) GetFirstTerm() uint64 { return uint64(e) << epochShift }
+
+// GetNextTerm returns the term for which a process campaigns after current. A higher skippedCount gives a higher term,
+// whatever the random processID is.
+func GetNextTerm(current uint64, skippedCount int, processID uint64) uint64 {
+	return (current>>nonceBits+1+uint64(skippedCount))<<nonceBits | processID>>(64-nonceBits)
+}

@@ -1,0 +1,59 @@
+package recovery
+
+import (
+	"fmt"
+
+	"leasekv/internal/topology"
+)
+
+// Cause says why a voter does not take part in its range. The values are part of the wire format.
+type Cause uint8
+
+const (
+	// NotBlocked is the cause of a voter that runs, or that has not tried to recover yet.
+	NotBlocked Cause = iota
+	// VoterMissing means that the voters that have answered cannot vouch for the log without Blockage.Node.
+	VoterMissing
+	// WitnessesMissing means that a majority lacks proof of an intact disk, and too few non-voter sites have reported.
+	WitnessesMissing
+	// DisksLost means that a majority of the voters is known to have lost data.
+	DisksLost
+	// HolderAhead means that Blockage.Node has committed entries that the voters lack.
+	HolderAhead
+	// CopyMissing means that Blockage.Node has a copy, and no voter sends this one any.
+	CopyMissing
+	// HistoryConflict means that Blockage.Node has committed entries that the voters have replaced by others.
+	HistoryConflict
+	// StoppedByOperator means that leasekv recover has stopped the voter, and no new epoch has begun.
+	StoppedByOperator
+	// CauseCount is the number of causes.
+	CauseCount
+)
+
+// Blockage is a cause, with the node that it concerns, if any.
+type Blockage struct {
+	Cause Cause           `json:"cause,omitempty"`
+	Node  topology.NodeID `json:"node,omitempty"`
+}
+
+// Describe returns the blockage as a clause for an operator. nodeName is the name of Node.
+func (b Blockage) Describe(nodeName string) string {
+	switch b.Cause {
+	case VoterMissing:
+		return fmt.Sprintf("voter %s does not answer, and too few of the others can prove that their disks are intact", nodeName)
+	case WitnessesMissing:
+		return "a majority of the voters has rebooted or was restored, and at most half of the non-voter sites answer to confirm their logs"
+	case DisksLost:
+		return "a majority of the voters has empty or older disks, so acknowledged writes may be missing"
+	case HolderAhead:
+		return fmt.Sprintf("node %s has writes that the voters lack, so their disks are older than its copy", nodeName)
+	case CopyMissing:
+		return fmt.Sprintf("no voter that answers has a current copy, and node %s has a copy", nodeName)
+	case HistoryConflict:
+		return fmt.Sprintf("node %s has writes that the voters have lost and replaced by others", nodeName)
+	case StoppedByOperator:
+		return "leasekv recover has stopped the voters and has not finished"
+	default:
+		return ""
+	}
+}

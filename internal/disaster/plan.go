@@ -1,0 +1,181 @@
+package disaster
+
+import (
+	"cmp"
+	"slices"
+
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/recovery"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// indexMargin separates a new epoch from the entries that only unreachable nodes have. A key's version is an index, so a
+// WATCH from the old epoch then still sees every later write as a change.
+const indexMargin = 1 << 24
+
+// Plan says how one range that cannot recover by itself would be resumed.
+type Plan struct {
+	Fence
+	// Blockage is the most specific cause that a node reports.
+	Blockage recovery.Blockage `json:"blockage"`
+	// Copies has the report of each node that answered and has or should have the range.
+	Copies []Copy `json:"copies"`
+	// Best is the copy to resume from. Its Resumable is zero if no node that answered has the keys.
+	Best Copy `json:"best"`
+	// DroppedEntryCount counts the entries that some node has had beyond Best. Each may be an acknowledged write.
+	DroppedEntryCount uint64 `json:"dropped_entry_count"`
+	// IsLossless is set if no acknowledged write can be missing from Best, unless a disk without proof was restored.
+	IsLossless bool `json:"is_lossless"`
+	// MissingNodes must answer, or be declared destroyed, before the range can be resumed.
+	MissingNodes []topology.NodeID `json:"missing_nodes,omitempty"`
+}
+
+// survey is the state of one range at the nodes that answered.
+type survey struct {
+	cluster    *topology.Cluster
+	rangeID    topology.RangeID
+	copies     []Copy
+	isAnswered map[topology.NodeID]bool
+}
+
+func (s *survey) getEpochs() (begun, fenced lineage.Epoch) {
+	for _, next := range s.copies {
+		begun, fenced = max(begun, next.Epoch), max(fenced, next.MinEpoch)
+	}
+	return begun, fenced
+}
+
+// findNewest returns the copy with the highest known position, and in a tie the one with the most voter sets.
+func (s *survey) findNewest() (newest Copy) {
+	for _, next := range s.copies {
+		if newest.Known.IsBefore(next.Known) || newest.Known == next.Known && len(newest.VoterSets) < len(next.VoterSets) {
+			newest = next
+		}
+	}
+	return newest
+}
+
+// countVoters counts the voters whose copy isCounted accepts.
+func (s *survey) countVoters(voters []topology.NodeID, isCounted func(Copy) bool) (count int) {
+	for _, next := range s.copies {
+		if slices.Contains(voters, next.Node) && isCounted(next) {
+			count++
+		}
+	}
+	return count
+}
+
+// listSilentNodes omits the nodes that the configuration has removed, since every node refuses those.
+func (s *survey) listSilentNodes(nodes []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return s.isAnswered[id] || s.cluster.GetNode(id) == nil })
+}
+
+// findBlockage returns the zero Blockage if the range serves, or may still recover by itself.
+func (s *survey) findBlockage() (blockage recovery.Blockage) {
+	begun, fenced := s.getEpochs()
+	isRunning := func(next Copy) bool { return next.State == recovery.Running && next.Epoch == begun }
+	newest, voters := s.findNewest(), s.cluster.GetVoters(s.rangeID)
+	if len(newest.VoterSets) > 0 {
+		voters = newest.VoterSets[0]
+	}
+	hasKeys := slices.ContainsFunc(s.copies, func(next Copy) bool {
+		return isRunning(next) && !next.Resumable.IsBefore(next.Known) && next.Resumable.Term == newest.Known.Term
+	})
+	if fenced <= begun && hasKeys && 2*s.countVoters(voters, isRunning) > len(voters) {
+		return blockage
+	}
+	for _, next := range s.copies {
+		// The cause that made the operator stop the voters says more than the stop.
+		if cause := next.Blockage.Cause; cause > blockage.Cause && cause != recovery.StoppedByOperator {
+			blockage = next.Blockage
+		}
+	}
+	silent := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return s.isAnswered[id] })
+	switch {
+	case blockage.Cause != recovery.NotBlocked:
+	case fenced > begun:
+		blockage.Cause = recovery.StoppedByOperator
+	case 2*len(silent) >= len(voters):
+		blockage = recovery.Blockage{Cause: recovery.VoterMissing, Node: silent[0]}
+	}
+	return blockage
+}
+
+// chooseBest returns the copy with the highest log among those that are not behind the longest committed history. Of
+// conflicting histories, the longest has the most writes since they parted.
+func (s *survey) chooseBest() Copy {
+	var longest storage.Position
+	for _, next := range s.copies {
+		if next.Resumable.Index != 0 && compareLengths(next.Committed, longest) > 0 {
+			longest = next.Committed
+		}
+	}
+	configured := s.cluster.GetVoters(s.rangeID)
+	// getRank prefers the configured voters, in an order that spreads the ranges over them.
+	getRank := func(next Copy) int {
+		if index := slices.Index(configured, next.Node); index >= 0 {
+			return (index + int(s.rangeID)) % len(configured)
+		}
+		return len(configured) + (int(next.Node)+int(s.rangeID))%len(s.cluster.Nodes)
+	}
+	var best Copy
+	for _, next := range s.copies {
+		if next.Resumable.Term < longest.Term || next.Resumable.Index < longest.Index {
+			continue
+		}
+		if best.Node == 0 || best.Resumable.IsBefore(next.Resumable) || best.Resumable == next.Resumable && getRank(next) < getRank(best) {
+			best = next
+		}
+	}
+	return best
+}
+
+func compareLengths(first, second storage.Position) int {
+	return cmp.Or(cmp.Compare(lineage.GetEpoch(first.Term), lineage.GetEpoch(second.Term)), cmp.Compare(first.Index, second.Index))
+}
+
+// listMissingNodes returns the silent nodes that could still serve as the old voters, that the new epoch needs for a
+// majority, or that may have the only copy.
+func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
+	configured := s.cluster.GetVoters(s.rangeID)
+	if silent := s.listSilentNodes(configured); 2*len(silent) >= len(configured) {
+		missing = silent
+	}
+	for _, voters := range slices.Concat(s.findNewest().VoterSets, best.VoterSets) {
+		if silent := s.listSilentNodes(voters); 2*len(silent) > len(voters) {
+			missing = append(missing, silent...)
+		}
+	}
+	for _, site := range s.cluster.Sites {
+		if best.Resumable.Index == 0 {
+			missing = append(missing, s.listSilentNodes(s.cluster.GetHolders(site.Name, s.rangeID))...)
+		}
+	}
+	slices.Sort(missing)
+	return slices.Compact(missing)
+}
+
+func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
+	best, newest := s.chooseBest(), s.findNewest()
+	begun, fenced := s.getEpochs()
+	plan := Plan{Fence: Fence{s.rangeID, max(begun, fenced) + 1}, Blockage: blockage, Copies: s.copies, Best: best, MissingNodes: s.listMissingNodes(best)}
+	if best.Resumable.IsBefore(newest.Known) {
+		plan.DroppedEntryCount = max(newest.Known.Index, best.Resumable.Index+1) - best.Resumable.Index
+	}
+	plan.IsLossless = best.Resumable.Index != 0 && plan.DroppedEntryCount == 0 &&
+		blockage.Cause != recovery.HolderAhead && blockage.Cause != recovery.HistoryConflict
+	for _, voters := range newest.VoterSets {
+		reliableCount := s.countVoters(voters, func(next Copy) bool { return next.State != recovery.Lost })
+		plan.IsLossless = plan.IsLossless && 2*reliableCount >= len(voters)
+	}
+	return plan
+}
+
+func (p *Plan) buildResumption() Resumption {
+	var highestIndex uint64
+	for _, next := range p.Copies {
+		highestIndex = max(highestIndex, next.Known.Index)
+	}
+	return Resumption{Fence: p.Fence, From: p.Best.Resumable, MinIndex: highestIndex + indexMargin}
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"leasekv/internal/core/recovery"
+	"leasekv/internal/status"
+)
+
+// setBlockage records why this node takes no part in the range as a voter, and tells the holders, which then refuse
+// commands at once instead of waiting.
+func (r *replica) setBlockage(blockage recovery.Blockage) {
+	if blockage == r.blockage {
+		return
+	}
+	r.blockage = blockage
+	r.broadcastRecord(blockageRecord, uint64(blockage.Cause), uint64(blockage.Node))
+	if e := r.engine; blockage.Cause != recovery.NotBlocked && e.now >= e.nextBlockageLogAt[blockage.Cause] {
+		e.nextBlockageLogAt[blockage.Cause] = e.now.Add(30 * e.timing.Period)
+		e.logger.Warn("a range is blocked; leasekv status counts all of them", "range", r.id, "cause", e.describeBlockage(blockage))
+	}
+}
+
+func (e *Engine) describeBlockage(blockage recovery.Blockage) string {
+	return blockage.Describe(e.getNodeName(blockage.Node))
+}
+
+// checkMissingCopy reports the case in which rule R6 cannot start or finish: this node should be a voter, and no voter
+// sends it the keys.
+func (r *replica) checkMissingCopy() {
+	e, v := r.engine, r.voter
+	lacksKeys := !r.isLoaded || !r.isCopyInEpoch() || v != nil && !v.isStopped() && r.log.getLastIndex() < v.log.base.Index
+	var holder *subscriber
+	if lacksKeys && !r.isSnapshotPending && r.getFeedLag() > e.timing.Period && slices.Contains(e.cluster.GetVoters(r.id), e.self.id) {
+		for index := range r.subscribers {
+			if next := &r.subscribers[index]; holder == nil || holder.report.position.IsBefore(next.report.position) {
+				holder = next
+			}
+		}
+	}
+	isMissing := holder != nil && holder.report.position.Index != 0
+	if isMissing && r.blockage.Cause == recovery.NotBlocked {
+		r.setBlockage(recovery.Blockage{Cause: recovery.CopyMissing, Node: holder.node})
+	} else if !isMissing && r.blockage.Cause == recovery.CopyMissing {
+		r.setBlockage(recovery.Blockage{})
+	}
+}
+
+// findMajorityBlockage returns the most specific blockage of the voters, if the others that are live are no majority.
+func (r *replica) findMajorityBlockage() (blockage recovery.Blockage) {
+	e, voters := r.engine, r.getVoters()
+	var blockedCount int
+	for _, l := range r.links {
+		if l.blockage.Cause != recovery.NotBlocked && !l.isCovering && l.peer.isLive && slices.Contains(voters, l.peer.id) {
+			blockedCount++
+			if l.blockage.Cause > blockage.Cause {
+				blockage = l.blockage
+			}
+		}
+	}
+	if blockedCount == 0 || e.countLiveVoters(voters)-blockedCount >= getMajority(len(voters)) {
+		return recovery.Blockage{}
+	}
+	return blockage
+}
+
+// listBlockages groups the blocked ranges by their cause, the most frequent first.
+func (e *Engine) listBlockages() []status.Blockage {
+	rangeCounts := map[recovery.Blockage]int{}
+	for _, r := range e.replicaList {
+		if blockage := cmp.Or(r.blockage, r.findMajorityBlockage()); blockage.Cause != recovery.NotBlocked && !r.isLeaving() {
+			rangeCounts[blockage]++
+		}
+	}
+	var blockages []status.Blockage
+	for blockage, rangeCount := range rangeCounts {
+		blockages = append(blockages, status.Blockage{Cause: e.describeBlockage(blockage), RangeCount: rangeCount})
+	}
+	slices.SortFunc(blockages, func(a, b status.Blockage) int {
+		return cmp.Or(cmp.Compare(b.RangeCount, a.RangeCount), cmp.Compare(a.Cause, b.Cause))
+	})
+	return blockages
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"maps"
+
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/recovery"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+const voterMetadataVersion = 1
+
+// voterMetadata is stored beside the Raft log of a range. It outlives that log and the voter role.
+type voterMetadata struct {
+	generations recovery.Generations
+	// isLogLost is set from the proof that the log is old or superseded until the next recovery.
+	isLogLost bool
+	// minEpoch is the lowest epoch in which this node may be a voter, and fenceCause the reason for it (rule R8).
+	minEpoch   lineage.Epoch
+	fenceCause recovery.Blockage
+	// removedAt is the committed position at which this node last ended its voter role, and successors the voter set there.
+	removedAt  storage.Position
+	successors []topology.NodeID
+}
+
+func (m *voterMetadata) encode() []byte {
+	buffer := wire.AppendUvarints(nil, voterMetadataVersion, wire.EncodeBool(m.isLogLost), uint64(m.minEpoch),
+		uint64(m.fenceCause.Cause), uint64(m.fenceCause.Node), m.removedAt.Term, m.removedAt.Index)
+	return m.generations.AppendTo(appendVoters(buffer, m.successors))
+}
+
+func decodeVoterMetadata(data []byte) (voterMetadata, error) {
+	if len(data) == 0 {
+		return voterMetadata{}, nil
+	}
+	reader := wire.NewReader(data)
+	if reader.ReadUvarint() != voterMetadataVersion {
+		reader.Fail()
+	}
+	return voterMetadata{
+		isLogLost: reader.ReadBool(), minEpoch: readEpoch(&reader), fenceCause: readBlockage(&reader),
+		removedAt: readPosition(&reader), successors: readVoters(&reader), generations: recovery.ReadGenerations(&reader),
+	}, reader.GetError()
+}
+
+// saveVoterMetadata calls done, if any, once the current metadata is durable.
+func (r *replica) saveVoterMetadata(done func()) {
+	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Metadata: r.voterMetadata.encode()}, done)
+}
+
+// mergeGenerations also forgets the nodes that have left the cluster, whose IDs are never used again.
+func (r *replica) mergeGenerations(known recovery.Generations) {
+	cluster := r.engine.cluster
+	r.generations = r.generations.Merge(known)
+	maps.DeleteFunc(r.generations, func(id topology.NodeID, _ recovery.Generation) bool {
+		return id != r.engine.self.id && cluster.GetNode(id) == nil && id < cluster.GetNextNodeID()
+	})
+}

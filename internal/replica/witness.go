@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/recovery"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// copyReport is what a holder tells a voter with each subscription. It makes the holder a witness of the history (rule R8).
+type copyReport struct {
+	// position is the highest committed position that the holder has had.
+	position storage.Position
+	// term is the highest in which the holder has seen a leader, or the first of its epoch.
+	term uint64
+	// generation is the one that the holder knows of the voter.
+	generation recovery.Generation
+}
+
+func (r *replica) getWitnessedPosition() storage.Position {
+	return getLaterPosition(getLaterPosition(r.log.getLast(), r.exactFrom), r.removedAt)
+}
+
+func (r *replica) writeSubscription(l *link) {
+	position := r.getWitnessedPosition()
+	term := max(position.Term, r.acknowledged.Term, r.leaderTerm, r.required.Term)
+	r.writeHolderRecord(l.peer, subscribeRecord, uint64(l.flags), position.Term, position.Index, term-position.Term, uint64(r.generations[l.peer.id]))
+}
+
+func readCopyReport(reader *wire.Reader) copyReport {
+	position := readPosition(reader)
+	return copyReport{position: position, term: position.Term + reader.ReadUvarint(), generation: recovery.Generation(reader.ReadUvarint())}
+}
+
+// reportCopy repeats the subscriptions. Each voter checks the copy again, and answers with its watermark.
+func (r *replica) reportCopy() {
+	for index := range r.links {
+		r.writeSubscription(&r.links[index])
+	}
+}
+
+// forgetUnbackedRelease lowers releasedIndex to the end of the log, and reports whether it has changed. A watermark
+// names only an index, and voters that have restarted from older disks may give that index to another entry.
+func (r *replica) forgetUnbackedRelease() bool {
+	lastIndex := r.log.getLastIndex()
+	if r.releasedIndex <= lastIndex {
+		return false
+	}
+	r.releasedIndex, r.announcedRelease, r.engine.filters[r.id].releasedIndex = lastIndex, min(r.announcedRelease, lastIndex), 0
+	return true
+}
+
+func (r *replica) receiveCopyReport(holder *subscriber, report copyReport) {
+	holder.report, holder.isCopyChecked, r.hasUncheckedCopy = report, false, true
+	r.markChanged()
+	epoch := lineage.GetEpoch(report.term)
+	if epoch < r.epoch {
+		r.writeVoterRecord(holder.stream, epochRecord, uint64(r.epoch))
+	}
+	r.observeEpoch(epoch)
+	if r.isVoting() {
+		r.voter.checkGeneration(report.generation, r.generations[r.engine.self.id])
+	}
+}
+
+func (r *replica) locatePosition(position storage.Position) lineage.Relation {
+	return r.lineage.LocatePosition(position, r.log.getLast())
+}
+
+// hasDurablePosition is hasDurableIndex for a position that the copy must not contradict.
+func (r *replica) hasDurablePosition(position storage.Position) bool {
+	return r.hasDurableIndex(position.Index) && r.locatePosition(position) != lineage.Conflicting
+}
+
+// canVouchFor reports whether the history of the Raft log has the committed position.
+func (v *voter) canVouchFor(position storage.Position) bool {
+	r := v.replica
+	return position.Index == 0 || v.log.hasPosition(position) ||
+		position.Index < v.log.base.Index && r.locatePosition(position) == lineage.Contained && r.locatePosition(v.log.base) == lineage.Contained
+}
+
+// checkCopies compares the reported copies with this voter's history, as far as that has reached them. Two committed
+// positions of one epoch that conflict prove that acknowledged writes are missing, which stops the voter.
+func (v *voter) checkCopies() {
+	r := v.replica
+	r.hasUncheckedCopy = false
+	var highestTerm uint64
+	for index := range r.subscribers {
+		holder := &r.subscribers[index]
+		if holder.isCopyChecked {
+			continue
+		}
+		position := holder.report.position
+		relation := r.locatePosition(position)
+		if relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == v.epoch {
+			v.stopForConflict(holder.node)
+			return
+		}
+		if v.rawNode != nil && !holder.isVouchedFor && v.canVouchFor(position) {
+			v.coverSubscriber(holder)
+		}
+		// A copy that is not contained gets a whole snapshot, and is then reported again.
+		holder.isCopyChecked = v.rawNode != nil && relation != lineage.Ahead && (holder.isVouchedFor || relation != lineage.Contained)
+		r.hasUncheckedCopy, highestTerm = r.hasUncheckedCopy || !holder.isCopyChecked, max(highestTerm, holder.report.term)
+	}
+	// After a rollback, only a leader of a higher term commits an entry that contains or contradicts what the holders know.
+	if v.rawNode != nil && highestTerm > v.getTerm() {
+		v.processReady()
+		v.observeTerm(highestTerm)
+	}
+}
+
+func (v *voter) stopForConflict(witness topology.NodeID) {
+	v.replica.engine.counters.HistoryConflictCount++
+	v.replica.raiseFence(v.epoch+1, recovery.Blockage{Cause: recovery.HistoryConflict, Node: witness})
+}
+
+// hasConflictingCopy reports whether this node's own copy and the committed part of its Raft log are of two histories.
+func (v *voter) hasConflictingCopy() bool {
+	r := v.replica
+	index := max(min(v.log.hardState.Commit, r.log.getLastIndex()), v.log.base.Index)
+	return r.isLoaded && r.locatePosition(v.log.getPosition(index)) == lineage.Conflicting
+}
+
+// listWitnesses returns the subscribers' reports, and whether they include more than half of the non-voter sites.
+func (r *replica) listWitnesses() (witnesses []recovery.Witness, hasMajority bool) {
+	cluster := r.engine.cluster
+	for index := range r.subscribers {
+		witnesses = append(witnesses, recovery.Witness{Node: r.subscribers[index].node, Position: r.subscribers[index].report.position})
+	}
+	var siteCount, reportedCount int
+	for _, site := range cluster.Sites {
+		if holders := cluster.GetHolders(site.Name, r.id); len(holders) > 0 && !slices.Contains(cluster.GetVoters(r.id), holders[0]) {
+			siteCount++
+			if slices.ContainsFunc(holders, func(id topology.NodeID) bool { return r.findSubscriber(id) != nil }) {
+				reportedCount++
+			}
+		}
+	}
+	return witnesses, siteCount == 0 || 2*reportedCount > siteCount
+}
