@@ -27,7 +27,7 @@ type Copy struct {
 	// State describes the Raft log. A voter that was stopped keeps the state of its disk.
 	State    recovery.State    `json:"state,omitempty"`
 	Blockage recovery.Blockage `json:"blockage,omitzero"`
-	// IsServing is set while the node has a lease and knows the leader.
+	// IsServing is set while the node is a running voter, has a lease and knows the leader.
 	IsServing bool `json:"is_serving,omitempty"`
 }
 

@@ -84,12 +84,14 @@ func (v *voter) resetLog(base storage.Position, voters []topology.NodeID) {
 
 func (v *voter) reviewRecovery() {
 	r, e, state := v.replica, v.replica.engine, v.recovery
+	if state.isWriting {
+		return
+	}
 	isIntact := state.logState == recovery.Intact
 	if !isIntact || r.blockage.Cause != recovery.NotBlocked {
 		e.nextRecovering++
 	}
 	switch {
-	case state.isWriting:
 	case state.isDecided:
 		r.raiseReleasedIndex(v.log.base.Index)
 		if r.hasDurablePosition(v.log.base) {

@@ -34,7 +34,7 @@ func (r *replica) describeCopy() disaster.Copy {
 	described := disaster.Copy{
 		Range: r.id, Node: r.engine.self.id, Epoch: r.epoch, MinEpoch: r.minEpoch, Committed: r.log.getLast(),
 		Known: r.getWitnessedPosition(), State: r.getLogState(), Blockage: r.blockage,
-		IsServing: r.lease.isValid(r.engine.now) && r.getWriteTarget() != nil,
+		IsServing: r.isVoting() && r.lease.isValid(r.engine.now) && r.getWriteTarget() != nil,
 	}
 	described.Resumable, _ = r.findResumableEntries()
 	switch v := r.voter; {

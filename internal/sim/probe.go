@@ -54,7 +54,7 @@ func (s *simulation) recordAppliedWrite(p *process, write storage.Write) {
 // recordShownVersion probes every node when p is the first to show a change of the key.
 func (s *simulation) recordShownVersion(p *process, key *keyHistory, record storage.Record) {
 	isChanged := record.Version > key.existingVersion && (record.Exists || key.absentVersion < key.existingVersion)
-	if !record.Exists {
+	if !record.Exists && (key.existingVersion != 0 || !s.hasLostWrites) { // A lost history has other indexes.
 		key.absentVersion = max(key.absentVersion, record.Version)
 	} else if isChanged {
 		key.existingVersion = record.Version

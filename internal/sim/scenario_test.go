@@ -180,6 +180,9 @@ var recoveryScenarios = []scenario{
 		s.dropFeed(2)
 		s.restoreDisk(2, backup)
 		s.repeatWrites(1, 4*time.Second)
+		if count := s.getNode(2).process.engine.GetStatus().LostLogCount; count > 0 {
+			s.failf("lost-write", "the recovered log lacked acknowledged entries %d times", count)
+		}
 	}},
 	{"rollback-meets-deposed-leader", 3, 0, nil, func(s *simulation) {
 		backup := s.backUpDisk(2)

@@ -16,12 +16,12 @@ const (
 	VoterMissing
 	// WitnessesMissing means that a majority lacks proof of an intact disk, and too few non-voter sites have reported.
 	WitnessesMissing
+	// CopyMissing means that Blockage.Node has a copy, and no voter sends this one any.
+	CopyMissing
 	// DisksLost means that a majority of the voters is known to have lost data.
 	DisksLost
 	// HolderAhead means that Blockage.Node has committed entries that the voters lack.
 	HolderAhead
-	// CopyMissing means that Blockage.Node has a copy, and no voter sends this one any.
-	CopyMissing
 	// HistoryConflict means that Blockage.Node has committed entries that the voters have replaced by others.
 	HistoryConflict
 	// StoppedByOperator means that leasekv recover has stopped the voter, and no new epoch has begun.

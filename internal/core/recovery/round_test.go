@@ -1,0 +1,92 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// silent stands for a node that has not answered.
+const silent = StateCount
+
+var (
+	logEnd        = storage.Position{Term: 5, Index: 10}
+	laterPosition = storage.Position{Term: 5, Index: 11}
+)
+
+// newRound returns the round of node 1 in a range with one voter for each state. All have the same log.
+func newRound(states ...State) *Round {
+	round := &Round{HasWitnessMajority: true, HasWaited: true}
+	for index := range states {
+		round.ConfiguredVoters = append(round.ConfiguredVoters, topology.NodeID(index+1))
+	}
+	for index, state := range states {
+		if voters := round.ConfiguredVoters; state != silent {
+			round.Answers = append(round.Answers, &Answer{From: voters[index], State: state, Term: 5, Last: logEnd, CommittedVoters: voters, LatestVoters: voters})
+		}
+	}
+	return round
+}
+
+func TestFindBlockage(t *testing.T) {
+	electLeader := func(r *Round) { r.Answers[1].IsLeader = true }
+	for name, test := range map[string]struct {
+		states   []State
+		adjust   func(*Round)
+		expected Blockage
+	}{
+		"running majority":                {[]State{Lost, Running, Running, Running, silent}, electLeader, Blockage{}},
+		"running majority without leader": {[]State{Lost, Running, Running, Running, silent}, nil, Blockage{VoterMissing, 5}},
+		"running minority":                {[]State{Unproven, Running, Running, silent, silent}, electLeader, Blockage{VoterMissing, 4}},
+		"deposed leader": {[]State{Lost, Running, Running, Running, silent}, func(r *Round) {
+			r.Answers[1].IsLeader, r.Answers[2].Term = true, 6
+		}, Blockage{VoterMissing, 5}},
+		"newer voter set": {[]State{Unproven, Running, Running}, func(r *Round) {
+			r.Answers[1].IsLeader, r.Answers[1].Last, r.Answers[1].LatestVoters = true, laterPosition, []topology.NodeID{1, 2, 3, 4}
+		}, Blockage{VoterMissing, 4}},
+		"all rebooted":                   {[]State{Unproven, Unproven, Lost}, nil, Blockage{}},
+		"all rebooted without witnesses": {[]State{Unproven, Unproven, Intact}, func(r *Round) { r.HasWitnessMajority = false }, Blockage{Cause: WitnessesMissing}},
+		"one rebooted without witnesses": {[]State{Unproven, Intact, Running}, func(r *Round) { r.HasWitnessMajority = false }, Blockage{}},
+		"majority lost":                  {[]State{Lost, Lost, Running}, nil, Blockage{Cause: DisksLost}},
+		"stopped voter":                  {[]State{Unproven, Unproven, Stopped}, nil, Blockage{VoterMissing, 3}},
+		"holder ahead":                   {[]State{Unproven, Unproven, Unproven}, func(r *Round) { r.Witnesses = []Witness{{7, laterPosition}} }, Blockage{HolderAhead, 7}},
+		"holder ahead in an older term": {[]State{Unproven}, func(r *Round) {
+			r.Witnesses = []Witness{{7, storage.Position{Term: 4, Index: 11}}}
+		}, Blockage{HolderAhead, 7}},
+		"former voter ahead":      {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].Witnessed = laterPosition }, Blockage{HolderAhead, 3}},
+		"silent configured voter": {[]State{Unproven, Intact, Lost}, func(r *Round) { r.ConfiguredVoters = []topology.NodeID{1, 2, 4} }, Blockage{VoterMissing, 4}},
+		"newer configuration":     {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].ConfigurationVersion = 2 }, Blockage{VoterMissing, 3}},
+		"intact majority":         {[]State{Intact, Intact, Running, silent, silent}, func(r *Round) { r.HasWitnessMajority = false }, Blockage{}},
+		"intact majority early":   {[]State{Intact, Intact, silent}, func(r *Round) { r.HasWaited = false }, Blockage{VoterMissing, 3}},
+		"intact minority":         {[]State{Intact, Unproven, silent}, nil, Blockage{VoterMissing, 3}},
+		"intact beside new voter": {[]State{Intact, Lost}, nil, Blockage{}},
+		"superseded confirmer":    {[]State{Intact, Intact, silent}, func(r *Round) { r.Answers[0].Generations = Generations{2: 1} }, Blockage{VoterMissing, 3}},
+	} {
+		round := newRound(test.states...)
+		if test.adjust != nil {
+			test.adjust(round)
+		}
+		require.Equal(t, test.expected, round.FindBlockage(), name)
+	}
+}
+
+func TestEveryCauseIsDescribed(t *testing.T) {
+	for cause := NotBlocked + 1; cause < CauseCount; cause++ {
+		require.NotEmpty(t, Blockage{Cause: cause}.Describe("a"), "cause %d", cause)
+	}
+}
+
+func FuzzReadGenerations(f *testing.F) {
+	f.Add(Generations{1: 2, 300: 1 << 40}.AppendTo(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reader := wire.NewReader(data)
+		if decoded := ReadGenerations(&reader); reader.GetError() == nil {
+			reader = wire.NewReader(decoded.AppendTo(nil))
+			require.Equal(t, decoded, ReadGenerations(&reader))
+		}
+	})
+}

@@ -1,0 +1,255 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"leasekv/internal/disaster"
+	"leasekv/internal/topology"
+)
+
+// disasterScenarios roll back a majority of the voters. The checks continue wherever some copy has every write.
+var disasterScenarios = []scenario{
+	{"majority-loses-disks", 3, 1, nil, func(s *simulation) {
+		s.isolateNode(3)
+		s.dropFeed(4)
+		s.repeatWrites(1, time.Second)
+		s.restoreDisk(1, newDisk(s.cluster))
+		s.restoreDisk(2, newDisk(s.cluster))
+		s.healLinks()
+		s.requireBlockage(4, "empty or older disks")
+		s.suspendChecks()
+		s.resumeRanges()
+		s.checkConvergence()
+	}},
+	{"all-voters-lose-disks", 3, 2, nil, func(s *simulation) {
+		s.dropFeed(4)
+		s.repeatWrites(1, time.Second)
+		for _, id := range (nodeIDs{1, 2, 3}) {
+			s.restoreDisk(id, newDisk(s.cluster))
+		}
+		s.healLinks()
+		s.requireBlockage(4, "node-5 has a copy")
+		s.resumeRanges()
+	}},
+	{"all-voters-restored", 3, 1, nil, func(s *simulation) {
+		backups := s.backUpDisks(1, 2, 3)
+		s.repeatWrites(1, time.Second)
+		s.isolateNode(4)
+		s.restoreDisks(backups)
+		s.requireBlockage(1, "non-voter sites")
+		s.healLinks()
+		s.requireBlockage(4, "node-4 has writes that the voters lack")
+		s.resumeRanges()
+	}},
+	{"rebooted-majority-lacks-voter", 3, 1, nil, func(s *simulation) {
+		// Only the Raft log of node 2 has the last writes, which no store has durably.
+		s.isolateNode(3)
+		s.repeatWrites(1, time.Second)
+		for _, n := range s.nodes {
+			s.restoreDisk(n.id, n.disk.cloneDisk())
+		}
+		s.crashNodes(1)
+		s.healLinks()
+		s.requireBlockage(2, "voter node-1 does not answer")
+		if plans := s.resumeRanges(); !plans[0].IsLossless {
+			s.failf("wrong-plan", "the plan %+v is not lossless", plans[0])
+		}
+		s.requireWriteWithin(3, s.leasePeriod)
+	}},
+	{"late-witness-is-ahead", 1, 3, nil, func(s *simulation) { meetLateWitness(s, 3*time.Second, time.Second/10) }},
+	{"late-witness-is-behind", 1, 3, nil, func(s *simulation) { meetLateWitness(s, time.Second/10, 3*time.Second) }},
+	{"witness-has-only-a-watermark", 1, 2, nil, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.dropFeed(2)
+		s.dropFeed(3)
+		s.repeatWrites(1, time.Second)
+		s.suspendChecks()
+		s.restoreDisk(1, backup)
+		s.restartChecks()
+		s.healLinks()
+		s.waitUntilServing()
+		// Node 2 must not take the next entry as released while node 3 still has a lease without its intent.
+		s.isolateNode(3)
+		s.repeatWrites(1, time.Second)
+	}},
+	{"witness-has-only-a-higher-term", 1, 1, nil, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.dropFeed(2)
+		s.raiseTerm(1)
+		s.repeatWrites(1, time.Second)
+		s.runFor(12 * time.Second)
+		s.suspendChecks()
+		s.isOperatorOnCall = false
+		s.restoreDisk(1, backup)
+		s.restartChecks()
+	}},
+	{"unreachable-copy-is-ahead", 3, 1, nil, func(s *simulation) {
+		backups := s.backUpDisks(1, 2, 3)
+		s.repeatWrites(1, time.Second)
+		s.isolateNode(4)
+		s.suspendChecks()
+		s.restoreDisks(backups)
+		s.resumeRanges(4)
+		s.healLinks()
+		s.checkConvergence()
+	}},
+	{"epoch-number-is-used-twice", 3, 1, nil, func(s *simulation) {
+		backups := s.backUpDisks(1, 2, 3)
+		for _, unreachable := range []nodeIDs{nil, {4}} {
+			s.repeatWrites(1, time.Second)
+			s.dropMessages(unreachable, allNodes)
+			s.suspendChecks()
+			s.restoreDisks(backups)
+			s.resumeRanges(unreachable...)
+			s.restartChecks()
+			s.runFor(2 * s.leasePeriod)
+		}
+		s.repeatWrites(1, time.Second)
+		s.healLinks()
+		s.requireBlockage(4, "lost and replaced")
+		s.suspendChecks()
+		s.checkConvergence()
+	}},
+	{"log-and-store-of-two-histories", 1, 0, useSnapshots, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.raiseTerm(1)
+		first := s.backUpDisk(1)
+		s.suspendChecks()
+		s.restoreDisk(1, backup)
+		s.waitUntilServing()
+		s.repeatWrites(1, time.Second)
+		s.repeatWrites(1, time.Second)
+		mixed := s.backUpDisk(1)
+		mixed.store = first.store
+		s.restoreDisk(1, mixed)
+		s.requireBlockage(1, "lost and replaced")
+		s.checkConvergence()
+	}},
+	{"resumption-waits-for-old-leases", 1, 1, func(chosen *settings) {
+		chosen.leasePeriod, chosen.minLatency, chosen.maxLatency = 8*time.Second, 700*time.Millisecond, 700*time.Millisecond
+	}, func(s *simulation) {
+		s.isolateNode(2)
+		s.beginEpochAt(1, 1)
+		for range 60 {
+			s.runFor(100 * time.Millisecond)
+			s.startWrite(1, 0)
+		}
+	}},
+	{"stopped-voters-restart", 3, 1, nil, func(s *simulation) {
+		// Neither the old voters nor node 4 alone may take a write, which the other side would lose.
+		s.isolateNode(4)
+		s.beginEpochAt(4, 1, 2, 3, 4)
+		s.crashNodes(1, 2, 3)
+		s.startNodes(1, 2, 3)
+		s.runFor(2 * s.leasePeriod)
+		for _, id := range (nodeIDs{1, 4}) {
+			op := s.startWrite(id, 0)
+			s.runFor(answerTimeout)
+			if op.outcome != refused {
+				s.failf("split-history", "%v is not refused", op)
+			}
+		}
+	}},
+}
+
+// meetLateWitness rolls back the only voter while node 4, the only holder with the lost writes, is cut off. Both histories
+// continue in a term with the same counter, with writes for the given durations.
+func meetLateWitness(s *simulation, lostDuration, newDuration time.Duration) {
+	backup := s.backUpDisk(1)
+	s.dropMessages(nodeIDs{2, 3}, allNodes)
+	writeFor := func(duration time.Duration) {
+		s.runFor(2 * s.leasePeriod)
+		for end := s.now + duration; s.now < end; {
+			s.repeatWrites(1, time.Second/10)
+		}
+	}
+	s.restartNode(s.getNode(1), 0)
+	writeFor(lostDuration)
+	s.healLinks()
+	s.isolateNode(4)
+	s.suspendChecks()
+	s.restoreDisk(1, backup)
+	s.restartChecks()
+	writeFor(newDuration)
+	s.healLinks()
+	s.requireBlockage(2, "node-4 has writes that the voters have lost")
+	if lostDuration > newDuration {
+		s.suspendChecks() // The longer history is resumed.
+	}
+	s.resumeRanges()
+	s.checkConvergence()
+}
+
+// raiseTerm restarts the only voter several times.
+func (s *simulation) raiseTerm(id topology.NodeID) {
+	for range 3 {
+		s.restartNode(s.getNode(id), 0)
+		s.runFor(s.leasePeriod)
+	}
+}
+
+func (s *simulation) backUpDisks(ids ...topology.NodeID) map[topology.NodeID]disk {
+	backups := map[topology.NodeID]disk{}
+	for _, id := range ids {
+		backups[id] = s.backUpDisk(id)
+	}
+	return backups
+}
+
+func (s *simulation) restoreDisks(backups map[topology.NodeID]disk) {
+	for _, n := range s.nodes {
+		if backup, isFound := backups[n.id]; isFound {
+			s.restoreDisk(n.id, backup.cloneDisk())
+		}
+	}
+}
+
+// requireBlockage waits until the node's status gives the cause, and requires that a write there is refused with it at once.
+func (s *simulation) requireBlockage(id topology.NodeID, cause string) {
+	isOperatorOnCall := s.isOperatorOnCall
+	s.isOperatorOnCall = false
+	s.waitUntil("not-blocked", 5*s.leasePeriod, func() string {
+		if blockages := s.getNode(id).process.engine.GetStatus().Blockages; len(blockages) != 1 || !strings.Contains(blockages[0].Cause, cause) {
+			return fmt.Sprintf("node %d reports the blockages %v, expected %q", id, blockages, cause)
+		}
+		return ""
+	})
+	s.isOperatorOnCall = isOperatorOnCall
+	s.runFor(s.leasePeriod)
+	op := s.startWrite(id, 0)
+	s.runFor(s.leasePeriod / 20)
+	if !strings.HasPrefix(op.reply, "-CLUSTERDOWN") || !strings.Contains(op.reply, cause) {
+		s.failf("not-blocked", "%v is not refused with the cause %q", op, cause)
+	}
+}
+
+// resumeRanges runs leasekv recover --accept-data-loss without the unreachable nodes, and requires that it succeeds.
+func (s *simulation) resumeRanges(unreachable ...topology.NodeID) []disaster.Plan {
+	o := &operator{simulation: s, isUnreachable: map[*node]bool{}}
+	for _, id := range unreachable {
+		o.isUnreachable[s.getNode(id)] = true
+	}
+	coordinator := o.newCoordinator()
+	plans, _, err := coordinator.PlanRecovery()
+	s.requireNoError(err)
+	if len(plans) == 0 {
+		s.failf("not-blocked", "no range needs the operator")
+	}
+	plans, err = coordinator.StopVoters(plans)
+	s.requireNoError(err)
+	s.requireNoError(coordinator.ResumeRanges(plans))
+	return plans
+}
+
+// beginEpochAt fences range 0 at some nodes while it still serves, and resumes it at one of them without delay.
+func (s *simulation) beginEpochAt(id topology.NodeID, fenced ...topology.NodeID) {
+	fence, pendingCount := disaster.Fence{Epoch: 1}, len(fenced)
+	for _, fencedID := range fenced {
+		p := s.getNode(fencedID).process
+		p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{fence}, func() { pendingCount-- }) })
+	}
+	s.runUntil(func() bool { return pendingCount == 0 })
+	s.requireNoError((&operator{simulation: s}).ResumeRanges(id, []disaster.Resumption{{Fence: fence}}))
+}

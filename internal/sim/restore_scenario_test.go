@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/core/recovery"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// restoreScenarios bring back old disks of a minority of the voters, which must lose no write and need no operator.
+var restoreScenarios = []scenario{
+	{"backup-precedes-voter-moves", 3, 2, nil, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.moveVoterRoles(1, 4, 5)
+		s.crashNodes(4)
+		s.repeatWrites(1, time.Second)
+		s.crashNodes(5)
+		s.restoreDisk(1, backup)
+		s.runFor(3 * s.leasePeriod)
+		s.startNodes(4)
+		s.runFor(3 * s.leasePeriod)
+	}},
+	{"former-voter-is-only-witness", 3, 0, func(chosen *settings) { chosen.rangeCount, chosen.slotCount = 2, 2 }, func(s *simulation) {
+		// Node 4 takes the ranges of node 3, which drops its copies. The other disks and the configuration then change back.
+		backups := s.backUpDisks(1, 2)
+		original, added := s.cluster.Nodes, s.createNode(s.getNode(3).site)
+		s.takeSteps(s.cluster.AddNodes(added.Site, []topology.Node{added}))
+		s.takeSteps(s.cluster.DrainNode("node-3"))
+		s.repeatWrites(1, time.Second)
+		s.retireNode(4)
+		s.suspendChecks()
+		s.restoreDisks(backups)
+		s.restartNode(s.getNode(3), 0)
+		s.applyConfiguration(s.cluster.Sites, original)
+		s.requireBlockage(1, "node-3 has writes that the voters lack")
+		s.checkConvergence()
+	}},
+	{"voter-returns-to-first-host", 3, 0, nil, func(s *simulation) {
+		firstHost := s.moveToSpareHost(2)
+		s.crashNodes(3)
+		s.repeatWrites(1, time.Second)
+		s.crashNodes(1)
+		s.restoreDisk(2, firstHost)
+		s.startNodes(3)
+		s.runFor(3 * s.leasePeriod)
+	}},
+	{"two-voters-return-to-first-hosts", 5, 0, nil, func(s *simulation) {
+		// Node 3 misses both moves, and the first host of node 4 misses that of node 5.
+		s.crashNodes(3)
+		firstHosts := []disk{s.moveToSpareHost(4), s.moveToSpareHost(5)}
+		s.crashNodes(1, 2)
+		s.dropMessages(nodeIDs{4}, allNodes, transport.LeaseChannel)
+		s.restoreDisk(4, firstHosts[0])
+		s.crashNodes(5)
+		s.runFor(s.leasePeriod / 10)
+		s.startNodes(3)
+		s.restoreDisk(5, firstHosts[1])
+		s.runFor(s.leasePeriod / 10)
+		s.crashNodes(4)
+		s.runFor(s.leasePeriod)
+		if s.getNode(5).process.engine.GetStatus().RecoveringRangeCount == 0 {
+			s.failf("superseded-log", "node 5 votes with the log of its first host")
+		}
+	}},
+	{"restored-machine-meets-leader", 3, 0, nil, func(s *simulation) {
+		// Nothing on node 2 shows the rollback, but the leader knows what it has acknowledged.
+		snapshot := s.getNode(2).disk.copyDisk()
+		s.repeatWrites(1, time.Second)
+		s.restoreDisk(2, snapshot)
+		s.runUntil(func() bool { return s.hasDecidedRecovery(2) })
+	}},
+	{"proposed-generation-arrives-indirectly", 3, 0, nil, func(s *simulation) {
+		// Node 3 learns the second proposal of node 1 from the answer of node 2, before the query of node 1 arrives.
+		stallRaft := func(duration time.Duration, senders nodeIDs, receiver topology.NodeID) {
+			s.addLinkFault(duration, linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
+				return slices.Contains(senders, from.id) && to.id == receiver && channel == transport.RaftChannel
+			}})
+		}
+		for index, n := range s.nodes {
+			s.cutPower(n, time.Duration(min(index, 1))*500*time.Millisecond)
+		}
+		stallRaft(2250*time.Millisecond, allNodes, 2)
+		s.runFor(1800 * time.Millisecond)
+		stallRaft(800*time.Millisecond, nodeIDs{1}, 3)
+		s.runUntil(func() bool {
+			if s.getNode(1).process.engine.ListCopies()[0].State == recovery.Lost {
+				s.failf("false-loss", "node 1 takes its log as lost after a power loss")
+			}
+			return s.hasDecidedRecovery(1)
+		})
+	}},
+	{"restored-holder-knows-no-voter", 1, 3, nil, func(s *simulation) {
+		backup := s.backUpDisk(4)
+		s.moveVoterRoles(2)
+		s.retireNode(1)
+		s.applyConfiguration(s.cluster.Sites[1:], s.cluster.Nodes[1:])
+		s.restoreDisk(4, backup)
+	}},
+}
+
+func (s *simulation) crashNodes(ids ...topology.NodeID) {
+	for _, id := range ids {
+		s.crashNode(s.getNode(id))
+	}
+}
+
+func (s *simulation) startNodes(ids ...topology.NodeID) {
+	for _, id := range ids {
+		s.startNode(s.getNode(id))
+	}
+}
+
+// moveVoterRoles makes the sites of the nodes the only voter sites, and waits for the end of the change.
+func (s *simulation) moveVoterRoles(ids ...topology.NodeID) {
+	sites := slices.Clone(s.cluster.Sites)
+	for index := range sites {
+		sites[index].IsVoter = slices.Contains(ids, topology.NodeID(index+1))
+	}
+	s.applyConfiguration(sites, s.cluster.Nodes)
+	s.waitUntil("precondition", s.getConvergenceTimeout(), s.findMembershipProblem)
+	s.runFor(s.leasePeriod)
+}
+
+// moveToSpareHost lets the node recover on an empty disk, and returns the disk and runtime directory that it leaves.
+func (s *simulation) moveToSpareHost(id topology.NodeID) disk {
+	s.backUpDisk(id)
+	firstHost := s.getNode(id).disk
+	s.restoreDisk(id, newDisk(s.cluster))
+	s.runUntil(func() bool { return s.hasDecidedRecovery(id) })
+	s.runFor(s.leasePeriod)
+	return firstHost
+}
