@@ -13,6 +13,8 @@ import (
 type clockSettings struct {
 	// hasWrongSources makes sources vouch for a wrong time, at any non-voter sites and a minority of the voter sites.
 	hasWrongSources bool
+	// hasExactSources gives correct sources no error, instead of the largest that clockBound allows.
+	hasExactSources bool
 	// maxAsymmetry bounds the unstated difference between the delays of the two directions of a path.
 	maxAsymmetry time.Duration
 	// statedAsymmetries adds to that what the operator has stated, by site.
@@ -72,6 +74,9 @@ func (s *simulation) hasWrongMajority(sites []topology.Site) bool {
 func (s *simulation) configureClocks() {
 	s.siteLists = append(s.siteLists, s.cluster.Sites)
 	for _, n := range s.nodes {
+		if s.hasExactSources {
+			n.wallOffset = 0
+		}
 		if s.hasWrongSources && n.disk.store == nil && s.drawChance(0.4) {
 			s.injectWrongSource(n, s.drawLogDuration(s.leasePeriod, s.faultPhase))
 		}

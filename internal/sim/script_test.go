@@ -28,7 +28,7 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 }
 
 func TestScenarios(t *testing.T) {
-	for _, next := range slices.Concat(leaseScenarios, recoveryScenarios, restoreScenarios, disasterScenarios, snapshotScenarios, availabilityScenarios) {
+	for _, next := range slices.Concat(clockScenarios, preemptionScenarios, leaseScenarios, recoveryScenarios, restoreScenarios, disasterScenarios, snapshotScenarios, availabilityScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)
 			if next.adjustSettings != nil {
