@@ -33,18 +33,26 @@ func (i Interval) sortEnds() Interval {
 }
 
 // advance returns the interval after the local elapsed clock has advanced by minAge to maxAge.
-func (i Interval) advance(minAge, maxAge time.Duration) Interval {
+func (i Interval) advance(minAge, maxAge time.Duration, tolerance rateTolerance) Interval {
 	if !i.IsBounded() {
 		return Unbounded
 	}
-	return Interval{
-		Earliest: i.Earliest + int64(minAge) - getMaxRateError(minAge),
-		Latest:   i.Latest + int64(maxAge) + getMaxRateError(maxAge),
-	}
+	margin := tolerance.getMaxError(max(maxAge, -minAge))
+	return Interval{Earliest: i.Earliest + int64(minAge-margin), Latest: i.Latest + int64(maxAge+margin)}
 }
 
-// getMaxRateError bounds, in nanoseconds, the difference between a duration on an elapsed clock and the true one.
-func getMaxRateError(duration time.Duration) int64 {
-	const divisor = int64(2/MaxDrift) - 1 // A slow clock also measures less than the duration to which its rate applies.
-	return int64(max(duration, -duration))/divisor + 2
+// MaxWitnessDrift is the rate error of the elapsed clock within which Estimate.Symmetric holds. It is twice the usual
+// tolerance of a crystal. MaxDrift would make the interval wider, and every wait of a read longer.
+const MaxWitnessDrift = 0.0002
+
+// rateTolerance bounds the error of an elapsed clock as one part in this many of what it measures.
+type rateTolerance int64
+
+const (
+	causalTolerance    rateTolerance = 2/MaxDrift - 1
+	symmetricTolerance rateTolerance = 1/MaxWitnessDrift - 1
+)
+
+func (t rateTolerance) getMaxError(duration time.Duration) time.Duration {
+	return duration/time.Duration(t) + 2
 }

@@ -27,15 +27,13 @@ type Exchange struct {
 
 // Path estimates the clock of one voter from the exchanges with it. The zero value has no estimate.
 type Path struct {
-	// current and previous are the intersections of the causal intervals of two windows, as of updatedAt.
-	current, previous          Interval
-	updatedAt, windowStartedAt Instant
-	hasSource                  bool
-	floor                      roundTripFloor
+	causal, symmetric sampleFilter // They differ in their rateTolerance.
+	updatedAt         Instant
+	hasSource         bool
+	floor             roundTripFloor
 }
 
-// AddExchange narrows the estimate. Exchanges that contradict it replace it, because the voter's clock has moved.
-// resumedAt is Reading.ResumedAt.
+// AddExchange narrows the estimate. resumedAt is Reading.ResumedAt.
 func (p *Path) AddExchange(exchange Exchange, resumedAt Instant) {
 	now := exchange.ReceivedAt
 	duration := now.Sub(exchange.SentAt)
@@ -47,40 +45,58 @@ func (p *Path) AddExchange(exchange Exchange, resumedAt Instant) {
 		p.updatedAt = 0
 		return
 	}
-	// The reply left before now, and the request arrived after SentAt.
-	sample := Interval{Earliest: exchange.EarliestAtReply, Latest: exchange.LatestAtRequest + int64(duration) + getMaxRateError(duration)}
-	current, previous := Unbounded, Unbounded
-	if age := now.Sub(p.updatedAt); p.updatedAt > resumedAt && age < sampleWindow && p.hasSource == exchange.HasSource {
-		current, previous = p.current.advance(age, age), p.previous.advance(age, age)
+	age := now.Sub(p.updatedAt)
+	if p.updatedAt <= resumedAt || age >= sampleWindow || p.hasSource != exchange.HasSource {
+		empty := sampleFilter{current: Unbounded, previous: Unbounded}
+		p.causal, p.symmetric = empty, empty
 	}
-	if now.Sub(p.windowStartedAt) >= sampleWindow {
-		current, previous, p.windowStartedAt = Unbounded, current, now
-	}
-	current = current.intersect(sample)
-	if current.GetWidth() < p.floor.getWidth() {
-		current, previous = sample, Unbounded
-	} else if current.intersect(previous).GetWidth() < p.floor.getWidth() {
-		previous = Unbounded
-	}
-	p.current, p.previous, p.updatedAt, p.hasSource = current, previous, now, exchange.HasSource
+	p.causal.addExchange(exchange, age, p.floor.getRoundTrip(), causalTolerance)
+	p.symmetric.addExchange(exchange, age, p.floor.getRoundTrip(), symmetricTolerance)
+	p.updatedAt, p.hasSource = now, exchange.HasSource
 }
 
 // GetEstimate returns the voter's clock as of reading. asymmetry is the known delay of a request minus that of a reply.
 func (p *Path) GetEstimate(reading Reading, asymmetry time.Duration) Estimate {
-	causal := p.current.intersect(p.previous)
-	estimate := Estimate{At: p.updatedAt, Causal: causal.sortEnds(), Symmetric: Unbounded}
-	if p.hasSource {
-		estimate.Symmetric = estimate.Causal
-	}
-	if p.hasSource && p.floor.roundCount >= floorRoundCount {
+	symmetric := p.symmetric.getInterval()
+	if !p.hasSource {
+		symmetric = Unbounded
+	} else if p.floor.roundCount >= floorRoundCount {
 		roundTrip := p.floor.getRoundTrip()
 		replyDelay := min(max((roundTrip-asymmetry)/2, 0), roundTrip)
-		estimate.Symmetric = Interval{
-			Earliest: causal.Earliest + int64(replyDelay),
-			Latest:   causal.Latest - int64(p.floor.getWidth()-replyDelay),
-		}.sortEnds()
+		symmetric.Earliest += int64(replyDelay)
+		symmetric.Latest -= int64(roundTrip - replyDelay)
 	}
-	return estimate.advance(reading)
+	estimate := Estimate{At: p.updatedAt, Causal: p.causal.getInterval().sortEnds(), Symmetric: symmetric.sortEnds()}
+	estimate.Causal, estimate.Symmetric = estimate.getIntervals(&reading)
+	estimate.At = reading.Elapsed
+	return estimate
+}
+
+// sampleFilter intersects the intervals of the exchanges in two windows. Each end of the result thus comes from the
+// message of its direction that has queued least, for its age.
+type sampleFilter struct {
+	current, previous Interval
+	windowStartedAt   Instant
+}
+
+func (f *sampleFilter) getInterval() Interval { return f.current.intersect(f.previous) }
+
+// addExchange takes an exchange that ended age after the previous one. No consistent intersection is narrower than
+// minRoundTrip. Otherwise the voter's clock has moved, and the older exchanges are dropped.
+func (f *sampleFilter) addExchange(exchange Exchange, age, minRoundTrip time.Duration, tolerance rateTolerance) {
+	// The reply left before ReceivedAt, and the request arrived after SentAt.
+	duration := exchange.ReceivedAt.Sub(exchange.SentAt)
+	sample := Interval{Earliest: exchange.EarliestAtReply, Latest: exchange.LatestAtRequest + int64(duration+tolerance.getMaxError(duration))}
+	f.current, f.previous = f.current.advance(age, age, tolerance), f.previous.advance(age, age, tolerance)
+	if exchange.ReceivedAt.Sub(f.windowStartedAt) >= sampleWindow {
+		f.current, f.previous, f.windowStartedAt = Unbounded, f.current, exchange.ReceivedAt
+	}
+	f.current = f.current.intersect(sample)
+	if f.current.GetWidth() < minRoundTrip {
+		f.current, f.previous = sample, Unbounded
+	} else if f.getInterval().GetWidth() < minRoundTrip {
+		f.previous = Unbounded
+	}
 }
 
 // roundTripFloor is the shortest recent round trip: the delay of a path without queueing.
@@ -93,13 +109,8 @@ type roundTripFloor struct {
 
 func (f *roundTripFloor) getRoundTrip() time.Duration { return min(f.current, f.previous) }
 
-// getWidth returns what the floor adds to the width of every causal interval.
-func (f *roundTripFloor) getWidth() time.Duration {
-	return f.getRoundTrip() + time.Duration(getMaxRateError(f.getRoundTrip()))
-}
-
 func (f *roundTripFloor) addSample(exchange Exchange) {
-	holdTime := exchange.HoldTime + 2*time.Duration(getMaxRateError(exchange.HoldTime))
+	holdTime := exchange.HoldTime + 2*causalTolerance.getMaxError(exchange.HoldTime)
 	roundTrip := max(exchange.ReceivedAt.Sub(exchange.SentAt)-holdTime, 0)
 	if f.getRoundTrip()-roundTrip > roundTrip/32+time.Millisecond {
 		f.roundCount = 0 // A queue is draining or the route is changing, and one direction may be ahead of the other.

@@ -22,23 +22,23 @@ type Estimate struct {
 	// Causal assumes only that no message arrives before it is sent, so it is a round trip wide. A voter without a
 	// clock source contributes its system time.
 	Causal Interval
-	// Symmetric also assumes that no message is faster than its direction's share of the shortest round trip.
-	// Only clock sources contribute.
+	// Symmetric also assumes that no message is faster than its direction's share of the shortest round trip,
+	// and MaxWitnessDrift. Only clock sources contribute.
 	Symmetric Interval
 }
 
-// advance returns the estimate as of reading.
-func (e Estimate) advance(reading Reading) Estimate {
+// getIntervals returns Causal and Symmetric as of reading.
+func (e *Estimate) getIntervals(reading *Reading) (causal, symmetric Interval) {
 	age := reading.Elapsed.Sub(e.At)
 	if e.At <= reading.ResumedAt || age > MaxEstimateAge {
-		return Estimate{At: reading.Elapsed, Causal: Unbounded, Symmetric: Unbounded}
+		return Unbounded, Unbounded
 	}
 	minAge := age - reading.ElapsedError
-	return Estimate{At: reading.Elapsed, Causal: e.Causal.advance(minAge, age), Symmetric: e.Symmetric.advance(minAge, age)}
+	return e.Causal.advance(minAge, age, causalTolerance), e.Symmetric.advance(minAge, age, symmetricTolerance)
 }
 
 // IsNarrowerThan orders estimates by their Symmetric intervals, and then by their Causal ones.
-func (e Estimate) IsNarrowerThan(other Estimate) bool {
+func (e *Estimate) IsNarrowerThan(other Estimate) bool {
 	if e.Symmetric.GetWidth() != other.Symmetric.GetWidth() {
 		return e.Symmetric.GetWidth() < other.Symmetric.GetWidth()
 	}
@@ -78,10 +78,10 @@ type Times struct {
 }
 
 // GetTimes combines the witness with the node's own reading, which may be older or newer. It does not allocate.
-func (e *Estimate) GetTimes(reading Reading) Times {
-	witness := e.advance(reading)
-	combined := reading.Wall.enclose(witness.Symmetric)
-	times := Times{Visibility: combined, Expiry: combined.intersect(witness.Causal)}
+func (e *Estimate) GetTimes(reading *Reading) Times {
+	causal, symmetric := e.getIntervals(reading)
+	combined := reading.Wall.enclose(symmetric)
+	times := Times{Visibility: combined, Expiry: combined.intersect(causal)}
 	if ownWidth := reading.Wall.GetWidth(); combined.GetWidth()-ownWidth-ownWidth > maxWitnessExcess {
 		times.Visibility = Unbounded
 	}
@@ -94,8 +94,8 @@ func (e *Estimate) GetTimes(reading Reading) Times {
 // CompareClock returns by how much the node's own time is ahead of the witness, and the distance between the two
 // intervals, which is zero if they overlap. Both are zero if either time is unknown.
 func (e *Estimate) CompareClock(reading Reading) (offset, gap time.Duration) {
-	witness, own := e.advance(reading), reading.GetOwnTime()
-	reference := witness.Symmetric.intersect(witness.Causal)
+	causal, symmetric := e.getIntervals(&reading)
+	own, reference := reading.GetOwnTime(), symmetric.intersect(causal)
 	if !own.IsBounded() || !reference.IsBounded() {
 		return 0, 0
 	}

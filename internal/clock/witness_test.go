@@ -46,7 +46,7 @@ func TestTimesContainTheTrueTimeWithAWrongSourceAndAWrongMinority(t *testing.T) 
 			}
 		}
 		witness := BuildWitness(votes)
-		times := witness.GetTimes(Reading{Elapsed: 1, Wall: buildInterval(drawOffset(random), testBound)})
+		times := witness.GetTimes(&Reading{Elapsed: 1, Wall: buildInterval(drawOffset(random), testBound)})
 		requireContainsTime(t, times.Visibility, 0)
 		requireContainsTime(t, times.Expiry, 0)
 	}
@@ -76,19 +76,19 @@ func TestWidthsOfTimes(t *testing.T) {
 				require.InDelta(t, expected, actual.GetWidth(), 10, name)
 			}
 		}
-		requireWidth(test.visibilityWidth, witness.GetTimes(reading).Visibility)
-		requireWidth(test.expiryWidth, witness.GetTimes(reading).Expiry)
+		requireWidth(test.visibilityWidth, witness.GetTimes(&reading).Visibility)
+		requireWidth(test.expiryWidth, witness.GetTimes(&reading).Expiry)
 		offset, _ := witness.CompareClock(reading)
 		require.InDelta(t, test.offset, offset, 10, name)
-		require.Zero(t, testing.AllocsPerRun(10, func() { witness.GetTimes(reading) }), name)
+		require.Zero(t, testing.AllocsPerRun(10, func() { witness.GetTimes(&reading) }), name)
 	}
 }
 
 func TestWitnessIsUnboundedWithoutCurrentExchanges(t *testing.T) {
 	witness, source, expected := buildVote(0), buildInterval(0, testBound), Times{Visibility: Unbounded, Expiry: Unbounded}
-	require.Equal(t, expected, new(Estimate).GetTimes(Reading{Elapsed: 1, Wall: source}))
-	require.Equal(t, expected, witness.GetTimes(Reading{Elapsed: 3, ResumedAt: 2, Wall: source}))
-	require.Equal(t, expected, witness.GetTimes(Reading{Elapsed: Instant(2 + MaxEstimateAge), Wall: source}))
+	require.Equal(t, expected, new(Estimate).GetTimes(&Reading{Elapsed: 1, Wall: source}))
+	require.Equal(t, expected, witness.GetTimes(&Reading{Elapsed: 3, ResumedAt: 2, Wall: source}))
+	require.Equal(t, expected, witness.GetTimes(&Reading{Elapsed: Instant(2 + MaxEstimateAge), Wall: source}))
 }
 
 // testPath is a Path to a voter whose clock is ahead by offset, from a node whose elapsed clock runs at rate.
@@ -115,13 +115,16 @@ func TestPathContainsTheVotersTimeUnderQueueingAndDrift(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	drawDelay := func() time.Duration { return time.Duration(random.Int64N(1 << (15 + random.IntN(14)))) }
 	for range 300 {
-		path := testPath{rate: 1 + MaxDrift/2*float64(random.IntN(3)-1)}
+		drift := []float64{MaxWitnessDrift, MaxDrift / 2}[random.IntN(2)]
+		path := testPath{rate: 1 + drift*float64(random.IntN(3)-1)}
 		requestDelay, replyDelay := drawDelay(), drawDelay()
 		path.runExchange(requestDelay, 0, replyDelay)
 		for range floorWindowSize - 1 {
 			path.runExchange(requestDelay+drawDelay(), drawDelay(), replyDelay+drawDelay())
 			path.now += drawDelay()
-			requireContainsTime(t, path.GetEstimate(path.getReading(), requestDelay-replyDelay).Symmetric, path.now)
+			if drift == MaxWitnessDrift {
+				requireContainsTime(t, path.GetEstimate(path.getReading(), requestDelay-replyDelay).Symmetric, path.now)
+			}
 			requireContainsTime(t, path.GetEstimate(path.getReading(), 0).Causal, path.now)
 		}
 	}
@@ -148,12 +151,12 @@ func TestPathAdoptsALongerRoute(t *testing.T) {
 	for range 2 * floorWindowSize {
 		path.runExchange(20*time.Millisecond, 0, 20*time.Millisecond)
 	}
-	require.InDelta(t, 2*testBound, path.GetEstimate(path.getReading(), 0).Symmetric.GetWidth(), 100)
+	require.InDelta(t, 2*testBound, path.GetEstimate(path.getReading(), 0).Symmetric.GetWidth(), float64(10*time.Microsecond))
 }
 
 func BenchmarkGetTimes(b *testing.B) {
 	witness, reading := buildVote(0), Reading{Elapsed: 1e6, Wall: buildInterval(time.Millisecond, testBound)}
 	for b.Loop() {
-		witness.GetTimes(reading)
+		witness.GetTimes(&reading)
 	}
 }

@@ -40,7 +40,7 @@ func (e *Engine) readClock() {
 }
 
 func (e *Engine) applyWitness() {
-	times := e.witness.Load().GetTimes(e.reading)
+	times := e.witness.Load().GetTimes(&e.reading)
 	e.wall, e.expiryTime = times.Visibility, times.Expiry
 }
 

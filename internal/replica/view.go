@@ -123,7 +123,7 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	}
 	v := r.view.Load()
 	group, reading := v.lease, e.options.Clock.ReadFast()
-	times := e.witness.Load().GetTimes(reading)
+	times := e.witness.Load().GetTimes(&reading)
 	now := times.Expiry
 	if !group.isValid(reading.Elapsed) {
 		return now, false

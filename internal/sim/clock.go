@@ -13,7 +13,7 @@ import (
 type clockSettings struct {
 	// hasWrongSources makes sources vouch for a wrong time, at any non-voter sites and a minority of the voter sites.
 	hasWrongSources bool
-	// hasExactSources gives correct sources no error, instead of the largest that clockBound allows.
+	// hasExactSources is for scripts that make sources wrong themselves. The other sources then have no error.
 	hasExactSources bool
 	// maxAsymmetry bounds the unstated difference between the delays of the two directions of a path.
 	maxAsymmetry time.Duration
@@ -74,6 +74,9 @@ func (s *simulation) hasWrongMajority(sites []topology.Site) bool {
 func (s *simulation) configureClocks() {
 	s.siteLists = append(s.siteLists, s.cluster.Sites)
 	for _, n := range s.nodes {
+		if (s.hasWrongSources || s.hasExactSources) && n.disk.store == nil {
+			n.drift = drawElement(s.random, minWitnessDrift, maxWitnessDrift)
+		}
 		if s.hasExactSources {
 			n.wallOffset = 0
 		}
@@ -137,8 +140,13 @@ func (p *process) Read() clock.Reading {
 	return reading
 }
 
-// minClockRate is the rate of the elapsed clock of a node without drift.
-const minClockRate = 1 - clock.MaxDrift/2
+const (
+	// minClockRate is the rate of the elapsed clock of a node whose drift is zero.
+	minClockRate = 1 - clock.MaxDrift/2
+	// The drift of a node with a wrong source is between these.
+	minWitnessDrift = (1-clock.MaxWitnessDrift)/minClockRate - 1
+	maxWitnessDrift = (1+clock.MaxWitnessDrift)/minClockRate - 1
+)
 
 // ReadFast implements clock.Source. Only ReadLocal calls it.
 func (p *process) ReadFast() clock.Reading {

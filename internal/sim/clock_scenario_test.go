@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/clock"
 	"leasekv/internal/replica"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -125,7 +124,7 @@ var clockScenarios = []scenario{
 	}},
 	{"wrong-source-in-partition", 3, 1, useScheduledWrites, func(s *simulation) {
 		s.crashNode(s.getNode(4))
-		s.getNode(4).drift = clock.MaxDrift
+		s.getNode(4).drift = maxWitnessDrift
 		s.restartWithSourceError(4, 30*time.Millisecond)
 		s.runFor(2 * time.Second)
 		s.isolateNode(4)

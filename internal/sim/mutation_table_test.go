@@ -22,7 +22,7 @@ var mutations = []mutation{
 	{"clock-deadline-needs-source", "replica/proposal.go", "e.expiryTime", "e.wall"},
 	{"clock-schedules-when-far-apart", "clock/witness.go", "times.Visibility = Unbounded", ""},
 	{"clock-minority-decides", "clock/witness.go", "minorityCount := (len(votes) - 1) / 2", "minorityCount := len(votes) - 1"},
-	{"clock-no-drift", "clock/interval.go", "/divisor + 2", "/divisor*0 + 2"},
+	{"clock-no-drift", "clock/interval.go", "duration/time.Duration(t) + 2", "2"},
 	{"clock-fast-read-is-exact", "clock/witness.go", "age - reading.ElapsedError", "age"},
 	{"clock-first-round-trip-is-floor", "clock/path.go", "p.floor.roundCount >= floorRoundCount", "true"},
 	{"clock-queueing-is-symmetric", "clock/path.go", "floorWindowSize = 512", "floorWindowSize = 1"},
