@@ -84,12 +84,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} receives or stores writes {{ $value | humanizeDuration }} late."
+      - alert: LeasekvClockDisputed
+        expr: (leasekv_clock_offset_seconds and leasekv_is_clock_disputed == 1) * on (instance) group_left (node, site) leasekv_info
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.node }} differs from the voters' by {{ $value | humanizeDuration }}. Its time source is wrong, or its paths are asymmetric."
       - alert: LeasekvClockUnbounded
         expr: leasekv_clock_bound_seconds < 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has no clock bound, so its reads wait for writes in progress. Its log has the cause."
+          summary: "{{ $labels.instance }} has no clock bound, so its reads wait for writes in progress. Run leasekv status."
       - alert: LeasekvClockBoundHigh
         expr: leasekv_clock_bound_seconds > 0.0025
         for: 10m

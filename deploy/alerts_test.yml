@@ -26,3 +26,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, site: london, kind: read}
             exp_annotations: {summary: Reads at site london take 90.5ms at p99.}
+  - interval: 1m
+    input_series:
+      - {series: 'leasekv_info{instance="a", node="sydney-0", site="sydney"}', values: 1x10}
+      - {series: 'leasekv_clock_offset_seconds{instance="a"}', values: 0.0004x4 -0.035x5}
+      - {series: 'leasekv_is_clock_disputed{instance="a"}', values: 0x4 1x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: LeasekvClockDisputed, exp_alerts: []}
+      - eval_time: 7m
+        alertname: LeasekvClockDisputed
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, node: sydney-0, site: sydney}
+            exp_annotations:
+              summary: The clock of sydney-0 differs from the voters' by -35ms. Its time source is wrong, or its paths are asymmetric.

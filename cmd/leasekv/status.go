@@ -78,6 +78,7 @@ func formatReport(report admin.Report, showsNodes bool) string {
 		fmt.Fprintf(&text, "%d range copies are moving.\n", movingRangeCount)
 	}
 	text.WriteString(formatProblems(report.Nodes, showsNodes))
+	text.WriteString(formatClockProblems(report.Nodes, showsNodes))
 	for _, delay := range report.WriteDelays {
 		fmt.Fprintf(&text, "Site %s delays writes: %s has waited %s for %s.\n",
 			delay.Site, delay.Voter, formatMilliseconds(delay.BlockingMs), delay.Node)
