@@ -35,8 +35,8 @@ a case that must stay covered is a scripted scenario.
   rolled-back disks are declared while that voter is down. All copies must become equal, and the usual checks then run on
   new keys. In about 6,000 such seeds, 1,001 slots lost acknowledged increments, so the fault does what it claims.
 - **Wrong clocks** (one seed in 8, unscheduled writes). Groups of nodes step by up to an hour. Every check applies except
-  the time of an expiry. None failed. Two voters that contradict each other do alternate between suspecting their clocks
-  and trusting them, and pass leaderships back and forth, so the clocks are corrected before the check for idleness.
+  the time of an expiry.
+- **Wrong sources** within the assumptions, asymmetric paths and suspends: see [clock-witness.md](clock-witness.md).
 - **Overload.** Bursts of 256 KiB commands fill the write windows and the admission queue, with 32 KiB or 128 KiB of memory
   in a third of the seeds. An idle node must have returned all of its memory budgets.
 
@@ -122,7 +122,7 @@ The other two rules are redundant for safety, and stay as slack:
   logs. An acknowledgement across the gap can only release them a second time.
 
 ## Not covered
-Scheduled writes with a clock outside its bound, data races, disk errors, the real transport and stores, and time limits
+Scheduled writes with wrong clocks at most voters, data races, disk errors, the real transport and stores, and time limits
 on failover. The simulator avoids two states in which rule R6 waits by design: a
 power loss while a dead voter is being replaced, and a voter that stays down during a recovery or a voter change. It
 builds each configuration with `topology.NewCluster`.
