@@ -30,16 +30,22 @@ func startScannedCluster(t *testing.T, nodesPerSite int, settings ...string) (cl
 	return cluster, keys
 }
 
-// finishScan continues a scan at cursor, and repeats each call that gets an error.
+// scanOnce repeats one SCAN call until it gets no error.
+func scanOnce(t *testing.T, client *redis.Client, cursor uint64) (page []string, nextCursor uint64) {
+	t.Helper()
+	waitUntil(t, func() (err error) {
+		page, nextCursor, err = client.Scan(t.Context(), cursor, "*", 7).Result()
+		return err
+	})
+	return page, nextCursor
+}
+
 func finishScan(t *testing.T, client *redis.Client, cursor uint64) (keys []string) {
+	t.Helper()
 	for isFinished := false; !isFinished; isFinished = cursor == 0 {
-		waitUntil(t, func() error {
-			page, nextCursor, err := client.Scan(t.Context(), cursor, "*", 7).Result()
-			if err == nil {
-				keys, cursor = append(keys, page...), nextCursor
-			}
-			return err
-		})
+		var page []string
+		page, cursor = scanOnce(t, client, cursor)
+		keys = append(keys, page...)
 	}
 	return keys
 }
@@ -77,16 +83,11 @@ func TestScanAcrossAFailureAndASnapshot(t *testing.T) {
 	ctx, restarted := t.Context(), connectToNode(t, cluster, "b-0")
 	survivors := []*redis.Client{connectToNode(t, cluster, "b-1"), connectToNode(t, cluster, "b-2")}
 	requireClusterScan(t, restarted, keys)
-	var firstPage []string
-	var cursor uint64
-	waitUntil(t, func() (err error) {
-		firstPage, cursor, err = restarted.Scan(ctx, 0, "*", 5).Result()
-		return err
-	})
+	firstPage, cursor := scanOnce(t, restarted, 0)
 
 	require.NoError(t, cluster.KillNode(ctx, "b-0"))
 	for _, client := range slices.Backward(survivors) {
-		requireValue(t, client, firstPage[0], "value") // Forwarding makes b-2 notice the failure, which its substitute b-1 must too.
+		requireValue(t, client, firstPage[0], "value") // Forwarding makes b-2 advertise b-1, which has forwarded nothing yet.
 		require.ElementsMatch(t, keys, append(finishScan(t, client, cursor), firstPage...))
 		requireClusterScan(t, client, keys)
 	}
@@ -117,4 +118,21 @@ func TestSlotMapHasTheClientPortWithoutAnOffset(t *testing.T) {
 	cluster, _ := startScannedCluster(t, 1, "cluster_client_port_offset=0")
 	client := connectToNode(t, cluster, "b-0")
 	require.Contains(t, client.ClusterNodes(t.Context()).Val(), " "+client.Options().Addr+"@")
+}
+
+func TestScanAcrossARangeMove(t *testing.T) {
+	d := startDeployment(t, []string{"a"})
+	keys, ctx, standalone := d.writeKeys("a-0", 100), t.Context(), d.connectToNode("a-0")
+	options := standalone.Options()
+	routed := redis.NewClient(&redis.Options{
+		Addr: d.loadConfig().GetListenAddresses("a-0").ClusterClient, TLSConfig: options.TLSConfig, Username: options.Username, Password: options.Password,
+	})
+	defer func() { require.NoError(t, routed.Close()) }()
+	firstPage, cursor := scanOnce(t, standalone, 0)
+	_, routedCursor := scanOnce(t, routed, 0)
+
+	d.changeMembership([]string{"a-1"}, "node", "add", "a-1", "--site=a", d.allocateHost())
+	require.ElementsMatch(t, keys, append(finishScan(t, standalone, cursor), firstPage...))
+	require.ErrorContains(t, routed.Scan(ctx, routedCursor, "*", 7).Err(), "the slot map has changed")
+	require.ElementsMatch(t, keys, finishScan(t, routed, 0), "a client that does not know a-1 yet")
 }
