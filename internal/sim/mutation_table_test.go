@@ -17,8 +17,8 @@ var mutations = []mutation{
 	{"r1-intent-without-cover", "replica/intent.go", "l == nil || !l.isCovering {", "l == nil {"},
 
 	{"clock-no-witness", "clock/witness.go", "Times{Visibility: combined,", "Times{Visibility: reading.Wall,"},
-	{"clock-no-source", "clock/witness.go", "Times{Visibility: combined,", "Times{Visibility: witness.Symmetric,"},
-	{"clock-expiry-by-source", "clock/witness.go", "combined.intersect(witness.Causal)}", "reading.Wall}"},
+	{"clock-no-source", "clock/witness.go", "Times{Visibility: combined,", "Times{Visibility: symmetric,"},
+	{"clock-expiry-by-source", "clock/witness.go", "combined.intersect(causal)}", "reading.Wall}"},
 	{"clock-deadline-needs-source", "replica/proposal.go", "e.expiryTime", "e.wall"},
 	{"clock-schedules-when-far-apart", "clock/witness.go", "times.Visibility = Unbounded", ""},
 	{"clock-minority-decides", "clock/witness.go", "minorityCount := (len(votes) - 1) / 2", "minorityCount := len(votes) - 1"},
