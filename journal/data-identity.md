@@ -37,8 +37,9 @@ damaged store by itself.
 | A hash of the start only | Nodes that apply the same writes begin their first segments alike, and a prefix of a file would match |
 | Size and a hash of 16 KiB at both ends, in the checkpoint | Chosen. It distinguishes all 28 segments of the four nodes in the test fixture, of which 10 share their name and size with another |
 
-The Raft log is small, so its migration copies the live entries. A counter of format 1 has no boot ID and is not trusted: the upgrade
-is a full stop in any case.
+The Raft log holds only recent writes, so its migration copies the live entries. A counter of format 1 has no boot ID and is not trusted: the upgrade
+is a full stop in any case. In one run on a shared machine, with 240,000 keys in a store of 495 MB and 100 MB of Raft log, the client port
+opened after 0.9 s with the old binary, 2.0 s at the migrating start, and 0.6 s at the next.
 
 One case is open: a store segment that is newer than the last checkpoint, taken from a diverged copy of the same store. Only its position
 in the log, the checksums and the comparison of keys at each read check it. A session ID with a new segment at each start would close
