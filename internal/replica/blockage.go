@@ -32,7 +32,7 @@ func (r *replica) checkMissingCopy() {
 	e, v := r.engine, r.voter
 	lacksKeys := !r.isLoaded || !r.isCopyInEpoch() || v != nil && !v.isStopped() && r.log.getLastIndex() < v.log.base.Index
 	var holder *subscriber
-	if lacksKeys && !r.isSnapshotPending && r.getFeedLag() > e.timing.Period && slices.Contains(e.cluster.GetVoters(r.id), e.self.id) {
+	if lacksKeys && !r.isSnapshotPending && r.getFeedLag() > e.timing.Period && (v != nil || slices.Contains(e.cluster.GetVoters(r.id), e.self.id)) {
 		for index := range r.subscribers {
 			if next := &r.subscribers[index]; holder == nil || holder.report.position.IsBefore(next.report.position) {
 				holder = next

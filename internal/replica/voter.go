@@ -165,6 +165,9 @@ func (v *voter) step() {
 	}
 	v.advanceCommit()
 	v.advanceRelease()
+	if v.replica.hasUncheckedCopy {
+		v.replica.markChanged() // The Raft log may have reached a reported position.
+	}
 	v.checkInvariants()
 }
 

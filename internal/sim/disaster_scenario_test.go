@@ -131,6 +131,8 @@ var disasterScenarios = []scenario{
 		chosen.leasePeriod, chosen.minLatency, chosen.maxLatency = 8*time.Second, 700*time.Millisecond, 700*time.Millisecond
 	}, func(s *simulation) {
 		s.isolateNode(2)
+		s.crashNodes(1)
+		s.startNodes(1)
 		s.beginEpochAt(1, 1)
 		for range 60 {
 			s.runFor(100 * time.Millisecond)

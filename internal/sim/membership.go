@@ -122,7 +122,8 @@ func (s *simulation) changeMembership() {
 	siteNodes, voterCount := s.cluster.GetSiteNodes(site.Name), len(s.cluster.GetVoters(0))
 	isSettled := s.findMembershipProblem() == ""
 	var removed []topology.NodeID
-	switch choice := s.random.IntN(6); {
+	choice := s.random.IntN(6)
+	switch {
 	case choice == 0 && len(sites) < 7:
 		name := fmt.Sprintf("site-%d", len(s.nodes)+1)
 		sites = append(sites, topology.Site{Name: name, Region: name, IsVoter: voterCount < topology.MaxVoterCount && s.drawChance(0.5)})
@@ -154,7 +155,7 @@ func (s *simulation) changeMembership() {
 		return
 	}
 	if lostCount := len(s.selectNodes(func(n *node) bool { return n.hasLostData })); lostCount > 0 {
-		if !s.mayLoseDisks(lostCount > (voterCount-1)/2) {
+		if choice >= 4 && !s.mayLoseDisks(lostCount > (voterCount-1)/2) {
 			return
 		}
 		s.isOperatorOnCall = true // A new voter has no log either.

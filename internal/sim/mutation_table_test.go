@@ -97,6 +97,7 @@ var mutations = []mutation{
 
 	{"r8-no-nonce", "core/lineage/term.go", " | processID>>(64-nonceBits)", ""},
 	{"r8-lease-without-vouching", "replica/lease.go", " && l.isVouchedFor {", " {"},
+	{"r8-vouching-not-repeated", "replica/voter.go", "if v.replica.hasUncheckedCopy {", "if false {"},
 	{"r8-conflict-ignored", "replica/witness.go", "if relation == lineage.Conflicting &&", "if false &&"},
 	{"r8-own-conflict-ignored", "replica/voter.go", "if v.hasConflictingCopy() {", "if false {"},
 	{"r8-watermark-kept", "replica/witness.go", "if r.releasedIndex <= lastIndex {", "if true {"},

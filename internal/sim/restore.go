@@ -92,7 +92,9 @@ func (s *simulation) replaceDisk(n *node, downtime time.Duration, getDisk func()
 }
 
 func (s *simulation) restoreOneDisk(target *node, downtime time.Duration) {
-	if s.mayLoseDisks(false, target) {
+	// A backup from when the cluster had one site names no other node that could contradict it.
+	isWholeCluster := slices.ContainsFunc(target.backups, func(backup archivedDisk) bool { return len(backup.cluster.Sites) == 1 })
+	if s.mayLoseDisks(isWholeCluster, target) {
 		s.replaceDisk(target, downtime, func() disk { return s.drawRestoredDisk(target, s.random.Float64()) })
 	}
 }

@@ -91,6 +91,17 @@ var restoreScenarios = []scenario{
 			return s.hasDecidedRecovery(1)
 		})
 	}},
+	{"raft-log-reaches-copy-late", 3, 1, nil, func(s *simulation) {
+		// Node 3 gets the entries from the feed first, and can vouch for the holder only once its Raft log has them too.
+		s.dropMessages(nodeIDs{3}, allNodes, transport.RaftChannel)
+		s.repeatWrites(1, time.Second)
+		s.backUpDisk(4)
+		s.restartNode(s.getNode(4), 0)
+		s.runFor(2 * s.leasePeriod)
+		s.healLinks()
+		s.runFor(2 * s.leasePeriod)
+		s.retireNode(2)
+	}},
 	{"restored-holder-knows-no-voter", 1, 3, nil, func(s *simulation) {
 		backup := s.backUpDisk(4)
 		s.moveVoterRoles(2)
