@@ -58,10 +58,18 @@ func (p *peer) getForwardCost() time.Duration {
 }
 
 func (op *operation) forward(target *peer) {
+	r, e := op.replica, op.replica.engine
+	next := fromRemoteSite
+	if node := e.cluster.GetNode(target.id); op.hop == fromClient && node != nil && node.Site == e.site {
+		next = fromSite
+	}
+	if next == fromSite && op.needsEntry && target.echoAt < op.arrivedAt {
+		op.holdUntilEcho(target)
+		return
+	}
 	if !op.enterPath(target) {
 		return
 	}
-	r, e := op.replica, op.replica.engine
 	e.lastSequence++
 	op.sequence, op.forwardedTo = e.lastSequence, target
 	if op.triedPeers = append(op.triedPeers, target); len(op.triedPeers) == 1 {
@@ -70,10 +78,6 @@ func (op *operation) forward(target *peer) {
 	e.forwards[op.sequence] = op
 	if op.needsEntry {
 		r.forwardedWrites, r.forwardPeer = append(r.forwardedWrites, op), target
-	}
-	next := fromRemoteSite
-	if node := e.cluster.GetNode(target.id); op.hop == fromClient && node != nil && node.Site == e.site {
-		next = fromSite
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
 	*outbox = appendRecord(*outbox, forwardRecord, r.id, uint64(e.processID), op.sequence, uint64(next),

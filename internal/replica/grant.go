@@ -54,12 +54,24 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 		s.responsiveSince = e.now
 	}
 	if !s.isGranted {
-		if s.peer.backoff.IsWithheld(e.now, s.responsiveSince) {
+		// A holder that a majority grants to delays writes anyway. Withholding would only make its lease depend on
+		// every one of those voters.
+		if !s.hasLease && s.peer.backoff.IsWithheld(e.now, s.responsiveSince) {
 			return
 		}
 		s.isGranted, e.needsMembershipReview, e.lastPeerChangeAt = true, true, e.now
 	}
 	s.grantAt, s.grantee.lastGrantAt = s.echoAt, e.now
+}
+
+// hasLease reports whether this node, as a holder, has a lease of any range.
+func (e *Engine) hasLease() bool {
+	for _, group := range e.leaseGroups {
+		if group.isValid(e.now) {
+			return true
+		}
+	}
+	return false
 }
 
 // reviewHolderPeers detects holders whose grants lapsed, and summarizes the reports of the others.

@@ -88,7 +88,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		}
 		message = wire.AppendUvarints(message, e.cluster.Version, encodeDuration(grantDuration),
 			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
-			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.isCongested),
+			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.hasLease()), wire.EncodeBool(e.isCongested),
 			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes, s.feedOffset)
 		message = e.appendClockRequest(message)
 	}
@@ -145,6 +145,7 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 	if echoAt > p.echoAt || p.echoAt == 0 {
 		e.recordEcho(p, echoAt)
 	}
+	p.notifyEchoWaiters()
 }
 
 func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,11 +20,16 @@ type link struct {
 	blockage     recovery.Blockage
 	avoidedUntil clock.Instant // As a feed source, because it stalled.
 	base         uint64        // The voter's grants count once the committed log has reached this index.
+
+	// Until then, the grants of the cover that this one replaced still count: those up to previousGrantAt, if it is not zero.
+	previousBase    uint64
+	previousGrantAt clock.Instant
 }
 
 // quorum names the voters whose grants count for a range, and how many of them a lease needs.
 type quorum struct {
 	peers         [maxVoterCount]*peer
+	maxTimes      [maxVoterCount]clock.Instant // If not zero, the peer's later grants and echoes do not count.
 	peerCount     int
 	requiredCount int
 	grantDuration time.Duration
@@ -36,7 +42,7 @@ func (q *quorum) getMajorityTime(getTime func(*peer) clock.Instant) clock.Instan
 	}
 	var times [maxVoterCount]clock.Instant
 	for index, p := range q.peers[:q.peerCount] {
-		times[index] = getTime(p)
+		times[index] = min(getTime(p), cmp.Or(q.maxTimes[index], clock.Never))
 	}
 	slices.Sort(times[:q.peerCount])
 	return times[q.peerCount-q.requiredCount]
@@ -74,6 +80,13 @@ func (r *replica) findLink(p *peer) *link {
 
 func (r *replica) setCover(p *peer, isCovering bool, base uint64) {
 	if l := r.findLink(p); l != nil {
+		switch {
+		case !l.isCovering || r.lease == nil || !slices.Contains(r.lease.peers[:], p):
+			l.previousGrantAt = 0
+		case l.base <= r.log.getLastIndex():
+			// The grant of the message that has this cover is not in p.grantAt yet.
+			l.previousBase, l.previousGrantAt = l.base, p.grantAt
+		}
 		l.isCovering, l.base = isCovering, base
 		r.raiseReleasedIndex(base)
 		r.invalidateLease()
@@ -123,7 +136,10 @@ func (r *replica) buildQuorum() quorum {
 		if l := r.findLink(r.engine.peers[id]); l != nil && l.isCovering && l.isVouchedFor {
 			if l.base > committed.Index {
 				r.isAwaitingLog = true
-				continue
+				if l.previousGrantAt == 0 || l.previousBase > committed.Index {
+					continue
+				}
+				q.maxTimes[q.peerCount] = l.previousGrantAt
 			}
 			q.peers[q.peerCount] = l.peer
 			q.peerCount++

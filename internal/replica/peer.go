@@ -50,7 +50,8 @@ type peer struct {
 	clockPath                 clock.Path
 
 	window       writeWindow
-	firstForward requestID // The first command that the peer's process forwarded to this one.
+	echoWaiters  []*replica // Have writes that wait for the peer's next echo.
+	firstForward requestID  // The first command that the peer's process forwarded to this one.
 
 	// The peer as a holder.
 	voterStream *voterStream

@@ -92,7 +92,7 @@ func (r *replica) reviewOperations() (isActive bool) {
 		q := r.buildQuorum()
 		confirmedAt := q.getMajorityTime(func(p *peer) clock.Instant { return p.echoAt })
 		r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(op *operation) bool {
-			if !r.hasLiveMajority() {
+			if !r.hasLiveMajority() && !r.mayRegainMajority() {
 				op.refuse()
 			}
 			return isOverdue(op) || confirmedAt > op.arrivedAt && r.startRead(op)

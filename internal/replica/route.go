@@ -23,7 +23,7 @@ func (op *operation) routeRead() {
 	}
 	if target := op.chooseForwardTarget(); target != nil {
 		op.forward(target)
-	} else if r.isLoaded && r.hasLiveMajority() {
+	} else if r.isLoaded && (r.hasLiveMajority() || r.mayRegainMajority()) {
 		r.unconfirmed = append(r.unconfirmed, op)
 		r.activate()
 	} else {
@@ -35,19 +35,20 @@ func (op *operation) routeRead() {
 // held until they have ended.
 func (op *operation) routeWrite() {
 	r, canForward := op.replica, op.hop != fromRemoteSite
-	if canForward && len(r.forwardedWrites) > 0 && !r.forwardPeer.isLive {
+	if canForward && len(r.forwardedWrites) > 0 && r.engine.hasFailed(r.forwardPeer) {
 		r.abandonForwards()
 	}
 	switch {
 	case len(r.heldWrites) > 0 || r.isDrainingProposals() || canForward && r.isDrainingForwards():
-		r.heldWrites = append(r.heldWrites, op)
-		r.activate()
+		r.holdWrite(op)
 	case canForward && len(r.forwardedWrites) > 0:
 		op.forward(r.forwardPeer)
 	case canForward && len(r.writes) == 0 && r.getPinnedPath() != nil:
 		op.forward(r.uncertainPath)
 	case r.canOriginate():
 		r.startWrite(op)
+	case r.mayRegainMajority():
+		r.holdWrite(op)
 	case len(r.writes) > 0:
 		op.refuse()
 	default:
@@ -82,10 +83,11 @@ func (r *replica) hasLiveMajority() bool {
 func (r *replica) isDrainingProposals() bool { return len(r.writes) > 0 && r.isLeaving() }
 
 // isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again or to avoid a
-// target that is about to stop. If they followed them instead, a busy range would forward forever, and its writes would
+// target that is silent or about to stop. If they followed them instead, a busy range would forward forever, and its writes would
 // fail with the target.
 func (r *replica) isDrainingForwards() bool {
-	return len(r.forwardedWrites) > 0 && (r.canOriginate() && r.forwardPeer != r.getPinnedPath() || r.forwardPeer.health == leaving)
+	return len(r.forwardedWrites) > 0 &&
+		(r.canOriginate() && r.forwardPeer != r.getPinnedPath() || r.forwardPeer.health == leaving || !r.forwardPeer.isLive)
 }
 
 // reviewHeldWrites routes the held writes once none is in progress on the previous path.
@@ -97,7 +99,7 @@ func (r *replica) reviewHeldWrites() {
 		return op.done == nil
 	})
 	if len(held) > 0 && r.isDrainingForwards() &&
-		(!r.forwardPeer.isLive || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
+		(r.engine.hasFailed(r.forwardPeer) || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
 		r.abandonForwards()
 	}
 	if r.heldWrites = held; !r.isDrainingForwards() && !r.isDrainingProposals() {

@@ -34,9 +34,9 @@ type voterStream struct {
 	isGranted       bool
 
 	// As the holder last reported.
-	grantDuration, roundTrip, lead time.Duration
-	demand                         lease.Ticket // Its writes in progress or waiting for this leader.
-	isLagging, isCongested         bool
+	grantDuration, roundTrip, lead   time.Duration
+	demand                           lease.Ticket // Its writes in progress or waiting for this leader.
+	isLagging, isCongested, hasLease bool
 
 	feedSender
 	snapshotSender
@@ -198,7 +198,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	version, grantDuration := reader.ReadUvarint(), min(readDuration(reader), e.timing.GetMaxGrantDuration())
 	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
-	s.isCongested, s.demand = reader.ReadBool(), lease.Ticket(reader.ReadUvarint())
+	s.hasLease, s.isCongested, s.demand = reader.ReadBool(), reader.ReadBool(), lease.Ticket(reader.ReadUvarint())
 	snapshotBytes, feedOffset := reader.ReadUvarint(), reader.ReadUvarint()
 	s.clockRequest = e.readClockRequest(reader)
 	if reader.GetError() != nil {

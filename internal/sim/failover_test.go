@@ -103,9 +103,8 @@ type episodeMix struct {
 	maxStagger time.Duration
 }
 
-// runEpisode faults up to two voter sites and two other sites. Some episodes end before the leaderships have
-// spread out again.
-func (f *timingRun) runEpisode(mix episodeMix) *episode {
+// runEpisode faults up to two voter sites and two other sites, and returns when the last fault ends.
+func (f *timingRun) runEpisode(mix episodeMix, kinds []faultKind) *episode {
 	const faultDuration = 3 * time.Second
 	voterCount := mix.drawVoterCount(f.random)
 	next := &episode{voterCount: voterCount, touched: map[*node]bool{}}
@@ -118,7 +117,7 @@ func (f *timingRun) runEpisode(mix episodeMix) *episode {
 	}}
 	addFaults := func(prefix string, nodes []*node, count int) {
 		for _, index := range f.random.Perm(len(nodes))[:count] {
-			kind, target, fraction := drawElement(f.random, failoverFaults...), nodes[index], f.random.Float64()
+			kind, target, fraction := drawElement(f.random, kinds...), nodes[index], f.random.Float64()
 			if isMinority {
 				kind = minority
 			}
@@ -133,9 +132,7 @@ func (f *timingRun) runEpisode(mix episodeMix) *episode {
 	}
 	addFaults("v", f.nodes[:f.voterSiteCount], voterCount)
 	addFaults("n", f.nodes[f.voterSiteCount:], max(f.random.IntN(3), 1-voterCount))
-	f.runFor(end - f.now + answerTimeout)
-	f.waitUntilServing()
-	f.runFor(f.drawDuration(answerTimeout, 5*f.leasePeriod))
+	f.runFor(end - f.now)
 	return next
 }
 
@@ -162,7 +159,10 @@ func checkFailoverTime(t *testing.T, mix episodeMix) {
 			f := startTimingRun(s, 4*time.Millisecond)
 			f.runFor(5 * f.leasePeriod)
 			for range episodesPerSeed {
-				completed = append(completed, f.runEpisode(mix))
+				completed = append(completed, f.runEpisode(mix, failoverFaults))
+				f.runFor(answerTimeout)
+				f.waitUntilServing()
+				f.runFor(f.drawDuration(answerTimeout, 5*f.leasePeriod)) // The leaderships may not have spread out again.
 			}
 			f.runFor(answerTimeout)
 		})
@@ -175,6 +175,9 @@ func checkFailoverTime(t *testing.T, mix episodeMix) {
 			episodes[e.voterCount] = append(episodes[e.voterCount], e)
 			description := fmt.Sprintf("seed %d,%s: %d failed writes and one of %v (%s)",
 				seed, e.name, e.failureCount, e.slowestWrite.Truncate(time.Millisecond), e.slowestDetail)
+			if e.unleasedTime > 0 {
+				t.Errorf("seed %d,%s: untouched nodes lack a lease for %v (first %s), expected never", seed, e.name, e.unleasedTime, e.firstUnleasedDetail)
+			}
 			if e.longestStall > promisedWriteTime || e.failureCount > 0 {
 				t.Errorf("%s, expected none above %v", description, promisedWriteTime)
 			} else if e.slowestWrite > writeTargets[e.voterCount] {

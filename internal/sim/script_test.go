@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -28,7 +29,7 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 }
 
 func TestScenarios(t *testing.T) {
-	for _, next := range slices.Concat(clockScenarios, preemptionScenarios, leaseScenarios, recoveryScenarios, restoreScenarios, disasterScenarios, snapshotScenarios, availabilityScenarios) {
+	for _, next := range slices.Concat(clockScenarios, preemptionScenarios, leaseScenarios, recoveryScenarios, restoreScenarios, disasterScenarios, snapshotScenarios, availabilityScenarios, untouchedNodeScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)
 			if next.adjustSettings != nil {
@@ -122,9 +123,14 @@ func (s *simulation) runUntilVoting(id topology.NodeID) {
 
 // getStoredTerm returns the term of range 0 in the node's Raft log.
 func (s *simulation) getStoredTerm(id topology.NodeID) uint64 {
+	return s.getStoredLog(id).HardState.Term
+}
+
+// getStoredLog returns range 0 of the node's Raft log.
+func (s *simulation) getStoredLog(id topology.NodeID) *storage.RangeLog {
 	logs, err := s.getNode(id).disk.cloneDisk().log.LoadRanges()
 	s.requireNoError(err)
-	return logs[0].HardState.Term
+	return logs[0]
 }
 
 // backUpDisk returns a copy that has everything that the node has stored so far.

@@ -26,6 +26,9 @@ type episode struct {
 	writeLatencies []time.Duration
 	// blockedTime is for how long reads of a key that is written all the time waited for more than 10 ms.
 	blockedTime time.Duration
+	// unleasedTime is for how long keys without writes could not be read locally, summed over the untouched nodes.
+	unleasedTime        time.Duration
+	firstUnleasedDetail string
 }
 
 // timingRun measures write latency through faults, with the round trips of a real topology and default settings.
@@ -65,10 +68,29 @@ func (f *timingRun) createKeys() {
 	}
 }
 
+// probeLeases reads a key without writes at every untouched node.
+func (f *timingRun) probeLeases(rangeID int) {
+	slot, keys := topology.HashSlot(f.rangeKeys[rangeID]), [][]byte{[]byte("idle")}
+	for _, n := range f.nodes {
+		if f.current.touched[n] || n.process == nil {
+			continue
+		}
+		if _, isLocal := n.process.engine.ReadLocal(slot, keys, make([]storage.Record, 1), new([]byte)); isLocal {
+			continue
+		}
+		f.tracef("node %d has no lease of range %d", n.id, rangeID)
+		if f.current.unleasedTime == 0 {
+			f.current.firstUnleasedDetail = fmt.Sprintf("node %d, range %d, at %.3f s", n.id, rangeID, f.now.Seconds())
+		}
+		f.current.unleasedTime += f.writeInterval
+	}
+}
+
 // sendCommands sends one write and one read, and schedules itself again.
 func (f *timingRun) sendCommands() {
 	f.schedule(f.drawDuration(0, 2*f.writeInterval), f.sendCommands)
 	origin, rangeID, startedAt, current := drawElement(f.random, f.nodes...), f.random.IntN(f.rangeCount), f.now, f.current
+	f.probeLeases(rangeID)
 	p, key := origin.process, f.rangeKeys[rangeID]
 	if p == nil || p.isPaused {
 		return
