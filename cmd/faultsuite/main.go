@@ -27,6 +27,7 @@ type commandLine struct {
 	Random         time.Duration `xor:"mode" placeholder:"DURATION" help:"Inject random faults that leave a majority for this long, instead of the scenarios."`
 	FaultDuration  time.Duration `default:"3s" help:"How long a scenario's fault is in force. Random faults last up to twice as long."`
 	Set            []string      `sep:"none" placeholder:"KEY=VALUE" help:"Override a setting of cluster.toml."`
+	UsesTLS        bool          `name:"tls" negatable:"" default:"true" help:"Use TLS and users, as a real deployment does."`
 	NonVoterDir    string        `type:"existingdir" help:"Directory, such as a tmpfs, for the data of non-voters."`
 	OutputDir      string        `default:"fault-results" help:"Directory for report.json, timeline.svg and the nodes' logs."`
 	Executable     string        `type:"existingfile" help:"The leasekv binary. By default it is built from the current module."`
@@ -37,7 +38,8 @@ type commandLine struct {
 func main() {
 	var command commandLine
 	parser := kong.Parse(&command, kong.Name("faultsuite"), kong.Vars{"scenarios": strings.Join(faultsuite.GetScenarioNames(), ", ")},
-		kong.Description("Check the promises of leasekv under load and faults. Fails on a wrong answer, a lost write or a failure to recover."))
+		kong.Description("Check the promises of leasekv under load and faults. Fails on a wrong answer, a lost write, a failure to recover, "+
+			"or a request that fails or far exceeds its target at an untouched node."))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	parser.FatalIfErrorf(command.runSuite(ctx))
@@ -47,7 +49,7 @@ func (c *commandLine) runSuite(ctx context.Context) error {
 	report, err := faultsuite.Run(ctx, faultsuite.Options{
 		Cluster: devcluster.Options{
 			Executable: c.Executable, Topology: c.Topology, NodesPerSite: c.NodesPerSite, RangeCount: c.Ranges,
-			Settings: c.Set, NonVoterDirectory: c.NonVoterDir,
+			Settings: c.Set, UsesTLS: c.UsesTLS, NonVoterDirectory: c.NonVoterDir,
 		},
 		Scale: c.Scale, KeyCount: c.Keys, Seed: c.Seed, Scenarios: c.Scenarios, RandomDuration: c.Random,
 		FaultDuration: c.FaultDuration, OutputDirectory: c.OutputDir, Progress: os.Stderr,

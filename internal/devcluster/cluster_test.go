@@ -77,6 +77,18 @@ func TestFaultsReachRunningRestartedAndResumedNodes(t *testing.T) {
 	require.ErrorContains(t, cluster.StartNode(ctx, "a-0"), "is not running")
 }
 
+func TestOverlappingCutsAreRestoredSeparately(t *testing.T) {
+	cluster, ctx := startCluster(t, newOptions(t)), t.Context()
+	partition := []wan.Link{{From: "a", To: "b"}, {From: "b", To: "a"}}
+	require.NoError(t, cluster.CutLinks(ctx, partition))
+	require.NoError(t, cluster.CutLinks(ctx, partition[:1]))
+	require.NoError(t, cluster.SlowSite(ctx, "a", 10))
+	require.NoError(t, cluster.RestoreLinks(ctx, partition))
+	require.Equal(t, `{"cuts":[{"from":"a","to":"b"}],"slow_ms":{"a":10}}`, getStatus(t, cluster.Nodes[0]).Version)
+	require.NoError(t, cluster.RestoreLinks(ctx, partition[:1]))
+	require.Equal(t, `{"slow_ms":{"a":10}}`, getStatus(t, cluster.Nodes[0]).Version)
+}
+
 func TestReusedDirectoryKeepsItsClusterAndRefusesConflicts(t *testing.T) {
 	options := newOptions(t)
 	options.AsymmetrySeed = 1

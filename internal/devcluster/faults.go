@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -115,11 +116,21 @@ func (m *Manifest) CutLink(ctx context.Context, fromSite, toSite string) error {
 	})
 }
 
-// CutLinks is CutLink for several links at once.
+// CutLinks cuts several links at once. A link that several calls have cut stays cut until each is undone by RestoreLinks.
 func (m *Manifest) CutLinks(ctx context.Context, cuts []wan.Link) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
+		faults.Cuts = append(faults.Cuts, cuts...)
+		return nil
+	})
+}
+
+// RestoreLinks undoes one call of CutLinks.
+func (m *Manifest) RestoreLinks(ctx context.Context, cuts []wan.Link) error {
+	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
 		for _, cut := range cuts {
-			faults.AddCut(cut.From, cut.To)
+			if index := slices.Index(faults.Cuts, cut); index >= 0 {
+				faults.Cuts = slices.Delete(faults.Cuts, index, index+1)
+			}
 		}
 		return nil
 	})

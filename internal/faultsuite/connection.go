@@ -43,6 +43,8 @@ type connection struct {
 func (c *connection) sendCommands(ctx context.Context, commands ...string) []reply {
 	start, replies := time.Now(), make([]reply, len(commands))
 	if c.socket == nil {
+		ctx, cancel := context.WithTimeout(ctx, replyTimeout) // A paused node does not answer the TLS handshake.
+		defer cancel()
 		socket, err := c.dial(ctx, c.address)
 		if err != nil {
 			for index := range replies {

@@ -20,7 +20,7 @@ type nodeAction func(ctx context.Context, name string) error
 
 // fault is injected after delay, and repaired after a further duration.
 type fault struct {
-	// sites are the touched sites, to which no latency target applies.
+	// sites names the touched sites or single nodes, at which requests may fail or be slow.
 	sites []string
 	// isSuspended is set if the sites' processes cannot answer at all.
 	isSuspended     bool
@@ -49,15 +49,12 @@ func newSleep(duration time.Duration) action {
 	return func(ctx context.Context) error { return sleepFor(ctx, duration) }
 }
 
-// runOnSites returns an action that runs steps in order, on all nodes of sites at once. An element of sites may also
-// name a single node.
+// runOnSites returns an action that runs steps in order, on all nodes of sites at once: see selectNodes.
 func (r *runner) runOnSites(sites []string, steps ...nodeAction) action {
 	return func(ctx context.Context) error {
 		var group errgroup.Group
-		for _, node := range r.cluster.Nodes {
-			if slices.Contains(sites, node.Site) || slices.Contains(sites, node.Name) {
-				group.Go(func() error { return runOnNode(ctx, node.Name, steps...) })
-			}
+		for _, node := range r.selectNodes(sites...) {
+			group.Go(func() error { return runOnNode(ctx, node.Name, steps...) })
 		}
 		return group.Wait()
 	}
@@ -84,8 +81,11 @@ func (r *runner) getOtherSites(sites []string) []string {
 	return slices.DeleteFunc(slices.Concat(r.voterSites, r.nonVoterSites), func(site string) bool { return slices.Contains(sites, site) })
 }
 
-func (r *runner) getSiteNodes(site string) []devcluster.Node {
-	return slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(node devcluster.Node) bool { return node.Site != site })
+// selectNodes returns the nodes whose site or own name is among names.
+func (r *runner) selectNodes(names ...string) []devcluster.Node {
+	return slices.DeleteFunc(slices.Clone(r.cluster.Nodes), func(node devcluster.Node) bool {
+		return !slices.Contains(names, node.Site) && !slices.Contains(names, node.Name)
+	})
 }
 
 // buildOnOneNode applies a fault of processes, clocks or disks to only the first node of each site.
@@ -93,11 +93,9 @@ func buildOnOneNode(build faultBuilder) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
 		var names []string
 		for _, site := range sites {
-			names = append(names, r.getSiteNodes(site)[0].Name)
+			names = append(names, r.selectNodes(site)[0].Name)
 		}
-		f := build(r, names, duration)
-		f.sites = sites
-		return f
+		return build(r, names, duration)
 	}
 }
 
@@ -144,8 +142,9 @@ func (r *runner) newCutFault(sites, peers []string, cutsOutbound, cutsInbound bo
 		}
 	}
 	return fault{
-		sites: sites, duration: duration, repair: r.cluster.HealNetwork,
+		sites: sites, duration: duration,
 		inject: func(ctx context.Context) error { return r.cluster.CutLinks(ctx, cuts) },
+		repair: func(ctx context.Context) error { return r.cluster.RestoreLinks(ctx, cuts) },
 	}
 }
 
@@ -182,11 +181,14 @@ func buildPartialCut(voterCount int) faultBuilder {
 // buildSlow adds milliseconds to the round trips of the sites.
 func buildSlow(milliseconds float64) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
-		var steps []action
-		for _, site := range sites {
-			steps = append(steps, func(ctx context.Context) error { return r.cluster.SlowSite(ctx, site, milliseconds) })
+		setDelay := func(milliseconds float64) action {
+			var steps []action
+			for _, site := range sites {
+				steps = append(steps, func(ctx context.Context) error { return r.cluster.SlowSite(ctx, site, milliseconds) })
+			}
+			return runInOrder(steps...)
 		}
-		return fault{sites: sites, duration: duration, inject: runInOrder(steps...), repair: r.cluster.HealNetwork}
+		return fault{sites: sites, duration: duration, inject: setDelay(milliseconds), repair: setDelay(0)}
 	}
 }
 
@@ -207,7 +209,11 @@ func buildFlap(r *runner, sites []string, duration time.Duration) fault {
 // buildLoss drops packets on all links, so no site is exempt from the measurement.
 func buildLoss(percent float64) faultBuilder {
 	return func(r *runner, _ []string, duration time.Duration) fault {
-		return fault{duration: duration, repair: r.cluster.HealNetwork, inject: func(ctx context.Context) error { return r.cluster.SetLoss(ctx, percent) }}
+		return fault{
+			duration: duration,
+			inject:   func(ctx context.Context) error { return r.cluster.SetLoss(ctx, percent) },
+			repair:   func(ctx context.Context) error { return r.cluster.SetLoss(ctx, 0) },
+		}
 	}
 }
 
@@ -241,18 +247,15 @@ func buildGracefulRestart(r *runner, sites []string, duration time.Duration) fau
 	return fault{sites: sites, duration: duration, inject: r.runOnSites(sites, r.cluster.StopNode), repair: r.runOnSites(sites, r.cluster.StartNode)}
 }
 
-// buildRollingRestart restarts one node at a time. A site is touched only from the signal until its node is ready, so
+// buildRollingRestart restarts one node at a time. A node is touched only from the signal until it is ready, so
 // the writes that are in flight at the signal must succeed.
 func buildRollingRestart(r *runner, sites []string, _ time.Duration) fault {
 	const deliveryMargin = 20 * time.Millisecond // A request scheduled just before the signal may arrive after it.
 	return fault{repair: runInOrder(), inject: func(ctx context.Context) error {
-		for _, node := range r.cluster.Nodes {
-			if !slices.Contains(sites, node.Site) {
-				continue
-			}
+		for _, node := range r.selectNodes(sites...) {
 			start := r.samples.getTime() - deliveryMargin
 			err := runOnNode(ctx, node.Name, r.cluster.StopNode, r.cluster.StartNode, r.waitForNode)
-			r.addOutage(outage{site: node.Site, start: start, end: r.samples.getTime()})
+			r.addOutage(outage{node: node.Name, site: node.Site, isPlanned: true, start: start, end: r.samples.getTime()})
 			if err != nil {
 				return err
 			}

@@ -16,25 +16,32 @@ const (
 
 // Row is what clients measured during one episode, from a second before its faults until after the recovery.
 type Row struct {
-	Name      string    `json:"name"`
-	Sites     []string  `json:"sites"`
-	FaultTime time.Time `json:"fault_time"`
+	Name         string    `json:"name"`
+	TouchedNodes []string  `json:"touched_nodes"`
+	FaultTime    time.Time `json:"fault_time"`
 	// FaultSeconds and WindowSeconds are the times from FaultTime to the last repair and to the end of the episode.
 	FaultSeconds  float64 `json:"fault_s"`
 	WindowSeconds float64 `json:"window_s"`
 
-	// These cover the untouched sites.
+	// These cover the untouched nodes.
+	WriteCount          int                   `json:"write_count"`
+	CheckCount          int                   `json:"check_count"`
 	WriteLimit          workload.Milliseconds `json:"write_limit_ms"`
 	SlowestWrite        workload.Milliseconds `json:"slowest_write_ms"`
-	SlowestWriteSite    string                `json:"slowest_write_site"`
+	SlowestWriteNode    string                `json:"slowest_write_node"`
 	SlowestWriteSeconds float64               `json:"slowest_write_s"` // Its start, from FaultTime.
 	FailedWriteCount    int                   `json:"failed_write_count"`
-	CheckP99            workload.Milliseconds `json:"check_p99_ms"` // At the worst site.
 	FailedCheckCount    int                   `json:"failed_check_count"`
-	SlowestIdleRead     workload.Milliseconds `json:"slowest_idle_read_ms"` // Of keys with no write in flight.
-	DelayedIdleCount    int                   `json:"delayed_idle_read_count"`
+	FailedCommandCount  int                   `json:"failed_command_count"` // Of the promise clients, with the idle reads.
+	SlowestRead         workload.Milliseconds `json:"slowest_read_ms"`
 
-	// These cover the touched sites.
+	// These cover the sites without a touched node. At the others, reads of that node's ranges may cross the WAN.
+	CheckP99           workload.Milliseconds `json:"check_p99_ms"`         // At the worst node.
+	SlowestIdleRead    workload.Milliseconds `json:"slowest_idle_read_ms"` // Of keys with no write in flight.
+	DelayedIdleCount   int                   `json:"delayed_idle_read_count"`
+	DelayedIdlePercent float64               `json:"delayed_idle_read_percent"` // At the worst node.
+
+	// These cover the touched nodes.
 	TouchedReadCount        int                   `json:"touched_read_count"`
 	TouchedFailedReadCount  int                   `json:"touched_failed_read_count"`
 	SlowestTouchedReadError workload.Milliseconds `json:"slowest_touched_read_error_ms"`
@@ -42,37 +49,68 @@ type Row struct {
 	// that was delayed.
 	RecoverySeconds float64 `json:"recovery_s"`
 
-	// These cover the promise clients at every site whose processes were not suspended.
+	// These cover the promise clients at every node whose process was not suspended.
 	SlowestAnswer   workload.Milliseconds `json:"slowest_answer_ms"`
 	SlowestPipeline workload.Milliseconds `json:"slowest_pipeline_ms"`
 	// Misses names the missed targets: write, read (p99), idle, answer, pipeline and leaders (which did not spread out again).
 	Misses []string `json:"misses"`
 }
 
-func measureWindows(samples *sampleLog, windows []*window) []Row {
-	type windowSite struct {
-		windowIndex int
-		site        string
+// localReads holds the reads of one node in one window, while its whole site is untouched.
+type localReads struct {
+	checkLatencies              []float32
+	idleCount, delayedIdleCount int
+	slowestIdleRead             float32
+}
+
+func (l *localReads) addSample(s locatedSample) {
+	if s.kind == checkSample {
+		l.checkLatencies = append(l.checkLatencies, s.getRankedLatency())
+		return
 	}
-	rows, checks := make([]Row, len(windows)), map[windowSite][]float32{}
+	l.idleCount++
+	l.slowestIdleRead = max(l.slowestIdleRead, s.getRankedLatency())
+	if s.isDelayedIdleRead() {
+		l.delayedIdleCount++
+	}
+}
+
+func (row *Row) addLocalReads(reads *localReads) {
+	if len(reads.checkLatencies) > 0 {
+		row.CheckP99 = max(row.CheckP99, workload.Milliseconds(computeP99(reads.checkLatencies)))
+	}
+	row.SlowestIdleRead = max(row.SlowestIdleRead, workload.Milliseconds(reads.slowestIdleRead))
+	row.DelayedIdleCount += reads.delayedIdleCount
+	row.DelayedIdlePercent = max(row.DelayedIdlePercent, 100*float64(reads.delayedIdleCount)/float64(max(reads.idleCount, 1)))
+}
+
+func measureWindows(samples *sampleLog, windows []*window) []Row {
+	type windowNode struct {
+		windowIndex int
+		node        *nodeSamples
+	}
+	rows, reads := make([]Row, len(windows)), map[windowNode]*localReads{}
 	for s := range samples.locateSamples(windows) {
 		row, w := &rows[s.windowIndex], windows[s.windowIndex]
+		row.countFailure(s)
 		switch {
-		case s.kind == promiseSample || s.kind == pipelineSample:
+		case s.isPromiseCommand():
 			row.addAnswerTime(s)
 		case s.outage != nil:
 			row.addTouchedSample(s, w)
 		default:
 			row.addUntouchedSample(s, w)
-			if s.kind == checkSample {
-				key := windowSite{s.windowIndex, s.site}
-				checks[key] = append(checks[key], s.getRankedLatency())
+			if s.kind != writeSample && s.neighborOutage == nil {
+				key := windowNode{s.windowIndex, s.node}
+				if reads[key] == nil {
+					reads[key] = &localReads{}
+				}
+				reads[key].addSample(s)
 			}
 		}
 	}
-	for key, latencies := range checks {
-		row := &rows[key.windowIndex]
-		row.CheckP99 = max(row.CheckP99, workload.Milliseconds(computeP99(latencies)))
+	for key, nodeReads := range reads {
+		rows[key.windowIndex].addLocalReads(nodeReads)
 	}
 	for index, w := range windows {
 		rows[index].evaluateTargets(w)
@@ -94,25 +132,30 @@ func (row *Row) addAnswerTime(s locatedSample) {
 	}
 }
 
+func (row *Row) countFailure(s locatedSample) {
+	switch {
+	case !s.isUnexpectedFailure():
+	case s.kind == writeSample:
+		row.FailedWriteCount++
+	case s.kind == checkSample:
+		row.FailedCheckCount++
+	default:
+		row.FailedCommandCount++
+	}
+}
+
 func (row *Row) addUntouchedSample(s locatedSample, w *window) {
 	latency := workload.Milliseconds(s.milliseconds)
-	switch s.kind {
-	case writeSample:
-		if latency > row.SlowestWrite {
-			row.SlowestWrite, row.SlowestWriteSite, row.SlowestWriteSeconds = latency, s.site, (s.start - w.faultStart).Seconds()
-		}
-		if s.isFailure {
-			row.FailedWriteCount++
-		}
-	case checkSample:
-		if s.isFailure {
-			row.FailedCheckCount++
-		}
-	case idleKeySample:
-		row.SlowestIdleRead = max(row.SlowestIdleRead, workload.Milliseconds(s.getRankedLatency()))
-		if s.isDelayedIdleRead() {
-			row.DelayedIdleCount++
-		}
+	if s.kind == checkSample {
+		row.CheckCount++
+	}
+	if s.kind != writeSample {
+		row.SlowestRead = max(row.SlowestRead, latency)
+		return
+	}
+	row.WriteCount++
+	if latency > row.SlowestWrite {
+		row.SlowestWrite, row.SlowestWriteNode, row.SlowestWriteSeconds = latency, s.node.name, (s.start - w.faultStart).Seconds()
 	}
 }
 
@@ -130,7 +173,7 @@ func (row *Row) addTouchedSample(s locatedSample, w *window) {
 }
 
 func (row *Row) evaluateTargets(w *window) {
-	row.Name, row.Sites, row.FaultTime = w.name, w.getSites(), w.faultWallTime
+	row.Name, row.TouchedNodes, row.FaultTime = w.name, w.getTouchedNodes(), w.faultWallTime
 	row.FaultSeconds, row.WindowSeconds = (w.faultEnd - w.faultStart).Seconds(), (w.end - w.faultStart).Seconds()
 	row.WriteLimit = workload.Milliseconds(w.writeLimit.Milliseconds())
 	hasTargets := w.writeLimit > 0

@@ -63,7 +63,7 @@ func (r *runner) waitForAllNodes(ctx context.Context) error { return r.waitUntil
 // The removed nodes keep receiving requests for a while, and must not answer from their old data.
 func buildSiteAddition(build faultBuilder) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
-		site, nodes := sites[1], r.getSiteNodes(sites[1])
+		site, nodes := sites[1], r.selectNodes(sites[1])
 		arguments := []string{"site", "add", site, "--region=" + nodes[0].Region}
 		for _, node := range nodes {
 			arguments = append(arguments, "--host="+node.ClientAddress)
@@ -78,9 +78,9 @@ func buildSiteAddition(build faultBuilder) faultBuilder {
 // buildReplacement replaces a dead node of the voter site sites[1] during a fault of sites[0].
 func buildReplacement(build faultBuilder) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
-		name := r.getSiteNodes(sites[1])[0].Name
+		name := r.selectNodes(sites[1])[0].Name
 		f := r.overlapChange(r.newChange("node", "replace", name), build(r, sites[:1], duration))
-		f.sites, f.inject = sites, runInOrder(r.newDisposal(name), f.inject, r.runOnSites([]string{name}, r.cluster.StartNode))
+		f.sites, f.inject = []string{sites[0], name}, runInOrder(r.newDisposal(name), f.inject, r.runOnSites([]string{name}, r.cluster.StartNode))
 		return f
 	}
 }
@@ -99,7 +99,7 @@ func buildVoterMove(build faultBuilder) faultBuilder {
 // buildDrain drains the second node of sites[0] during a fault of that site. The repair refills the node.
 func buildDrain(build faultBuilder) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
-		node := r.getSiteNodes(sites[0])[1]
+		node := r.selectNodes(sites[0])[1]
 		f := r.overlapChange(r.newChange("node", "drain", node.Name), build(r, sites, duration))
 		f.repair = runInOrder(f.repair, r.waitForAllNodes, r.newChange("node", "add", node.Name, "--site="+node.Site, "--host="+node.ClientAddress))
 		return f

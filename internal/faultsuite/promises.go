@@ -54,9 +54,6 @@ type promiseClients struct {
 }
 
 func newPromiseClients(load workload.Options, samples *sampleLog, seed uint64) *promiseClients {
-	if load.Dial == nil {
-		load.Dial = workload.DialTCP
-	}
 	return &promiseClients{load: load, samples: samples, seed: seed, current: map[string]*keyHistory{}}
 }
 
@@ -72,7 +69,7 @@ func (p *promiseClients) newWorker(siteIndex, workerIndex int) *worker {
 	nodes := p.load.Sites[siteIndex].Nodes
 	return &worker{
 		promiseClients: p, siteIndex: siteIndex, random: rand.New(rand.NewPCG(p.seed, uint64(workerIndex))),
-		connection: connection{dial: p.load.Dial, address: nodes[workerIndex%len(nodes)].ClientAddress},
+		connection: connection{dial: p.load.DialNode, address: nodes[workerIndex%len(nodes)].ClientAddress},
 	}
 }
 
@@ -152,7 +149,7 @@ func (w *worker) runCommands(ctx context.Context, kind sampleKind, commands ...s
 	start := time.Now()
 	replies := w.sendCommands(ctx, commands...)
 	for index, r := range replies {
-		w.samples.addSample(w.siteIndex, kind, start, r.latency, r.outcome != history.Succeeded)
+		w.samples.addSample(w.address, kind, start, r.latency, r.outcome != history.Succeeded)
 		if r.unexpectedError != "" {
 			w.reportReply(commands[index], r.unexpectedError)
 		}

@@ -30,7 +30,7 @@ const (
 type episode struct {
 	name   string
 	faults []fault
-	// writeLimit bounds the slowest write at the untouched sites. Zero sets no target for writes or reads.
+	// writeLimit bounds the slowest write at the untouched nodes. Zero sets no target for writes or reads.
 	writeLimit time.Duration
 	// skipsBalance starts the next episode before the leaderships have spread out again.
 	skipsBalance bool
@@ -60,9 +60,7 @@ func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory s
 	if r.load, err = newLoadOptions(cluster, options); err != nil {
 		return nil, err
 	}
-	var names []string
 	for _, site := range r.load.Sites {
-		names = append(names, site.Name)
 		if site.Nodes[0].IsVoter {
 			r.voterSites = append(r.voterSites, site.Name)
 		} else {
@@ -72,7 +70,7 @@ func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory s
 	if len(r.voterSites) < 5 || len(r.nonVoterSites) < 2 {
 		return nil, fmt.Errorf("the topology has %d voter sites and %d non-voter sites, expected at least 5 and 2", len(r.voterSites), len(r.nonVoterSites))
 	}
-	r.samples = newSampleLog(names)
+	r.samples = newSampleLog(cluster.Nodes)
 	return r, nil
 }
 
@@ -84,7 +82,7 @@ func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Repo
 			kind = writeSample
 		}
 		isFailure := observation.Outcome == history.Refused || observation.Outcome == history.Indeterminate
-		r.samples.addSample(observation.SiteIndex, kind, observation.ScheduledTime, observation.Latency, isFailure)
+		r.samples.addSample(observation.NodeAddress, kind, observation.ScheduledTime, observation.Latency, isFailure)
 	}
 	r.load.During = func(ctx context.Context) error {
 		defer clients.startWorkers(ctx)()
@@ -118,12 +116,14 @@ func (r *runner) runEpisode(ctx context.Context, next episode) error {
 	current.faultStart, current.faultWallTime = r.samples.getTime(), time.Now()
 	var group errgroup.Group
 	for _, f := range next.faults {
-		for _, site := range f.sites {
-			r.addOutage(outage{site: site, end: maxRunDuration, isSuspended: f.isSuspended, injectionTime: current.faultStart + f.delay})
+		for _, node := range r.selectNodes(f.sites...) {
+			r.addOutage(outage{
+				node: node.Name, site: node.Site, end: maxRunDuration, isSuspended: f.isSuspended, injectionTime: current.faultStart + f.delay,
+			})
 		}
 		group.Go(func() error { return r.runFault(ctx, current, f) })
 	}
-	fmt.Fprintf(r.options.Progress, "%s %s %v\n", formatTime(current.faultWallTime), next.name, current.getSites())
+	fmt.Fprintf(r.options.Progress, "%s %s %v\n", formatTime(current.faultWallTime), next.name, current.getTouchedNodes())
 	if err := group.Wait(); err != nil {
 		return err
 	}

@@ -1,12 +1,12 @@
 package faultsuite
 
 import (
-	"iter"
 	"math"
 	"slices"
-	"sort"
 	"sync"
 	"time"
+
+	"leasekv/internal/devcluster"
 )
 
 type sampleKind uint8
@@ -29,6 +29,8 @@ type sample struct {
 	isFailure    bool
 }
 
+func (s sample) isPromiseCommand() bool { return s.kind == promiseSample || s.kind == pipelineSample }
+
 // getRankedLatency returns the latency in milliseconds, which is infinite for a failure.
 func (s sample) getRankedLatency() float32 {
 	if s.isFailure {
@@ -37,107 +39,34 @@ func (s sample) getRankedLatency() float32 {
 	return s.milliseconds
 }
 
-// sampleLog holds the samples of all sites, timed from one monotonic origin.
+// sampleLog holds the samples of all nodes, timed from one monotonic origin.
 type sampleLog struct {
 	origin time.Time
-	sites  []siteSamples
+	nodes  map[string]*nodeSamples // By client address.
 }
 
-type siteSamples struct {
-	name    string
-	mutex   sync.Mutex
-	samples []sample
+// nodeSamples holds the requests that were sent to one node.
+type nodeSamples struct {
+	name, site string
+	mutex      sync.Mutex
+	samples    []sample
 }
 
-func newSampleLog(siteNames []string) *sampleLog {
-	log := &sampleLog{origin: time.Now(), sites: make([]siteSamples, len(siteNames))}
-	for index, name := range siteNames {
-		log.sites[index].name = name
+func newSampleLog(nodes []devcluster.Node) *sampleLog {
+	log := &sampleLog{origin: time.Now(), nodes: map[string]*nodeSamples{}}
+	for _, node := range nodes {
+		log.nodes[node.ClientAddress] = &nodeSamples{name: node.Name, site: node.Site}
 	}
 	return log
 }
 
 func (l *sampleLog) getTime() time.Duration { return time.Since(l.origin) }
 
-func (l *sampleLog) addSample(siteIndex int, kind sampleKind, start time.Time, latency time.Duration, isFailure bool) {
-	site := &l.sites[siteIndex]
-	site.mutex.Lock()
-	defer site.mutex.Unlock()
-	site.samples = append(site.samples, sample{start.Sub(l.origin), float32(latency.Seconds() * 1000), kind, isFailure})
-}
-
-// outage is an interval in which a fault touches a site.
-type outage struct {
-	site        string
-	start, end  time.Duration
-	isSuspended bool
-	// injectionTime is when the fault takes effect, which may be after start.
-	injectionTime time.Duration
-}
-
-// window is the interval of one episode. It owns the requests that start in it.
-type window struct {
-	name                             string
-	writeLimit                       time.Duration
-	start, faultStart, faultEnd, end time.Duration
-	faultWallTime                    time.Time
-	outages                          []outage
-	isUnbalanced                     bool
-}
-
-func (w *window) getSites() (sites []string) {
-	for _, o := range w.outages {
-		sites = append(sites, o.site)
-	}
-	return slices.Compact(sites)
-}
-
-func (w *window) findOutage(site string, instant time.Duration) *outage {
-	for index, o := range w.outages {
-		if o.start <= instant && instant <= o.end && o.site == site {
-			return &w.outages[index]
-		}
-	}
-	return nil
-}
-
-// locatedSample is a sample with its window, and the outage that covers its start, or nil.
-type locatedSample struct {
-	sample
-	site        string
-	windowIndex int
-	outage      *outage
-}
-
-// truncateAtSuspension ends a request that is still unanswered when the next episode suspends its site. The time until
-// then counts against every limit. The rest, and a failure, are effects of the suspension.
-func (s *locatedSample) truncateAtSuspension(next *window) {
-	end := s.start + convertMilliseconds(float64(s.milliseconds))
-	if o := next.findOutage(s.site, end); o != nil && o.isSuspended && end > o.injectionTime {
-		s.milliseconds, s.isFailure = float32((o.injectionTime-s.start).Seconds()*1000), false
-	}
-}
-
-// locateSamples yields the samples that start in a window, site by site. All requests must have completed.
-func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
-	return func(yield func(locatedSample) bool) {
-		for siteIndex := range l.sites {
-			site := &l.sites[siteIndex]
-			for _, s := range site.samples {
-				index := sort.Search(len(windows), func(index int) bool { return windows[index].end > s.start })
-				if index == len(windows) || s.start < windows[0].start {
-					continue
-				}
-				located := locatedSample{sample: s, site: site.name, windowIndex: index, outage: windows[index].findOutage(site.name, s.start)}
-				if index+1 < len(windows) {
-					located.truncateAtSuspension(windows[index+1])
-				}
-				if !yield(located) {
-					return
-				}
-			}
-		}
-	}
+func (l *sampleLog) addSample(address string, kind sampleKind, start time.Time, latency time.Duration, isFailure bool) {
+	node := l.nodes[address]
+	node.mutex.Lock()
+	defer node.mutex.Unlock()
+	node.samples = append(node.samples, sample{start.Sub(l.origin), float32(latency.Seconds() * 1000), kind, isFailure})
 }
 
 // computeP99 reorders latencies, which must not be empty.

@@ -54,7 +54,7 @@ type Report struct {
 	PromiseCounts map[string]int `json:"promise_counts"`
 }
 
-// Err returns the violations and problems. Missed timing targets are in Rows.
+// Err returns the violations, the problems, and the failures of availability. Missed timing targets are only in Rows.
 func (r *Report) Err() error {
 	var errs []error
 	for _, violation := range r.Violations {
@@ -62,6 +62,9 @@ func (r *Report) Err() error {
 	}
 	for _, problem := range r.Problems {
 		errs = append(errs, errors.New("problem: "+problem))
+	}
+	for _, failure := range r.listFailures() {
+		errs = append(errs, errors.New("availability: "+failure))
 	}
 	return errors.Join(errs...)
 }

@@ -10,7 +10,8 @@ import (
 	"leasekv/internal/devcluster"
 )
 
-// runSuite asserts safety and recovery. It only logs timing, which depends on the machine. A failure keeps the output.
+// runSuite asserts safety, recovery and availability. It only logs missed targets, which depend on the machine.
+// A failure keeps the output.
 func runSuite(t *testing.T, options Options) {
 	t.Helper()
 	t.Parallel()
@@ -35,12 +36,15 @@ func runSuite(t *testing.T, options Options) {
 }
 
 func TestScenarios(t *testing.T) {
-	runSuite(t, Options{Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-pause", "all-reboot", "rolling"}})
+	runSuite(t, Options{
+		Cluster:   devcluster.Options{UsesTLS: true},
+		Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-pause", "all-reboot", "rolling"},
+	})
 }
 
 func TestDiskAndMembershipScenarios(t *testing.T) {
 	runSuite(t, Options{
-		Cluster:   devcluster.Options{NodesPerSite: 2},
+		Cluster:   devcluster.Options{NodesPerSite: 2, UsesTLS: true},
 		Scenarios: []string{"v-stalled-disk", "v-bad-sync", "node-n-full-disk", "node-v-crash", "node-drain-crash", "change-replace"},
 	})
 }

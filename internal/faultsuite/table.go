@@ -26,7 +26,7 @@ func (r *Report) GetMissCount() (missCount int) {
 func (r *Report) FormatTable() string {
 	var text strings.Builder
 	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(writer, "\tuntouched sites\t\t\t\t\t\t\t\ttouched sites\t\t\t\t\t")
+	fmt.Fprintln(writer, "\tuntouched nodes\t\t\t\t\t\t\t\ttouched nodes\t\t\t\t\t")
 	fmt.Fprintln(writer, "episode\tslowest write ms\tlimit\tat s\tfailed\tcheck p99\tfailed\tidle max\tdelayed\tfailed reads\twithin ms\trecovery s\tanswer ms\tpipeline ms\tmisses")
 	for _, row := range r.Rows {
 		fmt.Fprintf(writer, "%s\t%.0f\t%.0f\t%.1f\t%d\t%v\t%d\t%v\t%d\t%d/%d\t%.0f\t%.1f\t%.0f\t%.0f\t%s\n", row.Name,
@@ -79,20 +79,21 @@ func (r *Report) formatSummary() string {
 	for _, count := range r.PromiseCounts {
 		promiseCount += count
 	}
-	return fmt.Sprintf("%d violations, %d problems, %d of %d episodes missed a target; %d checks, %d writes, %d read back, %d promise commands\n",
-		len(r.Violations), len(r.Problems), r.GetMissCount(), len(r.Rows), r.CheckCount, r.WriteCount, r.ReadBackCount, promiseCount)
+	return fmt.Sprintf("%d violations, %d problems, %d availability failures, %d of %d episodes missed a target; %d checks, %d writes, %d read back, %d promise commands\n",
+		len(r.Violations), len(r.Problems), len(r.listFailures()), r.GetMissCount(), len(r.Rows), r.CheckCount, r.WriteCount, r.ReadBackCount, promiseCount)
 }
 
-// formatOutliers lists the requests at untouched sites that failed or missed a target, with start times that can be
+// formatOutliers lists the requests at untouched nodes that failed or missed a target, with start times that can be
 // compared with the nodes' logs.
 func formatOutliers(samples *sampleLog, windows []*window) []byte {
 	var lines []string
 	for s := range samples.locateSamples(windows) {
 		w := windows[s.windowIndex]
-		isSlowWrite := s.kind == writeSample && convertMilliseconds(float64(s.milliseconds)) > w.writeLimit
-		if w.writeLimit > 0 && s.outage == nil && (s.isFailure || isSlowWrite || s.isDelayedIdleRead()) && len(lines) < maxOutlierCount {
+		isSlow := !s.isPromiseCommand() && convertMilliseconds(float64(s.milliseconds)) > w.writeLimit
+		isDelayed := s.neighborOutage == nil && s.isDelayedIdleRead()
+		if w.writeLimit > 0 && s.outage == nil && (s.isUnexpectedFailure() || isSlow || isDelayed) && len(lines) < maxOutlierCount {
 			lines = append(lines, fmt.Sprintf("%s %s %v %s %s %.0fms failed=%v\n", formatTime(samples.origin.Add(s.start)), w.name,
-				(s.start-w.faultStart).Round(time.Millisecond), s.site, sampleKindNames[s.kind], s.milliseconds, s.isFailure))
+				(s.start-w.faultStart).Round(time.Millisecond), s.node.name, sampleKindNames[s.kind], s.milliseconds, s.isFailure))
 		}
 	}
 	slices.Sort(lines)

@@ -25,7 +25,7 @@ type timelineColumn struct {
 	hasTouchedFailure, hasUntouchedFailure bool
 }
 
-// drawTimeline returns an SVG picture of the faults, and of the latencies at the untouched sites.
+// drawTimeline returns an SVG picture of the faults, and of the latencies at the untouched nodes.
 func drawTimeline(samples *sampleLog, windows []*window) []byte {
 	var svg bytes.Buffer
 	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%d" font-family="sans-serif" font-size="12">`+
@@ -99,10 +99,10 @@ func drawSeries(svg *bytes.Buffer, columns []timelineColumn) {
 	}
 	const line, band = `<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`, `<path d="%s" stroke="%s" stroke-width="7"/>`
 	for index, series := range []struct{ format, data, color, label string }{
-		{line, writes.String(), "#1f5fa8", "slowest write, untouched sites"},
-		{line, checks.String(), "#1e8449", "check p99, untouched sites"},
-		{band, touchedFailures.String(), "#777", "failed requests, touched sites"},
-		{band, untouchedFailures.String(), "#c0392b", "failed requests, untouched sites"},
+		{line, writes.String(), "#1f5fa8", "slowest write, untouched nodes"},
+		{line, checks.String(), "#1e8449", "check p99, untouched nodes"},
+		{band, touchedFailures.String(), "#777", "failed requests, touched nodes"},
+		{band, untouchedFailures.String(), "#c0392b", "failed requests, untouched nodes"},
 	} {
 		fmt.Fprintf(svg, series.format, series.data, series.color)
 		fmt.Fprintf(svg, `<text x="%d" y="%d" fill="%s">■ %s</text>`+"\n", plotLeft+index*plotWidth/4, plotBottom+66, series.color, series.label)

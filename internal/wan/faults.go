@@ -21,7 +21,7 @@ type Delay struct {
 // Faults is the set of active faults of a cluster. The zero value has none.
 // The methods that add a fault do not check their arguments; call Validate afterwards.
 type Faults struct {
-	// Cuts are the links that drop all traffic.
+	// Cuts are the links that drop all traffic. A link may be listed once for each fault that cuts it.
 	Cuts   []Link  `json:"cuts,omitempty"`
 	Delays []Delay `json:"delays,omitempty"`
 	// SlowMilliseconds is added to every round trip of a site, by site name.

@@ -12,7 +12,6 @@ var errLoadEnded = errors.New("the load has ended")
 
 // Observation is one completed check or write, for Options.Observe.
 type Observation struct {
-	SiteIndex     int
 	NodeAddress   string // The client address to which the request was sent.
 	IsWrite       bool
 	ScheduledTime time.Time
@@ -22,6 +21,6 @@ type Observation struct {
 
 func (g *generator) reportObservation(r request, outcome history.Outcome, now time.Duration) {
 	if g.options.Observe != nil {
-		g.options.Observe(Observation{r.siteIndex, r.node.address, !r.command.isRead(), g.origin.Add(r.scheduledTime), now - r.scheduledTime, outcome})
+		g.options.Observe(Observation{r.node.address, !r.command.isRead(), g.origin.Add(r.scheduledTime), now - r.scheduledTime, outcome})
 	}
 }

@@ -1,0 +1,116 @@
+package faultsuite
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"time"
+)
+
+// outage is an interval in which a fault touches a node.
+type outage struct {
+	node, site  string
+	start, end  time.Duration
+	isSuspended bool
+	// isPlanned is set if the node finishes the commands in progress before it stops.
+	isPlanned bool
+	// injectionTime is when the fault takes effect, which may be after start.
+	injectionTime time.Duration
+}
+
+// window is the interval of one episode. It owns the requests that start in it.
+type window struct {
+	name                             string
+	writeLimit                       time.Duration
+	start, faultStart, faultEnd, end time.Duration
+	faultWallTime                    time.Time
+	outages                          []outage
+	isUnbalanced                     bool
+}
+
+func (w *window) getTouchedNodes() (names []string) {
+	for _, o := range w.outages {
+		names = append(names, o.node)
+	}
+	return slices.Compact(names)
+}
+
+// findOutages returns the outage of node at instant, and that of another node of its site. Either may be nil.
+func (w *window) findOutages(node *nodeSamples, instant time.Duration) (own, neighbor *outage) {
+	for index := range w.outages {
+		switch o := &w.outages[index]; {
+		case instant < o.start || instant > o.end:
+		case o.node == node.name:
+			own = o
+		case o.site == node.site:
+			neighbor = o
+		}
+	}
+	return own, neighbor
+}
+
+// locatedSample is a sample with its window, and the outages that cover its start.
+type locatedSample struct {
+	sample
+	node                   *nodeSamples
+	windowIndex            int
+	outage, neighborOutage *outage
+}
+
+// mayFailWith reports whether the request may have been in progress at the node of neighborOutage. The promise clients
+// do not route by slot, so their node forwards commands to its neighbors.
+func (s sample) mayFailWith(neighborOutage *outage) bool {
+	return s.isPromiseCommand() && neighborOutage != nil && !neighborOutage.isPlanned
+}
+
+// isUnexpectedFailure reports whether the request failed although no fault touched a node that had it.
+func (s locatedSample) isUnexpectedFailure() bool {
+	return s.isFailure && s.outage == nil && !s.mayFailWith(s.neighborOutage)
+}
+
+// truncateAtFault ends a request that is still unanswered when the next episode faults its node, or starts a fault
+// without targets. The time until then counts against every limit; the rest, and a failure, are effects of that fault.
+// answerLimit applies during faults too, so only a suspension shortens a promise command.
+func (s *locatedSample) truncateAtFault(next *window) {
+	end := s.start + convertMilliseconds(float64(s.milliseconds))
+	cause, neighbor := next.findOutages(s.node, end)
+	isSuspended := cause != nil && cause.isSuspended
+	switch {
+	case cause != nil && !cause.isPlanned:
+	case s.mayFailWith(neighbor):
+		cause = neighbor
+	case next.writeLimit == 0:
+		cause = &outage{injectionTime: next.faultStart}
+	default:
+		return
+	}
+	if end <= cause.injectionTime {
+		return
+	}
+	s.isFailure = false
+	if isSuspended || !s.isPromiseCommand() {
+		s.milliseconds = float32((cause.injectionTime - s.start).Seconds() * 1000)
+	}
+}
+
+// locateSamples yields the samples that start in a window, node by node. All requests must have completed.
+func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
+	return func(yield func(locatedSample) bool) {
+		for _, node := range l.nodes {
+			for _, s := range node.samples {
+				index := sort.Search(len(windows), func(index int) bool { return windows[index].end > s.start })
+				if index == len(windows) || s.start < windows[0].start {
+					continue
+				}
+				located := locatedSample{sample: s, node: node, windowIndex: index}
+				located.outage, located.neighborOutage = windows[index].findOutages(node, s.start)
+				if index+1 < len(windows) {
+					located.truncateAtFault(windows[index+1])
+				}
+				if !yield(located) {
+					return
+				}
+			}
+		}
+	}
+}
