@@ -255,7 +255,7 @@ func buildRollingRestart(r *runner, sites []string, _ time.Duration) fault {
 		for _, node := range r.selectNodes(sites...) {
 			start := r.samples.getTime() - deliveryMargin
 			err := runOnNode(ctx, node.Name, r.cluster.StopNode, r.cluster.StartNode, r.waitForNode)
-			r.addOutage(outage{node: node.Name, site: node.Site, isPlanned: true, start: start, end: r.samples.getTime()})
+			r.addOutage(outage{node: node.Name, site: node.Site, isVoter: node.IsVoter, isPlanned: true, start: start, end: r.samples.getTime()})
 			if err != nil {
 				return err
 			}

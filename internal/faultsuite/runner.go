@@ -118,7 +118,8 @@ func (r *runner) runEpisode(ctx context.Context, next episode) error {
 	for _, f := range next.faults {
 		for _, node := range r.selectNodes(f.sites...) {
 			r.addOutage(outage{
-				node: node.Name, site: node.Site, end: maxRunDuration, isSuspended: f.isSuspended, injectionTime: current.faultStart + f.delay,
+				node: node.Name, site: node.Site, isVoter: node.IsVoter,
+				end: maxRunDuration, isSuspended: f.isSuspended, injectionTime: current.faultStart + f.delay,
 			})
 		}
 		group.Go(func() error { return r.runFault(ctx, current, f) })

@@ -131,6 +131,10 @@ func newLoadOptions(manifest *devcluster.Manifest, options Options) (workload.Op
 	profile.Duration, profile.BucketWidth = maxRunDuration, time.Minute
 	load, err := workload.NewDevOptions(manifest, profile)
 	load.EndsWithDuring = true
+	if options.Cluster.NodesPerSite > 1 {
+		// With the slot map of an earlier episode, a write would pass through an untouched node to the faulted one.
+		load.SlotsRefreshInterval = settleDuration / 4
+	}
 	return load, err
 }
 

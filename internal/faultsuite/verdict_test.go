@@ -101,6 +101,24 @@ func TestWritesMayFailWithoutAMajority(t *testing.T) {
 	requireVerdict(t, samples, "", &window{end: time.Minute})
 }
 
+func TestFaultedVoterExemptsOnlyWritesThatMayBeForwardedToIt(t *testing.T) {
+	faults := newCrashWindow()
+	faults.outages = append(faults.outages, outage{node: "c-0", site: "c", isVoter: true, end: time.Minute})
+	for _, test := range []struct {
+		node            string
+		kind            sampleKind
+		expectedFailure string
+	}{
+		{neighborNode, writeSample, ""},
+		{neighborNode, checkSample, "failed_check_count"},
+		{remoteNode, writeSample, "failed_write_count"},
+	} {
+		samples := newPassingSamples()
+		samples.addSample(test.node, test.kind, samples.origin, 0, true)
+		requireVerdict(t, samples, test.expectedFailure, faults)
+	}
+}
+
 func TestRollingRestartExemptsOnlyTheNodeThatIsDown(t *testing.T) {
 	rolling := newCrashWindow()
 	rolling.outages = []outage{{node: touchedNode, site: "a", isPlanned: true, start: 2 * time.Second, end: 4 * time.Second}}

@@ -9,9 +9,9 @@ import (
 
 // outage is an interval in which a fault touches a node.
 type outage struct {
-	node, site  string
-	start, end  time.Duration
-	isSuspended bool
+	node, site           string
+	start, end           time.Duration
+	isSuspended, isVoter bool
 	// isPlanned is set if the node finishes the commands in progress before it stops.
 	isPlanned bool
 	// injectionTime is when the fault takes effect, which may be after start.
@@ -49,12 +49,18 @@ func (w *window) findOutages(node *nodeSamples, instant time.Duration) (own, nei
 	return own, neighbor
 }
 
+func (w *window) touchesVoterOutside(site string) bool {
+	return slices.ContainsFunc(w.outages, func(o outage) bool { return o.isVoter && !o.isPlanned && o.site != site })
+}
+
 // locatedSample is a sample with its window, and the outages that cover its start.
 type locatedSample struct {
 	sample
 	node                   *nodeSamples
 	windowIndex            int
 	outage, neighborOutage *outage
+	// mayUseFaultedVoter is set if the node forwards the ranges of its neighbor to a voter, and a fault touches one.
+	mayUseFaultedVoter bool
 }
 
 // mayFailWith reports whether the request may have been in progress at the node of neighborOutage. The promise clients
@@ -65,7 +71,8 @@ func (s sample) mayFailWith(neighborOutage *outage) bool {
 
 // isUnexpectedFailure reports whether the request failed although no fault touched a node that had it.
 func (s locatedSample) isUnexpectedFailure() bool {
-	return s.isFailure && s.outage == nil && !s.mayFailWith(s.neighborOutage)
+	isExempt := s.outage != nil || s.mayFailWith(s.neighborOutage) || s.kind == writeSample && s.mayUseFaultedVoter
+	return s.isFailure && !isExempt
 }
 
 // truncateAtFault ends a request that is still unanswered when the next episode faults its node, or starts a fault
@@ -104,6 +111,7 @@ func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
 				}
 				located := locatedSample{sample: s, node: node, windowIndex: index}
 				located.outage, located.neighborOutage = windows[index].findOutages(node, s.start)
+				located.mayUseFaultedVoter = located.neighborOutage != nil && windows[index].touchesVoterOutside(node.site)
 				if index+1 < len(windows) {
 					located.truncateAtFault(windows[index+1])
 				}

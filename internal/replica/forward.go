@@ -80,6 +80,7 @@ func (op *operation) forward(target *peer) {
 		r.forwardedWrites, r.forwardPeer = append(r.forwardedWrites, op), target
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
+	op.streamToken = target.holderStream.token
 	*outbox = appendRecord(*outbox, forwardRecord, r.id, uint64(e.processID), op.sequence, uint64(next),
 		encodeDuration(op.deadline.Sub(e.now)-hopMargin), op.getOldestPredecessor())
 	*outbox = wire.AppendBytes(*outbox, op.getPayload())
@@ -171,7 +172,14 @@ func (op *operation) receiveForwardReply(from *peer, result outcome, reply []byt
 	}
 }
 
-// reviewForwards ends the forwards that timed out, and sends a read elsewhere if its target has failed.
+// mayBeLost reports whether the lease stream to the target was reset since the forward, as by a restart that is
+// shorter than the silence timeout.
+func (op *operation) mayBeLost() bool {
+	s := op.forwardedTo.holderStream
+	return s == nil || s.token != op.streamToken
+}
+
+// reviewForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.
 func (e *Engine) reviewForwards() {
 	for _, op := range e.forwardList {
 		switch target := op.forwardedTo; {
@@ -182,6 +190,11 @@ func (e *Engine) reviewForwards() {
 		case !target.isLive && !op.needsEntry:
 			op.endForward()
 			op.route()
+		case op.mayBeLost() && op.needsEntry:
+			op.deadline = min(op.deadline, e.now.Add(e.timing.GetMaxLead()))
+		case op.mayBeLost():
+			op.endForward()
+			op.forward(target)
 		}
 	}
 	e.forwardList = slices.DeleteFunc(e.forwardList, func(op *operation) bool { return op.done == nil })

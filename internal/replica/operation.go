@@ -63,6 +63,7 @@ type operation struct {
 	path        *peer // The last node that it was sent to, or this one for a proposal.
 	isPinned    bool  // path was pinned when the operation entered it.
 	forwardedTo *peer
+	streamToken uint64 // Of the lease stream to forwardedTo, when the operation was sent.
 	triedPeers  []*peer
 }
 

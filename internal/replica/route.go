@@ -83,11 +83,14 @@ func (r *replica) hasLiveMajority() bool {
 func (r *replica) isDrainingProposals() bool { return len(r.writes) > 0 && r.isLeaving() }
 
 // isDrainingForwards reports whether new writes wait for the forwarded ones, to start here again or to avoid a
-// target that is silent or about to stop. If they followed them instead, a busy range would forward forever, and its writes would
-// fail with the target.
+// target that is silent, has restarted or is about to stop. If they followed them instead, a busy range would forward
+// forever, and its writes would fail with the target.
 func (r *replica) isDrainingForwards() bool {
-	return len(r.forwardedWrites) > 0 &&
-		(r.canOriginate() && r.forwardPeer != r.getPinnedPath() || r.forwardPeer.health == leaving || !r.forwardPeer.isLive)
+	if len(r.forwardedWrites) == 0 {
+		return false
+	}
+	isTargetUsable := r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.forwardedWrites[0].mayBeLost()
+	return !isTargetUsable || r.canOriginate() && r.forwardPeer != r.getPinnedPath()
 }
 
 // reviewHeldWrites routes the held writes once none is in progress on the previous path.

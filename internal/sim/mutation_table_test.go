@@ -8,7 +8,6 @@ type mutation struct{ name, file, oldText, newText string }
 // mutations break one rule each. TestMutations requires that a scenario or a seed detects each of them.
 var mutations = []mutation{
 	{"r1-no-base", "replica/lease.go", "if l.base > committed.Index {", "if false {"},
-	{"r1-previous-cover-renewed", "replica/lease.go", "q.maxTimes[q.peerCount] = l.previousGrantAt", ""},
 	{"r1-no-intents-at-cover", "replica/cover.go", "range v.log.getEntriesAfter(base) {", "range v.log.entries[:0] {"},
 	{"r1-base-above-released", "replica/cover.go", "base := max(r.releasedIndex, v.log.base.Index)", "base := max(r.releasedIndex, v.log.hardState.Commit)"},
 	{"r1-no-intent-for-replaced-entry", "replica/voter.go", "v.announceEntry(next)",

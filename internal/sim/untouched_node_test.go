@@ -34,11 +34,24 @@ var untouchedNodeScenarios = []scenario{
 		oldLastIndex := s.getStoredLog(3).Base.Index + uint64(len(s.getStoredLog(3).Entries))
 		s.runUntil(func() bool { return s.getStoredLog(3).Base.Index > oldLastIndex })
 		s.requireLease(4, s.leasePeriod/20)
+		s.runFor(s.leasePeriod / 4)
+		if s.getNode(4).process.engine.GetStatus().LeasedRangeCount != 0 {
+			s.failf("lease", "node 4 counts grants from after the snapshot, expected none until its log reaches the base")
+		}
 	}},
 	{"write-after-crash-of-neighbor", 3, 1, addNeighbor, func(s *simulation) {
 		holder, neighbor := s.getHolderAndNeighbor()
 		s.crashNode(s.getNode(holder))
 		s.requireSuccess(s.startWrite(neighbor, 0), s.startWrite(neighbor, 0))
+	}},
+	{"commands-across-quick-restart-of-neighbor", 3, 1, addNeighbor, func(s *simulation) {
+		// The holder never times out. Only the write that it had at the crash may fail.
+		holder, neighbor := s.getHolderAndNeighbor()
+		s.startWrite(neighbor, 0)
+		s.runFor(3 * time.Millisecond)
+		s.restartNode(s.getNode(holder), 20*time.Millisecond)
+		read := s.startCommand(s.getNode(neighbor).process, s.slots[0], step{kind: getAllStep})
+		s.requireSuccess(s.startWrite(neighbor, 1), read)
 	}},
 	{"write-through-live-neighbor", 3, 1, addNeighbor, func(s *simulation) {
 		const writeCount = 20

@@ -21,9 +21,9 @@ import (
 const (
 	monitorInterval = 100 * time.Millisecond
 	// silenceTimeout marks a node as down if a read is that old and the node has sent no reply for that long.
-	silenceTimeout       = 500 * time.Millisecond
-	defaultPoolSize      = 16
-	slotsRefreshInterval = 30 * time.Second
+	silenceTimeout              = 500 * time.Millisecond
+	defaultPoolSize             = 16
+	defaultSlotsRefreshInterval = 30 * time.Second
 )
 
 // requestClass selects a pool. Replies on a connection come in order, so the classes never share one.
@@ -161,7 +161,7 @@ func (c *client) connectSite(site Site) (*siteClient, error) {
 	}
 	c.goroutines.Go(s.monitorNodes)
 	c.goroutines.Go(func() {
-		for count := 1; sleep(c.ctx, slotsRefreshInterval); count++ {
+		for count := 1; sleep(c.ctx, cmp.Or(c.options.SlotsRefreshInterval, defaultSlotsRefreshInterval)); count++ {
 			_ = s.refreshSlots(count) // The old table stays usable, because any node answers for any key.
 		}
 	})

@@ -150,6 +150,8 @@ type Options struct {
 	// EndsWithDuring ends the load as soon as During returns. Duration is then an upper limit, and the report's rates
 	// and resource use are not valid.
 	EndsWithDuring bool
+	// SlotsRefreshInterval is the time between two reloads of each site's slot map. The default is 30 s.
+	SlotsRefreshInterval time.Duration
 	// Observe, if set, receives each measured check and write. It is called concurrently and must not block.
 	Observe func(Observation)
 	// Share, if set, restricts the run to the load of one node.
