@@ -141,6 +141,7 @@ func (s *simulation) startOperation(op *operation) *operation {
 		s.tracef("start %v", op)
 	}
 	if request.IsReadOnly && !p.isPaused {
+		s.probeReads(p) // Records the clock uncertainty of this read, which makes no call into the engine.
 		records := make([]storage.Record, len(request.Keys))
 		s.canPreempt = true
 		now, isLocal := p.engine.ReadLocal(request.Slot, request.Keys, records, new([]byte))
