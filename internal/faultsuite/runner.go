@@ -70,7 +70,7 @@ func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory s
 	if len(r.voterSites) < 5 || len(r.nonVoterSites) < 2 {
 		return nil, fmt.Errorf("the topology has %d voter sites and %d non-voter sites, expected at least 5 and 2", len(r.voterSites), len(r.nonVoterSites))
 	}
-	r.samples = newSampleLog(cluster.Nodes)
+	r.samples = newSampleLog(r.load.Sites)
 	return r, nil
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"leasekv/internal/devcluster"
+	"leasekv/internal/workload"
 )
 
 type sampleKind uint8
@@ -41,8 +41,9 @@ func (s sample) getRankedLatency() float32 {
 
 // sampleLog holds the samples of all nodes, timed from one monotonic origin.
 type sampleLog struct {
-	origin time.Time
-	nodes  map[string]*nodeSamples // By client address.
+	origin         time.Time
+	nodes          []*nodeSamples
+	nodesByAddress map[string]*nodeSamples // By both client addresses.
 }
 
 // nodeSamples holds the requests that were sent to one node.
@@ -52,10 +53,14 @@ type nodeSamples struct {
 	samples    []sample
 }
 
-func newSampleLog(nodes []devcluster.Node) *sampleLog {
-	log := &sampleLog{origin: time.Now(), nodes: map[string]*nodeSamples{}}
-	for _, node := range nodes {
-		log.nodes[node.ClientAddress] = &nodeSamples{name: node.Name, site: node.Site}
+func newSampleLog(sites []workload.Site) *sampleLog {
+	log := &sampleLog{origin: time.Now(), nodesByAddress: map[string]*nodeSamples{}}
+	for _, site := range sites {
+		for _, node := range site.Nodes {
+			added := &nodeSamples{name: node.Name, site: site.Name}
+			log.nodes = append(log.nodes, added)
+			log.nodesByAddress[node.ClientAddress], log.nodesByAddress[node.ClusterClientAddress] = added, added
+		}
 	}
 	return log
 }
@@ -63,7 +68,7 @@ func newSampleLog(nodes []devcluster.Node) *sampleLog {
 func (l *sampleLog) getTime() time.Duration { return time.Since(l.origin) }
 
 func (l *sampleLog) addSample(address string, kind sampleKind, start time.Time, latency time.Duration, isFailure bool) {
-	node := l.nodes[address]
+	node := l.nodesByAddress[address]
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	node.samples = append(node.samples, sample{start.Sub(l.origin), float32(latency.Seconds() * 1000), kind, isFailure})

@@ -7,18 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/devcluster"
+	"leasekv/internal/workload"
 )
 
 // The names and addresses of the test nodes. touchedNode and neighborNode share a site.
 const touchedNode, neighborNode, remoteNode = "a-0", "a-1", "b-0"
 
 func newEmptySamples() *sampleLog {
-	var nodes []devcluster.Node
+	var nodes []workload.Node
 	for _, name := range []string{touchedNode, neighborNode, remoteNode} {
-		nodes = append(nodes, devcluster.Node{Name: name, Site: name[:1], ClientAddress: name})
+		nodes = append(nodes, workload.Node{Name: name, ClientAddress: name})
 	}
-	return newSampleLog(nodes)
+	return newSampleLog([]workload.Site{{Name: "a", Nodes: nodes[:2]}, {Name: "b", Nodes: nodes[2:]}})
 }
 
 // newPassingSamples returns a successful write, check and two idle reads at time zero.
