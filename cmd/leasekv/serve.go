@@ -18,7 +18,7 @@ type serveCommand struct {
 	ConfigPath       string     `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
 	Name             string     `name:"node" required:"" placeholder:"NAME" help:"Name of this node in the configuration."`
 	DataDirectory    string     `name:"data-dir" required:"" placeholder:"DIR" help:"Directory of this node's data."`
-	RuntimeDirectory string     `name:"runtime-dir" placeholder:"DIR" help:"Directory of the restart counter. A reboot must empty it, and it must never be restored from a backup (default: under /run, $$XDG_RUNTIME_DIR or /dev/shm)."`
+	RuntimeDirectory string     `name:"runtime-dir" placeholder:"DIR" help:"Directory of the restart counter. It must never be restored from a backup (default: under /run, $$XDG_RUNTIME_DIR or /dev/shm)."`
 	IsInsecure       bool       `name:"insecure" help:"Allow addresses other than loopback in a cluster without TLS and users."`
 	TopologyPath     string     `name:"emulate-wan" placeholder:"FILE" help:"For testing: emulate the delays of this topology, and enable the fault controls."`
 	LogFormat        string     `enum:"text,json" default:"text" env:"LEASEKV_LOG_FORMAT" help:"Format of the log on standard error: text or json."`

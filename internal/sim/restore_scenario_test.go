@@ -99,8 +99,12 @@ var restoreScenarios = []scenario{
 		s.restartNode(s.getNode(4), 0)
 		s.runFor(2 * s.leasePeriod)
 		s.healLinks()
-		s.runFor(2 * s.leasePeriod)
-		s.retireNode(2)
+		s.runFor(s.leasePeriod / 2)
+		s.dropMessages(nodeIDs{2}, nodeIDs{4})
+		s.runFor(s.leasePeriod / 2)
+		if !s.canReadLocally(s.getNode(4).process, s.slots[0]) {
+			s.failf("unavailable", "node 4 has no lease from nodes 1 and 3")
+		}
 	}},
 	{"restored-holder-knows-no-voter", 1, 3, nil, func(s *simulation) {
 		backup := s.backUpDisk(4)
