@@ -125,7 +125,7 @@ func (v *voter) isCutOffFromLeader() bool {
 
 // observeTerm adopts a higher term that another voter is in.
 func (v *voter) observeTerm(term uint64) {
-	if term > v.getTerm() {
+	if term > v.getTerm() && validateTerm(term) == nil {
 		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
 		v.processReady()
 	}

@@ -136,6 +136,10 @@ func readVoters(reader *wire.Reader) []topology.NodeID {
 	for index := range voters {
 		voters[index] = readNodeID(reader)
 	}
+	if !hasDistinctNodeIDs(voters) {
+		reader.Fail()
+		return nil
+	}
 	return voters
 }
 

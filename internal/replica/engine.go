@@ -132,7 +132,8 @@ type Engine struct {
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
 
-	nextBlockageLogAt [recovery.CauseCount]clock.Instant
+	nextRejectionLogAt clock.Instant
+	nextBlockageLogAt  [recovery.CauseCount]clock.Instant
 }
 
 const (
@@ -195,9 +196,7 @@ func (e *Engine) loadRanges() error {
 			}
 		}
 		if log := logs[rangeID]; log != nil {
-			if err := e.getReplica(rangeID).loadVoter(log); err != nil {
-				return fmt.Errorf("load Raft log of range %d: %w", rangeID, err)
-			}
+			e.getReplica(rangeID).loadVoter(log)
 		}
 	}
 	return nil
@@ -246,7 +245,7 @@ func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload 
 		reader.Fail()
 	}
 	if err := reader.GetError(); err != nil {
-		e.logger.Error("discarding the rest of a peer message", "peer", from.id, "channel", channel, "error", err)
+		e.rejectMessage(from.id, channel, err)
 	}
 	e.settleReplicas()
 }

@@ -18,6 +18,8 @@ type raftLog struct {
 	hardState    storage.HardState
 	baseVoters   []topology.NodeID
 	latestVoters []topology.NodeID // After the last entry.
+	// received has the entries of the appends since the last Ready, by ascending index, so that each is decoded once.
+	received []*entry
 }
 
 func newRaftLog(base storage.LogBase) raftLog {
@@ -58,6 +60,14 @@ func buildConfState(voters []topology.NodeID) *pb.ConfState {
 	return state
 }
 
+func buildSnapshotBase(snapshot *pb.SnapshotMetadata) storage.LogBase {
+	base := storage.LogBase{Position: storage.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
+	for _, id := range snapshot.GetConfState().GetVoters() {
+		base.Voters = append(base.Voters, topology.NodeID(id))
+	}
+	return base
+}
+
 // buildConfChange wraps the data of a voter entry.
 func buildConfChange(change *membershipChange, data []byte) *pb.ConfChange {
 	changeType := pb.ConfChangeRemoveNode
@@ -77,10 +87,44 @@ func decodeRaftEntry(raftEntry *pb.Entry) (*entry, error) {
 		data = change.GetContext()
 	}
 	decoded, err := decodeEntry(storage.Position{Term: raftEntry.GetTerm(), Index: raftEntry.GetIndex()}, data)
-	if err == nil {
-		decoded.raftEntry = raftEntry
+	if err != nil {
+		return nil, err
 	}
-	return decoded, err
+	expectedType := pb.EntryNormal
+	if decoded.kind == voterEntry {
+		expectedType = pb.EntryConfChange
+	}
+	if raftEntry.GetType() != expectedType {
+		return nil, fmt.Errorf("entry %+v of kind %d has type %v, expected %v", decoded.Position, decoded.kind, raftEntry.GetType(), expectedType)
+	}
+	decoded.raftEntry = raftEntry
+	return decoded, nil
+}
+
+// takeEntry returns the decoded form of the next entry of a Ready.
+func (l *raftLog) takeEntry(raftEntry *pb.Entry) (*entry, error) {
+	for len(l.received) > 0 {
+		next := l.received[0]
+		l.received = l.received[1:]
+		if next.raftEntry == raftEntry {
+			return next, nil
+		}
+	}
+	return decodeRaftEntry(raftEntry)
+}
+
+// addReceived keeps the entries of an append for takeEntry, and reports whether they may replace others.
+func (l *raftLog) addReceived(entries []*entry) (mayReplace bool) {
+	if len(entries) == 0 {
+		return false
+	}
+	lastIndex := l.getLastIndex()
+	if len(l.received) == 0 {
+		l.received = entries
+	} else {
+		lastIndex, l.received = l.received[len(l.received)-1].Index, append(l.received, entries...)
+	}
+	return entries[0].Index <= lastIndex
 }
 
 func (e *entry) getRaftEntry() (_ *pb.Entry, err error) {

@@ -81,8 +81,16 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		if !r.hasDurablePosition(storage.Position{Term: snapshot.GetTerm(), Index: index}) {
 			return
 		}
+		v.stepRaft(message)
+		v.processReady() // The snapshot may replace entries: see receiveAppend.
+		return
 	case pb.MsgApp:
-		if v.deferAppend(message) || v.conflictsWithCommitted(message) {
+		if !v.deferAppend(message) && !v.conflictsWithCommitted(message) {
+			v.receiveAppend(message)
+		}
+		return
+	case pb.MsgAppResp:
+		if !r.acceptsMessage(topology.NodeID(message.GetFrom()), v.validateAppendResponse(message)) {
 			return
 		}
 	case pb.MsgHeartbeat:
@@ -96,6 +104,20 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 	default:
 	}
 	v.stepRaft(message)
+}
+
+// receiveAppend records replaced entries at once, so v.log is always a prefix of Raft's log. Otherwise a commit index, or
+// the completion of an earlier write, could name an entry that only one of the two has.
+func (v *voter) receiveAppend(message *pb.Message) {
+	entries, err := v.decodeAppend(message)
+	if !v.replica.acceptsMessage(topology.NodeID(message.GetFrom()), err) {
+		return
+	}
+	v.stepRaft(message)
+	mayReplace := v.log.addReceived(entries)
+	if mayReplace {
+		v.processReady()
+	}
 }
 
 // conflictsWithCommitted reports whether an append contradicts a committed entry, which Raft assumes to be impossible.
@@ -121,9 +143,9 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 		switch kind {
 		case raftRecord:
 			message := &pb.Message{}
-			if proto.Unmarshal(reader.ReadBytes(), message) != nil || message.GetFrom() != uint64(from.id) {
+			if proto.Unmarshal(reader.ReadBytes(), message) != nil {
 				reader.Fail()
-			} else if r.acceptsTerm(message.GetTerm()) {
+			} else if r.acceptsMessage(from.id, validateRaftMessage(message, from.id, e.self.id)) && r.acceptsTerm(message.GetTerm()) {
 				r.voter.receiveRaftMessage(message)
 			}
 		case silenceRecord:
@@ -134,7 +156,7 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 			}
 		case leaderlessRecord:
 			report := readLeaderlessReport(from, reader)
-			if reader.GetError() == nil && r.acceptsTerm(report.term) {
+			if reader.GetError() == nil && r.acceptsMessage(from.id, validateTerm(report.term)) && r.acceptsTerm(report.term) {
 				r.voter.receiveLeaderlessReport(report)
 			}
 		case recoveryQueryRecord:
@@ -143,7 +165,8 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 			}
 		case recoveryAnswerRecord:
 			nonce, answer := readRecoveryAnswer(from, reader)
-			if reader.GetError() == nil && !r.acceptsTerm(answer.Term) && r.voter != nil {
+			isValid := reader.GetError() == nil && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
+			if isValid && !r.acceptsTerm(answer.Term) && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(nonce, answer)) {
 				r.voter.receiveRecoveryAnswer(nonce, answer)
 			}
 		default:

@@ -4,6 +4,7 @@ import (
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
 )
@@ -41,7 +42,11 @@ func readRecoveryQuery(reader *wire.Reader) recoveryQuery {
 
 func (r *replica) sendRecoveryAnswer(to *peer, nonce uint64, answer *recoveryAnswer) {
 	outbox := r.engine.getOutbox(to, transport.RaftChannel)
-	buffer := appendRecord(*outbox, recoveryAnswerRecord, r.id, nonce, uint64(answer.State), wire.EncodeBool(answer.IsLeader),
+	*outbox = appendRecoveryAnswer(*outbox, r.id, nonce, answer)
+}
+
+func appendRecoveryAnswer(buffer []byte, rangeID topology.RangeID, nonce uint64, answer *recoveryAnswer) []byte {
+	buffer = appendRecord(buffer, recoveryAnswerRecord, rangeID, nonce, uint64(answer.State), wire.EncodeBool(answer.IsLeader),
 		answer.Term, answer.CommitIndex, answer.Last.Term, answer.Last.Index, answer.Witnessed.Term, answer.Witnessed.Index,
 		answer.ConfigurationVersion)
 	buffer = answer.Generations.AppendTo(appendVoters(appendVoters(buffer, answer.CommittedVoters), answer.LatestVoters))
@@ -50,7 +55,7 @@ func (r *replica) sendRecoveryAnswer(to *peer, nonce uint64, answer *recoveryAns
 	for _, next := range answer.entries {
 		buffer = appendEntry(buffer, next)
 	}
-	*outbox = buffer
+	return buffer
 }
 
 func readRecoveryAnswer(from *peer, reader *wire.Reader) (nonce uint64, _ *recoveryAnswer) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -134,6 +135,7 @@ func (r *replica) getVoters() []topology.NodeID {
 
 func (r *replica) loadState(state storage.RangeState) error {
 	stored, err := decodeMetadata(state.Metadata)
+	err = cmp.Or(err, validatePosition(state.Applied, state.Applied.Term))
 	if err == nil {
 		r.resetState(state.Applied, stored)
 	}

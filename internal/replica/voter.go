@@ -60,44 +60,6 @@ func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *vot
 	return r.voter
 }
 
-func (r *replica) loadVoter(stored *storage.RangeLog) (err error) {
-	if r.voterMetadata, err = decodeVoterMetadata(stored.Metadata); err != nil {
-		return err
-	}
-	r.observeEpoch(lineage.GetEpoch(max(stored.HardState.Term, r.removedAt.Term)))
-	r.required = getLaterPosition(r.required, r.removedAt)
-	r.stopObsoleteVoter()
-	if stored.Base.Index == 0 {
-		return nil
-	}
-	logState := recovery.Intact
-	r.isLogLost = r.isLogLost || stored.IsRecovering && r.engine.options.IsLogRolledBack
-	if r.isLogLost {
-		logState = recovery.Lost
-	} else if stored.IsRecovering {
-		logState = recovery.Unproven
-	}
-	v := r.createVoter(lineage.GetEpoch(stored.Base.Term), logState)
-	if r.isLoaded && !r.isCopyInEpoch() && v.epoch == r.epoch {
-		r.discardState() // Only the store was restored, from before the epoch of the log.
-		r.forgetUnbackedRelease()
-	}
-	v.log = newRaftLog(stored.Base)
-	for _, logEntry := range stored.Entries {
-		decoded, err := decodeEntry(logEntry.Position, logEntry.Data)
-		if err != nil {
-			return err
-		}
-		v.log.appendEntry(decoded)
-	}
-	v.log.hardState = stored.HardState
-	v.log.hardState.Commit = min(max(stored.HardState.Commit, stored.Base.Index), v.log.getLastIndex())
-	if !r.isLoaded && stored.Base.Position == initialPosition {
-		r.createInitialState(stored.Base.Voters)
-	}
-	return nil
-}
-
 func (v *voter) startRaft() {
 	r, e := v.replica, v.replica.engine
 	rawNode, err := raft.NewRawNode(&raft.Config{
@@ -194,7 +156,7 @@ func (v *voter) processReady() {
 			v.updateRole()
 		}
 	}
-	v.isRaftDirty = false
+	v.isRaftDirty, v.log.received = false, nil
 }
 
 // recordReady updates the log in memory, and returns what must become durable, or nil.
@@ -205,18 +167,14 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 		hardState = storage.HardState{Term: ready.GetTerm(), Vote: topology.NodeID(ready.GetVote()), Commit: ready.GetCommit()}
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		snapshot := ready.Snapshot.GetMetadata()
-		update.Clear, update.Base = true, &storage.LogBase{Position: storage.Position{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}}
-		for _, id := range snapshot.GetConfState().GetVoters() {
-			update.Base.Voters = append(update.Base.Voters, topology.NodeID(id))
-		}
+		update.Clear, update.Base = true, new(buildSnapshotBase(ready.Snapshot.GetMetadata()))
 		v.log, v.appliedIndex, v.appliedVoters = newRaftLog(*update.Base), update.Base.Index, update.Base.Voters
 		v.coverSubscribers()
 		v.replica.requestRelink()
 	}
 	v.log.hardState, update.HardState = hardState, hardState
 	for _, raftEntry := range ready.Entries {
-		next, err := decodeRaftEntry(raftEntry)
+		next, err := v.log.takeEntry(raftEntry)
 		if err != nil {
 			return nil, err
 		}

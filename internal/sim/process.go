@@ -166,6 +166,10 @@ func (p *process) collectCounters() {
 	if s := p.simulation; counters.HistoryConflictCount > 0 && !s.hasLostWrites && !s.hasOperatorActed {
 		s.failf("false-conflict", "node %d has stopped %d ranges, though no write was lost", p.node.id, counters.HistoryConflictCount)
 	}
+	if s := p.simulation; counters.RejectedMessageCount+counters.InvalidLogCount > 0 && !s.hasLostWrites {
+		s.failf("false-rejection", "node %d has rejected %d messages and %d stored logs, though no write was lost",
+			p.node.id, counters.RejectedMessageCount, counters.InvalidLogCount)
+	}
 	if counters.DivergenceCount > 0 && p != p.simulation.corruptedProcess {
 		p.simulation.failf("divergence", "node %d reports %d ranges with a wrong digest", p.node.id, counters.DivergenceCount)
 	}

@@ -74,6 +74,10 @@ type Counters struct {
 	DivergenceCount     uint64 `json:"divergence_count"`
 	// LostLogCount counts the Raft logs that seemed intact, until another node proved them superseded or old.
 	LostLogCount uint64 `json:"lost_log_count"`
+	// InvalidLogCount counts the stored Raft logs that were inconsistent at the start, and so count as lost.
+	InvalidLogCount uint64 `json:"invalid_log_count"`
+	// RejectedMessageCount counts the peer messages that were dropped as malformed or inconsistent.
+	RejectedMessageCount uint64 `json:"rejected_message_count"`
 	// HistoryConflictCount counts the ranges that this voter stopped because a holder had another history.
 	HistoryConflictCount uint64 `json:"history_conflict_count"`
 	// ResumedRangeCount counts the epochs that leasekv recover began from this node's copies.
