@@ -98,7 +98,7 @@ func measureWindows(samples *sampleLog, windows []*window) []Row {
 			row.addAnswerTime(s)
 		case s.outage != nil:
 			row.addTouchedSample(s, w)
-		default:
+		case !s.mayUseFaultedVoter:
 			row.addUntouchedSample(s, w)
 			if s.kind != writeSample && s.neighborOutage == nil {
 				key := windowNode{s.windowIndex, s.node}

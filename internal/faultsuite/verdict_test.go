@@ -107,14 +107,15 @@ func TestFaultedVoterExemptsOnlyWritesThatMayBeForwardedToIt(t *testing.T) {
 	for _, test := range []struct {
 		node            string
 		kind            sampleKind
+		latency         time.Duration
 		expectedFailure string
 	}{
-		{neighborNode, writeSample, ""},
-		{neighborNode, checkSample, "failed_check_count"},
-		{remoteNode, writeSample, "failed_write_count"},
+		{neighborNode, writeSample, 3800 * time.Millisecond, ""},
+		{neighborNode, checkSample, 0, "failed_check_count"},
+		{remoteNode, writeSample, 0, "failed_write_count"},
 	} {
 		samples := newPassingSamples()
-		samples.addSample(test.node, test.kind, samples.origin, 0, true)
+		samples.addSample(test.node, test.kind, samples.origin, test.latency, true)
 		requireVerdict(t, samples, test.expectedFailure, faults)
 	}
 }

@@ -59,7 +59,8 @@ type locatedSample struct {
 	node                   *nodeSamples
 	windowIndex            int
 	outage, neighborOutage *outage
-	// mayUseFaultedVoter is set if the node forwards the ranges of its neighbor to a voter, and a fault touches one.
+	// mayUseFaultedVoter is set for a write at a node that forwards its neighbor's ranges to a voter, if a fault touches
+	// one. A forwarded write cannot be sent again, so it ends only with that voter's answer or a timeout.
 	mayUseFaultedVoter bool
 }
 
@@ -71,7 +72,7 @@ func (s sample) mayFailWith(neighborOutage *outage) bool {
 
 // isUnexpectedFailure reports whether the request failed although no fault touched a node that had it.
 func (s locatedSample) isUnexpectedFailure() bool {
-	isExempt := s.outage != nil || s.mayFailWith(s.neighborOutage) || s.kind == writeSample && s.mayUseFaultedVoter
+	isExempt := s.outage != nil || s.mayFailWith(s.neighborOutage) || s.mayUseFaultedVoter
 	return s.isFailure && !isExempt
 }
 
@@ -111,7 +112,7 @@ func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
 				}
 				located := locatedSample{sample: s, node: node, windowIndex: index}
 				located.outage, located.neighborOutage = windows[index].findOutages(node, s.start)
-				located.mayUseFaultedVoter = located.neighborOutage != nil && windows[index].touchesVoterOutside(node.site)
+				located.mayUseFaultedVoter = s.kind == writeSample && located.neighborOutage != nil && windows[index].touchesVoterOutside(node.site)
 				if index+1 < len(windows) {
 					located.truncateAtFault(windows[index+1])
 				}
