@@ -10,7 +10,7 @@ import (
 // The holder counts the grants only if this voter vouches that its history has the holder's copy (rule R8).
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
-	base := max(r.releasedIndex, v.log.base.Index)
+	base := v.getReleasedIndex()
 	holder.isVouchedFor = holder.isVouchedFor || v.canVouchFor(holder.report.position)
 	if !holder.isVouchedFor {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
@@ -23,6 +23,9 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 		r.writeVoterRecord(s, leaderRecord, v.roleTerm, uint64(v.leaderPeer.id))
 	}
 }
+
+// getReleasedIndex includes the base of the Raft log, which a voter that has lost its store knows of nowhere else.
+func (v *voter) getReleasedIndex() uint64 { return max(v.replica.releasedIndex, v.log.base.Index) }
 
 func (v *voter) coverSubscribers() {
 	for index := range v.replica.subscribers {

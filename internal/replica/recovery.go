@@ -22,7 +22,7 @@ type recoveryState struct {
 	priorGeneration recovery.Generation
 	queriedAt       clock.Instant
 	answers         []*recoveryAnswer
-	// extraVoters were named by answers, and are queried too.
+	// extraVoters were named by answers, or are needed as witnesses.
 	extraVoters []topology.NodeID
 
 	// isDecided is set once the log in memory is the recovered one. It replaces the stored log when the store
@@ -101,6 +101,9 @@ func (v *voter) reviewRecovery() {
 		v.finishRecovery() // The witnesses report, and the wait ends, without an answer.
 	case state.queriedAt != 0:
 		r.setBlockage(v.buildRound().FindBlockage())
+		if r.blockage.Cause == recovery.WitnessesMissing {
+			v.contactNodes(r.listMissingWitnesses()) // A new holder knows only the configured voters.
+		}
 		state.queriedAt, state.answers = 0, nil
 	case isIntact && e.tickBudget.recoveries > 0:
 		e.tickBudget.recoveries--
@@ -220,12 +223,7 @@ func (v *voter) receiveRecoveryAnswer(nonce uint64, answer *recoveryAnswer) {
 	if state == nil || state.nonce != nonce || state.isDecided || state.queriedAt == 0 || e.now.Sub(state.queriedAt) > e.timing.GetMaxCandidacy() {
 		return
 	}
-	for _, id := range slices.Concat(answer.CommittedVoters, answer.LatestVoters) {
-		if !slices.Contains(state.extraVoters, id) {
-			state.extraVoters = append(state.extraVoters, id)
-			r.requestRelink()
-		}
-	}
+	v.contactNodes(slices.Concat(answer.CommittedVoters, answer.LatestVoters))
 	// A node that knew a generation as high as the proposed one ends the round. It may have learned of this very
 	// proposal from a third node, so only another generation proves that this log is old.
 	known, proposed := answer.Generations[e.self.id], r.generations[e.self.id]
@@ -240,6 +238,16 @@ func (v *voter) receiveRecoveryAnswer(nonce uint64, answer *recoveryAnswer) {
 	v.finishRecovery()
 }
 
+// contactNodes subscribes at the nodes, which then subscribe here, and includes them in the next round.
+func (v *voter) contactNodes(nodes []topology.NodeID) {
+	for _, id := range nodes {
+		if !slices.Contains(v.recovery.extraVoters, id) {
+			v.recovery.extraVoters = append(v.recovery.extraVoters, id)
+			v.replica.requestRelink()
+		}
+	}
+}
+
 func (v *voter) buildRound() *recovery.Round {
 	r, e := v.replica, v.replica.engine
 	round := &recovery.Round{
@@ -249,7 +257,7 @@ func (v *voter) buildRound() *recovery.Round {
 	for _, answer := range v.recovery.answers {
 		round.Answers = append(round.Answers, &answer.Answer)
 	}
-	round.Witnesses, round.HasWitnessMajority = r.listWitnesses()
+	round.Witnesses, round.HasWitnessMajority = r.listWitnesses(), len(r.listMissingWitnesses()) == 0
 	return round
 }
 

@@ -104,7 +104,7 @@ func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags, report 
 	r.receiveCopyReport(holder, report)
 	switch {
 	case r.isVoting() && isFound:
-		r.writeVoterRecord(s, releaseRecord, r.releasedIndex)
+		r.writeVoterRecord(s, releaseRecord, r.voter.getReleasedIndex())
 	case r.isVoting():
 		r.voter.coverSubscriber(holder)
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:

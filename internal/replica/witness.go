@@ -125,20 +125,27 @@ func (v *voter) hasConflictingCopy() bool {
 	return r.isLoaded && r.locatePosition(v.log.getPosition(index)) == lineage.Conflicting
 }
 
-// listWitnesses returns the subscribers' reports, and whether they include more than half of the non-voter sites.
-func (r *replica) listWitnesses() (witnesses []recovery.Witness, hasMajority bool) {
-	cluster := r.engine.cluster
+func (r *replica) listWitnesses() []recovery.Witness {
+	witnesses := make([]recovery.Witness, len(r.subscribers))
 	for index := range r.subscribers {
-		witnesses = append(witnesses, recovery.Witness{Node: r.subscribers[index].node, Position: r.subscribers[index].report.position})
+		witnesses[index] = recovery.Witness{Node: r.subscribers[index].node, Position: r.subscribers[index].report.position}
 	}
-	var siteCount, reportedCount int
+	return witnesses
+}
+
+// listMissingWitnesses returns a holder of each non-voter site that has not reported, unless over half of the sites have.
+func (r *replica) listMissingWitnesses() (missing []topology.NodeID) {
+	cluster, siteCount := r.engine.cluster, 0
 	for _, site := range cluster.Sites {
 		if holders := cluster.GetHolders(site.Name, r.id); len(holders) > 0 && !slices.Contains(cluster.GetVoters(r.id), holders[0]) {
 			siteCount++
-			if slices.ContainsFunc(holders, func(id topology.NodeID) bool { return r.findSubscriber(id) != nil }) {
-				reportedCount++
+			if !slices.ContainsFunc(holders, func(id topology.NodeID) bool { return r.findSubscriber(id) != nil }) {
+				missing = append(missing, holders[0])
 			}
 		}
 	}
-	return witnesses, siteCount == 0 || 2*reportedCount > siteCount
+	if 2*len(missing) < siteCount {
+		return nil
+	}
+	return missing
 }

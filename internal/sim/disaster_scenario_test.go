@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,6 +33,14 @@ var disasterScenarios = []scenario{
 		s.healLinks()
 		s.requireBlockage(4, "node-5 has a copy")
 		s.resumeRanges()
+	}},
+	{"departing-voter-loses-disk", 1, 1, nil, func(s *simulation) { loseDepartingVoter(s, newDisk(s.cluster)) }},
+	{"departing-voter-loses-store", 1, 1, useSnapshots, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.repeatWrites(1, time.Second)
+		mixed := s.backUpDisk(1)
+		mixed.store = backup.store
+		loseDepartingVoter(s, mixed)
 	}},
 	{"all-voters-restored", 3, 1, nil, func(s *simulation) {
 		backups := s.backUpDisks(1, 2, 3)
@@ -182,6 +191,16 @@ func meetLateWitness(s *simulation, lostDuration, newDuration time.Duration) {
 	}
 	s.resumeRanges()
 	s.checkConvergence()
+}
+
+// loseDepartingVoter replaces the disk of the only voter, which the configuration no longer names.
+func loseDepartingVoter(s *simulation, replacement disk) {
+	s.crashNodes(1)
+	sites := slices.Clone(s.cluster.Sites)
+	sites[0].IsVoter, sites[1].IsVoter = false, true
+	s.applyConfiguration(sites, s.cluster.Nodes)
+	s.restoreDisk(1, replacement)
+	s.resumeRanges()
 }
 
 // raiseTerm restarts the only voter several times.

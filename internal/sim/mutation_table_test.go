@@ -9,7 +9,7 @@ type mutation struct{ name, file, oldText, newText string }
 var mutations = []mutation{
 	{"r1-no-base", "replica/lease.go", "if l.base > committed.Index {", "if false {"},
 	{"r1-no-intents-at-cover", "replica/cover.go", "range v.log.getEntriesAfter(base) {", "range v.log.entries[:0] {"},
-	{"r1-base-above-released", "replica/cover.go", "base := max(r.releasedIndex, v.log.base.Index)", "base := max(r.releasedIndex, v.log.hardState.Commit)"},
+	{"r1-base-above-released", "replica/cover.go", "base := v.getReleasedIndex()", "base := max(r.releasedIndex, v.log.hardState.Commit)"},
 	{"r1-no-intent-for-replaced-entry", "replica/voter.go", "v.announceEntry(next)",
 		"if !slices.ContainsFunc(v.replica.intents, func(known intent) bool { return known.Index == next.Index }) {\nv.announceEntry(next)\n}"},
 	{"r1-stream-gap-ignored", "replica/holder_stream.go", "reader.ReadUvarint() != s.receiveSequence {", "reader.ReadUvarint() == 0 {"},

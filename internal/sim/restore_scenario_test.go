@@ -106,6 +106,12 @@ var restoreScenarios = []scenario{
 			s.failf("unavailable", "node 4 has no lease from nodes 1 and 3")
 		}
 	}},
+	{"new-witness-does-not-know-voter", 1, 1, nil, func(s *simulation) {
+		s.cutPower(s.getNode(1), time.Second)
+		sites := append(slices.Clone(s.cluster.Sites), topology.Site{Name: "site-3", Region: "site-3"})
+		sites[0].IsVoter, sites[1].IsVoter = false, true
+		s.applyConfiguration(sites, append(slices.Clone(s.cluster.Nodes), s.createNode("site-3")))
+	}},
 	{"restored-holder-knows-no-voter", 1, 3, nil, func(s *simulation) {
 		backup := s.backUpDisk(4)
 		s.moveVoterRoles(2)
