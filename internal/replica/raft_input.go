@@ -62,6 +62,14 @@ func validatePosition(position storage.Position, currentTerm uint64) error {
 	return validateTerm(currentTerm)
 }
 
+// validateCopy checks the position of a stored copy, which can become the base of a Raft log.
+func validateCopy(applied storage.Position, stored metadata) error {
+	if !stored.lineage.CanEndAt(applied) {
+		return fmt.Errorf("the lineage extends beyond the applied position %+v", applied)
+	}
+	return validatePosition(applied, applied.Term)
+}
+
 // hasDistinctNodeIDs also requires that no ID is zero.
 func hasDistinctNodeIDs(voters []topology.NodeID) bool {
 	for index, id := range voters {

@@ -135,7 +135,7 @@ func (r *replica) getVoters() []topology.NodeID {
 
 func (r *replica) loadState(state storage.RangeState) error {
 	stored, err := decodeMetadata(state.Metadata)
-	err = cmp.Or(err, validatePosition(state.Applied, state.Applied.Term))
+	err = cmp.Or(err, validateCopy(state.Applied, stored))
 	if err == nil {
 		r.resetState(state.Applied, stored)
 	}

@@ -58,6 +58,11 @@ func (l Lineage) GetPrefix(last storage.Position) Lineage {
 	return l
 }
 
+// CanEndAt reports whether l can be the lineage of a history that ends at last.
+func (l Lineage) CanEndAt(last storage.Position) bool {
+	return !slices.ContainsFunc(l.termEnds, func(end storage.Position) bool { return end.Term >= last.Term || end.Index >= last.Index })
+}
+
 // LocatePosition compares position with the history that ends at last. Every history contains the zero position.
 func (l Lineage) LocatePosition(position, last storage.Position) Relation {
 	if position.Index == 0 {

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// requireRejections also requires that the cluster still works, and that a burst of rejections is logged once.
+func (n *testNode) requireRejections(expectedCount uint64, cause string) {
+	c := n.cluster
+	c.t.Helper()
+	c.requireConvergence()
+	count := n.engine.counters.RejectedMessageCount + n.engine.counters.InvalidLogCount
+	if count != expectedCount || strings.Count(c.logOutput.String(), cause) != 1 {
+		c.t.Fatalf("%d rejections, expected %d and one log line with %q; log:\n%s", count, expectedCount, cause, &c.logOutput)
+	}
+}
+
+func buildAppend(v *voter) *pb.Message {
+	last := v.log.getLast()
+	return &pb.Message{Type: pb.MsgApp.Enum(), Term: new(v.getTerm()), LogTerm: &last.Term, Index: &last.Index}
+}
+
+func TestInvalidRaftMessageIsDropped(t *testing.T) {
+	type edit func(*pb.Message)
+	setType := func(messageType pb.MessageType) edit { return func(m *pb.Message) { m.Type = &messageType } }
+	addEntry := func(entryType pb.EntryType, data []byte) edit {
+		return func(m *pb.Message) {
+			position := storage.Position{Term: m.GetTerm(), Index: m.GetIndex() + uint64(len(m.GetEntries())) + 1}
+			m.Entries, m.Commit = append(m.Entries, (&testCluster{t: t}).buildRaftEntry(position, entryType, data)), &position.Index
+		}
+	}
+	changeVoter := func(id topology.NodeID, voters ...topology.NodeID) edit {
+		return addEntry(pb.EntryConfChange, encodeVoterChange(id, voters))
+	}
+	setSnapshot := func(state *pb.ConfState) edit {
+		return func(m *pb.Message) {
+			m.Type, m.Snapshot = pb.MsgSnap.Enum(), &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: m.LogTerm, Index: m.Index, ConfState: state}}
+		}
+	}
+	addEmptyEntry := addEntry(pb.EntryNormal, nil)
+	for name, test := range map[string]struct {
+		isToLeader bool
+		cause      string
+		edits      []edit
+	}{
+		"empty proposal":         {true, "MsgProp", []edit{setType(pb.MsgProp)}},
+		"read index":             {true, "MsgReadIndex", []edit{setType(pb.MsgReadIndex)}},
+		"heartbeat context":      {true, "context", []edit{setType(pb.MsgHeartbeatResp), func(m *pb.Message) { m.Context = []byte{1} }}},
+		"ack beyond log":         {true, "acknowledged index", []edit{setType(pb.MsgAppResp), func(m *pb.Message) { *m.Index += 100 }}},
+		"vote without term":      {false, "term 0", []edit{setType(pb.MsgVote), func(m *pb.Message) { m.Term = nil }}},
+		"last term":              {false, "last of epoch", []edit{setType(pb.MsgHeartbeat), func(m *pb.Message) { *m.Term = math.MaxUint64 }}},
+		"other destination":      {false, "destination 9", []edit{func(m *pb.Message) { m.To = new(uint64(9)) }}},
+		"index gap":              {false, "cannot follow", []edit{addEmptyEntry, func(m *pb.Message) { *m.Entries[0].Index += 5 }}},
+		"entry of later term":    {false, "cannot follow", []edit{addEmptyEntry, func(m *pb.Message) { *m.Entries[0].Term++ }}},
+		"decreasing term":        {false, "cannot follow", []edit{addEmptyEntry, func(m *pb.Message) { *m.Entries[0].Term-- }}},
+		"undecodable entry":      {false, "malformed", []edit{addEntry(pb.EntryNormal, []byte{99})}},
+		"change without voters":  {false, "has type", []edit{addEntry(pb.EntryConfChange, nil)}},
+		"voters without change":  {false, "has type", []edit{addEntry(pb.EntryNormal, encodeVoterChange(3, []topology.NodeID{1, 2}))}},
+		"removal of every voter": {false, "does not turn", []edit{changeVoter(1, 4), changeVoter(2, 4), changeVoter(3, 4)}},
+		"addition of node 0":     {false, "malformed", []edit{changeVoter(0, 0, 1, 2, 3)}},
+		"snapshot without voter": {false, "voter set", []edit{setSnapshot(nil)}},
+		"snapshot duplicate":     {false, "voter set", []edit{setSnapshot(&pb.ConfState{Voters: []uint64{1, 2, 2, 3}})}},
+		"snapshot oversized":     {false, "voter set", []edit{setSnapshot(&pb.ConfState{Voters: []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}})}},
+		"snapshot joint":         {false, "joint", []edit{setSnapshot(&pb.ConfState{Voters: []uint64{1, 2, 3}, LearnersNext: []uint64{1}})}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer reportPanic(t)
+			c := newTestCluster(t)
+			from, to := c.findNode(raft.StateLeader), c.findNode(raft.StateFollower)
+			if test.isToLeader {
+				from, to = to, from
+			}
+			message := buildAppend(to.getVoter())
+			for _, applyEdit := range test.edits {
+				applyEdit(message)
+			}
+			for range 3 {
+				to.receiveRaftMessage(from.id, message)
+			}
+			to.requireRejections(3, test.cause)
+		})
+	}
+}
+
+func TestCommitIndexBeyondJustTruncatedLogMarksLogLost(t *testing.T) {
+	defer reportPanic(t)
+	c := newTestCluster(t)
+	from, to := c.findNode(raft.StateLeader).id, c.findNode(raft.StateFollower)
+	v := to.getVoter()
+	last, longAppend, shortAppend := v.log.getLast(), buildAppend(v), buildAppend(v)
+	for offset := range uint64(3) {
+		longAppend.Entries = append(longAppend.Entries, &pb.Entry{Term: &last.Term, Index: new(last.Index + 1 + offset)})
+	}
+	*shortAppend.Term++
+	shortAppend.Entries = []*pb.Entry{{Term: shortAppend.Term, Index: new(last.Index + 1)}}
+	to.receiveRaftMessage(from, longAppend)
+	v.processReady()
+	to.receiveRaftMessage(from, shortAppend)
+	to.receiveRaftMessage(from, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: shortAppend.Term, Commit: new(last.Index + 3)})
+	if !to.getReplica().isLogLost {
+		t.Fatal("isLogLost is false after a commit index beyond the log")
+	}
+}
+
+func TestInvalidRecoveryAnswerIsDropped(t *testing.T) {
+	for cause, edit := range map[string]func(*recoveryAnswer){
+		"cannot exist":  func(a *recoveryAnswer) { a.Term = 1 },
+		"commit index":  func(a *recoveryAnswer) { a.CommitIndex += 100 },
+		"end at":        func(a *recoveryAnswer) { a.entries[0].Term++ },
+		"cannot follow": func(a *recoveryAnswer) { a.Term, a.base.Term = a.Term+1, a.Term+1 },
+		"voter set":     func(a *recoveryAnswer) { a.base.Term-- },
+		"does not turn": func(a *recoveryAnswer) { a.entries[0].data = encodeVoterChange(1, []topology.NodeID{4}) },
+	} {
+		t.Run(cause, func(t *testing.T) {
+			defer reportPanic(t)
+			c := newTestCluster(t)
+			from, to := c.findNode(raft.StateLeader), c.findNode(raft.StateFollower)
+			to.startRecoveryRound()
+			answer := from.getReplica().describeLog()
+			answer.base.Position = answer.Last
+			answer.Last.Index++
+			answer.entries = []*entry{{Position: answer.Last}}
+			edit(answer)
+			to.receiveRecord(from.id, appendRecoveryAnswer(nil, 0, to.getVoter().recovery.nonce, answer))
+			to.requireRejections(1, cause)
+		})
+	}
+}
+
+func TestInconsistentStoredLogRecoversAsLost(t *testing.T) {
+	for cause, edit := range map[string]func(*storage.RangeLog){
+		"below that of the base": func(l *storage.RangeLog) { l.HardState.Term = 0 },
+		`in term 1"`:             func(l *storage.RangeLog) { l.HardState.Term = 1 },
+		"last of epoch":          func(l *storage.RangeLog) { l.HardState.Term = math.MaxUint64 },
+		"commit index":           func(l *storage.RangeLog) { l.HardState.Commit += 100 },
+		"voter set":              func(l *storage.RangeLog) { l.Base.Voters = nil },
+		"distinct":               func(l *storage.RangeLog) { l.Base.Voters = []topology.NodeID{1, 2, 2, 3} },
+		"nonzero":                func(l *storage.RangeLog) { l.Base.Voters = []topology.NodeID{0, 1, 2, 3} },
+		"cannot follow":          func(l *storage.RangeLog) { l.Entries[len(l.Entries)-1].Term-- },
+		"entry with term":        func(l *storage.RangeLog) { l.Entries[0].Data = []byte{99} },
+		"does not turn":          func(l *storage.RangeLog) { l.Entries[0].Data = encodeVoterChange(1, []topology.NodeID{4}) },
+		"voter metadata":         func(l *storage.RangeLog) { l.Metadata = []byte{99} },
+	} {
+		t.Run(cause, func(t *testing.T) {
+			defer reportPanic(t)
+			c := newTestCluster(t)
+			n := c.findNode(raft.StateFollower)
+			n.editStoredLog(edit)
+			c.requireNoError(n.startEngine())
+			n.requireRejections(1, cause)
+			if count := n.engine.counters.RecoveryCount; count != 1 {
+				t.Fatalf("RecoveryCount is %d, expected 1", count)
+			}
+		})
+	}
+}
