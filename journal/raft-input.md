@@ -19,6 +19,7 @@ bug could stop every voter. Reading each panic of the library gave the cases in 
   heartbeat passed the check of the commit index. Replaced entries are now recorded at once.
 - The property test found a stored lineage that extends beyond the applied position. The node ran, wrote undecodable metadata,
   and failed at its next start. That range state is now refused at once.
+- In 2 of 7,500 runs, a leader whose stored copy had another voter set than its log proposed an empty set. It now checks its own changes.
 - A well-formed false statement, such as a term of a later epoch, passes validation.
 
 `go test ./internal/replica -fuzz FuzzArbitraryInput` searches further. `internal/core/consensus` pins the library's undocumented behavior.

@@ -162,3 +162,12 @@ func TestInconsistentStoredLogRecoversAsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderProposesNoVoterChangeThatContradictsItsLog(t *testing.T) {
+	c := newTestCluster(t)
+	storedVoters := []topology.NodeID{5}
+	if c.findNode(raft.StateLeader).getVoter().proposeVoterChange(storedVoters, c.configuration.GetVoters(0)) {
+		t.Fatalf("the leader has proposed a change of the voter set %v, which its log does not have", storedVoters)
+	}
+	c.requireConvergence()
+}

@@ -114,6 +114,9 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	default:
 		return false
 	}
+	if len(change.voters) == 0 || validateVoterChanges(v.log.latestVoters, []*entry{{kind: voterEntry, change: change}}) != nil {
+		return false // The voter set of the stored copy contradicts the Raft log.
+	}
 	_ = v.rawNode.ProposeConfChange(buildConfChange(change, encodeVoterChange(change.changedVoter, change.voters))) // A dropped change is proposed again.
 	v.processReady()
 	v.markDirty()
