@@ -23,16 +23,16 @@ func (e *Engine) proposeDigest() {
 	}
 }
 
-// digestRound collects the digests of a range at one index: this node's own and those of the voters.
+// digestRound collects the digests of a range at one position: this node's own and those of the voters.
 type digestRound struct {
-	index   uint64
-	digests map[topology.NodeID]uint64
+	position storage.Position
+	digests  map[topology.NodeID]uint64
 }
 
 // computeDigest hashes the stored keys as of the visible index.
 func (r *replica) computeDigest() {
-	e, index, generation := r.engine, r.visible.Index, r.generation
-	if index < r.exactFrom.Index || e.digestCount >= maxConcurrentDigests {
+	e, position, generation := r.engine, r.visible, r.generation
+	if position.Index < r.exactFrom.Index || e.digestCount >= maxConcurrentDigests {
 		return
 	}
 	e.digestCount++
@@ -53,9 +53,9 @@ func (r *replica) computeDigest() {
 				return
 			}
 			if r.isVoting() {
-				r.broadcastRecord(digestRecord, index, digest)
+				r.broadcastRecord(digestRecord, position.Term, position.Index, digest)
 			}
-			r.recordDigest(e.self.id, index, digest)
+			r.recordDigest(e.self.id, position, digest)
 		})
 	})
 }
@@ -79,12 +79,12 @@ func hashRecords(cursor storage.Cursor) (digest uint64, _ error) {
 }
 
 // recordDigest fetches the range again if a majority of the voters agrees on another digest than this node's.
-func (r *replica) recordDigest(from topology.NodeID, index, digest uint64) {
+func (r *replica) recordDigest(from topology.NodeID, position storage.Position, digest uint64) {
 	e := r.engine
-	if r.digests == nil || index > r.digests.index {
-		r.digests = &digestRound{index: index, digests: map[topology.NodeID]uint64{}}
+	if r.digests == nil || r.digests.position.IsBefore(position) {
+		r.digests = &digestRound{position: position, digests: map[topology.NodeID]uint64{}}
 	}
-	if index < r.digests.index || r.digests.digests == nil {
+	if position != r.digests.position || r.digests.digests == nil {
 		return
 	}
 	digests := r.digests.digests
@@ -104,7 +104,7 @@ func (r *replica) recordDigest(from topology.NodeID, index, digest uint64) {
 		}
 		r.digests.digests = nil
 		if other != own {
-			e.logger.Error("the copy of a range differs from the voters' and is fetched again", "range", r.id, "index", index)
+			e.logger.Error("the copy of a range differs from the voters' and is fetched again", "range", r.id, "index", position.Index)
 			e.counters.DivergenceCount++
 			r.discardState()
 			r.followSource()

@@ -225,8 +225,8 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 			}
 		}
 	case digestRecord:
-		if index, digest := reader.ReadUvarint(), reader.ReadUvarint(); reader.GetError() == nil {
-			r.recordDigest(p.id, index, digest)
+		if position, digest := readPosition(reader), reader.ReadUvarint(); reader.GetError() == nil {
+			r.recordDigest(p.id, position, digest)
 		}
 	default:
 		reader.Fail()

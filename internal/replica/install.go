@@ -74,6 +74,12 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 		r.followSource()
 		return nil
 	}
+	// The copy may have grown since the source compared it, and then by entries of another history.
+	if own := r.getWitnessedPosition(); received.lineage.LocatePosition(own, position) == lineage.Conflicting &&
+		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.epoch) {
+		r.followSource()
+		return nil
+	}
 	if afterIndex == 0 {
 		r.discardState()
 	} else {

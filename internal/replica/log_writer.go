@@ -22,7 +22,7 @@ type logWriter struct {
 func (e *Engine) queueLogUpdate(update *storage.LogUpdate, done func()) {
 	if update != nil {
 		if update.Clear {
-			update.Metadata = e.getReplica(update.Range).voterMetadata.encode()
+			update.Metadata = e.getReplica(update.Range).encodeVoterMetadata()
 		}
 		e.logUpdates = append(e.logUpdates, *update)
 	}

@@ -25,7 +25,7 @@ type voterMetadata struct {
 	successors []topology.NodeID
 }
 
-func (m *voterMetadata) encode() []byte {
+func (m *voterMetadata) encodeVoterMetadata() []byte {
 	buffer := wire.AppendUvarints(nil, voterMetadataVersion, wire.EncodeBool(m.isLogLost), uint64(m.minEpoch),
 		uint64(m.fenceCause.Cause), uint64(m.fenceCause.Node), m.removedAt.Term, m.removedAt.Index)
 	return m.generations.AppendTo(appendVoters(buffer, m.successors))
@@ -47,7 +47,7 @@ func decodeVoterMetadata(data []byte) (voterMetadata, error) {
 
 // saveVoterMetadata calls done, if any, once the current metadata is durable.
 func (r *replica) saveVoterMetadata(done func()) {
-	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Metadata: r.voterMetadata.encode()}, done)
+	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Metadata: r.encodeVoterMetadata()}, done)
 }
 
 // mergeGenerations also forgets the nodes that have left the cluster, whose IDs are never used again.

@@ -83,6 +83,17 @@ var disasterScenarios = []scenario{
 		s.isolateNode(3)
 		s.repeatWrites(1, time.Second)
 	}},
+	{"witness-has-only-a-digest", 1, 1, useDigests, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.dropFeed(2)
+		s.repeatWrites(1, time.Second)
+		s.runFor(time.Second)
+		s.suspendChecks()
+		s.restoreDisk(1, backup)
+		s.restartChecks()
+		s.healLinks()
+		s.runFor(20 * time.Second) // The new history reaches the index of the last digest.
+	}},
 	{"witness-has-only-a-higher-term", 1, 1, nil, func(s *simulation) {
 		backup := s.backUpDisk(1)
 		s.dropFeed(2)
@@ -200,6 +211,8 @@ func loseDepartingVoter(s *simulation, replacement disk) {
 	sites[0].IsVoter, sites[1].IsVoter = false, true
 	s.applyConfiguration(sites, s.cluster.Nodes)
 	s.restoreDisk(1, replacement)
+	s.runFor(s.leasePeriod / 2)
+	s.restoreDisk(2, s.backUpDisk(2)) // A new stream makes node 1 forget its watermark.
 	s.resumeRanges()
 }
 

@@ -108,7 +108,7 @@ var mutations = []mutation{
 	{"r8-single-voter-serves", "replica/resumption.go", ", isForming: true}", "}"},
 	{"r8-raft-log-not-resumed", "replica/resumption.go", "v != nil && v.log.hasPosition(last) {", "false {"},
 
-	{"r7-raft-snapshot-before-keys", "replica/raft_message.go", " || !r.hasDurableIndex(index)", ""},
+	{"r7-raft-snapshot-before-keys", "replica/raft_message.go", "if !r.hasDurablePosition(", "if false && !r.hasDurablePosition("},
 	{"r7-added-voter-not-told", "replica/placement.go", "flags |= isRequiredFlag", ""},
 	{"r7-log-removed-before-checkpoint", "replica/placement.go", "index := r.durableIndex; index <=", "index := r.visible.Index; index <="},
 	{"r7-discarded-intents-not-required", "replica/intent.go", "r.required, r.intents = getLaterPosition(r.required, r.acknowledged), nil", "r.intents = nil"},
