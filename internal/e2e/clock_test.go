@@ -46,11 +46,18 @@ func TestSourcesThatAreWrongFromTheStart(t *testing.T) {
 	for _, token := range tokens {
 		waitUntil(t, func() error { return correct.Set(ctx, token, "revoked", 30*time.Minute).Err() })
 	}
+	require.NoError(t, cluster.KillNode(ctx, "c-0")) // No majority contradicts a-0 now, so it leads ranges.
 	for name, milliseconds := range map[string]float64{"a-0": 3_600_000, "d-0": 85} {
 		require.NoError(t, cluster.KillNode(ctx, name))
 		require.NoError(t, cluster.SetClockOffset(ctx, name, milliseconds))
 		require.NoError(t, cluster.StartNode(ctx, name))
 	}
+	waitForStatusText(t, cluster, `(?m)^a +a +voter +1/1 +4/4 +[1-4] `)
+	wrong := connectToNode(t, cluster, "a-0")
+	for _, token := range tokens {
+		requireValue(t, wrong, token, "revoked")
+	}
+	require.NoError(t, cluster.StartNode(ctx, "c-0"))
 	waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
 
 	fast := connectToNode(t, cluster, "d-0")
@@ -60,9 +67,7 @@ func TestSourcesThatAreWrongFromTheStart(t *testing.T) {
 	}
 	waitForStatusText(t, cluster, `disagree with the voters: a-0 is (1h0m0|59m59)[.\d]*s ahead, d-0 is 8[.\d]+ms ahead\.`)
 	waitForStatusText(t, cluster, `(?m)^b .* ms +\S+ ms +\S+ ms`) // A correct voter keeps its clock bound.
-	wrong := connectToNode(t, cluster, "a-0")
 	for _, token := range tokens {
-		requireValue(t, wrong, token, "revoked")
 		require.InDelta(t, 28*time.Minute, getTimeToLive(t, wrong, token), float64(2*time.Minute+5*time.Second))
 	}
 }
