@@ -18,7 +18,7 @@ var mutations = []mutation{
 
 	{"clock-no-witness", "clock/witness.go", "Times{Visibility: combined,", "Times{Visibility: reading.Wall,"},
 	{"clock-no-source", "clock/witness.go", "Times{Visibility: combined,", "Times{Visibility: symmetric,"},
-	{"clock-expiry-by-source", "clock/witness.go", "combined.intersect(causal)}", "reading.Wall}"},
+	{"clock-expiry-by-source", "clock/witness.go", "return times", "return Times{Visibility: times.Visibility, Expiry: reading.Wall}"},
 	{"clock-deadline-needs-source", "replica/proposal.go", "e.expiryTime", "e.wall"},
 	{"clock-schedules-when-far-apart", "clock/witness.go", "times.Visibility = Unbounded", ""},
 	{"clock-minority-decides", "clock/witness.go", "minorityCount := (len(votes) - 1) / 2", "minorityCount := len(votes) - 1"},
