@@ -40,6 +40,27 @@ var leaseScenarios = []scenario{
 		}
 		s.runFor(time.Second)
 	}},
+	{"follower-restarts-during-lease", 3, 1, func(chosen *settings) {
+		// The distance makes the lease of node 4 outlast that of the follower's old process, which writes also wait for.
+		useLongGrants(chosen)
+		chosen.getLatency = func(from, to int) time.Duration {
+			return chooseValue(max(from, to) == 3, 300*time.Millisecond, 10*time.Microsecond)
+		}
+	}, func(s *simulation) {
+		s.dropMessages(nodeIDs{1}, nodeIDs{4})
+		s.runFor(2 * time.Second)
+		s.isolateNode(4)
+		// No age exceeds the elapsed time, so the origin of the new process's clock must precede the grant.
+		for isOriginEarly := false; !isOriginEarly; isOriginEarly = s.getNode(2).process.clockOrigin > s.leasePeriod {
+			s.crashNode(s.getNode(2))
+			s.startNode(s.getNode(2))
+		}
+		for range 30 {
+			s.runFor(50 * time.Millisecond)
+			s.startWrite(1, 0)
+		}
+		s.runFor(time.Second)
+	}},
 	{"replaced-process-still-reads", 1, 1, useLongGrants, func(s *simulation) {
 		old := s.getNode(2).process
 		s.restoreDisk(2, s.backUpDisk(2))
