@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"log"
@@ -57,7 +58,7 @@ func (s site) authorizePurchase(ctx context.Context, card, token string, amount 
 }
 
 func runExample(ctx context.Context, shop, issuer site) error {
-	card := strconv.FormatInt(time.Now().UnixNano(), 10)
+	card := "example-" + rand.Text() // No real card has this ID.
 	purchase := func(amount int64) error {
 		decision, err := shop.authorizePurchase(ctx, card, "phone", amount)
 		if err == nil {

@@ -49,17 +49,21 @@ func (k keyID) getField() field       { return field(k % keyID(fieldCount)) }
 // isAbsent reports whether the key is never written, as holds for a tenth of the tokens.
 func (k keyID) isAbsent() bool { return k.getField() == tokenField && k.getCard()%10 == 9 }
 
-func (c cardID) appendTag(buffer []byte) []byte {
-	return append(strconv.AppendUint(append(buffer, "{card:"...), uint64(c), 10), '}')
+// keyPrefix separates every key of the workload from the application's. It is outside the hash tag.
+const keyPrefix = "leasekv:bench:"
+
+// appendPrefix appends the part that the card's keys share, which ends with the hash tag.
+func (c cardID) appendPrefix(buffer []byte) []byte {
+	return append(strconv.AppendUint(append(buffer, keyPrefix+"{card:"...), uint64(c), 10), '}')
 }
 
 func (c cardID) getSlot() topology.Slot {
-	var buffer [32]byte
-	return topology.HashSlot(c.appendTag(buffer[:0]))
+	var buffer [48]byte
+	return topology.HashSlot(c.appendPrefix(buffer[:0]))
 }
 
 func (k keyID) appendName(buffer []byte, runID uint64) []byte {
-	buffer = append(append(k.getCard().appendTag(buffer), ':'), fieldNames[k.getField()]...)
+	buffer = append(append(k.getCard().appendPrefix(buffer), ':'), fieldNames[k.getField()]...)
 	if k.getField() == counterField {
 		buffer = strconv.AppendUint(buffer, runID, 36)
 	}

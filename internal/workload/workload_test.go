@@ -47,7 +47,7 @@ func TestRunRejectsIncorrectCluster(t *testing.T) {
 			return c.executeCommand(c.firstValues, arguments)
 		}},
 		{"stale freeze probe", "GET", "freeze probe", func(c *fakeCluster, arguments []string) string {
-			if card := firstProbeCard; strings.HasPrefix(arguments[1], string(card.appendTag(nil))) {
+			if card := firstProbeCard; strings.HasPrefix(arguments[1], string(card.appendPrefix(nil))) {
 				return string(appendBulk(nil, appendValue(nil, 1, 1, card.getKey(freezeField), 64)))
 			}
 			return ""
@@ -261,7 +261,7 @@ func TestMergeFindsDivergentSites(t *testing.T) {
 		if arguments[0] == "MGET" {
 			isLoaded = true
 		}
-		if isCard := len(arguments[1]) < 20; isCard && (!isLoaded || nodeName == "site1-0") {
+		if isCard := len(arguments[1]) < len(keyPrefix)+20; isCard && (!isLoaded || nodeName == "site1-0") {
 			if response := cluster.executeCommand(isolatedValues, arguments); isLoaded {
 				return response
 			}

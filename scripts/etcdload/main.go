@@ -64,7 +64,7 @@ func runRequests() (err error) {
 	return group.Wait()
 }
 
-func formatKey(index int64) string { return fmt.Sprintf("key:%012d", index) }
+func formatKey(index int64) string { return fmt.Sprintf("etcdload:%07d", index) }
 
 func writeKey(ctx context.Context, client *clientv3.Client, index int64, value []byte) error {
 	_, err := client.Put(ctx, formatKey(index), string(value))
