@@ -172,7 +172,7 @@ run_scenario() {
   kill $!
   wait $!
   start_leasekv
-  for server in ${servers/leasekv/}; do "start_$server" && load_keys "$server"; done
+  for server in ${servers/leasekv/}; do "start_$server"; load_keys "$server"; done
   for server in ${servers/etcd/}; do check_keys "$server"; done
   for pipeline_depth in "${pipeline_depths[@]}"; do compare_servers "$pipeline_depth"; done
   stop_servers

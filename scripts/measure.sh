@@ -40,9 +40,12 @@ PYTHON
 fi
 
 load_start=$SECONDS
-"$bench" bench --data-dir "$directory/cluster" $common_flags --load-only 2>&1 | grep -v '^load' || true
+"$bench" bench --data-dir "$directory/cluster" $common_flags --load-only 2>&1 | sed '/^load/d'
 echo "loaded in $((SECONDS - load_start)) s"
+exit_status=0
 for flags in "$@"; do
   echo "-- $flags"
-  "$bench" bench --data-dir "$directory/cluster" --no-load --summary $common_flags $flags 2>/dev/null | head -n 14 || true
+  "$bench" bench --data-dir "$directory/cluster" --no-load --summary $common_flags $flags 2>"$directory/bench.log" | sed -n 1,14p ||
+    { exit_status=1; tail -n 5 "$directory/bench.log" >&2; }
 done
+exit $exit_status

@@ -11,6 +11,11 @@ require_arguments() {
   fi
 }
 
+# read_lines FILE prints the non-empty lines, each terminated, without byte order mark, CR or surrounding blanks.
+read_lines() {
+  LC_ALL=C awk '{sub(/^\357\273\277/, ""); gsub(/^[ \t]+|[ \t\r]+$/, "")} NF' "$1"
+}
+
 # find_node CLUSTER_DIRECTORY HOST sets node_name and node_site.
 find_node() {
   read -r node_name node_site < <(awk -v host="$2" '$1 == host {print $2, $3}' "$1/nodes.txt") || {

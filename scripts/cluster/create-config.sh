@@ -4,11 +4,12 @@
 # the configuration and the credentials. Copy CLUSTER_DIRECTORY to every host.
 source "$(dirname "$0")/common.sh"
 require_arguments 3 "$@"
-directory=$1 topology=$2 hosts=$3
+directory=$1 topology=$2
+hosts=$(read_lines "$3")
 
 mkdir "$directory"
 cp "$topology" "$directory/topology.json"
-jq --raw-output --rawfile hosts "$hosts" '
+jq --raw-output --arg hosts "$hosts" '
   ($hosts | [splits("\n") | select(. != "")]) as $hosts | (.sites | sort_by(.voter | not)) as $sites
   | (($hosts | length) / ($sites | length)) as $size
   | if $size < 1 or $size != ($size | floor) then error("\($hosts | length) hosts do not divide among \($sites | length) sites") else . end

@@ -8,10 +8,11 @@ require_arguments 4 "$@"
 prefix=$1 recovery_seconds=15
 
 arguments=(bench merge --clock-error "$2" "${@:4}")
-while read -r start end action target; do
+schedule=$(read_lines "$3")
+while read -r start end action target && [[ $start ]]; do
   [[ $action == partition ]] && site=$target || site=${target%-*}
   arguments+=(--fault "${start}s,$((end + recovery_seconds))s,$site,$action $target")
-done <"$3"
+done <<<"$schedule"
 # All three fail alike for a run with a violation, whose reports are still needed.
 "$LEASEKV" "${arguments[@]}" --timeline --svg "$prefix.svg" >"$prefix.txt" 2>/dev/null &
 "$LEASEKV" "${arguments[@]}" --json >"$prefix.json" 2>/dev/null &

@@ -24,7 +24,8 @@ set_faults() {
   call_admin "$directory" "$host" /faults --max-time 5 --request PUT --data "$1" >/dev/null || true
 }
 
-while read -r start end action target; do
+schedule=$(read_lines "$5")
+while read -r start end action target && [[ $start ]]; do
   case $action in
     pause | crash)
       [[ $target == "$node_name" ]] || continue
@@ -52,4 +53,4 @@ while read -r start end action target; do
       exit 2
       ;;
   esac
-done <"$5"
+done <<<"$schedule"
