@@ -129,9 +129,7 @@ func (h *nodeHost) UnmarshalText(text []byte) error {
 		h.host = host
 		h.clientPort, _ = strconv.Atoi(port) // An error leaves the port out of range.
 	}
-	address := net.ParseIP(h.host)
-	isName := h.host != "" && strings.Trim(strings.ToLower(h.host), "abcdefghijklmnopqrstuvwxyz0123456789._-") == ""
-	if address == nil && !isName || address.IsUnspecified() || h.clientPort < 1 || h.clientPort > maxClientPort {
+	if !config.IsValidHost(h.host) || h.clientPort < 1 || h.clientPort > maxClientPort {
 		return fmt.Errorf("host is %q, expected HOST or HOST:CLIENT_PORT with a port from 1 to %d", text, maxClientPort)
 	}
 	return nil

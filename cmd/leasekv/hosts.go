@@ -1,86 +1,168 @@
 package main
 
 import (
+	"encoding/csv"
+	"errors"
 	"fmt"
-	"os"
+	"net"
+	"regexp"
+	"slices"
 	"strings"
-	"unicode"
+	"unicode/utf8"
 
+	"leasekv/internal/config"
+	"leasekv/internal/textfile"
 	"leasekv/internal/topology"
 )
 
-// siteLayout lists sites and the hosts of their nodes.
-type siteLayout struct {
-	sites       []topology.Site
-	hostsBySite map[string][]string
-	regions     map[string]string // By site name.
+const (
+	siteColumn = iota
+	regionColumn
+	hostColumn
+	columnCount
+)
+
+// columnOrder has the field index of each column.
+type columnOrder [columnCount]int
+
+func compileTitlePattern(nouns string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^(` + nouns + `)[ _-]?(name|id|code|ip|addr|address)?(s|es)?$`)
 }
 
-func newSiteLayout() *siteLayout {
-	return &siteLayout{hostsBySite: make(map[string][]string), regions: make(map[string]string)}
-}
-
-// checkSpelling refuses a site or region name that differs from a known one only in case or trailing punctuation.
-// A misspelled name would put two voters in one failure domain.
-func checkSpelling(site topology.Site, knownSites []topology.Site) error {
-	isMisspelled := func(name, known string) bool {
-		return name != known && strings.EqualFold(strings.TrimRight(name, "._-"), strings.TrimRight(known, "._-"))
+var (
+	titlePatterns = [columnCount]*regexp.Regexp{
+		siteColumn:   compileTitlePattern(`site|name|location|city|pop|dc|data[ _-]?cent(er|re)`),
+		regionColumn: compileTitlePattern(`region|continent|area|zone`),
+		hostColumn:   compileTitlePattern(`host|ip|ipv4|ipv6|addr|address|fqdn|dns|server|machine|node`),
 	}
-	for _, known := range knownSites {
-		if isMisspelled(site.Name, known.Name) {
-			return fmt.Errorf("site %q was spelled %q earlier", site.Name, known.Name)
-		}
-		if isMisspelled(site.Region, known.Region) {
-			return fmt.Errorf("region %q was spelled %q earlier", site.Region, known.Region)
+	// reservedTitlePattern marks a line as a header even if its other titles are unknown.
+	reservedTitlePattern = compileTitlePattern(`site|region|host`)
+)
+
+// splitFields splits a line at its first kind of delimiter, and omits the empty fields at both ends.
+func splitFields(line string) ([]string, error) {
+	line = strings.TrimSpace(line)
+	if line == "" || strings.HasPrefix(line, "sep=") { // Excel's declaration of the delimiter.
+		return nil, nil
+	}
+	if !utf8.ValidString(line) {
+		return nil, errors.New("the text is not UTF-8")
+	}
+	for index, part := range strings.Split(line, `"`) {
+		if offset := strings.IndexAny(part, ",;"); offset >= 0 && index%2 == 0 { // Odd parts are quoted.
+			return splitRecord(line, rune(part[offset]))
 		}
 	}
-	return nil
+	fields, err := splitRecord(line, '\t')
+	if err == nil && len(fields) == columnCount && !slices.Contains(fields, "") {
+		return fields, nil
+	}
+	return splitRecord(strings.Join(strings.Fields(line), " "), ' ')
 }
 
-// addNode adds a node on host, and its site if that is new.
-func (l *siteLayout) addNode(site topology.Site, host string) error {
-	if err := checkSpelling(site, l.sites); err != nil {
+func splitRecord(line string, delimiter rune) ([]string, error) {
+	reader := csv.NewReader(strings.NewReader(line))
+	reader.Comma, reader.TrimLeadingSpace = delimiter, true
+	fields, err := reader.Read()
+	if invalid, isInvalid := errors.AsType[*csv.ParseError](err); isInvalid {
+		return nil, invalid.Err
+	}
+	for index, field := range fields {
+		fields[index] = strings.TrimSpace(field)
+	}
+	for len(fields) > 0 && fields[0] == "" {
+		fields = fields[1:]
+	}
+	for len(fields) > 0 && fields[len(fields)-1] == "" {
+		fields = fields[:len(fields)-1]
+	}
+	return fields, err
+}
+
+// hostsParser holds the state between the lines of a hosts file.
+type hostsParser struct {
+	layout *siteLayout
+	order  columnOrder
+	hosts  []string
+	// firstLineNumber is that of the first line with fields, and startsWithHeader whether that is a known header.
+	firstLineNumber  int
+	startsWithHeader bool
+}
+
+func (p *hostsParser) parseLine(lineNumber int, line string) error {
+	line, _, _ = strings.Cut(line, "#")
+	fields, err := splitFields(line)
+	if err != nil || len(fields) == 0 {
 		return err
 	}
-	if region, isKnown := l.regions[site.Name]; !isKnown {
-		l.sites, l.regions[site.Name] = append(l.sites, site), site.Region
-	} else if region != site.Region {
-		return fmt.Errorf("site %q has region %q, but earlier it had %q", site.Name, site.Region, region)
+	if len(fields) != columnCount {
+		return fmt.Errorf("found %d fields %.60q, expected SITE REGION HOST, or # before a comment", len(fields), fields[:min(len(fields), 2*columnCount)])
 	}
-	l.hostsBySite[site.Name] = append(l.hostsBySite[site.Name], host)
-	return nil
+	var order columnOrder
+	for column, pattern := range titlePatterns {
+		order[column] = slices.IndexFunc(fields, pattern.MatchString)
+	}
+	isHeader := !slices.Contains(order[:], -1)
+	if p.firstLineNumber == 0 {
+		p.firstLineNumber, p.startsWithHeader = lineNumber, isHeader
+	}
+	if isHeader {
+		p.order = order
+		return nil
+	}
+	if slices.ContainsFunc(fields, reservedTitlePattern.MatchString) {
+		return fmt.Errorf("the header is %.60q, expected the titles site, region and host in any order", fields)
+	}
+	return p.addNode(topology.Site{Name: fields[p.order[siteColumn]], Region: fields[p.order[regionColumn]]}, fields[p.order[hostColumn]])
+}
+
+func (p *hostsParser) addNode(site topology.Site, host string) error {
+	if err := topology.ValidateName("site", site.Name); err != nil {
+		return err
+	}
+	if site.Region == "" {
+		return errors.New("the region is empty")
+	}
+	// A spreadsheet may have converted an address to a number.
+	if !config.IsValidHost(host) || net.ParseIP(host) == nil && strings.Trim(host, "0123456789.") == "" {
+		return fmt.Errorf("host is %.100q, expected a DNS name or an IP address, without a port", host)
+	}
+	if net.ParseIP(site.Name) != nil || net.ParseIP(site.Region) != nil {
+		return fmt.Errorf("site %q or region %q is an IP address; name the order of the columns in a header", site.Name, site.Region)
+	}
+	p.hosts = append(p.hosts, host)
+	return p.layout.addNode(site, host)
+}
+
+// hasUnknownHeader reports whether the first line, unlike all others, has a word instead of a typical host.
+func (p *hostsParser) hasUnknownHeader() bool {
+	isWord := func(host string) bool { return host != "localhost" && !strings.ContainsAny(host, "0123456789.:") }
+	return !p.startsWithHeader && len(p.hosts) > 1 && isWord(p.hosts[0]) && !slices.ContainsFunc(p.hosts[1:], isWord)
 }
 
 // parseHosts parses a hosts file: SITE REGION HOST for each node, separated by white space, commas or semicolons,
-// with an optional header line and # comments.
+// with optional quotes and # comments. A header sets the order of the columns.
 func parseHosts(content string) (*siteLayout, error) {
-	layout, lineNumber := newSiteLayout(), 0
-	content = strings.NewReplacer("\uFEFF", "", "\r\n", "\n", "\r", "\n").Replace(content)
+	parser, lineNumber := hostsParser{layout: newSiteLayout(), order: columnOrder{siteColumn, regionColumn, hostColumn}}, 0
 	for line := range strings.Lines(content) {
 		lineNumber++
-		line, _, _ = strings.Cut(line, "#")
-		fields := strings.FieldsFunc(line, func(character rune) bool {
-			return unicode.IsSpace(character) || strings.ContainsRune(`,;"`, character)
-		})
-		if len(fields) == 0 || strings.EqualFold(strings.Join(fields, " "), "site region host") {
-			continue
-		}
-		// A header with the columns in another order would otherwise become a site.
-		if len(fields) != 3 || strings.EqualFold(fields[0], "host") || strings.EqualFold(fields[0], "region") || strings.EqualFold(fields[1], "host") {
-			return nil, fmt.Errorf("line %d is %.100q, expected the 3 fields SITE REGION HOST", lineNumber, strings.TrimSpace(line))
-		}
-		if err := layout.addNode(topology.Site{Name: fields[0], Region: fields[1]}, fields[2]); err != nil {
+		err := parser.parseLine(lineNumber, line)
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 	}
-	if len(layout.sites) == 0 {
+	if len(parser.hosts) == 0 {
 		return nil, fmt.Errorf("none of its %d lines is SITE REGION HOST", lineNumber)
 	}
-	return layout, nil
+	if parser.hasUnknownHeader() {
+		return nil, fmt.Errorf(`line %d: host %q may be a column title; replace the line by the header "site region host", or add that header above it`,
+			parser.firstLineNumber, parser.hosts[0])
+	}
+	return parser.layout, nil
 }
 
 func readHostsFile(path string) (*siteLayout, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("--hosts: %w", err)
 	}

@@ -4,13 +4,21 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/config"
+	"leasekv/internal/topology"
 )
 
 func TestParseHostsAcceptsCommonSeparators(t *testing.T) {
 	const expected = "[{a europe false} {b asia false}] map[a:[h1 ::1] b:[h2]]"
 	for _, content := range []string{
 		"a europe h1\nb asia h2 # comment\n\na\teurope  ::1",
-		"\uFEFFSite,Region,Host\r\n\"a\",\"europe\",\"h1\"\r\n,,\r\nb;asia;h2\r\na, europe, ::1\r\n",
+		"Site,Region,Host\n\"a\",\"europe\",\"h1\"\n,,\nb;asia;h2\na, europe, ::1\n",
+		"site,region,hostname\na,europe,h1\nb,asia,h2\nsite,region,hostname\na,europe,::1",
+		"sep=;\n;Site name;Region;IP address;\n;a;europe;h1;\n;b;asia;h2;\n;a;europe;::1; ",
+		"host_name\tData center\tContinent\nh1\ta\teurope\nh2\tb\tasia\n::1\t\ta\u00a0europe",
 	} {
 		layout, err := parseHosts(content)
 		if err != nil {
@@ -24,12 +32,23 @@ func TestParseHostsAcceptsCommonSeparators(t *testing.T) {
 
 func TestParseHostsErrorsNameTheLine(t *testing.T) {
 	for content, expected := range map[string]string{
-		"# comment":                 "none of its 1 lines",
-		"a europe h1\nb h2":         `line 2 is "b h2"`,
-		"a europe h1 h2":            "line 1",
-		"a europe h1\rA. europe h2": `line 2: site "A." was spelled "a"`,
-		"host,site,region":          "line 1",
-		"a europe h1\na asia h2\n":  `line 2: site "a" has region "asia"`,
+		"# comment":                        "none of its 1 lines",
+		"a europe h1\nb h2":                `line 2: found 2 fields ["b" "h2"]`,
+		"a europe h1 h2":                   "line 1",
+		"a europe h1\nA. europe h2":        `line 2: site "A." was spelled "a"`,
+		"host,site,region":                 "none of its 1 lines",
+		"Standort;Region;Rechner\na;b;c":   "line 1: the header",
+		"Ort;Gebiet;Rechner\na;b;10.0.0.1": `line 1: host "Rechner"`,
+		"site,region,host,voter":           "line 1: found 4 fields",
+		"a b h1\nTotal 1 hosts":            "line 2: the header",
+		"a,,h1":                            "line 1: the region is empty",
+		"a,north america":                  "line 1: found 2 fields",
+		"new york,america,h1":              `line 1: site name "new york"`,
+		"a b 10.0.0":                       `line 1: host is "10.0.0"`,
+		"a b h1:7000":                      `line 1: host is "h1:7000"`,
+		"a,\"b,h1":                         "line 1: extraneous or missing",
+		"a am\xe9rica h1":                  "line 1: the text is not UTF-8",
+		"a europe h1\na asia h2\n":         `line 2: site "a" has region "asia"`,
 	} {
 		if _, err := parseHosts(content); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q returned %v, expected %q", content, err, expected)
@@ -37,11 +56,25 @@ func TestParseHostsErrorsNameTheLine(t *testing.T) {
 	}
 }
 
+// An accepted file has only valid nodes, and a header before it adds none.
 func FuzzParseHosts(f *testing.F) {
 	f.Add("site,region,host\na europe h1 # comment\n")
+	f.Add("sep=;\nIP;Site name;Region\n::1;a;\"north, america\";\n")
 	f.Fuzz(func(t *testing.T, content string) {
-		if layout, err := parseHosts(content); err == nil && (len(layout.sites) == 0 || len(layout.sites) != len(layout.hostsBySite)) {
-			t.Fatalf("accepted %+v", layout)
+		layout, err := parseHosts(content)
+		if err != nil {
+			return
 		}
+		require.NotEmpty(t, layout.sites)
+		require.Len(t, layout.hostsBySite, len(layout.sites))
+		for _, site := range layout.sites {
+			require.NoError(t, topology.ValidateName("site", site.Name))
+			for _, host := range layout.hostsBySite[site.Name] {
+				require.True(t, config.IsValidHost(host), host)
+			}
+		}
+		withHeader, err := parseHosts("Site;Region;Hostname\n" + content)
+		require.NoError(t, err)
+		require.Equal(t, layout, withHeader)
 	})
 }

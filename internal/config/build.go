@@ -110,6 +110,14 @@ func (v *validator) parseByteSize(key, value string, minimum int64) int64 {
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,252}$`)
 
+// IsValidHost reports whether host is a DNS name or an IP address that other machines can connect to.
+func IsValidHost(host string) bool {
+	if address := net.ParseIP(host); address != nil {
+		return !address.IsUnspecified()
+	}
+	return hostNamePattern.MatchString(host)
+}
+
 // parseAddresses returns the listen addresses by node name.
 func (v *validator) parseAddresses(nodes []NodeEntry, clusterClientPortOffset int) map[string]Addresses {
 	listenAddresses := make(map[string]Addresses, len(nodes))
@@ -124,7 +132,7 @@ func (v *validator) parseAddresses(nodes []NodeEntry, clusterClientPortOffset in
 		parse := func(server, advertised, listen string) string {
 			key := fmt.Sprintf("%s_addr of node %q", server, node.Name)
 			host, isValid := splitHost(advertised)
-			if !isValid || net.ParseIP(host) == nil && !hostNamePattern.MatchString(host) || net.ParseIP(host).IsUnspecified() {
+			if !isValid || !IsValidHost(host) {
 				v.rejectValue(key, advertised, "a HOST:PORT that other machines can connect to")
 			} else {
 				claimAddress(key, advertised)

@@ -7,11 +7,11 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"leasekv/internal/textfile"
 	"leasekv/internal/topology"
 )
 
@@ -103,7 +103,7 @@ func Load(path string) (*Config, error) {
 
 // LoadKnownKeys is Load for a tool that drives a cluster of another version: it skips the keys that it does not know.
 func LoadKnownKeys(path string) (*Config, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration: %w", err)
 	}

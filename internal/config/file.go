@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"leasekv/internal/storage/disk"
+	"leasekv/internal/textfile"
 	"leasekv/internal/topology"
 )
 
@@ -97,7 +97,7 @@ func GenerateDeploymentID() string { return topology.FormatID(max(rand.Uint64(),
 
 // ReadFile parses the file at path over the defaults. It refuses unknown keys; Build checks the values.
 func ReadFile(path string) (*File, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read configuration: %w", err)
 	}
@@ -110,7 +110,6 @@ func ReadFile(path string) (*File, error) {
 
 // decode overwrites the settings that content names. Its errors quote the line, for the key and the value.
 func (f *File) decode(content []byte) error {
-	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
 	err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(f)
 	if missing, isMissing := errors.AsType[*toml.StrictMissingError](err); isMissing {
 		first := &missing.Errors[0]

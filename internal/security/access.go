@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"fmt"
 	"strings"
+
+	"leasekv/internal/textfile"
 )
 
 // ClientAccess is what a program needs to connect to a client or admin port. The zero value means a cluster
@@ -21,7 +23,7 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	if directory == "" {
 		return ClientAccess{}, nil
 	}
-	bundle, err := readTextFile(GetBundlePath(directory))
+	bundle, err := textfile.Read(GetBundlePath(directory))
 	if err != nil {
 		return ClientAccess{}, fmt.Errorf("read the CA bundle: %w", err)
 	}
@@ -29,12 +31,32 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	if err != nil {
 		return ClientAccess{}, err
 	}
-	password, err := readTextFile(GetPasswordPath(directory, userName))
+	password, err := readPassword(GetPasswordPath(directory, userName))
 	if err != nil {
 		return ClientAccess{}, fmt.Errorf("read the password of user %q: %w", userName, err)
 	}
 	return ClientAccess{
 		TLSConfig: &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots},
-		UserName:  userName, Password: strings.TrimSpace(string(password)),
+		UserName:  userName, Password: password,
 	}, nil
+}
+
+// readPassword returns the only non-blank line of the file at path. Its errors omit the content.
+func readPassword(path string) (string, error) {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return "", err
+	}
+	var password string
+	for index, line := range strings.Split(string(content), "\n") {
+		line = strings.TrimSpace(line)
+		if line != "" && password != "" {
+			return "", fmt.Errorf("%s: line %d is a second line of text, expected only the password", path, index+1)
+		}
+		password += line
+	}
+	if password == "" {
+		return "", fmt.Errorf("%s is empty", path)
+	}
+	return password, nil
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasekv/internal/storage/disk"
+	"leasekv/internal/textfile"
 	"leasekv/internal/topology"
 )
 
@@ -108,7 +109,7 @@ func buildNodeTemplate(node topology.Node, options CertificateOptions) (*x509.Ce
 
 // RotateAuthority replaces the issuing CA, and adds the new one to the trusted bundle.
 func RotateAuthority(directory string) error {
-	bundle, err := readTextFile(GetBundlePath(directory))
+	bundle, err := textfile.Read(GetBundlePath(directory))
 	if err != nil {
 		return err
 	}

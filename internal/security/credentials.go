@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"leasekv/internal/textfile"
 )
 
 const (
@@ -62,10 +64,10 @@ func (c *Credentials) Reload() (isChanged bool, err error) {
 
 func (c *Credentials) reloadIdentity() (isChanged bool, err error) {
 	next, path, bundlePath := new(identity), GetNodeCertificatePath(c.directory, c.nodeName), GetBundlePath(c.directory)
-	if next.bundleContent, err = readTextFile(bundlePath); err != nil {
+	if next.bundleContent, err = textfile.Read(bundlePath); err != nil {
 		return false, err
 	}
-	if next.keyContent, err = readTextFile(path); err != nil {
+	if next.keyContent, err = textfile.Read(path); err != nil {
 		return false, err
 	}
 	if current := c.identity.Load(); current != nil &&
@@ -92,7 +94,7 @@ func (c *Credentials) reloadIdentity() (isChanged bool, err error) {
 }
 
 func (c *Credentials) reloadUsers() (isChanged bool, err error) {
-	content, err := readTextFile(GetUsersPath(c.directory))
+	content, err := textfile.Read(GetUsersPath(c.directory))
 	if err != nil || c.users != nil && bytes.Equal(content, c.usersContent) {
 		return false, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"leasekv/internal/storage/disk"
+	"leasekv/internal/textfile"
 )
 
 const usersFormatVersion = 1
@@ -59,7 +60,7 @@ type UsersFile struct {
 
 // ReadUsersFile reads and validates the users file in directory.
 func ReadUsersFile(directory string) (*UsersFile, error) {
-	content, err := readTextFile(GetUsersPath(directory))
+	content, err := textfile.Read(GetUsersPath(directory))
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,8 @@ import (
 // Names appear in file paths, metric labels and comma-separated arguments.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-func validateName(kind, name string) error {
+// ValidateName returns an error unless name is valid for kind, which is "site" or "node".
+func ValidateName(kind, name string) error {
 	if !namePattern.MatchString(name) {
 		return fmt.Errorf("%s name %q does not match %s", kind, name, namePattern)
 	}
@@ -32,7 +33,7 @@ func (c *Cluster) indexMembers() error {
 	c.sitesByName = make(map[string]*Site, len(c.Sites))
 	for index := range c.Sites {
 		site := &c.Sites[index]
-		if err := validateName("site", site.Name); err != nil {
+		if err := ValidateName("site", site.Name); err != nil {
 			return err
 		}
 		if c.sitesByName[site.Name] != nil {
@@ -58,7 +59,7 @@ func (c *Cluster) indexMembers() error {
 }
 
 func (c *Cluster) indexNode(node *Node) error {
-	if err := validateName("node", node.Name); err != nil {
+	if err := ValidateName("node", node.Name); err != nil {
 		return err
 	}
 	switch {

@@ -2,15 +2,13 @@
 package wan
 
 import (
-	"bytes"
 	"embed"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
+	"leasekv/internal/textfile"
 	"leasekv/internal/topology"
 )
 
@@ -42,7 +40,8 @@ func (l Link) GetReverse() Link { return Link{From: l.To, To: l.From} }
 func LoadTopology(nameOrPath string) (*Topology, error) {
 	content, err := embeddedTopologies.ReadFile("topologies/" + nameOrPath + ".json")
 	if err != nil {
-		if content, err = os.ReadFile(nameOrPath); err != nil {
+		content, err = textfile.Read(nameOrPath)
+		if err != nil {
 			return nil, fmt.Errorf("topology %q is not world8, world40 or a readable file: %w", nameOrPath, err)
 		}
 	}
@@ -55,10 +54,9 @@ func LoadTopology(nameOrPath string) (*Topology, error) {
 
 // ParseTopology decodes and validates a topology in JSON format.
 func ParseTopology(content []byte) (*Topology, error) {
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
 	var parsed Topology
-	if err := decoder.Decode(&parsed); err != nil {
+	err := textfile.DecodeJSON(content, &parsed)
+	if err != nil {
 		return nil, fmt.Errorf("invalid JSON: %w", err)
 	}
 	if err := parsed.Validate(); err != nil {
