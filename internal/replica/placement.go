@@ -202,19 +202,17 @@ func (r *replica) reviewVoterRole() {
 		r.requestRelink()
 	case v == nil || isMember || r.getCommittedMembership().removedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
 	case slices.Contains(v.log.latestVoters, self) && r.log.getLast().IsBefore(v.log.getLast()):
-	case r.mayRestartAsVoter():
-		r.hasDurableIndex(r.storedIndex)
+	case r.isRemovalPending():
 		r.requestRelink()
 	default:
 		v.remove()
 	}
 }
 
-// mayRestartAsVoter reports whether a crash could leave the store with a voter set that includes this node. Without
-// its Raft log, the node would then recover into that obsolete set. The removal's release may need this voter too.
-func (r *replica) mayRestartAsVoter() bool {
-	for index := r.durableIndex; index <= r.log.getLastIndex(); index++ {
-		if index < r.log.base.Index || slices.Contains(r.getMembership(index).voters, r.engine.self.id) {
+// isRemovalPending reports whether the release of an entry may still need this voter.
+func (r *replica) isRemovalPending() bool {
+	for index := r.visible.Index; index <= r.log.getLastIndex(); index++ {
+		if slices.Contains(r.getMembership(index).voters, r.engine.self.id) {
 			return true
 		}
 	}

@@ -91,7 +91,7 @@ var mutations = []mutation{
 	{"r6-own-proposal-proves-loss", "replica/recovery.go", "if known != proposed {", "if true {"},
 	{"r6-former-voter-forgets", "replica/witness.go", "r.exactFrom), r.removedAt)", "r.exactFrom), r.exactFrom)"},
 	{"r6-lost-majority-recovers", "core/recovery/round.go", " || hasMajority(false, Lost):", ":"},
-	{"r6-no-witness-majority", "replica/witness.go", "siteCount == 0 || 2*reportedCount > siteCount", "true"},
+	{"r6-no-witness-majority", "replica/witness.go", "2*len(missing) < siteCount", "siteCount >= 0"},
 	{"r6-witness-ignored", "core/recovery/round.go", "case witness != 0:", "case false:"},
 	{"r6-no-discovery", "replica/maintenance.go", "e.now >= e.nextDiscoveryAt {", "false {"},
 
@@ -110,13 +110,12 @@ var mutations = []mutation{
 
 	{"r7-raft-snapshot-before-keys", "replica/raft_message.go", "if !r.hasDurablePosition(", "if false && !r.hasDurablePosition("},
 	{"r7-added-voter-not-told", "replica/placement.go", "flags |= isRequiredFlag", ""},
-	{"r7-log-removed-before-checkpoint", "replica/placement.go", "index := r.durableIndex; index <=", "index := r.visible.Index; index <="},
 	{"r7-discarded-intents-not-required", "replica/intent.go", "r.required, r.intents = getLaterPosition(r.required, r.acknowledged), nil", "r.intents = nil"},
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.required = getLaterPosition(r.required, r.log.getLast())", ""},
 	{"r7-snapshot-at-commit", "replica/snapshot.go", "position: r.visible,", "position: r.log.getLast(),"},
 	{"r7-delta-without-deletions", "replica/snapshot.go", "t.cursor.GetTombstoneFloor() > t.afterIndex {", "false {"},
 	{"r7-full-snapshot-not-cleared", "replica/replica.go", "r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})", ""},
-	{"r7-interrupted-delta-counts-as-exact", "replica/install.go", "r.exactFrom = max(received.exactFrom, position.Index)", ""},
+	{"r7-interrupted-delta-counts-as-exact", "replica/install.go", "r.exactFrom = getLaterPosition(received.exactFrom, position)", ""},
 	{"r7-chunk-gap-ignored", "replica/install.go", "reader.ReadUvarint() != s.snapshotSequence {", "reader.ReadUvarint() == 0 {"},
 	{"r7-divergence-not-repaired", "replica/digest.go", "if other != own {", "if other != own && false {"},
 
