@@ -11,7 +11,7 @@ one fault meets the next. [docs/guarantees.md](../docs/guarantees.md) has the co
 - **Two checkers.** The workload's writes have unique values, so `internal/history` checks its history in O(n log n).
   Transactions, `INCREX` and expiry go to porcupine, on keys that are replaced after 300 operations or 3 unknown outcomes.
 - **Its own RESP client**, because a library resends, which would hide both duplicates and `UNCERTAIN`.
-- **Timing is reported apart from safety.** A wrong answer fails a run on any machine. A slow write does only on request.
+- **Targets are reported apart from the verdict.** A wrong answer, a failed request at an untouched node, or a latency 1 s over its target fails a run on any machine. A smaller miss does only on request.
 - **Scenarios wait for balanced leaderships**, or the next fault could hit a site that leads nothing. Half of the random
   episodes do not wait, so that faults also meet leaderships in motion.
 
@@ -85,6 +85,52 @@ fault. Faults overlap, so one slow episode appears under each of its kinds. `n`,
 | stop | 1123 | 1147 | 1382 | 892 | 1098 | 1191 |
 | wipe | 881 | 1546 | 1871 | 884 | 1280 | 1551 |
 
+## Failing on availability
+The suite counted a failed write as a missed target, which CI only logs, and exempted the whole site of a faulted node. Once failures at
+untouched nodes failed the run, 5 of 11 scenarios with two nodes per site failed, `rolling` among them.
+
+| Effect | Cause | Fix, and its simulator scenario |
+|---|---|---|
+| 7 to 29 writes failed at the neighbor of a crashed node | Clients turn to the neighbor at once, and it forwarded to the dead node until the timeout of 200 ms. One `UNCERTAIN` write of the hot key then got that key refused for 3.8 s | A write goes to a node of the site only after that node has echoed a later request. That costs 1 ms in the simulator with short round trips, and up to two flush intervals. `write-after-crash-of-neighbor` |
+| 3 writes failed in `rolling` | The voter that had them looked failed for 88 ms, so they were abandoned | Later writes are held, and nothing is abandoned for a further 500 ms. `stall-of-a-forwarding-target` |
+| 3 writes refused with two crashed voters and 2% loss | One late reply of a third voter ended the live majority | The same wait before `CLUSTERDOWN`. `stall-of-the-last-majority` |
+| A read timed out after 3.8 s in `node-*-rollback` | Its target restarted within 200 ms, so it never counted as failed | A reset of the lease stream resends reads and holds later writes. `commands-across-quick-restart-of-neighbor` |
+
+**Not fixed:** a write that is in progress at its target when that fails. The target is its origin, so no other node can send it again. That needs
+a request ID of the first node in the entry. The suite exempts the writes that can be in this state. It also reloads the slot map every 250 ms,
+because a map from the previous episode had sent 30 writes through a neighbor to the node that then crashed.
+
+**A limit that measured the machine.** The first verdict failed a node if a tenth of its idle reads took 20 ms. With 16 nodes on 4 CPUs, up to 22% did,
+also before the fault began. It now takes half of them, and the simulator checks the exact property.
+
+Afterwards 64 episodes on world8 with TLS passed, with no failure outside the exemptions: every `v-*`, 16 with two nodes per site, and 22 random ones.
+
+## Reads of keys without writes
+A second checker had seen such reads take up to 456 ms at untouched sites. Its logs are gone, so the causes below reproduce the effect and not that run.
+Such a read is slow only if its node has no lease, so the simulator now probes every untouched node's lease throughout each episode.
+
+The first guess was that the grant duration is too short for the farthest majority. It is not: 1 of 600 simulated episodes lost a lease, for another reason.
+But those episodes are at least 8 s apart. With each one starting as soon as all nodes are ready, 19 of 720 did, for up to 6.9 s summed over the nodes.
+
+1. **Backoff at a minority of voters.** Each voter counts a holder's lapses alone, even those that its own partial cut caused, and after the second it
+   withholds grants for 4 to 16 s. With one or two voters doing so the holder was ready, with no grant to spare, and the next voter fault ended its lease.
+   That backoff gains nothing, since a holder with a lease delays writes anyway. The holder now reports that it has a lease, which ends the withholding: 0 of
+   1,200 episodes. A holder that a majority withholds from still waits (`backoff-at-a-minority-of-voters`, `backoff-at-a-majority-of-voters`).
+2. **A higher base.** This was the 1 of 600. A voter that accepts a Raft snapshot covers the range again with a higher base, which also voided its earlier
+   grants at a holder whose log was behind. They now count until they expire, as they would if every later message had been lost (`raft-snapshot-at-a-needed-voter`).
+3. **Packet loss with two failed voters** remains. In three such episodes on real processes, at 2% loss, untouched nodes lost their lease four times, for 8 to 40 ms.
+   All were in the first 2 s, probably before parity had adapted. The slowest idle read took 204 ms, a round trip to a voter. Five episodes with two failed voters and no loss had
+   no lapse. A grant that outlasts a retransmission would add about a round trip to the write stall of every holder's failure, so the duration stays.
+
+The slowest write of an episode is about the same with the fixes. Median / p90 / maximum in ms, world8, 100 seeds from 10,001 on. Other changes of the simulator lie between the rows, so they drew different episodes:
+
+| Voter sites faulted | 0 | 1 | 2 | 2, the second during the election |
+|---|---|---|---|---|
+| Before | 823 / 886 / 966 | 1,116 / 1,224 / 1,340 | 1,201 / 1,457 / 1,792 | 1,246 / 1,414 / 1,949 |
+| After | 839 / 884 / 918 | 1,128 / 1,252 / 1,537 | 1,207 / 1,376 / 1,934 | 1,233 / 1,428 / 1,948 |
+
+The 1,537 ms is one episode of 98, in which a non-voter rebooted while a voter was paused.
+
 ## What the suite cannot detect
 - **A missing fsync.** Killed processes share the kernel's page cache. The simulator and the power losses in
   [multi-machine.md](multi-machine.md) cover it.
@@ -93,9 +139,9 @@ fault. Faults overlap, so one slow episode appears under each of its kinds. `n`,
 - **Staleness that is shorter than the gap between two reads** of a key. The simulator reads at every event.
 - **Slow or failed disk reads, and the pages that a failed fsync loses.** [disk-faults.md](disk-faults.md) has the emulated faults.
 - **Detection of corruption.** Only answers count, so damage in bytes that nothing reads passes.
-- **TCP under real loss, and TLS.** The faults are emulated inside the nodes, which run without TLS.
+- **TCP under real loss.** The faults are emulated inside the nodes.
 - **Faults during overload**, large data, and a network fault of one node among several of a site.
-- **Failed or slow writes at the other nodes of a faulted node's site**: the whole site is exempt from the timing targets.
-- **A late answer at a site that its episode pauses**, also after the resume: the whole episode is exempt there.
-- **Long overlaps of network faults.** The first repair in a random episode heals all of its links.
+- **At the other nodes of a faulted node's site:** failed commands of the clients that do not route by slot, and failed or slow writes if the
+  episode also faults a voter. Both are exempt for the whole episode, though only those in progress at the faulted node need to be.
+- **A late answer at a node that its episode pauses**, also after the resume: the whole episode is exempt there.
 - **Failed compare-and-sets that contradict only each other**, since each is checked by itself.
