@@ -43,6 +43,35 @@ It was the default at first, with a separate command to restore the intervals. T
 nodes per site unless the operator remembered the command, and took 80 lines of balancing. Every change now keeps one
 interval per node, and inserts new nodes at even distances. The price is a move of about a quarter of the site's ranges.
 
+## The outcome of a command
+
+A command took "my change was in the record, and now none is" for success. Suspended during another operator's `node abort`, it
+printed `done`. The same inference failed a finished change once a later one had begun, and began an aborted change again
+after a lost reply.
+
+| Option | Result |
+|---|---|
+| Compare the final table with the target | Not built: a later change makes a success look like a failure |
+| Keep the outcome of the last change, by command text | Not built: a suspension can span several changes, and commands repeat |
+| Keep the last 64 requests, each with a random ID and its outcome | Chosen. A command whose ID is gone reports an unknown outcome |
+
+## A record that is rolled back
+
+Compare-and-set gives a version one table only while the key never moves backwards. After a restore, a node that is down can hold
+a lost version 9 while the others write a new version 4.
+
+| Option | Result |
+|---|---|
+| Continue from the newest table of any node | Built, but not enough: it misses nodes that are down |
+| Break ties of the version by a digest | Not built: the lost version 9 would undo a change that reported `done`, and one node with an edited file would win half the time |
+| Order by the epoch of the record's range | Not built: a restore of all disks starts no epoch |
+| Order by a hybrid logical timestamp | Chosen. Reports carry its increase, so an idle stream still spends one byte |
+
+The compare-and-set now covers a digest of the previous record, because a revision can repeat too. A rolled-back change continues
+only if its steps lead to the nodes' table; otherwise its old target could undo later changes. The nodes may then rest at an
+intermediate table, where `site set-copies` panicked on a site without holders. A node ID can be assigned twice if neither a
+running node nor the operator's file knows the first assignment, so the handshake also compares the sender's name.
+
 ## What the tests found
 
 Three to five TLS nodes with emulated delay, 16 ranges, 600 reads and 40 writes a second: each change took 2 to 8 s,

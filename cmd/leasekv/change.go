@@ -55,7 +55,7 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 		}
 	}
 	coordinator := membership.Coordinator{
-		Nodes: membership.NewClient(configuration), PollInterval: changePollInterval,
+		Nodes: membership.NewClient(configuration), PollInterval: changePollInterval, FileCluster: configuration.Cluster,
 		PrepareNode: func(node topology.Node) error {
 			if err := configuration.CheckNewNode(node); err != nil {
 				return err
@@ -64,10 +64,10 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 		},
 		ReportProgress: func(progress membership.Progress) { printEvent(changeEvent{Progress: &progress}) },
 		AdoptCluster: func(cluster *topology.Cluster) error {
-			if cluster.Version <= written.Version {
+			if !cluster.IsNewerThan(written) {
 				return nil
 			}
-			if err := config.WriteForCluster(f.ConfigPath, configuration, cluster); err != nil {
+			if err := f.updateFile(cluster); err != nil {
 				return err
 			}
 			for _, node := range written.Nodes {
@@ -85,6 +85,16 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 		},
 	}
 	return coordinator.Run(ctx, request)
+}
+
+// updateFile reads the file again, because a setting may have been edited, or another command may have written a
+// newer configuration, while this one waited.
+func (f *changeFlags) updateFile(cluster *topology.Cluster) error {
+	current, err := config.Load(f.ConfigPath)
+	if err != nil || !cluster.IsNewerThan(current.Cluster) {
+		return err
+	}
+	return config.WriteForCluster(f.ConfigPath, current, cluster)
 }
 
 func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Config) string {

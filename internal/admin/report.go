@@ -95,16 +95,17 @@ func (c Connector) CallNode(ctx context.Context, node *topology.Node, timeout ti
 // membership than cluster, the report covers that.
 func CollectReport(ctx context.Context, cluster *topology.Cluster, connector Connector, timeout time.Duration) Report {
 	nodes := QueryNodes(ctx, cluster.Nodes, connector, timeout)
-	newestVersion, newestIndex := cluster.Version, 0
+	newestRank, newestIndex := cluster.GetID().Rank, 0
 	for index, node := range nodes {
-		if node.Status != nil && node.Status.ConfigVersion > newestVersion {
-			newestVersion, newestIndex = node.Status.ConfigVersion, index
+		if node.Status != nil && node.Status.ConfigurationID.Rank > newestRank {
+			newestRank, newestIndex = node.Status.ConfigurationID.Rank, index
 		}
 	}
-	if newer := new(topology.Cluster); newestVersion > cluster.Version &&
+	if newer := new(topology.Cluster); newestRank > cluster.GetID().Rank &&
 		connector.CallNode(ctx, &cluster.Nodes[newestIndex], timeout, http.MethodGet, ClusterPath, nil, newer) == nil {
 		cluster, nodes = newer, QueryNodes(ctx, newer.Nodes, connector, timeout)
 	}
+	markConfigurationConflicts(nodes)
 	report := Report{ConfigVersion: cluster.Version, Nodes: nodes, WriteDelays: FindWriteDelays(nodes)}
 	for _, site := range cluster.Sites {
 		summary := SummarizeSite(cluster, site, nodes)

@@ -120,14 +120,14 @@ func compareTables[Table comparable](key string, actual, expected []Table) error
 	return compareSetting("the number of "+key, len(actual), len(expected))
 }
 
-// SelectCluster returns the configuration with which a node starts: the higher version of the file's and
+// SelectCluster returns the configuration with which a node starts: the newer of the file's and
 // stored, the one in its data directory, and stored if they are equal. isEdited reports that the file has
 // other members under the same version, which have no effect.
 func (c *Config) SelectCluster(stored *topology.Cluster) (selected *topology.Cluster, isEdited bool, err error) {
 	if stored.RangeCount != c.Cluster.RangeCount {
 		return nil, false, fmt.Errorf("range_count is %d, but the cluster was created with %d", c.Cluster.RangeCount, stored.RangeCount)
 	}
-	if c.Cluster.Version > stored.Version {
+	if c.Cluster.IsNewerThan(stored) {
 		return c.Cluster, false, nil
 	}
 	return stored, c.Cluster.Version == stored.Version && !bytes.Equal(c.Cluster.Encode(), stored.Encode()), nil

@@ -54,6 +54,17 @@ func (c *Client) WriteRecord(ctx context.Context, record *Record) error {
 	return c.callNode(ctx, http.MethodPut, record, nil)
 }
 
+// ReadCluster implements Nodes.
+func (c *Client) ReadCluster(ctx context.Context, node *topology.Node) (*topology.Cluster, error) {
+	return QueryCluster(ctx, node, c.connector)
+}
+
+// QueryCluster returns the configuration that node uses.
+func QueryCluster(ctx context.Context, node *topology.Node, connector admin.Connector) (*topology.Cluster, error) {
+	cluster := new(topology.Cluster)
+	return cluster, connector.CallNode(ctx, node, recordTimeout, http.MethodGet, admin.ClusterPath, nil, cluster)
+}
+
 // CollectStatuses implements Nodes.
 func (c *Client) CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses {
 	return QueryStatuses(ctx, cluster.Nodes, c.connector)

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type Nodes interface {
 	// WriteRecord stores record if it is the successor of the stored one. After an error the outcome is unknown.
 	WriteRecord(ctx context.Context, record *Record) error
 	CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses
+	// ReadCluster returns the configuration that node uses.
+	ReadCluster(ctx context.Context, node *topology.Node) (*topology.Cluster, error)
 }
 
 // Progress is the state of a change at one moment.
@@ -35,9 +38,12 @@ type Progress struct {
 type Coordinator struct {
 	Nodes        Nodes
 	PollInterval time.Duration
+	// FileCluster, if set, is the configuration in the operator's file before Run.
+	FileCluster *topology.Cluster
 	// PrepareNode is called for each new node before it enters the record. An error refuses the request.
 	PrepareNode func(topology.Node) error
-	// AdoptCluster is called with each committed version.
+	// AdoptCluster is called when the request is done, and before that with each version that has new nodes, which
+	// need it to start. It may be called twice with one version.
 	AdoptCluster func(*topology.Cluster) error
 	// ReportProgress is called while the change waits, and when it is done.
 	ReportProgress func(Progress)
@@ -47,15 +53,19 @@ type Coordinator struct {
 type execution struct {
 	*Coordinator
 	request Request
-	// hasBegun is set once the request is known to be in the record.
-	hasBegun       bool
-	adoptedVersion uint64
+	// requestID is that of the RequestState that this execution has written, will write, or follows.
+	requestID string
+	// hasBegun is set once requestID is known to have been in the record.
+	hasBegun    bool
+	lastVersion uint64 // Zero until the record has been read.
+	// nextNodeID is that of the last configuration passed to AdoptCluster.
+	nextNodeID topology.NodeID
 }
 
-// Run returns when the request is complete or refused, or when ctx ends. Once it has read the record, it waits
+// Run returns nil only if the request has taken effect, whoever took its steps. Once it has read the record, it waits
 // through failures of nodes and of the network, but not through a refusal of its credentials.
 func (c *Coordinator) Run(ctx context.Context, request Request) error {
-	e := &execution{Coordinator: c, request: request, hasBegun: request.begin == nil}
+	e := &execution{Coordinator: c, request: request, requestID: rand.Text()}
 	for {
 		progress, err := e.advance(ctx)
 		if err != nil {
@@ -76,46 +86,86 @@ func (c *Coordinator) Run(ctx context.Context, request Request) error {
 }
 
 // advance reads the record and updates it at most once.
-func (e *execution) advance(ctx context.Context) (progress Progress, err error) {
+func (e *execution) advance(ctx context.Context) (Progress, error) {
 	record, err := e.Nodes.ReadRecord(ctx)
-	if err != nil && e.adoptedVersion == 0 {
+	if err != nil {
+		return e.handleNodeError(err)
+	}
+	e.lastVersion = record.Cluster.Version
+	progress := Progress{Version: e.lastVersion}
+	progress.IsDone, err = e.followRequest(record)
+	if err != nil {
 		return progress, err
-	} else if err != nil {
-		return Progress{Version: e.adoptedVersion, WaitingFor: []string{err.Error()}}, nil
-	}
-	if progress.Version = record.Cluster.Version; progress.Version != e.adoptedVersion {
-		if err := e.AdoptCluster(record.Cluster); err != nil {
-			return progress, err
-		}
-		e.adoptedVersion = progress.Version
-	}
-	if change := record.Change; change != nil && slices.Contains(change.Commands, e.request.Command) {
-		e.hasBegun = true
-	} else if change != nil && e.hasBegun && e.request.begin != nil {
-		return progress, fmt.Errorf("%q is no longer in progress; %q is", e.request.Command, change.Commands[0])
-	}
-	if progress.IsDone = e.hasBegun && record.Change == nil; progress.IsDone {
-		return progress, nil
 	}
 	statuses := e.Nodes.CollectStatuses(ctx, record.Cluster)
-	var next *Record
-	if !e.hasBegun {
+	if ctx.Err() != nil { // No node has answered, which says nothing about the nodes.
+		return Progress{}, nil //nolint:nilerr // Run reports the cause.
+	}
+	next, err := record.reconcile(ctx, e.Nodes, statuses, e.FileCluster)
+	switch {
+	case err != nil:
+		return e.handleNodeError(err)
+	case next != nil:
+		progress.IsDone = false
+	case progress.IsDone || !e.hasBegun && e.request.begin == nil:
+		progress.IsDone = true
+		return progress, e.AdoptCluster(record.Cluster)
+	case !e.hasBegun:
 		next, err = e.beginChange(record, statuses)
-	} else if progress = record.MeasureProgress(statuses); len(progress.WaitingFor) == 0 {
-		next, err = record.takeStep()
+	default:
+		progress = record.MeasureProgress(statuses)
+		if len(progress.WaitingFor) == 0 {
+			next, err = record.takeStep()
+		}
 	}
 	if err != nil || next == nil {
 		return progress, err
 	}
-	next.Revision = record.Revision + 1
-	if err := e.Nodes.WriteRecord(ctx, next); admin.IsCredentialError(err) {
-		return progress, err
-	} else if err != nil {
-		progress.WaitingFor = []string{err.Error()}
-	} else {
-		e.hasBegun = true
+	err = e.Nodes.WriteRecord(ctx, record.linkSuccessor(next))
+	if err != nil {
+		return e.handleNodeError(err)
 	}
+	e.hasBegun = e.hasBegun || next.findRequest(e.isOwnRequest) != nil
 	return progress, nil
+}
+
+// handleNodeError returns err as a reason to wait, unless the record was never read or the credentials are refused.
+func (e *execution) handleNodeError(err error) (Progress, error) {
+	if e.lastVersion == 0 || admin.IsCredentialError(err) {
+		return Progress{}, err
+	}
+	return Progress{Version: e.lastVersion, WaitingFor: []string{err.Error()}}, nil
+}
+
+func (e *execution) isOwnRequest(state RequestState) bool { return state.ID == e.requestID }
+
+// followRequest finds the request in record, and returns an error if the request has failed or is lost.
+func (e *execution) followRequest(record *Record) (isDone bool, err error) {
+	const advice = "see leasekv node list, and update the configuration file with leasekv node resume"
+	state := record.findRequest(e.isOwnRequest)
+	if state == nil && !e.hasBegun {
+		state = record.findRequest(func(other RequestState) bool {
+			return other.isPending() && (e.request.begin == nil || other.Command == e.request.Command)
+		})
+	}
+	switch {
+	case state == nil && e.hasBegun:
+		return false, fmt.Errorf("the change has an unknown outcome, because the membership record was rolled back or has %d later requests; %s", maxRequestCount, advice)
+	case state == nil:
+		return false, nil
+	case state.Failure != "":
+		return false, fmt.Errorf("%q %s; %s", state.Command, state.Failure, advice)
+	}
+	e.requestID, e.hasBegun = state.ID, true
+	isUnannounced := func(id topology.NodeID) bool { return id >= e.nextNodeID && record.Cluster.GetNode(id) != nil }
+	needsFile := func(other RequestState) bool {
+		return other.isPending() && slices.ContainsFunc(other.NewNodes, isUnannounced)
+	}
+	if slices.ContainsFunc(record.Requests, needsFile) {
+		e.nextNodeID = record.Cluster.GetNextNodeID()
+		err = e.AdoptCluster(record.Cluster)
+	}
+	return state.IsDone, err
 }
 
 func (e *execution) beginChange(record *Record, statuses Statuses) (*Record, error) {
@@ -124,25 +174,40 @@ func (e *execution) beginChange(record *Record, statuses Statuses) (*Record, err
 		return nil, err
 	}
 	next.Change.Commands = append(slices.Clip(next.Change.Commands), e.request.Command)
+	state := RequestState{ID: e.requestID, Command: e.request.Command}
 	for _, node := range next.Change.Target.Nodes {
-		if record.Cluster.GetNode(node.ID) == nil {
+		if record.Cluster.GetNode(node.ID) == nil && (record.Change == nil || record.Change.Target.GetNode(node.ID) == nil) {
 			if err := e.PrepareNode(node); err != nil {
 				return nil, err
 			}
+			state.NewNodes = append(state.NewNodes, node.ID)
 		}
 	}
+	next.appendRequest(state)
 	return next, nil
 }
 
 // takeStep returns the record with the next version, or without the change if that is complete.
 func (r *Record) takeStep() (*Record, error) {
 	cluster, step, err := r.Cluster.GetNextStep(r.Change.Target)
-	if cluster == nil {
-		return &Record{Cluster: r.Cluster}, err
+	if err != nil {
+		return nil, err
 	}
-	change := *r.Change
+	if cluster == nil {
+		return r.endChange(""), nil
+	}
+	next, change := *r, *r.Change
 	change.Step = step
-	return &Record{Cluster: cluster, Change: &change}, nil
+	next.Cluster, next.Change = cluster.StampAfter(r.Cluster, time.Now()), &change
+	return &next, nil
+}
+
+// endChange returns the record without its change, whose requests end with failure, or as done if that is empty.
+func (r *Record) endChange(failure string) *Record {
+	next := *r
+	next.Change = nil
+	next.endRequests(failure, RequestState.isPending)
+	return &next
 }
 
 // MeasureProgress compares the nodes with the record, which has a Change. A node that does not answer delays
@@ -154,7 +219,7 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 		if state != nil {
 			progress.MovingRangeCount += state.MovingRangeCount
 		}
-		if reason := describeDelay(state, r.Cluster.Version, isRequired); reason != "" {
+		if reason := describeDelay(state, r.Cluster.GetID(), isRequired); reason != "" {
 			progress.WaitingFor = append(progress.WaitingFor, node.Name+" "+reason)
 		}
 	}
@@ -179,13 +244,13 @@ func (r *Record) findSilentVoter(statuses Statuses) (name string) {
 	return ""
 }
 
-func describeDelay(state *status.Node, version uint64, isRequired bool) string {
+func describeDelay(state *status.Node, expected topology.ConfigurationID, isRequired bool) string {
 	switch {
 	case state == nil && isRequired:
 		return "does not answer"
 	case state == nil:
 		return ""
-	case state.ConfigVersion < version:
+	case state.ConfigurationID != expected:
 		return fmt.Sprintf("has version %d", state.ConfigVersion)
 	case state.MovingRangeCount > 0:
 		return fmt.Sprintf("is moving %d ranges", state.MovingRangeCount)

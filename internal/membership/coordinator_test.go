@@ -23,6 +23,9 @@ type fakeNodes struct {
 	failureRate float64
 	random      *rand.Rand
 	isComplete  bool // Whether the nodes have completed the stored version.
+	// heldClusters has, by node name, the configurations that nodes use until the record has a newer one.
+	heldClusters map[string]*topology.Cluster
+	afterWrite   func() error // If set, it runs once and supplies the reply.
 }
 
 func buildNode(name string) topology.Node {
@@ -76,25 +79,40 @@ func (f *fakeNodes) WriteRecord(_ context.Context, next *Record) (err error) {
 	if err := f.injectFailure(); err != nil {
 		return err
 	}
-	if next.Change == nil || next.Cluster.Version != current.Cluster.Version && next.Change.Step != stepReplace {
+	if f.heldClusters == nil && (next.Change == nil || next.Cluster.Version != current.Cluster.Version && next.Change.Step != stepReplace) {
 		if !f.isComplete {
 			f.t.Fatalf("revision %d follows before the nodes have completed version %d", next.Revision, current.Cluster.Version)
 		}
 	}
 	f.isComplete = false
 	f.encoded, err = next.Encode()
+	if afterWrite := f.afterWrite; afterWrite != nil {
+		f.afterWrite = nil
+		return afterWrite()
+	}
 	return errors.Join(err, f.injectFailure())
+}
+
+func (f *fakeNodes) getHeldCluster(name string, stored *topology.Cluster) *topology.Cluster {
+	if held := f.heldClusters[name]; held != nil && !stored.IsNewerThan(held) {
+		return held
+	}
+	return stored
+}
+
+func (f *fakeNodes) ReadCluster(_ context.Context, node *topology.Node) (*topology.Cluster, error) {
+	return f.getHeldCluster(node.Name, f.getRecord().Cluster), f.injectFailure()
 }
 
 func (f *fakeNodes) CollectStatuses(_ context.Context, cluster *topology.Cluster) Statuses {
 	statuses := make(Statuses)
 	for _, node := range cluster.Nodes {
 		if !strings.Contains(f.downNames, node.Name) {
-			statuses[node.ID] = &status.Node{ConfigVersion: cluster.Version}
+			statuses[node.ID] = &status.Node{ConfigurationID: f.getHeldCluster(node.Name, cluster).GetID()}
 		}
 	}
 	if f.isComplete = f.isComplete || f.random.IntN(3) == 0; !f.isComplete {
-		delayed := []status.Node{{}, {ConfigVersion: cluster.Version, Protocol: status.Protocol{MovingRangeCount: 1}}}
+		delayed := []status.Node{{}, {ConfigurationID: cluster.GetID(), Protocol: status.Protocol{MovingRangeCount: 1}}}
 		statuses[cluster.FindNode("c1").ID] = &delayed[f.random.IntN(len(delayed))]
 	}
 	return statuses
@@ -216,10 +234,14 @@ func TestStaleWriteIsNoSuccessor(t *testing.T) {
 	current := newFakeNodes(t, 1).getRecord()
 	drained, err := current.Cluster.DrainNode("a0")
 	require.NoError(t, err)
-	require.NoError(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: drained}))
+	require.NoError(t, current.CheckSuccessor(current.linkSuccessor(&Record{Cluster: drained})))
 	sameVersion := *drained
 	sameVersion.Version = 1
-	for _, next := range []Record{{Revision: 2, Cluster: drained}, {Revision: 1, Cluster: &sameVersion}, {Revision: 1}} {
+	digest := current.computeDigest()
+	for _, next := range []Record{
+		{Revision: 2, PreviousDigest: digest, Cluster: drained}, {Revision: 1, PreviousDigest: digest, Cluster: &sameVersion},
+		{Revision: 1, PreviousDigest: digest}, {Revision: 1, PreviousDigest: digest + 1, Cluster: drained},
+	} {
 		if current.CheckSuccessor(&next) == nil {
 			t.Errorf("%+v is accepted as a successor", next)
 		}

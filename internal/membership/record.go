@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/zeebo/xxh3"
+
 	"leasekv/internal/topology"
 )
 
@@ -29,6 +31,12 @@ type Record struct {
 	Revision uint64            `json:"revision"`
 	Cluster  *topology.Cluster `json:"cluster"`
 	Change   *Change           `json:"change,omitempty"` // Nil unless a change is in progress.
+	// Requests has the latest requests, the oldest first, so that a command can tell its outcome at any later time.
+	Requests []RequestState `json:"requests,omitempty"`
+	// PreviousDigest identifies the record that this one was derived from. A rollback can repeat a Revision.
+	PreviousDigest uint64 `json:"previous_digest,omitempty,string"`
+	// ClusterID is set by the node that reads the record.
+	ClusterID string `json:"cluster_id,omitempty"`
 }
 
 // Change is a membership change in progress.
@@ -67,6 +75,11 @@ func Decode(data []byte) (*Record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the membership record: %w", err)
 	}
+	if record.Change != nil && len(record.Requests) == 0 { // Written by a version without Requests.
+		for _, command := range record.Change.Commands {
+			record.appendRequest(RequestState{ID: command, Command: command, NewNodes: record.Change.RequiredNodes})
+		}
+	}
 	return record, record.validate()
 }
 
@@ -77,7 +90,18 @@ func (r *Record) validate() error {
 	return nil
 }
 
-// CheckSuccessor returns an error unless next may replace r. One version number never has two tables.
+func (r *Record) computeDigest() uint64 {
+	document, _ := json.Marshal(r) // Every field is encodable.
+	return xxh3.Hash(document)
+}
+
+// linkSuccessor makes next the successor of r, and returns next.
+func (r *Record) linkSuccessor(next *Record) *Record {
+	next.Revision, next.PreviousDigest = r.Revision+1, r.computeDigest()
+	return next
+}
+
+// CheckSuccessor returns an error unless next may replace r. One rank never has two tables.
 func (r *Record) CheckSuccessor(next *Record) error {
 	if err := next.validate(); err != nil {
 		return err
@@ -85,8 +109,11 @@ func (r *Record) CheckSuccessor(next *Record) error {
 	if next.Revision != r.Revision+1 {
 		return fmt.Errorf("the membership has revision %d, so revision %d cannot follow", r.Revision, next.Revision)
 	}
+	if next.PreviousDigest != r.computeDigest() {
+		return fmt.Errorf("revision %d was derived from another membership than the current revision %d", next.Revision, r.Revision)
+	}
 	current, proposed := r.Cluster, next.Cluster
-	if proposed.RangeCount != current.RangeCount || proposed.Version != current.Version+1 && !bytes.Equal(proposed.Encode(), current.Encode()) {
+	if proposed.RangeCount != current.RangeCount || !proposed.IsNewerThan(current) && proposed.GetID() != current.GetID() {
 		return fmt.Errorf("version %d with %d ranges cannot follow version %d with %d ranges",
 			proposed.Version, proposed.RangeCount, current.Version, current.RangeCount)
 	}

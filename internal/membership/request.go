@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
@@ -66,6 +67,7 @@ func NewAbort() Request {
 		if change.Step == topology.StepRemove {
 			return nil, errors.New("the change has removed its nodes, whose IDs cannot return; finish it with leasekv node resume")
 		}
+		record.endRequests("was aborted by leasekv node abort, which undoes everything but the replacement of a node", RequestState.isPending)
 		change.Commands, change.Target, change.RequiredNodes = nil, change.Origin, record.Cluster.ListGainingNodes(change.Origin)
 		record.Change = &change
 		return &record, nil
@@ -106,6 +108,8 @@ func NewReplacement(command, name string, update func(*topology.Node)) Request {
 				return nil, err
 			}
 		}
+		record.Cluster = record.Cluster.StampAfter(current, time.Now())
+		record.endRequests(fmt.Sprintf("was superseded by %q", command), func(state RequestState) bool { return slices.Contains(state.NewNodes, old.ID) })
 		if change.Step != topology.StepRemove { // NewAbort relies on that step's name.
 			change.Step = stepReplace
 		}

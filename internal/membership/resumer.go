@@ -24,7 +24,15 @@ func (r *Resumer) Advance(ctx context.Context, now time.Time) error {
 	if err != nil || record.Change == nil {
 		return err
 	}
-	if progress := record.MeasureProgress(r.Nodes.CollectStatuses(ctx, record.Cluster)); len(progress.WaitingFor) > 0 {
+	statuses := r.Nodes.CollectStatuses(ctx, record.Cluster)
+	reconciled, err := record.reconcile(ctx, r.Nodes, statuses, nil)
+	if err != nil {
+		return err
+	}
+	if reconciled != nil {
+		return r.Nodes.WriteRecord(ctx, record.linkSuccessor(reconciled))
+	}
+	if progress := record.MeasureProgress(statuses); len(progress.WaitingFor) > 0 {
 		return nil
 	}
 	if record.Revision != r.revision {
@@ -37,7 +45,7 @@ func (r *Resumer) Advance(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	next.Revision = record.Revision + 1
+	record.linkSuccessor(next)
 	if err := r.Nodes.WriteRecord(ctx, next); err != nil {
 		return err
 	}

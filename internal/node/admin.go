@@ -16,9 +16,9 @@ import (
 
 // GetStatus implements admin.Node.
 func (s *server) GetStatus() status.Node {
-	traffic := s.transport.GetStatistics()
+	traffic, cluster := s.transport.GetStatistics(), s.GetCluster()
 	result := status.Node{
-		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, ConfigVersion: s.GetCluster().Version,
+		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, ConfigVersion: cluster.Version, ConfigurationID: cluster.GetID(),
 		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: topology.FormatID(uint64(s.engine.GetProcessID())),
 		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
 		Resources: status.Resources{

@@ -87,15 +87,22 @@ func (s *server) adoptMembership(encoded []byte) (*membership.Record, error) {
 
 // readMembership also returns the stored value, which is nil before the first change.
 func (s *server) readMembership(ctx context.Context) (_ *membership.Record, encoded []byte, err error) {
-	initial := s.GetCluster() // Read first: while the key is absent, no node has a later table.
+	held := s.GetCluster() // Read first, so that it is newer than the record only after a rollback.
 	reply, err := s.executeOnMembership(ctx, "GET")
-	if err != nil || reply == nil {
-		return &membership.Record{Cluster: initial}, nil, err
+	if err != nil {
+		return nil, nil, err
 	}
-	_, bulk, _ := bytes.Cut(reply, []byte("\r\n"))
-	encoded = bytes.TrimSuffix(bulk, []byte("\r\n"))
-	record, err := s.adoptMembership(encoded)
-	return record, encoded, err
+	record := &membership.Record{Cluster: held}
+	if reply != nil {
+		_, bulk, _ := bytes.Cut(reply, []byte("\r\n"))
+		encoded = bytes.TrimSuffix(bulk, []byte("\r\n"))
+		record, err = s.adoptMembership(encoded)
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	record.ClusterID = topology.FormatID(s.directory.GetClusterID())
+	return record.CatchUp(held), encoded, nil
 }
 
 func (s *server) writeMembership(ctx context.Context, next *membership.Record) error {

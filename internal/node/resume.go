@@ -42,3 +42,7 @@ func (m localMembership) WriteRecord(ctx context.Context, next *membership.Recor
 func (m localMembership) CollectStatuses(ctx context.Context, cluster *topology.Cluster) membership.Statuses {
 	return membership.QueryStatuses(ctx, cluster.Nodes, m.server.getConnector())
 }
+
+func (m localMembership) ReadCluster(ctx context.Context, node *topology.Node) (*topology.Cluster, error) {
+	return membership.QueryCluster(ctx, node, m.server.getConnector())
+}

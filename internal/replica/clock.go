@@ -24,10 +24,10 @@ type clockState struct {
 	wall, expiryTime clock.Interval
 
 	witness atomic.Pointer[clock.Estimate] // Readers load it without the caller's lock.
-	// voterSets are the distinct voter sets of this node's ranges in configuration voterSetsVersion.
-	voterSets        [][]topology.NodeID
-	voterSetsVersion uint64
-	isClockDisputed  bool
+	// voterSets are the distinct voter sets of this node's ranges in configuration voterSetsRank.
+	voterSets       [][]topology.NodeID
+	voterSetsRank   uint64
+	isClockDisputed bool
 	// wasBounded is the state of wall at the last tick, and boundLostAt the last tick at which that became false.
 	wasBounded  bool
 	boundLostAt clock.Instant
@@ -76,9 +76,9 @@ func (e *Engine) readClockReport(reader *wire.Reader) clock.Exchange {
 	}
 }
 
-// recordClockExchange takes an exchange with p, whose configuration has the given version.
-func (e *Engine) recordClockExchange(p *peer, version uint64, exchange clock.Exchange) {
-	if version > e.cluster.Version {
+// recordClockExchange takes an exchange with p, whose configuration has the given rank.
+func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchange) {
+	if rank > e.cluster.GetID().Rank {
 		return // The peer may no longer be a voter.
 	}
 	p.clockPath.AddExchange(exchange, e.reading.ResumedAt)
@@ -105,13 +105,13 @@ func (e *Engine) updateWitness() {
 }
 
 func (e *Engine) getVoterSets() [][]topology.NodeID {
-	if e.voterSetsVersion != e.cluster.Version {
+	if e.voterSetsRank != e.cluster.GetID().Rank {
 		var sets [][]topology.NodeID
 		for _, r := range e.replicaList {
 			sets = append(sets, e.cluster.GetVoters(r.id))
 		}
 		slices.SortFunc(sets, slices.Compare)
-		e.voterSets, e.voterSetsVersion = slices.Clone(slices.CompactFunc(sets, slices.Equal)), e.cluster.Version
+		e.voterSets, e.voterSetsRank = slices.Clone(slices.CompactFunc(sets, slices.Equal)), e.cluster.GetID().Rank
 	}
 	return e.voterSets
 }

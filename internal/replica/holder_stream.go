@@ -15,6 +15,7 @@ import (
 // holderStream is the holder's end of a lease stream. Both ends number their messages. After a gap, or a restart
 // of the voter, the holder opens a stream with a new token, on which no range is covered yet.
 type holderStream struct {
+	rankEncoding
 	token                         uint64
 	sendSequence, receiveSequence uint64
 	records                       []byte
@@ -86,7 +87,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		if e.drainStartedAt != 0 || p.linkCount == 0 {
 			grantDuration = 0
 		}
-		message = wire.AppendUvarints(message, e.cluster.Version, encodeDuration(grantDuration),
+		message = wire.AppendUvarints(message, s.encodeRank(e.cluster), encodeDuration(grantDuration),
 			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
 			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.hasLease()), wire.EncodeBool(e.isCongested),
 			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes, s.feedOffset)
@@ -149,7 +150,7 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 }
 
 func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {
-	version, reportedHealth, followerCount := reader.ReadUvarint(), health(reader.ReadUvarint()), reader.ReadUvarint()
+	rank, reportedHealth, followerCount := p.holderStream.readRank(reader), health(reader.ReadUvarint()), reader.ReadUvarint()
 	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
 	isCatchingUp := reader.ReadBool() || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
@@ -158,7 +159,7 @@ func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {
 	if reader.GetError() != nil {
 		return
 	}
-	e.offerConfiguration(p, version)
+	e.offerConfiguration(p, rank)
 	p.followerCount, p.window.limit, p.batchingLevel = int(followerCount), window, batchingLevel
 	if p.isCatchingUp != isCatchingUp {
 		p.isCatchingUp, e.unsweptCount = isCatchingUp, len(e.replicaList)
@@ -167,7 +168,7 @@ func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {
 		p.health, p.stableSince = reportedHealth, e.now
 		e.handlePeerChange(p)
 	}
-	e.recordClockExchange(p, version, exchange)
+	e.recordClockExchange(p, rank, exchange)
 }
 
 func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {

@@ -3,31 +3,11 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
-	"leasekv/internal/transport"
 	"leasekv/internal/wire"
 )
-
-// SetCluster adopts a configuration if it is newer. It then spreads to the other nodes along the lease streams.
-func (e *Engine) SetCluster(cluster *topology.Cluster) {
-	if cluster.Version <= e.cluster.Version || cluster.RangeCount != e.cluster.RangeCount {
-		return
-	}
-	e.cluster = cluster
-	e.options.Host.SaveCluster(cluster)
-	e.applyPlacement()
-}
-
-// offerConfiguration sends the configuration to a peer that reported an older version.
-func (e *Engine) offerConfiguration(p *peer, version uint64) {
-	if version < e.cluster.Version && (p.lastConfigurationSentAt == 0 || e.now.Sub(p.lastConfigurationSentAt) > time.Second) {
-		p.lastConfigurationSentAt = e.now
-		e.options.Network.Send(p.id, transport.SnapshotChannel, wire.AppendBytes([]byte{byte(configurationMessage)}, e.cluster.Encode()))
-	}
-}
 
 func (e *Engine) receiveBulkMessage(from *peer, reader *wire.Reader) {
 	switch readKind(reader) {

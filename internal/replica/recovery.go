@@ -168,7 +168,7 @@ func (r *replica) describeLog() *recoveryAnswer {
 	e := r.engine
 	answer := &recoveryAnswer{Answer: recovery.Answer{
 		From: e.self.id, State: r.getLogState(), Term: r.epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
-		Generations: r.generations, ConfigurationVersion: e.cluster.Version,
+		Generations: r.generations, ConfigurationVersion: e.cluster.GetID().Rank,
 	}}
 	switch v := r.voter; {
 	case r.isFenced():

@@ -17,6 +17,7 @@ import (
 
 // voterStream is the voter's end of a lease stream.
 type voterStream struct {
+	rankEncoding
 	peer                          *peer
 	token                         uint64
 	sendSequence, receiveSequence uint64
@@ -196,7 +197,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 }
 
 func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
-	version, grantDuration := reader.ReadUvarint(), min(readDuration(reader), e.timing.GetMaxGrantDuration())
+	rank, grantDuration := s.readRank(reader), min(readDuration(reader), e.timing.GetMaxGrantDuration())
 	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
 	s.hasLease, s.isCongested, s.demand = reader.ReadBool(), reader.ReadBool(), lease.Ticket(reader.ReadUvarint())
 	snapshotBytes, feedOffset := reader.ReadUvarint(), reader.ReadUvarint()
@@ -206,7 +207,7 @@ func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
 	}
 	s.needsReport = true
 	e.requestFlush()
-	e.offerConfiguration(s.peer, version)
+	e.offerConfiguration(s.peer, rank)
 	e.recordSnapshotProgress(s, snapshotBytes)
 	e.resumeFeeds(s, feedOffset)
 	if grantDuration != s.grantDuration {
@@ -260,7 +261,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	message := wire.AppendUvarints(e.beginLeaseMessage(p, leaseReplyMessage, s.token, s.sendSequence),
 		encodeInstant(e.now), encodeInstant(s.echoAt), encodeDuration(s.echoAt.Sub(s.grantAt)), wire.EncodeBool(s.needsReport))
 	if s.needsReport {
-		message = wire.AppendUvarints(message, e.cluster.Version, uint64(e.health), uint64(e.followerCount),
+		message = wire.AppendUvarints(message, s.encodeRank(e.cluster), uint64(e.health), uint64(e.followerCount),
 			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
 			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), encodeDuration(e.maxHolderRoundTrip),
 			wire.EncodeBool(e.admission.HasQueue(e.now)))

@@ -27,7 +27,7 @@ var mutations = []mutation{
 	{"clock-first-round-trip-is-floor", "clock/path.go", "p.floor.roundCount >= floorRoundCount", "true"},
 	{"clock-queueing-is-symmetric", "clock/path.go", "floorWindowSize = 512", "floorWindowSize = 1"},
 	{"clock-stated-asymmetry-ignored", "clock/path.go", "(roundTrip-asymmetry)/2", "roundTrip/2"},
-	{"clock-former-voter-counts", "replica/clock.go", "if version > e.cluster.Version {", "if false {"},
+	{"clock-former-voter-counts", "replica/clock.go", "if rank > e.cluster.GetID().Rank {", "if false {"},
 	{"clock-suspend-ends-wait", "clock/reading.go", "max(since, r.ResumedAt)", "since"},
 	{"clock-suspend-ages-grant", "replica/grant.go", "e.reading.GetMinAge(g.lastGrantAt)", "e.now.Sub(g.lastGrantAt)"},
 	{"clock-suspend-ends-max-wait", "replica/replica.go", "e.reading.GetMinAge(scheduled.seenAt)", "e.now.Sub(scheduled.seenAt)"},

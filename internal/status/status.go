@@ -1,6 +1,8 @@
 // Package status defines the JSON document that the admin port serves at /status.
 package status
 
+import "leasekv/internal/topology"
+
 // Node is the state of one node. Counters start at zero with the process.
 type Node struct {
 	Name          string `json:"name"`
@@ -9,6 +11,8 @@ type Node struct {
 	ClusterID     string `json:"cluster_id"` // Empty until the node is bootstrapped or has joined.
 	ProcessID     string `json:"process_id"` // Random, new at every start.
 	ConfigVersion uint64 `json:"config_version"`
+	// ConfigurationID is equal at two nodes only if they have the same configuration.
+	ConfigurationID topology.ConfigurationID `json:"config_id"`
 	// CertificateExpirySeconds is a Unix time, or zero without TLS.
 	CertificateExpirySeconds int64     `json:"certificate_expiry_timestamp_seconds"`
 	ClockStepCount           uint64    `json:"clock_step_count"`

@@ -121,6 +121,9 @@ func (c *Cluster) AddNodes(site string, nodes []Node) (*Cluster, error) {
 			node.Site = site
 			added = append(added, d.addNode(node))
 		} else if existing.Site == site && !slices.Contains(holders, existing.ID) {
+			if node.ClientAddress != "" && node.ClientAddress != existing.ClientAddress {
+				return nil, fmt.Errorf("drained node %q has the address %s, not %s; to move it, remove it first", node.Name, existing.ClientAddress, node.ClientAddress)
+			}
 			added = append(added, existing.ID)
 		} else {
 			return nil, fmt.Errorf("node %q is already in the cluster", node.Name)

@@ -52,7 +52,10 @@ type Cluster struct {
 	VoterIntervals []VoterInterval `json:"voter_intervals"`
 	// LastNodeID is the highest ID that any version has used. It is zero in the first version.
 	LastNodeID NodeID `json:"last_node_id,omitempty"`
+	// Timestamp is a hybrid logical time, in Unix microseconds, of the step that made this version. See StampAfter.
+	Timestamp uint64 `json:"timestamp,omitempty"`
 
+	digest        uint64
 	sitesByName   map[string]*Site
 	nodesByID     map[NodeID]*Node
 	nodesByName   map[string]*Node
@@ -101,6 +104,7 @@ func (c *Cluster) buildIndexes() error {
 		return err
 	}
 	c.indexVoters()
+	c.digest = c.computeDigest()
 	return nil
 }
 

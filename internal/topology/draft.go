@@ -39,7 +39,7 @@ func (c *Cluster) newDraft() *draft {
 // buildCluster returns the draft as the version after its base.
 func (d *draft) buildCluster() (*Cluster, error) {
 	next := &Cluster{
-		Version: d.base.Version + 1, RangeCount: d.base.RangeCount, CopiesPerSite: d.copiesPerSite, LastNodeID: d.lastNodeID,
+		Version: d.base.Version + 1, Timestamp: d.base.Timestamp, RangeCount: d.base.RangeCount, CopiesPerSite: d.copiesPerSite, LastNodeID: d.lastNodeID,
 		Sites: slices.Clone(d.sites), Nodes: slices.Clone(d.nodes), HolderIntervals: make(map[string][]HolderInterval, len(d.sites)),
 	}
 	for _, site := range d.sites {
@@ -73,7 +73,7 @@ func (d *draft) findSite(name string) *Site {
 // listHolders returns the nodes of a site that are not drained, in the order of their intervals.
 func (d *draft) listHolders(site string) (nodes []NodeID) {
 	for _, row := range d.holders[site] {
-		if !slices.Contains(nodes, row[0]) {
+		if len(row) > 0 && !slices.Contains(nodes, row[0]) { // A site that is being removed has empty rows.
 			nodes = append(nodes, row[0])
 		}
 	}

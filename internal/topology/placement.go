@@ -33,6 +33,7 @@ func NewCluster(rangeCount, copiesPerSite int, sites []Site, nodes []Node) (*Clu
 		return nil, err
 	}
 	cluster.indexVoters()
+	cluster.digest = cluster.computeDigest()
 	return cluster, nil
 }
 

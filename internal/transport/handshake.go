@@ -39,6 +39,8 @@ type handshakeHeader struct {
 	DeploymentID, ClusterID uint64
 	// EndpointDigest is the result of getEndpointDigest for Sender and Receiver.
 	EndpointDigest uint64
+	// NameDigest is the result of getNameDigest for Sender.
+	NameDigest uint64
 	// Incarnation identifies the dialling Transport, and Sequence orders its connections.
 	Incarnation, Sequence uint64
 	// Session is zero if the frames follow on the connection, and otherwise the sender's end of a datagram stream.
@@ -110,6 +112,7 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 			Sender:         t.options.NodeID,
 			Receiver:       receiver,
 			DeploymentID:   t.options.DeploymentID,
+			NameDigest:     t.getNameDigest(t.options.NodeID),
 			EndpointDigest: t.getEndpointDigest(receiver),
 			ClusterID:      t.options.GetClusterID(),
 			RangeCount:     t.membership.Load().rangeCount,
@@ -127,6 +130,14 @@ func (t *Transport) getEndpointDigest(peerID topology.NodeID) (digest uint64) {
 		}
 	}
 	return digest
+}
+
+// getNameDigest returns a hash of the name of node id, or zero if id is not a member.
+func (t *Transport) getNameDigest(id topology.NodeID) uint64 {
+	if route := t.membership.Load().getRoute(id); route != nil {
+		return xxh3.HashString(route.name)
+	}
+	return 0
 }
 
 // admitPeer returns nil if the sender of message is an authenticated, compatible member of this node's cluster.
@@ -149,6 +160,10 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	}
 	if err := socket.checkCertificate(route); err != nil {
 		return err
+	}
+	// A rollback of the membership can assign a node ID twice.
+	if message.NameDigest != 0 && message.NameDigest != t.getNameDigest(message.Sender) {
+		return fmt.Errorf("peer has node ID %d but is not %s, so its configuration has another name or peer_addr for that ID", message.Sender, route.name)
 	}
 	return t.reconcileClusterID(message, route)
 }

@@ -173,3 +173,17 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+func TestSecondNodeWithTheSameIDIsRefused(t *testing.T) {
+	t.Parallel()
+	sender, receiver := newTestNode(t, Options{NodeID: 1}, testClusterID), newTestNode(t, Options{NodeID: 2}, testClusterID)
+	linkNodes(sender, receiver)
+	cluster := newTestCluster(sender.GetAddress(), receiver.GetAddress())
+	cluster.Nodes[0].Name = "other-0"
+	receiver.SetCluster(cluster)
+	receiver.Start(receiver.recordMessage)
+	sender.Send(2, RaftChannel, buildPayload(1, 1))
+	sender.waitForFailedHandshakes(t)
+	require.Empty(t, receiver.getSequences())
+	require.Equal(t, 1, receiver.countLogLines("is not other-0"))
+}

@@ -44,7 +44,7 @@ type Answer struct {
 	// Witnessed is the highest committed position that the node has had.
 	Witnessed            storage.Position
 	Generations          Generations
-	ConfigurationVersion uint64
+	ConfigurationVersion uint64 // The Rank of its topology.ConfigurationID.
 }
 
 // Witness is a holder's report of the highest committed position that it has had.

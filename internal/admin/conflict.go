@@ -1,0 +1,29 @@
+package admin
+
+import (
+	"fmt"
+
+	"leasekv/internal/topology"
+)
+
+// markConfigurationConflicts sets the Problem of each node whose configuration differs from the newest, and then
+// most common, one of the same version.
+func markConfigurationConflicts(nodes []NodeReport) {
+	holderCounts := make(map[topology.ConfigurationID]int)
+	idsByVersion := make(map[uint64]topology.ConfigurationID)
+	for _, node := range nodes {
+		if node.Status == nil {
+			continue
+		}
+		id, selected := node.Status.ConfigurationID, idsByVersion[node.Status.ConfigVersion]
+		holderCounts[id]++
+		if id.Rank > selected.Rank || id.Rank == selected.Rank && holderCounts[id] > holderCounts[selected] {
+			idsByVersion[node.Status.ConfigVersion] = id
+		}
+	}
+	for index, node := range nodes {
+		if node.Status != nil && node.Status.ConfigurationID.Digest != idsByVersion[node.Status.ConfigVersion].Digest {
+			nodes[index].Problem = fmt.Sprintf("its membership version %d differs from that of other nodes; run leasekv node resume", node.Status.ConfigVersion)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+	"leasekv/internal/wire"
+)
+
+// SetCluster adopts a configuration if it is newer. It then spreads to the other nodes along the lease streams.
+func (e *Engine) SetCluster(cluster *topology.Cluster) {
+	if !cluster.IsNewerThan(e.cluster) || cluster.RangeCount != e.cluster.RangeCount {
+		return
+	}
+	if cluster.Version <= e.cluster.Version {
+		e.options.Logger.Warn("replacing a configuration that a rollback of the membership lost", "lost_version", e.cluster.Version, "version", cluster.Version)
+	}
+	e.cluster = cluster
+	e.options.Host.SaveCluster(cluster)
+	e.applyPlacement()
+}
+
+// rankEncoding is one end's state for the configuration ranks on a lease stream. A stream has no gaps, so a report
+// has only the increase since the previous one, which is normally one byte.
+type rankEncoding struct{ sentRank, receivedRank uint64 }
+
+func (c *rankEncoding) encodeRank(cluster *topology.Cluster) uint64 {
+	increase := cluster.GetID().Rank - c.sentRank
+	c.sentRank += increase
+	return increase
+}
+
+func (c *rankEncoding) readRank(reader *wire.Reader) uint64 {
+	c.receivedRank += reader.ReadUvarint()
+	return c.receivedRank
+}
+
+// offerConfiguration sends the configuration to a peer that reported a lower rank.
+func (e *Engine) offerConfiguration(p *peer, rank uint64) {
+	if rank < e.cluster.GetID().Rank && (p.lastConfigurationSentAt == 0 || e.now.Sub(p.lastConfigurationSentAt) > time.Second) {
+		p.lastConfigurationSentAt = e.now
+		e.options.Network.Send(p.id, transport.SnapshotChannel, wire.AppendBytes([]byte{byte(configurationMessage)}, e.cluster.Encode()))
+	}
+}
