@@ -35,6 +35,8 @@ var (
 		regionColumn: compileTitlePattern(`region|continent|area|zone`),
 		hostColumn:   compileTitlePattern(`host|ip|ipv4|ipv6|addr|address|fqdn|dns|server|machine|node`),
 	}
+	// notePattern matches the further columns that are safe to ignore, unlike "port" or "voter".
+	notePattern = compileTitlePattern(`note|remark|comment|description`)
 	// reservedTitlePattern marks a line as a header even if its other titles are unknown.
 	reservedTitlePattern = compileTitlePattern(`site|region|host`)
 )
@@ -81,9 +83,10 @@ func splitRecord(line string, delimiter rune) ([]string, error) {
 
 // hostsParser holds the state between the lines of a hosts file.
 type hostsParser struct {
-	layout *siteLayout
-	order  columnOrder
-	hosts  []string
+	layout   *siteLayout
+	order    columnOrder
+	hosts    []string
+	hasNotes bool // Whether the header has a fourth column of notes.
 	// firstLineNumber is that of the first line with fields, and startsWithHeader whether that is a known header.
 	firstLineNumber  int
 	startsWithHeader bool
@@ -94,6 +97,10 @@ func (p *hostsParser) parseLine(lineNumber int, line string) error {
 	fields, err := splitFields(line)
 	if err != nil || len(fields) == 0 {
 		return err
+	}
+	hasNoteTitle := len(fields) == columnCount+1 && notePattern.MatchString(fields[columnCount])
+	if hasNoteTitle || p.hasNotes && len(fields) == columnCount+1 {
+		fields = fields[:columnCount]
 	}
 	if len(fields) != columnCount {
 		return fmt.Errorf("found %d fields %.60q, expected SITE REGION HOST, or # before a comment", len(fields), fields[:min(len(fields), 2*columnCount)])
@@ -107,7 +114,7 @@ func (p *hostsParser) parseLine(lineNumber int, line string) error {
 		p.firstLineNumber, p.startsWithHeader = lineNumber, isHeader
 	}
 	if isHeader {
-		p.order = order
+		p.order, p.hasNotes = order, hasNoteTitle
 		return nil
 	}
 	if slices.ContainsFunc(fields, reservedTitlePattern.MatchString) {

@@ -16,6 +16,7 @@ func TestParseHostsAcceptsCommonSeparators(t *testing.T) {
 	for _, content := range []string{
 		"a europe h1\nb asia h2 # comment\n\na\teurope  ::1",
 		"Site,Region,Host\n\"a\",\"europe\",\"h1\"\n,,\nb;asia;h2\na, europe, ::1\n",
+		"site,region,host,Remarks\na,europe,h1,\"rack 4, top\"\nb,asia,h2,\na,europe,::1,new",
 		"site,region,hostname\na,europe,h1\nb,asia,h2\nsite,region,hostname\na,europe,::1",
 		"sep=;\n;Site name;Region;IP address;\n;a;europe;h1;\n;b;asia;h2;\n;a;europe;::1; ",
 		"host_name\tData center\tContinent\nh1\ta\teurope\nh2\tb\tasia\n::1\t\ta\u00a0europe",
