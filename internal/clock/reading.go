@@ -59,3 +59,8 @@ type Source interface {
 	// normally within a few milliseconds.
 	ReadFast() Reading
 }
+
+// AddDriftMargin returns a local duration during which at least duration elapses on every other node.
+func AddDriftMargin(duration time.Duration) time.Duration {
+	return duration + time.Duration(float64(duration)*MaxDrift) + time.Microsecond
+}

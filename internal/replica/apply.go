@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
@@ -36,20 +37,20 @@ type indexMark struct {
 }
 
 // storeEntry extends the visible prefix by next, and queues its writes.
-func (r *replica) storeEntry(next *entry) {
+func (r *replica) storeEntry(next *rangelog.Entry) {
 	e := r.engine
-	isNewTerm := next.Term != r.visible.Term
-	r.visible = next.Position
-	update := storage.Update{Range: r.id, Writes: next.writes, Applied: next.Position}
-	if next.change != nil || isNewTerm {
+	isNewTerm := next.Term != r.Visible.Term
+	r.Visible = next.Position
+	update := storage.Update{Range: r.id, Writes: next.Writes, Applied: next.Position}
+	if next.Change != nil || isNewTerm {
 		update.Metadata = r.encodeMetadata()
 	}
 	e.queueUpdate(update)
 	e.storedMarks = append(e.storedMarks, indexMark{r, r.generation, next.Index})
-	e.batchBytes += next.getMemorySize()
-	e.unstoredBytes += next.getMemorySize()
+	e.batchBytes += next.GetMemorySize()
+	e.unstoredBytes += next.GetMemorySize()
 	e.counters.AppliedEntryCount++
-	if next.kind == digestEntry {
+	if next.Kind == rangelog.DigestEntry {
 		r.computeDigest()
 	} else if e.batchBytes > maxUpdateBatchBytes {
 		e.submitUpdates()
@@ -83,14 +84,14 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 		e.bytesSinceCheckpoint += batchBytes
 		for _, mark := range marks {
 			if r := mark.replica; r.generation == mark.generation {
-				r.storedIndex = mark.index
+				r.StoredIndex = mark.index
 				r.requestCheckpoint()
 				r.markChanged()
 			}
 		}
 		for _, mark := range marks {
 			if r := mark.replica; r.voter == nil {
-				r.compactLog(r.storedIndex)
+				r.compactLog(r.StoredIndex)
 			}
 		}
 		done()
@@ -99,9 +100,9 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 
 // compactLog drops the committed entries up to index, which is at most storedIndex.
 func (r *replica) compactLog(index uint64) {
-	if index > r.log.base.Index {
-		r.baseMembership = r.getMembership(index)
-		r.log.dropPrefix(index)
+	if index > r.Log.Base.Index {
+		r.BaseMembership = r.GetMembership(index)
+		r.Log.DropPrefix(index)
 		r.markChanged()
 	}
 }
@@ -116,11 +117,11 @@ func (r *replica) requestCheckpoint() {
 
 // hasDurableIndex reports whether the store has the range durably up to index, and otherwise hastens a sync.
 func (r *replica) hasDurableIndex(index uint64) bool {
-	if r.durableIndex < index && r.storedIndex >= index {
+	if r.DurableIndex < index && r.StoredIndex >= index {
 		r.requestCheckpoint()
 		r.engine.isSyncUrgent = true
 	}
-	return r.durableIndex >= index
+	return r.DurableIndex >= index
 }
 
 // reviewCheckpoint syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
@@ -133,7 +134,7 @@ func (e *Engine) reviewCheckpoint() {
 	}
 	marks := make([]indexMark, len(e.checkpointReplicas))
 	for index, r := range e.checkpointReplicas {
-		marks[index], r.isCheckpointRequired = indexMark{r, r.generation, r.storedIndex}, false
+		marks[index], r.isCheckpointRequired = indexMark{r, r.generation, r.StoredIndex}, false
 	}
 	e.checkpointReplicas, e.isSyncing, e.isSyncUrgent, e.lastSyncAt = nil, true, false, e.now
 	if isRegular {
@@ -146,16 +147,20 @@ func (e *Engine) reviewCheckpoint() {
 			if r.generation != mark.generation || r.voter == nil {
 				continue
 			}
-			r.durableIndex = mark.index
+			r.DurableIndex = mark.index
 			if isRegular {
-				index := min(r.compactableIndex, r.durableIndex)
+				index := min(r.compactableIndex, r.DurableIndex)
 				r.compactLog(index)
-				r.compactableIndex = r.durableIndex
-				if r.voter.compactLog(index) && index == r.durableIndex {
+				r.compactableIndex = r.DurableIndex
+				if r.voter.compactLog(index) && index == r.DurableIndex {
 					continue
 				}
 			}
 			r.requestCheckpoint()
 		}
 	})
+}
+
+func (r *replica) encodeMetadata() []byte {
+	return rangelog.Metadata{Membership: r.GetMembership(r.Visible.Index), ExactFrom: r.ExactFrom, Lineage: r.Lineage.GetPrefix(r.Visible)}.Encode()
 }

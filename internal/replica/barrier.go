@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/topology"
 )
 
@@ -26,14 +28,14 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 	if v == nil {
 		return StoreBarrier{}
 	}
-	barrier := StoreBarrier{replica: r, generation: v.generation, index: v.visibleIndex}
-	for _, pending := range v.entries {
-		if pending.keys.count > 0 && pending.mayBeVisible(now) {
+	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex}
+	for _, pending := range v.Entries {
+		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
 			barrier.index = max(barrier.index, pending.Index)
 		}
 	}
-	for _, pending := range v.intents {
-		if pending.keys.count > 0 && pending.mayBeVisible(now) {
+	for _, pending := range v.Intents {
+		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
 			barrier.index = max(barrier.index, pending.Index)
 		}
 	}
@@ -47,19 +49,19 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 		return false, false
 	}
 	v, _ := b.replica.getLeasedView()
-	if v == nil || v.generation != b.generation {
+	if v == nil || v.Generation != b.generation {
 		return false, false
 	}
-	hasEntry := len(v.entries) > 0 && v.storedIndex < b.index
-	return true, !hasEntry && !slices.ContainsFunc(v.intents, func(pending intent) bool { return pending.Index <= b.index })
+	hasEntry := len(v.Entries) > 0 && v.StoredIndex < b.index
+	return true, !hasEntry && !slices.ContainsFunc(v.Intents, func(pending rangelog.Intent) bool { return pending.Index <= b.index })
 }
 
 // getLeasedView returns the wall time, and a view with every intent that precedes the lease, or nil without a lease.
-func (r *replica) getLeasedView() (*view, clock.Interval) {
-	e, group := r.engine, r.view.Load().lease
+func (r *replica) getLeasedView() (*lease.View, clock.Interval) {
+	e, group := r.engine, r.view.Load().Lease
 	now, hasLease := e.ReadLocal(topology.Slot(int(r.id)*topology.SlotCount/len(e.replicas)), nil, nil, nil)
 	v := r.view.Load()
-	if !hasLease || group == nil || v.lease != group {
+	if !hasLease || group == nil || v.Lease != group {
 		return nil, now
 	}
 	return v, now

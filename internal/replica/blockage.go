@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/status"
 )
@@ -30,7 +31,7 @@ func (e *Engine) describeBlockage(blockage recovery.Blockage) string {
 // sends it the keys.
 func (r *replica) checkMissingCopy() {
 	e, v := r.engine, r.voter
-	lacksKeys := !r.isLoaded || !r.isCopyInEpoch() || v != nil && !v.isStopped() && r.log.getLastIndex() < v.log.base.Index
+	lacksKeys := !r.IsLoaded || !r.IsCopyInEpoch() || v != nil && !v.isStopped() && r.Log.GetLastIndex() < v.log.Base.Index
 	var holder *subscriber
 	if lacksKeys && !r.isSnapshotPending && r.getFeedLag() > e.timing.Period && (v != nil || slices.Contains(e.cluster.GetVoters(r.id), e.self.id)) {
 		for index := range r.subscribers {
@@ -52,14 +53,14 @@ func (r *replica) findMajorityBlockage() (blockage recovery.Blockage) {
 	e, voters := r.engine, r.getVoters()
 	var blockedCount int
 	for _, l := range r.links {
-		if l.blockage.Cause != recovery.NotBlocked && !l.isCovering && l.peer.isLive && slices.Contains(voters, l.peer.id) {
+		if l.blockage.Cause != recovery.NotBlocked && !l.IsCovering && l.peer.isLive && slices.Contains(voters, l.peer.id) {
 			blockedCount++
 			if l.blockage.Cause > blockage.Cause {
 				blockage = l.blockage
 			}
 		}
 	}
-	if blockedCount == 0 || e.countLiveVoters(voters)-blockedCount >= getMajority(len(voters)) {
+	if blockedCount == 0 || e.countLiveVoters(voters)-blockedCount >= rangelog.GetMajority(len(voters)) {
 		return recovery.Blockage{}
 	}
 	return blockage

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -22,7 +23,7 @@ func (e *Engine) Bootstrap(done func()) {
 		}
 		v := r.createVoter(0, recovery.Lost)
 		v.resetLog(initialPosition, voters)
-		if !r.isLoaded && r.install == nil {
+		if !r.IsLoaded && r.install == nil {
 			r.createInitialState(voters)
 		}
 		v.writeRecoveredLog()
@@ -33,5 +34,5 @@ func (e *Engine) Bootstrap(done func()) {
 
 func (r *replica) createInitialState(voters []topology.NodeID) {
 	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true}) // An interrupted snapshot may have left keys.
-	r.installLocalState(initialPosition, metadata{membership: &membership{voters: voters}}, func() {})
+	r.installLocalState(initialPosition, rangelog.Metadata{Membership: &rangelog.Membership{Voters: voters}}, func() {})
 }

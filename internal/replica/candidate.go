@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -16,7 +17,7 @@ import (
 // getHealth returns this node's fitness to lead the range.
 func (v *voter) getHealth() health {
 	r := v.replica
-	if !r.isLoaded || r.install != nil || r.log.getLastIndex() < v.log.base.Index {
+	if !r.IsLoaded || r.install != nil || r.Log.GetLastIndex() < v.log.Base.Index {
 		return max(r.engine.health, impaired)
 	}
 	return r.engine.health
@@ -29,7 +30,7 @@ func (v *voter) getCandidateHealth() health {
 			timelyCount++
 		}
 	}
-	return v.getHealth().penalize(v.replica.engine.isCatchingUp() || timelyCount < getMajority(len(v.appliedVoters)))
+	return v.getHealth().penalize(v.replica.engine.isCatchingUp() || timelyCount < rangelog.GetMajority(len(v.appliedVoters)))
 }
 
 // getRank orders the voters as leaders of the range. The first ranks spread evenly over the voters, and so do
@@ -53,7 +54,7 @@ func (v *voter) countUsableVoters() int {
 }
 
 func (v *voter) hasUsableMajority() bool {
-	return v.countUsableVoters() >= getMajority(len(v.appliedVoters))
+	return v.countUsableVoters() >= rangelog.GetMajority(len(v.appliedVoters))
 }
 
 // isElectable reports whether this voter could win an election soon, if its log is long enough.
@@ -67,7 +68,7 @@ func (v *voter) hasCandidateFailed() bool {
 	if p == nil {
 		return false
 	}
-	if len(v.reports) >= getMajority(len(v.appliedVoters)) {
+	if len(v.reports) >= rangelog.GetMajority(len(v.appliedVoters)) {
 		return true // They no longer wait for it.
 	}
 	isHealthCurrent := e.now.Sub(v.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
@@ -81,7 +82,7 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 	for _, id := range v.appliedVoters {
 		var isVote bool
 		if report := v.findReport(id); id == e.self.id {
-			isVote = !last.IsBefore(v.log.getLast())
+			isVote = !last.IsBefore(v.log.GetLast())
 		} else if report != nil {
 			isVote = !last.IsBefore(report.last) && (report.health != stalled || !v.hasUsableMajority())
 		} else {
@@ -91,7 +92,7 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 			voteCount++
 		}
 	}
-	return voteCount >= getMajority(len(v.appliedVoters))
+	return voteCount >= rangelog.GetMajority(len(v.appliedVoters))
 }
 
 // getCampaignDelay returns the time in which the vote request of a voter would arrive that precedes this one and may
@@ -184,7 +185,7 @@ func (v *voter) reviewCandidacy() {
 	if v.role != raft.StateCandidate || v.rejecter == nil {
 		return
 	}
-	if !v.isCandidacyPassedOn && v.countUsableVoters()-v.rejectionCount == getMajority(len(v.appliedVoters))-1 {
+	if !v.isCandidacyPassedOn && v.countUsableVoters()-v.rejectionCount == rangelog.GetMajority(len(v.appliedVoters))-1 {
 		v.sendDirectMessage(v.rejecter, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 		v.isCandidacyPassedOn = true
 	}

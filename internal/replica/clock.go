@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/lease"
+	"leasekv/internal/core/field"
+	"leasekv/internal/policy"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -92,7 +93,7 @@ func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchan
 func (e *Engine) updateWitness() {
 	var witness clock.Estimate
 	for index, voters := range e.getVoterSets() {
-		votes := make([]clock.Estimate, 0, maxVoterCount)
+		votes := make([]clock.Estimate, 0, field.MaxVoterCount)
 		for _, id := range voters {
 			votes = append(votes, e.estimateVoterClock(id))
 		}
@@ -131,7 +132,7 @@ func (e *Engine) checkClock() {
 	if e.wasBounded && !e.wall.IsBounded() {
 		e.boundLostAt = e.now
 		for _, p := range e.peerList {
-			p.lead = lease.Lead{} // No sample would replace the estimates.
+			p.lead = policy.Lead{} // No sample would replace the estimates.
 		}
 	}
 	e.wasBounded = e.wall.IsBounded()

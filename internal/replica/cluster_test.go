@@ -185,16 +185,16 @@ func (c *testCluster) requireConvergence() {
 	c.t.Helper()
 	c.runUntil("voters and leases", func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
-			return n.id <= testVoterCount && !n.getReplica().isVoting() || !n.getReplica().lease.isValid(c.now)
+			return n.id <= testVoterCount && !n.getReplica().isVoting() || !n.getReplica().lease.IsValid(c.now)
 		})
 	})
 	var isWritten bool
 	origin := c.nodes[testVoterCount]
 	origin.submitWrite(func(reply []byte, _ bool) { isWritten = reply[0] == ':' })
 	c.runUntil("a successful write", func() bool { return isWritten })
-	written := origin.getReplica().log.getLast()
+	written := origin.getReplica().Log.GetLast()
 	c.runUntil("replication", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.getReplica().visible.IsBefore(written) })
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.getReplica().Visible.IsBefore(written) })
 	})
 }
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/lease"
+	"leasekv/internal/policy"
 	"leasekv/internal/wire"
 )
 
@@ -21,8 +21,8 @@ type congestionState struct {
 	appendCount                       int     // Commands that entered the Raft logs in this tick.
 	appendRate                        float64 // Of those commands, per second.
 	busyOriginCount                   int
-	isCongested                       bool             // This node, as it reports to the voters.
-	congestion                        lease.Congestion // The nodes that this node's proposals load.
+	isCongested                       bool              // This node, as it reports to the voters.
+	congestion                        policy.Congestion // The nodes that this node's proposals load.
 }
 
 // SetCPUPressure tells the engine the share of its CPUs that the process uses, and whether it is short of CPU.
@@ -49,7 +49,7 @@ type loadSummary struct {
 	// settledVoters leaves out those that are recovering, which must not slow the others.
 	settledVoters   nodeCensus
 	utilization     float64 // Of the busiest of those.
-	demand          lease.Ticket
+	demand          policy.Ticket
 	busyOriginCount int
 	backlogCount    int // Holders whose feed waits for its window.
 }
@@ -67,7 +67,7 @@ func (e *Engine) summarizeLoad() loadSummary {
 				load.utilization = max(load.utilization, p.utilization)
 			}
 		}
-		if load.demand += s.demand; s.demand > lease.MinWindow {
+		if load.demand += s.demand; s.demand > policy.MinWindow {
 			load.busyOriginCount++
 		}
 		if len(s.heldFeeds) > 0 {
@@ -84,14 +84,14 @@ func (e *Engine) reviewCongestion() {
 		e.getLogWriteDelay() > e.timing.GetSilenceTimeout() || load.backlogCount > 1 && 2*load.backlogCount > e.followerCount
 	switch holders := load.holders; {
 	case 2*load.voters.congestedCount > load.voters.count || holders.congestedCount > 1 && 3*holders.congestedCount > holders.count:
-		e.congestion = lease.GeneralCongestion
+		e.congestion = policy.GeneralCongestion
 	case load.settledVoters.congestedCount > 0 || e.isCongested:
-		e.congestion = lease.PartialCongestion
+		e.congestion = policy.PartialCongestion
 	default:
-		e.congestion = lease.NoCongestion
+		e.congestion = policy.NoCongestion
 	}
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
-	if e.congestion != lease.GeneralCongestion {
+	if e.congestion != policy.GeneralCongestion {
 		e.lastUncongestedAt = e.now
 	} else if e.now.Sub(e.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.lastOverloadAt = e.now
@@ -99,8 +99,8 @@ func (e *Engine) reviewCongestion() {
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
 	pacedCongestion, utilization := e.congestion, load.utilization
 	e.appendRate += (float64(e.appendCount)/e.timing.GetRenewalInterval().Seconds() - e.appendRate) / 4
-	if e.appendCount = 0; load.demand < lease.ModestDemand && e.appendRate < lease.ModestRate && 2*load.voters.laggingCount <= load.voters.count {
-		pacedCongestion, utilization = lease.NoCongestion, 0
+	if e.appendCount = 0; load.demand < policy.ModestDemand && e.appendRate < policy.ModestRate && 2*load.voters.laggingCount <= load.voters.count {
+		pacedCongestion, utilization = policy.NoCongestion, 0
 		e.admission.EndCaution()
 	}
 	e.admission.Update(e.now, pacedCongestion, utilization, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
@@ -154,7 +154,7 @@ func (v *voter) assignTicket(p *proposal) bool {
 	}
 	switch {
 	case v.isDelayedByElection(p), p.isAlone && e.admission.PassQueue(e.now, len(p.payload)):
-		p.ticket = lease.PriorityTicket
+		p.ticket = policy.PriorityTicket
 	case e.admission.IsFull(e.now, queueFactor):
 		return false
 	default:

@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}
 	r.writeVoterRecord(s, coverRecord, base, uint64(v.epoch), wire.EncodeBool(holder.isVouchedFor))
-	for _, announced := range v.log.getEntriesAfter(base) {
+	for _, announced := range v.log.GetEntriesAfter(base) {
 		s.records = appendIntent(s.records, r.id, announced, s.grantee)
 	}
 	if v.leaderPeer != nil {
@@ -25,7 +26,7 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 }
 
 // getReleasedIndex includes the base of the Raft log, which a voter that has lost its store knows of nowhere else.
-func (v *voter) getReleasedIndex() uint64 { return max(v.replica.releasedIndex, v.log.base.Index) }
+func (v *voter) getReleasedIndex() uint64 { return max(v.replica.ReleasedIndex, v.log.Base.Index) }
 
 func (v *voter) coverSubscribers() {
 	for index := range v.replica.subscribers {
@@ -34,10 +35,10 @@ func (v *voter) coverSubscribers() {
 }
 
 // announceEntry sends the intent of a scheduled entry at once only from the leader, whose copy arrives first.
-func (v *voter) announceEntry(announced *entry) {
+func (v *voter) announceEntry(announced *rangelog.Entry) {
 	r := v.replica
-	isUrgent := v.role != raft.StateFollower || announced.mayBeVisible(r.engine.wall)
-	if announced.kind != rosterEntry {
+	isUrgent := v.role != raft.StateFollower || announced.MayBeVisible(r.engine.wall)
+	if announced.Kind != rangelog.RosterEntry {
 		var scratch [64]byte
 		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil), isUrgent)
 		return

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/rangelog"
 )
 
 // Most of a node's CPU goes to messages, whatever their size. A scheduled write leaves most of its messages more time
@@ -19,12 +20,12 @@ const (
 )
 
 // getArrivalDeadline returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.
-func (e *Engine) getArrivalDeadline(s schedule, share float64, maxRoundTrip time.Duration) clock.Instant {
-	if s.visibleAt == 0 || !e.wall.IsBounded() {
+func (e *Engine) getArrivalDeadline(s rangelog.Schedule, share float64, maxRoundTrip time.Duration) clock.Instant {
+	if s.VisibleAt == 0 || !e.wall.IsBounded() {
 		return e.now
 	}
-	age := max(time.Duration(e.wall.Latest-s.getProposalTime()), 0)
-	return e.now.Add(time.Duration(share*float64(min(maxRoundTrip, s.maxWait*4/5))) - age)
+	age := max(time.Duration(e.wall.Latest-s.GetProposalTime()), 0)
+	return e.now.Add(time.Duration(share*float64(min(maxRoundTrip, s.MaxWait*4/5))) - age)
 }
 
 // sendDeadline is when an outbox must be sent. It is zero if the contents can wait for the next renewal.

@@ -10,6 +10,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
@@ -17,28 +18,28 @@ import (
 	"leasekv/internal/wire"
 )
 
-var sampleMembers = []member{{node: 1, process: 7, grantDuration: time.Second}, {node: 300}}
+var sampleMembers = []rangelog.Member{{Node: 1, Process: 7, GrantDuration: time.Second}, {Node: 300}}
 
 func FuzzDecodeEntry(f *testing.F) {
 	writes := []storage.Write{{Key: []byte("a"), Record: storage.Record{Value: []byte("b"), ExpiresAt: 5, Exists: true}}, {Key: []byte("c")}}
-	f.Add(encodeCommand(requestID{origin: 9, sequence: 2}, schedule{visibleAt: 3e6, maxWait: time.Second}, []byte("+OK\r\n"), writes))
-	f.Add(encodeRosterChange(sampleMembers))
-	f.Add(encodeVoterChange(2, []topology.NodeID{1, 2}))
+	f.Add(rangelog.EncodeCommand(rangelog.RequestID{Origin: 9, Sequence: 2}, rangelog.Schedule{VisibleAt: 3e6, MaxWait: time.Second}, []byte("+OK\r\n"), writes))
+	f.Add(rangelog.EncodeRosterChange(sampleMembers))
+	f.Add(rangelog.EncodeVoterChange(2, []topology.NodeID{1, 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := decodeEntry(initialPosition, data)
-		if err != nil || decoded.kind != commandEntry {
+		decoded, err := rangelog.DecodeEntry(initialPosition, data)
+		if err != nil || decoded.Kind != rangelog.CommandEntry {
 			return
 		}
-		again, err := decodeEntry(initialPosition, encodeCommand(decoded.request, decoded.schedule, decoded.reply, decoded.writes))
-		if err != nil || again.request != decoded.request || again.schedule != decoded.schedule ||
-			!bytes.Equal(again.reply, decoded.reply) || !reflect.DeepEqual(again.writes, decoded.writes) {
+		again, err := rangelog.DecodeEntry(initialPosition, rangelog.EncodeCommand(decoded.Request, decoded.Schedule, decoded.Reply, decoded.Writes))
+		if err != nil || again.Request != decoded.Request || again.Schedule != decoded.Schedule ||
+			!bytes.Equal(again.Reply, decoded.Reply) || !reflect.DeepEqual(again.Writes, decoded.Writes) {
 			t.Fatalf("entry %+v is %+v after encoding and decoding, error %v", decoded, again, err)
 		}
 		reader := wire.NewReader(appendIntent(nil, 0, decoded, nil))
 		kind, _ := readKind(&reader), reader.ReadUvarint()
 		announced := readIntent(kind, &reader)
-		for _, write := range decoded.writes {
-			if !announced.keys.hasHash(hashKey(write.Key)) {
+		for _, write := range decoded.Writes {
+			if !announced.Keys.HasHash(rangelog.HashKey(write.Key)) {
 				t.Fatalf("the intent lacks key %q", write.Key)
 			}
 		}
@@ -46,10 +47,10 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func FuzzDecodeMetadata(f *testing.F) {
-	f.Add(metadata{membership: &membership{voters: []topology.NodeID{1, 2}, roster: sampleMembers}, exactFrom: storage.Position{Term: 2, Index: 4}, lineage: lineage.Lineage{}.AddTermEnd(initialPosition)}.encode())
+	f.Add(rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{1, 2}, Roster: sampleMembers}, ExactFrom: storage.Position{Term: 2, Index: 4}, Lineage: lineage.Lineage{}.AddTermEnd(initialPosition)}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeMetadata(data); err == nil {
-			if again, err := decodeMetadata(decoded.encode()); err != nil || !reflect.DeepEqual(again, decoded) {
+		if decoded, err := rangelog.DecodeMetadata(data); err == nil {
+			if again, err := rangelog.DecodeMetadata(decoded.Encode()); err != nil || !reflect.DeepEqual(again, decoded) {
 				t.Fatalf("metadata %+v is %+v after encoding and decoding, error %v", decoded, again, err)
 			}
 		}
@@ -95,7 +96,7 @@ func FuzzReceive(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		engine.getReplica(0).resetState(initialPosition, metadata{membership: &membership{voters: []topology.NodeID{1}}})
+		engine.getReplica(0).resetState(initialPosition, rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{1}}})
 		engine.Advance()
 		engine.getPeer(1).holderStream.token = 0
 		engine.Receive(1, transport.Channel(channel), payload)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -16,7 +18,7 @@ func (e *Engine) proposeDigest() {
 		e.digestCursor = (e.digestCursor + 1) % len(e.replicaList)
 		if v := e.replicaList[e.digestCursor].voter; v != nil && v.leader != nil {
 			if v.processReady(); v.canPropose() {
-				v.proposeEntries([]byte{byte(digestEntry)})
+				v.proposeEntries([]byte{byte(rangelog.DigestEntry)})
 			}
 			return
 		}
@@ -31,8 +33,8 @@ type digestRound struct {
 
 // computeDigest hashes the stored keys as of the visible index.
 func (r *replica) computeDigest() {
-	e, position, generation := r.engine, r.visible, r.generation
-	if position.Index < r.exactFrom.Index || e.digestCount >= maxConcurrentDigests {
+	e, position, generation := r.engine, r.Visible, r.generation
+	if position.Index < r.ExactFrom.Index || e.digestCount >= maxConcurrentDigests {
 		return
 	}
 	e.digestCount++
@@ -72,7 +74,7 @@ func hashRecords(cursor storage.Cursor) (digest uint64, _ error) {
 			return digest, nil
 		}
 		if write.Exists {
-			buffer = appendWrite(binary.AppendUvarint(buffer[:0], write.Version), &write)
+			buffer = field.AppendWrite(binary.AppendUvarint(buffer[:0], write.Version), &write)
 			digest += xxh3.Hash(buffer)
 		}
 	}
@@ -99,7 +101,7 @@ func (r *replica) recordDigest(from topology.NodeID, position storage.Position, 
 		if !isKnown {
 			continue
 		}
-		if counts[other]++; counts[other] < getMajority(len(voters)) {
+		if counts[other]++; counts[other] < rangelog.GetMajority(len(voters)) {
 			continue
 		}
 		r.digests.digests = nil

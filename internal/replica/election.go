@@ -7,6 +7,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -53,7 +56,7 @@ type leaderlessReport struct {
 
 func readLeaderlessReport(from *peer, reader *wire.Reader) leaderlessReport {
 	return leaderlessReport{
-		from: from, term: reader.ReadUvarint(), last: readPosition(reader), health: health(reader.ReadUvarint()), reachesLeader: reader.ReadBool(),
+		from: from, term: reader.ReadUvarint(), last: field.ReadPosition(reader), health: health(reader.ReadUvarint()), reachesLeader: reader.ReadBool(),
 	}
 }
 
@@ -114,7 +117,7 @@ func (v *voter) hasWorkingLeader() bool {
 			supporterCount++
 		}
 	}
-	return lostCount == 0 || supporterCount >= getMajority(len(v.appliedVoters)) && !v.leaderPeer.health.isFaulty()
+	return lostCount == 0 || supporterCount >= rangelog.GetMajority(len(v.appliedVoters)) && !v.leaderPeer.health.isFaulty()
 }
 
 // isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
@@ -125,7 +128,7 @@ func (v *voter) isCutOffFromLeader() bool {
 
 // observeTerm adopts a higher term that another voter is in.
 func (v *voter) observeTerm(term uint64) {
-	if term > v.getTerm() && validateTerm(term) == nil {
+	if term > v.getTerm() && consensus.ValidateTerm(term) == nil {
 		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
 		v.processReady()
 	}
@@ -170,7 +173,7 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		v.receiveVoteRequest(request)
 	}
 	v.reviewCandidacy()
-	last, interval := v.log.getLast(), e.timing.GetSilenceTimeout()
+	last, interval := v.log.GetLast(), e.timing.GetSilenceTimeout()
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
 		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*interval
 	})

@@ -12,17 +12,16 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
-	"leasekv/internal/lease"
+	"leasekv/internal/policy"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
 )
-
-// ProcessID is the incarnation of a node: random, nonzero, and new at every start.
-type ProcessID uint64
 
 // Queue selects where a Host runs work that may block.
 type Queue uint8
@@ -84,8 +83,8 @@ type Options struct {
 // After any call, and after the delay that it last returned, the caller calls Advance.
 type Engine struct {
 	options   Options
-	timing    lease.Timing
-	processID ProcessID
+	timing    policy.Timing
+	processID rangelog.ProcessID
 	cluster   *topology.Cluster
 	site      string
 	logger    *slog.Logger
@@ -101,7 +100,7 @@ type Engine struct {
 	self        *peer
 	peers       map[topology.NodeID]*peer
 	peerList    []*peer
-	leaseGroups map[quorum]*leaseGroup
+	leaseGroups lease.Groups
 
 	// Each list holds a replica at most once, and has a flag in the replica.
 	changedReplicas []*replica // Settled before the current call returns.
@@ -154,18 +153,18 @@ func NewEngine(options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		options:     options,
-		timing:      lease.Timing{Period: options.LeasePeriod},
-		processID:   ProcessID(options.Random.Uint64() | 1),
+		timing:      policy.Timing{Period: options.LeasePeriod},
+		processID:   rangelog.ProcessID(options.Random.Uint64() | 1),
 		cluster:     options.Cluster,
 		site:        node.Site,
 		logger:      options.Logger,
 		replicas:    make([]atomic.Pointer[replica], options.Cluster.RangeCount),
 		filters:     make([]duplicateFilter, options.Cluster.RangeCount),
 		peers:       map[topology.NodeID]*peer{},
-		leaseGroups: map[quorum]*leaseGroup{},
+		leaseGroups: lease.Groups{},
 		nextWakeAt:  clock.Never,
 	}
-	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[keyHash]uncertainWrite{}
+	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
 	e.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
 	e.witness.Store(&clock.Estimate{})
 	e.readClock()
@@ -203,7 +202,7 @@ func (e *Engine) loadRanges() error {
 }
 
 // GetProcessID returns the incarnation of this node. It is safe for concurrent use.
-func (e *Engine) GetProcessID() ProcessID { return e.processID }
+func (e *Engine) GetProcessID() rangelog.ProcessID { return e.processID }
 
 // run executes work on queue. If it fails the node stops, and done is not called.
 func (e *Engine) run(queue Queue, work func() error, done func()) {
@@ -369,7 +368,7 @@ func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
 	r := e.replicas[rangeID].Load()
 	if r == nil {
 		r = &replica{engine: e, id: rangeID}
-		r.view.Store(&view{})
+		r.view.Store(&lease.View{})
 		e.replicas[rangeID].Store(r)
 		e.replicaList = append(e.replicaList, r)
 	}

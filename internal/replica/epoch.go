@@ -12,14 +12,10 @@ import (
 // epoch, and stops when a later one begins or is announced by a fence.
 
 // isFenced reports whether this node must not be a voter in the latest epoch that has begun.
-func (r *replica) isFenced() bool { return r.minEpoch > r.epoch }
+func (r *replica) isFenced() bool { return r.minEpoch > r.Epoch }
 
 // isStopped reports whether the voter only keeps its log, from which an operator may still resume the range.
-func (v *voter) isStopped() bool { return v.epoch < max(v.replica.epoch, v.replica.minEpoch) }
-
-// isCopyInEpoch reports whether the committed log ends in the latest epoch. Until then it may have entries that the epoch
-// has lost, so it has no lease and is sent to nobody.
-func (r *replica) isCopyInEpoch() bool { return lineage.GetEpoch(r.log.getLast().Term) == r.epoch }
+func (v *voter) isStopped() bool { return v.epoch < max(v.replica.Epoch, v.replica.minEpoch) }
 
 // raiseFence durably ends this node's part as a voter in the epochs below minEpoch.
 func (r *replica) raiseFence(minEpoch lineage.Epoch, cause recovery.Blockage) {
@@ -46,25 +42,25 @@ func (r *replica) stopObsoleteVoter() {
 // observeEpoch forgets everything beyond the visible prefix when a new epoch has begun. The feed source then sends the
 // changes since that prefix, or a whole copy if the epoch does not contain it.
 func (r *replica) observeEpoch(epoch lineage.Epoch) {
-	if epoch <= r.epoch {
+	if epoch <= r.Epoch {
 		return
 	}
-	r.epoch, r.engine.filters[r.id] = epoch, duplicateFilter{}
+	r.Epoch, r.engine.filters[r.id] = epoch, duplicateFilter{}
 	if r.install != nil && !r.install.isComplete {
 		r.abortInstall()
 	}
-	if r.isLoaded {
-		r.log.entries, r.lineage = slices.Clip(r.log.entries[:r.visible.Index-r.log.base.Index]), r.lineage.GetPrefix(r.visible)
+	if r.IsLoaded {
+		r.Log.Entries, r.Lineage = slices.Clip(r.Log.Entries[:r.Visible.Index-r.Log.Base.Index]), r.Lineage.GetPrefix(r.Visible)
 	}
-	r.releasedIndex, r.announcedRelease, r.sampledIndex = r.visible.Index, 0, r.visible.Index
-	r.intents, r.digests, r.required = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
+	r.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.Visible.Index, 0, r.Visible.Index
+	r.Intents, r.digests, r.Required = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
 	r.abandonWrites()
 	for _, op := range r.waiters {
 		op.fail("the key's range entered a new epoch")
 	}
 	r.waiters = nil
 	for index := range r.links {
-		r.links[index].isCovering = false
+		r.links[index].IsCovering = false
 	}
 	for index := range r.subscribers {
 		r.subscribers[index].stopFeed()

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -25,7 +27,7 @@ type feedSender struct {
 	feedCompleteAt clock.Instant
 }
 
-func getFeedCost(sent *entry) uint64 { return uint64(len(sent.data)) + 64 }
+func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 64 }
 
 func (e *Engine) hasFeedRoom(s *voterStream) bool {
 	return s.feedSentOffset-s.feedConfirmedOffset < uint64(min(maxFeedWindow, e.options.MemoryBytes/32))
@@ -35,7 +37,7 @@ func (e *Engine) hasFeedRoom(s *voterStream) bool {
 func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
 	outbox := e.getOutbox(s.peer, transport.FeedChannel)
 	if len(*outbox) == 0 {
-		*outbox = wire.AppendUvarints(binary.LittleEndian.AppendUint64(*outbox, s.token), s.feedSentOffset, encodeInstant(s.feedCompleteAt))
+		*outbox = wire.AppendUvarints(binary.LittleEndian.AppendUint64(*outbox, s.token), s.feedSentOffset, field.EncodeInstant(s.feedCompleteAt))
 	}
 	return outbox
 }
@@ -78,7 +80,7 @@ func (r *replica) startFeed(holder *subscriber, committed storage.Position, stor
 		holder.stream.followCount++
 	}
 	holder.feed = feedCursor{state: feedRequested, term: committed.Term, index: committed.Index, storedIndex: storedIndex}
-	if r.voter == nil || !r.isLoaded {
+	if r.voter == nil || !r.IsLoaded {
 		r.fedIndex = 0
 	}
 	if r.voter != nil {
@@ -95,7 +97,7 @@ func (s *subscriber) stopFeed() {
 
 // pushFeeds sends the committed entries that followers lack.
 func (r *replica) pushFeeds() {
-	r.fedIndex = r.log.getLastIndex()
+	r.fedIndex = r.Log.GetLastIndex()
 	for index := range r.subscribers {
 		r.pushFeed(&r.subscribers[index])
 	}
@@ -106,13 +108,13 @@ func (r *replica) pushFeed(holder *subscriber) {
 	if cursor.state == feedStopped || holder.isFeedHeld {
 		return
 	}
-	if !r.isLoaded || !r.isCopyInEpoch() || cursor.state == feedRequested && !r.verifyFollower(holder) {
+	if !r.IsLoaded || !r.IsCopyInEpoch() || cursor.state == feedRequested && !r.verifyFollower(holder) {
 		return
 	}
-	if cursor.state == feedAwaitingSnapshot || cursor.index >= r.log.getLastIndex() {
+	if cursor.state == feedAwaitingSnapshot || cursor.index >= r.Log.GetLastIndex() {
 		return
 	}
-	if cursor.index < r.log.base.Index {
+	if cursor.index < r.Log.Base.Index {
 		if cursor.state == feedRequested {
 			cursor.state = feedAwaitingSnapshot
 			r.queueSnapshot(holder.stream)
@@ -122,14 +124,14 @@ func (r *replica) pushFeed(holder *subscriber) {
 		return
 	}
 	cursor.state = feedStreaming
-	for _, next := range r.log.getEntriesAfter(cursor.index) {
+	for _, next := range r.Log.GetEntriesAfter(cursor.index) {
 		if !e.hasFeedRoom(s) {
 			holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
 			return
 		}
-		e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
+		e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
 		outbox := e.getFeedOutbox(s)
-		*outbox = appendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.log.getPosition(cursor.index).Term), next)
+		*outbox = rangelog.AppendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.Log.GetPosition(cursor.index).Term), next)
 		cursor.index, s.feedSentOffset = cursor.index+1, s.feedSentOffset+getFeedCost(next)
 	}
 }
@@ -139,8 +141,8 @@ func (r *replica) pushFeed(holder *subscriber) {
 func (r *replica) verifyFollower(holder *subscriber) bool {
 	cursor := &holder.feed
 	for _, position := range [...]storage.Position{holder.report.position, {Term: cursor.term, Index: cursor.index}} {
-		switch relation := r.locatePosition(position); {
-		case relation == lineage.Ahead || relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == r.epoch:
+		switch relation := r.LocatePosition(position); {
+		case relation == lineage.Ahead || relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == r.Epoch:
 			return false
 		case relation != lineage.Contained:
 			cursor.index, cursor.storedIndex = 0, 0

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/wire"
 )
@@ -24,11 +26,11 @@ type feedFollower struct {
 }
 
 func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
-	token, offset, completeAt := reader.ReadUint64(), reader.ReadUvarint(), readInstant(reader)
+	token, offset, completeAt := reader.ReadUint64(), reader.ReadUvarint(), field.ReadInstant(reader)
 	from.lastFeedAt = e.now
 	for reader.HasMore() {
 		r, termIncrease := e.readReplica(reader), reader.ReadUvarint()
-		if next := readEntry(reader); next != nil {
+		if next := rangelog.ReadEntry(reader); next != nil {
 			offset += getFeedCost(next)
 			r.receiveFeedEntry(from, next, next.Term-termIncrease)
 		}
@@ -39,13 +41,13 @@ func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
 	}
 }
 
-func (r *replica) receiveFeedEntry(from *peer, next *entry, precedingTerm uint64) {
+func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTerm uint64) {
 	e := r.engine
-	if !r.canExtendLog() || !r.isCopyInEpoch() || lineage.GetEpoch(next.Term) != r.epoch || next.Term < precedingTerm {
+	if !r.canExtendLog() || !r.IsCopyInEpoch() || lineage.GetEpoch(next.Term) != r.Epoch || next.Term < precedingTerm {
 		return
 	}
 	// As in Raft, an entry extends only the log that ends at its predecessor.
-	switch last := r.log.getLast(); {
+	switch last := r.Log.GetLast(); {
 	case last == storage.Position{Term: precedingTerm, Index: next.Index - 1}:
 		r.appendCommitted(next)
 	case next.Index <= last.Index:
@@ -59,8 +61,8 @@ func (r *replica) followSource() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	r.reportCopy()
 	if r.source != nil && r.source != r.engine.self {
-		committed := r.log.getLast()
-		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.visible.Index)
+		committed := r.Log.GetLast()
+		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.Visible.Index)
 	}
 }
 
@@ -73,7 +75,7 @@ func (r *replica) forgetSource(p *peer) {
 
 // canFeedItself reports whether this node's Raft log continues its committed log, and is being extended.
 func (r *replica) canFeedItself() bool {
-	return r.isVoting() && r.isLoaded && r.log.getLastIndex() >= r.voter.log.base.Index && !r.voter.isCutOffFromLeader() &&
+	return r.isVoting() && r.IsLoaded && r.Log.GetLastIndex() >= r.voter.log.Base.Index && !r.voter.isCutOffFromLeader() &&
 		slices.Contains(r.getVoters(), r.engine.self.id)
 }
 
@@ -90,7 +92,7 @@ func (r *replica) getSourceCost(l *link) time.Duration {
 		return cost - time.Second
 	}
 	cost += p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*time.Millisecond
-	if p.health >= impaired || !l.isCovering {
+	if p.health >= impaired || !l.IsCovering {
 		cost += time.Minute
 	}
 	if p == r.source {
@@ -139,7 +141,7 @@ func (r *replica) chooseSource() {
 
 // getFeedLag returns how long the oldest released entry has been missing from the committed log.
 func (r *replica) getFeedLag() time.Duration {
-	if r.behindSince == 0 || r.isLoaded && r.isCopyInEpoch() && r.log.getLastIndex() >= r.behindIndex {
+	if r.behindSince == 0 || r.IsLoaded && r.IsCopyInEpoch() && r.Log.GetLastIndex() >= r.behindIndex {
 		return 0
 	}
 	return r.engine.now.Sub(r.behindSince)
@@ -159,16 +161,16 @@ func (r *replica) isSourceStalled() bool {
 		return e.now.Sub(since) > timeout
 	}
 	deadline := since.Add(timeout / 2)
-	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.echoAt > deadline
+	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.EchoAt > deadline
 }
 
 // reviewFeed changes the source of a log that is behind and does not advance.
 func (r *replica) reviewFeed() (isBehind bool) {
 	e := r.engine
-	if len(r.intents) > 0 && e.now.Sub(r.intents[0].seenAt) > maxIntentAge {
+	if len(r.Intents) > 0 && e.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
 		r.discardIntents()
 	}
-	if len(r.links) == 0 || r.isLoaded && r.isCopyInEpoch() && r.releasedIndex <= r.log.getLastIndex() {
+	if len(r.links) == 0 || r.IsLoaded && r.IsCopyInEpoch() && r.ReleasedIndex <= r.Log.GetLastIndex() {
 		r.behindSince = 0
 		if r.avoidsUntil != 0 && e.now > r.avoidsUntil {
 			r.avoidsUntil = 0
@@ -177,7 +179,7 @@ func (r *replica) reviewFeed() (isBehind bool) {
 		return false
 	}
 	if r.getFeedLag() == 0 {
-		r.behindSince, r.behindIndex = e.now, r.releasedIndex
+		r.behindSince, r.behindIndex = e.now, r.ReleasedIndex
 	}
 	if r.voter != nil && r.getFeedLag() > e.timing.GetSilenceTimeout() {
 		e.lastBehindAt = e.now
@@ -188,10 +190,10 @@ func (r *replica) reviewFeed() (isBehind bool) {
 		}
 		r.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
 	}
-	if r.source == nil || r.isSnapshotPending || r.install != nil || r.isLoaded && !r.canExtendLog() {
+	if r.source == nil || r.isSnapshotPending || r.install != nil || r.IsLoaded && !r.canExtendLog() {
 		return true
 	}
-	if r.isLoaded {
+	if r.IsLoaded {
 		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
 	}
 	if previous := r.source; !previous.isLive {

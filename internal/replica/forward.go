@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -36,7 +38,7 @@ func (op *operation) chooseForwardTarget() *peer {
 		return nil
 	}
 	// A read that can wait here does so rather than load a congested voter, whose congestion may be why it must wait.
-	canWait := !op.needsEntry && op.replica.isLoaded && op.replica.install == nil && op.replica.hasLiveMajority()
+	canWait := !op.needsEntry && op.replica.IsLoaded && op.replica.install == nil && op.replica.hasLiveMajority()
 	if canWait && len(e.forwards) >= maxOptionalForwards {
 		return nil
 	}
@@ -63,7 +65,7 @@ func (op *operation) forward(target *peer) {
 	if node := e.cluster.GetNode(target.id); op.hop == fromClient && node != nil && node.Site == e.site {
 		next = fromSite
 	}
-	if next == fromSite && op.needsEntry && target.echoAt < op.arrivedAt {
+	if next == fromSite && op.needsEntry && target.EchoAt < op.arrivedAt {
 		op.holdUntilEcho(target)
 		return
 	}
@@ -82,7 +84,7 @@ func (op *operation) forward(target *peer) {
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
 	op.streamToken = target.holderStream.token
 	*outbox = appendRecord(*outbox, forwardRecord, r.id, uint64(e.processID), op.sequence, uint64(next),
-		encodeDuration(op.deadline.Sub(e.now)-hopMargin), op.getOldestPredecessor())
+		field.EncodeDuration(op.deadline.Sub(e.now)-hopMargin), op.getOldestPredecessor())
 	*outbox = wire.AppendBytes(*outbox, op.getPayload())
 }
 
@@ -110,7 +112,7 @@ func (e *Engine) receiveRequestRecords(from *peer, reader *wire.Reader) {
 		case proposalRecord:
 			r.receiveProposal(reader)
 		case refusalRecord:
-			if sequence := reader.ReadUvarint(); ProcessID(reader.ReadUint64()) == e.processID {
+			if sequence := reader.ReadUvarint(); rangelog.ProcessID(reader.ReadUint64()) == e.processID {
 				r.receiveRefusal(sequence)
 			}
 		case forwardRecord:
@@ -119,7 +121,7 @@ func (e *Engine) receiveRequestRecords(from *peer, reader *wire.Reader) {
 			process, op, result, reply := reader.ReadUvarint(), e.forwards[reader.ReadUvarint()], reader.ReadUvarint(), reader.ReadBytes()
 			if result > uint64(uncertain) {
 				reader.Fail()
-			} else if reader.GetError() == nil && ProcessID(process) == e.processID && op != nil {
+			} else if reader.GetError() == nil && rangelog.ProcessID(process) == e.processID && op != nil {
 				op.receiveForwardReply(from, outcome(result), reply)
 			}
 		default:
@@ -133,7 +135,7 @@ const maxQueuedReplyBytes = 32 << 20
 
 func (r *replica) receiveForward(from *peer, reader *wire.Reader) {
 	e := r.engine
-	process, sequence, source, timeout := reader.ReadUvarint(), reader.ReadUvarint(), hop(reader.ReadUvarint()), readDuration(reader)
+	process, sequence, source, timeout := reader.ReadUvarint(), reader.ReadUvarint(), hop(reader.ReadUvarint()), field.ReadDuration(reader)
 	oldestPredecessor := reader.ReadUvarint()
 	request, err := command.Decode(reader.ReadBytes())
 	if err != nil || source != fromSite && source != fromRemoteSite {
@@ -148,7 +150,7 @@ func (r *replica) receiveForward(from *peer, reader *wire.Reader) {
 		outbox := e.getOutbox(from, transport.RequestChannel)
 		*outbox = wire.AppendBytes(appendRecord(*outbox, forwardReplyRecord, r.id, process, sequence, uint64(result)), reply)
 	}
-	if from.hasReceivedPredecessor(ProcessID(process), sequence, oldestPredecessor) {
+	if from.hasReceivedPredecessor(rangelog.ProcessID(process), sequence, oldestPredecessor) {
 		e.startOperation(request, source, min(timeout, clientTimeout), sendReply)
 	} else {
 		sendReply(command.EncodeTryAgain("an earlier write may still be in progress from before the restart of another node"), refused)

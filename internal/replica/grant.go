@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/lease"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/policy"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
 )
@@ -14,7 +17,7 @@ import (
 // grantee records the grants of this voter process to one holder process.
 type grantee struct {
 	node    topology.NodeID
-	process ProcessID
+	process rangelog.ProcessID
 	// lastGrantAt starts at this process's start, since an earlier process may have granted until then.
 	lastGrantAt clock.Instant
 	// lastCurrentAt is the last time at which this was the latest known process of a node in the cluster.
@@ -30,7 +33,7 @@ type grantorState struct {
 	needsMembershipReview, hasPostponedRosterChange bool
 }
 
-func (e *Engine) getGrantee(node topology.NodeID, process ProcessID) *grantee {
+func (e *Engine) getGrantee(node topology.NodeID, process rangelog.ProcessID) *grantee {
 	for _, g := range e.grantees {
 		if g.process == process {
 			return g
@@ -67,7 +70,7 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 // hasLease reports whether this node, as a holder, has a lease of any range.
 func (e *Engine) hasLease() bool {
 	for _, group := range e.leaseGroups {
-		if group.isValid(e.now) {
+		if group.IsValid(e.now) {
 			return true
 		}
 	}
@@ -109,7 +112,7 @@ func (e *Engine) reviewHolderPeers(stall time.Duration) {
 		e.maxHolderRoundTrip = max(e.maxHolderRoundTrip, s.roundTrip)
 	}
 	// A lapse is not held against a holder when most are silent at once, or when the cluster is overloaded.
-	if 2*renewedCount <= holderCount || e.congestion == lease.GeneralCongestion {
+	if 2*renewedCount <= holderCount || e.congestion == policy.GeneralCongestion {
 		e.lastGeneralFaultAt = e.now
 	}
 	for _, s := range lapsed {
@@ -130,7 +133,7 @@ func (e *Engine) reviewHolderPeers(stall time.Duration) {
 }
 
 // isSuperseded reports whether the node has left the cluster, or runs another process by now.
-func (e *Engine) isSuperseded(node topology.NodeID, process ProcessID) bool {
+func (e *Engine) isSuperseded(node topology.NodeID, process rangelog.ProcessID) bool {
 	if p := e.peers[node]; p != nil && p.voterStream != nil && p.voterStream.grantee.process != process {
 		return true
 	}
@@ -149,28 +152,22 @@ func (e *Engine) pruneGrantees() {
 	})
 }
 
-// silence says that a voter has not granted to a holder process for at least age.
-type silence struct {
-	process ProcessID
-	age     time.Duration
-}
-
 // appendSilences reports the holders that are not being renewed. The ages are valid for every entry that is
 // already in this voter's log, because a later grant follows that entry's intent (rule R3).
 func (e *Engine) appendSilences(buffer []byte) []byte {
 	for _, g := range e.grantees {
 		if age := e.reading.GetMinAge(g.lastGrantAt); age > 2*e.timing.GetRenewalInterval() {
 			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(g.process))
-			buffer = binary.AppendUvarint(buffer, encodeDuration(min(age, e.timing.Period)))
+			buffer = binary.AppendUvarint(buffer, field.EncodeDuration(min(age, e.timing.Period)))
 		}
 	}
 	return buffer
 }
 
-func readSilences(reader *wire.Reader) (silences []silence) {
+func readSilences(reader *wire.Reader) (silences []lease.Silence) {
 	list := wire.NewReader(reader.ReadBytes())
 	for list.HasMore() {
-		silences = append(silences, silence{process: ProcessID(list.ReadUint64()), age: readDuration(&list)})
+		silences = append(silences, lease.Silence{Process: rangelog.ProcessID(list.ReadUint64()), Age: field.ReadDuration(&list)})
 	}
 	if list.GetError() != nil {
 		reader.Fail()

@@ -1,5 +1,7 @@
 package replica
 
+import "leasekv/internal/core/rangelog"
+
 // A write that is abandoned or refused fails at a node that may have no fault, so these functions hold it until the
 // liveness of the peers that it needs is known.
 
@@ -20,7 +22,7 @@ func (e *Engine) hasFailed(p *peer) bool { return !p.isLive && !e.isSuspected(p)
 func (r *replica) mayRegainMajority() bool {
 	e, voters := r.engine, r.getVoters()
 	isCounted := func(p *peer) bool { return p == nil || p.holderStream == nil || !e.hasFailed(p) }
-	majority := getMajority(len(voters))
+	majority := rangelog.GetMajority(len(voters))
 	return e.countLiveVoters(voters) < majority && e.countVoters(voters, isCounted) >= majority
 }
 

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
-	"leasekv/internal/lease"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -81,14 +83,14 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	if s.sendSequence == 1 {
 		message = binary.LittleEndian.AppendUint64(message, uint64(e.processID))
 	}
-	message = wire.AppendUvarints(message, encodeInstant(e.now), encodeInstant(s.voterSentAt), wire.EncodeBool(s.needsRenewal))
+	message = wire.AppendUvarints(message, field.EncodeInstant(e.now), field.EncodeInstant(s.voterSentAt), wire.EncodeBool(s.needsRenewal))
 	if s.needsRenewal {
 		grantDuration := e.grantDuration
 		if e.drainStartedAt != 0 || p.linkCount == 0 {
 			grantDuration = 0
 		}
-		message = wire.AppendUvarints(message, s.encodeRank(e.cluster), encodeDuration(grantDuration),
-			encodeDuration(p.roundTrip.GetEstimate()), encodeDuration(p.lead.GetEstimate()),
+		message = wire.AppendUvarints(message, s.encodeRank(e.cluster), field.EncodeDuration(grantDuration),
+			field.EncodeDuration(p.roundTrip.GetEstimate()), field.EncodeDuration(p.lead.GetEstimate()),
 			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.hasLease()), wire.EncodeBool(e.isCongested),
 			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes, s.feedOffset)
 		message = e.appendClockRequest(message)
@@ -122,8 +124,8 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 		e.reopenHolderStream(p)
 		return
 	}
-	sentAt, echoAt := readInstant(reader), readInstant(reader)
-	grantAt := echoAt.Add(-readDuration(reader))
+	sentAt, echoAt := field.ReadInstant(reader), field.ReadInstant(reader)
+	grantAt := echoAt.Add(-field.ReadDuration(reader))
 	if reader.ReadBool() {
 		e.receiveVoterReport(p, reader)
 	}
@@ -137,13 +139,8 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 	s.voterSentAt = sentAt
 	// Rule R1: readers must see the intents before the grant that follows them.
 	e.settleReplicas()
-	if grantAt > p.grantAt {
-		p.grantAt = grantAt
-		for _, group := range e.leaseGroups {
-			group.updateExpiry(e.now)
-		}
-	}
-	if echoAt > p.echoAt || p.echoAt == 0 {
+	e.leaseGroups.RecordGrant(&p.ReplyTimes, grantAt, e.now)
+	if echoAt > p.EchoAt || p.EchoAt == 0 {
 		e.recordEcho(p, echoAt)
 	}
 	p.notifyEchoWaiters()
@@ -151,10 +148,10 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 
 func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {
 	rank, reportedHealth, followerCount := p.holderStream.readRank(reader), health(reader.ReadUvarint()), reader.ReadUvarint()
-	window, batchingLevel := lease.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
+	window, batchingLevel := policy.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
 	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
 	isCatchingUp := reader.ReadBool() || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
-	p.maxHolderRoundTrip, p.hasQueuedWrites = readDuration(reader), reader.ReadBool()
+	p.maxHolderRoundTrip, p.hasQueuedWrites = field.ReadDuration(reader), reader.ReadBool()
 	exchange := e.readClockReport(reader)
 	if reader.GetError() != nil {
 		return
@@ -188,7 +185,7 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
 }
 
 func (r *replica) recordWatermark(p *peer, index uint64) {
-	if l := r.findLink(p); l != nil && l.isCovering {
+	if l := r.findLink(p); l != nil && l.IsCovering {
 		r.engine.filters[r.id].releasedIndex = index
 		r.raiseReleasedIndex(index)
 	}
@@ -199,8 +196,8 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 	case coverRecord:
 		base, epoch, isVouchedFor := reader.ReadUvarint(), readEpoch(reader), reader.ReadBool()
 		r.observeEpoch(epoch)
-		if l := r.findLink(p); l != nil && epoch == r.epoch {
-			l.isVouchedFor = isVouchedFor
+		if l := r.findLink(p); l != nil && epoch == r.Epoch {
+			l.IsVouchedFor = isVouchedFor
 			r.setCover(p, true, base)
 			if !isVouchedFor {
 				r.writeSubscription(l) // The last report may be older than the voter's lineage.
@@ -215,18 +212,18 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 	case uncoverRecord:
 		r.setCover(p, false, 0)
 	case leaderRecord:
-		if term, leaderID := reader.ReadUvarint(), readNodeID(reader); leaderID != 0 {
+		if term, leaderID := reader.ReadUvarint(), field.ReadNodeID(reader); leaderID != 0 {
 			r.setLeaderHint(term, e.getPeer(leaderID))
 		}
 	case snapshotPendingRecord:
 		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
-		if base := readPosition(reader); r.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.epoch) {
-			if r.isSnapshotPending = r.log.getLast().IsBefore(base); r.isSnapshotPending {
+		if base := field.ReadPosition(reader); r.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.Epoch) {
+			if r.isSnapshotPending = r.Log.GetLast().IsBefore(base); r.isSnapshotPending {
 				r.raiseReleasedIndex(base.Index)
 			}
 		}
 	case digestRecord:
-		if position, digest := readPosition(reader), reader.ReadUvarint(); reader.GetError() == nil {
+		if position, digest := field.ReadPosition(reader), reader.ReadUvarint(); reader.GetError() == nil {
 			r.recordDigest(p.id, position, digest)
 		}
 	default:
@@ -235,9 +232,9 @@ func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wir
 }
 
 // acknowledgePosition tells the voters that this holder knows of position and of every earlier entry in its log.
-func (r *replica) acknowledgePosition(position storage.Position, when schedule) {
-	if e := r.engine; r.acknowledged.IsBefore(position) {
-		r.acknowledged = position
+func (r *replica) acknowledgePosition(position storage.Position, when rangelog.Schedule) {
+	if e := r.engine; r.Acknowledged.IsBefore(position) {
+		r.Acknowledged = position
 		for index := range r.links {
 			p := r.links[index].peer
 			p.holderStream.records = appendRecord(p.holderStream.records, acknowledgeRecord, r.id, position.Term, position.Index)

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/wire"
 )
@@ -10,7 +12,7 @@ import (
 type snapshotInstall struct {
 	replica    *replica
 	position   storage.Position
-	metadata   metadata
+	metadata   rangelog.Metadata
 	isComplete bool // The last chunk is queued, so the installation can no longer be aborted.
 }
 
@@ -27,9 +29,9 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 	r := e.readReplica(reader)
 	update := storage.Update{Range: r.id}
 	if reader.ReadBool() {
-		position, afterIndex := readPosition(reader), reader.ReadUvarint()
+		position, afterIndex := field.ReadPosition(reader), reader.ReadUvarint()
 		update.TombstoneFloor = reader.ReadUvarint()
-		if received, err := decodeMetadata(reader.ReadBytes()); err == nil {
+		if received, err := rangelog.DecodeMetadata(reader.ReadBytes()); err == nil {
 			s.install = r.beginInstall(from, position, afterIndex, received)
 		} else {
 			reader.Fail()
@@ -39,7 +41,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 	for reader.HasMore() && !isLast {
 		version := reader.ReadUvarint()
 		if isLast = version == 0; !isLast {
-			update.Writes = append(update.Writes, readWrite(reader, version))
+			update.Writes = append(update.Writes, field.ReadWrite(reader, version))
 		}
 	}
 	install := s.install
@@ -53,7 +55,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 	}
 	if isLast {
 		s.install, install.isComplete = nil, true
-		update.Applied, update.Metadata = install.position, install.metadata.encode()
+		update.Applied, update.Metadata = install.position, install.metadata.Encode()
 	}
 	e.queueUpdate(update)
 	e.runAfterUpdates(nil, func() {
@@ -66,25 +68,25 @@ func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
 }
 
 // beginInstall returns nil if the snapshot is of no use.
-func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex uint64, received metadata) *snapshotInstall {
+func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex uint64, received rangelog.Metadata) *snapshotInstall {
 	if from != r.source || r.install != nil {
 		return nil
 	}
-	if lineage.GetEpoch(position.Term) != r.epoch || !r.log.getLast().IsBefore(position) || afterIndex > r.visible.Index {
+	if lineage.GetEpoch(position.Term) != r.Epoch || !r.Log.GetLast().IsBefore(position) || afterIndex > r.Visible.Index {
 		r.followSource()
 		return nil
 	}
 	// The copy may have grown since the source compared it, and then by entries of another history.
-	if own := r.getWitnessedPosition(); received.lineage.LocatePosition(own, position) == lineage.Conflicting &&
-		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.epoch) {
+	if own := r.getWitnessedPosition(); received.Lineage.LocatePosition(own, position) == lineage.Conflicting &&
+		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.Epoch) {
 		r.followSource()
 		return nil
 	}
 	if afterIndex == 0 {
 		r.discardState()
 	} else {
-		received.exactFrom = getLaterPosition(received.exactFrom, r.exactFrom)
-		r.exactFrom = getLaterPosition(received.exactFrom, position)
+		received.ExactFrom = storage.GetLaterPosition(received.ExactFrom, r.ExactFrom)
+		r.ExactFrom = storage.GetLaterPosition(received.ExactFrom, position)
 		r.engine.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
 	}
 	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true
@@ -99,8 +101,8 @@ func (r *replica) abortInstall() {
 }
 
 // installLocalState makes the keys that the store has after the queued updates the state at position, and then calls done.
-func (r *replica) installLocalState(position storage.Position, installed metadata, done func()) {
-	r.engine.queueUpdate(storage.Update{Range: r.id, Applied: position, Metadata: installed.encode()})
+func (r *replica) installLocalState(position storage.Position, installed rangelog.Metadata, done func()) {
+	r.engine.queueUpdate(storage.Update{Range: r.id, Applied: position, Metadata: installed.Encode()})
 	install := &snapshotInstall{replica: r, position: position, metadata: installed, isComplete: true}
 	r.install = install
 	r.invalidateLease()

@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
-	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -16,58 +16,36 @@ const (
 	maxIntentAge   = 10 * time.Second
 )
 
-// intent announces an entry without its values (rule R1).
-type intent struct {
-	storage.Position
-	schedule
-	keys        keySet
-	restriction *restriction
-	seenAt      clock.Instant
-}
-
-// restriction is the effect of an unresolved membership change on this holder's lease (rule R2).
-type restriction struct {
-	voters []topology.NodeID // If not nil, the lease needs a majority of this set as well.
-	// grantDuration applies if voters is nil. Zero suspends the lease.
-	grantDuration time.Duration
-}
-
 // appendIntent encodes the intent of announced for one holder.
-func appendIntent(buffer []byte, rangeID topology.RangeID, announced *entry, holder *grantee) []byte {
-	switch announced.kind {
-	case voterEntry:
-		return appendVoters(appendRecord(buffer, voterIntentRecord, rangeID, announced.Term, announced.Index), announced.change.voters)
-	case rosterEntry:
-		if index, isFound := searchMembers(announced.change.members, holder.node); isFound {
-			changed := announced.change.members[index]
-			if changed.process != holder.process {
-				changed.grantDuration = 0
+func appendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.Entry, holder *grantee) []byte {
+	switch announced.Kind {
+	case rangelog.VoterEntry:
+		return field.AppendVoters(appendRecord(buffer, voterIntentRecord, rangeID, announced.Term, announced.Index), announced.Change.Voters)
+	case rangelog.RosterEntry:
+		if index, isFound := rangelog.SearchMembers(announced.Change.Members, holder.node); isFound {
+			changed := announced.Change.Members[index]
+			if changed.Process != holder.process {
+				changed.GrantDuration = 0
 			}
-			return appendRecord(buffer, rosterIntentRecord, rangeID, announced.Term, announced.Index, encodeDuration(changed.grantDuration))
+			return appendRecord(buffer, rosterIntentRecord, rangeID, announced.Term, announced.Index, field.EncodeDuration(changed.GrantDuration))
 		}
 	default:
 	}
 	buffer = appendRecord(buffer, keyIntentRecord, rangeID, announced.Term, announced.Index)
-	return appendKeySet(appendSchedule(buffer, announced.schedule), &announced.keys)
+	return rangelog.AppendKeySet(rangelog.AppendSchedule(buffer, announced.Schedule), &announced.Keys)
 }
 
-func readIntent(kind recordKind, reader *wire.Reader) intent {
-	decoded := intent{Position: readPosition(reader)}
+func readIntent(kind recordKind, reader *wire.Reader) rangelog.Intent {
+	decoded := rangelog.Intent{Position: field.ReadPosition(reader)}
 	switch kind {
 	case voterIntentRecord:
-		decoded.restriction = &restriction{voters: readVoters(reader)}
+		decoded.Restriction = &rangelog.Restriction{Voters: field.ReadVoters(reader)}
 	case rosterIntentRecord:
-		decoded.restriction = &restriction{grantDuration: readDuration(reader)}
+		decoded.Restriction = &rangelog.Restriction{GrantDuration: field.ReadDuration(reader)}
 	default:
-		decoded.schedule, decoded.keys = readSchedule(reader), readKeySet(reader)
+		decoded.Schedule, decoded.Keys = rangelog.ReadSchedule(reader), rangelog.ReadKeySet(reader)
 	}
 	return decoded
-}
-
-// isResolved reports whether the committed log shows that position is in it, or never will be.
-func (r *replica) isResolved(position storage.Position) bool {
-	committed := r.log.getLast()
-	return position.Index <= committed.Index || position.Term < committed.Term
 }
 
 // duplicateFilter recognizes the intents and watermarks that another voter has already sent, which are four of
@@ -88,65 +66,35 @@ func (f *duplicateFilter) addIntent(position storage.Position) {
 	f.lastIndex = position.Index
 }
 
-func (r *replica) recordIntent(from *peer, announced intent) {
+func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	// An acknowledgement stands for all earlier intents, which only follow a cover.
-	if l := r.findLink(from); l == nil || !l.isCovering {
+	if l := r.findLink(from); l == nil || !l.IsCovering {
 		return
 	}
 	r.engine.filters[r.id].addIntent(announced.Position)
-	r.acknowledgePosition(announced.Position, announced.schedule)
-	if r.isResolved(announced.Position) || !r.required.IsBefore(announced.Position) {
+	r.acknowledgePosition(announced.Position, announced.Schedule)
+	announced.SeenAt = r.engine.now
+	if !r.InsertIntent(announced) {
 		return
 	}
-	announced.seenAt = r.engine.now
-	index := len(r.intents)
-	if index > 0 && !r.intents[index-1].IsBefore(announced.Position) {
-		var isKnown bool
-		if index, isKnown = slices.BinarySearchFunc(r.intents, announced.Position, compareIntent); isKnown {
-			return
-		}
-		r.intents = slices.Clip(r.intents) // Views share the array, so an insertion must copy it.
-	}
-	r.intents = slices.Insert(r.intents, index, announced)
-	r.needsLeaseUpdate = r.needsLeaseUpdate || announced.restriction != nil
-	if announced.restriction != nil && announced.restriction.voters != nil {
+	r.needsLeaseUpdate = r.needsLeaseUpdate || announced.Restriction != nil
+	if announced.Restriction != nil && announced.Restriction.Voters != nil {
 		r.requestRelink()
 	}
-	if len(r.intents) > maxIntentCount {
+	if len(r.Intents) > maxIntentCount {
 		r.discardIntents()
 	}
 	r.markChanged()
 }
 
-func compareIntent(known intent, position storage.Position) int {
-	switch {
-	case known.Position == position:
-		return 0
-	case known.IsBefore(position):
-		return -1
-	default:
-		return 1
-	}
-}
-
 // resolveIntents removes the intents that the committed log has resolved.
 func (r *replica) resolveIntents() {
-	for len(r.intents) > 0 && r.isResolved(r.intents[0].Position) {
-		r.needsLeaseUpdate = r.needsLeaseUpdate || r.intents[0].restriction != nil
-		r.intents = r.intents[1:]
-	}
-	if len(r.intents) == 0 {
-		r.intents = nil
-	} else if r.intents[0].Term != r.intents[len(r.intents)-1].Term {
-		r.intents = slices.DeleteFunc(slices.Clone(r.intents), func(i intent) bool { return r.isResolved(i.Position) })
-		r.needsLeaseUpdate = true
-	}
 	// Without a full lease, reaching a base or the required position can complete it.
-	r.needsLeaseUpdate = r.needsLeaseUpdate || r.isAwaitingLog
+	r.needsLeaseUpdate = r.RemoveResolvedIntents() || r.needsLeaseUpdate || r.isAwaitingLog
 }
 
 // discardIntents gives up the lease until the committed log has resolved every intent that this holder knew.
 func (r *replica) discardIntents() {
-	r.required, r.intents = getLaterPosition(r.required, r.acknowledged), nil
+	r.Required, r.Intents = storage.GetLaterPosition(r.Required, r.Acknowledged), nil
 	r.invalidateLease()
 }

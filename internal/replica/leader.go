@@ -8,7 +8,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/lease"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -16,9 +17,7 @@ import (
 // leader is the state of one term in which this node leads a range.
 type leader struct {
 	electedAt clock.Instant
-	// origins has the last request of each origin in the log, which is known after horizonIndex.
-	origins      map[ProcessID]*originProgress
-	horizonIndex uint64
+	requests  rangelog.Deduplicator
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex           uint64
 	needsMembershipReview bool
@@ -47,7 +46,7 @@ type proposedBatch struct {
 type leaderState struct {
 	leaderCount    int
 	pacedVoters    []pacedVoter
-	admission      lease.Admission
+	admission      policy.Admission
 	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
 	lastTransferAt clock.Instant
 }
@@ -55,14 +54,8 @@ type leaderState struct {
 func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
-		electedAt: e.now, origins: map[ProcessID]*originProgress{}, horizonIndex: v.log.base.Index,
-		changeIndex: v.log.getLastIndex(), needsMembershipReview: true,
-	}
-	for _, logged := range v.log.entries {
-		if logged.kind == commandEntry {
-			progress := v.leader.getOriginProgress(logged.request.origin)
-			progress.accepted, progress.ordered = logged.request.sequence, logged.request.sequence
-		}
+		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log),
+		changeIndex: v.log.GetLastIndex(), needsMembershipReview: true,
 	}
 	e.leaderCount++
 	v.replica.isLeader.Store(true)
@@ -75,13 +68,13 @@ func (v *voter) startLeading() {
 func (v *voter) rewindFollowers() {
 	var rejections []*pb.Message
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
-		index := v.replica.releasedIndex
+		index := v.replica.ReleasedIndex
 		for _, report := range v.candidacyReports {
 			if report.from == p {
 				index = min(index, report.last.Index)
 			}
 		}
-		if index = max(index, v.log.base.Index); p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
+		if index = max(index, v.log.Base.Index); p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
 			rejections = append(rejections, &pb.Message{
 				Type: pb.MsgAppResp.Enum(), From: new(uint64(p.id)), Term: new(v.getTerm()),
 				Reject: new(true), Index: new(progress.Next - 1), RejectHint: &index,
@@ -118,13 +111,13 @@ func (v *voter) canPropose() bool {
 func (v *voter) proposeEntries(data ...[]byte) {
 	e, l := v.replica.engine, v.leader
 	message := &pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(e.self.id)), Entries: make([]*pb.Entry, len(data))}
-	batch := proposedBatch{lastIndex: v.log.getLastIndex() + uint64(len(data))}
+	batch := proposedBatch{lastIndex: v.log.GetLastIndex() + uint64(len(data))}
 	for index := range data {
 		message.Entries[index] = &pb.Entry{Data: data[index]}
-		batch.size += int64(len(data[index])) + entryOverhead
+		batch.size += int64(len(data[index])) + rangelog.EntryOverhead
 	}
 	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
-	previous := v.log.getLast()
+	previous := v.log.GetLast()
 	v.stepRaft(message)
 	if v.processReady(); v.leader != nil && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
 		v.pipelineAppend(previous)
@@ -134,11 +127,11 @@ func (v *voter) proposeEntries(data ...[]byte) {
 // pipelineAppend sends the entries after previous to the followers that have not answered the term's first append.
 // Raft sends them nothing more until then, which would add a round trip to the writes that waited for the election.
 func (v *voter) pipelineAppend(previous storage.Position) {
-	entries, err := v.log.Entries(previous.Index+1, v.log.getLastIndex()+1, maxBatchBytes)
+	entries, err := v.log.GetStorage().Entries(previous.Index+1, v.log.GetLastIndex()+1, maxBatchBytes)
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
 		if err == nil && progress.State == tracker.StateProbe && p.isLive {
 			v.sendDirectMessage(p, &pb.Message{
-				Type: pb.MsgApp.Enum(), LogTerm: &previous.Term, Index: &previous.Index, Entries: entries, Commit: new(v.log.hardState.Commit),
+				Type: pb.MsgApp.Enum(), LogTerm: &previous.Term, Index: &previous.Index, Entries: entries, Commit: new(v.log.HardState.Commit),
 			})
 		}
 	})
@@ -157,7 +150,7 @@ func (v *voter) visitFollowers(visit func(p *peer, progress *tracker.Progress)) 
 func (v *voter) sendHeartbeats(isSelected func(id topology.NodeID, matchIndex uint64) bool) {
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
 		if isSelected(p.id, progress.Match) {
-			v.sendDirectMessage(p, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Commit: new(min(progress.Match, v.log.hardState.Commit))})
+			v.sendDirectMessage(p, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Commit: new(min(progress.Match, v.log.HardState.Commit))})
 		}
 	})
 }
@@ -169,9 +162,9 @@ func (v *voter) sendDirectMessage(p *peer, message *pb.Message) {
 
 func (v *voter) reviewLeadership() (isActive bool) {
 	r, e, l := v.replica, v.replica.engine, v.leader
-	v.releaseProposedBytes(r.releasedIndex)
+	v.releaseProposedBytes(r.ReleasedIndex)
 	if e.now >= l.nextCheckAt {
-		checkedIndex, lastIndex := l.checkedIndex, v.log.getLastIndex()
+		checkedIndex, lastIndex := l.checkedIndex, v.log.GetLastIndex()
 		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.now.Add(e.maxRoundTrip+e.timing.GetSilenceTimeout()), false
 		v.sendHeartbeats(func(id topology.NodeID, matchIndex uint64) bool {
 			isWorking := r.isCoveredBy(e.peers[id])
@@ -179,7 +172,7 @@ func (v *voter) reviewLeadership() (isActive bool) {
 			return isWorking && matchIndex < checkedIndex
 		})
 	}
-	isActive = l.hasLateVoter || l.checkedIndex < v.log.getLastIndex() || len(l.unreleased) > 0
+	isActive = l.hasLateVoter || l.checkedIndex < v.log.GetLastIndex() || len(l.unreleased) > 0
 	if target := l.transferTarget; target != nil && (!r.isCoveredBy(target) || !target.health.canWinElection()) {
 		l.pausedUntil, l.transferTarget, l.isBestPossible = 0, nil, false
 	}
@@ -220,7 +213,7 @@ func (v *voter) reviewTransfer() (isPending bool) {
 		isPending = true
 		holder := r.findSubscriber(p.id)
 		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
-		hasLog := progress.State == tracker.StateReplicate && progress.Next > v.log.getLastIndex()
+		hasLog := progress.State == tracker.StateReplicate && progress.Next > v.log.GetLastIndex()
 		if isStable && hasLog && holder != nil && holder.flags&isLoadedFlag != 0 &&
 			v.compareLeaders(p.id, candidateHealth, best.id, bestHealth) < 0 {
 			best, bestHealth = p, candidateHealth

@@ -12,7 +12,7 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
 	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
 	isUsable := e.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
-	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && isUsable && p.echoAt != 0 {
+	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && isUsable && p.EchoAt != 0 {
 		if e.isOverloadRecent() && silence < 2*e.timing.Period {
 			p.lastFalseAlarmAt, p.overloadTimeout = e.now, min(2*silence, 2*e.timing.Period)
 		} else if silence < e.timing.GetMaxRoundTrip() {
@@ -22,12 +22,12 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	if !p.isResponsive() && (isUsable || p.isLive) {
 		e.setLiveness(p, true)
 	}
-	p.echoAt, p.lastReplyAt = max(echoAt, 1), e.now
+	p.EchoAt, p.lastReplyAt = max(echoAt, 1), e.now
 }
 
 // isTimely reports whether the peer's replies take little longer than the longest round trip that leases allow.
 func (e *Engine) isTimely(p *peer) bool {
-	return p.isLive && p.echoAt == 0 || e.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
+	return p.isLive && p.EchoAt == 0 || e.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
 }
 
 // hasTimelyMajority reports whether a voter that answers late counts as failed. If most are late, the cause is more
@@ -91,7 +91,7 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 		}
 		if p.linkCount == 0 && e.now > p.neededUntil && len(p.holderStream.records) == 0 {
 			e.reopenHolderStream(p)
-			p.holderStream, p.isLive, p.echoAt = nil, false, 0
+			p.holderStream, p.isLive, p.EchoAt = nil, false, 0
 			continue
 		}
 		p.holderStream.needsRenewal = true
@@ -104,7 +104,7 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 			e.nextTickAt = min(e.nextTickAt, timeoutAt)
 		}
 		if p.linkCount > 0 {
-			isMeasuring = isMeasuring || p.isLive && p.echoAt == 0
+			isMeasuring = isMeasuring || p.isLive && p.EchoAt == 0
 			if roundTrip := p.roundTrip.GetEstimate(); roundTrip != 0 && roundTrip <= e.timing.GetMaxRoundTrip() {
 				roundTrips = append(roundTrips, roundTrip)
 			}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
@@ -13,21 +14,21 @@ const maxLoadAttempts = 8
 // loadVisibleRecords reads the keys as of the current visible prefix, whose index it returns. It may block, and is
 // safe for concurrent use. The records are nil if there is no readable copy, or if they exceed maxSize.
 func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Record, visibleIndex uint64, isTooLarge bool) {
-	records, hashes := make([]storage.Record, len(keys)), appendKeyHashes(nil, keys)
+	records, hashes := make([]storage.Record, len(keys)), rangelog.AppendKeyHashes(nil, keys)
 	for range maxLoadAttempts {
 		v := r.view.Load()
-		isLoaded := v.generation != 0
+		isLoaded := v.Generation != 0
 		for index, size := 0, 0; isLoaded && index < len(keys); index++ {
 			if size > maxSize {
 				return nil, 0, true
 			}
 			if records[index] = command.UnloadedRecord; size <= command.MaxReplySize {
-				isLoaded = r.loadRecords(v, v.visibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte))
+				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte))
 				size += len(records[index].Value)
 			}
 		}
 		if isLoaded {
-			return records, v.visibleIndex, false
+			return records, v.VisibleIndex, false
 		}
 	}
 	return nil, 0, false

@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
@@ -74,7 +75,7 @@ type originState struct {
 	hasWindowRoom   bool
 	forwards        map[uint64]*operation
 	forwardList     []*operation
-	uncertainWrites map[keyHash]uncertainWrite
+	uncertainWrites map[rangelog.KeyHash]uncertainWrite
 }
 
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
@@ -116,7 +117,9 @@ func (e *Engine) startOperation(request *command.Request, source hop, timeout ti
 	}
 }
 
-func (op *operation) getMemorySize() int64 { return 2*int64(op.request.GetSize()) + entryOverhead }
+func (op *operation) getMemorySize() int64 {
+	return 2*int64(op.request.GetSize()) + rangelog.EntryOverhead
+}
 
 func (op *operation) getPayload() []byte {
 	if op.payload == nil {

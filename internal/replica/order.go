@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 )
 
 // uncertainWrite is a write that was answered with UNCERTAIN and may still take effect. Only its own path keeps later
@@ -22,7 +23,7 @@ func (op *operation) recordUncertainWrite() {
 		r.uncertainPath = nil // The path has failed twice. Otherwise its timeouts would renew the pin for ever.
 	}
 	for _, key := range op.request.Keys {
-		hash, sequence := hashKey(key), op.sequence
+		hash, sequence := rangelog.HashKey(key), op.sequence
 		if earlier, isFound := e.uncertainWrites[hash]; isFound {
 			sequence = min(sequence, earlier.sequence)
 		}
@@ -45,7 +46,7 @@ func (op *operation) enterPath(path *peer) bool {
 	e := op.replica.engine
 	if len(e.uncertainWrites) > 0 && !op.request.IsReadOnly {
 		for _, key := range op.request.Keys {
-			if earlier, isFound := e.uncertainWrites[hashKey(key)]; isFound && earlier.path != path {
+			if earlier, isFound := e.uncertainWrites[rangelog.HashKey(key)]; isFound && earlier.path != path {
 				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), refused)
 				return false
 			}
@@ -63,7 +64,7 @@ func (op *operation) getOldestPredecessor() uint64 {
 	}
 	sequence := op.replica.forwardedWrites[0].sequence
 	for _, key := range op.request.Keys {
-		if earlier, isFound := op.replica.engine.uncertainWrites[hashKey(key)]; isFound {
+		if earlier, isFound := op.replica.engine.uncertainWrites[rangelog.HashKey(key)]; isFound {
 			sequence = min(sequence, earlier.sequence)
 		}
 	}
@@ -72,13 +73,13 @@ func (op *operation) getOldestPredecessor() uint64 {
 
 // hasReceivedPredecessor reports whether p began to forward to this process no later than oldestPredecessor.
 // Otherwise an earlier process of this node may have proposed a write that is still on its way to the leader.
-func (p *peer) hasReceivedPredecessor(process ProcessID, sequence, oldestPredecessor uint64) bool {
-	if p.firstForward.origin != process {
-		p.firstForward = requestID{origin: process, sequence: sequence}
+func (p *peer) hasReceivedPredecessor(process rangelog.ProcessID, sequence, oldestPredecessor uint64) bool {
+	if p.firstForward.Origin != process {
+		p.firstForward = rangelog.RequestID{Origin: process, Sequence: sequence}
 	}
-	return p.firstForward.sequence <= oldestPredecessor
+	return p.firstForward.Sequence <= oldestPredecessor
 }
 
 func (e *Engine) pruneUncertainWrites() {
-	maps.DeleteFunc(e.uncertainWrites, func(_ keyHash, write uncertainWrite) bool { return e.now > write.until })
+	maps.DeleteFunc(e.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.now > write.until })
 }

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/lease"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/policy"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -27,8 +29,7 @@ type peer struct {
 	holderStream *holderStream
 	linkCount    int           // The number of ranges to which this node subscribes there.
 	neededUntil  clock.Instant // Keeps the stream open, for liveness, without a link.
-	// echoAt and grantAt are the local send times of the latest request that the peer answered and granted.
-	echoAt, grantAt           clock.Instant
+	lease.ReplyTimes
 	lastFalseAlarmAt          clock.Instant // When the peer last answered just after it had timed out.
 	overloadTimeout           time.Duration // Twice that silence, if the cluster was overloaded.
 	lastReplyAt               clock.Instant
@@ -39,9 +40,9 @@ type peer struct {
 	isSlowed                  bool // Its last reply took much longer than the round trip estimate.
 	health                    health
 	stableSince               clock.Instant // The last change of isLive or health.
-	roundTrip                 lease.RoundTrip
-	lead                      lease.Lead // Of the entries that the peer proposes.
-	followerCount             int        // The number of nodes that the peer feeds, as it last reported.
+	roundTrip                 policy.RoundTrip
+	lead                      policy.Lead // Of the entries that the peer proposes.
+	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
 	maxHolderRoundTrip        time.Duration
 	hasQueuedWrites           bool
 	batchingLevel             uint8
@@ -50,12 +51,12 @@ type peer struct {
 	clockPath                 clock.Path
 
 	window       writeWindow
-	echoWaiters  []*replica // Have writes that wait for the peer's next echo.
-	firstForward requestID  // The first command that the peer's process forwarded to this one.
+	echoWaiters  []*replica         // Have writes that wait for the peer's next echo.
+	firstForward rangelog.RequestID // The first command that the peer's process forwarded to this one.
 
 	// The peer as a holder.
 	voterStream *voterStream
-	backoff     lease.Backoff
+	backoff     policy.Backoff
 
 	silenceBatch            uint64 // The log write whose silence report the Raft outbox has.
 	lastConfigurationSentAt clock.Instant
@@ -72,7 +73,7 @@ func (e *Engine) getPeer(id topology.NodeID) *peer {
 }
 
 // isResponsive reports whether the peer has answered a lease request, and still does.
-func (p *peer) isResponsive() bool { return p.isLive && p.echoAt != 0 }
+func (p *peer) isResponsive() bool { return p.isLive && p.EchoAt != 0 }
 
 // countVoters counts the voters that isCounted accepts. It passes nil for a voter that this node has no record of.
 func (e *Engine) countVoters(voters []topology.NodeID, isCounted func(*peer) bool) (count int) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -51,11 +53,11 @@ func (e *Engine) getNodeName(id topology.NodeID) string {
 
 // getKnownVoters returns every node that may be a voter of the range, by any source.
 func (r *replica) getKnownVoters() []topology.NodeID {
-	voters := append(make([]topology.NodeID, 0, 4*maxVoterCount), r.engine.cluster.GetVoters(r.id)...)
+	voters := append(make([]topology.NodeID, 0, 4*field.MaxVoterCount), r.engine.cluster.GetVoters(r.id)...)
 	voters = append(voters, r.getVoters()...)
-	for index := range r.intents {
-		if restriction := r.intents[index].restriction; restriction != nil {
-			voters = append(voters, restriction.voters...)
+	for index := range r.Intents {
+		if restriction := r.Intents[index].Restriction; restriction != nil {
+			voters = append(voters, restriction.Voters...)
 		}
 	}
 	for index := range r.subscribers {
@@ -64,7 +66,7 @@ func (r *replica) getKnownVoters() []topology.NodeID {
 		}
 	}
 	if v := r.voter; v != nil {
-		voters = append(append(voters, v.appliedVoters...), v.log.latestVoters...)
+		voters = append(append(voters, v.appliedVoters...), v.log.LatestVoters...)
 		if v.recovery != nil {
 			voters = append(voters, v.recovery.extraVoters...)
 		}
@@ -83,7 +85,7 @@ func (r *replica) relink() {
 	r.reviewVoterRole()
 	var voters []topology.NodeID
 	var flags subscriptionFlags
-	if r.isLoaded && r.isCopyInEpoch() {
+	if r.IsLoaded && r.IsCopyInEpoch() {
 		flags = isLoadedFlag
 	}
 	if r.voter != nil {
@@ -92,12 +94,12 @@ func (r *replica) relink() {
 	switch {
 	case !r.isLeaving() || slices.ContainsFunc(r.subscribers, func(s subscriber) bool { return s.flags&isRequiredFlag != 0 }):
 		voters = r.getKnownVoters()
-	case r.isLoaded && r.getCommittedMembership().findMember(e.self.id).process == e.processID:
+	case r.IsLoaded && r.GetCommittedMembership().FindMember(e.self.id).Process == e.processID:
 		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
-	case r.isLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
+	case r.IsLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
 		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
 		r.requestRelink()
-	case r.isLoaded || len(r.links) > 0:
+	case r.IsLoaded || len(r.links) > 0:
 		r.discardIntents()
 		r.discardState()
 	}
@@ -114,13 +116,13 @@ func (r *replica) relink() {
 	})
 	for _, id := range voters {
 		p, flags := e.getPeer(id), flags
-		if r.voter != nil && r.isLoaded && p != e.self && slices.Contains(r.getVoters(), id) {
+		if r.voter != nil && r.IsLoaded && p != e.self && slices.Contains(r.getVoters(), id) {
 			flags |= isRequiredFlag
 		}
 		if l := r.findLink(p); l == nil {
 			e.openHolderStream(p)
 			p.linkCount++
-			r.links = append(r.links, link{peer: p, flags: flags})
+			r.links = append(r.links, link{peer: p, Cover: lease.Cover{Voter: &p.ReplyTimes}, flags: flags})
 			r.resubscribe(p)
 		} else if l.flags != flags {
 			l.flags = flags
@@ -148,7 +150,7 @@ func (r *replica) resubscribe(p *peer) {
 	if l == nil {
 		return
 	}
-	if l.isCovering {
+	if l.IsCovering {
 		r.setCover(p, false, 0)
 	}
 	r.forgetSource(p)
@@ -158,30 +160,30 @@ func (r *replica) resubscribe(p *peer) {
 	} else {
 		r.writeSubscription(l)
 	}
-	if r.acknowledged.Index != 0 {
-		r.writeHolderRecord(p, acknowledgeRecord, r.acknowledged.Term, r.acknowledged.Index)
+	if r.Acknowledged.Index != 0 {
+		r.writeHolderRecord(p, acknowledgeRecord, r.Acknowledged.Term, r.Acknowledged.Index)
 	}
 }
 
 // reviewVoterRole starts the voter role when the committed log assigns it, and ends it when nothing does.
 // A new voter has no Raft log, so it begins with recovery like one that lost its disk.
 func (r *replica) reviewVoterRole() {
-	if !r.isLoaded || !r.isCopyInEpoch() || r.log.getLast().IsBefore(r.removedAt) {
+	if !r.IsLoaded || !r.IsCopyInEpoch() || r.Log.GetLast().IsBefore(r.removedAt) {
 		return
 	}
 	self := r.engine.self.id
-	isMember := slices.Contains(r.getCommittedMembership().voters, self)
+	isMember := slices.Contains(r.GetCommittedMembership().Voters, self)
 	switch v := r.voter; {
 	case v == nil && isMember:
-		r.createVoter(r.epoch, recovery.Lost)
-	case v != nil && v.epoch < r.epoch:
+		r.createVoter(r.Epoch, recovery.Lost)
+	case v != nil && v.epoch < r.Epoch:
 		// Until the new epoch is durable here, the old log may be needed to begin another one.
-		if r.hasDurableIndex(r.log.base.Index) {
+		if r.hasDurableIndex(r.Log.Base.Index) {
 			v.remove()
 		}
 		r.requestRelink()
-	case v == nil || isMember || r.getCommittedMembership().removedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
-	case slices.Contains(v.log.latestVoters, self) && r.log.getLast().IsBefore(v.log.getLast()):
+	case v == nil || isMember || r.GetCommittedMembership().RemovedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
+	case slices.Contains(v.log.LatestVoters, self) && r.Log.GetLast().IsBefore(v.log.GetLast()):
 	case r.isRemovalPending():
 		r.requestRelink()
 	default:
@@ -191,8 +193,8 @@ func (r *replica) reviewVoterRole() {
 
 // isRemovalPending reports whether the release of an entry may still need this voter.
 func (r *replica) isRemovalPending() bool {
-	for index := r.visible.Index; index <= r.log.getLastIndex(); index++ {
-		if slices.Contains(r.getMembership(index).voters, r.engine.self.id) {
+	for index := r.Visible.Index; index <= r.Log.GetLastIndex(); index++ {
+		if slices.Contains(r.GetMembership(index).Voters, r.engine.self.id) {
 			return true
 		}
 	}

@@ -8,7 +8,9 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
-	"leasekv/internal/lease"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -20,7 +22,7 @@ const maxRelayCount = 2
 
 // proposal is a client write on its way into the log.
 type proposal struct {
-	requestID
+	rangelog.RequestID
 	originNode topology.NodeID
 	// previous is the origin's preceding request in this range that is not in its committed log, or zero.
 	previous uint64
@@ -35,7 +37,7 @@ type proposal struct {
 	startedAt clock.Instant
 
 	receivedAt clock.Instant
-	ticket     lease.Ticket
+	ticket     policy.Ticket
 	request    *command.Request
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records     []storage.Record
@@ -43,39 +45,24 @@ type proposal struct {
 	isLoading   bool
 }
 
-// originProgress orders the requests of one origin in one range.
-type originProgress struct {
-	accepted uint64 // The last sequence that is in the log or queued for it.
-	ordered  uint64 // The last sequence that was accepted or refused.
-}
-
-func (l *leader) getOriginProgress(origin ProcessID) *originProgress {
-	progress := l.origins[origin]
-	if progress == nil {
-		progress = &originProgress{}
-		l.origins[origin] = progress
-	}
-	return progress
-}
-
-func (p *proposal) getMemorySize() int64 { return int64(len(p.payload)) + entryOverhead }
+func (p *proposal) getMemorySize() int64 { return int64(len(p.payload)) + rangelog.EntryOverhead }
 
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getOutbox(target, transport.RequestChannel)
-	buffer := appendRecord(*outbox, proposalRecord, r.id, p.sequence, uint64(p.originNode), p.previous, p.afterIndex,
+	buffer := appendRecord(*outbox, proposalRecord, r.id, p.Sequence, uint64(p.originNode), p.previous, p.afterIndex,
 		wire.EncodeBool(p.isResent), wire.EncodeBool(p.isAlone), p.relayCount,
-		encodeDuration(r.engine.now.Sub(p.startedAt)+target.roundTrip.GetEstimate()/2))
-	*outbox = wire.AppendBytes(binary.LittleEndian.AppendUint64(buffer, uint64(p.origin)), p.payload)
+		field.EncodeDuration(r.engine.now.Sub(p.startedAt)+target.roundTrip.GetEstimate()/2))
+	*outbox = wire.AppendBytes(binary.LittleEndian.AppendUint64(buffer, uint64(p.Origin)), p.payload)
 }
 
 func (r *replica) receiveProposal(reader *wire.Reader) {
 	e := r.engine
 	p := &proposal{
-		requestID: requestID{sequence: reader.ReadUvarint()}, originNode: readNodeID(reader), previous: reader.ReadUvarint(),
+		RequestID: rangelog.RequestID{Sequence: reader.ReadUvarint()}, originNode: field.ReadNodeID(reader), previous: reader.ReadUvarint(),
 		afterIndex: reader.ReadUvarint(), isResent: reader.ReadBool(), isAlone: reader.ReadBool(),
-		relayCount: reader.ReadUvarint(), startedAt: e.now.Add(-readDuration(reader)), receivedAt: e.now,
+		relayCount: reader.ReadUvarint(), startedAt: e.now.Add(-field.ReadDuration(reader)), receivedAt: e.now,
 	}
-	p.origin, p.payload = ProcessID(reader.ReadUint64()), reader.ReadBytes()
+	p.Origin, p.payload = rangelog.ProcessID(reader.ReadUint64()), reader.ReadBytes()
 	var err error
 	if p.request, err = command.Decode(p.payload); err != nil || p.request.Slot.GetRange(len(e.replicas)) != r.id {
 		reader.Fail()
@@ -90,30 +77,23 @@ func (r *replica) receiveProposal(reader *wire.Reader) {
 	r.activate()
 }
 
-// admitProposal implements the leader's part of rule R5: the log gets a request only after its predecessor, and
-// only if it has no request of that origin with the same or a higher sequence. So the origin may send a request
-// to any voter in any term, any number of times.
+// admitProposal reports whether the leader queues the proposal for its log.
 func (v *voter) admitProposal(p *proposal) bool {
 	r := v.replica
-	progress := v.leader.getOriginProgress(p.origin)
-	if p.sequence <= progress.accepted || p.previous > progress.ordered {
-		return false
+	decision := v.leader.requests.OrderRequest(p.RequestID, p.previous, p.afterIndex, func() bool {
+		return (!r.IsLoaded || !r.GetCommittedMembership().IsForming) && v.assignTicket(p)
+	})
+	if decision == rangelog.AcceptedRequest {
+		v.loadRecords(p)
+	} else if decision == rangelog.RefusedRequest && !p.isResent {
+		r.sendRefusal(p)
 	}
-	progress.ordered = max(progress.ordered, p.sequence)
-	if p.afterIndex < v.leader.horizonIndex || r.isLoaded && r.getCommittedMembership().isForming || !v.assignTicket(p) {
-		if !p.isResent {
-			r.sendRefusal(p)
-		}
-		return false
-	}
-	progress.accepted = p.sequence
-	v.loadRecords(p)
-	return true
+	return decision == rangelog.AcceptedRequest
 }
 
 func (r *replica) sendRefusal(p *proposal) {
 	outbox := r.engine.getOutbox(r.engine.getPeer(p.originNode), transport.RequestChannel)
-	*outbox = binary.LittleEndian.AppendUint64(appendRecord(*outbox, refusalRecord, r.id, p.sequence), uint64(p.origin))
+	*outbox = binary.LittleEndian.AppendUint64(appendRecord(*outbox, refusalRecord, r.id, p.Sequence), uint64(p.Origin))
 }
 
 func (v *voter) dropProposals(isDropped func(*proposal) bool) {
@@ -128,14 +108,14 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 
 // loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
 func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
-	if p.request.IsBlind || p.records != nil && p.loadedIndex >= v.log.base.Index {
+	if p.request.IsBlind || p.records != nil && p.loadedIndex >= v.log.Base.Index {
 		return true
 	}
 	if !p.isLoading {
 		p.isLoading = true
 		v.replica.startLoad(p.request.Keys, func(records []storage.Record, index uint64) {
 			p.records, p.loadedIndex, p.isLoading = records, index, false
-			if records != nil && index >= v.log.base.Index {
+			if records != nil && index >= v.log.Base.Index {
 				v.markDirty()
 			}
 		})
@@ -159,11 +139,11 @@ func (v *voter) processProposals() {
 		return
 	}
 	e := v.replica.engine
-	var batch []*entry
+	var batch []*rangelog.Entry
 	var data [][]byte
 	isBlocked, lead := false, v.getBatchLead()
 	v.dropProposals(func(p *proposal) bool {
-		if !p.isResent && e.now.Sub(p.receivedAt) > lease.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
+		if !p.isResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
 			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
 			e.admission.CancelTicket(len(p.payload))
 			v.replica.sendRefusal(p)
@@ -177,7 +157,7 @@ func (v *voter) processProposals() {
 			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
 			return true
 		}
-		batch, data = append(batch, next), append(data, next.data)
+		batch, data = append(batch, next), append(data, next.Data)
 		return true
 	})
 	if len(data) > 0 {
@@ -201,7 +181,7 @@ func (v *voter) copyProposals(candidate *peer) {
 // pacedVoter is a leader whose first proposal waits for its ticket.
 type pacedVoter struct {
 	voter  *voter
-	ticket lease.Ticket
+	ticket policy.Ticket
 }
 
 func (e *Engine) wakePacedVoters() {
@@ -216,15 +196,15 @@ func (e *Engine) wakePacedVoters() {
 }
 
 // evaluateProposal returns the entry that follows the whole log and batch.
-func (v *voter) evaluateProposal(p *proposal, batch []*entry, lead time.Duration) (*entry, error) {
+func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
 	e, request := v.replica.engine, p.request
 	records := make([]storage.Record, len(request.Keys))
 	if !request.IsBlind {
 		for index, key := range request.Keys {
-			hash := hashKey(key)
-			record := findRecord(batch, key, hash)
+			hash := rangelog.HashKey(key)
+			record := rangelog.FindRecord(batch, key, hash)
 			if record == nil {
-				record = findRecord(v.log.getEntriesAfter(p.loadedIndex), key, hash)
+				record = rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex), key, hash)
 			}
 			if record == nil {
 				record = &p.records[index]
@@ -232,8 +212,8 @@ func (v *voter) evaluateProposal(p *proposal, batch []*entry, lead time.Duration
 			records[index] = *record
 		}
 	}
-	position := storage.Position{Term: v.getTerm(), Index: v.log.getLastIndex() + uint64(len(batch)) + 1}
+	position := storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
 	outcome, when := evaluateScheduled(request, records, e.expiryTime, e.scheduleWrite(v.leader, request, lead), position.Index)
-	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.visibleAt)
-	return decodeEntry(position, encodeCommand(p.requestID, when, outcome.Reply, outcome.Writes))
+	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
+	return rangelog.DecodeEntry(position, rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes))
 }

@@ -11,7 +11,10 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
@@ -50,7 +53,7 @@ func (g *inputGenerator) mutateNumber(valid uint64) uint64 {
 	}
 	nextEpoch := lineage.Epoch(1).GetFirstTerm()
 	return drawElement(g, valid+1, valid-1, valid+2, valid-2, valid+100, lineage.GetNextTerm(valid, 0, 0), 0, 1,
-		drawElement(g, nextEpoch-1, nextEpoch, nextEpoch+valid, math.MaxUint32+1, maxLogIndex, math.MaxUint64))
+		drawElement(g, nextEpoch-1, nextEpoch, nextEpoch+valid, math.MaxUint32+1, consensus.MaxLogIndex, math.MaxUint64))
 }
 
 func (g *inputGenerator) mutatePosition(valid storage.Position) storage.Position {
@@ -61,7 +64,7 @@ func (g *inputGenerator) mutateVoters(valid []topology.NodeID) []topology.NodeID
 	if !g.isMutated() {
 		return valid
 	}
-	voters := make([]topology.NodeID, drawElement(g, 0, 1, 1, 2, 3, maxVoterCount+1))
+	voters := make([]topology.NodeID, drawElement(g, 0, 1, 1, 2, 3, field.MaxVoterCount+1))
 	for index := range voters {
 		voters[index] = topology.NodeID(g.drawInteger(6))
 	}
@@ -88,32 +91,32 @@ func (g *inputGenerator) mutateBytes(valid []byte) []byte {
 func (g *inputGenerator) drawBase(n *testNode) (storage.LogBase, uint64) {
 	v := n.getVoter()
 	if v == nil {
-		return storage.LogBase{Position: n.getReplica().log.getLast(), Voters: n.getReplica().getVoters()}, n.getReplica().leaderTerm
+		return storage.LogBase{Position: n.getReplica().Log.GetLast(), Voters: n.getReplica().getVoters()}, n.getReplica().leaderTerm
 	}
-	return v.log.getBase(v.log.getLastIndex() - uint64(min(drawElement(g, 0, 0, 1, 2, 100), len(v.log.entries)))), v.getTerm()
+	return v.log.GetBase(v.log.GetLastIndex() - uint64(min(drawElement(g, 0, 0, 1, 2, 100), len(v.log.Entries)))), v.getTerm()
 }
 
-func (g *inputGenerator) drawEntries(base storage.LogBase, term uint64) (entries []*entry) {
+func (g *inputGenerator) drawEntries(base storage.LogBase, term uint64) (entries []*rangelog.Entry) {
 	for range g.drawInteger(4) {
 		base.Position = g.mutatePosition(storage.Position{Term: drawElement(g, term, base.Term), Index: base.Index + 1})
-		next, id := &entry{Position: base.Position, kind: entryKind(g.drawInteger(5))}, topology.NodeID(g.drawInteger(6))
-		switch next.kind {
-		case commandEntry:
-			next.data = encodeCommand(requestID{origin: 9, sequence: base.Index}, schedule{}, nil, []storage.Write{{Key: []byte("counter")}})
-		case rosterEntry:
-			next.data = encodeRosterChange([]member{{node: id, process: ProcessID(g.drawInteger(2))}})
-		case voterEntry:
+		next, id := &rangelog.Entry{Position: base.Position, Kind: rangelog.EntryKind(g.drawInteger(5))}, topology.NodeID(g.drawInteger(6))
+		switch next.Kind {
+		case rangelog.CommandEntry:
+			next.Data = rangelog.EncodeCommand(rangelog.RequestID{Origin: 9, Sequence: base.Index}, rangelog.Schedule{}, nil, []storage.Write{{Key: []byte("counter")}})
+		case rangelog.RosterEntry:
+			next.Data = rangelog.EncodeRosterChange([]rangelog.Member{{Node: id, Process: rangelog.ProcessID(g.drawInteger(2))}})
+		case rangelog.VoterEntry:
 			changed := slices.DeleteFunc(slices.Clone(base.Voters), func(other topology.NodeID) bool { return other == id })
 			if len(changed) == len(base.Voters) {
 				changed = append(changed, id)
 			}
 			base.Voters = g.mutateVoters(changed)
-			next.data = encodeVoterChange(id, base.Voters)
-		case digestEntry:
-			next.data = []byte{byte(digestEntry)}
-		case emptyEntry:
+			next.Data = rangelog.EncodeVoterChange(id, base.Voters)
+		case rangelog.DigestEntry:
+			next.Data = []byte{byte(rangelog.DigestEntry)}
+		case rangelog.EmptyEntry:
 		}
-		next.data = g.mutateBytes(next.data)
+		next.Data = g.mutateBytes(next.Data)
 		entries = append(entries, next)
 	}
 	return entries
@@ -130,13 +133,13 @@ func (g *inputGenerator) drawRaftMessage(n *testNode) *pb.Message {
 		Commit: new(g.mutateNumber(base.Index + uint64(g.drawInteger(4)))), Reject: new(g.drawInteger(3) == 2), RejectHint: new(g.mutateNumber(base.Index)),
 	}
 	if message.GetType() == pb.MsgSnap {
-		message.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: buildConfState(g.mutateVoters(base.Voters))}}
-		message.Snapshot.Metadata.ConfState.VotersOutgoing = buildConfState(g.mutateVoters(nil)).GetVoters()
+		message.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: consensus.BuildConfState(g.mutateVoters(base.Voters))}}
+		message.Snapshot.Metadata.ConfState.VotersOutgoing = consensus.BuildConfState(g.mutateVoters(nil)).GetVoters()
 		return message
 	}
 	for _, next := range g.drawEntries(base, term) {
-		entryType := pb.EntryType(g.mutateNumber(wire.EncodeBool(next.kind == voterEntry)))
-		message.Entries = append(message.Entries, g.buildRaftEntry(next.Position, entryType, next.data))
+		entryType := pb.EntryType(g.mutateNumber(wire.EncodeBool(next.Kind == rangelog.VoterEntry)))
+		message.Entries = append(message.Entries, g.buildRaftEntry(next.Position, entryType, next.Data))
 	}
 	return message
 }
@@ -150,10 +153,10 @@ func (g *inputGenerator) sendRecoveryAnswers(n *testNode) {
 	base, term := g.drawBase(drawElement(g, n, g.nodes[0]))
 	answer := &recoveryAnswer{base: storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}}
 	answer.entries = g.drawEntries(answer.base, term)
-	suffix := entryLog{base: answer.base.Position, entries: answer.entries}
+	suffix := rangelog.Log{Base: answer.base.Position, Entries: answer.entries}
 	answer.Answer = recovery.Answer{
-		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(suffix.getLast()),
-		CommitIndex: g.mutateNumber(suffix.getLastIndex()), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
+		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(suffix.GetLast()),
+		CommitIndex: g.mutateNumber(suffix.GetLastIndex()), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
 	}
 	for _, from := range g.nodes[:testVoterCount] {
 		if from != n {
@@ -222,7 +225,7 @@ func (g *inputGenerator) runStoredState() {
 			if g.drawInteger(2) == 1 {
 				stored.Base = storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}
 				stored.Base.Index = min(stored.Base.Index, math.MaxUint64-10)
-				stored.Entries = buildLogEntries(g.drawEntries(stored.Base, term))
+				stored.Entries = consensus.BuildLogEntries(g.drawEntries(stored.Base, term))
 			}
 			stored.HardState = storage.HardState{
 				Term: g.mutateNumber(max(term, stored.Base.Term)), Vote: topology.NodeID(g.drawInteger(6)),
@@ -232,7 +235,7 @@ func (g *inputGenerator) runStoredState() {
 		})
 		isStateMutated := g.drawInteger(3) == 2
 		if isStateMutated {
-			encoded := g.mutateBytes(metadata{membership: &membership{voters: g.mutateVoters(base.Voters)}, lineage: n.getReplica().lineage.GetPrefix(base.Position)}.encode())
+			encoded := g.mutateBytes(rangelog.Metadata{Membership: &rangelog.Membership{Voters: g.mutateVoters(base.Voters)}, Lineage: n.getReplica().Lineage.GetPrefix(base.Position)}.Encode())
 			update := storage.Update{Applied: g.mutatePosition(base.Position), Metadata: encoded}
 			g.requireNoError(n.store.Apply([]storage.Update{drawElement(g, update, update, storage.Update{Clear: true})}))
 		}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -24,7 +25,7 @@ func (n *testNode) requireRejections(expectedCount uint64, cause string) {
 }
 
 func buildAppend(v *voter) *pb.Message {
-	last := v.log.getLast()
+	last := v.log.GetLast()
 	return &pb.Message{Type: pb.MsgApp.Enum(), Term: new(v.getTerm()), LogTerm: &last.Term, Index: &last.Index}
 }
 
@@ -38,7 +39,7 @@ func TestInvalidRaftMessageIsDropped(t *testing.T) {
 		}
 	}
 	changeVoter := func(id topology.NodeID, voters ...topology.NodeID) edit {
-		return addEntry(pb.EntryConfChange, encodeVoterChange(id, voters))
+		return addEntry(pb.EntryConfChange, rangelog.EncodeVoterChange(id, voters))
 	}
 	setSnapshot := func(state *pb.ConfState) edit {
 		return func(m *pb.Message) {
@@ -63,7 +64,7 @@ func TestInvalidRaftMessageIsDropped(t *testing.T) {
 		"decreasing term":        {false, "cannot follow", []edit{addEmptyEntry, func(m *pb.Message) { *m.Entries[0].Term-- }}},
 		"undecodable entry":      {false, "malformed", []edit{addEntry(pb.EntryNormal, []byte{99})}},
 		"change without voters":  {false, "has type", []edit{addEntry(pb.EntryConfChange, nil)}},
-		"voters without change":  {false, "has type", []edit{addEntry(pb.EntryNormal, encodeVoterChange(3, []topology.NodeID{1, 2}))}},
+		"voters without change":  {false, "has type", []edit{addEntry(pb.EntryNormal, rangelog.EncodeVoterChange(3, []topology.NodeID{1, 2}))}},
 		"removal of every voter": {false, "does not turn", []edit{changeVoter(1, 4), changeVoter(2, 4), changeVoter(3, 4)}},
 		"addition of node 0":     {false, "malformed", []edit{changeVoter(0, 0, 1, 2, 3)}},
 		"snapshot without voter": {false, "voter set", []edit{setSnapshot(nil)}},
@@ -95,7 +96,7 @@ func TestCommitIndexBeyondJustTruncatedLogMarksLogLost(t *testing.T) {
 	c := newTestCluster(t)
 	from, to := c.findNode(raft.StateLeader).id, c.findNode(raft.StateFollower)
 	v := to.getVoter()
-	last, longAppend, shortAppend := v.log.getLast(), buildAppend(v), buildAppend(v)
+	last, longAppend, shortAppend := v.log.GetLast(), buildAppend(v), buildAppend(v)
 	for offset := range uint64(3) {
 		longAppend.Entries = append(longAppend.Entries, &pb.Entry{Term: &last.Term, Index: new(last.Index + 1 + offset)})
 	}
@@ -117,7 +118,7 @@ func TestInvalidRecoveryAnswerIsDropped(t *testing.T) {
 		"end at":        func(a *recoveryAnswer) { a.entries[0].Term++ },
 		"cannot follow": func(a *recoveryAnswer) { a.Term, a.base.Term = a.Term+1, a.Term+1 },
 		"voter set":     func(a *recoveryAnswer) { a.base.Term-- },
-		"does not turn": func(a *recoveryAnswer) { a.entries[0].data = encodeVoterChange(1, []topology.NodeID{4}) },
+		"does not turn": func(a *recoveryAnswer) { a.entries[0].Data = rangelog.EncodeVoterChange(1, []topology.NodeID{4}) },
 	} {
 		t.Run(cause, func(t *testing.T) {
 			defer reportPanic(t)
@@ -127,7 +128,7 @@ func TestInvalidRecoveryAnswerIsDropped(t *testing.T) {
 			answer := from.getReplica().describeLog()
 			answer.base.Position = answer.Last
 			answer.Last.Index++
-			answer.entries = []*entry{{Position: answer.Last}}
+			answer.entries = []*rangelog.Entry{{Position: answer.Last}}
 			edit(answer)
 			to.receiveRecord(from.id, appendRecoveryAnswer(nil, 0, to.getVoter().recovery.nonce, answer))
 			to.requireRejections(1, cause)
@@ -146,7 +147,7 @@ func TestInconsistentStoredLogRecoversAsLost(t *testing.T) {
 		"nonzero":                func(l *storage.RangeLog) { l.Base.Voters = []topology.NodeID{0, 1, 2, 3} },
 		"cannot follow":          func(l *storage.RangeLog) { l.Entries[len(l.Entries)-1].Term-- },
 		"entry with term":        func(l *storage.RangeLog) { l.Entries[0].Data = []byte{99} },
-		"does not turn":          func(l *storage.RangeLog) { l.Entries[0].Data = encodeVoterChange(1, []topology.NodeID{4}) },
+		"does not turn":          func(l *storage.RangeLog) { l.Entries[0].Data = rangelog.EncodeVoterChange(1, []topology.NodeID{4}) },
 		"voter metadata":         func(l *storage.RangeLog) { l.Metadata = []byte{99} },
 	} {
 		t.Run(cause, func(t *testing.T) {

@@ -9,6 +9,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -43,8 +46,8 @@ func (v *voter) sendRaftMessage(message *pb.Message) {
 	if message.GetType() == pb.MsgSnap {
 		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
 		v.rawNode.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
-		if l := v.leader; l != nil && l.offeredIndex != v.log.base.Index {
-			l.offeredIndex, l.offerExpiresAt = v.log.base.Index, e.now.Add(e.timing.Period)
+		if l := v.leader; l != nil && l.offeredIndex != v.log.Base.Index {
+			l.offeredIndex, l.offerExpiresAt = v.log.Base.Index, e.now.Add(e.timing.Period)
 		}
 	}
 }
@@ -94,7 +97,7 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 			return
 		}
 	case pb.MsgHeartbeat:
-		if message.GetTerm() >= v.getTerm() && message.GetCommit() > v.log.getLastIndex() {
+		if message.GetTerm() >= v.getTerm() && message.GetCommit() > v.log.GetLastIndex() {
 			v.markLogLost() // The leader sends only a commit index that this voter has acknowledged.
 			return
 		}
@@ -114,7 +117,7 @@ func (v *voter) receiveAppend(message *pb.Message) {
 		return
 	}
 	v.stepRaft(message)
-	mayReplace := v.log.addReceived(entries)
+	mayReplace := v.log.AddReceived(entries)
 	if mayReplace {
 		v.processReady()
 	}
@@ -124,7 +127,7 @@ func (v *voter) receiveAppend(message *pb.Message) {
 // If the leader's entry is committed too, checkCopies stops the range.
 func (v *voter) conflictsWithCommitted(message *pb.Message) bool {
 	isConflict := func(term, index uint64) bool {
-		return index >= v.log.base.Index && index <= v.log.hardState.Commit && v.log.getPosition(index).Term != term
+		return index >= v.log.Base.Index && index <= v.log.HardState.Commit && v.log.GetPosition(index).Term != term
 	}
 	return isConflict(message.GetLogTerm(), message.GetIndex()) ||
 		slices.ContainsFunc(message.GetEntries(), func(appended *pb.Entry) bool { return isConflict(appended.GetTerm(), appended.GetIndex()) })
@@ -133,11 +136,11 @@ func (v *voter) conflictsWithCommitted(message *pb.Message) bool {
 // acceptsTerm observes the epoch of a peer's term, and reports whether a running voter of that epoch is here.
 func (r *replica) acceptsTerm(term uint64) bool {
 	r.observeEpoch(lineage.GetEpoch(term))
-	return r.isVoting() && lineage.GetEpoch(term) == r.epoch
+	return r.isVoting() && lineage.GetEpoch(term) == r.Epoch
 }
 
 func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
-	var silences []silence
+	var silences []lease.Silence
 	for reader.HasMore() {
 		kind, r := readKind(reader), e.readReplica(reader)
 		switch kind {
@@ -145,18 +148,18 @@ func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
 			message := &pb.Message{}
 			if proto.Unmarshal(reader.ReadBytes(), message) != nil {
 				reader.Fail()
-			} else if r.acceptsMessage(from.id, validateRaftMessage(message, from.id, e.self.id)) && r.acceptsTerm(message.GetTerm()) {
+			} else if r.acceptsMessage(from.id, consensus.ValidateRaftMessage(message, from.id, e.self.id)) && r.acceptsTerm(message.GetTerm()) {
 				r.voter.receiveRaftMessage(message)
 			}
 		case silenceRecord:
 			silences = readSilences(reader)
 		case durableRecord:
-			if position := readPosition(reader); r.isVoting() && reader.GetError() == nil {
-				r.voter.recordDurableAck(durableAck{voter: from.id, Position: position, receivedAt: e.now, silences: silences})
+			if position := field.ReadPosition(reader); r.isVoting() && reader.GetError() == nil {
+				r.voter.recordDurableAck(lease.DurableAck{Voter: from.id, Position: position, ReceivedAt: e.now, Silences: silences})
 			}
 		case leaderlessRecord:
 			report := readLeaderlessReport(from, reader)
-			if reader.GetError() == nil && r.acceptsMessage(from.id, validateTerm(report.term)) && r.acceptsTerm(report.term) {
+			if reader.GetError() == nil && r.acceptsMessage(from.id, consensus.ValidateTerm(report.term)) && r.acceptsTerm(report.term) {
 				r.voter.receiveLeaderlessReport(report)
 			}
 		case recoveryQueryRecord:

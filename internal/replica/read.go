@@ -3,7 +3,7 @@ package replica
 import (
 	"slices"
 
-	"leasekv/internal/clock"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
@@ -15,10 +15,10 @@ func (r *replica) startRead(op *operation) bool {
 		r.settle()
 		v = r.view.Load()
 	}
-	if v.generation == 0 {
+	if v.Generation == 0 {
 		return false
 	}
-	op.target = v.findBlocker(appendKeyHashes(nil, op.request.Keys), v.visibleIndex, e.wall)
+	op.target = v.FindBlocker(rangelog.AppendKeyHashes(nil, op.request.Keys), v.VisibleIndex, e.wall)
 	if op.target.Index == 0 {
 		r.loadRead(op)
 		return true
@@ -39,7 +39,7 @@ func (r *replica) addWaiter(op *operation) {
 // notifyWaiters continues the operations whose target is visible, or has proved not to be in the log.
 func (r *replica) notifyWaiters() {
 	r.waiters = slices.DeleteFunc(r.waiters, func(op *operation) bool {
-		if !r.isLoaded || r.install != nil || r.visible.IsBefore(op.target) {
+		if !r.IsLoaded || r.install != nil || r.Visible.IsBefore(op.target) {
 			return false
 		}
 		if op.needsEntry {
@@ -90,7 +90,7 @@ func (r *replica) reviewOperations() (isActive bool) {
 	if len(r.unconfirmed) > 0 {
 		// Rule R4: replies to requests that were sent after the read arrived replace the duration and the roster.
 		q := r.buildQuorum()
-		confirmedAt := q.getMajorityTime(func(p *peer) clock.Instant { return p.echoAt })
+		confirmedAt := q.GetConfirmationTime()
 		r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(op *operation) bool {
 			if !r.hasLiveMajority() && !r.mayRegainMajority() {
 				op.refuse()

@@ -6,6 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/topology"
 )
 
@@ -19,54 +22,54 @@ func (r *replica) requestMembershipReview() {
 // reviewMembership proposes the next change of the roster or the voter set, once the previous one is released.
 func (v *voter) reviewMembership() {
 	r, e, l := v.replica, v.replica.engine, v.leader
-	if !r.isLoaded || min(r.releasedIndex, r.log.getLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
+	if !r.IsLoaded || min(r.ReleasedIndex, r.Log.GetLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
 		return
 	}
-	current := r.getCommittedMembership()
+	current := r.GetCommittedMembership()
 	changes, configured := v.listRosterChanges(current), e.cluster.GetVoters(r.id)
-	if current.isForming && !v.hasWorkingMajority(configured) {
+	if current.IsForming && !v.hasWorkingMajority(configured) {
 		changes = nil
 	}
 	switch {
-	case len(changes) > 0 || current.removedVoter != 0:
-		v.proposeEntries(encodeRosterChange(changes))
+	case len(changes) > 0 || current.RemovedVoter != 0:
+		v.proposeEntries(rangelog.EncodeRosterChange(changes))
 		e.counters.RosterChangeCount++
-	case slices.Equal(current.voters, configured):
-		l.needsMembershipReview = current.isForming
+	case slices.Equal(current.Voters, configured):
+		l.needsMembershipReview = current.IsForming
 		return
-	case !v.proposeVoterChange(current.voters, configured):
+	case !v.proposeVoterChange(current.Voters, configured):
 		return
 	}
 	e.tickBudget.rosterChanges--
-	l.changeIndex = v.log.getLastIndex()
+	l.changeIndex = v.log.GetLastIndex()
 }
 
 // listRosterChanges admits the holders that this voter grants to, and removes those that will not return.
 // A holder that is merely silent stays: the voters' grant ages expire it without delaying a write.
-func (v *voter) listRosterChanges(current *membership) (changes []member) {
+func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []rangelog.Member) {
 	r, e := v.replica, v.replica.engine
 	for index := range r.subscribers {
 		holder := &r.subscribers[index]
-		admitted := member{node: holder.node, process: holder.stream.grantee.process, grantDuration: holder.stream.grantDuration}
-		existing := current.findMember(holder.node)
-		if existing.process == admitted.process && e.isOverloadRecent() {
+		admitted := rangelog.Member{Node: holder.node, Process: holder.stream.grantee.process, GrantDuration: holder.stream.grantDuration}
+		existing := current.FindMember(holder.node)
+		if existing.Process == admitted.Process && e.isOverloadRecent() {
 			e.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
 			continue
 		}
-		if holder.stream.isGranted && holder.flags&isLeavingFlag == 0 && admitted.grantDuration != 0 &&
+		if holder.stream.isGranted && holder.flags&isLeavingFlag == 0 && admitted.GrantDuration != 0 &&
 			e.cluster.GetNode(holder.node) != nil && existing != admitted {
 			changes = append(changes, admitted)
 		}
 	}
 	admitted := changes
-	for _, m := range current.roster {
-		holder := r.findSubscriber(m.node)
-		isLeaving := holder != nil && holder.flags&isLeavingFlag != 0 || holder == nil && !e.isPlaced(m.node, r.id)
-		if _, isReplaced := searchMembers(admitted, m.node); !isReplaced && (isLeaving || e.isSuperseded(m.node, m.process)) {
-			changes = append(changes, member{node: m.node})
+	for _, m := range current.Roster {
+		holder := r.findSubscriber(m.Node)
+		isLeaving := holder != nil && holder.flags&isLeavingFlag != 0 || holder == nil && !e.isPlaced(m.Node, r.id)
+		if _, isReplaced := rangelog.SearchMembers(admitted, m.Node); !isReplaced && (isLeaving || e.isSuperseded(m.Node, m.Process)) {
+			changes = append(changes, rangelog.Member{Node: m.Node})
 		}
 	}
-	slices.SortFunc(changes, func(a, b member) int { return cmp.Compare(a.node, b.node) })
+	slices.SortFunc(changes, func(a, b rangelog.Member) int { return cmp.Compare(a.Node, b.Node) })
 	return changes
 }
 
@@ -83,7 +86,7 @@ func (v *voter) listWorkingVoters() []topology.NodeID {
 
 func (v *voter) hasWorkingMajority(voters []topology.NodeID) bool {
 	working := slices.DeleteFunc(v.listWorkingVoters(), func(id topology.NodeID) bool { return !slices.Contains(voters, id) })
-	return len(working) >= getMajority(len(voters))
+	return len(working) >= rangelog.GetMajority(len(voters))
 }
 
 // proposeVoterChange takes one step from the current voter set towards the configured one (rule R7), if the
@@ -103,21 +106,21 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 		}
 	}
 	isRemovedWorking := slices.Contains(working, removed)
-	change := &membershipChange{}
+	change := &rangelog.MembershipChange{}
 	switch {
 	case removed != 0 && !isRemovedWorking && (added != 0 || len(current) > len(configured)),
 		isRemovedWorking && len(current) > len(configured) && len(working) == len(current):
-		change.changedVoter = removed
-		change.voters = slices.DeleteFunc(slices.Clone(current), func(id topology.NodeID) bool { return id == removed })
-	case added != 0 && len(current) < maxVoterCount && (len(working) >= getMajority(len(current)+1) || len(current) == 1):
-		change.changedVoter, change.voters = added, slices.Sorted(slices.Values(append(slices.Clone(current), added)))
+		change.ChangedVoter = removed
+		change.Voters = slices.DeleteFunc(slices.Clone(current), func(id topology.NodeID) bool { return id == removed })
+	case added != 0 && len(current) < field.MaxVoterCount && (len(working) >= rangelog.GetMajority(len(current)+1) || len(current) == 1):
+		change.ChangedVoter, change.Voters = added, slices.Sorted(slices.Values(append(slices.Clone(current), added)))
 	default:
 		return false
 	}
-	if len(change.voters) == 0 || validateVoterChanges(v.log.latestVoters, []*entry{{kind: voterEntry, change: change}}) != nil {
+	if len(change.Voters) == 0 || consensus.ValidateVoterChanges(v.log.LatestVoters, []*rangelog.Entry{{Kind: rangelog.VoterEntry, Change: change}}) != nil {
 		return false // The voter set of the stored copy contradicts the Raft log.
 	}
-	_ = v.rawNode.ProposeConfChange(buildConfChange(change, encodeVoterChange(change.changedVoter, change.voters))) // A dropped change is proposed again.
+	_ = v.rawNode.ProposeConfChange(consensus.BuildConfChange(change, rangelog.EncodeVoterChange(change.ChangedVoter, change.Voters))) // A dropped change is proposed again.
 	v.processReady()
 	v.markDirty()
 	return true

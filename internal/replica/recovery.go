@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
-	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -33,7 +33,7 @@ type recoveryState struct {
 
 // hasWaitedOutCandidacy reports whether every vote and answer that an earlier state of this voter gave has lost its effect.
 func (e *Engine) hasWaitedOutCandidacy(since clock.Instant) bool {
-	return e.reading.GetMinAge(since) > lease.AddDriftMargin(e.timing.GetMaxCandidacy())
+	return e.reading.GetMinAge(since) > clock.AddDriftMargin(e.timing.GetMaxCandidacy())
 }
 
 // restartRecovery replaces the voter by a recovering one with the same log, which is worth at most logState.
@@ -70,16 +70,16 @@ func (v *voter) checkGeneration(known, expected recovery.Generation) {
 // rebaseOnStore replaces a log that ends before the stored state by an empty one that starts there.
 func (v *voter) rebaseOnStore() {
 	r := v.replica
-	if r.isLoaded && r.durableIndex >= r.log.base.Index && v.log.getLast().IsBefore(r.log.getPosition(r.durableIndex)) {
-		v.resetLog(r.log.getPosition(r.durableIndex), r.getMembership(r.durableIndex).voters)
+	if r.IsLoaded && r.DurableIndex >= r.Log.Base.Index && v.log.GetLast().IsBefore(r.Log.GetPosition(r.DurableIndex)) {
+		v.resetLog(r.Log.GetPosition(r.DurableIndex), r.GetMembership(r.DurableIndex).Voters)
 	}
 }
 
 // resetLog replaces the log in memory by an empty one that starts at a committed position.
 func (v *voter) resetLog(base storage.Position, voters []topology.NodeID) {
 	term := max(v.getTerm(), base.Term)
-	v.log = newRaftLog(storage.LogBase{Position: base, Voters: voters})
-	v.log.hardState = storage.HardState{Term: term, Commit: base.Index}
+	v.log = consensus.NewRaftLog(storage.LogBase{Position: base, Voters: voters})
+	v.log.HardState = storage.HardState{Term: term, Commit: base.Index}
 }
 
 func (v *voter) reviewRecovery() {
@@ -93,8 +93,8 @@ func (v *voter) reviewRecovery() {
 	}
 	switch {
 	case state.isDecided:
-		r.raiseReleasedIndex(v.log.base.Index)
-		if r.hasDurablePosition(v.log.base) {
+		r.raiseReleasedIndex(v.log.Base.Index)
+		if r.hasDurablePosition(v.log.Base) {
 			v.writeRecoveredLog()
 		}
 	case state.queriedAt != 0 && e.now.Sub(state.queriedAt) <= e.timing.GetMaxCandidacy():
@@ -110,9 +110,9 @@ func (v *voter) reviewRecovery() {
 		state.priorGeneration = r.generations[e.self.id]
 		v.sendRecoveryQueries(0)
 	// The keys come first, through the feed, so that the answers need to carry only the end of the log.
-	case r.isSnapshotPending || v.log.base.Index == 0 && (!r.isLoaded || !r.hasDurableIndex(r.log.base.Index)):
+	case r.isSnapshotPending || v.log.Base.Index == 0 && (!r.IsLoaded || !r.hasDurableIndex(r.Log.Base.Index)):
 	default:
-		r.hasDurableIndex(r.storedIndex)
+		r.hasDurableIndex(r.StoredIndex)
 		if e.hasWaitedOutCandidacy(state.startedAt) && e.tickBudget.recoveries > 0 {
 			e.tickBudget.recoveries--
 			v.proposeGeneration()
@@ -143,7 +143,7 @@ func (v *voter) proposeGeneration() {
 func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 	r, e, state := v.replica, v.replica.engine, v.recovery
 	state.nonce, state.queriedAt = e.options.Random.Uint64(), e.now
-	query := recoveryQuery{nonce: state.nonce, epoch: r.epoch, generation: generation, last: v.log.getLast(), durableIndex: r.durableIndex}
+	query := recoveryQuery{nonce: state.nonce, epoch: r.Epoch, generation: generation, last: v.log.GetLast(), durableIndex: r.DurableIndex}
 	for _, id := range r.getKnownVoters() {
 		if id != e.self.id {
 			r.sendRecoveryQuery(e.getPeer(id), query)
@@ -155,7 +155,7 @@ func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 // getLogState ignores a fence.
 func (r *replica) getLogState() recovery.State {
 	switch v := r.voter; {
-	case v == nil || v.epoch < r.epoch:
+	case v == nil || v.epoch < r.Epoch:
 		return recovery.Lost
 	case v.recovery == nil:
 		return recovery.Running
@@ -167,16 +167,16 @@ func (r *replica) getLogState() recovery.State {
 func (r *replica) describeLog() *recoveryAnswer {
 	e := r.engine
 	answer := &recoveryAnswer{Answer: recovery.Answer{
-		From: e.self.id, State: r.getLogState(), Term: r.epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
+		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
 		Generations: r.generations, ConfigurationVersion: e.cluster.GetID().Rank,
 	}}
 	switch v := r.voter; {
 	case r.isFenced():
 		answer.State = recovery.Stopped
-	case v != nil && v.epoch == r.epoch && v.log.base.Index != 0:
-		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getTerm(), v.log.hardState.Commit, v.log.getLast(), v.leader != nil
-		answer.CommittedVoters, answer.LatestVoters = v.log.getVoters(answer.CommitIndex), v.log.latestVoters
-	case r.isLoaded && r.removedAt.IsBefore(r.log.getLast()):
+	case v != nil && v.epoch == r.Epoch && v.log.Base.Index != 0:
+		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getTerm(), v.log.HardState.Commit, v.log.GetLast(), v.leader != nil
+		answer.CommittedVoters, answer.LatestVoters = v.log.GetVoters(answer.CommitIndex), v.log.LatestVoters
+	case r.IsLoaded && r.removedAt.IsBefore(r.Log.GetLast()):
 		answer.LatestVoters = r.getVoters()
 	default:
 		answer.LatestVoters = r.successors
@@ -193,7 +193,7 @@ func (r *replica) receiveRecoveryQuery(from *peer, query recoveryQuery) {
 	}
 	if v := r.voter; r.isVoting() {
 		// The channel's order guarantees that no acknowledgement of the querier's earlier state is still in flight.
-		v.durableAcks = slices.DeleteFunc(v.durableAcks, func(ack durableAck) bool { return ack.voter == from.id })
+		v.DiscardAcks(from.id)
 	} else if !e.hasWaitedOutCandidacy(e.startedAt) {
 		return
 	}
@@ -207,12 +207,12 @@ func (r *replica) receiveRecoveryQuery(from *peer, query recoveryQuery) {
 		answer.Generations = answer.Generations.Merge(nil)
 		answer.Generations[from.id] = priorGeneration
 		if v := r.voter; query.last.IsBefore(answer.Last) {
-			if v.log.hasPosition(query.last) {
+			if v.log.HasPosition(query.last) {
 				answer.base.Position = query.last
 			} else {
-				answer.base = v.log.getBase(max(min(query.durableIndex, answer.CommitIndex), v.log.base.Index))
+				answer.base = v.log.GetBase(max(min(query.durableIndex, answer.CommitIndex), v.log.Base.Index))
 			}
-			answer.entries = v.log.getEntriesAfter(answer.base.Index)
+			answer.entries = v.log.GetEntriesAfter(answer.base.Index)
 		}
 		r.sendRecoveryAnswer(from, query.nonce, answer)
 	})
@@ -277,18 +277,18 @@ func (v *voter) finishRecovery() {
 		if highest.base.Index == 0 {
 			return
 		}
-		if highest.base.Position != v.log.getLast() {
-			v.log = newRaftLog(highest.base)
+		if highest.base.Position != v.log.GetLast() {
+			v.log = consensus.NewRaftLog(highest.base)
 		}
 		for _, next := range highest.entries {
-			v.log.appendEntry(next)
+			v.log.AppendEntry(next)
 		}
 	}
-	commitIndex := v.log.base.Index
+	commitIndex := v.log.Base.Index
 	for _, answer := range round.Answers {
 		commitIndex = max(commitIndex, answer.CommitIndex)
 	}
-	v.log.hardState = storage.HardState{Term: round.GetHighestTerm(), Vote: r.engine.self.id, Commit: min(commitIndex, v.log.getLastIndex())}
+	v.log.HardState = storage.HardState{Term: round.GetHighestTerm(), Vote: r.engine.self.id, Commit: min(commitIndex, v.log.GetLastIndex())}
 	r.mergeGenerations(round.MergeGenerations())
 	r.engine.counters.RecoveryCount++
 	state.isDecided, state.answers = true, nil
@@ -300,9 +300,9 @@ func (v *voter) finishRecovery() {
 func (v *voter) writeRecoveredLog() {
 	r := v.replica
 	v.recovery.isDecided, v.recovery.isWriting, r.isLogLost = true, true, false
-	base := v.log.getBase(v.log.base.Index)
+	base := v.log.GetBase(v.log.Base.Index)
 	r.engine.queueLogUpdate(&storage.LogUpdate{
-		Range: r.id, Clear: true, Base: &base, Entries: buildLogEntries(v.log.entries), HardState: v.log.hardState,
+		Range: r.id, Clear: true, Base: &base, Entries: consensus.BuildLogEntries(v.log.Entries), HardState: v.log.HardState,
 	}, func() {
 		if r.voter == v {
 			v.startRaft()

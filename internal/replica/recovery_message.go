@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -24,7 +26,7 @@ type recoveryQuery struct {
 type recoveryAnswer struct {
 	recovery.Answer
 	base    storage.LogBase
-	entries []*entry
+	entries []*rangelog.Entry
 }
 
 func (r *replica) sendRecoveryQuery(to *peer, query recoveryQuery) {
@@ -36,7 +38,7 @@ func (r *replica) sendRecoveryQuery(to *peer, query recoveryQuery) {
 func readRecoveryQuery(reader *wire.Reader) recoveryQuery {
 	return recoveryQuery{
 		nonce: reader.ReadUvarint(), epoch: readEpoch(reader), generation: recovery.Generation(reader.ReadUvarint()),
-		last: readPosition(reader), durableIndex: reader.ReadUvarint(),
+		last: field.ReadPosition(reader), durableIndex: reader.ReadUvarint(),
 	}
 }
 
@@ -49,11 +51,11 @@ func appendRecoveryAnswer(buffer []byte, rangeID topology.RangeID, nonce uint64,
 	buffer = appendRecord(buffer, recoveryAnswerRecord, rangeID, nonce, uint64(answer.State), wire.EncodeBool(answer.IsLeader),
 		answer.Term, answer.CommitIndex, answer.Last.Term, answer.Last.Index, answer.Witnessed.Term, answer.Witnessed.Index,
 		answer.ConfigurationVersion)
-	buffer = answer.Generations.AppendTo(appendVoters(appendVoters(buffer, answer.CommittedVoters), answer.LatestVoters))
-	buffer = appendVoters(wire.AppendUvarints(buffer, answer.base.Term, answer.base.Index), answer.base.Voters)
+	buffer = answer.Generations.AppendTo(field.AppendVoters(field.AppendVoters(buffer, answer.CommittedVoters), answer.LatestVoters))
+	buffer = field.AppendVoters(wire.AppendUvarints(buffer, answer.base.Term, answer.base.Index), answer.base.Voters)
 	buffer = wire.AppendUvarints(buffer, uint64(len(answer.entries)))
 	for _, next := range answer.entries {
-		buffer = appendEntry(buffer, next)
+		buffer = rangelog.AppendEntry(buffer, next)
 	}
 	return buffer
 }
@@ -62,15 +64,15 @@ func readRecoveryAnswer(from *peer, reader *wire.Reader) (nonce uint64, _ *recov
 	nonce = reader.ReadUvarint()
 	answer := &recoveryAnswer{
 		Answer: recovery.Answer{
-			From: from.id, State: readEnum(reader, recovery.StateCount), IsLeader: reader.ReadBool(),
-			Term: reader.ReadUvarint(), CommitIndex: reader.ReadUvarint(), Last: readPosition(reader), Witnessed: readPosition(reader),
-			ConfigurationVersion: reader.ReadUvarint(), CommittedVoters: readVoters(reader), LatestVoters: readVoters(reader),
+			From: from.id, State: field.ReadEnum(reader, recovery.StateCount), IsLeader: reader.ReadBool(),
+			Term: reader.ReadUvarint(), CommitIndex: reader.ReadUvarint(), Last: field.ReadPosition(reader), Witnessed: field.ReadPosition(reader),
+			ConfigurationVersion: reader.ReadUvarint(), CommittedVoters: field.ReadVoters(reader), LatestVoters: field.ReadVoters(reader),
 			Generations: recovery.ReadGenerations(reader),
 		},
-		base: storage.LogBase{Position: readPosition(reader), Voters: readVoters(reader)},
+		base: storage.LogBase{Position: field.ReadPosition(reader), Voters: field.ReadVoters(reader)},
 	}
 	for offset := range uint64(reader.ReadCount()) {
-		next := readEntry(reader)
+		next := rangelog.ReadEntry(reader)
 		if next == nil || next.Index != answer.base.Index+offset+1 {
 			reader.Fail()
 			break

@@ -6,49 +6,34 @@ import (
 	"sync/atomic"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
-	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
-// replica is this node's copy of one range. While it is loaded,
-//
-//	log.base.Index <= storedIndex <= visible.Index <= min(releasedIndex, log.getLastIndex()).
+// replica is this node's copy of one range, with its roles as holder, voter and origin of commands.
 type replica struct {
 	engine   *Engine
 	id       topology.RangeID
-	view     atomic.Pointer[view]
+	view     atomic.Pointer[lease.View]
 	isLeader atomic.Bool
 
 	isChanged, isActive, isTimed                bool // Membership of the engine's lists.
 	needsRelink, needsReroute, needsLeaseUpdate bool
 	isPlaced                                    bool // The configuration assigns the range to this node.
 
-	// The committed log.
-	epoch          lineage.Epoch   // The highest seen.
-	lineage        lineage.Lineage // Of the whole committed log.
-	isLoaded       bool
-	log            entryLog
-	baseMembership *membership
-	releasedIndex  uint64 // May be ahead of the log.
-	// visible is the end of the longest prefix whose entries are all released and past their visibility time.
-	visible      storage.Position
-	storedIndex  uint64
-	durableIndex uint64           // Maintained at voters only.
-	exactFrom    storage.Position // See metadata.
+	rangelog.Copy
 	// generation changes whenever the stored keys are replaced other than by applying the log.
 	generation   uint64
 	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
 
 	// The holder role.
-	intents      []intent // Unresolved, and sorted by position.
-	acknowledged storage.Position
-	// required stands for entries and intents that were discarded: there is no lease until the log reaches it.
-	required storage.Position
-	links    []link
-	lease    *leaseGroup
+	links []link
+	lease *lease.Group
 	// isAwaitingLog is set while a longer committed log may improve the lease.
 	isAwaitingLog bool
 	feedFollower
@@ -115,27 +100,17 @@ func (r *replica) invalidateLease() {
 	r.markChanged()
 }
 
-// getMembership returns the membership after the committed entry at index.
-func (r *replica) getMembership(index uint64) *membership {
-	if index == r.log.base.Index {
-		return r.baseMembership
-	}
-	return r.log.getEntry(index).membership
-}
-
-func (r *replica) getCommittedMembership() *membership { return r.getMembership(r.log.getLastIndex()) }
-
 // getVoters returns the committed voter set, or the configured one while there is no copy.
 func (r *replica) getVoters() []topology.NodeID {
-	if r.isLoaded {
-		return r.getCommittedMembership().voters
+	if r.IsLoaded {
+		return r.GetCommittedMembership().Voters
 	}
 	return r.engine.cluster.GetVoters(r.id)
 }
 
 func (r *replica) loadState(state storage.RangeState) error {
-	stored, err := decodeMetadata(state.Metadata)
-	err = cmp.Or(err, validateCopy(state.Applied, stored))
+	stored, err := rangelog.DecodeMetadata(state.Metadata)
+	err = cmp.Or(err, consensus.ValidateCopy(state.Applied, stored))
 	if err == nil {
 		r.resetState(state.Applied, stored)
 	}
@@ -143,14 +118,14 @@ func (r *replica) loadState(state storage.RangeState) error {
 }
 
 // resetState starts the committed log at a stored position, which is released and visible by construction.
-func (r *replica) resetState(position storage.Position, stored metadata) {
+func (r *replica) resetState(position storage.Position, stored rangelog.Metadata) {
 	r.observeEpoch(lineage.GetEpoch(position.Term))
-	if !r.isCopyInEpoch() {
-		r.releasedIndex, r.announcedRelease, r.durableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
+	if !r.IsCopyInEpoch() {
+		r.ReleasedIndex, r.announcedRelease, r.DurableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
 	}
-	r.lineage = stored.lineage
-	r.isLoaded, r.log, r.baseMembership, r.exactFrom = true, entryLog{base: position}, stored.membership, stored.exactFrom
-	r.visible, r.storedIndex, r.sampledIndex = position, position.Index, position.Index
+	r.Lineage = stored.Lineage
+	r.IsLoaded, r.Log, r.BaseMembership, r.ExactFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ExactFrom
+	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
 	r.raiseReleasedIndex(position.Index)
 	r.resolveIntents()
@@ -167,9 +142,9 @@ func (r *replica) resetState(position storage.Position, stored metadata) {
 // discardState removes the copy. Rule R7: what this holder has acknowledged is no longer known to it.
 func (r *replica) discardState() {
 	r.abortInstall()
-	r.required = getLaterPosition(r.required, r.log.getLast())
-	r.isLoaded, r.log, r.baseMembership, r.lineage = false, entryLog{}, nil, lineage.Lineage{}
-	r.visible, r.storedIndex, r.durableIndex, r.exactFrom = storage.Position{}, 0, 0, storage.Position{}
+	r.Required = storage.GetLaterPosition(r.Required, r.Log.GetLast())
+	r.IsLoaded, r.Log, r.BaseMembership, r.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
+	r.Visible, r.StoredIndex, r.DurableIndex, r.ExactFrom = storage.Position{}, 0, 0, storage.Position{}
 	r.generation++
 	r.abandonWrites()
 	r.publishView()
@@ -180,30 +155,23 @@ func (r *replica) discardState() {
 
 // canExtendLog reports whether appendCommitted may be called. A slow disk stops the log, which bounds its memory.
 func (r *replica) canExtendLog() bool {
-	return r.isLoaded && r.install == nil && r.engine.unstoredBytes < r.engine.options.MemoryBytes/8
+	return r.IsLoaded && r.install == nil && r.engine.unstoredBytes < r.engine.options.MemoryBytes/8
 }
 
 // appendCommitted extends the committed log by its next entry.
-func (r *replica) appendCommitted(next *entry) {
+func (r *replica) appendCommitted(next *rangelog.Entry) {
 	now := r.engine.now
-	preceding := r.getCommittedMembership()
-	next.membership, next.seenAt, next.committedAt = preceding.applyEntry(next), now, now
-	if len(r.intents) > 0 && r.intents[0].Position == next.Position {
-		next.seenAt = r.intents[0].seenAt
-	}
-	if last := r.log.getLast(); next.Term != last.Term {
-		r.lineage = r.lineage.AddTermEnd(last)
-	}
-	r.log.entries = append(r.log.entries, next)
+	preceding := r.GetCommittedMembership()
+	r.ExtendLog(next, now)
 	r.lastProgressAt = now
 	r.resolveIntents()
-	if next.membership != preceding {
+	if next.Membership != preceding {
 		r.invalidateLease()
-		if next.kind == voterEntry || preceding.removedVoter != 0 || !r.isPlaced {
+		if next.Kind == rangelog.VoterEntry || preceding.RemovedVoter != 0 || !r.isPlaced {
 			r.requestRelink()
 		}
 	}
-	if next.request.origin == r.engine.processID {
+	if next.Request.Origin == r.engine.processID {
 		r.completeWrite(next)
 	}
 	if r.isVoting() {
@@ -213,10 +181,10 @@ func (r *replica) appendCommitted(next *entry) {
 }
 
 func (r *replica) raiseReleasedIndex(index uint64) {
-	if index > r.releasedIndex {
-		r.releasedIndex = index
+	if index > r.ReleasedIndex {
+		r.ReleasedIndex = index
 		r.markChanged()
-		if index > r.log.getLastIndex() {
+		if index > r.Log.GetLastIndex() {
 			r.activate()
 		}
 	}
@@ -227,7 +195,7 @@ func (r *replica) settle() {
 	if v := r.voter; r.hasUncheckedCopy && v != nil && !v.isStopped() {
 		v.checkCopies()
 	}
-	if r.isLoaded {
+	if r.IsLoaded {
 		r.sampleLead()
 		r.advanceVisibility()
 	}
@@ -240,31 +208,31 @@ func (r *replica) settle() {
 		r.notifyWaiters()
 	}
 	if r.voter != nil {
-		if r.releasedIndex > r.announcedRelease && r.isVoting() {
+		if r.ReleasedIndex > r.announcedRelease && r.isVoting() {
 			r.voter.announceRelease()
 		}
-		if r.fedIndex != r.log.getLastIndex() {
+		if r.fedIndex != r.Log.GetLastIndex() {
 			r.pushFeeds()
 		}
 	}
 }
 
 // getNextReleased returns the entry after the visible prefix if it is released, and otherwise nil.
-func (r *replica) getNextReleased() *entry {
-	if r.visible.Index >= min(r.releasedIndex, r.log.getLastIndex()) || r.install != nil {
+func (r *replica) getNextReleased() *rangelog.Entry {
+	if r.Visible.Index >= min(r.ReleasedIndex, r.Log.GetLastIndex()) || r.install != nil {
 		return nil
 	}
-	return r.log.getEntry(r.visible.Index + 1)
+	return r.Log.GetEntry(r.Visible.Index + 1)
 }
 
 // getVisibilityTime returns the local time at which the entry's visibility time is certainly past.
-func (e *Engine) getVisibilityTime(scheduled *entry) clock.Instant {
-	if scheduled.isPast(e.wall) {
+func (e *Engine) getVisibilityTime(scheduled *rangelog.Entry) clock.Instant {
+	if scheduled.IsPast(e.wall) {
 		return e.now
 	}
-	visibleAt := e.now.Add(lease.AddDriftMargin(scheduled.maxWait) - e.reading.GetMinAge(scheduled.seenAt))
+	visibleAt := e.now.Add(clock.AddDriftMargin(scheduled.MaxWait) - e.reading.GetMinAge(scheduled.SeenAt))
 	if e.wall.IsBounded() {
-		visibleAt = min(visibleAt, e.now+clock.Instant(scheduled.visibleAt-e.wall.Earliest))
+		visibleAt = min(visibleAt, e.now+clock.Instant(scheduled.VisibleAt-e.wall.Earliest))
 	}
 	return visibleAt
 }
@@ -322,7 +290,7 @@ func (r *replica) review() (isActive bool) {
 	isActive = r.reviewOperations() || isActive
 	isActive = r.resumption != nil && r.resumeIfDue() || isActive
 	if r.voter != nil {
-		if r.fedIndex != r.log.getLastIndex() {
+		if r.fedIndex != r.Log.GetLastIndex() {
 			r.pushFeeds()
 		}
 		isActive = r.voter.review() || isActive

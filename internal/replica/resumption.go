@@ -5,9 +5,9 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/disaster"
-	"leasekv/internal/lease"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -23,7 +23,7 @@ func (e *Engine) ListCopies() []disaster.Copy {
 	e.readClock()
 	copies := make([]disaster.Copy, 0, len(e.replicaList))
 	for _, r := range e.replicaList {
-		if r.isPlaced || r.isLoaded || r.voter != nil || r.minEpoch != 0 {
+		if r.isPlaced || r.IsLoaded || r.voter != nil || r.minEpoch != 0 {
 			copies = append(copies, r.describeCopy())
 		}
 	}
@@ -32,18 +32,18 @@ func (e *Engine) ListCopies() []disaster.Copy {
 
 func (r *replica) describeCopy() disaster.Copy {
 	described := disaster.Copy{
-		Range: r.id, Node: r.engine.self.id, Epoch: r.epoch, MinEpoch: r.minEpoch, Committed: r.log.getLast(),
+		Range: r.id, Node: r.engine.self.id, Epoch: r.Epoch, MinEpoch: r.minEpoch, Committed: r.Log.GetLast(),
 		Known: r.getWitnessedPosition(), State: r.getLogState(), Blockage: r.blockage,
-		IsServing: r.isVoting() && r.lease.isValid(r.engine.now) && r.getWriteTarget() != nil,
+		IsServing: r.isVoting() && r.lease.IsValid(r.engine.now) && r.getWriteTarget() != nil,
 	}
 	described.Resumable, _ = r.findResumableEntries()
 	switch v := r.voter; {
-	case v != nil && v.log.base.Index != 0 && !v.log.getLast().IsBefore(described.Known):
-		described.Known, described.VoterSets = v.log.getLast(), [][]topology.NodeID{v.log.getVoters(v.log.hardState.Commit), v.log.latestVoters}
+	case v != nil && v.log.Base.Index != 0 && !v.log.GetLast().IsBefore(described.Known):
+		described.Known, described.VoterSets = v.log.GetLast(), [][]topology.NodeID{v.log.GetVoters(v.log.HardState.Commit), v.log.LatestVoters}
 		described.VoterSets = slices.CompactFunc(described.VoterSets, slices.Equal)
 	case described.Known == r.removedAt && len(r.successors) > 0:
 		described.VoterSets = [][]topology.NodeID{r.successors}
-	case r.isLoaded:
+	case r.IsLoaded:
 		described.VoterSets = [][]topology.NodeID{r.getVoters()}
 	}
 	return described
@@ -51,15 +51,15 @@ func (r *replica) describeCopy() disaster.Copy {
 
 // findResumableEntries returns the entries after the visible prefix, and their end. They include the uncommitted ones of
 // the Raft log, which other voters may have committed. The end is zero if they do not make the stored keys exact.
-func (r *replica) findResumableEntries() (storage.Position, []*entry) {
-	if !r.isLoaded || r.install != nil {
+func (r *replica) findResumableEntries() (storage.Position, []*rangelog.Entry) {
+	if !r.IsLoaded || r.install != nil {
 		return storage.Position{}, nil
 	}
-	last, entries := r.log.getLast(), r.log.getEntriesAfter(r.visible.Index)
-	if v := r.voter; v != nil && v.log.hasPosition(last) {
-		last, entries = v.log.getLast(), slices.Concat(entries, v.log.getEntriesAfter(last.Index))
+	last, entries := r.Log.GetLast(), r.Log.GetEntriesAfter(r.Visible.Index)
+	if v := r.voter; v != nil && v.log.HasPosition(last) {
+		last, entries = v.log.GetLast(), slices.Concat(entries, v.log.GetEntriesAfter(last.Index))
 	}
-	if last.Index < r.exactFrom.Index || last.Term < r.exactFrom.Term {
+	if last.Index < r.ExactFrom.Index || last.Term < r.ExactFrom.Term {
 		return storage.Position{}, nil
 	}
 	return last, entries
@@ -93,7 +93,7 @@ func (e *Engine) ResumeRanges(resumptions []disaster.Resumption) {
 func (r *replica) resumeIfDue() (isPending bool) {
 	e, order := r.engine, r.resumption
 	// By then every lease of the stopped voters has expired, and every scheduled entry is past its visibility time.
-	delay := lease.AddDriftMargin(max(e.timing.GetMaxGrantDuration(), e.timing.GetMaxLead()) + e.timing.GetSlack())
+	delay := clock.AddDriftMargin(max(e.timing.GetMaxGrantDuration(), e.timing.GetMaxLead()) + e.timing.GetSlack())
 	if e.reading.GetMinAge(order.receivedAt) < delay || r.install != nil {
 		return true
 	}
@@ -105,30 +105,30 @@ func (r *replica) resumeIfDue() (isPending bool) {
 }
 
 // beginEpoch stores entries, and makes this node the only voter after them. It then adds the configured voters by rule R7.
-func (r *replica) beginEpoch(order disaster.Resumption, last storage.Position, entries []*entry) {
+func (r *replica) beginEpoch(order disaster.Resumption, last storage.Position, entries []*rangelog.Entry) {
 	e := r.engine
 	position := storage.Position{Term: lineage.GetNextTerm(order.Epoch.GetFirstTerm(), 0, uint64(e.processID)), Index: max(last.Index+1, order.MinIndex)}
-	initial := metadata{membership: &membership{voters: []topology.NodeID{e.self.id}, isForming: true}, lineage: lineage.Unrelated}
+	initial := rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{e.self.id}, IsForming: true}, Lineage: lineage.Unrelated}
 	if last.Index == 0 {
 		r.discardState()
 	} else {
-		previous := r.visible
-		initial.lineage, r.exactFrom = r.lineage.GetPrefix(previous), last
+		previous := r.Visible
+		initial.Lineage, r.ExactFrom = r.Lineage.GetPrefix(previous), last
 		e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
 		for _, next := range entries {
 			if next.Term != previous.Term {
-				initial.lineage = initial.lineage.AddTermEnd(previous)
+				initial.Lineage = initial.Lineage.AddTermEnd(previous)
 			}
 			previous = next.Position
-			e.queueUpdate(storage.Update{Range: r.id, Writes: next.writes})
+			e.queueUpdate(storage.Update{Range: r.id, Writes: next.Writes})
 		}
-		initial.lineage = initial.lineage.AddTermEnd(last)
+		initial.Lineage = initial.Lineage.AddTermEnd(last)
 	}
 	e.counters.ResumedRangeCount++
 	r.installLocalState(position, initial, func() {
-		if r.epoch == order.Epoch && !r.isFenced() {
+		if r.Epoch == order.Epoch && !r.isFenced() {
 			v := r.createVoter(order.Epoch, recovery.Lost)
-			v.resetLog(position, initial.membership.voters)
+			v.resetLog(position, initial.Membership.Voters)
 			v.recovery.isDecided = true
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 )
 
@@ -18,12 +19,12 @@ func (op *operation) route() {
 
 func (op *operation) routeRead() {
 	r := op.replica
-	if r.lease.isValid(r.engine.now) && r.startRead(op) {
+	if r.lease.IsValid(r.engine.now) && r.startRead(op) {
 		return
 	}
 	if target := op.chooseForwardTarget(); target != nil {
 		op.forward(target)
-	} else if r.isLoaded && (r.hasLiveMajority() || r.mayRegainMajority()) {
+	} else if r.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority()) {
 		r.unconfirmed = append(r.unconfirmed, op)
 		r.activate()
 	} else {
@@ -76,7 +77,7 @@ func (op *operation) refuse() {
 
 func (r *replica) hasLiveMajority() bool {
 	voters := r.getVoters()
-	return r.engine.countLiveVoters(voters) >= getMajority(len(voters)) && r.findMajorityBlockage().Cause == recovery.NotBlocked
+	return r.engine.countLiveVoters(voters) >= rangelog.GetMajority(len(voters)) && r.findMajorityBlockage().Cause == recovery.NotBlocked
 }
 
 // isDrainingProposals reports whether new writes wait for those that this node proposed, to be forwarded afterwards.

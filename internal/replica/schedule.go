@@ -7,7 +7,8 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
-	"leasekv/internal/lease"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 )
 
@@ -43,7 +44,7 @@ const (
 // scheduler chooses visibility times at a leader.
 type scheduler struct {
 	lead, grid time.Duration
-	leadTail   lease.LeadTail
+	leadTail   policy.LeadTail
 	// batchedVoters have proposals that wait for nextBatchAt. isBatchOpen is set in the flush that proposes them.
 	batchedVoters []*voter
 	nextBatchAt   clock.Instant
@@ -51,7 +52,7 @@ type scheduler struct {
 	// slowerFlushAt is when the flush interval last grew, which the measured leads do not reflect for a while.
 	slowerFlushAt clock.Instant
 	// recentKeys has the keys written in this window and in the previous one.
-	recentKeys       [2]map[keyHash]struct{}
+	recentKeys       [2]map[rangelog.KeyHash]struct{}
 	recentKeysWindow int64
 }
 
@@ -148,26 +149,26 @@ func (v *voter) getBatchLead() time.Duration {
 
 // scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
 // before that of an earlier entry, which would only make reads wait.
-func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) schedule {
+func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) rangelog.Schedule {
 	if !e.maySchedule(request) || e.options.Visibility.Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) {
-		return schedule{}
+		return rangelog.Schedule{}
 	}
 	visibleAt := e.getNextVisibleAt(lead)
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}
-	return schedule{visibleAt: visibleAt, maxWait: time.Duration(visibleAt-e.wall.Earliest).Truncate(time.Millisecond) + time.Millisecond}
+	return rangelog.Schedule{VisibleAt: visibleAt, MaxWait: time.Duration(visibleAt-e.wall.Earliest).Truncate(time.Millisecond) + time.Millisecond}
 }
 
 // evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes
 // nothing, but only if the outcome is the same now: deadlines and remaining times in it depend on the time.
-func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when schedule, entryIndex uint64) (command.Outcome, schedule) {
+func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when rangelog.Schedule, entryIndex uint64) (command.Outcome, rangelog.Schedule) {
 	scheduledTime := now
-	scheduledTime.Latest = max(now.Latest, when.visibleAt)
+	scheduledTime.Latest = max(now.Latest, when.VisibleAt)
 	outcome := request.EvaluateEntry(records, scheduledTime, entryIndex)
-	if len(outcome.Writes) == 0 && when != (schedule{}) {
+	if len(outcome.Writes) == 0 && when != (rangelog.Schedule{}) {
 		if immediate := request.EvaluateEntry(records, now, entryIndex); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {
-			return outcome, schedule{}
+			return outcome, rangelog.Schedule{}
 		}
 	}
 	return outcome, when
@@ -176,10 +177,10 @@ func evaluateScheduled(request *command.Request, records []storage.Record, now c
 // recordRecentKeys reports whether one of the keys was written recently.
 func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
 	if window := int64(e.now)/int64(recentKeyWindow) + 1; window != e.recentKeysWindow {
-		e.recentKeysWindow, e.recentKeys = window, [2]map[keyHash]struct{}{{}, e.recentKeys[0]}
+		e.recentKeysWindow, e.recentKeys = window, [2]map[rangelog.KeyHash]struct{}{{}, e.recentKeys[0]}
 	}
 	for _, key := range keys {
-		hash := hashKey(key)
+		hash := rangelog.HashKey(key)
 		for _, hashes := range e.recentKeys {
 			if _, isFound := hashes[hash]; isFound {
 				isRecent = true
@@ -193,17 +194,17 @@ func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
 // sampleLead measures how long scheduled entries took to be committed here and released.
 func (r *replica) sampleLead() {
 	e := r.engine
-	readyIndex := min(r.releasedIndex, r.log.getLastIndex())
+	readyIndex := min(r.ReleasedIndex, r.Log.GetLastIndex())
 	for ; r.sampledIndex < readyIndex; r.sampledIndex++ {
-		ready := r.log.getEntry(r.sampledIndex + 1)
-		if ready.visibleAt == 0 || ready.Term != r.leaderTerm || !e.wall.IsBounded() {
+		ready := r.Log.GetEntry(r.sampledIndex + 1)
+		if ready.VisibleAt == 0 || ready.Term != r.leaderTerm || !e.wall.IsBounded() {
 			continue
 		}
 		// The entries with which a holder catches up after a lapse measure its outage, not its distance.
 		// What the witness adds to the interval is omitted: a longer lead would not shorten the waits that it causes.
-		delay := time.Duration(e.wall.Earliest-ready.getProposalTime()) + e.reading.Wall.GetWidth()
-		if delay < e.timing.Period && r.lease.isValid(e.now) && delay < e.now.Sub(r.lease.validSince) {
-			r.leaderHint.lead.AddSample(ready.getProposalTime(), delay)
+		delay := time.Duration(e.wall.Earliest-ready.GetProposalTime()) + e.reading.Wall.GetWidth()
+		if delay < e.timing.Period && r.lease.IsValid(e.now) && delay < e.now.Sub(r.lease.ValidSince) {
+			r.leaderHint.lead.AddSample(ready.GetProposalTime(), delay)
 			if r.leaderHint == e.self {
 				e.leadTail.AddSample(e.now, delay)
 			}

@@ -9,15 +9,16 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
 func TestRequestWithoutWritesKeepsItsScheduleIfTheTimeMatters(t *testing.T) {
 	now := clock.Interval{Earliest: 999_998e6, Latest: 1_000_000e6}
-	when := schedule{visibleAt: 1_000_400e6, maxWait: 403 * time.Millisecond}
+	when := rangelog.Schedule{VisibleAt: 1_000_400e6, MaxWait: 403 * time.Millisecond}
 	// The key expires 5,000 ms after the scheduled time.
 	records := []storage.Record{{Exists: true, Value: []byte("value"), ExpiresAt: 1_005_400}}
-	for lines, expected := range map[string]schedule{
+	for lines, expected := range map[string]rangelog.Schedule{
 		"GETEX key PX 5000":          when,
 		"SET key other NX; PTTL key": when,
 		"SET key other NX":           {},

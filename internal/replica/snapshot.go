@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -39,7 +40,7 @@ type snapshotTransfer struct {
 }
 
 func (r *replica) queueSnapshot(s *voterStream) {
-	r.writeVoterRecord(s, snapshotPendingRecord, r.log.base.Term, r.log.base.Index)
+	r.writeVoterRecord(s, snapshotPendingRecord, r.Log.Base.Term, r.Log.Base.Index)
 	s.snapshotQueue = append(s.snapshotQueue, r)
 	r.engine.continueSnapshots(s)
 }
@@ -56,7 +57,7 @@ func (e *Engine) continueSnapshots(s *voterStream) {
 		if holder == nil || holder.feed.state != feedAwaitingSnapshot {
 			continue
 		}
-		if r.isLoaded && r.install == nil {
+		if r.IsLoaded && r.install == nil {
 			e.openTransfer(s, r, holder.feed.storedIndex)
 		} else {
 			r.writeVoterRecord(s, snapshotPendingRecord, 0, 0)
@@ -69,7 +70,7 @@ func (e *Engine) continueSnapshots(s *voterStream) {
 }
 
 func (e *Engine) openTransfer(s *voterStream, r *replica, afterIndex uint64) {
-	t := &snapshotTransfer{replica: r, position: r.visible, metadata: r.encodeMetadata(), afterIndex: afterIndex, isBusy: true}
+	t := &snapshotTransfer{replica: r, position: r.Visible, metadata: r.encodeMetadata(), afterIndex: afterIndex, isBusy: true}
 	s.transfer, e.openTransfers = t, append(e.openTransfers, t)
 	e.runAfterUpdates(func() (err error) {
 		if t.cursor, err = e.options.Store.OpenCursor(r.id, t.afterIndex); err == nil && t.afterIndex != 0 && t.cursor.GetTombstoneFloor() > t.afterIndex {
@@ -149,7 +150,7 @@ func (t *snapshotTransfer) appendChunk(chunk []byte) (_ []byte, isLast bool, _ e
 		if !isValid {
 			return append(chunk, 0), true, nil
 		}
-		chunk = appendWrite(binary.AppendUvarint(chunk, write.Version), &write)
+		chunk = field.AppendWrite(binary.AppendUvarint(chunk, write.Version), &write)
 	}
 	return chunk, false, nil
 }

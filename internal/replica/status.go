@@ -29,8 +29,8 @@ func (e *Engine) GetStatus() status.Protocol {
 	blocking := map[topology.NodeID]time.Duration{}
 	for _, r := range e.replicaList {
 		r.addToStatus(&result)
-		if r.isVoting() && r.isLoaded && r.releasedIndex < r.log.getLastIndex() {
-			blocking[r.voter.blocker] = max(blocking[r.voter.blocker], e.now.Sub(r.log.getEntry(r.releasedIndex+1).committedAt))
+		if r.isVoting() && r.IsLoaded && r.ReleasedIndex < r.Log.GetLastIndex() {
+			blocking[r.voter.Blocker] = max(blocking[r.voter.Blocker], e.now.Sub(r.Log.GetEntry(r.ReleasedIndex+1).CommittedAt))
 		}
 	}
 	result.Blockages = e.listBlockages()
@@ -63,7 +63,7 @@ func (e *Engine) GetStatus() status.Protocol {
 func (r *replica) addToStatus(result *status.Protocol) {
 	e := r.engine
 	configured := e.cluster.GetVoters(r.id)
-	if r.isPlaced != r.isLoaded || r.isLoaded && (!slices.Equal(r.getVoters(), configured) || r.getCommittedMembership().removedVoter != 0) {
+	if r.isPlaced != r.IsLoaded || r.IsLoaded && (!slices.Equal(r.getVoters(), configured) || r.GetCommittedMembership().RemovedVoter != 0) {
 		result.MovingRangeCount++
 	}
 	if r.voter != nil {
@@ -76,7 +76,7 @@ func (r *replica) addToStatus(result *status.Protocol) {
 		return
 	}
 	result.RangeCount++
-	if r.lease.isValid(e.now) {
+	if r.lease.IsValid(e.now) {
 		result.LeasedRangeCount++
 	}
 	if r.getWriteTarget() == nil {

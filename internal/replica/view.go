@@ -2,74 +2,36 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/cpucache"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
-// view is an immutable state of a range, which readers use without a lock.
-type view struct {
-	lease         *leaseGroup
-	intents       []intent
-	entries       []*entry // The committed entries after storedIndex.
-	storedIndex   uint64
-	visibleIndex  uint64
-	releasedIndex uint64
-	generation    uint64 // Zero while there is no readable copy.
-}
-
 func (r *replica) publishView() {
-	if !r.isLoaded || r.install != nil {
-		if r.view.Load().generation != 0 {
-			r.view.Store(&view{})
+	if !r.IsLoaded || r.install != nil {
+		if r.view.Load().Generation != 0 {
+			r.view.Store(&lease.View{})
 		}
 		return
 	}
-	r.view.Store(&view{
-		lease: r.lease, intents: r.intents, entries: r.log.getEntriesAfter(r.storedIndex),
-		storedIndex: r.storedIndex, visibleIndex: r.visible.Index, releasedIndex: r.releasedIndex, generation: r.generation,
+	r.view.Store(&lease.View{
+		Lease: r.lease, Intents: r.Intents, Entries: r.Log.GetEntriesAfter(r.StoredIndex),
+		StoredIndex: r.StoredIndex, VisibleIndex: r.Visible.Index, ReleasedIndex: r.ReleasedIndex, Generation: r.generation,
 	})
-}
-
-// getVisibleIndex extends the visible prefix by the reader's own clock, so reads do not depend on a timer.
-func (v *view) getVisibleIndex(now clock.Interval) uint64 {
-	index := v.visibleIndex
-	for _, next := range v.entries[index-v.storedIndex:] {
-		if next.Index > v.releasedIndex || !next.isPast(now) {
-			break
-		}
-		index++
-	}
-	return index
-}
-
-// findBlocker returns the latest entry or intent after visibleIndex that writes one of the keys and that another
-// node might show by now (rule R4). The position is zero if there is none.
-func (v *view) findBlocker(hashes []keyHash, visibleIndex uint64, now clock.Interval) storage.Position {
-	for index := len(v.intents) - 1; index >= 0; index-- {
-		if pending := &v.intents[index]; pending.mayBeVisible(now) && pending.keys.hasAnyHash(hashes) {
-			return pending.Position
-		}
-	}
-	for _, pending := range slices.Backward(v.entries[visibleIndex-v.storedIndex:]) {
-		if pending.mayBeVisible(now) && pending.keys.hasAnyHash(hashes) {
-			return pending.Position
-		}
-	}
-	return storage.Position{}
 }
 
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
 // *buffer grows large: only the engine bounds the number of concurrent large reads.
-func (r *replica) loadRecords(v *view, visibleIndex uint64, keys [][]byte, hashes []keyHash, records []storage.Record, buffer *[]byte) bool {
-	unstored := v.entries[:visibleIndex-v.storedIndex]
+func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte) bool {
+	unstored := v.Entries[:visibleIndex-v.StoredIndex]
 	for index, key := range keys {
 		if len(unstored) > 0 {
-			if record := findRecord(unstored, key, hashes[index]); record != nil {
+			if record := rangelog.FindRecord(unstored, key, hashes[index]); record != nil {
 				records[index] = *record
 				continue
 			}
@@ -86,14 +48,7 @@ func (r *replica) loadRecords(v *view, visibleIndex uint64, keys [][]byte, hashe
 			return false
 		}
 	}
-	return r.view.Load().generation == v.generation
-}
-
-func appendKeyHashes(hashes []keyHash, keys [][]byte) []keyHash {
-	for _, key := range keys {
-		hashes = append(hashes, hashKey(key))
-	}
-	return hashes
+	return r.view.Load().Generation == v.Generation
 }
 
 // finishRecords prepares the records of a read as of visibleIndex. It reports false if a key may have expired:
@@ -122,23 +77,23 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 		return clock.Unbounded, false
 	}
 	v := r.view.Load()
-	group, reading := v.lease, e.options.Clock.ReadFast()
+	group, reading := v.Lease, e.options.Clock.ReadFast()
 	times := e.witness.Load().GetTimes(&reading)
 	now := times.Expiry
-	if !group.isValid(reading.Elapsed) {
+	if !group.IsValid(reading.Elapsed) {
 		return now, false
 	}
 	// The view is loaded again, because only a view that is newer than the grant has all of its intents.
 	v = r.view.Load()
-	if v.lease != group {
+	if v.Lease != group {
 		return now, false
 	}
-	visibleIndex := v.visibleIndex
-	var scratch [8]keyHash
+	visibleIndex := v.VisibleIndex
+	var scratch [8]rangelog.KeyHash
 	hashes := scratch[:0]
-	if len(v.entries) > 0 || len(v.intents) > 0 {
-		hashes, visibleIndex = appendKeyHashes(hashes, keys), v.getVisibleIndex(times.Visibility)
-		if v.findBlocker(hashes, visibleIndex, times.Visibility).Index != 0 {
+	if len(v.Entries) > 0 || len(v.Intents) > 0 {
+		hashes, visibleIndex = rangelog.AppendKeyHashes(hashes, keys), v.GetVisibleIndex(times.Visibility)
+		if v.FindBlocker(hashes, visibleIndex, times.Visibility).Index != 0 {
 			return now, false
 		}
 	}

@@ -11,7 +11,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -22,7 +25,7 @@ import (
 type voter struct {
 	replica     *replica
 	epoch       lineage.Epoch
-	log         raftLog
+	log         consensus.VoterLog
 	rawNode     *raft.RawNode // Nil while recovering (rule R6), and after removal.
 	isDirty     bool
 	isPaced     bool // It is in the engine's pacedVoters.
@@ -34,9 +37,8 @@ type voter struct {
 	appliedIndex  uint64
 	appliedVoters []topology.NodeID
 
-	durableAcks      []durableAck
-	blocker          topology.NodeID // The holder that the last evaluation of rule R3 waited for.
-	blockerExpiresAt clock.Instant   // No later than its expiry, by what is known so far.
+	lease.ReleaseTracker
+	blockerExpiresAt clock.Instant // No later than the blocker's expiry, by what is known so far.
 	proposals        []*proposal
 	leader           *leader
 	recovery         *recoveryState
@@ -63,7 +65,7 @@ func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *vot
 func (v *voter) startRaft() {
 	r, e := v.replica, v.replica.engine
 	rawNode, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(e.self.id), ElectionTick: 2, HeartbeatTick: 1, Storage: &v.log, Applied: v.log.base.Index,
+		ID: uint64(e.self.id), ElectionTick: 2, HeartbeatTick: 1, Storage: v.log.GetStorage(), Applied: v.log.Base.Index,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: silentRaftLogger,
 		MaxSizePerMsg: maxBatchBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 256, MaxInflightBytes: 32 << 20,
 	})
@@ -71,7 +73,7 @@ func (v *voter) startRaft() {
 		e.options.Host.Fail(fmt.Errorf("start Raft for range %d: %w", r.id, err))
 		return
 	}
-	v.rawNode, v.recovery, v.appliedIndex, v.appliedVoters = rawNode, nil, v.log.base.Index, v.log.baseVoters
+	v.rawNode, v.recovery, v.appliedIndex, v.appliedVoters = rawNode, nil, v.log.Base.Index, v.log.BaseVoters
 	v.roleTerm = v.getTerm()
 	r.setBlockage(recovery.Blockage{})
 	v.coverSubscribers()
@@ -90,13 +92,13 @@ func (v *voter) stopRaft() {
 func (v *voter) remove() {
 	r := v.replica
 	v.stopRaft()
-	r.voter, r.durableIndex, r.compactableIndex = nil, 0, 0
-	r.removedAt, r.successors, r.isLogLost = r.log.getLast(), r.getVoters(), false
+	r.voter, r.DurableIndex, r.compactableIndex = nil, 0, 0
+	r.removedAt, r.successors, r.isLogLost = r.Log.GetLast(), r.getVoters(), false
 	if !r.isFenced() {
 		r.setBlockage(recovery.Blockage{})
 	}
 	r.engine.queueLogUpdate(&storage.LogUpdate{Range: r.id, Clear: true}, nil)
-	r.compactLog(r.storedIndex)
+	r.compactLog(r.StoredIndex)
 }
 
 // markDirty schedules step after an input to Raft.
@@ -112,7 +114,7 @@ func (v *voter) requestStep() {
 	}
 }
 
-func (v *voter) getTerm() uint64 { return v.log.hardState.Term }
+func (v *voter) getTerm() uint64 { return v.log.HardState.Term }
 
 // step does all pending work of the voter. It runs in a flush.
 func (v *voter) step() {
@@ -156,36 +158,36 @@ func (v *voter) processReady() {
 			v.updateRole()
 		}
 	}
-	v.isRaftDirty, v.log.received = false, nil
+	v.isRaftDirty, v.log.Received = false, nil
 }
 
 // recordReady updates the log in memory, and returns what must become durable, or nil.
 func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
-	update, previous := storage.LogUpdate{Range: v.replica.id}, v.log.hardState
+	update, previous := storage.LogUpdate{Range: v.replica.id}, v.log.HardState
 	hardState := previous
 	if ready.HardState != nil {
 		hardState = storage.HardState{Term: ready.GetTerm(), Vote: topology.NodeID(ready.GetVote()), Commit: ready.GetCommit()}
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		update.Clear, update.Base = true, new(buildSnapshotBase(ready.Snapshot.GetMetadata()))
-		v.log, v.appliedIndex, v.appliedVoters = newRaftLog(*update.Base), update.Base.Index, update.Base.Voters
+		update.Clear, update.Base = true, new(consensus.BuildSnapshotBase(ready.Snapshot.GetMetadata()))
+		v.log, v.appliedIndex, v.appliedVoters = consensus.NewRaftLog(*update.Base), update.Base.Index, update.Base.Voters
 		v.coverSubscribers()
 		v.replica.requestRelink()
 	}
-	v.log.hardState, update.HardState = hardState, hardState
+	v.log.HardState, update.HardState = hardState, hardState
 	for _, raftEntry := range ready.Entries {
-		next, err := v.log.takeEntry(raftEntry)
+		next, err := v.log.TakeEntry(raftEntry)
 		if err != nil {
 			return nil, err
 		}
-		v.log.appendEntry(next)
+		v.log.AppendEntry(next)
 		v.announceEntry(next)
-		if next.kind == commandEntry {
+		if next.Kind == rangelog.CommandEntry {
 			v.replica.engine.appendCount++
 		}
 	}
 	if len(ready.Entries) > 0 {
-		update.Entries = buildLogEntries(v.log.entries[len(v.log.entries)-len(ready.Entries):])
+		update.Entries = consensus.BuildLogEntries(v.log.Entries[len(v.log.Entries)-len(ready.Entries):])
 		v.replica.activate()
 	} else if !update.Clear && hardState.Term == previous.Term && hardState.Vote == previous.Vote {
 		return nil, nil // The commit index alone is written with the next update.
@@ -198,7 +200,7 @@ func (v *voter) queueDurableResponses(update *storage.LogUpdate, responses []*pb
 		return
 	}
 	var appended storage.Position
-	if last := v.log.getLast(); update != nil && len(update.Entries) > 0 && last.Term == v.getTerm() {
+	if last := v.log.GetLast(); update != nil && len(update.Entries) > 0 && last.Term == v.getTerm() {
 		appended = last
 	}
 	v.replica.engine.queueLogUpdate(update, func() {
@@ -218,13 +220,13 @@ func (v *voter) applyEntries(message *pb.Message) {
 	for _, raftEntry := range message.GetEntries() {
 		v.appliedIndex = raftEntry.GetIndex()
 		if raftEntry.GetType() == pb.EntryConfChange {
-			applied := v.log.getEntry(v.appliedIndex)
-			v.rawNode.ApplyConfChange(buildConfChange(applied.change, nil))
-			v.appliedVoters = applied.change.voters
+			applied := v.log.GetEntry(v.appliedIndex)
+			v.rawNode.ApplyConfChange(consensus.BuildConfChange(applied.Change, nil))
+			v.appliedVoters = applied.Change.Voters
 			v.replica.requestRelink()
 		}
 	}
-	if v.appliedIndex > v.replica.log.getLastIndex() {
+	if v.appliedIndex > v.replica.Log.GetLastIndex() {
 		v.replica.activate()
 	}
 	for _, response := range message.GetResponses() {
@@ -238,10 +240,10 @@ func (v *voter) compactLog(index uint64) (isDone bool) {
 	if v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
 		return false
 	}
-	if index = min(index, v.appliedIndex); v.rawNode != nil && index > v.log.base.Index {
-		base := v.log.getBase(index)
-		v.log.dropPrefix(index)
-		v.log.baseVoters = base.Voters
+	if index = min(index, v.appliedIndex); v.rawNode != nil && index > v.log.Base.Index {
+		base := v.log.GetBase(index)
+		v.log.DropPrefix(index)
+		v.log.BaseVoters = base.Voters
 		v.replica.engine.queueLogUpdate(&storage.LogUpdate{Range: v.replica.id, Base: &base}, nil)
 	}
 	return true
@@ -266,10 +268,10 @@ func (v *voter) review() (isActive bool) {
 	if v.isRaftDirty {
 		v.processReady()
 	}
-	if isActive = v.replica.releasedIndex < v.replica.log.getLastIndex(); isActive && v.isExpiryNear() {
+	if isActive = v.replica.ReleasedIndex < v.replica.Log.GetLastIndex(); isActive && v.isExpiryNear() {
 		v.requestStep()
 	}
-	if v.appliedIndex > v.replica.log.getLastIndex() && v.replica.isLoaded {
+	if v.appliedIndex > v.replica.Log.GetLastIndex() && v.replica.IsLoaded {
 		v.requestStep() // The committed log was stopped.
 		isActive = true
 	}
@@ -289,11 +291,11 @@ func (v *voter) review() (isActive bool) {
 // could disagree on the voter set after the leader's failure, and no election would succeed.
 func (v *voter) learnVoterChange() {
 	r := v.replica
-	if slices.Equal(v.appliedVoters, v.log.latestVoters) || !r.isLoaded {
+	if slices.Equal(v.appliedVoters, v.log.LatestVoters) || !r.IsLoaded {
 		return
 	}
-	for _, next := range v.log.getEntriesAfter(v.log.hardState.Commit) {
-		if next.kind == voterEntry && r.log.hasPosition(next.Position) {
+	for _, next := range v.log.GetEntriesAfter(v.log.HardState.Commit) {
+		if next.Kind == rangelog.VoterEntry && r.Log.HasPosition(next.Position) {
 			var leaderID uint64
 			if v.leaderPeer != nil {
 				leaderID = uint64(v.leaderPeer.id)

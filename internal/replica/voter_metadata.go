@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
@@ -28,7 +29,7 @@ type voterMetadata struct {
 func (m *voterMetadata) encodeVoterMetadata() []byte {
 	buffer := wire.AppendUvarints(nil, voterMetadataVersion, wire.EncodeBool(m.isLogLost), uint64(m.minEpoch),
 		uint64(m.fenceCause.Cause), uint64(m.fenceCause.Node), m.removedAt.Term, m.removedAt.Index)
-	return m.generations.AppendTo(appendVoters(buffer, m.successors))
+	return m.generations.AppendTo(field.AppendVoters(buffer, m.successors))
 }
 
 func decodeVoterMetadata(data []byte) (voterMetadata, error) {
@@ -41,7 +42,7 @@ func decodeVoterMetadata(data []byte) (voterMetadata, error) {
 	}
 	return voterMetadata{
 		isLogLost: reader.ReadBool(), minEpoch: readEpoch(&reader), fenceCause: readBlockage(&reader),
-		removedAt: readPosition(&reader), successors: readVoters(&reader), generations: recovery.ReadGenerations(&reader),
+		removedAt: field.ReadPosition(&reader), successors: field.ReadVoters(&reader), generations: recovery.ReadGenerations(&reader),
 	}, reader.GetError()
 }
 

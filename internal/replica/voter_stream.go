@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
-	"leasekv/internal/lease"
-	"leasekv/internal/storage"
+	"leasekv/internal/policy"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wire"
@@ -36,7 +38,7 @@ type voterStream struct {
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead   time.Duration
-	demand                           lease.Ticket // Its writes in progress or waiting for this leader.
+	demand                           policy.Ticket // Its writes in progress or waiting for this leader.
 	isLagging, isCongested, hasLease bool
 
 	feedSender
@@ -45,12 +47,11 @@ type voterStream struct {
 
 // subscriber is a holder's subscription to one range at this voter.
 type subscriber struct {
-	node   topology.NodeID
-	stream *voterStream
-	// acknowledged is the highest position that the holder confirmed, and previous the highest of an earlier term.
-	acknowledged, previous storage.Position
-	flags                  subscriptionFlags
-	isFeedHeld             bool // The range is in the stream's heldFeeds.
+	node         topology.NodeID
+	stream       *voterStream
+	acknowledged lease.Acknowledgements
+	flags        subscriptionFlags
+	isFeedHeld   bool // The range is in the stream's heldFeeds.
 	// isVouchedFor is set once this voter's log has had a reported position, and isCopyChecked once report needs no further check.
 	isVouchedFor, isCopyChecked bool
 	feed                        feedCursor
@@ -170,7 +171,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 	sequence := reader.ReadUvarint()
 	if sequence == 1 {
 		e.closeVoterStream(p)
-		p.voterStream = &voterStream{peer: p, token: token, grantee: e.getGrantee(p.id, ProcessID(reader.ReadUint64()))}
+		p.voterStream = &voterStream{peer: p, token: token, grantee: e.getGrantee(p.id, rangelog.ProcessID(reader.ReadUint64()))}
 	}
 	s := p.voterStream
 	if s == nil || s.token != token || sequence != s.receiveSequence+1 {
@@ -178,7 +179,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 		return
 	}
 	s.receiveSequence = sequence
-	requestAt, confirmedAt := readInstant(reader), readInstant(reader)
+	requestAt, confirmedAt := field.ReadInstant(reader), field.ReadInstant(reader)
 	if reader.ReadBool() {
 		e.receiveHolderReport(s, reader)
 	}
@@ -197,9 +198,9 @@ func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader)
 }
 
 func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
-	rank, grantDuration := s.readRank(reader), min(readDuration(reader), e.timing.GetMaxGrantDuration())
-	s.roundTrip, s.lead, s.isLagging = readDuration(reader), readDuration(reader), reader.ReadBool()
-	s.hasLease, s.isCongested, s.demand = reader.ReadBool(), reader.ReadBool(), lease.Ticket(reader.ReadUvarint())
+	rank, grantDuration := s.readRank(reader), min(field.ReadDuration(reader), e.timing.GetMaxGrantDuration())
+	s.roundTrip, s.lead, s.isLagging = field.ReadDuration(reader), field.ReadDuration(reader), reader.ReadBool()
+	s.hasLease, s.isCongested, s.demand = reader.ReadBool(), reader.ReadBool(), policy.Ticket(reader.ReadUvarint())
 	snapshotBytes, feedOffset := reader.ReadUvarint(), reader.ReadUvarint()
 	s.clockRequest = e.readClockRequest(reader)
 	if reader.GetError() != nil {
@@ -227,18 +228,14 @@ func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) 
 		r.removeSubscriber(s.peer.id)
 		r.writeVoterRecord(s, uncoverRecord)
 	case acknowledgeRecord:
-		if position := readPosition(reader); holder != nil && holder.acknowledged.IsBefore(position) {
-			if holder.acknowledged.Term != position.Term {
-				holder.previous = holder.acknowledged
-			}
-			holder.acknowledged = position
-			if r.isVoting() && r.voter.blocker == holder.node {
+		if position := field.ReadPosition(reader); holder != nil && holder.acknowledged.AddPosition(position) {
+			if r.isVoting() && r.voter.Blocker == holder.node {
 				r.voter.requestStep()
 			}
 		}
 	case followRecord:
 		// Until the holder knows the epoch, its copy can still grow by entries that the epoch has lost.
-		if committed, storedIndex := readPosition(reader), reader.ReadUvarint(); holder != nil && lineage.GetEpoch(holder.report.term) == r.epoch {
+		if committed, storedIndex := field.ReadPosition(reader), reader.ReadUvarint(); holder != nil && lineage.GetEpoch(holder.report.term) == r.Epoch {
 			r.startFeed(holder, committed, storedIndex)
 		}
 	case unfollowRecord:
@@ -259,11 +256,11 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	s.sendSequence++
 	e.keepConnected(p, s.sendSequence, transport.RequestChannel, transport.FeedChannel)
 	message := wire.AppendUvarints(e.beginLeaseMessage(p, leaseReplyMessage, s.token, s.sendSequence),
-		encodeInstant(e.now), encodeInstant(s.echoAt), encodeDuration(s.echoAt.Sub(s.grantAt)), wire.EncodeBool(s.needsReport))
+		field.EncodeInstant(e.now), field.EncodeInstant(s.echoAt), field.EncodeDuration(s.echoAt.Sub(s.grantAt)), wire.EncodeBool(s.needsReport))
 	if s.needsReport {
 		message = wire.AppendUvarints(message, s.encodeRank(e.cluster), uint64(e.health), uint64(e.followerCount),
 			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
-			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), encodeDuration(e.maxHolderRoundTrip),
+			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), field.EncodeDuration(e.maxHolderRoundTrip),
 			wire.EncodeBool(e.admission.HasQueue(e.now)))
 		message = e.appendClockReport(message, s.clockRequest)
 	}

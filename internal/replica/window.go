@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
-	"leasekv/internal/lease"
+	"leasekv/internal/policy"
 	"leasekv/internal/wire"
 )
 
@@ -15,21 +15,21 @@ const maxWindowDelay = 1500 * time.Millisecond
 // assigned. The excess waits, or is refused, here: a refusal by the leader would first carry the value across the
 // world, and forty origins that retry would overload the leader with nothing else.
 type writeWindow struct {
-	limit, used, queued lease.Ticket
+	limit, used, queued policy.Ticket
 	// The first queue has the writes that are alone on their connections, so that a pipelined bulk load does not
 	// get them refused. No earlier write of their connections can be in the second.
 	queues [2][]*operation
 }
 
 func (w *writeWindow) hasRoom(op *operation) bool {
-	limit := max(w.limit, lease.MinWindow)
+	limit := max(w.limit, policy.MinWindow)
 	if op.request.IsAlone {
-		limit += lease.MinWindow
+		limit += policy.MinWindow
 	}
 	return w.used < limit
 }
 
-func (op *operation) getCost() lease.Ticket { return lease.GetCost(op.request.GetSize()) }
+func (op *operation) getCost() policy.Ticket { return policy.GetCost(op.request.GetSize()) }
 
 // enterWindow routes a write when its leader's window has room. The writes to a range share a window while any
 // of them waits, which keeps their order.

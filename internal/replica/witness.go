@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
@@ -21,17 +22,17 @@ type copyReport struct {
 }
 
 func (r *replica) getWitnessedPosition() storage.Position {
-	return getLaterPosition(getLaterPosition(r.log.getLast(), r.exactFrom), r.removedAt)
+	return storage.GetLaterPosition(storage.GetLaterPosition(r.Log.GetLast(), r.ExactFrom), r.removedAt)
 }
 
 func (r *replica) writeSubscription(l *link) {
 	position := r.getWitnessedPosition()
-	term := max(position.Term, r.acknowledged.Term, r.leaderTerm, r.required.Term)
+	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.Required.Term)
 	r.writeHolderRecord(l.peer, subscribeRecord, uint64(l.flags), position.Term, position.Index, term-position.Term, uint64(r.generations[l.peer.id]))
 }
 
 func readCopyReport(reader *wire.Reader) copyReport {
-	position := readPosition(reader)
+	position := field.ReadPosition(reader)
 	return copyReport{position: position, term: position.Term + reader.ReadUvarint(), generation: recovery.Generation(reader.ReadUvarint())}
 }
 
@@ -45,11 +46,11 @@ func (r *replica) reportCopy() {
 // forgetUnbackedRelease lowers releasedIndex to the end of the log, and reports whether it has changed. A watermark
 // names only an index, and voters that have restarted from older disks may give that index to another entry.
 func (r *replica) forgetUnbackedRelease() bool {
-	lastIndex := r.log.getLastIndex()
-	if r.releasedIndex <= lastIndex {
+	lastIndex := r.Log.GetLastIndex()
+	if r.ReleasedIndex <= lastIndex {
 		return false
 	}
-	r.releasedIndex, r.announcedRelease, r.engine.filters[r.id].releasedIndex = lastIndex, min(r.announcedRelease, lastIndex), 0
+	r.ReleasedIndex, r.announcedRelease, r.engine.filters[r.id].releasedIndex = lastIndex, min(r.announcedRelease, lastIndex), 0
 	return true
 }
 
@@ -57,8 +58,8 @@ func (r *replica) receiveCopyReport(holder *subscriber, report copyReport) {
 	holder.report, holder.isCopyChecked, r.hasUncheckedCopy = report, false, true
 	r.markChanged()
 	epoch := lineage.GetEpoch(report.term)
-	if epoch < r.epoch {
-		r.writeVoterRecord(holder.stream, epochRecord, uint64(r.epoch))
+	if epoch < r.Epoch {
+		r.writeVoterRecord(holder.stream, epochRecord, uint64(r.Epoch))
 	}
 	r.observeEpoch(epoch)
 	if r.isVoting() {
@@ -66,20 +67,16 @@ func (r *replica) receiveCopyReport(holder *subscriber, report copyReport) {
 	}
 }
 
-func (r *replica) locatePosition(position storage.Position) lineage.Relation {
-	return r.lineage.LocatePosition(position, r.log.getLast())
-}
-
 // hasDurablePosition is hasDurableIndex for a position that the copy must not contradict.
 func (r *replica) hasDurablePosition(position storage.Position) bool {
-	return r.hasDurableIndex(position.Index) && r.locatePosition(position) != lineage.Conflicting
+	return r.hasDurableIndex(position.Index) && r.LocatePosition(position) != lineage.Conflicting
 }
 
 // canVouchFor reports whether the history of the Raft log has the committed position.
 func (v *voter) canVouchFor(position storage.Position) bool {
 	r := v.replica
-	return position.Index == 0 || v.log.hasPosition(position) ||
-		position.Index < v.log.base.Index && r.locatePosition(position) == lineage.Contained && r.locatePosition(v.log.base) == lineage.Contained
+	return position.Index == 0 || v.log.HasPosition(position) ||
+		position.Index < v.log.Base.Index && r.LocatePosition(position) == lineage.Contained && r.LocatePosition(v.log.Base) == lineage.Contained
 }
 
 // checkCopies compares the reported copies with this voter's history, as far as that has reached them. Two committed
@@ -94,7 +91,7 @@ func (v *voter) checkCopies() {
 			continue
 		}
 		position := holder.report.position
-		relation := r.locatePosition(position)
+		relation := r.LocatePosition(position)
 		if relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == v.epoch {
 			v.stopForConflict(holder.node)
 			return
@@ -121,8 +118,8 @@ func (v *voter) stopForConflict(witness topology.NodeID) {
 // hasConflictingCopy reports whether this node's own copy and the committed part of its Raft log are of two histories.
 func (v *voter) hasConflictingCopy() bool {
 	r := v.replica
-	index := max(min(v.log.hardState.Commit, r.log.getLastIndex()), v.log.base.Index)
-	return r.isLoaded && r.locatePosition(v.log.getPosition(index)) == lineage.Conflicting
+	index := max(min(v.log.HardState.Commit, r.Log.GetLastIndex()), v.log.Base.Index)
+	return r.IsLoaded && r.LocatePosition(v.log.GetPosition(index)) == lineage.Conflicting
 }
 
 func (r *replica) listWitnesses() []recovery.Witness {

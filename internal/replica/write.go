@@ -6,12 +6,13 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 )
 
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
 func (r *replica) canOriginate() bool {
 	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.isSnapshotPending
-	return r.isLoaded && r.install == nil && len(r.links) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
+	return r.IsLoaded && r.install == nil && len(r.links) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
 }
 
 // getWriteTarget returns the leader, or nil if it is unknown, has failed, or is cut off from voters that can replace it.
@@ -25,7 +26,7 @@ func (r *replica) getWriteTarget() *peer {
 func (r *replica) hasElectableMajority() bool {
 	voters := r.getVoters()
 	isElectable := func(p *peer) bool { return r.isCoveredBy(p) && p.health.canWinElection() }
-	return r.engine.countVoters(voters, isElectable) >= getMajority(len(voters))
+	return r.engine.countVoters(voters, isElectable) >= rangelog.GetMajority(len(voters))
 }
 
 func (r *replica) startWrite(op *operation) {
@@ -46,8 +47,8 @@ func (r *replica) sendWrite(index int) {
 	e, op := r.engine, r.writes[index]
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
 	p := proposal{
-		requestID: requestID{origin: e.processID, sequence: op.sequence}, originNode: e.self.id,
-		afterIndex: r.log.getLastIndex(), isResent: op.isResent, isAlone: op.request.IsAlone, payload: op.getPayload(),
+		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, originNode: e.self.id,
+		afterIndex: r.Log.GetLastIndex(), isResent: op.isResent, isAlone: op.request.IsAlone, payload: op.getPayload(),
 		startedAt: op.arrivedAt,
 	}
 	if index > 0 {
@@ -85,7 +86,7 @@ func (r *replica) reviewWrites() {
 }
 
 func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
-	if term <= r.leaderTerm || lineage.GetEpoch(term) != r.epoch {
+	if term <= r.leaderTerm || lineage.GetEpoch(term) != r.Epoch {
 		return
 	}
 	r.leaderTerm, r.leaderHint = term, leaderPeer
@@ -99,12 +100,12 @@ func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
 
 // completeWrite matches a committed entry with this node's write. Sequences increase along the log, so an earlier
 // write that is not in it by now never will be.
-func (r *replica) completeWrite(committed *entry) {
-	for len(r.writes) > 0 && r.writes[0].sequence <= committed.request.sequence {
+func (r *replica) completeWrite(committed *rangelog.Entry) {
+	for len(r.writes) > 0 && r.writes[0].sequence <= committed.Request.Sequence {
 		op := r.writes[0]
 		r.writes[0], r.writes = nil, r.writes[1:]
-		if op.sequence == committed.request.sequence {
-			op.target, op.reply = committed.Position, committed.reply
+		if op.sequence == committed.Request.Sequence {
+			op.target, op.reply = committed.Position, committed.Reply
 			r.addWaiter(op)
 		} else {
 			op.finish(command.EncodeTryAgain("the leader did not accept the command"), refused)

@@ -18,6 +18,14 @@ func (p Position) IsBefore(other Position) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
 }
 
+// GetLaterPosition returns the later of two positions.
+func GetLaterPosition(first, second Position) Position {
+	if first.IsBefore(second) {
+		return second
+	}
+	return first
+}
+
 // Record is the state of one key.
 type Record struct {
 	Value []byte

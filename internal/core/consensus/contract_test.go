@@ -1,5 +1,6 @@
-// Package consensus_test pins the behavior of etcd raft that package replica relies on beyond the documented API.
+// These tests pin the behavior of etcd raft that package replica relies on beyond the documented API.
 // Each test names the function that depends on it.
+
 package consensus_test
 
 import (

@@ -1,12 +1,10 @@
-// Package lease holds the timing policy of quorum read leases: how long a grant lasts, when a voter withholds
-// one, and how far ahead a write is scheduled. Safety depends only on AddDriftMargin; the rest tunes latency.
-package lease
+// Package policy holds the timing decisions of the protocol: how long a grant lasts, when a voter withholds one, how
+// far ahead a write is scheduled, and how fast writes are admitted.
+package policy
 
 import (
 	"slices"
 	"time"
-
-	"leasekv/internal/clock"
 )
 
 // Timing derives every timeout from the operator's lease period.
@@ -52,9 +50,4 @@ func (t Timing) ChooseGrantDuration(current time.Duration, roundTrips []time.Dur
 		return current
 	}
 	return needed
-}
-
-// AddDriftMargin returns a local duration during which at least duration elapses on every other node.
-func AddDriftMargin(duration time.Duration) time.Duration {
-	return duration + time.Duration(float64(duration)*clock.MaxDrift) + time.Microsecond
 }

@@ -1,0 +1,161 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// Raft trusts its peers and its storage, and panics if they are inconsistent. This file validates both before Raft sees them.
+
+const (
+	// MaxLogIndex and reservedTermCount keep accepted indexes and terms far from an overflow.
+	MaxLogIndex       = 1 << 62
+	reservedTermCount = 1 << 20
+)
+
+func ValidateTerm(term uint64) error {
+	if lineage.GetEpoch(lineage.GetNextTerm(term, reservedTermCount, 0)) != lineage.GetEpoch(term) {
+		return fmt.Errorf("term %d is among the last of epoch %d", term, lineage.GetEpoch(term))
+	}
+	return nil
+}
+
+// ValidatePosition checks that a voter in currentTerm can have an entry at position.
+func ValidatePosition(position storage.Position, currentTerm uint64) error {
+	if position.Index == 0 || position.Index > MaxLogIndex || position.Term > currentTerm || position.Term <= lineage.GetEpoch(currentTerm).GetFirstTerm() {
+		return fmt.Errorf("position %+v cannot exist in term %d", position, currentTerm)
+	}
+	return ValidateTerm(currentTerm)
+}
+
+// ValidateCopy checks the position of a stored copy, which can become the base of a Raft log.
+func ValidateCopy(applied storage.Position, stored rangelog.Metadata) error {
+	if !stored.Lineage.CanEndAt(applied) {
+		return fmt.Errorf("the lineage extends beyond the applied position %+v", applied)
+	}
+	return ValidatePosition(applied, applied.Term)
+}
+
+func ValidateBase(base storage.LogBase, currentTerm uint64) error {
+	if len(base.Voters) == 0 || len(base.Voters) > field.MaxVoterCount || !field.HasDistinctNodeIDs(base.Voters) {
+		return fmt.Errorf("the voter set at index %d is not 1 to %d distinct nonzero node IDs", base.Index, field.MaxVoterCount)
+	}
+	return ValidatePosition(base.Position, currentTerm)
+}
+
+// ValidateSequence checks that entries can follow previous in the log of a voter in currentTerm.
+func ValidateSequence(previous storage.Position, entries []*rangelog.Entry, currentTerm uint64) error {
+	for _, next := range entries {
+		if next.Index != previous.Index+1 || next.Term < previous.Term || next.Term > currentTerm {
+			return fmt.Errorf("entry %+v cannot follow %+v in term %d", next.Position, previous, currentTerm)
+		}
+		previous = next.Position
+	}
+	return nil
+}
+
+// ValidateVoterChanges checks that each voter entry changes only its changedVoter. Raft applies that difference and the
+// engine uses the entry's whole set, so the two would otherwise diverge, and Raft could lose its last voter.
+func ValidateVoterChanges(voters []topology.NodeID, entries []*rangelog.Entry) error {
+	for _, next := range entries {
+		if next.Kind != rangelog.VoterEntry {
+			continue
+		}
+		change := next.Change
+		isUnannounced := func(id topology.NodeID) bool {
+			return id != change.ChangedVoter && slices.Contains(voters, id) != slices.Contains(change.Voters, id)
+		}
+		if change.ChangedVoter == 0 || slices.ContainsFunc(slices.Concat(voters, change.Voters), isUnannounced) {
+			return fmt.Errorf("entry %+v changes voter %d, which does not turn %v into %v", next.Position, change.ChangedVoter, voters, change.Voters)
+		}
+		voters = change.Voters
+	}
+	return nil
+}
+
+// ValidateRaftMessage makes the checks that need no log. See decodeAppend for the entries.
+func ValidateRaftMessage(message *pb.Message, from, to topology.NodeID) error {
+	term := message.GetTerm()
+	switch {
+	case message.GetFrom() != uint64(from) || message.GetTo() != uint64(to) || from == to || from == 0:
+		return fmt.Errorf("%v from node %d to node %d names sender %d and destination %d", message.GetType(), from, to, message.GetFrom(), message.GetTo())
+	case term == 0:
+		return fmt.Errorf("%v has term 0, which marks a local message", message.GetType())
+	case len(message.GetContext())+len(message.GetResponses()) > 0:
+		return fmt.Errorf("%v has a context or responses", message.GetType())
+	}
+	switch message.GetType() {
+	case pb.MsgApp, pb.MsgVote:
+		return ValidatePosition(GetLogPosition(message), term)
+	case pb.MsgSnap:
+		return validateSnapshot(message.GetSnapshot().GetMetadata(), term)
+	case pb.MsgAppResp, pb.MsgVoteResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow:
+		return ValidateTerm(term)
+	default:
+		return fmt.Errorf("voters do not exchange messages of type %v", message.GetType())
+	}
+}
+
+// GetLogPosition returns the position before the entries of an append, or the last one of a candidate.
+func GetLogPosition(message *pb.Message) storage.Position {
+	return storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+}
+
+func validateSnapshot(snapshot *pb.SnapshotMetadata, currentTerm uint64) error {
+	state := snapshot.GetConfState()
+	if len(state.GetLearners())+len(state.GetLearnersNext())+len(state.GetVotersOutgoing()) > 0 || state.GetAutoLeave() {
+		return errors.New("the snapshot has learners or a joint configuration")
+	}
+	if state != nil && len(state.ProtoReflect().GetUnknown()) > 0 {
+		return errors.New("the snapshot's voter set has unknown fields")
+	}
+	if slices.ContainsFunc(state.GetVoters(), func(id uint64) bool { return id > math.MaxUint32 }) {
+		return errors.New("the snapshot's voter set has a node ID above 32 bits")
+	}
+	return ValidateBase(BuildSnapshotBase(snapshot), currentTerm)
+}
+
+// DecodeStoredLog returns the zero log if stored has only metadata.
+func DecodeStoredLog(stored *storage.RangeLog) (VoterLog, error) {
+	term := stored.HardState.Term
+	if stored.Base.Index == 0 && len(stored.Entries) == 0 {
+		return VoterLog{}, ValidateTerm(term)
+	}
+	if term < stored.Base.Term {
+		return VoterLog{}, fmt.Errorf("term %d is below that of the base %+v", term, stored.Base.Position)
+	}
+	entries := make([]*rangelog.Entry, len(stored.Entries))
+	for index, logEntry := range stored.Entries {
+		decoded, err := rangelog.DecodeEntry(logEntry.Position, logEntry.Data)
+		if err != nil {
+			return VoterLog{}, err
+		}
+		entries[index] = decoded
+	}
+	err := cmp.Or(ValidateTerm(term), ValidateBase(stored.Base, stored.Base.Term),
+		ValidateSequence(stored.Base.Position, entries, term), ValidateVoterChanges(stored.Base.Voters, entries))
+	if err != nil {
+		return VoterLog{}, err
+	}
+	log := NewRaftLog(stored.Base)
+	for _, next := range entries {
+		log.AppendEntry(next)
+	}
+	log.HardState = stored.HardState
+	log.HardState.Commit = max(stored.HardState.Commit, stored.Base.Index) // Compaction does not write the commit index.
+	if log.HardState.Commit > log.GetLastIndex() {
+		return VoterLog{}, fmt.Errorf("commit index %d exceeds the last index %d", log.HardState.Commit, log.GetLastIndex())
+	}
+	return log, nil
+}

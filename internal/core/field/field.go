@@ -1,0 +1,97 @@
+// Package field encodes the values that both log entries and peer messages contain.
+package field
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// MaxVoterCount bounds a voter set: five voters, and room for those that are being replaced.
+const MaxVoterCount = 8
+
+func ReadPosition(reader *wire.Reader) storage.Position {
+	return storage.Position{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}
+}
+
+// EncodeDuration and encodeInstant round down to milliseconds.
+func EncodeDuration(duration time.Duration) uint64 {
+	return uint64(max(duration, 0) / time.Millisecond)
+}
+
+func EncodeInstant(instant clock.Instant) uint64 { return EncodeDuration(time.Duration(instant)) }
+
+func ReadDuration(reader *wire.Reader) time.Duration {
+	return time.Duration(min(reader.ReadUvarint(), 1<<42)) * time.Millisecond
+}
+
+func ReadInstant(reader *wire.Reader) clock.Instant { return clock.Instant(ReadDuration(reader)) }
+
+func ReadNodeID(reader *wire.Reader) topology.NodeID { return topology.NodeID(reader.ReadUvarint()) }
+
+// ReadEnum fails the reader unless the value is below count.
+func ReadEnum[Enum ~uint8 | ~uint16](reader *wire.Reader, count Enum) Enum {
+	value := reader.ReadUvarint()
+	if value >= uint64(count) {
+		reader.Fail()
+		return 0
+	}
+	return Enum(value)
+}
+
+func AppendVoters(buffer []byte, voters []topology.NodeID) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(voters)))
+	for _, id := range voters {
+		buffer = binary.AppendUvarint(buffer, uint64(id))
+	}
+	return buffer
+}
+
+func ReadVoters(reader *wire.Reader) []topology.NodeID {
+	count := reader.ReadCount()
+	if count > MaxVoterCount {
+		reader.Fail()
+		return nil
+	}
+	voters := make([]topology.NodeID, count)
+	for index := range voters {
+		voters[index] = ReadNodeID(reader)
+	}
+	if !HasDistinctNodeIDs(voters) {
+		reader.Fail()
+		return nil
+	}
+	return voters
+}
+
+// AppendWrite encodes a write without its version.
+func AppendWrite(buffer []byte, write *storage.Write) []byte {
+	buffer = wire.AppendBytes(buffer, write.Key)
+	if !write.Exists {
+		return append(buffer, 0)
+	}
+	return wire.AppendBytes(binary.AppendUvarint(buffer, uint64(write.ExpiresAt)+1), write.Value)
+}
+
+func ReadWrite(reader *wire.Reader, version uint64) storage.Write {
+	write := storage.Write{Key: reader.ReadBytes(), Record: storage.Record{Version: version}}
+	if expiry := reader.ReadUvarint(); expiry != 0 {
+		write.Exists, write.ExpiresAt, write.Value = true, int64(expiry-1), reader.ReadBytes()
+	}
+	return write
+}
+
+// HasDistinctNodeIDs also requires that no ID is zero.
+func HasDistinctNodeIDs(voters []topology.NodeID) bool {
+	for index, id := range voters {
+		if id == 0 || slices.Contains(voters[:index], id) {
+			return false
+		}
+	}
+	return true
+}

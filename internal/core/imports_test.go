@@ -1,0 +1,46 @@
+package core_test
+
+import (
+	"go/build"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// valuePackages define plain types and interfaces, which every layer may use.
+var valuePackages = []string{"clock", "storage", "topology", "wire"}
+
+// allowedImports orders the layers. The core cannot reach the engine or a policy, and a policy cannot reach the core.
+var allowedImports = map[string][]string{
+	"core/field":     nil,
+	"core/lineage":   nil,
+	"core/recovery":  {"core/field", "core/lineage"},
+	"core/rangelog":  {"core/field", "core/lineage"},
+	"core/lease":     {"core/field", "core/rangelog"},
+	"core/consensus": {"core/field", "core/lineage", "core/rangelog"},
+	"policy":         nil,
+}
+
+// effectPackages would let a layer act or decide other than through its parameters and results.
+var effectPackages = []string{"os", "net", "log", "log/slog", "math/rand/v2", "sync"}
+
+func TestLayersImportOnlyLowerLayers(t *testing.T) {
+	sources, err := filepath.Glob("*/*.go")
+	require.NoError(t, err)
+	for _, source := range sources {
+		require.Contains(t, allowedImports, "core/"+filepath.Dir(source))
+	}
+	for name, allowed := range allowedImports {
+		layer, err := build.ImportDir(filepath.Join("..", name), 0)
+		require.NoError(t, err)
+		for _, path := range layer.Imports {
+			require.NotContains(t, effectPackages, path, "import of %s", name)
+			if imported, isInternal := strings.CutPrefix(path, "leasekv/internal/"); isInternal {
+				require.Contains(t, slices.Concat(valuePackages, allowed), imported, "import of %s", name)
+			}
+		}
+	}
+}

@@ -1,0 +1,168 @@
+// Package lease decides when a holder may read locally, and when a voter may release an entry (rules R1 to R4).
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/topology"
+)
+
+// ReplyTimes are the holder's send times of the latest request that a voter node has answered, and has granted (rule R1).
+type ReplyTimes struct{ EchoAt, grantAt clock.Instant }
+
+// Cover says whether the grants of one voter node count for one range.
+type Cover struct {
+	Voter        *ReplyTimes
+	IsCovering   bool
+	IsVouchedFor bool   // The voter's history has the holder's copy (rule R8).
+	base         uint64 // The grants count once the committed log has reached this index.
+
+	// Until then, the grants of the cover that this one replaced still count: those up to previousGrantAt, if it is not zero.
+	previousBase    uint64
+	previousGrantAt clock.Instant
+}
+
+// ReplaceCover takes a cover or its end. current is the range's lease, and committedIndex the end of its committed log.
+func (l *Cover) ReplaceCover(isCovering bool, base uint64, current *Group, committedIndex uint64) {
+	switch {
+	case !l.IsCovering || current == nil || !slices.Contains(current.peers[:], l.Voter):
+		l.previousGrantAt = 0
+	case l.base <= committedIndex:
+		// The grant of the message that has this cover is not in the reply times yet.
+		l.previousBase, l.previousGrantAt = l.base, l.Voter.grantAt
+	}
+	l.IsCovering, l.base = isCovering, base
+}
+
+// Quorum names the voters whose grants count for a range, and how many of them a lease needs.
+type Quorum struct {
+	peers         [field.MaxVoterCount]*ReplyTimes
+	maxTimes      [field.MaxVoterCount]clock.Instant // If not zero, the peer's later grants and echoes do not count.
+	peerCount     int
+	requiredCount int
+	grantDuration time.Duration
+}
+
+// getMajorityTime returns the latest time that getTime reaches for requiredCount of the peers, or zero.
+func (q *Quorum) getMajorityTime(getTime func(*ReplyTimes) clock.Instant) clock.Instant {
+	if q.requiredCount == 0 || q.peerCount < q.requiredCount {
+		return 0
+	}
+	var times [field.MaxVoterCount]clock.Instant
+	for index, p := range q.peers[:q.peerCount] {
+		times[index] = min(getTime(p), cmp.Or(q.maxTimes[index], clock.Never))
+	}
+	slices.Sort(times[:q.peerCount])
+	return times[q.peerCount-q.requiredCount]
+}
+
+// Group is the lease of all ranges that have the same quorum, so a grant updates one value and not thousands.
+type Group struct {
+	Quorum
+	expiresAt  atomic.Int64
+	ValidSince clock.Instant // The lease has not lapsed since then, if it is valid now.
+	rangeCount int
+}
+
+func (g *Group) updateExpiry(now clock.Instant) {
+	if !g.IsValid(now) {
+		g.ValidSince = now
+	}
+	if grantAt := g.getMajorityTime(func(p *ReplyTimes) clock.Instant { return p.grantAt }); grantAt != 0 {
+		g.expiresAt.Store(int64(grantAt.Add(g.grantDuration)))
+	}
+}
+
+func (g *Group) IsValid(now clock.Instant) bool {
+	return g != nil && int64(now) < g.expiresAt.Load()
+}
+
+// GetConfirmationTime returns the latest time at which the holder sent requests that the quorum has answered (rule R4).
+func (q *Quorum) GetConfirmationTime() clock.Instant {
+	return q.getMajorityTime(func(p *ReplyTimes) clock.Instant { return p.EchoAt })
+}
+
+// SelectQuorum implements rule R2 for one holder process, except for the time. A zero grantDuration means that the process
+// is not in the roster, or may be removed from it. isAwaitingLog is set if a longer committed log may improve the result.
+func SelectQuorum(c *rangelog.Copy, node topology.NodeID, process rangelog.ProcessID, findCover func(topology.NodeID) *Cover) (_ Quorum, isAwaitingLog bool) {
+	committed := c.Log.GetLast()
+	if !c.IsLoaded || committed.IsBefore(c.Required) {
+		return Quorum{}, true
+	}
+	current := c.GetCommittedMembership()
+	voters := current.Voters
+	q := Quorum{requiredCount: rangelog.GetMajority(len(voters))}
+	if self := current.FindMember(node); self.Process == process {
+		q.grantDuration = self.GrantDuration
+	}
+	for index := range c.Intents {
+		switch restriction := c.Intents[index].Restriction; {
+		case restriction == nil:
+		case restriction.Voters == nil:
+			q.grantDuration = min(q.grantDuration, restriction.GrantDuration)
+		default:
+			// The larger majority, taken from the voters of both sets, is a majority of each.
+			q.requiredCount = max(q.requiredCount, rangelog.GetMajority(len(restriction.Voters)))
+			voters = slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool {
+				return !slices.Contains(restriction.Voters, id)
+			})
+		}
+	}
+	for _, id := range voters {
+		if l := findCover(id); l != nil && l.IsCovering && l.IsVouchedFor {
+			if l.base > committed.Index {
+				isAwaitingLog = true
+				if l.previousGrantAt == 0 || l.previousBase > committed.Index {
+					continue
+				}
+				q.maxTimes[q.peerCount] = l.previousGrantAt
+			}
+			q.peers[q.peerCount] = l.Voter
+			q.peerCount++
+		}
+	}
+	return q, isAwaitingLog
+}
+
+// Groups has the lease of each quorum that a range of the holder uses.
+type Groups map[Quorum]*Group
+
+// MoveRange moves a range from the group current, if any, to that of q. It returns nil if q can give no lease.
+func (groups Groups) MoveRange(current *Group, q Quorum, now clock.Instant) *Group {
+	if current != nil {
+		if current.Quorum == q {
+			return current
+		}
+		current.rangeCount--
+		if current.rangeCount == 0 {
+			delete(groups, current.Quorum)
+		}
+	}
+	if q.grantDuration == 0 || q.peerCount < q.requiredCount {
+		return nil
+	}
+	next := groups[q]
+	if next == nil {
+		next = &Group{Quorum: q}
+		next.updateExpiry(now)
+		groups[q] = next
+	}
+	next.rangeCount++
+	return next
+}
+
+// RecordGrant extends the leases. The caller has published every intent that preceded the grant (rule R1).
+func (groups Groups) RecordGrant(p *ReplyTimes, grantAt, now clock.Instant) {
+	if grantAt > p.grantAt {
+		p.grantAt = grantAt
+		for _, group := range groups {
+			group.updateExpiry(now)
+		}
+	}
+}

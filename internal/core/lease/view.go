@@ -1,0 +1,48 @@
+package lease
+
+import (
+	"slices"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
+)
+
+// View is an immutable state of a range, which readers use without a lock.
+type View struct {
+	Lease         *Group
+	Intents       []rangelog.Intent
+	Entries       []*rangelog.Entry // The committed entries after storedIndex.
+	StoredIndex   uint64
+	VisibleIndex  uint64
+	ReleasedIndex uint64
+	Generation    uint64 // Zero while there is no readable copy.
+}
+
+// GetVisibleIndex extends the visible prefix by the reader's own clock, so reads do not depend on a timer.
+func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
+	index := v.VisibleIndex
+	for _, next := range v.Entries[index-v.StoredIndex:] {
+		if next.Index > v.ReleasedIndex || !next.IsPast(now) {
+			break
+		}
+		index++
+	}
+	return index
+}
+
+// FindBlocker returns the latest entry or intent after visibleIndex that writes one of the keys and that another
+// node might show by now (rule R4). The position is zero if there is none.
+func (v *View) FindBlocker(hashes []rangelog.KeyHash, visibleIndex uint64, now clock.Interval) storage.Position {
+	for index := len(v.Intents) - 1; index >= 0; index-- {
+		if pending := &v.Intents[index]; pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) {
+			return pending.Position
+		}
+	}
+	for _, pending := range slices.Backward(v.Entries[visibleIndex-v.StoredIndex:]) {
+		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) {
+			return pending.Position
+		}
+	}
+	return storage.Position{}
+}

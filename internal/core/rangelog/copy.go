@@ -1,0 +1,64 @@
+// Package rangelog has the replicated state of one range: its entries, membership, committed log and intents, and the
+// order of requests in it (rules R5 and R7).
+package rangelog
+
+import (
+	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/storage"
+)
+
+// Copy is a node's committed log of one range, and what it knows of later entries. While it is loaded,
+//
+//	Log.Base.Index <= StoredIndex <= Visible.Index <= min(ReleasedIndex, Log.GetLastIndex()).
+type Copy struct {
+	Epoch          lineage.Epoch   // The highest seen.
+	Lineage        lineage.Lineage // Of the whole committed log.
+	IsLoaded       bool
+	Log            Log
+	BaseMembership *Membership
+	ReleasedIndex  uint64 // May be ahead of the log.
+	// Visible is the end of the longest prefix whose entries are all released and past their visibility time.
+	Visible      storage.Position
+	StoredIndex  uint64
+	DurableIndex uint64           // Maintained at voters only.
+	ExactFrom    storage.Position // See metadata.
+
+	Intents      []Intent // Unresolved, and sorted by position.
+	Acknowledged storage.Position
+	// Required stands for entries and intents that were discarded: there is no lease until the log reaches it.
+	Required storage.Position
+}
+
+// GetMembership returns the membership after the committed entry at index.
+func (c *Copy) GetMembership(index uint64) *Membership {
+	if index == c.Log.Base.Index {
+		return c.BaseMembership
+	}
+	return c.Log.GetEntry(index).Membership
+}
+
+func (c *Copy) GetCommittedMembership() *Membership {
+	return c.GetMembership(c.Log.GetLastIndex())
+}
+
+// IsCopyInEpoch reports whether the committed log ends in the latest epoch. Until then it may have entries that the epoch
+// has lost, so it has no lease and is sent to nobody.
+func (c *Copy) IsCopyInEpoch() bool { return lineage.GetEpoch(c.Log.GetLast().Term) == c.Epoch }
+
+func (c *Copy) LocatePosition(position storage.Position) lineage.Relation {
+	return c.Lineage.LocatePosition(position, c.Log.GetLast())
+}
+
+// ExtendLog appends next, the following committed entry, at the local time now.
+func (c *Copy) ExtendLog(next *Entry, now clock.Instant) {
+	next.Membership, next.SeenAt, next.CommittedAt = c.GetCommittedMembership().applyEntry(next), now, now
+	if len(c.Intents) > 0 && c.Intents[0].Position == next.Position {
+		next.SeenAt = c.Intents[0].SeenAt
+	}
+	if last := c.Log.GetLast(); next.Term != last.Term {
+		c.Lineage = c.Lineage.AddTermEnd(last)
+	}
+	c.Log.Entries = append(c.Log.Entries, next)
+
+}

@@ -1,0 +1,178 @@
+package rangelog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// EntryKind is the first byte of an entry's data. The values are part of the disk format.
+type EntryKind uint8
+
+const (
+	EmptyEntry EntryKind = iota // Has no data. Raft appends one at the start of each term.
+	CommandEntry
+	RosterEntry
+	VoterEntry
+	DigestEntry
+)
+
+// RequestID identifies a client write. In any log, the sequences of one origin strictly increase (rule R5).
+type RequestID struct {
+	Origin   ProcessID
+	Sequence uint64
+}
+
+// Schedule says when an entry may become visible. The zero schedule sets no time.
+type Schedule struct {
+	VisibleAt int64 // Unix nanoseconds, a whole number of milliseconds.
+	// MaxWait bounds the time from the proposal until visibleAt, for nodes without a bounded clock.
+	MaxWait time.Duration
+}
+
+// IsPast reports whether the true time has certainly reached visibleAt.
+func (s Schedule) IsPast(now clock.Interval) bool { return s.VisibleAt <= now.Earliest }
+
+// MayBeVisible reports whether another node might show the entry. A proposal time after now proves that
+// one of the two clocks is wrong.
+func (s Schedule) MayBeVisible(now clock.Interval) bool {
+	return s.VisibleAt <= now.Latest || s.GetProposalTime() > now.Latest
+}
+
+func (s Schedule) GetProposalTime() int64 { return s.VisibleAt - int64(s.MaxWait) }
+
+func AppendSchedule(buffer []byte, s Schedule) []byte {
+	return wire.AppendUvarints(buffer, field.EncodeDuration(time.Duration(s.VisibleAt)), field.EncodeDuration(s.MaxWait))
+}
+
+func ReadSchedule(reader *wire.Reader) Schedule {
+	return Schedule{VisibleAt: int64(field.ReadDuration(reader)), MaxWait: field.ReadDuration(reader)}
+}
+
+// MembershipChange is the content of a roster entry or a voter entry.
+type MembershipChange struct {
+	Members      []Member          // Sorted by node.
+	ChangedVoter topology.NodeID   // Added if it is in voters, and otherwise removed.
+	Voters       []topology.NodeID // The voter set after the entry.
+}
+
+// Entry is a decoded log entry. Its slices alias data. Readers access the fields up to writes, which are immutable.
+type Entry struct {
+	storage.Position
+	Schedule
+	Keys   KeySet
+	Writes []storage.Write
+
+	Kind    EntryKind
+	Data    []byte
+	Request RequestID
+	Reply   []byte
+	Change  *MembershipChange
+
+	RaftEntry *pb.Entry // Set in a voter's log.
+
+	// These fields are set when the entry joins the committed log.
+	Membership          *Membership // After the entry.
+	SeenAt, CommittedAt clock.Instant
+}
+
+// EntryOverhead approximates the memory of an entry beyond its data.
+const EntryOverhead = 384
+
+func (e *Entry) GetMemorySize() int64 { return int64(len(e.Data)) + EntryOverhead }
+
+// EncodeCommand returns the data of an entry that holds the final effect of a client request.
+func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []storage.Write) []byte {
+	size := 48 + len(reply)
+	for index := range writes {
+		size += 24 + len(writes[index].Key) + len(writes[index].Value)
+	}
+	data := append(make([]byte, 0, size), byte(CommandEntry))
+	data = binary.LittleEndian.AppendUint64(data, uint64(request.Origin))
+	data = AppendSchedule(binary.AppendUvarint(data, request.Sequence), when)
+	data = binary.AppendUvarint(wire.AppendBytes(data, reply), uint64(len(writes)))
+	for index := range writes {
+		data = field.AppendWrite(data, &writes[index])
+	}
+	return data
+}
+
+func EncodeRosterChange(members []Member) []byte {
+	return appendMembers([]byte{byte(RosterEntry)}, members)
+}
+
+func EncodeVoterChange(changedVoter topology.NodeID, voters []topology.NodeID) []byte {
+	return field.AppendVoters(binary.AppendUvarint([]byte{byte(VoterEntry)}, uint64(changedVoter)), voters)
+}
+
+func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
+	e := &Entry{Position: position, Data: data}
+	if len(data) == 0 {
+		return e, nil
+	}
+	e.Kind = EntryKind(data[0])
+	reader := wire.NewReader(data[1:])
+	switch e.Kind {
+	case CommandEntry:
+		e.Request = RequestID{Origin: ProcessID(reader.ReadUint64()), Sequence: reader.ReadUvarint()}
+		e.Schedule, e.Reply = ReadSchedule(&reader), reader.ReadBytes()
+		e.Writes = make([]storage.Write, reader.ReadCount())
+		for index := range e.Writes {
+			e.Writes[index] = field.ReadWrite(&reader, position.Index)
+			e.Keys.addHash(HashKey(e.Writes[index].Key))
+		}
+	case RosterEntry:
+		e.Change = &MembershipChange{Members: readMembers(&reader)}
+	case VoterEntry:
+		e.Change = &MembershipChange{ChangedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader)}
+		if len(e.Change.Voters) == 0 {
+			reader.Fail()
+		}
+	case DigestEntry:
+	default:
+		reader.Fail()
+	}
+	if err := reader.GetError(); err != nil {
+		return nil, fmt.Errorf("entry with term %d and index %d: %w", position.Term, position.Index, err)
+	}
+	return e, nil
+}
+
+func AppendEntry(buffer []byte, e *Entry) []byte {
+	return wire.AppendBytes(wire.AppendUvarints(buffer, e.Term, e.Index), e.Data)
+}
+
+// ReadEntry returns nil, and fails the reader, if the entry is malformed.
+func ReadEntry(reader *wire.Reader) *Entry {
+	decoded, err := DecodeEntry(field.ReadPosition(reader), reader.ReadBytes())
+	if err != nil || reader.GetError() != nil {
+		reader.Fail()
+		return nil
+	}
+	return decoded
+}
+
+// FindRecord returns the last write to key in entries.
+func FindRecord(entries []*Entry, key []byte, hash KeyHash) *storage.Record {
+	for _, e := range slices.Backward(entries) {
+		if !e.Keys.HasHash(hash) {
+			continue
+		}
+		for index := range e.Writes {
+			if bytes.Equal(e.Writes[index].Key, key) {
+				return &e.Writes[index].Record
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package rangelog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"leasekv/internal/core/field"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// ProcessID is the incarnation of a node: random, nonzero, and new at every start.
+type ProcessID uint64
+
+// Member is a holder that writes must account for. In a roster change, a zero process removes the node.
+type Member struct {
+	Node          topology.NodeID
+	Process       ProcessID
+	GrantDuration time.Duration
+}
+
+// Membership is the replicated state of a range, other than its keys. It is immutable.
+type Membership struct {
+	Voters []topology.NodeID // Sorted.
+	Roster []Member          // Sorted by node.
+	// RemovedVoter is set from a voter's removal until the next change. That voter keeps its role meanwhile: the
+	// others may forget, in a crash, that the removal is committed, and would then need its vote.
+	RemovedVoter topology.NodeID
+	// IsForming is set from the start of an epoch until the first holder is admitted. The range takes no command
+	// meanwhile, because its voters are not yet a majority of the configured ones (rule R8).
+	IsForming bool
+}
+
+func GetMajority(voterCount int) int { return voterCount/2 + 1 }
+
+func SearchMembers(members []Member, node topology.NodeID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(members, node, func(m Member, node topology.NodeID) int {
+		return cmp.Compare(m.Node, node)
+	})
+}
+
+// FindMember returns the roster member of node, or the zero member.
+func (m *Membership) FindMember(node topology.NodeID) Member {
+	if index, isFound := SearchMembers(m.Roster, node); isFound {
+		return m.Roster[index]
+	}
+	return Member{}
+}
+
+// applyEntry returns the membership after next, which is m itself unless next changes it.
+func (m *Membership) applyEntry(next *Entry) *Membership {
+	switch next.Kind {
+	case VoterEntry:
+		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, IsForming: m.IsForming}
+		if !slices.Contains(changed.Voters, next.Change.ChangedVoter) {
+			changed.RemovedVoter = next.Change.ChangedVoter
+		}
+		return changed
+	case RosterEntry:
+		roster := slices.Clone(m.Roster)
+		for _, change := range next.Change.Members {
+			index, isFound := SearchMembers(roster, change.Node)
+			if isFound {
+				roster = slices.Delete(roster, index, index+1)
+			}
+			if change.Process != 0 {
+				roster = slices.Insert(roster, index, change)
+			}
+		}
+		return &Membership{Voters: m.Voters, Roster: roster, IsForming: m.IsForming && len(roster) == 0}
+	default:
+		return m
+	}
+}
+
+func appendMembers(buffer []byte, members []Member) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(members)))
+	for _, m := range members {
+		buffer = wire.AppendUvarints(buffer, uint64(m.Node), field.EncodeDuration(m.GrantDuration))
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(m.Process))
+	}
+	return buffer
+}
+
+func readMembers(reader *wire.Reader) []Member {
+	members := make([]Member, reader.ReadCount())
+	for index := range members {
+		members[index] = Member{
+			Node: field.ReadNodeID(reader), GrantDuration: field.ReadDuration(reader), Process: ProcessID(reader.ReadUint64()),
+		}
+	}
+	return members
+}

@@ -1,0 +1,40 @@
+package rangelog
+
+import (
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/storage"
+	"leasekv/internal/wire"
+)
+
+// metadataVersion 1 has no term of exactFrom, no isForming and no lineage.
+const metadataVersion = 2
+
+// Metadata is stored with the keys of a range, and sent with its snapshots.
+type Metadata struct {
+	Membership *Membership
+	// ExactFrom is the position of the last snapshot that was being installed. Until the applied position reaches it,
+	// some keys may be ahead of the applied position. Replaying the log corrects that.
+	ExactFrom storage.Position
+	Lineage   lineage.Lineage
+}
+
+func (m Metadata) Encode() []byte {
+	buffer := wire.AppendUvarints(nil, metadataVersion, m.ExactFrom.Index, uint64(m.Membership.RemovedVoter))
+	buffer = appendMembers(field.AppendVoters(buffer, m.Membership.Voters), m.Membership.Roster)
+	return m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ExactFrom.Term, wire.EncodeBool(m.Membership.IsForming)))
+}
+
+func DecodeMetadata(data []byte) (Metadata, error) {
+	reader := wire.NewReader(data)
+	version := reader.ReadUvarint()
+	decoded := Metadata{ExactFrom: storage.Position{Index: reader.ReadUvarint()}}
+	decoded.Membership = &Membership{RemovedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader), Roster: readMembers(&reader)}
+	if version >= 2 {
+		decoded.ExactFrom.Term, decoded.Membership.IsForming, decoded.Lineage = reader.ReadUvarint(), reader.ReadBool(), lineage.Read(&reader)
+	}
+	if version < 1 || version > metadataVersion || len(decoded.Membership.Voters) == 0 {
+		reader.Fail()
+	}
+	return decoded, reader.GetError()
+}
