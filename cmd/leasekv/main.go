@@ -33,6 +33,7 @@ type commandLine struct {
 	Status      statusCommand      `cmd:"" help:"Show the state of every site."`
 	Node        nodeCommand        `cmd:"" help:"List, add, drain, remove and replace nodes."`
 	Site        siteCommand        `cmd:"" help:"Add and remove sites, and move the voter role."`
+	Recover     recoverCommand     `cmd:"" help:"Report the ranges that cannot recover by themselves, and resume them from their best copies."`
 }
 
 func main() {

@@ -20,7 +20,7 @@ type Plan struct {
 	// Blockage is the most specific cause that a node reports.
 	Blockage recovery.Blockage `json:"blockage"`
 	// Copies has the report of each node that answered and has or should have the range.
-	Copies []Copy `json:"copies"`
+	Copies []Copy `json:"-"`
 	// Best is the copy to resume from. Its Resumable is zero if no node that answered has the keys.
 	Best Copy `json:"best"`
 	// DroppedEntryCount counts the entries that some node has had beyond Best. Each may be an acknowledged write.

@@ -100,7 +100,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}()
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine,
-		s.startMembership, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
+		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if err != nil {

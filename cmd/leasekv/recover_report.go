@@ -1,0 +1,187 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"leasekv/internal/disaster"
+	"leasekv/internal/topology"
+)
+
+const (
+	// maxListLength and maxCopyRowCount keep the text readable for thousands of ranges and nodes.
+	maxListLength   = 8
+	maxCopyRowCount = 40
+)
+
+// recoveryReport is the result of leasekv recover.
+type recoveryReport struct {
+	IsServing         bool     `json:"is_serving"` // Of every range, when the command ends.
+	ConfigVersion     uint64   `json:"config_version"`
+	VoterSites        []string `json:"voter_sites"`
+	RangeCount        int      `json:"range_count"`
+	BlockedRangeCount int      `json:"blocked_range_count"` // Including those that were then resumed.
+	PendingRangeCount int      `json:"pending_range_count"` // Neither blocked nor serving.
+	ResumedRangeCount int      `json:"resumed_range_count"`
+	// Each blocked range is in one of the next four counts.
+	LosslessRangeCount  int `json:"lossless_range_count"`
+	UncertainRangeCount int `json:"uncertain_range_count"`
+	TruncatedRangeCount int `json:"truncated_range_count"`
+	EmptyRangeCount     int `json:"empty_range_count"`
+	// DroppedEntryCount is the sum over the truncated ranges.
+	DroppedEntryCount uint64 `json:"dropped_entry_count"`
+
+	UnreachableNodes []string        `json:"unreachable_nodes,omitempty"`
+	MissingNodes     []string        `json:"missing_nodes,omitempty"` // See disaster.Plan.MissingNodes.
+	UnreadyNodes     []string        `json:"unready_nodes,omitempty"`
+	Causes           []*blockedGroup `json:"causes,omitempty"`
+	Nodes            []*copySummary  `json:"nodes,omitempty"`
+	Ranges           []disaster.Plan `json:"ranges,omitempty"`
+}
+
+// blockedGroup has the ranges with one cause.
+type blockedGroup struct {
+	Cause  string             `json:"cause"`
+	Ranges []topology.RangeID `json:"ranges"`
+}
+
+// copySummary compares one node's copies of the blocked ranges with the best ones.
+type copySummary struct {
+	ID           topology.NodeID `json:"id"`
+	Name         string          `json:"name"`
+	CurrentCount int             `json:"current_count"` // Equal to the best copy.
+	OlderCount   int             `json:"older_count"`   // Shorter, or of a history that is discarded.
+	EmptyCount   int             `json:"empty_count"`
+	SourceCount  int             `json:"source_count"` // The range is resumed from this copy.
+}
+
+func listVoterSites(cluster *topology.Cluster) (names []string) {
+	for _, site := range cluster.Sites {
+		if site.IsVoter {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}
+
+func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []disaster.Plan, unreachable []topology.NodeID) recoveryReport {
+	r := recoveryReport{
+		ConfigVersion: cluster.Version, VoterSites: listVoterSites(cluster), RangeCount: cluster.RangeCount, BlockedRangeCount: len(plans),
+		UnreachableNodes: names.listNames(unreachable), Nodes: summarizeCopies(names, plans), Ranges: plans,
+	}
+	groups := map[string]*blockedGroup{}
+	var missing []topology.NodeID
+	for _, plan := range plans {
+		cause := plan.Blockage.Describe(names.getName(plan.Blockage.Node))
+		if groups[cause] == nil {
+			groups[cause] = &blockedGroup{Cause: cause}
+			r.Causes = append(r.Causes, groups[cause])
+		}
+		groups[cause].Ranges, missing = append(groups[cause].Ranges, plan.Range), append(missing, plan.MissingNodes...)
+		switch {
+		case plan.IsLossless:
+			r.LosslessRangeCount++
+		case plan.Best.Resumable.Index == 0:
+			r.EmptyRangeCount++
+		case plan.DroppedEntryCount > 0:
+			r.TruncatedRangeCount++
+			r.DroppedEntryCount += plan.DroppedEntryCount
+		default:
+			r.UncertainRangeCount++
+		}
+	}
+	r.MissingNodes = names.listNames(missing)
+	slices.SortStableFunc(r.Causes, func(left, right *blockedGroup) int { return len(right.Ranges) - len(left.Ranges) })
+	return r
+}
+
+// summarizeCopies returns the sources of the most ranges first.
+func summarizeCopies(names nodeNames, plans []disaster.Plan) (summaries []*copySummary) {
+	summariesByNode := map[topology.NodeID]*copySummary{}
+	for _, plan := range plans {
+		for _, next := range plan.Copies {
+			summary := summariesByNode[next.Node]
+			if summary == nil {
+				summary = &copySummary{ID: next.Node, Name: names.getName(next.Node)}
+				summariesByNode[next.Node], summaries = summary, append(summaries, summary)
+			}
+			switch {
+			case next.Resumable.Index == 0:
+				summary.EmptyCount++
+			case next.Resumable == plan.Best.Resumable:
+				summary.CurrentCount++
+			default:
+				summary.OlderCount++
+			}
+			if next.Node == plan.Best.Node {
+				summary.SourceCount++
+			}
+		}
+	}
+	slices.SortStableFunc(summaries, func(left, right *copySummary) int { return right.SourceCount - left.SourceCount })
+	return summaries
+}
+
+func (r *recoveryReport) formatText() string {
+	var text strings.Builder
+	if len(r.UnreachableNodes) > 0 {
+		fmt.Fprintf(&text, "No answer from %s, whose copies are not considered.\n", formatShortList(r.UnreachableNodes))
+	}
+	if r.BlockedRangeCount == 0 {
+		return text.String()
+	}
+	printCount := func(count int, format string, arguments ...any) {
+		if count > 0 {
+			fmt.Fprintf(&text, "  %d %s\n", count, fmt.Sprintf(format, arguments...))
+		}
+	}
+	fmt.Fprintf(&text, "\n%d of %d ranges cannot recover by themselves:\n", r.BlockedRangeCount, r.RangeCount)
+	for _, group := range r.Causes[:min(len(r.Causes), maxListLength)] {
+		printCount(len(group.Ranges), "ranges (%s): %s.", formatRanges(group.Ranges), group.Cause)
+	}
+	printCount(len(r.Causes)-maxListLength, "more causes; --json lists them.")
+	rows := [][]any{{"COPIES AT", "MOST ADVANCED", "OLDER", "EMPTY", "CHOSEN AS BEST"}}
+	for _, node := range r.Nodes[:min(len(r.Nodes), maxCopyRowCount)] {
+		rows = append(rows, []any{node.Name, node.CurrentCount, node.OlderCount, node.EmptyCount, node.SourceCount})
+	}
+	text.WriteString("\n" + formatTable(rows))
+	printCount(len(r.Nodes)-maxCopyRowCount, "more nodes; --json lists them.")
+	text.WriteString("\nWhen resumed from the best copies:\n")
+	printCount(r.LosslessRangeCount, "ranges lose no acknowledged write, unless a voter's disk was restored from a backup.")
+	printCount(r.UncertainRangeCount, "ranges keep every write that a node that answers has, and lose any that reached none of those nodes.")
+	printCount(r.TruncatedRangeCount, "ranges lose at least %d log entries, each of which may be an acknowledged write.", r.DroppedEntryCount)
+	printCount(r.EmptyRangeCount, "ranges lose ALL their keys: no node that answers has a copy.")
+	if len(r.MissingNodes) > 0 {
+		fmt.Fprintf(&text, "The ranges cannot be resumed yet: %s.\n", r.describeMissingNodes())
+	}
+	return text.String() + "\n"
+}
+
+func (r *recoveryReport) describeMissingNodes() string {
+	return fmt.Sprintf("too few of their voters or copies answer; start %s, with empty disks if necessary, "+
+		"or name those that will never run again with --destroyed", formatShortList(r.MissingNodes))
+}
+
+// formatRanges joins consecutive IDs, as in "0-3, 7".
+func formatRanges(ranges []topology.RangeID) string {
+	var intervals []string
+	for start, end := 0, 0; end < len(ranges); end++ {
+		if end+1 < len(ranges) && ranges[end+1] == ranges[end]+1 {
+			continue
+		}
+		interval := fmt.Sprint(ranges[start])
+		if end > start {
+			interval += fmt.Sprint("-", ranges[end])
+		}
+		intervals, start = append(intervals, interval), end+1
+	}
+	return formatShortList(intervals)
+}
+
+func formatShortList(elements []string) string {
+	if len(elements) > maxListLength {
+		return fmt.Sprintf("%s and %d more", strings.Join(elements[:maxListLength], ", "), len(elements)-maxListLength)
+	}
+	return strings.Join(elements, ", ")
+}

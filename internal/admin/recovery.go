@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"leasekv/internal/disaster"
+	"leasekv/internal/topology"
+)
+
+// The routes of leasekv recover, which also uses PUT on ClusterPath.
+const (
+	CopiesPath      = "/recovery/copies"
+	FencesPath      = "/recovery/fences"
+	ResumptionsPath = "/recovery/resumptions"
+)
+
+// EncodedCopies is a list of copies in gob encoding. As JSON, that of topology.SlotCount ranges would exceed maxBodyBytes.
+type EncodedCopies []byte
+
+// EncodeCopies returns the reply of CopiesPath and FencesPath.
+func EncodeCopies(copies []disaster.Copy) (EncodedCopies, error) {
+	var buffer bytes.Buffer
+	err := gob.NewEncoder(&buffer).Encode(copies)
+	return buffer.Bytes(), err
+}
+
+// RecoveryClient implements disaster.Nodes on the admin ports. One goroutine uses it at a time.
+type RecoveryClient struct {
+	// Context ends every call, since the methods of disaster.Nodes have none.
+	Context   context.Context
+	Connector Connector
+	Cluster   *topology.Cluster
+	// Timeout bounds each request.
+	Timeout time.Duration
+	// Errors has the failure of each node in the last request to all of them.
+	Errors map[topology.NodeID]error
+}
+
+// callAllNodes returns the results of the nodes for which call succeeds.
+func callAllNodes[Result any](c *RecoveryClient, call func(*topology.Node) (Result, error)) map[topology.NodeID]Result {
+	results, failures := make([]Result, len(c.Cluster.Nodes)), make([]error, len(c.Cluster.Nodes))
+	_ = CallEach(c.Cluster.Nodes, func(index int, node topology.Node) error { // failures has the errors.
+		results[index], failures[index] = call(&node)
+		return nil
+	})
+	resultsByNode := map[topology.NodeID]Result{}
+	c.Errors = map[topology.NodeID]error{}
+	for index, node := range c.Cluster.Nodes {
+		if failures[index] == nil {
+			resultsByNode[node.ID] = results[index]
+		} else {
+			c.Errors[node.ID] = fmt.Errorf("node %s: %w", node.Name, failures[index])
+		}
+	}
+	return resultsByNode
+}
+
+// IsRunning reports whether the node itself replied to the last request to all nodes, even with a refusal.
+func (c *RecoveryClient) IsRunning(id topology.NodeID) bool {
+	response, isResponse := errors.AsType[*ResponseError](c.Errors[id])
+	return c.Errors[id] == nil || isResponse && response.StatusCode != http.StatusMisdirectedRequest
+}
+
+// FetchNewestCluster sets Cluster to the highest version that it or any node has. It fails if no node answers.
+func (c *RecoveryClient) FetchNewestCluster() error {
+	for {
+		queried := c.Cluster
+		clusters := callAllNodes(c, func(node *topology.Node) (*topology.Cluster, error) {
+			cluster := new(topology.Cluster)
+			return cluster, c.Connector.CallNode(c.Context, node, c.Timeout, http.MethodGet, ClusterPath, nil, cluster)
+		})
+		if len(clusters) == 0 {
+			return fmt.Errorf("none of the %d nodes answers: %w", len(queried.Nodes), c.Errors[queried.Nodes[0].ID])
+		}
+		for _, node := range queried.Nodes {
+			// At the same version, the table of a node replaces that of a file, which may have been edited.
+			if cluster := clusters[node.ID]; cluster != nil && cluster.Version >= c.Cluster.Version {
+				c.Cluster = cluster
+			}
+		}
+		if c.Cluster.Version == queried.Version {
+			return nil
+		}
+	}
+}
+
+// DistributeCluster makes Cluster durable at every node that answers. It fails if one of them refuses, or none answers.
+func (c *RecoveryClient) DistributeCluster() error {
+	stored := callAllNodes(c, func(node *topology.Node) (struct{}, error) {
+		return struct{}{}, c.Connector.CallNode(c.Context, node, c.Timeout, http.MethodPut, ClusterPath, c.Cluster, nil)
+	})
+	for _, node := range c.Cluster.Nodes {
+		if err := c.Errors[node.ID]; err != nil && (len(stored) == 0 || c.IsRunning(node.ID)) {
+			return fmt.Errorf("store membership version %d: %w", c.Cluster.Version, err)
+		}
+	}
+	return nil
+}
+
+func (c *RecoveryClient) collectCopies(method, path string, request any) map[topology.NodeID][]disaster.Copy {
+	return callAllNodes(c, func(node *topology.Node) (copies []disaster.Copy, err error) {
+		var encoded EncodedCopies
+		err = c.Connector.CallNode(c.Context, node, c.Timeout, method, path, request, &encoded)
+		if err == nil {
+			err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&copies)
+		}
+		return copies, err
+	})
+}
+
+// ListCopies implements disaster.Nodes.
+func (c *RecoveryClient) ListCopies() map[topology.NodeID][]disaster.Copy {
+	return c.collectCopies(http.MethodGet, CopiesPath, nil)
+}
+
+// StopVoters implements disaster.Nodes.
+func (c *RecoveryClient) StopVoters(fences []disaster.Fence) map[topology.NodeID][]disaster.Copy {
+	return c.collectCopies(http.MethodPost, FencesPath, fences)
+}
+
+// ResumeRanges implements disaster.Nodes.
+func (c *RecoveryClient) ResumeRanges(id topology.NodeID, resumptions []disaster.Resumption) error {
+	node := c.Cluster.GetNode(id)
+	if node == nil {
+		return fmt.Errorf("no node that answers can resume range %d", resumptions[0].Range)
+	}
+	err := c.Connector.CallNode(c.Context, node, c.Timeout, http.MethodPost, ResumptionsPath, resumptions, nil)
+	if err != nil {
+		return fmt.Errorf("node %s: %w", node.Name, err)
+	}
+	return nil
+}
+
+// Sleep implements disaster.Nodes.
+func (c *RecoveryClient) Sleep(duration time.Duration) error {
+	select {
+	case <-c.Context.Done():
+	case <-time.After(duration):
+	}
+	return context.Cause(c.Context)
+}

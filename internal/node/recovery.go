@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/disaster"
+	"leasekv/internal/replica"
+	"leasekv/internal/topology"
+)
+
+// startRecoveryRoutes adds the routes of leasekv recover.
+func (s *server) startRecoveryRoutes() (func() error, error) {
+	s.adminRoutes = append(s.adminRoutes,
+		admin.NewJSONRoute("GET "+admin.CopiesPath, func(ctx context.Context, _ struct{}) (admin.EncodedCopies, error) { return s.listCopies(ctx) }),
+		admin.NewJSONRoute("POST "+admin.FencesPath, s.stopVoters),
+		admin.NewJSONRoute("POST "+admin.ResumptionsPath, func(ctx context.Context, resumptions []disaster.Resumption) (struct{}, error) {
+			return struct{}{}, s.awaitEngine(ctx, func(done func()) { s.engine.ResumeRanges(resumptions); done() })
+		}),
+		admin.NewJSONRoute("PUT "+admin.ClusterPath, func(ctx context.Context, cluster *topology.Cluster) (struct{}, error) {
+			return struct{}{}, s.storeCluster(ctx, cluster)
+		}))
+	return nil, nil
+}
+
+// awaitEngine runs call in the engine, and waits until done is called.
+func (s *server) awaitEngine(ctx context.Context, call func(done func())) error {
+	isDone := make(chan struct{})
+	if !s.callEngine(func() { call(func() { close(isDone) }) }) {
+		return errors.New("the node is stopping")
+	}
+	select {
+	case <-isDone:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *server) listCopies(ctx context.Context) (admin.EncodedCopies, error) {
+	var copies []disaster.Copy
+	err := s.awaitEngine(ctx, func(done func()) { copies = s.engine.ListCopies(); done() })
+	if err != nil {
+		return nil, err
+	}
+	return admin.EncodeCopies(copies)
+}
+
+func (s *server) stopVoters(ctx context.Context, fences []disaster.Fence) (admin.EncodedCopies, error) {
+	err := s.awaitEngine(ctx, func(done func()) { s.engine.StopVoters(fences, done) })
+	if err != nil {
+		return nil, err
+	}
+	return s.listCopies(ctx)
+}
+
+// storeCluster returns once the node durably has the version of cluster, or a later one.
+func (s *server) storeCluster(ctx context.Context, cluster *topology.Cluster) error {
+	if rangeCount := s.GetCluster().RangeCount; cluster == nil || cluster.RangeCount != rangeCount || cluster.GetNode(s.self.ID) == nil {
+		return fmt.Errorf("expected a configuration with range_count %d and node ID %d", rangeCount, s.self.ID)
+	}
+	return s.awaitEngine(ctx, func(done func()) {
+		s.engine.SetCluster(cluster)
+		s.Run(replica.SyncQueue, func() {}, done) // The queue is serial, so this follows the write of SaveCluster.
+	})
+}
