@@ -143,3 +143,11 @@ func readLogTail(path string) string {
 	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
 	return strings.Join(lines[max(0, len(lines)-logTailLines):], "\n")
 }
+
+// SetExecutable selects the binary for the nodes that start from now on.
+func (m *Manifest) SetExecutable(path string) error {
+	return m.runLocked(func(current *Manifest) error {
+		current.Executable = path
+		return current.writeFile()
+	})
+}

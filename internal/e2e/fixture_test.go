@@ -48,6 +48,15 @@ func startCluster(t *testing.T, options devcluster.Options) *devcluster.Cluster 
 	return cluster
 }
 
+// startFourSites starts the voter sites a, b and c, and the non-voter site d.
+func startFourSites(t *testing.T) *devcluster.Cluster {
+	t.Helper()
+	topologyPath := filepath.Join(t.TempDir(), "topology.json")
+	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"a","voter":true},{"name":"b","region":"b","voter":true},
+		{"name":"c","region":"c","voter":true},{"name":"d","region":"d"}],"rtt_ms":[[0,2,2,2],[2,0,2,2],[2,2,0,2],[2,2,2,0]]}`), 0o600))
+	return startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 4})
+}
+
 // connectToNode returns a standalone client that never resends a command.
 func connectToNode(t *testing.T, cluster *devcluster.Cluster, name string) *redis.Client {
 	t.Helper()

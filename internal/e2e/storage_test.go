@@ -44,10 +44,7 @@ func checkNodeLog(node devcluster.Node, expected string) error {
 }
 
 func TestCorruptStoreIsFetchedAgain(t *testing.T) {
-	topologyPath := filepath.Join(t.TempDir(), "topology.json")
-	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"a","voter":true},{"name":"b","region":"b","voter":true},
-		{"name":"c","region":"c","voter":true},{"name":"d","region":"d"}],"rtt_ms":[[0,2,2,2],[2,0,2,2],[2,2,0,2],[2,2,2,0]]}`), 0o600))
-	cluster, ctx := startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 4}), t.Context()
+	cluster, ctx := startFourSites(t), t.Context()
 	setValue(t, connectToNode(t, cluster, "b-0"), "key", damagedValue)
 	for _, node := range []devcluster.Node{cluster.Nodes[0], cluster.Nodes[3]} { // A voter and a non-voter.
 		client := connectToNode(t, cluster, node.Name)

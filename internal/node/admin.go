@@ -21,6 +21,8 @@ func (s *server) GetStatus() status.Node {
 		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, ConfigVersion: cluster.Version, ConfigurationID: cluster.GetID(),
 		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: topology.FormatID(uint64(s.engine.GetProcessID())),
 		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
+		MinWireVersion: int(traffic.SupportedVersions.Min), MaxWireVersion: int(traffic.SupportedVersions.Max),
+		LowestPeerWireVersion: int(traffic.LowestVersionInUse),
 		Resources: status.Resources{
 			WANSentBytes: traffic.WANSentBytes, WANReceivedBytes: traffic.WANReceivedBytes,
 			SiteSentBytes: traffic.SiteSentBytes, SiteReceivedBytes: traffic.SiteReceivedBytes, PeerConnections: traffic.PeerConnections,

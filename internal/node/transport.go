@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	"leasekv/internal/config"
 	"leasekv/internal/transport"
 	"leasekv/internal/wan"
@@ -27,7 +25,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 	s.transport, err = transport.Listen(transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
-		SharedSettings: fmt.Sprintf("lease_period=%s", s.options.Config.LeasePeriod), Emulator: s.emulator, Logger: s.logger,
+		SharedSettings: map[string]string{"lease_period": s.options.Config.LeasePeriod.String()}, Emulator: s.emulator, Logger: s.logger,
 		Credentials: s.credentials, DatagramChannels: datagramChannels,
 	})
 	if err != nil {

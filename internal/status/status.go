@@ -13,6 +13,11 @@ type Node struct {
 	ConfigVersion uint64 `json:"config_version"`
 	// ConfigurationID is equal at two nodes only if they have the same configuration.
 	ConfigurationID topology.ConfigurationID `json:"config_id"`
+	// MinWireVersion and MaxWireVersion bound the wire versions that the node supports.
+	MinWireVersion int `json:"min_wire_version"`
+	MaxWireVersion int `json:"max_wire_version"`
+	// LowestPeerWireVersion is the lowest version that a connection of the node uses, or zero without connections.
+	LowestPeerWireVersion int `json:"lowest_peer_wire_version"`
 	// CertificateExpirySeconds is a Unix time, or zero without TLS.
 	CertificateExpirySeconds int64     `json:"certificate_expiry_timestamp_seconds"`
 	ClockStepCount           uint64    `json:"clock_step_count"`

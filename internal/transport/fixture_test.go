@@ -23,6 +23,8 @@ const (
 	testTimeout   = time.Minute
 )
 
+var testVersions = VersionRange{minWireVersion, maxWireVersion}
+
 // testNode is a Transport that records its log and the sequence number of each received message.
 type testNode struct {
 	*Transport
@@ -142,7 +144,7 @@ func dialAsFirstNode(t testing.TB, receiver *testNode, incarnation, sequence uin
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
-	require.NoError(t, writeHandshake(connection, handshake{handshakeHeader: handshakeHeader{
+	require.NoError(t, writeHandshake(connection, handshake{versions: testVersions, handshakeHeader: handshakeHeader{
 		Sender: 1, Receiver: 2, ClusterID: testClusterID, RangeCount: 16, Incarnation: incarnation, Sequence: sequence,
 	}}))
 	return connection
@@ -150,7 +152,7 @@ func dialAsFirstNode(t testing.TB, receiver *testNode, incarnation, sequence uin
 
 func requireAccepted(t testing.TB, connection net.Conn) {
 	t.Helper()
-	reply, err := readHandshake(connection)
+	reply, _, err := readHandshake(connection, testVersions)
 	if err != nil || reply.IsAccepted != 1 {
 		t.Fatalf("reply is %+v with error %v, expected acceptance", reply, err)
 	}

@@ -3,104 +3,28 @@ package transport
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
 
 	"leasekv/internal/topology"
-	"leasekv/internal/transport/datagram"
-)
-
-const (
-	handshakeMagic  = "LKVP"
-	wireVersion     = 6
-	maxSettingsSize = math.MaxUint8
 )
 
 // errNotReady is a refusal that is normal during start-up or an emulated cut, and is not logged.
 var errNotReady = errors.New("no cluster ID is available for the connection")
-
-// handshakePrefix is the same in every wire version.
-type handshakePrefix struct {
-	Magic   [4]byte
-	Version uint16
-}
-
-// handshakeHeader is the fixed-size part of a handshake, in wire order.
-type handshakeHeader struct {
-	Sender, Receiver        topology.NodeID
-	DeploymentID, ClusterID uint64
-	// EndpointDigest is the result of getEndpointDigest for Sender and Receiver.
-	EndpointDigest uint64
-	// NameDigest is the result of getNameDigest for Sender.
-	NameDigest uint64
-	// Incarnation identifies the dialling Transport, and Sequence orders its connections.
-	Incarnation, Sequence uint64
-	// Session is zero if the frames follow on the connection, and otherwise the sender's end of a datagram stream.
-	Session    datagram.SessionID
-	Nonce      [16]byte
-	RangeCount uint32
-	Channel    Channel
-	// IsAccepted is 1 in a reply that permits the dialler to send frames.
-	IsAccepted   uint8
-	SettingsSize uint8
-}
-
-// handshake is the dialler's first message and the acceptor's only one. A refusal is a complete handshake too,
-// so that both nodes can log the mismatch.
-type handshake struct {
-	handshakeHeader
-	settings string
-}
-
-func writeHandshake(writer io.Writer, message handshake) error {
-	message.SettingsSize = uint8(len(message.settings))
-	encoded, err := binary.Append(binary.LittleEndian.AppendUint16([]byte(handshakeMagic), wireVersion),
-		binary.LittleEndian, message.handshakeHeader)
-	if err != nil {
-		return err
-	}
-	_, err = writer.Write(append(encoded, message.settings...))
-	return err
-}
 
 // isDisconnection reports whether err is a failure of the network, as opposed to a refusal by either node.
 func isDisconnection(err error) bool {
 	_, isSystemError := errors.AsType[syscall.Errno](err)
 	return isSystemError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
 		errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded)
-}
-
-func readHandshake(reader io.Reader) (handshake, error) {
-	var prefix handshakePrefix
-	if err := binary.Read(reader, binary.LittleEndian, &prefix); err != nil {
-		return handshake{}, err
-	}
-	if string(prefix.Magic[:]) != handshakeMagic {
-		return handshake{}, fmt.Errorf("handshake does not start with %q; either all nodes or none must use TLS", handshakeMagic)
-	}
-	if prefix.Version != wireVersion {
-		return handshake{}, fmt.Errorf("wire version is %d, expected %d", prefix.Version, wireVersion)
-	}
-	var header handshakeHeader
-	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
-		return handshake{}, err
-	}
-	if header.Channel >= ChannelCount {
-		return handshake{}, fmt.Errorf("channel is %d, expected less than %d", header.Channel, ChannelCount)
-	}
-	settings := make([]byte, header.SettingsSize)
-	if _, err := io.ReadFull(reader, settings); err != nil {
-		return handshake{}, err
-	}
-	return handshake{handshakeHeader: header, settings: string(settings)}, nil
 }
 
 func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) handshake {
@@ -118,6 +42,7 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 			RangeCount:     t.membership.Load().rangeCount,
 			Channel:        channel,
 		},
+		versions: t.versions,
 		settings: t.options.SharedSettings,
 	}
 }
@@ -155,8 +80,9 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 		return errNotReady
 	case message.RangeCount != members.rangeCount:
 		return fmt.Errorf("peer's range count is %d, expected %d", message.RangeCount, members.rangeCount)
-	case message.settings != t.options.SharedSettings:
-		return fmt.Errorf("peer's shared settings are %q, expected %q", message.settings, t.options.SharedSettings)
+	}
+	if err := checkSharedSettings(t.options.SharedSettings, message.settings); err != nil {
+		return err
 	}
 	if err := socket.checkCertificate(route); err != nil {
 		return err
@@ -166,6 +92,16 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 		return fmt.Errorf("peer has node ID %d but is not %s, so its configuration has another name or peer_addr for that ID", message.Sender, route.name)
 	}
 	return t.reconcileClusterID(message, route)
+}
+
+// checkSharedSettings ignores a name that only one node has, so that a release can add or remove a setting.
+func checkSharedSettings(local, remote map[string]string) error {
+	for _, name := range slices.Sorted(maps.Keys(local)) {
+		if value, isShared := remote[name]; isShared && value != local[name] {
+			return fmt.Errorf("peer's %s is %q, expected %q", name, value, local[name])
+		}
+	}
+	return nil
 }
 
 func (t *Transport) reconcileClusterID(message handshake, route *route) error {

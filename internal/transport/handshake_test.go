@@ -51,14 +51,15 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 		"range count":    {Options{NodeID: 2}, 7, 0, 32, false, "range count is 16, expected 32"},
 		"node ID":        {Options{NodeID: 3}, 7, 0, 16, false, "this is node 3"},
 		"membership":     {Options{NodeID: 2}, 0, 7, 16, true, "node 1 is not in"},
-		"settings":       {Options{NodeID: 2, SharedSettings: "lease_period=1s"}, 0, 7, 16, false, "lease_period=1s"},
+		"settings":       {Options{NodeID: 2, SharedSettings: map[string]string{"lease_period": "1s"}}, 0, 7, 16, false, `lease_period is \"2s\", expected \"1s\"`},
 		"failed adoption": {
 			Options{NodeID: 2, AdoptClusterID: func(uint64) error { return errors.New("disk is full") }},
 			7, 0, 16, false, "disk is full",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sender, receiver := newTestNode(t, Options{NodeID: 1}, test.senderID), newTestNode(t, test.options, test.receiverID)
+			sender := newTestNode(t, Options{NodeID: 1, SharedSettings: map[string]string{"lease_period": "2s"}}, test.senderID)
+			receiver := newTestNode(t, test.options, test.receiverID)
 			linkNodes(sender, receiver)
 			cluster := newTestCluster(sender.GetAddress(), receiver.GetAddress())
 			cluster.RangeCount = test.rangeCount
@@ -117,19 +118,20 @@ func TestClusterIDOfAnotherDeploymentIsNotAdopted(t *testing.T) {
 
 func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
-	require.NoError(f, writeHandshake(&seed, handshake{handshakeHeader{Sender: 1, Channel: FeedChannel}, "lease_period=2s"}))
+	require.NoError(f, writeHandshake(&seed, handshake{testVersions, handshakeHeader{Sender: 1, Channel: FeedChannel}, map[string]string{"lease_period": "2s"}}))
 	f.Add(seed.Bytes())
 	f.Add([]byte("LKVP\x01\x00"))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		decoded, err := readHandshake(bytes.NewReader(input))
+		decoded, _, err := readHandshake(bytes.NewReader(input), testVersions)
 		if err != nil {
 			return
 		}
 		var encoded bytes.Buffer
 		require.NoError(t, writeHandshake(&encoded, decoded))
-		if !bytes.HasPrefix(input, encoded.Bytes()) || decoded.Channel >= ChannelCount {
-			t.Fatalf("input %x decodes as %+v", input, decoded)
-		}
+		decodedAgain, _, err := readHandshake(&encoded, testVersions)
+		require.NoError(t, err)
+		require.Equal(t, decoded, decodedAgain)
+		require.Less(t, decoded.Channel, ChannelCount)
 	})
 }
 

@@ -102,8 +102,8 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	}
 	finishHandshake()
 
-	t.connectionCount.Add(1)
-	defer t.connectionCount.Add(-1)
+	t.connections.addConnections(socket.version, 1)
+	defer t.connections.addConnections(socket.version, -1)
 	if err, isSizeError := errors.AsType[frameSizeError](reader.deliverMessages()); isSizeError {
 		t.logRefusal(&peer.refusalLog, route.name, err)
 	}
@@ -119,7 +119,8 @@ func (t *Transport) receiveRequest(socket *stream) (handshake, *peer, *route) {
 		t.logRefusal(&t.listenerLog, address, err)
 		return handshake{}, nil, nil
 	}
-	request, err := readHandshake(socket)
+	request, version, err := readHandshake(socket, t.versions)
+	socket.version = version
 	if isDisconnection(err) {
 		return request, nil, nil
 	}

@@ -12,6 +12,8 @@ const (
 	receiveQueueLimit = 8 << 20
 	// overloadCheckInterval separates two checks for local drops, and so two overload reports on a connection.
 	overloadCheckInterval = 250 * time.Millisecond
+	// overloadReport is the byte with which an acceptor requests TCP.
+	overloadReport = 1
 )
 
 // inboundReader delivers the messages of one connection and of its datagram session from one goroutine. It reads
@@ -113,7 +115,7 @@ func (r *inboundReader) reportOverload(wasQueueFull bool) {
 	previousCount := r.dropCount
 	r.dropCount, r.nextCheckAt = t.packetSocket.getDropCount(), now+overloadCheckInterval
 	if wasQueueFull || r.dropCount > previousCount {
-		if _, err := r.socket.Write([]byte{1}); err != nil {
+		if _, err := r.socket.Write([]byte{overloadReport}); err != nil {
 			r.socket.closeConnection()
 		}
 	}

@@ -122,11 +122,11 @@ func TestReplyWaitsForPreviousReader(t *testing.T) {
 	<-entered
 
 	restarted := dialAsFirstNode(t, receiver, 2, 1)
-	if _, err := readHandshake(first); !errors.Is(err, io.EOF) {
+	if _, _, err := readHandshake(first, testVersions); !errors.Is(err, io.EOF) {
 		t.Fatalf("previous connection returned %v, expected EOF", err)
 	}
 	require.NoError(t, restarted.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
-	if _, err := readHandshake(restarted); !errors.Is(err, os.ErrDeadlineExceeded) {
+	if _, _, err := readHandshake(restarted, testVersions); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("handshake returned %v while the previous reader was running, expected a timeout", err)
 	}
 	close(released)
@@ -142,7 +142,7 @@ func TestAbandonedHandshakeDoesNotReplaceNewerConnection(t *testing.T) {
 	receiver.Start(receiver.recordMessage)
 	newer := dialAsFirstNode(t, receiver, 1, 2)
 	requireAccepted(t, newer)
-	if _, err := readHandshake(dialAsFirstNode(t, receiver, 1, 1)); !errors.Is(err, io.EOF) {
+	if _, _, err := readHandshake(dialAsFirstNode(t, receiver, 1, 1), testVersions); !errors.Is(err, io.EOF) {
 		t.Fatalf("abandoned handshake returned %v, expected EOF", err)
 	}
 	writeSequences(t, newer, 1)
@@ -155,7 +155,7 @@ func acceptHandshake(t *testing.T, listener net.Listener) net.Conn {
 	for {
 		connection, err := listener.Accept()
 		require.NoError(t, err)
-		if _, err = readHandshake(connection); !errors.Is(err, io.EOF) {
+		if _, _, err = readHandshake(connection, testVersions); !errors.Is(err, io.EOF) {
 			require.NoError(t, err)
 			return connection
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 )
@@ -55,9 +56,9 @@ func (l *link) runConnection(route *route) {
 		err = l.attachSocket(socket, route, request, reply)
 	}
 	if err == nil {
-		t.connectionCount.Add(1)
+		t.connections.addConnections(socket.version, 1)
 		err = l.writeUntilIdle(socket)
-		t.connectionCount.Add(-1)
+		t.connections.addConnections(socket.version, -1)
 		l.detachSocket()
 	}
 	if err != nil {
@@ -124,7 +125,7 @@ func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply 
 		err = writeHandshake(socket, request)
 	}
 	if err == nil {
-		reply, err = readHandshake(socket)
+		reply, socket.version, err = readHandshake(socket, t.versions)
 	}
 	if err == nil {
 		err = l.checkReply(request, reply, socket, route)
@@ -159,15 +160,7 @@ func (l *link) checkReply(request, reply handshake, socket *stream, route *route
 // writeUntilIdle writes whatever senders cannot write without blocking.
 func (l *link) writeUntilIdle(socket *stream) error {
 	readResult := make(chan error, 1)
-	go func() {
-		// Each byte from the acceptor is an overload report.
-		for report := make([]byte, 1); ; l.peer.recordOverload() {
-			if _, err := socket.Read(report); err != nil {
-				readResult <- errors.Join(net.ErrClosed, err)
-				return
-			}
-		}
-	}()
+	go func() { readResult <- errors.Join(net.ErrClosed, l.readReports(socket)) }()
 	idleTicker := time.NewTicker(l.transport.timeouts.idle)
 	defer idleTicker.Stop()
 	for {
@@ -182,6 +175,19 @@ func (l *link) writeUntilIdle(socket *stream) error {
 			if l.detachIfIdle() {
 				return nil
 			}
+		}
+	}
+}
+
+// readReports returns the error that ends the connection. It ignores the reports of later wire versions.
+func (l *link) readReports(socket io.Reader) error {
+	report := make([]byte, 1)
+	for {
+		if _, err := io.ReadFull(socket, report); err != nil {
+			return err
+		}
+		if report[0] == overloadReport {
+			l.peer.recordOverload()
 		}
 	}
 }

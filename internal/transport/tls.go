@@ -52,6 +52,7 @@ type stream struct {
 	*socket
 	tls     *tls.Conn // Nil without TLS.
 	records recordBuffer
+	version WireVersion // Zero until the peer's handshake has been read.
 }
 
 // startTLS runs the TLS handshake, as the server if peerName is empty.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -29,9 +30,9 @@ type Options struct {
 	// AdoptClusterID durably stores a peer's cluster ID, which GetClusterID must return afterwards.
 	// Calls are sequential, and precede every message to or from that peer.
 	AdoptClusterID func(clusterID uint64) error
-	// SharedSettings optionally lists settings that must be equal on all nodes, such as "lease_period=2s",
-	// in at most 255 bytes. Nodes that differ refuse each other and log both strings.
-	SharedSettings string
+	// SharedSettings optionally holds, by name, the settings that must be equal on all nodes. Two nodes that have
+	// different values for one name refuse each other and log both values.
+	SharedSettings map[string]string
 	// Credentials optionally authenticates peers and encrypts all traffic.
 	Credentials *security.Credentials
 	// DatagramChannels lists the channels on which this node sends to other sites over UDP, unless UDP is
@@ -49,6 +50,10 @@ type Statistics struct {
 	SiteSentBytes, SiteReceivedBytes uint64
 	// PeerConnections is the current number of established connections, in both directions.
 	PeerConnections int
+	// SupportedVersions is the range that this node offers in its handshakes.
+	SupportedVersions VersionRange
+	// LowestVersionInUse is the lowest wire version of the established connections, or zero if there is none.
+	LowestVersionInUse WireVersion
 	// DroppedMessageCount counts messages that found a full queue, or expired without a connection.
 	DroppedMessageCount uint64
 	// Datagrams counts the UDP packets sent.
@@ -73,6 +78,7 @@ type timeouts struct {
 type Transport struct {
 	options      Options
 	timeouts     timeouts
+	versions     VersionRange
 	listener     *net.TCPListener
 	packetSocket *packetSocket
 	scheduler    *scheduler
@@ -91,7 +97,7 @@ type Transport struct {
 	sessionSequence atomic.Uint32
 
 	connectionSequence   atomic.Uint64
-	connectionCount      atomic.Int64
+	connections          connectionCounter
 	droppedMessageCount  atomic.Uint64
 	switchCount          atomic.Uint64
 	wanBytes, siteBytes  byteCounters
@@ -107,9 +113,9 @@ func Listen(options Options) (*Transport, error) {
 		return nil, errors.New("transport option ListenAddress is empty")
 	case options.GetClusterID == nil || options.AdoptClusterID == nil:
 		return nil, errors.New("transport options GetClusterID and AdoptClusterID are required")
-	case len(options.SharedSettings) > maxSettingsSize:
-		return nil, fmt.Errorf("transport option SharedSettings has %d bytes, expected at most %d",
-			len(options.SharedSettings), maxSettingsSize)
+	}
+	if err := writeHandshake(io.Discard, handshake{settings: options.SharedSettings}); err != nil {
+		return nil, fmt.Errorf("transport option SharedSettings: %w", err)
 	}
 	listener, packetSocket, err := bindPeerPort(options.ListenAddress)
 	if err != nil {
@@ -123,6 +129,7 @@ func Listen(options Options) (*Transport, error) {
 	t := &Transport{
 		options:      options,
 		timeouts:     timeouts{handshake: 3 * time.Second, message: 2 * time.Second, stall: 4 * time.Second, idle: 5 * time.Minute},
+		versions:     VersionRange{minWireVersion, maxWireVersion},
 		listener:     listener,
 		packetSocket: packetSocket,
 		scheduler:    scheduler,
@@ -182,6 +189,7 @@ func (t *Transport) GetStatistics() Statistics {
 		}
 		peer.mutex.Unlock()
 	}
+	connectionCount, lowestVersion := t.connections.getSummary()
 	return Statistics{
 		Datagrams:           datagrams,
 		DatagramStreams:     datagramStreams,
@@ -191,7 +199,9 @@ func (t *Transport) GetStatistics() Statistics {
 		WANReceivedBytes:    t.wanBytes.received.Load(),
 		SiteSentBytes:       t.siteBytes.sent.Load(),
 		SiteReceivedBytes:   t.siteBytes.received.Load(),
-		PeerConnections:     int(t.connectionCount.Load()),
+		PeerConnections:     connectionCount,
+		SupportedVersions:   t.versions,
+		LowestVersionInUse:  lowestVersion,
 		DroppedMessageCount: t.droppedMessageCount.Load(),
 	}
 }

@@ -1,0 +1,63 @@
+package transport
+
+import (
+	"fmt"
+	"sync"
+)
+
+// The wire versions of this build. docs/network.md has the rules for changing them.
+const (
+	minWireVersion = 6
+	maxWireVersion = 6
+)
+
+// WireVersion numbers the formats of everything that nodes send to each other.
+type WireVersion uint16
+
+// VersionRange is the closed interval of the wire versions that a node supports.
+type VersionRange struct{ Min, Max WireVersion }
+
+// String implements fmt.Stringer.
+func (r VersionRange) String() string {
+	if r.Min == r.Max {
+		return fmt.Sprint(r.Min)
+	}
+	return fmt.Sprintf("%d to %d", r.Min, r.Max)
+}
+
+// negotiateVersion returns the highest version in both ranges, which is equal at both ends of a connection.
+func negotiateVersion(local, remote VersionRange) (WireVersion, error) {
+	version := min(local.Max, remote.Max)
+	if version < max(local.Min, remote.Min) {
+		return 0, fmt.Errorf("no common wire version: the peer supports %s and this node %s; CHANGELOG.md has the upgrade steps", remote, local)
+	}
+	return version, nil
+}
+
+// connectionCounter counts the established connections by wire version.
+type connectionCounter struct {
+	mutex  sync.Mutex
+	counts map[WireVersion]int
+}
+
+func (c *connectionCounter) addConnections(version WireVersion, delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts == nil {
+		c.counts = map[WireVersion]int{}
+	}
+	c.counts[version] += delta
+}
+
+// getSummary returns a lowestVersion of zero if totalCount is zero.
+func (c *connectionCounter) getSummary() (totalCount int, lowestVersion WireVersion) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for version, count := range c.counts {
+		totalCount += count
+		if count > 0 && (lowestVersion == 0 || version < lowestVersion) {
+			lowestVersion = version
+		}
+	}
+	return totalCount, lowestVersion
+}
