@@ -123,3 +123,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: LeasekvFaultInjectionEnabled
+        expr: leasekv_is_fault_injection_enabled == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} runs with --emulate-wan, which is only for tests. Restart it without that flag."

@@ -39,3 +39,14 @@ tests:
           - exp_labels: {severity: warning, instance: a, node: sydney-0, site: sydney}
             exp_annotations:
               summary: The clock of sydney-0 differs from the voters' by -35ms. Its time source is wrong, or its paths are asymmetric.
+  - interval: 1m
+    input_series:
+      - {series: 'leasekv_is_fault_injection_enabled{instance="a"}', values: 0x2}
+      - {series: 'leasekv_is_fault_injection_enabled{instance="b"}', values: 1x2}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LeasekvFaultInjectionEnabled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b}
+            exp_annotations:
+              summary: b runs with --emulate-wan, which is only for tests. Restart it without that flag.

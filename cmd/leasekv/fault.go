@@ -10,7 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"leasekv/internal/devcluster"
-	"leasekv/internal/storage/disk"
+	"leasekv/internal/diskfault"
 	"leasekv/internal/wan"
 )
 
@@ -86,9 +86,9 @@ func (c *faultCommand) Run(ctx context.Context, command *kong.Context) error {
 	case "clock":
 		return manifest.SetClockOffset(ctx, c.Clock.Node, c.Clock.Milliseconds)
 	case "disk":
-		fault := disk.Fault(c.Disk.State)
+		fault := diskfault.Fault(c.Disk.State)
 		if c.Disk.State == "ok" {
-			fault = disk.NoFault
+			fault = diskfault.None
 		}
 		return manifest.SetDiskFault(ctx, c.Disk.Node, fault)
 	case "heal":

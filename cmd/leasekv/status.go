@@ -79,6 +79,7 @@ func formatReport(report admin.Report, showsNodes bool) string {
 	}
 	text.WriteString(formatProblems(report.Nodes, showsNodes))
 	text.WriteString(formatClockProblems(report.Nodes, showsNodes))
+	text.WriteString(formatFaultInjection(report.Nodes))
 	for _, delay := range report.WriteDelays {
 		fmt.Fprintf(&text, "Site %s delays writes: %s has waited %s for %s.\n",
 			delay.Site, delay.Voter, formatMilliseconds(delay.BlockingMs), delay.Node)
@@ -107,6 +108,25 @@ func formatProblems(nodes []admin.NodeReport, isComplete bool) string {
 		fmt.Fprintf(&text, "%d more nodes are not ready; --nodes lists them.\n", omittedCount)
 	}
 	return text.String()
+}
+
+// formatFaultInjection returns an empty string unless a node runs with --emulate-wan.
+func formatFaultInjection(nodes []admin.NodeReport) string {
+	var names []string
+	for _, node := range nodes {
+		if node.Status != nil && node.Status.IsFaultInjectionEnabled {
+			names = append(names, node.Name)
+		}
+	}
+	switch {
+	case len(names) == 0:
+		return ""
+	case len(names) == len(nodes):
+		names = []string{"every node"}
+	case len(names) > maxProblemLineCount:
+		names = append(names[:maxProblemLineCount], fmt.Sprintf("and %d more", len(names)-maxProblemLineCount))
+	}
+	return fmt.Sprintf("Fault injection (--emulate-wan) is enabled at %s.\n", strings.Join(names, ", "))
 }
 
 func formatClockBound(milliseconds float64) string {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/admin"
 )
 
@@ -27,5 +29,14 @@ func TestNodeHostIsValidated(t *testing.T) {
 		if err := host.UnmarshalText([]byte(argument)); (err != nil) != (expected == "") || err == nil && host.buildNode("n").PeerAddress != expected {
 			t.Errorf("%q gives %v, %v; expected the peer address %q", argument, host, err, expected)
 		}
+	}
+}
+
+func TestStatusNamesNodesWithFaultInjection(t *testing.T) {
+	report := admin.Report{Nodes: []admin.NodeReport{{Name: "a-0", Status: new(admin.Status)}, {Name: "b-0", Status: new(admin.Status)}}}
+	require.NotContains(t, formatReport(report, false), "--emulate-wan")
+	for index, expected := range []string{"a-0", "every node"} {
+		report.Nodes[index].Status.IsFaultInjectionEnabled = true
+		require.Contains(t, formatReport(report, false), "(--emulate-wan) is enabled at "+expected+".")
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"leasekv/internal/admin"
-	"leasekv/internal/storage/disk"
+	"leasekv/internal/diskfault"
 	"leasekv/internal/wan"
 )
 
@@ -170,7 +170,7 @@ func (m *Manifest) SetClockOffset(ctx context.Context, name string, milliseconds
 }
 
 // SetDiskFault sets the fault of the disk under the log and the store of a node. It outlasts a restart.
-func (m *Manifest) SetDiskFault(ctx context.Context, name string, fault disk.Fault) error {
+func (m *Manifest) SetDiskFault(ctx context.Context, name string, fault diskfault.Fault) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
 		faults.SetDiskFault(name, fault)
 		_, err := m.FindNode(name)

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/devcluster"
-	"leasekv/internal/storage/disk"
+	"leasekv/internal/diskfault"
 )
 
 // startScannedCluster starts the voter site a and the non-voter site b, and returns the sorted keys that it writes.
@@ -105,12 +105,12 @@ func TestScanAcrossAFailureAndASnapshot(t *testing.T) {
 func TestScanDoesNotOmitAKeyThatTheStoreLacks(t *testing.T) {
 	cluster, keys := startScannedCluster(t, 1)
 	ctx, client := t.Context(), connectToNode(t, cluster, "b-0")
-	require.NoError(t, cluster.SetDiskFault(ctx, "b-0", disk.Hung))
+	require.NoError(t, cluster.SetDiskFault(ctx, "b-0", diskfault.Hung))
 	setValue(t, connectToNode(t, cluster, "a-0"), "unstored", "value")
 	if page, _, err := client.Scan(ctx, 0, "*", 1000).Result(); !redis.IsTryAgainError(err) {
 		t.Errorf("SCAN returned %d keys and error %v, expected TRYAGAIN", len(page), err)
 	}
-	require.NoError(t, cluster.SetDiskFault(ctx, "b-0", disk.NoFault))
+	require.NoError(t, cluster.SetDiskFault(ctx, "b-0", diskfault.None))
 	require.ElementsMatch(t, append(keys, "unstored"), finishScan(t, client, 0))
 }
 

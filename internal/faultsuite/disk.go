@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"leasekv/internal/devcluster"
-	"leasekv/internal/storage/disk"
+	"leasekv/internal/diskfault"
 )
 
 const (
@@ -103,12 +103,12 @@ func corruptLargestFile(directory string, seed uint64) error {
 	return os.WriteFile(largestPath, content, 0o600)
 }
 
-func (r *runner) newDiskFaultSetter(value disk.Fault) nodeAction {
+func (r *runner) newDiskFaultSetter(value diskfault.Fault) nodeAction {
 	return func(ctx context.Context, name string) error { return r.cluster.SetDiskFault(ctx, name, value) }
 }
 
 // buildDiskDelay slows or blocks the disks. A voter must then give up its leaderships.
-func buildDiskDelay(value disk.Fault) faultBuilder {
+func buildDiskDelay(value diskfault.Fault) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
 		waitForEffect := func(ctx context.Context, name string) error {
 			node := r.getNode(name)
@@ -126,14 +126,14 @@ func buildDiskDelay(value disk.Fault) faultBuilder {
 		}
 		return fault{
 			sites: sites, duration: duration, waitForEffect: r.runOnSites(sites, waitForEffect),
-			inject: r.runOnSites(sites, r.newDiskFaultSetter(value)), repair: r.runOnSites(sites, r.newDiskFaultSetter(disk.NoFault)),
+			inject: r.runOnSites(sites, r.newDiskFaultSetter(value)), repair: r.runOnSites(sites, r.newDiskFaultSetter(diskfault.None)),
 		}
 	}
 }
 
 // buildDiskError makes the disks fail with cause. Each node must exit, and log the file and the cause. The duration
 // starts then, and the repair restarts the nodes on the same data.
-func buildDiskError(value disk.Fault, cause syscall.Errno) faultBuilder {
+func buildDiskError(value diskfault.Fault, cause syscall.Errno) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
 		failDisk := func(ctx context.Context, name string) error {
 			node := r.getNode(name)
@@ -144,7 +144,7 @@ func buildDiskError(value disk.Fault, cause syscall.Errno) faultBuilder {
 			if err := r.cluster.SetDiskFault(ctx, name, value); err != nil {
 				return err
 			}
-			if value == disk.SyncError && !node.IsVoter {
+			if value == diskfault.SyncError && !node.IsVoter {
 				// Under a low write rate the node may not have synced yet. It does when it stops.
 				if err := runInOrder(newSleep(storeSyncDelay), r.runOnSites([]string{name}, r.cluster.StopNode))(ctx); err != nil {
 					return err
@@ -165,7 +165,7 @@ func buildDiskError(value disk.Fault, cause syscall.Errno) faultBuilder {
 		}
 		return fault{
 			sites: sites, duration: duration, inject: r.runOnSites(sites, failDisk),
-			repair: r.runOnSites(sites, r.cluster.KillNode, r.newDiskFaultSetter(disk.NoFault), r.cluster.StartNode),
+			repair: r.runOnSites(sites, r.cluster.KillNode, r.newDiskFaultSetter(diskfault.None), r.cluster.StartNode),
 		}
 	}
 }

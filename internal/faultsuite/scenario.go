@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"leasekv/internal/storage/disk"
+	"leasekv/internal/diskfault"
 )
 
 // rollingWriteLimit is the slowest write that does not count as a stall during a rolling restart.
@@ -43,11 +43,11 @@ var faultKinds = []faultKind{
 	{"restore", buildRollback(removeRuntimeDirectory)},
 	{"bad-store", buildCorruption("store")},
 	{"bad-log", buildCorruption("log")},
-	{"full-disk", buildDiskError(disk.Full, syscall.ENOSPC)},
-	{"bad-sync", buildDiskError(disk.SyncError, syscall.EIO)},
-	{"slow-disk", buildDiskDelay(disk.Slow)},
-	{"stalled-disk", buildDiskDelay(disk.Stalled)},
-	{"hung-disk", buildDiskDelay(disk.Hung)},
+	{"full-disk", buildDiskError(diskfault.Full, syscall.ENOSPC)},
+	{"bad-sync", buildDiskError(diskfault.SyncError, syscall.EIO)},
+	{"slow-disk", buildDiskDelay(diskfault.Slow)},
+	{"stalled-disk", buildDiskDelay(diskfault.Stalled)},
+	{"hung-disk", buildDiskDelay(diskfault.Hung)},
 }
 
 // nodeKindNames are the kinds that can hit one node among several of a site. The emulated network has only sites.

@@ -22,7 +22,7 @@ func (s *server) GetStatus() status.Node {
 		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: topology.FormatID(uint64(s.engine.GetProcessID())),
 		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
 		MinWireVersion: int(traffic.SupportedVersions.Min), MaxWireVersion: int(traffic.SupportedVersions.Max),
-		LowestPeerWireVersion: int(traffic.LowestVersionInUse),
+		LowestPeerWireVersion: int(traffic.LowestVersionInUse), IsFaultInjectionEnabled: s.emulator != nil,
 		Resources: status.Resources{
 			WANSentBytes: traffic.WANSentBytes, WANReceivedBytes: traffic.WANReceivedBytes,
 			SiteSentBytes: traffic.SiteSentBytes, SiteReceivedBytes: traffic.SiteReceivedBytes, PeerConnections: traffic.PeerConnections,

@@ -85,6 +85,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail}
 	limitMemory(options.Config.MemoryLimit)
 	if options.Emulation != nil {
+		s.logger.Warn("fault injection is enabled: --emulate-wan delays peer traffic, and the admin port accepts network, disk and clock faults")
 		s.diskFaults = disk.NewFaultInjector(options.DataDirectory)
 	}
 

@@ -18,6 +18,8 @@ type Node struct {
 	MaxWireVersion int `json:"max_wire_version"`
 	// LowestPeerWireVersion is the lowest version that a connection of the node uses, or zero without connections.
 	LowestPeerWireVersion int `json:"lowest_peer_wire_version"`
+	// IsFaultInjectionEnabled is set if the node runs with --emulate-wan.
+	IsFaultInjectionEnabled bool `json:"is_fault_injection_enabled"`
 	// CertificateExpirySeconds is a Unix time, or zero without TLS.
 	CertificateExpirySeconds int64     `json:"certificate_expiry_timestamp_seconds"`
 	ClockStepCount           uint64    `json:"clock_step_count"`

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/storage/disk"
+	"leasekv/internal/diskfault"
 )
 
 // maxClockOffsetMilliseconds is ten years, which keeps every offset wall time representable.
@@ -31,7 +31,7 @@ type Faults struct {
 	// ClockOffsetMilliseconds is the wall-clock offset of a node, by node name.
 	ClockOffsetMilliseconds map[string]float64 `json:"clock_offset_ms,omitempty"`
 	// Disks holds the fault of a node's data disk, by node name.
-	Disks map[string]disk.Fault `json:"disks,omitempty"`
+	Disks map[string]diskfault.Fault `json:"disks,omitempty"`
 }
 
 // AddPartition cuts both directions between each of sites and every other site of the topology.
@@ -103,7 +103,7 @@ func (f *Faults) GetClockOffset(node string) (time.Duration, bool) {
 }
 
 // SetDiskFault sets the fault of the data disk of node.
-func (f *Faults) SetDiskFault(node string, fault disk.Fault) { setOrDelete(&f.Disks, node, fault) }
+func (f *Faults) SetDiskFault(node string, fault diskfault.Fault) { setOrDelete(&f.Disks, node, fault) }
 
 // HealNetwork ends partitions, cuts, added delay and loss. Clock offsets and disk faults remain.
 func (f *Faults) HealNetwork() {

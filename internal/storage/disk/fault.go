@@ -2,52 +2,26 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
-)
 
-// Fault is an emulated failure of a disk.
-type Fault string
-
-const (
-	// NoFault is a working disk.
-	NoFault Fault = ""
-	// Slow adds slowSyncDelay to every sync.
-	Slow Fault = "slow"
-	// Stalled blocks every sync until the fault changes.
-	Stalled Fault = "stalled"
-	// Hung is Stalled for writes too, as when the kernel has reached its limit of dirty pages.
-	Hung Fault = "hung"
-	// Full stores the first half of every write, and fails it with ENOSPC.
-	Full Fault = "full"
-	// SyncError fails one sync with EIO. As on Linux, a retry then succeeds, which proves nothing.
-	SyncError Fault = "sync-error"
+	"leasekv/internal/diskfault"
 )
 
 const slowSyncDelay = 300 * time.Millisecond
 
-// Validate returns an error if f is none of the constants.
-func (f Fault) Validate() error {
-	if faults := []Fault{Slow, Stalled, Hung, Full, SyncError}; f != NoFault && !slices.Contains(faults, f) {
-		return fmt.Errorf("disk fault is %q, expected one of %q", f, faults)
-	}
-	return nil
-}
-
-// FaultInjector is the operating system's file system, with a Fault on the files below one directory.
+// FaultInjector is the operating system's file system, with a diskfault.Fault on the files below one directory.
 type FaultInjector struct {
 	OS
 	pathPrefix string
 
 	mutex         sync.Mutex
 	faultChanged  sync.Cond
-	fault         Fault
+	fault         diskfault.Fault
 	hasFailedSync bool
 }
 
@@ -57,7 +31,7 @@ type faultyFile struct {
 	path     string
 }
 
-// NewFaultInjector returns an injector with NoFault for the files below directory.
+// NewFaultInjector returns an injector with diskfault.None for the files below directory.
 func NewFaultInjector(directory string) *FaultInjector {
 	injector := &FaultInjector{pathPrefix: filepath.Clean(directory) + string(filepath.Separator)}
 	injector.faultChanged.L = &injector.mutex
@@ -65,7 +39,7 @@ func NewFaultInjector(directory string) *FaultInjector {
 }
 
 // SetFault replaces the fault, also for the files that are open.
-func (i *FaultInjector) SetFault(fault Fault) {
+func (i *FaultInjector) SetFault(fault diskfault.Fault) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if fault != i.fault {
@@ -84,15 +58,15 @@ func (i *FaultInjector) OpenFile(path string, flags int) (File, error) {
 }
 
 // waitForDisk blocks while the fault does, and returns the fault that applies to the operation.
-func (i *FaultInjector) waitForDisk(isSync bool) Fault {
+func (i *FaultInjector) waitForDisk(isSync bool) diskfault.Fault {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for i.fault == Hung || i.fault == Stalled && isSync {
+	for i.fault == diskfault.Hung || i.fault == diskfault.Stalled && isSync {
 		i.faultChanged.Wait()
 	}
-	if i.fault == SyncError && isSync {
+	if i.fault == diskfault.SyncError && isSync {
 		if i.hasFailedSync {
-			return NoFault
+			return diskfault.None
 		}
 		i.hasFailedSync = true
 	}
@@ -100,7 +74,7 @@ func (i *FaultInjector) waitForDisk(isSync bool) Fault {
 }
 
 func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
-	if f.injector.waitForDisk(false) != Full {
+	if f.injector.waitForDisk(false) != diskfault.Full {
 		return f.File.WriteAt(data, offset)
 	}
 	byteCount, err := f.File.WriteAt(data[:len(data)/2], offset)
@@ -113,9 +87,9 @@ func (f faultyFile) SyncData() error { return f.runSync(f.File.SyncData) }
 
 func (f faultyFile) runSync(syncFile func() error) error {
 	switch f.injector.waitForDisk(true) {
-	case Slow:
+	case diskfault.Slow:
 		time.Sleep(slowSyncDelay)
-	case SyncError:
+	case diskfault.SyncError:
 		return &fs.PathError{Op: "fdatasync", Path: f.path, Err: syscall.EIO}
 	}
 	return syncFile()
