@@ -25,8 +25,13 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 	}
 }
 
-// getReleasedIndex includes the base of the Raft log, which a voter that has lost its store knows of nowhere else.
-func (v *voter) getReleasedIndex() uint64 { return max(v.replica.ReleasedIndex, v.log.Base.Index) }
+// getReleasedIndex returns the watermark that this voter announces. It omits what the voter has only heard of, which
+// could otherwise circulate for ever after a rollback (rule R8). It includes the base of the Raft log, which a voter
+// that has lost its store knows of nowhere else.
+func (v *voter) getReleasedIndex() uint64 {
+	r := v.replica
+	return max(min(r.ReleasedIndex, r.Log.GetLastIndex()), v.log.Base.Index)
+}
 
 func (v *voter) coverSubscribers() {
 	for index := range v.replica.subscribers {

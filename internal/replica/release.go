@@ -81,9 +81,9 @@ func (v *voter) announceRelease() {
 	if index := r.announcedRelease + 1; index > v.log.Base.Index && index <= v.log.GetLastIndex() {
 		first = v.log.GetEntry(index).Schedule
 	}
-	r.announcedRelease = r.ReleasedIndex
+	r.announcedRelease = v.getReleasedIndex()
 	var scratch [32]byte
-	r.broadcastBytes(appendRecord(scratch[:0], releaseRecord, r.id, r.ReleasedIndex), first.MayBeVisible(e.wall))
+	r.broadcastBytes(appendRecord(scratch[:0], releaseRecord, r.id, r.announcedRelease), first.MayBeVisible(e.wall))
 	arrivalAt := e.getArrivalDeadline(first, deliveryShare, e.maxHolderRoundTrip)
 	for index := range r.subscribers {
 		if holder := &r.subscribers[index]; holder.feed.state != feedStopped {

@@ -208,7 +208,7 @@ func (r *replica) settle() {
 		r.notifyWaiters()
 	}
 	if r.voter != nil {
-		if r.ReleasedIndex > r.announcedRelease && r.isVoting() {
+		if r.isVoting() && r.voter.getReleasedIndex() > r.announcedRelease {
 			r.voter.announceRelease()
 		}
 		if r.fedIndex != r.Log.GetLastIndex() {

@@ -8,6 +8,7 @@ import (
 
 	"leasekv/internal/disaster"
 	"leasekv/internal/topology"
+	"leasekv/internal/transport"
 )
 
 // disasterScenarios roll back a majority of the voters. The checks continue wherever some copy has every write.
@@ -82,6 +83,18 @@ var disasterScenarios = []scenario{
 		// Node 2 must not take the next entry as released while node 3 still has a lease without its intent.
 		s.isolateNode(3)
 		s.repeatWrites(1, time.Second)
+	}},
+	{"voter-has-only-a-watermark", 3, 1, nil, func(s *simulation) {
+		// Node 3 must not hand the watermark of the lost entries back to node 4, which forgets it first.
+		backups := s.backUpDisks(1, 2)
+		s.dropMessages(nodeIDs{3, 4}, allNodes, transport.RaftChannel, transport.FeedChannel, transport.SnapshotChannel)
+		s.repeatWrites(1, time.Second)
+		s.suspendChecks()
+		s.isOperatorOnCall = false
+		s.restoreDisks(backups)
+		s.restartChecks()
+		s.dropMessages(nodeIDs{3}, nodeIDs{1, 2})
+		s.runFor(s.leasePeriod / 4)
 	}},
 	{"witness-has-only-a-digest", 1, 1, useDigests, func(s *simulation) {
 		backup := s.backUpDisk(1)

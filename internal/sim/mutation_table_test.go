@@ -101,6 +101,7 @@ var mutations = []mutation{
 	{"r8-conflict-ignored", "replica/witness.go", "if relation == lineage.Conflicting &&", "if false &&"},
 	{"r8-own-conflict-ignored", "replica/voter.go", "if v.hasConflictingCopy() {", "if false {"},
 	{"r8-watermark-kept", "replica/witness.go", "if r.ReleasedIndex <= lastIndex {", "if true {"},
+	{"r8-watermark-relayed", "replica/cover.go", "min(r.ReleasedIndex, r.Log.GetLastIndex())", "r.ReleasedIndex"},
 	{"r8-holder-term-ignored", "replica/witness.go", "highestTerm > v.getTerm() {", "false {"},
 	{"r8-delta-onto-lost-entries", "replica/feed.go", "cursor.index, cursor.storedIndex = 0, 0", "cursor.index = 0"},
 	{"r8-fence-not-durable", "replica/epoch.go", "r.saveVoterMetadata(nil)", ""},
