@@ -41,8 +41,8 @@ type Request struct {
 	// IsBlind is set if the outcome does not depend on the current records, so Evaluate accepts zero records.
 	IsBlind bool
 
-	// IsAlone is set by a client's connection that has no other request in progress. It is not a part of the wire form.
-	IsAlone bool
+	// IsUnpipelined is set by a client's connection that has no other request in progress. It is not a part of the wire form.
+	IsUnpipelined bool
 
 	// encoded is the wire form. Keys and all arguments alias it.
 	encoded    []byte

@@ -16,11 +16,12 @@ var valuePackages = []string{"clock", "storage", "topology", "wire"}
 // allowedImports orders the layers. The core cannot reach the engine or a policy, and a policy cannot reach the core.
 var allowedImports = map[string][]string{
 	"core/field":     nil,
-	"core/lineage":   nil,
+	"core/lineage":   {"core/field"},
 	"core/recovery":  {"core/field", "core/lineage"},
 	"core/rangelog":  {"core/field", "core/lineage"},
 	"core/lease":     {"core/field", "core/rangelog"},
 	"core/consensus": {"core/field", "core/lineage", "core/rangelog"},
+	"message":        {"core/field", "core/lease", "core/lineage", "core/rangelog", "core/recovery"},
 	"policy":         nil,
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/status"
 )
 
@@ -16,7 +17,7 @@ func (r *replica) setBlockage(blockage recovery.Blockage) {
 		return
 	}
 	r.blockage = blockage
-	r.broadcastRecord(blockageRecord, uint64(blockage.Cause), uint64(blockage.Node))
+	r.broadcastRecord(message.Blockage(blockage))
 	if e := r.engine; blockage.Cause != recovery.NotBlocked && e.now >= e.nextBlockageLogAt[blockage.Cause] {
 		e.nextBlockageLogAt[blockage.Cause] = e.now.Add(30 * e.timing.Period)
 		e.logger.Warn("a range is blocked; leasekv status counts all of them", "range", r.id, "cause", e.describeBlockage(blockage))
@@ -35,12 +36,12 @@ func (r *replica) checkMissingCopy() {
 	var holder *subscriber
 	if lacksKeys && !r.isSnapshotPending && r.getFeedLag() > e.timing.Period && (v != nil || slices.Contains(e.cluster.GetVoters(r.id), e.self.id)) {
 		for index := range r.subscribers {
-			if next := &r.subscribers[index]; holder == nil || holder.report.position.IsBefore(next.report.position) {
+			if next := &r.subscribers[index]; holder == nil || holder.report.Position.IsBefore(next.report.Position) {
 				holder = next
 			}
 		}
 	}
-	isMissing := holder != nil && holder.report.position.Index != 0
+	isMissing := holder != nil && holder.report.Position.Index != 0
 	if isMissing && r.blockage.Cause == recovery.NotBlocked {
 		r.setBlockage(recovery.Blockage{Cause: recovery.CopyMissing, Node: holder.node})
 	} else if !isMissing && r.blockage.Cause == recovery.CopyMissing {

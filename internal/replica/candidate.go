@@ -142,17 +142,17 @@ func (v *voter) isDisruptive(p *peer) bool {
 	return !p.isLive && p.linkCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
 }
 
-func (v *voter) receiveVoteRequest(message *pb.Message) {
+func (v *voter) receiveVoteRequest(m *pb.Message) {
 	e := v.replica.engine
-	from := e.getPeer(topology.NodeID(message.GetFrom()))
+	from := e.getPeer(topology.NodeID(m.GetFrom()))
 	if v.isDisruptive(from) {
-		if !v.hasWorkingLeader() && message.GetTerm() > v.getTerm() {
-			v.ignoredRequest = message
+		if !v.hasWorkingLeader() && m.GetTerm() > v.getTerm() {
+			v.ignoredRequest = m
 		}
 		return
 	}
-	v.stepRaft(message)
-	if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+	v.stepRaft(m)
+	if v.processReady(); m.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
 		if v.candidate == nil && v.leaderPeer == nil && v.undecidedUntil == 0 { // It had learned of the term from a report.
 			v.undecidedUntil = e.now.Add(v.getElectionTimeout())
 		}

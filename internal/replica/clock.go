@@ -10,7 +10,6 @@ import (
 	"leasekv/internal/policy"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
-	"leasekv/internal/wire"
 )
 
 // disputeGap is the distance between the node's own time and the witness above which the node reports its clock.
@@ -45,35 +44,21 @@ func (e *Engine) applyWitness() {
 	e.wall, e.expiryTime = times.Visibility, times.Expiry
 }
 
-// clockRequest is the first half of a clock.Exchange, at the voter.
+// clockRequest is the first half of a clock.Exchange, at the voter. Each of the four steps reads the clock: e.reading
+// precedes the work of the current call, and a voter's exchange with itself happens within one call.
 type clockRequest struct {
-	sentAt    uint64 // In nanoseconds of the holder's elapsed time. The stamp of a lease request has only milliseconds.
+	sentAt    clock.Instant // In the holder's elapsed time.
 	atArrival clock.Reading
 }
 
-// appendClockRequest starts an exchange. Each of its four steps reads the clock: e.reading precedes the work of the
-// current call, and a voter's exchange with itself happens within one call.
-func (e *Engine) appendClockRequest(message []byte) []byte {
-	return wire.AppendUvarints(message, uint64(e.options.Clock.Read().Elapsed))
-}
-
-func (e *Engine) readClockRequest(reader *wire.Reader) clockRequest {
-	return clockRequest{sentAt: reader.ReadUvarint(), atArrival: e.options.Clock.Read()}
-}
-
-// appendClockReport answers request with the voter's own time, even if the witness contradicts that: votes that
-// depended on each other would let a minority move the majority.
-func (e *Engine) appendClockReport(message []byte, request clockRequest) []byte {
+// answerClockRequest gives the voter's own time, even if the witness contradicts that: votes that depended on each
+// other would let a minority move the majority.
+func (e *Engine) answerClockRequest(request clockRequest) clock.Exchange {
 	atRequest, atReply := request.atArrival, e.options.Clock.Read()
-	return wire.AppendUvarints(message, request.sentAt, uint64(atReply.Elapsed.Sub(atRequest.Elapsed)),
-		uint64(atRequest.GetOwnTime().Latest), uint64(atReply.GetOwnTime().Earliest),
-		wire.EncodeBool(atRequest.Wall.IsBounded() && atReply.Wall.IsBounded()))
-}
-
-func (e *Engine) readClockReport(reader *wire.Reader) clock.Exchange {
 	return clock.Exchange{
-		SentAt: clock.Instant(reader.ReadUvarint()), ReceivedAt: e.options.Clock.Read().Elapsed, HoldTime: time.Duration(reader.ReadUvarint()),
-		LatestAtRequest: int64(reader.ReadUvarint()), EarliestAtReply: int64(reader.ReadUvarint()), HasSource: reader.ReadBool(),
+		SentAt: request.sentAt, HoldTime: atReply.Elapsed.Sub(atRequest.Elapsed),
+		LatestAtRequest: atRequest.GetOwnTime().Latest, EarliestAtReply: atReply.GetOwnTime().Earliest,
+		HasSource: atRequest.Wall.IsBounded() && atReply.Wall.IsBounded(),
 	}
 }
 

@@ -16,11 +16,11 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 const (
@@ -141,9 +141,9 @@ func (n *testNode) editStoredLog(edit func(*storage.RangeLog)) {
 	}))
 }
 
-func (c *testCluster) deliverMessage(message testMessage) {
-	if index := int(message.to) - 1; index >= 0 && index < len(c.nodes) && !c.nodes[index].isStopped {
-		c.nodes[index].engine.Receive(message.from, message.channel, message.payload)
+func (c *testCluster) deliverMessage(m testMessage) {
+	if index := int(m.to) - 1; index >= 0 && index < len(c.nodes) && !c.nodes[index].isStopped {
+		c.nodes[index].engine.Receive(m.from, m.channel, m.payload)
 	}
 }
 
@@ -151,8 +151,8 @@ func (c *testCluster) deliverMessage(message testMessage) {
 func (c *testCluster) runStep() {
 	messages := c.messages
 	c.messages, c.now = nil, c.now.Add(stepDuration)
-	for _, message := range messages {
-		c.deliverMessage(message)
+	for _, m := range messages {
+		c.deliverMessage(m)
 	}
 	for _, n := range c.nodes {
 		tasks := slices.Concat(n.tasks, []func(){func() { n.engine.Advance() }})
@@ -209,12 +209,12 @@ func (n *testNode) startRecoveryRound() {
 }
 
 // receiveRaftMessage sets the sender and the destination, unless the message has them.
-func (n *testNode) receiveRaftMessage(from topology.NodeID, message *pb.Message) {
+func (n *testNode) receiveRaftMessage(from topology.NodeID, m *pb.Message) {
 	addressed := &pb.Message{From: new(uint64(from)), To: new(uint64(n.id))}
-	proto.Merge(addressed, message)
-	data, err := proto.Marshal(addressed)
+	proto.Merge(addressed, m)
+	data, err := message.AppendRaft(nil, 0, addressed)
 	n.cluster.requireNoError(err)
-	n.receiveRecord(from, wire.AppendBytes(appendRecord(nil, raftRecord, 0), data))
+	n.receiveRecord(from, data)
 }
 
 func (n *testNode) receiveRecord(from topology.NodeID, record []byte) {

@@ -3,9 +3,9 @@ package replica
 import (
 	"time"
 
+	"leasekv/internal/message"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // SetCluster adopts a configuration if it is newer. It then spreads to the other nodes along the lease streams.
@@ -31,8 +31,8 @@ func (c *rankEncoding) encodeRank(cluster *topology.Cluster) uint64 {
 	return increase
 }
 
-func (c *rankEncoding) readRank(reader *wire.Reader) uint64 {
-	c.receivedRank += reader.ReadUvarint()
+func (c *rankEncoding) decodeRank(increase uint64) uint64 {
+	c.receivedRank += increase
 	return c.receivedRank
 }
 
@@ -40,6 +40,6 @@ func (c *rankEncoding) readRank(reader *wire.Reader) uint64 {
 func (e *Engine) offerConfiguration(p *peer, rank uint64) {
 	if rank < e.cluster.GetID().Rank && (p.lastConfigurationSentAt == 0 || e.now.Sub(p.lastConfigurationSentAt) > time.Second) {
 		p.lastConfigurationSentAt = e.now
-		e.options.Network.Send(p.id, transport.SnapshotChannel, wire.AppendBytes([]byte{byte(configurationMessage)}, e.cluster.Encode()))
+		e.options.Network.Send(p.id, transport.SnapshotChannel, message.AppendConfiguration(nil, e.cluster))
 	}
 }

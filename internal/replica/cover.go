@@ -4,7 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"leasekv/internal/core/rangelog"
-	"leasekv/internal/wire"
+	"leasekv/internal/message"
 )
 
 // coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
@@ -12,16 +12,16 @@ import (
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
 	base := v.getReleasedIndex()
-	holder.isVouchedFor = holder.isVouchedFor || v.canVouchFor(holder.report.position)
+	holder.isVouchedFor = holder.isVouchedFor || v.canVouchFor(holder.report.Position)
 	if !holder.isVouchedFor {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}
-	r.writeVoterRecord(s, coverRecord, base, uint64(v.epoch), wire.EncodeBool(holder.isVouchedFor))
+	r.writeVoterRecord(s, message.Cover{Base: base, Epoch: v.epoch, IsVouchedFor: holder.isVouchedFor})
 	for _, announced := range v.log.GetEntriesAfter(base) {
-		s.records = appendIntent(s.records, r.id, announced, s.grantee)
+		s.records = message.AppendIntent(s.records, r.id, announced, s.grantee.node, s.grantee.process)
 	}
 	if v.leaderPeer != nil {
-		r.writeVoterRecord(s, leaderRecord, v.roleTerm, uint64(v.leaderPeer.id))
+		r.writeVoterRecord(s, message.Leader{Term: v.roleTerm, Node: v.leaderPeer.id})
 	}
 }
 
@@ -45,12 +45,12 @@ func (v *voter) announceEntry(announced *rangelog.Entry) {
 	isUrgent := v.role != raft.StateFollower || announced.MayBeVisible(r.engine.wall)
 	if announced.Kind != rangelog.RosterEntry {
 		var scratch [64]byte
-		r.broadcastBytes(appendIntent(scratch[:0], r.id, announced, nil), isUrgent)
+		r.broadcastBytes(message.AppendIntent(scratch[:0], r.id, announced, 0, 0), isUrgent)
 		return
 	}
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		s.records = appendIntent(s.records, r.id, announced, s.grantee)
+		s.records = message.AppendIntent(s.records, r.id, announced, s.grantee.node, s.grantee.process)
 	}
 	r.broadcastBytes(nil, isUrgent)
 }

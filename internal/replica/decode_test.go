@@ -11,11 +11,11 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 var sampleMembers = []rangelog.Member{{Node: 1, Process: 7, GrantDuration: time.Second}, {Node: 300}}
@@ -35,9 +35,9 @@ func FuzzDecodeEntry(f *testing.F) {
 			!bytes.Equal(again.Reply, decoded.Reply) || !reflect.DeepEqual(again.Writes, decoded.Writes) {
 			t.Fatalf("entry %+v is %+v after encoding and decoding, error %v", decoded, again, err)
 		}
-		reader := wire.NewReader(appendIntent(nil, 0, decoded, nil))
-		kind, _ := readKind(&reader), reader.ReadUvarint()
-		announced := readIntent(kind, &reader)
+		d := message.NewDecoder(message.AppendIntent(nil, 0, decoded, 0, 0), 1)
+		d.ReadNext()
+		announced := d.ReadIntent()
 		for _, write := range decoded.Writes {
 			if !announced.Keys.HasHash(rangelog.HashKey(write.Key)) {
 				t.Fatalf("the intent lacks key %q", write.Key)
@@ -80,13 +80,13 @@ func FuzzReceive(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	token := make([]byte, 8)
-	f.Add(uint8(transport.LeaseChannel), append(append([]byte{byte(leaseReplyMessage)}, token...), 1, 1, 1, 0, 0, byte(coverRecord), 0, 1, 0))
-	f.Add(uint8(transport.LeaseChannel), append(append([]byte{byte(leaseRequestMessage)}, token...), 1, 1, 2, 3, 4, 5, 6, 7, 8, 1, 1, 0, byte(subscribeRecord), 0, 0))
-	f.Add(uint8(transport.SnapshotChannel), append(append([]byte{byte(snapshotChunkMessage)}, token...), 1, 0, 1, 1, 5, 0, 0, 0))
-	f.Add(uint8(transport.RaftChannel), appendRecord(nil, recoveryQueryRecord, 0, 1, 1, 1, 1, 0))
-	f.Add(uint8(transport.FeedChannel), []byte{0, 1, 2, 0})
-	f.Add(uint8(transport.RequestChannel), appendRecord(nil, forwardRecord, 0, 1, 1, 1, 100, 0))
+	f.Add(uint8(transport.LeaseChannel), message.Cover{Base: 1, IsVouchedFor: true}.AppendTo(message.LeaseReply{Sequence: 1, EchoAt: 1e6}.AppendTo(nil), 0))
+	f.Add(uint8(transport.LeaseChannel), message.Subscribe{}.AppendTo(message.LeaseRequest{Sequence: 1, Process: 7}.AppendTo(nil), 0))
+	f.Add(uint8(transport.SnapshotChannel), (&message.SnapshotChunk{Sequence: 1, Position: storage.Position{Term: 1, Index: 5}}).AppendTo(nil, 0))
+	f.Add(uint8(transport.RaftChannel), message.RecoveryQuery{Nonce: 1, Generation: 1, Last: initialPosition}.AppendTo(nil, 0))
+	nextEntry := &rangelog.Entry{Position: storage.Position{Term: 1, Index: 2}}
+	f.Add(uint8(transport.FeedChannel), message.FeedEntry{Entry: nextEntry, PrecedingTerm: 1}.AppendTo(message.FeedHeader{}.AppendTo(nil), 0))
+	f.Add(uint8(transport.RequestChannel), message.Forward{Hop: message.FromSite, Timeout: time.Second}.AppendTo(nil, 0))
 	f.Fuzz(func(t *testing.T, channel uint8, payload []byte) {
 		host := &isolatedHost{}
 		engine, err := NewEngine(Options{

@@ -18,12 +18,12 @@ func (v *voter) startDeferral() {
 }
 
 // deferAppend reports whether the message must wait, and keeps it if so.
-func (v *voter) deferAppend(message *pb.Message) bool {
-	if message.GetTerm() != v.getTerm() || len(v.deferredAppends) == 0 && v.replica.engine.now >= v.deferralEndsAt {
+func (v *voter) deferAppend(m *pb.Message) bool {
+	if m.GetTerm() != v.getTerm() || len(v.deferredAppends) == 0 && v.replica.engine.now >= v.deferralEndsAt {
 		return false
 	}
 	if len(v.deferredAppends) < maxDeferredAppends {
-		v.deferredAppends = append(v.deferredAppends, message)
+		v.deferredAppends = append(v.deferredAppends, m)
 	}
 	v.replica.activate()
 	return true
@@ -33,9 +33,9 @@ func (v *voter) deferAppend(message *pb.Message) bool {
 func (v *voter) resumeAppends() (isVoting bool) {
 	if deferred := v.deferredAppends; v.replica.engine.now >= v.deferralEndsAt {
 		v.deferredAppends = nil
-		for _, message := range deferred {
+		for _, m := range deferred {
 			if v.rawNode != nil {
-				v.receiveRaftMessage(message)
+				v.receiveRaftMessage(m)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -55,7 +56,7 @@ func (r *replica) computeDigest() {
 				return
 			}
 			if r.isVoting() {
-				r.broadcastRecord(digestRecord, position.Term, position.Index, digest)
+				r.broadcastRecord(message.Digest{Position: position, Hash: digest})
 			}
 			r.recordDigest(e.self.id, position, digest)
 		})

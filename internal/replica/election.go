@@ -8,12 +8,10 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
-	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // election replaces Raft's timeouts and PreVote. A voter without a working leader tells all voters its last
@@ -54,12 +52,6 @@ type leaderlessReport struct {
 	receivedAt    clock.Instant
 }
 
-func readLeaderlessReport(from *peer, reader *wire.Reader) leaderlessReport {
-	return leaderlessReport{
-		from: from, term: reader.ReadUvarint(), last: field.ReadPosition(reader), health: health(reader.ReadUvarint()), reachesLeader: reader.ReadBool(),
-	}
-}
-
 // updateRole follows a change of Raft's term, role or leader.
 func (v *voter) updateRole() {
 	r, e := v.replica, v.replica.engine
@@ -86,7 +78,7 @@ func (v *voter) updateRole() {
 		if leaderPeer != v.leaderPeer {
 			v.reports = nil // They do not concern this leader.
 		}
-		r.broadcastRecord(leaderRecord, status.GetTerm(), status.Lead)
+		r.broadcastRecord(message.Leader{Term: status.GetTerm(), Node: leaderPeer.id})
 	}
 	v.roleTerm, v.role, v.leaderPeer, v.electableSince, v.lastReportAt = status.GetTerm(), status.RaftState, leaderPeer, 0, 0
 	e.logger.Debug("role changed", "range", r.id, "term", v.roleTerm, "role", v.role, "leader", status.Lead)
@@ -203,9 +195,7 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 		v.startDeferral()
 		for index := range r.links {
 			if p := r.links[index].peer; p != e.self && p.isLive {
-				outbox := e.getOutbox(p, transport.RaftChannel)
-				*outbox = appendRecord(*outbox, leaderlessRecord, r.id, v.getTerm(), last.Term, last.Index, uint64(v.getCandidateHealth()),
-					wire.EncodeBool(v.reachesLeader()))
+				r.sendVoterRecord(p, message.Leaderless{Term: v.getTerm(), Last: last, Health: uint8(v.getCandidateHealth()), ReachesLeader: v.reachesLeader()})
 			}
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
@@ -225,26 +226,23 @@ func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payloa
 }
 
 func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload []byte) {
-	if len(payload) == 0 {
-		return // See keepConnected.
-	}
-	reader := wire.NewReader(payload)
+	d := message.NewDecoder(payload, len(e.replicas))
 	switch channel {
 	case transport.LeaseChannel:
-		e.receiveLeaseMessage(from, &reader)
+		e.receiveLeaseMessage(from, &d)
 	case transport.RaftChannel:
-		e.receiveVoterRecords(from, &reader)
+		e.receiveVoterRecords(from, &d)
 	case transport.FeedChannel:
-		e.receiveFeed(from, &reader)
+		e.receiveFeed(from, &d)
 	case transport.SnapshotChannel:
-		e.receiveBulkMessage(from, &reader)
+		e.receiveBulkRecords(from, &d)
 	case transport.RequestChannel:
-		e.receiveRequestRecords(from, &reader)
+		e.receiveRequestRecords(from, &d)
 	default:
-		reader.Fail()
+		d.RejectRecord()
 	}
-	if err := reader.GetError(); err != nil {
-		e.rejectMessage(from.id, channel, err)
+	if !d.IsValid() {
+		e.rejectMessage(from.id, channel, fmt.Errorf("record of kind %d: %w", d.Kind, wire.ErrMalformed))
 	}
 	e.settleReplicas()
 }
@@ -373,18 +371,4 @@ func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
 		e.replicaList = append(e.replicaList, r)
 	}
 	return r
-}
-
-// readReplica decodes a range ID. The caller checks the reader's error before it uses the result.
-func (e *Engine) readReplica(reader *wire.Reader) *replica {
-	return e.getReplica(e.readRangeID(reader))
-}
-
-func (e *Engine) readRangeID(reader *wire.Reader) topology.RangeID {
-	rangeID := reader.ReadUvarint()
-	if rangeID >= uint64(len(e.replicas)) {
-		reader.Fail()
-		return 0
-	}
-	return topology.RangeID(rangeID)
 }

@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 )
 
@@ -67,7 +68,7 @@ func (r *replica) observeEpoch(epoch lineage.Epoch) {
 	}
 	r.setBlockage(recovery.Blockage{})
 	r.stopObsoleteVoter()
-	r.broadcastRecord(epochRecord, uint64(epoch))
+	r.broadcastRecord(message.Epoch(epoch))
 	r.invalidateLease()
 	r.requestRelink()
 	r.followSource()

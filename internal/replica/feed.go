@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"encoding/binary"
-
 	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // maxFeedWindow bounds the feed bytes that a holder has not confirmed. It is the most that the holder reads twice
@@ -37,7 +34,7 @@ func (e *Engine) hasFeedRoom(s *voterStream) bool {
 func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
 	outbox := e.getOutbox(s.peer, transport.FeedChannel)
 	if len(*outbox) == 0 {
-		*outbox = wire.AppendUvarints(binary.LittleEndian.AppendUint64(*outbox, s.token), s.feedSentOffset, field.EncodeInstant(s.feedCompleteAt))
+		*outbox = message.FeedHeader{Token: s.token, Offset: s.feedSentOffset, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
 	}
 	return outbox
 }
@@ -131,7 +128,7 @@ func (r *replica) pushFeed(holder *subscriber) {
 		}
 		e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
 		outbox := e.getFeedOutbox(s)
-		*outbox = rangelog.AppendEntry(wire.AppendUvarints(*outbox, uint64(r.id), next.Term-r.Log.GetPosition(cursor.index).Term), next)
+		*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
 		cursor.index, s.feedSentOffset = cursor.index+1, s.feedSentOffset+getFeedCost(next)
 	}
 }
@@ -140,7 +137,7 @@ func (r *replica) pushFeed(holder *subscriber) {
 // of this one is set back to the start, so that it gets a whole snapshot. A conflict within the epoch is left to the operator.
 func (r *replica) verifyFollower(holder *subscriber) bool {
 	cursor := &holder.feed
-	for _, position := range [...]storage.Position{holder.report.position, {Term: cursor.term, Index: cursor.index}} {
+	for _, position := range [...]storage.Position{holder.report.Position, {Term: cursor.term, Index: cursor.index}} {
 		switch relation := r.LocatePosition(position); {
 		case relation == lineage.Ahead || relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == r.Epoch:
 			return false

@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
-	"leasekv/internal/wire"
 )
 
 // feedFollower is a holder's choice of the voter that sends it committed entries.
@@ -25,19 +24,24 @@ type feedFollower struct {
 	install           *snapshotInstall
 }
 
-func (e *Engine) receiveFeed(from *peer, reader *wire.Reader) {
-	token, offset, completeAt := reader.ReadUint64(), reader.ReadUvarint(), field.ReadInstant(reader)
+func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
+	if !d.ReadNext() || d.Kind != message.FeedHeaderKind {
+		return
+	}
+	header := d.ReadFeedHeader()
 	from.lastFeedAt = e.now
-	for reader.HasMore() {
-		r, termIncrease := e.readReplica(reader), reader.ReadUvarint()
-		if next := rangelog.ReadEntry(reader); next != nil {
-			offset += getFeedCost(next)
-			r.receiveFeedEntry(from, next, next.Term-termIncrease)
+	for d.ReadNext() {
+		if d.Kind != message.FeedEntryKind {
+			continue
+		}
+		if next := d.ReadFeedEntry(); d.IsValid() {
+			header.Offset += getFeedCost(next.Entry)
+			e.getReplica(d.Range).receiveFeedEntry(from, next.Entry, next.PrecedingTerm)
 		}
 	}
 	// The entries of an earlier stream are as good as any, but its offsets and times have no meaning.
-	if s := from.holderStream; s != nil && s.token == token {
-		s.feedOffset, s.feedCompleteAt = offset, completeAt
+	if s := from.holderStream; s != nil && s.token == header.Token {
+		s.feedOffset, s.feedCompleteAt = header.Offset, header.CompleteAt
 	}
 }
 
@@ -61,8 +65,7 @@ func (r *replica) followSource() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	r.reportCopy()
 	if r.source != nil && r.source != r.engine.self {
-		committed := r.Log.GetLast()
-		r.writeHolderRecord(r.source, followRecord, committed.Term, committed.Index, r.Visible.Index)
+		r.writeHolderRecord(r.source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index})
 	}
 }
 
@@ -129,7 +132,7 @@ func (r *replica) chooseSource() {
 		return
 	}
 	if r.source != nil && r.source != e.self {
-		r.writeHolderRecord(r.source, unfollowRecord)
+		r.writeHolderRecord(r.source, message.UnfollowKind)
 		if r.install != nil && !r.install.isComplete {
 			r.abortInstall()
 		}

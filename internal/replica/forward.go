@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"leasekv/internal/command"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // watchPeer keeps the liveness of a possible forwarding target known for a while.
@@ -27,14 +26,14 @@ const maxOptionalForwards = 256
 func (op *operation) chooseForwardTarget() *peer {
 	e, rangeID := op.replica.engine, op.replica.id
 	isUsable := func(p *peer) bool { return p != e.self && p.isLive && !slices.Contains(op.triedPeers, p) }
-	if op.hop == fromClient {
+	if op.hop == message.FromClient {
 		for _, id := range e.cluster.GetHolders(e.site, rangeID) {
 			if p := e.watchPeer(id); isUsable(p) && p.health != leaving {
 				return p
 			}
 		}
 	}
-	if op.hop == fromRemoteSite {
+	if op.hop == message.FromRemoteSite {
 		return nil
 	}
 	// A read that can wait here does so rather than load a congested voter, whose congestion may be why it must wait.
@@ -61,11 +60,11 @@ func (p *peer) getForwardCost() time.Duration {
 
 func (op *operation) forward(target *peer) {
 	r, e := op.replica, op.replica.engine
-	next := fromRemoteSite
-	if node := e.cluster.GetNode(target.id); op.hop == fromClient && node != nil && node.Site == e.site {
-		next = fromSite
+	next := message.FromRemoteSite
+	if node := e.cluster.GetNode(target.id); op.hop == message.FromClient && node != nil && node.Site == e.site {
+		next = message.FromSite
 	}
-	if next == fromSite && op.needsEntry && target.EchoAt < op.arrivedAt {
+	if next == message.FromSite && op.needsEntry && target.EchoAt < op.arrivedAt {
 		op.holdUntilEcho(target)
 		return
 	}
@@ -83,9 +82,10 @@ func (op *operation) forward(target *peer) {
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
 	op.streamToken = target.holderStream.token
-	*outbox = appendRecord(*outbox, forwardRecord, r.id, uint64(e.processID), op.sequence, uint64(next),
-		field.EncodeDuration(op.deadline.Sub(e.now)-hopMargin), op.getOldestPredecessor())
-	*outbox = wire.AppendBytes(*outbox, op.getPayload())
+	*outbox = message.Forward{
+		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
+		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.getPayload(),
+	}.AppendTo(*outbox, r.id)
 }
 
 func (op *operation) endForward() {
@@ -106,71 +106,76 @@ func (r *replica) abandonForwards() {
 	}
 }
 
-func (e *Engine) receiveRequestRecords(from *peer, reader *wire.Reader) {
-	for reader.HasMore() {
-		switch kind, r := readKind(reader), e.readReplica(reader); kind {
-		case proposalRecord:
-			r.receiveProposal(reader)
-		case refusalRecord:
-			if sequence := reader.ReadUvarint(); rangelog.ProcessID(reader.ReadUint64()) == e.processID {
-				r.receiveRefusal(sequence)
+func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
+	for d.ReadNext() {
+		switch d.Kind {
+		case message.ProposalKind:
+			received := d.ReadProposal()
+			if request := e.decodeRequest(d, received.Payload); d.IsValid() {
+				e.getReplica(d.Range).receiveProposal(&proposal{Proposal: received, request: request, startedAt: e.now.Add(-received.Age), receivedAt: e.now})
 			}
-		case forwardRecord:
-			r.receiveForward(from, reader)
-		case forwardReplyRecord:
-			process, op, result, reply := reader.ReadUvarint(), e.forwards[reader.ReadUvarint()], reader.ReadUvarint(), reader.ReadBytes()
-			if result > uint64(uncertain) {
-				reader.Fail()
-			} else if reader.GetError() == nil && rangelog.ProcessID(process) == e.processID && op != nil {
-				op.receiveForwardReply(from, outcome(result), reply)
+		case message.RefusalKind:
+			if id := d.ReadRequestID(); id.Origin == e.processID {
+				e.getReplica(d.Range).receiveRefusal(id.Sequence)
+			}
+		case message.ForwardKind:
+			forward := d.ReadForward()
+			if request := e.decodeRequest(d, forward.Payload); d.IsValid() && forward.Hop != message.FromClient {
+				e.getReplica(d.Range).receiveForward(from, forward, request)
+			}
+		case message.ForwardReplyKind:
+			reply := d.ReadForwardReply()
+			if op := e.forwards[reply.Sequence]; d.IsValid() && reply.Origin == e.processID && op != nil {
+				op.receiveForwardReply(from, reply.Outcome, reply.Reply)
 			}
 		default:
-			reader.Fail()
 		}
 	}
+}
+
+// decodeRequest rejects the current record unless payload is a request to its range.
+func (e *Engine) decodeRequest(d *message.Decoder, payload []byte) *command.Request {
+	request, err := command.Decode(payload)
+	if err != nil || request.Slot.GetRange(len(e.replicas)) != d.Range {
+		d.RejectRecord()
+	}
+	return request
 }
 
 // maxQueuedReplyBytes leaves room for the largest reply in the transport's queue, which drops every message when full.
 const maxQueuedReplyBytes = 32 << 20
 
-func (r *replica) receiveForward(from *peer, reader *wire.Reader) {
+func (r *replica) receiveForward(from *peer, forward message.Forward, request *command.Request) {
 	e := r.engine
-	process, sequence, source, timeout := reader.ReadUvarint(), reader.ReadUvarint(), hop(reader.ReadUvarint()), field.ReadDuration(reader)
-	oldestPredecessor := reader.ReadUvarint()
-	request, err := command.Decode(reader.ReadBytes())
-	if err != nil || source != fromSite && source != fromRemoteSite {
-		reader.Fail()
-		return
-	}
-	sendReply := func(reply []byte, result outcome) {
+	sendReply := func(reply []byte, result message.Outcome) {
 		if request.IsReadOnly && len(reply) > 16<<10 &&
 			int64(e.options.Network.GetQueuedBytes(from.id, transport.RequestChannel)) > min(e.options.MemoryBytes/8, maxQueuedReplyBytes) {
-			reply, result = command.EncodeTryAgain("too many large replies are queued for this node"), refused
+			reply, result = command.EncodeTryAgain("too many large replies are queued for this node"), message.Refused
 		}
 		outbox := e.getOutbox(from, transport.RequestChannel)
-		*outbox = wire.AppendBytes(appendRecord(*outbox, forwardReplyRecord, r.id, process, sequence, uint64(result)), reply)
+		*outbox = message.ForwardReply{RequestID: forward.RequestID, Outcome: result, Reply: reply}.AppendTo(*outbox, r.id)
 	}
-	if from.hasReceivedPredecessor(rangelog.ProcessID(process), sequence, oldestPredecessor) {
-		e.startOperation(request, source, min(timeout, clientTimeout), sendReply)
+	if from.hasReceivedPredecessor(forward.Origin, forward.Sequence, forward.OldestPredecessor) {
+		e.startOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
 	} else {
-		sendReply(command.EncodeTryAgain("an earlier write may still be in progress from before the restart of another node"), refused)
+		sendReply(command.EncodeTryAgain("an earlier write may still be in progress from before the restart of another node"), message.Refused)
 	}
 }
 
-func (op *operation) receiveForwardReply(from *peer, result outcome, reply []byte) {
+func (op *operation) receiveForwardReply(from *peer, result message.Outcome, reply []byte) {
 	e := op.replica.engine
 	op.endForward()
 	node := e.cluster.GetNode(from.id)
 	isInSite := node != nil && node.Site == e.site
 	switch {
-	case result == refused && !op.needsEntry && !isInSite:
+	case result == message.Refused && !op.needsEntry && !isInSite:
 		op.route()
-	case result >= refused:
+	case result >= message.Refused:
 		op.finish(reply, result)
 	case isInSite:
-		op.finish(reply, max(result, answeredInSite))
+		op.finish(reply, max(result, message.AnsweredInSite))
 	default:
-		op.finish(reply, answeredRemotely)
+		op.finish(reply, message.AnsweredRemotely)
 	}
 }
 

@@ -1,17 +1,15 @@
 package replica
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/topology"
-	"leasekv/internal/wire"
 )
 
 // grantee records the grants of this voter process to one holder process.
@@ -152,25 +150,13 @@ func (e *Engine) pruneGrantees() {
 	})
 }
 
-// appendSilences reports the holders that are not being renewed. The ages are valid for every entry that is
+// listSilences reports the holders that are not being renewed. The ages are valid for every entry that is
 // already in this voter's log, because a later grant follows that entry's intent (rule R3).
-func (e *Engine) appendSilences(buffer []byte) []byte {
+func (e *Engine) listSilences() (silences message.Silences) {
 	for _, g := range e.grantees {
 		if age := e.reading.GetMinAge(g.lastGrantAt); age > 2*e.timing.GetRenewalInterval() {
-			buffer = binary.LittleEndian.AppendUint64(buffer, uint64(g.process))
-			buffer = binary.AppendUvarint(buffer, field.EncodeDuration(min(age, e.timing.Period)))
+			silences = append(silences, lease.Silence{Process: g.process, Age: min(age, e.timing.Period)})
 		}
-	}
-	return buffer
-}
-
-func readSilences(reader *wire.Reader) (silences []lease.Silence) {
-	list := wire.NewReader(reader.ReadBytes())
-	for list.HasMore() {
-		silences = append(silences, lease.Silence{Process: rangelog.ProcessID(list.ReadUint64()), Age: field.ReadDuration(&list)})
-	}
-	if list.GetError() != nil {
-		reader.Fail()
 	}
 	return silences
 }

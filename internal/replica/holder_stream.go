@@ -1,17 +1,15 @@
 package replica
 
 import (
-	"encoding/binary"
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // holderStream is the holder's end of a lease stream. Both ends number their messages. After a gap, or a restart
@@ -67,8 +65,8 @@ func (e *Engine) reopenHolderStream(p *peer) {
 }
 
 // writeHolderRecord appends a record about r to the stream to voter p.
-func (r *replica) writeHolderRecord(p *peer, kind recordKind, fields ...uint64) {
-	p.holderStream.records = appendRecord(p.holderStream.records, kind, r.id, fields...)
+func (r *replica) writeHolderRecord(p *peer, record message.Record) {
+	p.holderStream.records = record.AppendTo(p.holderStream.records, r.id)
 	r.engine.requireArrival(&p.holderStream.deadline, 0, 0)
 }
 
@@ -79,64 +77,65 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	}
 	s.sendSequence++
 	e.keepConnected(p, s.sendSequence, transport.RequestChannel)
-	message := e.beginLeaseMessage(p, leaseRequestMessage, s.token, s.sendSequence)
+	request := message.LeaseRequest{Token: s.token, Sequence: s.sendSequence, SentAt: e.now, ConfirmedAt: s.voterSentAt}
 	if s.sendSequence == 1 {
-		message = binary.LittleEndian.AppendUint64(message, uint64(e.processID))
+		request.Process = e.processID
 	}
-	message = wire.AppendUvarints(message, field.EncodeInstant(e.now), field.EncodeInstant(s.voterSentAt), wire.EncodeBool(s.needsRenewal))
+	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
-		grantDuration := e.grantDuration
-		if e.drainStartedAt != 0 || p.linkCount == 0 {
-			grantDuration = 0
-		}
-		message = wire.AppendUvarints(message, s.encodeRank(e.cluster), field.EncodeDuration(grantDuration),
-			field.EncodeDuration(p.roundTrip.GetEstimate()), field.EncodeDuration(p.lead.GetEstimate()),
-			wire.EncodeBool(e.isLagging), wire.EncodeBool(e.hasLease()), wire.EncodeBool(e.isCongested),
-			uint64(max(p.window.used+p.window.queued, 0)), s.snapshotBytes, s.feedOffset)
-		message = e.appendClockRequest(message)
+		payload = e.buildHolderReport(p).AppendTo(payload)
 	}
-	message = append(message, s.records...)
+	payload = append(payload, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false
-	e.sendLeaseMessage(p, message)
+	e.sendLeaseMessage(p, payload)
 }
 
-func (e *Engine) beginLeaseMessage(p *peer, kind recordKind, token, sequence uint64) []byte {
-	var message []byte
-	if p != e.self {
-		message = e.leaseScratch[:0]
-	}
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(message, byte(kind)), token), sequence)
-}
-
-func (e *Engine) sendLeaseMessage(p *peer, message []byte) {
-	if p != e.self {
-		e.leaseScratch = message
-	}
-	e.sendMessage(p, transport.LeaseChannel, message)
-}
-
-func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
+func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 	s := p.holderStream
-	if s == nil || s.token != token {
+	report := message.HolderReport{
+		RankIncrease: s.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
+		IsLagging: e.isLagging, HasLease: e.hasLease(), IsCongested: e.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
+		SnapshotBytes: s.snapshotBytes, FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
+	}
+	if e.drainStartedAt == 0 && p.linkCount > 0 {
+		report.GrantDuration = e.grantDuration
+	}
+	return report
+}
+
+// getLeaseBuffer returns a new buffer for this node itself, which sends further messages while it reads that one.
+func (e *Engine) getLeaseBuffer(p *peer) []byte {
+	if p == e.self {
+		return nil
+	}
+	return e.leaseScratch[:0]
+}
+
+func (e *Engine) sendLeaseMessage(p *peer, payload []byte) {
+	if p != e.self {
+		e.leaseScratch = payload
+	}
+	e.sendMessage(p, transport.LeaseChannel, payload)
+}
+
+func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message.Decoder) {
+	s, echoAt, grantAt := p.holderStream, reply.EchoAt, reply.GrantAt
+	if s == nil || s.token != reply.Token {
 		return
 	}
-	if s.receiveSequence++; reader.ReadUvarint() != s.receiveSequence {
+	s.receiveSequence++
+	if reply.Sequence != s.receiveSequence {
 		e.reopenHolderStream(p)
 		return
 	}
-	sentAt, echoAt := field.ReadInstant(reader), field.ReadInstant(reader)
-	grantAt := echoAt.Add(-field.ReadDuration(reader))
-	if reader.ReadBool() {
-		e.receiveVoterReport(p, reader)
+	for d.ReadNext() {
+		e.receiveVoterStreamRecord(p, d)
 	}
-	for reader.HasMore() {
-		e.receiveVoterStreamRecord(p, reader)
-	}
-	if reader.GetError() != nil || echoAt > e.now {
+	if !d.IsValid() || echoAt > e.now {
 		e.reopenHolderStream(p)
 		return
 	}
-	s.voterSentAt = sentAt
+	s.voterSentAt = reply.SentAt
 	// Rule R1: readers must see the intents before the grant that follows them.
 	e.settleReplicas()
 	e.leaseGroups.RecordGrant(&p.ReplyTimes, grantAt, e.now)
@@ -146,18 +145,14 @@ func (e *Engine) receiveLeaseReply(p *peer, token uint64, reader *wire.Reader) {
 	p.notifyEchoWaiters()
 }
 
-func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {
-	rank, reportedHealth, followerCount := p.holderStream.readRank(reader), health(reader.ReadUvarint()), reader.ReadUvarint()
-	window, batchingLevel := policy.Ticket(reader.ReadUvarint()), uint8(min(reader.ReadUvarint(), maxBatchingLevel))
-	p.isCongested, p.utilization = reader.ReadBool(), float64(reader.ReadUvarint())/100
-	isCatchingUp := reader.ReadBool() || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
-	p.maxHolderRoundTrip, p.hasQueuedWrites = field.ReadDuration(reader), reader.ReadBool()
-	exchange := e.readClockReport(reader)
-	if reader.GetError() != nil {
-		return
-	}
+func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
+	report.Clock.ReceivedAt = e.options.Clock.Read().Elapsed
+	rank, reportedHealth := p.holderStream.decodeRank(report.RankIncrease), health(report.Health)
 	e.offerConfiguration(p, rank)
-	p.followerCount, p.window.limit, p.batchingLevel = int(followerCount), window, batchingLevel
+	p.isCongested, p.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
+	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
+	p.followerCount, p.window.limit, p.batchingLevel = int(report.FollowerCount), policy.Ticket(report.Window), min(report.BatchingLevel, maxBatchingLevel)
+	isCatchingUp := report.IsCatchingUp || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
 	if p.isCatchingUp != isCatchingUp {
 		p.isCatchingUp, e.unsweptCount = isCatchingUp, len(e.replicaList)
 	}
@@ -165,22 +160,26 @@ func (e *Engine) receiveVoterReport(p *peer, reader *wire.Reader) {
 		p.health, p.stableSince = reportedHealth, e.now
 		e.handlePeerChange(p)
 	}
-	e.recordClockExchange(p, rank, exchange)
+	e.recordClockExchange(p, rank, report.Clock)
 }
 
-func (e *Engine) receiveVoterStreamRecord(p *peer, reader *wire.Reader) {
-	kind, rangeID := readKind(reader), e.readRangeID(reader)
-	switch filter := &e.filters[rangeID]; kind {
-	case keyIntentRecord, rosterIntentRecord, voterIntentRecord:
-		if announced := readIntent(kind, reader); reader.GetError() == nil && !filter.hasIntent(announced.Position) {
-			e.getReplica(rangeID).recordIntent(p, announced)
+func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
+	switch filter := &e.filters[d.Range]; d.Kind {
+	case message.VoterReportKind:
+		if report := d.ReadVoterReport(); d.IsValid() {
+			e.receiveVoterReport(p, report)
 		}
-	case releaseRecord:
-		if index := reader.ReadUvarint(); index > filter.releasedIndex {
-			e.getReplica(rangeID).recordWatermark(p, index)
+	case message.KeyIntentKind, message.RosterIntentKind, message.VoterIntentKind:
+		if announced := d.ReadIntent(); d.IsValid() && !filter.hasIntent(announced.Position) {
+			e.getReplica(d.Range).recordIntent(p, announced)
 		}
+	case message.ReleaseKind:
+		if index := d.ReadNumber(); index > filter.releasedIndex {
+			e.getReplica(d.Range).recordWatermark(p, index)
+		}
+	case message.CoverKind, message.UncoverKind, message.EpochKind, message.BlockageKind, message.LeaderKind, message.SnapshotPendingKind, message.DigestKind:
+		e.getReplica(d.Range).receiveVoterStreamRecord(p, d)
 	default:
-		e.getReplica(rangeID).receiveVoterStreamRecord(p, kind, reader)
 	}
 }
 
@@ -191,43 +190,42 @@ func (r *replica) recordWatermark(p *peer, index uint64) {
 	}
 }
 
-func (r *replica) receiveVoterStreamRecord(p *peer, kind recordKind, reader *wire.Reader) {
-	switch e := r.engine; kind {
-	case coverRecord:
-		base, epoch, isVouchedFor := reader.ReadUvarint(), readEpoch(reader), reader.ReadBool()
-		r.observeEpoch(epoch)
-		if l := r.findLink(p); l != nil && epoch == r.Epoch {
-			l.IsVouchedFor = isVouchedFor
-			r.setCover(p, true, base)
-			if !isVouchedFor {
+func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
+	switch e := r.engine; d.Kind {
+	case message.CoverKind:
+		cover := d.ReadCover()
+		r.observeEpoch(cover.Epoch)
+		if l := r.findLink(p); l != nil && d.IsValid() && cover.Epoch == r.Epoch {
+			l.IsVouchedFor = cover.IsVouchedFor
+			r.setCover(p, true, cover.Base)
+			if !cover.IsVouchedFor {
 				r.writeSubscription(l) // The last report may be older than the voter's lineage.
 			}
 		}
-	case epochRecord:
-		r.observeEpoch(readEpoch(reader))
-	case blockageRecord:
-		if blockage, l := readBlockage(reader), r.findLink(p); l != nil {
+	case message.EpochKind:
+		r.observeEpoch(d.ReadEpoch())
+	case message.BlockageKind:
+		if blockage, l := d.ReadBlockage(), r.findLink(p); l != nil {
 			l.blockage = blockage
 		}
-	case uncoverRecord:
+	case message.UncoverKind:
 		r.setCover(p, false, 0)
-	case leaderRecord:
-		if term, leaderID := reader.ReadUvarint(), field.ReadNodeID(reader); leaderID != 0 {
-			r.setLeaderHint(term, e.getPeer(leaderID))
+	case message.LeaderKind:
+		if hint := d.ReadLeader(); hint.Node != 0 {
+			r.setLeaderHint(hint.Term, e.getPeer(hint.Node))
 		}
-	case snapshotPendingRecord:
+	case message.SnapshotPendingKind:
 		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
-		if base := field.ReadPosition(reader); r.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.Epoch) {
+		if base := d.ReadPosition(); r.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.Epoch) {
 			if r.isSnapshotPending = r.Log.GetLast().IsBefore(base); r.isSnapshotPending {
 				r.raiseReleasedIndex(base.Index)
 			}
 		}
-	case digestRecord:
-		if position, digest := field.ReadPosition(reader), reader.ReadUvarint(); reader.GetError() == nil {
-			r.recordDigest(p.id, position, digest)
+	case message.DigestKind:
+		if digest := d.ReadDigest(); d.IsValid() {
+			r.recordDigest(p.id, digest.Position, digest.Hash)
 		}
 	default:
-		reader.Fail()
 	}
 }
 
@@ -237,7 +235,7 @@ func (r *replica) acknowledgePosition(position storage.Position, when rangelog.S
 		r.Acknowledged = position
 		for index := range r.links {
 			p := r.links[index].peer
-			p.holderStream.records = appendRecord(p.holderStream.records, acknowledgeRecord, r.id, position.Term, position.Index)
+			p.holderStream.records = message.Acknowledge(position).AppendTo(p.holderStream.records, r.id)
 			e.requireArrival(&p.holderStream.deadline, e.getArrivalDeadline(when, acknowledgementShare, p.maxHolderRoundTrip), p.roundTrip.GetEstimate())
 		}
 	}

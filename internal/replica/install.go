@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
-	"leasekv/internal/wire"
 )
 
 // snapshotInstall is a snapshot that is being stored. Meanwhile the range is not read and its log does not grow.
@@ -16,39 +15,27 @@ type snapshotInstall struct {
 	isComplete bool // The last chunk is queued, so the installation can no longer be aborted.
 }
 
-func (e *Engine) receiveSnapshotChunk(from *peer, reader *wire.Reader) {
-	s, size := from.holderStream, uint64(reader.GetRemainingSize()+1)
-	if s == nil || s.token != reader.ReadUint64() {
+func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
+	chunk, writes := d.ReadSnapshotChunk()
+	s, r, size, isLast := from.holderStream, e.getReplica(d.Range), chunk.GetCost(), chunk.IsLast
+	if s == nil || s.token != chunk.Token {
 		return
 	}
-	if s.snapshotSequence++; reader.ReadUvarint() != s.snapshotSequence {
+	received, err := rangelog.DecodeMetadata(chunk.Metadata)
+	isFirst := chunk.Position.Index != 0
+	if isFirst && err != nil {
+		d.RejectRecord()
+	}
+	s.snapshotSequence++
+	if !d.IsValid() || chunk.Sequence != s.snapshotSequence {
 		e.reopenHolderStream(from)
 		return
 	}
 	from.lastChunkAt = e.now
-	r := e.readReplica(reader)
-	update := storage.Update{Range: r.id}
-	if reader.ReadBool() {
-		position, afterIndex := field.ReadPosition(reader), reader.ReadUvarint()
-		update.TombstoneFloor = reader.ReadUvarint()
-		if received, err := rangelog.DecodeMetadata(reader.ReadBytes()); err == nil {
-			s.install = r.beginInstall(from, position, afterIndex, received)
-		} else {
-			reader.Fail()
-		}
+	if isFirst {
+		s.install = r.beginInstall(from, chunk.Position, chunk.AfterIndex, received)
 	}
-	isLast := false
-	for reader.HasMore() && !isLast {
-		version := reader.ReadUvarint()
-		if isLast = version == 0; !isLast {
-			update.Writes = append(update.Writes, field.ReadWrite(reader, version))
-		}
-	}
-	install := s.install
-	if reader.GetError() != nil {
-		e.reopenHolderStream(from)
-		return
-	}
+	install, update := s.install, storage.Update{Range: r.id, TombstoneFloor: chunk.TombstoneFloor, Writes: writes}
 	if install == nil || r.install != install {
 		s.snapshotBytes += size
 		return

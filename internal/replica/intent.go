@@ -3,11 +3,8 @@ package replica
 import (
 	"time"
 
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
 )
 
 const (
@@ -15,38 +12,6 @@ const (
 	maxIntentCount = 1 << 15
 	maxIntentAge   = 10 * time.Second
 )
-
-// appendIntent encodes the intent of announced for one holder.
-func appendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.Entry, holder *grantee) []byte {
-	switch announced.Kind {
-	case rangelog.VoterEntry:
-		return field.AppendVoters(appendRecord(buffer, voterIntentRecord, rangeID, announced.Term, announced.Index), announced.Change.Voters)
-	case rangelog.RosterEntry:
-		if index, isFound := rangelog.SearchMembers(announced.Change.Members, holder.node); isFound {
-			changed := announced.Change.Members[index]
-			if changed.Process != holder.process {
-				changed.GrantDuration = 0
-			}
-			return appendRecord(buffer, rosterIntentRecord, rangeID, announced.Term, announced.Index, field.EncodeDuration(changed.GrantDuration))
-		}
-	default:
-	}
-	buffer = appendRecord(buffer, keyIntentRecord, rangeID, announced.Term, announced.Index)
-	return rangelog.AppendKeySet(rangelog.AppendSchedule(buffer, announced.Schedule), &announced.Keys)
-}
-
-func readIntent(kind recordKind, reader *wire.Reader) rangelog.Intent {
-	decoded := rangelog.Intent{Position: field.ReadPosition(reader)}
-	switch kind {
-	case voterIntentRecord:
-		decoded.Restriction = &rangelog.Restriction{Voters: field.ReadVoters(reader)}
-	case rosterIntentRecord:
-		decoded.Restriction = &rangelog.Restriction{GrantDuration: field.ReadDuration(reader)}
-	default:
-		decoded.Schedule, decoded.Keys = rangelog.ReadSchedule(reader), rangelog.ReadKeySet(reader)
-	}
-	return decoded
-}
 
 // duplicateFilter recognizes the intents and watermarks that another voter has already sent, which are four of
 // five. It is dense, because touching the range's own state would cost several cache misses for each.

@@ -9,6 +9,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -110,15 +111,15 @@ func (v *voter) canPropose() bool {
 // proposeEntries appends entries to the log, in the caller's step (rule R5).
 func (v *voter) proposeEntries(data ...[]byte) {
 	e, l := v.replica.engine, v.leader
-	message := &pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(e.self.id)), Entries: make([]*pb.Entry, len(data))}
+	m := &pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(e.self.id)), Entries: make([]*pb.Entry, len(data))}
 	batch := proposedBatch{lastIndex: v.log.GetLastIndex() + uint64(len(data))}
 	for index := range data {
-		message.Entries[index] = &pb.Entry{Data: data[index]}
+		m.Entries[index] = &pb.Entry{Data: data[index]}
 		batch.size += int64(len(data[index])) + rangelog.EntryOverhead
 	}
 	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
 	previous := v.log.GetLast()
-	v.stepRaft(message)
+	v.stepRaft(m)
 	if v.processReady(); v.leader != nil && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
 		v.pipelineAppend(previous)
 	}
@@ -155,9 +156,9 @@ func (v *voter) sendHeartbeats(isSelected func(id topology.NodeID, matchIndex ui
 	})
 }
 
-func (v *voter) sendDirectMessage(p *peer, message *pb.Message) {
-	message.From, message.To, message.Term = new(uint64(v.replica.engine.self.id)), new(uint64(p.id)), new(v.getTerm())
-	v.sendRaftMessage(message)
+func (v *voter) sendDirectMessage(p *peer, m *pb.Message) {
+	m.From, m.To, m.Term = new(uint64(v.replica.engine.self.id)), new(uint64(p.id)), new(v.getTerm())
+	v.sendRaftMessage(m)
 }
 
 func (v *voter) reviewLeadership() (isActive bool) {
@@ -214,7 +215,7 @@ func (v *voter) reviewTransfer() (isPending bool) {
 		holder := r.findSubscriber(p.id)
 		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
 		hasLog := progress.State == tracker.StateReplicate && progress.Next > v.log.GetLastIndex()
-		if isStable && hasLog && holder != nil && holder.flags&isLoadedFlag != 0 &&
+		if isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0 &&
 			v.compareLeaders(p.id, candidateHealth, best.id, bestHealth) < 0 {
 			best, bestHealth = p, candidateHealth
 		}

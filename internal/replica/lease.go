@@ -4,6 +4,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/topology"
 )
 
@@ -11,7 +12,7 @@ import (
 type link struct {
 	peer *peer
 	lease.Cover
-	flags        subscriptionFlags // As last sent.
+	flags        message.SubscriptionFlags // As last sent.
 	blockage     recovery.Blockage
 	avoidedUntil clock.Instant // As a feed source, because it stalled.
 }

@@ -6,6 +6,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/message"
 	"leasekv/internal/topology"
 )
 
@@ -65,7 +66,7 @@ func (e *Engine) deleteExpiredKeys() {
 	}, func() {
 		e.expiringCount += len(keys) - 1
 		for _, key := range keys {
-			e.startOperation(command.NewExpiryRequest(key), fromRemoteSite, clientTimeout, func([]byte, outcome) { e.expiringCount-- })
+			e.startOperation(command.NewExpiryRequest(key), message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) { e.expiringCount-- })
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 )
 
@@ -18,34 +19,14 @@ const (
 	writeTimeout = 3 * time.Second
 )
 
-// outcome says how an operation ended.
-type outcome uint8
-
-const (
-	answeredLocally outcome = iota
-	answeredInSite
-	answeredRemotely
-	refused   // It had no effect and never will.
-	uncertain // It may take effect.
-)
-
-// hop is how far an operation has travelled. An operation from another site is not forwarded again.
-type hop uint8
-
-const (
-	fromClient hop = iota
-	fromSite
-	fromRemoteSite
-)
-
 // operation is a request that could not be answered by ReadLocal.
 type operation struct {
 	replica   *replica
 	request   *command.Request
-	hop       hop
+	hop       message.Hop
 	arrivedAt clock.Instant
 	deadline  clock.Instant
-	done      func(reply []byte, result outcome) // Nil once called.
+	done      func(reply []byte, result message.Outcome) // Nil once called.
 
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
@@ -81,14 +62,14 @@ type originState struct {
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
 func (e *Engine) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
 	e.readClock()
-	e.startOperation(request, fromClient, clientTimeout, func(reply []byte, result outcome) {
+	e.startOperation(request, message.FromClient, clientTimeout, func(reply []byte, result message.Outcome) {
 		e.countOutcome(request.IsReadOnly, result)
-		done(reply, result <= answeredInSite)
+		done(reply, result <= message.AnsweredInSite)
 	})
 	e.settleReplicas()
 }
 
-func (e *Engine) countOutcome(isRead bool, result outcome) {
+func (e *Engine) countOutcome(isRead bool, result message.Outcome) {
 	c := &e.counters
 	counters := [...]*uint64{&c.WriteCount, &c.WriteCount, &c.WriteCount, &c.RefusedWriteCount, &c.UncertainWriteCount}
 	if isRead {
@@ -97,7 +78,7 @@ func (e *Engine) countOutcome(isRead bool, result outcome) {
 	*counters[result]++
 }
 
-func (e *Engine) startOperation(request *command.Request, source hop, timeout time.Duration, done func([]byte, outcome)) {
+func (e *Engine) startOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) {
 	op := &operation{
 		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
 		arrivedAt: e.now, deadline: e.now.Add(timeout), done: done, needsEntry: !request.IsReadOnly,
@@ -109,7 +90,7 @@ func (e *Engine) startOperation(request *command.Request, source hop, timeout ti
 	}
 	isOverloaded := e.operationBytes > limit
 	if e.operationBytes += op.getMemorySize(); isOverloaded {
-		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), refused)
+		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
 	} else if op.needsEntry {
 		op.enterWindow()
 	} else {
@@ -128,7 +109,7 @@ func (op *operation) getPayload() []byte {
 	return op.payload
 }
 
-func (op *operation) finish(reply []byte, result outcome) {
+func (op *operation) finish(reply []byte, result message.Outcome) {
 	if done := op.done; done != nil {
 		op.done = nil
 		e := op.replica.engine
@@ -136,7 +117,7 @@ func (op *operation) finish(reply []byte, result outcome) {
 		if w := op.window; w != nil {
 			w.used, e.hasWindowRoom = w.used-op.getCost(), e.hasWindowRoom || len(w.queues[0])+len(w.queues[1]) > 0
 		}
-		if result == uncertain && op.path != nil {
+		if result == message.Uncertain && op.path != nil {
 			op.recordUncertainWrite()
 		}
 		done(reply, result)
@@ -146,8 +127,8 @@ func (op *operation) finish(reply []byte, result outcome) {
 // fail ends an operation that was started and has no result.
 func (op *operation) fail(reason string) {
 	if op.request.IsReadOnly {
-		op.finish(command.EncodeTryAgain(reason), refused)
+		op.finish(command.EncodeTryAgain(reason), message.Refused)
 	} else {
-		op.finish(command.EncodeUncertain(reason), uncertain)
+		op.finish(command.EncodeUncertain(reason), message.Uncertain)
 	}
 }

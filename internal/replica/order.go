@@ -6,6 +6,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 )
 
 // uncertainWrite is a write that was answered with UNCERTAIN and may still take effect. Only its own path keeps later
@@ -47,7 +48,7 @@ func (op *operation) enterPath(path *peer) bool {
 	if len(e.uncertainWrites) > 0 && !op.request.IsReadOnly {
 		for _, key := range op.request.Keys {
 			if earlier, isFound := e.uncertainWrites[rangelog.HashKey(key)]; isFound && earlier.path != path {
-				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), refused)
+				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), message.Refused)
 				return false
 			}
 		}

@@ -6,10 +6,10 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 const (
@@ -163,18 +163,19 @@ func (e *Engine) flushRequests() {
 	}
 }
 
-func (e *Engine) receiveLeaseMessage(from *peer, reader *wire.Reader) {
-	kind, token := readKind(reader), reader.ReadUint64()
-	switch kind {
-	case leaseRequestMessage:
-		e.receiveLeaseRequest(from, token, reader)
-	case leaseReplyMessage:
-		e.receiveLeaseReply(from, token, reader)
-	case streamResetMessage:
-		if from.holderStream != nil && from.holderStream.token == token {
+func (e *Engine) receiveLeaseMessage(from *peer, d *message.Decoder) {
+	if !d.ReadNext() {
+		return
+	}
+	switch d.Kind {
+	case message.LeaseRequestKind:
+		e.receiveLeaseRequest(from, d.ReadLeaseRequest(), d)
+	case message.LeaseReplyKind:
+		e.receiveLeaseReply(from, d.ReadLeaseReply(), d)
+	case message.StreamResetKind:
+		if from.holderStream != nil && from.holderStream.token == d.ReadNumber() {
 			e.reopenHolderStream(from)
 		}
 	default:
-		reader.Fail()
 	}
 }

@@ -7,22 +7,21 @@ import (
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/topology"
-	"leasekv/internal/wire"
 )
 
-func (e *Engine) receiveBulkMessage(from *peer, reader *wire.Reader) {
-	switch readKind(reader) {
-	case snapshotChunkMessage:
-		e.receiveSnapshotChunk(from, reader)
-	case configurationMessage:
-		if cluster, err := topology.Decode(reader.ReadBytes()); err != nil {
-			reader.Fail()
-		} else {
-			e.SetCluster(cluster)
+func (e *Engine) receiveBulkRecords(from *peer, d *message.Decoder) {
+	for d.ReadNext() {
+		switch d.Kind {
+		case message.SnapshotChunkKind:
+			e.receiveSnapshotChunk(from, d)
+		case message.ConfigurationKind:
+			if cluster := d.ReadConfiguration(); d.IsValid() {
+				e.SetCluster(cluster)
+			}
+		default:
 		}
-	default:
-		reader.Fail()
 	}
 }
 
@@ -61,7 +60,7 @@ func (r *replica) getKnownVoters() []topology.NodeID {
 		}
 	}
 	for index := range r.subscribers {
-		if holder := &r.subscribers[index]; holder.flags&isVoterFlag != 0 {
+		if holder := &r.subscribers[index]; holder.flags&message.IsVoterFlag != 0 {
 			voters = append(voters, holder.node)
 		}
 	}
@@ -84,20 +83,20 @@ func (r *replica) relink() {
 	e := r.engine
 	r.reviewVoterRole()
 	var voters []topology.NodeID
-	var flags subscriptionFlags
+	var flags message.SubscriptionFlags
 	if r.IsLoaded && r.IsCopyInEpoch() {
-		flags = isLoadedFlag
+		flags = message.IsLoadedFlag
 	}
 	if r.voter != nil {
-		flags |= isVoterFlag
+		flags |= message.IsVoterFlag
 	}
 	switch {
-	case !r.isLeaving() || slices.ContainsFunc(r.subscribers, func(s subscriber) bool { return s.flags&isRequiredFlag != 0 }):
+	case !r.isLeaving() || slices.ContainsFunc(r.subscribers, func(s subscriber) bool { return s.flags&message.IsRequiredFlag != 0 }):
 		voters = r.getKnownVoters()
 	case r.IsLoaded && r.GetCommittedMembership().FindMember(e.self.id).Process == e.processID:
-		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
+		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
 	case r.IsLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
-		voters, flags = r.getKnownVoters(), flags|isLeavingFlag
+		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
 		r.requestRelink()
 	case r.IsLoaded || len(r.links) > 0:
 		r.discardIntents()
@@ -107,7 +106,7 @@ func (r *replica) relink() {
 		if slices.Contains(voters, l.peer.id) {
 			return false
 		}
-		r.writeHolderRecord(l.peer, unsubscribeRecord)
+		r.writeHolderRecord(l.peer, message.UnsubscribeKind)
 		l.peer.linkCount--
 		l.peer.neededUntil = max(l.peer.neededUntil, e.now.Add(e.timing.Period))
 		r.forgetSource(l.peer)
@@ -117,7 +116,7 @@ func (r *replica) relink() {
 	for _, id := range voters {
 		p, flags := e.getPeer(id), flags
 		if r.voter != nil && r.IsLoaded && p != e.self && slices.Contains(r.getVoters(), id) {
-			flags |= isRequiredFlag
+			flags |= message.IsRequiredFlag
 		}
 		if l := r.findLink(p); l == nil {
 			e.openHolderStream(p)
@@ -161,7 +160,7 @@ func (r *replica) resubscribe(p *peer) {
 		r.writeSubscription(l)
 	}
 	if r.Acknowledged.Index != 0 {
-		r.writeHolderRecord(p, acknowledgeRecord, r.Acknowledged.Term, r.Acknowledged.Index)
+		r.writeHolderRecord(p, message.Acknowledge(r.Acknowledged))
 	}
 }
 

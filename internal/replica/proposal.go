@@ -1,20 +1,17 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/storage"
-	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // maxRelayCount bounds how often voters pass a proposal on to the leader that they know.
@@ -22,17 +19,7 @@ const maxRelayCount = 2
 
 // proposal is a client write on its way into the log.
 type proposal struct {
-	rangelog.RequestID
-	originNode topology.NodeID
-	// previous is the origin's preceding request in this range that is not in its committed log, or zero.
-	previous uint64
-	// afterIndex is the end of the origin's committed log, which does not contain the request.
-	afterIndex uint64
-	// isResent is set if another copy may exist. A refusal of such a request would prove nothing.
-	isResent   bool
-	isAlone    bool // See command.Request.
-	relayCount uint64
-	payload    []byte
+	message.Proposal
 	// startedAt estimates when the client sent the request, in this node's time.
 	startedAt clock.Instant
 
@@ -45,29 +32,16 @@ type proposal struct {
 	isLoading   bool
 }
 
-func (p *proposal) getMemorySize() int64 { return int64(len(p.payload)) + rangelog.EntryOverhead }
+func (p *proposal) getMemorySize() int64 { return int64(len(p.Payload)) + rangelog.EntryOverhead }
 
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getOutbox(target, transport.RequestChannel)
-	buffer := appendRecord(*outbox, proposalRecord, r.id, p.Sequence, uint64(p.originNode), p.previous, p.afterIndex,
-		wire.EncodeBool(p.isResent), wire.EncodeBool(p.isAlone), p.relayCount,
-		field.EncodeDuration(r.engine.now.Sub(p.startedAt)+target.roundTrip.GetEstimate()/2))
-	*outbox = wire.AppendBytes(binary.LittleEndian.AppendUint64(buffer, uint64(p.Origin)), p.payload)
+	p.Age = r.engine.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
+	*outbox = p.AppendTo(*outbox, r.id)
 }
 
-func (r *replica) receiveProposal(reader *wire.Reader) {
+func (r *replica) receiveProposal(p *proposal) {
 	e := r.engine
-	p := &proposal{
-		RequestID: rangelog.RequestID{Sequence: reader.ReadUvarint()}, originNode: field.ReadNodeID(reader), previous: reader.ReadUvarint(),
-		afterIndex: reader.ReadUvarint(), isResent: reader.ReadBool(), isAlone: reader.ReadBool(),
-		relayCount: reader.ReadUvarint(), startedAt: e.now.Add(-field.ReadDuration(reader)), receivedAt: e.now,
-	}
-	p.Origin, p.payload = rangelog.ProcessID(reader.ReadUint64()), reader.ReadBytes()
-	var err error
-	if p.request, err = command.Decode(p.payload); err != nil || p.request.Slot.GetRange(len(e.replicas)) != r.id {
-		reader.Fail()
-		return
-	}
 	v := r.voter
 	if !r.isVoting() || e.proposalBytes > e.options.MemoryBytes/4 || v.leader != nil && !v.admitProposal(p) {
 		return
@@ -80,20 +54,20 @@ func (r *replica) receiveProposal(reader *wire.Reader) {
 // admitProposal reports whether the leader queues the proposal for its log.
 func (v *voter) admitProposal(p *proposal) bool {
 	r := v.replica
-	decision := v.leader.requests.OrderRequest(p.RequestID, p.previous, p.afterIndex, func() bool {
+	decision := v.leader.requests.OrderRequest(p.RequestID, p.Previous, p.AfterIndex, func() bool {
 		return (!r.IsLoaded || !r.GetCommittedMembership().IsForming) && v.assignTicket(p)
 	})
 	if decision == rangelog.AcceptedRequest {
 		v.loadRecords(p)
-	} else if decision == rangelog.RefusedRequest && !p.isResent {
+	} else if decision == rangelog.RefusedRequest && !p.IsResent {
 		r.sendRefusal(p)
 	}
 	return decision == rangelog.AcceptedRequest
 }
 
 func (r *replica) sendRefusal(p *proposal) {
-	outbox := r.engine.getOutbox(r.engine.getPeer(p.originNode), transport.RequestChannel)
-	*outbox = binary.LittleEndian.AppendUint64(appendRecord(*outbox, refusalRecord, r.id, p.Sequence), uint64(p.Origin))
+	outbox := r.engine.getOutbox(r.engine.getPeer(p.OriginNode), transport.RequestChannel)
+	*outbox = message.Refusal(p.RequestID).AppendTo(*outbox, r.id)
 }
 
 func (v *voter) dropProposals(isDropped func(*proposal) bool) {
@@ -127,7 +101,7 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 func (v *voter) processProposals() {
 	if v.leader == nil && v.hasWorkingLeader() {
 		v.dropProposals(func(p *proposal) bool {
-			if p.relayCount++; p.relayCount <= maxRelayCount {
+			if p.RelayCount++; p.RelayCount <= maxRelayCount {
 				v.replica.sendProposal(v.leaderPeer, p)
 			}
 			return true
@@ -143,9 +117,9 @@ func (v *voter) processProposals() {
 	var data [][]byte
 	isBlocked, lead := false, v.getBatchLead()
 	v.dropProposals(func(p *proposal) bool {
-		if !p.isResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
+		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
 			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
-			e.admission.CancelTicket(len(p.payload))
+			e.admission.CancelTicket(len(p.Payload))
 			v.replica.sendRefusal(p)
 			return true
 		}
@@ -171,8 +145,8 @@ func (v *voter) processProposals() {
 // copyProposals sends the candidate the proposals that only this voter has, so that they are there when it wins.
 func (v *voter) copyProposals(candidate *peer) {
 	for _, p := range v.proposals {
-		if !p.isResent {
-			p.isResent = true
+		if !p.IsResent {
+			p.IsResent = true
 			v.replica.sendProposal(candidate, p)
 		}
 	}

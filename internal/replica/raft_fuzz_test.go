@@ -16,6 +16,7 @@ import (
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
@@ -126,22 +127,22 @@ func (g *inputGenerator) drawRaftMessage(n *testNode) *pb.Message {
 	base, term := g.drawBase(n)
 	term = drawElement(g, term, term, lineage.GetNextTerm(term, 0, 0))
 	position := g.mutatePosition(base.Position)
-	message := &pb.Message{
+	m := &pb.Message{
 		Type: new(drawElement(g, pb.MsgApp, pb.MsgApp, pb.MsgApp, pb.MsgAppResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgSnap, pb.MsgHeartbeat,
 			pb.MsgHeartbeatResp, pb.MsgTimeoutNow, pb.MessageType(g.drawInteger(26)))),
 		Term: new(g.mutateNumber(term)), LogTerm: &position.Term, Index: &position.Index, Context: g.mutateBytes(nil),
 		Commit: new(g.mutateNumber(base.Index + uint64(g.drawInteger(4)))), Reject: new(g.drawInteger(3) == 2), RejectHint: new(g.mutateNumber(base.Index)),
 	}
-	if message.GetType() == pb.MsgSnap {
-		message.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: consensus.BuildConfState(g.mutateVoters(base.Voters))}}
-		message.Snapshot.Metadata.ConfState.VotersOutgoing = consensus.BuildConfState(g.mutateVoters(nil)).GetVoters()
-		return message
+	if m.GetType() == pb.MsgSnap {
+		m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: consensus.BuildConfState(g.mutateVoters(base.Voters))}}
+		m.Snapshot.Metadata.ConfState.VotersOutgoing = consensus.BuildConfState(g.mutateVoters(nil)).GetVoters()
+		return m
 	}
 	for _, next := range g.drawEntries(base, term) {
 		entryType := pb.EntryType(g.mutateNumber(wire.EncodeBool(next.Kind == rangelog.VoterEntry)))
-		message.Entries = append(message.Entries, g.buildRaftEntry(next.Position, entryType, next.Data))
+		m.Entries = append(m.Entries, g.buildRaftEntry(next.Position, entryType, next.Data))
 	}
-	return message
+	return m
 }
 
 // sendRecoveryAnswers sends one answer in the name of every other voter, which completes a round.
@@ -151,16 +152,16 @@ func (g *inputGenerator) sendRecoveryAnswers(n *testNode) {
 		nonce = v.recovery.nonce
 	}
 	base, term := g.drawBase(drawElement(g, n, g.nodes[0]))
-	answer := &recoveryAnswer{base: storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}}
-	answer.entries = g.drawEntries(answer.base, term)
-	suffix := rangelog.Log{Base: answer.base.Position, Entries: answer.entries}
+	answer := &message.RecoveryAnswer{Nonce: nonce, Base: storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}}
+	answer.Entries = g.drawEntries(answer.Base, term)
+	suffix := rangelog.Log{Base: answer.Base.Position, Entries: answer.Entries}
 	answer.Answer = recovery.Answer{
 		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(suffix.GetLast()),
 		CommitIndex: g.mutateNumber(suffix.GetLastIndex()), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
 	}
 	for _, from := range g.nodes[:testVoterCount] {
 		if from != n {
-			n.receiveRecord(from.id, appendRecoveryAnswer(nil, 0, nonce, answer))
+			n.receiveRecord(from.id, answer.AppendTo(nil, 0))
 		}
 	}
 }
@@ -169,9 +170,9 @@ func (g *inputGenerator) sendVoterRecord(from topology.NodeID, n *testNode) {
 	base, term := g.drawBase(n)
 	last := g.mutatePosition(base.Position)
 	n.receiveRecord(from, g.mutateBytes(drawElement(g,
-		appendRecord(nil, durableRecord, 0, last.Term, last.Index),
-		appendRecord(nil, leaderlessRecord, 0, g.mutateNumber(term), last.Term, last.Index, g.mutateNumber(0), 0),
-		appendRecord(nil, recoveryQueryRecord, 0, 1, 0, g.mutateNumber(1), last.Term, last.Index, g.mutateNumber(last.Index)),
+		message.Durable(last).AppendTo(nil, 0),
+		message.Leaderless{Term: g.mutateNumber(term), Last: last, Health: uint8(g.mutateNumber(0))}.AppendTo(nil, 0),
+		message.RecoveryQuery{Nonce: 1, Generation: recovery.Generation(g.mutateNumber(1)), Last: last, DurableIndex: g.mutateNumber(last.Index)}.AppendTo(nil, 0),
 	)))
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -31,25 +32,25 @@ func (e *Engine) rejectMessage(from topology.NodeID, channel transport.Channel, 
 }
 
 // logInvalidInput writes at most one line per rejectionLogInterval. The counters have the totals.
-func (e *Engine) logInvalidInput(message string, attributes ...any) {
+func (e *Engine) logInvalidInput(m string, attributes ...any) {
 	if e.now >= e.nextRejectionLogAt {
 		e.nextRejectionLogAt = e.now.Add(rejectionLogInterval)
-		e.logger.Error(message, attributes...)
+		e.logger.Error(m, attributes...)
 	}
 }
 
 // decodeAppend returns the entries of an append if Raft can store and apply them.
-func (v *voter) decodeAppend(message *pb.Message) (_ []*rangelog.Entry, err error) {
-	entries, previous := make([]*rangelog.Entry, len(message.GetEntries())), consensus.GetLogPosition(message)
+func (v *voter) decodeAppend(m *pb.Message) (_ []*rangelog.Entry, err error) {
+	entries, previous := make([]*rangelog.Entry, len(m.GetEntries())), consensus.GetLogPosition(m)
 	var hasVoterChange bool
-	for index, raftEntry := range message.GetEntries() {
+	for index, raftEntry := range m.GetEntries() {
 		entries[index], err = consensus.DecodeRaftEntry(raftEntry)
 		if err != nil {
 			return nil, err
 		}
 		hasVoterChange = hasVoterChange || entries[index].Kind == rangelog.VoterEntry
 	}
-	err = consensus.ValidateSequence(previous, entries, message.GetTerm())
+	err = consensus.ValidateSequence(previous, entries, m.GetTerm())
 	if err != nil || !hasVoterChange {
 		return entries, err
 	}
@@ -65,20 +66,20 @@ func (v *voter) decodeAppend(message *pb.Message) (_ []*rangelog.Entry, err erro
 }
 
 // validateAppendResponse checks that a leader has the index. It sends only entries that are in v.log, and removes none.
-func (v *voter) validateAppendResponse(message *pb.Message) error {
-	if message.GetIndex() <= v.log.GetLastIndex() {
+func (v *voter) validateAppendResponse(m *pb.Message) error {
+	if m.GetIndex() <= v.log.GetLastIndex() {
 		return nil
 	}
 	status := v.rawNode.BasicStatus()
-	if status.RaftState != raft.StateLeader || status.GetTerm() != message.GetTerm() {
+	if status.RaftState != raft.StateLeader || status.GetTerm() != m.GetTerm() {
 		return nil
 	}
-	return fmt.Errorf("acknowledged index %d exceeds the leader's last index %d", message.GetIndex(), v.log.GetLastIndex())
+	return fmt.Errorf("acknowledged index %d exceeds the leader's last index %d", m.GetIndex(), v.log.GetLastIndex())
 }
 
 // validateRecoveryAnswer checks that the answer describes a log, or none, and that its entries are a suffix of that log.
-func validateRecoveryAnswer(answer *recoveryAnswer) error {
-	suffix := rangelog.Log{Base: answer.base.Position, Entries: answer.entries}
+func validateRecoveryAnswer(answer *message.RecoveryAnswer) error {
+	suffix := rangelog.Log{Base: answer.Base.Position, Entries: answer.Entries}
 	hasSuffix := suffix.GetLast() != storage.Position{} || len(suffix.Entries) > 0
 	switch {
 	case answer.CommitIndex > answer.Last.Index:
@@ -98,13 +99,13 @@ func validateRecoveryAnswer(answer *recoveryAnswer) error {
 }
 
 // validateRecoveredLog checks the log that finishRecovery would build from an answer of the current round.
-func (v *voter) validateRecoveredLog(nonce uint64, answer *recoveryAnswer) error {
+func (v *voter) validateRecoveredLog(answer *message.RecoveryAnswer) error {
 	switch state := v.recovery; {
-	case state == nil || state.nonce != nonce || state.queriedAt == 0 || state.isDecided || answer.base.Index == 0:
+	case state == nil || state.nonce != answer.Nonce || state.queriedAt == 0 || state.isDecided || answer.Base.Index == 0:
 		return nil
-	case answer.base.Position == v.log.GetLast():
-		return consensus.ValidateVoterChanges(v.log.LatestVoters, answer.entries)
+	case answer.Base.Position == v.log.GetLast():
+		return consensus.ValidateVoterChanges(v.log.LatestVoters, answer.Entries)
 	default:
-		return errors.Join(consensus.ValidateBase(answer.base, answer.Term), consensus.ValidateVoterChanges(answer.base.Voters, answer.entries))
+		return errors.Join(consensus.ValidateBase(answer.Base, answer.Term), consensus.ValidateVoterChanges(answer.Base.Voters, answer.Entries))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -79,12 +80,12 @@ func TestInvalidRaftMessageIsDropped(t *testing.T) {
 			if test.isToLeader {
 				from, to = to, from
 			}
-			message := buildAppend(to.getVoter())
+			m := buildAppend(to.getVoter())
 			for _, applyEdit := range test.edits {
-				applyEdit(message)
+				applyEdit(m)
 			}
 			for range 3 {
-				to.receiveRaftMessage(from.id, message)
+				to.receiveRaftMessage(from.id, m)
 			}
 			to.requireRejections(3, test.cause)
 		})
@@ -112,25 +113,27 @@ func TestCommitIndexBeyondJustTruncatedLogMarksLogLost(t *testing.T) {
 }
 
 func TestInvalidRecoveryAnswerIsDropped(t *testing.T) {
-	for cause, edit := range map[string]func(*recoveryAnswer){
-		"cannot exist":  func(a *recoveryAnswer) { a.Term = 1 },
-		"commit index":  func(a *recoveryAnswer) { a.CommitIndex += 100 },
-		"end at":        func(a *recoveryAnswer) { a.entries[0].Term++ },
-		"cannot follow": func(a *recoveryAnswer) { a.Term, a.base.Term = a.Term+1, a.Term+1 },
-		"voter set":     func(a *recoveryAnswer) { a.base.Term-- },
-		"does not turn": func(a *recoveryAnswer) { a.entries[0].Data = rangelog.EncodeVoterChange(1, []topology.NodeID{4}) },
+	for cause, edit := range map[string]func(*message.RecoveryAnswer){
+		"cannot exist":  func(a *message.RecoveryAnswer) { a.Term = 1 },
+		"commit index":  func(a *message.RecoveryAnswer) { a.CommitIndex += 100 },
+		"end at":        func(a *message.RecoveryAnswer) { a.Entries[0].Term++ },
+		"cannot follow": func(a *message.RecoveryAnswer) { a.Term, a.Base.Term = a.Term+1, a.Term+1 },
+		"voter set":     func(a *message.RecoveryAnswer) { a.Base.Term-- },
+		"does not turn": func(a *message.RecoveryAnswer) {
+			a.Entries[0].Data = rangelog.EncodeVoterChange(1, []topology.NodeID{4})
+		},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			defer reportPanic(t)
 			c := newTestCluster(t)
 			from, to := c.findNode(raft.StateLeader), c.findNode(raft.StateFollower)
 			to.startRecoveryRound()
-			answer := from.getReplica().describeLog()
-			answer.base.Position = answer.Last
+			answer := from.getReplica().describeLog(to.getVoter().recovery.nonce)
+			answer.Base.Position = answer.Last
 			answer.Last.Index++
-			answer.entries = []*rangelog.Entry{{Position: answer.Last}}
+			answer.Entries = []*rangelog.Entry{{Position: answer.Last}}
 			edit(answer)
-			to.receiveRecord(from.id, appendRecoveryAnswer(nil, 0, to.getVoter().recovery.nonce, answer))
+			to.receiveRecord(from.id, answer.AppendTo(nil, 0))
 			to.requireRejections(1, cause)
 		})
 	}

@@ -1,60 +1,56 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"leasekv/internal/core/consensus"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // stepRaft passes a message to Raft, which rejects those of nodes that are not voters.
-func (v *voter) stepRaft(message *pb.Message) {
-	if v.rawNode.Step(message) == nil {
+func (v *voter) stepRaft(m *pb.Message) {
+	if v.rawNode.Step(m) == nil {
 		v.markDirty()
 	}
 }
 
-func (v *voter) sendRaftMessage(message *pb.Message) {
-	e, target := v.replica.engine, topology.NodeID(message.GetTo())
+func (v *voter) sendRaftMessage(m *pb.Message) {
+	e, target := v.replica.engine, topology.NodeID(m.GetTo())
 	if target == e.self.id {
-		v.receiveRaftMessage(message)
+		v.receiveRaftMessage(m)
 		return
 	}
 	if target == 0 {
 		return
 	}
 	outbox := e.getOutbox(e.getPeer(target), transport.RaftChannel)
-	buffer := binary.AppendUvarint(appendRecord(*outbox, raftRecord, v.replica.id), uint64(proto.Size(message)))
-	buffer, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buffer, message)
+	buffer, err := message.AppendRaft(*outbox, v.replica.id, m)
 	if err != nil {
 		e.options.Host.Fail(fmt.Errorf("encode a Raft message of range %d: %w", v.replica.id, err))
 		return
 	}
 	*outbox = buffer
-	if message.GetType() == pb.MsgSnap {
+	if m.GetType() == pb.MsgSnap {
 		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
-		v.rawNode.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
+		v.rawNode.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		if l := v.leader; l != nil && l.offeredIndex != v.log.Base.Index {
 			l.offeredIndex, l.offerExpiresAt = v.log.Base.Index, e.now.Add(e.timing.Period)
 		}
 	}
 }
 
-func (v *voter) receiveRaftMessage(message *pb.Message) {
+func (v *voter) receiveRaftMessage(m *pb.Message) {
 	r, e := v.replica, v.replica.engine
-	switch message.GetType() {
+	switch m.GetType() {
 	case pb.MsgVoteResp:
 		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
 			return // Rule R6: the voter may have lost its disk since, and voted again.
@@ -62,19 +58,19 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		if v.isCandidacyPassedOn {
 			return // A winner's log would be longer than that of the next candidate, which would unseat it and lose.
 		}
-		if message.GetReject() && message.GetTerm() == v.getTerm() {
-			v.receiveRejection(e.getPeer(topology.NodeID(message.GetFrom())))
+		if m.GetReject() && m.GetTerm() == v.getTerm() {
+			v.receiveRejection(e.getPeer(topology.NodeID(m.GetFrom())))
 		}
 	case pb.MsgTimeoutNow:
 		if v.deferralEndsAt = 0; !v.resumeAppends() {
 			return
 		}
-		if v.processReady(); message.GetTerm() == v.getTerm() && v.role == raft.StateFollower && v.isElectable() {
+		if v.processReady(); m.GetTerm() == v.getTerm() && v.role == raft.StateFollower && v.isElectable() {
 			v.campaign(true)
 		}
 		return
 	case pb.MsgSnap:
-		snapshot := message.GetSnapshot().GetMetadata()
+		snapshot := m.GetSnapshot().GetMetadata()
 		index := snapshot.GetIndex()
 		if state := snapshot.GetConfState(); state != nil && !slices.Contains(state.GetVoters(), uint64(e.self.id)) {
 			// The snapshot precedes this voter's addition, and Raft ignores one that does not name it.
@@ -84,39 +80,39 @@ func (v *voter) receiveRaftMessage(message *pb.Message) {
 		if !r.hasDurablePosition(storage.Position{Term: snapshot.GetTerm(), Index: index}) {
 			return
 		}
-		v.stepRaft(message)
+		v.stepRaft(m)
 		v.processReady() // The snapshot may replace entries: see receiveAppend.
 		return
 	case pb.MsgApp:
-		if !v.deferAppend(message) && !v.conflictsWithCommitted(message) {
-			v.receiveAppend(message)
+		if !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
+			v.receiveAppend(m)
 		}
 		return
 	case pb.MsgAppResp:
-		if !r.acceptsMessage(topology.NodeID(message.GetFrom()), v.validateAppendResponse(message)) {
+		if !r.acceptsMessage(topology.NodeID(m.GetFrom()), v.validateAppendResponse(m)) {
 			return
 		}
 	case pb.MsgHeartbeat:
-		if message.GetTerm() >= v.getTerm() && message.GetCommit() > v.log.GetLastIndex() {
+		if m.GetTerm() >= v.getTerm() && m.GetCommit() > v.log.GetLastIndex() {
 			v.markLogLost() // The leader sends only a commit index that this voter has acknowledged.
 			return
 		}
 	case pb.MsgVote:
-		v.receiveVoteRequest(message)
+		v.receiveVoteRequest(m)
 		return
 	default:
 	}
-	v.stepRaft(message)
+	v.stepRaft(m)
 }
 
 // receiveAppend records replaced entries at once, so v.log is always a prefix of Raft's log. Otherwise a commit index, or
 // the completion of an earlier write, could name an entry that only one of the two has.
-func (v *voter) receiveAppend(message *pb.Message) {
-	entries, err := v.decodeAppend(message)
-	if !v.replica.acceptsMessage(topology.NodeID(message.GetFrom()), err) {
+func (v *voter) receiveAppend(m *pb.Message) {
+	entries, err := v.decodeAppend(m)
+	if !v.replica.acceptsMessage(topology.NodeID(m.GetFrom()), err) {
 		return
 	}
-	v.stepRaft(message)
+	v.stepRaft(m)
 	mayReplace := v.log.AddReceived(entries)
 	if mayReplace {
 		v.processReady()
@@ -125,12 +121,12 @@ func (v *voter) receiveAppend(message *pb.Message) {
 
 // conflictsWithCommitted reports whether an append contradicts a committed entry, which Raft assumes to be impossible.
 // If the leader's entry is committed too, checkCopies stops the range.
-func (v *voter) conflictsWithCommitted(message *pb.Message) bool {
+func (v *voter) conflictsWithCommitted(m *pb.Message) bool {
 	isConflict := func(term, index uint64) bool {
 		return index >= v.log.Base.Index && index <= v.log.HardState.Commit && v.log.GetPosition(index).Term != term
 	}
-	return isConflict(message.GetLogTerm(), message.GetIndex()) ||
-		slices.ContainsFunc(message.GetEntries(), func(appended *pb.Entry) bool { return isConflict(appended.GetTerm(), appended.GetIndex()) })
+	return isConflict(m.GetLogTerm(), m.GetIndex()) ||
+		slices.ContainsFunc(m.GetEntries(), func(appended *pb.Entry) bool { return isConflict(appended.GetTerm(), appended.GetIndex()) })
 }
 
 // acceptsTerm observes the epoch of a peer's term, and reports whether a running voter of that epoch is here.
@@ -139,41 +135,53 @@ func (r *replica) acceptsTerm(term uint64) bool {
 	return r.isVoting() && lineage.GetEpoch(term) == r.Epoch
 }
 
-func (e *Engine) receiveVoterRecords(from *peer, reader *wire.Reader) {
-	var silences []lease.Silence
-	for reader.HasMore() {
-		kind, r := readKind(reader), e.readReplica(reader)
-		switch kind {
-		case raftRecord:
-			message := &pb.Message{}
-			if proto.Unmarshal(reader.ReadBytes(), message) != nil {
-				reader.Fail()
-			} else if r.acceptsMessage(from.id, consensus.ValidateRaftMessage(message, from.id, e.self.id)) && r.acceptsTerm(message.GetTerm()) {
-				r.voter.receiveRaftMessage(message)
-			}
-		case silenceRecord:
-			silences = readSilences(reader)
-		case durableRecord:
-			if position := field.ReadPosition(reader); r.isVoting() && reader.GetError() == nil {
-				r.voter.recordDurableAck(lease.DurableAck{Voter: from.id, Position: position, ReceivedAt: e.now, Silences: silences})
-			}
-		case leaderlessRecord:
-			report := readLeaderlessReport(from, reader)
-			if reader.GetError() == nil && r.acceptsMessage(from.id, consensus.ValidateTerm(report.term)) && r.acceptsTerm(report.term) {
-				r.voter.receiveLeaderlessReport(report)
-			}
-		case recoveryQueryRecord:
-			if query := readRecoveryQuery(reader); reader.GetError() == nil {
-				r.receiveRecoveryQuery(from, query)
-			}
-		case recoveryAnswerRecord:
-			nonce, answer := readRecoveryAnswer(from, reader)
-			isValid := reader.GetError() == nil && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
-			if isValid && !r.acceptsTerm(answer.Term) && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(nonce, answer)) {
-				r.voter.receiveRecoveryAnswer(nonce, answer)
-			}
+func (e *Engine) receiveVoterRecords(from *peer, d *message.Decoder) {
+	var silences message.Silences
+	for d.ReadNext() {
+		switch d.Kind {
+		case message.SilencesKind:
+			silences = d.ReadSilences()
+		case message.RaftKind, message.DurableKind, message.LeaderlessKind, message.RecoveryQueryKind, message.RecoveryAnswerKind:
+			e.getReplica(d.Range).receiveVoterRecord(from, d, silences)
 		default:
-			reader.Fail()
 		}
 	}
+}
+
+func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, silences message.Silences) {
+	switch e := r.engine; d.Kind {
+	case message.RaftKind:
+		m := d.ReadRaft()
+		if d.IsValid() && r.acceptsMessage(from.id, consensus.ValidateRaftMessage(m, from.id, e.self.id)) && r.acceptsTerm(m.GetTerm()) {
+			r.voter.receiveRaftMessage(m)
+		}
+	case message.DurableKind:
+		if position := d.ReadPosition(); r.isVoting() && d.IsValid() {
+			r.voter.recordDurableAck(lease.DurableAck{Voter: from.id, Position: position, ReceivedAt: e.now, Silences: silences})
+		}
+	case message.LeaderlessKind:
+		report := d.ReadLeaderless()
+		if d.IsValid() && r.acceptsMessage(from.id, consensus.ValidateTerm(report.Term)) && r.acceptsTerm(report.Term) {
+			r.voter.receiveLeaderlessReport(leaderlessReport{
+				from: from, term: report.Term, last: report.Last, health: health(report.Health), reachesLeader: report.ReachesLeader,
+			})
+		}
+	case message.RecoveryQueryKind:
+		if query := d.ReadRecoveryQuery(); d.IsValid() {
+			r.receiveRecoveryQuery(from, query)
+		}
+	case message.RecoveryAnswerKind:
+		answer := d.ReadRecoveryAnswer(from.id)
+		isValid := d.IsValid() && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
+		if isValid && !r.acceptsTerm(answer.Term) && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(answer)) {
+			r.voter.receiveRecoveryAnswer(answer)
+		}
+	default:
+	}
+}
+
+// sendVoterRecord sends a record on the Raft channel.
+func (r *replica) sendVoterRecord(to *peer, record message.Record) {
+	outbox := r.engine.getOutbox(to, transport.RaftChannel)
+	*outbox = record.AppendTo(*outbox, r.id)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 )
 
@@ -23,7 +24,7 @@ func (r *replica) startRead(op *operation) bool {
 		r.loadRead(op)
 		return true
 	}
-	if op.hop != fromRemoteSite && r.getFeedLag() > e.maxRoundTrip+e.timing.GetSilenceTimeout() && op.chooseForwardTarget() != nil {
+	if op.hop != message.FromRemoteSite && r.getFeedLag() > e.maxRoundTrip+e.timing.GetSilenceTimeout() && op.chooseForwardTarget() != nil {
 		return false
 	}
 	r.addWaiter(op)
@@ -43,7 +44,7 @@ func (r *replica) notifyWaiters() {
 			return false
 		}
 		if op.needsEntry {
-			op.finish(op.reply, answeredRemotely)
+			op.finish(op.reply, message.AnsweredRemotely)
 		} else {
 			r.loadRead(op)
 		}
@@ -63,7 +64,7 @@ func (r *replica) loadRead(op *operation) {
 		case records == nil || r.generation != generation:
 			op.forwardOrRefuse()
 		case finishRecords(records, visibleIndex, e.expiryTime):
-			op.finish(op.request.Evaluate(records, e.expiryTime).Reply, answeredLocally)
+			op.finish(op.request.Evaluate(records, e.expiryTime).Reply, message.AnsweredLocally)
 		default:
 			op.needsEntry = true
 			op.route()

@@ -9,6 +9,7 @@ import (
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/topology"
 )
 
@@ -56,7 +57,7 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 			e.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
 			continue
 		}
-		if holder.stream.isGranted && holder.flags&isLeavingFlag == 0 && admitted.GrantDuration != 0 &&
+		if holder.stream.isGranted && holder.flags&message.IsLeavingFlag == 0 && admitted.GrantDuration != 0 &&
 			e.cluster.GetNode(holder.node) != nil && existing != admitted {
 			changes = append(changes, admitted)
 		}
@@ -64,7 +65,7 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 	admitted := changes
 	for _, m := range current.Roster {
 		holder := r.findSubscriber(m.Node)
-		isLeaving := holder != nil && holder.flags&isLeavingFlag != 0 || holder == nil && !e.isPlaced(m.Node, r.id)
+		isLeaving := holder != nil && holder.flags&message.IsLeavingFlag != 0 || holder == nil && !e.isPlaced(m.Node, r.id)
 		if _, isReplaced := rangelog.SearchMembers(admitted, m.Node); !isReplaced && (isLeaving || e.isSuperseded(m.Node, m.Process)) {
 			changes = append(changes, rangelog.Member{Node: m.Node})
 		}
@@ -96,7 +97,7 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	working := v.listWorkingVoters()
 	var added, removed topology.NodeID
 	for _, id := range configured {
-		if holder := r.findSubscriber(id); !slices.Contains(current, id) && holder != nil && holder.flags&^(isVoterFlag|isRequiredFlag) == isLoadedFlag && holder.stream.isGranted {
+		if holder := r.findSubscriber(id); !slices.Contains(current, id) && holder != nil && holder.flags&^(message.IsVoterFlag|message.IsRequiredFlag) == message.IsLoadedFlag && holder.stream.isGranted {
 			added = id
 		}
 	}

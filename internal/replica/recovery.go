@@ -7,6 +7,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -21,7 +22,7 @@ type recoveryState struct {
 	nonce           uint64
 	priorGeneration recovery.Generation
 	queriedAt       clock.Instant
-	answers         []*recoveryAnswer
+	answers         []*message.RecoveryAnswer
 	// extraVoters were named by answers, or are needed as witnesses.
 	extraVoters []topology.NodeID
 
@@ -143,10 +144,10 @@ func (v *voter) proposeGeneration() {
 func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 	r, e, state := v.replica, v.replica.engine, v.recovery
 	state.nonce, state.queriedAt = e.options.Random.Uint64(), e.now
-	query := recoveryQuery{nonce: state.nonce, epoch: r.Epoch, generation: generation, last: v.log.GetLast(), durableIndex: r.DurableIndex}
+	query := message.RecoveryQuery{Nonce: state.nonce, Epoch: r.Epoch, Generation: generation, Last: v.log.GetLast(), DurableIndex: r.DurableIndex}
 	for _, id := range r.getKnownVoters() {
 		if id != e.self.id {
-			r.sendRecoveryQuery(e.getPeer(id), query)
+			r.sendVoterRecord(e.getPeer(id), query)
 		}
 	}
 	v.finishRecovery()
@@ -164,11 +165,11 @@ func (r *replica) getLogState() recovery.State {
 	}
 }
 
-func (r *replica) describeLog() *recoveryAnswer {
+func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	e := r.engine
-	answer := &recoveryAnswer{Answer: recovery.Answer{
+	answer := &message.RecoveryAnswer{Nonce: nonce, Answer: recovery.Answer{
 		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
-		Generations: r.generations, ConfigurationVersion: e.cluster.GetID().Rank,
+		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank,
 	}}
 	switch v := r.voter; {
 	case r.isFenced():
@@ -184,11 +185,11 @@ func (r *replica) describeLog() *recoveryAnswer {
 	return answer
 }
 
-func (r *replica) receiveRecoveryQuery(from *peer, query recoveryQuery) {
+func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) {
 	e := r.engine
-	r.observeEpoch(query.epoch)
-	if query.generation == 0 {
-		r.sendRecoveryAnswer(from, query.nonce, r.describeLog())
+	r.observeEpoch(query.Epoch)
+	if query.Generation == 0 {
+		r.sendVoterRecord(from, r.describeLog(query.Nonce))
 		return
 	}
 	if v := r.voter; r.isVoting() {
@@ -198,29 +199,29 @@ func (r *replica) receiveRecoveryQuery(from *peer, query recoveryQuery) {
 		return
 	}
 	priorGeneration := r.generations[from.id]
-	r.mergeGenerations(recovery.Generations{from.id: query.generation})
+	r.mergeGenerations(recovery.Generations{from.id: query.Generation})
 	r.saveVoterMetadata(func() {
 		if r.isVoting() {
 			r.voter.processReady()
 		}
-		answer := r.describeLog()
+		answer := r.describeLog(query.Nonce)
 		answer.Generations = answer.Generations.Merge(nil)
 		answer.Generations[from.id] = priorGeneration
-		if v := r.voter; query.last.IsBefore(answer.Last) {
-			if v.log.HasPosition(query.last) {
-				answer.base.Position = query.last
+		if v := r.voter; query.Last.IsBefore(answer.Last) {
+			if v.log.HasPosition(query.Last) {
+				answer.Base.Position = query.Last
 			} else {
-				answer.base = v.log.GetBase(max(min(query.durableIndex, answer.CommitIndex), v.log.Base.Index))
+				answer.Base = v.log.GetBase(max(min(query.DurableIndex, answer.CommitIndex), v.log.Base.Index))
 			}
-			answer.entries = v.log.GetEntriesAfter(answer.base.Index)
+			answer.Entries = v.log.GetEntriesAfter(answer.Base.Index)
 		}
-		r.sendRecoveryAnswer(from, query.nonce, answer)
+		r.sendVoterRecord(from, answer)
 	})
 }
 
-func (v *voter) receiveRecoveryAnswer(nonce uint64, answer *recoveryAnswer) {
+func (v *voter) receiveRecoveryAnswer(answer *message.RecoveryAnswer) {
 	r, e, state := v.replica, v.replica.engine, v.recovery
-	if state == nil || state.nonce != nonce || state.isDecided || state.queriedAt == 0 || e.now.Sub(state.queriedAt) > e.timing.GetMaxCandidacy() {
+	if state == nil || state.nonce != answer.Nonce || state.isDecided || state.queriedAt == 0 || e.now.Sub(state.queriedAt) > e.timing.GetMaxCandidacy() {
 		return
 	}
 	v.contactNodes(slices.Concat(answer.CommittedVoters, answer.LatestVoters))
@@ -251,7 +252,7 @@ func (v *voter) contactNodes(nodes []topology.NodeID) {
 func (v *voter) buildRound() *recovery.Round {
 	r, e := v.replica, v.replica.engine
 	round := &recovery.Round{
-		Answers: []*recovery.Answer{&r.describeLog().Answer}, ConfiguredVoters: e.cluster.GetVoters(r.id),
+		Answers: []*recovery.Answer{&r.describeLog(0).Answer}, ConfiguredVoters: e.cluster.GetVoters(r.id),
 		HasWaited: e.now.Sub(v.recovery.startedAt) > e.timing.GetMaxCandidacy()*3/4,
 	}
 	for _, answer := range v.recovery.answers {
@@ -274,13 +275,13 @@ func (v *voter) finishRecovery() {
 	highestIndex := slices.Index(round.Answers, round.FindHighest())
 	if highestIndex > 0 {
 		highest := state.answers[highestIndex-1]
-		if highest.base.Index == 0 {
+		if highest.Base.Index == 0 {
 			return
 		}
-		if highest.base.Position != v.log.GetLast() {
-			v.log = consensus.NewRaftLog(highest.base)
+		if highest.Base.Position != v.log.GetLast() {
+			v.log = consensus.NewRaftLog(highest.Base)
 		}
-		for _, next := range highest.entries {
+		for _, next := range highest.Entries {
 			v.log.AppendEntry(next)
 		}
 	}

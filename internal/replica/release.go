@@ -3,9 +3,9 @@ package replica
 import (
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // broadcastDurableAck tells every voter, so that each commits and releases without the leader's relay.
@@ -16,9 +16,9 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 		outbox := e.getOutbox(p, transport.RaftChannel)
 		if p.silenceBatch != e.logBatchNumber || len(*outbox) == 0 {
 			p.silenceBatch = e.logBatchNumber
-			*outbox = wire.AppendBytes(appendRecord(*outbox, silenceRecord, v.replica.id), e.appendSilences(nil))
+			*outbox = e.listSilences().AppendTo(*outbox)
 		}
-		*outbox = appendRecord(*outbox, durableRecord, v.replica.id, position.Term, position.Index)
+		*outbox = message.Durable(position).AppendTo(*outbox, v.replica.id)
 	}
 }
 
@@ -83,7 +83,7 @@ func (v *voter) announceRelease() {
 	}
 	r.announcedRelease = v.getReleasedIndex()
 	var scratch [32]byte
-	r.broadcastBytes(appendRecord(scratch[:0], releaseRecord, r.id, r.announcedRelease), first.MayBeVisible(e.wall))
+	r.broadcastBytes(message.Release(r.announcedRelease).AppendTo(scratch[:0], r.id), first.MayBeVisible(e.wall))
 	arrivalAt := e.getArrivalDeadline(first, deliveryShare, e.maxHolderRoundTrip)
 	for index := range r.subscribers {
 		if holder := &r.subscribers[index]; holder.feed.state != feedStopped {

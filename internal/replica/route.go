@@ -6,6 +6,7 @@ import (
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 )
 
 // route executes the operation here if possible, and otherwise at another holder.
@@ -35,7 +36,7 @@ func (op *operation) routeRead() {
 // routeWrite keeps the writes to a range in order: a write follows the path of those that are in progress, or is
 // held until they have ended.
 func (op *operation) routeWrite() {
-	r, canForward := op.replica, op.hop != fromRemoteSite
+	r, canForward := op.replica, op.hop != message.FromRemoteSite
 	if canForward && len(r.forwardedWrites) > 0 && r.engine.hasFailed(r.forwardPeer) {
 		r.abandonForwards()
 	}
@@ -67,11 +68,11 @@ func (op *operation) forwardOrRefuse() {
 
 func (op *operation) refuse() {
 	if blockage := op.replica.findMajorityBlockage(); blockage.Cause != recovery.NotBlocked {
-		op.finish(command.EncodeClusterDown("the key's range is blocked: "+op.replica.engine.describeBlockage(blockage)), refused)
+		op.finish(command.EncodeClusterDown("the key's range is blocked: "+op.replica.engine.describeBlockage(blockage)), message.Refused)
 	} else if op.replica.hasLiveMajority() {
-		op.finish(command.EncodeLoading("no reachable node has a current copy of the key's range"), refused)
+		op.finish(command.EncodeLoading("no reachable node has a current copy of the key's range"), message.Refused)
 	} else {
-		op.finish(command.EncodeClusterDown("a majority of the voters of the key's range is unreachable"), refused)
+		op.finish(command.EncodeClusterDown("a majority of the voters of the key's range is unreachable"), message.Refused)
 	}
 }
 
@@ -98,7 +99,7 @@ func (r *replica) isDrainingForwards() bool {
 func (r *replica) reviewHeldWrites() {
 	held := slices.DeleteFunc(r.heldWrites, func(op *operation) bool {
 		if r.engine.now > op.deadline {
-			op.finish(command.EncodeTryAgain("timeout while the key's range moved to another node"), refused)
+			op.finish(command.EncodeTryAgain("timeout while the key's range moved to another node"), message.Refused)
 		}
 		return op.done == nil
 	})

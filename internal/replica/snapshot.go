@@ -1,15 +1,13 @@
 package replica
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 const (
@@ -40,7 +38,7 @@ type snapshotTransfer struct {
 }
 
 func (r *replica) queueSnapshot(s *voterStream) {
-	r.writeVoterRecord(s, snapshotPendingRecord, r.Log.Base.Term, r.Log.Base.Index)
+	r.writeVoterRecord(s, message.SnapshotPending(r.Log.Base))
 	s.snapshotQueue = append(s.snapshotQueue, r)
 	r.engine.continueSnapshots(s)
 }
@@ -60,7 +58,7 @@ func (e *Engine) continueSnapshots(s *voterStream) {
 		if r.IsLoaded && r.install == nil {
 			e.openTransfer(s, r, holder.feed.storedIndex)
 		} else {
-			r.writeVoterRecord(s, snapshotPendingRecord, 0, 0)
+			r.writeVoterRecord(s, message.SnapshotPending{})
 		}
 		holder.stopFeed() // The holder follows again once it has installed the snapshot.
 	}
@@ -116,43 +114,40 @@ func (e *Engine) Close() {
 func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
 	t.isBusy = true
 	s.chunkSequence++
-	chunk := binary.AppendUvarint(binary.LittleEndian.AppendUint64([]byte{byte(snapshotChunkMessage)}, s.token), s.chunkSequence)
-	var isLast bool
-	e.run(ReadQueue, func() (err error) {
-		chunk, isLast, err = t.appendChunk(chunk)
+	chunk := &message.SnapshotChunk{Token: s.token, Sequence: s.chunkSequence}
+	var payload []byte
+	e.run(ReadQueue, func() error {
+		err := t.fillChunk(chunk)
+		payload = chunk.AppendTo(nil, t.replica.id)
 		return err
 	}, func() {
 		if s.transfer == t {
 			if s.sentBytes == s.confirmedBytes {
 				s.lastConfirmedAt = e.now
 			}
-			s.sentBytes += uint64(len(chunk))
-			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, chunk)
+			s.sentBytes += chunk.GetCost()
+			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
 		}
-		e.finishTransferStep(s, t, isLast)
+		e.finishTransferStep(s, t, chunk.IsLast)
 	})
 }
 
-// appendChunk encodes the header if this is the first chunk, then writes, each after its version. A zero version
-// ends the snapshot.
-func (t *snapshotTransfer) appendChunk(chunk []byte) (_ []byte, isLast bool, _ error) {
-	chunk = wire.AppendUvarints(chunk, uint64(t.replica.id), wire.EncodeBool(!t.isStarted))
+func (t *snapshotTransfer) fillChunk(chunk *message.SnapshotChunk) error {
 	if !t.isStarted {
 		t.isStarted = true
-		chunk = wire.AppendUvarints(chunk, t.position.Term, t.position.Index, t.afterIndex, t.cursor.GetTombstoneFloor())
-		chunk = wire.AppendBytes(chunk, t.metadata)
+		chunk.Position, chunk.AfterIndex, chunk.TombstoneFloor, chunk.Metadata = t.position, t.afterIndex, t.cursor.GetTombstoneFloor(), t.metadata
 	}
-	for len(chunk) < snapshotChunkBytes {
+	for chunk.GetCost() < snapshotChunkBytes && !chunk.IsLast {
 		write, isValid, err := t.cursor.Next()
 		if err != nil {
-			return nil, false, fmt.Errorf("read snapshot of range %d: %w", t.replica.id, err)
+			return fmt.Errorf("read snapshot of range %d: %w", t.replica.id, err)
 		}
-		if !isValid {
-			return append(chunk, 0), true, nil
+		chunk.IsLast = !isValid
+		if isValid {
+			chunk.AddWrite(&write)
 		}
-		chunk = field.AppendWrite(binary.AppendUvarint(chunk, write.Version), &write)
 	}
-	return chunk, false, nil
+	return nil
 }
 
 func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {

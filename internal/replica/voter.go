@@ -16,6 +16,7 @@ import (
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -85,7 +86,7 @@ func (v *voter) stopRaft() {
 	v.stopLeading()
 	v.dropProposals(func(*proposal) bool { return true })
 	v.rawNode = nil
-	v.replica.broadcastRecord(uncoverRecord)
+	v.replica.broadcastRecord(message.UncoverKind)
 }
 
 // remove ends the voter role.
@@ -144,14 +145,14 @@ func (v *voter) processReady() {
 			v.replica.engine.options.Host.Fail(fmt.Errorf("range %d: %w", v.replica.id, err))
 			return
 		}
-		for _, message := range ready.Messages {
-			switch message.GetTo() {
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
 			case raft.LocalAppendThread:
-				v.queueDurableResponses(update, message.GetResponses())
+				v.queueDurableResponses(update, m.GetResponses())
 			case raft.LocalApplyThread:
-				v.applyEntries(message)
+				v.applyEntries(m)
 			default:
-				v.sendRaftMessage(message)
+				v.sendRaftMessage(m)
 			}
 		}
 		if ready.SoftState != nil || update != nil {
@@ -216,8 +217,8 @@ func (v *voter) queueDurableResponses(update *storage.LogUpdate, responses []*pb
 	})
 }
 
-func (v *voter) applyEntries(message *pb.Message) {
-	for _, raftEntry := range message.GetEntries() {
+func (v *voter) applyEntries(m *pb.Message) {
+	for _, raftEntry := range m.GetEntries() {
 		v.appliedIndex = raftEntry.GetIndex()
 		if raftEntry.GetType() == pb.EntryConfChange {
 			applied := v.log.GetEntry(v.appliedIndex)
@@ -229,7 +230,7 @@ func (v *voter) applyEntries(message *pb.Message) {
 	if v.appliedIndex > v.replica.Log.GetLastIndex() {
 		v.replica.activate()
 	}
-	for _, response := range message.GetResponses() {
+	for _, response := range m.GetResponses() {
 		v.stepRaft(response)
 	}
 }

@@ -41,7 +41,7 @@ func decodeVoterMetadata(data []byte) (voterMetadata, error) {
 		reader.Fail()
 	}
 	return voterMetadata{
-		isLogLost: reader.ReadBool(), minEpoch: readEpoch(&reader), fenceCause: readBlockage(&reader),
+		isLogLost: reader.ReadBool(), minEpoch: lineage.ReadEpoch(&reader), fenceCause: recovery.ReadBlockage(&reader),
 		removedAt: field.ReadPosition(&reader), successors: field.ReadVoters(&reader), generations: recovery.ReadGenerations(&reader),
 	}, reader.GetError()
 }

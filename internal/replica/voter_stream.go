@@ -6,15 +6,13 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
-	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
-	"leasekv/internal/wire"
 )
 
 // voterStream is the voter's end of a lease stream.
@@ -50,23 +48,13 @@ type subscriber struct {
 	node         topology.NodeID
 	stream       *voterStream
 	acknowledged lease.Acknowledgements
-	flags        subscriptionFlags
+	flags        message.SubscriptionFlags
 	isFeedHeld   bool // The range is in the stream's heldFeeds.
 	// isVouchedFor is set once this voter's log has had a reported position, and isCopyChecked once report needs no further check.
 	isVouchedFor, isCopyChecked bool
 	feed                        feedCursor
-	report                      copyReport
+	report                      message.CopyReport
 }
-
-// subscriptionFlags describes the holder's copy.
-type subscriptionFlags uint8
-
-const (
-	isLeavingFlag  subscriptionFlags = 1 << iota // The holder asks to be removed from the roster.
-	isLoadedFlag                                 // The holder has a copy.
-	isVoterFlag                                  // The holder has the voter role, so a node without a current copy can find the range there.
-	isRequiredFlag                               // The holder is a voter whose committed voter set includes this node.
-)
 
 func (r *replica) searchSubscribers(node topology.NodeID) (index int, isFound bool) {
 	return slices.BinarySearchFunc(r.subscribers, node, func(s subscriber, node topology.NodeID) int {
@@ -92,32 +80,32 @@ func (r *replica) findSubscriberNear(node topology.NodeID, index *int) *subscrib
 	return &r.subscribers[*index]
 }
 
-func (r *replica) addSubscriber(s *voterStream, flags subscriptionFlags, report copyReport) {
+func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags, report message.CopyReport) {
 	index, isFound := r.searchSubscribers(s.peer.id)
 	if !isFound {
 		r.subscribers = slices.Insert(r.subscribers, index, subscriber{node: s.peer.id, stream: s})
 		s.subscriptionCount++
 	}
 	holder := &r.subscribers[index]
-	if (holder.flags^flags)&(isVoterFlag|isRequiredFlag) != 0 {
+	if (holder.flags^flags)&(message.IsVoterFlag|message.IsRequiredFlag) != 0 {
 		r.requestRelink()
 	}
 	holder.flags = flags
 	r.receiveCopyReport(holder, report)
 	switch {
 	case r.isVoting() && isFound:
-		r.writeVoterRecord(s, releaseRecord, r.voter.getReleasedIndex())
+		r.writeVoterRecord(s, message.Release(r.voter.getReleasedIndex()))
 	case r.isVoting():
 		r.voter.coverSubscriber(holder)
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:
-		r.writeVoterRecord(s, blockageRecord, uint64(r.blockage.Cause), uint64(r.blockage.Node))
+		r.writeVoterRecord(s, message.Blockage(r.blockage))
 	}
 	r.requestMembershipReview()
 }
 
 func (r *replica) removeSubscriber(node topology.NodeID) {
 	if index, isFound := r.searchSubscribers(node); isFound {
-		if r.subscribers[index].flags&(isVoterFlag|isRequiredFlag) != 0 {
+		if r.subscribers[index].flags&(message.IsVoterFlag|message.IsRequiredFlag) != 0 {
 			r.requestRelink()
 		}
 		r.subscribers[index].stopFeed()
@@ -128,15 +116,14 @@ func (r *replica) removeSubscriber(node topology.NodeID) {
 }
 
 // writeVoterRecord appends a record about r to the stream to one holder.
-func (r *replica) writeVoterRecord(s *voterStream, kind recordKind, fields ...uint64) {
-	s.records = appendRecord(s.records, kind, r.id, fields...)
+func (r *replica) writeVoterRecord(s *voterStream, record message.Record) {
+	s.records = record.AppendTo(s.records, r.id)
 	r.engine.requireArrival(&s.deadline, 0, 0)
 }
 
 // broadcastRecord appends a record about r to the stream to each of its holders.
-func (r *replica) broadcastRecord(kind recordKind, fields ...uint64) {
-	var scratch [48]byte
-	r.broadcastBytes(appendRecord(scratch[:0], kind, r.id, fields...), true)
+func (r *replica) broadcastRecord(record message.Record) {
+	r.broadcastBytes(record.AppendTo(nil, r.id), true)
 }
 
 // broadcastBytes appends an encoded record, which waits for the next message of each stream unless it is urgent.
@@ -164,86 +151,81 @@ func (e *Engine) closeVoterStream(p *peer) {
 
 func (e *Engine) resetVoterStream(p *peer, token uint64) {
 	e.closeVoterStream(p)
-	e.sendLeaseMessage(p, e.beginLeaseMessage(p, streamResetMessage, token, 0))
+	e.sendLeaseMessage(p, message.StreamReset(token).AppendTo(e.getLeaseBuffer(p)))
 }
 
-func (e *Engine) receiveLeaseRequest(p *peer, token uint64, reader *wire.Reader) {
-	sequence := reader.ReadUvarint()
-	if sequence == 1 {
+func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *message.Decoder) {
+	if request.Sequence == 1 {
 		e.closeVoterStream(p)
-		p.voterStream = &voterStream{peer: p, token: token, grantee: e.getGrantee(p.id, rangelog.ProcessID(reader.ReadUint64()))}
+		p.voterStream = &voterStream{peer: p, token: request.Token, grantee: e.getGrantee(p.id, request.Process)}
 	}
 	s := p.voterStream
-	if s == nil || s.token != token || sequence != s.receiveSequence+1 {
-		e.resetVoterStream(p, token)
+	if s == nil || s.token != request.Token || request.Sequence != s.receiveSequence+1 {
+		e.resetVoterStream(p, request.Token)
 		return
 	}
-	s.receiveSequence = sequence
-	requestAt, confirmedAt := field.ReadInstant(reader), field.ReadInstant(reader)
-	if reader.ReadBool() {
-		e.receiveHolderReport(s, reader)
+	s.receiveSequence = request.Sequence
+	for d.ReadNext() {
+		switch d.Kind {
+		case message.HolderReportKind:
+			if report := d.ReadHolderReport(); d.IsValid() {
+				e.receiveHolderReport(s, report)
+			}
+		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:
+			e.getReplica(d.Range).receiveHolderStreamRecord(s, d)
+		default:
+		}
 	}
-	for reader.HasMore() {
-		e.receiveHolderStreamRecord(s, reader)
-	}
-	if reader.GetError() != nil {
-		e.resetVoterStream(p, token)
+	if !d.IsValid() {
+		e.resetVoterStream(p, request.Token)
 		return
 	}
-	s.echoAt, s.lastRequestAt = requestAt, e.now
+	s.echoAt, s.lastRequestAt = request.SentAt, e.now
 	if len(s.heldFeeds) == 0 {
-		s.feedCompleteAt = requestAt
+		s.feedCompleteAt = request.SentAt
 	}
-	e.decideGrant(s, confirmedAt)
+	e.decideGrant(s, request.ConfirmedAt)
 }
 
-func (e *Engine) receiveHolderReport(s *voterStream, reader *wire.Reader) {
-	rank, grantDuration := s.readRank(reader), min(field.ReadDuration(reader), e.timing.GetMaxGrantDuration())
-	s.roundTrip, s.lead, s.isLagging = field.ReadDuration(reader), field.ReadDuration(reader), reader.ReadBool()
-	s.hasLease, s.isCongested, s.demand = reader.ReadBool(), reader.ReadBool(), policy.Ticket(reader.ReadUvarint())
-	snapshotBytes, feedOffset := reader.ReadUvarint(), reader.ReadUvarint()
-	s.clockRequest = e.readClockRequest(reader)
-	if reader.GetError() != nil {
-		return
-	}
+func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
+	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
+	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
+	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Ticket(report.Demand)
 	s.needsReport = true
 	e.requestFlush()
-	e.offerConfiguration(s.peer, rank)
-	e.recordSnapshotProgress(s, snapshotBytes)
-	e.resumeFeeds(s, feedOffset)
-	if grantDuration != s.grantDuration {
+	e.offerConfiguration(s.peer, s.decodeRank(report.RankIncrease))
+	e.recordSnapshotProgress(s, report.SnapshotBytes)
+	e.resumeFeeds(s, report.FeedOffset)
+	if grantDuration := min(report.GrantDuration, e.timing.GetMaxGrantDuration()); grantDuration != s.grantDuration {
 		s.grantDuration, e.needsMembershipReview = grantDuration, true
 	}
 }
 
-func (e *Engine) receiveHolderStreamRecord(s *voterStream, reader *wire.Reader) {
-	kind, r := readKind(reader), e.readReplica(reader)
-	switch holder := r.findSubscriberNear(s.peer.id, &s.subscriberIndex); kind {
-	case subscribeRecord:
-		if flags, report := subscriptionFlags(reader.ReadUvarint()), readCopyReport(reader); reader.GetError() == nil {
-			r.addSubscriber(s, flags, report)
+func (r *replica) receiveHolderStreamRecord(s *voterStream, d *message.Decoder) {
+	switch holder := r.findSubscriberNear(s.peer.id, &s.subscriberIndex); d.Kind {
+	case message.SubscribeKind:
+		if subscription := d.ReadSubscribe(); d.IsValid() {
+			r.addSubscriber(s, subscription.Flags, subscription.Report)
 		}
-	case unsubscribeRecord:
+	case message.UnsubscribeKind:
 		// The holder may have subscribed again, and must not take a cover that is in flight for the new one.
 		r.removeSubscriber(s.peer.id)
-		r.writeVoterRecord(s, uncoverRecord)
-	case acknowledgeRecord:
-		if position := field.ReadPosition(reader); holder != nil && holder.acknowledged.AddPosition(position) {
-			if r.isVoting() && r.voter.Blocker == holder.node {
-				r.voter.requestStep()
-			}
+		r.writeVoterRecord(s, message.UncoverKind)
+	case message.AcknowledgeKind:
+		isNew := holder != nil && holder.acknowledged.AddPosition(d.ReadPosition())
+		if isNew && r.isVoting() && r.voter.Blocker == holder.node {
+			r.voter.requestStep()
 		}
-	case followRecord:
+	case message.FollowKind:
 		// Until the holder knows the epoch, its copy can still grow by entries that the epoch has lost.
-		if committed, storedIndex := field.ReadPosition(reader), reader.ReadUvarint(); holder != nil && lineage.GetEpoch(holder.report.term) == r.Epoch {
-			r.startFeed(holder, committed, storedIndex)
+		if follow := d.ReadFollow(); d.IsValid() && holder != nil && lineage.GetEpoch(holder.report.Term) == r.Epoch {
+			r.startFeed(holder, follow.Committed, follow.StoredIndex)
 		}
-	case unfollowRecord:
+	case message.UnfollowKind:
 		if holder != nil {
 			holder.stopFeed()
 		}
 	default:
-		reader.Fail()
 	}
 }
 
@@ -255,16 +237,16 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	}
 	s.sendSequence++
 	e.keepConnected(p, s.sendSequence, transport.RequestChannel, transport.FeedChannel)
-	message := wire.AppendUvarints(e.beginLeaseMessage(p, leaseReplyMessage, s.token, s.sendSequence),
-		field.EncodeInstant(e.now), field.EncodeInstant(s.echoAt), field.EncodeDuration(s.echoAt.Sub(s.grantAt)), wire.EncodeBool(s.needsReport))
+	payload := message.LeaseReply{Token: s.token, Sequence: s.sendSequence, SentAt: e.now, EchoAt: s.echoAt, GrantAt: s.grantAt}.AppendTo(e.getLeaseBuffer(p))
 	if s.needsReport {
-		message = wire.AppendUvarints(message, s.encodeRank(e.cluster), uint64(e.health), uint64(e.followerCount),
-			uint64(e.admission.GetWindow(e.busyOriginCount)), uint64(e.batchingLevel), wire.EncodeBool(e.isCongested),
-			uint64(100*e.utilization), wire.EncodeBool(e.isCatchingUp()), field.EncodeDuration(e.maxHolderRoundTrip),
-			wire.EncodeBool(e.admission.HasQueue(e.now)))
-		message = e.appendClockReport(message, s.clockRequest)
+		payload = message.VoterReport{
+			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.followerCount),
+			Window: uint64(e.admission.GetWindow(e.busyOriginCount)), UtilizationPercent: uint64(100 * e.utilization),
+			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue(e.now),
+			MaxHolderRoundTrip: e.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
+		}.AppendTo(payload)
 	}
-	message = append(message, s.records...)
+	payload = append(payload, s.records...)
 	s.records, s.needsReport = s.records[:0], false
-	e.sendLeaseMessage(p, message)
+	e.sendLeaseMessage(p, payload)
 }

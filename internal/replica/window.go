@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/wire"
 )
@@ -23,7 +24,7 @@ type writeWindow struct {
 
 func (w *writeWindow) hasRoom(op *operation) bool {
 	limit := max(w.limit, policy.MinWindow)
-	if op.request.IsAlone {
+	if op.request.IsUnpipelined {
 		limit += policy.MinWindow
 	}
 	return w.used < limit
@@ -43,7 +44,7 @@ func (op *operation) enterWindow() {
 		return
 	}
 	w := &r.windowPeer.window
-	queue := &w.queues[wire.EncodeBool(!op.request.IsAlone)]
+	queue := &w.queues[wire.EncodeBool(!op.request.IsUnpipelined)]
 	r.windowCount, *queue, w.queued = r.windowCount+1, append(*queue, op), w.queued+op.getCost()
 	r.engine.advanceWindow(w)
 }
@@ -63,7 +64,7 @@ func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
 		}
 		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()
 		if op.replica.windowCount--; isOverdue {
-			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), refused)
+			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
 		} else {
 			op.window, w.used = w, w.used+op.getCost()
 			op.route()

@@ -3,23 +3,12 @@ package replica
 import (
 	"slices"
 
-	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
-	"leasekv/internal/wire"
 )
-
-// copyReport is what a holder tells a voter with each subscription. It makes the holder a witness of the history (rule R8).
-type copyReport struct {
-	// position is the highest committed position that the holder has had.
-	position storage.Position
-	// term is the highest in which the holder has seen a leader, or the first of its epoch.
-	term uint64
-	// generation is the one that the holder knows of the voter.
-	generation recovery.Generation
-}
 
 func (r *replica) getWitnessedPosition() storage.Position {
 	return storage.GetLaterPosition(storage.GetLaterPosition(r.Log.GetLast(), r.ExactFrom), r.removedAt)
@@ -28,12 +17,7 @@ func (r *replica) getWitnessedPosition() storage.Position {
 func (r *replica) writeSubscription(l *link) {
 	position := r.getWitnessedPosition()
 	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.Required.Term)
-	r.writeHolderRecord(l.peer, subscribeRecord, uint64(l.flags), position.Term, position.Index, term-position.Term, uint64(r.generations[l.peer.id]))
-}
-
-func readCopyReport(reader *wire.Reader) copyReport {
-	position := field.ReadPosition(reader)
-	return copyReport{position: position, term: position.Term + reader.ReadUvarint(), generation: recovery.Generation(reader.ReadUvarint())}
+	r.writeHolderRecord(l.peer, message.Subscribe{Flags: l.flags, Report: message.CopyReport{Position: position, Term: term, Generation: r.generations[l.peer.id]}})
 }
 
 // reportCopy repeats the subscriptions. Each voter checks the copy again, and answers with its watermark.
@@ -54,16 +38,16 @@ func (r *replica) forgetUnbackedRelease() bool {
 	return true
 }
 
-func (r *replica) receiveCopyReport(holder *subscriber, report copyReport) {
+func (r *replica) receiveCopyReport(holder *subscriber, report message.CopyReport) {
 	holder.report, holder.isCopyChecked, r.hasUncheckedCopy = report, false, true
 	r.markChanged()
-	epoch := lineage.GetEpoch(report.term)
+	epoch := lineage.GetEpoch(report.Term)
 	if epoch < r.Epoch {
-		r.writeVoterRecord(holder.stream, epochRecord, uint64(r.Epoch))
+		r.writeVoterRecord(holder.stream, message.Epoch(r.Epoch))
 	}
 	r.observeEpoch(epoch)
 	if r.isVoting() {
-		r.voter.checkGeneration(report.generation, r.generations[r.engine.self.id])
+		r.voter.checkGeneration(report.Generation, r.generations[r.engine.self.id])
 	}
 }
 
@@ -90,7 +74,7 @@ func (v *voter) checkCopies() {
 		if holder.isCopyChecked {
 			continue
 		}
-		position := holder.report.position
+		position := holder.report.Position
 		relation := r.LocatePosition(position)
 		if relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == v.epoch {
 			v.stopForConflict(holder.node)
@@ -101,7 +85,7 @@ func (v *voter) checkCopies() {
 		}
 		// A copy that is not contained gets a whole snapshot, and is then reported again.
 		holder.isCopyChecked = v.rawNode != nil && relation != lineage.Ahead && (holder.isVouchedFor || relation != lineage.Contained)
-		r.hasUncheckedCopy, highestTerm = r.hasUncheckedCopy || !holder.isCopyChecked, max(highestTerm, holder.report.term)
+		r.hasUncheckedCopy, highestTerm = r.hasUncheckedCopy || !holder.isCopyChecked, max(highestTerm, holder.report.Term)
 	}
 	// After a rollback, only a leader of a higher term commits an entry that contains or contradicts what the holders know.
 	if v.rawNode != nil && highestTerm > v.getTerm() {
@@ -125,7 +109,7 @@ func (v *voter) hasConflictingCopy() bool {
 func (r *replica) listWitnesses() []recovery.Witness {
 	witnesses := make([]recovery.Witness, len(r.subscribers))
 	for index := range r.subscribers {
-		witnesses[index] = recovery.Witness{Node: r.subscribers[index].node, Position: r.subscribers[index].report.position}
+		witnesses[index] = recovery.Witness{Node: r.subscribers[index].node, Position: r.subscribers[index].report.Position}
 	}
 	return witnesses
 }

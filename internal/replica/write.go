@@ -7,6 +7,7 @@ import (
 	"leasekv/internal/command"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 )
 
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
@@ -46,13 +47,12 @@ func (r *replica) startWrite(op *operation) {
 func (r *replica) sendWrite(index int) {
 	e, op := r.engine, r.writes[index]
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
-	p := proposal{
-		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, originNode: e.self.id,
-		afterIndex: r.Log.GetLastIndex(), isResent: op.isResent, isAlone: op.request.IsAlone, payload: op.getPayload(),
-		startedAt: op.arrivedAt,
-	}
+	p := proposal{startedAt: op.arrivedAt, Proposal: message.Proposal{
+		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
+		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, IsUnpipelined: op.request.IsUnpipelined, Payload: op.getPayload(),
+	}}
 	if index > 0 {
-		p.previous = r.writes[index-1].sequence
+		p.Previous = r.writes[index-1].sequence
 	}
 	for linkIndex := range r.links {
 		if target := r.links[linkIndex].peer; target == r.writeTarget || r.writeTarget == nil && r.isCoveredBy(target) {
@@ -108,7 +108,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 			op.target, op.reply = committed.Position, committed.Reply
 			r.addWaiter(op)
 		} else {
-			op.finish(command.EncodeTryAgain("the leader did not accept the command"), refused)
+			op.finish(command.EncodeTryAgain("the leader did not accept the command"), message.Refused)
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 func (r *replica) receiveRefusal(sequence uint64) {
 	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
 	if index >= 0 && !r.writes[index].isResent {
-		r.writes[index].finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), refused)
+		r.writes[index].finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
 		r.writes = slices.Delete(r.writes, index, index+1)
 	}
 }

@@ -57,7 +57,7 @@ func (t *task) addRead(request *command.Request, added *part) bool {
 }
 
 func (p *pipeline) submitTask(t *task, request *command.Request) {
-	request.IsAlone = p.submittedCount.Add(1) == 1
+	request.IsUnpipelined = p.submittedCount.Add(1) == 1
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {
 		p.submittedCount.Add(-1)
 		p.finishTask(t, reply, isLocal)

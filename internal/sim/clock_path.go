@@ -3,13 +3,8 @@ package sim
 import (
 	"time"
 
+	"leasekv/internal/message"
 	"leasekv/internal/topology"
-)
-
-// The first byte of a message of the lease channel.
-const (
-	leaseRequestKind = 1
-	leaseReplyKind   = 2
 )
 
 // getDirectionalDelay returns what asymmetry adds to the delay between two sites. The other direction loses as much.
@@ -41,10 +36,10 @@ func (s *simulation) recordLeaseMessage(sender, receiver *process, payload []byt
 		return
 	}
 	isDelayed := delay > s.getLink(sender.node, receiver.node).latency+s.jitter
-	switch payload[0] {
-	case leaseRequestKind:
+	switch message.Kind(payload[0]) {
+	case message.LeaseRequestKind:
 		sender.recordPathMessage(receiver.node.id, 0, isDelayed)
-	case leaseReplyKind:
+	case message.LeaseReplyKind:
 		receiver.recordPathMessage(sender.node.id, 1, isDelayed)
 	}
 }

@@ -88,6 +88,9 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	}
 	deliveryAt = max(deliveryAt, l.lastDeliveryAt[channel])
 	l.lastDeliveryAt[channel] = deliveryAt
+	if s.hasMixedVersions && from.id%2 == 0 {
+		payload = extendRecords(payload)
+	}
 	payload, sentAt := bytes.Clone(payload), s.now
 	s.schedule(deliveryAt-s.now, func() {
 		if receiver := to.process; receiver != nil && receiver.cluster.GetNode(from.id) != nil {

@@ -42,6 +42,8 @@ type settings struct {
 	clockSettings
 	// hasWrongClocks puts any number of wall clocks outside their bound, which only unscheduled writes tolerate.
 	hasWrongClocks bool
+	// hasMixedVersions makes every second node send the records of a later wire version.
+	hasMixedVersions bool
 	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.
 	hasEqualNonces bool
 	// exceedsAssumptions lets any number of disks lose data. The checks of reads and writes then start again on new keys.
@@ -101,6 +103,7 @@ func drawSettings(seed uint64) settings {
 	if chosen.hasWrongClocks {
 		chosen.faultNames = append(chosen.faultNames, "clock step")
 	}
+	chosen.hasMixedVersions = seed%4 == 0
 	chosen.exceedsAssumptions = random.IntN(5) == 0
 	if chosen.exceedsAssumptions {
 		chosen.faultNames = append(chosen.faultNames, drawElement(random, "many restored disks", "many restored disks", "host change"))

@@ -78,6 +78,14 @@ func (r *Reader) ReadCount() int {
 // ReadBytes reads a value of AppendBytes.
 func (r *Reader) ReadBytes() []byte { return r.readSlice(r.ReadCount()) }
 
+// ReadUint8 reads one byte.
+func (r *Reader) ReadUint8() uint8 {
+	if field := r.readSlice(1); field != nil {
+		return field[0]
+	}
+	return 0
+}
+
 // ReadUint32 reads a little-endian integer.
 func (r *Reader) ReadUint32() uint32 {
 	if field := r.readSlice(4); field != nil {

@@ -4,6 +4,11 @@
 // process that campaigned for it, so a position names one entry, and everything before it, whatever disks were restored.
 package lineage
 
+import (
+	"leasekv/internal/core/field"
+	"leasekv/internal/wire"
+)
+
 // From its high bits, a term has an epoch, a counter and a nonce.
 const (
 	nonceBits  = 24
@@ -28,3 +33,6 @@ func (e Epoch) GetFirstTerm() uint64 { return uint64(e) << epochShift }
 func GetNextTerm(current uint64, skippedCount int, processID uint64) uint64 {
 	return (current>>nonceBits+1+uint64(skippedCount))<<nonceBits | processID>>(64-nonceBits)
 }
+
+// ReadEpoch decodes an epoch from a varint.
+func ReadEpoch(reader *wire.Reader) Epoch { return field.ReadEnum(reader, MaxEpoch+1) }

@@ -148,20 +148,6 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 	return e, nil
 }
 
-func AppendEntry(buffer []byte, e *Entry) []byte {
-	return wire.AppendBytes(wire.AppendUvarints(buffer, e.Term, e.Index), e.Data)
-}
-
-// ReadEntry returns nil, and fails the reader, if the entry is malformed.
-func ReadEntry(reader *wire.Reader) *Entry {
-	decoded, err := DecodeEntry(field.ReadPosition(reader), reader.ReadBytes())
-	if err != nil || reader.GetError() != nil {
-		reader.Fail()
-		return nil
-	}
-	return decoded
-}
-
 // FindRecord returns the last write to key in entries.
 func FindRecord(entries []*Entry, key []byte, hash KeyHash) *storage.Record {
 	for _, e := range slices.Backward(entries) {

@@ -3,7 +3,9 @@ package recovery
 import (
 	"fmt"
 
+	"leasekv/internal/core/field"
 	"leasekv/internal/topology"
+	"leasekv/internal/wire"
 )
 
 // Cause says why a voter does not take part in its range. The values are part of the wire format.
@@ -56,4 +58,9 @@ func (b Blockage) Describe(nodeName string) string {
 	default:
 		return ""
 	}
+}
+
+// ReadBlockage decodes a cause and a node from varints.
+func ReadBlockage(reader *wire.Reader) Blockage {
+	return Blockage{Cause: field.ReadEnum(reader, CauseCount), Node: field.ReadNodeID(reader)}
 }

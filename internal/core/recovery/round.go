@@ -42,9 +42,9 @@ type Answer struct {
 	// newest set that it knows.
 	CommittedVoters, LatestVoters []topology.NodeID
 	// Witnessed is the highest committed position that the node has had.
-	Witnessed            storage.Position
-	Generations          Generations
-	ConfigurationVersion uint64 // The Rank of its topology.ConfigurationID.
+	Witnessed         storage.Position
+	Generations       Generations
+	ConfigurationRank uint64 // The Rank of its topology.ConfigurationID.
 }
 
 // Witness is a holder's report of the highest committed position that it has had.
@@ -170,7 +170,7 @@ func (r *Round) findMissingVoter(voters []topology.NodeID) topology.NodeID {
 		}
 	}
 	for _, answer := range r.Answers {
-		if answer.ConfigurationVersion > r.Answers[0].ConfigurationVersion {
+		if answer.ConfigurationRank > r.Answers[0].ConfigurationRank {
 			return answer.From
 		}
 	}

@@ -59,7 +59,7 @@ func TestFindBlockage(t *testing.T) {
 		}, Blockage{HolderAhead, 7}},
 		"former voter ahead":      {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].Witnessed = laterPosition }, Blockage{HolderAhead, 3}},
 		"silent configured voter": {[]State{Unproven, Intact, Lost}, func(r *Round) { r.ConfiguredVoters = []topology.NodeID{1, 2, 4} }, Blockage{VoterMissing, 4}},
-		"newer configuration":     {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].ConfigurationVersion = 2 }, Blockage{VoterMissing, 3}},
+		"newer configuration":     {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].ConfigurationRank = 2 }, Blockage{VoterMissing, 3}},
 		"intact majority":         {[]State{Intact, Intact, Running, silent, silent}, func(r *Round) { r.HasWitnessMajority = false }, Blockage{}},
 		"intact majority early":   {[]State{Intact, Intact, silent}, func(r *Round) { r.HasWaited = false }, Blockage{VoterMissing, 3}},
 		"intact minority":         {[]State{Intact, Unproven, silent}, nil, Blockage{VoterMissing, 3}},

@@ -1,0 +1,106 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+const (
+	second     = clock.Instant(time.Second)
+	holderNode = 9
+	process    = 77
+)
+
+var holder = rangelog.Member{Node: holderNode, Process: process, GrantDuration: time.Second}
+
+// newCopy returns a copy with three voters and one holder, released up to index 10.
+func newCopy() *rangelog.Copy {
+	return &rangelog.Copy{
+		IsLoaded: true, Log: rangelog.Log{Base: storage.Position{Term: 2, Index: 10}}, ReleasedIndex: 10,
+		BaseMembership: &rangelog.Membership{Voters: []topology.NodeID{1, 2, 3}, Roster: []rangelog.Member{holder}},
+	}
+}
+
+func TestLeaseExpiry(t *testing.T) {
+	restrict := func(restriction rangelog.Restriction) func(*rangelog.Copy, []Cover) {
+		return func(c *rangelog.Copy, _ []Cover) { c.Intents = []rangelog.Intent{{Restriction: &restriction}} }
+	}
+	for name, test := range map[string]struct {
+		adjust    func(*rangelog.Copy, []Cover)
+		expiresAt clock.Instant
+	}{
+		"second latest grant":  {func(*rangelog.Copy, []Cover) {}, 21 * second},
+		"base not reached":     {func(_ *rangelog.Copy, covers []Cover) { covers[2].base = 11 }, 11 * second},
+		"copy not vouched for": {func(_ *rangelog.Copy, covers []Cover) { covers[2].IsVouchedFor = false }, 11 * second},
+		"minority covers":      {func(_ *rangelog.Copy, covers []Cover) { covers[0].IsCovering, covers[1].IsCovering = false, false }, 0},
+		"earlier process":      {func(c *rangelog.Copy, _ []Cover) { c.BaseMembership.Roster[0].Process++ }, 0},
+		"discarded intents":    {func(c *rangelog.Copy, _ []Cover) { c.Required = storage.Position{Term: 2, Index: 11} }, 0},
+		"pending removal":      {restrict(rangelog.Restriction{}), 0},
+		"pending shortening":   {restrict(rangelog.Restriction{GrantDuration: time.Second / 2}), 41 * second / 2},
+		"pending fourth voter": {restrict(rangelog.Restriction{Voters: []topology.NodeID{1, 2, 3, 4}}), 11 * second},
+	} {
+		c, covers := newCopy(), make([]Cover, 3)
+		for index := range covers {
+			covers[index] = Cover{Voter: &ReplyTimes{grantAt: clock.Instant(index+1) * 10 * second}, IsCovering: true, IsVouchedFor: true}
+		}
+		test.adjust(c, covers)
+		q, _ := SelectQuorum(c, holderNode, process, func(id topology.NodeID) *Cover { return &covers[id-1] })
+		group := Groups{}.MoveRange(nil, q, 0)
+		require.Equal(t, test.expiresAt != 0, group.IsValid(max(test.expiresAt-1, 0)), name)
+		require.False(t, group.IsValid(test.expiresAt), name)
+	}
+}
+
+func TestRelease(t *testing.T) {
+	position := storage.Position{Term: 2, Index: 11}
+	silentAck := func(voter topology.NodeID, term uint64) DurableAck {
+		return DurableAck{Position: storage.Position{Term: term, Index: 11}, Voter: voter, ReceivedAt: 10 * second, Silences: []Silence{{process, 2 * time.Second}}}
+	}
+	for name, test := range map[string]struct {
+		acknowledged storage.Position
+		acks         []DurableAck
+		age          time.Duration
+		isReleased   bool
+	}{
+		"unacknowledged":               {},
+		"acknowledged":                 {acknowledged: position, isReleased: true},
+		"acknowledged in another term": {acknowledged: storage.Position{Term: 1, Index: 12}},
+		"within the drift margin":      {age: time.Second + time.Millisecond},
+		"expired since the commit":     {age: 2 * time.Second, isReleased: true},
+		"expired at a minority":        {acks: []DurableAck{silentAck(1, 2)}},
+		"expired at a majority":        {acks: []DurableAck{silentAck(1, 2), silentAck(3, 2)}, isReleased: true},
+		"expired in another term":      {acks: []DurableAck{silentAck(1, 2), silentAck(3, 1)}},
+	} {
+		c, tracker := newCopy(), ReleaseTracker{durableAcks: test.acks}
+		c.ExtendLog(&rangelog.Entry{Position: position}, 10*second)
+		releasedIndex, _ := tracker.FindReleasedIndex(c, clock.Reading{Elapsed: (10 * second).Add(test.age)},
+			func(rangelog.Member, int) Acknowledgements { return Acknowledgements{latest: test.acknowledged} })
+		require.Equal(t, test.isReleased, releasedIndex == position.Index, name)
+	}
+}
+
+func TestReadWaitsOnlyForItsKeysNearTheirVisibility(t *testing.T) {
+	const visibleAt = 5 * int64(time.Second)
+	position := storage.Position{Term: 2, Index: 11}
+	schedule := rangelog.Schedule{VisibleAt: visibleAt, MaxWait: time.Second}
+	pending, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, schedule, nil, []storage.Write{{Key: []byte("a")}}))
+	require.NoError(t, err)
+	v := View{Entries: []*rangelog.Entry{pending}, StoredIndex: 10, VisibleIndex: 10, ReleasedIndex: 11}
+	findBlocker := func(key string, earliest, latest int64) storage.Position {
+		now := clock.Interval{Earliest: visibleAt + earliest, Latest: visibleAt + latest}
+		return v.FindBlocker([]rangelog.KeyHash{rangelog.HashKey([]byte(key))}, v.GetVisibleIndex(now), now)
+	}
+	require.Zero(t, findBlocker("a", -2, -1))
+	require.Equal(t, position, findBlocker("a", -1, 0))
+	require.Zero(t, findBlocker("b", -1, 0))
+	require.Zero(t, findBlocker("a", 0, 1))
+	v.ReleasedIndex = 10
+	require.Equal(t, position, findBlocker("a", 0, 1))
+}

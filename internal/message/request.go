@@ -1,0 +1,118 @@
+package message
+
+import (
+	"time"
+
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// Proposal is a client write on its way from its origin into the log (rule R5).
+type Proposal struct {
+	rangelog.RequestID
+	OriginNode topology.NodeID
+	// Previous is the origin's preceding request in this range that is not in its committed log, or zero.
+	Previous uint64
+	// AfterIndex is the end of the origin's committed log, which does not contain the request.
+	AfterIndex uint64
+	// IsResent is set if another copy may exist. A refusal of such a request would prove nothing.
+	IsResent      bool
+	IsUnpipelined bool // See command.Request.
+	RelayCount    uint64
+	// Age estimates the time from the client's send until the receipt of this record.
+	Age     time.Duration
+	Payload []byte
+}
+
+// AppendTo implements Record.
+func (m *Proposal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ProposalKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.OriginNode), m.Previous, m.AfterIndex,
+		wire.EncodeBool(m.IsResent), wire.EncodeBool(m.IsUnpipelined), m.RelayCount, field.EncodeDuration(m.Age))
+	return finishWithBytes(buffer, offset, m.Payload)
+}
+
+// ReadProposal decodes the current record.
+func (d *Decoder) ReadProposal() Proposal {
+	r := &d.body
+	return Proposal{
+		RequestID: d.ReadRequestID(), OriginNode: field.ReadNodeID(r), Previous: r.ReadUvarint(), AfterIndex: r.ReadUvarint(),
+		IsResent: r.ReadBool(), IsUnpipelined: r.ReadBool(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
+	}
+}
+
+// Refusal says that the leader will not append the proposal with this ID.
+type Refusal rangelog.RequestID
+
+// AppendTo implements Record.
+func (m Refusal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	return appendRecord(buffer, RefusalKind, rangeID, uint64(m.Origin), m.Sequence)
+}
+
+// ReadRequestID decodes a Refusal.
+func (d *Decoder) ReadRequestID() rangelog.RequestID {
+	return rangelog.RequestID{Origin: rangelog.ProcessID(d.ReadNumber()), Sequence: d.ReadNumber()}
+}
+
+// Hop is how far a command has travelled. A command from another site is not forwarded again.
+type Hop uint8
+
+// The hops of a command.
+const (
+	FromClient Hop = iota
+	FromSite
+	FromRemoteSite
+)
+
+// Forward asks another holder to execute a command.
+type Forward struct {
+	rangelog.RequestID
+	Hop     Hop
+	Timeout time.Duration
+	// OldestPredecessor is the sequence from which the receiver must have had the sender's forwards, to keep their order.
+	OldestPredecessor uint64
+	Payload           []byte
+}
+
+// AppendTo implements Record.
+func (m Forward) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ForwardKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Hop), field.EncodeDuration(m.Timeout), m.OldestPredecessor)
+	return finishWithBytes(buffer, offset, m.Payload)
+}
+
+// ReadForward decodes the current record.
+func (d *Decoder) ReadForward() Forward {
+	r := &d.body
+	return Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes()}
+}
+
+// Outcome says how a command ended.
+type Outcome uint8
+
+// The outcomes of a command.
+const (
+	AnsweredLocally Outcome = iota
+	AnsweredInSite
+	AnsweredRemotely
+	Refused   // It had no effect and never will.
+	Uncertain // It may take effect.
+)
+
+// ForwardReply answers a Forward.
+type ForwardReply struct {
+	rangelog.RequestID
+	Outcome Outcome
+	Reply   []byte
+}
+
+// AppendTo implements Record.
+func (m ForwardReply) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ForwardReplyKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Outcome))
+	return finishWithBytes(buffer, offset, m.Reply)
+}
+
+// ReadForwardReply decodes the current record.
+func (d *Decoder) ReadForwardReply() ForwardReply {
+	return ForwardReply{d.ReadRequestID(), field.ReadEnum(&d.body, Uncertain+1), d.body.ReadBytes()}
+}

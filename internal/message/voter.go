@@ -1,0 +1,138 @@
+package message
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/core/recovery"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// AppendRaft appends a record with a message of etcd raft.
+func AppendRaft(buffer []byte, rangeID topology.RangeID, m *pb.Message) ([]byte, error) {
+	size := proto.Size(m)
+	buffer, offset := beginRecord(buffer, RaftKind, rangeID, uint64(size))
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(finishRecord(buffer, offset, size), m)
+}
+
+// ReadRaft decodes the current record.
+func (d *Decoder) ReadRaft() *pb.Message {
+	m := &pb.Message{}
+	if proto.Unmarshal(d.body.ReadBytes(), m) != nil {
+		d.RejectRecord()
+	}
+	return m
+}
+
+// Silences applies to the Durable records that follow it in the message.
+type Silences []lease.Silence
+
+// AppendTo appends the record.
+func (m Silences) AppendTo(buffer []byte) []byte {
+	buffer, offset := beginRecord(buffer, SilencesKind, 0, uint64(len(m)))
+	for _, silence := range m {
+		buffer = wire.AppendUvarints(buffer, uint64(silence.Process), field.EncodeDuration(silence.Age))
+	}
+	return finishRecord(buffer, offset, 0)
+}
+
+// ReadSilences decodes the current record.
+func (d *Decoder) ReadSilences() (m Silences) {
+	for range d.body.ReadCount() {
+		m = append(m, lease.Silence{Process: rangelog.ProcessID(d.ReadNumber()), Age: field.ReadDuration(&d.body)})
+	}
+	return m
+}
+
+// Durable says that the sender, while in the position's term, has stored its log up to that position (rule R3).
+type Durable storage.Position
+
+// AppendTo implements Record.
+func (m Durable) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	return appendRecord(buffer, DurableKind, rangeID, m.Term, m.Index)
+}
+
+// Leaderless is the report of a voter without a working leader.
+type Leaderless struct {
+	Term          uint64
+	Last          storage.Position
+	Health        uint8
+	ReachesLeader bool // The voter only joins the reports of others.
+}
+
+// AppendTo implements Record.
+func (m Leaderless) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	return appendRecord(buffer, LeaderlessKind, rangeID, m.Term, m.Last.Term, m.Last.Index, uint64(m.Health), wire.EncodeBool(m.ReachesLeader))
+}
+
+// ReadLeaderless decodes the current record.
+func (d *Decoder) ReadLeaderless() Leaderless {
+	return Leaderless{d.ReadNumber(), d.ReadPosition(), uint8(d.ReadNumber()), d.body.ReadBool()}
+}
+
+// RecoveryQuery asks a node for its state of a range (rule R6).
+type RecoveryQuery struct {
+	Nonce uint64
+	Epoch lineage.Epoch
+	// Generation is the one that the querier proposes for itself, or zero if it keeps its log.
+	Generation   recovery.Generation
+	Last         storage.Position
+	DurableIndex uint64
+}
+
+// AppendTo implements Record.
+func (m RecoveryQuery) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	return appendRecord(buffer, RecoveryQueryKind, rangeID, m.Nonce, uint64(m.Epoch), uint64(m.Generation), m.Last.Term, m.Last.Index, m.DurableIndex)
+}
+
+// ReadRecoveryQuery decodes the current record.
+func (d *Decoder) ReadRecoveryQuery() RecoveryQuery {
+	return RecoveryQuery{d.ReadNumber(), d.ReadEpoch(), recovery.Generation(d.ReadNumber()), d.ReadPosition(), d.ReadNumber()}
+}
+
+// RecoveryAnswer adds the entries that the querier lacks. They follow Base, which is the end of the querier's log or a
+// committed position near its store's.
+type RecoveryAnswer struct {
+	Nonce uint64
+	recovery.Answer
+	Base    storage.LogBase
+	Entries []*rangelog.Entry
+}
+
+// AppendTo implements Record.
+func (m *RecoveryAnswer) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, RecoveryAnswerKind, rangeID, m.Nonce, uint64(m.State), wire.EncodeBool(m.IsLeader),
+		m.Term, m.CommitIndex, m.Last.Term, m.Last.Index, m.Witnessed.Term, m.Witnessed.Index, m.ConfigurationRank)
+	buffer = m.Generations.AppendTo(field.AppendVoters(field.AppendVoters(buffer, m.CommittedVoters), m.LatestVoters))
+	buffer = field.AppendVoters(wire.AppendUvarints(buffer, m.Base.Term, m.Base.Index), m.Base.Voters)
+	buffer = wire.AppendUvarints(buffer, uint64(len(m.Entries)))
+	for _, next := range m.Entries {
+		buffer = wire.AppendBytes(wire.AppendUvarints(buffer, next.Term, next.Index), next.Data)
+	}
+	return finishRecord(buffer, offset, 0)
+}
+
+// ReadRecoveryAnswer decodes the current record, which the node from has sent.
+func (d *Decoder) ReadRecoveryAnswer(from topology.NodeID) *RecoveryAnswer {
+	r := &d.body
+	m := &RecoveryAnswer{
+		Nonce: r.ReadUvarint(),
+		Answer: recovery.Answer{
+			From: from, State: field.ReadEnum(r, recovery.StateCount), IsLeader: r.ReadBool(),
+			Term: r.ReadUvarint(), CommitIndex: r.ReadUvarint(), Last: d.ReadPosition(), Witnessed: d.ReadPosition(),
+			ConfigurationRank: r.ReadUvarint(), CommittedVoters: field.ReadVoters(r), LatestVoters: field.ReadVoters(r),
+			Generations: recovery.ReadGenerations(r),
+		},
+		Base: storage.LogBase{Position: d.ReadPosition(), Voters: field.ReadVoters(r)},
+	}
+	for count := r.ReadCount(); len(m.Entries) < count && d.IsValid(); {
+		m.Entries = append(m.Entries, d.readEntry())
+	}
+	return m
+}
