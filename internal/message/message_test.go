@@ -52,7 +52,7 @@ func listSamples() []sample {
 		newSample(Cover{2, 3, true}, (*Decoder).ReadCover),
 		newSample(Leader{1, 2}, (*Decoder).ReadLeader),
 		newSample(Digest{position, 1 << 63}, (*Decoder).ReadDigest),
-		newSample(Silences{{Process: 1, Age: time.Second}}, (*Decoder).ReadSilences),
+		newSample(GrantAges{{Process: 1, Age: time.Second}}, (*Decoder).ReadGrantAges),
 		newSample(Leaderless{2, position, 3, true}, (*Decoder).ReadLeaderless),
 		newSample(RecoveryQuery{1, 2, 3, position, 4}, (*Decoder).ReadRecoveryQuery),
 		newSample(&RecoveryAnswer{1, recovery.Answer{

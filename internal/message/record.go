@@ -43,7 +43,7 @@ const (
 // The Raft channel.
 const (
 	RaftKind Kind = iota + 64
-	SilencesKind
+	GrantAgesKind
 	DurableKind
 	LeaderlessKind
 	RecoveryQueryKind

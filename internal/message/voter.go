@@ -30,22 +30,22 @@ func (d *Decoder) ReadRaft() *pb.Message {
 	return m
 }
 
-// Silences applies to the Durable records that follow it in the message.
-type Silences []lease.Silence
+// GrantAges applies to the Durable records that follow it in the message.
+type GrantAges []lease.GrantAge
 
 // AppendTo appends the record.
-func (m Silences) AppendTo(buffer []byte) []byte {
-	buffer, offset := beginRecord(buffer, SilencesKind, 0, uint64(len(m)))
+func (m GrantAges) AppendTo(buffer []byte) []byte {
+	buffer, offset := beginRecord(buffer, GrantAgesKind, 0, uint64(len(m)))
 	for _, silence := range m {
 		buffer = wire.AppendUvarints(buffer, uint64(silence.Process), field.EncodeDuration(silence.Age))
 	}
 	return finishRecord(buffer, offset, 0)
 }
 
-// ReadSilences decodes the current record.
-func (d *Decoder) ReadSilences() (m Silences) {
+// ReadGrantAges decodes the current record.
+func (d *Decoder) ReadGrantAges() (m GrantAges) {
 	for range d.body.ReadCount() {
-		m = append(m, lease.Silence{Process: rangelog.ProcessID(d.ReadNumber()), Age: field.ReadDuration(&d.body)})
+		m = append(m, lease.GrantAge{Process: rangelog.ProcessID(d.ReadNumber()), Age: field.ReadDuration(&d.body)})
 	}
 	return m
 }

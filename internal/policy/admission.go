@@ -21,7 +21,7 @@ const (
 
 // Rates are in units per second. A write of 2 KiB costs one unit.
 const (
-	restingRate    = 600
+	initialRate    = 600
 	partialMinRate = 500
 	generalMinRate = 300
 	// MaxQueueDelay is the wait beyond which a write is refused. It is below the origin's resend interval.
@@ -35,19 +35,19 @@ const (
 	priorityBurst = 250 * time.Millisecond
 	// steadyPeriod is the time constant of steadyUsage.
 	steadyPeriod = 5 * time.Second
-	// cautionPeriod is how long the rate grows slowly near the one that last caused congestion.
-	cautionPeriod = time.Minute
+	// congestionAvoidancePeriod is how long the rate grows slowly near the one that last caused congestion.
+	congestionAvoidancePeriod = time.Minute
 )
 
 // MinWindow is the writes that an origin may always have in progress at a leader.
 const MinWindow Ticket = 24
 
-// ModestDemand is the writes in progress, at all origins together, up to which a leader is not slowed.
-const ModestDemand Ticket = 2400
+// PacingThresholdDemand is the writes in progress, at all origins together, up to which a leader is not slowed.
+const PacingThresholdDemand Ticket = 2400
 
-// ModestRate is the writes a second, from all leaders together, up to which a voter is not taken to be overloaded
+// PacingThresholdRate is the writes a second, from all leaders together, up to which a voter is not taken to be overloaded
 // by writes.
-const ModestRate = 2800
+const PacingThresholdRate = 2800
 
 // PriorityTicket is always due.
 const PriorityTicket = Ticket(-math.MaxFloat64)
@@ -84,7 +84,7 @@ func (a *Admission) GetWindow(busyCount int) Ticket {
 
 func (a *Admission) advance(now clock.Instant) {
 	if a.rate == 0 {
-		a.rate, a.maxQueueLength = restingRate, restingRate
+		a.rate, a.maxQueueLength = initialRate, initialRate
 	}
 	a.served = min(a.served+Ticket(a.rate*now.Sub(a.servedAt).Seconds()), a.issued+Ticket(a.rate*burstDuration.Seconds()))
 	a.priorityCredit = min(a.priorityCredit+Ticket(priorityShare*a.rate*now.Sub(a.servedAt).Seconds()), Ticket(a.rate*priorityBurst.Seconds()))
@@ -132,8 +132,8 @@ func (a *Admission) IsDue(now clock.Instant, ticket Ticket) bool {
 	return ticket <= a.served
 }
 
-// EndCaution restores at least the resting rate and fast growth, because the demand that caused congestion is gone.
-func (a *Admission) EndCaution() { a.rate, a.congestedRate = max(a.rate, restingRate), 0 }
+// ResetCongestionAvoidance restores at least the resting rate and fast growth, because the demand that caused congestion is gone.
+func (a *Admission) ResetCongestionAvoidance() { a.rate, a.congestedRate = max(a.rate, initialRate), 0 }
 
 // Update adapts the rate. utilization is the CPU share of the busiest voter: growth slows as it rises, so that the
 // rate approaches the capacity instead of passing it. feedbackDelay is the time until a change's effect is reported.
@@ -154,12 +154,13 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization
 
 	// growth is the logarithmic rate of increase per second.
 	growth := 0.35 / feedbackDelay.Seconds() * min(max(2*(1-utilization/targetUtilization), 0.02), 1)
-	if now.Sub(a.lastDecreaseAt) < cautionPeriod && a.rate > a.congestedRate/2 && a.rate < a.congestedRate*1.25 {
+	if now.Sub(a.lastDecreaseAt) < congestionAvoidancePeriod && a.rate > a.congestedRate/2 && a.rate < a.congestedRate*1.25 {
 		growth /= 6
 	}
 	switch {
 	case congestion != NoCongestion:
-		if growth = 1e-9; !a.wasCongested {
+		growth = 1e-9
+		if !a.wasCongested {
 			a.congestedRate = a.rate
 		}
 		minRate := map[Congestion]float64{PartialCongestion: partialMinRate, GeneralCongestion: generalMinRate}[congestion]
@@ -169,10 +170,10 @@ func (a *Admission) Update(now clock.Instant, congestion Congestion, utilization
 		} else if congestion == PartialCongestion {
 			a.rate = max(a.rate, minRate)
 		}
-	case a.rate < restingRate || a.issued > a.served || a.usage > a.rate/2:
+	case a.rate < initialRate || a.issued > a.served || a.usage > a.rate/2:
 		a.rate *= math.Exp(growth * elapsed)
 	case a.usage < a.rate/4:
-		a.rate = max(a.rate*math.Exp(-elapsed/2), restingRate)
+		a.rate = max(a.rate*math.Exp(-elapsed/2), initialRate)
 	}
 	a.wasCongested = congestion != NoCongestion
 	a.maxQueueLength = a.rate * math.Expm1(growth*MaxQueueDelay.Seconds()) / growth

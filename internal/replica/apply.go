@@ -124,9 +124,9 @@ func (r *replica) hasDurableIndex(index uint64) bool {
 	return r.DurableIndex >= index
 }
 
-// reviewCheckpoint syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
+// startCheckpointIfDue syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
 // is less than one interval behind needs no snapshot.
-func (e *Engine) reviewCheckpoint() {
+func (e *Engine) startCheckpointIfDue() {
 	isRegular := e.now.Sub(e.lastCheckpointAt) > e.options.CheckpointInterval || e.bytesSinceCheckpoint > e.options.MemoryBytes/16
 	isUrgent := e.isSyncUrgent && e.now.Sub(e.lastSyncAt) > urgentCheckpointInterval
 	if e.isSyncing || len(e.checkpointReplicas) == 0 || !isRegular && !isUrgent {

@@ -29,7 +29,7 @@ func (e *Engine) Bootstrap(done func()) {
 		v.writeRecoveredLog()
 	}
 	e.queueLogUpdate(nil, done)
-	e.settleReplicas()
+	e.publishChanges()
 }
 
 func (r *replica) createInitialState(voters []topology.NodeID) {

@@ -69,7 +69,7 @@ func (v *voter) hasCandidateFailed() bool {
 		return false
 	}
 	if len(v.reports) >= rangelog.GetMajority(len(v.appliedVoters)) {
-		return true // They no longer wait for it.
+		return true // A majority has stopped waiting for the candidate.
 	}
 	isHealthCurrent := e.now.Sub(v.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
 	return !p.isLive && p.stableSince >= v.voteRequestedAt || isHealthCurrent && !p.health.canWinElection() && e.isolatedSince == 0
@@ -129,7 +129,8 @@ func (v *voter) campaign(hasLongerLog bool) {
 	v.candidacyReports = slices.Clone(v.reports)
 	v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(lineage.GetNextTerm(term, skippedCount, uint64(e.processID)) - 1)})
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
-	if v.processReady(); v.getTerm() != term {
+	v.processReady()
+	if v.getTerm() != term {
 		v.candidacyStartedAt, v.rejectionCount, v.rejecter, v.isCandidacyPassedOn = e.now, 0, nil, false
 		e.counters.ElectionCount++
 		e.tickBudget.campaigns--
@@ -152,7 +153,8 @@ func (v *voter) receiveVoteRequest(m *pb.Message) {
 		return
 	}
 	v.stepRaft(m)
-	if v.processReady(); m.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+	v.processReady()
+	if m.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
 		if v.candidate == nil && v.leaderPeer == nil && v.undecidedUntil == 0 { // It had learned of the term from a report.
 			v.undecidedUntil = e.now.Add(v.getElectionTimeout())
 		}
@@ -175,13 +177,13 @@ func (v *voter) getElectionTimeout() time.Duration {
 func (v *voter) receiveRejection(from *peer) {
 	if v.role == raft.StateCandidate && v.replica.isUsableVoter(from) {
 		v.rejectionCount, v.rejecter = v.rejectionCount+1, from
-		v.reviewCandidacy()
+		v.passCandidacyIfRejected()
 	}
 }
 
-// reviewCandidacy passes the candidacy to a voter with a longer log if the other usable voters are no majority.
+// passCandidacyIfRejected passes the candidacy to a voter with a longer log if the other usable voters are no majority.
 // This one would otherwise wait for the votes of failed voters until its timeout.
-func (v *voter) reviewCandidacy() {
+func (v *voter) passCandidacyIfRejected() {
 	if v.role != raft.StateCandidate || v.rejecter == nil {
 		return
 	}
@@ -190,6 +192,6 @@ func (v *voter) reviewCandidacy() {
 		v.isCandidacyPassedOn = true
 	}
 	if v.isCandidacyPassedOn && !v.rejecter.health.canWinElection() {
-		v.undecidedUntil = 0 // It declines, so the next report ends the others' wait.
+		v.undecidedUntil = 0 // The rejecter will not campaign, so this voter's next report must end the election timeout of the other voters.
 	}
 }

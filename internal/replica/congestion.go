@@ -31,11 +31,12 @@ func (e *Engine) SetCPUPressure(utilization float64, isShortOfCPU bool) {
 	e.utilization, e.isShortOfCPU = utilization, isShortOfCPU
 }
 
-// nodeCensus counts the nodes of one role by what they last reported.
-type nodeCensus struct{ count, congestedCount, laggingCount int }
+// congestionCounts counts the nodes of one role by what they last reported.
+type congestionCounts struct{ count, congestedCount, laggingCount int }
 
-func (c *nodeCensus) addNode(s *voterStream) {
-	if c.count++; s.isCongested {
+func (c *congestionCounts) addNode(s *voterStream) {
+	c.count++
+	if s.isCongested {
 		c.congestedCount++
 	}
 	if s.isLagging {
@@ -45,9 +46,9 @@ func (c *nodeCensus) addNode(s *voterStream) {
 
 // loadSummary describes the nodes that this node's proposals load.
 type loadSummary struct {
-	holders, voters nodeCensus
+	holders, voters congestionCounts
 	// settledVoters leaves out those that are recovering, which must not slow the others.
-	settledVoters   nodeCensus
+	settledVoters   congestionCounts
 	utilization     float64 // Of the busiest of those.
 	demand          policy.Ticket
 	busyOriginCount int
@@ -61,13 +62,16 @@ func (e *Engine) summarizeLoad() loadSummary {
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
-		if load.holders.addNode(s); p.linkCount > 0 {
-			if load.voters.addNode(s); p.health < impaired && !p.isCatchingUp {
+		load.holders.addNode(s)
+		if p.linkCount > 0 {
+			load.voters.addNode(s)
+			if p.health < impaired && !p.isCatchingUp {
 				load.settledVoters.addNode(s)
 				load.utilization = max(load.utilization, p.utilization)
 			}
 		}
-		if load.demand += s.demand; s.demand > policy.MinWindow {
+		load.demand += s.demand
+		if s.demand > policy.MinWindow {
 			load.busyOriginCount++
 		}
 		if len(s.heldFeeds) > 0 {
@@ -77,7 +81,7 @@ func (e *Engine) summarizeLoad() loadSummary {
 	return load
 }
 
-func (e *Engine) reviewCongestion() {
+func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
 	e.busyOriginCount = load.busyOriginCount
 	e.isCongested = e.isShortOfCPU || e.isLagging || e.unstoredBytes > e.options.MemoryBytes/64 ||
@@ -99,12 +103,13 @@ func (e *Engine) reviewCongestion() {
 	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
 	pacedCongestion, utilization := e.congestion, load.utilization
 	e.appendRate += (float64(e.appendCount)/e.timing.GetRenewalInterval().Seconds() - e.appendRate) / 4
-	if e.appendCount = 0; load.demand < policy.ModestDemand && e.appendRate < policy.ModestRate && 2*load.voters.laggingCount <= load.voters.count {
+	e.appendCount = 0
+	if load.demand < policy.PacingThresholdDemand && e.appendRate < policy.PacingThresholdRate && 2*load.voters.laggingCount <= load.voters.count {
 		pacedCongestion, utilization = policy.NoCongestion, 0
-		e.admission.EndCaution()
+		e.admission.ResetCongestionAvoidance()
 	}
 	e.admission.Update(e.now, pacedCongestion, utilization, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
-	e.reviewFlushInterval()
+	e.updateFlushInterval()
 }
 
 // isOverloadRecent reports whether most voters, or many holders, were congested within the last period.
@@ -112,9 +117,9 @@ func (e *Engine) isOverloadRecent() bool {
 	return e.lastOverloadAt != 0 && e.now.Sub(e.lastOverloadAt) < e.timing.Period
 }
 
-// reviewFlushInterval keeps the delay of batching small against the round trips. A voter's cost is mostly per
+// updateFlushInterval keeps the delay of batching small against the round trips. A voter's cost is mostly per
 // message, so while it is short of CPU it batches for longer, and its holders follow.
-func (e *Engine) reviewFlushInterval() {
+func (e *Engine) updateFlushInterval() {
 	interval := min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
 	e.shortOfCPUShare += (float64(wire.EncodeBool(e.isShortOfCPU)) - e.shortOfCPUShare) / 16
 	switch {
@@ -130,7 +135,8 @@ func (e *Engine) reviewFlushInterval() {
 			level = max(level, p.batchingLevel)
 		}
 	}
-	if interval += interval * time.Duration(level) / 2; interval > e.flushInterval*5/4 {
+	interval += interval * time.Duration(level) / 2
+	if interval > e.flushInterval*5/4 {
 		e.slowerFlushAt = e.now
 	}
 	e.flushInterval = interval

@@ -25,7 +25,7 @@ func (v *voter) deferAppend(m *pb.Message) bool {
 	if len(v.deferredAppends) < maxDeferredAppends {
 		v.deferredAppends = append(v.deferredAppends, m)
 	}
-	v.replica.activate()
+	v.replica.scheduleTick()
 	return true
 }
 

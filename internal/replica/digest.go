@@ -18,7 +18,8 @@ func (e *Engine) proposeDigest() {
 	for range e.replicaList {
 		e.digestCursor = (e.digestCursor + 1) % len(e.replicaList)
 		if v := e.replicaList[e.digestCursor].voter; v != nil && v.leader != nil {
-			if v.processReady(); v.canPropose() {
+			v.processReady()
+			if v.canPropose() {
 				v.proposeEntries([]byte{byte(rangelog.DigestEntry)})
 			}
 			return
@@ -102,7 +103,8 @@ func (r *replica) recordDigest(from topology.NodeID, position storage.Position, 
 		if !isKnown {
 			continue
 		}
-		if counts[other]++; counts[other] < rangelog.GetMajority(len(voters)) {
+		counts[other]++
+		if counts[other] < rangelog.GetMajority(len(voters)) {
 			continue
 		}
 		r.digests.digests = nil

@@ -130,7 +130,8 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 	if v.ignoredRequest.GetFrom() == uint64(report.from.id) {
 		v.ignoredRequest = nil // That candidate has given up.
 	}
-	if v.processReady(); report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from) {
+	v.processReady()
+	if report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from) {
 		return
 	}
 	if v.leader != nil && report.term <= v.getTerm() {
@@ -153,18 +154,18 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 	}
 	report.receivedAt = v.replica.engine.now
 	v.reports = append(slices.DeleteFunc(v.reports, func(old leaderlessReport) bool { return old.from == report.from }), report)
-	if v.reviewElection() {
-		v.replica.activate()
+	if v.advanceElection() {
+		v.replica.scheduleTick()
 	}
 }
 
-func (v *voter) reviewElection() (isLeaderless bool) {
+func (v *voter) advanceElection() (isLeaderless bool) {
 	r, e := v.replica, v.replica.engine
 	if request := v.ignoredRequest; request != nil {
 		v.ignoredRequest = nil
 		v.receiveVoteRequest(request)
 	}
-	v.reviewCandidacy()
+	v.passCandidacyIfRejected()
 	last, interval := v.log.GetLast(), e.timing.GetSilenceTimeout()
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
 		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*interval
@@ -186,7 +187,8 @@ func (v *voter) reviewElection() (isLeaderless bool) {
 	}
 	if e.tickBudget.campaigns > 0 && v.electableSince != 0 && e.now.Sub(v.electableSince) >= v.getCampaignDelay() {
 		term := v.getTerm()
-		if v.campaign(false); v.getTerm() != term {
+		v.campaign(false)
+		if v.getTerm() != term {
 			return true // A report ahead of the vote requests would make a waiting voter campaign too.
 		}
 	}

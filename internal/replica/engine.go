@@ -104,9 +104,9 @@ type Engine struct {
 	leaseGroups lease.Groups
 
 	// Each list holds a replica at most once, and has a flag in the replica.
-	changedReplicas []*replica // Settled before the current call returns.
+	changedReplicas []*replica // Published before the current call returns.
 	dirtyVoters     []*voter   // Stepped at the next flush.
-	activeReplicas  []*replica // Reviewed at every tick, until they are idle.
+	activeReplicas  []*replica // Run at every tick, until they are idle.
 	timedReplicas   []*replica // Have a client waiting for a visibility time.
 
 	unsweptCount, sweepCursor int
@@ -215,7 +215,7 @@ func (e *Engine) run(queue Queue, work func() error, done func()) {
 		}
 		e.readClock()
 		done()
-		e.settleReplicas()
+		e.publishChanges()
 	})
 }
 
@@ -244,7 +244,7 @@ func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload 
 	if !d.IsValid() {
 		e.rejectMessage(from.id, channel, fmt.Errorf("record of kind %d: %w", d.Kind, wire.ErrMalformed))
 	}
-	e.settleReplicas()
+	e.publishChanges()
 }
 
 // Advance does the work that is due, sends pending messages, and returns the time until the next work is due.
@@ -256,7 +256,7 @@ func (e *Engine) Advance() time.Duration {
 	if e.now >= e.nextWakeAt {
 		e.wakeTimedReplicas()
 	}
-	e.settleReplicas()
+	e.publishChanges()
 	if e.hasWindowRoom {
 		e.advanceWindows()
 	}
@@ -284,9 +284,10 @@ func (e *Engine) flush() {
 		v.isDirty = false
 		v.step()
 	}
-	e.settleReplicas()
+	e.publishChanges()
 	e.startLogWrite()
-	if e.flushDueAt = clock.Never; len(e.dirtyVoters)+len(e.pacedVoters) > 0 {
+	e.flushDueAt = clock.Never
+	if len(e.dirtyVoters)+len(e.pacedVoters) > 0 {
 		e.requestFlush()
 	}
 	if len(e.batchedVoters) > 0 {
@@ -309,9 +310,10 @@ func (e *Engine) runTick() {
 	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
 	e.tickBudget = tickBudget{rosterChanges: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas)}
 	e.checkClock()
-	e.reviewVoterPeers(stall)
-	e.reviewHolderPeers(stall)
-	if e.reviewHealth(); e.isOverloadRecent() {
+	e.renewLeases(stall)
+	e.detectLapsedHolders(stall)
+	e.updateHealth()
+	if e.isOverloadRecent() {
 		e.tickBudget.transfers, e.tickBudget.rosterChanges, e.tickBudget.campaigns = min(entryCount/4, 4), min(entryCount, 32), 48
 	}
 	e.sweepReplicas()
@@ -320,24 +322,24 @@ func (e *Engine) runTick() {
 	e.activeReplicas = make([]*replica, 0, len(replicas))
 	for _, r := range replicas {
 		r.isActive = false
-		if r.review() {
-			r.activate()
+		if r.runTick() {
+			r.scheduleTick()
 		}
 	}
-	e.settleReplicas()
-	e.reviewForwards()
+	e.publishChanges()
+	e.expireForwards()
 	e.pruneUncertainWrites()
 	e.advanceWindows()
 	e.submitUpdates()
-	e.reviewCheckpoint()
+	e.startCheckpointIfDue()
 	e.runMaintenance()
 }
 
-func (e *Engine) settleReplicas() {
+func (e *Engine) publishChanges() {
 	for index := 0; index < len(e.changedReplicas); index++ {
 		r := e.changedReplicas[index]
 		r.isChanged = false
-		r.settle()
+		r.publishChanges()
 	}
 	e.changedReplicas = e.changedReplicas[:0]
 }

@@ -70,6 +70,6 @@ func (r *replica) observeEpoch(epoch lineage.Epoch) {
 	r.stopObsoleteVoter()
 	r.broadcastRecord(message.Epoch(epoch))
 	r.invalidateLease()
-	r.requestRelink()
+	r.requestReconciliation()
 	r.followSource()
 }

@@ -167,8 +167,8 @@ func (r *replica) isSourceStalled() bool {
 	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.EchoAt > deadline
 }
 
-// reviewFeed changes the source of a log that is behind and does not advance.
-func (r *replica) reviewFeed() (isBehind bool) {
+// checkFeedProgress changes the source of a log that is behind and does not advance.
+func (r *replica) checkFeedProgress() (isBehind bool) {
 	e := r.engine
 	if len(r.Intents) > 0 && e.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
 		r.discardIntents()
@@ -204,7 +204,8 @@ func (r *replica) reviewFeed() (isBehind bool) {
 	} else if r.isSourceStalled() {
 		r.avoidsUntil = e.now.Add(5 * e.timing.Period)
 		r.findLink(previous).avoidedUntil = r.avoidsUntil
-		if r.chooseSource(); r.source == previous {
+		r.chooseSource()
+		if r.source == previous {
 			r.followSource()
 		}
 	}

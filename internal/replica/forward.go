@@ -73,7 +73,8 @@ func (op *operation) forward(target *peer) {
 	}
 	e.lastSequence++
 	op.sequence, op.forwardedTo = e.lastSequence, target
-	if op.triedPeers = append(op.triedPeers, target); len(op.triedPeers) == 1 {
+	op.triedPeers = append(op.triedPeers, target)
+	if len(op.triedPeers) == 1 {
 		e.forwardList = append(e.forwardList, op)
 	}
 	e.forwards[op.sequence] = op
@@ -186,8 +187,8 @@ func (op *operation) mayBeLost() bool {
 	return s == nil || s.token != op.streamToken
 }
 
-// reviewForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.
-func (e *Engine) reviewForwards() {
+// expireForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.
+func (e *Engine) expireForwards() {
 	for _, op := range e.forwardList {
 		switch target := op.forwardedTo; {
 		case target == nil:

@@ -24,11 +24,11 @@ type grantee struct {
 
 // grantorState is the node-level state of the voter role.
 type grantorState struct {
-	grantees                                        []*grantee
-	maxHolderRoundTrip                              time.Duration
-	followerCount                                   int
-	lastGeneralFaultAt                              clock.Instant
-	needsMembershipReview, hasPostponedRosterChange bool
+	grantees                                       []*grantee
+	maxHolderRoundTrip                             time.Duration
+	followerCount                                  int
+	lastGeneralFaultAt                             clock.Instant
+	needsMembershipCheck, hasPostponedRosterChange bool
 }
 
 func (e *Engine) getGrantee(node topology.NodeID, process rangelog.ProcessID) *grantee {
@@ -60,7 +60,7 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 		if !s.hasLease && s.peer.backoff.IsWithheld(e.now, s.responsiveSince) {
 			return
 		}
-		s.isGranted, e.needsMembershipReview, e.lastPeerChangeAt = true, true, e.now
+		s.isGranted, e.needsMembershipCheck, e.lastPeerChangeAt = true, true, e.now
 	}
 	s.grantAt, s.grantee.lastGrantAt = s.echoAt, e.now
 }
@@ -75,8 +75,8 @@ func (e *Engine) hasLease() bool {
 	return false
 }
 
-// reviewHolderPeers detects holders whose grants lapsed, and summarizes the reports of the others.
-func (e *Engine) reviewHolderPeers(stall time.Duration) {
+// detectLapsedHolders detects holders whose grants lapsed, and summarizes the reports of the others.
+func (e *Engine) detectLapsedHolders(stall time.Duration) {
 	var lapsed []*voterStream
 	var holderCount, renewedCount int
 	e.maxHolderRoundTrip, e.followerCount = 0, 0
@@ -85,7 +85,8 @@ func (e *Engine) reviewHolderPeers(stall time.Duration) {
 		if s == nil {
 			continue
 		}
-		if s.lastRequestAt = s.lastRequestAt.Add(stall); e.now.Sub(s.lastRequestAt) > 2*e.timing.Period || e.isSnapshotStalled(s) {
+		s.lastRequestAt = s.lastRequestAt.Add(stall)
+		if e.now.Sub(s.lastRequestAt) > 2*e.timing.Period || e.isSnapshotStalled(s) {
 			e.closeVoterStream(p)
 			continue
 		}
@@ -109,7 +110,7 @@ func (e *Engine) reviewHolderPeers(stall time.Duration) {
 		}
 		e.maxHolderRoundTrip = max(e.maxHolderRoundTrip, s.roundTrip)
 	}
-	// A lapse is not held against a holder when most are silent at once, or when the cluster is overloaded.
+	// A lapse causes no backoff when most are silent at once, or when the cluster is overloaded.
 	if 2*renewedCount <= holderCount || e.congestion == policy.GeneralCongestion {
 		e.lastGeneralFaultAt = e.now
 	}
@@ -122,10 +123,10 @@ func (e *Engine) reviewHolderPeers(stall time.Duration) {
 	}
 	e.updateLead()
 	e.pruneGrantees()
-	if e.needsMembershipReview || e.hasPostponedRosterChange && e.now.Sub(e.lastGeneralFaultAt) > e.timing.Period {
-		e.needsMembershipReview, e.hasPostponedRosterChange = false, false
+	if e.needsMembershipCheck || e.hasPostponedRosterChange && e.now.Sub(e.lastGeneralFaultAt) > e.timing.Period {
+		e.needsMembershipCheck, e.hasPostponedRosterChange = false, false
 		for _, r := range e.replicaList {
-			r.requestMembershipReview()
+			r.requestMembershipCheck()
 		}
 	}
 }
@@ -150,13 +151,13 @@ func (e *Engine) pruneGrantees() {
 	})
 }
 
-// listSilences reports the holders that are not being renewed. The ages are valid for every entry that is
+// listGrantAges reports the holders that are not being renewed. The ages are valid for every entry that is
 // already in this voter's log, because a later grant follows that entry's intent (rule R3).
-func (e *Engine) listSilences() (silences message.Silences) {
+func (e *Engine) listGrantAges() (grantAges message.GrantAges) {
 	for _, g := range e.grantees {
 		if age := e.reading.GetMinAge(g.lastGrantAt); age > 2*e.timing.GetRenewalInterval() {
-			silences = append(silences, lease.Silence{Process: g.process, Age: min(age, e.timing.Period)})
+			grantAges = append(grantAges, lease.GrantAge{Process: g.process, Age: min(age, e.timing.Period)})
 		}
 	}
-	return silences
+	return grantAges
 }

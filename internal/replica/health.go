@@ -49,12 +49,13 @@ type healthState struct {
 	nextRecovering  int
 }
 
-func (e *Engine) reviewHealth() {
+func (e *Engine) updateHealth() {
 	e.feedLag, e.nextFeedLag = e.nextFeedLag, 0
 	e.recoveringCount, e.nextRecovering = e.nextRecovering, 0
 	e.isLagging = e.feedLag > e.timing.GetMaxGrantDuration() || e.unstoredBytes > e.options.MemoryBytes/32
 	if reason := e.findImpairment(); reason != "" {
-		if e.lastImpairedAt = e.now; e.health < impaired && e.leaderCount > 0 {
+		e.lastImpairedAt = e.now
+		if e.health < impaired && e.leaderCount > 0 {
 			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leaderCount)
 		}
 	}
@@ -81,7 +82,7 @@ func (e *Engine) reviewHealth() {
 	if e.health != previous && e.leaderCount > 0 {
 		e.handlePeerChange(e.self)
 	}
-	e.reviewCongestion()
+	e.updateCongestion()
 }
 
 // findImpairment returns the reason why this node should not lead, or the empty string.

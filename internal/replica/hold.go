@@ -7,7 +7,7 @@ import "leasekv/internal/core/rangelog"
 
 func (r *replica) holdWrite(op *operation) {
 	r.heldWrites = append(r.heldWrites, op)
-	r.activate()
+	r.scheduleTick()
 }
 
 // isSuspected reports whether p has timed out so recently that a short stall or a retransmission would explain it.
@@ -43,6 +43,6 @@ func (p *peer) notifyEchoWaiters() {
 	waiters := p.echoWaiters
 	p.echoWaiters = nil
 	for _, r := range waiters {
-		r.reviewHeldWrites()
+		r.routeHeldWrites()
 	}
 }

@@ -137,7 +137,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 	}
 	s.voterSentAt = reply.SentAt
 	// Rule R1: readers must see the intents before the grant that follows them.
-	e.settleReplicas()
+	e.publishChanges()
 	e.leaseGroups.RecordGrant(&p.ReplyTimes, grantAt, e.now)
 	if echoAt > p.EchoAt || p.EchoAt == 0 {
 		e.recordEcho(p, echoAt)
@@ -217,7 +217,8 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	case message.SnapshotPendingKind:
 		// The snapshot uses another channel, and may be installed already. A base of zero cancels it.
 		if base := d.ReadPosition(); r.source == p && (base.Index == 0 || lineage.GetEpoch(base.Term) == r.Epoch) {
-			if r.isSnapshotPending = r.Log.GetLast().IsBefore(base); r.isSnapshotPending {
+			r.isSnapshotPending = r.Log.GetLast().IsBefore(base)
+			if r.isSnapshotPending {
 				r.raiseReleasedIndex(base.Index)
 			}
 		}

@@ -84,7 +84,7 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 func (r *replica) abortInstall() {
 	r.install = nil
 	r.invalidateLease()
-	r.activate()
+	r.scheduleTick()
 }
 
 // installLocalState makes the keys that the store has after the queued updates the state at position, and then calls done.

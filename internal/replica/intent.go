@@ -44,7 +44,7 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	}
 	r.needsLeaseUpdate = r.needsLeaseUpdate || announced.Restriction != nil
 	if announced.Restriction != nil && announced.Restriction.Voters != nil {
-		r.requestRelink()
+		r.requestReconciliation()
 	}
 	if len(r.Intents) > maxIntentCount {
 		r.discardIntents()

@@ -20,8 +20,8 @@ type leader struct {
 	electedAt clock.Instant
 	requests  rangelog.Deduplicator
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
-	changeIndex           uint64
-	needsMembershipReview bool
+	changeIndex          uint64
+	needsMembershipCheck bool
 	// offeredIndex is the base of the last Raft snapshot. The log after it is kept until offerExpiresAt, so that a
 	// follower that needs a while to accept it can continue from there.
 	offeredIndex   uint64
@@ -56,7 +56,7 @@ func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
 		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log),
-		changeIndex: v.log.GetLastIndex(), needsMembershipReview: true,
+		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true,
 	}
 	e.leaderCount++
 	v.replica.isLeader.Store(true)
@@ -75,7 +75,8 @@ func (v *voter) rewindFollowers() {
 				index = min(index, report.last.Index)
 			}
 		}
-		if index = max(index, v.log.Base.Index); p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
+		index = max(index, v.log.Base.Index)
+		if p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
 			rejections = append(rejections, &pb.Message{
 				Type: pb.MsgAppResp.Enum(), From: new(uint64(p.id)), Term: new(v.getTerm()),
 				Reject: new(true), Index: new(progress.Next - 1), RejectHint: &index,
@@ -120,7 +121,8 @@ func (v *voter) proposeEntries(data ...[]byte) {
 	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
 	previous := v.log.GetLast()
 	v.stepRaft(m)
-	if v.processReady(); v.leader != nil && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
+	v.processReady()
+	if v.leader != nil && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
 		v.pipelineAppend(previous)
 	}
 }
@@ -161,7 +163,7 @@ func (v *voter) sendDirectMessage(p *peer, m *pb.Message) {
 	v.sendRaftMessage(m)
 }
 
-func (v *voter) reviewLeadership() (isActive bool) {
+func (v *voter) runLeaderTick() (isActive bool) {
 	r, e, l := v.replica, v.replica.engine, v.leader
 	v.releaseProposedBytes(r.ReleasedIndex)
 	if e.now >= l.nextCheckAt {
@@ -181,17 +183,17 @@ func (v *voter) reviewLeadership() (isActive bool) {
 		return true
 	}
 	if !l.isBestPossible {
-		l.isBestPossible = !v.reviewTransfer()
+		l.isBestPossible = !v.transferLeadershipIfDue()
 	}
-	if l.needsMembershipReview && v.canPropose() {
-		v.reviewMembership()
+	if l.needsMembershipCheck && v.canPropose() {
+		v.proposeMembershipChange()
 	}
-	return isActive || l.needsMembershipReview || !l.isBestPossible
+	return isActive || l.needsMembershipCheck || !l.isBestPossible
 }
 
-// reviewTransfer hands the range to a voter that is healthier, or equally healthy and of a better rank, and reports
+// transferLeadershipIfDue hands the range to a voter that is healthier, or equally healthy and of a better rank, and reports
 // whether that is pending. A voter that has just returned must be stable for a while first.
-func (v *voter) reviewTransfer() (isPending bool) {
+func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	r, e := v.replica, v.replica.engine
 	if e.isolatedSince != 0 && e.now.Sub(e.isolatedSince) < e.timing.Period/2 {
 		return true // The other voters probably elect a leader by themselves, whom a transfer would unseat.

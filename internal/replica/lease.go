@@ -31,7 +31,8 @@ func (r *replica) setCover(p *peer, isCovering bool, base uint64) {
 		l.ReplaceCover(isCovering, base, r.lease, r.Log.GetLastIndex())
 		r.raiseReleasedIndex(base)
 		r.invalidateLease()
-		if r.engine.unsweptCount = len(r.engine.replicaList); r.dependsOnPeer(p) {
+		r.engine.unsweptCount = len(r.engine.replicaList)
+		if r.dependsOnPeer(p) {
 			r.requestReroute()
 		}
 	}

@@ -14,9 +14,9 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	isUsable := e.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
 	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && isUsable && p.EchoAt != 0 {
 		if e.isOverloadRecent() && silence < 2*e.timing.Period {
-			p.lastFalseAlarmAt, p.overloadTimeout = e.now, min(2*silence, 2*e.timing.Period)
+			p.lastFalsePositiveAt, p.overloadTimeout = e.now, min(2*silence, 2*e.timing.Period)
 		} else if silence < e.timing.GetMaxRoundTrip() {
-			p.lastFalseAlarmAt, p.overloadTimeout = e.now, 0
+			p.lastFalsePositiveAt, p.overloadTimeout = e.now, 0
 		}
 	}
 	if !p.isResponsive() && (isUsable || p.isLive) {
@@ -36,14 +36,16 @@ func (e *Engine) hasTimelyMajority() bool {
 	return 2*e.timelyVoterCount > e.linkedVoterCount && !e.isOverloadRecent()
 }
 
-func (e *Engine) reviewLateness() {
+func (e *Engine) detectLateVoters() {
 	e.linkedVoterCount, e.timelyVoterCount, e.stalledVoterCount = 0, 0, 0
 	for _, p := range e.peerList {
 		if p.linkCount == 0 {
 			continue
 		}
-		if e.linkedVoterCount++; p.isLive && e.isTimely(p) {
-			if e.timelyVoterCount++; p.health == stalled && p != e.self {
+		e.linkedVoterCount++
+		if p.isLive && e.isTimely(p) {
+			e.timelyVoterCount++
+			if p.health == stalled && p != e.self {
 				e.stalledVoterCount++
 			}
 		}
@@ -69,20 +71,20 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 // getSilenceTimeout is longer while delay is a likelier cause of silence than failure, because needless
 // elections add to the load that caused the delay.
 func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
-	hadFalseAlarm := p.lastFalseAlarmAt != 0 && e.now.Sub(p.lastFalseAlarmAt) < 5*e.timing.Period
+	hadFalsePositive := p.lastFalsePositiveAt != 0 && e.now.Sub(p.lastFalsePositiveAt) < 5*e.timing.Period
 	switch {
-	case hadFalseAlarm && e.isOverloadRecent():
+	case hadFalsePositive && e.isOverloadRecent():
 		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
-	case hadFalseAlarm || e.shortOfCPUShare > 0.5 || e.isOverloadRecent():
+	case hadFalsePositive || e.shortOfCPUShare > 0.5 || e.isOverloadRecent():
 		return 2 * e.timing.GetSilenceTimeout()
 	default:
 		return e.timing.GetSilenceTimeout()
 	}
 }
 
-// reviewVoterPeers renews the leases, detects failed voters, and adapts the timing to the measured round trips.
+// renewLeases renews the leases, detects failed voters, and adapts the timing to the measured round trips.
 // stall is the time for which this process did not run, which is no evidence against a peer.
-func (e *Engine) reviewVoterPeers(stall time.Duration) {
+func (e *Engine) renewLeases(stall time.Duration) {
 	roundTrips := make([]time.Duration, 0, 16)
 	isMeasuring := false
 	for _, p := range e.peerList {
@@ -110,7 +112,7 @@ func (e *Engine) reviewVoterPeers(stall time.Duration) {
 			}
 		}
 	}
-	e.reviewLateness()
+	e.detectLateVoters()
 	if len(roundTrips) > 0 && !isMeasuring {
 		// A change costs an entry in every range, so it must be needed for a while.
 		needed := e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)

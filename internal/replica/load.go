@@ -22,7 +22,8 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Re
 			if size > maxSize {
 				return nil, 0, true
 			}
-			if records[index] = command.UnloadedRecord; size <= command.MaxReplySize {
+			records[index] = command.UnloadedRecord
+			if size <= command.MaxReplySize {
 				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte))
 				size += len(records[index].Value)
 			}

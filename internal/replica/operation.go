@@ -66,7 +66,7 @@ func (e *Engine) Submit(request *command.Request, done func(reply []byte, isLoca
 		e.countOutcome(request.IsReadOnly, result)
 		done(reply, result <= message.AnsweredInSite)
 	})
-	e.settleReplicas()
+	e.publishChanges()
 }
 
 func (e *Engine) countOutcome(isRead bool, result message.Outcome) {
@@ -89,7 +89,8 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 		limit *= 2
 	}
 	isOverloaded := e.operationBytes > limit
-	if e.operationBytes += op.getMemorySize(); isOverloaded {
+	e.operationBytes += op.getMemorySize()
+	if isOverloaded {
 		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
 	} else if op.needsEntry {
 		op.enterWindow()

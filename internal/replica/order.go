@@ -20,7 +20,8 @@ type uncertainWrite struct {
 
 func (op *operation) recordUncertainWrite() {
 	r, e := op.replica, op.replica.engine
-	if r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(clientTimeout); op.isPinned {
+	r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(clientTimeout)
+	if op.isPinned {
 		r.uncertainPath = nil // The path has failed twice. Otherwise its timeouts would renew the pin for ever.
 	}
 	for _, key := range op.request.Keys {

@@ -30,7 +30,7 @@ type peer struct {
 	linkCount    int           // The number of ranges to which this node subscribes there.
 	neededUntil  clock.Instant // Keeps the stream open, for liveness, without a link.
 	lease.ReplyTimes
-	lastFalseAlarmAt          clock.Instant // When the peer last answered just after it had timed out.
+	lastFalsePositiveAt       clock.Instant // When the peer last answered just after it had timed out.
 	overloadTimeout           time.Duration // Twice that silence, if the cluster was overloaded.
 	lastReplyAt               clock.Instant
 	replyDueAt                clock.Instant // The latest echo plus the longest round trip that leases allow.
@@ -58,7 +58,7 @@ type peer struct {
 	voterStream *voterStream
 	backoff     policy.Backoff
 
-	silenceBatch            uint64 // The log write whose silence report the Raft outbox has.
+	grantAgesBatch          uint64 // The log write whose silence report the Raft outbox has.
 	lastConfigurationSentAt clock.Instant
 }
 
@@ -110,7 +110,8 @@ func (e *Engine) sendOutbox(p *peer, channel transport.Channel) {
 	if len(payload) == 0 {
 		return
 	}
-	if p.outbox[channel] = payload[:0]; p == e.self || cap(payload) > 2*maxBatchBytes {
+	p.outbox[channel] = payload[:0]
+	if p == e.self || cap(payload) > 2*maxBatchBytes {
 		p.outbox[channel] = nil
 	}
 	e.sendMessage(p, channel, payload)

@@ -31,8 +31,8 @@ func (e *Engine) applyPlacement() {
 		if isPlaced := e.isPlaced(e.self.id, rangeID); isPlaced || e.replicas[index].Load() != nil {
 			r := e.getReplica(rangeID)
 			r.isPlaced = isPlaced
-			r.requestMembershipReview()
-			r.requestRelink()
+			r.requestMembershipCheck()
+			r.requestReconciliation()
 		}
 	}
 }
@@ -77,11 +77,11 @@ func (r *replica) getKnownVoters() []topology.NodeID {
 // isLeaving reports whether this node has no role in the range, and will discard any copy of it.
 func (r *replica) isLeaving() bool { return !r.isPlaced && r.voter == nil }
 
-// relink brings the voter role, the subscriptions and the feed source in line with the membership and the
+// reconcileSubscriptions brings the voter role, the subscriptions and the feed source in line with the membership and the
 // configuration. A holder that is no longer needed keeps acknowledging until it has left the roster.
-func (r *replica) relink() {
+func (r *replica) reconcileSubscriptions() {
 	e := r.engine
-	r.reviewVoterRole()
+	r.updateVoterRole()
 	var voters []topology.NodeID
 	var flags message.SubscriptionFlags
 	if r.IsLoaded && r.IsCopyInEpoch() {
@@ -97,7 +97,7 @@ func (r *replica) relink() {
 		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
 	case r.IsLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
 		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
-		r.requestRelink()
+		r.requestReconciliation()
 	case r.IsLoaded || len(r.links) > 0:
 		r.discardIntents()
 		r.discardState()
@@ -130,8 +130,8 @@ func (r *replica) relink() {
 	}
 }
 
-// reroute reconsiders the feed source and the leadership.
-func (r *replica) reroute() {
+// updateRoutes reconsiders the feed source and the leadership.
+func (r *replica) updateRoutes() {
 	if r.voter != nil && r.voter.leader != nil {
 		r.voter.leader.isBestPossible, r.voter.leader.hasLateVoter = false, true
 	}
@@ -164,9 +164,9 @@ func (r *replica) resubscribe(p *peer) {
 	}
 }
 
-// reviewVoterRole starts the voter role when the committed log assigns it, and ends it when nothing does.
+// updateVoterRole starts the voter role when the committed log assigns it, and ends it when nothing does.
 // A new voter has no Raft log, so it begins with recovery like one that lost its disk.
-func (r *replica) reviewVoterRole() {
+func (r *replica) updateVoterRole() {
 	if !r.IsLoaded || !r.IsCopyInEpoch() || r.Log.GetLast().IsBefore(r.removedAt) {
 		return
 	}
@@ -180,11 +180,11 @@ func (r *replica) reviewVoterRole() {
 		if r.hasDurableIndex(r.Log.Base.Index) {
 			v.remove()
 		}
-		r.requestRelink()
+		r.requestReconciliation()
 	case v == nil || isMember || r.GetCommittedMembership().RemovedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
 	case slices.Contains(v.log.LatestVoters, self) && r.Log.GetLast().IsBefore(v.log.GetLast()):
 	case r.isRemovalPending():
-		r.requestRelink()
+		r.requestReconciliation()
 	default:
 		v.remove()
 	}

@@ -48,7 +48,7 @@ func (r *replica) receiveProposal(p *proposal) {
 	}
 	v.proposals, e.proposalBytes = append(v.proposals, p), e.proposalBytes+p.getMemorySize()
 	v.markDirty()
-	r.activate()
+	r.scheduleTick()
 }
 
 // admitProposal reports whether the leader queues the proposal for its log.
@@ -101,7 +101,8 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 func (v *voter) processProposals() {
 	if v.leader == nil && v.hasWorkingLeader() {
 		v.dropProposals(func(p *proposal) bool {
-			if p.RelayCount++; p.RelayCount <= maxRelayCount {
+			p.RelayCount++
+			if p.RelayCount <= maxRelayCount {
 				v.replica.sendProposal(v.leaderPeer, p)
 			}
 			return true
@@ -123,7 +124,8 @@ func (v *voter) processProposals() {
 			v.replica.sendRefusal(p)
 			return true
 		}
-		if isBlocked = isBlocked || !e.admission.IsDue(e.now, p.ticket) || !v.loadRecords(p); isBlocked {
+		isBlocked = isBlocked || !e.admission.IsDue(e.now, p.ticket) || !v.loadRecords(p)
+		if isBlocked {
 			return false
 		}
 		next, err := v.evaluateProposal(p, batch, lead)

@@ -62,10 +62,12 @@ func (v *voter) receiveRaftMessage(m *pb.Message) {
 			v.receiveRejection(e.getPeer(topology.NodeID(m.GetFrom())))
 		}
 	case pb.MsgTimeoutNow:
-		if v.deferralEndsAt = 0; !v.resumeAppends() {
+		v.deferralEndsAt = 0
+		if !v.resumeAppends() {
 			return
 		}
-		if v.processReady(); m.GetTerm() == v.getTerm() && v.role == raft.StateFollower && v.isElectable() {
+		v.processReady()
+		if m.GetTerm() == v.getTerm() && v.role == raft.StateFollower && v.isElectable() {
 			v.campaign(true)
 		}
 		return
@@ -136,19 +138,19 @@ func (r *replica) acceptsTerm(term uint64) bool {
 }
 
 func (e *Engine) receiveVoterRecords(from *peer, d *message.Decoder) {
-	var silences message.Silences
+	var grantAges message.GrantAges
 	for d.ReadNext() {
 		switch d.Kind {
-		case message.SilencesKind:
-			silences = d.ReadSilences()
+		case message.GrantAgesKind:
+			grantAges = d.ReadGrantAges()
 		case message.RaftKind, message.DurableKind, message.LeaderlessKind, message.RecoveryQueryKind, message.RecoveryAnswerKind:
-			e.getReplica(d.Range).receiveVoterRecord(from, d, silences)
+			e.getReplica(d.Range).receiveVoterRecord(from, d, grantAges)
 		default:
 		}
 	}
 }
 
-func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, silences message.Silences) {
+func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, grantAges message.GrantAges) {
 	switch e := r.engine; d.Kind {
 	case message.RaftKind:
 		m := d.ReadRaft()
@@ -157,7 +159,7 @@ func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, silences me
 		}
 	case message.DurableKind:
 		if position := d.ReadPosition(); r.isVoting() && d.IsValid() {
-			r.voter.recordDurableAck(lease.DurableAck{Voter: from.id, Position: position, ReceivedAt: e.now, Silences: silences})
+			r.voter.recordDurableAck(lease.DurableAck{Voter: from.id, Position: position, ReceivedAt: e.now, GrantAges: grantAges})
 		}
 	case message.LeaderlessKind:
 		report := d.ReadLeaderless()

@@ -13,7 +13,7 @@ import (
 func (r *replica) startRead(op *operation) bool {
 	e, v := r.engine, r.view.Load()
 	if r.isChanged {
-		r.settle()
+		r.publishChanges()
 		v = r.view.Load()
 	}
 	if v.Generation == 0 {
@@ -34,7 +34,7 @@ func (r *replica) startRead(op *operation) bool {
 func (r *replica) addWaiter(op *operation) {
 	r.waiters = append(r.waiters, op)
 	r.markChanged()
-	r.activate()
+	r.scheduleTick()
 }
 
 // notifyWaiters continues the operations whose target is visible, or has proved not to be in the log.
@@ -56,7 +56,7 @@ func (r *replica) notifyWaiters() {
 func (r *replica) loadRead(op *operation) {
 	e, generation := r.engine, r.generation
 	r.loading, op.isLoading = append(r.loading, op), true
-	r.activate()
+	r.scheduleTick()
 	r.startLoad(op.request.Keys, func(records []storage.Record, visibleIndex uint64) {
 		op.isLoading = false // The next review removes it from r.loading.
 		switch {
@@ -72,8 +72,8 @@ func (r *replica) loadRead(op *operation) {
 	})
 }
 
-// reviewOperations applies the timeouts, and continues the reads that a majority has confirmed.
-func (r *replica) reviewOperations() (isActive bool) {
+// advanceOperations applies the timeouts, and continues the reads that a majority has confirmed.
+func (r *replica) advanceOperations() (isActive bool) {
 	e := r.engine
 	isOverdue := func(op *operation) bool {
 		if e.now > op.deadline {
@@ -85,9 +85,9 @@ func (r *replica) reviewOperations() (isActive bool) {
 	r.writes = slices.DeleteFunc(r.writes, isOverdue)
 	r.loading = slices.DeleteFunc(r.loading, func(op *operation) bool { return !op.isLoading || isOverdue(op) })
 	if len(r.writes) > 0 {
-		r.reviewWrites()
+		r.resendWritesIfDue()
 	}
-	r.reviewHeldWrites()
+	r.routeHeldWrites()
 	if len(r.unconfirmed) > 0 {
 		// Rule R4: replies to requests that were sent after the read arrived replace the duration and the roster.
 		q := r.buildQuorum()

@@ -13,15 +13,15 @@ import (
 	"leasekv/internal/topology"
 )
 
-func (r *replica) requestMembershipReview() {
+func (r *replica) requestMembershipCheck() {
 	if r.voter != nil && r.voter.leader != nil {
-		r.voter.leader.needsMembershipReview = true
-		r.activate()
+		r.voter.leader.needsMembershipCheck = true
+		r.scheduleTick()
 	}
 }
 
-// reviewMembership proposes the next change of the roster or the voter set, once the previous one is released.
-func (v *voter) reviewMembership() {
+// proposeMembershipChange proposes the next change of the roster or the voter set, once the previous one is released.
+func (v *voter) proposeMembershipChange() {
 	r, e, l := v.replica, v.replica.engine, v.leader
 	if !r.IsLoaded || min(r.ReleasedIndex, r.Log.GetLastIndex(), v.appliedIndex) < l.changeIndex || e.tickBudget.rosterChanges <= 0 {
 		return
@@ -36,7 +36,7 @@ func (v *voter) reviewMembership() {
 		v.proposeEntries(rangelog.EncodeRosterChange(changes))
 		e.counters.RosterChangeCount++
 	case slices.Equal(current.Voters, configured):
-		l.needsMembershipReview = current.IsForming
+		l.needsMembershipCheck = current.IsForming
 		return
 	case !v.proposeVoterChange(current.Voters, configured):
 		return

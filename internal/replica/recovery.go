@@ -83,7 +83,7 @@ func (v *voter) resetLog(base storage.Position, voters []topology.NodeID) {
 	v.log.HardState = storage.HardState{Term: term, Commit: base.Index}
 }
 
-func (v *voter) reviewRecovery() {
+func (v *voter) advanceRecovery() {
 	r, e, state := v.replica, v.replica.engine, v.recovery
 	if state.isWriting {
 		return
@@ -244,7 +244,7 @@ func (v *voter) contactNodes(nodes []topology.NodeID) {
 	for _, id := range nodes {
 		if !slices.Contains(v.recovery.extraVoters, id) {
 			v.recovery.extraVoters = append(v.recovery.extraVoters, id)
-			v.replica.requestRelink()
+			v.replica.requestReconciliation()
 		}
 	}
 }
@@ -294,7 +294,7 @@ func (v *voter) finishRecovery() {
 	r.engine.counters.RecoveryCount++
 	state.isDecided, state.answers = true, nil
 	r.setBlockage(recovery.Blockage{})
-	v.reviewRecovery()
+	v.advanceRecovery()
 }
 
 // writeRecoveredLog replaces the stored log by the one in memory, and then starts Raft.

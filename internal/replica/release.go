@@ -14,9 +14,9 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
 		outbox := e.getOutbox(p, transport.RaftChannel)
-		if p.silenceBatch != e.logBatchNumber || len(*outbox) == 0 {
-			p.silenceBatch = e.logBatchNumber
-			*outbox = e.listSilences().AppendTo(*outbox)
+		if p.grantAgesBatch != e.logBatchNumber || len(*outbox) == 0 {
+			p.grantAgesBatch = e.logBatchNumber
+			*outbox = e.listGrantAges().AppendTo(*outbox)
 		}
 		*outbox = message.Durable(position).AppendTo(*outbox, v.replica.id)
 	}
@@ -55,7 +55,7 @@ func (v *voter) advanceRelease() {
 	if releasedIndex < r.Log.GetLastIndex() {
 		// The wait may end without a message.
 		v.blockerExpiresAt = blockerExpiresAt
-		r.activate()
+		r.scheduleTick()
 		if v.isExpiryNear() {
 			v.requestStep()
 		}

@@ -22,9 +22,9 @@ type replica struct {
 	view     atomic.Pointer[lease.View]
 	isLeader atomic.Bool
 
-	isChanged, isActive, isTimed                bool // Membership of the engine's lists.
-	needsRelink, needsReroute, needsLeaseUpdate bool
-	isPlaced                                    bool // The configuration assigns the range to this node.
+	isChanged, isActive, isTimed                        bool // Membership of the engine's lists.
+	needsReconciliation, needsReroute, needsLeaseUpdate bool
+	isPlaced                                            bool // The configuration assigns the range to this node.
 
 	rangelog.Copy
 	// generation changes whenever the stored keys are replaced other than by applying the log.
@@ -69,7 +69,7 @@ type replica struct {
 	digests              *digestRound
 }
 
-// markChanged schedules settle, which publishes the change to readers.
+// markChanged schedules publishChanges, which publishes the change to readers.
 func (r *replica) markChanged() {
 	if !r.isChanged {
 		r.isChanged = true
@@ -77,22 +77,22 @@ func (r *replica) markChanged() {
 	}
 }
 
-// activate schedules review.
-func (r *replica) activate() {
+// scheduleTick schedules runTick.
+func (r *replica) scheduleTick() {
 	if !r.isActive {
 		r.isActive = true
 		r.engine.activeReplicas = append(r.engine.activeReplicas, r)
 	}
 }
 
-func (r *replica) requestRelink() {
-	r.needsRelink = true
+func (r *replica) requestReconciliation() {
+	r.needsReconciliation = true
 	r.requestReroute()
 }
 
 func (r *replica) requestReroute() {
 	r.needsReroute = true
-	r.activate()
+	r.scheduleTick()
 }
 
 func (r *replica) invalidateLease() {
@@ -132,7 +132,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	r.abandonWrites()
 	r.requestCheckpoint()
 	r.invalidateLease()
-	r.requestRelink()
+	r.requestReconciliation()
 	r.lastProgressAt = r.engine.now
 	if r.isVoting() {
 		r.voter.requestStep()
@@ -150,7 +150,7 @@ func (r *replica) discardState() {
 	r.publishView()
 	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})
 	r.invalidateLease()
-	r.requestRelink()
+	r.requestReconciliation()
 }
 
 // canExtendLog reports whether appendCommitted may be called. A slow disk stops the log, which bounds its memory.
@@ -168,7 +168,7 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 	if next.Membership != preceding {
 		r.invalidateLease()
 		if next.Kind == rangelog.VoterEntry || preceding.RemovedVoter != 0 || !r.isPlaced {
-			r.requestRelink()
+			r.requestReconciliation()
 		}
 	}
 	if next.Request.Origin == r.engine.processID {
@@ -185,13 +185,13 @@ func (r *replica) raiseReleasedIndex(index uint64) {
 		r.ReleasedIndex = index
 		r.markChanged()
 		if index > r.Log.GetLastIndex() {
-			r.activate()
+			r.scheduleTick()
 		}
 	}
 }
 
-// settle derives everything that follows from a change of the log, the intents or the released index.
-func (r *replica) settle() {
+// publishChanges derives everything that follows from a change of the log, the intents or the released index.
+func (r *replica) publishChanges() {
 	if v := r.voter; r.hasUncheckedCopy && v != nil && !v.isStopped() {
 		v.checkCopies()
 	}
@@ -240,7 +240,8 @@ func (e *Engine) getVisibilityTime(scheduled *rangelog.Entry) clock.Instant {
 func (r *replica) advanceVisibility() {
 	for next := r.getNextReleased(); next != nil; next = r.getNextReleased() {
 		if visibleAt := r.engine.getVisibilityTime(next); visibleAt > r.engine.now {
-			if r.activate(); len(r.waiters) > 0 {
+			r.scheduleTick()
+			if len(r.waiters) > 0 {
 				r.scheduleWake(visibleAt)
 			}
 			return
@@ -261,7 +262,8 @@ func (r *replica) scheduleWake(wakeAt clock.Instant) {
 func (e *Engine) wakeTimedReplicas() {
 	e.nextWakeAt = clock.Never
 	e.timedReplicas = slices.DeleteFunc(e.timedReplicas, func(r *replica) bool {
-		if r.isTimed = r.wakeAt > e.now; r.isTimed {
+		r.isTimed = r.wakeAt > e.now
+		if r.isTimed {
 			e.nextWakeAt = min(e.nextWakeAt, r.wakeAt)
 		} else {
 			r.markChanged()
@@ -270,30 +272,31 @@ func (e *Engine) wakeTimedReplicas() {
 	})
 }
 
-// review does the range's periodic work, and reports whether more may follow without a further event.
-func (r *replica) review() (isActive bool) {
-	if r.needsRelink {
-		r.needsRelink = false
-		r.relink()
+// runTick does the range's periodic work, and reports whether more may follow without a further event.
+func (r *replica) runTick() (isActive bool) {
+	if r.needsReconciliation {
+		r.needsReconciliation = false
+		r.reconcileSubscriptions()
 	}
 	if r.needsReroute {
 		r.needsReroute = false
-		r.reroute()
+		r.updateRoutes()
 	}
 	if next := r.getNextReleased(); next != nil {
-		if isActive = r.engine.getVisibilityTime(next) > r.engine.now; !isActive {
+		isActive = r.engine.getVisibilityTime(next) > r.engine.now
+		if !isActive {
 			r.markChanged()
 		}
 	}
-	isActive = r.reviewFeed() || isActive
+	isActive = r.checkFeedProgress() || isActive
 	r.checkMissingCopy()
-	isActive = r.reviewOperations() || isActive
+	isActive = r.advanceOperations() || isActive
 	isActive = r.resumption != nil && r.resumeIfDue() || isActive
 	if r.voter != nil {
 		if r.fedIndex != r.Log.GetLastIndex() {
 			r.pushFeeds()
 		}
-		isActive = r.voter.review() || isActive
+		isActive = r.voter.runTick() || isActive
 	}
 	return isActive
 }

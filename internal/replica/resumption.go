@@ -74,7 +74,7 @@ func (e *Engine) StopVoters(fences []disaster.Fence, done func()) {
 		}
 	}
 	e.queueLogUpdate(nil, done)
-	e.settleReplicas()
+	e.publishChanges()
 }
 
 // ResumeRanges begins the epochs once the earlier leases have expired. The caller has stopped the earlier voters.
@@ -84,7 +84,7 @@ func (e *Engine) ResumeRanges(resumptions []disaster.Resumption) {
 		if int(order.Range) < len(e.replicas) {
 			r := e.getReplica(order.Range)
 			r.resumption = &resumption{order, e.now}
-			r.activate()
+			r.scheduleTick()
 		}
 	}
 }

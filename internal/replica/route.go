@@ -27,7 +27,7 @@ func (op *operation) routeRead() {
 		op.forward(target)
 	} else if r.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority()) {
 		r.unconfirmed = append(r.unconfirmed, op)
-		r.activate()
+		r.scheduleTick()
 	} else {
 		op.refuse()
 	}
@@ -95,8 +95,8 @@ func (r *replica) isDrainingForwards() bool {
 	return !isTargetUsable || r.canOriginate() && r.forwardPeer != r.getPinnedPath()
 }
 
-// reviewHeldWrites routes the held writes once none is in progress on the previous path.
-func (r *replica) reviewHeldWrites() {
+// routeHeldWrites routes the held writes once none is in progress on the previous path.
+func (r *replica) routeHeldWrites() {
 	held := slices.DeleteFunc(r.heldWrites, func(op *operation) bool {
 		if r.engine.now > op.deadline {
 			op.finish(command.EncodeTryAgain("timeout while the key's range moved to another node"), message.Refused)
@@ -107,7 +107,8 @@ func (r *replica) reviewHeldWrites() {
 		(r.engine.hasFailed(r.forwardPeer) || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
 		r.abandonForwards()
 	}
-	if r.heldWrites = held; !r.isDrainingForwards() && !r.isDrainingProposals() {
+	r.heldWrites = held
+	if !r.isDrainingForwards() && !r.isDrainingProposals() {
 		r.heldWrites = nil
 		for _, op := range held {
 			op.route()

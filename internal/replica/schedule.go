@@ -84,7 +84,8 @@ func (e *Engine) updateLead() {
 	if !e.options.Visibility.LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
 	}
-	if e.lead = lead + time.Millisecond; e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
+	e.lead = lead + time.Millisecond
+	if e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
 		e.lead += e.flushInterval
 	}
 	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
@@ -107,7 +108,8 @@ func (e *Engine) getNextVisibleAt(lead time.Duration) int64 {
 // openBatch decides whether this flush proposes the scheduled writes. All writes of one step of the grid become visible
 // together, so they lose nothing by waiting for its last flush, and then share their messages and syncs.
 func (e *Engine) openBatch() {
-	if e.isBatchOpen = true; e.wall.IsBounded() && e.grid >= 2*e.flushInterval {
+	e.isBatchOpen = true
+	if e.wall.IsBounded() && e.grid >= 2*e.flushInterval {
 		remaining := time.Duration(e.getNextVisibleAt(e.lead)-e.wall.Latest) - e.lead
 		// A flush that is too late for its step proposes anyway, or late timers could hold the writes for ever.
 		isOverdue := len(e.batchedVoters) > 0 && e.now >= e.nextBatchAt

@@ -23,7 +23,8 @@ func (e *Engine) GetStatus() status.Protocol {
 	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.lead)
 	}
-	if result.IsCongested = e.isCongested; e.leaderCount > 0 {
+	result.IsCongested = e.isCongested
+	if e.leaderCount > 0 {
 		result.WriteRateLimit = e.admission.GetRate()
 	}
 	blocking := map[topology.NodeID]time.Duration{}

@@ -40,7 +40,8 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 			return false
 		}
 		var err error
-		if records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer); err != nil {
+		records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
+		if err != nil {
 			r.engine.options.Host.Fail(fmt.Errorf("read from range %d: %w", r.id, err))
 			return false
 		}

@@ -59,7 +59,7 @@ func (r *replica) isVoting() bool { return r.voter != nil && r.voter.rawNode != 
 func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *voter {
 	r.voter = &voter{replica: r, epoch: epoch, recovery: &recoveryState{logState: logState, startedAt: r.engine.now}}
 	r.requestCheckpoint()
-	r.requestRelink()
+	r.requestReconciliation()
 	return r.voter
 }
 
@@ -79,7 +79,7 @@ func (v *voter) startRaft() {
 	r.setBlockage(recovery.Blockage{})
 	v.coverSubscribers()
 	v.markDirty()
-	r.requestRelink()
+	r.requestReconciliation()
 }
 
 func (v *voter) stopRaft() {
@@ -173,7 +173,7 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 		update.Clear, update.Base = true, new(consensus.BuildSnapshotBase(ready.Snapshot.GetMetadata()))
 		v.log, v.appliedIndex, v.appliedVoters = consensus.NewRaftLog(*update.Base), update.Base.Index, update.Base.Voters
 		v.coverSubscribers()
-		v.replica.requestRelink()
+		v.replica.requestReconciliation()
 	}
 	v.log.HardState, update.HardState = hardState, hardState
 	for _, raftEntry := range ready.Entries {
@@ -189,7 +189,7 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 	}
 	if len(ready.Entries) > 0 {
 		update.Entries = consensus.BuildLogEntries(v.log.Entries[len(v.log.Entries)-len(ready.Entries):])
-		v.replica.activate()
+		v.replica.scheduleTick()
 	} else if !update.Clear && hardState.Term == previous.Term && hardState.Vote == previous.Vote {
 		return nil, nil // The commit index alone is written with the next update.
 	}
@@ -224,11 +224,11 @@ func (v *voter) applyEntries(m *pb.Message) {
 			applied := v.log.GetEntry(v.appliedIndex)
 			v.rawNode.ApplyConfChange(consensus.BuildConfChange(applied.Change, nil))
 			v.appliedVoters = applied.Change.Voters
-			v.replica.requestRelink()
+			v.replica.requestReconciliation()
 		}
 	}
 	if v.appliedIndex > v.replica.Log.GetLastIndex() {
-		v.replica.activate()
+		v.replica.scheduleTick()
 	}
 	for _, response := range m.GetResponses() {
 		v.stepRaft(response)
@@ -241,7 +241,8 @@ func (v *voter) compactLog(index uint64) (isDone bool) {
 	if v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
 		return false
 	}
-	if index = min(index, v.appliedIndex); v.rawNode != nil && index > v.log.Base.Index {
+	index = min(index, v.appliedIndex)
+	if v.rawNode != nil && index > v.log.Base.Index {
 		base := v.log.GetBase(index)
 		v.log.DropPrefix(index)
 		v.log.BaseVoters = base.Voters
@@ -250,7 +251,7 @@ func (v *voter) compactLog(index uint64) (isDone bool) {
 	return true
 }
 
-func (v *voter) review() (isActive bool) {
+func (v *voter) runTick() (isActive bool) {
 	if v.isStopped() {
 		return false
 	}
@@ -259,7 +260,7 @@ func (v *voter) review() (isActive bool) {
 		return false
 	}
 	if v.rawNode == nil {
-		v.reviewRecovery()
+		v.advanceRecovery()
 		return true
 	}
 	if !v.resumeAppends() {
@@ -269,7 +270,8 @@ func (v *voter) review() (isActive bool) {
 	if v.isRaftDirty {
 		v.processReady()
 	}
-	if isActive = v.replica.ReleasedIndex < v.replica.Log.GetLastIndex(); isActive && v.isExpiryNear() {
+	isActive = v.replica.ReleasedIndex < v.replica.Log.GetLastIndex()
+	if isActive && v.isExpiryNear() {
 		v.requestStep()
 	}
 	if v.appliedIndex > v.replica.Log.GetLastIndex() && v.replica.IsLoaded {
@@ -282,10 +284,10 @@ func (v *voter) review() (isActive bool) {
 		isActive = true
 	}
 	if v.leader != nil {
-		return v.reviewLeadership() || isActive
+		return v.runLeaderTick() || isActive
 	}
 	v.learnVoterChange()
-	return v.reviewElection() || isActive
+	return v.advanceElection() || isActive
 }
 
 // learnVoterChange tells Raft of a committed voter change that only the feed has reported. Otherwise voters

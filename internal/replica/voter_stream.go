@@ -73,7 +73,8 @@ func (r *replica) findSubscriber(node topology.NodeID) *subscriber {
 func (r *replica) findSubscriberNear(node topology.NodeID, index *int) *subscriber {
 	if *index >= len(r.subscribers) || r.subscribers[*index].node != node {
 		var isFound bool
-		if *index, isFound = r.searchSubscribers(node); !isFound {
+		*index, isFound = r.searchSubscribers(node)
+		if !isFound {
 			return nil
 		}
 	}
@@ -88,7 +89,7 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 	}
 	holder := &r.subscribers[index]
 	if (holder.flags^flags)&(message.IsVoterFlag|message.IsRequiredFlag) != 0 {
-		r.requestRelink()
+		r.requestReconciliation()
 	}
 	holder.flags = flags
 	r.receiveCopyReport(holder, report)
@@ -100,18 +101,18 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:
 		r.writeVoterRecord(s, message.Blockage(r.blockage))
 	}
-	r.requestMembershipReview()
+	r.requestMembershipCheck()
 }
 
 func (r *replica) removeSubscriber(node topology.NodeID) {
 	if index, isFound := r.searchSubscribers(node); isFound {
 		if r.subscribers[index].flags&(message.IsVoterFlag|message.IsRequiredFlag) != 0 {
-			r.requestRelink()
+			r.requestReconciliation()
 		}
 		r.subscribers[index].stopFeed()
 		r.subscribers[index].stream.subscriptionCount--
 		r.subscribers = slices.Delete(r.subscribers, index, index+1)
-		r.requestMembershipReview()
+		r.requestMembershipCheck()
 	}
 }
 
@@ -130,7 +131,8 @@ func (r *replica) broadcastRecord(record message.Record) {
 func (r *replica) broadcastBytes(record []byte, isUrgent bool) {
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		if s.records = append(s.records, record...); isUrgent {
+		s.records = append(s.records, record...)
+		if isUrgent {
 			r.engine.requireArrival(&s.deadline, 0, 0)
 		}
 	}
@@ -197,7 +199,7 @@ func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport
 	e.recordSnapshotProgress(s, report.SnapshotBytes)
 	e.resumeFeeds(s, report.FeedOffset)
 	if grantDuration := min(report.GrantDuration, e.timing.GetMaxGrantDuration()); grantDuration != s.grantDuration {
-		s.grantDuration, e.needsMembershipReview = grantDuration, true
+		s.grantDuration, e.needsMembershipCheck = grantDuration, true
 	}
 }
 

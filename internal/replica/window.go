@@ -13,8 +13,8 @@ import (
 const maxWindowDelay = 1500 * time.Millisecond
 
 // writeWindow bounds this node's writes in progress at one leader, by the share of its rate that the leader has
-// assigned. The excess waits, or is refused, here: a refusal by the leader would first carry the value across the
-// world, and forty origins that retry would overload the leader with nothing else.
+// assigned. The excess waits, or is refused, here: a refusal by the leader would first send the value over the
+// WAN, and forty origins that retry would overload the leader with nothing else.
 type writeWindow struct {
 	limit, used, queued policy.Ticket
 	// The first queue has the writes that are alone on their connections, so that a pipelined bulk load does not
@@ -63,7 +63,8 @@ func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
 			return
 		}
 		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()
-		if op.replica.windowCount--; isOverdue {
+		op.replica.windowCount--
+		if isOverdue {
 			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
 		} else {
 			op.window, w.used = w, w.used+op.getCost()

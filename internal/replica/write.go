@@ -34,12 +34,12 @@ func (r *replica) startWrite(op *operation) {
 	if !op.enterPath(r.engine.self) {
 		return
 	}
-	r.reviewWrites()
+	r.resendWritesIfDue()
 	r.engine.lastSequence++
 	op.sequence = r.engine.lastSequence
 	r.writes = append(r.writes, op)
 	r.sendWrite(len(r.writes) - 1)
-	r.activate()
+	r.scheduleTick()
 }
 
 // sendWrite sends a write to the leader. Without one it goes to every voter, so that it is already there when one
@@ -77,8 +77,8 @@ func (e *Engine) getResendTimeout(target *peer) time.Duration {
 	return min(2*max(target.maxHolderRoundTrip, e.maxRoundTrip)+e.timing.GetSilenceTimeout(), e.timing.Period)
 }
 
-// reviewWrites sends the writes again if the leader has failed, or if the oldest may have been lost.
-func (r *replica) reviewWrites() {
+// resendWritesIfDue sends the writes again if the leader has failed, or if the oldest may have been lost.
+func (r *replica) resendWritesIfDue() {
 	e := r.engine
 	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.getResendTimeout(r.writeTarget) {
 		r.resendWrites()

@@ -16,7 +16,7 @@ func (s *simulation) getConvergenceTimeout() time.Duration { return 40 * s.lease
 // checkLiveness lets the faults end, and requires that every node serves, also with a minority of the voters down.
 func (s *simulation) checkLiveness() {
 	s.tracef("the liveness phase starts")
-	s.reviewRecoveries()
+	s.updateLossState()
 	hasMinorityDown := s.drawChance(0.4)
 	// A recovery or a voter change may need every voter (rules R6 and R7), so those finish first.
 	isSettled := s.cluster.Version == 1 && !s.hasOperatorActed && len(s.selectNodes(func(n *node) bool { return n.isRecovering })) == 0

@@ -113,7 +113,7 @@ func (s *simulation) findMembershipProblem() string {
 // changeMembership makes a random change that an operator may make. A node leaves the configuration only if it
 // is a voter in no range, or as the single failure of a cluster that tolerates one.
 func (s *simulation) changeMembership() {
-	s.reviewRecoveries()
+	s.updateLossState()
 	if s.isReplacingVoter {
 		return
 	}

@@ -53,7 +53,7 @@ var mutations = []mutation{
 	{"r3-ack-before-durability", "replica/voter.go", "appended = last\n", "v.broadcastDurableAck(last)\n"},
 
 	{"r4-view-older-than-grant", "replica/view.go", "v = r.view.Load()", ""},
-	{"r4-grant-before-view", "replica/holder_stream.go", "e.settleReplicas()", ""},
+	{"r4-grant-before-view", "replica/holder_stream.go", "e.publishChanges()", ""},
 	{"r4-no-lease-check", "replica/view.go", "if !group.IsValid(reading.Elapsed) {", "if group == nil {"},
 	{"r4-intents-ignored", "core/lease/view.go", "index := len(v.Intents) - 1; index >= 0", "index := -1; index >= 0"},
 	{"r4-last-intent-only", "core/lease/view.go", "index := len(v.Intents) - 1; index >= 0", "index := len(v.Intents) - 1; index >= max(len(v.Intents)-1, 0)"},

@@ -66,7 +66,7 @@ func (s *simulation) drawRestoredDisk(n *node, age float64) disk {
 // mayLoseDisks reports whether the run allows the nodes to lose their data. It suspends the checks if more than a
 // minority of some voter set could then lack its data, or if isExcessive says so.
 func (s *simulation) mayLoseDisks(isExcessive bool, nodes ...*node) bool {
-	s.reviewRecoveries()
+	s.updateLossState()
 	lostCount := len(s.selectNodes(func(n *node) bool { return n.hasLostData || slices.Contains(nodes, n) }))
 	if s.isReplacingVoter {
 		lostCount++
@@ -122,7 +122,7 @@ func (s *simulation) restoreManyDisks(target *node, downtime time.Duration) {
 // changeHost moves the node to a spare host, or back to one that it has left, whose data and runtime directories still
 // agree that the disk is intact.
 func (s *simulation) changeHost(n *node, downtime time.Duration) {
-	s.reviewRecoveries()
+	s.updateLossState()
 	index := s.random.IntN(len(n.formerHosts) + 1)
 	var isExcessive bool
 	if index < len(n.formerHosts) {
@@ -156,15 +156,15 @@ func (s *simulation) restoreMachine(n *node, downtime time.Duration) {
 
 // cutPower also loses the proof that the disk is intact, so the node recovers by rule R6.
 func (s *simulation) cutPower(n *node, downtime time.Duration) {
-	s.reviewRecoveries()
+	s.updateLossState()
 	s.isOperatorOnCall = s.isOperatorOnCall || s.isReplacingVoter
 	s.restartNode(n, downtime)
 	n.disk.log.Reopen(false)
 	n.isRecovering = true
 }
 
-// reviewRecoveries notes the recoveries and the membership changes that have finished.
-func (s *simulation) reviewRecoveries() {
+// updateLossState notes the recoveries and the membership changes that have finished.
+func (s *simulation) updateLossState() {
 	for _, p := range s.listProcesses() {
 		if n := p.node; n.isRecovering && p.cluster.Version == s.cluster.Version {
 			if status := p.engine.GetStatus(); status.RecoveringRangeCount+status.MovingRangeCount == 0 && status.LeasedRangeCount == status.RangeCount {

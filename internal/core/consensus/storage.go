@@ -28,7 +28,8 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
 	var entries []*pb.Entry
 	var size uint64
 	for _, e := range s.log.GetEntriesAfter(low - 1)[:high-low] {
-		if size += uint64(len(e.Data)) + 32; size > maxSize && len(entries) > 0 {
+		size += uint64(len(e.Data)) + 32
+		if size > maxSize && len(entries) > 0 {
 			break
 		}
 		raftEntry, err := getRaftEntry(e)

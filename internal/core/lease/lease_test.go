@@ -61,7 +61,7 @@ func TestLeaseExpiry(t *testing.T) {
 func TestRelease(t *testing.T) {
 	position := storage.Position{Term: 2, Index: 11}
 	silentAck := func(voter topology.NodeID, term uint64) DurableAck {
-		return DurableAck{Position: storage.Position{Term: term, Index: 11}, Voter: voter, ReceivedAt: 10 * second, Silences: []Silence{{process, 2 * time.Second}}}
+		return DurableAck{Position: storage.Position{Term: term, Index: 11}, Voter: voter, ReceivedAt: 10 * second, GrantAges: []GrantAge{{process, 2 * time.Second}}}
 	}
 	for name, test := range map[string]struct {
 		acknowledged storage.Position

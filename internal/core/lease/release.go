@@ -17,12 +17,12 @@ type DurableAck struct {
 	storage.Position
 	Voter      topology.NodeID
 	ReceivedAt clock.Instant
-	Silences   []Silence
+	GrantAges  []GrantAge
 }
 
 // getGrantAge returns a lower bound of the time since the voter last granted to process without the intents.
 func (a *DurableAck) getGrantAge(now clock.Reading, process rangelog.ProcessID) time.Duration {
-	for _, s := range a.Silences {
+	for _, s := range a.GrantAges {
 		if s.Process == process {
 			return now.GetMinAge(a.ReceivedAt) + s.Age
 		}
@@ -30,8 +30,8 @@ func (a *DurableAck) getGrantAge(now clock.Reading, process rangelog.ProcessID) 
 	return now.GetMinAge(a.ReceivedAt)
 }
 
-// Silence says that a voter has not granted to a holder process for at least age.
-type Silence struct {
+// GrantAge says that a voter has not granted to a holder process for at least age.
+type GrantAge struct {
 	Process rangelog.ProcessID
 	Age     time.Duration
 }

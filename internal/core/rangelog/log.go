@@ -41,7 +41,8 @@ func (l *Log) HasPosition(position storage.Position) bool {
 func (l *Log) DropPrefix(index uint64) {
 	droppedCount, rest := int(index-l.Base.Index), l.GetEntriesAfter(index)
 	l.Base = l.GetPosition(index)
-	if l.Entries = rest; len(rest) <= 8*droppedCount {
+	l.Entries = rest
+	if len(rest) <= 8*droppedCount {
 		l.Entries = append([]*Entry(nil), rest...)
 	}
 }
