@@ -161,7 +161,7 @@ func (v *voter) assignTicket(p *proposal) bool {
 	switch {
 	case v.isDelayedByElection(p), p.IsUnpipelined && e.admission.PassQueue(e.now, len(p.Payload)):
 		p.ticket = policy.PriorityTicket
-	case e.admission.IsFull(e.now, queueFactor):
+	case e.options.PolicyOverride.ApplyToChoice(e.admission.IsFull(e.now, queueFactor)):
 		return false
 	default:
 		p.ticket = e.admission.IssueTicket(len(p.Payload))

@@ -170,7 +170,7 @@ func (v *voter) advanceElection() (isLeaderless bool) {
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
 		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*interval
 	})
-	if v.hasWorkingLeader() {
+	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
 		v.electableSince, v.lastReportAt = 0, 0
 		return len(v.reports)+len(v.deferredAppends) > 0
 	}
@@ -185,7 +185,7 @@ func (v *voter) advanceElection() (isLeaderless bool) {
 	} else if v.electableSince == 0 {
 		v.electableSince = e.now
 	}
-	if e.tickBudget.campaigns > 0 && v.electableSince != 0 && e.now.Sub(v.electableSince) >= v.getCampaignDelay() {
+	if e.tickBudget.campaigns > 0 && e.options.PolicyOverride.ApplyToChoice(v.electableSince != 0 && e.now.Sub(v.electableSince) >= v.getCampaignDelay()) {
 		term := v.getTerm()
 		v.campaign(false)
 		if v.getTerm() != term {

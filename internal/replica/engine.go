@@ -70,6 +70,8 @@ type Options struct {
 	SiteAsymmetries map[string]time.Duration
 	// IsLogRolledBack is set if the ranges that Log marks as recovering are known to lack something, not only without proof.
 	IsLogRolledBack bool
+	// PolicyOverride is nil except in simulations.
+	PolicyOverride policy.Override
 
 	Clock   clock.Source
 	Random  *rand.Rand

@@ -124,7 +124,7 @@ func (r *replica) chooseSource() {
 			return
 		}
 		isUsable := l.peer == e.self && r.canFeedItself() || l.peer != e.self && l.peer.isResponsive()
-		if isUsable && (best == nil || r.getSourceCost(l) < r.getSourceCost(best)) {
+		if isUsable && (best == nil || e.options.PolicyOverride.ApplyToChoice(r.getSourceCost(l) < r.getSourceCost(best))) {
 			best = l
 		}
 	}

@@ -47,7 +47,7 @@ func (e *Engine) getGrantee(node topology.NodeID, process rangelog.ProcessID) *g
 // slow, half-connected or flapping holder is excluded here, for all ranges at once.
 func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*e.timing.GetRenewalInterval()
-	if confirmedAt == 0 || e.now.Sub(confirmedAt) > maxDelay || s.grantDuration == 0 {
+	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.now.Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
 		s.responsiveSince = 0
 		return
 	}
@@ -57,7 +57,7 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 	if !s.isGranted {
 		// A holder that a majority grants to delays writes anyway. Withholding would only make its lease depend on
 		// every one of those voters.
-		if !s.hasLease && s.peer.backoff.IsWithheld(e.now, s.responsiveSince) {
+		if e.options.PolicyOverride.ApplyToChoice(!s.hasLease && s.peer.backoff.IsWithheld(e.now, s.responsiveSince)) {
 			return
 		}
 		s.isGranted, e.needsMembershipCheck, e.lastPeerChangeAt = true, true, e.now

@@ -98,7 +98,7 @@ func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 		SnapshotBytes: s.snapshotBytes, FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
 	}
 	if e.drainStartedAt == 0 && p.linkCount > 0 {
-		report.GrantDuration = e.grantDuration
+		report.GrantDuration = e.options.PolicyOverride.ApplyToDuration(e.grantDuration, e.timing.Period)
 	}
 	return report
 }

@@ -100,7 +100,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		if stall > 0 {
 			p.lastReplyAt, p.replyDueAt = p.lastReplyAt.Add(stall), p.replyDueAt.Add(stall)
 		}
-		if timeoutAt := p.lastReplyAt.Add(e.getSilenceTimeout(p)); p.isLive && e.now >= timeoutAt {
+		if timeoutAt := p.lastReplyAt.Add(e.getSilenceTimeout(p)); p.isLive && (e.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
 			e.setLiveness(p, false)
 		} else if p.isLive {
 			e.nextTickAt = min(e.nextTickAt, timeoutAt)

@@ -146,7 +146,7 @@ func (v *voter) getBatchLead() time.Duration {
 			lead = min(lead, max(e.timing.GetFailoverBudget()-e.now.Sub(p.startedAt), e.maxHolderRoundTrip))
 		}
 	}
-	return lead
+	return e.options.PolicyOverride.ApplyToDuration(lead, e.timing.GetMaxLead())
 }
 
 // scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not

@@ -108,6 +108,7 @@ var faultKinds = []faultKind{
 			s.sendBulkWrites()
 		}
 	}},
+	{"random policy", (*simulation).randomizePolicies},
 	{"membership change", func(s *simulation, _ *node, _ time.Duration) { s.changeMembership() }},
 }
 

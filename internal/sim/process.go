@@ -17,10 +17,11 @@ const wallEpoch = 1_800_000_000 * int64(time.Second)
 
 // node is a machine: what outlives a process.
 type node struct {
-	id      topology.NodeID
-	site    string
-	process *process // Nil while the node is down.
-	disk    disk
+	id          topology.NodeID
+	site        string
+	process     *process // Nil while the node is down.
+	disk        disk
+	policyFault policyFault
 	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.
 	backups, formerHosts []archivedDisk
 
@@ -101,7 +102,7 @@ func (s *simulation) startNode(n *node) {
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: s.leasePeriod, Visibility: s.visibility, MemoryBytes: s.memoryBytes,
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, SiteAsymmetries: s.statedAsymmetries,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
-		Network: p, Host: p, Logger: slog.New(probingHandler{handler, p}),
+		Network: p, Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
 		Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p}, IsLogRolledBack: n.disk.isRolledBack,
 	})
 	n.disk.isRolledBack = false
