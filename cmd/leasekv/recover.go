@@ -87,7 +87,7 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 		return err
 	}
 	err = r.client.DistributeCluster()
-	if err != nil || r.client.Cluster.Version == configuration.Cluster.Version {
+	if err != nil || !r.client.Cluster.IsNewerThan(configuration.Cluster) {
 		return err
 	}
 	fmt.Fprintf(r.textOutput, "Writing membership version %d to %s.\n", r.client.Cluster.Version, r.ConfigPath)
@@ -117,7 +117,7 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	if err != nil {
 		return fmt.Errorf("--destroyed: %w", err)
 	}
-	r.client.Cluster = next
+	r.client.Cluster = next.StampAfter(cluster, time.Now())
 	fmt.Fprintf(r.textOutput, "Without %s, the voter sites are %s.\n", formatShortList(r.names.listNames(destroyed)), formatShortList(listVoterSites(next)))
 	return nil
 }

@@ -67,7 +67,7 @@ func (c *RecoveryClient) IsRunning(id topology.NodeID) bool {
 	return c.Errors[id] == nil || isResponse && response.StatusCode != http.StatusMisdirectedRequest
 }
 
-// FetchNewestCluster sets Cluster to the highest version that it or any node has. It fails if no node answers.
+// FetchNewestCluster sets Cluster to the newest configuration that it or any node has. It fails if no node answers.
 func (c *RecoveryClient) FetchNewestCluster() error {
 	for {
 		queried := c.Cluster
@@ -79,12 +79,12 @@ func (c *RecoveryClient) FetchNewestCluster() error {
 			return fmt.Errorf("none of the %d nodes answers: %w", len(queried.Nodes), c.Errors[queried.Nodes[0].ID])
 		}
 		for _, node := range queried.Nodes {
-			// At the same version, the table of a node replaces that of a file, which may have been edited.
-			if cluster := clusters[node.ID]; cluster != nil && cluster.Version >= c.Cluster.Version {
+			// At the same rank, the table of a node replaces that of a file, which may have been edited.
+			if cluster := clusters[node.ID]; cluster != nil && !c.Cluster.IsNewerThan(cluster) {
 				c.Cluster = cluster
 			}
 		}
-		if c.Cluster.Version == queried.Version {
+		if !c.Cluster.IsNewerThan(queried) {
 			return nil
 		}
 	}

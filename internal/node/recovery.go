@@ -56,7 +56,7 @@ func (s *server) stopVoters(ctx context.Context, fences []disaster.Fence) (admin
 	return s.listCopies(ctx)
 }
 
-// storeCluster returns once the node durably has the version of cluster, or a later one.
+// storeCluster returns once the node durably has cluster, or a configuration of at least that rank.
 func (s *server) storeCluster(ctx context.Context, cluster *topology.Cluster) error {
 	if rangeCount := s.GetCluster().RangeCount; cluster == nil || cluster.RangeCount != rangeCount || cluster.GetNode(s.self.ID) == nil {
 		return fmt.Errorf("expected a configuration with range_count %d and node ID %d", rangeCount, s.self.ID)

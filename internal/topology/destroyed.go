@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// ForcedVersionGap separates the version that RemoveDestroyedNodes returns from its base, so that it supersedes the
-// versions that only unreachable nodes have.
+// ForcedVersionGap separates the version that RemoveDestroyedNodes returns from its base, so that it does not repeat
+// a version number that only unreachable nodes have.
 const ForcedVersionGap = 100
 
 // RemoveDestroyedNodes returns a version without the nodes destroyed, which needs no intermediate steps: every other node
