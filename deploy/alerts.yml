@@ -113,6 +113,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot recover {{ $value }} ranges, and does not vote on them."
+      - alert: LeasekvRangesBlocked
+        expr: leasekv_blocked_ranges > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges are blocked at {{ $labels.instance }}. leasekv status gives the cause, and leasekv recover the options."
+      - alert: LeasekvHistoryConflict
+        expr: leasekv_history_conflicts_total > 0 and leasekv_blocked_ranges > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has proof that acknowledged writes were lost, and has stopped. Run leasekv recover."
       - alert: LeasekvCopyDiverged
         expr: increase(leasekv_divergences_total[1h]) > 0
         labels: {severity: critical}

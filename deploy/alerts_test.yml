@@ -50,3 +50,21 @@ tests:
           - exp_labels: {severity: critical, instance: b}
             exp_annotations:
               summary: b runs with --emulate-wan, which is only for tests. Restart it without that flag.
+  - interval: 1m
+    input_series:
+      - {series: 'leasekv_blocked_ranges{instance="a"}', values: 0x1 7x2 0x2}
+      - {series: 'leasekv_history_conflicts_total{instance="a"}', values: 0x1 7x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: LeasekvRangesBlocked
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: 7 ranges are blocked at a. leasekv status gives the cause, and leasekv recover the options.
+      - eval_time: 2m
+        alertname: LeasekvHistoryConflict
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: a has proof that acknowledged writes were lost, and has stopped. Run leasekv recover.
+      - {eval_time: 6m, alertname: LeasekvHistoryConflict, exp_alerts: []}

@@ -78,6 +78,7 @@ func formatReport(report admin.Report, showsNodes bool) string {
 		fmt.Fprintf(&text, "%d range copies are moving.\n", movingRangeCount)
 	}
 	text.WriteString(formatProblems(report.Nodes, showsNodes))
+	text.WriteString(formatBlockages(report.Nodes))
 	text.WriteString(formatClockProblems(report.Nodes, showsNodes))
 	text.WriteString(formatFaultInjection(report.Nodes))
 	for _, delay := range report.WriteDelays {

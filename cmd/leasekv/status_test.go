@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/status"
 )
 
 func TestStatusOfAThousandFailedNodesFitsOnAPage(t *testing.T) {
@@ -39,4 +40,13 @@ func TestStatusNamesNodesWithFaultInjection(t *testing.T) {
 		report.Nodes[index].Status.IsFaultInjectionEnabled = true
 		require.Contains(t, formatReport(report, false), "(--emulate-wan) is enabled at "+expected+".")
 	}
+}
+
+func TestStatusGivesTheCauseOfBlockedRanges(t *testing.T) {
+	blocked := new(admin.Status)
+	blocked.ClusterID, blocked.BlockedRangeCount, blocked.Blockages = "1", 7, []status.Blockage{{Cause: "disks are lost", RangeCount: 7}}
+	text := formatReport(admin.Report{Nodes: []admin.NodeReport{{Name: "a-0", Status: blocked}, {Name: "b-0"}, {Name: "c-0", Status: blocked}}}, false)
+	require.Contains(t, text, "7 ranges are blocked at a-0, c-0: disks are lost.")
+	require.Contains(t, text, "leasekv recover")
+	require.ErrorContains(t, admin.CheckReady(blocked.Node), "7 ranges are blocked: disks are lost")
 }

@@ -84,6 +84,8 @@ func CheckReady(node status.Node) error {
 		return errors.New("draining")
 	case node.ClusterID == "":
 		return errors.New("not bootstrapped")
+	case !node.IsReady && len(node.Blockages) > 0:
+		return fmt.Errorf("not ready: %d ranges are blocked: %s", node.BlockedRangeCount, node.Blockages[0].Cause)
 	case !node.IsReady:
 		return fmt.Errorf("not ready: %d of %d ranges leased, %d leaderless, %d recovering",
 			node.LeasedRangeCount, node.RangeCount, node.LeaderlessRangeCount, node.RecoveringRangeCount)

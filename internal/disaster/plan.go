@@ -113,24 +113,24 @@ func (s *survey) chooseBest() Copy {
 			longest = next.Committed
 		}
 	}
-	configured := s.cluster.GetVoters(s.rangeID)
-	// getRank prefers the configured voters, in an order that spreads the ranges over them.
-	getRank := func(next Copy) int {
-		if index := slices.Index(configured, next.Node); index >= 0 {
-			return (index + int(s.rangeID)) % len(configured)
-		}
-		return len(configured) + (int(next.Node)+int(s.rangeID))%len(s.cluster.Nodes)
-	}
-	var best Copy
+	var best []Copy
 	for _, next := range s.copies {
-		if next.Resumable.Term < longest.Term || next.Resumable.Index < longest.Index {
-			continue
-		}
-		if best.Node == 0 || best.Resumable.IsBefore(next.Resumable) || best.Resumable == next.Resumable && getRank(next) < getRank(best) {
-			best = next
+		switch {
+		case next.Resumable.Term < longest.Term || next.Resumable.Index < longest.Index:
+		case len(best) == 0 || best[0].Resumable.IsBefore(next.Resumable):
+			best = []Copy{next}
+		case best[0].Resumable == next.Resumable:
+			best = append(best, next)
 		}
 	}
-	return best
+	// Among equal copies, the configured voters share the ranges, or else all nodes do.
+	voters := slices.DeleteFunc(slices.Clone(best), func(next Copy) bool { return !slices.Contains(s.cluster.GetVoters(s.rangeID), next.Node) })
+	for _, candidates := range [][]Copy{voters, best} {
+		if len(candidates) > 0 {
+			return candidates[int(s.rangeID)%len(candidates)]
+		}
+	}
+	return Copy{}
 }
 
 func compareLengths(first, second storage.Position) int {

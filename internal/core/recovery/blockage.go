@@ -42,7 +42,7 @@ type Blockage struct {
 func (b Blockage) Describe(nodeName string) string {
 	switch b.Cause {
 	case VoterMissing:
-		return fmt.Sprintf("voter %s does not answer, and too few of the others can prove that their disks are intact", nodeName)
+		return fmt.Sprintf("voter %s does not answer, and too few voters both answer and have proof of an intact disk", nodeName)
 	case WitnessesMissing:
 		return "a majority of the voters has rebooted or was restored, and at most half of the non-voter sites answer to confirm their logs"
 	case DisksLost:
