@@ -1,24 +1,20 @@
 package faultsuite
 
 import (
-	"bufio"
 	"context"
-	"fmt"
-	"io"
+	"errors"
 	"net"
 	"strconv"
 	"strings"
 	"time"
 
 	"leasekv/internal/history"
+	"leasekv/internal/respclient"
 	"leasekv/internal/workload"
 )
 
-const (
-	// replyTimeout is far above the promised answer time, so that a late answer is measured.
-	replyTimeout   = 15 * time.Second
-	maxReplyLength = 1 << 10
-)
+// replyTimeout is far above the guaranteed answer time, so that a late answer is measured.
+const replyTimeout = 15 * time.Second
 
 // reply is what a client learned about one command.
 type reply struct {
@@ -30,16 +26,16 @@ type reply struct {
 	latency         time.Duration
 }
 
-// connection is a minimal RESP2 client. Unlike a client library, it never resends and sends nothing of its own.
+// connection sends each command to address at most once.
 type connection struct {
 	dial    workload.DialFunc
 	address string
 	socket  net.Conn
-	reader  *bufio.Reader
+	reader  respclient.Reader
 }
 
-// sendCommands pipelines commands, whose arguments are separated by spaces. After a failure of the socket, the
-// remaining replies are indeterminate and the next call reconnects.
+// sendCommands pipelines commands, whose arguments are separated by spaces. After a failure of the socket or a
+// malformed reply, the remaining replies are indeterminate and the next call reconnects.
 func (c *connection) sendCommands(ctx context.Context, commands ...string) []reply {
 	start, replies := time.Now(), make([]reply, len(commands))
 	if c.socket == nil {
@@ -52,26 +48,18 @@ func (c *connection) sendCommands(ctx context.Context, commands ...string) []rep
 			}
 			return replies
 		}
-		c.socket, c.reader = socket, bufio.NewReader(socket)
-	}
-	var payload []byte
-	for _, command := range commands {
-		arguments := strings.Fields(command)
-		payload = fmt.Appendf(payload, "*%d\r\n", len(arguments))
-		for _, argument := range arguments {
-			payload = fmt.Appendf(payload, "$%d\r\n%s\r\n", len(argument), argument)
-		}
+		c.socket, c.reader = socket, respclient.Reader{Source: socket}
 	}
 	err := c.socket.SetDeadline(start.Add(replyTimeout))
 	if err == nil {
-		_, err = c.socket.Write(payload)
+		_, err = c.socket.Write(respclient.EncodePipeline(commands...))
 	}
 	for index := range replies {
 		if err == nil {
-			err = replies[index].readValue(c.reader)
+			err = replies[index].readValue(&c.reader)
 		}
 		if err != nil {
-			replies[index] = reply{outcome: history.Indeterminate}
+			replies[index].outcome = history.Indeterminate
 			c.closeSocket()
 		}
 		replies[index].latency = time.Since(start)
@@ -86,34 +74,30 @@ func (c *connection) closeSocket() {
 	}
 }
 
-func (r *reply) readValue(reader *bufio.Reader) error {
-	line, err := reader.ReadString('\n')
-	if err != nil {
-		return err
+func (r *reply) readValue(reader *respclient.Reader) error {
+	var value respclient.Reply
+	err := reader.ReadReply(&value)
+	if err == nil {
+		r.addValue(value)
+	} else if errors.Is(err, respclient.ErrMalformedReply) {
+		r.outcome, r.unexpectedError = history.Indeterminate, err.Error()
 	}
-	text := strings.TrimSpace(line[1:])
-	length, err := strconv.Atoi(text)
-	switch kind := line[0]; {
-	case kind == '+' || kind == ':':
-		r.values = append(r.values, text)
-	case kind == '-':
-		r.classifyError(text)
-	case err != nil || length > maxReplyLength || kind != '$' && kind != '*':
-		r.outcome, r.unexpectedError = history.Indeterminate, fmt.Sprintf("malformed reply %q", line)
-	case length < 0:
-		r.values = append(r.values, "")
-	case kind == '$':
-		content := make([]byte, length+2)
-		_, err = io.ReadFull(reader, content)
-		r.values = append(r.values, string(content[:length]))
-		return err
-	default:
-		for ; length > 0 && err == nil; length-- {
-			err = r.readValue(reader)
+	return err
+}
+
+func (r *reply) addValue(value respclient.Reply) {
+	switch value.Kind {
+	case respclient.Error:
+		r.classifyError(string(value.Data))
+	case respclient.Integer:
+		r.values = append(r.values, strconv.FormatInt(value.Integer, 10))
+	case respclient.Array:
+		for _, element := range value.Elements {
+			r.addValue(element)
 		}
-		return err
+	default:
+		r.values = append(r.values, string(value.Data))
 	}
-	return nil
 }
 
 func (r *reply) classifyError(text string) {

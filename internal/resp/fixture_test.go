@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -23,6 +23,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/respclient"
 	"leasekv/internal/security"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -256,7 +257,7 @@ type testClient struct {
 		net.Conn
 		CloseWrite() error
 	}
-	reader *bufio.Reader
+	reader respclient.Reader
 }
 
 func (s *testSite) dialServer(t testing.TB, serverIndex int) *testClient {
@@ -276,16 +277,12 @@ func (s *testSite) dialAddress(t testing.TB, address string) *testClient {
 	if s.clientTLS != nil {
 		client.socket = tls.Client(socket, s.clientTLS)
 	}
-	client.reader = bufio.NewReader(client.socket)
+	client.reader = respclient.Reader{Source: client.socket, AcceptsRESP3: true}
 	return client
 }
 
 func encodeCommand(arguments ...string) string {
-	encoded := command.AppendArrayHeader(nil, len(arguments))
-	for _, argument := range arguments {
-		encoded = command.AppendBulk(encoded, argument)
-	}
-	return string(encoded)
+	return string(respclient.AppendCommand(nil, arguments...))
 }
 
 func (c *testClient) sendText(text string) {
@@ -297,35 +294,31 @@ func (c *testClient) sendText(text string) {
 // sendCommands sends one pipeline. Spaces separate the arguments of each command.
 func (c *testClient) sendCommands(commands ...string) {
 	c.t.Helper()
-	var text strings.Builder
-	for _, line := range commands {
-		text.WriteString(encodeCommand(strings.Fields(line)...))
-	}
-	c.sendText(text.String())
+	c.sendText(string(respclient.EncodePipeline(commands...)))
 }
 
-// readReply returns a bulk string as its value, a null as "nil", an aggregate as "[a b]", and a line unchanged.
 func (c *testClient) readReply() string {
 	c.t.Helper()
-	line, err := c.reader.ReadString('\n')
-	require.NoError(c.t, err)
-	length, _ := parseLength([]byte(line), 1)
-	switch line = strings.TrimSuffix(line, "\r\n"); {
-	case line == "_" || line == "$-1" || line == "*-1":
+	var reply respclient.Reply
+	require.NoError(c.t, c.reader.ReadReply(&reply))
+	return formatReply(reply)
+}
+
+// formatReply returns a bulk string as its value, a null as "nil", an aggregate as "[a b]", and a line unchanged.
+func formatReply(reply respclient.Reply) string {
+	switch reply.Kind {
+	case respclient.Null:
 		return "nil"
-	case line[0] == '$' || line[0] == '=':
-		value := make([]byte, length+2)
-		_, err := io.ReadFull(c.reader, value)
-		require.NoError(c.t, err)
-		return string(value[:length])
-	case line[0] == '%':
-		length *= 2
-	case line[0] != '*':
-		return line
+	case respclient.Bulk, respclient.Verbatim:
+		return string(reply.Data)
+	case respclient.Integer:
+		return fmt.Sprintf(":%d", reply.Integer)
+	case respclient.Status, respclient.Error:
+		return fmt.Sprintf("%c%s", reply.Kind, reply.Data)
 	}
-	elements := make([]string, length)
-	for index := range elements {
-		elements[index] = c.readReply()
+	elements := make([]string, len(reply.Elements))
+	for index, element := range reply.Elements {
+		elements[index] = formatReply(element)
 	}
 	return fmt.Sprint(elements)
 }
@@ -355,7 +348,8 @@ func (c *testClient) runScript(script string) {
 
 func (c *testClient) expectEOF() {
 	c.t.Helper()
-	if rest, err := io.ReadAll(c.reader); len(rest) > 0 || err != nil {
+	rest, err := io.ReadAll(io.MultiReader(bytes.NewReader(c.reader.GetUnparsedBytes()), c.socket))
+	if len(rest) > 0 || err != nil {
 		c.t.Fatalf("read %.200q and error %v, expected the end of the stream", rest, err)
 	}
 }

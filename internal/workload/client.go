@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasekv/internal/respclient"
 	"leasekv/internal/topology"
 )
 
@@ -44,7 +45,7 @@ type client struct {
 	origin     time.Time
 	pollers    []*poller
 	// complete receives each request with its reply, which is valid during the call, or with an error.
-	complete func(r request, response *reply, err error)
+	complete func(r request, response *respclient.Reply, err error)
 }
 
 // getTime returns the monotonic time since the origin.
@@ -79,7 +80,7 @@ func (c *client) startPollers(rate float64) error {
 
 func (c *client) selectPoller() *poller { return c.pollers[rand.IntN(len(c.pollers))] }
 
-func (c *client) query(address string, arguments ...string) (*reply, error) {
+func (c *client) query(address string, arguments ...string) (*respclient.Reply, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, c.options.RequestTimeout)
 	defer cancel()
 	return query(ctx, c.options.DialNode, address, arguments)
@@ -201,7 +202,7 @@ func (s *siteClient) monitorNodes() {
 func (s *siteClient) refreshSlots(firstIndex int) (err error) {
 	nodes := s.table.Load().nodes
 	for offset := range nodes {
-		var response *reply
+		var response *respclient.Reply
 		address := nodes[(firstIndex+offset)%len(nodes)].address
 		if response, err = s.client.query(address, "CLUSTER", "SLOTS"); err == nil {
 			return s.installSlots(response, address)
@@ -210,23 +211,23 @@ func (s *siteClient) refreshSlots(firstIndex int) (err error) {
 	return err
 }
 
-func (s *siteClient) installSlots(response *reply, queriedAddress string) error {
+func (s *siteClient) installSlots(response *respclient.Reply, queriedAddress string) error {
 	defaultHost, _, _ := net.SplitHostPort(queriedAddress) // An empty host in the reply stands for this one.
 	table := &routingTable{nodes: slices.Clone(s.table.Load().nodes)}
-	for _, entry := range response.elements {
-		if len(entry.elements) < 3 || len(entry.elements[2].elements) < 2 {
-			return fmt.Errorf("%w: a slot interval has no node", errMalformedReply)
+	for _, entry := range response.Elements {
+		if len(entry.Elements) < 3 || len(entry.Elements[2].Elements) < 2 {
+			return fmt.Errorf("%w: a slot interval has no node", respclient.ErrMalformedReply)
 		}
-		primary := entry.elements[2].elements
-		address := net.JoinHostPort(cmp.Or(string(primary[0].data), defaultHost), strconv.FormatInt(primary[1].integer, 10))
+		primary := entry.Elements[2].Elements
+		address := net.JoinHostPort(cmp.Or(string(primary[0].Data), defaultHost), strconv.FormatInt(primary[1].Integer, 10))
 		index := slices.IndexFunc(table.nodes, func(node *nodeClient) bool { return node.address == address })
 		if index < 0 {
 			index, table.nodes = len(table.nodes), append(table.nodes, s.client.newNode(address))
 		}
-		table.intervals = append(table.intervals, slotInterval{topology.Slot(entry.elements[0].integer), table.nodes[index]})
+		table.intervals = append(table.intervals, slotInterval{topology.Slot(entry.Elements[0].Integer), table.nodes[index]})
 	}
 	if len(table.intervals) == 0 {
-		return fmt.Errorf("%w: no slot intervals", errMalformedReply)
+		return fmt.Errorf("%w: no slot intervals", respclient.ErrMalformedReply)
 	}
 	slices.SortFunc(table.intervals, func(a, b slotInterval) int { return cmp.Compare(a.firstSlot, b.firstSlot) })
 	s.table.Store(table)

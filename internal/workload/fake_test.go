@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"leasekv/internal/respclient"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -66,11 +67,11 @@ func startFakeClusterWithTLS(t *testing.T, siteCount, nodesPerSite int, configur
 
 func (c *fakeCluster) serveConnection(socket net.Conn, nodeName, slots string) {
 	defer socket.Close()
-	reader, isSilent := replyReader{source: socket}, false
-	for command := new(reply); reader.read(command) == nil; {
+	reader, isSilent := respclient.Reader{Source: socket}, false
+	for command := new(respclient.Reply); reader.ReadReply(command) == nil; {
 		var arguments []string
-		for _, element := range command.elements {
-			arguments = append(arguments, string(element.data))
+		for _, element := range command.Elements {
+			arguments = append(arguments, string(element.Data))
 		}
 		response := slots
 		if arguments[0] != "CLUSTER" {
@@ -112,11 +113,11 @@ func (c *fakeCluster) executeCommand(values map[string]string, arguments []strin
 	}
 	var response []byte
 	if arguments[0] == "MGET" {
-		response = appendHeader(nil, arrayReply, len(arguments)-1)
+		response = respclient.AppendHeader(nil, respclient.Array, len(arguments)-1)
 	}
 	for _, key := range arguments[1:] {
 		if value, isPresent := values[key]; isPresent {
-			response = appendBulk(response, value)
+			response = respclient.AppendBulk(response, value)
 		} else {
 			response = append(response, "$-1\r\n"...)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"leasekv/internal/history"
+	"leasekv/internal/respclient"
 	"leasekv/internal/topology"
 )
 
@@ -106,27 +107,27 @@ func appendValue(buffer []byte, runID, writeID uint64, key keyID, size int) []by
 }
 
 // decodeValue verifies what a read of key returned, and gives its value in the history.
-func decodeValue(element *reply, runID uint64, key keyID) (uint64, error) {
+func decodeValue(element *respclient.Reply, runID uint64, key keyID) (uint64, error) {
 	isCounter := key.getField() == counterField
 	switch {
-	case element.kind == nullReply && isCounter:
+	case element.Kind == respclient.Null && isCounter:
 		return 0, nil
-	case element.kind == nullReply && key.isAbsent():
+	case element.Kind == respclient.Null && key.isAbsent():
 		return history.InitialBit, nil
-	case element.kind == nullReply:
+	case element.Kind == respclient.Null:
 		return 0, errors.New("the key is absent: it was lost or never loaded")
-	case element.kind != bulkReply:
-		return 0, fmt.Errorf("the value has reply type %q", element.kind)
+	case element.Kind != respclient.Bulk:
+		return 0, fmt.Errorf("the value has reply type %q", element.Kind)
 	case key.isAbsent():
 		return 0, errors.New("a key that is never written has a value")
 	case isCounter:
-		count, isValid := parseInteger(element.data)
-		if !isValid || count <= 0 {
-			return 0, fmt.Errorf("the counter's %d bytes are not a positive integer", len(element.data))
+		count, err := strconv.ParseInt(string(element.Data), 10, 64)
+		if err != nil || count <= 0 {
+			return 0, fmt.Errorf("the counter's %d bytes are not a positive integer", len(element.Data))
 		}
 		return uint64(count), nil
 	}
-	value := element.data
+	value := element.Data
 	end := len(value) - checksumSize
 	if end < valueHeaderSize || binary.LittleEndian.Uint64(value[end:]) != xxh3.Hash(value[:end]) {
 		return 0, fmt.Errorf("the value of %d bytes has a wrong checksum", len(value))

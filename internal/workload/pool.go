@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"leasekv/internal/respclient"
 )
 
 const (
@@ -42,8 +44,8 @@ type connection struct {
 	outbound, spare []byte
 
 	readMutex sync.Mutex // Guards the fields below, instead of the pool's mutex.
-	reader    replyReader
-	response  reply
+	reader    respclient.Reader
+	response  respclient.Reply
 	isClosed  bool
 }
 
@@ -119,7 +121,7 @@ func (p *pool) runConnection(ctx context.Context, c *connection, dialed chan<- s
 	client, cause := p.node.client, errNotSent
 	s, err := client.dial(ctx, p.node.address)
 	if err == nil {
-		c.reader.source = s
+		c.reader.Source = s
 		if err := client.selectPoller().add(s.socket.descriptor, func(isHangUp bool) { p.handleEvent(c, s, isHangUp) }); err != nil {
 			c.close(err)
 		}
@@ -170,13 +172,13 @@ func (p *pool) handleEvent(c *connection, s *session, isHangUp bool) {
 }
 
 func (p *pool) readReply(c *connection) error {
-	if err := c.reader.read(&c.response); err != nil {
+	if err := c.reader.ReadReply(&c.response); err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	if len(c.pending) == 0 {
 		p.mutex.Unlock()
-		return errMalformedReply
+		return respclient.ErrMalformedReply
 	}
 	r := c.pending[c.head]
 	if c.head++; c.head*2 >= len(c.pending) {
@@ -188,7 +190,7 @@ func (p *pool) readReply(c *connection) error {
 	p.mutex.Unlock()
 	client := p.node.client
 	p.node.lastReplyTime.Store(int64(client.getTime()))
-	if c.response.hasErrorCode("LOADING") {
+	if c.response.HasErrorCode("LOADING") {
 		p.node.markDown()
 	}
 	client.complete(r, &c.response, nil)

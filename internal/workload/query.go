@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"leasekv/internal/respclient"
 )
 
 // ReplyError is an error reply of the server, such as "TRYAGAIN ...".
@@ -18,10 +20,10 @@ func Query(ctx context.Context, dial DialFunc, address string, arguments ...stri
 	if err != nil {
 		return "", err
 	}
-	return string(response.data), nil
+	return string(response.Data), nil
 }
 
-func query(ctx context.Context, dial DialFunc, address string, arguments []string) (*reply, error) {
+func query(ctx context.Context, dial DialFunc, address string, arguments []string) (*respclient.Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	socket, err := dial(ctx, address)
@@ -39,16 +41,16 @@ func query(ctx context.Context, dial DialFunc, address string, arguments []strin
 	return nil, fmt.Errorf("%s at %s: %w", arguments[0], address, err)
 }
 
-func exchangeCommand(stream io.ReadWriter, arguments ...string) (*reply, error) {
-	if _, err := stream.Write(encodeCommand(arguments...)); err != nil {
+func exchangeCommand(stream io.ReadWriter, arguments ...string) (*respclient.Reply, error) {
+	if _, err := stream.Write(respclient.AppendCommand(nil, arguments...)); err != nil {
 		return nil, err
 	}
-	var response reply
-	if err := (&replyReader{source: stream}).read(&response); err != nil {
+	var response respclient.Reply
+	if err := (&respclient.Reader{Source: stream}).ReadReply(&response); err != nil {
 		return nil, err
 	}
-	if response.kind == errorReply {
-		return nil, ReplyError(response.data)
+	if response.Kind == respclient.Error {
+		return nil, ReplyError(response.Data)
 	}
 	return &response, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasekv/internal/history"
+	"leasekv/internal/respclient"
 )
 
 type commandKind uint8
@@ -96,27 +97,27 @@ var commandFormats = [...]struct {
 
 func (g *generator) appendCommand(buffer []byte, r request, expectedValue []byte) []byte {
 	format, keyCount := commandFormats[r.command], g.getKeyCount(r)
-	buffer = appendBulk(appendHeader(buffer, arrayReply, 1+keyCount+format.extraArgumentCount), format.name)
+	buffer = respclient.AppendBulk(respclient.AppendHeader(buffer, respclient.Array, 1+keyCount+format.extraArgumentCount), format.name)
 	var name [64]byte
 	for offset := range keyID(keyCount) {
-		buffer = appendBulk(buffer, (r.key+offset).appendName(name[:0], g.runID))
+		buffer = respclient.AppendBulk(buffer, (r.key+offset).appendName(name[:0], g.runID))
 	}
 	switch {
 	case r.command.isRead():
 		return buffer
 	case r.command == incrementCommand:
-		return appendBulk(buffer, "1")
+		return respclient.AppendBulk(buffer, "1")
 	}
 	size := g.options.ValueSizes.getSize(r.key)
-	buffer = append(appendValue(appendHeader(buffer, bulkReply, size), g.runID, r.value, r.key, size), "\r\n"...)
+	buffer = append(appendValue(respclient.AppendHeader(buffer, respclient.Bulk, size), g.runID, r.value, r.key, size), "\r\n"...)
 	if r.command == compareAndSetCommand {
-		buffer = appendBulk(appendBulk(buffer, "IFEQ"), expectedValue)
+		buffer = respclient.AppendBulk(respclient.AppendBulk(buffer, "IFEQ"), expectedValue)
 	}
 	return buffer
 }
 
 // completeRequest verifies a reply, and records it in the history and in the statistics.
-func (g *generator) completeRequest(r request, response *reply, err error) {
+func (g *generator) completeRequest(r request, response *respclient.Reply, err error) {
 	defer g.inFlight.Done()
 	now := g.getTime()
 	result := completion{outcome: g.classifyReply(r, response, err), value: r.value}
@@ -128,7 +129,7 @@ func (g *generator) completeRequest(r request, response *reply, err error) {
 	if r.command == getThenSetCommand && result.outcome == history.Succeeded {
 		// The write is timed from here, so that its latency excludes the read.
 		r.command, r.expected, r.scheduledTime = compareAndSetCommand, result.value, now
-		g.send(r, response.data)
+		g.send(r, response.Data)
 		return
 	}
 	if r.isOverload {
@@ -142,48 +143,48 @@ func (g *generator) completeRequest(r request, response *reply, err error) {
 	}
 }
 
-func (g *generator) classifyReply(r request, response *reply, err error) history.Outcome {
+func (g *generator) classifyReply(r request, response *respclient.Reply, err error) history.Outcome {
 	switch {
 	case errors.Is(err, errNotSent):
 		return history.Refused
-	case errors.Is(err, errMalformedReply):
+	case errors.Is(err, respclient.ErrMalformedReply):
 		g.addViolation(r.siteIndex, r.key, err)
 		return history.Indeterminate
-	case err != nil, response.hasErrorCode("UNCERTAIN"):
+	case err != nil, response.HasErrorCode("UNCERTAIN"):
 		return history.Indeterminate
-	case response.hasErrorCode("TRYAGAIN", "CLUSTERDOWN", "LOADING", "MOVED"):
+	case response.HasErrorCode("TRYAGAIN", "CLUSTERDOWN", "LOADING", "MOVED"):
 		return history.Refused
 	}
 	var isValid bool
 	switch r.command {
 	case checkCommand:
-		isValid = len(response.elements) == g.getKeyCount(r)
+		isValid = len(response.Elements) == g.getKeyCount(r)
 	case getCommand, getThenSetCommand:
-		isValid = response.kind == bulkReply || response.kind == nullReply
+		isValid = response.Kind == respclient.Bulk || response.Kind == respclient.Null
 	case incrementCommand:
-		isValid = response.kind == integerReply
+		isValid = response.Kind == respclient.Integer
 	case setCommand, compareAndSetCommand:
-		if r.command == compareAndSetCommand && response.kind == nullReply {
+		if r.command == compareAndSetCommand && response.Kind == respclient.Null {
 			return history.Mismatched
 		}
-		isValid = response.kind == statusReply && string(response.data) == "OK"
+		isValid = response.Kind == respclient.Status && string(response.Data) == "OK"
 	}
 	if isValid {
 		return history.Succeeded
 	}
-	err = fmt.Errorf("unexpected reply of type %q to %s", response.kind, commandFormats[r.command].name)
-	if response.kind == errorReply {
-		err = fmt.Errorf("%w: %q", err, response.data)
+	err = fmt.Errorf("unexpected reply of type %q to %s", response.Kind, commandFormats[r.command].name)
+	if response.Kind == respclient.Error {
+		err = fmt.Errorf("%w: %q", err, response.Data)
 	}
 	g.addViolation(r.siteIndex, r.key, err)
 	return history.Indeterminate
 }
 
-func (g *generator) recordReads(r request, response *reply, now time.Duration) (result completion) {
+func (g *generator) recordReads(r request, response *respclient.Reply, now time.Duration) (result completion) {
 	for offset := range g.getKeyCount(r) {
 		key, element, kind := r.key+keyID(offset), response, history.Read
 		if r.command == checkCommand {
-			element = &response.elements[offset]
+			element = &response.Elements[offset]
 		}
 		if key.getField() == counterField {
 			kind = history.ReadCounter
@@ -201,7 +202,7 @@ func (g *generator) recordReads(r request, response *reply, now time.Duration) (
 	return result
 }
 
-func (g *generator) recordWrite(r request, response *reply, outcome history.Outcome, now time.Duration) {
+func (g *generator) recordWrite(r request, response *respclient.Reply, outcome history.Outcome, now time.Duration) {
 	if r.isBulk && !r.isOverload && g.options.Share != nil && !g.traffic.sampledCards[r.key.getCard()] {
 		return // A share's history is partial anyway, and its preload may have more keys than fit in memory.
 	}
@@ -215,7 +216,7 @@ func (g *generator) recordWrite(r request, response *reply, outcome history.Outc
 	if r.command == incrementCommand {
 		operation.Kind, operation.Value = history.Increment, 0
 		if outcome == history.Succeeded {
-			operation.Value = uint64(response.integer)
+			operation.Value = uint64(response.Integer)
 		}
 	}
 	g.recorder.Record(operation)

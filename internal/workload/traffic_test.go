@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"leasekv/internal/respclient"
 )
 
 func TestTrafficRates(t *testing.T) {
@@ -82,17 +84,17 @@ func TestHistogramQuantiles(t *testing.T) {
 
 func FuzzReadReply(f *testing.F) {
 	f.Add([]byte("*3\r\n$-1\r\n:7\r\n-ERR x\r\n"))
-	f.Add(appendBulk(nil, appendValue(nil, 1, 2, 0, 64)))
+	f.Add(respclient.AppendBulk(nil, appendValue(nil, 1, 2, 0, 64)))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		var response reply
-		if (&replyReader{source: bytes.NewReader(input)}).read(&response) != nil {
+		var response respclient.Reply
+		if (&respclient.Reader{Source: bytes.NewReader(input)}).ReadReply(&response) != nil {
 			return
 		}
-		if !bytes.Contains(input, response.data) {
-			t.Fatalf("data %q is not part of the input", response.data)
+		if !bytes.Contains(input, response.Data) {
+			t.Fatalf("data %q is not part of the input", response.Data)
 		}
-		if _, err := decodeValue(&response, 1, 0); err == nil && response.kind != bulkReply {
-			t.Fatalf("a reply of type %q was accepted as a value", response.kind)
+		if _, err := decodeValue(&response, 1, 0); err == nil && response.Kind != respclient.Bulk {
+			t.Fatalf("a reply of type %q was accepted as a value", response.Kind)
 		}
 	})
 }

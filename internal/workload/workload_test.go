@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"leasekv/internal/respclient"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -48,7 +50,7 @@ func TestRunRejectsIncorrectCluster(t *testing.T) {
 		}},
 		{"stale freeze probe", "GET", "freeze probe", func(c *fakeCluster, arguments []string) string {
 			if card := firstProbeCard; strings.HasPrefix(arguments[1], string(card.appendPrefix(nil))) {
-				return string(appendBulk(nil, appendValue(nil, 1, 1, card.getKey(freezeField), 64)))
+				return string(respclient.AppendBulk(nil, appendValue(nil, 1, 1, card.getKey(freezeField), 64)))
 			}
 			return ""
 		}},
