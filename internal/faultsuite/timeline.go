@@ -1,22 +1,24 @@
 package faultsuite
 
 import (
-	"bytes"
 	"fmt"
-	"html"
-	"math"
 	"time"
+
+	"leasekv/internal/svgplot"
 )
 
 // Geometry of the timeline, in pixels.
 const (
-	plotLeft, plotWidth   = 70, 900
-	plotTop, plotHeight   = 110, 300
-	columnWidth           = 3
-	columnCount           = plotWidth / columnWidth
-	minDecade, maxDecade  = -1, 4 // The axis spans 0.1 ms to 10 s.
-	plotBottom, svgHeight = plotTop + plotHeight, plotTop + plotHeight + 90
+	plotLeft, plotWidth = 70, 900
+	plotTop, plotHeight = 110, 300
+	columnWidth         = 3
+	columnCount         = plotWidth / columnWidth
+	plotBottom          = plotTop + plotHeight
+	svgWidth, svgHeight = 1000, plotBottom + 90
 )
+
+// latencyAxis is in milliseconds, from 0.1 ms to 10 s.
+var latencyAxis = svgplot.LogAxis{Top: plotTop, Height: plotHeight, MinExponent: -1, MaxExponent: 4}
 
 // timelineColumn summarizes the requests that start in one interval.
 type timelineColumn struct {
@@ -27,25 +29,25 @@ type timelineColumn struct {
 
 // drawTimeline returns an SVG picture of the faults, and of the latencies at the untouched nodes.
 func drawTimeline(samples *sampleLog, windows []*window) []byte {
-	var svg bytes.Buffer
-	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%d" font-family="sans-serif" font-size="12">`+
-		`<rect width="100%%" height="100%%" fill="#fff"/>`+"\n", svgHeight)
-	if len(windows) > 0 {
-		start, duration := windows[0].start, windows[len(windows)-1].end-windows[0].start
-		getX := func(instant time.Duration) int { return plotLeft + int(plotWidth*(instant-start)/duration) }
-		for _, w := range windows {
-			fmt.Fprintf(&svg, `<rect x="%d" y="%d" width="%d" height="%d" fill="#fdebd0"/><text transform="translate(%[1]d %[5]d) rotate(-45)">%s</text>`+"\n",
-				getX(w.faultStart), plotTop, max(1, getX(w.faultEnd)-getX(w.faultStart)), plotHeight, plotTop-4, html.EscapeString(w.name))
-		}
-		drawAxes(&svg, duration)
-		columns := make([]timelineColumn, columnCount)
-		for s := range samples.locateSamples(windows) {
-			columns[(getX(s.start)-plotLeft)/columnWidth].addSample(s)
-		}
-		drawSeries(&svg, columns)
+	if len(windows) == 0 {
+		return []byte(svgplot.New(svgWidth, svgHeight, svgplot.TimeAxis{}).FormatSVG())
 	}
-	svg.WriteString("</svg>\n")
-	return svg.Bytes()
+	start, duration := windows[0].start, windows[len(windows)-1].end-windows[0].start
+	timeAxis := svgplot.TimeAxis{Left: plotLeft, Width: plotWidth, Duration: duration}
+	plot := svgplot.New(svgWidth, svgHeight, timeAxis)
+	for _, w := range windows {
+		plot.DrawInterval(w.faultStart-start, w.faultEnd-start, plotTop, plotHeight, `fill="#fdebd0"`)
+		left := timeAxis.GetX(w.faultStart - start)
+		plot.DrawText(left, plotTop-4, fmt.Sprintf(`transform="rotate(-45 %.1f %d)"`, left, plotTop-4), w.name)
+	}
+	plot.DrawGrid(latencyAxis, func(milliseconds float64) string { return convertMilliseconds(milliseconds).String() })
+	plot.DrawTimeLabels(plotBottom+36, time.Duration.String)
+	columns := make([]timelineColumn, columnCount)
+	for s := range samples.locateSamples(windows) {
+		columns[columnCount*(s.start-start)/duration].addSample(s)
+	}
+	drawSeries(plot, columns)
+	return []byte(plot.FormatSVG())
 }
 
 func (c *timelineColumn) addSample(s locatedSample) {
@@ -63,48 +65,37 @@ func (c *timelineColumn) addSample(s locatedSample) {
 	c.hasUntouchedFailure = c.hasUntouchedFailure || s.isFailure
 }
 
-func getY(milliseconds float64) int {
-	decade := min(max(math.Log10(milliseconds), minDecade), maxDecade)
-	return plotBottom - int((decade-minDecade)*plotHeight/(maxDecade-minDecade))
-}
-
-func drawAxes(svg *bytes.Buffer, duration time.Duration) {
-	for decade := minDecade; decade <= maxDecade; decade++ {
-		milliseconds := math.Pow10(decade)
-		fmt.Fprintf(svg, `<path d="M%d %dh%d" stroke="#ccc"/><text x="%d" y="%d" text-anchor="end">%v</text>`+"\n",
-			plotLeft, getY(milliseconds), plotWidth, plotLeft-6, getY(milliseconds)+4, convertMilliseconds(milliseconds))
-	}
-	step := max(duration/10, time.Second).Round(time.Second)
-	for elapsed := time.Duration(0); elapsed <= duration; elapsed += step {
-		fmt.Fprintf(svg, `<text x="%d" y="%d" text-anchor="middle">%v</text>`+"\n", plotLeft+plotWidth*elapsed/duration, plotBottom+36, elapsed)
-	}
-}
-
-func drawSeries(svg *bytes.Buffer, columns []timelineColumn) {
-	var writes, checks, touchedFailures, untouchedFailures bytes.Buffer
+func drawSeries(plot *svgplot.Plot, columns []timelineColumn) {
+	var writes, checks, touchedFailures, untouchedFailures svgplot.Path
 	for index, column := range columns {
-		x := plotLeft + index*columnWidth
+		x := float64(plotLeft + index*columnWidth)
 		if column.slowestWrite > 0 {
-			fmt.Fprintf(&writes, "%d,%d ", x, getY(column.slowestWrite))
+			writes.AddPoint(x, latencyAxis.GetY(column.slowestWrite))
 		}
 		if len(column.checks) > 0 {
-			fmt.Fprintf(&checks, "%d,%d ", x, getY(computeP99(column.checks)))
+			checks.AddPoint(x, latencyAxis.GetY(computeP99(column.checks)))
 		}
 		if column.hasTouchedFailure {
-			fmt.Fprintf(&touchedFailures, "M%d %dh%d", x, plotBottom+7, columnWidth)
+			touchedFailures.AddStep(x, x+columnWidth, plotBottom+7)
+			touchedFailures.EndLine()
 		}
 		if column.hasUntouchedFailure {
-			fmt.Fprintf(&untouchedFailures, "M%d %dh%d", x, plotBottom+16, columnWidth)
+			untouchedFailures.AddStep(x, x+columnWidth, plotBottom+16)
+			untouchedFailures.EndLine()
 		}
 	}
-	const line, band = `<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`, `<path d="%s" stroke="%s" stroke-width="7"/>`
-	for index, series := range []struct{ format, data, color, label string }{
-		{line, writes.String(), "#1f5fa8", "slowest write, untouched nodes"},
-		{line, checks.String(), "#1e8449", "check p99, untouched nodes"},
-		{band, touchedFailures.String(), "#777", "failed requests, touched nodes"},
-		{band, untouchedFailures.String(), "#c0392b", "failed requests, untouched nodes"},
+	const lineWidth, bandWidth = 1.5, 7
+	for index, series := range []struct {
+		path         svgplot.Path
+		strokeWidth  float64
+		color, label string
+	}{
+		{writes, lineWidth, "#1f5fa8", "slowest write, untouched nodes"},
+		{checks, lineWidth, "#1e8449", "check p99, untouched nodes"},
+		{touchedFailures, bandWidth, "#777", "failed requests, touched nodes"},
+		{untouchedFailures, bandWidth, "#c0392b", "failed requests, untouched nodes"},
 	} {
-		fmt.Fprintf(svg, series.format, series.data, series.color)
-		fmt.Fprintf(svg, `<text x="%d" y="%d" fill="%s">■ %s</text>`+"\n", plotLeft+index*plotWidth/4, plotBottom+66, series.color, series.label)
+		plot.DrawPath(series.path, series.color, series.strokeWidth)
+		plot.DrawText(float64(plotLeft+index*plotWidth/4), plotBottom+66, `fill="`+series.color+`"`, "■ "+series.label)
 	}
 }

@@ -2,11 +2,11 @@ package workload
 
 import (
 	"fmt"
-	"html"
-	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"leasekv/internal/svgplot"
 )
 
 // The layout of the plot, in pixels.
@@ -19,7 +19,7 @@ const (
 // panel plots one figure of the timeline on a logarithmic axis. A value beyond the axis is drawn at its end.
 type panel struct {
 	title                    string
-	minExponent, maxExponent float64
+	minExponent, maxExponent int
 	getValue                 func(Bucket) float64
 }
 
@@ -31,44 +31,30 @@ var panels = [...]panel{
 
 // FormatSVG plots the worst site of each bucket. During a fault, the sites of that fault have a line of their own.
 func (r *Report) FormatSVG() string {
-	var svg strings.Builder
-	bottom := panelTop + (len(panels)-1)*panelStride + panelHeight
-	fmt.Fprintf(&svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">
-<rect width="100%%" height="100%%" fill="white"/>
-<text x="%d" y="18" font-size="14">%s</text>
-<text x="%[3]d" y="36"><tspan fill="%[5]s">worst site without a fault</tspan> | <tspan fill="%s">worst site with a fault</tspan></text>
-`, plotLeft+plotWidth+30, bottom+30, plotLeft, strings.TrimSpace(r.formatRates()), otherColor, affectedColor)
+	const bottom = panelTop + (len(panels)-1)*panelStride + panelHeight
+	timeAxis := svgplot.TimeAxis{Left: plotLeft, Width: plotWidth, Duration: r.Profile.Duration}
+	plot := svgplot.New(plotLeft+plotWidth+30, bottom+30, timeAxis)
+	plot.DrawText(plotLeft, 18, `font-size="14"`, strings.TrimSpace(r.formatRates()))
+	plot.DrawText(plotLeft, 36, `fill="`+otherColor+`"`, "worst site without a fault")
+	plot.DrawText(plotLeft+plotWidth/5, 36, `fill="`+affectedColor+`"`, "worst site with a fault")
 	for _, report := range r.Faults {
-		left, right := r.getX(report.Fault.Start), r.getX(min(report.Fault.End, r.Profile.Duration))
-		fmt.Fprintf(&svg, `<rect x="%.1f" y="%d" width="%.1f" height="%d" fill="#f4f0e6" stroke="white"/><text x="%.1[1]f" y="%[5]d">%s</text>`+"\n",
-			left, panelTop, right-left, bottom-panelTop, panelTop+12, html.EscapeString(report.Fault.Label))
+		fault := report.Fault
+		plot.DrawInterval(fault.Start, min(fault.End, r.Profile.Duration), panelTop, float64(bottom-panelTop), `fill="#f4f0e6" stroke="white"`)
+		plot.DrawText(timeAxis.GetX(fault.Start), panelTop+12, "", fault.Label)
 	}
 	for index, p := range panels {
-		r.drawPanel(&svg, p, float64(panelTop+index*panelStride))
+		r.drawPanel(plot, timeAxis, p, float64(panelTop+index*panelStride))
 	}
-	step := max(r.Profile.Duration/10, time.Second).Round(time.Second)
-	for elapsed := time.Duration(0); elapsed <= r.Profile.Duration; elapsed += step {
-		fmt.Fprintf(&svg, `<text x="%.1f" y="%d" text-anchor="middle">%.0f s</text>`+"\n", r.getX(elapsed), bottom+18, elapsed.Seconds())
-	}
-	return svg.String() + "</svg>\n"
+	plot.DrawTimeLabels(float64(bottom+18), func(elapsed time.Duration) string { return fmt.Sprintf("%.0f s", elapsed.Seconds()) })
+	return plot.FormatSVG()
 }
 
-func (r *Report) getX(elapsed time.Duration) float64 {
-	return plotLeft + plotWidth*float64(elapsed)/float64(r.Profile.Duration)
-}
-
-func (r *Report) drawPanel(svg *strings.Builder, p panel, top float64) {
-	getY := func(exponent float64) float64 {
-		return top + panelHeight*min(max((p.maxExponent-exponent)/(p.maxExponent-p.minExponent), 0), 1)
-	}
-	fmt.Fprintf(svg, `<text x="%d" y="%.0f" font-weight="bold">%s</text>`+"\n", plotLeft, top-8, p.title)
-	for exponent := p.minExponent; exponent <= p.maxExponent; exponent++ {
-		fmt.Fprintf(svg, `<path d="M%d %.1f h%d" stroke="#ddd"/><text x="%d" y="%.1[2]f" dy="4" text-anchor="end">%[5]g</text>`+"\n",
-			plotLeft, getY(exponent), plotWidth, plotLeft-6, math.Pow(10, exponent))
-	}
+func (r *Report) drawPanel(plot *svgplot.Plot, timeAxis svgplot.TimeAxis, p panel, top float64) {
+	valueAxis := svgplot.LogAxis{Top: top, Height: panelHeight, MinExponent: p.minExponent, MaxExponent: p.maxExponent}
+	plot.DrawText(plotLeft, top-8, `font-weight="bold"`, p.title)
+	plot.DrawGrid(valueAxis, func(value float64) string { return fmt.Sprint(value) })
 	for _, color := range []string{affectedColor, otherColor} {
-		var path strings.Builder
-		command := 'M'
+		var path svgplot.Path
 		for index := range r.Total.Timeline {
 			start := time.Duration(index) * r.Profile.BucketWidth
 			value, isPresent := 0.0, false
@@ -78,13 +64,12 @@ func (r *Report) drawPanel(svg *strings.Builder, p panel, top float64) {
 				}
 			}
 			if !isPresent {
-				command = 'M'
+				path.EndLine()
 				continue
 			}
-			fmt.Fprintf(&path, "%c%.1f %.1fH%.1f", command, r.getX(start), getY(math.Log10(value)), r.getX(start+r.Profile.BucketWidth))
-			command = 'L'
+			path.AddStep(timeAxis.GetX(start), timeAxis.GetX(start+r.Profile.BucketWidth), valueAxis.GetY(value))
 		}
-		fmt.Fprintf(svg, `<path d="%s" fill="none" stroke="%s" stroke-width="1.5"/>`+"\n", path.String(), color)
+		plot.DrawPath(path, color, 1.5)
 	}
 }
 
