@@ -6,67 +6,108 @@ import (
 	"math/bits"
 	"strconv"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
-// The precisions of histograms. Each doubling of the latency has 2^precision buckets.
+// precision is the base-2 logarithm of the number of buckets per doubling of the latency, in reports and result files.
+type precision int
+
 const (
-	finePrecision   = 6 // Within 1.6%.
-	coarsePrecision = 3 // Within 12.5%, for the many histograms of a timeline.
+	finePrecision   precision = 6 // Within 1.6%.
+	coarsePrecision precision = 3 // Within 12.5%, for the many histograms of a timeline.
 )
 
-// histogram counts latencies in log-linear buckets of microseconds. Its fields are exported for gob.
+// getSignificantDigits returns the HdrHistogram setting whose buckets subdivide those of p.
+func (p precision) getSignificantDigits() int {
+	if p == coarsePrecision {
+		return 1
+	}
+	return 2
+}
+
+func (p precision) getBucketIndex(microseconds int64) int {
+	shift := max(bits.Len64(uint64(microseconds))-int(p)-1, 0)
+	return shift<<p + int(microseconds>>shift)
+}
+
+func (p precision) getLowerBound(bucketIndex int) (microseconds int64) {
+	shift := max(bucketIndex>>p-1, 0)
+	return int64(bucketIndex-shift<<p) << shift
+}
+
+// histogram counts latencies in microseconds. Its fields are exported for gob.
 type histogram struct {
-	Precision    int
-	Counts       []uint64
+	Precision    precision
+	Counts       []uint64 // The buckets of a result file, which exportCounts fills and merge reads.
 	SuccessCount uint64
 	FailureCount uint64 // Failures count as slower than any latency.
 	Max          time.Duration
+	successes    *hdrhistogram.Histogram // Nil until the first success, and after decoding.
 }
 
-func (h *histogram) add(latency time.Duration, isSuccess bool, precision int) {
+func (h *histogram) addLatency(latency time.Duration, isSuccess bool, precision precision) {
 	if !isSuccess {
 		h.FailureCount++
 		return
 	}
-	microseconds := uint64(max(latency.Microseconds(), 0))
-	shift := max(bits.Len64(microseconds)-precision-1, 0)
-	index := shift<<precision + int(microseconds>>shift)
-	h.grow(index + 1)
-	h.Counts[index]++
+	h.extendRange(latency, precision)
+	_ = h.successes.RecordValue(max(latency.Microseconds(), 0)) // The range includes latency.
 	h.SuccessCount++
-	h.Precision, h.Max = precision, max(h.Max, latency)
 }
 
-func (h *histogram) grow(length int) {
-	if length > len(h.Counts) {
-		h.Counts = append(h.Counts, make([]uint64, length-len(h.Counts))...)
+// extendRange makes successes accept latency. The range grows on demand, so a timeline of low latencies stays small.
+func (h *histogram) extendRange(latency time.Duration, precision precision) {
+	const growthFactor = 4
+	h.Precision, h.Max = precision, max(h.Max, latency)
+	if h.successes != nil && latency.Microseconds() <= h.successes.HighestTrackableValue() {
+		return
 	}
+	extended := hdrhistogram.New(1, growthFactor*(h.Max.Microseconds()+1), precision.getSignificantDigits())
+	if h.successes != nil {
+		extended.Merge(h.successes)
+	}
+	h.successes = extended
 }
 
 func (h *histogram) merge(other *histogram) {
-	h.grow(len(other.Counts))
-	for index, count := range other.Counts {
-		h.Counts[index] += count
-	}
 	h.SuccessCount += other.SuccessCount
 	h.FailureCount += other.FailureCount
-	h.Precision, h.Max = max(h.Precision, other.Precision), max(h.Max, other.Max)
+	if other.SuccessCount == 0 {
+		return
+	}
+	h.extendRange(other.Max, other.Precision)
+	if other.successes != nil {
+		h.successes.Merge(other.successes)
+		return
+	}
+	for index, count := range other.Counts {
+		_ = h.successes.RecordValues(other.Precision.getLowerBound(index), int64(count)) // The range includes other.Max.
+	}
 }
 
-// getQuantile returns the upper bound of the bucket that contains the quantile.
+func (h *histogram) exportCounts() {
+	if h.successes == nil {
+		return
+	}
+	h.Counts = make([]uint64, h.Precision.getBucketIndex(h.Max.Microseconds())+1)
+	for _, bar := range h.successes.Distribution() {
+		h.Counts[h.Precision.getBucketIndex(bar.From)] += uint64(bar.Count)
+	}
+}
+
+// getQuantile returns the upper bound of the bucket of h.Precision that contains the quantile.
 func (h *histogram) getQuantile(quantile float64) Milliseconds {
-	rank := uint64(math.Ceil(quantile * float64(h.SuccessCount+h.FailureCount)))
-	if rank > h.SuccessCount {
+	rank := math.Ceil(quantile * float64(h.SuccessCount+h.FailureCount))
+	if rank > float64(h.SuccessCount) {
 		return failureLatency
 	}
-	for index, count := range h.Counts {
-		if rank <= count {
-			shift := max(index>>h.Precision-1, 0)
-			return toMilliseconds(min(time.Duration(index-shift<<h.Precision+1)<<shift*time.Microsecond, h.Max))
-		}
-		rank -= count
+	if h.successes == nil {
+		return 0
 	}
-	return 0
+	microseconds := h.successes.ValueAtPercentile(100 * rank / float64(h.SuccessCount))
+	upperBound := h.Precision.getLowerBound(h.Precision.getBucketIndex(microseconds) + 1)
+	return toMilliseconds(min(time.Duration(upperBound)*time.Microsecond, h.Max))
 }
 
 func (h *histogram) summarize() Latency {

@@ -97,7 +97,7 @@ func (g *generator) measureOverload(r request, outcome history.Outcome, err erro
 	s.Overload.End = max(s.Overload.End, now-g.startTime)
 	switch {
 	case outcome == history.Succeeded:
-		s.Latencies[overloadWriteLatency].add(now-r.scheduledTime, true, finePrecision)
+		s.Latencies[overloadWriteLatency].addLatency(now-r.scheduledTime, true, finePrecision)
 	case errors.Is(err, errNotSent):
 		s.Overload.NotSentCount++
 	case outcome == history.Refused:

@@ -64,6 +64,9 @@ func (r *Result) Err() error { return joinFindings(r.Violations, r.Problems) }
 
 // WriteFile stores the result as compressed gob.
 func (r *Result) WriteFile(path string) error {
+	for index := range r.Sites {
+		r.Sites[index].Statistics.exportCounts()
+	}
 	var buffer bytes.Buffer
 	writer := gzip.NewWriter(&buffer)
 	if err := errors.Join(gob.NewEncoder(writer).Encode(r), writer.Close()); err != nil {

@@ -69,7 +69,7 @@ func TestOverloadIsReportedApart(t *testing.T) {
 func newStalledStatistics(slowestWrites ...time.Duration) (statistics siteStatistics) {
 	for index, seconds := range slowestWrites {
 		statistics.getBucket(index).SlowestWrite = seconds * time.Second
-		statistics.getBucket(index).Checks.add(time.Millisecond, true, coarsePrecision)
+		statistics.getBucket(index).Checks.addLatency(time.Millisecond, true, coarsePrecision)
 	}
 	return statistics
 }

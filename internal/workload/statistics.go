@@ -69,6 +69,16 @@ func (s *siteStatistics) merge(other *siteStatistics) {
 	}
 }
 
+// exportCounts prepares every histogram for gob.
+func (s *siteStatistics) exportCounts() {
+	for kind := range s.Latencies {
+		s.Latencies[kind].exportCounts()
+	}
+	for index := range s.Timeline {
+		s.Timeline[index].Checks.exportCounts()
+	}
+}
+
 func (b *bucketStatistics) merge(other *bucketStatistics) {
 	b.Checks.merge(&other.Checks)
 	b.WriteCount += other.WriteCount
@@ -99,7 +109,7 @@ type lockedStatistics struct {
 func (s *lockedStatistics) addLatency(kind latencyKind, latency time.Duration, isSuccess bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.Latencies[kind].add(latency, isSuccess, finePrecision)
+	s.Latencies[kind].addLatency(latency, isSuccess, finePrecision)
 }
 
 // measure adds a completed check or write to the statistics of its site.
@@ -111,22 +121,22 @@ func (g *generator) measure(r request, outcome history.Outcome, now time.Duratio
 	if r.isTakenOver {
 		s.TakenOverCount++
 	} else {
-		s.Latencies[sendLateness].add(r.sentTime-r.scheduledTime, true, finePrecision)
+		s.Latencies[sendLateness].addLatency(r.sentTime-r.scheduledTime, true, finePrecision)
 	}
 	// A compare-and-set is scheduled by the reply to its read, which may arrive after the end of the run.
 	bucket := s.getBucket(int(min(r.scheduledTime-g.startTime, g.options.Duration-1) / g.options.BucketWidth))
 	refusedCount, unknownCount := &s.Outcomes.RefusedWriteCount, &s.Outcomes.UnknownWriteCount
 	if r.command == checkCommand {
 		refusedCount, unknownCount = &s.Outcomes.RefusedCheckCount, &s.Outcomes.UnknownCheckCount
-		s.Latencies[checkLatency].add(latency, isSuccess, finePrecision)
-		bucket.Checks.add(latency, isSuccess, coarsePrecision)
+		s.Latencies[checkLatency].addLatency(latency, isSuccess, finePrecision)
+		bucket.Checks.addLatency(latency, isSuccess, coarsePrecision)
 		if card := r.key.getCard(); card == hotCard {
-			s.Latencies[hotCheckLatency].add(latency, isSuccess, finePrecision)
+			s.Latencies[hotCheckLatency].addLatency(latency, isSuccess, finePrecision)
 		} else if card.getKey(tokenField).isAbsent() {
-			s.Latencies[absentCheckLatency].add(latency, isSuccess, finePrecision)
+			s.Latencies[absentCheckLatency].addLatency(latency, isSuccess, finePrecision)
 		}
 	} else {
-		s.Latencies[writeLatency].add(latency, isSuccess, finePrecision)
+		s.Latencies[writeLatency].addLatency(latency, isSuccess, finePrecision)
 		bucket.WriteCount++
 		bucket.SlowestWrite = max(bucket.SlowestWrite, latency)
 		if !isSuccess {

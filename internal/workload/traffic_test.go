@@ -64,7 +64,7 @@ func TestHistogramQuantiles(t *testing.T) {
 	var latencies []time.Duration
 	for index := range 10_000 {
 		latencies = append(latencies, time.Duration(math.Exp(15*random.Float64()))*time.Microsecond)
-		[]*histogram{&first, &second}[index%2].add(latencies[index], true, finePrecision)
+		[]*histogram{&first, &second}[index%2].addLatency(latencies[index], true, finePrecision)
 	}
 	first.merge(&second)
 	slices.Sort(latencies)
@@ -75,7 +75,7 @@ func TestHistogramQuantiles(t *testing.T) {
 		}
 	}
 	for range 200 {
-		first.add(0, false, finePrecision)
+		first.addLatency(0, false, finePrecision)
 	}
 	if latency := first.summarize(); !latency.P99.IsFailure() || latency.P50.IsFailure() {
 		t.Errorf("latency = %+v with 2%% failures, expected an infinite p99 and a finite p50", latency)
