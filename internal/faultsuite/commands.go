@@ -59,7 +59,7 @@ func (w *worker) readKey(ctx context.Context, h *keyHistory, prefix ...string) (
 		command, keyCount = fmt.Sprintf("MGET %s:a %[1]s:b", h.key), 2
 	}
 	start := w.samples.getTime()
-	replies := w.runCommands(ctx, promiseSample, append(prefix, command)...)
+	replies := w.runCommands(ctx, consistencySample, append(prefix, command)...)
 	values, outcome := w.parseIntegers(command, replies[len(prefix)], keyCount)
 	if values[0] != values[keyCount-1] {
 		w.reportReply(command, fmt.Sprint(values))
@@ -69,8 +69,9 @@ func (w *worker) readKey(ctx context.Context, h *keyHistory, prefix ...string) (
 }
 
 func (w *worker) writeKey(ctx context.Context, h *keyHistory, o operation, command string) {
-	r := w.runCommands(ctx, promiseSample, command)[0]
-	if o.outcome = r.outcome; r.outcome == history.Succeeded && !slices.Equal(r.values, []string{"OK"}) {
+	r := w.runCommands(ctx, consistencySample, command)[0]
+	o.outcome = r.outcome
+	if r.outcome == history.Succeeded && !slices.Equal(r.values, []string{"OK"}) {
 		w.reportReply(command, r.values)
 	}
 	w.recordOperation(h, o)
@@ -96,7 +97,7 @@ func (w *worker) swapPair(ctx context.Context, h *keyHistory) {
 		return
 	}
 	o := operation{kind: swapOperation, expected: expected, value: w.lastValue.Add(1), start: w.samples.getTime()}
-	r := w.runCommands(ctx, promiseSample, "MULTI", fmt.Sprintf("SET %s:a %d", h.key, o.value), fmt.Sprintf("SET %s:b %d", h.key, o.value), "EXEC")[3]
+	r := w.runCommands(ctx, consistencySample, "MULTI", fmt.Sprintf("SET %s:a %d", h.key, o.value), fmt.Sprintf("SET %s:b %d", h.key, o.value), "EXEC")[3]
 	switch o.outcome = r.outcome; {
 	case r.outcome != history.Succeeded, slices.Equal(r.values, []string{"OK", "OK"}):
 	case slices.Equal(r.values, []string{""}):
@@ -116,7 +117,7 @@ func (w *worker) useLimit(ctx context.Context) {
 	amounts := []int64{1, 2, 3, 5, -4}
 	o := operation{kind: incrementOperation, amount: amounts[w.random.IntN(len(amounts))], start: w.samples.getTime()}
 	command := fmt.Sprintf("INCREX %s BYINT %d LBOUND 0 UBOUND %d", h.key, o.amount, spendingLimit)
-	values, outcome := w.parseIntegers(command, w.runCommands(ctx, promiseSample, command)[0], 2)
+	values, outcome := w.parseIntegers(command, w.runCommands(ctx, consistencySample, command)[0], 2)
 	o.value, o.appliedAmount, o.outcome = values[0], values[1], outcome
 	w.recordOperation(h, o)
 }
@@ -139,7 +140,8 @@ func (w *worker) usePipeline(ctx context.Context) {
 	h, _ := w.selectHistory(pipelineKeys)
 	commands := make([]string, commandCount)
 	for index := range commands {
-		if commands[index] = fmt.Sprintf("SET %s %d GET", h.key, index+1); w.random.Float64() < readShare {
+		commands[index] = fmt.Sprintf("SET %s %d GET", h.key, index+1)
+		if w.random.Float64() < readShare {
 			commands[index] = "GET " + h.key
 		}
 	}

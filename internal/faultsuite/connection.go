@@ -21,7 +21,7 @@ type reply struct {
 	outcome history.Outcome
 	// values holds the scalars of the reply, with arrays flattened. Null is the empty string.
 	values []string
-	// unexpectedError is an error reply that no promise allows.
+	// unexpectedError is an error reply that no guarantee allows.
 	unexpectedError string
 	latency         time.Duration
 }

@@ -145,7 +145,7 @@ func buildDiskError(value diskfault.Fault, cause syscall.Errno) faultBuilder {
 				return err
 			}
 			if value == diskfault.SyncError && !node.IsVoter {
-				// Under a low write rate the node may not have synced yet. It does when it stops.
+				// Under a low write rate the node may not have synced yet. The node syncs at shutdown.
 				if err := runInOrder(newSleep(storeSyncDelay), r.runOnSites([]string{name}, r.cluster.StopNode))(ctx); err != nil {
 					return err
 				}

@@ -99,7 +99,7 @@ func buildOnOneNode(build faultBuilder) faultBuilder {
 	}
 }
 
-func buildNothing(_ *runner, _ []string, duration time.Duration) fault {
+func buildNoFault(_ *runner, _ []string, duration time.Duration) fault {
 	return fault{inject: runInOrder(), repair: runInOrder(), duration: duration}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // Limits in milliseconds.
 const (
-	checkLimit = 5
+	purchaseReadLimit = 5
 	// delayThreshold is the shortest round trip between sites: a faster read was local and waited for no peer.
 	delayThreshold = 20
 	answerLimit    = 4000
@@ -32,7 +32,7 @@ type Row struct {
 	SlowestWriteSeconds float64               `json:"slowest_write_s"` // Its start, from FaultTime.
 	FailedWriteCount    int                   `json:"failed_write_count"`
 	FailedCheckCount    int                   `json:"failed_check_count"`
-	FailedCommandCount  int                   `json:"failed_command_count"` // Of the promise clients, with the idle reads.
+	FailedCommandCount  int                   `json:"failed_command_count"` // Of the consistency clients, with the idle reads.
 	SlowestRead         workload.Milliseconds `json:"slowest_read_ms"`
 
 	// These cover the sites without a touched node. At the others, reads of that node's ranges may cross the WAN.
@@ -49,7 +49,7 @@ type Row struct {
 	// that was delayed.
 	RecoverySeconds float64 `json:"recovery_s"`
 
-	// These cover the promise clients at every node whose process was not suspended.
+	// These cover the consistency clients at every node whose process was not suspended.
 	SlowestAnswer   workload.Milliseconds `json:"slowest_answer_ms"`
 	SlowestPipeline workload.Milliseconds `json:"slowest_pipeline_ms"`
 	// Misses names the missed targets: write, read (p99), idle, answer, pipeline and leaders (which did not spread out again).
@@ -58,14 +58,14 @@ type Row struct {
 
 // localReads holds the reads of one node in one window, while its whole site is untouched.
 type localReads struct {
-	checkLatencies              []float32
+	purchaseReadLatencies       []float32
 	idleCount, delayedIdleCount int
 	slowestIdleRead             float32
 }
 
 func (l *localReads) addSample(s locatedSample) {
-	if s.kind == checkSample {
-		l.checkLatencies = append(l.checkLatencies, s.getRankedLatency())
+	if s.kind == purchaseReadSample {
+		l.purchaseReadLatencies = append(l.purchaseReadLatencies, s.getRankedLatency())
 		return
 	}
 	l.idleCount++
@@ -76,8 +76,8 @@ func (l *localReads) addSample(s locatedSample) {
 }
 
 func (row *Row) addLocalReads(reads *localReads) {
-	if len(reads.checkLatencies) > 0 {
-		row.CheckP99 = max(row.CheckP99, workload.Milliseconds(computeP99(reads.checkLatencies)))
+	if len(reads.purchaseReadLatencies) > 0 {
+		row.CheckP99 = max(row.CheckP99, workload.Milliseconds(computeP99(reads.purchaseReadLatencies)))
 	}
 	row.SlowestIdleRead = max(row.SlowestIdleRead, workload.Milliseconds(reads.slowestIdleRead))
 	row.DelayedIdleCount += reads.delayedIdleCount
@@ -94,7 +94,7 @@ func measureWindows(samples *sampleLog, windows []*window) []Row {
 		row, w := &rows[s.windowIndex], windows[s.windowIndex]
 		row.countFailure(s)
 		switch {
-		case s.isPromiseCommand():
+		case s.isConsistencyCommand():
 			row.addAnswerTime(s)
 		case s.outage != nil:
 			row.addTouchedSample(s, w)
@@ -137,7 +137,7 @@ func (row *Row) countFailure(s locatedSample) {
 	case !s.isUnexpectedFailure():
 	case s.kind == writeSample:
 		row.FailedWriteCount++
-	case s.kind == checkSample:
+	case s.kind == purchaseReadSample:
 		row.FailedCheckCount++
 	default:
 		row.FailedCommandCount++
@@ -146,7 +146,7 @@ func (row *Row) countFailure(s locatedSample) {
 
 func (row *Row) addUntouchedSample(s locatedSample, w *window) {
 	latency := workload.Milliseconds(s.milliseconds)
-	if s.kind == checkSample {
+	if s.kind == purchaseReadSample {
 		row.CheckCount++
 	}
 	if s.kind != writeSample {
@@ -160,7 +160,7 @@ func (row *Row) addUntouchedSample(s locatedSample, w *window) {
 }
 
 func (row *Row) addTouchedSample(s locatedSample, w *window) {
-	if s.kind == checkSample {
+	if s.kind == purchaseReadSample {
 		row.TouchedReadCount++
 		if s.isFailure {
 			row.TouchedFailedReadCount++
@@ -182,7 +182,7 @@ func (row *Row) evaluateTargets(w *window) {
 		isMissed bool
 	}{
 		{"write", hasTargets && (row.SlowestWrite > row.WriteLimit || row.FailedWriteCount > 0)},
-		{"read", hasTargets && row.CheckP99 > checkLimit},
+		{"read", hasTargets && row.CheckP99 > purchaseReadLimit},
 		{"idle", hasTargets && row.DelayedIdleCount > 0},
 		{"answer", row.SlowestAnswer > answerLimit},
 		{"pipeline", row.SlowestPipeline > answerLimit},

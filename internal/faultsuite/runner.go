@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// leadInDuration precedes each episode's faults, so that the writes in flight at the fault belong to it.
+	// leadInDuration precedes each episode's faults, so that the writes in flight at the fault belong to that episode.
 	leadInDuration  = time.Second
 	settleDuration  = time.Second
 	recoveryTimeout = 2 * time.Minute
@@ -54,10 +54,12 @@ type runner struct {
 
 func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory string) (_ *runner, err error) {
 	r := &runner{options: options, cluster: cluster, scratchDirectory: scratchDirectory}
-	if r.network, err = wan.LoadTopology(cluster.GetTopologyPath()); err != nil {
+	r.network, err = wan.LoadTopology(cluster.GetTopologyPath())
+	if err != nil {
 		return nil, err
 	}
-	if r.load, err = newLoadOptions(cluster, options); err != nil {
+	r.load, err = newLoadOptions(cluster, options)
+	if err != nil {
 		return nil, err
 	}
 	for _, site := range r.load.Sites {
@@ -75,9 +77,9 @@ func newRunner(cluster *devcluster.Manifest, options Options, scratchDirectory s
 }
 
 func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Report, error) {
-	clients := newPromiseClients(r.load, r.samples, r.options.Seed)
+	clients := newConsistencyClients(r.load, r.samples, r.options.Seed)
 	r.load.Observe = func(observation workload.Observation) {
-		kind := checkSample
+		kind := purchaseReadSample
 		if observation.IsWrite {
 			kind = writeSample
 		}
@@ -233,7 +235,7 @@ func (r *runner) addProblem(format string, arguments ...any) {
 }
 
 // getWriteLimit returns the target for a fault of that many voter sites: 1.2 s for none, 1.5 s for one, and the
-// promise of one lease period plus the clock bound for any minority.
+// guarantee of one lease period plus the clock bound for any minority.
 func (r *runner) getWriteLimit(voterSiteCount int) time.Duration {
 	switch voterSiteCount {
 	case 0:

@@ -12,11 +12,11 @@ import (
 type sampleKind uint8
 
 const (
-	checkSample    sampleKind = iota // A purchase check.
-	writeSample                      // A write of the purchase workload.
-	idleKeySample                    // A read of keys that are never written.
-	promiseSample                    // A command of a promise client.
-	pipelineSample                   // A command that is pipelined behind others on its key, timed from the send of all.
+	purchaseReadSample sampleKind = iota // A purchase check.
+	writeSample                          // A write of the purchase workload.
+	idleKeySample                        // A read of keys that are never written.
+	consistencySample                    // A command of a consistency client.
+	pipelineSample                       // A command that is pipelined behind others on its key, timed from the send of all.
 )
 
 var sampleKindNames = [...]string{"check", "write", "idle", "promise", "pipeline"}
@@ -29,7 +29,9 @@ type sample struct {
 	isFailure    bool
 }
 
-func (s sample) isPromiseCommand() bool { return s.kind == promiseSample || s.kind == pipelineSample }
+func (s sample) isConsistencyCommand() bool {
+	return s.kind == consistencySample || s.kind == pipelineSample
+}
 
 // getRankedLatency returns the latency in milliseconds, which is infinite for a failure.
 func (s sample) getRankedLatency() float32 {

@@ -68,7 +68,7 @@ type scenario struct {
 // getScenarios returns every scenario. The prefix n stands for a non-voter site, v for a voter site, and vv for two.
 // A change scenario has its fault at a voter site during a membership change.
 func getScenarios() []scenario {
-	scenarios := []scenario{{faultKind: faultKind{"none", buildNothing}}}
+	scenarios := []scenario{{faultKind: faultKind{"none", buildNoFault}}}
 	addGroup := func(prefix string, voterCount, nonVoterCount int, names ...string) {
 		for _, kind := range faultKinds {
 			if len(names) == 0 || slices.Contains(names, kind.name) {

@@ -1,5 +1,5 @@
 // Package faultsuite injects faults into a cluster of real processes under the purchase workload, and judges the
-// cluster only by what clients send and receive. docs/guarantees.md lists the promises that it checks.
+// cluster only by what clients send and receive. docs/guarantees.md lists the checked guarantees.
 package faultsuite
 
 import (
@@ -50,8 +50,8 @@ type Report struct {
 	CheckCount    uint64   `json:"check_count"`
 	WriteCount    uint64   `json:"write_count"`
 	ReadBackCount uint64   `json:"read_back_count"`
-	// PromiseCounts counts the answered commands of the promise clients, by kind of key.
-	PromiseCounts map[string]int `json:"promise_counts"`
+	// ConsistencyCounts counts the answered commands of the consistency clients, by kind of key.
+	ConsistencyCounts map[string]int `json:"promise_counts"`
 }
 
 // Err returns the violations, the problems, and the failures of availability. Missed timing targets are only in Rows.
@@ -70,7 +70,7 @@ func (r *Report) Err() error {
 }
 
 // Run creates a cluster, runs the faults under load, reads the writes back and checks every history.
-// It returns an error only if it could not complete.
+// The error is not nil only if the run is incomplete.
 func Run(ctx context.Context, options Options) (_ *Report, err error) {
 	scenarios, err := selectScenarios(options.Scenarios, options.Cluster.NodesPerSite)
 	if err != nil {

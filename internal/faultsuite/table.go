@@ -75,12 +75,12 @@ func (r *Report) FormatCompactTable() string {
 }
 
 func (r *Report) formatSummary() string {
-	promiseCount := 0
-	for _, count := range r.PromiseCounts {
-		promiseCount += count
+	commandCount := 0
+	for _, count := range r.ConsistencyCounts {
+		commandCount += count
 	}
 	return fmt.Sprintf("%d violations, %d problems, %d availability failures, %d of %d episodes missed a target; %d checks, %d writes, %d read back, %d promise commands\n",
-		len(r.Violations), len(r.Problems), len(r.listFailures()), r.GetMissCount(), len(r.Rows), r.CheckCount, r.WriteCount, r.ReadBackCount, promiseCount)
+		len(r.Violations), len(r.Problems), len(r.listFailures()), r.GetMissCount(), len(r.Rows), r.CheckCount, r.WriteCount, r.ReadBackCount, commandCount)
 }
 
 // formatOutliers lists the requests at untouched nodes that failed or missed a target, with start times that can be
@@ -89,7 +89,7 @@ func formatOutliers(samples *sampleLog, windows []*window) []byte {
 	var lines []string
 	for s := range samples.locateSamples(windows) {
 		w := windows[s.windowIndex]
-		isSlow := !s.isPromiseCommand() && convertMilliseconds(float64(s.milliseconds)) > w.writeLimit
+		isSlow := !s.isConsistencyCommand() && convertMilliseconds(float64(s.milliseconds)) > w.writeLimit
 		isDelayed := s.neighborOutage == nil && s.isDelayedIdleRead()
 		if w.writeLimit > 0 && s.outage == nil && (s.isUnexpectedFailure() || isSlow || isDelayed) && len(lines) < maxOutlierCount {
 			lines = append(lines, fmt.Sprintf("%s %s %v %s %s %.0fms failed=%v\n", formatTime(samples.origin.Add(s.start)), w.name,

@@ -52,12 +52,12 @@ func drawTimeline(samples *sampleLog, windows []*window) []byte {
 
 func (c *timelineColumn) addSample(s locatedSample) {
 	switch {
-	case s.kind != checkSample && s.kind != writeSample:
+	case s.kind != purchaseReadSample && s.kind != writeSample:
 		return
 	case s.outage != nil:
 		c.hasTouchedFailure = c.hasTouchedFailure || s.isFailure
 		return
-	case s.kind == checkSample:
+	case s.kind == purchaseReadSample:
 		c.checks = append(c.checks, s.getRankedLatency())
 	default:
 		c.slowestWrite = max(c.slowestWrite, float64(s.milliseconds))

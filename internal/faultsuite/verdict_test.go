@@ -24,7 +24,7 @@ func newEmptySamples() *sampleLog {
 // newPassingSamples returns a successful write, check and two idle reads at time zero.
 func newPassingSamples() *sampleLog {
 	samples := newEmptySamples()
-	for _, kind := range []sampleKind{writeSample, checkSample, idleKeySample, idleKeySample} {
+	for _, kind := range []sampleKind{writeSample, purchaseReadSample, idleKeySample, idleKeySample} {
 		samples.addSample(remoteNode, kind, samples.origin, 0, false)
 	}
 	return samples
@@ -61,19 +61,19 @@ func TestVerdictAndMissesOfOneRequest(t *testing.T) {
 		"write within the margin":          {remoteNode, writeSample, 1001, false, []string{"write"}, ""},
 		"write beyond the margin":          {remoteNode, writeSample, 2001, false, []string{"write"}, "slowest_write_ms is 2001"},
 		"failed write":                     {remoteNode, writeSample, 0, true, []string{"write"}, "failed_write_count is 1"},
-		"failed check":                     {remoteNode, checkSample, 0, true, []string{"read"}, "failed_check_count is 1"},
-		"slow check":                       {remoteNode, checkSample, 2001, false, []string{"read"}, "slowest_read_ms is 2001"},
+		"failed check":                     {remoteNode, purchaseReadSample, 0, true, []string{"read"}, "failed_check_count is 1"},
+		"slow check":                       {remoteNode, purchaseReadSample, 2001, false, []string{"read"}, "slowest_read_ms is 2001"},
 		"delayed idle read":                {remoteNode, idleKeySample, 20, false, []string{"idle"}, ""},
 		"failed idle read":                 {remoteNode, idleKeySample, 0, true, []string{"idle"}, "failed_command_count is 1"},
 		"failed pipeline":                  {remoteNode, pipelineSample, 0, true, nil, "failed_command_count is 1"},
 		"failed write at a neighbor":       {neighborNode, writeSample, 0, true, []string{"write"}, "failed_write_count is 1"},
-		"failed check at a neighbor":       {neighborNode, checkSample, 0, true, nil, "failed_check_count is 1"},
+		"failed check at a neighbor":       {neighborNode, purchaseReadSample, 0, true, nil, "failed_check_count is 1"},
 		"failed idle read at a neighbor":   {neighborNode, idleKeySample, 0, true, nil, "failed_command_count is 1"},
 		"remote read at a neighbor":        {neighborNode, idleKeySample, 300, false, nil, ""},
-		"forwarded command at a neighbor":  {neighborNode, promiseSample, 0, true, nil, ""},
+		"forwarded command at a neighbor":  {neighborNode, consistencySample, 0, true, nil, ""},
 		"failed write at the touched node": {touchedNode, writeSample, 3000, true, nil, ""},
-		"answer within the margin":         {touchedNode, promiseSample, 4001, true, []string{"answer"}, ""},
-		"answer beyond the margin":         {touchedNode, promiseSample, 5001, true, []string{"answer"}, "slowest_answer_ms is 5001"},
+		"answer within the margin":         {touchedNode, consistencySample, 4001, true, []string{"answer"}, ""},
+		"answer beyond the margin":         {touchedNode, consistencySample, 5001, true, []string{"answer"}, "slowest_answer_ms is 5001"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			samples := newPassingSamples()
@@ -111,7 +111,7 @@ func TestFaultedVoterExemptsOnlyWritesThatMayBeForwardedToIt(t *testing.T) {
 		expectedFailure string
 	}{
 		{neighborNode, writeSample, 3800 * time.Millisecond, ""},
-		{neighborNode, checkSample, 0, "failed_check_count"},
+		{neighborNode, purchaseReadSample, 0, "failed_check_count"},
 		{remoteNode, writeSample, 0, "failed_write_count"},
 	} {
 		samples := newPassingSamples()
@@ -132,7 +132,7 @@ func TestRollingRestartExemptsOnlyTheNodeThatIsDown(t *testing.T) {
 		{touchedNode, writeSample, 3 * time.Second, ""},
 		{touchedNode, writeSample, 1900 * time.Millisecond, "failed_write_count"}, // In flight at the signal.
 		{touchedNode, writeSample, 5 * time.Second, "failed_write_count"},
-		{neighborNode, promiseSample, 3 * time.Second, "failed_command_count"},
+		{neighborNode, consistencySample, 3 * time.Second, "failed_command_count"},
 	} {
 		samples := newPassingSamples()
 		samples.addSample(test.node, test.kind, samples.origin.Add(test.start), 500*time.Millisecond, true)
@@ -149,11 +149,11 @@ func TestFaultOfTheNextEpisodeExcludesOnlyItsOwnEffects(t *testing.T) {
 		expectedMisses  []string
 		expectedFailure string
 	}{
-		{touchedNode, promiseSample, false, 2 * time.Second, []string{"answer"}, ""},
-		{touchedNode, promiseSample, true, 2 * time.Second, nil, ""},
-		{touchedNode, promiseSample, true, 4500 * time.Millisecond, []string{"answer"}, ""},
-		{touchedNode, promiseSample, true, 6 * time.Second, []string{"answer"}, "failed_command_count"},
-		{remoteNode, promiseSample, true, 2 * time.Second, []string{"answer"}, "failed_command_count"},
+		{touchedNode, consistencySample, false, 2 * time.Second, []string{"answer"}, ""},
+		{touchedNode, consistencySample, true, 2 * time.Second, nil, ""},
+		{touchedNode, consistencySample, true, 4500 * time.Millisecond, []string{"answer"}, ""},
+		{touchedNode, consistencySample, true, 6 * time.Second, []string{"answer"}, "failed_command_count"},
+		{remoteNode, consistencySample, true, 2 * time.Second, []string{"answer"}, "failed_command_count"},
 		{touchedNode, writeSample, true, 1100 * time.Millisecond, nil, ""},
 		{touchedNode, writeSample, true, 2 * time.Second, []string{"write"}, ""},
 		{touchedNode, writeSample, false, 3 * time.Second, []string{"write"}, "slowest_write_ms is 3000"},

@@ -14,19 +14,19 @@ import (
 )
 
 const (
-	verifierCount   = 16
-	checkTimeout    = 2 * time.Minute
-	readBackTimeout = time.Minute
+	verifierCount       = 16
+	verificationTimeout = 2 * time.Minute
+	readBackTimeout     = time.Minute
 )
 
 // verifyHistories reads every key back, checks its history, and adds the findings to report.
-func (p *promiseClients) verifyHistories(ctx context.Context, report *Report, outputDirectory string) {
-	report.PromiseCounts = map[string]int{}
+func (p *consistencyClients) verifyHistories(ctx context.Context, report *Report, outputDirectory string) {
+	report.ConsistencyCounts = map[string]int{}
 	for _, h := range p.histories {
-		report.PromiseCounts[h.kind] += h.answeredCount
+		report.ConsistencyCounts[h.kind] += h.answeredCount
 	}
 	for _, kind := range []string{pairKeys, limitKeys, expiryKeys, pipelineKeys} {
-		if report.PromiseCounts[kind] == 0 {
+		if report.ConsistencyCounts[kind] == 0 {
 			report.Problems = append(report.Problems, fmt.Sprintf("no command on %s keys succeeded", kind))
 		}
 	}
@@ -56,7 +56,8 @@ func (w *worker) verifyHistory(ctx context.Context, h *keyHistory, outputDirecto
 	var value int64
 	if err := admin.WaitUntil(ctx, func() error {
 		var isSuccess bool
-		if value, isSuccess = w.readKey(ctx, h); !isSuccess || h.kind == expiryKeys && value != 0 {
+		value, isSuccess = w.readKey(ctx, h)
+		if !isSuccess || h.kind == expiryKeys && value != 0 {
 			return fmt.Errorf("read-back of %s at %s failed or found the unexpired value %d", h.key, w.address, value)
 		}
 		return nil
@@ -69,9 +70,9 @@ func (w *worker) verifyHistory(ctx context.Context, h *keyHistory, outputDirecto
 		}
 		return nil
 	}
-	switch result, details := porcupine.CheckOperationsVerbose(keyModel, convertHistory(h.operations), checkTimeout); result {
+	switch result, details := porcupine.CheckOperationsVerbose(keyModel, convertHistory(h.operations), verificationTimeout); result {
 	case porcupine.Unknown:
-		return fmt.Errorf("the check of %s did not end within %v", h.key, checkTimeout)
+		return fmt.Errorf("the check of %s did not end within %v", h.key, verificationTimeout)
 	case porcupine.Illegal:
 		path := filepath.Join(outputDirectory, strings.NewReplacer("{", "", "}", "", ":", "-").Replace(h.key)+".html")
 		w.addViolation("the history of %s from %s is not linearizable: see %s", h.key, formatTime(w.samples.origin.Add(h.operations[0].start)), path)

@@ -18,7 +18,7 @@ type outage struct {
 	injectionTime time.Duration
 }
 
-// window is the interval of one episode. It owns the requests that start in it.
+// window is the interval of one episode. A request belongs to the window that contains its start.
 type window struct {
 	name                             string
 	writeLimit                       time.Duration
@@ -64,13 +64,13 @@ type locatedSample struct {
 	mayUseFaultedVoter bool
 }
 
-// mayFailWith reports whether the request may have been in progress at the node of neighborOutage. The promise clients
+// mayFailWith reports whether the request may have been in progress at the node of neighborOutage. The consistency clients
 // do not route by slot, so their node forwards commands to its neighbors.
 func (s sample) mayFailWith(neighborOutage *outage) bool {
-	return s.isPromiseCommand() && neighborOutage != nil && !neighborOutage.isPlanned
+	return s.isConsistencyCommand() && neighborOutage != nil && !neighborOutage.isPlanned
 }
 
-// isUnexpectedFailure reports whether the request failed although no fault touched a node that had it.
+// isUnexpectedFailure reports whether the request failed although no fault touched a node on the request's path.
 func (s locatedSample) isUnexpectedFailure() bool {
 	isExempt := s.outage != nil || s.mayFailWith(s.neighborOutage) || s.mayUseFaultedVoter
 	return s.isFailure && !isExempt
@@ -78,7 +78,7 @@ func (s locatedSample) isUnexpectedFailure() bool {
 
 // truncateAtFault ends a request that is still unanswered when the next episode faults its node, or starts a fault
 // without targets. The time until then counts against every limit; the rest, and a failure, are effects of that fault.
-// answerLimit applies during faults too, so only a suspension shortens a promise command.
+// answerLimit applies during faults too, so only a suspension shortens a consistency command.
 func (s *locatedSample) truncateAtFault(next *window) {
 	end := s.start + convertMilliseconds(float64(s.milliseconds))
 	cause, neighbor := next.findOutages(s.node, end)
@@ -96,7 +96,7 @@ func (s *locatedSample) truncateAtFault(next *window) {
 		return
 	}
 	s.isFailure = false
-	if isSuspended || !s.isPromiseCommand() {
+	if isSuspended || !s.isConsistencyCommand() {
 		s.milliseconds = float32((cause.injectionTime - s.start).Seconds() * 1000)
 	}
 }

@@ -44,7 +44,7 @@ func (g *generator) executeAll(ctx context.Context, window int, requests iter.Se
 func (g *generator) executeWithRetry(ctx context.Context, r request) error {
 	r.isBulk, r.scheduledTime = true, g.getTime()
 	deadline := g.getTime() + g.options.RetryTimeout
-	for backoff := minBackoff; g.execute(r).outcome != history.Succeeded; backoff = min(2*backoff, maxBackoff) {
+	for backoff := minBackoff; g.executeRequest(r).outcome != history.Succeeded; backoff = min(2*backoff, maxBackoff) {
 		if g.getTime() > deadline {
 			return fmt.Errorf("%s of %s at site %s did not succeed within %v%s", commandFormats[r.command].name,
 				r.key.appendName(nil, g.runID), g.options.Sites[r.siteIndex].Name, g.options.RetryTimeout, g.describeFirstViolation())

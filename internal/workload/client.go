@@ -21,8 +21,8 @@ import (
 
 const (
 	monitorInterval = 100 * time.Millisecond
-	// silenceTimeout marks a node as down if a read is that old and the node has sent no reply for that long.
-	silenceTimeout              = 500 * time.Millisecond
+	// unresponsiveTimeout marks a node as down if a read is that old and the node has sent no reply for that long.
+	unresponsiveTimeout         = 500 * time.Millisecond
 	defaultPoolSize             = 16
 	defaultSlotsRefreshInterval = 30 * time.Second
 )
@@ -187,10 +187,10 @@ func (s *siteClient) monitorNodes() {
 	for sleep(s.client.ctx, monitorInterval) {
 		now := s.client.getTime()
 		for _, node := range s.table.Load().nodes {
-			isSilent := now-time.Duration(node.lastReplyTime.Load()) > silenceTimeout
+			isSilent := now-time.Duration(node.lastReplyTime.Load()) > unresponsiveTimeout
 			for class := range classCount {
 				age := node.pools[class].expireRequests(now, s.client.options.RequestTimeout)
-				if class == readClass && isSilent && age > silenceTimeout {
+				if class == readClass && isSilent && age > unresponsiveTimeout {
 					node.markDown()
 				}
 			}
@@ -204,7 +204,8 @@ func (s *siteClient) refreshSlots(firstIndex int) (err error) {
 	for offset := range nodes {
 		var response *respclient.Reply
 		address := nodes[(firstIndex+offset)%len(nodes)].address
-		if response, err = s.client.query(address, "CLUSTER", "SLOTS"); err == nil {
+		response, err = s.client.query(address, "CLUSTER", "SLOTS")
+		if err == nil {
 			return s.installSlots(response, address)
 		}
 	}

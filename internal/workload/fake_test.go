@@ -77,7 +77,8 @@ func (c *fakeCluster) serveConnection(socket net.Conn, nodeName, slots string) {
 		if arguments[0] != "CLUSTER" {
 			response = c.handleCommand(nodeName, arguments)
 		}
-		if isSilent = isSilent || response == noReply; !isSilent {
+		isSilent = isSilent || response == noReply
+		if !isSilent {
 			_, _ = socket.Write([]byte(response))
 		}
 	}
@@ -102,7 +103,8 @@ func (c *fakeCluster) executeCommand(values map[string]string, arguments []strin
 		if len(arguments) == 5 && values[key] != arguments[4] {
 			return "$-1\r\n"
 		}
-		if values[key] = arguments[2]; c.firstValues[key] == "" {
+		values[key] = arguments[2]
+		if c.firstValues[key] == "" {
 			c.firstValues[key] = arguments[2]
 		}
 		return "+OK\r\n"

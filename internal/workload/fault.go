@@ -47,7 +47,7 @@ func (r *Report) AddFault(fault Fault) error {
 			group = &report.Affected
 		}
 		total := site.Statistics.mergeBuckets(fault.Start, fault.End, r.Profile.BucketWidth)
-		if checks := total.Checks.summarize(); checks.P99 > group.Checks.P99 {
+		if checks := total.Checks.summarizeLatency(); checks.P99 > group.Checks.P99 {
 			group.WorstSite, group.Checks = site.Name, checks
 		}
 		group.CheckFailureCount += total.Checks.FailureCount

@@ -31,7 +31,7 @@ type generator struct {
 	traffic     *traffic
 	runID       uint64
 	sites       []*siteClient // By site index. A share connects only to its own site.
-	// startTime is when the measurement starts. It is set before any measured request is sent.
+	// startTime is when the measurement starts, and is set before any measured request is sent.
 	startTime  time.Duration
 	pacerCount int
 
@@ -141,13 +141,13 @@ func (g *generator) connectSites() (err error) {
 	if err != nil {
 		return err
 	}
-	rate := g.traffic.getCheckRate() + g.traffic.getTotalWriteRate()*max(g.options.Overload.WriteFactor, 1)
+	rate := g.traffic.getPurchaseReadRate() + g.traffic.getTotalWriteRate()*max(g.options.Overload.WriteFactor, 1)
 	return g.startPollers(rate * g.getSiteShare() * g.getOwnedSlotShare())
 }
 
 // openConnections sizes the pools of each node for the requests that wait during a fault of another site.
 func (g *generator) openConnections() {
-	const minPoolSize, maxPoolSize, checkSeconds, writeSeconds = 64, 256, 0.2, 2
+	const minPoolSize, maxPoolSize, readSeconds, writeSeconds = 64, 256, 0.2, 2
 	openShare := min(g.options.Duration.Seconds()/10, 1) // A short run is not worth all the handshakes.
 	var group sync.WaitGroup
 	for siteIndex, site := range g.sites {
@@ -157,7 +157,7 @@ func (g *generator) openConnections() {
 		nodes := site.table.Load().nodes
 		share := g.traffic.getSiteShare(siteIndex) / float64(len(nodes))
 		for class, demand := range [...]float64{
-			readClass: g.traffic.getCheckRate() * share * checkSeconds, writeClass: g.traffic.getTotalWriteRate() * share * writeSeconds,
+			readClass: g.traffic.getPurchaseReadRate() * share * readSeconds, writeClass: g.traffic.getTotalWriteRate() * share * writeSeconds,
 		} {
 			size := min(max(int(demand), minPoolSize), maxPoolSize)
 			if requestClass(class) == readClass && g.options.IsMultiplexed {
@@ -243,7 +243,7 @@ func (g *generator) reportProgress(ctx context.Context) {
 			total.merge(&siteStatistics{Latencies: s.Latencies, Outcomes: s.Outcomes})
 			s.mutex.Unlock()
 		}
-		checks, writes := total.Latencies[checkLatency].summarize(), total.Latencies[writeLatency].summarize()
+		checks, writes := total.Latencies[purchaseReadLatency].summarizeLatency(), total.Latencies[writeLatency].summarizeLatency()
 		g.printProgress("%6v: %d checks (p99 %v ms, %d failed), %d writes (p50 %v ms, %d failed), %d wrong replies", elapsed,
 			checks.Count, checks.P99, checks.FailureCount, writes.Count, writes.P50, writes.FailureCount, total.Outcomes.ViolationCount)
 	}

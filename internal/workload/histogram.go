@@ -110,7 +110,7 @@ func (h *histogram) getQuantile(quantile float64) Milliseconds {
 	return toMilliseconds(min(time.Duration(upperBound)*time.Microsecond, h.Max))
 }
 
-func (h *histogram) summarize() Latency {
+func (h *histogram) summarizeLatency() Latency {
 	return Latency{
 		Count: h.SuccessCount + h.FailureCount, FailureCount: h.FailureCount,
 		P50: h.getQuantile(0.5), P99: h.getQuantile(0.99), P999: h.getQuantile(0.999), Max: h.getQuantile(1),

@@ -15,7 +15,7 @@ import (
 	"leasekv/internal/topology"
 )
 
-// cardID numbers the cards. Below the card count it is also the Zipf rank.
+// cardID numbers the cards. A cardID below the card count is also the Zipf rank.
 type cardID uint64
 
 // Shared counters and probe keys use card numbers that no preload reaches.
@@ -32,7 +32,7 @@ const (
 	freezeField field = iota
 	limitField
 	tokenField
-	counterField // Its name contains the run ID, so that it starts at zero in every run.
+	counterField // The key name contains the run ID, so that the counter starts at zero in every run.
 	fieldCount
 
 	keysPerCard = 3

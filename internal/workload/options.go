@@ -22,7 +22,7 @@ type Node struct {
 	IsVoter       bool
 	// ClusterClientAddress is the address in the slot map. It defaults to ClientAddress.
 	ClusterClientAddress string
-	// HeartbeatAddress is the UDP address of the node's Share. Without it, no other process takes that share over.
+	// HeartbeatAddress is the UDP address of the node's Share. If empty, no other process takes over that Share.
 	HeartbeatAddress string
 }
 
@@ -30,7 +30,7 @@ type Node struct {
 type Site struct {
 	Name  string
 	Nodes []Node
-	// FarthestSite is where the freeze probe reads this site's writes. If empty, it reads at every site in turn.
+	// FarthestSite is where the freeze probe reads this site's writes. If empty, the probe reads at every site in turn.
 	FarthestSite string
 	// ProbeAddress is where the Share of the site's first node listens for the freeze probe.
 	ProbeAddress string
@@ -152,7 +152,7 @@ type Options struct {
 	EndsWithDuring bool
 	// SlotsRefreshInterval is the time between two reloads of each site's slot map. The default is 30 s.
 	SlotsRefreshInterval time.Duration
-	// Observe, if set, receives each measured check and write. It is called concurrently and must not block.
+	// Observe, if set, receives each measured check and write. Calls are concurrent and must not block.
 	Observe func(Observation)
 	// Share, if set, restricts the run to the load of one node.
 	Share *Share

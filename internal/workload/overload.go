@@ -134,22 +134,23 @@ func newOverloadReport(profile *Profile, total *siteStatistics) *OverloadReport 
 	}
 	during := total.mergeBuckets(overload.Start, end, width)
 	report := &OverloadReport{
-		Seconds: (end - overload.Start).Seconds(), Accepted: total.Latencies[overloadWriteLatency].summarize(), Checks: during.Checks.summarize(),
+		Seconds: (end - overload.Start).Seconds(), Accepted: total.Latencies[overloadWriteLatency].summarizeLatency(), Checks: during.Checks.summarizeLatency(),
 		RefusedCount: total.Overload.RefusedCount, UnknownCount: total.Overload.UnknownCount, NotSentCount: total.Overload.NotSentCount,
 	}
 	var normalWrite time.Duration
-	var normalCheck Milliseconds
+	var normalRead Milliseconds
 	normalTime := end
 	for index, bucket := range total.Timeline {
-		bucketEnd, checkP99 := time.Duration(index+1)*width, bucket.Checks.getQuantile(0.99)
+		bucketEnd, purchaseReadP99 := time.Duration(index+1)*width, bucket.Checks.getQuantile(0.99)
 		if bucketEnd <= overload.Start {
-			normalWrite, normalCheck = max(normalWrite, bucket.SlowestWrite), max(normalCheck, checkP99)
+			normalWrite, normalRead = max(normalWrite, bucket.SlowestWrite), max(normalRead, purchaseReadP99)
 		} else if bucket.WriteFailureCount+bucket.Checks.FailureCount > 0 ||
-			bucket.SlowestWrite > recoveryFactor*normalWrite || checkP99 > recoveryFactor*normalCheck {
+			bucket.SlowestWrite > recoveryFactor*normalWrite || purchaseReadP99 > recoveryFactor*normalRead {
 			normalTime = max(normalTime, bucketEnd)
 		}
 	}
-	if report.Recovery = toMilliseconds(normalTime - end); normalTime >= profile.Duration {
+	report.Recovery = toMilliseconds(normalTime - end)
+	if normalTime >= profile.Duration {
 		report.Recovery = failureLatency
 	}
 	return report

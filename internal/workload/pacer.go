@@ -26,12 +26,12 @@ type arrivals struct {
 
 // startPacers sends checks and writes from the start of the warm-up to the end of the run.
 func (g *generator) startPacers(ctx context.Context, group *errgroup.Group) {
-	checkRate, writeRate := g.traffic.getCheckRate(), g.traffic.getTotalWriteRate()
+	purchaseReadRate, writeRate := g.traffic.getPurchaseReadRate(), g.traffic.getTotalWriteRate()
 	g.startArrivals(ctx, group, arrivals{
-		rate: checkRate + writeRate, start: g.startTime - g.options.WarmUp, end: g.startTime + g.options.Duration,
+		rate: purchaseReadRate + writeRate, start: g.startTime - g.options.WarmUp, end: g.startTime + g.options.Duration,
 		draw: func(random *rand.Rand, siteIndex int) request {
-			if random.Float64()*(checkRate+writeRate) < checkRate {
-				return g.traffic.drawCheck(random, siteIndex)
+			if random.Float64()*(purchaseReadRate+writeRate) < purchaseReadRate {
+				return g.traffic.drawPurchaseRead(random, siteIndex)
 			}
 			return g.traffic.drawWrite(random, siteIndex)
 		},
@@ -50,7 +50,8 @@ func (g *generator) startArrivals(ctx context.Context, group *errgroup.Group, pr
 		p.drawNext()
 		ended := make(chan struct{})
 		poller.addTask(func() time.Duration {
-			if p.sendDue(); ctx.Err() != nil || p.next.scheduledTime == never {
+			p.sendDue()
+			if ctx.Err() != nil || p.next.scheduledTime == never {
 				close(ended)
 				return never
 			}
@@ -78,7 +79,7 @@ type pacer struct {
 // sendDue sends at most one scheduled request, so that a backlog does not delay the reading of replies.
 func (p *pacer) sendDue() {
 	if g := p.generator; p.next.scheduledTime <= g.getTime() {
-		g.send(p.next, nil)
+		g.sendRequest(p.next, nil)
 		p.standby = g.resolveStandby(p.standby)
 		p.drawNext()
 	}
@@ -100,7 +101,8 @@ func (p *pacer) drawNext() {
 		r := p.draw(p.random, siteIndex)
 		r.scheduledTime, r.isMeasured = scheduledTime, scheduledTime >= g.startTime
 		if card := r.key.getCard(); !g.isOwned(card) {
-			if r.isTakenOver = g.takeover.slots[card.getSlot()]; !r.isTakenOver {
+			r.isTakenOver = g.takeover.slots[card.getSlot()]
+			if !r.isTakenOver {
 				continue
 			}
 			if !g.isPreviousSilent() {

@@ -13,16 +13,16 @@ import (
 const (
 	maxPipelineDepth = 4096
 	spareCount       = 2 // Idle connections opened ahead of demand, so that requests rarely wait for a dial.
-	// dialSpacing limits the rate at which a pool grows. A TLS handshake costs as much as dozens of checks at both ends,
+	// minDialInterval limits the rate at which a pool grows. A TLS handshake costs as much as dozens of checks at both ends,
 	// so a dial for each overdue request would prolong the stall that caused it.
-	dialSpacing = 25 * time.Millisecond
+	minDialInterval = 25 * time.Millisecond
 )
 
 // errNotSent completes a request of which no byte reached a socket.
 var errNotSent = errors.New("request was not sent")
 
 // pool holds the connections to one node for one class of requests. A request gets an idle connection to itself.
-// If there is none, and maxConnectionCount or dialSpacing forbids another, it is pipelined.
+// If there is none, and maxConnectionCount or minDialInterval forbids another, the request is pipelined.
 type pool struct {
 	node *nodeClient
 
@@ -49,8 +49,8 @@ type connection struct {
 	isClosed  bool
 }
 
-// send never blocks, and does not retain payload. The request is completed exactly once.
-func (p *pool) send(r request, payload []byte) {
+// sendRequest never blocks, and does not retain payload. The request is completed exactly once.
+func (p *pool) sendRequest(r request, payload []byte) {
 	p.mutex.Lock()
 	c := p.selectConnection()
 	if len(c.pending)-c.head >= maxPipelineDepth {
@@ -79,7 +79,7 @@ func (p *pool) selectConnection() *connection {
 
 // addConnection is called with the mutex held. The channel is closed when the dial ends.
 func (p *pool) addConnection() <-chan struct{} {
-	p.nextDialTime = time.Now().Add(dialSpacing)
+	p.nextDialTime = time.Now().Add(minDialInterval)
 	ctx, cancel := context.WithCancelCause(p.node.client.ctx)
 	c, dialed := &connection{close: cancel}, make(chan struct{})
 	p.connections, p.idle = append(p.connections, c), slices.Insert(p.idle, 0, c)
@@ -97,13 +97,14 @@ func (p *pool) openConnections(maxCount int, openShare float64) {
 		p.mutex.Lock()
 		dialed := p.addConnection()
 		p.mutex.Unlock()
-		if <-dialed; p.node.isDown.Load() {
+		<-dialed
+		if p.node.isDown.Load() {
 			return
 		}
 	}
 }
 
-// flushOutbound is called with the mutex held, and releases it during the system call.
+// flushOutbound is called with the mutex held, and releases the mutex during the system call.
 func (p *pool) flushOutbound(c *connection) {
 	for c.session != nil && !c.isWriting && len(c.outbound) > 0 {
 		c.isWriting, c.spare, c.outbound = true, c.outbound, c.spare[:0]
@@ -181,7 +182,8 @@ func (p *pool) readReply(c *connection) error {
 		return respclient.ErrMalformedReply
 	}
 	r := c.pending[c.head]
-	if c.head++; c.head*2 >= len(c.pending) {
+	c.head++
+	if c.head*2 >= len(c.pending) {
 		c.pending, c.head = c.pending[:copy(c.pending, c.pending[c.head:])], 0
 	}
 	if len(c.pending) == 0 {
@@ -205,7 +207,8 @@ func (p *pool) expireRequests(now, timeout time.Duration) (maxAge time.Duration)
 	for _, c := range p.connections {
 		if len(c.pending) > 0 {
 			age := now - c.pending[c.head].sentTime
-			if maxAge = max(maxAge, age); age > timeout {
+			maxAge = max(maxAge, age)
+			if age > timeout {
 				c.close(context.DeadlineExceeded)
 			}
 		}

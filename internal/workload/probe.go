@@ -69,7 +69,7 @@ func (g *generator) runProbe(ctx context.Context, siteIndex int) {
 	statistics := &g.statistics[siteIndex]
 	for sequence := 0; nextTime < g.startTime+g.options.Duration && g.sleepUntil(ctx, nextTime); sequence++ {
 		key, writeTime := (firstCard + cardID(sequence%probeKeyCount)).getKey(freezeField), g.getTime()
-		write := g.execute(request{command: setCommand, siteIndex: siteIndex, key: key})
+		write := g.executeRequest(request{command: setCommand, siteIndex: siteIndex, key: key})
 		readTime := g.getTime()
 		switch write.outcome {
 		case history.Succeeded:
@@ -91,7 +91,7 @@ func (g *generator) runProbe(ctx context.Context, siteIndex int) {
 }
 
 func (g *generator) readProbe(siteIndex int, message probeMessage) history.Outcome {
-	read := g.execute(request{command: getCommand, siteIndex: siteIndex, key: message.Key})
+	read := g.executeRequest(request{command: getCommand, siteIndex: siteIndex, key: message.Key})
 	if read.outcome == history.Succeeded && read.value != message.Value {
 		g.addViolation(siteIndex, message.Key,
 			fmt.Errorf("stale read: the freeze probe read %#x after %#x was acknowledged", read.value, message.Value))

@@ -30,7 +30,7 @@ type Report struct {
 	NonVoters        GroupUsage  `json:"non_voters"`
 	WANBytesPerWrite float64     `json:"wan_bytes_per_write"` // All WAN traffic of Nodes, leases included.
 
-	// Lateness is the delay from the scheduled to the actual send. All latencies include it.
+	// Lateness is the delay from the scheduled to the actual send. All latencies include Lateness.
 	Lateness       Latency `json:"generator_lateness"`
 	GeneratorCores float64 `json:"generator_cores"` // Of the busiest process.
 	// MissingResultCount counts the nodes whose share of the load is not in a merged report.
@@ -113,13 +113,13 @@ func newReport(result *Result, resultCount int) *Report {
 	report.Total.ViolationCount += result.InvalidKeyCount
 	report.WorstSite = slices.MaxFunc(report.Sites, func(a, b SiteReport) int { return cmp.Compare(a.Checks.P99, b.Checks.P99) })
 	report.WorstSite.Timeline = nil
-	report.ProbeWrites = total.Latencies[probeWriteLatency].summarize()
-	report.ProbeReads = total.Latencies[probeReadLatency].summarize()
-	report.Lateness = total.Latencies[sendLateness].summarize()
+	report.ProbeWrites = total.Latencies[probeWriteLatency].summarizeLatency()
+	report.ProbeReads = total.Latencies[probeReadLatency].summarizeLatency()
+	report.Lateness = total.Latencies[sendLateness].summarizeLatency()
 	report.TakenOverCount, report.Overload = total.TakenOverCount, newOverloadReport(&result.Profile, &total)
 
 	seconds := result.Profile.Duration.Seconds()
-	report.ReadRate = float64(total.Latencies[checkLatency].SuccessCount) * keysPerCard / seconds
+	report.ReadRate = float64(total.Latencies[purchaseReadLatency].SuccessCount) * keysPerCard / seconds
 	report.WriteRate = float64(total.Latencies[writeLatency].SuccessCount) / seconds
 	if report.WriteRate > 0 {
 		writeRate := report.WriteRate + float64(total.Latencies[probeWriteLatency].SuccessCount)/seconds
@@ -144,10 +144,10 @@ func (r *Report) requireSuccesses(name string, latency Latency, minRatio float64
 func newSiteReport(name string, statistics *siteStatistics, nodes []NodeUsage, bucketWidth time.Duration) SiteReport {
 	report := SiteReport{
 		Name: name, Outcomes: statistics.Outcomes,
-		Checks:       statistics.Latencies[checkLatency].summarize(),
-		HotChecks:    statistics.Latencies[hotCheckLatency].summarize(),
-		AbsentChecks: statistics.Latencies[absentCheckLatency].summarize(),
-		Writes:       statistics.Latencies[writeLatency].summarize(),
+		Checks:       statistics.Latencies[purchaseReadLatency].summarizeLatency(),
+		HotChecks:    statistics.Latencies[hotReadLatency].summarizeLatency(),
+		AbsentChecks: statistics.Latencies[absentReadLatency].summarizeLatency(),
+		Writes:       statistics.Latencies[writeLatency].summarizeLatency(),
 	}
 	var readCount, localCount, immediateCount float64
 	for _, node := range nodes {
@@ -159,7 +159,7 @@ func newSiteReport(name string, statistics *siteStatistics, nodes []NodeUsage, b
 		report.LocalReadShare, report.ImmediateReadShare = new(localCount/readCount), new(immediateCount/readCount)
 	}
 	for index, bucket := range statistics.Timeline {
-		checks := bucket.Checks.summarize()
+		checks := bucket.Checks.summarizeLatency()
 		report.Timeline = append(report.Timeline, Bucket{
 			StartSeconds: (time.Duration(index) * bucketWidth).Seconds(),
 			CheckCount:   checks.Count, CheckFailureCount: checks.FailureCount, CheckP99: checks.P99, CheckMax: checks.MaxSuccess,

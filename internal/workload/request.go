@@ -13,7 +13,7 @@ import (
 type commandKind uint8
 
 const (
-	checkCommand commandKind = iota // MGET of a card's keys.
+	purchaseReadCommand commandKind = iota // MGET of a card's keys.
 	getCommand
 	getThenSetCommand // GET, whose reply starts a compareAndSetCommand.
 	setCommand
@@ -29,7 +29,7 @@ type request struct {
 	isBulk        bool
 	isMeasured    bool
 	isOverload    bool
-	isTakenOver   bool // It belongs to the share of a machine that has failed.
+	isTakenOver   bool // The request belongs to the share of a machine that has failed.
 	siteIndex     int
 	node          *nodeClient // Set by send.
 	key           keyID       // For a check, the first key of the card.
@@ -37,7 +37,7 @@ type request struct {
 	expected      uint64
 	scheduledTime time.Duration
 	sentTime      time.Duration
-	done          chan<- completion // If set, it must have room for the completion.
+	done          chan<- completion // If set, the channel must have capacity for the completion.
 }
 
 type completion struct {
@@ -50,7 +50,7 @@ var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 // getKeyCount returns the number of keys of a request. Their IDs are consecutive.
 func (g *generator) getKeyCount(r request) int {
 	switch {
-	case r.command != checkCommand:
+	case r.command != purchaseReadCommand:
 		return 1
 	case r.key.getCard() == hotCard && g.options.IsHotCounter:
 		return keysPerCard + 1
@@ -58,8 +58,8 @@ func (g *generator) getKeyCount(r request) int {
 	return keysPerCard
 }
 
-// send encodes and sends a request without blocking. expectedValue is the operand of a compare-and-set.
-func (g *generator) send(r request, expectedValue []byte) {
+// sendRequest encodes and sends a request without blocking. expectedValue is the operand of a compare-and-set.
+func (g *generator) sendRequest(r request, expectedValue []byte) {
 	class := readClass
 	if !r.command.isRead() {
 		class, r.value = writeClass, g.lastWriteID.Add(1)
@@ -75,15 +75,15 @@ func (g *generator) send(r request, expectedValue []byte) {
 	}
 	g.inFlight.Add(1)
 	r.sentTime = g.getTime()
-	r.node.pools[class].send(r, *payload)
+	r.node.pools[class].sendRequest(r, *payload)
 	payloadPool.Put(payload)
 }
 
-// execute sends a request and waits for its completion.
-func (g *generator) execute(r request) completion {
+// executeRequest sends a request and waits for its completion.
+func (g *generator) executeRequest(r request) completion {
 	done := make(chan completion, 1)
 	r.done = done
-	g.send(r, nil)
+	g.sendRequest(r, nil)
 	return <-done
 }
 
@@ -91,7 +91,7 @@ var commandFormats = [...]struct {
 	name               string
 	extraArgumentCount int
 }{
-	checkCommand: {"MGET", 0}, getCommand: {"GET", 0}, getThenSetCommand: {"GET", 0},
+	purchaseReadCommand: {"MGET", 0}, getCommand: {"GET", 0}, getThenSetCommand: {"GET", 0},
 	setCommand: {"SET", 1}, compareAndSetCommand: {"SET", 3}, incrementCommand: {"INCRBY", 1},
 }
 
@@ -129,13 +129,13 @@ func (g *generator) completeRequest(r request, response *respclient.Reply, err e
 	if r.command == getThenSetCommand && result.outcome == history.Succeeded {
 		// The write is timed from here, so that its latency excludes the read.
 		r.command, r.expected, r.scheduledTime = compareAndSetCommand, result.value, now
-		g.send(r, response.Data)
+		g.sendRequest(r, response.Data)
 		return
 	}
 	if r.isOverload {
 		g.measureOverload(r, result.outcome, err, now)
 	} else if r.isMeasured {
-		g.measure(r, result.outcome, now)
+		g.recordMeasurement(r, result.outcome, now)
 		g.reportObservation(r, result.outcome, now)
 	}
 	if r.done != nil {
@@ -157,7 +157,7 @@ func (g *generator) classifyReply(r request, response *respclient.Reply, err err
 	}
 	var isValid bool
 	switch r.command {
-	case checkCommand:
+	case purchaseReadCommand:
 		isValid = len(response.Elements) == g.getKeyCount(r)
 	case getCommand, getThenSetCommand:
 		isValid = response.Kind == respclient.Bulk || response.Kind == respclient.Null
@@ -183,14 +183,15 @@ func (g *generator) classifyReply(r request, response *respclient.Reply, err err
 func (g *generator) recordReads(r request, response *respclient.Reply, now time.Duration) (result completion) {
 	for offset := range g.getKeyCount(r) {
 		key, element, kind := r.key+keyID(offset), response, history.Read
-		if r.command == checkCommand {
+		if r.command == purchaseReadCommand {
 			element = &response.Elements[offset]
 		}
 		if key.getField() == counterField {
 			kind = history.ReadCounter
 		}
 		var err error
-		if result.value, err = decodeValue(element, g.runID, key); err != nil {
+		result.value, err = decodeValue(element, g.runID, key)
+		if err != nil {
 			g.addViolation(r.siteIndex, key, err)
 			if !r.isBulk { // A wrong value settles the read-back of its key: a retry would add nothing.
 				result.outcome = history.Indeterminate

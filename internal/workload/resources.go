@@ -45,7 +45,8 @@ type GroupUsage struct {
 
 func summarizeUsage(nodes []NodeUsage, isVoter bool) (group GroupUsage) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node NodeUsage) bool { return node.IsVoter != isVoter })
-	if group.NodeCount = len(nodes); group.NodeCount == 0 {
+	group.NodeCount = len(nodes)
+	if group.NodeCount == 0 {
 		return group
 	}
 	group.BusiestNode = slices.MaxFunc(nodes, func(a, b NodeUsage) int { return cmp.Compare(a.Cores, b.Cores) }).Name
@@ -122,6 +123,6 @@ func subtractStatus(last, first *status.Node, seconds float64) NodeUsage {
 
 func getProcessCPUTime() time.Duration {
 	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The call fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

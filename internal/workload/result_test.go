@@ -26,7 +26,7 @@ func TestResultFileKeepsItsBucketsAndMerges(t *testing.T) {
 	total.merge(original)
 	hour := toMilliseconds(time.Hour)
 	expected := Latency{Count: 10, P50: 1.008, P99: hour, P999: hour, Max: hour, MaxSuccess: hour}
-	require.Equal(t, expected, total.Latencies[writeLatency].summarize())
+	require.Equal(t, expected, total.Latencies[writeLatency].summarizeLatency())
 	expected.P50 = 1.024
-	require.Equal(t, expected, total.Timeline[0].Checks.summarize())
+	require.Equal(t, expected, total.Timeline[0].Checks.summarizeLatency())
 }

@@ -37,7 +37,8 @@ func TestRunUsesTLSAndPassword(t *testing.T) {
 	options := cluster.newOptions()
 	// The preload fills the send buffers, and replies span several TLS records.
 	options.ValueSizes, options.KeyCount, options.WriteRate = MixedValues, 3000, 100
-	if options.Access, err = security.LoadClientAccess(directory, security.ApplicationUserName); err != nil {
+	options.Access, err = security.LoadClientAccess(directory, security.ApplicationUserName)
+	if err != nil {
 		t.Fatal(err)
 	}
 	if report, err := Run(t.Context(), options); err != nil || report.Total.Checks.FailureCount > 0 {
@@ -109,7 +110,7 @@ func TestShareTakesOverSilentProcess(t *testing.T) {
 	t.Parallel()
 	cluster := startFakeCluster(t, 1, 2)
 	options := cluster.newOptions()
-	options.Duration = 2 * silenceTimeout
+	options.Duration = 2 * unresponsiveTimeout
 	if err := Load(t.Context(), options); err != nil {
 		t.Fatal(err)
 	}

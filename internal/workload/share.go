@@ -38,7 +38,8 @@ func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
 	table := site.table.Load()
 	g.sites[siteIndex], g.shareSiteIndex, g.shareNode = site, siteIndex, table.nodes[nodeIndex]
 	g.lastWriteID.Store(uint64(g.processIndex) << writeSequenceBits)
-	if g.ownedSlots = table.getSlots(nodeIndex); len(g.ownedSlots) == 0 {
+	g.ownedSlots = table.getSlots(nodeIndex)
+	if len(g.ownedSlots) == 0 {
 		return fmt.Errorf("CLUSTER SLOTS gives no slot to node %s at %s", nodes[nodeIndex].Name, nodes[nodeIndex].ClientAddress)
 	}
 	if len(nodes) > 1 && nodes[nodeIndex].HeartbeatAddress != "" {

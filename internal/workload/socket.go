@@ -21,7 +21,7 @@ type socket struct {
 	net.Conn
 	isDetached bool
 	descriptor int
-	// isDrained saves the read that would only return EAGAIN. Like isHangUp, it belongs to the reader.
+	// isDrained saves the read that would only return EAGAIN. Only the reader accesses isDrained and isHangUp.
 	isDrained, isHangUp bool
 
 	writeMutex sync.Mutex
@@ -129,7 +129,8 @@ func (o *Options) openSession(ctx context.Context, address string) (*session, er
 	s := &session{socket: &socket{Conn: connection}}
 	s.Conn = s.socket
 	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	if err = o.prepareSession(s, address); !stop() {
+	err = o.prepareSession(s, address)
+	if !stop() {
 		err = context.Cause(ctx)
 	}
 	if err != nil {

@@ -11,9 +11,9 @@ import (
 type latencyKind int
 
 const (
-	checkLatency latencyKind = iota
-	hotCheckLatency
-	absentCheckLatency
+	purchaseReadLatency latencyKind = iota
+	hotReadLatency
+	absentReadLatency
 	writeLatency
 	probeWriteLatency
 	probeReadLatency
@@ -112,8 +112,8 @@ func (s *lockedStatistics) addLatency(kind latencyKind, latency time.Duration, i
 	s.Latencies[kind].addLatency(latency, isSuccess, finePrecision)
 }
 
-// measure adds a completed check or write to the statistics of its site.
-func (g *generator) measure(r request, outcome history.Outcome, now time.Duration) {
+// recordMeasurement adds a completed check or write to the statistics of its site.
+func (g *generator) recordMeasurement(r request, outcome history.Outcome, now time.Duration) {
 	latency, isSuccess := now-r.scheduledTime, outcome == history.Succeeded || outcome == history.Mismatched
 	s := &g.statistics[r.siteIndex]
 	s.mutex.Lock()
@@ -126,14 +126,14 @@ func (g *generator) measure(r request, outcome history.Outcome, now time.Duratio
 	// A compare-and-set is scheduled by the reply to its read, which may arrive after the end of the run.
 	bucket := s.getBucket(int(min(r.scheduledTime-g.startTime, g.options.Duration-1) / g.options.BucketWidth))
 	refusedCount, unknownCount := &s.Outcomes.RefusedWriteCount, &s.Outcomes.UnknownWriteCount
-	if r.command == checkCommand {
+	if r.command == purchaseReadCommand {
 		refusedCount, unknownCount = &s.Outcomes.RefusedCheckCount, &s.Outcomes.UnknownCheckCount
-		s.Latencies[checkLatency].addLatency(latency, isSuccess, finePrecision)
+		s.Latencies[purchaseReadLatency].addLatency(latency, isSuccess, finePrecision)
 		bucket.Checks.addLatency(latency, isSuccess, coarsePrecision)
 		if card := r.key.getCard(); card == hotCard {
-			s.Latencies[hotCheckLatency].addLatency(latency, isSuccess, finePrecision)
+			s.Latencies[hotReadLatency].addLatency(latency, isSuccess, finePrecision)
 		} else if card.getKey(tokenField).isAbsent() {
-			s.Latencies[absentCheckLatency].addLatency(latency, isSuccess, finePrecision)
+			s.Latencies[absentReadLatency].addLatency(latency, isSuccess, finePrecision)
 		}
 	} else {
 		s.Latencies[writeLatency].addLatency(latency, isSuccess, finePrecision)

@@ -36,7 +36,7 @@ func (q *eventQueue) close() { _ = unix.Close(q.descriptor) }
 // setTimer ends a wait after delay, which must be positive. It replaces the previous timer.
 func (q *eventQueue) setTimer(delay time.Duration) {
 	timer := unix.Kevent_t{Filter: unix.EVFILT_TIMER, Flags: unix.EV_ADD | unix.EV_ONESHOT, Fflags: unix.NOTE_NSECONDS, Data: int64(delay)}
-	_, _ = unix.Kevent(q.descriptor, []unix.Kevent_t{timer}, nil, nil) // It fails only for invalid arguments.
+	_, _ = unix.Kevent(q.descriptor, []unix.Kevent_t{timer}, nil, nil) // The call fails only for invalid arguments.
 }
 
 // dispatchEvents may return early without events.

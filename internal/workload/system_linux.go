@@ -34,10 +34,12 @@ type eventQueue struct {
 }
 
 func (q *eventQueue) open() (err error) {
-	if q.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	q.descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return err
 	}
-	if q.timerDescriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC); err == nil {
+	q.timerDescriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	if err == nil {
 		err = q.add(q.timerDescriptor)
 	}
 	if err != nil {
@@ -55,7 +57,7 @@ func (q *eventQueue) add(descriptor int) error {
 
 // setTimer ends a wait after delay, which must be positive. It replaces the previous timer.
 func (q *eventQueue) setTimer(delay time.Duration) {
-	// It fails only for invalid arguments.
+	// The call fails only for invalid arguments.
 	_ = unix.TimerfdSettime(q.timerDescriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
 }
 

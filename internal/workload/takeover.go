@@ -19,11 +19,11 @@ type takeover struct {
 }
 
 func (g *generator) isPreviousSilent() bool {
-	return g.getTime()-time.Duration(g.takeover.lastHeartbeatTime.Load()) > silenceTimeout
+	return g.getTime()-time.Duration(g.takeover.lastHeartbeatTime.Load()) > unresponsiveTimeout
 }
 
 // resolveStandby drops the requests that the previous process was alive to send, and sends the others if it is silent.
-// They keep their scheduled time, so their latency includes the detection, like that of a client that fails over.
+// Requests keep their scheduledTime, so their latency includes the detection, like that of a client that fails over.
 func (g *generator) resolveStandby(standby []request) []request {
 	for len(standby) > 0 && standby[0].scheduledTime <= time.Duration(g.takeover.lastHeartbeatTime.Load()) {
 		standby = standby[1:]
@@ -32,7 +32,7 @@ func (g *generator) resolveStandby(standby []request) []request {
 		return standby
 	}
 	for _, r := range standby {
-		g.send(r, nil)
+		g.sendRequest(r, nil)
 	}
 	return nil
 }

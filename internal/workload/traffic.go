@@ -107,15 +107,15 @@ func (t *traffic) drawSite(random *rand.Rand) int {
 	return (t.busySiteIndex + 1 + random.IntN(t.siteCount-1)) % t.siteCount
 }
 
-func (t *traffic) drawCheck(random *rand.Rand, siteIndex int) request {
+func (t *traffic) drawPurchaseRead(random *rand.Rand, siteIndex int) request {
 	card := t.applyLocality(random, t.drawRank(random), siteIndex)
 	if t.Distribution == Uniform && t.HotWriteRate > 0 && random.Float64() < uniformHotShare {
 		card = hotCard
 	}
-	return request{command: checkCommand, siteIndex: siteIndex, key: card.getKey(freezeField)}
+	return request{command: purchaseReadCommand, siteIndex: siteIndex, key: card.getKey(freezeField)}
 }
 
-func (t *traffic) getCheckRate() float64 { return t.ReadRate / keysPerCard }
+func (t *traffic) getPurchaseReadRate() float64 { return t.ReadRate / keysPerCard }
 
 func (t *traffic) getTotalWriteRate() float64 { return t.ordinaryWriteRate + t.HotWriteRate }
 
@@ -143,7 +143,8 @@ func (t *traffic) drawWrite(random *rand.Rand, siteIndex int) request {
 		card = t.drawUniformCard(random)
 	}
 	card = t.applyLocality(random, card, siteIndex)
-	if r.key = card.getKey(field(random.IntN(keysPerCard))); r.key.isAbsent() {
+	r.key = card.getKey(field(random.IntN(keysPerCard)))
+	if r.key.isAbsent() {
 		r.key = card.getKey(limitField)
 	}
 	return r

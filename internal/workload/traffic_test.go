@@ -24,7 +24,7 @@ func TestTrafficRates(t *testing.T) {
 	var hotReads, tailReads, busyReads, totalWeight, tailWeight float64
 	writeRates := map[cardID]float64{}
 	for range drawCount {
-		check := source.drawCheck(random, source.drawSite(random))
+		check := source.drawPurchaseRead(random, source.drawSite(random))
 		if card := check.key.getCard(); card == hotCard {
 			hotReads++
 		} else if card >= 10_000 {
@@ -41,7 +41,8 @@ func TestTrafficRates(t *testing.T) {
 	}
 	for rank := 1; rank <= 100_000; rank++ {
 		weight := math.Pow(float64(rank), -0.99)
-		if totalWeight += weight; rank > 10_000 {
+		totalWeight += weight
+		if rank > 10_000 {
 			tailWeight += weight
 		}
 	}
@@ -77,7 +78,7 @@ func TestHistogramQuantiles(t *testing.T) {
 	for range 200 {
 		first.addLatency(0, false, finePrecision)
 	}
-	if latency := first.summarize(); !latency.P99.IsFailure() || latency.P50.IsFailure() {
+	if latency := first.summarizeLatency(); !latency.P99.IsFailure() || latency.P50.IsFailure() {
 		t.Errorf("latency = %+v with 2%% failures, expected an infinite p99 and a finite p50", latency)
 	}
 }

@@ -301,7 +301,7 @@ func TestStalledNodeGetsPipelinedRequestsInsteadOfConnections(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The read pool, the write pool and the health check each dial.
-	if maxCount := 3 * (int64(stallDuration/dialSpacing) + 2); stallDialCount > maxCount {
+	if maxCount := 3 * (int64(stallDuration/minDialInterval) + 2); stallDialCount > maxCount {
 		t.Errorf("%d dials during a stall of %v, expected at most %d", stallDialCount, stallDuration, maxCount)
 	}
 	if checks := report.Total.Checks; checks.Count < 300 || checks.FailureCount > 0 {

@@ -15,11 +15,11 @@ import (
 const (
 	commandInterval  = 50 * time.Millisecond
 	idleReadInterval = 20 * time.Millisecond
-	// maxPromiseSiteCount, maxHistoryLength and maxIndeterminateCount keep each history tractable for porcupine.
-	maxPromiseSiteCount   = 10
-	maxHistoryLength      = 300
-	maxIndeterminateCount = 3
-	maxFindingCount       = 20
+	// maxConsistencySiteCount, maxHistoryLength and maxIndeterminateCount keep each history tractable for porcupine.
+	maxConsistencySiteCount = 10
+	maxHistoryLength        = 300
+	maxIndeterminateCount   = 3
+	maxFindingCount         = 20
 )
 
 // The kinds of keys, which are also the prefixes of their names.
@@ -40,8 +40,8 @@ type keyHistory struct {
 	order orderState
 }
 
-// promiseClients checks the promises that the purchase workload does not exercise.
-type promiseClients struct {
+// consistencyClients checks the guarantees that the purchase workload does not exercise.
+type consistencyClients struct {
 	load      workload.Options
 	samples   *sampleLog
 	seed      uint64
@@ -53,29 +53,29 @@ type promiseClients struct {
 	violations []string
 }
 
-func newPromiseClients(load workload.Options, samples *sampleLog, seed uint64) *promiseClients {
-	return &promiseClients{load: load, samples: samples, seed: seed, current: map[string]*keyHistory{}}
+func newConsistencyClients(load workload.Options, samples *sampleLog, seed uint64) *consistencyClients {
+	return &consistencyClients{load: load, samples: samples, seed: seed, current: map[string]*keyHistory{}}
 }
 
 // worker is a sequential client of one node.
 type worker struct {
-	*promiseClients
+	*consistencyClients
 	connection
 	siteIndex int
 	random    *rand.Rand
 }
 
-func (p *promiseClients) newWorker(siteIndex, workerIndex int) *worker {
+func (p *consistencyClients) newWorker(siteIndex, workerIndex int) *worker {
 	nodes := p.load.Sites[siteIndex].Nodes
 	return &worker{
-		promiseClients: p, siteIndex: siteIndex, random: rand.New(rand.NewPCG(p.seed, uint64(workerIndex))),
+		consistencyClients: p, siteIndex: siteIndex, random: rand.New(rand.NewPCG(p.seed, uint64(workerIndex))),
 		connection: connection{dial: p.load.DialNode, address: nodes[workerIndex%len(nodes)].ClientAddress},
 	}
 }
 
 // startWorkers reads idle keys at every site, and runs the other clients at the voter sites and at evenly spaced
 // non-voter sites. The returned function waits for their last replies.
-func (p *promiseClients) startWorkers(ctx context.Context) (stopWorkers func()) {
+func (p *consistencyClients) startWorkers(ctx context.Context) (stopWorkers func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	workerCount := 0
@@ -90,8 +90,8 @@ func (p *promiseClients) startWorkers(ctx context.Context) (stopWorkers func()) 
 		})
 	}
 	stride := 1
-	if len(p.load.Sites) > maxPromiseSiteCount {
-		stride = len(p.load.Sites) * 2 / maxPromiseSiteCount
+	if len(p.load.Sites) > maxConsistencySiteCount {
+		stride = len(p.load.Sites) * 2 / maxConsistencySiteCount
 	}
 	for siteIndex, site := range p.load.Sites {
 		startWorker(siteIndex, idleReadInterval, (*worker).readIdleKeys)
@@ -108,7 +108,7 @@ func (p *promiseClients) startWorkers(ctx context.Context) (stopWorkers func()) 
 	}
 }
 
-func (p *promiseClients) addViolation(format string, arguments ...any) {
+func (p *consistencyClients) addViolation(format string, arguments ...any) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.violations) < maxFindingCount {
@@ -118,7 +118,7 @@ func (p *promiseClients) addViolation(format string, arguments ...any) {
 
 // selectHistory returns the shared key of a kind, and whether the caller is its first user. New keys move the clients
 // through the ranges.
-func (p *promiseClients) selectHistory(kind string) (_ *keyHistory, isNew bool) {
+func (p *consistencyClients) selectHistory(kind string) (_ *keyHistory, isNew bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	h := p.current[kind]
