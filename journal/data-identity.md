@@ -41,9 +41,8 @@ The Raft log holds only recent writes, so its migration copies the live entries.
 is a full stop in any case. In one run on a shared machine, with 240,000 keys in a store of 495 MB and 100 MB of Raft log, the client port
 opened after 0.9 s with the old binary, 2.0 s at the migrating start, and 0.6 s at the next.
 
-One case is open: a store segment that is newer than the last checkpoint, taken from a diverged copy of the same store. Only its position
-in the log, the checksums and the comparison of keys at each read check it. A session ID with a new segment at each start would close
-that, but a crash loop could then use up the segment slots.
+A store segment that is newer than the last checkpoint, from a diverged copy of the same store, at first passed: equal value sizes give equal
+positions. Its start record now has a hash of its predecessor. A session ID with a new segment at each start was rejected, because a crash loop could use up the segment slots.
 
 ## Failed fsync
 

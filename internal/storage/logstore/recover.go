@@ -148,15 +148,17 @@ func (s *Store) rewriteLog(syncedAddress logAddress) error {
 // replaySegments applies the longest valid prefix of the log after the checkpoint, and returns its end.
 func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 	var reader recordReader
+	var previous segmentSample
 	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
 		reader.resetTo(prefetchingReader{replayed.file})
-		var previousEnd uint64
+		previousEnd, previousDigest := uint64(0), previous.digest
 		start, err := reader.readAfterOwner()
 		if err == nil {
 			err = start.decodeIntegers(segmentStartKind, &previousEnd)
+			_ = start.decodeIntegers(segmentStartKind, &previousEnd, &previousDigest) // Format 1 has no digest.
 		}
 		if errors.Is(err, errInvalidRecord) || index == 0 && replayed.number != s.firstReplayedNumber ||
-			err == nil && index > 0 && logAddress(previousEnd) != endAddress {
+			err == nil && index > 0 && (logAddress(previousEnd) != endAddress || previousDigest != previous.digest) {
 			break
 		}
 		for err == nil {
@@ -165,6 +167,10 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 		}
 		if !errors.Is(err, errInvalidRecord) {
 			return 0, replayed.wrapError(reader.offset, err)
+		}
+		previous, err = sampleSegment(replayed.file, int64(endAddress-replayed.getAddress(0)))
+		if err != nil {
+			return 0, err
 		}
 	}
 	return endAddress, nil

@@ -161,14 +161,23 @@ func (s *Store) createSegment(isCold bool) (*segment, error) {
 	return created, err
 }
 
-// startSegment syncs nothing: its start record lets replay detect that the previous segment lost its end.
+// startSegment syncs nothing: its start record lets replay detect that the previous segment lost its end, or is
+// from another copy of the store.
 func (s *Store) startSegment() error {
 	endAddress := s.getEndAddress()
+	var previous segmentSample
+	if len(s.segments) > 0 {
+		var err error
+		previous, err = sampleSegment(s.getActiveSegment().file, s.getActiveSegment().size)
+		if err != nil {
+			return err
+		}
+	}
 	if _, err := s.createSegment(false); err != nil {
 		return err
 	}
 	s.checkpointSignal.notify()
-	_, err := s.appendRecords(appendIntegerRecord(nil, segmentStartKind, uint64(endAddress)))
+	_, err := s.appendRecords(appendIntegerRecord(nil, segmentStartKind, uint64(endAddress), previous.digest))
 	return err
 }
 

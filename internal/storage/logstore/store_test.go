@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/storagetest"
 	"leasekv/internal/topology"
 )
@@ -244,4 +246,29 @@ func TestSupersededWritesAreOmitted(t *testing.T) {
 		}
 		h.Restart()
 	}
+}
+
+// A backup that is copied over a directory leaves the later segments of that directory's own history.
+func TestSegmentOfDivergedCopyIsNotReplayed(t *testing.T) {
+	first, second := newHarness(t, true), newHarness(t, true)
+	copyFiles := func(isCopied func(name string) bool) {
+		names, err := first.fileSystem.ListDirectory(testDirectory)
+		require.NoError(t, errors.Join(err, second.store.Close()))
+		for _, name := range names {
+			if isCopied(name) {
+				content, err := disk.ReadFile(first.fileSystem, first.store.getPath(name))
+				require.NoError(t, errors.Join(err, disk.ReplaceFile(second.fileSystem, first.store.getPath(name), content, disk.PrivateFileMode)))
+			}
+		}
+		second.openStore()
+	}
+	copyFiles(func(string) bool { return true })
+	for index, h := range []*harness{first, second} { // Each write fills a segment.
+		require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 1, Value: bytes.Repeat([]byte{byte(index)}, 2000), Exists: true}))
+	}
+	require.NoError(t, applyWrite(first.store, 1, storage.Record{Version: 2, Exists: true}))
+	copyFiles(func(name string) bool { return name == first.store.getActiveSegment().getName() })
+	record, _, err := second.store.Get(0, getKey(1), nil)
+	require.NoError(t, err)
+	require.False(t, record.Exists)
 }
