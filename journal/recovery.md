@@ -47,7 +47,9 @@ since each added voter waits out a candidacy.
 
 A group of one must not acknowledge writes, or two interrupted runs of `recover` could each serve. The range therefore stays "forming" until a majority of the configured voters works.
 
-Of two conflicting histories the longer is kept, not the one with the higher term. A late witness usually has a few writes, and the live history days of them.
+Of two conflicting histories the one with the later roster change is kept. The first rule kept the higher epoch, and then the longer history. An
+independent check (`promise-check.md`) showed that this discards the writes since a recovery when a node with an abandoned epoch returns. Epoch numbers from
+the clock would avoid even the outage, but a term has only 14 bits for them.
 
 ## What the widened simulator found
 

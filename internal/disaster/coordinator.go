@@ -165,16 +165,20 @@ func (c *Coordinator) ResumeRanges(plans []Plan) error {
 			return err
 		}
 	}
+	var pending Plan
 	servingCount, err := c.pollUntilDone("resume", len(plans), 30*c.LeasePeriod, func(surveys []survey) (servingCount int) {
 		for _, plan := range plans {
 			if surveys[plan.Range].isServing(plan.Epoch) {
 				servingCount++
+			} else {
+				pending = plan
 			}
 		}
 		return servingCount
 	})
 	if err == nil && servingCount < len(plans) {
-		err = fmt.Errorf("%d of %d ranges do not serve yet", len(plans)-servingCount, len(plans))
+		err = fmt.Errorf("%d of %d ranges do not serve yet; range %d resumes at the node with the ID %d, which must reach a majority of the voters",
+			len(plans)-servingCount, len(plans), pending.Range, pending.Best.Node)
 	}
 	return err
 }

@@ -104,37 +104,61 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 	return blockage
 }
 
-// chooseBest returns the copy with the highest log among those that are not behind the longest committed history. Of
-// conflicting histories, the longest has the most writes since they parted.
+// chooseBest returns the copy with the highest log among those that continue the history that served last. Neither a
+// higher epoch nor more entries would identify that history: an earlier recovery, or a rollback, may have missed it.
 func (s *survey) chooseBest() Copy {
-	var longest storage.Position
+	var latest Copy
 	for _, next := range s.copies {
-		if next.Resumable.Index != 0 && compareLengths(next.Committed, longest) > 0 {
-			longest = next.Committed
+		if next.Resumable.Index != 0 && cmp.Or(cmp.Compare(next.ChangedAt, latest.ChangedAt), compareLengths(next.Committed, latest.Committed)) > 0 {
+			latest = next
 		}
 	}
 	var best []Copy
 	for _, next := range s.copies {
 		switch {
-		case next.Resumable.Term < longest.Term || next.Resumable.Index < longest.Index:
+		case !canPrecede(latest.Committed, next.Resumable) || next.Resumable.Index != 0 && !canPrecede(next.Committed, latest.Committed):
 		case len(best) == 0 || best[0].Resumable.IsBefore(next.Resumable):
 			best = []Copy{next}
 		case best[0].Resumable == next.Resumable:
 			best = append(best, next)
 		}
 	}
-	// Among equal copies, the configured voters share the ranges, or else all nodes do.
-	voters := slices.DeleteFunc(slices.Clone(best), func(next Copy) bool { return !slices.Contains(s.cluster.GetVoters(s.rangeID), next.Node) })
-	for _, candidates := range [][]Copy{voters, best} {
-		if len(candidates) > 0 {
-			return candidates[int(s.rangeID)%len(candidates)]
-		}
+	if len(best) == 0 {
+		return Copy{}
 	}
-	return Copy{}
+	best = preferCopies(best, func(next Copy) bool { return !next.IsCutOff })
+	best = preferCopies(best, func(next Copy) bool { return slices.Contains(s.cluster.GetVoters(s.rangeID), next.Node) })
+	return best[int(s.rangeID)%len(best)] // Equal copies share the ranges.
+}
+
+// preferCopies returns the preferred copies, or all if there is none.
+func preferCopies(copies []Copy, isPreferred func(Copy) bool) []Copy {
+	if !slices.ContainsFunc(copies, isPreferred) {
+		return copies
+	}
+	return slices.DeleteFunc(copies, func(next Copy) bool { return !isPreferred(next) })
+}
+
+// canPrecede reports whether one history can have first, and second at or after it.
+func canPrecede(first, second storage.Position) bool {
+	return first.Term <= second.Term && first.Index <= second.Index
 }
 
 func compareLengths(first, second storage.Position) int {
 	return cmp.Or(cmp.Compare(lineage.GetEpoch(first.Term), lineage.GetEpoch(second.Term)), cmp.Compare(first.Index, second.Index))
+}
+
+// countDroppedEntries returns a lower bound of the entries that best lacks, other than those that its epoch has given up.
+func (s *survey) countDroppedEntries(best storage.Position) (count uint64) {
+	for _, next := range s.copies {
+		switch epoch := lineage.GetEpoch(next.Known.Term); {
+		case epoch > lineage.GetEpoch(best.Term):
+			count = max(count, 1) // The indexes of two epochs are not comparable.
+		case epoch == lineage.GetEpoch(best.Term) && !canPrecede(next.Known, best):
+			count = max(count, max(next.Known.Index, best.Index+1)-best.Index)
+		}
+	}
+	return count
 }
 
 // listMissingNodes returns the silent nodes that could still serve as the old voters, that the new epoch needs for a
@@ -162,9 +186,7 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	best, newest := s.chooseBest(), s.findNewest()
 	begun, fenced := s.getEpochs()
 	plan := Plan{Fence: Fence{s.rangeID, max(begun, fenced) + 1}, Blockage: blockage, Copies: s.copies, Best: best, MissingNodes: s.listMissingNodes(best)}
-	if best.Resumable.IsBefore(newest.Known) {
-		plan.DroppedEntryCount = max(newest.Known.Index, best.Resumable.Index+1) - best.Resumable.Index
-	}
+	plan.DroppedEntryCount = s.countDroppedEntries(best.Resumable)
 	plan.IsLossless = best.Resumable.Index != 0 && plan.DroppedEntryCount == 0 &&
 		blockage.Cause != recovery.HolderAhead && blockage.Cause != recovery.HistoryConflict
 	for _, voters := range newest.VoterSets {
@@ -175,9 +197,9 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 }
 
 func (p *Plan) buildResumption() Resumption {
-	var highestIndex uint64
+	order := Resumption{Fence: p.Fence, From: p.Best.Resumable, MinIndex: indexMargin}
 	for _, next := range p.Copies {
-		highestIndex = max(highestIndex, next.Known.Index)
+		order.MinIndex, order.ChangedAt = max(order.MinIndex, next.Known.Index+indexMargin), max(order.ChangedAt, next.ChangedAt)
 	}
-	return Resumption{Fence: p.Fence, From: p.Best.Resumable, MinIndex: highestIndex + indexMargin}
+	return order
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -55,6 +56,30 @@ func TestPlan(t *testing.T) {
 		require.Equal(t, test.isLossless, plan.IsLossless, name)
 		require.Equal(t, test.missing, plan.MissingNodes, name)
 	}
+}
+
+func TestHistoryThatServedLastIsResumed(t *testing.T) {
+	firstTerm := lineage.Epoch(1).GetFirstTerm()
+	for name, test := range map[string]struct{ term, index, droppedCount uint64 }{
+		"longer":       {firstTerm + 1, 90, 82},
+		"higher term":  {firstTerm + 9, 90, 82},
+		"higher epoch": {lineage.Epoch(2).GetFirstTerm() + 1, indexMargin, 1},
+	} {
+		s := newSurvey(t, newCopy(1, recovery.Intact, firstTerm+2, 8, 8), newCopy(2, recovery.Intact, test.term, test.index, test.index))
+		s.copies[0].ChangedAt, s.copies[1].ChangedAt = 2000, 1000
+		plan := s.buildPlan(s.findBlockage())
+		require.EqualValues(t, 1, plan.Best.Node, name)
+		require.Equal(t, test.droppedCount, plan.DroppedEntryCount, name)
+		require.EqualValues(t, 2000, plan.buildResumption().ChangedAt, name)
+	}
+}
+
+func TestCutOffCopyIsChosenOnlyIfAhead(t *testing.T) {
+	s := newSurvey(t, newCopy(1, recovery.Intact, 2, 5, 5), newCopy(4, recovery.Lost, 2, 5, 5))
+	s.copies[0].IsCutOff = true
+	require.EqualValues(t, 4, s.chooseBest().Node)
+	s.copies[0].Resumable.Index++
+	require.EqualValues(t, 1, s.chooseBest().Node)
 }
 
 func TestRunningMajorityNeedsNoPlanUnlessFenced(t *testing.T) {

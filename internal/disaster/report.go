@@ -4,6 +4,7 @@ package disaster
 
 import (
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -18,6 +19,8 @@ type Copy struct {
 	MinEpoch lineage.Epoch `json:"min_epoch,omitempty"`
 	// Committed is the end of the committed history whose keys the node has, or zero.
 	Committed storage.Position `json:"committed,omitzero"`
+	// ChangedAt is that of the membership at Committed.
+	ChangedAt rangelog.Timestamp `json:"changed_at,omitempty"`
 	// Resumable is Committed, extended by the node's Raft log. It is zero if no epoch can begin from this copy.
 	Resumable storage.Position `json:"resumable,omitzero"`
 	// Known is the highest position that the node has had in any log, with or without the keys before it.
@@ -27,6 +30,8 @@ type Copy struct {
 	// State describes the Raft log. A voter that was stopped keeps the state of its disk.
 	State    recovery.State    `json:"state,omitempty"`
 	Blockage recovery.Blockage `json:"blockage,omitzero"`
+	// IsCutOff is set while the node reaches no majority of the configured voters.
+	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsServing is set while the node is a running voter, has a lease and knows the leader.
 	IsServing bool `json:"is_serving,omitempty"`
 }
@@ -44,4 +49,6 @@ type Resumption struct {
 	From storage.Position `json:"from"`
 	// MinIndex is the lowest index at which the epoch may begin.
 	MinIndex uint64 `json:"min_index"`
+	// ChangedAt is the highest of any copy. That of the epoch exceeds it.
+	ChangedAt rangelog.Timestamp `json:"changed_at"`
 }

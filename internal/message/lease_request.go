@@ -124,12 +124,15 @@ func (d *Decoder) ReadPosition() storage.Position { return field.ReadPosition(&d
 type Follow struct {
 	Committed   storage.Position
 	StoredIndex uint64
+	ChangedAt   rangelog.Timestamp // Of the membership at Committed.
 }
 
 // AppendTo implements Record.
 func (m Follow) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, FollowKind, rangeID, m.Committed.Term, m.Committed.Index, m.StoredIndex)
+	return appendRecord(buffer, FollowKind, rangeID, m.Committed.Term, m.Committed.Index, m.StoredIndex, uint64(m.ChangedAt))
 }
 
 // ReadFollow decodes the current record.
-func (d *Decoder) ReadFollow() Follow { return Follow{d.ReadPosition(), d.body.ReadUvarint()} }
+func (d *Decoder) ReadFollow() Follow {
+	return Follow{d.ReadPosition(), d.body.ReadUvarint(), rangelog.Timestamp(d.body.ReadUvarint())}
+}

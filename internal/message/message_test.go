@@ -44,7 +44,7 @@ func listSamples() []sample {
 		newSample(LeaseRequest{1, 2, 3 * millisecond, 4 * millisecond, 5}, (*Decoder).ReadLeaseRequest),
 		newSample(HolderReport{1, 2 * time.Second, 3 * time.Second, 4 * time.Second, true, false, true, 5, 6, 7, 8}, (*Decoder).ReadHolderReport),
 		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3}}, (*Decoder).ReadSubscribe),
-		newSample(Follow{position, 5}, (*Decoder).ReadFollow),
+		newSample(Follow{position, 5, 6}, (*Decoder).ReadFollow),
 		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond}, (*Decoder).ReadLeaseReply),
 		newSample(VoterReport{1, 2, 3, 4, 5, 6, true, false, true, time.Second, clock.Exchange{
 			SentAt: 7, HoldTime: 8, LatestAtRequest: 9, EarliestAtReply: -10, HasSource: true,

@@ -104,6 +104,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
+		if errors.Is(err, storage.ErrForeign) || errors.Is(err, storage.ErrCorrupt) {
+			return fmt.Errorf("%w; restore the whole data directory, or empty it if a majority of the voters has its data", err)
+		}
 		if err != nil {
 			return err
 		}

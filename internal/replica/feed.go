@@ -61,6 +61,7 @@ type feedCursor struct {
 	term        uint64 // Of the end of the holder's log when it asked.
 	index       uint64 // The last entry that the holder has or was sent.
 	storedIndex uint64 // The holder's store has every write up to this index.
+	changedAt   rangelog.Timestamp
 }
 
 type feedState uint8
@@ -72,11 +73,11 @@ const (
 	feedAwaitingSnapshot
 )
 
-func (r *replica) startFeed(holder *subscriber, committed storage.Position, storedIndex uint64) {
+func (r *replica) startFeed(holder *subscriber, follow message.Follow) {
 	if holder.feed.state == feedStopped {
 		holder.stream.followCount++
 	}
-	holder.feed = feedCursor{state: feedRequested, term: committed.Term, index: committed.Index, storedIndex: storedIndex}
+	holder.feed = feedCursor{state: feedRequested, term: follow.Committed.Term, index: follow.Committed.Index, storedIndex: follow.StoredIndex, changedAt: follow.ChangedAt}
 	if r.voter == nil || !r.IsLoaded {
 		r.fedIndex = 0
 	}
@@ -134,12 +135,15 @@ func (r *replica) pushFeed(holder *subscriber) {
 }
 
 // verifyFollower reports whether a requested feed can start (rule R8). A holder whose copy is not known to be a prefix
-// of this one is set back to the start, so that it gets a whole snapshot. A conflict within the epoch is left to the operator.
+// of this one is set back to the start, so that it gets a whole snapshot. Two cases are left to the operator: a conflict
+// within the epoch, and a copy that has served more recently than this one, whose epoch a later recovery may have missed.
 func (r *replica) verifyFollower(holder *subscriber) bool {
 	cursor := &holder.feed
 	for _, position := range [...]storage.Position{holder.report.Position, {Term: cursor.term, Index: cursor.index}} {
 		switch relation := r.LocatePosition(position); {
 		case relation == lineage.Ahead || relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == r.Epoch:
+			return false
+		case relation != lineage.Contained && lineage.GetEpoch(position.Term) < r.Epoch && cursor.changedAt > r.GetChangedAt() && !r.lease.IsValid(r.engine.now):
 			return false
 		case relation != lineage.Contained:
 			cursor.index, cursor.storedIndex = 0, 0

@@ -65,7 +65,7 @@ func (r *replica) followSource() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	r.reportCopy()
 	if r.source != nil && r.source != r.engine.self {
-		r.writeHolderRecord(r.source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index})
+		r.writeHolderRecord(r.source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index, ChangedAt: r.GetChangedAt()})
 	}
 }
 

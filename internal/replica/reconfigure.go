@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/tracker"
 
@@ -33,7 +34,7 @@ func (v *voter) proposeMembershipChange() {
 	}
 	switch {
 	case len(changes) > 0 || current.RemovedVoter != 0:
-		v.proposeEntries(rangelog.EncodeRosterChange(changes))
+		v.proposeEntries(rangelog.EncodeRosterChange(changes, e.getTimestampAfter(current.ChangedAt)))
 		e.counters.RosterChangeCount++
 	case slices.Equal(current.Voters, configured):
 		l.needsMembershipCheck = current.IsForming
@@ -43,6 +44,11 @@ func (v *voter) proposeMembershipChange() {
 	}
 	e.tickBudget.rosterChanges--
 	l.changeIndex = v.log.GetLastIndex()
+}
+
+// getTimestampAfter returns the current time, or previous plus one if the clock is not certainly beyond that.
+func (e *Engine) getTimestampAfter(previous rangelog.Timestamp) rangelog.Timestamp {
+	return max(previous+1, rangelog.Timestamp(max(e.expiryTime.Earliest, 0)/int64(time.Millisecond)))
 }
 
 // listRosterChanges admits the holders that this voter grants to, and removes those that will not return.

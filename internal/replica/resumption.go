@@ -31,9 +31,11 @@ func (e *Engine) ListCopies() []disaster.Copy {
 }
 
 func (r *replica) describeCopy() disaster.Copy {
+	configured := r.engine.cluster.GetVoters(r.id)
 	described := disaster.Copy{
-		Range: r.id, Node: r.engine.self.id, Epoch: r.Epoch, MinEpoch: r.minEpoch, Committed: r.Log.GetLast(),
+		Range: r.id, Node: r.engine.self.id, Epoch: r.Epoch, MinEpoch: r.minEpoch, Committed: r.Log.GetLast(), ChangedAt: r.GetChangedAt(),
 		Known: r.getWitnessedPosition(), State: r.getLogState(), Blockage: r.blockage,
+		IsCutOff:  r.engine.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
 		IsServing: r.isVoting() && r.lease.IsValid(r.engine.now) && r.getWriteTarget() != nil,
 	}
 	described.Resumable, _ = r.findResumableEntries()
@@ -109,6 +111,7 @@ func (r *replica) beginEpoch(order disaster.Resumption, last storage.Position, e
 	e := r.engine
 	position := storage.Position{Term: lineage.GetNextTerm(order.Epoch.GetFirstTerm(), 0, uint64(e.processID)), Index: max(last.Index+1, order.MinIndex)}
 	initial := rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{e.self.id}, IsForming: true}, Lineage: lineage.Unrelated}
+	initial.Membership.ChangedAt = e.getTimestampAfter(max(order.ChangedAt, r.GetChangedAt()))
 	if last.Index == 0 {
 		r.discardState()
 	} else {

@@ -221,7 +221,7 @@ func (r *replica) receiveHolderStreamRecord(s *voterStream, d *message.Decoder) 
 	case message.FollowKind:
 		// Until the holder knows the epoch, its copy can still grow by entries that the epoch has lost.
 		if follow := d.ReadFollow(); d.IsValid() && holder != nil && lineage.GetEpoch(holder.report.Term) == r.Epoch {
-			r.startFeed(holder, follow.Committed, follow.StoredIndex)
+			r.startFeed(holder, follow)
 		}
 	case message.UnfollowKind:
 		if holder != nil {

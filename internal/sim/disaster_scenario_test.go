@@ -128,23 +128,10 @@ var disasterScenarios = []scenario{
 		s.healLinks()
 		s.checkConvergence()
 	}},
-	{"epoch-number-is-used-twice", 3, 1, nil, func(s *simulation) {
-		backups := s.backUpDisks(1, 2, 3)
-		for _, unreachable := range []nodeIDs{nil, {4}} {
-			s.repeatWrites(1, time.Second)
-			s.dropMessages(unreachable, allNodes)
-			s.suspendChecks()
-			s.restoreDisks(backups)
-			s.resumeRanges(unreachable...)
-			s.restartChecks()
-			s.runFor(2 * s.leasePeriod)
-		}
-		s.repeatWrites(1, time.Second)
-		s.healLinks()
-		s.requireBlockage(4, "lost and replaced")
-		s.suspendChecks()
-		s.checkConvergence()
-	}},
+	{"returning-holder-has-equal-epoch", 3, 1, nil, func(s *simulation) { meetAbandonedEpoch(s, 4, 1) }},
+	{"returning-voter-has-equal-epoch", 3, 1, nil, func(s *simulation) { meetAbandonedEpoch(s, 3, 1) }},
+	{"returning-holder-has-higher-epoch", 3, 1, nil, func(s *simulation) { meetAbandonedEpoch(s, 4, 2) }},
+	{"returning-voter-has-higher-epoch", 3, 1, nil, func(s *simulation) { meetAbandonedEpoch(s, 3, 2) }},
 	{"log-and-store-of-two-histories", 1, 0, useSnapshots, func(s *simulation) {
 		backup := s.backUpDisk(1)
 		s.raiseTerm(1)
@@ -210,9 +197,33 @@ func meetLateWitness(s *simulation, lostDuration, newDuration time.Duration) {
 	writeFor(newDuration)
 	s.healLinks()
 	s.requireBlockage(2, "node-4 has writes that the voters have lost")
-	if lostDuration > newDuration {
-		s.suspendChecks() // The longer history is resumed.
+	s.resumeRanges()
+	s.checkConvergence()
+}
+
+// meetAbandonedEpoch recovers recoveryCount times, and then once more from older disks while one node is absent. The
+// writes since then must survive that node's return, although its history is longer.
+func meetAbandonedEpoch(s *simulation, absent topology.NodeID, recoveryCount int) {
+	backups := s.backUpDisks(1, 2, 3, 4)
+	delete(backups, absent)
+	s.suspendChecks()
+	for range recoveryCount {
+		s.restoreDisk(1, newDisk(s.cluster))
+		s.restoreDisk(2, newDisk(s.cluster))
+		s.resumeRanges()
+		s.repeatWrites(1, 3*time.Second)
 	}
+	s.isolateNode(absent)
+	backups[1], backups[2] = newDisk(s.cluster), newDisk(s.cluster)
+	s.restoreDisks(backups)
+	s.resumeRanges(absent)
+	s.runFor(2 * s.leasePeriod)
+	s.restartChecks()
+	s.isOperatorOnCall = false
+	s.repeatWrites(1, time.Second)
+	s.healLinks()
+	s.runFor(10 * s.leasePeriod) // Every holder tries every feed source.
+	s.requireBlockage(1, fmt.Sprintf("node-%d has", absent))
 	s.resumeRanges()
 	s.checkConvergence()
 }

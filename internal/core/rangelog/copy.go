@@ -42,6 +42,14 @@ func (c *Copy) GetCommittedMembership() *Membership {
 	return c.GetMembership(c.Log.GetLastIndex())
 }
 
+// GetChangedAt returns the ChangedAt of the committed membership, or zero without a copy.
+func (c *Copy) GetChangedAt() Timestamp {
+	if !c.IsLoaded {
+		return 0
+	}
+	return c.GetCommittedMembership().ChangedAt
+}
+
 // IsCopyInEpoch reports whether the committed log ends in the latest epoch. Until then it may have entries that the epoch
 // has lost, so it has no lease and is sent to nobody.
 func (c *Copy) IsCopyInEpoch() bool { return lineage.GetEpoch(c.Log.GetLast().Term) == c.Epoch }
@@ -60,5 +68,4 @@ func (c *Copy) ExtendLog(next *Entry, now clock.Instant) {
 		c.Lineage = c.Lineage.AddTermEnd(last)
 	}
 	c.Log.Entries = append(c.Log.Entries, next)
-
 }

@@ -62,6 +62,7 @@ func ReadSchedule(reader *wire.Reader) Schedule {
 // MembershipChange is the content of a roster entry or a voter entry.
 type MembershipChange struct {
 	Members      []Member          // Sorted by node.
+	ChangedAt    Timestamp         // Zero if no member changes, and in disk format 1.
 	ChangedVoter topology.NodeID   // Added if it is in voters, and otherwise removed.
 	Voters       []topology.NodeID // The voter set after the entry.
 }
@@ -107,8 +108,12 @@ func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []stor
 	return data
 }
 
-func EncodeRosterChange(members []Member) []byte {
-	return appendMembers([]byte{byte(RosterEntry)}, members)
+func EncodeRosterChange(members []Member, changedAt Timestamp) []byte {
+	data := appendMembers([]byte{byte(RosterEntry)}, members)
+	if len(members) == 0 {
+		return data // A range that cannot serve may still commit this entry.
+	}
+	return binary.AppendUvarint(data, uint64(changedAt))
 }
 
 func EncodeVoterChange(changedVoter topology.NodeID, voters []topology.NodeID) []byte {
@@ -133,6 +138,9 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 		}
 	case RosterEntry:
 		e.Change = &MembershipChange{Members: readMembers(&reader)}
+		if reader.HasMore() {
+			e.Change.ChangedAt = Timestamp(reader.ReadUvarint())
+		}
 	case VoterEntry:
 		e.Change = &MembershipChange{ChangedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader)}
 		if len(e.Change.Voters) == 0 {

@@ -14,6 +14,9 @@ import (
 // ProcessID is the incarnation of a node: random, nonzero, and new at every start.
 type ProcessID uint64
 
+// Timestamp is a time in Unix milliseconds.
+type Timestamp uint64
+
 // Member is a holder that writes must account for. In a roster change, a zero process removes the node.
 type Member struct {
 	Node          topology.NodeID
@@ -31,6 +34,9 @@ type Membership struct {
 	// IsForming is set from the start of an epoch until the first holder is admitted. The range takes no command
 	// meanwhile, because its voters are not yet a majority of the configured ones (rule R8).
 	IsForming bool
+	// ChangedAt is the time of the last roster change, or else of the start of the epoch. It increases along a history.
+	// No history serves after a rollback without such a change, so of two that conflict it tells which served last.
+	ChangedAt Timestamp
 }
 
 func GetMajority(voterCount int) int { return voterCount/2 + 1 }
@@ -53,7 +59,7 @@ func (m *Membership) FindMember(node topology.NodeID) Member {
 func (m *Membership) applyEntry(next *Entry) *Membership {
 	switch next.Kind {
 	case VoterEntry:
-		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, IsForming: m.IsForming}
+		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, IsForming: m.IsForming, ChangedAt: m.ChangedAt}
 		if !slices.Contains(changed.Voters, next.Change.ChangedVoter) {
 			changed.RemovedVoter = next.Change.ChangedVoter
 		}
@@ -69,7 +75,7 @@ func (m *Membership) applyEntry(next *Entry) *Membership {
 				roster = slices.Insert(roster, index, change)
 			}
 		}
-		return &Membership{Voters: m.Voters, Roster: roster, IsForming: m.IsForming && len(roster) == 0}
+		return &Membership{Voters: m.Voters, Roster: roster, IsForming: m.IsForming && len(roster) == 0, ChangedAt: max(m.ChangedAt, next.Change.ChangedAt)}
 	default:
 		return m
 	}

@@ -7,7 +7,7 @@ import (
 	"leasekv/internal/wire"
 )
 
-// metadataVersion 1 has no term of exactFrom, no isForming and no lineage.
+// metadataVersion 1 has no term of ExactFrom, no IsForming, no ChangedAt and no Lineage.
 const metadataVersion = 2
 
 // Metadata is stored with the keys of a range, and sent with its snapshots.
@@ -22,7 +22,7 @@ type Metadata struct {
 func (m Metadata) Encode() []byte {
 	buffer := wire.AppendUvarints(nil, metadataVersion, m.ExactFrom.Index, uint64(m.Membership.RemovedVoter))
 	buffer = appendMembers(field.AppendVoters(buffer, m.Membership.Voters), m.Membership.Roster)
-	return m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ExactFrom.Term, wire.EncodeBool(m.Membership.IsForming)))
+	return m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ExactFrom.Term, wire.EncodeBool(m.Membership.IsForming), uint64(m.Membership.ChangedAt)))
 }
 
 func DecodeMetadata(data []byte) (Metadata, error) {
@@ -31,7 +31,8 @@ func DecodeMetadata(data []byte) (Metadata, error) {
 	decoded := Metadata{ExactFrom: storage.Position{Index: reader.ReadUvarint()}}
 	decoded.Membership = &Membership{RemovedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader), Roster: readMembers(&reader)}
 	if version >= 2 {
-		decoded.ExactFrom.Term, decoded.Membership.IsForming, decoded.Lineage = reader.ReadUvarint(), reader.ReadBool(), lineage.Read(&reader)
+		decoded.ExactFrom.Term, decoded.Membership.IsForming = reader.ReadUvarint(), reader.ReadBool()
+		decoded.Membership.ChangedAt, decoded.Lineage = Timestamp(reader.ReadUvarint()), lineage.Read(&reader)
 	}
 	if version < 1 || version > metadataVersion || len(decoded.Membership.Voters) == 0 {
 		reader.Fail()

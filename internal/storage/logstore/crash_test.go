@@ -126,7 +126,8 @@ func TestPowerLossBeforeEveryFileOperation(t *testing.T) {
 					return store.Close()
 				}
 			}
-			for range 6 {
+			// Only recovery from a torn tail truncates a file.
+			for round := 0; round < 6 || operationCounts["truncate"] == 0 && round < 30; round++ {
 				crashBeforeChanges(h.fileSystem)
 				for range 60 {
 					require.NoError(t, w.runStep(h))
