@@ -8,10 +8,10 @@ type mutation struct{ name, file, oldText, newText string }
 // mutations break one rule each. TestMutations requires that a scenario or a seed detects each of them.
 var mutations = []mutation{
 	{"r1-no-base", "core/lease/holder.go", "if l.base > committed.Index {", "if false {"},
-	{"r1-no-intents-at-cover", "replica/cover.go", "range v.log.GetEntriesAfter(base) {", "range v.log.entries[:0] {"},
-	{"r1-base-above-released", "replica/cover.go", "base := v.getReleasedIndex()", "base := max(r.ReleasedIndex, v.log.hardState.Commit)"},
+	{"r1-no-intents-at-cover", "replica/cover.go", "range v.log.GetEntriesAfter(base) {", "range v.log.Entries[:0] {"},
+	{"r1-base-above-released", "replica/cover.go", "base := v.getReleasedIndex()", "base := max(r.ReleasedIndex, v.log.HardState.Commit)"},
 	{"r1-no-intent-for-replaced-entry", "replica/voter.go", "v.announceEntry(next)",
-		"if !slices.ContainsFunc(v.replica.intents, func(known intent) bool { return known.Index == next.Index }) {\nv.announceEntry(next)\n}"},
+		"if !slices.ContainsFunc(v.replica.Intents, func(known rangelog.Intent) bool { return known.Index == next.Index }) {\nv.announceEntry(next)\n}"},
 	{"r1-stream-gap-ignored", "replica/holder_stream.go", "reply.Sequence != s.receiveSequence {", "false {"},
 	{"r1-cover-survives-new-stream", "replica/placement.go", "if l.IsCovering {\n", "if false {\n"},
 	{"r1-intent-without-cover", "replica/intent.go", "l == nil || !l.IsCovering {", "l == nil {"},
@@ -67,7 +67,7 @@ var mutations = []mutation{
 	{"r4-max-wait-too-short", "replica/schedule.go", "time.Duration(visibleAt-e.wall.Earliest)", "time.Duration(visibleAt-e.wall.Latest)"},
 
 	{"r5-answer-before-visible", "replica/write.go", "r.addWaiter(op)", "op.finish(op.Reply, answeredRemotely)"},
-	{"r5-evaluate-committed", "replica/proposal.go", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex), key, hash)", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.hardState.Commit, p.loadedIndex)-p.loadedIndex], key, hash)"},
+	{"r5-evaluate-committed", "replica/proposal.go", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex), key, hash)", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.HardState.Commit, p.loadedIndex)-p.loadedIndex], key, hash)"},
 	{"r5-no-deduplication", "core/rangelog/deduplicator.go", "id.Sequence <= progress.accepted || previous", "previous"},
 	{"r5-deduplication-within-term", "core/rangelog/deduplicator.go", "progress.accepted, progress.ordered = logged.Request.Sequence, logged.Request.Sequence", "progress.ordered = logged.Request.Sequence"},
 	{"r5-no-horizon", "core/rangelog/deduplicator.go", "afterIndex < d.horizonIndex || ", ""},
@@ -115,7 +115,7 @@ var mutations = []mutation{
 	{"r7-added-voter-not-told", "replica/placement.go", "flags |= message.IsRequiredFlag", ""},
 	{"r7-discarded-intents-not-required", "replica/intent.go", "r.Required, r.Intents = storage.GetLaterPosition(r.Required, r.Acknowledged), nil", "r.Intents = nil"},
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.Required = storage.GetLaterPosition(r.Required, r.Log.GetLast())", ""},
-	{"r7-snapshot-at-commit", "replica/snapshot.go", "position: r.Visible,", "position: r.Log.getLast(),"},
+	{"r7-snapshot-at-commit", "replica/snapshot.go", "position: r.Visible,", "position: r.Log.GetLast(),"},
 	{"r7-delta-without-deletions", "replica/snapshot.go", "t.cursor.GetTombstoneFloor() > t.afterIndex {", "false {"},
 	{"r7-full-snapshot-not-cleared", "replica/replica.go", "r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})", ""},
 	{"r7-interrupted-delta-counts-as-exact", "replica/install.go", "r.ExactFrom = storage.GetLaterPosition(received.ExactFrom, position)", ""},
