@@ -24,7 +24,7 @@ const recoveryKeyCount = 100
 
 var world8Voters = []string{"ashburn-0", "san-jose-0", "sao-paulo-0", "london-0", "singapore-0"}
 
-// recoveryCluster is a world8 cluster with two sets of recoveryKeyCount keys. The keys "old:N" are written once, before
+// recoveryCluster has the sites of world8, and two sets of recoveryKeyCount keys. The keys "old:N" are written once, before
 // any fault or backup. The keys "card:N" begin as "active", and writeCards overwrites them.
 type recoveryCluster struct {
 	*devcluster.Cluster
@@ -32,7 +32,7 @@ type recoveryCluster struct {
 }
 
 func startRecoveryCluster(t *testing.T, options devcluster.Options) *recoveryCluster {
-	options.Topology, options.RangeCount = "world8", 8
+	options.RangeCount = 8
 	c := &recoveryCluster{startCluster(t, options), t}
 	c.writeKeys("london-0", "old:", "unchanged")
 	c.writeCards("london-0", "active")
