@@ -51,6 +51,14 @@ Of two conflicting histories the one with the later roster change is kept. The f
 independent check (`promise-check.md`) showed that this discards the writes since a recovery when a node with an abandoned epoch returns. Epoch numbers from
 the clock would avoid even the outage, but a term has only 14 bits for them.
 
+## What a review found
+
+Each has a scenario and a mutation.
+
+- An answer carried its sender's newest proposal before that was durable. After a second power loss the others' memory of it proved a complete log old.
+- An unanswered first round made a restored voter's own proposal hide the generation that superseded its disk.
+- Backups of two nodes from when they were the whole cluster confirmed each other, and refused every later node. Such a connection attempt now blocks them.
+
 ## What the widened simulator found
 
 | Seeds until found | Fault |

@@ -2,6 +2,7 @@ package node
 
 import (
 	"leasekv/internal/config"
+	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 	"leasekv/internal/wan"
 )
@@ -27,6 +28,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: map[string]string{"lease_period": s.options.Config.LeasePeriod.String()}, Emulator: s.emulator, Logger: s.logger,
 		Credentials: s.credentials, DatagramChannels: datagramChannels,
+		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
 	})
 	if err != nil {
 		return nil, err

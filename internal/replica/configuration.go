@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/message"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -19,6 +20,28 @@ func (e *Engine) SetCluster(cluster *topology.Cluster) {
 	e.cluster = cluster
 	e.options.Host.SaveCluster(cluster)
 	e.applyPlacement()
+}
+
+// unknownNode is the last node that has proved the configuration to be old, and when it did.
+type unknownNode struct {
+	id     topology.NodeID
+	seenAt clock.Instant
+}
+
+// ObserveUnknownNode takes a node of this cluster that has tried to connect and is not in the configuration.
+func (e *Engine) ObserveUnknownNode(id topology.NodeID) {
+	e.readClock()
+	if id >= e.cluster.GetNextNodeID() {
+		e.unknownNode = unknownNode{id, e.now}
+	}
+}
+
+// findNewerNode returns a running node that joined after this configuration, or zero.
+func (e *Engine) findNewerNode() topology.NodeID {
+	if seen := e.unknownNode; seen.id != 0 && e.now.Sub(seen.seenAt) < 10*e.timing.Period && seen.id >= e.cluster.GetNextNodeID() {
+		return seen.id
+	}
+	return 0
 }
 
 // rankEncoding is one end's state for the configuration ranks on a lease stream. A stream has no gaps, so a report

@@ -135,6 +135,7 @@ type Engine struct {
 	counters      status.Counters
 
 	nextRejectionLogAt clock.Instant
+	unknownNode        unknownNode
 	nextBlockageLogAt  [recovery.CauseCount]clock.Instant
 }
 

@@ -130,6 +130,9 @@ func (v *voter) proposeGeneration() {
 	if e.wall.IsBounded() {
 		generation = max(generation, recovery.Generation(max(e.wall.Earliest, 0)/int64(time.Millisecond)))
 	}
+	if r.firstProposal == 0 {
+		r.logGeneration, r.firstProposal = state.priorGeneration, generation
+	}
 	r.mergeGenerations(recovery.Generations{e.self.id: generation})
 	r.saveVoterMetadata(func() {
 		state.isWriting = false
@@ -198,7 +201,8 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 	} else if !e.hasWaitedOutCandidacy(e.startedAt) {
 		return
 	}
-	priorGeneration := r.generations[from.id]
+	// A later proposal of this node may not be durable when it answers, and after a crash would prove its own log old.
+	priorGeneration, ownGeneration := r.generations[from.id], r.generations[e.self.id]
 	r.mergeGenerations(recovery.Generations{from.id: query.Generation})
 	r.saveVoterMetadata(func() {
 		if r.isVoting() {
@@ -206,6 +210,7 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 		}
 		answer := r.describeLog(query.Nonce)
 		answer.Generations = answer.Generations.Merge(nil)
+		answer.Generations[e.self.id] = ownGeneration
 		answer.Generations[from.id] = priorGeneration
 		if v := r.voter; query.Last.IsBefore(answer.Last) {
 			if v.log.HasPosition(query.Last) {
@@ -228,7 +233,9 @@ func (v *voter) receiveRecoveryAnswer(answer *message.RecoveryAnswer) {
 	// A node that knew a generation as high as the proposed one ends the round. It may have learned of this very
 	// proposal from a third node, so only another generation proves that this log is old.
 	known, proposed := answer.Generations[e.self.id], r.generations[e.self.id]
-	if known != proposed {
+	if known < r.firstProposal {
+		v.checkGeneration(known, r.logGeneration)
+	} else if known != proposed {
 		v.checkGeneration(known, state.priorGeneration)
 	}
 	if known > state.priorGeneration && known >= proposed {
@@ -252,7 +259,7 @@ func (v *voter) contactNodes(nodes []topology.NodeID) {
 func (v *voter) buildRound() *recovery.Round {
 	r, e := v.replica, v.replica.engine
 	round := &recovery.Round{
-		Answers: []*recovery.Answer{&r.describeLog(0).Answer}, ConfiguredVoters: e.cluster.GetVoters(r.id),
+		Answers: []*recovery.Answer{&r.describeLog(0).Answer}, ConfiguredVoters: e.cluster.GetVoters(r.id), NewerNode: e.findNewerNode(),
 		HasWaited: e.now.Sub(v.recovery.startedAt) > e.timing.GetMaxCandidacy()*3/4,
 	}
 	for _, answer := range v.recovery.answers {
@@ -301,6 +308,7 @@ func (v *voter) finishRecovery() {
 func (v *voter) writeRecoveredLog() {
 	r := v.replica
 	v.recovery.isDecided, v.recovery.isWriting, r.isLogLost = true, true, false
+	r.logGeneration, r.firstProposal = 0, 0
 	base := v.log.GetBase(v.log.Base.Index)
 	r.engine.queueLogUpdate(&storage.LogUpdate{
 		Range: r.id, Clear: true, Base: &base, Entries: consensus.BuildLogEntries(v.log.Entries), HardState: v.log.HardState,

@@ -25,6 +25,20 @@ var disasterScenarios = []scenario{
 		s.resumeRanges()
 		s.checkConvergence()
 	}},
+	{"superseded-backup-misses-first-round", 3, 0, nil, func(s *simulation) {
+		// Only node 3 knows that the backup is superseded, by a generation that is lower than node 2's next proposals.
+		backup := s.moveToSpareHost(2).cloneDisk()
+		s.isolateNode(3)
+		s.repeatWrites(1, 3*time.Second)
+		s.restoreDisk(1, newDisk(s.cluster))
+		s.restoreDisk(2, backup)
+		s.runFor(1500 * time.Millisecond)
+		s.healLinks()
+		s.requireBlockage(3, "empty or older disks")
+		s.suspendChecks()
+		s.resumeRanges()
+		s.checkConvergence()
+	}},
 	{"all-voters-lose-disks", 3, 2, nil, func(s *simulation) {
 		s.dropFeed(4)
 		s.repeatWrites(1, time.Second)

@@ -95,6 +95,10 @@ var mutations = []mutation{
 	{"r6-witness-ignored", "core/recovery/round.go", "case witness != 0:", "case false:"},
 	{"r6-no-discovery", "replica/maintenance.go", "e.now >= e.nextDiscoveryAt {", "false {"},
 
+	{"r6-newer-node-ignored", "core/recovery/round.go", "r.NewerNode != 0 && !isProven", "false"},
+	{"r6-volatile-proposal-in-answer", "replica/recovery.go", "answer.Generations[e.self.id] = ownGeneration", "_ = ownGeneration"},
+	{"r6-proposal-hides-other-disk", "replica/recovery.go", "if known < r.firstProposal {", "if false {"},
+
 	{"r8-no-nonce", "core/lineage/term.go", " | processID>>(64-nonceBits)", ""},
 	{"r8-lease-without-vouching", "core/lease/holder.go", " && l.IsVouchedFor {", " {"},
 	{"r8-vouching-not-repeated", "replica/voter.go", "if v.replica.hasUncheckedCopy {", "if false {"},

@@ -100,6 +100,8 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 				}
 				receiver.engine.Receive(from.id, channel, payload)
 			})
+		} else if receiver != nil {
+			receiver.callEngine(localSource, func() { receiver.engine.ObserveUnknownNode(from.id) })
 		}
 	})
 }

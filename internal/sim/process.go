@@ -164,7 +164,7 @@ func (p *process) collectCounters() {
 	counts["recovery"] += int(counters.RecoveryCount)
 	counts["lost log"] += int(counters.LostLogCount)
 	counts["history conflict"] += int(counters.HistoryConflictCount)
-	if s := p.simulation; counters.HistoryConflictCount > 0 && !s.hasLostWrites && !s.hasOperatorActed {
+	if s := p.simulation; counters.HistoryConflictCount > 0 && !s.hasLostWrites {
 		s.failf("false-conflict", "node %d has stopped %d ranges, though no write was lost", p.node.id, counters.HistoryConflictCount)
 	}
 	if s := p.simulation; counters.RejectedMessageCount+counters.InvalidLogCount > 0 && !s.hasLostWrites {

@@ -174,5 +174,8 @@ func (s *simulation) updateLossState() {
 	}
 	if s.findMembershipProblem() == "" {
 		s.isReplacingVoter, s.settledVersion, s.minVoterCount = false, s.cluster.Version, len(s.cluster.GetVoters(0))
+		if !s.hasLostWrites && !s.hasOperatorActed && len(s.selectNodes(func(n *node) bool { return n.isRecovering })) == 0 {
+			s.isOperatorOnCall = false
+		}
 	}
 }

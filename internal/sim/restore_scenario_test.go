@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/replica"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -21,6 +23,43 @@ var restoreScenarios = []scenario{
 		s.runFor(3 * s.leasePeriod)
 		s.startNodes(4)
 		s.runFor(3 * s.leasePeriod)
+	}},
+	{"backups-are-a-whole-earlier-cluster", 1, 1, nil, func(s *simulation) {
+		backups := s.backUpDisks(1, 2)
+		s.growToFiveVoters()
+		s.repeatWrites(1, time.Second)
+		s.restoreDisks(backups)
+		s.requireBlockage(2, "joined after this node's configuration")
+		s.runFor(20 * s.leasePeriod)
+		s.giveConfiguration(s.getNode(1).process)
+	}},
+	{"power-loss-during-proposal-write", 3, 0, nil, func(s *simulation) {
+		// Nodes 2 and 3 answer node 1 while their second proposals are not durable yet. No disk loses synced data.
+		stallLogs := func(duration time.Duration) {
+			for _, n := range s.nodes[1:] {
+				n.diskStalledUntil[replica.LogQueue] = s.now + duration
+			}
+		}
+		s.dropMessages(nodeIDs{2}, nodeIDs{3})
+		for _, n := range s.nodes {
+			s.cutPower(n, chooseValue(n.id == 1, 500*time.Millisecond, 0))
+		}
+		s.runFor(1300 * time.Millisecond)
+		stallLogs(900 * time.Millisecond)
+		s.runFor(850 * time.Millisecond)
+		stallLogs(time.Second)
+		s.runUntilVoting(1)
+		for _, n := range s.nodes {
+			s.restoreDisk(n.id, n.disk.cloneDisk())
+		}
+		s.runFor(s.leasePeriod)
+	}},
+	{"holder-misses-many-terms", 1, 2, nil, func(s *simulation) {
+		s.isolateNode(3)
+		for range 12 {
+			s.raiseTerm(1)
+			s.repeatWrites(1, time.Second/10)
+		}
 	}},
 	{"former-voter-is-only-witness", 3, 0, func(chosen *settings) { chosen.rangeCount, chosen.slotCount = 2, 2 }, func(s *simulation) {
 		// Node 4 takes the ranges of node 3, which drops its copies. The other disks and the configuration then change back.
@@ -152,4 +191,20 @@ func (s *simulation) moveToSpareHost(id topology.NodeID) disk {
 	s.runUntil(func() bool { return s.hasDecidedRecovery(id) })
 	s.runFor(s.leasePeriod)
 	return firstHost
+}
+
+// growToFiveVoters adds sites, makes all five voter sites, and waits until every node has completed that.
+func (s *simulation) growToFiveVoters() {
+	sites, nodes := slices.Clone(s.cluster.Sites), slices.Clone(s.cluster.Nodes)
+	for len(sites) < 5 {
+		name := fmt.Sprintf("site-%d", len(sites)+1)
+		sites, nodes = append(sites, topology.Site{Name: name, Region: name}), append(nodes, s.createNode(name))
+	}
+	for index := range sites {
+		sites[index].IsVoter = true
+	}
+	s.applyConfiguration(sites, nodes)
+	s.runFor(10 * s.leasePeriod)
+	s.runUntil(func() bool { return len(s.getNode(1).process.engine.ListCopies()[0].VoterSets[0]) == 5 })
+	s.waitUntil("precondition", s.getConvergenceTimeout(), s.findMembershipProblem)
 }

@@ -75,6 +75,9 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	case message.Receiver != t.options.NodeID:
 		return fmt.Errorf("peer addressed node %d, but this is node %d", message.Receiver, t.options.NodeID)
 	case route == nil:
+		if t.options.ReportUnknownNode != nil && message.ClusterID != 0 && message.ClusterID == t.options.GetClusterID() {
+			t.options.ReportUnknownNode(message.Sender)
+		}
 		return fmt.Errorf("node %d is not in this node's cluster configuration", message.Sender)
 	case message.RangeCount == 0:
 		return errNotReady

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
 
@@ -77,6 +79,23 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 				t.Errorf("log has %d lines with %q, expected 1", lineCount, test.expectedReason)
 			}
 		})
+	}
+}
+
+func TestUnknownNodeIsReportedOnlyWithTheSameClusterID(t *testing.T) {
+	t.Parallel()
+	for _, clusterID := range []uint64{0, testClusterID + 1, testClusterID} {
+		var reportedID atomic.Uint32
+		sender := newTestNode(t, Options{NodeID: 1}, clusterID)
+		receiver := newTestNode(t, Options{NodeID: 2, ReportUnknownNode: func(id topology.NodeID) { reportedID.Store(uint32(id)) }}, testClusterID)
+		linkNodes(sender, receiver)
+		cluster := newTestCluster(sender.GetAddress(), receiver.GetAddress())
+		cluster.Nodes = cluster.Nodes[1:]
+		receiver.SetCluster(cluster)
+		receiver.Start(receiver.recordMessage)
+		sender.Send(2, RaftChannel, buildPayload(1, 1))
+		sender.waitForFailedHandshakes(t)
+		require.Equal(t, clusterID == testClusterID, reportedID.Load() == 1, "cluster ID %d", clusterID)
 	}
 }
 

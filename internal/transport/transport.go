@@ -30,6 +30,8 @@ type Options struct {
 	// AdoptClusterID durably stores a peer's cluster ID, which GetClusterID must return afterwards.
 	// Calls are sequential, and precede every message to or from that peer.
 	AdoptClusterID func(clusterID uint64) error
+	// ReportUnknownNode is optionally called for each refused node that has this cluster's ID and is not a member.
+	ReportUnknownNode func(id topology.NodeID)
 	// SharedSettings optionally holds, by name, the settings that must be equal on all nodes. Two nodes that have
 	// different values for one name refuse each other and log both values.
 	SharedSettings map[string]string

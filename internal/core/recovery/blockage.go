@@ -20,6 +20,8 @@ const (
 	WitnessesMissing
 	// CopyMissing means that Blockage.Node has a copy, and no voter sends this one any.
 	CopyMissing
+	// ConfigurationOld means that Blockage.Node runs, and joined after the configuration that the voters have.
+	ConfigurationOld
 	// DisksLost means that a majority of the voters is known to have lost data.
 	DisksLost
 	// HolderAhead means that Blockage.Node has committed entries that the voters lack.
@@ -45,6 +47,8 @@ func (b Blockage) Describe(nodeName string) string {
 		return fmt.Sprintf("voter %s does not answer, and too few voters both answer and have proof of an intact disk", nodeName)
 	case WitnessesMissing:
 		return "a majority of the voters has rebooted or was restored, and at most half of the non-voter sites answer to confirm their logs"
+	case ConfigurationOld:
+		return fmt.Sprintf("node %s joined after this node's configuration, so this node's disk is older than the cluster", nodeName)
 	case DisksLost:
 		return "a majority of the voters has empty or older disks, so acknowledged writes may be missing"
 	case HolderAhead:

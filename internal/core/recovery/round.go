@@ -58,7 +58,9 @@ type Round struct {
 	// Answers has the voter's own state first, and then at most one answer of each other node.
 	Answers          []*Answer
 	ConfiguredVoters []topology.NodeID
-	Witnesses        []Witness
+	// NewerNode is a running node that joined after the voter's configuration, or zero.
+	NewerNode topology.NodeID
+	Witnesses []Witness
 	// HasWitnessMajority is set if more than half of the non-voter sites are among Witnesses, or there is no such site.
 	HasWitnessMajority bool
 	// HasWaited is set once every node that is reachable has had the time to answer.
@@ -122,6 +124,8 @@ func (r *Round) FindBlockage() Blockage {
 	switch witness := r.findWitnessAhead(highest.Last); {
 	case missingVoter != 0 && needsEveryone:
 		return Blockage{VoterMissing, missingVoter}
+	case r.NewerNode != 0 && !isProven:
+		return Blockage{ConfigurationOld, r.NewerNode}
 	case highest.Last.Index == 0 || hasMajority(false, Lost):
 		return Blockage{Cause: DisksLost}
 	case witness != 0:
