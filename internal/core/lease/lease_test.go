@@ -52,10 +52,52 @@ func TestLeaseExpiry(t *testing.T) {
 		}
 		test.adjust(c, covers)
 		q, _ := SelectQuorum(c, holderNode, process, func(id topology.NodeID) *Cover { return &covers[id-1] })
-		group := Groups{}.MoveRange(nil, q, 0)
-		require.Equal(t, test.expiresAt != 0, group.IsValid(max(test.expiresAt-1, 0)), name)
-		require.False(t, group.IsValid(test.expiresAt), name)
+		requireExpiry(t, test.expiresAt, Groups{}.MoveRange(nil, q, 0), name)
 	}
+}
+
+// The only voter covers from base 10, which is the committed index. It grants at 10 s, 20 s and so on: once before each
+// cover of bases, and once after the last.
+func TestGrantsFromBeforeRaisedBase(t *testing.T) {
+	const uncover = 0
+	for name, test := range map[string]struct {
+		bases      []uint64
+		finalIndex uint64 // The committed index after the last grant.
+		expiresAt  clock.Instant
+	}{
+		"raised base not reached":     {[]uint64{20}, 10, 11 * second},
+		"raised base reached":         {[]uint64{20}, 20, 21 * second},
+		"log ends below earlier base": {[]uint64{20}, 9, 0},
+		"base raised twice":           {[]uint64{20, 30}, 10, 11 * second},
+		"cover interrupted":           {[]uint64{uncover, 20}, 10, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, groups := newCopy(), Groups{}
+			c.BaseMembership.Voters = []topology.NodeID{1}
+			cover := Cover{Voter: &ReplyTimes{grantAt: 10 * second}, IsCovering: true, IsVouchedFor: true, base: 10}
+			var group *Group
+			updateLease := func() {
+				q, _ := SelectQuorum(c, holderNode, process, func(topology.NodeID) *Cover { return &cover })
+				group = groups.MoveRange(group, q, 0)
+			}
+			for _, base := range test.bases {
+				updateLease()
+				cover.ReplaceCover(base != uncover, base, group, c.Log.GetLastIndex())
+				updateLease()
+				groups.RecordGrant(cover.Voter, cover.Voter.grantAt+10*second, 0)
+			}
+			c.Log.Base.Index = test.finalIndex
+			updateLease()
+			requireExpiry(t, test.expiresAt, group, name)
+		})
+	}
+}
+
+// requireExpiry requires that the lease of group ends at expiresAt, or is never valid if expiresAt is zero.
+func requireExpiry(t *testing.T, expiresAt clock.Instant, group *Group, caseName string) {
+	t.Helper()
+	require.Equal(t, expiresAt != 0, group.IsValid(max(expiresAt-1, 0)), caseName)
+	require.False(t, group.IsValid(expiresAt), caseName)
 }
 
 func TestRelease(t *testing.T) {
