@@ -30,8 +30,8 @@ var availabilityScenarios = []scenario{
 		s.dropMessages(nodeIDs{4}, nodeIDs{2, 3}, transport.RequestChannel)
 		s.requireWriteWithin(4, 15*time.Second)
 	}},
-	{"voter-returns-with-old-log", 2, 0, func(chosen *settings) { chosen.checkpointInterval = 100 * time.Millisecond }, func(s *simulation) {
-		// Node 2 keeps its Raft log after its removal, and the leader compacts its own beyond that.
+	{"leader-restarts-as-voter-returns", 2, 0, func(chosen *settings) { chosen.checkpointInterval = 100 * time.Millisecond }, func(s *simulation) {
+		// Node 2 is removed with an unsynced store, and the leader compacts its log beyond the removal.
 		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
 		sites[1].IsVoter = false
 		s.getNode(2).diskStalledUntil[replica.SyncQueue] = s.now + 4*time.Second
@@ -43,6 +43,25 @@ var availabilityScenarios = []scenario{
 		s.restoreDisk(1, s.backUpDisk(1))
 		s.runFor(2 * time.Second)
 		s.requireWriteWithin(1, 5*time.Second)
+	}},
+	{"voter-returns-with-old-log", 3, 0, func(chosen *settings) { chosen.checkpointInterval = time.Second }, func(s *simulation) {
+		// Node 3 misses its removal and keeps its Raft log, and the leader compacts its own log beyond the removal.
+		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
+		sites[2].IsVoter = false
+		s.dropMessages(nodeIDs{3}, allNodes, transport.RaftChannel, transport.FeedChannel, transport.SnapshotChannel)
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.repeatWrites(1, 3*time.Second)
+		s.healLinks()
+		s.dropMessages(nodeIDs{3}, allNodes, transport.RaftChannel)
+		s.applyConfiguration(original, s.cluster.Nodes)
+		s.runFor(300 * time.Millisecond)
+		if s.getStoredTerm(3) == 0 || slices.Contains(s.getStoredLog(1).Base.Voters, 3) {
+			s.failf("precondition", "node 3 has discarded its Raft log, or is a voter at the leader's log base")
+		}
+		// Without node 2 no recovery can finish, so node 3 must accept a snapshot from before its second addition.
+		s.crashNodes(2)
+		s.healLinks()
+		s.requireWriteWithin(1, s.leasePeriod)
 	}},
 }
 

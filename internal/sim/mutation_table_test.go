@@ -39,6 +39,9 @@ var mutations = []mutation{
 	{"r2-no-removal-suspension", "core/lease/holder.go", "case restriction == nil:", "case restriction == nil, restriction.Voters == nil && restriction.GrantDuration == 0:"},
 	{"r2-no-shortening", "core/lease/holder.go", "case restriction == nil:", "case restriction == nil, restriction.GrantDuration != 0:"},
 	{"r2-no-voter-set-restriction", "core/lease/holder.go", "case restriction == nil:", "case restriction == nil, restriction.Voters != nil:"},
+	{"r2-base-ignored-at-first-cover", "core/lease/holder.go", "l.previousGrantAt == 0 || ", ""},
+	{"r2-grants-before-cover-count", "core/lease/holder.go", "case !l.IsCovering || current == nil || !slices.Contains(current.peers[:], l.Voter):", "case false:"},
+	{"r2-raised-base-voids-earlier-grants", "core/lease/holder.go", "case l.base <= committedIndex:", "case false:"},
 	{"r2-intent-resolved-by-any-term", "core/rangelog/intent.go", "position.Term < committed.Term", "position.Term != committed.Term"},
 
 	{"r3-release-at-commit", "core/lease/release.go", "for offset := range preceding.Roster {", "for offset := range preceding.Roster[:0] {"},
@@ -66,7 +69,7 @@ var mutations = []mutation{
 	{"r4-confirmed-by-old-replies", "replica/read.go", "confirmedAt > op.arrivedAt &&", "confirmedAt > 0 &&"},
 	{"r4-max-wait-too-short", "replica/schedule.go", "time.Duration(visibleAt-e.wall.Earliest)", "time.Duration(visibleAt-e.wall.Latest)"},
 
-	{"r5-answer-before-visible", "replica/write.go", "r.addWaiter(op)", "op.finish(op.Reply, answeredRemotely)"},
+	{"r5-answer-before-visible", "replica/write.go", "r.addWaiter(op)", "op.finish(op.reply, message.AnsweredRemotely)"},
 	{"r5-evaluate-committed", "replica/proposal.go", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex), key, hash)", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.HardState.Commit, p.loadedIndex)-p.loadedIndex], key, hash)"},
 	{"r5-no-deduplication", "core/rangelog/deduplicator.go", "id.Sequence <= progress.accepted || previous", "previous"},
 	{"r5-deduplication-within-term", "core/rangelog/deduplicator.go", "progress.accepted, progress.ordered = logged.Request.Sequence, logged.Request.Sequence", "progress.ordered = logged.Request.Sequence"},
@@ -107,6 +110,9 @@ var mutations = []mutation{
 	{"r8-watermark-kept", "replica/witness.go", "if r.ReleasedIndex <= lastIndex {", "if true {"},
 	{"r8-watermark-relayed", "replica/cover.go", "min(r.ReleasedIndex, r.Log.GetLastIndex())", "r.ReleasedIndex"},
 	{"r8-holder-term-ignored", "replica/witness.go", "highestTerm > v.getTerm() {", "false {"},
+	{"r8-holder-epoch-ignored", "replica/witness.go", "r.observeEpoch(epoch)", ""},
+	{"r8-released-index-survives-epoch", "replica/replica.go", "r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0", "r.engine.filters[r.id].releasedIndex = r.ReleasedIndex, 0, 0, 0"},
+	{"r8-voter-of-earlier-epoch-kept", "replica/placement.go", "if r.hasDurableIndex(r.Log.Base.Index) {", "if false {"},
 	{"r8-delta-onto-lost-entries", "replica/feed.go", "cursor.index, cursor.storedIndex = 0, 0", "cursor.index = 0"},
 	{"r8-abandoned-epoch-feeds", "replica/feed.go", "cursor.changedAt > r.GetChangedAt() &&", "false &&"},
 	{"r8-longest-history-resumed", "disaster/plan.go", "cmp.Compare(next.ChangedAt, latest.ChangedAt)", "0"},
@@ -116,6 +122,8 @@ var mutations = []mutation{
 	{"r8-raft-log-not-resumed", "replica/resumption.go", "v != nil && v.log.HasPosition(last) {", "false {"},
 
 	{"r7-raft-snapshot-before-keys", "replica/raft_message.go", "if !r.hasDurablePosition(", "if false && !r.hasDurablePosition("},
+	{"r7-snapshot-before-addition-ignored", "replica/raft_message.go", "state.Learners = []uint64{uint64(e.self.id)}", ""},
+	{"r7-snapshot-before-addition-starts-recovery", "replica/raft_message.go", "state.Learners = []uint64{uint64(e.self.id)}", "v.markLogLost()\nreturn"},
 	{"r7-added-voter-not-told", "replica/placement.go", "flags |= message.IsRequiredFlag", ""},
 	{"r7-discarded-intents-not-required", "replica/intent.go", "r.Required, r.Intents = storage.GetLaterPosition(r.Required, r.Acknowledged), nil", "r.Intents = nil"},
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.Required = storage.GetLaterPosition(r.Required, r.Log.GetLast())", ""},

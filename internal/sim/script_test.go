@@ -29,7 +29,8 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 }
 
 func TestScenarios(t *testing.T) {
-	for _, next := range slices.Concat(clockScenarios, preemptionScenarios, leaseScenarios, recoveryScenarios, restoreScenarios, disasterScenarios, snapshotScenarios, availabilityScenarios, untouchedNodeScenarios) {
+	for _, next := range slices.Concat(clockScenarios, preemptionScenarios, leaseScenarios, coverScenarios, recoveryScenarios, restoreScenarios,
+		disasterScenarios, epochScenarios, snapshotScenarios, availabilityScenarios, untouchedNodeScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)
 			if next.adjustSettings != nil {

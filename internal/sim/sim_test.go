@@ -97,15 +97,3 @@ func TestRunsOfOneSeedAreIdentical(t *testing.T) {
 		}
 	}
 }
-
-// TestRareSeeds replays seeds whose defect appeared once in 100,000. A change of the engine's timing can move it to another seed.
-func TestRareSeeds(t *testing.T) {
-	for seed, defect := range map[uint64]string{
-		19084: "a recovery waits for a log base that the new epoch has lost",
-		75718: "a voter recovers instead of accepting a snapshot from before its addition",
-	} {
-		if result := Run(seed, getTraceOutput()); result.Violation != nil {
-			t.Errorf("seed %d (%s): %v", seed, defect, result.Violation)
-		}
-	}
-}
