@@ -151,17 +151,25 @@ var leaseScenarios = []scenario{
 		s.startCommand(s.getNode(4).process, s.slots[0], step{key: 0})
 		s.runFor(time.Second)
 	}},
-	{"intent-of-voter-without-cover", 3, 1, useLongGrants, func(s *simulation) {
+	{"intent-of-voter-without-cover", 3, 1, func(chosen *settings) {
+		// The latency keeps node 3 from being the feed source of node 4.
+		useLongGrants(chosen)
+		chosen.getLatency = func(from, to int) time.Duration {
+			return chooseValue(min(from, to) == 2, 30*time.Millisecond, 10*time.Microsecond)
+		}
+	}, func(s *simulation) {
 		dropLeaseMessages := func(senders nodeIDs, receiver topology.NodeID) {
 			s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
 				return slices.Contains(senders, from.id) && to.id == receiver && channel == transport.LeaseChannel
 			}})
 		}
-		// The holder unsubscribes from node 3, which does not learn it, and keeps its Raft log after its removal.
+		// The holder unsubscribes from node 3, which learns neither of that nor of its removal, and so keeps its Raft log.
 		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
 		sites[2].IsVoter = false
 		dropLeaseMessages(nodeIDs{4}, 3)
-		s.getNode(3).diskStalledUntil[replica.SyncQueue] = s.now + 3*time.Second
+		s.addLinkFault(300*time.Millisecond, linkFault{lossChance: 1, isAffected: func(_, to *node, channel transport.Channel) bool {
+			return to.id == 3 && channel != transport.LeaseChannel
+		}})
 		s.applyConfiguration(sites, s.cluster.Nodes)
 		s.runFor(300 * time.Millisecond)
 		// Node 3 returns as a voter. The holder keeps the grants of nodes 1 and 2, but gets only the intents of
@@ -169,6 +177,7 @@ var leaseScenarios = []scenario{
 		s.dropFeed(4)
 		dropLeaseMessages(nodeIDs{1, 2}, 4)
 		s.configureCluster(original, s.cluster.Nodes)
+		s.giveConfiguration(s.getNode(3).process)
 		for key, receiver := range (nodeIDs{1, 4}) {
 			s.giveConfiguration(s.getNode(receiver).process)
 			s.runFor(200 * time.Millisecond)
