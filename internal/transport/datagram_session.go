@@ -92,7 +92,7 @@ func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, 
 	p := s.peer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := p.transport.scheduler.getTime()
+	now := p.transport.scheduler.GetTime()
 	for {
 		packet := packets[:min(packetSize, len(packets))]
 		if id, _ := datagram.GetSessionID(packet); id != s.id {

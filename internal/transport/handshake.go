@@ -17,7 +17,7 @@ import (
 	"leasekv/internal/topology"
 )
 
-// errNotReady is a refusal that is normal during start-up or an emulated cut, and is not logged.
+// errNotReady is a refusal that is normal during start-up, and is not logged.
 var errNotReady = errors.New("no cluster ID is available for the connection")
 
 // isDisconnection reports whether err is a failure of the network, as opposed to a refusal by either node.
@@ -87,14 +87,14 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	if err := checkSharedSettings(t.options.SharedSettings, message.settings); err != nil {
 		return err
 	}
-	if err := socket.checkCertificate(route); err != nil {
+	if err := socket.checkCertificate(t.options.TLS, route); err != nil {
 		return err
 	}
 	// A rollback of the membership can assign a node ID twice.
 	if message.NameDigest != 0 && message.NameDigest != t.getNameDigest(message.Sender) {
 		return fmt.Errorf("peer has node ID %d but is not %s, so its configuration has another name or peer_addr for that ID", message.Sender, route.name)
 	}
-	return t.reconcileClusterID(message, route)
+	return t.reconcileClusterID(message)
 }
 
 // checkSharedSettings ignores a name that only one node has, so that a release can add or remove a setting.
@@ -107,7 +107,7 @@ func checkSharedSettings(local, remote map[string]string) error {
 	return nil
 }
 
-func (t *Transport) reconcileClusterID(message handshake, route *route) error {
+func (t *Transport) reconcileClusterID(message handshake) error {
 	t.adoptionMutex.Lock()
 	defer t.adoptionMutex.Unlock()
 	localClusterID, peerClusterID := t.options.GetClusterID(), message.ClusterID
@@ -123,8 +123,7 @@ func (t *Transport) reconcileClusterID(message handshake, route *route) error {
 		}
 		return nil
 	}
-	path := t.options.Emulator.GetPath(route.site)
-	if localClusterID == peerClusterID || path.IsInboundCut || path.IsOutboundCut {
+	if localClusterID == peerClusterID {
 		return errNotReady
 	}
 	// An adopter without a deployment ID has only the names and addresses to recognize its cluster by.

@@ -19,14 +19,14 @@ import (
 func TestClusterIDIsAdoptedAfterCutHeals(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ senderID, receiverID uint64 }{{0, testClusterID}, {testClusterID, 0}} {
-		emulator := newTestEmulator(t, "b", 0)
+		emulator := newTestEmulator(t, "a", 0)
 		require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "b", To: "a"}}}))
-		sender := newTestNode(t, Options{NodeID: 1}, test.senderID)
-		receiver := newTestNode(t, Options{NodeID: 2, Emulator: emulator}, test.receiverID)
+		sender := newTestNode(t, Options{NodeID: 1, WrapNetwork: emulator.WrapNetwork}, test.senderID)
+		receiver := newTestNode(t, Options{NodeID: 2}, test.receiverID)
 		linkNodes(sender, receiver)
 		receiver.Start(receiver.recordMessage)
 		sender.Send(2, RaftChannel, buildPayload(1, 1))
-		sender.waitForFailedHandshakes(t)
+		waitUntil(t, "a connection attempt fails", func() bool { return sender.countLogLines("cuts the path to site b") > 0 })
 		if sender.clusterID.Load() != test.senderID || receiver.clusterID.Load() != test.receiverID {
 			t.Fatalf("a cluster ID was adopted across a cut: %+v", test)
 		}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"leasekv/internal/peersocket"
 )
 
 const maxPendingHandshakes = 1024
@@ -48,17 +50,20 @@ func (t *Transport) acceptConnections(handler Handler) {
 		if err != nil {
 			finishHandshake()
 			t.logRateLimited(&t.listenerLog, "cannot accept peer connection", "error", err)
-			time.Sleep(redialInterval)
+			time.Sleep(peersocket.RedialInterval)
 			continue
 		}
 		// This goroutine is counted too, so the count is not zero and Close cannot have finished waiting.
 		t.goroutines.Go(func() {
 			defer finishHandshake()
-			defer func() { _ = connection.Close() }()
-			if socket, err := newSocket(connection, new(byteCounters)); err == nil {
-				defer context.AfterFunc(t.context, socket.closeConnection)()
-				t.serveConnection(&stream{socket: socket}, handler, finishHandshake)
+			accepted, err := peersocket.NewStream(connection)
+			if err != nil {
+				return
 			}
+			socket := newSocket(accepted, new(byteCounters))
+			defer socket.closeConnection()
+			defer context.AfterFunc(t.context, socket.closeConnection)()
+			t.serveConnection(&stream{socket: socket}, handler, finishHandshake)
 		})
 	}
 }
@@ -97,7 +102,7 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 		}
 		defer t.closeReceiver(reader.session)
 	}
-	if writeHandshake(socket, reply) != nil || socket.connection.SetDeadline(time.Time{}) != nil {
+	if writeHandshake(socket, reply) != nil || socket.connection.FinishHandshake() != nil {
 		return
 	}
 	finishHandshake()
@@ -115,7 +120,7 @@ func (t *Transport) receiveRequest(socket *stream) (handshake, *peer, *route) {
 		return handshake{}, nil, nil
 	}
 	address := socket.connection.RemoteAddr().String()
-	if err := socket.startTLS(t.options.Credentials, ""); err != nil {
+	if err := socket.startTLS(t.options.TLS, ""); err != nil {
 		t.logRefusal(&t.listenerLog, address, err)
 		return handshake{}, nil, nil
 	}

@@ -55,7 +55,7 @@ func (r *inboundReader) deliverMessages() error {
 
 // deliverDatagramMessages returns nil after the session's next switchMarker, when r.reader has data.
 func (r *inboundReader) deliverDatagramMessages() error {
-	r.dropCount = r.session.peer.transport.packetSocket.getDropCount()
+	r.dropCount = r.session.peer.transport.packetSocket.GetDropCount()
 	peekResult := make(chan error, 1)
 	go func() {
 		_, err := r.reader.Peek(1)
@@ -108,12 +108,12 @@ func (r *inboundReader) deliverQueuedMessages() bool {
 // to the load that causes the drops, whereas TCP's flow control stops the sender.
 func (r *inboundReader) reportOverload(wasQueueFull bool) {
 	t := r.session.peer.transport
-	now := t.scheduler.getTime()
+	now := t.scheduler.GetTime()
 	if now < r.nextCheckAt && !wasQueueFull {
 		return
 	}
 	previousCount := r.dropCount
-	r.dropCount, r.nextCheckAt = t.packetSocket.getDropCount(), now+overloadCheckInterval
+	r.dropCount, r.nextCheckAt = t.packetSocket.GetDropCount(), now+overloadCheckInterval
 	if wasQueueFull || r.dropCount > previousCount {
 		if _, err := r.socket.Write([]byte{overloadReport}); err != nil {
 			r.socket.closeConnection()

@@ -2,12 +2,10 @@ package transport
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"leasekv/internal/transport/datagram"
-	"leasekv/internal/wan"
 )
 
 const (
@@ -16,8 +14,6 @@ const (
 	bulkQueueLimit  = 64 << 20
 	// messageOverhead is charged to the queue limit for each message, so that empty ones are bounded too.
 	messageOverhead = 48
-	// emulatedWindow is the number of delayed bytes that count as in flight instead of queued.
-	emulatedWindow = 16 << 20
 	// batchSize is the capacity of the buffer that coalesces small frames into one write.
 	batchSize = 64 << 10
 	// maxInlinePacketCount bounds the datagrams that Send encrypts and writes itself. Its caller holds the engine's
@@ -32,21 +28,19 @@ var batchPool = sync.Pool{New: func() any { return new([batchSize]byte) }}
 // A frame leaves the queue once the stream has accepted its last byte, and is never written again. A partly
 // written frame cannot have been delivered, so it restarts on the next connection.
 type link struct {
-	transport   *Transport
-	peer        *peer
-	channel     Channel
-	wakeWriter  chan struct{}
-	releaseTask timedTask
+	transport  *Transport
+	peer       *peer
+	channel    Channel
+	wakeWriter chan struct{}
 
 	// The peer's mutex guards the rest.
-	delayed    messageQueue     // Waiting for the emulated delay.
-	ready      messageQueue     // Waiting for the socket.
-	headOffset int              // The bytes of the first ready frame that socket has accepted.
+	queue      messageQueue     // Waiting for the socket.
+	headOffset int              // The bytes of the first queued frame that socket has accepted.
 	socket     *stream          // Nil until a handshake has succeeded.
 	session    *datagramSession // Nil, like sender, unless socket has set up a datagram stream.
 	sender     *datagram.Sender
 	isRunning  bool // A maintainConnection goroutine exists.
-	isWriting  bool // That goroutine has the exclusive right to write to socket and to pop from ready.
+	isWriting  bool // That goroutine has the exclusive right to write to socket and to pop from queue.
 	isUsed     bool // A message was sent since the last idle check.
 	streamChoice
 }
@@ -65,20 +59,10 @@ func (l *link) sendMessage(payload []byte) {
 
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
-	var path wan.Path
-	// Datagrams are emulated one by one, in addPacket.
-	if !l.isDatagram && (!l.usesDatagrams(route) || l.peer.isOverloaded()) {
-		path = l.transport.options.Emulator.GetPath(route.site)
-	}
-	if path.IsOutboundCut {
+	if !l.isRunning && !l.transport.startGoroutine(l.maintainConnection) {
 		return
 	}
-	delay := path.GetDelay(len(payload), rand.Float64())
-	if !l.isRunning {
-		if l.isRunning = l.transport.startGoroutine(l.maintainConnection); !l.isRunning {
-			return
-		}
-	}
+	l.isRunning = true
 	if l.socket == nil {
 		l.dropExpiredMessages()
 	}
@@ -87,56 +71,25 @@ func (l *link) sendMessage(payload []byte) {
 		return
 	}
 	l.isUsed = true
-	message := queuedMessage{frame: frame, dueTime: l.transport.scheduler.getTime() + delay}
-	if delay == 0 && l.delayed.getLength() == 0 {
-		l.ready.pushMessage(message)
-		l.flushWithoutBlocking()
-		return
-	}
-	// Only the head of the queue is ever released, so a late message delays all behind it, as in TCP.
-	l.delayed.pushMessage(message)
-	if l.delayed.getLength() == 1 {
-		l.transport.scheduler.scheduleTask(&l.releaseTask, message.dueTime)
-	}
-}
-
-func (l *link) releaseDueMessages() {
-	l.peer.mutex.Lock()
-	defer l.peer.mutex.Unlock()
-	now := l.transport.scheduler.getTime()
-	for l.delayed.getLength() > 0 {
-		if dueTime := l.delayed.getHead().dueTime; dueTime > now {
-			l.transport.scheduler.scheduleTask(&l.releaseTask, dueTime)
-			break
-		}
-		message := l.delayed.popMessage()
-		message.dueTime = now
-		l.ready.pushMessage(message)
-	}
+	l.queue.pushMessage(queuedMessage{frame: frame, queuedAt: l.transport.scheduler.GetTime()})
 	l.flushWithoutBlocking()
 }
 
 // The methods below require the mutex.
-
-func (l *link) getQueuedBytes() int {
-	return l.ready.payloadBytes + max(0, l.delayed.payloadBytes-emulatedWindow)
-}
-
-func (l *link) getMessageCount() int { return l.ready.getLength() + l.delayed.getLength() }
 
 func (l *link) isFull() bool {
 	limit := bulkQueueLimit
 	if l.channel == LeaseChannel {
 		limit = leaseQueueLimit
 	}
-	return l.getQueuedBytes()+l.getMessageCount()*messageOverhead >= limit
+	return l.queue.payloadBytes+l.queue.getLength()*messageOverhead >= limit
 }
 
 // dropExpiredMessages may be called only while there is no socket.
 func (l *link) dropExpiredMessages() {
-	oldestDueTime := l.transport.scheduler.getTime() - l.transport.timeouts.message
-	for l.ready.getLength() > 0 && l.ready.getHead().dueTime < oldestDueTime {
-		l.ready.popMessage()
+	expiryThreshold := l.transport.scheduler.GetTime() - l.transport.timeouts.message
+	for l.queue.getLength() > 0 && l.queue.getHead().queuedAt < expiryThreshold {
+		l.queue.popMessage()
 		l.transport.droppedMessageCount.Add(1)
 	}
 }
@@ -144,17 +97,17 @@ func (l *link) dropExpiredMessages() {
 // flushWithoutBlocking makes one write from the calling goroutine, and wakes the writer only for a remainder or
 // for many datagrams.
 func (l *link) flushWithoutBlocking() {
-	if l.socket == nil || l.ready.getLength() == 0 {
+	if l.socket == nil || l.queue.getLength() == 0 {
 		return
 	}
 	if !l.isWriting {
 		l.chooseStream()
 	}
 	if l.isDatagram {
-		if l.ready.payloadBytes > maxInlinePacketCount*l.sender.GetPacketSize() {
+		if l.queue.payloadBytes > maxInlinePacketCount*l.sender.GetPacketSize() {
 			l.signalWriter()
 		} else {
-			l.peer.sendPackets(l.transport.scheduler.getTime())
+			l.peer.sendPackets(l.transport.scheduler.GetTime())
 		}
 		return
 	}
@@ -182,7 +135,7 @@ func (l *link) signalWriter() {
 	}
 }
 
-func (l *link) hasUnsentBytes() bool { return l.ready.getLength() > 0 || len(l.marker) > 0 }
+func (l *link) hasUnsentBytes() bool { return l.queue.getLength() > 0 || len(l.marker) > 0 }
 
 func (l *link) hasSocketBytes() bool { return !l.isDatagram && l.hasUnsentBytes() }
 
@@ -192,7 +145,7 @@ func (l *link) getHeadBytes() (head []byte, isExtensible bool) {
 	if len(l.marker) > 0 && l.headOffset == 0 {
 		return l.marker, false
 	}
-	return l.ready.getHead().frame[l.headOffset:], len(l.marker) == 0 && l.ready.getLength() > 1
+	return l.queue.getHead().frame[l.headOffset:], len(l.marker) == 0 && l.queue.getLength() > 1
 }
 
 // buildBatch returns the next bytes for the socket: part of a single or large frame, or a copy of several in buffer.
@@ -209,7 +162,7 @@ func (l *link) buildBatch(buffer *[batchSize]byte) []byte {
 // copyUnsentBytes requires unsent bytes.
 func (l *link) copyUnsentBytes(buffer []byte) int {
 	head, isExtensible := l.getHeadBytes()
-	length, messages := copy(buffer, head), l.ready.getMessages()
+	length, messages := copy(buffer, head), l.queue.getMessages()
 	for index := 1; isExtensible && index < len(messages) && length < len(buffer); index++ {
 		length += copy(buffer[length:], messages[index].frame)
 	}
@@ -233,13 +186,14 @@ func (l *link) ReadBytes(buffer []byte) int {
 
 func (l *link) consumeBytes(byteCount int) {
 	if len(l.marker) > 0 && l.headOffset == 0 {
-		if l.marker = l.marker[byteCount:]; len(l.marker) == 0 {
+		l.marker = l.marker[byteCount:]
+		if len(l.marker) == 0 {
 			l.finishSwitch()
 		}
 		return
 	}
 	l.headOffset += byteCount
-	for l.ready.getLength() > 0 && l.headOffset >= len(l.ready.getHead().frame) {
-		l.headOffset -= len(l.ready.popMessage().frame)
+	for l.queue.getLength() > 0 && l.headOffset >= len(l.queue.getHead().frame) {
+		l.headOffset -= len(l.queue.popMessage().frame)
 	}
 }

@@ -52,33 +52,23 @@ func TestBlockedChannelDoesNotDelayAnother(t *testing.T) {
 	receiver.requireSequences(t, 1)
 }
 
-func TestCutDropsOnlyMessagesSentDuringIt(t *testing.T) {
+func TestShortCutDelaysOnlyMessagesSentDuringIt(t *testing.T) {
 	t.Parallel()
 	emulator := newTestEmulator(t, "a", 60)
 	sender, receiver := testMode{}.newPair(t, emulator)
 	receiver.Start(receiver.recordMessage)
 	start := time.Now()
 	sender.Send(2, LeaseChannel, buildPayload(1, 1))
-	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "a", To: "b"}}}))
-	sender.Send(2, LeaseChannel, buildPayload(2, 1))
 	receiver.requireSequences(t, 1)
-	if delay := time.Since(start); delay < 30*time.Millisecond {
-		t.Fatalf("delay is %v, expected at least 30ms", delay)
-	}
-	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "b", To: "a"}}}))
+	require.GreaterOrEqual(t, time.Since(start), 30*time.Millisecond)
+	sender.Send(2, LeaseChannel, buildPayload(2, 1))
+	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "a", To: "b"}}}))
 	sender.Send(2, LeaseChannel, buildPayload(3, 1))
-	receiver.requireSequences(t, 1, 3)
-}
-
-func TestDelayedBytesCountOnlyBeyondWindow(t *testing.T) {
-	t.Parallel()
-	sender, _ := testMode{}.newPair(t, newTestEmulator(t, "a", 3600_000))
-	for _, expected := range []int{0, 0, emulatedWindow / 2} {
-		sender.Send(2, FeedChannel, make([]byte, emulatedWindow/2))
-		if actual := sender.GetQueuedBytes(2, FeedChannel); actual != expected {
-			t.Fatalf("%d bytes are queued, expected %d", actual, expected)
-		}
-	}
+	time.Sleep(100 * time.Millisecond)
+	receiver.requireSequences(t, 1, 2)
+	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "b", To: "a"}}}))
+	sender.Send(2, LeaseChannel, buildPayload(4, 1))
+	receiver.requireSequences(t, 1, 2, 3, 4)
 }
 
 func BenchmarkSend(b *testing.B) {

@@ -12,7 +12,7 @@ const logInterval = 30 * time.Second
 type logLimiter struct{ nextTime atomic.Int64 }
 
 func (t *Transport) logRateLimited(limiter *logLimiter, message string, attributes ...any) {
-	now, nextTime := t.scheduler.getTime(), limiter.nextTime.Load()
+	now, nextTime := t.scheduler.GetTime(), limiter.nextTime.Load()
 	if int64(now) >= nextTime && limiter.nextTime.CompareAndSwap(nextTime, int64(now+logInterval)) {
 		t.options.Logger.Warn(message, attributes...)
 	}

@@ -84,10 +84,9 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 
 func (t *Transport) newPeer(id topology.NodeID) *peer {
 	p := &peer{id: id, transport: t}
-	p.datagramTask.run = p.runDatagramTimers
+	p.datagramTask.Run = p.runDatagramTimers
 	for channel := range ChannelCount {
 		p.links[channel] = link{transport: t, peer: p, channel: channel, wakeWriter: make(chan struct{}, 1)}
-		p.links[channel].releaseTask.run = p.links[channel].releaseDueMessages
 		p.inbound[channel].readerToken = make(chan struct{}, 1)
 	}
 	return p

@@ -14,7 +14,7 @@ import (
 var allChannels = []Channel{LeaseChannel, RaftChannel, FeedChannel, SnapshotChannel, RequestChannel}
 
 // newTestCredentials returns the credentials of nodes 1 and 2, signed by a new authority.
-func newTestCredentials(t testing.TB) (credentials [2]*security.Credentials) {
+func newTestCredentials(t testing.TB) (credentials [2]*TLSOptions) {
 	directory, nodes := t.TempDir(), newTestCluster("127.0.0.1:1", "127.0.0.1:2").Nodes
 	for index := range nodes {
 		nodes[index].ClientAddress, nodes[index].AdminAddress = nodes[index].PeerAddress, nodes[index].PeerAddress
@@ -22,22 +22,25 @@ func newTestCredentials(t testing.TB) (credentials [2]*security.Credentials) {
 	err := security.CreateDirectory(directory, nodes)
 	require.NoError(t, err)
 	for index, node := range nodes {
-		credentials[index], err = security.LoadCredentials(directory, node.Name)
+		loaded, err := security.LoadCredentials(directory, node.Name)
 		require.NoError(t, err)
+		credentials[index] = &TLSOptions{loaded.GetPeerServerConfig, loaded.GetPeerClientConfig, security.GetPeerName}
 	}
 	return credentials
 }
 
 // testMode is one combination of TLS and datagrams.
 type testMode struct {
-	credentials      [2]*security.Credentials
+	credentials      [2]*TLSOptions
 	datagramChannels []Channel
 }
 
 func (m testMode) newNode(t testing.TB, id topology.NodeID, emulator *wan.Emulator) *testNode {
-	return newTestNode(t, Options{
-		NodeID: id, Emulator: emulator, Credentials: m.credentials[id-1], DatagramChannels: m.datagramChannels,
-	}, testClusterID)
+	options := Options{NodeID: id, TLS: m.credentials[id-1], DatagramChannels: m.datagramChannels}
+	if emulator != nil {
+		options.WrapNetwork = emulator.WrapNetwork
+	}
+	return newTestNode(t, options, testClusterID)
 }
 
 // newPair returns two nodes of one cluster. The receiver is not started.
@@ -48,7 +51,7 @@ func (m testMode) newPair(t testing.TB, senderEmulator *wan.Emulator) (sender, r
 }
 
 func runInAllModes(t *testing.T, test func(*testing.T, testMode)) {
-	for _, credentials := range [][2]*security.Credentials{{}, newTestCredentials(t)} {
+	for _, credentials := range [][2]*TLSOptions{{}, newTestCredentials(t)} {
 		for _, channels := range [][]Channel{nil, allChannels} {
 			t.Run(fmt.Sprintf("tls=%v,datagram=%v", credentials[0] != nil, channels != nil), func(t *testing.T) {
 				t.Parallel()
@@ -62,7 +65,7 @@ func TestUnauthenticatedPeersAreRefused(t *testing.T) {
 	t.Parallel()
 	trusted, foreign := newTestCredentials(t), newTestCredentials(t)
 	for name, test := range map[string]struct {
-		sender, receiver *security.Credentials
+		sender, receiver *TLSOptions
 		expectedReason   string
 	}{
 		"sender claims another ID":      {trusted[1], trusted[1], `certificate is for node \"b-0\", expected \"a-0\"`},
@@ -74,8 +77,8 @@ func TestUnauthenticatedPeersAreRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sender := newTestNode(t, Options{NodeID: 1, Credentials: test.sender}, testClusterID)
-			receiver := newTestNode(t, Options{NodeID: 2, Credentials: test.receiver}, 0)
+			sender := newTestNode(t, Options{NodeID: 1, TLS: test.sender}, testClusterID)
+			receiver := newTestNode(t, Options{NodeID: 2, TLS: test.receiver}, 0)
 			linkNodes(sender, receiver)
 			receiver.Start(receiver.recordMessage)
 			sender.Send(2, RaftChannel, buildPayload(1, 1))
@@ -117,14 +120,12 @@ func TestSendDoesNotBlockOnFullSocket(t *testing.T) {
 func TestDatagramsCrossEmulatedCut(t *testing.T) {
 	t.Parallel()
 	emulator := newTestEmulator(t, "a", 4)
-	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, emulator)
-	receiver.Start(receiver.recordMessage)
-	sender.Send(2, LeaseChannel, buildPayload(1, 1))
-	receiver.requireSequences(t, 1)
+	sender, receiver, sent := newDatagramPair(t, emulator)
+	receiver.requireSequences(t, sent...)
 	require.NoError(t, emulator.SetFaults(wan.Faults{Cuts: []wan.Link{{From: "a", To: "b"}}}))
-	sender.Send(2, LeaseChannel, buildPayload(2, 1000))
+	sender.sendNext(&sent, 1000)
 	waitUntil(t, "the sender retransmits", func() bool { return sender.GetStatistics().Datagrams.RetransmittedCount > 2 })
-	receiver.requireSequences(t, 1)
+	receiver.requireSequences(t, sent[:len(sent)-1]...)
 	require.NoError(t, emulator.SetFaults(wan.Faults{}))
-	receiver.requireSequences(t, 1, 2)
+	receiver.requireSequences(t, sent...)
 }

@@ -7,16 +7,15 @@ import (
 	"io"
 	"net"
 	"time"
-)
 
-// redialInterval separates connection attempts while messages are queued.
-const redialInterval = 90 * time.Millisecond
+	"leasekv/internal/peersocket"
+)
 
 // maintainConnection connects and writes until the link has neither a connection nor messages.
 // It opens a connection only after it has stopped writing to the previous one.
 func (l *link) maintainConnection() {
 	for l.continueIfQueued() {
-		nextAttempt := time.After(redialInterval)
+		nextAttempt := time.After(peersocket.RedialInterval)
 		if route := l.peer.route.Load(); route != nil {
 			l.runConnection(route)
 		}
@@ -32,24 +31,20 @@ func (l *link) continueIfQueued() bool {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	l.dropExpiredMessages()
-	l.isRunning = l.getMessageCount() > 0
+	l.isRunning = l.queue.getLength() > 0
 	return l.isRunning
 }
 
 func (l *link) runConnection(route *route) {
 	t := l.transport
-	connection, err := dialConcurrently(route.context, route.address, t.timeouts.handshake)
+	connection, err := t.network.DialStream(route.context, route.site, route.address, t.timeouts.handshake)
 	if err != nil {
 		if route.context.Err() == nil {
 			t.logRateLimited(&l.peer.dialLog, "cannot connect to peer", "peer", route.name, "error", err)
 		}
 		return
 	}
-	socket := new(stream)
-	if socket.socket, err = newSocket(connection, route.counters); err != nil {
-		_ = connection.Close()
-		return
-	}
+	socket := &stream{socket: newSocket(connection, route.counters)}
 	defer context.AfterFunc(route.context, socket.closeConnection)()
 	request, reply, err := l.exchangeHandshakes(socket, route)
 	if err == nil {
@@ -68,47 +63,6 @@ func (l *link) runConnection(route *route) {
 	}
 }
 
-// dialConcurrently starts another attempt every redialInterval and returns the first result. The kernel repeats
-// a lost SYN only after a second or more, which would prolong every partition.
-func dialConcurrently(parent context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
-	type dialResult struct {
-		connection *net.TCPConn
-		err        error
-	}
-	dialContext, cancel := context.WithTimeout(parent, timeout)
-	defer cancel()
-	results := make(chan dialResult)
-	dialOnce := func(attemptTimeout time.Duration) {
-		// Go enables TCP_NODELAY by default. Keep-alive probes are left to the acceptor.
-		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: configureOutboundSocket}
-		connection, err := dialer.DialContext(dialContext, "tcp", address)
-		if networkError, isNetworkError := errors.AsType[net.Error](err); isNetworkError && networkError.Timeout() {
-			return
-		}
-		tcpConnection, _ := connection.(*net.TCPConn)
-		select {
-		case results <- dialResult{tcpConnection, err}:
-		case <-dialContext.Done():
-			if err == nil {
-				_ = connection.Close()
-			}
-		}
-	}
-	ticker := time.NewTicker(redialInterval)
-	defer ticker.Stop()
-	go dialOnce(timeout)
-	for {
-		select {
-		case result := <-results:
-			return result.connection, result.err
-		case <-dialContext.Done():
-			return nil, fmt.Errorf("dial %s with timeout %v: %w", address, timeout, dialContext.Err())
-		case <-ticker.C:
-			go dialOnce(time.Second) // The short timeout bounds the number of open sockets.
-		}
-	}
-}
-
 // exchangeHandshakes succeeds once the peer has stopped reading every earlier connection of this link.
 func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply handshake, err error) {
 	t := l.transport
@@ -119,7 +73,7 @@ func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply 
 	}
 	err = socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake))
 	if err == nil {
-		err = socket.startTLS(t.options.Credentials, route.name)
+		err = socket.startTLS(t.options.TLS, route.name)
 	}
 	if err == nil {
 		err = writeHandshake(socket, request)
@@ -134,7 +88,7 @@ func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply 
 		t.logRefusal(&l.peer.refusalLog, route.name, err)
 		return request, reply, err
 	}
-	return request, reply, socket.connection.SetDeadline(time.Time{})
+	return request, reply, socket.connection.FinishHandshake()
 }
 
 func (l *link) checkReply(request, reply handshake, socket *stream, route *route) error {
@@ -197,7 +151,7 @@ func (l *link) attachSocket(socket *stream, route *route, request, reply handsha
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	if request.Session != 0 {
-		packetSize, err := socket.getMaxSegmentSize()
+		packetSize, err := socket.connection.GetMaxSegmentSize()
 		if err != nil {
 			return err
 		}
@@ -206,13 +160,13 @@ func (l *link) attachSocket(socket *stream, route *route, request, reply handsha
 		if err != nil {
 			return err
 		}
-		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.getTime(), options, packetSize, l)
-		l.hasProbe = l.transport.needsProbes()
+		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.GetTime(), options, packetSize, l)
+		l.hasProbe = true
 	}
 	l.dropExpiredMessages()
 	l.socket = socket
 	if l.hasProbe {
-		l.peer.sendPackets(l.transport.scheduler.getTime())
+		l.peer.sendPackets(l.transport.scheduler.GetTime())
 	}
 	l.flushWithoutBlocking()
 	return nil
@@ -237,8 +191,8 @@ func (l *link) clearSocket() {
 func (l *link) detachIfIdle() bool {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
-	isIdle := !l.isUsed && !l.isWriting && l.getMessageCount() == 0 && (l.sender == nil || l.sender.IsDrained() || l.isProbing())
-	l.isUsed = l.getMessageCount() > 0
+	isIdle := !l.isUsed && !l.isWriting && l.queue.getLength() == 0 && (l.sender == nil || l.sender.IsDrained() || l.isProbing())
+	l.isUsed = l.queue.getLength() > 0
 	if isIdle {
 		l.clearSocket()
 	}
@@ -251,7 +205,7 @@ func (l *link) writeBacklog(socket *stream) error {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	if l.isDatagram {
-		l.peer.sendPackets(l.transport.scheduler.getTime())
+		l.peer.sendPackets(l.transport.scheduler.GetTime())
 	}
 	for l.isWriting {
 		l.chooseStream()

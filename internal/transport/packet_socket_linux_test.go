@@ -10,8 +10,8 @@ import (
 
 func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
 	t.Parallel()
-	sender, receiver, sent := newDatagramPair(t)
-	require.NoError(t, receiver.packetSocket.connection.SetReadBuffer(8*datagram.MinPacketSize))
+	sender, receiver, sent := newDatagramPair(t, nil)
+	require.NoError(t, receiver.packetSocket.SetReadBuffer(8*datagram.MinPacketSize))
 	sender.sendNext(&sent, 1)
 	receiver.requireSequences(t, sent...)
 
@@ -21,7 +21,7 @@ func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
 		defer blockedPeer.mutex.Unlock()
 		waitUntil(t, "the kernel drops datagrams", func() bool {
 			sender.sendNext(&sent, 100)
-			return receiver.packetSocket.getDropCount() > 0
+			return receiver.packetSocket.GetDropCount() > 0
 		})
 	}()
 	waitUntil(t, "the link uses TCP", func() bool {

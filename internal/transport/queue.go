@@ -2,10 +2,10 @@ package transport
 
 import "time"
 
-// queuedMessage is an encoded frame and the time, since the start of the Transport, at which it may be written.
+// queuedMessage is an encoded frame and the scheduler's time of its Send.
 type queuedMessage struct {
-	frame   []byte
-	dueTime time.Duration
+	frame    []byte
+	queuedAt time.Duration
 }
 
 // messageQueue is a FIFO queue that reuses its array while the backlog is small.

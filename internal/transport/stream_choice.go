@@ -8,11 +8,8 @@ const overloadPeriod = 15 * time.Second
 func (p *peer) recordOverload() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.overloadedUntil = p.transport.scheduler.getTime() + overloadPeriod
+	p.overloadedUntil = p.transport.scheduler.GetTime() + overloadPeriod
 }
-
-// needsProbes is false under emulation, which would delay the messages that precede the first switch twice.
-func (t *Transport) needsProbes() bool { return t.options.Emulator == nil }
 
 // streamChoice says which stream of a connection carries the frames. Every connection starts with TCP.
 type streamChoice struct {
@@ -24,10 +21,10 @@ type streamChoice struct {
 
 // The methods below require the mutex.
 
-func (p *peer) isOverloaded() bool { return p.transport.scheduler.getTime() < p.overloadedUntil }
+func (p *peer) isOverloaded() bool { return p.transport.scheduler.GetTime() < p.overloadedUntil }
 
 // isProbing reports whether the datagram stream has carried only an unacknowledged probe.
-func (l *link) isProbing() bool { return l.transport.needsProbes() && !l.sender.HasReachedPeer() }
+func (l *link) isProbing() bool { return !l.sender.HasReachedPeer() }
 
 // chooseStream starts a switch if the other stream is preferred. No write to the socket may be in progress.
 func (l *link) chooseStream() {
@@ -39,8 +36,9 @@ func (l *link) chooseStream() {
 // finishSwitch passes the remaining frames to the other stream.
 func (l *link) finishSwitch() {
 	l.transport.switchCount.Add(1)
-	if l.isDatagram = !l.isDatagram; l.isDatagram {
-		l.peer.sendPackets(l.transport.scheduler.getTime())
+	l.isDatagram = !l.isDatagram
+	if l.isDatagram {
+		l.peer.sendPackets(l.transport.scheduler.GetTime())
 	} else if l.hasSocketBytes() {
 		l.startWriter()
 	}

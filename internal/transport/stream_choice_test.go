@@ -9,14 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/security"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport/datagram"
 	"leasekv/internal/wan"
 )
 
 func runInDatagramModes(t *testing.T, test func(*testing.T, testMode)) {
-	for _, credentials := range [][2]*security.Credentials{{}, newTestCredentials(t)} {
+	for _, credentials := range [][2]*TLSOptions{{}, newTestCredentials(t)} {
 		t.Run(fmt.Sprintf("tls=%v", credentials[0] != nil), func(t *testing.T) {
 			t.Parallel()
 			test(t, testMode{credentials: credentials, datagramChannels: allChannels})
@@ -110,22 +109,24 @@ func TestOverloadSelectsTCPTemporarily(t *testing.T) {
 
 func TestBlockedUDPPortKeepsTCP(t *testing.T) {
 	t.Parallel()
-	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
-	sender.timeouts.stall = time.Millisecond
-	blockUDPPort(t, receiver)
-	receiver.Start(receiver.recordMessage)
-	var sent []uint64
-	waitUntil(t, "the sender logs the port", func() bool {
+	for _, emulator := range []*wan.Emulator{nil, newTestEmulator(t, "a", 4)} {
+		sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, emulator)
+		sender.timeouts.stall = time.Millisecond
+		blockUDPPort(t, receiver)
+		receiver.Start(receiver.recordMessage)
+		var sent []uint64
+		waitUntil(t, "the sender logs the port", func() bool {
+			sender.sendNext(&sent, 1)
+			return sender.countLogLines("not on UDP") == 1
+		})
 		sender.sendNext(&sent, 1)
-		return sender.countLogLines("not on UDP") == 1
-	})
-	sender.sendNext(&sent, 1)
-	receiver.requireSequences(t, sent...)
+		receiver.requireSequences(t, sent...)
+	}
 }
 
 // newDatagramPair returns two nodes whose feed link has switched to datagrams, and the messages sent until then.
-func newDatagramPair(t *testing.T) (sender, receiver *testNode, sent []uint64) {
-	sender, receiver = testMode{datagramChannels: allChannels}.newPair(t, nil)
+func newDatagramPair(t *testing.T, emulator *wan.Emulator) (sender, receiver *testNode, sent []uint64) {
+	sender, receiver = testMode{datagramChannels: allChannels}.newPair(t, emulator)
 	receiver.Start(receiver.recordMessage)
 	waitUntil(t, "the link uses datagrams", func() bool {
 		sender.sendNext(&sent, 1)
@@ -136,13 +137,13 @@ func newDatagramPair(t *testing.T) (sender, receiver *testNode, sent []uint64) {
 
 func TestSendLeavesManyDatagramsToWriter(t *testing.T) {
 	t.Parallel()
-	sender, receiver, sent := newDatagramPair(t)
+	sender, receiver, sent := newDatagramPair(t, nil)
 	sent = append(sent, uint64(len(sent)+1))
 	payload := buildPayload(uint64(len(sent)), (maxInlinePacketCount+1)*datagram.MaxPacketSize/8)
 	peer := sender.membership.Load().peers[2]
 	peer.mutex.Lock()
 	countBefore := peer.streams.GetStatistics().SentCount
-	peer.links[FeedChannel].ready.pushMessage(queuedMessage{frame: encodeFrame(payload)})
+	peer.links[FeedChannel].queue.pushMessage(queuedMessage{frame: encodeFrame(payload)})
 	peer.links[FeedChannel].flushWithoutBlocking()
 	countAfter := peer.streams.GetStatistics().SentCount
 	peer.mutex.Unlock()
@@ -153,7 +154,7 @@ func TestSendLeavesManyDatagramsToWriter(t *testing.T) {
 // The loopback device's MTU exceeds the maximum packet size.
 func TestPacketSizeFollowsTCP(t *testing.T) {
 	t.Parallel()
-	sender, receiver, sent := newDatagramPair(t)
+	sender, receiver, sent := newDatagramPair(t, nil)
 	before := sender.GetStatistics().Datagrams
 	sender.sendNext(&sent, 100*datagram.MinPacketSize/8)
 	receiver.requireSequences(t, sent...)
@@ -162,8 +163,8 @@ func TestPacketSizeFollowsTCP(t *testing.T) {
 }
 
 func blockUDPPort(t *testing.T, node *testNode) {
-	address := node.packetSocket.connection.LocalAddr().(*net.UDPAddr)
-	require.NoError(t, node.packetSocket.connection.Close())
+	address := net.UDPAddrFromAddrPort(node.listener.Addr().(*net.TCPAddr).AddrPort())
+	require.NoError(t, node.packetSocket.Close())
 	discarder, err := net.ListenUDP("udp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, discarder.Close()) })

@@ -5,9 +5,15 @@ import (
 	"fmt"
 	"net"
 	"sync"
-
-	"leasekv/internal/security"
 )
+
+// TLSOptions provides the current certificates for each connection. Every field is required.
+type TLSOptions struct {
+	GetServerConfig func() *tls.Config
+	GetClientConfig func(peerName string) *tls.Config
+	// GetPeerName returns the name of the node that a connection has authenticated.
+	GetPeerName func(tls.ConnectionState) string
+}
 
 // recordBuffer is the net.Conn under a tls.Conn. A tls.Conn cannot resume a partial write, so after the TLS
 // handshake its records collect here, and the stream's writer passes them to the socket in one system call.
@@ -56,15 +62,15 @@ type stream struct {
 }
 
 // startTLS runs the TLS handshake, as the server if peerName is empty.
-func (s *stream) startTLS(credentials *security.Credentials, peerName string) error {
-	if credentials == nil {
+func (s *stream) startTLS(options *TLSOptions, peerName string) error {
+	if options == nil {
 		return nil
 	}
 	s.records.Conn, s.records.socket = s.connection, s.socket
 	if peerName == "" {
-		s.tls = tls.Server(&s.records, credentials.GetPeerServerConfig())
+		s.tls = tls.Server(&s.records, options.GetServerConfig())
 	} else {
-		s.tls = tls.Client(&s.records, credentials.GetPeerClientConfig(peerName))
+		s.tls = tls.Client(&s.records, options.GetClientConfig(peerName))
 	}
 	if err := s.tls.Handshake(); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
@@ -74,11 +80,11 @@ func (s *stream) startTLS(credentials *security.Credentials, peerName string) er
 }
 
 // checkCertificate returns an error unless the peer authenticated as the node of route, or TLS is off.
-func (s *stream) checkCertificate(route *route) error {
+func (s *stream) checkCertificate(options *TLSOptions, route *route) error {
 	if s.tls == nil {
 		return nil
 	}
-	if name := security.GetPeerName(s.tls.ConnectionState()); name != route.name {
+	if name := options.GetPeerName(s.tls.ConnectionState()); name != route.name {
 		return fmt.Errorf("peer's certificate is for node %q, expected %q", name, route.name)
 	}
 	return nil

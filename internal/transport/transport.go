@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/security"
+	"leasekv/internal/peersocket"
+	"leasekv/internal/timer"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport/datagram"
-	"leasekv/internal/wan"
 )
 
 // Options configures a Transport.
@@ -35,13 +35,13 @@ type Options struct {
 	// SharedSettings optionally holds, by name, the settings that must be equal on all nodes. Two nodes that have
 	// different values for one name refuse each other and log both values.
 	SharedSettings map[string]string
-	// Credentials optionally authenticates peers and encrypts all traffic.
-	Credentials *security.Credentials
+	// TLS optionally authenticates peers and encrypts all traffic.
+	TLS *TLSOptions
 	// DatagramChannels lists the channels on which this node sends to other sites over UDP, unless UDP is
 	// blocked or the peer is overloaded. Every node receives both.
 	DatagramChannels []Channel
-	// Emulator optionally delays and drops the messages that this node sends to other sites.
-	Emulator *wan.Emulator
+	// WrapNetwork optionally replaces the operating system's network. The result may add tasks to the scheduler.
+	WrapNetwork func(peersocket.Network, *timer.Scheduler) peersocket.Network
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -82,8 +82,9 @@ type Transport struct {
 	timeouts     timeouts
 	versions     VersionRange
 	listener     *net.TCPListener
-	packetSocket *packetSocket
-	scheduler    *scheduler
+	packetSocket *peersocket.UDP
+	network      peersocket.Network
+	scheduler    *timer.Scheduler
 	incarnation  uint64
 
 	context        context.Context
@@ -119,13 +120,13 @@ func Listen(options Options) (*Transport, error) {
 	if err := writeHandshake(io.Discard, handshake{settings: options.SharedSettings}); err != nil {
 		return nil, fmt.Errorf("transport option SharedSettings: %w", err)
 	}
-	listener, packetSocket, err := bindPeerPort(options.ListenAddress)
+	listener, packetSocket, err := peersocket.BindPort(options.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	scheduler, err := newScheduler()
+	scheduler, err := timer.NewScheduler()
 	if err != nil {
-		return nil, errors.Join(err, listener.Close(), packetSocket.connection.Close())
+		return nil, errors.Join(err, listener.Close(), packetSocket.Close())
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	t := &Transport{
@@ -134,15 +135,19 @@ func Listen(options Options) (*Transport, error) {
 		versions:     VersionRange{minWireVersion, maxWireVersion},
 		listener:     listener,
 		packetSocket: packetSocket,
+		network:      peersocket.SystemNetwork{UDP: packetSocket},
 		scheduler:    scheduler,
 		incarnation:  rand.Uint64(),
+	}
+	if options.WrapNetwork != nil {
+		t.network = options.WrapNetwork(t.network, scheduler)
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{peers: map[topology.NodeID]*peer{}})
 	t.sessionSequence.Store(rand.Uint32())
-	context.AfterFunc(t.context, scheduler.timer.Stop)
-	t.startGoroutine(func() { scheduler.timer.RunUntilStopped(scheduler.runDueTasks) })
-	t.startGoroutine(func() { packetSocket.readUntilClosed(t.receivePackets) })
+	context.AfterFunc(t.context, scheduler.Stop)
+	t.startGoroutine(scheduler.RunUntilStopped)
+	t.startGoroutine(func() { packetSocket.ReadUntilClosed(t.receivePackets) })
 	return t, nil
 }
 
@@ -174,7 +179,7 @@ func (t *Transport) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
 	}
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	return state.links[channel].getQueuedBytes()
+	return state.links[channel].queue.payloadBytes
 }
 
 // GetStatistics returns the traffic counters.
@@ -196,7 +201,7 @@ func (t *Transport) GetStatistics() Statistics {
 		Datagrams:           datagrams,
 		DatagramStreams:     datagramStreams,
 		SwitchCount:         t.switchCount.Load(),
-		DatagramDropCount:   uint64(t.packetSocket.getDropCount()),
+		DatagramDropCount:   uint64(t.packetSocket.GetDropCount()),
 		WANSentBytes:        t.wanBytes.sent.Load(),
 		WANReceivedBytes:    t.wanBytes.received.Load(),
 		SiteSentBytes:       t.siteBytes.sent.Load(),
@@ -208,13 +213,13 @@ func (t *Transport) GetStatistics() Statistics {
 	}
 }
 
-// Close discards queued and delayed messages, closes every connection, and waits for running Handler calls.
+// Close discards queued messages, closes every connection, and waits for running Handler calls.
 // It must not be called from the Handler.
 func (t *Transport) Close() error {
 	t.lifecycleMutex.Lock()
 	t.cancel()
 	t.lifecycleMutex.Unlock()
-	err := errors.Join(t.listener.Close(), t.packetSocket.connection.Close())
+	err := errors.Join(t.listener.Close(), t.packetSocket.Close())
 	t.goroutines.Wait()
 	if errors.Is(err, net.ErrClosed) {
 		return nil

@@ -18,7 +18,9 @@ type Path struct {
 	IsInboundCut    bool
 }
 
-// GetDelay returns the one-way delay of a message of byteCount bytes, given random, uniform in [0, 1).
+func (p Path) hasCut() bool { return p.IsOutboundCut || p.IsInboundCut }
+
+// GetDelay returns the one-way delay of a write of byteCount bytes, given random, uniform in [0, 1).
 // The loss of any segment costs one more round trip, as a TCP retransmission does. A loss of 100% is a cut.
 func (p Path) GetDelay(byteCount int, random float64) time.Duration {
 	delay := p.OutboundDelay

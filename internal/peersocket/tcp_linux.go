@@ -1,4 +1,4 @@
-package transport
+package peersocket
 
 import (
 	"syscall"
@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	userTimeoutMilliseconds = 4000
 	// tcpRTOMaxOption is TCP_RTO_MAX_MS, available since Linux 6.15.
 	tcpRTOMaxOption = 44
 	// maxRTOMilliseconds is the smallest value that the kernel accepts.
@@ -20,7 +19,7 @@ const (
 func configureOutboundSocket(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMilliseconds)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(UserTimeout.Milliseconds()))
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxOption, maxRTOMilliseconds)
 	})
 }

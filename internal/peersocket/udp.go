@@ -1,4 +1,4 @@
-package transport
+package peersocket
 
 import (
 	"errors"
@@ -10,8 +10,8 @@ import (
 // packetBufferSize is requested for both socket buffers. The kernel may grant less.
 const packetBufferSize = 4 << 20
 
-// bindPeerPort binds the same port for TCP and UDP. For port 0 it repeats until the kernel's choice is free for both.
-func bindPeerPort(address string) (*net.TCPListener, *packetSocket, error) {
+// BindPort binds the same port for TCP and UDP. For port 0 it repeats until the kernel's choice is free for both.
+func BindPort(address string) (*net.TCPListener, *UDP, error) {
 	for {
 		requested, err := net.ResolveTCPAddr("tcp", address)
 		if err != nil {
@@ -29,10 +29,19 @@ func bindPeerPort(address string) (*net.TCPListener, *packetSocket, error) {
 			}
 			return nil, nil, err
 		}
-		socket, err := newPacketSocket(connection)
-		if err = errors.Join(err, connection.SetReadBuffer(packetBufferSize), connection.SetWriteBuffer(packetBufferSize)); err != nil {
+		socket, err := newUDP(connection)
+		if err == nil {
+			err = errors.Join(socket.SetReadBuffer(packetBufferSize), connection.SetWriteBuffer(packetBufferSize))
+		}
+		if err != nil {
 			return nil, nil, fmt.Errorf("configure UDP socket: %w", errors.Join(err, listener.Close(), connection.Close()))
 		}
 		return listener, socket, nil
 	}
 }
+
+// SetReadBuffer requests a receive buffer of byteCount bytes.
+func (s *UDP) SetReadBuffer(byteCount int) error { return s.connection.SetReadBuffer(byteCount) }
+
+// Close ends ReadUntilClosed.
+func (s *UDP) Close() error { return s.connection.Close() }

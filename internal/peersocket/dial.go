@@ -1,0 +1,53 @@
+package peersocket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// RedialInterval separates connection attempts.
+const RedialInterval = 90 * time.Millisecond
+
+// dialConcurrently starts another attempt every RedialInterval and returns the first result. The kernel repeats
+// a lost SYN only after a second or more, which would prolong every partition.
+func dialConcurrently(parent context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
+	type dialResult struct {
+		connection *net.TCPConn
+		err        error
+	}
+	dialContext, cancel := context.WithTimeout(parent, timeout)
+	defer cancel()
+	results := make(chan dialResult)
+	dialOnce := func(attemptTimeout time.Duration) {
+		// Go enables TCP_NODELAY by default. Keep-alive probes are left to the acceptor.
+		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: configureOutboundSocket}
+		connection, err := dialer.DialContext(dialContext, "tcp", address)
+		if networkError, isNetworkError := errors.AsType[net.Error](err); isNetworkError && networkError.Timeout() {
+			return
+		}
+		tcpConnection, _ := connection.(*net.TCPConn)
+		select {
+		case results <- dialResult{tcpConnection, err}:
+		case <-dialContext.Done():
+			if err == nil {
+				_ = connection.Close()
+			}
+		}
+	}
+	ticker := time.NewTicker(RedialInterval)
+	defer ticker.Stop()
+	go dialOnce(timeout)
+	for {
+		select {
+		case result := <-results:
+			return result.connection, result.err
+		case <-dialContext.Done():
+			return nil, fmt.Errorf("dial %s with timeout %v: %w", address, timeout, dialContext.Err())
+		case <-ticker.C:
+			go dialOnce(time.Second) // The short timeout bounds the number of open sockets.
+		}
+	}
+}

@@ -1,0 +1,58 @@
+// Package peersocket defines the sockets below the transport, and implements them with TCP and UDP.
+package peersocket
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// UserTimeout is the time without an acknowledgement after which a dialled Stream fails (TCP_USER_TIMEOUT).
+const UserTimeout = 4 * time.Second
+
+// Network carries the connections and packets that a node originates. Calls are concurrent.
+type Network interface {
+	// DialStream connects to address, which is in site.
+	DialStream(ctx context.Context, site, address string, timeout time.Duration) (Stream, error)
+	// WritePackets neither blocks nor retains batch. If exceedsMTU is true, later packets should have the minimum size.
+	WritePackets(site string, batch PacketBatch) (exceedsMTU bool, err error)
+}
+
+// Stream is a reliable connection. It supports one reader and one writer at a time.
+type Stream interface {
+	net.Conn
+	// TryWrite returns the number of bytes that the stream accepts without blocking.
+	TryWrite(buffer []byte) (int, error)
+	// GetMaxSegmentSize returns TCP's MSS, which reflects the MTUs of both nodes, any clamping by routers, and the
+	// path MTU that the kernel knows.
+	GetMaxSegmentSize() (int, error)
+	// FinishHandshake marks the start of the messages, which have no deadline.
+	FinishHandshake() error
+	// SetLinger is the method of net.TCPConn.
+	SetLinger(seconds int) error
+}
+
+// PacketBatch holds packets for one system call. All but the last have PacketSize bytes.
+type PacketBatch struct {
+	Address    netip.AddrPort
+	Packets    []byte
+	PacketSize int
+}
+
+// SystemNetwork is the Network of the operating system.
+type SystemNetwork struct{ UDP *UDP }
+
+// DialStream implements Network.
+func (SystemNetwork) DialStream(ctx context.Context, _, address string, timeout time.Duration) (Stream, error) {
+	connection, err := dialConcurrently(ctx, address, timeout)
+	if err != nil {
+		return nil, err
+	}
+	return NewStream(connection)
+}
+
+// WritePackets implements Network.
+func (n SystemNetwork) WritePackets(_ string, batch PacketBatch) (exceedsMTU bool, err error) {
+	return n.UDP.writePackets(batch)
+}

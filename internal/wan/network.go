@@ -1,0 +1,49 @@
+package wan
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"leasekv/internal/peersocket"
+	"leasekv/internal/timer"
+)
+
+// emulatedNetwork applies the paths of an Emulator to the traffic that a node sends to other sites.
+type emulatedNetwork struct {
+	emulator     *Emulator
+	underlying   peersocket.Network
+	scheduler    *timer.Scheduler
+	packetQueues map[string]*packetQueue // By remote site. Immutable.
+}
+
+// WrapNetwork returns underlying with the delays and faults of e. Sharing the transport's scheduler saves wake-ups.
+func (e *Emulator) WrapNetwork(underlying peersocket.Network, scheduler *timer.Scheduler) peersocket.Network {
+	network := &emulatedNetwork{emulator: e, underlying: underlying, scheduler: scheduler, packetQueues: map[string]*packetQueue{}}
+	for site := range *e.paths.Load() {
+		queue := &packetQueue{network: network, site: site}
+		queue.releaseTask.Run = queue.releaseDueBatches
+		network.packetQueues[site] = queue
+	}
+	return network
+}
+
+// DialStream implements peersocket.Network. As in TCP, a connection needs both directions.
+func (n *emulatedNetwork) DialStream(ctx context.Context, site, address string, timeout time.Duration) (peersocket.Stream, error) {
+	if n.emulator.GetPath(site).hasCut() {
+		return nil, fmt.Errorf("dial %s: an emulated fault cuts the path to site %s", address, site)
+	}
+	stream, err := n.underlying.DialStream(ctx, site, address, timeout)
+	if err != nil || n.packetQueues[site] == nil {
+		return stream, err
+	}
+	return newDelayedStream(n, site, stream), nil
+}
+
+// WritePackets implements peersocket.Network.
+func (n *emulatedNetwork) WritePackets(site string, batch peersocket.PacketBatch) (exceedsMTU bool, err error) {
+	if queue := n.packetQueues[site]; queue != nil {
+		return queue.addBatch(batch)
+	}
+	return n.underlying.WritePackets(site, batch)
+}

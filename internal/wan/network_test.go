@@ -1,0 +1,95 @@
+package wan
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/peersocket"
+	"leasekv/internal/timer"
+	"leasekv/internal/topology"
+)
+
+// dialEmulatedStream returns both ends of a connection from site a to site b.
+func dialEmulatedStream(t *testing.T) (*delayedStream, net.Conn) {
+	emulator, err := NewEmulator(&Topology{Sites: []topology.Site{{Name: "a"}, {Name: "b"}}, RoundTripMilliseconds: [][]float64{{0, 4}, {4, 0}}}, "a")
+	require.NoError(t, err)
+	scheduler, err := timer.NewScheduler()
+	require.NoError(t, err)
+	go scheduler.RunUntilStopped()
+	t.Cleanup(scheduler.Stop)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialled, err := emulator.WrapNetwork(peersocket.SystemNetwork{}, scheduler).DialStream(t.Context(), "b", listener.Addr().String(), time.Minute)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, dialled.Close()) })
+	for { // A slow DialStream opens several connections.
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, accepted.Close()) })
+		if accepted.RemoteAddr().String() == dialled.LocalAddr().String() {
+			require.NoError(t, accepted.SetDeadline(time.Now().Add(time.Minute)))
+			require.NoError(t, dialled.FinishHandshake())
+			return dialled.(*delayedStream), accepted
+		}
+	}
+}
+
+func TestFullWindowBlocksWritesAndLosesNoByte(t *testing.T) {
+	stream, accepted := dialEmulatedStream(t)
+	stream.userTimeout = time.Hour
+	expected := make([]byte, streamWindowBytes+1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	require.NoError(t, stream.network.emulator.SetFaults(Faults{Cuts: []Link{{From: "a", To: "b"}}}))
+	byteCount, err := stream.TryWrite(expected)
+	require.NoError(t, err)
+	require.Equal(t, streamWindowBytes, byteCount)
+	writeResult := make(chan error, 1)
+	go func() {
+		_, err := stream.Write(expected[byteCount:])
+		writeResult <- err
+	}()
+	require.NoError(t, stream.network.emulator.SetFaults(Faults{}))
+	require.Eventually(t, func() bool {
+		stream.mutex.Lock()
+		defer stream.mutex.Unlock()
+		return stream.retryInterval > 0 || stream.bufferedBytes == 0
+	}, time.Minute, time.Millisecond)
+	actual := make([]byte, len(expected))
+	_, err = io.ReadFull(accepted, actual)
+	require.NoError(t, err)
+	require.NoError(t, <-writeResult)
+	require.True(t, bytes.Equal(expected, actual))
+}
+
+func TestCutInEitherDirectionEndsAndPreventsConnections(t *testing.T) {
+	for cut, expected := range map[Link]string{{From: "a", To: "b"}: "", {From: "b", To: "a"}: "data"} {
+		stream, accepted := dialEmulatedStream(t)
+		stream.userTimeout = 2 * maxRetryInterval
+		require.NoError(t, stream.network.emulator.SetFaults(Faults{Cuts: []Link{cut}}))
+		_, err := stream.Write([]byte("data"))
+		require.NoError(t, err)
+		actual, err := io.ReadAll(accepted)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
+		_, err = stream.Write([]byte("data"))
+		require.ErrorIs(t, err, syscall.ETIMEDOUT)
+		_, err = stream.network.DialStream(t.Context(), "b", accepted.LocalAddr().String(), time.Minute)
+		require.ErrorContains(t, err, "cuts the path to site b")
+	}
+}
+
+func TestLossDropsWholePackets(t *testing.T) {
+	const packet, packetCount = "abc", 10_000
+	batch := peersocket.PacketBatch{Packets: bytes.Repeat([]byte(packet), packetCount), PacketSize: len(packet)}
+	delivered := copyDeliveredPackets(batch, 0.25)
+	require.True(t, bytes.HasPrefix(batch.Packets, delivered))
+	require.InDelta(t, 0.75*packetCount, len(delivered)/len(packet), 0.05*packetCount)
+}
