@@ -3,6 +3,7 @@ package faultsuite
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -25,11 +26,33 @@ func (r *runner) newChange(arguments ...string) action {
 	}
 }
 
-// overlapChange injects f once change has committed its first version. The repair waits for the end of the change.
-func (r *runner) overlapChange(change action, f fault) fault {
+// readFileVersion returns the version of cluster.toml. A change rewrites the file before its end only for new nodes.
+func (r *runner) readFileVersion(context.Context) (uint64, error) {
+	file, err := config.Load(r.cluster.GetConfigPath())
+	if err != nil {
+		return 0, err
+	}
+	return file.Cluster.Version, nil
+}
+
+// readNodeVersion returns the configuration version of the first node that answers.
+func (r *runner) readNodeVersion(ctx context.Context) (uint64, error) {
+	var errs []error
+	for _, node := range r.cluster.Nodes {
+		state, err := r.cluster.GetNodeStatus(ctx, &node)
+		if err == nil {
+			return state.ConfigVersion, nil
+		}
+		errs = append(errs, err)
+	}
+	return 0, errors.Join(errs...)
+}
+
+// overlapChange injects f once readVersion returns the first version of change. The repair waits for the end of the change.
+func (r *runner) overlapChange(change action, readVersion func(context.Context) (uint64, error), f fault) fault {
 	result := make(chan error, 1)
 	beginChange := func(ctx context.Context) error {
-		initial, err := config.Load(r.cluster.GetConfigPath())
+		initialVersion, err := r.readFileVersion(ctx)
 		if err != nil {
 			return err
 		}
@@ -40,9 +63,9 @@ func (r *runner) overlapChange(change action, f fault) fault {
 			cancel(err)
 		}()
 		return admin.WaitUntil(running, func() error {
-			current, err := config.Load(r.cluster.GetConfigPath())
-			if err == nil && current.Cluster.Version == initial.Cluster.Version {
-				err = fmt.Errorf("the configuration is still at version %d", initial.Cluster.Version)
+			version, err := readVersion(ctx)
+			if err == nil && version <= initialVersion {
+				err = fmt.Errorf("the configuration is still at version %d", version)
 			}
 			return err
 		})
@@ -68,7 +91,7 @@ func buildSiteAddition(build faultBuilder) faultBuilder {
 		for _, node := range nodes {
 			arguments = append(arguments, "--host="+node.ClientAddress)
 		}
-		f := r.overlapChange(r.newChange(arguments...), build(r, sites[:1], duration))
+		f := r.overlapChange(r.newChange(arguments...), r.readFileVersion, build(r, sites[:1], duration))
 		f.sites, f.inject = sites, runInOrder(r.newChange("site", "remove", site), newSleep(duration), r.newDisposal(site),
 			f.inject, r.runOnSites(sites[1:], r.cluster.StartNode))
 		return f
@@ -79,7 +102,7 @@ func buildSiteAddition(build faultBuilder) faultBuilder {
 func buildReplacement(build faultBuilder) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
 		name := r.selectNodes(sites[1])[0].Name
-		f := r.overlapChange(r.newChange("node", "replace", name), build(r, sites[:1], duration))
+		f := r.overlapChange(r.newChange("node", "replace", name), r.readFileVersion, build(r, sites[:1], duration))
 		f.sites, f.inject = []string{sites[0], name}, runInOrder(r.newDisposal(name), f.inject, r.runOnSites([]string{name}, r.cluster.StartNode))
 		return f
 	}
@@ -90,7 +113,7 @@ func buildReplacement(build faultBuilder) faultBuilder {
 func buildVoterMove(build faultBuilder) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
 		from := r.voterSites[(slices.Index(r.voterSites, sites[0])+1)%len(r.voterSites)]
-		f := r.overlapChange(r.newChange("site", "move-voter", from, r.nonVoterSites[0]), build(r, sites, duration))
+		f := r.overlapChange(r.newChange("site", "move-voter", from, r.nonVoterSites[0]), r.readNodeVersion, build(r, sites, duration))
 		f.repair = runInOrder(f.repair, r.waitForAllNodes, r.newChange("site", "move-voter", r.nonVoterSites[0], from))
 		return f
 	}
@@ -100,7 +123,7 @@ func buildVoterMove(build faultBuilder) faultBuilder {
 func buildDrain(build faultBuilder) faultBuilder {
 	return func(r *runner, sites []string, duration time.Duration) fault {
 		node := r.selectNodes(sites[0])[1]
-		f := r.overlapChange(r.newChange("node", "drain", node.Name), build(r, sites, duration))
+		f := r.overlapChange(r.newChange("node", "drain", node.Name), r.readNodeVersion, build(r, sites, duration))
 		f.repair = runInOrder(f.repair, r.waitForAllNodes, r.newChange("node", "add", node.Name, "--site="+node.Site, "--host="+node.ClientAddress))
 		return f
 	}
