@@ -75,11 +75,7 @@ func (e *Emulator) SetFaults(faults Faults) error {
 	return nil
 }
 
-// GetPath returns the current path to remoteSite. It is the zero Path for the local site, for an unknown site,
-// and for a nil Emulator.
+// GetPath returns the current path to remoteSite. It is the zero Path for the local site and for an unknown site.
 func (e *Emulator) GetPath(remoteSite string) Path {
-	if e == nil {
-		return Path{}
-	}
 	return (*e.paths.Load())[remoteSite]
 }
