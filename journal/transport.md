@@ -248,3 +248,47 @@ and an idle non-voter uses 2.0-2.2% of a core instead of 1.6%. With real packets
 ## Not tried
 CUBIC with a switch that resends what TCP has not delivered would need sequence numbers across both streams, and CUBIC missed the write goal anyway.
 A fallback to TCP on queueing delay would not have helped the contended voters. Small messages are still written under the engine's lock, which is 15% of a voter's CPU on the VMs.
+
+# Transport: version negotiation
+
+Nodes required equal wire versions, so the documented rolling upgrade failed at the first wire change. The handshake now has a version
+range and a length. The lowest version is where version 5 has its only one, so `35cd99b` logs `wire version is 6, expected 5`
+(checked with that binary).
+
+| Other obstacle | Decision |
+|---|---|
+| The shared settings were one string, so any new setting refused all older nodes | They are compared by name, and a name of only one node is ignored |
+| Any byte from an acceptor meant overload | Only 1 does |
+| Frame and datagram headers cannot be extended | Unchanged: they belong to one connection, whose version can select another layout |
+| An older node drops an unknown field of the configuration, hashes the rest and relays it | A new field stays empty for one release, and a test pins the encoding. Preserving the field would not make the older node obey it |
+| `/bootstrap` and `/faults` refuse unknown fields | Unchanged: no node calls them, and an ignored fault would make a test pass wrongly |
+
+The engine does not get a peer's version. A queued message can reach the peer's next process, and entries are relayed, so a
+connection's version does not say what the reader of a payload understands.
+
+# Transport: emulation below the sockets
+
+The transport branched on the emulator in five places and skipped the probe, so no fault test ran the probe and the switch after it.
+It now uses `peersocket.Network`, which `wan` wraps. Removing `wan`'s import of `storage/disk` did not end the dependency on
+storage, contrary to expectation: `security` imports it too, so the transport now takes three TLS functions.
+
+- **Cuts now behave as TCP does.** A socket has no message boundaries, so a cut cannot drop messages. Bytes wait, the connection
+  fails after 4 s, and none opens. Before, handshakes crossed cuts, so one direction of a one-way cut worked indefinitely, which a real
+  network does not permit. The simulator still tests that case.
+- **Handshakes still have no delay.** A delay would add two or three round trips to each first message of a dev cluster. It was not measured.
+- **The emulator uses the transport's timer.** A goroutine with a `time.Timer` for each connection is simpler, but the first table
+  of this file shows its cost. It was not measured again.
+
+world40 with 256 ranges, on a machine with a load average of 70 to 150 on 32 cores. Both builds ran at once, so that they had the same interference:
+
+| | Before | After |
+|---|---|---|
+| Idle, cores of all 40 nodes | 1.89, 1.85, 2.03 | 1.96, 1.94, 2.04 |
+| 100 writes/s, cores | 5.12, 4.23 | 4.88, 4.25 |
+| Write p50, ms | 496, 520 | 479, 532 |
+| Write p99, ms | 664, 696 | 582, 713 |
+| Start until ready, s | 3.1, 3.7 | 2.9, 3.1 |
+
+Alternating runs at 600 writes/s measured only the machine's load: the old build's write p50 went from 541 ms to a collapse.
+The fault suite's recovery times of 8 to 9 s, against 1 s in a separate run of the old build, looked like a regression. Run at once, both
+builds took 9 to 10 s: that figure counts delayed idle reads, which CPU starvation causes.
