@@ -1,5 +1,7 @@
 # Deterministic simulator
 
+The parts about declarations describe commit 35cd99b. [recovery.md](recovery.md) has the restore and operator faults that replaced them.
+
 ## Problem
 The engine was written in one piece, had no tests, and departs from the rules that an earlier one-range model had
 checked: visibility is a log prefix, writes are deduplicated by sequence, silent holders stay in the roster, elections
@@ -12,7 +14,7 @@ up to 2 further sites, 1 or 2 nodes a site, 2 or 4 ranges), the timing, and a ra
     go test ./internal/sim                                                 # 60 seeds, the scenarios, 1,000 nodes
     go test ./internal/sim -run TestSeeds -first-seed 7000 -seed-count 500
     go test ./internal/sim -run TestSeeds -first-seed 7 -seed-count 1 -trace-events
-    go test ./internal/sim -run TestSeeds -seed-count 20000 -setting hasFalseDeclarations:true
+    go test ./internal/sim -run TestSeeds -seed-count 20000 -setting exceedsAssumptions:true
     go test ./internal/sim -tags long -v -run TestMutations                # logs what detects each mutation
 
 A seed costs about 0.13 s of CPU and completes about 350 commands. A change of the engine changes what a seed does, so
@@ -98,7 +100,7 @@ seed produced the same two logs. The present test is wider than it needs to be: 
 range moves, so that combination is not covered.
 
 ## Mutations
-The table has 70 mutations, applied with `go test -overlay`. In its first form, 300 random seeds missed 19 of the 61 that
+At commit 35cd99b the table had 70 mutations, applied with `go test -overlay`. In its first form, 300 random seeds missed 19 of the 61 that
 compiled, among them nearly all of rule R6 and every restriction of rule R2: each needs four or five faults in order. Scripts detect
 15 of those. The scripts for late votes took five attempts, because a leader that loses sight of three voters hands the
 range over, which ends the old term too early; one of those attempts exposed the repeated transfer.

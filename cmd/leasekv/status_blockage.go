@@ -27,7 +27,15 @@ func formatBlockages(nodes []admin.NodeReport) string {
 	for _, cause := range causes[:min(len(causes), maxProblemLineCount)] {
 		fmt.Fprintf(&text, "Up to %d ranges are blocked at %s: %s.\n", rangeCounts[cause], formatShortList(nodeNames[cause]), cause)
 	}
-	if len(causes) > 0 {
+	// Without a majority of the voters, no node may be left to report a cause.
+	isMajorityDown := slices.ContainsFunc(nodes, func(node admin.NodeReport) bool { return node.Status == nil }) &&
+		slices.ContainsFunc(nodes, func(node admin.NodeReport) bool {
+			return node.Status != nil && node.Status.LeaderlessRangeCount > 0 && node.Status.LeasedRangeCount < node.Status.RangeCount
+		})
+	if len(causes) == 0 && isMajorityDown {
+		text.WriteString("Some ranges have neither a leader nor a lease. Both need a majority of the range's voters.\n")
+	}
+	if len(causes) > 0 || isMajorityDown {
 		text.WriteString("Start every node that is down. If the ranges stay blocked, leasekv recover shows how they can be resumed.\n")
 	}
 	return text.String()
