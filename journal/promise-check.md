@@ -43,7 +43,7 @@ Of 8,415,410 operations, 6,468,413 were answered reads, 280,973 answered writes,
 
 ## Findings
 
-These describe the commits above. The check has not been repeated after any fix.
+These describe the commits above.
 
 1. **An earlier recovery can override a later one.** Recover once. Stop one node, restore the others from a backup that predates that recovery, and
    recover again. When the stopped node returns, all ranges block at all sites. A further `recover --accept-data-loss` chooses the returned node's
@@ -54,3 +54,8 @@ These describe the commits above. The check has not been repeated after any fix.
 3. **A backup copied over a data directory can prevent the start,** with `foreign file` or `data is corrupt`. That is safe, and an empty directory repairs it,
    but the messages do not say so.
 4. `status` gave no cause for blocked ranges until `e731d72`.
+
+## After the fixes
+
+`recover` now keeps the history that served last and prefers copies that reach a majority, and the start errors name the repair. At `600b85d`, four runs
+with 21 episodes and 1,423,175 operations had no violation. They include both kinds of successive recovery, each of which needed the further `recover`.

@@ -96,7 +96,7 @@ func TestRecoveryWithoutDestroyedVoters(t *testing.T) {
 		c.applyToNodes(c.eraseDisk, world8Voters...)
 		c.applyToNodes(c.eraseDisk, "ashburn-1", "san-jose-1", "sao-paulo-1", "london-1", "singapore-1")
 		const destroyedFlag = "--destroyed=ashburn,san-jose,sao-paulo,london,singapore"
-		c.requireBlocked("ashburn-0.*: unreachable", destroyedFlag)
+		c.requireBlocked("(?s)ashburn-0.*: unreachable.*leasekv recover", destroyedFlag)
 		c.runTool("recover", "--accept-data-loss", destroyedFlag)
 		c.requireRecovered("active")
 		c.writeCards("sydney-0", "stolen")
