@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -37,12 +38,19 @@ func (e *Estimate) getIntervals(reading *Reading) (causal, symmetric Interval) {
 	return e.Causal.advance(minAge, age, causalTolerance), e.Symmetric.advance(minAge, age, symmetricTolerance)
 }
 
-// IsNarrowerThan orders estimates by their Symmetric intervals, and then by their Causal ones.
-func (e *Estimate) IsNarrowerThan(other Estimate) bool {
-	if e.Symmetric.GetWidth() != other.Symmetric.GetWidth() {
-		return e.Symmetric.GetWidth() < other.Symmetric.GetWidth()
+// SelectWitness returns the narrowest of the witnesses of several voter sets, widened to contain each that contradicts it:
+// either may be the wrong one. There must be at least one, and all have the same At.
+func SelectWitness(witnesses []Estimate) Estimate {
+	narrowest := slices.MinFunc(witnesses, func(a, b Estimate) int {
+		return cmp.Or(cmp.Compare(a.Symmetric.GetWidth(), b.Symmetric.GetWidth()), cmp.Compare(a.Causal.GetWidth(), b.Causal.GetWidth()))
+	})
+	selected := narrowest
+	for _, other := range witnesses {
+		if narrowest.Symmetric.intersect(other.Symmetric).GetWidth() < 0 || narrowest.Causal.intersect(other.Causal).GetWidth() < 0 {
+			selected.Symmetric, selected.Causal = selected.Symmetric.enclose(other.Symmetric), selected.Causal.enclose(other.Causal)
+		}
 	}
-	return e.Causal.GetWidth() < other.Causal.GetWidth()
+	return selected
 }
 
 // BuildWitness combines the estimates of all voters of a range, which have the same At. Each interval of the result

@@ -73,18 +73,20 @@ func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchan
 	}
 }
 
-// updateWitness publishes the narrowest witness of any voter set. A set has one node of each of its sites, so a site
+// updateWitness publishes the witness of the voter sets. A set has one node of each of its sites, so a site
 // has one vote however many of its nodes answer.
 func (e *Engine) updateWitness() {
-	var witness clock.Estimate
-	for index, voters := range e.getVoterSets() {
+	var witnesses []clock.Estimate
+	for _, voters := range e.getVoterSets() {
 		votes := make([]clock.Estimate, 0, field.MaxVoterCount)
 		for _, id := range voters {
 			votes = append(votes, e.estimateVoterClock(id))
 		}
-		if candidate := clock.BuildWitness(votes); index == 0 || candidate.IsNarrowerThan(witness) {
-			witness = candidate
-		}
+		witnesses = append(witnesses, clock.BuildWitness(votes))
+	}
+	var witness clock.Estimate
+	if len(witnesses) > 0 {
+		witness = clock.SelectWitness(witnesses)
 	}
 	e.witness.Store(&witness)
 	e.applyWitness()

@@ -55,6 +55,20 @@ func (s *simulation) delayMessagesFrom(id topology.NodeID, delay, duration time.
 }
 
 var clockScenarios = []scenario{
+	{"voter-sets-disagree-on-time", 3, 1, func(chosen *settings) { chosen.siteNodeCounts[0], chosen.rangeCount = 2, 4 }, func(s *simulation) {
+		// Nodes 1 and 2 share a site, so the wrong clocks are a majority of only one of the two voter sets.
+		s.getNode(2).wallOffset, s.getNode(3).wallOffset = 3*time.Second, 3*time.Second
+		s.hasWrongClocks = true
+		s.runFor(5 * s.leasePeriod)
+		for range 100 {
+			s.runFor(s.leasePeriod / 10)
+			for _, p := range s.listProcesses() {
+				if status := p.engine.GetStatus(); status.RangeCount == s.rangeCount && status.ClockBoundMs >= 0 {
+					s.failf("clock-status", "node %d trusts one of two voter sets that contradict each other", p.node.id)
+				}
+			}
+		}
+	}},
 	{"source-wrong-from-start", 3, 2, useScheduledWrites, func(s *simulation) {
 		const offset = 35 * time.Millisecond // Less than any one-way delay.
 		s.restartWithSourceError(4, offset)

@@ -98,6 +98,8 @@ var mutations = []mutation{
 	{"r6-witness-ignored", "core/recovery/round.go", "case witness != 0:", "case false:"},
 	{"r6-no-discovery", "replica/maintenance.go", "e.now >= e.nextDiscoveryAt {", "false {"},
 
+	{"clock-contradicting-voter-set-ignored", "clock/witness.go", "return selected\n", "return narrowest\n"},
+
 	{"r6-newer-node-ignored", "core/recovery/round.go", "r.NewerNode != 0 && !isProven", "false"},
 	{"r6-volatile-proposal-in-answer", "replica/recovery.go", "answer.Generations[e.self.id] = ownGeneration", "_ = ownGeneration"},
 	{"r6-proposal-hides-other-disk", "replica/recovery.go", "if known < r.firstProposal {", "if false {"},
