@@ -118,6 +118,7 @@ type Engine struct {
 	flushDueAt, nextFlushAt clock.Instant
 	lastTickAt              clock.Instant
 	flushInterval           time.Duration
+	lastVoterFailureAt      clock.Instant
 	hasRequestOutput        bool
 	tickBudget              tickBudget
 

@@ -64,6 +64,9 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 	p.isLive, p.stableSince = isLive, e.now
 	if p.linkCount > 0 {
 		e.lastPeerChangeAt = e.now
+		if !isLive {
+			e.lastVoterFailureAt = e.now
+		}
 		e.handlePeerChange(p)
 	}
 }
@@ -75,11 +78,20 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 	switch {
 	case hadFalsePositive && e.isOverloadRecent():
 		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
+	case e.isNeededForElections(p):
+		return e.timing.GetMaxRoundTrip()
 	case hadFalsePositive || e.shortOfCPUShare > 0.5 || e.isOverloadRecent():
 		return 2 * e.timing.GetSilenceTimeout()
 	default:
 		return e.timing.GetSilenceTimeout()
 	}
+}
+
+// isNeededForElections reports whether p has replied since the recent failure of another voter, and the live voters are
+// no majority without p. The elections can saturate p, and to count p as failed would abort them and enable no others.
+func (e *Engine) isNeededForElections(p *peer) bool {
+	return e.lastVoterFailureAt != 0 && e.now.Sub(e.lastVoterFailureAt) < e.timing.Period &&
+		p.lastReplyAt > e.lastVoterFailureAt && 2*(e.timelyVoterCount-1) <= e.linkedVoterCount
 }
 
 // renewLeases renews the leases, detects failed voters, and adapts the timing to the measured round trips.
