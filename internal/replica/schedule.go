@@ -51,6 +51,8 @@ type scheduler struct {
 	isBatchOpen   bool
 	// slowerFlushAt is when the flush interval last grew, which the measured leads do not reflect for a while.
 	slowerFlushAt clock.Instant
+	// lastPacedAt is when writes last waited for admission. The delays of such a burst end with it, so leadTail omits them.
+	lastPacedAt clock.Instant
 	// recentKeys has the keys written in this window and in the previous one.
 	recentKeys       [2]map[rangelog.KeyHash]struct{}
 	recentKeysWindow int64
@@ -69,17 +71,20 @@ func (e *Engine) updateLead() {
 		}
 		lead = max(lead, s.lead)
 		if s.lead == 0 || !isSettled {
-			lead = max(lead, e.maxHolderRoundTrip+s.roundTrip/2+3*e.flushInterval)
+			lead = max(lead, e.maxHolderRoundTrip+s.roundTrip/2+e.getBatchingDelay())
 		}
 		if e.options.Visibility.LeadCoversExpiry {
-			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+3*e.flushInterval)
+			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+e.getBatchingDelay())
 		}
 	}
-	if e.now.Sub(e.lastPeerChangeAt) < e.timing.Period || e.isOverloadRecent() {
+	if len(e.pacedVoters) > 0 {
+		e.lastPacedAt = e.now
+	}
+	if e.now.Sub(max(e.lastPeerChangeAt, e.lastPacedAt)) < e.timing.Period || e.isOverloadRecent() {
 		e.leadTail.DiscardSince(e.now.Add(-e.timing.Period))
 	}
 	if own := e.self.lead.GetEstimate(); own != 0 && isSettled {
-		lead += min(max(e.leadTail.GetEstimate(e.now)-own, 0), e.timing.GetSlack())
+		lead += min(max(e.leadTail.GetEstimate(e.now)+e.getBatchingDelay()-own, 0), e.timing.GetSlack())
 	}
 	if !e.options.Visibility.LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
@@ -92,6 +97,9 @@ func (e *Engine) updateLead() {
 		e.grid /= 2
 	}
 }
+
+// getBatchingDelay returns the time for which an intent, its acknowledgement and its release may wait for a flush.
+func (e *Engine) getBatchingDelay() time.Duration { return 3 * e.flushInterval }
 
 func (e *Engine) maySchedule(request *command.Request) bool {
 	policy := &e.options.Visibility
@@ -208,7 +216,7 @@ func (r *replica) sampleLead() {
 		if delay < e.timing.Period && r.lease.IsValid(e.now) && delay < e.now.Sub(r.lease.ValidSince) {
 			r.leaderHint.lead.AddSample(ready.GetProposalTime(), delay)
 			if r.leaderHint == e.self {
-				e.leadTail.AddSample(e.now, delay)
+				e.leadTail.AddSample(e.now, delay-e.getBatchingDelay()) // The sample may outlast this flushInterval.
 			}
 		}
 	}

@@ -69,21 +69,48 @@ func TestSingleWritesSurviveBulkLoad(t *testing.T) {
 		}
 		measured := &episode{}
 		run.current = measured
-		var refusedCount int
-		for index := 0; index < 18_000; index++ {
-			request, err := command.Parse(2, [][]byte{[]byte("SET"), fmt.Appendf(nil, "bulk-%d", index), make([]byte, 2048)})
-			s.requireNoError(err)
-			p := s.nodes[index%len(s.nodes)].process
-			p.callEngine(localSource, func() {
-				p.engine.Submit(request, func(reply []byte, _ bool) { refusedCount += bytes.Count(reply, []byte("TRYAGAIN")) })
-			})
-			s.runFor(time.Second / 6000)
-		}
-		s.runFor(answerTimeout)
+		refusedCount := runBulkLoad(s, 18_000)
 		t.Logf("%d bulk writes refused; slowest single write %v", refusedCount, measured.slowestWrite)
 		if refusedCount < 1000 || measured.failureCount > 0 {
 			t.Errorf("%d bulk and %d single writes failed, expected at least 1000 and none", refusedCount, measured.failureCount)
 		}
 	})
 	require.Nil(t, result.Violation)
+}
+
+// runBulkLoad offers 6,000 pipelined writes a second, and waits for their replies.
+func runBulkLoad(s *simulation, writeCount int) (refusedCount int) {
+	for index := 0; index < writeCount; index++ {
+		request, err := command.Parse(2, [][]byte{[]byte("SET"), fmt.Appendf(nil, "bulk-%d", index), make([]byte, 2048)})
+		s.requireNoError(err)
+		p := s.nodes[index%len(s.nodes)].process
+		p.callEngine(localSource, func() {
+			p.engine.Submit(request, func(reply []byte, _ bool) { refusedCount += bytes.Count(reply, []byte("TRYAGAIN")) })
+		})
+		s.runFor(time.Second / 6000)
+	}
+	s.runFor(answerTimeout)
+	return refusedCount
+}
+
+// TestLeadRecoversAfterBulkLoad pauses a holder twice during a bulk load. Without the load, such pauses raise the lead for a minute.
+func TestLeadRecoversAfterBulkLoad(t *testing.T) {
+	t.Parallel()
+	network, err := wan.LoadTopology("world8")
+	require.NoError(t, err)
+	var leadBeforeMs, leadAfterMs float64
+	result := runScript(1, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
+		run := startTimingRun(s, 5*time.Millisecond)
+		run.runFor(8 * run.leasePeriod)
+		leader, holder := s.nodes[0].process, s.nodes[s.voterSiteCount].process
+		leadBeforeMs = leader.engine.GetStatus().LeadMs
+		for _, delay := range []time.Duration{500 * time.Millisecond, 3500 * time.Millisecond} {
+			s.schedule(delay, func() { s.pauseProcess(holder, 150*time.Millisecond) })
+		}
+		runBulkLoad(s, 21_000)
+		run.runFor(6 * run.leasePeriod)
+		leadAfterMs = leader.engine.GetStatus().LeadMs
+	})
+	require.Nil(t, result.Violation)
+	require.InDelta(t, leadBeforeMs, leadAfterMs, 15)
 }
