@@ -59,6 +59,9 @@ Each has a scenario and a mutation.
 - An unanswered first round made a restored voter's own proposal hide the generation that superseded its disk.
 - Backups of two nodes from when they were the whole cluster confirmed each other, and refused every later node. Such a connection attempt now blocks them.
 
+One seed in about 60,000 then restored a node after all others of its backup had been replaced, so it refused every peer for good. A node now fetches the
+configuration from the nodes of a newer `cluster.toml`. A push from the others would need no current file, but the admin port would have to trust non-members.
+
 ## What the widened simulator found
 
 | Seeds until found | Fault |

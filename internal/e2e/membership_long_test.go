@@ -5,6 +5,8 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -222,4 +224,26 @@ func TestTwoCopiesKeepReadsLocalWhenANodeDies(t *testing.T) {
 	d.changeUnderLoad(nil, []string{"london-0"}, "node", "remove", "london-0")
 	d.stopNode("ashburn-0", syscall.SIGKILL)
 	d.requireKeys("london-1", keys)
+}
+
+// The restored node refuses both of its peers, whose IDs are newer than its configuration.
+func TestRecoveryFromABackupThatNamesNoCurrentPeer(t *testing.T) {
+	t.Parallel()
+	d := startWANDeployment(t)
+	dataDirectory, backupDirectory := filepath.Join(d.directory, fmt.Sprint("data-", d.processes["london-0"].id)), t.TempDir()
+	d.stopNode("london-0", syscall.SIGTERM)
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(dataDirectory)))
+	d.startNode("london-0")
+	for _, name := range []string{"ashburn-0", "san-jose-0"} {
+		d.waitUntilReady()
+		d.stopNode(name, syscall.SIGKILL)
+		d.changeMembership([]string{name}, "node", "replace", name)
+	}
+	keys := d.writeKeys("ashburn-0", 20)
+	d.stopNode("london-0", syscall.SIGKILL)
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(backupDirectory)))
+	d.startNode("london-0")
+	d.waitUntilReady()
+	d.requireKeys("london-0", keys)
 }

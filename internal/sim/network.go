@@ -101,10 +101,27 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 				receiver.engine.Receive(from.id, channel, payload)
 			})
 		} else if receiver != nil {
-			receiver.callEngine(localSource, func() { receiver.engine.ObserveUnknownNode(from.id) })
+			receiver.refuseUnknownNode(p)
 		}
 	})
 }
 
 // GetQueuedBytes implements transport.Network. The simulated links have no limit of bandwidth.
 func (*process) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }
+
+// membershipPollInterval is how often a node asks the nodes of a newer cluster.toml for their configuration.
+const membershipPollInterval = 5 * time.Second
+
+// refuseUnknownNode also stands in for that poll, which can succeed whenever a message of sender arrives.
+func (p *process) refuseUnknownNode(sender *process) {
+	s, cluster := p.simulation, sender.cluster
+	if p.refusingCluster != p.cluster {
+		p.refusingCluster, p.refusingSince = p.cluster, s.now
+	}
+	isPollDue := s.now-p.refusingSince > membershipPollInterval && cluster.GetNode(p.node.id) != nil
+	p.callEngine(localSource, func() {
+		if p.engine.ObserveUnknownNode(sender.node.id); isPollDue {
+			p.engine.SetCluster(cluster)
+		}
+	})
+}

@@ -39,6 +39,10 @@ type node struct {
 
 // process is one run of an engine. It implements replica.Host, clock.Source and transport.Network.
 type process struct {
+	// refusingSince is when the process first refused an unknown node under refusingCluster.
+	refusingCluster *topology.Cluster
+	refusingSince   time.Duration
+
 	simulation *simulation
 	node       *node
 	engine     *replica.Engine

@@ -30,8 +30,6 @@ var restoreScenarios = []scenario{
 		s.repeatWrites(1, time.Second)
 		s.restoreDisks(backups)
 		s.requireBlockage(2, "joined after this node's configuration")
-		s.runFor(20 * s.leasePeriod)
-		s.giveConfiguration(s.getNode(1).process)
 	}},
 	{"power-loss-during-proposal-write", 3, 0, nil, func(s *simulation) {
 		// Nodes 2 and 3 answer node 1 while their second proposals are not durable yet. No disk loses synced data.
