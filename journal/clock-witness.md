@@ -39,6 +39,32 @@ At 1,000 ppm, the tolerance of leases, a sample is 0.1 ms wider after each renew
 when the source is wrong too, so it assumes 200 ppm. The causal one keeps 1,000. Combining the intervals costs a local read 11 ns (`BenchmarkGetTimes`);
 it was 40 ns while it copied the reading and the estimate.
 
+## Latency
+
+`scripts/measure.sh '--topology world40 --ranges 4096' '--size stripe --keys 15000 --warm-up 7s --duration 60s' '--scale 0.25'` on otherwise idle
+32-core virtual machines. The rows of one machine alternate. Asymmetric runs add `--asymmetry-seed` 1, 2 and 3. Checks are those of the worst site, in ms.
+`35cd99b` has no witness, and lacks other changes too, so the witness's own cost is not isolated. No run had a violation or a failed request.
+
+| Machine | Version | Check p99 | p99.9 | Lateness p99 | Write p50 | Write p99 | Start-up, s |
+|---|---|---|---|---|---|---|---|
+| A, steal in the first runs | `35cd99b` | 3.94, 1.57, 1.41 | 10.1, 2.7, 2.5 | 1.65, 0.52, 0.47 | 479, 479, 463 | 565, 565, 549 | 4.6, 4.2, 3.9 |
+| A | `42fd7e6` | 2.46, 1.89, 1.94 | 5.0, 3.6, 3.4 | 0.78, 0.51, 0.50 | 492, 471, 471 | 590, 557, 557 | 8.8, 7.9, 5.4 |
+| B | `08182d3`, asymmetric | 2.53, 2.37, 2.24 | 4.1, 4.1, 3.5 | 0.60, 0.55, 0.50 | 483, 496, 467 | 565, 614, 557 | 12.5, 4.8, 6.1 |
+| C, noisy | Final | 3.01, 2.85, 2.37 | 6.1, 7.6, 3.6 | 1.02, 0.93, 0.70 | 471, 487, 483 | 557, 590, 590 | 15.2, 10.7, 9.2 |
+| C | Final, asymmetric | 2.94, 3.17, 2.85 | 5.2, 5.0, 4.7 | 0.87, 0.79, 0.87 | 471, 471, 471 | 557, 573, 565 | 10.8, 13.0, 10.7 |
+| D, runs of 30 s | `35cd99b` | 1.87, 1.57, 1.58 | 4.2, 2.5, 3.1 | 0.62, 0.52, 0.52 | 479, 467, 471 | 573, 549, 557 | 5.1, 3.9, 4.2 |
+| D | Final (`3f2747d`) | 2.24, 2.00, 2.21 | 3.8, 3.5, 3.6 | 0.57, 0.50, 0.54 | 467, 492, 467 | 549, 598, 549 | 9.3, 7.3, 13.7 |
+
+On D a non-voter went from 0.095-0.107 to 0.106-0.112 core, a voter from 0.36-0.40 to 0.38-0.40, and the bytes received per write from 1.17 to 1.21 times 40 x 2,048.
+
+- **The write median** varies by 30 ms between equal runs, in both versions. In one slow run a leader's lead stayed at 398 ms from the end of the preload on.
+  The final version therefore keeps paced writes and longer flush intervals out of the lead's one-minute memory. That removes 76 ms in
+  `TestLeadRecoversAfterBulkLoad`, but three of nine real runs are still above 475 ms, against three of six, so a gain there is not shown.
+- **Less batching** was not kept. With asymmetry seed 2 and one run of 20 s each, flush intervals of 10, 7 and 5 ms gave 467, 471 and 496 ms, and the last two
+  with `acknowledgementShare` 0.65 gave 475 and 459. That is within the variation, and costs a voter 7 to 11% more CPU.
+- **Start-up** takes twice as long. In slow starts the leases are lost again and every roster is rewritten, probably because the grant durations were
+  chosen while the voters were saturated. On a busy machine, `checkCopies` and `checkMissingCopy`, which scan a range's subscribers, took a quarter of a starting voter's CPU.
+
 ## Wrong guesses
 
 - **That the stamp of a lease request could serve.** It is in whole milliseconds. The exchange has its own, in nanoseconds.

@@ -64,6 +64,11 @@ On real processes, a crash of two voter sites fell from 1,727-1,811 ms to 1,191-
 A review found two livelocks in these changes, and 100,000 seeds an older one; `availabilityScenarios` holds all three. The first fix of the
 older one made the voter recover, which needs a majority without it, and the next 100,000 seeds failed on that.
 
+**False alarms within the last majority.** With 4,096 ranges, 2 of 12 failures of two voter sites had a write of 2,204 or 2,495 ms. In the logs of the
+first, the other three voters timed out on each other during the elections. A voter without which no majority remains now gets 500 ms instead of 200, for
+one lease period. With two pauses of 220 ms in the simulator, the median of 25 cases fell from 1,843 to 1,340 ms, and the maximum from 2,188 to 2,078.
+Six episodes on real processes then took at most 1,543 ms, which is too few to show that the outliers are gone.
+
 **Writes after a lost forward.** A site that had flapped failed 7 to 12 writes in the next episode: one forward timed out, and for 3.8 s
 every other path was closed to its key. The range now keeps that path meanwhile. The first version renewed the pin at each timeout, so a path
 that dropped only requests was never left. A second timeout now ends it. That case costs 9.4 s without a write at that node, against 5.5 s before.
