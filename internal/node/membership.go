@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -41,7 +40,7 @@ func (s *server) startMembership() (func() error, error) {
 }
 
 // watchMembership adopts the table in the local copy of the record, if this node has one, and continues an
-// interrupted change. It sends no message unless a change is in progress, or the table is older than cluster.toml.
+// interrupted change. It sends no message unless a change is in progress.
 func (s *server) watchMembership(ctx context.Context) {
 	ticker := time.NewTicker(membershipPollInterval)
 	defer ticker.Stop()
@@ -54,7 +53,6 @@ func (s *server) watchMembership(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		s.fetchClusterIfOld(ctx)
 		stored, _ := s.readLocalMembership()
 		if stored.Exists && stored.Version != adoptedVersion {
 			record, err := s.adoptMembership(stored.Value)
@@ -67,25 +65,6 @@ func (s *server) watchMembership(ctx context.Context) {
 			if err := s.resumeChange(ctx, resumer); err != nil && ctx.Err() == nil {
 				s.logger.Warn("cannot continue the membership change yet", "error", err)
 			}
-		}
-	}
-}
-
-// fetchClusterIfOld asks a few nodes of cluster.toml for their table if that file is newer than this node's. A table from
-// a backup may name no node that still exists.
-func (s *server) fetchClusterIfOld(ctx context.Context) {
-	const maxQueryCount = 3
-	file := s.options.Config.Cluster
-	for _, index := range rand.Perm(len(file.Nodes))[:min(len(file.Nodes), maxQueryCount)] {
-		if s.GetCluster().Version >= file.Version || s.directory.GetClusterID() == 0 {
-			return
-		}
-		cluster, err := membership.QueryCluster(ctx, &file.Nodes[index], s.getConnector())
-		if err == nil {
-			err = s.storeCluster(ctx, cluster)
-		}
-		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("cannot fetch the membership version of cluster.toml", "version", file.Version, "error", err)
 		}
 	}
 }

@@ -109,18 +109,18 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 // GetQueuedBytes implements transport.Network. The simulated links have no limit of bandwidth.
 func (*process) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }
 
-// membershipPollInterval is how often a node asks the nodes of a newer cluster.toml for their configuration.
-const membershipPollInterval = 5 * time.Second
+// fileUpdateDelay is how long a node refuses its peers before the operator gives it the current cluster.toml.
+const fileUpdateDelay = 5 * time.Second
 
-// refuseUnknownNode also stands in for that poll, which can succeed whenever a message of sender arrives.
+// refuseUnknownNode includes that repair: a simulated node starts without the file, and its backup may name no current node.
 func (p *process) refuseUnknownNode(sender *process) {
 	s, cluster := p.simulation, sender.cluster
 	if p.refusingCluster != p.cluster {
 		p.refusingCluster, p.refusingSince = p.cluster, s.now
 	}
-	isPollDue := s.now-p.refusingSince > membershipPollInterval && cluster.GetNode(p.node.id) != nil
+	isUpdateDue := s.now-p.refusingSince > fileUpdateDelay && cluster.GetNode(p.node.id) != nil
 	p.callEngine(localSource, func() {
-		if p.engine.ObserveUnknownNode(sender.node.id); isPollDue {
+		if p.engine.ObserveUnknownNode(sender.node.id); isUpdateDue {
 			p.engine.SetCluster(cluster)
 		}
 	})
