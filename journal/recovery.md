@@ -59,8 +59,11 @@ Each has a scenario and a mutation.
 - An unanswered first round made a restored voter's own proposal hide the generation that superseded its disk.
 - Backups of two nodes from when they were the whole cluster confirmed each other, and refused every later node. Such a connection attempt now blocks them.
 
-One seed in about 60,000 then restored a node after all others of its backup had been replaced, so it refused every peer for good. A node now fetches the
-configuration from the nodes of a newer `cluster.toml`. A push from the others would need no current file, but the admin port would have to trust non-members.
+One seed in about 60,000 then restored a node after all others of its backup had been replaced, so it refused every peer. A real node takes the
+configuration of a newer `cluster.toml`, which the simulator lacked. A fetch from other nodes (c42b807) was removed when its test passed without it.
+
+In another seed a spare host's proposal reached a voter after the node had returned to its first host. The node learned of it, and gave up its log, only when
+another voter failed and the subscriptions were repeated. A higher generation is now reported at once.
 
 ## What the widened simulator found
 

@@ -56,8 +56,14 @@ func (r *replica) saveVoterMetadata(done func()) {
 
 // mergeGenerations also forgets the nodes that have left the cluster, whose IDs are never used again.
 func (r *replica) mergeGenerations(known recovery.Generations) {
-	cluster := r.engine.cluster
-	r.generations = r.generations.Merge(known)
+	cluster, previous := r.engine.cluster, r.generations
+	r.generations = previous.Merge(known)
+	// A superseded voter must learn that now. Otherwise the next report would tell it, and another failure causes that.
+	for index := range r.links {
+		if l := &r.links[index]; l.peer != r.engine.self && known[l.peer.id] > previous[l.peer.id] {
+			r.writeSubscription(l)
+		}
+	}
 	maps.DeleteFunc(r.generations, func(id topology.NodeID, _ recovery.Generation) bool {
 		return id != r.engine.self.id && cluster.GetNode(id) == nil && id < cluster.GetNextNodeID()
 	})

@@ -46,9 +46,6 @@ func (r *replica) receiveCopyReport(holder *subscriber, report message.CopyRepor
 		r.writeVoterRecord(holder.stream, message.Epoch(r.Epoch))
 	}
 	r.observeEpoch(epoch)
-	if r.isVoting() {
-		r.voter.checkGeneration(report.Generation, r.generations[r.engine.self.id])
-	}
 }
 
 // hasDurablePosition is hasDurableIndex for a position that the copy must not contradict.
@@ -73,6 +70,10 @@ func (v *voter) checkCopies() {
 		holder := &r.subscribers[index]
 		if holder.isCopyChecked {
 			continue
+		}
+		if own := r.generations[r.engine.self.id]; v.rawNode != nil && holder.report.Generation > own {
+			v.checkGeneration(holder.report.Generation, own)
+			return
 		}
 		position := holder.report.Position
 		relation := r.LocatePosition(position)

@@ -100,6 +100,7 @@ var mutations = []mutation{
 
 	{"clock-contradicting-voter-set-ignored", "clock/witness.go", "return selected\n", "return narrowest\n"},
 
+	{"r6-generation-reported-late", "replica/voter_metadata.go", "r.writeSubscription(l)", ""},
 	{"r6-newer-node-ignored", "core/recovery/round.go", "r.NewerNode != 0 && !isProven", "false"},
 	{"r6-volatile-proposal-in-answer", "replica/recovery.go", "answer.Generations[e.self.id] = ownGeneration", "_ = ownGeneration"},
 	{"r6-proposal-hides-other-disk", "replica/recovery.go", "if known < r.firstProposal {", "if false {"},

@@ -83,6 +83,22 @@ var restoreScenarios = []scenario{
 		s.startNodes(3)
 		s.runFor(3 * s.leasePeriod)
 	}},
+	{"proposal-of-spare-host-arrives-late", 3, 0, nil, func(s *simulation) {
+		// Node 2 must replace its log while node 1 is still up.
+		spareHost, firstHost := s.backUpDisk(2), s.getNode(2).disk
+		s.dropMessages(nodeIDs{2}, nodeIDs{1}, transport.RaftChannel)
+		s.addLinkFault(time.Hour, linkFault{delay: 2 * s.leasePeriod, isAffected: func(from, to *node, channel transport.Channel) bool {
+			return from.id == 2 && to.id == 3 && channel == transport.RaftChannel
+		}})
+		s.restoreDisk(2, spareHost)
+		s.runFor(s.leasePeriod)
+		s.restoreDisk(2, firstHost)
+		s.healLinks()
+		s.runFor(6 * s.leasePeriod)
+		s.crashNodes(1)
+		s.runFor(2 * s.leasePeriod)
+		s.requireWriteWithin(3, s.leasePeriod)
+	}},
 	{"two-voters-return-to-first-hosts", 5, 0, nil, func(s *simulation) {
 		// Node 3 misses both moves, and the first host of node 4 misses that of node 5.
 		s.crashNodes(3)
