@@ -96,8 +96,8 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 	case blockage.Cause != recovery.NotBlocked:
 	case fenced > begun:
 		blockage.Cause = recovery.StoppedByOperator
-	case 2*s.countVoters(voters, func(next Copy) bool { return next.State == recovery.Lost }) > len(voters):
-		blockage.Cause = recovery.DisksLost // A voter with an empty disk does not know its role unless it is configured.
+	case 2*(len(voters)-len(silent)-s.countVoters(voters, func(next Copy) bool { return next.State != recovery.Lost })) > len(voters):
+		blockage.Cause = recovery.DisksLost // A voter with an empty disk reports no role, or even no copy, unless it is configured.
 	case 2*len(silent) >= len(voters):
 		blockage = recovery.Blockage{Cause: recovery.VoterMissing, Node: silent[0]}
 	}

@@ -82,6 +82,12 @@ func TestCutOffCopyIsChosenOnlyIfAhead(t *testing.T) {
 	require.EqualValues(t, 1, s.chooseBest().Node)
 }
 
+func TestVoterThatReportsNoCopyCountsAsLost(t *testing.T) {
+	s := newSurvey(t, newCopy(4, recovery.Lost, 2, 5, 5))
+	s.isAnswered[1], s.isAnswered[2] = true, true
+	require.Equal(t, recovery.DisksLost, s.findBlockage().Cause)
+}
+
 func TestRunningMajorityNeedsNoPlanUnlessFenced(t *testing.T) {
 	blocked := newCopy(3, recovery.Unproven, 2, 5, 5)
 	blocked.Blockage = recovery.Blockage{Cause: recovery.VoterMissing, Node: 1}
