@@ -83,6 +83,9 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 		return isRunning(next) && !next.Resumable.IsBefore(next.Known) && next.Resumable.Term == newest.Known.Term
 	})
 	if fenced <= begun && hasKeys && 2*s.countVoters(voters, isRunning) > len(voters) {
+		if !s.isServing(begun) && s.countVoters(voters, func(next Copy) bool { return next.IsLogBehind }) == len(voters) {
+			return recovery.Blockage{Cause: recovery.DisksLost} // Only a rollback takes a committed entry from every voter's log.
+		}
 		return blockage
 	}
 	for _, next := range s.copies {

@@ -30,6 +30,8 @@ type Copy struct {
 	// State describes the Raft log. A voter that was stopped keeps the state of its disk.
 	State    recovery.State    `json:"state,omitempty"`
 	Blockage recovery.Blockage `json:"blockage,omitzero"`
+	// IsLogBehind is set if the Raft log ends before Known, so that only another voter can lead.
+	IsLogBehind bool `json:"is_log_behind,omitempty"`
 	// IsCutOff is set while the node reaches no majority of the configured voters.
 	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsServing is set while the node is a running voter, has a lease and knows the leader.

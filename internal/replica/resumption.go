@@ -38,6 +38,7 @@ func (r *replica) describeCopy() disaster.Copy {
 		IsCutOff:  r.engine.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
 		IsServing: r.isVoting() && r.lease.IsValid(r.engine.now) && r.getWriteTarget() != nil,
 	}
+	described.IsLogBehind = r.voter != nil && r.voter.log.GetLast().IsBefore(described.Known)
 	described.Resumable, _ = r.findResumableEntries()
 	switch v := r.voter; {
 	case v != nil && v.log.Base.Index != 0 && !v.log.GetLast().IsBefore(described.Known):

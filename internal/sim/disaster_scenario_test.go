@@ -57,6 +57,19 @@ var disasterScenarios = []scenario{
 		mixed.store = backup.store
 		loseDepartingVoter(s, mixed)
 	}},
+	{"only-removed-voter-has-whole-log", 2, 0, nil, func(s *simulation) {
+		// Node 1 returns to a snapshot of its running machine, so its log looks intact, and lacks the removal of node 2.
+		s.backUpDisk(1)
+		snapshot, sites := s.getNode(1).disk.copyDisk(), slices.Clone(s.cluster.Sites)
+		sites[1].IsVoter = false
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.runUntil(func() bool { return len(s.getNode(2).process.engine.ListCopies()[0].VoterSets[0]) == 1 })
+		s.isolateNode(1)
+		s.restoreDisk(1, snapshot)
+		s.healLinks()
+		s.runFor(2 * s.leasePeriod)
+		s.resumeRanges()
+	}},
 	{"all-voters-restored", 3, 1, nil, func(s *simulation) {
 		backups := s.backUpDisks(1, 2, 3)
 		s.repeatWrites(1, time.Second)

@@ -119,6 +119,7 @@ var mutations = []mutation{
 	{"r8-delta-onto-lost-entries", "replica/feed.go", "cursor.index, cursor.storedIndex = 0, 0", "cursor.index = 0"},
 	{"r8-abandoned-epoch-feeds", "replica/feed.go", "cursor.changedAt > r.GetChangedAt() &&", "false &&"},
 	{"r8-longest-history-resumed", "disaster/plan.go", "cmp.Compare(next.ChangedAt, latest.ChangedAt)", "0"},
+	{"r8-short-logs-count-as-healthy", "disaster/plan.go", "return next.IsLogBehind", "return false"},
 	{"r8-fence-not-durable", "replica/epoch.go", "r.saveVoterMetadata(nil)", ""},
 	{"r8-no-wait-for-leases", "replica/resumption.go", "(order.receivedAt) < delay", "(order.receivedAt) < 0*delay"},
 	{"r8-single-voter-serves", "replica/resumption.go", ", IsForming: true}", "}"},

@@ -27,7 +27,8 @@ func TestMutations(t *testing.T) {
 			t.Parallel()
 			mutantPath := buildMutant(t, next)
 			for _, arguments := range [][]string{
-				{"-test.run=^TestScenarios$"},
+				{"-test.run=^TestScenarios$", "-test.failfast"},
+				{"-test.run=^TestScenarios$"}, // The first failure may be that of a precondition.
 				{"-test.run=^TestSeeds$", "-test.failfast", "-seed-count=" + strconv.Itoa(*mutationSeedCount)},
 			} {
 				command := exec.CommandContext(t.Context(), mutantPath, arguments...)
