@@ -30,7 +30,7 @@ var preemptionScenarios = []scenario{
 		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3}, transport.RaftChannel)
 		// One of the delays puts the visibility time, which is on a grid, between the end of the lease and that of the stall.
 		for writeDelay := 140 * time.Millisecond; writeDelay < 200*time.Millisecond; writeDelay += 8 * time.Millisecond {
-			s.runFor(time.Second)
+			s.runFor(6 * s.leasePeriod) // A recent change of liveness makes the silence timeout longer than the stall.
 			sentCount := s.getNode(4).sentMessageCount
 			s.runUntil(func() bool { return s.getNode(4).sentMessageCount > sentCount })
 			s.addLinkFault(297*time.Millisecond, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
