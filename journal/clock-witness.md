@@ -86,3 +86,9 @@ message on one of its node's paths has been delayed. Clocks are no longer correc
 
 Each line of the engine's log and each `ReadFast` is a preemption point. The read path now reads the clock between its two loads of the view, and a
 lease reply updates liveness after its grant, so scripts reach both races at no cost to production.
+
+## Voter sets that disagree
+
+With several nodes per site, wrong clocks can be a majority of one range's voters and not of another's. A node took whichever witness was narrower at
+each tick, so its bound came and went, and leaderships moved without end (2 seeds in about 45,000). Keeping the first set would be stable too, but may keep
+the wrong one. The witness now contains both, which delays expiry by the disagreement and leaves the clock unbounded.

@@ -65,6 +65,9 @@ configuration of a newer `cluster.toml`, which the simulator lacked. A fetch fro
 In another seed a spare host's proposal reached a voter after the node had returned to its first host. The node learned of it, and gave up its log, only when
 another voter failed and the subscriptions were repeated. A higher generation is now reported at once.
 
+Two more seeds had ranges that `recover` overlooked: a wiped voter reported no copy of a range that was moving away from it, and a restored machine
+ran with a log that lacked the removal of the only other voter.
+
 ## What the widened simulator found
 
 | Seeds until found | Fault |
