@@ -54,12 +54,16 @@ it was 40 ns while it copied the reading and the estimate.
 | C | Final, asymmetric | 2.94, 3.17, 2.85 | 5.2, 5.0, 4.7 | 0.87, 0.79, 0.87 | 471, 471, 471 | 557, 573, 565 | 10.8, 13.0, 10.7 |
 | D, runs of 30 s | `35cd99b` | 1.87, 1.57, 1.58 | 4.2, 2.5, 3.1 | 0.62, 0.52, 0.52 | 479, 467, 471 | 573, 549, 557 | 5.1, 3.9, 4.2 |
 | D | Final (`3f2747d`) | 2.24, 2.00, 2.21 | 3.8, 3.5, 3.6 | 0.57, 0.50, 0.54 | 467, 492, 467 | 549, 598, 549 | 9.3, 7.3, 13.7 |
+| E, 9% steal in the first run | `35cd99b` | 5.18, 1.57, 1.55, 1.38, 1.50 | 13.6, 3.1, 2.7, 2.5, 2.9 | 2.34, 0.55, 0.49, 0.44, 0.49 | 500, 475, 471, 479, 467 | 590, 565, 565, 565, 557 | Median 4.2 |
+| E, 2 to 3% in the first and last | `9646325` | 2.85, 2.08, 2.08, 1.95, 7.30 | 5.0, 3.6, 3.5, 3.5, 25.1 | 0.89, 0.55, 0.51, 0.48, 2.82 | 492, 483, 467, 467, 471 | 606, 582, 557, 557, 565 | Median 9.5 |
 
 On D a non-voter went from 0.095-0.107 to 0.106-0.112 core, a voter from 0.36-0.40 to 0.38-0.40, and the bytes received per write from 1.17 to 1.21 times 40 x 2,048.
 
 - **The write median** varies by 30 ms between equal runs, in both versions. In one slow run a leader's lead stayed at 398 ms from the end of the preload on.
   The final version therefore keeps paced writes and longer flush intervals out of the lead's one-minute memory. That removes 76 ms in
   `TestLeadRecoversAfterBulkLoad`, but three of nine real runs are still above 475 ms, against three of six, so a gain there is not shown.
+- **Its cause** is the lead of the most distant leader (r = 0.93 over the ten runs on E): 370 ms gives 467, and 396 to 408 ms give 483 to 500. That lead is already
+  raised when the measurement starts, and in four runs fell after 60 to 62 s, which fits its one-minute memory. Two runs do not fit that.
 - **Less batching** was not kept. With asymmetry seed 2 and one run of 20 s each, flush intervals of 10, 7 and 5 ms gave 467, 471 and 496 ms, and the last two
   with `acknowledgementShare` 0.65 gave 475 and 459. That is within the variation, and costs a voter 7 to 11% more CPU.
 - **Start-up** takes twice as long. In slow starts the leases are lost again and every roster is rewritten, probably because the grant durations were
