@@ -53,6 +53,13 @@ func (v *voter) countUsableVoters() int {
 	return v.replica.engine.countVoters(v.appliedVoters, v.replica.isUsableVoter)
 }
 
+// isStableVoter is false for a voter that has just returned from a short silence. It may be flapping, and its next
+// failure takes twice as long to detect.
+func (v *voter) isStableVoter(p *peer) bool {
+	e := v.replica.engine
+	return v.replica.isUsableVoter(p) && (p.lastFalsePositiveAt == 0 || e.now.Sub(p.lastFalsePositiveAt) > e.timing.Period)
+}
+
 func (v *voter) hasUsableMajority() bool {
 	return v.countUsableVoters() >= rangelog.GetMajority(len(v.appliedVoters))
 }
@@ -76,9 +83,10 @@ func (v *voter) hasCandidateFailed() bool {
 }
 
 // canWin reports whether a majority would vote for a log that ends at last. If isOptimistic is set, working
-// voters that have not reported yet count in favour.
+// voters that have not reported yet count in favour. Voters that may be flapping count only if the stable ones are no majority.
 func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 	e, voteCount := v.replica.engine, 0
+	hasStableMajority := e.countVoters(v.appliedVoters, v.isStableVoter) >= rangelog.GetMajority(len(v.appliedVoters))
 	for _, id := range v.appliedVoters {
 		var isVote bool
 		if report := v.findReport(id); id == e.self.id {
@@ -88,7 +96,7 @@ func (v *voter) canWin(last storage.Position, isOptimistic bool) bool {
 		} else {
 			isVote = isOptimistic && e.peers[id] != v.leaderPeer && v.replica.isUsableVoter(e.peers[id])
 		}
-		if isVote {
+		if isVote && (!hasStableMajority || id == e.self.id || !v.replica.isUsableVoter(e.peers[id]) || v.isStableVoter(e.peers[id])) {
 			voteCount++
 		}
 	}
@@ -187,7 +195,9 @@ func (v *voter) passCandidacyIfRejected() {
 	if v.role != raft.StateCandidate || v.rejecter == nil {
 		return
 	}
-	if !v.isCandidacyPassedOn && v.countUsableVoters()-v.rejectionCount == rangelog.GetMajority(len(v.appliedVoters))-1 {
+	e, minority := v.replica.engine, rangelog.GetMajority(len(v.appliedVoters))-1
+	stableCount := e.countVoters(v.appliedVoters, func(p *peer) bool { return p == v.rejecter || v.isStableVoter(p) })
+	if !v.isCandidacyPassedOn && stableCount-v.rejectionCount <= minority && v.countUsableVoters()-v.rejectionCount >= minority {
 		v.sendDirectMessage(v.rejecter, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 		v.isCandidacyPassedOn = true
 	}
