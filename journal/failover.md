@@ -99,3 +99,8 @@ Considered and not built:
 
 Not built: sending votes with the reports, as Viewstamped Replication does, would save one message delay of up to 130 ms. Rule R6
 bounds a vote's effect by the candidate's clock, which has not started by then.
+
+## A flapping voter during an election
+
+In one of 600 simulated episodes a write took 2,210 ms: a voter with a shorter log campaigned on the report of a flapping one, and waited for its doubled
+silence timeout. Passing the candidacy on without that wait gave 2,102 ms in the same episode, and also ignoring that report gave 1,892 ms.

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+
+	"leasekv/internal/topology"
+)
+
+// createFollower returns one of three voters, and its two peers.
+func createFollower(t *testing.T) (_ *voter, first, second *peer) {
+	follower := newTestCluster(t).findNode(raft.StateFollower)
+	v := follower.getVoter()
+	others := slices.DeleteFunc(slices.Clone(v.appliedVoters), func(id topology.NodeID) bool { return id == follower.id })
+	require.Len(t, others, 2)
+	return v, follower.engine.getPeer(others[0]), follower.engine.getPeer(others[1])
+}
+
+func TestReportOfFlappingVoterDoesNotStartCandidacy(t *testing.T) {
+	v, flapping, other := createFollower(t)
+	last, now := v.log.GetLast(), v.replica.engine.now
+	v.reports = []leaderlessReport{{from: flapping, term: v.getTerm(), last: last}}
+	require.True(t, v.canWin(last, false))
+	flapping.lastFalsePositiveAt = now
+	require.False(t, v.canWin(last, false))
+	other.lastFalsePositiveAt = now
+	require.True(t, v.canWin(last, false), "without a stable majority, every report counts")
+}
+
+func TestRejectedCandidateDoesNotWaitForFlappingVoter(t *testing.T) {
+	v, flapping, rejecter := createFollower(t)
+	v.campaign(false)
+	v.receiveRejection(rejecter)
+	require.False(t, v.isCandidacyPassedOn)
+	flapping.lastFalsePositiveAt = v.replica.engine.now
+	v.passCandidacyIfRejected()
+	require.True(t, v.isCandidacyPassedOn)
+}
