@@ -43,6 +43,8 @@ type Request struct {
 
 	// IsUnpipelined is set by a client's connection that has no other request in progress. It is not a part of the wire form.
 	IsUnpipelined bool
+	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
+	QueueObserver QueueObserver
 
 	// encoded is the wire form. Keys and all arguments alias it.
 	encoded    []byte
@@ -50,6 +52,20 @@ type Request struct {
 	kind       requestKind
 	watches    []watchedKey
 	operations []operation
+}
+
+// QueueObserver counts the writes that wait for admission at their origin.
+type QueueObserver interface {
+	// AddQueuedWrites does not block, and does not call the engine.
+	AddQueuedWrites(delta int)
+}
+
+// ReportQueued is called with a delta of 1 when a write enters an admission queue of its origin, and with -1 when it
+// leaves that queue, admitted or refused.
+func (r *Request) ReportQueued(delta int) {
+	if r.QueueObserver != nil {
+		r.QueueObserver.AddQueuedWrites(delta)
+	}
 }
 
 // operation is one parsed command.
