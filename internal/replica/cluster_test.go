@@ -28,7 +28,7 @@ const (
 	stepDuration   = 25 * time.Millisecond
 )
 
-// testCluster is one range with three voters and one other holder. Unlike the simulator, it exposes the engines' state.
+// testCluster has one range. Unlike the simulator, it exposes the engines' state.
 // Any Host.Fail fails the test, unless allowsFailure is set.
 type testCluster struct {
 	t             testing.TB
@@ -36,6 +36,8 @@ type testCluster struct {
 	nodes         []*testNode
 	now           clock.Instant
 	messages      []testMessage // In flight.
+	links         map[testLink]linkState
+	stepDuration  time.Duration
 	logOutput     bytes.Buffer
 	allowsFailure bool
 }
@@ -81,12 +83,19 @@ func (n *testNode) Fail(err error) {
 
 // newTestCluster returns a cluster that has a leader and has committed a write.
 func newTestCluster(t testing.TB) *testCluster {
-	c := &testCluster{t: t, now: clock.Instant(time.Hour)}
+	c := bootstrapTestCluster(t, testVoterCount, 1, stepDuration)
+	c.requireConvergence()
+	return c
+}
+
+// bootstrapTestCluster numbers the voters first. holderCount is the number of other nodes.
+func bootstrapTestCluster(t testing.TB, voterCount, holderCount int, stepDuration time.Duration) *testCluster {
+	c := &testCluster{t: t, now: clock.Instant(time.Hour), stepDuration: stepDuration, links: map[testLink]linkState{}}
 	var sites []topology.Site
 	var nodes []topology.Node
-	for index := range testVoterCount + 1 {
+	for index := range voterCount + holderCount {
 		id, name := topology.NodeID(index+1), fmt.Sprint("site", index)
-		sites = append(sites, topology.Site{Name: name, Region: name, IsVoter: index < testVoterCount})
+		sites = append(sites, topology.Site{Name: name, Region: name, IsVoter: index < voterCount})
 		nodes = append(nodes, topology.Node{ID: id, Name: name, Site: name, PeerAddress: name + ":1", ClientAddress: name + ":2", AdminAddress: name + ":3"})
 		c.nodes = append(c.nodes, &testNode{cluster: c, id: id, store: memory.NewStore(), log: memory.NewLog()})
 	}
@@ -97,7 +106,6 @@ func newTestCluster(t testing.TB) *testCluster {
 		c.requireNoError(n.startEngine())
 		n.engine.Bootstrap(func() {})
 	}
-	c.requireConvergence()
 	return c
 }
 
@@ -150,9 +158,16 @@ func (c *testCluster) deliverMessage(m testMessage) {
 // runStep delivers the messages in flight, completes the queued disk work, and advances the time.
 func (c *testCluster) runStep() {
 	messages := c.messages
-	c.messages, c.now = nil, c.now.Add(stepDuration)
+	c.messages, c.now = nil, c.now.Add(c.stepDuration)
 	for _, m := range messages {
-		c.deliverMessage(m)
+		if c.getLinkState(m) == linkDelayed {
+			c.messages = append(c.messages, m)
+		}
+	}
+	for _, m := range messages {
+		if c.getLinkState(m) == linkOpen {
+			c.deliverMessage(m)
+		}
 	}
 	for _, n := range c.nodes {
 		tasks := slices.Concat(n.tasks, []func(){func() { n.engine.Advance() }})

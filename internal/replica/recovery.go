@@ -292,10 +292,8 @@ func (v *voter) finishRecovery() {
 			v.log.AppendEntry(next)
 		}
 	}
-	commitIndex := v.log.Base.Index
-	for _, answer := range round.Answers {
-		commitIndex = max(commitIndex, answer.CommitIndex)
-	}
+	// The answers are of different times, so the commit index of another one may name entries that have replaced these.
+	commitIndex := max(v.log.Base.Index, round.FindHighest().CommitIndex)
 	v.log.HardState = storage.HardState{Term: round.GetHighestTerm(), Vote: r.engine.self.id, Commit: min(commitIndex, v.log.GetLastIndex())}
 	r.mergeGenerations(round.MergeGenerations())
 	r.engine.counters.RecoveryCount++

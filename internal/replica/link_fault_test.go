@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// testLink keeps the order of its messages in every linkState.
+type testLink struct {
+	from, to topology.NodeID
+	channel  transport.Channel
+}
+
+type linkState uint8
+
+const (
+	linkOpen linkState = iota
+	linkDelayed
+	linkDropping
+)
+
+// newFiveVoterCluster has one other holder, and steps that are short enough to script an election.
+func newFiveVoterCluster(t testing.TB) *testCluster {
+	c := bootstrapTestCluster(t, 5, 1, 5*time.Millisecond)
+	for _, n := range c.nodes {
+		n.engine.options.CheckpointInterval = time.Minute // The holder needs no snapshot.
+	}
+	c.runFor(10 * time.Second)
+	return c
+}
+
+func listNodes(nodes ...*testNode) []*testNode { return nodes }
+
+func (c *testCluster) setLinks(state linkState, channel transport.Channel, from, to []*testNode) {
+	for _, sender := range from {
+		for _, receiver := range to {
+			c.links[testLink{sender.id, receiver.id, channel}] = state
+		}
+	}
+}
+
+func (c *testCluster) getLinkState(m testMessage) linkState {
+	return c.links[testLink{m.from, m.to, m.channel}]
+}
+
+func (c *testCluster) runFor(duration time.Duration) {
+	for end := c.now.Add(duration); c.now < end; {
+		c.runStep()
+	}
+}
+
+// submitSet returns the reply, which is empty until the command ends.
+func (n *testNode) submitSet(value []byte) *string {
+	request, err := command.Parse(2, [][]byte{[]byte("SET"), []byte("card"), value})
+	n.cluster.requireNoError(err)
+	reply := new(string)
+	n.engine.Submit(request, func(encoded []byte, _ bool) { *reply = string(encoded) })
+	return reply
+}
