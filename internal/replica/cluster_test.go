@@ -151,7 +151,7 @@ func (n *testNode) editStoredLog(edit func(*storage.RangeLog)) {
 
 func (c *testCluster) deliverMessage(m testMessage) {
 	if index := int(m.to) - 1; index >= 0 && index < len(c.nodes) && !c.nodes[index].isStopped {
-		c.nodes[index].engine.Receive(m.from, m.channel, m.payload)
+		c.nodes[index].callEngine(func() { c.nodes[index].engine.Receive(m.from, m.channel, m.payload) })
 	}
 }
 
@@ -174,7 +174,7 @@ func (c *testCluster) runStep() {
 		n.tasks = nil
 		for _, task := range tasks {
 			if !n.isStopped {
-				task()
+				n.callEngine(task)
 			}
 		}
 	}

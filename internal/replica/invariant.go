@@ -3,12 +3,22 @@ package replica
 import (
 	"fmt"
 
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
 )
 
-// failInvariant stops the node: its state contradicts the protocol, so no further answer can be trusted.
+// invariantError is the value of the panic in failInvariant.
+type invariantError struct{ error }
+
+// failInvariant does not return: the node's state contradicts the protocol, so no further answer can be trusted.
+// The panic alone would not suffice, since readers run until the process exits, and net/http recovers a handler's panic.
 func (r *replica) failInvariant(format string, arguments ...any) {
-	r.engine.options.Host.Fail(fmt.Errorf("invariant violated in range %d: %s", r.id, fmt.Sprintf(format, arguments...)))
+	for _, other := range r.engine.replicaList {
+		other.view.Store(&lease.View{})
+	}
+	err := invariantError{fmt.Errorf("invariant violated in range %d: %s", r.id, fmt.Sprintf(format, arguments...))}
+	r.engine.options.Host.Fail(err)
+	panic(err)
 }
 
 // checkInvariants runs before each view is published. Every check takes constant time.
