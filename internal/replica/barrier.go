@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/topology"
@@ -24,10 +23,12 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 	if r == nil {
 		return StoreBarrier{}
 	}
-	v, now := r.getLeasedView()
+	v := r.getLeasedView()
 	if v == nil {
 		return StoreBarrier{}
 	}
+	reading := e.options.Clock.ReadFast()
+	now := e.witness.Load().GetTimes(&reading).Visibility
 	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex}
 	for _, pending := range v.Entries {
 		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
@@ -48,7 +49,7 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 	if b.replica == nil {
 		return false, false
 	}
-	v, _ := b.replica.getLeasedView()
+	v := b.replica.getLeasedView()
 	if v == nil || v.Generation != b.generation {
 		return false, false
 	}
@@ -56,13 +57,13 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 	return true, !hasEntry && !slices.ContainsFunc(v.Intents, func(pending rangelog.Intent) bool { return pending.Index <= b.index })
 }
 
-// getLeasedView returns the wall time, and a view with every intent that precedes the lease, or nil without a lease.
-func (r *replica) getLeasedView() (*lease.View, clock.Interval) {
+// getLeasedView returns a view with every intent that precedes the lease, or nil without a lease.
+func (r *replica) getLeasedView() *lease.View {
 	e, group := r.engine, r.view.Load().Lease
-	now, hasLease := e.ReadLocal(topology.Slot(int(r.id)*topology.SlotCount/len(e.replicas)), nil, nil, nil)
+	_, hasLease := e.ReadLocal(topology.Slot(int(r.id)*topology.SlotCount/len(e.replicas)), nil, nil, nil)
 	v := r.view.Load()
 	if !hasLease || group == nil || v.Lease != group {
-		return nil, now
+		return nil
 	}
-	return v, now
+	return v
 }
