@@ -41,44 +41,59 @@ var (
 	reservedTitlePattern = compileTitlePattern(`site|region|host`)
 )
 
-// splitFields splits a line at its first kind of delimiter, and omits the empty fields at both ends.
-func splitFields(line string) ([]string, error) {
-	line = strings.TrimSpace(line)
-	if line == "" || strings.HasPrefix(line, "sep=") { // Excel's declaration of the delimiter.
-		return nil, nil
+// splitFields splits a line at its first kind of delimiter, which it returns too. A run of white space is one
+// delimiter, unless that could move a field of a tab-separated file to another column.
+func (p *hostsParser) splitFields(line string) (fields []string, delimiter rune, err error) {
+	trimmed := strings.TrimSpace(line)
+	if trimmed == "" || strings.HasPrefix(trimmed, "sep=") { // Excel's declaration of the delimiter.
+		return nil, 0, nil
 	}
 	if !utf8.ValidString(line) {
-		return nil, errors.New("the text is not UTF-8")
+		return nil, 0, errors.New("the text is not UTF-8")
 	}
 	for index, part := range strings.Split(line, `"`) {
-		if offset := strings.IndexAny(part, ",;"); offset >= 0 && index%2 == 0 { // Odd parts are quoted.
-			return splitRecord(line, rune(part[offset]))
+		// Odd parts are quoted. In a tab-separated file, a note may contain a comma.
+		if offset := strings.IndexAny(part, ",;"); offset >= 0 && index%2 == 0 && (!p.hasNotes || !p.isTabSeparated) {
+			return splitRecord(trimmed, rune(part[offset]))
 		}
 	}
-	fields, err := splitRecord(line, '\t')
-	if err == nil && len(fields) == columnCount && !slices.Contains(fields, "") {
-		return fields, nil
+	if fields, delimiter, err = splitRecord(strings.TrimRight(line, " \r\n"), '\t'); err == nil && len(fields) > 1 {
+		inner := trimEmptyFields(fields, len(fields))
+		isComplete := len(inner) >= columnCount && !slices.Contains(inner, "")
+		if isComplete || p.isTabSeparated && (p.hasNotes || slices.Contains(fields, "") && strings.Contains(trimmed, " ")) {
+			return fields, delimiter, nil
+		}
 	}
 	return splitRecord(strings.Join(strings.Fields(line), " "), ' ')
 }
 
-func splitRecord(line string, delimiter rune) ([]string, error) {
+func splitRecord(line string, delimiter rune) ([]string, rune, error) {
 	reader := csv.NewReader(strings.NewReader(line))
-	reader.Comma, reader.TrimLeadingSpace = delimiter, true
+	reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t' // It would consume the tab after an empty field.
 	fields, err := reader.Read()
 	if invalid, isInvalid := errors.AsType[*csv.ParseError](err); isInvalid {
-		return nil, invalid.Err
+		return nil, 0, invalid.Err
 	}
 	for index, field := range fields {
 		fields[index] = strings.TrimSpace(field)
 	}
-	for len(fields) > 0 && fields[0] == "" {
+	return fields, delimiter, err
+}
+
+// trimEmptyFields omits the empty fields at the end, and up to maxLeadingCount at the start.
+func trimEmptyFields(fields []string, maxLeadingCount int) []string {
+	for ; maxLeadingCount > 0 && len(fields) > 0 && fields[0] == ""; maxLeadingCount-- {
 		fields = fields[1:]
 	}
 	for len(fields) > 0 && fields[len(fields)-1] == "" {
 		fields = fields[:len(fields)-1]
 	}
-	return fields, err
+	return fields
+}
+
+// isPlainWord reports whether host lacks the digits and punctuation of a typical host.
+func isPlainWord(host string) bool {
+	return host != "localhost" && !strings.ContainsAny(host, "0123456789.:")
 }
 
 // hostsParser holds the state between the lines of a hosts file.
@@ -87,6 +102,9 @@ type hostsParser struct {
 	order    columnOrder
 	hosts    []string
 	hasNotes bool // Whether the header has a fourth column of notes.
+	// leadingColumnCount is the number of empty columns before those of the header.
+	leadingColumnCount int
+	isTabSeparated     bool // Whether the first line with fields is.
 	// firstLineNumber is that of the first line with fields, and startsWithHeader whether that is a known header.
 	firstLineNumber  int
 	startsWithHeader bool
@@ -94,7 +112,11 @@ type hostsParser struct {
 
 func (p *hostsParser) parseLine(lineNumber int, line string) error {
 	line, _, _ = strings.Cut(line, "#")
-	fields, err := splitFields(line)
+	allFields, delimiter, err := p.splitFields(line)
+	fields := trimEmptyFields(allFields, len(allFields))
+	if p.hasNotes { // Otherwise the field count reveals an empty first column.
+		fields = trimEmptyFields(allFields, p.leadingColumnCount)
+	}
 	if err != nil || len(fields) == 0 {
 		return err
 	}
@@ -111,16 +133,20 @@ func (p *hostsParser) parseLine(lineNumber int, line string) error {
 	}
 	isHeader := !slices.Contains(order[:], -1)
 	if p.firstLineNumber == 0 {
-		p.firstLineNumber, p.startsWithHeader = lineNumber, isHeader
+		p.firstLineNumber, p.startsWithHeader, p.isTabSeparated = lineNumber, isHeader, delimiter == '\t'
 	}
 	if isHeader {
-		p.order, p.hasNotes = order, hasNoteTitle
+		p.order, p.hasNotes, p.leadingColumnCount = order, hasNoteTitle, slices.Index(allFields, fields[0])
 		return nil
 	}
 	if slices.ContainsFunc(fields, reservedTitlePattern.MatchString) {
 		return fmt.Errorf("the header is %.60q, expected the titles site, region and host in any order", fields)
 	}
-	return p.addNode(topology.Site{Name: fields[p.order[siteColumn]], Region: fields[p.order[regionColumn]]}, fields[p.order[hostColumn]])
+	region, host := fields[p.order[regionColumn]], fields[p.order[hostColumn]]
+	if delimiter == ' ' && strings.Contains(region, ".") && config.IsValidHost(region) && isPlainWord(host) {
+		return fmt.Errorf("region is %.100q and host is %.100q, so a field may be missing; separate the fields by commas", region, host)
+	}
+	return p.addNode(topology.Site{Name: fields[p.order[siteColumn]], Region: region}, host)
 }
 
 func (p *hostsParser) addNode(site topology.Site, host string) error {
@@ -143,8 +169,7 @@ func (p *hostsParser) addNode(site topology.Site, host string) error {
 
 // hasUnknownHeader reports whether the first line, unlike all others, has a word instead of a typical host.
 func (p *hostsParser) hasUnknownHeader() bool {
-	isWord := func(host string) bool { return host != "localhost" && !strings.ContainsAny(host, "0123456789.:") }
-	return !p.startsWithHeader && len(p.hosts) > 1 && isWord(p.hosts[0]) && !slices.ContainsFunc(p.hosts[1:], isWord)
+	return !p.startsWithHeader && len(p.hosts) > 1 && isPlainWord(p.hosts[0]) && !slices.ContainsFunc(p.hosts[1:], isPlainWord)
 }
 
 // parseHosts parses a hosts file: SITE REGION HOST for each node, separated by white space, commas or semicolons,

@@ -17,6 +17,8 @@ func TestParseHostsAcceptsCommonSeparators(t *testing.T) {
 		"a europe h1\nb asia h2 # comment\n\na\teurope  ::1",
 		"Site,Region,Host\n\"a\",\"europe\",\"h1\"\n,,\nb;asia;h2\na, europe, ::1\n",
 		"site,region,host,Remarks\na,europe,h1,\"rack 4, top\"\nb,asia,h2,\na,europe,::1,new",
+		"\tsite\tregion\thost\tnotes\r\n\ta\teurope\th1\track 4, top\r\n\tb\tasia\th2\t\r\n\ta\teurope\t::1\r\n",
+		"a\teurope\th1\nb\t\tasia\t\th2\t# aligned with tabs\na\teurope ::1",
 		"site,region,hostname\na,europe,h1\nb,asia,h2\nsite,region,hostname\na,europe,::1",
 		"sep=;\n;Site name;Region;IP address;\n;a;europe;h1;\n;b;asia;h2;\n;a;europe;::1; ",
 		"host_name\tData center\tContinent\nh1\ta\teurope\nh2\tb\tasia\n::1\t\ta\u00a0europe",
@@ -53,6 +55,25 @@ func TestParseHostsErrorsNameTheLine(t *testing.T) {
 	} {
 		if _, err := parseHosts(content); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q returned %v, expected %q", content, err, expected)
+		}
+	}
+}
+
+func TestParseHostsRejectsEmptyField(t *testing.T) {
+	for _, delimiter := range []string{",", ";", "\t"} {
+		for _, content := range []string{
+			"site|region|host|notes\n|europe|h2|spare",
+			"site|region|host|notes\nparis||h2|spare",
+			"site|region|host|notes\nparis|europe||spare",
+			"|site|region|host|notes\n||europe|h2|spare",
+			"london|europe|h1\nparis||h2.example.com|spare",
+			"london|europe|h1\nnew york||h2",
+			"london|europe|h1\nashburn|north america|",
+			"london|europe|h1\n|north america|h2",
+		} {
+			content = strings.ReplaceAll(content, "|", delimiter)
+			_, err := parseHosts(content)
+			require.ErrorContains(t, err, "line 2: ", "%q", content)
 		}
 	}
 }
