@@ -97,6 +97,9 @@ func (e *evaluation) execute(o *operation) error {
 	if o.err != nil {
 		return o.err
 	}
+	if o.once != nil {
+		return e.evaluateOnce(o)
+	}
 	if o.spec.read == nil {
 		return o.spec.evaluate(e, o)
 	}

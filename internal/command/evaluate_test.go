@@ -46,7 +46,7 @@ func (s testStore) execute(t *testing.T, request *Request, now clock.Interval) s
 		write.Version = s[string(write.Key)].Version + 1
 		s[string(write.Key)] = write.Record
 	}
-	return strings.Join(strings.Fields(string(outcome.Reply)), " ")
+	return strings.Join(strings.Fields(string(request.ConvertReply(outcome.Reply))), " ")
 }
 
 // runScript executes lines of the form "command => reply".

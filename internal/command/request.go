@@ -52,6 +52,10 @@ type Request struct {
 	kind       requestKind
 	watches    []watchedKey
 	operations []operation
+	hasOnce    bool
+	// These fields are for ConvertReply, and not a part of the wire form. isSingleCommand marks a transaction that
+	// stands for one command.
+	isLoggedRead, isSingleCommand bool
 }
 
 // QueueObserver counts the writes that wait for admission at their origin.
@@ -75,18 +79,34 @@ type operation struct {
 	// keyIndexes holds, for each key argument, its index in Request.Keys.
 	keyIndexes []int
 	// err is an invalid option of a command in a transaction, which fails only that command.
-	err error
+	err  error
+	once *onceGuard // Nil unless the command is nested in ONCE.
 	options
 }
 
 // Parse returns the request for a command on one slot. It copies arguments, whose first element is the
 // command name. protocol is the RESP version of the reply. The text of an error is a valid error reply.
 func Parse(protocol int, arguments [][]byte) (*Request, error) {
-	return Decode(encodeRequest(protocol, kindSingle, nil, [][][]byte{arguments}))
+	if !isOnceCommand(arguments) {
+		return Decode(encodeRequest(protocol, kindSingle, nil, [][][]byte{arguments}))
+	}
+	request, err := ParseTransaction(protocol, nil, [][][]byte{arguments})
+	if err != nil {
+		return nil, err
+	}
+	if err := request.operations[0].err; err != nil {
+		return nil, err
+	}
+	request.isSingleCommand = true
+	return request, nil
 }
 
 // ParseTransaction is like Parse for the commands between MULTI and EXEC. A transaction may have no keys.
 func ParseTransaction(protocol int, watches []Watch, commands [][][]byte) (*Request, error) {
+	watches, commands, err := encodeOnceCommands(watches, commands)
+	if err != nil {
+		return nil, err
+	}
 	return Decode(encodeRequest(protocol, kindTransaction, watches, commands))
 }
 
@@ -151,6 +171,9 @@ func Decode(data []byte) (*Request, error) {
 		return nil, fmt.Errorf("ERR request of kind %d has %d watched keys and %d commands: %w",
 			kind, watchCount, operationCount, wire.ErrMalformed)
 	}
+	if err := request.decodeOnceGuards(); err != nil {
+		return nil, err
+	}
 	// Watched versions are only comparable with those of the leader, so a watch rules out a local read.
 	request.IsReadOnly = watchCount == 0
 	request.IsBlind = kind == kindSingle && request.operations[0].isBlind
@@ -213,9 +236,12 @@ func (b *requestBuilder) addOperation(arguments [][]byte) error {
 		return err
 	}
 	isTransaction := b.request.kind == kindTransaction
-	if isTransaction {
+	switch {
+	case spec.Flags&FlagNested != 0:
+		err = fmt.Errorf("ERR '%s' is not in its wire form: %w", spec.Name, wire.ErrMalformed)
+	case isTransaction:
 		err = spec.CheckQueueable()
-	} else if spec.FirstKey == 0 {
+	case spec.FirstKey == 0:
 		err = fmt.Errorf("ERR '%s' is not a data command", spec.Name)
 	}
 	if err != nil {

@@ -21,6 +21,8 @@ const (
 	FlagTransaction
 	// FlagNoAuth marks a command that a client may send before it authenticates.
 	FlagNoAuth
+	// FlagNested marks a command that runs another. Its Spec does not describe the keys of that command.
+	FlagNested
 )
 
 // Spec describes a command. A command without keys is executed by the server.
@@ -77,6 +79,8 @@ var specs = []*Spec{
 	{"pexpireat", -3, FlagWrite, 1, 1, 1, newExpireParser(unitPXAT), nil, evaluateExpire},
 	{"getex", -2, FlagWrite, 1, 1, 1, parseGetAndExpire, nil, evaluateGetAndExpire},
 	{"persist", 2, FlagWrite, 1, 1, 1, nil, nil, evaluatePersist},
+
+	{Name: "once", Arity: -4, Flags: FlagWrite | FlagNested, FirstKey: 1, LastKey: 1, KeyStep: 1},
 
 	// The reply of a WATCH request is for ParseWatchReply. The server replaces it with OK.
 	{"watch", -2, FlagRead | FlagTransaction, 1, -1, 1, nil, readWatches, nil},
@@ -159,6 +163,11 @@ func resolveCommand(arguments [][]byte, isFromClient bool) (*Spec, error) {
 			return nil, NewLimitError("value size", len(argument), MaxValueSize)
 		}
 	}
+	if spec.Flags&FlagNested != 0 {
+		if _, err := parseOnce(spec, arguments, isFromClient); err != nil {
+			return nil, err
+		}
+	}
 	return spec, nil
 }
 
@@ -193,7 +202,7 @@ func (s *Spec) GetKeyBounds(arguments [][]byte) (first, end int) {
 
 // CheckQueueable returns an error unless the command can be part of a transaction.
 func (s *Spec) CheckQueueable() error {
-	if s.Flags&FlagTransaction != 0 || s.read == nil && s.evaluate == nil {
+	if s.Flags&FlagTransaction != 0 || s.read == nil && s.evaluate == nil && s.Flags&FlagNested == 0 {
 		return fmt.Errorf("ERR Command '%s' not allowed inside a transaction", s.Name)
 	}
 	return nil

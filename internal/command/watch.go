@@ -27,7 +27,7 @@ type watchedKey struct {
 	version, digest uint64
 }
 
-// computeDigest returns zero for an absent key, and otherwise a nonzero hash that fits a RESP integer.
+// computeDigest returns zero for an absent key, and otherwise an odd hash that fits a RESP integer.
 func computeDigest(record *storage.Record) uint64 {
 	if !record.Exists {
 		return 0

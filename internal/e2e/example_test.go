@@ -12,6 +12,7 @@ func TestPurchaseExample(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "run", "leasekv/examples/purchase",
 		"-shop", cluster.Nodes[0].ClientAddress, "-issuer", cluster.Nodes[1].ClientAddress).CombinedOutput()
 	const expected = `purchase of 70 approved: 70 of 100 is spent
+its repeat at another site approved: 70 of 100 is spent
 purchase of 50 declined: 70 of 100 is spent
 purchase of 10 declined: the card is frozen
 `

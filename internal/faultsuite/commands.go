@@ -108,8 +108,12 @@ func (w *worker) swapPair(ctx context.Context, h *keyHistory) {
 	w.recordOperation(h, o)
 }
 
-func (w *worker) useLimit(ctx context.Context) {
-	h, _ := w.selectHistory(limitKeys)
+func (w *worker) useLimit(ctx context.Context) { w.useCounter(ctx, limitKeys) }
+
+func (w *worker) useOnce(ctx context.Context) { w.useCounter(ctx, onceKeys) }
+
+func (w *worker) useCounter(ctx context.Context, kind string) {
+	h, _ := w.selectHistory(kind)
 	if w.random.Float64() >= writeShare {
 		w.readKey(ctx, h)
 		return
@@ -117,7 +121,13 @@ func (w *worker) useLimit(ctx context.Context) {
 	amounts := []int64{1, 2, 3, 5, -4}
 	o := operation{kind: incrementOperation, amount: amounts[w.random.IntN(len(amounts))], start: w.samples.getTime()}
 	command := fmt.Sprintf("INCREX %s BYINT %d LBOUND 0 UBOUND %d", h.key, o.amount, spendingLimit)
-	values, outcome := w.parseIntegers(command, w.runCommands(ctx, consistencySample, command)[0], 2)
+	var r reply
+	if kind == onceKeys {
+		r = w.runOnce(ctx, h.key, command)
+	} else {
+		r = w.runCommands(ctx, consistencySample, command)[0]
+	}
+	values, outcome := w.parseIntegers(command, r, 2)
 	o.value, o.appliedAmount, o.outcome = values[0], values[1], outcome
 	w.recordOperation(h, o)
 }

@@ -26,6 +26,7 @@ const (
 const (
 	pairKeys     = "pair"     // MSET, MGET, and MULTI with WATCH, on two keys of a slot.
 	limitKeys    = "limit"    // INCREX.
+	onceKeys     = "once"     // INCREX under ONCE, repeated at other sites.
 	expiryKeys   = "expiry"   // SET PX.
 	pipelineKeys = "pipeline" // The order of one connection's commands.
 )
@@ -98,6 +99,7 @@ func (p *consistencyClients) startWorkers(ctx context.Context) (stopWorkers func
 		if site.Nodes[0].IsVoter || siteIndex%stride == stride-1 {
 			startWorker(siteIndex, commandInterval, (*worker).usePair)
 			startWorker(siteIndex, commandInterval, (*worker).useLimit)
+			startWorker(siteIndex, commandInterval, (*worker).useOnce)
 			startWorker(siteIndex, commandInterval, (*worker).useExpiry)
 			startWorker(siteIndex, 4*commandInterval, (*worker).usePipeline)
 		}

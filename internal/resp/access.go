@@ -93,6 +93,9 @@ func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) er
 			return errKeyPermission
 		}
 	}
+	if nested := spec.GetNestedCommand(arguments); nested != nil {
+		return c.authorizeCommand(command.FindSpec(nested[0]), nested)
+	}
 	return nil
 }
 

@@ -62,6 +62,12 @@ func TestPermissions(t *testing.T) {
 		INCR {card}:limit => +QUEUED
 		EXEC => nil
 		INCR {card}:limit => :3
+		ONCE {card}:1:limit 9 DEL {card}:freeze => -NOPERM...
+		ONCE {card}:freeze 9 INCR {card}:limit => -NOPERM...
+		ONCE {card}:1:limit 9 INCR {card}:limit => :4
+		MULTI => +OK
+		ONCE {card}:1:limit 9 INCR {card}:limit => +QUEUED
+		EXEC => [:4]
 		AUTH operator operator-password => +OK
 		GET {card}:limit => -NOPERM...
 		SCAN 0 => [0 []]

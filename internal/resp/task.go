@@ -60,7 +60,7 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 	request.IsUnpipelined = p.submittedCount.Add(1) == 1
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {
 		p.submittedCount.Add(-1)
-		p.finishTask(t, reply, isLocal)
+		p.finishTask(t, request.ConvertReply(reply), isLocal)
 	})
 }
 

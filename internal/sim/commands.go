@@ -120,6 +120,11 @@ var commandForms = []commandForm{
 	{"INCREX counter BYINT -amount LBOUND bound", addEffect, ifSumAtLeast, keepDeadline, newValueAndIncrementReply},
 	{"INCREX counter BYINT amount UBOUND bound PX milliseconds ENX", addEffect, ifSumAtMost, setFirstDeadline, newValueAndIncrementReply},
 
+	{"ONCE id-key 86400 INCRBY counter amount", addEffect, always, keepDeadline, newValueReply},
+	{"ONCE id-key 86400 INCREX counter BYINT amount UBOUND bound", addEffect, ifSumAtMost, keepDeadline, newValueAndIncrementReply},
+	{"ONCE id-key 86400 SET key id GET", storeEffect, always, clearDeadline, oldValueReply},
+	{"ONCE id-key 86400 SET key id IFEQ comparand", storeEffect, ifEqual, clearDeadline, statusReply},
+
 	{"EXPIRE key seconds", deadlineEffect, ifPresent, setDeadline, countReply},
 	{"PEXPIRE key milliseconds", deadlineEffect, ifPresent, setDeadline, countReply},
 	{"PEXPIRE key milliseconds NX", deadlineEffect, ifPersistent, setDeadline, countReply},

@@ -93,7 +93,7 @@ func findWriter(keyIndex int, previous, write appliedWrite) int64 {
 func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) {
 	previousWrites := map[*process]*operation{}
 	var uncertainWrites []*operation
-	for _, op := range target.operations {
+	for _, op := range s.mergeAttempts(target) {
 		effect, isApplied := effects[op.id]
 		if !isApplied {
 			continue
@@ -110,13 +110,13 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 		switch previous := previousWrites[op.process]; {
 		case op.outcome == refused:
 			s.failf("refused-write-applied", "%v is applied at index %d", op, effect.version)
-		case op.outcome == succeeded && previous != nil && effects[previous.id].version > effect.version:
+		case op.outcome == succeeded && !op.isRepeated && previous != nil && effects[previous.id].version > effect.version:
 			s.failf("reordered-writes", "%v is applied before %v", op, previous)
 		case op.watch != nil && target.keys[last.keys[0]].findWrite(effect.version-1).version > op.watch.Version:
 			s.failf("missed-watch", "%v is applied at index %d, but its key changed after index %d", op, effect.version, op.watch.Version)
 		case last.deadline == setDeadline && !s.hasWrongClocks && getDeadline(effect) < max(op.calledAt+last.timeToLive, last.absoluteDeadline):
 			s.failf("early-expiry", "%v has the deadline %v", op, getDeadline(effect))
-		case op.outcome == succeeded:
+		case op.outcome == succeeded && !op.isRepeated:
 			previousWrites[op.process] = op
 		}
 	}
@@ -124,7 +124,8 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 
 // isPipelinedBehind reports whether the operation was submitted on the key of earlier while that was unanswered.
 func (o *operation) isPipelinedBehind(earlier *operation) bool {
-	return o.process == earlier.process && o.calledAt < earlier.returnedAt && o.commands[0].keys[0] == earlier.commands[0].keys[0]
+	return !o.isRepeated && !earlier.isRepeated &&
+		o.process == earlier.process && o.calledAt < earlier.returnedAt && o.commands[0].keys[0] == earlier.commands[0].keys[0]
 }
 
 func getDeadline(write appliedWrite) time.Duration {
@@ -139,7 +140,7 @@ func (s *simulation) listCheckedOperations(target *slot, effects map[int64]appli
 		versions = append(versions, effect.version)
 	}
 	slices.Sort(versions)
-	for _, op := range target.operations {
+	for _, op := range s.mergeAttempts(target) {
 		checked := &checkedOperation{operation: op, finishedAt: op.returnedAt}
 		effect, isApplied := effects[op.id]
 		switch {

@@ -78,6 +78,7 @@ var mutations = []mutation{
 	{"r5-refusal-of-resent-write", "replica/write.go", "index >= 0 && !r.writes[index].isResent", "index >= 0"},
 	{"r5-write-overtakes-forward", "replica/forward.go", "append(r.forwardedWrites, op), target", "append(r.forwardedWrites[:0], op), target"},
 	{"r5-read-of-expired-key", "replica/view.go", "record.ExpiresAt != 0 &&", "false &&"},
+	{"once-ignores-id-key", "command/once.go", "if !state.Exists {", "if true {"},
 	{"r5-expiry-by-latest", "command/expiry.go", "expiresAt <= e.now.Earliest/", "expiresAt <= e.now.Latest/"},
 	{"r5-write-overtakes-relay-restart", "replica/order.go", "return p.firstForward.Sequence <= oldestPredecessor", "return true"},
 

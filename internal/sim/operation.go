@@ -48,6 +48,8 @@ type operation struct {
 	slot     *slot
 	commands []boundCommand
 	watch    *command.Watch
+	// isRepeated marks the result of mergeAttempts for several attempts, which has no position in a process's pipeline.
+	isRepeated bool
 
 	calledAt, returnedAt time.Duration
 	outcome              outcome
@@ -69,6 +71,9 @@ func (s *simulation) bindStep(op *operation, next step) boundCommand {
 			keyIndex = (next.key + 1) % counterKey
 		case "counter":
 			keyIndex = counterKey
+		case "id-key":
+			bound.arguments = append(bound.arguments, fmt.Appendf(nil, "%s:request:%d", op.slot.keys[0].name, op.id))
+			continue
 		case "id":
 		case "amount":
 			number = amountPerID * op.id

@@ -153,8 +153,11 @@ func (s *simulation) startOperation(op *operation) *operation {
 	}
 	p.callEngine(localSource, func() {
 		s.watchDeadline(op, answerTimeout, p.pausedTime)
-		p.engine.Submit(request, func(reply []byte, _ bool) { s.finishOperation(op, reply) })
+		p.engine.Submit(request, func(reply []byte, _ bool) { s.finishOperation(op, request.ConvertReply(reply)) })
 	})
+	if op.isOnce() {
+		s.scheduleRepeat(op)
+	}
 	return op
 }
 
