@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 )
 
 // FileSystem creates files that are accessible to the owner only.
@@ -21,7 +22,12 @@ type FileSystem interface {
 	SyncDirectory(path string) error
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
+	// GetSpace describes the file system of path.
+	GetSpace(path string) (Space, error)
 }
+
+// Space is the size of a file system, and the part that an unprivileged process can still allocate.
+type Space struct{ TotalBytes, AvailableBytes int64 }
 
 // File is safe for concurrent use. After Close, its methods return an error that wraps fs.ErrClosed.
 type File interface {
@@ -34,6 +40,9 @@ type File interface {
 	GetSize() (int64, error)
 	Truncate(size int64) error
 	Chmod(mode fs.FileMode) error
+	// WriteBack waits until the disk has received the range, without making it durable. Its error is that of a failed
+	// sync, and no later sync reports it again.
+	WriteBack(offset, length int64) error
 	// SyncData makes the content and the size durable.
 	SyncData() error
 	// Sync is SyncData, and also makes the mode durable.
@@ -108,6 +117,16 @@ func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newP
 
 // Remove implements FileSystem.
 func (OS) Remove(path string) error { return os.Remove(path) }
+
+// GetSpace implements FileSystem.
+func (OS) GetSpace(path string) (Space, error) {
+	var statistics syscall.Statfs_t
+	if err := syscall.Statfs(path, &statistics); err != nil {
+		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	blockBytes := uint64(statistics.Bsize)
+	return Space{TotalBytes: int64(statistics.Blocks * blockBytes), AvailableBytes: int64(statistics.Bavail * blockBytes)}, nil
+}
 
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()

@@ -35,6 +35,12 @@ func (f osFile) ReadCached(buffer []byte, offset int64) (result CacheResult) {
 	return result
 }
 
+func (f osFile) WriteBack(offset, length int64) error {
+	return f.callWithDescriptor("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+}
+
 func (f osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
 func (f osFile) Advise(advice Advice, offset, length int64) {

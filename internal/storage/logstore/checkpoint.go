@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"os"
+	"time"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -20,13 +21,13 @@ const checkpointName = "index"
 
 var errClosing = errors.New("the store is closing")
 
-// reviewCheckpoint writes a checkpoint once the sealed segments that replay needs are up to eight times as large.
-func (s *Store) reviewCheckpoint() error {
+// writeCheckpointIfDue writes a checkpoint once the sealed segments that replay needs are up to eight times as large.
+func (s *Store) writeCheckpointIfDue() error {
 	s.writeMutex.Lock()
 	_, err := s.prepareAppend() // After a Clear, the active segment may be mostly garbage and due to be sealed.
 	err = s.recordFailure("checkpoint", err)
 	checkpointBytes := s.entryCount*entryBytes + s.metadataBytes
-	intervalBytes := max(2*s.options.minSegmentBytes, checkpointBytes, min(8*checkpointBytes, s.liveBytes/8))
+	intervalBytes := max(2*s.options.minSegmentBytes, checkpointBytes, min(8*checkpointBytes, s.liveBytes/8), s.getRecentBytes()/8)
 	active := s.getActiveSegment()
 	sealedBytes := -active.size
 	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
@@ -44,20 +45,29 @@ func (s *Store) reviewCheckpoint() error {
 
 // checkpointWriter writes in units that it hands to the disk at once and then drops from the page cache.
 type checkpointWriter struct {
-	file    disk.File
-	offset  int64
-	buffer  []byte
-	yielder *yielder
+	file      disk.File
+	offset    int64
+	buffer    []byte
+	writeback writebackWindow
+	yielder   *yielder
 }
 
+// flushBuffer sleeps for as long as the disk took, which leaves half of the disk's time to the log and to reads.
 func (w *checkpointWriter) flushBuffer() error {
-	const evictionLagBytes = 16 * writebackBytes
-	err := w.yielder.writeAt(w.file, w.buffer, w.offset)
-	w.file.Advise(disk.StartWriteback, w.offset, int64(len(w.buffer)))
-	if w.offset > evictionLagBytes {
-		w.file.Advise(disk.Evict, max(0, w.offset-2*evictionLagBytes), evictionLagBytes)
+	const evictionBytes, maxSleepDuration = 16 * writebackBytes, 100 * time.Millisecond
+	if err := w.yielder.writeAt(w.file, w.buffer, w.offset); err != nil {
+		return err
 	}
 	w.offset, w.buffer = w.offset+int64(len(w.buffer)), w.buffer[:0]
+	if alignToUnit(w.offset) == w.writeback.startedOffset {
+		return nil
+	}
+	startedAt := time.Now()
+	err := w.writeback.advanceTo(w.file, alignToUnit(w.offset))
+	time.Sleep(min(time.Since(startedAt), maxSleepDuration))
+	if w.writeback.completedOffset >= evictionBytes {
+		w.file.Advise(disk.Evict, w.writeback.completedOffset-evictionBytes, evictionBytes)
+	}
 	return err
 }
 
@@ -71,7 +81,9 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	defer file.Close()
 	writer := checkpointWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
 	writer.buffer = appendIntegerRecord(writer.buffer, checkpointStartKind, formatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
+	s.purgeMutex.Lock() // Replay does not repeat a purge that was logged before firstReplayedNumber, so that must end first.
 	writer.buffer, err = s.appendManifest(s.appendOwner(writer.buffer))
+	s.purgeMutex.Unlock()
 	if err != nil {
 		return err
 	}
@@ -87,6 +99,10 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	// The directory is synced so that no deleted segment, which the manifest omits, returns after a power loss.
 	if err := errors.Join(writer.flushBuffer(), s.Sync(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 		return err
+	}
+	// Otherwise the rename would free the previous checkpoint under the directory's lock, which a new segment needs.
+	if previous, err := s.fileSystem.OpenFile(path, 0); err == nil {
+		defer previous.Close()
 	}
 	if err := disk.PublishFile(s.fileSystem, file, path+disk.TemporarySuffix, path); err != nil {
 		return err

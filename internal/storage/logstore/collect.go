@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"errors"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -9,34 +10,19 @@ import (
 	"time"
 
 	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
 )
 
 const (
-	// Collection starts when the segments exceed startPercent of the live bytes. Above limitPercent, Apply takes part.
-	startPercent = 144
-	limitPercent = 150
-	// spareSegmentCount segments of the minimum size are allowed in addition.
-	spareSegmentCount = 4
 	// maxVictimLivePercent excludes segments that are not worth copying.
 	maxVictimLivePercent = 85
-	// scanRatio is the number of bytes that collection may scan per applied byte. At startPercent it needs at most
-	// 144/44 of them.
-	scanRatio = 4
-	stepBytes = 2 * readChunkBytes
+	stepBytes            = 2 * readChunkBytes
 	// maxMoveCount bounds the memory of unpublished moves, and moveBatchCount the time for which they hold writeMutex.
 	maxMoveCount   = 1 << 15
 	moveBatchCount = 1 << 8
 	// idleStepInterval paces collection without writes, to 32 MiB/s.
 	idleStepInterval = 16 * time.Millisecond
-)
-
-type garbagePressure uint8
-
-const (
-	belowStart garbagePressure = iota
-	aboveStart
-	aboveLimit
+	// While the log has a backlog above yieldBacklogBytes, collection below the limit leaves the disk to it.
+	yieldBacklogBytes = 4 * maxBatchBytes
 )
 
 // collector is the state of garbage collection. It copies the live records of a victim to a cold segment, syncs that,
@@ -45,8 +31,8 @@ const (
 type collector struct {
 	// creditBytes may be scanned without a pause.
 	creditBytes atomic.Int64
-
-	debtBytes int64 // What Apply has yet to scan. Only Apply uses it.
+	// debtBytes is the part of the credit that was granted above the limit, and slows Apply.
+	debtBytes atomic.Int64
 
 	mutex     sync.Mutex
 	victim    *segment // Nil between segments.
@@ -73,44 +59,17 @@ type candidate struct {
 	encoded record
 }
 
-func (s *Store) getGarbagePressure() garbagePressure {
-	switch excess := 100 * (s.segmentBytes - spareSegmentCount*s.options.minSegmentBytes); {
-	case excess > limitPercent*s.liveBytes:
-		return aboveLimit
-	case excess > startPercent*s.liveBytes:
-		return aboveStart
-	}
-	return belowStart
-}
-
-// paceCollection ties the rate of collection to that of Apply, which spreads its I/O evenly and bounds the garbage.
-func (s *Store) paceCollection(pressure garbagePressure, appliedBytes int64) error {
-	c := &s.collector
-	if pressure == belowStart {
-		return nil
-	}
-	if c.creditBytes.Add(scanRatio*appliedBytes) >= stepBytes {
-		s.collectionSignal.notify()
-	}
-	if pressure == aboveLimit {
-		for c.debtBytes += scanRatio * appliedBytes; c.debtBytes >= stepBytes; c.debtBytes -= stepBytes {
-			if _, err := s.runCollectionStep(); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // collectGarbage runs steps until there is no victim or the store closes.
 func (s *Store) collectGarbage() error {
-	credit := &s.collector.creditBytes
+	credit, debt := &s.collector.creditBytes, &s.collector.debtBytes
 	for {
-		if hasVictim, err := s.runCollectionStep(); !hasVictim || err != nil {
+		if s.shouldDeferCollection() {
 			credit.Store(0)
+		} else if hasVictim, err := s.runCollectionStep(); !hasVictim || err != nil {
+			credit.Store(0)
+			debt.Store(0)
 			return err
-		}
-		if credit.Add(-stepBytes) >= stepBytes {
+		} else if debt.Add(-min(debt.Load(), stepBytes)); credit.Add(-stepBytes) >= stepBytes {
 			s.collectionSignal.notify()
 		}
 		select {
@@ -123,12 +82,18 @@ func (s *Store) collectGarbage() error {
 	}
 }
 
+func (s *Store) shouldDeferCollection() bool {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.backlogBytes.Load() > yieldBacklogBytes && s.getGarbagePressure() <= 1 && s.collector.debtBytes.Load() == 0
+}
+
 // chooseVictim returns the segment that frees the most per copied byte, or nil if none needs collecting. Age counts
 // too, because a young segment is likely to lose more records by itself.
 func (s *Store) chooseVictim() (victim *segment) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.getGarbagePressure() == belowStart {
+	if s.recentWrites.addTerm(time.Now(), 0); s.getGarbagePressure() <= 0 {
 		return nil
 	}
 	if c := &s.collector; c.output != nil && s.getRemainingBytes(c.output) <= 0 {
@@ -158,7 +123,7 @@ func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 		if c.victim = s.chooseVictim(); c.victim == nil {
 			return false, nil
 		}
-		c.reader.resetTo(yieldingReader{c.victim.file, &c.yielder})
+		c.reader.resetTo(s.newVictimReader())
 		c.isScanned = false
 	}
 	if s.getLiveBytes(c.victim) > 0 {
@@ -173,6 +138,14 @@ func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 		err = s.deleteVictim()
 	}
 	return true, s.recordFailure("collect garbage", err)
+}
+
+func (s *Store) newVictimReader() io.ReaderAt {
+	c := &s.collector
+	if s.options.ShouldYield {
+		return yieldingReader{c.victim.file, &c.yielder}
+	}
+	return &prefetchingReader{file: c.victim.file, distance: stepBytes}
 }
 
 func (s *Store) getLiveBytes(holder *segment) int64 {
@@ -243,10 +216,7 @@ func (s *Store) copyLiveRecords() error {
 	c.output.size += int64(len(c.buffer))
 	s.segmentBytes += int64(len(c.buffer))
 	s.writeMutex.Unlock()
-	if unitCount := c.output.size / writebackBytes; unitCount != offset/writebackBytes {
-		c.output.file.Advise(disk.StartWriteback, 0, unitCount*writebackBytes)
-	}
-	return nil
+	return c.output.writeback.advanceTo(c.output.file, alignToUnit(c.output.size))
 }
 
 func (s *Store) addCandidate(encoded record, offset int64) error {
@@ -316,6 +286,7 @@ func (s *Store) applyMoves(moves []move) error {
 		if found == nil {
 			continue
 		}
+		s.getRange(pending.rangeID).preparePageChange(pending.key.hash)
 		// Readers may use the copy at once, and a checkpoint that has it is not published unless the write succeeds.
 		atomic.StoreUint64(&found.location, uint64(pending.target))
 		s.slotLiveBytes[pending.source.getSlot()] -= int64(pending.source.getSize())

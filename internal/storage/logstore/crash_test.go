@@ -71,7 +71,7 @@ func (w *workload) runStep(h *harness) (err error) {
 		h.now = h.now.Add(tombstoneRetention)
 		err = h.store.purgeOldTombstones(h.now)
 	case choice < 20:
-		err = h.store.recordFailure("checkpoint", h.store.reviewCheckpoint())
+		err = h.store.recordFailure("checkpoint", h.store.writeCheckpointIfDue())
 	case choice < 50:
 		_, err = h.store.runCollectionStep()
 	default:

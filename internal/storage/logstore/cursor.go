@@ -1,6 +1,9 @@
 package logstore
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"log/slog"
 	"slices"
 
@@ -10,83 +13,186 @@ import (
 )
 
 const (
-	// prefetchCount is the number of records that a cursor requests from the disk at a time.
+	// prefetchCount is the number of reads that a cursor has in flight while it misses the page cache.
 	prefetchCount = 16
-	// minRecordWorkBytes makes a cursor that yields do so once per prefetch.
+	// prefetchesPerMiss reads are prefetched after a miss.
+	prefetchesPerMiss = 64 * prefetchCount
+	// minRecordWorkBytes makes a cursor that yields do so once per prefetchCount records.
 	minRecordWorkBytes = yieldBytes / prefetchCount
+	// maxGapBytes is the longest distance between two records of one read.
+	maxGapBytes = 4 << 10
 )
 
-// cursor holds the locations of its records, and keeps their segments open even if they are collected.
+// cursor holds the locations of its records, and keeps their segments open even if they are collected. It copies the
+// locations of a page before the page changes, or else at the first call of Next.
 type cursor struct {
-	store           *Store
-	rangeID         topology.RangeID
-	tombstoneFloor  uint64
-	locations       []location
-	segments        map[int]*segment // By slot.
-	returnedCount   int
-	prefetchedCount int
-	buffer          []byte
-	yielder         yielder
+	store                        *Store
+	index                        *rangeIndex // Nil once every page is copied.
+	afterVersion, tombstoneFloor uint64
+	// While index is set, Store.writeMutex guards uncopiedPages and locations.
+	uncopiedPages map[*page]struct{}
+	locations     []location       // Not returned yet.
+	segments      map[int]*segment // By slot.
+
+	// buffer has the bytes from bufferStart to the end of the first bufferedCount locations.
+	buffer        []byte
+	bufferStart   location
+	bufferedCount int
+	// The first prefetchedCount locations are buffered, or are covered by prefetchedReadCount prefetches.
+	prefetchedCount, prefetchedReadCount, prefetchCredit int
+	yielder                                              yielder
 }
 
-// OpenCursor implements storage.Store. It visits the range's index, and keeps 8 bytes per selected key.
+// OpenCursor implements storage.Store. It visits no key. The cursor later keeps 8 bytes per selected key.
 func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (storage.Cursor, error) {
 	if err := storage.ValidateRangeID(rangeID); err != nil {
 		return nil, err
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	opened, index := &cursor{store: s, rangeID: rangeID, segments: map[int]*segment{}, yielder: s.newYielder()}, s.getRange(rangeID)
-	if index == nil {
-		return opened, nil
+	c := &cursor{store: s, index: s.getRange(rangeID), afterVersion: afterVersion, yielder: s.newYielder()}
+	if c.index == nil {
+		return c, nil
 	}
-	opened.tombstoneFloor = index.tombstoneFloor.Load()
-	for _, current := range index.iteratePages(0) {
-		for selected := range current.iterateEntries() {
-			if selected.version <= afterVersion {
-				continue
-			}
-			source := location(selected.location)
-			opened.locations = append(opened.locations, source)
-			if slot := source.getSlot(); opened.segments[slot] == nil {
-				opened.segments[slot] = s.slots[slot].Load()
-				opened.segments[slot].referenceCount.Add(1)
-			}
+	c.tombstoneFloor, c.uncopiedPages = c.index.tombstoneFloor.Load(), map[*page]struct{}{}
+	for _, current := range c.index.iteratePages(0) {
+		c.uncopiedPages[current] = struct{}{}
+	}
+	c.segments = make(map[int]*segment, len(s.segments)+len(s.coldSegments))
+	for _, held := range slices.Concat(s.segments, s.coldSegments) {
+		held.referenceCount.Add(1)
+		c.segments[held.slot] = held
+	}
+	c.index.cursors = append(c.index.cursors, c)
+	return c, nil
+}
+
+// preparePageChange precedes every change of an entry in place.
+func (r *rangeIndex) preparePageChange(hash uint64) {
+	for _, c := range r.cursors {
+		c.copyPage(r.getPage(hash))
+	}
+}
+
+func (c *cursor) copyPage(source *page) {
+	if _, isUncopied := c.uncopiedPages[source]; !isUncopied {
+		return
+	}
+	delete(c.uncopiedPages, source)
+	for selected := range source.iterateEntries() {
+		if selected.version > c.afterVersion {
+			c.locations = append(c.locations, location(selected.location))
 		}
 	}
-	return opened, nil
+}
+
+// detachFromIndex requires writeMutex.
+func (c *cursor) detachFromIndex() {
+	c.index.cursors = slices.DeleteFunc(c.index.cursors, func(other *cursor) bool { return other == c })
+	c.index, c.uncopiedPages = nil, nil
+}
+
+// copyRemainingPages holds writeMutex for one page at a time. It then releases the segments that have no selected record.
+func (c *cursor) copyRemainingPages() {
+	mutex := &c.store.writeMutex
+	mutex.Lock()
+	for source := range c.uncopiedPages {
+		c.copyPage(source)
+		mutex.Unlock()
+		c.yielder.addWork(minRecordWorkBytes)
+		mutex.Lock()
+	}
+	c.detachFromIndex()
+	mutex.Unlock()
+	slices.SortFunc(c.locations, func(left, right location) int { return cmp.Compare(left&^tombstoneBit, right&^tombstoneBit) })
+	for slot := range c.segments {
+		if _, isUsed := slices.BinarySearchFunc(c.locations, slot, func(l location, slot int) int { return l.getSlot() - slot }); !isUsed {
+			c.releaseSegment(slot)
+		}
+	}
+}
+
+func (c *cursor) releaseSegment(slot int) {
+	if err := c.segments[slot].releaseReference(); err != nil {
+		slog.Error("closing a segment of a store cursor failed", "error", err)
+	}
+	delete(c.segments, slot)
 }
 
 func (c *cursor) GetTombstoneFloor() uint64 { return c.tombstoneFloor }
 
+// selectRead returns how many of the sorted locations one read covers, which is at least one, and its length.
+func selectRead(locations []location) (recordCount int, length int64) {
+	first := locations[0]
+	for _, next := range locations {
+		distance := next.getOffset() - first.getOffset()
+		if recordCount > 0 && (next.getSlot() != first.getSlot() || distance > length+maxGapBytes || distance+int64(next.getSize()) > yieldBytes) {
+			break
+		}
+		recordCount, length = recordCount+1, max(length, distance+int64(next.getSize()))
+	}
+	return recordCount, length
+}
+
+// fillBuffer leaves the buffer short if the file is.
+func (c *cursor) fillBuffer() error {
+	first := c.locations[0]
+	if c.bufferStart != 0 && c.bufferStart.getSlot() != first.getSlot() {
+		c.releaseSegment(c.bufferStart.getSlot())
+	}
+	recordCount, length := selectRead(c.locations)
+	c.prefetchedCount, c.prefetchedReadCount = max(c.prefetchedCount, recordCount), max(c.prefetchedReadCount-1, 0)
+	for ; c.prefetchCredit > 0 && c.prefetchedReadCount < prefetchCount && c.prefetchedCount < len(c.locations); c.prefetchCredit-- {
+		next := c.locations[c.prefetchedCount]
+		nextCount, nextLength := selectRead(c.locations[c.prefetchedCount:])
+		c.segments[next.getSlot()].file.Advise(disk.Prefetch, next.getOffset(), nextLength)
+		c.prefetchedCount, c.prefetchedReadCount = c.prefetchedCount+nextCount, c.prefetchedReadCount+1
+	}
+	c.buffer = slices.Grow(c.buffer[:0], int(length))[:length]
+	readBytes, isMiss, err := readPolling(c.segments[first.getSlot()].file, c.buffer, first.getOffset(), c.store.options.ShouldYield)
+	if isMiss {
+		c.prefetchCredit = prefetchesPerMiss
+	}
+	if c.buffer, c.bufferStart, c.bufferedCount = c.buffer[:readBytes], first, recordCount; errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
 func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
-	if c.returnedCount >= len(c.locations) {
+	if c.index != nil {
+		c.copyRemainingPages()
+	}
+	if len(c.locations) == 0 {
 		return storage.Write{}, false, nil
 	}
-	if c.returnedCount == 0 {
-		slices.Sort(c.locations)
+	if c.bufferedCount == 0 {
+		err = c.fillBuffer()
 	}
-	if c.returnedCount == c.prefetchedCount {
-		c.prefetchedCount = min(c.prefetchedCount+prefetchCount, len(c.locations))
-		for _, next := range c.locations[c.returnedCount+1 : c.prefetchedCount] {
-			c.segments[next.getSlot()].file.Advise(disk.Prefetch, next.getOffset(), int64(next.getSize()))
-		}
+	source := c.locations[0]
+	if start := int(source.getOffset() - c.bufferStart.getOffset()); err == nil && start+source.getSize() > len(c.buffer) {
+		err = errInvalidRecord
+	} else if err == nil {
+		err = record(c.buffer[start:][:source.getSize()]).verifyWrite(&write)
 	}
-	source := c.locations[c.returnedCount]
-	c.buffer = slices.Grow(c.buffer[:0], source.getSize())[:source.getSize()]
-	if err := c.store.readWrite(c.segments[source.getSlot()], source, c.buffer, &write); err != nil {
-		return storage.Write{}, false, c.store.recordFailure("read", err)
+	if err != nil {
+		return storage.Write{}, false, c.store.recordFailure("read", c.segments[source.getSlot()].wrapError(source.getOffset(), err))
 	}
-	c.returnedCount++
+	c.locations, c.bufferedCount, c.prefetchedCount = c.locations[1:], c.bufferedCount-1, c.prefetchedCount-1
 	c.yielder.addWork(max(source.getSize(), minRecordWorkBytes))
 	return write, true, nil
 }
 
+// Close does not wait: closing a collected segment frees its blocks, and the caller may hold the engine's lock.
 func (c *cursor) Close() {
-	for _, held := range c.segments {
-		if err := held.releaseReference(); err != nil {
-			slog.Error("closing a store cursor failed", "range", c.rangeID, "error", err)
+	c.store.workers.Go(func() {
+		if c.index != nil {
+			c.store.writeMutex.Lock()
+			c.detachFromIndex()
+			c.store.writeMutex.Unlock()
 		}
-	}
-	c.segments, c.locations = nil, nil
+		for slot := range c.segments {
+			c.releaseSegment(slot)
+		}
+	})
 }

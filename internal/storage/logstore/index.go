@@ -48,8 +48,10 @@ type rangeIndex struct {
 	tombstoneCount         int64
 	latestTombstoneVersion uint64
 	// Tombstones up to sampledTombstoneVersion were written before sampledAt.
-	sampledTombstoneVersion uint64
-	sampledAt               time.Time
+	sampledTombstoneVersion   uint64
+	sampledAt                 time.Time
+	lowestNewTombstoneVersion uint64    // Of those that were written since sampledAt.
+	cursors                   []*cursor // Those that have pages left to copy.
 }
 
 func newRangeIndex() *rangeIndex {
@@ -100,6 +102,7 @@ func (r *rangeIndex) findEntry(key fingerprint) *entry {
 
 // putEntry stores next, and returns the location that it replaces. scratch is reusable memory.
 func (r *rangeIndex) putEntry(next *entry, scratch *[]entry) (replaced location) {
+	r.preparePageChange(next.hash)
 	current := r.getPage(next.hash)
 	target, isFound := current.findEntry(next.getFingerprint())
 	switch {

@@ -60,7 +60,7 @@ func (s *Store) appendManifest(buffer []byte) (_ []byte, err error) {
 			continue
 		}
 		size := int64(active - listed.getAddress(0))
-		if listed.number != uint64(active)>>offsetBits {
+		if listed.number != active.getNumber() {
 			size = listed.size // The segment is sealed.
 		}
 		if size == 0 || listed.sample.size != size {

@@ -126,6 +126,14 @@ func appendWrite(buffer []byte, rangeID topology.RangeID, write *storage.Write) 
 
 func (r record) isWrite() bool { return r.getKind() == valueKind || r.getKind() == tombstoneKind }
 
+// verifyWrite is decodeWrite for bytes whose checksum has not been verified.
+func (r record) verifyWrite(write *storage.Write) error {
+	if !r.isValid() {
+		return errInvalidRecord
+	}
+	return r.decodeWrite(write)
+}
+
 // decodeWrite fills write with references to the record's memory.
 func (r record) decodeWrite(write *storage.Write) error {
 	if !r.isWrite() || len(r) < writeHeaderBytes || len(r) > maxWriteBytes {

@@ -150,7 +150,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 	var reader recordReader
 	var previous segmentSample
 	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
-		reader.resetTo(prefetchingReader{replayed.file})
+		reader.resetTo(&prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes})
 		previousEnd, previousDigest := uint64(0), previous.digest
 		start, err := reader.readAfterOwner()
 		if err == nil {
@@ -177,11 +177,16 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 }
 
 // prefetchingReader replaces the readahead that is disabled on segments.
-type prefetchingReader struct{ file disk.File }
+type prefetchingReader struct {
+	file disk.File
+	// distance is the number of bytes that are requested beyond each read.
+	distance, prefetchedOffset int64
+}
 
-func (r prefetchingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	for chunk := range int64(8) { // One call reads no more than the device's readahead limit.
-		r.file.Advise(disk.Prefetch, offset+chunk*readChunkBytes, readChunkBytes)
+func (r *prefetchingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	// One call reads no more than the device's readahead limit.
+	for ; r.prefetchedOffset < offset+int64(len(buffer))+r.distance; r.prefetchedOffset += readChunkBytes / 2 {
+		r.file.Advise(disk.Prefetch, r.prefetchedOffset, readChunkBytes/2)
 	}
 	return r.file.ReadAt(buffer, offset)
 }
@@ -269,6 +274,9 @@ func (s *Store) truncateLog(endAddress logAddress) error {
 			return err
 		}
 	}
-	s.writebackNumber = s.getActiveSegment().number
-	return s.syncSegments()
+	for _, written := range s.segments { // rewriteLog has left no backlog.
+		written.writeback = writebackWindow{written.size, written.size}
+	}
+	s.backlogBytes.Store(0)
+	return s.Sync()
 }

@@ -18,26 +18,27 @@ const (
 	coldExtension     = "cold"
 	// maxSegmentBytes is the highest size at which a segment is sealed. Its last update may extend beyond it.
 	maxSegmentBytes = 64 << 20
-	// writebackBytes is the unit in which the log is handed to the disk, so that a sync causes no burst of writes.
-	writebackBytes = 512 << 10
 )
 
 // logAddress orders the bytes of the log: segment number, then offset.
 type logAddress uint64
 
+func (a logAddress) getNumber() uint64 { return uint64(a) >> offsetBits }
+
 func (a logAddress) String() string {
-	return fmt.Sprintf("offset %d of segment %d", a&(1<<offsetBits-1), a>>offsetBits)
+	return fmt.Sprintf("offset %d of segment %d", a&(1<<offsetBits-1), a.getNumber())
 }
 
 // segment is a file of records: a part of the log, or a cold segment, which garbage collection fills and replay does
 // not read. Numbers ascend in the order of creation. A slot is reused once its segment is deleted.
 type segment struct {
-	isCold bool
-	number uint64
-	slot   int
-	file   disk.File
-	size   int64         // Guarded by Store.writeMutex.
-	sample segmentSample // As in the last manifest. Guarded by collector.mutex.
+	isCold    bool
+	number    uint64
+	slot      int
+	file      disk.File
+	size      int64           // Guarded by Store.writeMutex.
+	sample    segmentSample   // As in the last manifest. Guarded by collector.mutex.
+	writeback writebackWindow // Guarded by Store.syncMutex, or by collector.mutex if isCold.
 	// referenceCount counts the store and its cursors. Get takes no reference, and retries if the file is closed.
 	referenceCount atomic.Int32
 }
@@ -74,10 +75,10 @@ func (s *Store) readWrite(holder *segment, source location, encoded record, writ
 	if isMiss {
 		s.diskPrefetchCount.Store(diskPrefetchesPerMiss)
 	}
-	if errors.Is(err, io.EOF) || err == nil && !encoded.isValid() {
+	if errors.Is(err, io.EOF) {
 		err = errInvalidRecord
 	} else if err == nil {
-		err = encoded.decodeWrite(write)
+		err = encoded.verifyWrite(write)
 	}
 	return holder.wrapError(source.getOffset(), err)
 }
@@ -118,7 +119,8 @@ func (s *Store) deleteSegment(deleted *segment) error {
 	s.slots[deleted.slot].CompareAndSwap(deleted, nil)
 	s.segmentBytes -= deleted.size
 	s.writeMutex.Unlock()
-	return errors.Join(s.fileSystem.Remove(s.getPath(deleted.getName())), deleted.releaseReference())
+	// The later of the two frees the file, and a Get that is reading it would perform the close.
+	return errors.Join(deleted.releaseReference(), s.fileSystem.Remove(s.getPath(deleted.getName())))
 }
 
 func (s *Store) getActiveSegment() *segment { return s.segments[len(s.segments)-1] }
@@ -140,10 +142,10 @@ func (s *Store) getSegmentsFrom(number uint64) []*segment {
 	return s.segments[index:]
 }
 
-// getRemainingBytes returns the space before a segment is sealed. Segments grow with the data, so that a small store
-// has little garbage and a large one has few files.
+// getRemainingBytes returns the space before a segment is sealed. Segments grow with the data and the write rate, so
+// that a small store has little garbage, and a large or busy one has few files.
 func (s *Store) getRemainingBytes(active *segment) int64 {
-	return min(max(s.liveBytes/96, s.options.minSegmentBytes), maxSegmentBytes) - active.size
+	return min(max(s.liveBytes/96, s.getRecentBytes()/48, s.options.minSegmentBytes), maxSegmentBytes) - active.size
 }
 
 func (s *Store) createSegment(isCold bool) (*segment, error) {
@@ -157,6 +159,9 @@ func (s *Store) createSegment(isCold bool) (*segment, error) {
 		return nil, err
 	}
 	created.size, s.segmentBytes = ownerRecordBytes, s.segmentBytes+ownerRecordBytes
+	if !isCold {
+		s.backlogBytes.Add(ownerRecordBytes)
+	}
 	_, err := created.file.WriteAt(s.appendOwner(nil), 0)
 	return created, err
 }
@@ -190,63 +195,9 @@ func (s *Store) appendRecords(records []byte) (offset int64, err error) {
 	}
 	active.size += int64(len(records))
 	s.segmentBytes += int64(len(records))
+	s.backlogBytes.Add(int64(len(records)))
 	if active.size/writebackBytes != offset/writebackBytes {
 		s.writebackSignal.notify()
 	}
 	return offset, nil
-}
-
-// startWriteback hands the sealed segments, and the complete units of the active one, to the disk.
-func (s *Store) startWriteback() {
-	s.writeMutex.Lock()
-	pending := slices.Clone(s.getSegmentsFrom(s.writebackNumber))
-	active := s.getActiveSegment()
-	length := active.size / writebackBytes * writebackBytes
-	s.writebackNumber = active.number
-	s.writeMutex.Unlock()
-	for _, written := range pending {
-		if written != active {
-			written.file.Advise(disk.StartWriteback, 0, 0)
-		} else if length > 0 {
-			written.file.Advise(disk.StartWriteback, 0, length)
-		}
-	}
-}
-
-// Sync implements storage.Store.
-func (s *Store) Sync() error {
-	s.syncMutex.Lock()
-	defer s.syncMutex.Unlock()
-	if err := s.getFailure(); err != nil {
-		return err
-	}
-	return s.recordFailure("sync", s.syncSegments())
-}
-
-func (s *Store) syncSegments() error {
-	syncedNumber := uint64(s.syncedAddress) >> offsetBits
-	s.writeMutex.Lock()
-	pending, endAddress := slices.Clone(s.getSegmentsFrom(max(syncedNumber, s.firstReplayedNumber))), s.getEndAddress()
-	s.writeMutex.Unlock()
-	if endAddress == s.syncedAddress {
-		return nil
-	}
-	for _, written := range pending {
-		if err := written.file.SyncData(); err != nil {
-			return err
-		}
-	}
-	if uint64(endAddress)>>offsetBits != syncedNumber {
-		if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
-			return err
-		}
-	}
-	s.syncedAddress = endAddress
-	return s.writeSyncMark()
-}
-
-// writeSyncMark does not sync. Any earlier mark is also a lower bound, which tells damage from a torn write.
-func (s *Store) writeSyncMark() error {
-	_, err := s.syncMarkFile.WriteAt(appendIntegerRecord(s.appendOwner(nil), syncMarkKind, uint64(s.syncedAddress)), 0)
-	return err
 }

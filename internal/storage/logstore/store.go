@@ -34,6 +34,10 @@ type Options struct {
 	CacheBytes int64
 	// IndexBytes, unless zero, is the size of the index above which the store logs a warning every minute.
 	IndexBytes int64
+	// MaxBacklogBytes, unless zero, is the amount of log that may wait for the disk before Apply slows down.
+	MaxBacklogBytes int64
+	// MaxRecentBytes bounds the garbage that a small store keeps because of a high write rate.
+	MaxRecentBytes int64
 	// FileSystem is disk.OS if nil.
 	FileSystem disk.FileSystem
 	Ownership  storage.Ownership
@@ -50,7 +54,10 @@ func (o Options) getFileSystem() disk.FileSystem {
 
 // NewOptions returns the options for this process, with the store's shares of its memory limit.
 func NewOptions(memoryLimit int64) Options {
-	return Options{CacheBytes: memoryLimit / 8, IndexBytes: memoryLimit / 3, ShouldYield: runtime.GOMAXPROCS(0) == 1}
+	return Options{
+		CacheBytes: memoryLimit / 8, IndexBytes: memoryLimit / 3, MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,
+		ShouldYield: runtime.GOMAXPROCS(0) == 1,
+	}
 }
 
 // GetHeapLimit returns the share of memoryLimit for the Go heap, which holds the index and the protocol's queues, of
@@ -58,7 +65,7 @@ func NewOptions(memoryLimit int64) Options {
 func GetHeapLimit(memoryLimit int64) int64 { return memoryLimit * 11 / 16 }
 
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
-// The lock order is collector.mutex, syncMutex, writeMutex.
+// The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex.
 type Store struct {
 	options    Options
 	fileSystem disk.FileSystem
@@ -71,6 +78,8 @@ type Store struct {
 	failure    atomic.Pointer[error]
 	// diskPrefetchCount is the number of further calls of PrefetchKeys that start disk reads.
 	diskPrefetchCount atomic.Int32
+	// backlogBytes of the log have not been handed to the disk.
+	backlogBytes atomic.Int64
 
 	writeMutex        sync.Mutex
 	segments          []*segment // The log, ascending. The last one is active.
@@ -82,7 +91,8 @@ type Store struct {
 	entryCount, metadataBytes int64
 	// firstReplayedNumber is the first segment that the durable checkpoint needs. Of the log, only earlier ones are collected.
 	firstReplayedNumber uint64
-	writebackNumber     uint64
+	recentWrites        decayingSum // In bytes.
+	availableBytes      int64       // Of the file system.
 	writeBuffer         []byte
 	entryBuffer         []entry
 	batchWrites         []batchWrite
@@ -94,8 +104,11 @@ type Store struct {
 
 	checkpointBuffer  []byte
 	checkpointYielder yielder
-	expiryMutex       sync.Mutex
-	collector         collector
+	// purgeMutex is held from the record of a purge until the index reflects it.
+	purgeMutex   sync.Mutex
+	purgeYielder yielder
+	expiryMutex  sync.Mutex
+	collector    collector
 
 	writebackSignal, checkpointSignal, collectionSignal signal
 	closing                                             chan struct{}
@@ -121,7 +134,7 @@ func Open(directory string, options Options) (*Store, error) {
 		options: options, fileSystem: options.getFileSystem(), directory: directory,
 		writebackSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1), closing: make(chan struct{}),
 	}
-	s.logYielder, s.checkpointYielder, s.collector.yielder = s.newYielder(), s.newYielder(), s.newYielder()
+	s.logYielder, s.checkpointYielder, s.purgeYielder, s.collector.yielder = s.newYielder(), s.newYielder(), s.newYielder(), s.newYielder()
 	var err error
 	if s.cache, err = newRecordCache(options.CacheBytes); err == nil {
 		err = s.recoverState()
@@ -130,8 +143,8 @@ func Open(directory string, options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.closeFiles())
 	}
 	if !options.isManual {
-		s.startWorker("writeback", s.writebackSignal, func() error { s.startWriteback(); return nil })
-		s.startWorker("checkpoint", s.checkpointSignal, s.reviewCheckpoint)
+		s.startWorker("writeback", s.writebackSignal, func() error { return s.writeBackLog(syncIntervalBytes) })
+		s.startWorker("checkpoint", s.checkpointSignal, func() error { s.refreshAvailableBytes(); return s.writeCheckpointIfDue() })
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
 		s.startWorker("purge tombstones", nil, func() error { s.checkIndexSize(); return s.purgeOldTombstones(time.Now()) })
 	}

@@ -30,7 +30,7 @@ func applyWrite(store *Store, keyIndex int, record storage.Record) error {
 
 // finishBackgroundWork runs checkpoints and collection until neither has work.
 func finishBackgroundWork(t *testing.T, store *Store) {
-	require.NoError(t, store.reviewCheckpoint())
+	require.NoError(t, store.writeCheckpointIfDue())
 	for hasVictim := true; hasVictim; {
 		var err error
 		hasVictim, err = store.runCollectionStep()

@@ -9,16 +9,10 @@ import (
 	"leasekv/internal/topology"
 )
 
-const (
-	// maxBatchBytes ends a write call, and so bounds the write buffer.
-	maxBatchBytes = 2 << 20
-	// tombstoneRetention is how far a replica may lag and still catch up from a delta instead of a full copy.
-	tombstoneRetention = time.Hour
-	// minTombstoneRetention applies to a range whose tombstones would otherwise take much of the index.
-	minTombstoneRetention = 50 * time.Second
-)
+// maxBatchBytes ends a write call, and so bounds the write buffer.
+const maxBatchBytes = 2 << 20
 
-// Apply implements storage.Store. It reads nothing unless garbage collection is behind.
+// Apply implements storage.Store. It writes to the page cache, and slows down if the disk falls behind.
 func (s *Store) Apply(updates []storage.Update) error {
 	byteCount, err := validateSizes(updates)
 	if err != nil {
@@ -29,12 +23,14 @@ func (s *Store) Apply(updates []storage.Update) error {
 		updates, err = s.appendBatch(updates)
 	}
 	err = s.recordFailure("apply", err)
+	s.recentWrites.addTerm(time.Now(), byteCount)
 	pressure := s.getGarbagePressure()
 	s.writeMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	return s.paceCollection(pressure, byteCount)
+	time.Sleep(s.paceWrites(pressure, byteCount))
+	return nil
 }
 
 func validateSizes(updates []storage.Update) (totalBytes int64, _ error) {
@@ -202,6 +198,7 @@ func (s *Store) accountRecord(index *rangeIndex, removed, added location, versio
 	}
 	if added.isTombstone() {
 		index.latestTombstoneVersion = max(index.latestTombstoneVersion, version)
+		index.lowestNewTombstoneVersion = min(index.lowestNewTombstoneVersion, version)
 	}
 }
 
@@ -218,7 +215,9 @@ func (s *Store) applyHeader(header *updateHeader) {
 		index.tombstoneFloor.Store(header.tombstoneFloor)
 	}
 	if header.purgedVersion != 0 {
-		s.removeTombstones(index, header.purgedVersion)
+		for hash := range index.iteratePages(0) {
+			s.removeTombstones(index, hash, header.purgedVersion)
+		}
 	}
 	if header.state.Applied != (storage.Position{}) {
 		index.state.Applied = header.state.Applied
@@ -241,69 +240,4 @@ func (s *Store) clearRange(rangeID topology.RangeID) {
 	}
 	s.metadataBytes -= int64(updateHeaderBytes + len(index.state.Metadata))
 	s.checkpointSignal.notify()
-}
-
-func (e entry) isTombstoneUpTo(version uint64) bool {
-	return location(e.location).isTombstone() && e.version <= version
-}
-
-func (s *Store) removeTombstones(index *rangeIndex, purgedVersion uint64) {
-	for hash, current := range index.iteratePages(0) {
-		kept := s.entryBuffer[:0]
-		for candidate := range current.iterateEntries() {
-			if candidate.isTombstoneUpTo(purgedVersion) {
-				s.accountRecord(index, location(candidate.location), 0, 0)
-			} else {
-				kept = append(kept, candidate)
-			}
-		}
-		if s.entryBuffer = kept; len(kept) < current.usedCount {
-			index.directory.Load().setPage(hash, newPage(current.depth, kept))
-		}
-	}
-}
-
-// purgeOldTombstones removes tombstones after one to two retention periods.
-func (s *Store) purgeOldTombstones(now time.Time) (err error) {
-	for rangeID := topology.RangeID(0); rangeID < s.getRangeLimit() && err == nil; rangeID++ {
-		if s.getRange(rangeID) != nil {
-			err = s.reviewTombstones(rangeID, now)
-		}
-	}
-	return err
-}
-
-func (s *Store) reviewTombstones(rangeID topology.RangeID, now time.Time) error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	index, retention := s.getRange(rangeID), tombstoneRetention
-	if index == nil || index.tombstoneCount == 0 {
-		return nil
-	}
-	if index.tombstoneCount > 64+index.keyCount.Load()/4 {
-		retention = minTombstoneRetention
-	}
-	if now.Sub(index.sampledAt) < retention {
-		return nil
-	}
-	header := updateHeader{rangeID: rangeID}
-	for _, current := range index.iteratePages(0) {
-		for candidate := range current.iterateEntries() {
-			if candidate.isTombstoneUpTo(index.sampledTombstoneVersion) {
-				header.purgedVersion = max(header.purgedVersion, candidate.version)
-			}
-		}
-	}
-	index.sampledTombstoneVersion, index.sampledAt = index.latestTombstoneVersion, now
-	if header.tombstoneFloor = header.purgedVersion; header.purgedVersion == 0 {
-		return nil
-	}
-	buffer, err := s.prepareAppend()
-	if err == nil {
-		_, err = s.appendRecords(header.appendTo(buffer))
-	}
-	if err == nil {
-		s.applyHeader(&header)
-	}
-	return s.recordFailure("purge tombstones", err) // Before the next Apply, since the log may end in a partial record.
 }

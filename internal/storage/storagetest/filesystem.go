@@ -227,6 +227,11 @@ func (f *FileSystem) Remove(path string) error {
 	return f.runChange("remove", path, func() error { _, err := f.unlinkInode(path); return err })
 }
 
+// GetSpace implements disk.FileSystem, with a constant result.
+func (f *FileSystem) GetSpace(string) (disk.Space, error) {
+	return disk.Space{TotalBytes: 1 << 40, AvailableBytes: 1 << 40}, nil
+}
+
 func (f *FileSystem) unlinkInode(path string) (*inode, error) {
 	node := f.current[path]
 	if node == nil {
@@ -295,8 +300,14 @@ func (f *file) Chmod(fs.FileMode) error { return nil }
 
 func (f *file) Sync() error { return f.SyncData() }
 
+func (f *file) WriteBack(int64, int64) error { return f.runSync("write back", func(*inode) {}) }
+
 func (f *file) SyncData() error {
-	err := f.fileSystem.runChange("sync", f.path, f.requireOpen(func(node *inode) { node.synced = node.getContentAfterSync() }))
+	return f.runSync("sync", func(node *inode) { node.synced = node.getContentAfterSync() })
+}
+
+func (f *file) runSync(operation string, run func(*inode)) error {
+	err := f.fileSystem.runChange(operation, f.path, f.requireOpen(run))
 	if err != nil {
 		_ = f.fileSystem.runLocked("sync", f.path, f.requireOpen((*inode).failUnsyncedSectors)) // It fails only after Close.
 	}

@@ -19,7 +19,8 @@ type options struct {
 	memoryBytes                      int64
 	overwriteCount                   int
 	isZipf                           bool
-	pacedDuration                    time.Duration
+	pacedDuration, pauseDuration     time.Duration
+	writeRate, checkRate             int
 }
 
 func main() {
@@ -31,7 +32,10 @@ func main() {
 	memoryMiB := flag.Int64("memory-mib", 2048, "memory_limit, which is divided as a node divides it")
 	flag.IntVar(&parsed.overwriteCount, "overwrites", 2, "random writes per key after the load")
 	flag.BoolVar(&parsed.isZipf, "zipf", false, "choose written keys by Zipf 1.01 instead of uniformly")
-	flag.DurationVar(&parsed.pacedDuration, "paced", 20*time.Second, "duration of 2,400 writes/s with 1,000 uniform checks/s of three keys")
+	flag.DurationVar(&parsed.pacedDuration, "paced", 20*time.Second, "duration of the load at write-rate and check-rate")
+	flag.IntVar(&parsed.writeRate, "write-rate", 2400, "writes/s of the paced load, at least 100; every Apply takes a hundredth of it")
+	flag.IntVar(&parsed.checkRate, "check-rate", 1000, "checks/s of the paced load, a multiple of 1,000; a check reads three uniform keys")
+	flag.DurationVar(&parsed.pauseDuration, "pause", 0, "pause of the writes in the middle of the paced load, after which they catch up at twice write-rate")
 	flag.Parse()
 	parsed.memoryBytes = *memoryMiB << 20
 	if err := runBenchmark(parsed); err != nil {
@@ -47,6 +51,9 @@ func (o options) openStore() (storage.Store, error) {
 func runBenchmark(parsed options) (err error) {
 	if parsed.keyCount < 1 || parsed.rangeCount < 1 || parsed.valueBytes < 16 {
 		return fmt.Errorf("keys is %d, ranges %d and value-bytes %d, expected at least 1, 1 and 16", parsed.keyCount, parsed.rangeCount, parsed.valueBytes)
+	}
+	if parsed.writeRate < batchesPerSecond || parsed.checkRate < checkGroupsPerSecond {
+		return fmt.Errorf("write-rate is %d and check-rate %d, expected at least %d and %d", parsed.writeRate, parsed.checkRate, batchesPerSecond, checkGroupsPerSecond)
 	}
 	debug.SetMemoryLimit(logstore.GetHeapLimit(parsed.memoryBytes))
 	if parsed.directory, err = os.MkdirTemp(parsed.directory, "storebench-"); err != nil {

@@ -8,21 +8,11 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
-)
-
-const (
-	// batchWriteCount is what a node applies per 10 ms at 2,400 writes/s.
-	batchWriteCount = 24
-	batchInterval   = 10 * time.Millisecond
-	checkInterval   = time.Millisecond
 )
 
 // benchmark writes values that begin with their key's index and their version, and verifies every read.
@@ -41,7 +31,7 @@ func newBenchmark(parsed options) *benchmark {
 	source := rand.NewChaCha8([32]byte{})
 	b := &benchmark{options: parsed, random: rand.New(source), versions: make([]atomic.Uint32, parsed.keyCount)}
 	b.zipf = rand.NewZipf(b.random, 1.01, 1, uint64(parsed.keyCount-1))
-	for range batchWriteCount {
+	for range parsed.writeRate / batchesPerSecond {
 		value := make([]byte, parsed.valueBytes)
 		_, _ = source.Read(value) // It never fails.
 		b.updates = append(b.updates, storage.Update{Writes: []storage.Write{{Record: storage.Record{Value: value, Exists: true}}}})
@@ -101,12 +91,12 @@ func (b *benchmark) readKey(keyIndex int, buffers *readBuffers) (err error) {
 // writeKeys applies writeCount writes as fast as possible.
 func (b *benchmark) writeKeys(name string, writeCount int, chooseKey func() int) error {
 	start, peakRatio, slowest := readUsage(), 0.0, time.Duration(0)
-	for batchIndex := 0; batchIndex*batchWriteCount < writeCount; batchIndex++ {
+	for batchIndex := 0; batchIndex*len(b.updates) < writeCount; batchIndex++ {
 		appliedAt := time.Now()
 		if err := b.applyBatch(chooseKey); err != nil {
 			return err
 		}
-		if slowest = max(slowest, time.Since(appliedAt)); batchIndex%(writeCount/batchWriteCount/50+1) == 0 {
+		if slowest = max(slowest, time.Since(appliedAt)); batchIndex%(writeCount/len(b.updates)/50+1) == 0 {
 			peakRatio = max(peakRatio, b.getDiskRatio())
 		}
 	}
@@ -128,44 +118,6 @@ func (b *benchmark) overwriteKeys() (err error) {
 	for pass := 1; pass <= b.overwriteCount && err == nil; pass++ {
 		err = b.writeKeys(fmt.Sprint("overwrite ", pass), b.keyCount, b.chooseWrittenKey)
 	}
-	return err
-}
-
-// runPacedLoad is an open loop: each check has its own goroutine, and is timed from its scheduled start.
-func (b *benchmark) runPacedLoad() error {
-	latencies := make([]time.Duration, b.pacedDuration/checkInterval)
-	if len(latencies) == 0 {
-		return nil
-	}
-	var group errgroup.Group
-	group.SetLimit(1024)
-	start, startedAt := readUsage(), time.Now()
-	group.Go(func() (err error) {
-		for offset := time.Duration(0); offset < b.pacedDuration && err == nil; offset += batchInterval {
-			time.Sleep(time.Until(startedAt.Add(offset)))
-			err = b.applyBatch(b.chooseWrittenKey)
-		}
-		return err
-	})
-	pool := sync.Pool{New: func() any { return &readBuffers{} }}
-	for index := range latencies {
-		scheduledAt := startedAt.Add(time.Duration(index) * checkInterval)
-		time.Sleep(time.Until(scheduledAt))
-		group.Go(func() (err error) {
-			buffers := pool.Get().(*readBuffers)
-			defer pool.Put(buffers)
-			for range 3 {
-				err = errors.Join(err, b.readKey(rand.IntN(b.keyCount), buffers))
-			}
-			latencies[index] = time.Since(scheduledAt).Round(10 * time.Microsecond)
-			return err
-		})
-	}
-	err, used := group.Wait(), readUsage().subtract(start)
-	slices.Sort(latencies)
-	count := len(latencies)
-	fmt.Printf("paced: check p50 %v, p99 %v, p99.9 %v, %.2f cores, disk/live %.2f\n",
-		latencies[count/2], latencies[count*99/100], latencies[count*999/1000], used.cpuTime.Seconds()/used.wallTime.Seconds(), b.getDiskRatio())
 	return err
 }
 

@@ -1,0 +1,120 @@
+package logstore
+
+import (
+	"math"
+	"time"
+
+	"leasekv/internal/topology"
+)
+
+const (
+	// tombstoneRetention is how far a replica may lag and still catch up from a delta instead of a full copy.
+	tombstoneRetention = time.Hour
+	// minTombstoneRetention applies to a range whose tombstones would otherwise take much of the index.
+	minTombstoneRetention = 50 * time.Second
+)
+
+func (e entry) isTombstoneUpTo(version uint64) bool {
+	return location(e.location).isTombstone() && e.version <= version
+}
+
+// removeTombstones replaces the page of hash by one without the tombstones up to purgedVersion.
+func (s *Store) removeTombstones(index *rangeIndex, hash, purgedVersion uint64) (nextHash uint64) {
+	current, kept := index.getPage(hash), s.entryBuffer[:0]
+	for candidate := range current.iterateEntries() {
+		if candidate.isTombstoneUpTo(purgedVersion) {
+			s.accountRecord(index, location(candidate.location), 0, 0)
+		} else {
+			kept = append(kept, candidate)
+		}
+	}
+	if s.entryBuffer = kept; len(kept) < current.usedCount {
+		index.directory.Load().setPage(hash, newPage(current.depth, kept))
+	}
+	return getNextPageHash(hash, current.depth)
+}
+
+// purgeOldTombstones removes tombstones after one to two retention periods.
+func (s *Store) purgeOldTombstones(now time.Time) (err error) {
+	for rangeID := topology.RangeID(0); rangeID < s.getRangeLimit() && err == nil; rangeID++ {
+		if index := s.getRange(rangeID); index != nil {
+			err = s.purgeTombstonesIfDue(rangeID, index, now)
+		}
+	}
+	return err
+}
+
+// sampleTombstones returns the version up to which tombstones have been retained long enough, or zero.
+func (s *Store) sampleTombstones(index *rangeIndex, now time.Time) (dueVersion uint64) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	retention := tombstoneRetention
+	if index.tombstoneCount > 64+index.keyCount.Load()/4 {
+		retention = minTombstoneRetention
+	}
+	if index.tombstoneCount == 0 || now.Sub(index.sampledAt) < retention {
+		return 0
+	}
+	dueVersion = index.sampledTombstoneVersion
+	index.sampledTombstoneVersion, index.sampledAt, index.lowestNewTombstoneVersion = index.latestTombstoneVersion, now, math.MaxUint64
+	return dueVersion
+}
+
+// purgeTombstonesIfDue holds writeMutex for one page at a time.
+func (s *Store) purgeTombstonesIfDue(rangeID topology.RangeID, index *rangeIndex, now time.Time) error {
+	dueVersion, purgedVersion := s.sampleTombstones(index, now), uint64(0)
+	if dueVersion == 0 {
+		return nil
+	}
+	for _, current := range index.iteratePages(0) {
+		s.writeMutex.Lock()
+		for candidate := range current.iterateEntries() {
+			if candidate.isTombstoneUpTo(dueVersion) {
+				purgedVersion = max(purgedVersion, candidate.version)
+			}
+		}
+		s.writeMutex.Unlock()
+		s.purgeYielder.addWork(minRecordWorkBytes)
+	}
+	if purgedVersion == 0 {
+		return nil
+	}
+	s.purgeMutex.Lock()
+	defer s.purgeMutex.Unlock()
+	if err := s.logPurge(index, updateHeader{rangeID: rangeID, tombstoneFloor: purgedVersion, purgedVersion: purgedVersion}); err != nil {
+		return err
+	}
+	for hash := s.purgePage(rangeID, index, 0, purgedVersion); hash != 0; {
+		s.purgeYielder.addWork(minRecordWorkBytes)
+		hash = s.purgePage(rangeID, index, hash, purgedVersion)
+	}
+	return nil
+}
+
+// logPurge appends header and raises the tombstone floor, unless the range has been cleared.
+func (s *Store) logPurge(index *rangeIndex, header updateHeader) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.getRange(header.rangeID) != index {
+		return nil
+	}
+	buffer, err := s.prepareAppend()
+	if err == nil {
+		_, err = s.appendRecords(header.appendTo(buffer))
+	}
+	if err == nil {
+		s.applyHeader(&updateHeader{rangeID: header.rangeID, tombstoneFloor: header.tombstoneFloor})
+	}
+	return s.recordFailure("purge tombstones", err) // Before the next Apply, since the log may end in a partial record.
+}
+
+// purgePage returns zero at the end of the purge. A purge ends early if a snapshot has added a tombstone up to
+// purgedVersion: replay keeps that one, so its segment must not be collected as garbage.
+func (s *Store) purgePage(rangeID topology.RangeID, index *rangeIndex, hash, purgedVersion uint64) (nextHash uint64) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.getRange(rangeID) != index || index.lowestNewTombstoneVersion <= purgedVersion {
+		return 0
+	}
+	return s.removeTombstones(index, hash, purgedVersion)
+}
