@@ -25,7 +25,7 @@ func TestMutations(t *testing.T) {
 	for _, next := range mutations {
 		t.Run(next.name, func(t *testing.T) {
 			t.Parallel()
-			mutantPath := buildMutant(t, next)
+			mutantPath := buildMutant(t, next, ".")
 			for _, arguments := range [][]string{
 				{"-test.run=^TestScenarios$", "-test.failfast"},
 				{"-test.run=^TestScenarios$"}, // The first failure may be that of a precondition.
@@ -48,7 +48,7 @@ func TestMutations(t *testing.T) {
 }
 
 // buildMutant returns the path of the test binary. An overlay applies the mutation, so no source file changes.
-func buildMutant(t *testing.T, applied mutation) string {
+func buildMutant(t *testing.T, applied mutation, packagePath string) string {
 	sourcePath, err := filepath.Abs(filepath.Join("..", applied.file))
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
@@ -62,7 +62,7 @@ func buildMutant(t *testing.T, applied mutation) string {
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutantPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", overlayPath, "-o", binaryPath)
+	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", overlayPath, "-o", binaryPath, packagePath)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build the mutant: %v\n%s", err, output)
 	}
