@@ -102,6 +102,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock bound of {{ $labels.instance }} is {{ $value | humanizeDuration }}. A read may wait twice that."
+      - alert: LeasekvClockPaused
+        expr: increase(leasekv_clock_pauses_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The machine of {{ $labels.instance }} was suspended or paused. Its log says whether reads may have been stale."
       - alert: LeasekvClockStepped
         expr: increase(leasekv_clock_steps_total[10m]) > 0
         labels: {severity: warning}

@@ -28,6 +28,10 @@ type Options struct {
 	Bound BoundSource
 	// Offset emulates a wall clock that is wrong by this much from the start.
 	Offset time.Duration
+	// DisruptionMarker, if not nil, changes whenever a hypervisor has disrupted the clocks. That counts as a suspend of
+	// unknown length, so the elapsed time gains at least MaxLeaseDuration.
+	DisruptionMarker *atomic.Uint64
+	MaxLeaseDuration time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -42,22 +46,25 @@ type Clock struct {
 	anchor    atomic.Pointer[anchor]
 	stepCount atomic.Uint64
 
+	disruptionMarker *atomic.Uint64
+	disruptionMargin int64
+
 	mutex            sync.Mutex // Serializes refreshes, and guards the fields below.
 	trustedSkew      skewRange  // Without the time in suspend.
 	initialSuspended int64
 	checkedSkew      int64 // The skew at the last check for suspend.
 	suspended        int64 // Since New. It never decreases.
-	suspendMargin    int64 // maxSuspendError for each suspend.
+	suspendMargin    int64 // maxSuspendError for each suspend, and disruptionMargin for each disruption.
 	resumedAt        Instant
 	isStepped        bool
-	wasBounded       bool // The source has vouched for the clock at some time.
 }
 
 // anchor is an immutable checked reading, from which later readings are extrapolated.
 type anchor struct {
-	sample    sample // Taken before reading, so that the time since it is never underestimated.
-	reading   Reading
-	suspended int64 // With its margin.
+	sample           sample // Taken before reading, so that the time since it is never underestimated.
+	reading          Reading
+	suspended        int64  // With its margin.
+	disruptionMarker uint64 // Loaded before sample. Readers load it after theirs.
 	// readDuration is the monotonic time from sample until after reading.
 	readDuration int64
 	// maxWallLead is how much more than the monotonic clock the wall clock may advance without a step.
@@ -74,6 +81,8 @@ func New(options Options) *Clock {
 
 func newClock(options Options, system systemClocks) *Clock {
 	c := &Clock{system: system, bound: options.Bound, logger: cmp.Or(options.Logger, slog.Default())}
+	c.disruptionMarker = cmp.Or(options.DisruptionMarker, new(atomic.Uint64))
+	c.disruptionMargin = int64(max(options.MaxLeaseDuration, maxSuspendError))
 	c.SetOffset(options.Offset)
 	c.initialSuspended = system.readSuspended()
 	_, _, c.trustedSkew = c.measureSkew()
@@ -103,14 +112,11 @@ func (c *Clock) Read() Reading {
 	// The sample is taken last, so that it reveals a suspend that elapsed omits.
 	elapsed, now := Instant(c.system.readRaw()+anchor.suspended), c.readSample()
 	monotonicAge, wallAge := anchor.getAges(now)
-	if monotonicAge >= refreshInterval || isBeyondTolerance(wallAge-monotonicAge) {
+	if monotonicAge >= refreshInterval || isBeyondTolerance(wallAge-monotonicAge) || c.disruptionMarker.Load() != anchor.disruptionMarker {
 		return c.refreshAnchor()
 	}
 	reading := anchor.reading
-	reading.Elapsed, reading.Wall = elapsed, anchor.extrapolateWall(monotonicAge, wallAge)
-	if reading.SystemTime != 0 {
-		reading.SystemTime = now.wall
-	}
+	reading.Elapsed, reading.Wall, reading.SystemTime = elapsed, anchor.extrapolateWall(monotonicAge, wallAge), now.wall
 	return reading
 }
 
@@ -123,10 +129,14 @@ func (c *Clock) ReadFast() Reading {
 	if wallAge-monotonicAge > skewTolerance {
 		maxAge += int64(maxSuspendError)
 	}
+	wall := anchor.extrapolateWall(monotonicAge, wallAge)
+	if c.disruptionMarker.Load() != anchor.disruptionMarker {
+		maxAge, wall = maxAge+c.disruptionMargin, Unbounded
+	}
 	minAge := max(monotonicAge-anchor.readDuration, 0) / 100 * (100 - slewPercent)
 	return Reading{
 		Elapsed: anchor.reading.Elapsed + Instant(maxAge), ElapsedError: time.Duration(maxAge - minAge),
-		ResumedAt: anchor.reading.ResumedAt, Wall: anchor.extrapolateWall(monotonicAge, wallAge),
+		ResumedAt: anchor.reading.ResumedAt, Wall: wall,
 	}
 }
 
@@ -166,15 +176,17 @@ func (c *Clock) measureSkew() (before, after sample, skew skewRange) {
 func (c *Clock) refreshAnchor() Reading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	marker := c.disruptionMarker.Load()
+	isDisrupted := c.checkDisruption(marker)
 	before, after, skew := c.measureSkew()
-	hasResumed := c.checkSuspend(skew)
-	next := &anchor{sample: before, suspended: c.suspended + c.suspendMargin}
+	hasResumed := c.checkSuspend(skew) || isDisrupted
+	next := &anchor{sample: before, suspended: c.suspended + c.suspendMargin, disruptionMarker: marker}
 	elapsed := Instant(c.system.readRaw() + next.suspended)
 	next.readDuration = c.readSample().monotonic - before.monotonic
 	if hasResumed {
 		c.resumedAt = elapsed
 	}
-	next.reading = Reading{Elapsed: elapsed, ResumedAt: c.resumedAt, Wall: Unbounded}
+	next.reading = Reading{Elapsed: elapsed, ResumedAt: c.resumedAt, Wall: Unbounded, SystemTime: after.wall}
 	expected := skewRange{low: c.trustedSkew.low + c.suspended, high: c.trustedSkew.high + c.suspended}
 	bound, isKnown := c.getErrorBound()
 	if c.checkStep(skew, expected, bound, isKnown) {
@@ -184,13 +196,19 @@ func (c *Clock) refreshAnchor() Reading {
 			Latest:   max(after.wall, after.monotonic+expected.high) + bound,
 		}
 		next.maxWallLead = bound + skewTolerance + skew.high - skew.low
-		c.wasBounded = true
-	}
-	if !c.isStepped || !c.wasBounded {
-		next.reading.SystemTime = after.wall
 	}
 	c.anchor.Store(next)
 	return next.reading
+}
+
+// checkDisruption adds disruptionMargin to the elapsed time if marker differs from that of the anchor.
+func (c *Clock) checkDisruption(marker uint64) (isDisrupted bool) {
+	if previous := c.anchor.Load(); previous == nil || previous.disruptionMarker == marker {
+		return false
+	}
+	c.suspendMargin += c.disruptionMargin
+	c.logger.Warn("the hypervisor has disrupted the clocks, as in a live migration; all leases of this node have ended")
+	return true
 }
 
 // checkSuspend updates the time in suspend, and reports whether the machine has resumed since the last check.

@@ -114,11 +114,29 @@ func TestMismeasuredSuspendShortensNoLeaseAndNoWait(t *testing.T) {
 	}
 }
 
-func TestSystemTimeIsWithheldAfterAStepFromTheSource(t *testing.T) {
-	clock, system, _ := newFakeClock(0)
-	require.Equal(t, Interval{system.wall, system.wall}, newClock(Options{}, system).Read().GetOwnTime())
-	clock.SetOffset(time.Hour)
-	require.Equal(t, Unbounded, clock.Read().GetOwnTime())
+func TestExpiryFollowsSystemTimeAfterStep(t *testing.T) {
+	for _, step := range []time.Duration{-time.Second, time.Second, time.Hour} {
+		chrony := startFakeChrony(t, false)
+		chrony.pollReply(buildReply())
+		for _, source := range []BoundSource{nil, StatedBound(testBound), chrony.monitor} {
+			system := newFakeSystem()
+			clock := newClock(Options{Bound: source, Logger: chrony.monitor.logger}, system)
+			require.Equal(t, source != nil, clock.Read().Wall.IsBounded())
+			system.wall += int64(step)
+			for range 2 { // The second reading is extrapolated.
+				reading := clock.Read()
+				var path Path // From the only voter to itself.
+				own := reading.GetOwnTime()
+				path.AddExchange(Exchange{SentAt: reading.Elapsed, ReceivedAt: reading.Elapsed, LatestAtRequest: own.Latest, EarliestAtReply: own.Earliest}, 0)
+				witness := path.GetEstimate(reading, 0)
+				times := witness.GetTimes(&reading)
+				require.False(t, times.Visibility.IsBounded())
+				require.Less(t, times.Expiry.GetWidth(), time.Microsecond)
+				require.InDelta(t, 0, times.Expiry.Earliest-system.wall, float64(time.Microsecond))
+				system.advanceTime(100 * time.Microsecond)
+			}
+		}
+	}
 }
 
 func TestStepIsUnboundedUntilReverted(t *testing.T) {

@@ -29,8 +29,7 @@ type Reading struct {
 	ResumedAt Instant
 	// Wall is what the clock source vouches for.
 	Wall Interval
-	// SystemTime is the wall clock in Unix nanoseconds, with no error bound. It is zero while the clock is known to
-	// have stepped away from its source, and in the result of Source.ReadFast.
+	// SystemTime is the wall clock in Unix nanoseconds, with no error bound. It is zero in the result of Source.ReadFast.
 	SystemTime int64
 }
 

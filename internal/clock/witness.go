@@ -12,6 +12,9 @@ const (
 	// maxWitnessExcess is how much wider than two correct sources side by side the combined interval may be before
 	// scheduling stops. A leader adds the width of its interval to the latency of every write.
 	maxWitnessExcess = 100 * time.Millisecond
+	// maxSymmetricGap is the distance between the source and the symmetric witness above which neither is trusted.
+	// Reads of keys being written then miss their latency target anyway.
+	maxSymmetricGap = 5 * time.Millisecond
 	// maxExpiryWidth bounds how late a relative deadline is set, and the error of a remaining time.
 	maxExpiryWidth = 5 * time.Second
 )
@@ -78,8 +81,8 @@ func selectMedianEnds(votes []Estimate, getInterval func(Estimate) Interval) Int
 
 // Times are the two intervals that a node acts on. Each contains the true time.
 type Times struct {
-	// Visibility contains the intervals of both the source and the witness, so either may be wrong. It is Unbounded
-	// if either is, or if they are far apart.
+	// Visibility contains the intervals of both the source and the witness, so either may be wrong, or both if they
+	// are over maxSymmetricGap apart. It is Unbounded if either is, or if it would be too wide to schedule with.
 	Visibility Interval
 	// Expiry needs no clock source. If it is too wide to compute a deadline from, it has only its Earliest.
 	Expiry Interval
@@ -89,6 +92,10 @@ type Times struct {
 func (e *Estimate) GetTimes(reading *Reading) Times {
 	causal, symmetric := e.getIntervals(reading)
 	combined := reading.Wall.enclose(symmetric)
+	if reading.Wall.intersect(symmetric).GetWidth() < -maxSymmetricGap {
+		// One assumption has failed, and nothing shows that the other one holds.
+		combined = combined.enclose(causal)
+	}
 	times := Times{Visibility: combined, Expiry: combined.intersect(causal)}
 	if ownWidth := reading.Wall.GetWidth(); combined.GetWidth()-ownWidth-ownWidth > maxWitnessExcess {
 		times.Visibility = Unbounded

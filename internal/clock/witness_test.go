@@ -65,8 +65,9 @@ func TestWidthsOfTimes(t *testing.T) {
 		"two missing voters":            {[]Estimate{missingVote, correct, missingVote, correct, correct}, source, 2 * millisecond, 2 * millisecond, 0},
 		"no majority":                   {[]Estimate{missingVote, correct, missingVote}, source, unbounded, unbounded, 0},
 		"no majority that agrees":       {[]Estimate{missingVote, correct, fast}, source, unbounded, unbounded, 0},
-		"slightly wrong source":         {[]Estimate{correct}, buildInterval(-35*millisecond, testBound), 37 * millisecond, 37 * millisecond, -35 * millisecond},
-		"very wrong source":             {[]Estimate{correct}, fast.Symmetric, unbounded, 51 * millisecond, time.Hour},
+		"slightly wrong source":         {[]Estimate{correct}, buildInterval(-6*millisecond, testBound), 8 * millisecond, 8 * millisecond, -6 * millisecond},
+		"disputed source":               {[]Estimate{correct}, buildInterval(-8*millisecond, testBound), 100 * millisecond, 100 * millisecond, -8 * millisecond},
+		"very wrong source":             {[]Estimate{correct}, fast.Symmetric, unbounded, 100 * millisecond, time.Hour},
 		"no source anywhere":            {[]Estimate{withoutSource}, Unbounded, unbounded, 100 * millisecond, 0},
 	} {
 		witness, reading := BuildWitness(test.votes), Reading{Elapsed: 1, Wall: test.source}

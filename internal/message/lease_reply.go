@@ -16,7 +16,7 @@ import (
 // LeaseReply starts a message from a voter node to a holder. Its grant takes effect after the other records (rule R1).
 type LeaseReply struct {
 	Token, Sequence uint64
-	SentAt          clock.Instant
+	SentAt          clock.Instant // The voter's elapsed time, without its suspends.
 	// EchoAt and GrantAt are the SentAt of the latest request received, and of the latest granted.
 	EchoAt, GrantAt clock.Instant
 }

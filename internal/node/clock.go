@@ -2,15 +2,25 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/config"
+	"leasekv/internal/policy"
 	"leasekv/internal/wan"
 )
 
 func (s *server) openClock() (func() error, error) {
 	options := clock.Options{Offset: s.getClockOffset(s.options.Faults), Logger: s.logger}
+	options.MaxLeaseDuration = policy.Timing{Period: s.options.Config.LeasePeriod}.GetMaxGrantDuration()
+	var err error
+	if options.DisruptionMarker, err = clock.MapDisruptionMarker(clock.VMClockPath); err == nil {
+		s.logger.Info("the hypervisor reports live migrations", "device", clock.VMClockPath)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("the vmclock device is unusable, so reads just after a live migration may be stale", "error", err)
+	}
 	var monitor *clock.Monitor
 	switch settings := s.options.Config.Clock; settings.Source {
 	case config.ClockSourceStated:

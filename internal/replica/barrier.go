@@ -27,8 +27,7 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 	if v == nil {
 		return StoreBarrier{}
 	}
-	reading := e.options.Clock.ReadFast()
-	now := e.witness.Load().GetTimes(&reading).Visibility
+	now := e.readVisibilityTime()
 	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex}
 	for _, pending := range v.Entries {
 		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {

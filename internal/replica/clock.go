@@ -31,17 +31,25 @@ type clockState struct {
 	// wasBounded is the state of wall at the last tick, and boundLostAt the last tick at which that became false.
 	wasBounded  bool
 	boundLostAt clock.Instant
+	pauseState
 }
 
 func (e *Engine) readClock() {
-	e.reading = e.options.Clock.Read()
-	e.now = e.reading.Elapsed
+	reading := e.options.Clock.Read()
+	e.recordResume(&reading)
+	e.reading, e.now = reading, reading.Elapsed
 	e.applyWitness()
 }
 
 func (e *Engine) applyWitness() {
 	times := e.witness.Load().GetTimes(&e.reading)
 	e.wall, e.expiryTime = times.Visibility, times.Expiry
+}
+
+// readVisibilityTime is safe for concurrent use. It makes a system call, and is as narrow as e.wall.
+func (e *Engine) readVisibilityTime() clock.Interval {
+	reading := e.options.Clock.Read()
+	return e.witness.Load().GetTimes(&reading).Visibility
 }
 
 // clockRequest is the first half of a clock.Exchange, at the voter. Each of the four steps reads the clock: e.reading
@@ -68,7 +76,8 @@ func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchan
 		return // The peer may no longer be a voter.
 	}
 	p.clockPath.AddExchange(exchange, e.reading.ResumedAt)
-	if !e.expiryTime.IsBounded() {
+	// A new stream cannot reveal a pause, so its grants must not meet a witness from before it.
+	if !e.expiryTime.IsBounded() || p.holderStream.receiveSequence == 1 {
 		e.updateWitness()
 	}
 }

@@ -47,7 +47,7 @@ func (e *Engine) getGrantee(node topology.NodeID, process rangelog.ProcessID) *g
 // slow, half-connected or flapping holder is excluded here, for all ranges at once.
 func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*e.timing.GetRenewalInterval()
-	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.now.Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
+	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.getRunningTime().Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
 		s.responsiveSince = 0
 		return
 	}

@@ -22,6 +22,7 @@ type holderStream struct {
 	deadline                      sendDeadline
 	needsRenewal                  bool
 	voterSentAt                   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
+	pauseDetector                 clock.PauseDetector
 
 	feedOffset uint64 // Confirmed, which reopens the voter's window.
 	// feedCompleteAt is a local time by which the voter had committed no entry that it has not delivered.
@@ -123,6 +124,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 	if s == nil || s.token != reply.Token {
 		return
 	}
+	e.detectPause(p, reply)
 	s.receiveSequence++
 	if reply.Sequence != s.receiveSequence {
 		e.reopenHolderStream(p)

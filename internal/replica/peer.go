@@ -175,6 +175,8 @@ func (e *Engine) receiveLeaseMessage(from *peer, d *message.Decoder) {
 		e.receiveLeaseReply(from, d.ReadLeaseReply(), d)
 	case message.StreamResetKind:
 		if from.holderStream != nil && from.holderStream.token == d.ReadNumber() {
+			// A voter closes the stream of a silent holder, so its grants may be older than the elapsed clock shows.
+			e.leaseGroups.DiscardGrants(&from.ReplyTimes, e.now)
 			e.reopenHolderStream(from)
 		}
 	default:

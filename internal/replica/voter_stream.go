@@ -239,7 +239,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	}
 	s.sendSequence++
 	e.keepConnected(p, s.sendSequence, transport.RequestChannel, transport.FeedChannel)
-	payload := message.LeaseReply{Token: s.token, Sequence: s.sendSequence, SentAt: e.now, EchoAt: s.echoAt, GrantAt: s.grantAt}.AppendTo(e.getLeaseBuffer(p))
+	payload := message.LeaseReply{Token: s.token, Sequence: s.sendSequence, SentAt: e.getRunningTime(), EchoAt: s.echoAt, GrantAt: s.grantAt}.AppendTo(e.getLeaseBuffer(p))
 	if s.needsReport {
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.followerCount),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/policy"
 	"leasekv/internal/topology"
 )
 
@@ -110,12 +111,21 @@ func (s *simulation) injectWrongSource(target *node, duration time.Duration) {
 	}
 }
 
-// suspendNode pauses the process, whose elapsed clock then measures the pause as too long, as clock.Clock may.
+// clockPauseState is the part of a process that tracks the pauses of its machine.
+type clockPauseState struct {
+	clockPauseCount uint64
+	isProbeDisabled bool
+}
+
+// suspendNode pauses the process. As with clock.Clock, its elapsed clock then measures a suspend as too long, and a
+// live migration as no less than the longest lease.
 func (s *simulation) suspendNode(target *node, duration time.Duration) {
-	s.suspendProcess(target.process, duration, s.drawDuration(0, 4*time.Second))
+	minExcess := min(policy.Timing{Period: s.leasePeriod}.GetMaxGrantDuration()-duration, 0)
+	s.suspendProcess(target.process, duration, s.drawDuration(chooseValue(target.process.isPaused, 0, minExcess), 4*time.Second))
 }
 
 func (s *simulation) suspendProcess(p *process, duration, excess time.Duration) {
+	p.clockPauseCount++
 	s.schedule(duration, func() {
 		p.clockOrigin += excess
 		p.resumedAt = p.Read().Elapsed

@@ -152,6 +152,14 @@ var clockScenarios = []scenario{
 		s.repeatWrites(1, 2*time.Second)
 		s.requireClockOffset(4, 15*time.Millisecond)
 	}},
+	{"disputed-source-and-asymmetric-paths", 3, 1, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.maxAsymmetry = 30 * time.Millisecond
+	}, func(s *simulation) {
+		s.restartWithSourceError(4, -25*time.Millisecond) // Its symmetric witness is 15 ms behind too.
+		s.repeatWrites(1, 3*time.Second)
+		s.requireClockOffset(4, -10*time.Millisecond)
+	}},
 	{"wrong-source-and-stated-asymmetry", 3, 1, func(chosen *settings) {
 		useScheduledWrites(chosen)
 		chosen.statedAsymmetries = map[string]time.Duration{"site-4": 30 * time.Millisecond, "site-2": -20 * time.Millisecond}

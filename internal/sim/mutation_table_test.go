@@ -31,6 +31,12 @@ var mutations = []mutation{
 	{"clock-suspend-ends-wait", "clock/reading.go", "max(since, r.ResumedAt)", "since"},
 	{"clock-suspend-ages-grant", "replica/grant.go", "e.reading.GetMinAge(g.lastGrantAt)", "e.now.Sub(g.lastGrantAt)"},
 	{"clock-suspend-ends-max-wait", "replica/replica.go", "e.reading.GetMinAge(scheduled.SeenAt)", "e.now.Sub(scheduled.SeenAt)"},
+	{"clock-dispute-ignored", "clock/witness.go", "combined = combined.enclose(causal)", ""},
+	{"clock-lease-survives-pause", "replica/clock_pause.go", "e.leaseGroups.DiscardGrants(&voter.ReplyTimes, e.now)", "_ = voter"},
+	{"clock-witness-survives-pause", "replica/clock_pause.go", "e.updateWitness()", ""},
+	{"clock-witness-survives-new-stream", "replica/clock.go", " || p.holderStream.receiveSequence == 1", ""},
+	{"clock-grant-survives-stream-reset", "replica/peer.go", "e.leaseGroups.DiscardGrants(&from.ReplyTimes, e.now)", ""},
+	{"clock-suspend-in-running-time", "replica/clock_pause.go", "e.now.Add(-e.suspendedTime)", "e.now"},
 	{"clock-witness-survives-suspend", "clock/witness.go", "e.At <= reading.ResumedAt", "e.At == 0"},
 
 	{"r2-grant-from-receipt", "core/lease/holder.go", "p.grantAt = grantAt", "p.grantAt = now"},

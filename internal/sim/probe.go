@@ -71,7 +71,7 @@ func (s *simulation) recordShownVersion(p *process, key *keyHistory, record stor
 // probeReads reads every key at p, paused or not. That finds a stale read that is possible for an instant only,
 // which a client would rarely hit.
 func (s *simulation) probeReads(p *process) {
-	if s.isHistoryIgnored {
+	if s.isHistoryIgnored || p.isProbeDisabled {
 		return
 	}
 	canPreempt := s.canPreempt

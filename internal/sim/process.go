@@ -60,6 +60,7 @@ type process struct {
 	pausedTime time.Duration // The sum of all pauses, the current one included.
 	deferred   []deferredCall
 	pathState
+	clockPauseState
 }
 
 type task struct {
@@ -174,6 +175,9 @@ func (p *process) collectCounters() {
 	if s := p.simulation; counters.RejectedMessageCount+counters.InvalidLogCount > 0 && !s.hasLostWrites {
 		s.failf("false-rejection", "node %d has rejected %d messages and %d stored logs, though no write was lost",
 			p.node.id, counters.RejectedMessageCount, counters.InvalidLogCount)
+	}
+	if counters.ClockPauseCount > p.clockPauseCount {
+		p.simulation.failf("false-pause", "node %d reports %d pauses of its clocks, expected at most %d", p.node.id, counters.ClockPauseCount, p.clockPauseCount)
 	}
 	if counters.DivergenceCount > 0 && p != p.simulation.corruptedProcess {
 		p.simulation.failf("divergence", "node %d reports %d ranges with a wrong digest", p.node.id, counters.DivergenceCount)

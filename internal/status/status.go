@@ -83,6 +83,8 @@ type Counters struct {
 	// DuplicateEntryCount counts the entries that a feed delivered although the log had them.
 	DuplicateEntryCount uint64 `json:"duplicate_entry_count"`
 	DivergenceCount     uint64 `json:"divergence_count"`
+	// ClockPauseCount counts the suspends and hypervisor pauses that the platform reported or a voter's time revealed.
+	ClockPauseCount uint64 `json:"clock_pause_count"`
 	// LostLogCount counts the Raft logs that seemed intact, until another node proved them superseded or old.
 	LostLogCount uint64 `json:"lost_log_count"`
 	// InvalidLogCount counts the stored Raft logs that were inconsistent at the start, and so count as lost.

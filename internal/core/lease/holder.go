@@ -14,7 +14,10 @@ import (
 )
 
 // ReplyTimes are the holder's send times of the latest request that a voter node has answered, and has granted (rule R1).
-type ReplyTimes struct{ EchoAt, grantAt clock.Instant }
+type ReplyTimes struct {
+	EchoAt, grantAt clock.Instant
+	discardedUntil  clock.Instant // Replies to the requests up to this time do not count.
+}
 
 // Cover says whether the grants of one voter node count for one range.
 type Cover struct {
@@ -56,7 +59,9 @@ func (q *Quorum) getMajorityTime(getTime func(*ReplyTimes) clock.Instant) clock.
 	}
 	var times [field.MaxVoterCount]clock.Instant
 	for index, p := range q.peers[:q.peerCount] {
-		times[index] = min(getTime(p), cmp.Or(q.maxTimes[index], clock.Never))
+		if sentAt := min(getTime(p), cmp.Or(q.maxTimes[index], clock.Never)); sentAt > p.discardedUntil {
+			times[index] = sentAt
+		}
 	}
 	slices.Sort(times[:q.peerCount])
 	return times[q.peerCount-q.requiredCount]
@@ -74,9 +79,11 @@ func (g *Group) updateExpiry(now clock.Instant) {
 	if !g.IsValid(now) {
 		g.ValidSince = now
 	}
+	var expiresAt clock.Instant
 	if grantAt := g.getMajorityTime(func(p *ReplyTimes) clock.Instant { return p.grantAt }); grantAt != 0 {
-		g.expiresAt.Store(int64(grantAt.Add(g.grantDuration)))
+		expiresAt = grantAt.Add(g.grantDuration)
 	}
+	g.expiresAt.Store(int64(expiresAt))
 }
 
 func (g *Group) IsValid(now clock.Instant) bool {
@@ -164,5 +171,13 @@ func (groups Groups) RecordGrant(p *ReplyTimes, grantAt, now clock.Instant) {
 		for _, group := range groups {
 			group.updateExpiry(now)
 		}
+	}
+}
+
+// DiscardGrants makes the voter's grants count only for requests after now, so those in flight do not either.
+func (groups Groups) DiscardGrants(p *ReplyTimes, now clock.Instant) {
+	p.discardedUntil = now
+	for _, group := range groups {
+		group.updateExpiry(now)
 	}
 }

@@ -146,3 +146,16 @@ func TestReadWaitsOnlyForItsKeysNearTheirVisibility(t *testing.T) {
 	v.ReleasedIndex = 10
 	require.Equal(t, position, findBlocker("a", 0, 1))
 }
+
+func TestDiscardGrantsIncludesThoseInFlight(t *testing.T) {
+	voter, groups := &ReplyTimes{grantAt: 10 * second}, Groups{}
+	q := Quorum{peerCount: 1, requiredCount: 1, grantDuration: 5 * time.Second}
+	q.peers[0] = voter
+	group := groups.MoveRange(nil, q, 0)
+	groups.DiscardGrants(voter, 12*second)
+	requireExpiry(t, 0, group, "received grant")
+	groups.RecordGrant(voter, 11*second, 13*second)
+	requireExpiry(t, 0, group, "grant in flight")
+	groups.RecordGrant(voter, 13*second, 14*second)
+	requireExpiry(t, 18*second, group, "later request")
+}

@@ -1,0 +1,31 @@
+package clock
+
+import "time"
+
+// timestampError covers the rounding of the instants in lease messages to milliseconds.
+const timestampError = 2 * time.Millisecond
+
+// PauseDetector compares the local elapsed clock with that of one voter process. It reveals a pause in which the
+// local clocks stood still, if that was longer than the round trip. The zero value has no reference yet.
+type PauseDetector struct {
+	// The voter's clock was at most voterTime when the local one was at localTime.
+	localTime, voterTime Instant
+}
+
+// CheckReply reports whether the voter's clock has advanced further than any delay and MaxDrift explain. The voter sent
+// the reply at its time sentAt, after it had received the request of the local time echoAt.
+func (d *PauseDetector) CheckReply(now *Reading, echoAt, sentAt Instant) (hasPaused bool) {
+	hasReference := d.localTime > now.ResumedAt
+	if hasReference && sentAt > d.getMaxVoterTime(now.Elapsed).Add(timestampError) {
+		return true
+	}
+	if !hasReference || echoAt > d.localTime && sentAt < d.getMaxVoterTime(echoAt) {
+		d.localTime, d.voterTime = echoAt, sentAt
+	}
+	return false
+}
+
+func (d *PauseDetector) getMaxVoterTime(localTime Instant) Instant {
+	age := localTime.Sub(d.localTime)
+	return d.voterTime.Add(age + 2*causalTolerance.getMaxError(age))
+}
