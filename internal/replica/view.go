@@ -95,7 +95,11 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	if len(v.Entries) > 0 || len(v.Intents) > 0 {
 		hashes, visibleIndex = rangelog.AppendKeyHashes(hashes, keys), v.GetVisibleIndex(times.Visibility)
 		if v.FindBlocker(hashes, visibleIndex, times.Visibility).Index != 0 {
-			return now, false
+			// ReadFast widens the witness by its ElapsedError, which must not be what makes a read wait.
+			exactTime := e.readVisibilityTime()
+			if visibleIndex = v.GetVisibleIndex(exactTime); v.FindBlocker(hashes, visibleIndex, exactTime).Index != 0 {
+				return now, false
+			}
 		}
 	}
 	return now, r.loadRecords(v, visibleIndex, keys, hashes, records, buffer) && finishRecords(records[:len(keys)], visibleIndex, now)
