@@ -80,6 +80,8 @@ func NewHandler(node Node, routes ...Route) http.Handler {
 // CheckReady returns the reason why a node should not receive clients, or nil.
 func CheckReady(node status.Node) error {
 	switch {
+	case node.IsRemoved:
+		return errors.New("removed from the cluster")
 	case node.IsDraining:
 		return errors.New("draining")
 	case node.ClusterID == "":

@@ -22,7 +22,7 @@ func (s *server) GetStatus() status.Node {
 		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: topology.FormatID(uint64(s.engine.GetProcessID())),
 		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
 		MinWireVersion: int(traffic.SupportedVersions.Min), MaxWireVersion: int(traffic.SupportedVersions.Max),
-		LowestPeerWireVersion: int(traffic.LowestVersionInUse), IsFaultInjectionEnabled: s.emulator != nil,
+		LowestPeerWireVersion: int(traffic.LowestVersionInUse), IsFaultInjectionEnabled: s.emulator != nil, IsRemoved: s.isRemoved.Load(),
 		Resources: status.Resources{
 			WANSentBytes: traffic.WANSentBytes, WANReceivedBytes: traffic.WANReceivedBytes,
 			SiteSentBytes: traffic.SiteSentBytes, SiteReceivedBytes: traffic.SiteReceivedBytes, PeerConnections: traffic.PeerConnections,
@@ -34,6 +34,7 @@ func (s *server) GetStatus() status.Node {
 		result.CertificateExpirySeconds = s.credentials.GetExpiry().Unix()
 	}
 	s.callEngine(func() { result.Protocol = s.engine.GetStatus() })
+	result.IsReady = result.IsReady && !result.IsRemoved
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount
 	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount

@@ -9,13 +9,18 @@ import (
 
 // ReadLocal implements resp.Backend.
 func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	if s.isRemoved.Load() {
+		return clock.Interval{}, false
+	}
 	return s.engine.ReadLocal(slot, keys, records, buffer)
 }
 
 // Submit implements resp.Backend.
 func (s *server) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
 	done = s.latencies.timeRequest(request, done)
-	if !s.IsReady() {
+	if s.isRemoved.Load() {
+		done(command.EncodeClusterDown("this node has been removed from the cluster"), false)
+	} else if !s.IsReady() {
 		done(command.EncodeLoading("this node has not joined a cluster; run leasekv bootstrap for a new one"), false)
 	} else if !s.callEngine(func() { s.engine.Submit(request, done) }) {
 		done(command.EncodeTryAgain("this node is stopping"), false)

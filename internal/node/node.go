@@ -69,6 +69,7 @@ type server struct {
 	adminRoutes []admin.Route
 	latencies   latencyRecorders
 
+	isRemoved    atomic.Bool
 	hadClusterID bool // When this process started.
 	slotMap      atomic.Pointer[resp.SlotMap]
 }
@@ -101,7 +102,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}()
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine,
-		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
+		s.startMembership, s.startRemovalChecks, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if errors.Is(err, storage.ErrForeign) || errors.Is(err, storage.ErrCorrupt) {
@@ -191,10 +192,7 @@ func (s *server) selectCluster() (*topology.Cluster, error) {
 	if isEdited {
 		s.logger.Warn("ignoring edited sites and nodes in the configuration file; use the node and site commands", "version", cluster.Version)
 	}
-	if cluster.GetNode(s.self.ID) == nil {
-		return nil, fmt.Errorf("node %s has been removed from the cluster, as of version %d", s.self.Name, cluster.Version)
-	}
-	return cluster, nil
+	return cluster, s.checkMembership(cluster)
 }
 
 func (s *server) getFileSystem() disk.FileSystem {

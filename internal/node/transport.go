@@ -13,6 +13,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: map[string]string{"lease_period": s.options.Config.LeasePeriod.String()}, Logger: s.logger,
+		ReportRemoval:     s.stopAfterRemoval,
 		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
 	}
 	if s.options.Emulation != nil {

@@ -18,6 +18,8 @@ type Node struct {
 	MaxWireVersion int `json:"max_wire_version"`
 	// LowestPeerWireVersion is the lowest version that a connection of the node uses, or zero without connections.
 	LowestPeerWireVersion int `json:"lowest_peer_wire_version"`
+	// IsRemoved is set once a peer has proved that the node is no longer a member.
+	IsRemoved bool `json:"is_removed"`
 	// IsFaultInjectionEnabled is set if the node runs with --emulate-wan.
 	IsFaultInjectionEnabled bool `json:"is_fault_injection_enabled"`
 	// CertificateExpirySeconds is a Unix time, or zero without TLS.

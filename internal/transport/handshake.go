@@ -30,6 +30,7 @@ func isDisconnection(err error) bool {
 func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) handshake {
 	var nonce [16]byte
 	rand.Read(nonce[:])
+	members := t.membership.Load()
 	return handshake{
 		handshakeHeader: handshakeHeader{
 			Nonce:          nonce,
@@ -39,11 +40,13 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 			NameDigest:     t.getNameDigest(t.options.NodeID),
 			EndpointDigest: t.getEndpointDigest(receiver),
 			ClusterID:      t.options.GetClusterID(),
-			RangeCount:     t.membership.Load().rangeCount,
+			RangeCount:     members.rangeCount,
+			Incarnation:    t.incarnation,
 			Channel:        channel,
 		},
-		versions: t.versions,
-		settings: t.options.SharedSettings,
+		versions:           t.versions,
+		settings:           t.options.SharedSettings,
+		handshakeExtension: handshakeExtension{rank: members.rank},
 	}
 }
 

@@ -17,7 +17,9 @@ const (
 	handshakeMagic = "LKVP"
 	// firstNegotiatedVersion introduced the version range. Earlier handshakes share only the magic and one version.
 	firstNegotiatedVersion = 6
-	maxHandshakeBodySize   = math.MaxUint16
+	// extensionVersion introduced handshakeExtension, receipts, and the Incarnation of a reply.
+	extensionVersion     = 7
+	maxHandshakeBodySize = math.MaxUint16
 )
 
 // handshakeHeader is the start of a handshake's body, in wire order. It cannot change: a new field follows the settings.
@@ -28,7 +30,7 @@ type handshakeHeader struct {
 	EndpointDigest uint64
 	// NameDigest is the result of getNameDigest for Sender.
 	NameDigest uint64
-	// Incarnation identifies the dialling Transport, and Sequence orders its connections.
+	// Incarnation identifies the sender's Transport, and Sequence orders a dialler's connections.
 	Incarnation, Sequence uint64
 	// Session is zero if the frames follow on the connection, and otherwise the sender's end of a datagram stream.
 	Session    datagram.SessionID
@@ -45,6 +47,18 @@ type handshake struct {
 	versions VersionRange
 	handshakeHeader
 	settings map[string]string
+	handshakeExtension
+}
+
+// handshakeExtension has the fields that follow the settings if the sender supports extensionVersion.
+type handshakeExtension struct {
+	// rank is that of the sender's configuration.
+	rank uint64
+	// refusal is zero except in a reply that does not accept.
+	refusal refusal
+	// stalledSequence, unless zero, is the Sequence of a connection to which the dialler has written stalledByteCount
+	// bytes. The request replaces that connection only if it no longer delivers.
+	stalledSequence, stalledByteCount uint64
 }
 
 func writeHandshake(writer io.Writer, message handshake) error {
@@ -55,6 +69,10 @@ func writeHandshake(writer io.Writer, message handshake) error {
 	body = wire.AppendUvarints(body, uint64(len(message.settings)))
 	for _, name := range slices.Sorted(maps.Keys(message.settings)) {
 		body = wire.AppendBytes(wire.AppendBytes(body, []byte(name)), []byte(message.settings[name]))
+	}
+	if message.versions.Max >= extensionVersion {
+		body = wire.AppendUvarints(body, message.rank, message.stalledSequence, message.stalledByteCount, uint64(message.refusal.code))
+		body = wire.AppendBytes(body, []byte(message.refusal.reason))
 	}
 	if len(body) > maxHandshakeBodySize {
 		return fmt.Errorf("handshake body has %d bytes, expected at most %d", len(body), maxHandshakeBodySize)
@@ -111,7 +129,7 @@ func readHandshakeEnvelope(reader io.Reader) (versions VersionRange, body []byte
 	return VersionRange{prefix.MinVersion, suffix.MaxVersion}, body, err
 }
 
-// decodeBody ignores the bytes after the settings, which are the fields of later versions.
+// decodeBody ignores the bytes after the known fields, which are the fields of later versions.
 func (h *handshake) decodeBody(body []byte) error {
 	headerSize, err := binary.Decode(body, binary.LittleEndian, &h.handshakeHeader)
 	if err != nil {
@@ -125,6 +143,10 @@ func (h *handshake) decodeBody(body []byte) error {
 	for range reader.ReadCount() {
 		name := string(reader.ReadBytes())
 		h.settings[name] = string(reader.ReadBytes())
+	}
+	if h.versions.Max >= extensionVersion {
+		h.rank, h.stalledSequence, h.stalledByteCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+		h.refusal = refusal{refusalCode(reader.ReadUvarint()), string(reader.ReadBytes())}
 	}
 	return reader.GetError()
 }

@@ -137,7 +137,8 @@ func TestClusterIDOfAnotherDeploymentIsNotAdopted(t *testing.T) {
 
 func FuzzReadHandshake(f *testing.F) {
 	var seed bytes.Buffer
-	require.NoError(f, writeHandshake(&seed, handshake{testVersions, handshakeHeader{Sender: 1, Channel: FeedChannel}, map[string]string{"lease_period": "2s"}}))
+	require.NoError(f, writeHandshake(&seed, handshake{testVersions, handshakeHeader{Sender: 1, Channel: FeedChannel}, map[string]string{"lease_period": "2s"},
+		handshakeExtension{rank: 1, refusal: refusal{notMemberCode, "reason"}}}))
 	f.Add(seed.Bytes())
 	f.Add([]byte("LKVP\x01\x00"))
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -142,6 +142,6 @@ func (t *Transport) receiveRequest(socket *stream) (handshake, *peer, *route) {
 		limiter = &peer.refusalLog
 	}
 	t.logRefusal(limiter, address, err)
-	_ = writeHandshake(socket, t.newHandshake(request.Sender, request.Channel)) // The connection ends either way.
+	_ = writeHandshake(socket, t.newRefusal(request, err)) // The connection ends either way.
 	return request, nil, nil
 }

@@ -13,6 +13,8 @@ import (
 // membership is an immutable view of the cluster. Its rangeCount is zero before the first SetCluster.
 type membership struct {
 	rangeCount uint32
+	rank       uint64
+	nodes      map[topology.NodeID]topology.Node
 	// peers keeps removed nodes too, so that one node never has two sets of links and slots.
 	peers map[topology.NodeID]*peer
 }
@@ -44,6 +46,11 @@ type endpoint struct {
 	isLocalSite         bool
 }
 
+func (m *membership) hasNode(id topology.NodeID) bool {
+	_, isMember := m.nodes[id]
+	return isMember
+}
+
 func (m *membership) getRoute(id topology.NodeID) *route {
 	if peer := m.peers[id]; peer != nil {
 		return peer.route.Load()
@@ -56,8 +63,8 @@ func (m *membership) getRoute(id topology.NodeID) *route {
 func (t *Transport) SetCluster(cluster *topology.Cluster) {
 	t.membershipMutex.Lock()
 	defer t.membershipMutex.Unlock()
-	next := &membership{rangeCount: uint32(cluster.RangeCount), peers: maps.Clone(t.membership.Load().peers)}
 	nodes := make(map[topology.NodeID]topology.Node, len(cluster.Nodes))
+	next := &membership{rangeCount: uint32(cluster.RangeCount), rank: cluster.GetID().Rank, nodes: nodes, peers: maps.Clone(t.membership.Load().peers)}
 	for _, node := range cluster.Nodes {
 		nodes[node.ID] = node
 		if next.peers[node.ID] == nil {

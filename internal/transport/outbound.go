@@ -14,7 +14,7 @@ import (
 // maintainConnection connects and writes until the link has neither a connection nor messages.
 // It opens a connection only after it has stopped writing to the previous one.
 func (l *link) maintainConnection() {
-	for l.continueIfQueued() {
+	for isNeeded := true; isNeeded; isNeeded = l.continueIfQueued() {
 		nextAttempt := time.After(peersocket.RedialInterval)
 		if route := l.peer.route.Load(); route != nil {
 			l.runConnection(route)
@@ -67,7 +67,7 @@ func (l *link) runConnection(route *route) {
 func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply handshake, err error) {
 	t := l.transport
 	request = t.newHandshake(l.peer.id, l.channel)
-	request.Incarnation, request.Sequence = t.incarnation, t.connectionSequence.Add(1)
+	request.Sequence = t.connectionSequence.Add(1)
 	if l.usesDatagrams(route) {
 		request.Session = t.newSessionID()
 	}
@@ -95,6 +95,7 @@ func (l *link) checkReply(request, reply handshake, socket *stream, route *route
 	if reply.Sender != l.peer.id {
 		return fmt.Errorf("peer address belongs to node %d, expected node %d", reply.Sender, l.peer.id)
 	}
+	l.transport.detectRemoval(reply, socket, route)
 	if reply.IsAccepted == 0 && l.transport.options.GetClusterID() == 0 {
 		reply.ClusterID = 0 // A refusal must not cause an adoption.
 	}
@@ -106,6 +107,8 @@ func (l *link) checkReply(request, reply handshake, socket *stream, route *route
 		return nil
 	case request.ClusterID == 0 || reply.ClusterID == 0:
 		return errNotReady
+	case reply.refusal.code != 0:
+		return fmt.Errorf("%s answers: %w", route.name, reply.refusal)
 	default:
 		return errors.New("peer refused the connection; its log has the reason")
 	}

@@ -32,6 +32,8 @@ type Options struct {
 	AdoptClusterID func(clusterID uint64) error
 	// ReportUnknownNode is optionally called for each refused node that has this cluster's ID and is not a member.
 	ReportUnknownNode func(id topology.NodeID)
+	// ReportRemoval is optionally called for each refusal which proves that this node is no longer a member.
+	ReportRemoval func(Removal)
 	// SharedSettings optionally holds, by name, the settings that must be equal on all nodes. Two nodes that have
 	// different values for one name refuse each other and log both values.
 	SharedSettings map[string]string

@@ -71,7 +71,7 @@ func TestHandshakeOfVersion6(t *testing.T) {
 	expected := handshake{VersionRange{6, 6}, handshakeHeader{
 		Sender: 1, Receiver: 2, DeploymentID: 3, ClusterID: 4, EndpointDigest: 5, NameDigest: 6, Incarnation: 7, Sequence: 8,
 		Session: 9, Nonce: [16]byte{10}, RangeCount: 11, Channel: FeedChannel, IsAccepted: 1,
-	}, map[string]string{"lease_period": "2s"}}
+	}, map[string]string{"lease_period": "2s"}, handshakeExtension{}}
 	var written bytes.Buffer
 	require.NoError(t, writeHandshake(&written, expected))
 	require.Equal(t, encoded, written.Bytes())

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// removalFileName is the file in the data directory that holds a transport.Removal.
+const removalFileName = "removed"
+
+// stopAfterRemoval makes the node refuse commands and peers. The process stays, so that its replies name the cause.
+func (s *server) stopAfterRemoval(removal transport.Removal) {
+	if s.isRemoved.Swap(true) {
+		return
+	}
+	s.logger.Error("this node has been removed from the cluster, and serves no more commands", "peer", removal.PeerName)
+	go func() { _ = s.transport.Close() }() // It waits for this call.
+	content, err := json.Marshal(removal)
+	if err == nil {
+		err = disk.ReplaceFile(disk.OS{}, s.directory.GetPath(removalFileName), content, disk.PrivateFileMode)
+	}
+	if err != nil {
+		s.Fail(fmt.Errorf("record its removal from the cluster: %w", err))
+	}
+}
+
+// checkMembership returns an error unless cluster has this node, and is newer than any recorded removal.
+func (s *server) checkMembership(cluster *topology.Cluster) error {
+	if cluster.GetNode(s.self.ID) == nil {
+		return fmt.Errorf("node %s has been removed from the cluster, as of version %d", s.self.Name, cluster.Version)
+	}
+	var removal transport.Removal
+	content, err := os.ReadFile(s.directory.GetPath(removalFileName))
+	if err == nil {
+		err = json.Unmarshal(content, &removal)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return fmt.Errorf("file %q: %w", removalFileName, err)
+	case removal.Rank >= cluster.GetID().Rank:
+		return fmt.Errorf("node %s has been removed from the cluster, as %s reported; add it as a new node with an empty data directory",
+			s.self.Name, removal.PeerName)
+	}
+	return nil
+}
+
+// startRemovalChecks keeps a voter connected to the holders of its ranges. It otherwise only answers them, so voters
+// that were all removed together would meet no refusal.
+func (s *server) startRemovalChecks() (func() error, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		var cluster *topology.Cluster
+		var holders map[topology.NodeID]bool
+		for ticks := time.Tick(s.options.Config.LeasePeriod / 2); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			if current := s.GetCluster(); current != cluster && s.directory.GetClusterID() != 0 {
+				cluster, holders = current, findHolders(current, s.self.ID)
+			}
+			for id := range holders {
+				s.transport.ContactPeer(id)
+			}
+		}
+	}()
+	return func() error { cancel(); return nil }, nil
+}
+
+// findHolders returns the other nodes that hold a range of which voterID is a voter.
+func findHolders(cluster *topology.Cluster, voterID topology.NodeID) map[topology.NodeID]bool {
+	holders := map[topology.NodeID]bool{}
+	for rangeID := range topology.RangeID(cluster.RangeCount) {
+		if !slices.Contains(cluster.GetVoters(rangeID), voterID) {
+			continue
+		}
+		for _, site := range cluster.Sites {
+			for _, id := range cluster.GetHolders(site.Name, rangeID) {
+				holders[id] = true
+			}
+		}
+	}
+	delete(holders, voterID)
+	return holders
+}

@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"errors"
+
+	"leasekv/internal/topology"
+)
+
+// maxReasonSize bounds a reason, which may quote the request.
+const maxReasonSize = 512
+
+// refusalCode tells a dialler why the acceptor refused it. An unknown code means the same as incompatibleCode.
+type refusalCode uint64
+
+const (
+	incompatibleCode refusalCode = iota + 1
+	// notMemberCode says that the configuration with the reply's rank lacks the dialler.
+	notMemberCode
+)
+
+// refusal is an error that an acceptor sends to the dialler.
+type refusal struct {
+	code   refusalCode
+	reason string
+}
+
+func (r refusal) Error() string { return r.reason }
+
+// Removal is the proof that this node is not in the newest configuration.
+type Removal struct {
+	// PeerName is the node that has the configuration, whose rank is Rank.
+	PeerName string `json:"peer"`
+	Rank     uint64 `json:"rank"`
+}
+
+// newRefusal returns the reply to a request that failed with cause.
+func (t *Transport) newRefusal(request handshake, cause error) handshake {
+	reply, members, reason := t.newHandshake(request.Sender, request.Channel), t.membership.Load(), cause.Error()
+	// The rank and the code must describe the same configuration.
+	reply.rank, reply.refusal = members.rank, refusal{incompatibleCode, reason[:min(len(reason), maxReasonSize)]}
+	if specific, hasCode := errors.AsType[refusal](cause); hasCode {
+		reply.refusal.code = specific.code
+	} else if !members.hasNode(request.Sender) {
+		reply.refusal.code = notMemberCode
+	}
+	return reply
+}
+
+// detectRemoval calls ReportRemoval if reply is from an authenticated member of this cluster, whose configuration lacks
+// this node and replaces every one of this node's that has it (rule R7). A new node's configuration has the higher rank.
+func (t *Transport) detectRemoval(reply handshake, socket *stream, route *route) {
+	members, self := t.membership.Load(), t.options.NodeID
+	isRemoved := reply.refusal.code == notMemberCode && reply.Receiver == self &&
+		(reply.rank > members.rank || reply.rank == members.rank && !members.hasNode(self))
+	if isRemoved && t.options.ReportRemoval != nil && reply.ClusterID != 0 && reply.ClusterID == t.options.GetClusterID() &&
+		socket.checkCertificate(t.options.TLS, route) == nil {
+		t.options.ReportRemoval(Removal{PeerName: route.name, Rank: reply.rank})
+	}
+}
+
+// ContactPeer makes one connection attempt, unless the peer's LeaseChannel has a connection or is making attempts.
+// A peer closes its connections with a node that it removes, so repeated calls lead to ReportRemoval.
+func (t *Transport) ContactPeer(id topology.NodeID) {
+	if p := t.membership.Load().peers[id]; p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		l := &p.links[LeaseChannel]
+		l.isRunning = l.isRunning || t.startGoroutine(l.maintainConnection)
+	}
+}
