@@ -93,6 +93,7 @@ func (c *initCommand) buildFile() (*config.File, error) {
 	}
 	file := config.NewFile()
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
+	file.SeparatesCopyHosts = true
 	file.DeploymentID = config.GenerateDeploymentID()
 	file.RangeCount, file.Clock.Source = c.RangeCount, c.ClockSource
 	if !c.IsInsecure {

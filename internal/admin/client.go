@@ -106,6 +106,22 @@ func (c *Client) SetFaults(ctx context.Context, faults wan.Faults) error {
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, path string, body any) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := c.openResponse(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	content, err := io.ReadAll(io.LimitReader(response, maxBodyBytes))
+	if err != nil {
+		return nil, fmt.Errorf("%s %s%s: %w", method, c.address, path, err)
+	}
+	return content, nil
+}
+
+// openResponse returns the body of a response with status code 200.
+func (c *Client) openResponse(ctx context.Context, method, path string, body any) (io.ReadCloser, error) {
 	var encoded bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
@@ -127,20 +143,17 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 		request.SetBasicAuth(c.access.UserName, c.access.Password)
 	}
 	// The transport ignores proxy variables, and keeps no idle connection that a node restart could invalidate.
-	httpClient := http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.access.TLSConfig}}
+	httpClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.access.TLSConfig}}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
-	if err != nil {
-		return nil, fmt.Errorf("%s %s: %w", method, request.URL, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s %s: %w", method, request.URL, &ResponseError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(content))})
-	}
-	return content, nil
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes)) // The status code is the error even without its text.
+	return nil, fmt.Errorf("%s %s: %w", method, request.URL, &ResponseError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(content))})
 }
 
 // CallEach calls call with every element of nodes and its index, with bounded parallelism, and returns the

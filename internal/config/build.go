@@ -153,10 +153,15 @@ func (v *validator) parseAddresses(nodes []NodeEntry, clusterClientPortOffset in
 			listen, listenErr := topology.AddPortOffset(addresses.Client, clusterClientPortOffset)
 			if err := cmp.Or(advertisedErr, listenErr); err != nil {
 				v.errors = append(v.errors, fmt.Errorf("%s: %w", key, err))
-			} else {
+			} else if node.ClusterClientAddress == "" && !node.isClientPortMapped() {
 				claimAddress(key, advertised)
 			}
 			addresses.ClusterClient = listen
+		}
+		if node.ClusterClientAddress != "" {
+			if parse("cluster_client", node.ClusterClientAddress, ""); clusterClientPortOffset == 0 {
+				v.rejectValue("cluster_client_port_offset", "0", fmt.Sprintf("an offset, because node %q has a cluster_client_addr", node.Name))
+			}
 		}
 		listenAddresses[node.Name] = addresses
 	}

@@ -21,6 +21,7 @@ type File struct {
 	DeploymentID            string             `toml:"deployment_id,omitempty" comment:"Random. Nodes and commands with different values refuse each other. Do not edit it or copy it to another cluster."`
 	RangeCount              int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
 	CopiesPerSite           int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
+	SeparatesCopyHosts      bool               `toml:"separate_copy_hosts,omitempty" comment:"The copies of a range in a site start on different hosts. Fixed when the cluster is created."`
 	LeasePeriod             string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
 	MemoryLimit             string             `toml:"memory_limit" comment:"Memory per node."`
 	LeaseTransport          string             `toml:"lease_transport"`
@@ -51,15 +52,16 @@ type SiteEntry struct {
 
 // NodeEntry is one [[nodes]] table. Each listen address defaults to the advertised address.
 type NodeEntry struct {
-	ID                  topology.NodeID `toml:"id"`
-	Name                string          `toml:"name"`
-	Site                string          `toml:"site"`
-	PeerAddress         string          `toml:"peer_addr"`
-	ClientAddress       string          `toml:"client_addr"`
-	AdminAddress        string          `toml:"admin_addr"`
-	PeerListenAddress   string          `toml:"peer_listen_addr,omitempty"`
-	ClientListenAddress string          `toml:"client_listen_addr,omitempty"`
-	AdminListenAddress  string          `toml:"admin_listen_addr,omitempty"`
+	ID                   topology.NodeID `toml:"id"`
+	Name                 string          `toml:"name"`
+	Site                 string          `toml:"site"`
+	PeerAddress          string          `toml:"peer_addr"`
+	ClientAddress        string          `toml:"client_addr"`
+	AdminAddress         string          `toml:"admin_addr"`
+	PeerListenAddress    string          `toml:"peer_listen_addr,omitempty"`
+	ClientListenAddress  string          `toml:"client_listen_addr,omitempty"`
+	AdminListenAddress   string          `toml:"admin_listen_addr,omitempty"`
+	ClusterClientAddress string          `toml:"cluster_client_addr,omitempty"`
 }
 
 // Ports holds the ports of the first node on a host. Further nodes on that host take the following ports.

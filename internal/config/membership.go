@@ -77,7 +77,11 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 			PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress,
 		}
 	}
-	return topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, nodes)
+	cluster, err := topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, nodes)
+	if err != nil || !f.SeparatesCopyHosts {
+		return cluster, err
+	}
+	return cluster.SeparateCopyHosts()
 }
 
 // decodeCluster refuses a file whose members have been edited, because the edit would have no effect.

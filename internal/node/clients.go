@@ -20,7 +20,7 @@ func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
 		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
-		ClusterClientPortOffset: s.options.Config.ClusterClientPortOffset,
+		GetClusterClientAddress: s.options.Config.GetClusterClientAddress,
 	}
 	if s.credentials != nil {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
@@ -47,8 +47,10 @@ func (s *server) serveClients() (func() error, error) {
 		if err := s.listenForClients("cluster client port", addresses.ClusterClient, resp.ClusterClient); err != nil {
 			return nil, err
 		}
-	} else if len(s.GetCluster().GetSiteNodes(s.self.Site)) > 1 {
-		s.logger.Warn("cluster_client_port_offset is 0, so cluster clients list and count each key once per node")
+	}
+	if s.options.Config.GetClusterClientAddress(&s.self) == s.self.ClientAddress && len(s.GetCluster().GetSiteNodes(s.self.Site)) > 1 {
+		s.logger.Warn("the slot map has this node's client port, so cluster clients get no MOVED, and list and count keys repeatedly; " +
+			"set cluster_client_port_offset, and cluster_client_addr behind a port mapping")
 	}
 	if err := s.listenForClients("client port", addresses.Client, resp.StandaloneClient); err != nil {
 		return nil, errors.Join(err, s.drain())
@@ -71,6 +73,7 @@ func (s *server) listenForClients(portName, address string, kind resp.ClientKind
 
 // drain answers the commands in progress, and then waits until no other node depends on this one.
 func (s *server) drain() error {
+	s.announceStop()
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	if err := s.clients.Shutdown(ctx); err != nil {

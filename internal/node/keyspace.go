@@ -15,9 +15,8 @@ import (
 
 // These routes use POST because a user with the monitor role, who may GET anything, must not see keys.
 const (
-	countPath   = "/keyspace/count"
-	scanPath    = "/keyspace/scan"
-	servingPath = "/keyspace/serving"
+	countPath = "/keyspace/count"
+	scanPath  = "/keyspace/scan"
 )
 
 // holderTimeout leaves time to ask a second holder.
@@ -40,8 +39,7 @@ type scanPage struct {
 func (s *server) startKeyspace() {
 	k := keyspace{s}
 	s.keyspace = k
-	s.adminRoutes = append(s.adminRoutes, admin.NewJSONRoute("POST "+countPath, k.countLocalKeys), admin.NewJSONRoute("POST "+scanPath, k.scanLocalKeys),
-		admin.NewJSONRoute("POST "+servingPath, k.checkServedRanges))
+	s.adminRoutes = append(s.adminRoutes, admin.NewJSONRoute("POST "+countPath, k.countLocalKeys), admin.NewJSONRoute("POST "+scanPath, k.scanLocalKeys))
 }
 
 // callHolder runs handle at the first of holders where it succeeds.
@@ -103,33 +101,4 @@ func (k keyspace) listHolders(cluster *topology.Cluster, rangeID topology.RangeI
 	holders := cluster.GetHolders(k.self.Site, rangeID)
 	index := max(slices.Index(holders, k.GetSlotMap().ServingNodes[rangeID]), 0)
 	return slices.Concat(holders[index:], holders[:index])
-}
-
-// CheckSubstitutes implements resp.Keyspace.
-func (k keyspace) CheckSubstitutes(ctx context.Context, slotMap *resp.SlotMap) error {
-	cluster, rangesByNode := k.GetCluster(), make(map[topology.NodeID][]topology.RangeID)
-	for index, id := range slotMap.ServingNodes {
-		if id != slotMap.Primaries[index] {
-			rangesByNode[id] = append(rangesByNode[id], topology.RangeID(index))
-		}
-	}
-	for id, ranges := range rangesByNode {
-		if cluster.GetNode(id) == nil {
-			return fmt.Errorf("node %d of the slot map has been removed", id)
-		}
-		if _, err := callHolder(ctx, k, cluster, []topology.NodeID{id}, servingPath, ranges, k.checkServedRanges); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (k keyspace) checkServedRanges(_ context.Context, ranges []topology.RangeID) (struct{}, error) {
-	servingNodes := k.GetSlotMap().ServingNodes
-	for _, rangeID := range ranges {
-		if int(rangeID) >= len(servingNodes) || servingNodes[rangeID] != k.self.ID {
-			return struct{}{}, fmt.Errorf("the slot map of node %s does not assign it range %d", k.self.Name, rangeID)
-		}
-	}
-	return struct{}{}, nil
 }

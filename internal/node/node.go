@@ -71,7 +71,7 @@ type server struct {
 
 	isRemoved    atomic.Bool
 	hadClusterID bool // When this process started.
-	slotMap      atomic.Pointer[resp.SlotMap]
+	slotMap      slotMapState
 }
 
 // Run serves until ctx ends, and then stops without stalling the other nodes. It returns earlier, with the

@@ -84,20 +84,3 @@ func (r *replica) addToStatus(result *status.Protocol) {
 		result.LeaderlessRangeCount++
 	}
 }
-
-// MonitorPeers makes ListFailedPeers cover the nodes for the next few lease periods.
-func (e *Engine) MonitorPeers(nodes []topology.NodeID) {
-	for _, id := range nodes {
-		e.watchPeer(id)
-	}
-}
-
-// ListFailedPeers returns the nodes that are known to be unreachable or about to stop.
-func (e *Engine) ListFailedPeers() (failed []topology.NodeID) {
-	for _, p := range e.peerList {
-		if p.holderStream != nil && (!p.isLive || p.health == leaving) {
-			failed = append(failed, p.id)
-		}
-	}
-	return failed
-}

@@ -1,26 +1,28 @@
 package resp
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/slotmap"
 	"leasekv/internal/topology"
 )
 
 // Each site presents itself as a Redis Cluster of primaries. The slot map only saves clients a hop: any node
-// answers for any key, so no reply is ever a redirection. A second copy is listed in place of a failed primary,
-// and not as a replica: node-redis with useReplicas cannot connect if a node has both roles.
+// answers for any key. A second copy is listed in place of an unhealthy primary, and not as a replica: node-redis with
+// useReplicas cannot connect if a node has both roles.
 var clusterSubcommands = subcommands{
 	"SLOTS":   {2, newSiteHandler((*connection).appendClusterSlots)},
 	"SHARDS":  {2, newSiteHandler((*connection).appendClusterShards)},
 	"NODES":   {2, newSiteHandler((*connection).appendClusterNodes)},
 	"INFO":    {2, (*connection).handleClusterInfo},
 	"KEYSLOT": {3, (*connection).handleClusterKeySlot},
+	"ROUTES":  {2, (*connection).handleClusterRoutes},
 	"MYID":    {2, (*connection).handleClusterMyID},
 }
 
@@ -38,6 +40,7 @@ type shard struct {
 // siteView lists every slot exactly once.
 type siteView struct {
 	version uint64
+	epoch   int64
 	shards  []*shard
 	// unassigned holds the local node if it serves no slot. CLUSTER NODES must list it all the same.
 	unassigned []*shard
@@ -47,24 +50,26 @@ func formatNodeID(id topology.NodeID) string { return fmt.Sprintf("%040x", id) }
 
 func newSiteHandler(appendReply func(*connection, siteView)) handler {
 	return func(c *connection, _ [][]byte) error {
-		view, err := c.server.buildSiteView(true)
+		view, err := c.server.buildSiteView()
 		if err == nil {
+			c.recordMapSent(c.server.getTime())
 			appendReply(c, view)
 		}
 		return err
 	}
 }
 
-func (s *Server) buildSiteView(isAdvertised bool) (siteView, error) {
+func (s *Server) buildSiteView() (siteView, error) {
 	cluster := s.backend.GetCluster()
 	if cluster == nil {
 		return siteView{}, command.Error("LOADING the node has not joined a cluster")
 	}
-	view := siteView{version: cluster.Version}
+	scopes := s.scopes.updateScopes(s.getTime())
+	view := siteView{version: cluster.Version, epoch: scopes.epoch}
 	shardsByID := make(map[topology.NodeID]*shard)
 	slotsPerRange := topology.SlotCount / cluster.RangeCount
 	var previous *shard
-	for rangeIndex, id := range s.scopes.updateScopes(time.Now(), isAdvertised).slotMap.ServingNodes {
+	for rangeIndex, id := range scopes.slotMap.ServingNodes {
 		if cluster.GetNode(id) == nil {
 			id = s.options.NodeID
 		}
@@ -82,7 +87,7 @@ func (s *Server) buildSiteView(isAdvertised bool) (siteView, error) {
 		current.intervals[len(current.intervals)-1].last = (rangeIndex+1)*slotsPerRange - 1
 		previous = current
 	}
-	if shardsByID[s.options.NodeID] == nil {
+	if shardsByID[s.options.NodeID] == nil && cluster.GetNode(s.options.NodeID) != nil {
 		local, err := s.newShard(cluster, s.options.NodeID)
 		view.unassigned = []*shard{local}
 		return view, err
@@ -95,7 +100,11 @@ func (s *Server) newShard(cluster *topology.Cluster, id topology.NodeID) (*shard
 	if node == nil {
 		return nil, fmt.Errorf("CLUSTERDOWN node %d is not in version %d of the configuration", id, cluster.Version)
 	}
-	host, portText, err := net.SplitHostPort(node.ClientAddress)
+	address := node.ClientAddress
+	if s.options.GetClusterClientAddress != nil {
+		address = s.options.GetClusterClientAddress(node)
+	}
+	host, portText, err := net.SplitHostPort(address)
 	port := 0
 	if err == nil {
 		port, err = strconv.Atoi(portText)
@@ -103,7 +112,7 @@ func (s *Server) newShard(cluster *topology.Cluster, id topology.NodeID) (*shard
 	if err != nil {
 		return nil, fmt.Errorf("ERR client address of node %s: %w", node.Name, err)
 	}
-	return &shard{id: id, host: host, port: port + s.options.ClusterClientPortOffset}, nil
+	return &shard{id: id, host: host, port: port}, nil
 }
 
 func (c *connection) appendClusterSlots(view siteView) {
@@ -171,7 +180,7 @@ func (c *connection) appendClusterNodes(view siteView) {
 }
 
 func (c *connection) handleClusterInfo([][]byte) error {
-	view, err := c.server.buildSiteView(false)
+	view, err := c.server.buildSiteView()
 	if err != nil {
 		return err
 	}
@@ -181,7 +190,7 @@ func (c *connection) handleClusterInfo([][]byte) error {
 	}
 	text := fmt.Sprintf("cluster_state:%s\ncluster_slots_assigned:%[2]d\ncluster_slots_ok:%[2]d\ncluster_slots_pfail:0\n"+
 		"cluster_slots_fail:0\ncluster_known_nodes:%[3]d\ncluster_size:%[3]d\ncluster_current_epoch:%[4]d\ncluster_my_epoch:%[4]d\n",
-		state, topology.SlotCount, len(view.shards), view.version)
+		state, topology.SlotCount, len(view.shards), view.epoch)
 	c.appendText(strings.ReplaceAll(text, "\n", "\r\n"))
 	return nil
 }
@@ -194,4 +203,17 @@ func (c *connection) handleClusterKeySlot(arguments [][]byte) error {
 func (c *connection) handleClusterMyID([][]byte) error {
 	c.appendBulks(formatNodeID(c.server.options.NodeID))
 	return nil
+}
+
+func (c *connection) handleClusterRoutes([][]byte) error {
+	cluster, slotMap := c.server.backend.GetCluster(), c.server.backend.GetSlotMap()
+	var routes slotmap.Routes
+	if node := cluster.GetNode(c.server.options.NodeID); node != nil {
+		routes = slotmap.Routes{Site: node.Site, CanServe: slotMap.CanServe, Intervals: slotmap.ListRoutes(cluster, node.Site, slotMap.ServingNodes)}
+	}
+	encoded, err := json.Marshal(routes)
+	if err == nil {
+		c.output = command.AppendBulk(c.output, encoded)
+	}
+	return err
 }

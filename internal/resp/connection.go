@@ -62,6 +62,7 @@ type connection struct {
 	receivedAt time.Time
 	session
 	access
+	routing  routingState
 	pipeline pipeline
 }
 
@@ -71,6 +72,7 @@ func newConnection(server *Server, transport net.Conn, id int64) *connection {
 		c.socket.encrypted = tls.Server(&c.socket, server.options.TLSConfig)
 	}
 	c.pipeline.server, c.pipeline.socket = server, &c.socket
+	c.routing.mapTime = server.getTime()
 	c.pipeline.progress.L = &c.pipeline.mutex
 	return c
 }

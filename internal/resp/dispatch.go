@@ -70,6 +70,9 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	if err == nil {
 		err = c.authorizeCommand(spec, arguments)
 	}
+	if err == nil {
+		err = c.redirectCommand(spec, arguments)
+	}
 	switch {
 	case err != nil:
 		c.abortTransaction()

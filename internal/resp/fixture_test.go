@@ -42,14 +42,14 @@ type fakeBackend struct {
 	cluster         *topology.Cluster
 	slotMap         atomic.Pointer[SlotMap]
 	scannedKeyCount atomic.Int64
+	clockOffset     atomic.Int64 // Of Server.getTime, in nanoseconds.
 
-	mutex           sync.RWMutex
-	records         map[string]storage.Record
-	version         uint64
-	isHolding       bool
-	hasNoLease      bool
-	held            []submission
-	substituteError error
+	mutex      sync.RWMutex
+	records    map[string]storage.Record
+	version    uint64
+	isHolding  bool
+	hasNoLease bool
+	held       []submission
 }
 
 var testTime = clock.Interval{Earliest: 1.8e18, Latest: 1.8e18}
@@ -128,11 +128,6 @@ func (b *fakeBackend) ScanKeys(_ context.Context, position uint64, end topology.
 		b.scannedKeyCount.Add(1)
 	}
 	return keys, uint64(end) << storage.ScanPositionBitCount, nil
-}
-
-func (b *fakeBackend) CheckSubstitutes(context.Context, *SlotMap) (err error) {
-	b.update(func() { err = b.substituteError })
-	return err
 }
 
 func (b *fakeBackend) update(change func()) {
@@ -233,6 +228,7 @@ func startSite(t testing.TB, options Options) *testSite {
 		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
 		options.PrefetchKeys = func([][]byte) {}
 		server := NewServer(site.fakeBackend, options)
+		server.getTime = func() time.Time { return time.Now().Add(time.Duration(site.clockOffset.Load())) }
 		site.servers = append(site.servers, server)
 		served := make(chan error, 2)
 		go func() { served <- server.Serve(listener, StandaloneClient) }()

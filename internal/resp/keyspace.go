@@ -35,24 +35,13 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 	return nil
 }
 
-// checkSlotMap returns an error if the nodes in this node's slot map would together omit a range for a cluster client.
-func (c *connection) checkSlotMap(ctx context.Context, keyspace Keyspace, scopes *scopeSet) error {
-	if c.clientKind != ClusterClient {
-		return nil
-	}
-	return keyspace.CheckSubstitutes(ctx, scopes.slotMap)
-}
-
 func (c *connection) handleDatabaseSize([][]byte) error {
-	scopes := c.server.scopes.updateScopes(time.Now(), false)
+	scopes := c.server.scopes.updateScopes(c.server.getTime())
 	selected := scopes.site
 	if c.clientKind == ClusterClient {
 		selected = scopes.served
 	}
 	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
-		if err := c.checkSlotMap(ctx, keyspace, scopes); err != nil {
-			return err
-		}
 		count, err := keyspace.CountKeys(ctx, selected.intervals)
 		if err == nil {
 			c.output = command.AppendInteger(c.output, count)
@@ -65,7 +54,10 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64) (scope, error) {
 	candidates := []scope{scopes.site}
 	if c.clientKind == ClusterClient {
-		candidates = []scope{scopes.extended, scopes.served, scopes.configured, scopes.expired}
+		candidates = []scope{scopes.selectScanScope(c.estimateMapTime()), scopes.configured}
+		for _, other := range scopes.scans { // A pooling client continues on other connections.
+			candidates = append(candidates, other.scope)
+		}
 	}
 	for _, candidate := range candidates {
 		if cursor == 0 || cursor>>bucketBitCount == candidate.tag {
@@ -111,17 +103,12 @@ func (c *connection) handleScan(arguments [][]byte) error {
 }
 
 func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key []byte) bool) error {
-	scopes := c.server.scopes.updateScopes(time.Now(), false)
+	scopes := c.server.scopes.updateScopes(c.server.getTime())
 	selected, err := c.selectScanScope(scopes, cursor)
 	if err != nil {
 		return err
 	}
 	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
-		if cursor == 0 {
-			if err := c.checkSlotMap(ctx, keyspace, scopes); err != nil {
-				return err
-			}
-		}
 		scanner := pageScanner{keyspace: keyspace, rangeCount: len(scopes.slotMap.Primaries), limit: limit}
 		if c.user != nil && !c.user.HasAllKeys() {
 			scanner.isReadable = func(key []byte) bool { return c.user.IsAllowed(key, false) }

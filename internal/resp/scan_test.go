@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -31,6 +30,7 @@ func (b *fakeBackend) addKeys(format string, count int) (keys []string) {
 // newSlotMap gives equal intervals of rangeCount ranges to each element of primaries and of servingNodes.
 func newSlotMap(rangeCount int, primaries, servingNodes []topology.NodeID) *SlotMap {
 	slotMap := new(SlotMap)
+	slotMap.IsClaimed = make([]bool, rangeCount)
 	for index := range rangeCount {
 		slotMap.Primaries = append(slotMap.Primaries, primaries[index*len(primaries)/rangeCount])
 		slotMap.ServingNodes = append(slotMap.ServingNodes, servingNodes[index*len(servingNodes)/rangeCount])
@@ -207,7 +207,8 @@ func TestClusterScanHasNoSilentGapWhenRangesMove(t *testing.T) {
 	site.setSlotMap(newSlotMap(16, nodeIDs{1, 1, 1, 2}, nodeIDs{1, 1, 1, 2}))
 	second.runScript(fmt.Sprintf("SCAN %d => -ERR invalid cursor: it is from another node, or the slot map has changed...", cursor))
 	cursor, page := second.scanOnce(0, 1)
-	site.servers[1].scopes.updateScopes(time.Now().Add(2*staleMapPeriod), false)
+	site.advanceClock(2 * staleMapPeriod)
+	second = site.dialClusterPort(t, 1)
 	require.ElementsMatch(t, keys, slices.Concat(scanned, page, second.scanToEnd(cursor, 7)))
 	require.ElementsMatch(t, keys, append(first.scanToEnd(0, 7), second.scanToEnd(0, 7)...))
 
@@ -227,15 +228,49 @@ func TestClusterScanHasNoSilentGapWhenANodeFailsAndReturns(t *testing.T) {
 	require.ElementsMatch(t, ownKeys, append(page, client.scanToEnd(cursor, 7)...))
 	require.Equal(t, keys, client.scanToEnd(0, 7))
 	site.setSlotMap(original)
-	require.Equal(t, ownKeys, client.scanToEnd(0, 7), "no client has received the map with the substitute")
-
-	site.setSlotMap(withSubstitute)
-	client.runScript("CLUSTER SLOTS => [[:0 :16383...")
-	site.setSlotMap(original)
-	require.Equal(t, keys, client.scanToEnd(0, 7))
+	require.Equal(t, keys, client.scanToEnd(0, 7), "the client may have the map with the substitute from another node")
 	client.runScript(fmt.Sprint("DBSIZE => :", len(ownKeys)))
 
-	site.update(func() { site.substituteError = errors.New("the maps differ") })
-	client.runScript("SCAN 0 => -TRYAGAIN...\nDBSIZE => -TRYAGAIN...")
-	site.dialServer(t, 0).runScript("DBSIZE => :100")
+	site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{2, 2}))
+	site.advanceClock(2 * staleMapPeriod)
+	require.Equal(t, ownKeys, site.dialClusterPort(t, 0).scanToEnd(0, 7), "a replaced primary lists its ranges")
+}
+
+func (s *testSite) advanceClock(duration time.Duration) { s.clockOffset.Add(int64(duration)) }
+
+func TestClusterScanWithAnOldSlotMapOmitsNoKey(t *testing.T) {
+	for _, keepsConnection := range []bool{true, false} {
+		site := startSite(t, Options{})
+		site.setSlotMap(newSlotMap(16, nodeIDs{1}, nodeIDs{1}))
+		keys, client := site.addKeys("key:%d", 100), site.dialClusterPort(t, 0)
+		if client.runScript("PING => +PONG"); !keepsConnection {
+			site.dialServer(t, 0).runScript("CLUSTER SLOTS => [[:0 :16383...")
+		}
+		site.setSlotMap(newSlotMap(16, nodeIDs{1, 1, 2}, nodeIDs{1, 1, 2}))
+		site.advanceClock(time.Hour)
+		site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{1, 2}))
+		if site.advanceClock(time.Hour); !keepsConnection {
+			client = site.dialClusterPort(t, 0)
+		}
+		require.Equal(t, keys, client.scanToEnd(0, 7))
+
+		client.runScript("CLUSTER SLOTS => [[:0 :8191...")
+		require.ElementsMatch(t, keys, append(client.scanToEnd(0, 7), site.dialClusterPort(t, 1).scanToEnd(0, 7)...))
+	}
+}
+
+func TestEpochChangesWithEverySlotMap(t *testing.T) {
+	site := startSite(t, Options{})
+	client, epochs := site.dialClusterPort(t, 0), map[string]bool{}
+	getEpoch := func() string {
+		_, rest, _ := strings.Cut(client.runCommand("CLUSTER INFO"), "cluster_my_epoch:")
+		return strings.Fields(rest)[0]
+	}
+	for index, servingNodes := range []nodeIDs{{1, 2}, {1, 1}, {1, 2}, {2, 2}} {
+		site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, servingNodes))
+		epochs[getEpoch()] = true
+		site.advanceClock(time.Hour)
+		epochs[getEpoch()] = true
+		require.Len(t, epochs, index+1)
+	}
 }

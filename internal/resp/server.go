@@ -24,8 +24,6 @@ type Keyspace interface {
 	// above position and at most the start of the range end. A key's position is its range, followed by its
 	// storage.GetScanPosition.
 	ScanKeys(ctx context.Context, position uint64, end topology.RangeID, limit int) (keys [][]byte, next uint64, err error)
-	// CheckSubstitutes returns an error unless each substitute in slotMap serves those ranges in its own slot map too.
-	CheckSubstitutes(ctx context.Context, slotMap *SlotMap) error
 }
 
 // ClientKind says how the clients of a listener distribute their commands.
@@ -42,8 +40,8 @@ const (
 type Options struct {
 	// NodeID is the local node.
 	NodeID topology.NodeID
-	// ClusterClientPortOffset is added to each node's client port in the slot map.
-	ClusterClientPortOffset int
+	// GetClusterClientAddress returns a node's address in the slot map. If it is nil, that is the client address.
+	GetClusterClientAddress func(*topology.Node) string
 	// Version is the product version that INFO reports.
 	Version string
 	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
@@ -84,6 +82,8 @@ type Server struct {
 	startTime time.Time
 	memory    *memoryBudget
 	scopes    scopeTracker
+	// getTime is the clock of slot map changes and redirections.
+	getTime func() time.Time
 	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
 	connectionGroup sync.WaitGroup
 
@@ -110,6 +110,7 @@ func NewServer(backend Backend, options Options) *Server {
 		options:     options,
 		startTime:   time.Now(),
 		memory:      &memoryBudget{limit: options.MaxTotalMemory},
+		getTime:     time.Now,
 		scopes:      scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections: make(map[*connection]struct{}),
 	}

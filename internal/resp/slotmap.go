@@ -2,33 +2,39 @@ package resp
 
 import (
 	"encoding/binary"
+	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"leasekv/internal/slotmap"
 	"leasekv/internal/topology"
 )
 
-// staleMapPeriod is how long a cluster client may scan with a replaced slot map. go-redis reloads its map every 60 s.
-const staleMapPeriod = 2 * time.Minute
+const (
+	// staleMapPeriod is how much older a client's slot map may be than any sign of that client at this node.
+	staleMapPeriod = 2 * time.Minute
+	// maxClientHostCount bounds scopeTracker.mapSentAt.
+	maxClientHostCount = 1 << 16
+)
 
-// SlotMap assigns the ranges to the nodes of one site. Both slices are indexed by range. It is immutable.
+// SlotMap is a node's view of its site. It is immutable.
 type SlotMap struct {
-	// Primaries has the configured primary holders, or zeros if the site holds no data.
-	Primaries []topology.NodeID
-	// ServingNodes is Primaries with a substitute for each node that has failed.
-	ServingNodes []topology.NodeID
+	slotmap.Assignment
+	// CanServe is clear while the node is stopping, or lacks most of its leases.
+	CanServe bool
 }
 
-// IsEqual reports whether both maps have the same assignments.
+// IsEqual reports whether both maps have the same primaries and serving nodes.
 func (m *SlotMap) IsEqual(other *SlotMap) bool {
 	return m == other || slices.Equal(m.Primaries, other.Primaries) && slices.Equal(m.ServingNodes, other.ServingNodes)
 }
 
 // RangeInterval is the ranges from Start up to, and not including, End.
-type RangeInterval struct{ Start, End topology.RangeID }
+type RangeInterval = slotmap.RangeInterval
 
 // scope is the ranges that one SCAN iteration or DBSIZE covers. It is immutable.
 type scope struct {
@@ -38,24 +44,10 @@ type scope struct {
 	tag uint64
 }
 
-func (m *SlotMap) selectIntervals(isSelected func(rangeIndex int) bool) (intervals []RangeInterval) {
-	for index, primary := range m.Primaries {
-		rangeID, last := topology.RangeID(index), len(intervals)-1
-		switch {
-		case !isSelected(index):
-		case last >= 0 && intervals[last].End == rangeID && m.Primaries[index-1] == primary:
-			intervals[last].End++
-		default:
-			intervals = append(intervals, RangeInterval{rangeID, rangeID + 1})
-		}
-	}
-	return intervals
-}
-
 // buildNodeScope returns a scope for the cluster clients of a node. The tag covers owners, the nodes of all ranges,
 // because during this node's iteration a range may move between two other nodes, to one that the client has scanned.
 func (m *SlotMap) buildNodeScope(id topology.NodeID, owners []topology.NodeID, isSelected func(rangeIndex int) bool) scope {
-	built, hasher := scope{intervals: m.selectIntervals(isSelected)}, xxh3.New()
+	built, hasher := scope{intervals: m.SelectIntervals(isSelected)}, xxh3.New()
 	for _, field := range []any{id, owners, built.intervals} {
 		_ = binary.Write(hasher, binary.LittleEndian, field) // Each field has a fixed size, and a hasher does not fail.
 	}
@@ -63,15 +55,26 @@ func (m *SlotMap) buildNodeScope(id topology.NodeID, owners []topology.NodeID, i
 	return built
 }
 
+// scanScope is the scope of a client whose slot map is not from before oldestMapTime.
+type scanScope struct {
+	scope
+	oldestMapTime time.Time
+}
+
 // scopeSet is what a node enumerates under one slot map. It is immutable.
 type scopeSet struct {
 	slotMap *SlotMap
+	// epoch differs from that of every earlier slot map of this node, also across restarts. valkey-glide scans a node
+	// again if its epoch changed during the iteration.
+	epoch int64
 	// site has every range, configured those of which this node is the primary, and served those that it serves.
 	site, configured, served scope
-	// extended adds to served the ranges that a client with a stale slot map would get from no other node.
-	extended scope
-	// expired is what extended was before staleMapPeriod ended, for the iterations that began then.
-	expired scope
+	// scans is ordered from the smallest scope, for a client with the current map, to the largest, whose oldestMapTime is zero.
+	scans []scanScope
+}
+
+func (s *scopeSet) selectScanScope(mapTime time.Time) scope {
+	return s.scans[slices.IndexFunc(s.scans, func(candidate scanScope) bool { return !mapTime.Before(candidate.oldestMapTime) })].scope
 }
 
 // scopeTracker follows the slot map. Its methods are safe for concurrent use.
@@ -81,59 +84,89 @@ type scopeTracker struct {
 
 	mutex   sync.Mutex
 	current *scopeSet
-	// isAdvertised is set once a client has received current.slotMap.
-	isAdvertised bool
-	// retainedRanges has the ranges of earlier slot maps that belong to the extended scope until retainedUntil.
-	retainedRanges map[int]bool
-	retainedUntil  time.Time
+	// movedAt has, by range, the last change of the slot map after which a client with an earlier map might get the
+	// range from no other node.
+	movedAt map[int]time.Time
+	// mapSentAt has the last time at which each client host got the slot map from this node.
+	mapSentAt map[netip.Addr]time.Time
 }
 
-// updateScopes returns the scopes of the current slot map. isAdvertised says that the caller sends that map to a client.
-func (t *scopeTracker) updateScopes(now time.Time, isAdvertised bool) *scopeSet {
+// updateScopes returns the scopes of the current slot map.
+func (t *scopeTracker) updateScopes(now time.Time) *scopeSet {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch slotMap := t.getSlotMap(); {
-	case t.current == nil:
-		t.buildScopes(slotMap)
-	case !slotMap.IsEqual(t.current.slotMap):
-		t.retainRanges(now)
-		t.buildScopes(slotMap)
-		t.isAdvertised = false
-	case t.retainedRanges != nil && now.After(t.retainedUntil):
-		reduced := *t.current
-		reduced.extended = reduced.served
-		t.current, t.retainedRanges = &reduced, nil
+	if slotMap := t.getSlotMap(); t.current == nil {
+		t.movedAt, t.mapSentAt = make(map[int]time.Time), make(map[netip.Addr]time.Time)
+		t.current = t.buildScopes(slotMap, now.UnixMilli())
+	} else if !slotMap.IsEqual(t.current.slotMap) {
+		t.recordMoves(t.current.slotMap, slotMap, now)
+		t.current = t.buildScopes(slotMap, max(now.UnixMilli(), t.current.epoch+1))
 	}
-	t.isAdvertised = t.isAdvertised || isAdvertised
 	return t.current
 }
 
-// retainRanges keeps the ranges of which this node was the primary, and those whose primary it has hidden from a
-// client. The substitute of that primary may never have seen the failure.
-func (t *scopeTracker) retainRanges(now time.Time) {
-	if t.retainedRanges == nil {
-		t.retainedRanges = make(map[int]bool)
-	}
-	t.retainedUntil = now.Add(staleMapPeriod)
-	previous := t.current.slotMap
-	for index, primary := range previous.Primaries {
-		if primary == t.nodeID || t.isAdvertised && previous.ServingNodes[index] != primary {
-			t.retainedRanges[index] = true
+func (t *scopeTracker) isOwnRange(m *SlotMap, index int) bool {
+	return m.Primaries[index] == t.nodeID || m.ServingNodes[index] == t.nodeID
+}
+
+// recordMoves records the ranges that leave this node, and those that go to a node which previous does not list.
+func (t *scopeTracker) recordMoves(previous, next *SlotMap, now time.Time) {
+	listedNodes := slices.Compact(slices.Clone(previous.ServingNodes))
+	for index, id := range next.ServingNodes {
+		if !t.isOwnRange(next, index) && (t.isOwnRange(previous, index) || !slices.Contains(listedNodes, id)) {
+			t.movedAt[index] = now
 		}
 	}
 }
 
-func (t *scopeTracker) buildScopes(m *SlotMap) {
-	isServed := func(index int) bool { return m.ServingNodes[index] == t.nodeID }
-	t.current = &scopeSet{
-		slotMap:    m,
-		site:       scope{intervals: m.selectIntervals(func(int) bool { return true })},
+func (t *scopeTracker) buildScopes(m *SlotMap, epoch int64) *scopeSet {
+	built := &scopeSet{
+		slotMap: m, epoch: epoch,
+		site:       scope{intervals: m.SelectIntervals(func(int) bool { return true })},
 		configured: m.buildNodeScope(t.nodeID, m.Primaries, func(index int) bool { return m.Primaries[index] == t.nodeID }),
-		served:     m.buildNodeScope(t.nodeID, m.ServingNodes, isServed),
-		extended:   m.buildNodeScope(t.nodeID, m.ServingNodes, func(index int) bool { return isServed(index) || t.retainedRanges[index] }),
+		served:     m.buildNodeScope(t.nodeID, m.ServingNodes, func(index int) bool { return m.ServingNodes[index] == t.nodeID }),
 	}
-	t.current.expired = t.current.extended
+	moveTimes := []time.Time{{}}
+	for _, movedAt := range t.movedAt {
+		if !slices.Contains(moveTimes, movedAt) {
+			moveTimes = append(moveTimes, movedAt)
+		}
+	}
+	slices.SortFunc(moveTimes, time.Time.Compare)
+	for _, mapTime := range slices.Backward(moveTimes) {
+		isListed := func(index int) bool { return t.isOwnRange(m, index) || t.movedAt[index].After(mapTime) }
+		built.scans = append(built.scans, scanScope{m.buildNodeScope(t.nodeID, m.ServingNodes, isListed), mapTime})
+	}
+	return built
 }
 
 // UpdateSlotMap makes the server notice a change of Backend.GetSlotMap. The caller repeats it at short intervals.
-func (s *Server) UpdateSlotMap() { s.scopes.updateScopes(time.Now(), false) }
+func (s *Server) UpdateSlotMap() { s.scopes.updateScopes(s.getTime()) }
+
+func (c *connection) getClientHost() netip.Addr {
+	address, _ := c.socket.RemoteAddr().(*net.TCPAddr)
+	return address.AddrPort().Addr()
+}
+
+// recordMapSent follows a call of updateScopes whose map the client receives.
+func (c *connection) recordMapSent(now time.Time) {
+	t, host := &c.server.scopes, c.getClientHost()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, isKnown := t.mapSentAt[host]; isKnown || len(t.mapSentAt) < maxClientHostCount {
+		t.mapSentAt[host] = now
+	}
+	c.routing.mapTime = now
+}
+
+// estimateMapTime returns a lower bound of the time at which the client loaded its slot map. A client shows no
+// version of its map, so the evidence is the age of its connection and of the last map that its host got here.
+func (c *connection) estimateMapTime() time.Time {
+	t, mapTime := &c.server.scopes, c.routing.mapTime
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if sentAt, isKnown := t.mapSentAt[c.getClientHost()]; isKnown && sentAt.Before(mapTime) {
+		mapTime = sentAt
+	}
+	return mapTime.Add(-staleMapPeriod)
+}

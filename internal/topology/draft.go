@@ -80,11 +80,11 @@ func (d *draft) listHolders(site string) (nodes []NodeID) {
 	return nodes
 }
 
-// placeContiguously gives a site the layout of NewCluster. Moving only the excess of each node would move fewer
+// placeContiguously gives a site the layout of SeparateCopyHosts. Moving only the excess of each node would move fewer
 // ranges, but give a new node a part of every interval, and so peers in proportion to the nodes per site.
 func (d *draft) placeContiguously(site string, nodes []NodeID) {
 	rows := make([][]NodeID, d.base.RangeCount)
-	for _, interval := range placeHolders(len(rows), d.copiesPerSite, nodes) {
+	for _, interval := range placeHolders(len(rows), d.copiesPerSite, nodes, indexHosts(d.nodes)) {
 		for index := int(interval.FirstRange); index < len(rows); index++ {
 			rows[index] = interval.Nodes
 		}

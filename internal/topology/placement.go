@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"slices"
 )
 
@@ -26,7 +27,7 @@ func NewCluster(rangeCount, copiesPerSite int, sites []Site, nodes []Node) (*Clu
 		if len(siteNodes) > rangeCount {
 			return nil, fmt.Errorf("site %q has %d nodes, more than range_count %d", site.Name, len(siteNodes), rangeCount)
 		}
-		cluster.HolderIntervals[site.Name] = placeHolders(rangeCount, copiesPerSite, siteNodes)
+		cluster.HolderIntervals[site.Name] = placeHolders(rangeCount, copiesPerSite, siteNodes, nil)
 	}
 	cluster.VoterIntervals = cluster.placeVoters()
 	if err := cluster.validatePlacement(); err != nil {
@@ -37,14 +38,46 @@ func NewCluster(rangeCount, copiesPerSite int, sites []Site, nodes []Node) (*Clu
 	return cluster, nil
 }
 
-func placeHolders(rangeCount, copiesPerSite int, nodes []NodeID) []HolderInterval {
-	intervals := make([]HolderInterval, len(nodes))
-	for index := range intervals {
-		holders := make([]NodeID, min(copiesPerSite, len(nodes)))
-		for copyIndex := range holders {
-			holders[copyIndex] = nodes[(index+copyIndex)%len(nodes)]
+// SeparateCopyHosts returns the result of NewCluster with the copies of each range on different hosts, as far as each
+// site has hosts. NewCluster itself cannot do that: existing clusters derive their first version from it.
+func (c *Cluster) SeparateCopyHosts() (*Cluster, error) {
+	separated := *c
+	separated.HolderIntervals = make(map[string][]HolderInterval, len(c.Sites))
+	hosts := indexHosts(c.Nodes)
+	for _, site := range c.Sites {
+		separated.HolderIntervals[site.Name] = placeHolders(c.RangeCount, c.CopiesPerSite, c.GetSiteNodes(site.Name), hosts)
+	}
+	return &separated, separated.buildIndexes()
+}
+
+func indexHosts(nodes []Node) map[NodeID]string {
+	hosts := make(map[NodeID]string, len(nodes))
+	for _, node := range nodes {
+		hosts[node.ID], _, _ = net.SplitHostPort(node.PeerAddress)
+	}
+	return hosts
+}
+
+// placeHolders gives each further copy to a node whose host has the fewest copies of the interval; among those, to one
+// with the fewest intervals so far; and among those, to the first after the primary.
+func placeHolders(rangeCount, copiesPerSite int, nodes []NodeID, hosts map[NodeID]string) []HolderInterval {
+	intervals, intervalCounts := make([]HolderInterval, len(nodes)), make(map[NodeID]int)
+	for index, id := range nodes {
+		intervals[index] = HolderInterval{FirstRange: RangeID(index * rangeCount / len(nodes)), Nodes: []NodeID{id}}
+	}
+	for range min(copiesPerSite, len(nodes)) - 1 {
+		for index := range intervals {
+			holders, copyCounts := intervals[index].Nodes, make(map[string]int)
+			for _, id := range holders {
+				copyCounts[hosts[id]]++
+			}
+			candidates := slices.DeleteFunc(slices.Concat(nodes[index:], nodes[:index]), func(id NodeID) bool { return slices.Contains(holders, id) })
+			selected := slices.MinFunc(candidates, func(left, right NodeID) int {
+				return cmp.Or(copyCounts[hosts[left]]-copyCounts[hosts[right]], intervalCounts[left]-intervalCounts[right])
+			})
+			intervals[index].Nodes = slices.Clip(append(holders, selected))
+			intervalCounts[selected]++
 		}
-		intervals[index] = HolderInterval{FirstRange: RangeID(index * rangeCount / len(nodes)), Nodes: holders}
 	}
 	return intervals
 }

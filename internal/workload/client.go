@@ -149,12 +149,15 @@ func (t *routingTable) getOwner(slot topology.Slot) *nodeClient {
 type siteClient struct {
 	client *client
 	table  atomic.Pointer[routingTable]
+	// clientAddresses maps the addresses of the slot map to the client ports, which answer for a failed node without MOVED.
+	clientAddresses map[string]string
 }
 
 func (c *client) connectSite(site Site) (*siteClient, error) {
-	s, table := &siteClient{client: c}, &routingTable{}
+	s, table := &siteClient{client: c, clientAddresses: map[string]string{}}, &routingTable{}
 	for _, node := range site.Nodes {
-		table.nodes = append(table.nodes, c.newNode(cmp.Or(node.ClusterClientAddress, node.ClientAddress)))
+		table.nodes = append(table.nodes, c.newNode(node.ClientAddress))
+		s.clientAddresses[node.ClusterClientAddress] = node.ClientAddress
 	}
 	s.table.Store(table)
 	if err := s.refreshSlots(0); err != nil {
@@ -221,6 +224,7 @@ func (s *siteClient) installSlots(response *respclient.Reply, queriedAddress str
 		}
 		primary := entry.Elements[2].Elements
 		address := net.JoinHostPort(cmp.Or(string(primary[0].Data), defaultHost), strconv.FormatInt(primary[1].Integer, 10))
+		address = cmp.Or(s.clientAddresses[address], address)
 		index := slices.IndexFunc(table.nodes, func(node *nodeClient) bool { return node.address == address })
 		if index < 0 {
 			index, table.nodes = len(table.nodes), append(table.nodes, s.client.newNode(address))

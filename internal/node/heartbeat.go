@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/slotmap"
+	"leasekv/internal/topology"
+)
+
+// The nodes of a site stream heartbeats to each other on the admin port. They bypass the engine, so they neither wait
+// for its lock nor add to its load.
+const (
+	heartbeatPath     = "/site/heartbeats"
+	heartbeatInterval = 400 * time.Millisecond
+	heartbeatTimeout  = 800 * time.Millisecond
+)
+
+type publishedHeartbeat struct {
+	slotmap.Heartbeat
+	replaced chan struct{}
+}
+
+func (s *server) getHeartbeat() (slotmap.Heartbeat, <-chan struct{}) {
+	published := s.slotMap.heartbeat.Load()
+	return published.Heartbeat, published.replaced
+}
+
+// peerMonitor follows the heartbeats of another node of this site.
+type peerMonitor struct {
+	// latest is nil while the node's health is unknown.
+	latest atomic.Pointer[slotmap.Heartbeat]
+	cancel context.CancelFunc
+}
+
+type peerMonitors map[topology.Node]*peerMonitor
+
+var heartbeatOfDownNode = &slotmap.Heartbeat{Health: slotmap.Down}
+
+// collectHeartbeats starts and stops monitors to match cluster, and returns their latest heartbeats.
+func (m peerMonitors) collectHeartbeats(ctx context.Context, s *server, cluster *topology.Cluster) map[topology.NodeID]*slotmap.Heartbeat {
+	for node, monitor := range m {
+		if member := cluster.GetNode(node.ID); member == nil || *member != node {
+			monitor.cancel()
+			delete(m, node)
+		}
+	}
+	heartbeats := make(map[topology.NodeID]*slotmap.Heartbeat)
+	for _, id := range cluster.GetSiteNodes(s.self.Site) {
+		if node := cluster.GetNode(id); id != s.self.ID {
+			if m[*node] == nil {
+				monitorContext, cancel := context.WithCancel(ctx)
+				m[*node] = &peerMonitor{cancel: cancel}
+				go m[*node].followHeartbeats(monitorContext, admin.NewNodeClient(s.credentials, s.options.Config.DeploymentID, node))
+			}
+			heartbeats[id] = m[*node].latest.Load()
+		}
+	}
+	return heartbeats
+}
+
+// followHeartbeats counts the node as down only when a new stream fails too: a pause of this process also ends a stream.
+func (m *peerMonitor) followHeartbeats(ctx context.Context, client *admin.Client) {
+	for ctx.Err() == nil {
+		startedAt, hasReceived := time.Now(), false
+		err := admin.FollowStream(ctx, client, heartbeatPath, heartbeatTimeout, func(heartbeat *slotmap.Heartbeat) {
+			m.latest.Store(heartbeat)
+			hasReceived = true
+		})
+		if admin.IsRefusedByTarget(err) { // The node has an older version, or this node has been removed.
+			m.latest.Store(nil)
+		} else if !hasReceived {
+			m.latest.Store(heartbeatOfDownNode)
+		}
+		time.Sleep(heartbeatInterval - time.Since(startedAt))
+	}
+}

@@ -1,0 +1,89 @@
+package resp
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+)
+
+const (
+	// redirectInterval is the least time between the redirections of two slots on a connection. One makes a client
+	// reload its map, and until then the node answers for the other slots.
+	redirectInterval = 250 * time.Millisecond
+	// redirectPeriod exceeds the time that a client takes to receive a reply, and so to stop sending for a slot.
+	redirectPeriod = 5 * time.Second
+)
+
+// routingState is what a connection shows of its client's slot map.
+type routingState struct {
+	// mapTime is when the connection was opened, or last got the slot map.
+	mapTime time.Time
+	// redirectedAt has the time of the last MOVED of each slot, and lastSlotAddedAt that of the last new slot.
+	redirectedAt    map[topology.Slot]time.Time
+	lastSlotAddedAt time.Time
+}
+
+// redirectCommand returns MOVED if a cluster client should reload its slot map.
+//
+// A client resends a redirected command elsewhere, so the later commands of its pipeline for that slot must not run here.
+func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) error {
+	if c.clientKind != ClusterClient || spec.FirstKey == 0 {
+		return nil
+	}
+	if len(c.routing.redirectedAt) > 0 {
+		if err := c.repeatRedirection(spec, arguments); err != nil {
+			return err
+		}
+	}
+	// Checking only the first command of each batch keeps the cost out of pipelined reads.
+	if len(c.output) > 0 || c.transaction != nil || len(c.watchSet.watches) > 0 || spec.Flags&command.FlagTransaction != 0 {
+		return nil
+	}
+	slot, slotMap := topology.HashSlot(arguments[spec.FirstKey]), c.server.backend.GetSlotMap()
+	rangeID := slot.GetRange(len(slotMap.ServingNodes))
+	if slotMap.ServingNodes[rangeID] == c.server.options.NodeID || !slotMap.IsClaimed[rangeID] {
+		return nil
+	}
+	now := c.server.getTime()
+	if now.Sub(c.routing.lastSlotAddedAt) < redirectInterval {
+		return nil
+	}
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
+		if topology.HashSlot(arguments[index]) != slot {
+			return nil
+		}
+	}
+	if c.routing.lastSlotAddedAt = now; c.routing.redirectedAt == nil {
+		c.routing.redirectedAt = make(map[topology.Slot]time.Time)
+	}
+	return c.redirectSlot(slot, slotMap, now)
+}
+
+func (c *connection) repeatRedirection(spec *command.Spec, arguments [][]byte) error {
+	now := c.server.getTime()
+	if len(c.output) == 0 && !c.pipeline.isBusy.Load() { // Otherwise a MOVED may be unsent.
+		maps.DeleteFunc(c.routing.redirectedAt, func(_ topology.Slot, sentAt time.Time) bool { return now.Sub(sentAt) > redirectPeriod })
+	}
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
+		slot := topology.HashSlot(arguments[index])
+		if _, isRedirected := c.routing.redirectedAt[slot]; isRedirected {
+			return c.redirectSlot(slot, c.server.backend.GetSlotMap(), now)
+		}
+	}
+	return nil
+}
+
+// redirectSlot closes the connection if the slot has returned to this node, so that the client resends on a new one.
+func (c *connection) redirectSlot(slot topology.Slot, slotMap *SlotMap, now time.Time) error {
+	id := slotMap.ServingNodes[slot.GetRange(len(slotMap.ServingNodes))]
+	c.routing.redirectedAt[slot] = now
+	c.isClosing = c.isClosing || id == c.server.options.NodeID
+	target, err := c.server.newShard(c.server.backend.GetCluster(), id)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("MOVED %d %s:%d", slot, target.host, target.port)
+}
