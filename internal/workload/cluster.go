@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
@@ -30,7 +31,10 @@ func NewOptions(configuration *config.Config, network *wan.Topology, profile Pro
 		return &document.Node, err
 	}
 	for _, clusterSite := range cluster.Sites {
-		site := Site{Name: clusterSite.Name}
+		site := Site{Name: clusterSite.Name, GetPrimaryIndex: func(slot topology.Slot) int {
+			holders := cluster.GetHolders(clusterSite.Name, slot.GetRange(cluster.RangeCount))
+			return slices.IndexFunc(cluster.GetSiteNodes(clusterSite.Name), func(id topology.NodeID) bool { return slices.Index(holders, id) == 0 })
+		}}
 		for _, id := range cluster.GetSiteNodes(site.Name) {
 			node := cluster.GetNode(id)
 			clusterClientAddress, err := topology.AddPortOffset(node.ClientAddress, configuration.ClusterClientPortOffset)

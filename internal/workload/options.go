@@ -12,6 +12,7 @@ import (
 
 	"leasekv/internal/security"
 	"leasekv/internal/status"
+	"leasekv/internal/topology"
 )
 
 // Node is one server that the workload sends to.
@@ -34,6 +35,8 @@ type Site struct {
 	FarthestSite string
 	// ProbeAddress is where the Share of the site's first node listens for the freeze probe.
 	ProbeAddress string
+	// GetPrimaryIndex, if not nil, divides the slots among the Shares, by index in Nodes. Unlike the slot map, it ignores health.
+	GetPrimaryIndex func(topology.Slot) int
 }
 
 // Distribution selects how cards are chosen.

@@ -38,21 +38,25 @@ func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
 	table := site.table.Load()
 	g.sites[siteIndex], g.shareSiteIndex, g.shareNode = site, siteIndex, table.nodes[nodeIndex]
 	g.lastWriteID.Store(uint64(g.processIndex) << writeSequenceBits)
-	g.ownedSlots = table.getSlots(nodeIndex)
+	g.ownedSlots = table.getSlots(g.options.Sites[siteIndex], nodeIndex)
 	if len(g.ownedSlots) == 0 {
-		return fmt.Errorf("CLUSTER SLOTS gives no slot to node %s at %s", nodes[nodeIndex].Name, nodes[nodeIndex].ClientAddress)
+		return fmt.Errorf("the placement gives no slot to node %s at %s", nodes[nodeIndex].Name, nodes[nodeIndex].ClientAddress)
 	}
 	if len(nodes) > 1 && nodes[nodeIndex].HeartbeatAddress != "" {
-		g.takeover.slots = table.getSlots((nodeIndex + len(nodes) - 1) % len(nodes))
+		g.takeover.slots = table.getSlots(g.options.Sites[siteIndex], (nodeIndex+len(nodes)-1)%len(nodes))
 		g.takeover.address, g.takeover.nextAddress = nodes[nodeIndex].HeartbeatAddress, nodes[(nodeIndex+1)%len(nodes)].HeartbeatAddress
 	}
 	return nil
 }
 
-func (t *routingTable) getSlots(nodeIndex int) map[topology.Slot]bool {
+func (t *routingTable) getSlots(site Site, nodeIndex int) map[topology.Slot]bool {
 	slots := map[topology.Slot]bool{}
 	for slot := range topology.Slot(topology.SlotCount) {
-		if t.getOwner(slot) == t.nodes[nodeIndex] {
+		isOwned := t.getOwner(slot) == t.nodes[nodeIndex]
+		if site.GetPrimaryIndex != nil {
+			isOwned = site.GetPrimaryIndex(slot) == nodeIndex
+		}
+		if isOwned {
 			slots[slot] = true
 		}
 	}
