@@ -21,13 +21,19 @@ const checkpointName = "index"
 
 var errClosing = errors.New("the store is closing")
 
-// writeCheckpointIfDue writes a checkpoint once the sealed segments that replay needs are up to eight times as large.
+// getCheckpointInterval returns the bytes of log between two checkpoints. It requires writeMutex.
+func (s *Store) getCheckpointInterval() int64 {
+	checkpointBytes := s.getCheckpointBytes()
+	return max(2*s.options.minSegmentBytes, checkpointBytes, min(8*checkpointBytes, s.liveBytes/8), s.getRecentBytes()/8)
+}
+
+func (s *Store) getCheckpointBytes() int64 { return s.entryCount*entryBytes + s.metadataBytes }
+
 func (s *Store) writeCheckpointIfDue() error {
 	s.writeMutex.Lock()
 	_, err := s.prepareAppend() // After a Clear, the active segment may be mostly garbage and due to be sealed.
 	err = s.recordFailure("checkpoint", err)
-	checkpointBytes := s.entryCount*entryBytes + s.metadataBytes
-	intervalBytes := max(2*s.options.minSegmentBytes, checkpointBytes, min(8*checkpointBytes, s.liveBytes/8), s.getRecentBytes()/8)
+	intervalBytes := s.getCheckpointInterval()
 	active := s.getActiveSegment()
 	sealedBytes := -active.size
 	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
@@ -43,8 +49,8 @@ func (s *Store) writeCheckpointIfDue() error {
 	return nil
 }
 
-// checkpointWriter writes in units that it hands to the disk at once and then drops from the page cache.
-type checkpointWriter struct {
+// pacedWriter writes in units that it hands to the disk at once and then drops from the page cache.
+type pacedWriter struct {
 	file      disk.File
 	offset    int64
 	buffer    []byte
@@ -53,7 +59,7 @@ type checkpointWriter struct {
 }
 
 // flushBuffer sleeps for as long as the disk took, which leaves half of the disk's time to the log and to reads.
-func (w *checkpointWriter) flushBuffer() error {
+func (w *pacedWriter) flushBuffer() error {
 	const evictionBytes, maxSleepDuration = 16 * writebackBytes, 100 * time.Millisecond
 	if err := w.yielder.writeAt(w.file, w.buffer, w.offset); err != nil {
 		return err
@@ -79,7 +85,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 		return err
 	}
 	defer file.Close()
-	writer := checkpointWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
+	writer := pacedWriter{file: file, buffer: s.checkpointBuffer[:0], yielder: &s.checkpointYielder}
 	writer.buffer = appendIntegerRecord(writer.buffer, checkpointStartKind, formatVersion, s.hashKey[0], s.hashKey[1], firstReplayedNumber)
 	s.purgeMutex.Lock() // Replay does not repeat a purge that was logged before firstReplayedNumber, so that must end first.
 	writer.buffer, err = s.appendManifest(s.appendOwner(writer.buffer))
@@ -116,10 +122,10 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	s.writeMutex.Unlock()
 	s.syncMutex.Unlock()
 	s.collectionSignal.notify()
-	return nil
+	return s.removeHints(func(number uint64) bool { return number < firstReplayedNumber })
 }
 
-func (s *Store) writeRange(writer *checkpointWriter, rangeID topology.RangeID) error {
+func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error {
 	index := s.getRange(rangeID)
 	if index == nil {
 		return nil
@@ -139,10 +145,8 @@ func (s *Store) writeRange(writer *checkpointWriter, rangeID topology.RangeID) e
 		if writer.buffer = buffer; len(buffer) < writebackBytes {
 			continue
 		}
-		select {
-		case <-s.closing:
+		if s.isClosing() {
 			return errClosing
-		default:
 		}
 		if err := writer.flushBuffer(); err != nil {
 			return err

@@ -123,7 +123,7 @@ func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 		if c.victim = s.chooseVictim(); c.victim == nil {
 			return false, nil
 		}
-		c.reader.resetTo(s.newVictimReader())
+		c.reader.resetTo(s.newSequentialReader(c.victim, &c.yielder))
 		c.isScanned = false
 	}
 	if s.getLiveBytes(c.victim) > 0 {
@@ -140,12 +140,11 @@ func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 	return true, s.recordFailure("collect garbage", err)
 }
 
-func (s *Store) newVictimReader() io.ReaderAt {
-	c := &s.collector
-	if s.options.ShouldYield {
-		return yieldingReader{c.victim.file, &c.yielder}
+func (s *Store) newSequentialReader(source *segment, y *yielder) io.ReaderAt {
+	if y.isEnabled {
+		return yieldingReader{source.file, y}
 	}
-	return &prefetchingReader{file: c.victim.file, distance: stepBytes}
+	return &prefetchingReader{file: source.file, distance: stepBytes}
 }
 
 func (s *Store) getLiveBytes(holder *segment) int64 {
@@ -291,9 +290,7 @@ func (s *Store) applyMoves(moves []move) error {
 		atomic.StoreUint64(&found.location, uint64(pending.target))
 		s.slotLiveBytes[pending.source.getSlot()] -= int64(pending.source.getSize())
 		s.slotLiveBytes[pending.target.getSlot()] += int64(pending.source.getSize())
-		start := len(buffer)
-		buffer = appendEntry(beginRecord(buffer, moveKind, pending.rangeID), found)
-		finishRecord(buffer[start:])
+		buffer = appendMove(buffer, pending.rangeID, found)
 		header.writeCount++
 	}
 	if s.writeBuffer = buffer; err == nil {

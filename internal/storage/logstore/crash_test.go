@@ -29,6 +29,7 @@ type workload struct {
 	random        *rand.Rand
 	history       []content // Indexed by version.
 	syncedVersion int
+	hasHints      bool // Hints replace most checkpoints.
 }
 
 func newWorkload(seed uint64) *workload {
@@ -70,8 +71,12 @@ func (w *workload) runStep(h *harness) (err error) {
 	case choice < 3:
 		h.now = h.now.Add(tombstoneRetention)
 		err = h.store.purgeOldTombstones(h.now)
-	case choice < 20:
+	case choice < 5 || choice < 20 && !w.hasHints:
 		err = h.store.recordFailure("checkpoint", h.store.writeCheckpointIfDue())
+	case choice < 30 && w.hasHints:
+		if err = h.store.Sync(); err == nil {
+			err = h.store.recordFailure("write hints", h.store.writeHints())
+		}
 	case choice < 50:
 		_, err = h.store.runCollectionStep()
 	default:
@@ -115,10 +120,11 @@ func (w *workload) requirePrefix(t *testing.T, fileSystem *storagetest.FileSyste
 // TestPowerLossBeforeEveryFileOperation covers each step of Apply, collection, checkpoints and recovery itself.
 func TestPowerLossBeforeEveryFileOperation(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h, w, operationCounts := newHarness(t, true), newWorkload(seed), map[string]int{}
+			w.hasHints = seed == 2
 			crashBeforeChanges := func(fileSystem *storagetest.FileSystem) {
 				fileSystem.BeforeChange = func(operation, _ string) error {
 					operationCounts[operation]++

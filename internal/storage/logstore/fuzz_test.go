@@ -26,7 +26,8 @@ func repairChecksums(data []byte) {
 // FuzzOpen replaces one file of a store that has every kind of record, and then uses the store.
 func FuzzOpen(f *testing.F) {
 	h, w := newHarness(f, true), newWorkload(3)
-	for range 300 {
+	for step := range 400 {
+		w.hasHints = step >= 300
 		require.NoError(f, w.runStep(h))
 	}
 	names, err := h.fileSystem.ListDirectory(testDirectory)

@@ -45,6 +45,7 @@ const (
 	moveKind                                  // The entry of a record that garbage collection has copied.
 	ownerKind                                 // storage.Owner. Since format 2 it is the second record of a checkpoint, and the first of any other file.
 	manifestKind                              // number[8] size[8] digest[8] for each segment
+	hintKind                                  // The segment's size[8] and digest[8], then update and move records. It is the only record of a hint file.
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -211,6 +212,15 @@ func appendEntry(buffer []byte, e *entry) []byte {
 	buffer = order.AppendUint32(order.AppendUint32(order.AppendUint64(buffer, e.hash), e.check), e.expiry)
 	return order.AppendUint64(order.AppendUint64(buffer, e.location), e.version)
 }
+
+func appendMove(buffer []byte, rangeID topology.RangeID, moved *entry) []byte {
+	start := len(buffer)
+	buffer = appendEntry(beginRecord(buffer, moveKind, rangeID), moved)
+	finishRecord(buffer[start:])
+	return buffer
+}
+
+func (r record) isMove() bool { return r.getKind() == moveKind && len(r.getBody()) == entryBytes }
 
 // decodeEntry decodes the first entryBytes of encoded.
 func decodeEntry(encoded []byte) (entry, error) {

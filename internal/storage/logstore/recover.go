@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -150,7 +151,8 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 	var reader recordReader
 	var previous segmentSample
 	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
-		reader.resetTo(&prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes})
+		reader.resetTo(replayed.file)
+		reader.chunkBytes = sampleBytes
 		previousEnd, previousDigest := uint64(0), previous.digest
 		start, err := reader.readAfterOwner()
 		if err == nil {
@@ -161,11 +163,10 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 			err == nil && index > 0 && (logAddress(previousEnd) != endAddress || previousDigest != previous.digest) {
 			break
 		}
-		for err == nil {
-			endAddress = replayed.getAddress(reader.offset)
-			err = s.replayBatch(&reader, replayed.slot)
+		if err == nil {
+			endAddress, err = s.replaySegment(replayed, &reader)
 		}
-		if !errors.Is(err, errInvalidRecord) {
+		if err != nil {
 			return 0, replayed.wrapError(reader.offset, err)
 		}
 		previous, err = sampleSegment(replayed.file, int64(endAddress-replayed.getAddress(0)))
@@ -174,6 +175,30 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 		}
 	}
 	return endAddress, nil
+}
+
+// replaySegment applies the valid batches that follow the start record, and returns their end.
+func (s *Store) replaySegment(replayed *segment, reader *recordReader) (logAddress, error) {
+	if hint := s.readHint(replayed); hint != nil {
+		s.hintedNumber = replayed.number
+		return replayed.getAddress(replayed.size), s.applyHint(hint)
+	}
+	reader.file, reader.chunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes}, 0
+	var batch replayedBatch
+	for {
+		endAddress := replayed.getAddress(reader.offset)
+		if err := s.readBatch(reader, replayed.slot, &batch); errors.Is(err, errInvalidRecord) {
+			return endAddress, nil
+		} else if err != nil {
+			return 0, err
+		}
+		for header, entries := range batch.iterateUpdates() {
+			s.applyHeader(header)
+			for _, next := range entries {
+				s.putEntry(next.rangeID, next.entry)
+			}
+		}
+	}
 }
 
 // prefetchingReader replaces the readahead that is disabled on segments.
@@ -197,11 +222,25 @@ type rangeEntry struct {
 	entry
 }
 
-// replayBatch applies the updates up to the next one that is not continued, if all of them are complete.
-func (s *Store) replayBatch(reader *recordReader, slot int) error {
-	var headers []updateHeader
-	var entries []rangeEntry
-	for len(headers) == 0 || headers[len(headers)-1].isContinued {
+// replayedBatch is a sequence of updates that replay applies as a whole.
+type replayedBatch struct {
+	headers []updateHeader
+	entries []rangeEntry
+}
+
+func (b *replayedBatch) iterateUpdates() iter.Seq2[*updateHeader, []rangeEntry] {
+	return func(yield func(*updateHeader, []rangeEntry) bool) {
+		entries := b.entries
+		for index := 0; index < len(b.headers) && yield(&b.headers[index], entries[:b.headers[index].writeCount]); index++ {
+			entries = entries[b.headers[index].writeCount:]
+		}
+	}
+}
+
+// readBatch replaces batch by the updates up to the next one that is not continued.
+func (s *Store) readBatch(reader *recordReader, slot int, batch *replayedBatch) error {
+	batch.headers, batch.entries = batch.headers[:0], batch.entries[:0]
+	for len(batch.headers) == 0 || batch.headers[len(batch.headers)-1].isContinued {
 		next, err := reader.readRecord()
 		if err != nil {
 			return err
@@ -211,21 +250,14 @@ func (s *Store) replayBatch(reader *recordReader, slot int) error {
 			return err
 		}
 		header.state.Metadata = slices.Clone(header.state.Metadata)
-		headers = append(headers, header)
+		batch.headers = append(batch.headers, header)
 		for range header.writeCount {
 			replayed, err := s.readEntry(reader, slot)
 			if err != nil {
 				return err
 			}
-			entries = append(entries, replayed)
+			batch.entries = append(batch.entries, replayed)
 		}
-	}
-	for _, header := range headers {
-		s.applyHeader(&header)
-		for _, replayed := range entries[:header.writeCount] {
-			s.putEntry(replayed.rangeID, replayed.entry)
-		}
-		entries = entries[header.writeCount:]
 	}
 	return nil
 }
@@ -238,7 +270,7 @@ func (s *Store) readEntry(reader *recordReader, slot int) (result rangeEntry, _ 
 		return result, err
 	}
 	var write storage.Write
-	if result.rangeID = next.getRangeID(); next.getKind() == moveKind && len(next.getBody()) == entryBytes {
+	if result.rangeID = next.getRangeID(); next.isMove() {
 		result.entry, err = decodeEntry(next.getBody())
 	} else if err = next.decodeWrite(&write); err == nil {
 		result.entry = newEntry(s.getFingerprint(write.Key), &write, newLocation(slot, offset, len(next), write.Exists))
@@ -259,6 +291,10 @@ func (s *Store) truncateLog(endAddress logAddress) error {
 				return err
 			}
 		}
+	}
+	s.hintedNumber = min(s.hintedNumber, max(endAddress.getNumber(), 1)-1) // The last segment is active again.
+	if err := s.removeHints(func(number uint64) bool { return number > s.hintedNumber }); err != nil {
+		return err
 	}
 	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 		return err

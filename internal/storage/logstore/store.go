@@ -102,6 +102,9 @@ type Store struct {
 	syncedAddress logAddress
 	syncMarkFile  disk.File
 
+	hintedNumber uint64 // Of the last segment that needs no further hint.
+	hintYielder  yielder
+
 	checkpointBuffer  []byte
 	checkpointYielder yielder
 	// purgeMutex is held from the record of a purge until the index reflects it.
@@ -110,9 +113,9 @@ type Store struct {
 	expiryMutex  sync.Mutex
 	collector    collector
 
-	writebackSignal, checkpointSignal, collectionSignal signal
-	closing                                             chan struct{}
-	workers                                             sync.WaitGroup
+	writebackSignal, hintSignal, checkpointSignal, collectionSignal signal
+	closing                                                         chan struct{}
+	workers                                                         sync.WaitGroup
 }
 
 // signal wakes one goroutine. Notifications are merged.
@@ -132,9 +135,12 @@ func Open(directory string, options Options) (*Store, error) {
 	options.minSegmentBytes = cmp.Or(options.minSegmentBytes, 1<<20)
 	s := &Store{
 		options: options, fileSystem: options.getFileSystem(), directory: directory,
-		writebackSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1), closing: make(chan struct{}),
+		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
+		closing: make(chan struct{}),
 	}
-	s.logYielder, s.checkpointYielder, s.purgeYielder, s.collector.yielder = s.newYielder(), s.newYielder(), s.newYielder(), s.newYielder()
+	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
+		*y = s.newYielder()
+	}
 	var err error
 	if s.cache, err = newRecordCache(options.CacheBytes); err == nil {
 		err = s.recoverState()
@@ -144,6 +150,7 @@ func Open(directory string, options Options) (*Store, error) {
 	}
 	if !options.isManual {
 		s.startWorker("writeback", s.writebackSignal, func() error { return s.writeBackLog(syncIntervalBytes) })
+		s.startWorker("write hints", s.hintSignal, s.writeHintsIfDue)
 		s.startWorker("checkpoint", s.checkpointSignal, func() error { s.refreshAvailableBytes(); return s.writeCheckpointIfDue() })
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
 		s.startWorker("purge tombstones", nil, func() error { s.checkIndexSize(); return s.purgeOldTombstones(time.Now()) })
@@ -174,6 +181,15 @@ func (s *Store) checkIndexSize() {
 	if limit := s.options.IndexBytes; limit > 0 && entryCount*indexBytesPerKey > limit {
 		slog.Warn("the index exceeds its share of memory_limit: raise memory_limit or add nodes to the site",
 			"key_count", entryCount, "index_bytes", entryCount*indexBytesPerKey, "share_bytes", limit)
+	}
+}
+
+func (s *Store) isClosing() bool {
+	select {
+	case <-s.closing:
+		return true
+	default:
+		return false
 	}
 }
 

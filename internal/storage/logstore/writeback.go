@@ -91,6 +91,7 @@ func (s *Store) Sync() error { return s.writeBackLog(1) }
 
 func (s *Store) syncSegments(pending []*segment) error {
 	if pending[len(pending)-1].number != s.syncedAddress.getNumber() {
+		defer s.hintSignal.notify()
 		if err := s.fileSystem.SyncDirectory(s.directory); err != nil {
 			return err
 		}

@@ -1,0 +1,170 @@
+package logstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
+)
+
+// A hint file has the effect of a sealed and durable log segment on the index, so that replay need not read its values.
+// It is a cache: it is never synced, and replay reads the segment instead of a hint that is missing or does not match.
+const (
+	hintExtension   = "hint"
+	hintHeaderBytes = recordHeaderBytes + 16
+	// A store whose mean record is smaller than minHintedRecordBytes gains too little from hints.
+	minHintedRecordBytes = 4 * (recordHeaderBytes + entryBytes)
+)
+
+func (g *segment) getHintName() string {
+	return fmt.Sprintf(segmentNameFormat, g.number, g.slot, hintExtension)
+}
+
+// writeHintsIfDue writes hints if replay would otherwise read more than maxUnhintedBytes of values.
+func (s *Store) writeHintsIfDue() error {
+	const maxUnhintedBytes = 256 << 20
+	s.writeMutex.Lock()
+	isDue := s.getCheckpointInterval() > maxUnhintedBytes && s.liveBytes > s.entryCount*minHintedRecordBytes
+	s.writeMutex.Unlock()
+	if !isDue {
+		return nil
+	}
+	return s.writeHints()
+}
+
+// writeHints has one caller at a time.
+func (s *Store) writeHints() error {
+	s.syncMutex.Lock()
+	syncedNumber := s.syncedAddress.getNumber()
+	s.syncMutex.Unlock()
+	for !s.isClosing() {
+		s.writeMutex.Lock()
+		next := s.getSegmentsFrom(max(s.hintedNumber+1, s.firstReplayedNumber))[0]
+		next.referenceCount.Add(1) // A checkpoint may make it collectable meanwhile.
+		s.writeMutex.Unlock()
+		if next.number >= syncedNumber {
+			return next.releaseReference()
+		}
+		s.hintedNumber = next.number
+		if err := errors.Join(s.writeHint(next), next.releaseReference()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) writeHint(sealed *segment) error {
+	hint, err := s.buildHint(sealed)
+	if err != nil || hint == nil {
+		return err
+	}
+	file, err := s.fileSystem.OpenFile(s.getPath(sealed.getHintName()), os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	writer := pacedWriter{file: file, yielder: &s.hintYielder}
+	for unit := range slices.Chunk(hint, writebackBytes) {
+		if writer.buffer = unit; err == nil {
+			err = writer.flushBuffer()
+		}
+	}
+	file.Advise(disk.StartWriteback, 0, 0)
+	return errors.Join(err, file.Close())
+}
+
+// buildHint returns nil if the hint exceeds the size of a record. Of the headers that only set the applied position,
+// it keeps the last one of each range.
+func (s *Store) buildHint(sealed *segment) (record, error) {
+	sample, err := sampleSegment(sealed.file, sealed.size)
+	if err != nil {
+		return nil, err
+	}
+	hint := appendIntegers(beginRecord(make([]byte, 0, sealed.size/16), hintKind, 0), uint64(sample.size), sample.digest)
+	reader, positions := recordReader{file: s.newSequentialReader(sealed, &s.hintYielder)}, map[topology.RangeID]storage.Position{}
+	var batch replayedBatch
+	for _, err = reader.readAfterOwner(); err == nil && reader.offset < sealed.size && len(hint) < maxUpdateBytes/2; {
+		if err = s.readBatch(&reader, sealed.slot, &batch); err != nil {
+			break
+		}
+		for header, entries := range batch.iterateUpdates() {
+			if header.isClear {
+				delete(positions, header.rangeID)
+			}
+			if header.state.Applied != (storage.Position{}) {
+				positions[header.rangeID] = header.state.Applied
+			}
+			if header.isClear || header.tombstoneFloor != 0 || header.state.Metadata != nil {
+				hint = header.appendTo(hint)
+			}
+			for index := range entries {
+				hint = appendMove(hint, entries[index].rangeID, &entries[index].entry)
+			}
+		}
+	}
+	if err != nil || reader.offset < sealed.size {
+		return nil, sealed.wrapError(reader.offset, err)
+	}
+	for _, rangeID := range slices.Sorted(maps.Keys(positions)) {
+		hint = (&updateHeader{rangeID: rangeID, state: storage.RangeState{Applied: positions[rangeID]}}).appendTo(hint)
+	}
+	finishRecord(hint)
+	return hint, nil
+}
+
+// readHint returns nil unless the segment has a valid hint.
+func (s *Store) readHint(replayed *segment) record {
+	content, err := disk.ReadPrefix(s.fileSystem, s.getPath(replayed.getHintName()), maxUpdateBytes)
+	var size, digest uint64
+	if err != nil || !record(content).isValid() || record(content).decodeIntegers(hintKind, &size, &digest) != nil {
+		return nil
+	}
+	if sample, err := sampleSegment(replayed.file, replayed.size); err != nil || sample != (segmentSample{int64(size), digest}) {
+		return nil
+	}
+	return content
+}
+
+func (s *Store) applyHint(hint record) error {
+	for reader := (recordReader{file: bytes.NewReader(hint), offset: hintHeaderBytes}); reader.offset < int64(len(hint)); {
+		next, err := reader.readRecord()
+		if err != nil {
+			return err
+		}
+		if next.isMove() {
+			moved, err := decodeEntry(next.getBody())
+			if err != nil {
+				return err
+			}
+			s.putEntry(next.getRangeID(), moved)
+			continue
+		}
+		header, err := next.decodeUpdate()
+		if err != nil {
+			return err
+		}
+		s.applyHeader(&header)
+	}
+	return nil
+}
+
+// removeHints removes the hints of the segments whose number isObsolete accepts.
+func (s *Store) removeHints(isObsolete func(number uint64) bool) error {
+	names, err := s.fileSystem.ListDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if parsed, _ := parseSegmentName(name); parsed.getHintName() == name && isObsolete(parsed.number) {
+			if err := s.fileSystem.Remove(s.getPath(name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

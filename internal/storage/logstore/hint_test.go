@@ -1,0 +1,71 @@
+package logstore
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/storage/storagetest"
+)
+
+func (h *harness) listHintPaths() (paths []string) {
+	names, err := h.fileSystem.ListDirectory(testDirectory)
+	require.NoError(h.t, err)
+	for _, name := range names {
+		if filepath.Ext(name) == "."+hintExtension {
+			paths = append(paths, h.store.getPath(name))
+		}
+	}
+	return paths
+}
+
+// rangeContent is everything that replay restores for a range.
+type rangeContent struct {
+	state          storage.RangeState
+	tombstoneFloor uint64
+	entries        map[entry]bool
+}
+
+func getRangeContents(store *Store) (contents []rangeContent) {
+	for rangeID := range store.getRangeLimit() {
+		index := store.getOrCreateRange(rangeID)
+		contents = append(contents, rangeContent{index.state, index.tombstoneFloor.Load(), map[entry]bool{}})
+		for _, current := range index.iteratePages(0) {
+			for stored := range current.iterateEntries() {
+				contents[rangeID].entries[stored] = true
+			}
+		}
+	}
+	return contents
+}
+
+func TestHintsRestoreIndex(t *testing.T) {
+	h, w, hintCount := newHarness(t, true), newWorkload(5), 0
+	w.hasHints = true
+	for round := range 60 {
+		require.NoError(t, h.store.Apply([]storage.Update{{Metadata: []byte{byte(round)}}}))
+		for range 30 {
+			require.NoError(t, w.runStep(h))
+		}
+		require.NoError(t, errors.Join(h.store.Sync(), h.store.writeHints()))
+		expected, paths := getRangeContents(h.store), h.listHintPaths()
+		replayed := h.store.getSegmentsFrom(h.store.firstReplayedNumber)
+		require.Len(t, paths, len(replayed)-1)
+		if hintCount += len(paths); len(paths) > 2 { // One hint is damaged, and one belongs to another segment.
+			content, err := disk.ReadFile(h.fileSystem, paths[0])
+			require.NoError(t, errors.Join(err, disk.ReplaceFile(h.fileSystem, paths[1], content, disk.PrivateFileMode)))
+			content[w.random.IntN(len(content))]++
+			require.NoError(t, disk.ReplaceFile(h.fileSystem, paths[0], content, disk.PrivateFileMode))
+		}
+		h.Restart()
+		storagetest.RequireEqual(t, "index", getRangeContents(h.store), expected)
+		isHinted := func(g *segment) bool { return g.number == h.store.hintedNumber }
+		storagetest.RequireEqual(t, "index of the last segment whose hint was used", slices.IndexFunc(replayed, isHinted), len(paths)-1)
+	}
+	require.Greater(t, hintCount, 100)
+}
