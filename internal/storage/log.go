@@ -45,9 +45,6 @@ type LogUpdate struct {
 	HardState HardState
 	// Metadata replaces RangeLog.Metadata unless it is nil. It is opaque to the log.
 	Metadata []byte
-	// NodeMetadata replaces the result of Log.GetNodeMetadata unless it is nil. It is opaque to the log and
-	// independent of Range: an update that has no other field changes no range.
-	NodeMetadata []byte
 }
 
 // Log is the Raft log of all ranges of a node. One goroutine uses it at a time.
@@ -55,13 +52,6 @@ type Log interface {
 	// LoadRanges returns the state, at the time of opening, of every range that has a base or metadata.
 	// It is called once.
 	LoadRanges() (map[topology.RangeID]*RangeLog, error)
-	// GetNodeMetadata returns a copy of the last LogUpdate.NodeMetadata, or nil if that is empty or there is none.
-	GetNodeMetadata() []byte
-	// IsIntact reports whether this opening proved that the disk holds every batch that was acknowledged under
-	// the store ID. It is false for a new log.
-	IsIntact() bool
-	// GetStoreID returns a random nonzero ID, which every opening that is not intact replaces durably.
-	GetStoreID() uint64
 	// Append makes the updates durable, with one fsync. After a crash each update is stored whole or not at all,
 	// and the stored ones are a prefix. After an error, every later call fails.
 	Append(updates []LogUpdate) error

@@ -38,7 +38,6 @@ func (n testNode) readContent(t *testing.T) (content nodeContent) {
 		require.NoError(t, err)
 		_, err = topology.Decode(configuration)
 		require.NoError(t, err)
-		require.Nil(t, log.GetNodeMetadata())
 		content.logs, err = log.LoadRanges()
 		require.NoError(t, err)
 		content.states, err = store.LoadRanges()

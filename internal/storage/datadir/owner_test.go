@@ -161,7 +161,7 @@ func TestEveryForeignFileIsRefused(t *testing.T) {
 					require.NoError(t, node.replaceFiles(t, mixed).runOpened(nil))
 				case filepath.Dir(path) == node.options.RuntimeDirectory && name == "an earlier data directory":
 					require.NoError(t, node.replaceFiles(t, mixed).runOpened(func(_ *Directory, log *wal.Log, _ *logstore.Store) {
-						require.False(t, log.IsIntact())
+						require.NotEqual(t, wal.Intact, log.GetVerdict())
 					}))
 				default:
 					node.requireRefusal(t, mixed, path, owner.String(), fmt.Sprint("belongs to node ", origin.NodeID), topology.FormatID(otherOwner.DirectoryID))

@@ -86,20 +86,33 @@ func RemoveFile(fileSystem FileSystem, path string) error {
 	return fileSystem.SyncDirectory(filepath.Dir(path))
 }
 
-// RewriteRange makes durable whatever later reads of the range return, for a range that an earlier process wrote.
+// RepairTail makes durable whatever later reads return, for a file that an earlier process synced up to syncedOffset.
+// It returns the size of the file, which it truncates where the unsynced part is unreadable.
 //
-// A sync alone does not: after a failed writeback Linux marks the pages clean and keeps their content, and the next
-// sync succeeds. Eviction reveals what the disk has, and the rewrite covers pages that the kernel did not evict.
-func RewriteRange(file File, offset, length int64) error {
-	if err := file.SyncData(); err != nil {
-		return err
+// A sync alone is not enough: after a failed writeback Linux reports the error once, marks the pages clean and keeps
+// their content. Eviction reveals what the disk has, and the rewrite covers pages that the kernel did not evict.
+// ext4 fails every read of the evicted pages, until they are truncated.
+func RepairTail(file File, syncedOffset int64) (size int64, _ error) {
+	if err := file.SyncData(); err != nil && !errors.Is(err, syscall.EIO) {
+		return 0, err
 	}
-	file.Advise(Evict, 0, 0) // A partial range would leave the pages that cross its ends.
-	buffer := make([]byte, min(length+1, 1<<20))
-	if _, err := io.CopyBuffer(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, length), buffer); err != nil {
-		return err
+	file.Advise(Evict, 0, 0)            // A partial range would leave the pages that cross its ends.
+	file.Advise(DisableReadahead, 0, 0) // Otherwise one unreadable page fails its neighbors too.
+	size, err := file.GetSize()
+	buffer := make([]byte, min(max(size-syncedOffset, 0), 1<<20))
+	for offset := syncedOffset; offset < size && err == nil; offset += int64(len(buffer)) {
+		readBytes, readErr := file.ReadAt(buffer[:min(int64(len(buffer)), size-offset)], offset)
+		if errors.Is(readErr, syscall.EIO) {
+			size = offset + int64(readBytes)
+			readErr = file.Truncate(size)
+		}
+		_, err = file.WriteAt(buffer[:readBytes], offset)
+		err = errors.Join(readErr, err)
 	}
-	return file.SyncData()
+	if err != nil {
+		return 0, err
+	}
+	return size, file.SyncData()
 }
 
 // ReadFile returns the content of the file at path.
@@ -107,7 +120,7 @@ func ReadFile(fileSystem FileSystem, path string) ([]byte, error) {
 	return ReadPrefix(fileSystem, path, math.MaxInt64)
 }
 
-// ReadPrefix returns at most maxBytes from the start of the file at path.
+// ReadPrefix returns at most maxBytes from the start of the file at path. With a read error it returns the bytes before it.
 func ReadPrefix(fileSystem FileSystem, path string, maxBytes int64) ([]byte, error) {
 	file, err := fileSystem.OpenFile(path, 0)
 	if err != nil {
@@ -119,6 +132,6 @@ func ReadPrefix(fileSystem FileSystem, path string, maxBytes int64) ([]byte, err
 		return nil, err
 	}
 	content := make([]byte, min(size, maxBytes))
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), content)
-	return content, err
+	readBytes, err := io.ReadFull(io.NewSectionReader(file, 0, size), content)
+	return content[:readBytes], err
 }

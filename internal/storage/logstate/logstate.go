@@ -4,7 +4,6 @@ package logstate
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"leasekv/internal/storage"
@@ -127,9 +126,6 @@ func ReplaceMetadata(current, replacement []byte) []byte {
 	}
 	return append([]byte(nil), replacement...)
 }
-
-// GenerateStoreID returns a new value for storage.Log.GetStoreID.
-func GenerateStoreID() uint64 { return max(rand.Uint64(), 1) }
 
 // CloneEntry returns a deep copy of entry, in which empty data is nil.
 func CloneEntry(entry storage.LogEntry) storage.LogEntry {

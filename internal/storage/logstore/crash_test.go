@@ -209,14 +209,17 @@ func TestFailedFileOperation(t *testing.T) {
 // TestFailedSyncLosesNoLaterUpdate fails each sync in turn, restarts the process, syncs more updates, and cuts the power.
 func TestFailedSyncLosesNoLaterUpdate(t *testing.T) {
 	t.Parallel()
-	for _, ignoresEviction := range []bool{false, true} {
+	for _, eviction := range []string{"reverts", "is ignored", "fails reads", "fails reads before the restart"} {
 		for failedCount := 1; failedCount < 60; failedCount++ {
 			h, w := newHarness(t, true), newWorkload(1)
-			h.fileSystem.IgnoresEviction = ignoresEviction
+			h.fileSystem.IgnoresEviction, h.fileSystem.FailsEvictedReads = eviction == "is ignored", strings.HasPrefix(eviction, "fails")
 			h.fileSystem.FailSync(failedCount)
 			var err error
 			for err == nil {
 				err = w.runStep(h)
+			}
+			if strings.HasSuffix(eviction, "restart") {
+				h.fileSystem.EvictFiles()
 			}
 			h.store, w.syncedVersion = w.requirePrefix(t, h.fileSystem)
 			w.history = w.history[:w.syncedVersion+1]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -96,17 +97,33 @@ func (s *Store) prepareSamples(listed manifest) error {
 	for number := range listed {
 		s.lastSegmentNumber = max(s.lastSegmentNumber, number)
 	}
+	getLiveEndOffsets := sync.OnceValue(s.findLiveEndOffsets)
 	for _, opened := range slices.Concat(s.segments, s.coldSegments) {
 		opened.sample = listed[opened.number]
 		if !opened.isCold || opened.sample.size == opened.size {
 			continue
 		}
-		offsets, length := getSampleRanges(opened.size)
-		for _, offset := range offsets {
-			if err := disk.RewriteRange(opened.file, offset, length); err != nil {
-				return err
-			}
+		if err := s.repairTail(opened, getLiveEndOffsets()[opened.slot]); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// findLiveEndOffsets returns the end of the last live record of each slot. A cold segment is durable up to there.
+func (s *Store) findLiveEndOffsets() []int64 {
+	endOffsets := make([]int64, slotCount)
+	for rangeID := range s.getRangeLimit() {
+		index := s.getRange(rangeID)
+		if index == nil {
+			continue
+		}
+		for _, current := range index.iteratePages(0) {
+			for entryIndex := range current.entries { // A free entry ends at offset zero.
+				live := current.entries[entryIndex].getLocation()
+				endOffsets[live.getSlot()] = max(endOffsets[live.getSlot()], live.getOffset()+int64(live.getSize()))
+			}
+		}
+	}
+	return endOffsets
 }

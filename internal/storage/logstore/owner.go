@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/dchest/siphash"
 
@@ -87,8 +88,11 @@ func (c *ownerCheck) checkContent(path string, file disk.File) error {
 	if name == checkpointName {
 		return c.checkCheckpoint(path)
 	}
+	parsed, isSegment := parseSegmentName(name)
+	listed, isListed := c.manifest[parsed.number]
+	isListed, c.reader.chunkBytes = isListed && isSegment, ownerRecordBytes // The rest may be unsynced and unreadable.
 	first, err := c.reader.readRecord()
-	if err != nil && !errors.Is(err, errInvalidRecord) {
+	if err != nil && !errors.Is(err, errInvalidRecord) && (isListed || !errors.Is(err, syscall.EIO)) {
 		return err
 	}
 	if first.isOwner() {
@@ -96,8 +100,8 @@ func (c *ownerCheck) checkContent(path string, file disk.File) error {
 			return err
 		}
 	}
-	parsed, isSegment := parseSegmentName(name)
-	if listed, isListed := c.manifest[parsed.number]; isSegment && isListed {
+	if isListed {
+		c.reader.chunkBytes = sampleBytes
 		return c.checkListedSegment(path, file, listed, first.isOwner())
 	}
 	isTorn := first == nil && name != damageReportName // A damage report of format 1 is plain text.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -116,6 +117,8 @@ func (s *Store) openSyncMark() (markAddress uint64, err error) {
 		err = mark.decodeIntegers(syncMarkKind, &markAddress)
 	} else if errors.Is(err, errInvalidRecord) { // The mark is not synced.
 		err = nil
+	} else if errors.Is(err, syscall.EIO) {
+		err = s.syncMarkFile.Truncate(0)
 	}
 	return markAddress, err
 }
@@ -139,11 +142,19 @@ func (s *Store) rewriteLog(syncedAddress logAddress) error {
 		if offset >= written.size {
 			continue
 		}
-		if err := disk.RewriteRange(written.file, offset, written.size-offset); err != nil {
+		if err := s.repairTail(written, offset); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) repairTail(written *segment, syncedOffset int64) error {
+	size, err := disk.RepairTail(written.file, syncedOffset)
+	if err == nil {
+		written.size, s.segmentBytes = size, s.segmentBytes-written.size+size
+	}
+	return err
 }
 
 // replaySegments applies the longest valid prefix of the log after the checkpoint, and returns its end.

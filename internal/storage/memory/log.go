@@ -13,9 +13,6 @@ type Log struct {
 	ranges logstate.Ranges[storage.LogEntry]
 	// openedRanges is the state at the time of opening, and nil once LoadRanges has returned it.
 	openedRanges map[topology.RangeID]*storage.RangeLog
-	nodeMetadata []byte // Immutable.
-	storeID      uint64
-	isIntact     bool
 	failure      error
 }
 
@@ -28,7 +25,7 @@ func NewLog() *Log {
 
 // Clone returns an independent, newly opened and intact copy of the log.
 func (l *Log) Clone() *Log {
-	clone := &Log{ranges: make(logstate.Ranges[storage.LogEntry], len(l.ranges)), nodeMetadata: l.nodeMetadata, storeID: l.storeID}
+	clone := &Log{ranges: make(logstate.Ranges[storage.LogEntry], len(l.ranges))}
 	for rangeID, state := range l.ranges {
 		stateCopy := *state
 		stateCopy.Entries = slices.Clone(state.Entries)
@@ -39,13 +36,11 @@ func (l *Log) Clone() *Log {
 }
 
 // Reopen simulates a restart, after which LoadRanges returns the current state.
-// Unless isIntact, it sets IsRecovering on every range and takes a random store ID.
+// Unless isIntact, it sets IsRecovering on every range.
 func (l *Log) Reopen(isIntact bool) {
 	if !isIntact {
 		l.ranges.MarkRecovering()
-		l.storeID = logstate.GenerateStoreID()
 	}
-	l.isIntact = isIntact
 	l.openedRanges = l.ranges.ExportRanges(func(entry storage.LogEntry) storage.LogEntry { return entry })
 	l.failure = nil
 }
@@ -60,25 +55,10 @@ func (l *Log) LoadRanges() (map[topology.RangeID]*storage.RangeLog, error) {
 	return ranges, nil
 }
 
-// GetNodeMetadata implements storage.Log.
-func (l *Log) GetNodeMetadata() []byte { return slices.Clone(l.nodeMetadata) }
-
-// IsIntact implements storage.Log.
-func (l *Log) IsIntact() bool { return l.isIntact }
-
-// GetStoreID implements storage.Log.
-func (l *Log) GetStoreID() uint64 { return l.storeID }
-
-// SetStoreID replaces the random store ID of NewLog or Reopen(false), so that a simulation is deterministic.
-func (l *Log) SetStoreID(storeID uint64) { l.storeID = storeID }
-
 // Append implements storage.Log.
 func (l *Log) Append(updates []storage.LogUpdate) error {
 	for index := 0; index < len(updates) && l.failure == nil; index++ {
 		l.failure = l.ranges.ApplyUpdate(&updates[index], logstate.CloneEntry)
-		if l.failure == nil {
-			l.nodeMetadata = logstate.ReplaceMetadata(l.nodeMetadata, updates[index].NodeMetadata)
-		}
 	}
 	return l.failure
 }

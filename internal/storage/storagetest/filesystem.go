@@ -25,6 +25,8 @@ type FileSystem struct {
 	// A failed sync marks the unsynced sectors clean, as Linux does: reads return them, and no later sync stores them.
 	// That lasts until disk.Evict or, if IgnoresEviction is set, until they are written again.
 	IgnoresEviction bool
+	// FailsEvictedReads makes the sectors that a failed sync was to append unreadable after disk.Evict, as ext4 does.
+	FailsEvictedReads bool
 
 	mutex           sync.Mutex
 	current, synced map[string]*inode
@@ -34,6 +36,9 @@ type inode struct {
 	current, synced []byte
 	// failedSectors has the offsets of the sectors that a failed sync has marked clean.
 	failedSectors map[int]bool
+	// Reads fail from readableBytes on, until a truncation, if hasUnreadableEnd is set.
+	readableBytes    int
+	hasUnreadableEnd bool
 }
 
 func getSector(content []byte, offset int) []byte {
@@ -41,7 +46,7 @@ func getSector(content []byte, offset int) []byte {
 }
 
 func (n *inode) failUnsyncedSectors() {
-	n.failedSectors = map[int]bool{}
+	n.failedSectors, n.readableBytes = map[int]bool{}, len(n.synced)
 	for offset := 0; offset < len(n.current); offset += sectorBytes {
 		if !slices.Equal(getSector(n.current, offset), getSector(n.synced, offset)) {
 			n.failedSectors[offset] = true
@@ -170,7 +175,7 @@ func (f *FileSystem) OpenFile(path string, flags int) (disk.File, error) {
 			return fs.ErrNotExist
 		}
 		if opened.inode = f.current[path]; flags&os.O_TRUNC != 0 {
-			opened.inode.current, opened.inode.failedSectors = nil, nil
+			opened.inode.current, opened.inode.failedSectors, opened.inode.hasUnreadableEnd = nil, nil, false
 		}
 		return nil
 	})
@@ -259,11 +264,16 @@ func (f *file) requireOpen(run func(*inode)) func() error {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (readBytes int, err error) {
+	shortReadErr := io.EOF
 	err = f.fileSystem.runLocked("read", f.path, f.requireOpen(func(node *inode) {
-		readBytes = copy(buffer, node.current[min(int(offset), len(node.current)):])
+		readable := node.current
+		if node.hasUnreadableEnd {
+			readable, shortReadErr = readable[:node.readableBytes], newPathError("read", f.path, syscall.EIO)
+		}
+		readBytes = copy(buffer, readable[min(int(offset), len(readable)):])
 	}))
 	if err == nil && readBytes < len(buffer) {
-		err = io.EOF
+		err = shortReadErr
 	}
 	return readBytes, err
 }
@@ -293,7 +303,9 @@ func (f *file) GetSize() (size int64, err error) {
 }
 
 func (f *file) Truncate(size int64) error {
-	return f.fileSystem.runChange("truncate", f.path, f.requireOpen(func(node *inode) { node.current = resizeContent(node.current, int(size)) }))
+	return f.fileSystem.runChange("truncate", f.path, f.requireOpen(func(node *inode) {
+		node.current, node.hasUnreadableEnd = resizeContent(node.current, int(size)), node.hasUnreadableEnd && int(size) > node.readableBytes
+	}))
 }
 
 func (f *file) Chmod(fs.FileMode) error { return nil }
@@ -317,9 +329,23 @@ func (f *file) runSync(operation string, run func(*inode)) error {
 func (f *file) Advise(advice disk.Advice, _, _ int64) {
 	if advice == disk.Evict && !f.fileSystem.IgnoresEviction {
 		// A hint reports no error.
-		_ = f.fileSystem.runLocked("advise", f.path, f.requireOpen(func(node *inode) {
-			node.current, node.failedSectors = node.getContentAfterSync(), nil
-		}))
+		_ = f.fileSystem.runLocked("advise", f.path, f.requireOpen(f.fileSystem.evictInode))
+	}
+}
+
+func (f *FileSystem) evictInode(node *inode) {
+	if f.FailsEvictedReads && len(node.failedSectors) > 0 && len(node.current) > node.readableBytes {
+		node.hasUnreadableEnd = true
+	}
+	node.current, node.failedSectors = node.getContentAfterSync(), nil
+}
+
+// EvictFiles drops the clean pages of every file, as a shortage of memory does.
+func (f *FileSystem) EvictFiles() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, node := range f.current {
+		f.evictInode(node)
 	}
 }
 

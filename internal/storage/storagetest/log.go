@@ -26,8 +26,7 @@ type LogHarness interface {
 func RunLogSuite(t *testing.T, newHarness func(*testing.T) LogHarness) {
 	t.Run("model", func(t *testing.T) {
 		runSeeds(t, 16, func(t *testing.T, random *rand.Rand) {
-			harness, model := newHarness(t), logModel{ranges: rangeModels{}}
-			RequireEqual(t, "IsIntact of a new log", harness.GetLog().IsIntact(), false)
+			harness, model := newHarness(t), logModel{}
 			for range 400 {
 				model = runLogStep(t, random, harness, model)
 			}
@@ -37,12 +36,7 @@ func RunLogSuite(t *testing.T, newHarness func(*testing.T) LogHarness) {
 }
 
 // logModel is immutable: each change returns a copy.
-type logModel struct {
-	ranges       rangeModels
-	nodeMetadata []byte
-}
-
-type rangeModels map[topology.RangeID]storage.RangeLog
+type logModel map[topology.RangeID]storage.RangeLog
 
 func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logModel) logModel {
 	prefixes := []logModel{model}
@@ -52,7 +46,6 @@ func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logMo
 		model, update = model.generateUpdate(random)
 		prefixes, updates = append(prefixes, model), append(updates, update)
 	}
-	storeID := harness.GetLog().GetStoreID()
 	isIntact, isAcknowledged := random.IntN(3) > 0, true
 	if operation := random.IntN(20); operation < 2 {
 		isAcknowledged = harness.CrashDuringAppend(random, updates, isIntact)
@@ -60,7 +53,6 @@ func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logMo
 		require.NoError(t, harness.GetLog().Append(updates))
 		for _, update := range updates { // The log must not have retained this memory.
 			clear(update.Metadata)
-			clear(update.NodeMetadata)
 			for _, entry := range update.Entries {
 				clear(entry.Data)
 			}
@@ -73,14 +65,12 @@ func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logMo
 	if isAcknowledged {
 		prefixes = prefixes[len(updates):]
 	}
-	RequireEqual(t, "IsIntact", harness.GetLog().IsIntact(), isIntact)
-	RequireEqual(t, "whether the store ID is unchanged", harness.GetLog().GetStoreID() == storeID, isIntact)
 	actual := loadLog(t, harness.GetLog())
 	for _, prefix := range prefixes {
-		expected := logModel{rangeModels{}, prefix.nodeMetadata}
-		for rangeID, state := range prefix.ranges {
+		expected := logModel{}
+		for rangeID, state := range prefix {
 			state.IsRecovering = state.IsRecovering || !isIntact
-			expected.ranges[rangeID] = state
+			expected[rangeID] = state
 		}
 		if reflect.DeepEqual(actual, expected) {
 			return expected
@@ -91,18 +81,6 @@ func runLogStep(t *testing.T, random *rand.Rand, harness LogHarness, model logMo
 }
 
 func (m logModel) generateUpdate(random *rand.Rand) (logModel, storage.LogUpdate) {
-	var update storage.LogUpdate
-	if random.IntN(10) > 0 {
-		m.ranges, update = m.ranges.generateUpdate(random)
-	}
-	if random.IntN(40) == 0 { // Rare, so that the value outlives segments.
-		m.nodeMetadata = generateBytes(random)
-		update.NodeMetadata = append([]byte{}, m.nodeMetadata...)
-	}
-	return m, update
-}
-
-func (m rangeModels) generateUpdate(random *rand.Rand) (rangeModels, storage.LogUpdate) {
 	// The minimum of three draws makes the last ranges mostly idle, so their entries outlive segments.
 	const rangeCount = 8
 	update := storage.LogUpdate{Range: topology.RangeID(min(random.IntN(rangeCount), random.IntN(rangeCount), random.IntN(rangeCount)))}
@@ -162,9 +140,9 @@ func loadLog(t *testing.T, log storage.Log) logModel {
 	if _, err := log.LoadRanges(); err == nil {
 		t.Fatal("a second LoadRanges succeeded")
 	}
-	content := logModel{rangeModels{}, log.GetNodeMetadata()}
+	content := logModel{}
 	for rangeID, state := range ranges {
-		content.ranges[rangeID] = *state
+		content[rangeID] = *state
 	}
 	return content
 }
@@ -194,6 +172,6 @@ func checkInvalidUpdates(t *testing.T, harness LogHarness) {
 			t.Fatalf("Append succeeded after the error for %s", name)
 		}
 		harness.Restart(true)
-		RequireEqual(t, "content", loadLog(t, harness.GetLog()).ranges, rangeModels{0: {Base: base, Entries: getEntries(6)}})
+		RequireEqual(t, "content", loadLog(t, harness.GetLog()), logModel{0: {Base: base, Entries: getEntries(6)}})
 	}
 }

@@ -11,7 +11,7 @@ const (
 // buildCheckpoint returns the checkpoint of the new segment number, and how many of the oldest segments it replaces.
 func (l *Log) buildCheckpoint(number uint64) (state *checkpoint, obsoleteCount int, err error) {
 	l.expireVerdict()
-	state = &checkpoint{storeID: l.storeID, verdict: l.verdict, nodeMetadata: l.nodeMetadata, ranges: make([]rangeSummary, 0, len(l.ranges))}
+	state = &checkpoint{storeID: l.storeID, verdict: l.verdict, ranges: make([]rangeSummary, 0, len(l.ranges))}
 	firstNumber := number - uint64(len(l.segments))
 	liveBytes := make([]int64, len(l.segments))
 	for rangeID, stored := range l.ranges {

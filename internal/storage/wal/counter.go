@@ -15,7 +15,6 @@ import (
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/logstate"
 )
 
 // Verdict states whether the disk provably holds everything that the log acknowledged (rule R6).
@@ -89,11 +88,7 @@ func decodeCounter(data []byte) counter {
 // any range is recovering or the log has no range, and only a higher one replaces it.
 func (l *Log) GetVerdict() Verdict { return l.openVerdict }
 
-// IsIntact implements storage.Log.
-func (l *Log) IsIntact() bool { return l.isIntact }
-
-// GetStoreID implements storage.Log.
-func (l *Log) GetStoreID() uint64 { return l.storeID }
+func generateID() uint64 { return max(rand.Uint64(), 1) }
 
 // checkCounter opens the counter and compares it with the replayed log. Unless that proves the disk intact, it takes
 // a new store ID and marks every range; the caller makes both durable before it writes the counter.
@@ -124,9 +119,9 @@ func (l *Log) checkCounter() error {
 	}
 	l.expireVerdict()
 	l.verdict = max(l.verdict, verdict)
-	l.openVerdict, l.isIntact = l.verdict, verdict == Intact
-	if !l.isIntact {
-		l.storeID = logstate.GenerateStoreID()
+	l.openVerdict = l.verdict
+	if verdict != Intact {
+		l.storeID = generateID()
 		l.ranges.MarkRecovering()
 	}
 	return nil

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -53,18 +52,18 @@ type Log struct {
 	bootID       uint64
 	ownership    storage.Ownership
 
-	storeID      uint64
-	batchNumber  uint64 // Of the last frame.
-	verdict      Verdict
-	ranges       logstate.Ranges[entryLocation]
-	nodeMetadata []byte
-	segments     []segment // Consecutive and ascending. The last one is active.
-	active       activeSegment
-	counterFile  disk.File
-	buffer       []byte
-	failure      error
+	storeID          uint64
+	batchNumber      uint64 // Of the last frame.
+	verdict          Verdict
+	ranges           logstate.Ranges[entryLocation]
+	segments         []segment // Consecutive and ascending. The last one is active.
+	active           activeSegment
+	obsoleteSegments []segment // Ascending. Their files still exist.
+	hasSpare         bool
+	counterFile      disk.File
+	buffer           []byte
+	failure          error
 
-	isIntact     bool
 	openVerdict  Verdict
 	openedRanges map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
 }
@@ -124,6 +123,11 @@ func (l *Log) recoverState() error {
 	if err := l.rotateSegment(); err != nil {
 		return err
 	}
+	for len(l.obsoleteSegments) > 0 {
+		if err := l.releaseObsoleteSegment(0); err != nil {
+			return err
+		}
+	}
 	// A segment of format 1 would be refused if a power loss undid its removal.
 	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {
 		return err
@@ -139,9 +143,6 @@ func (l *Log) LoadRanges() (ranges map[topology.RangeID]*storage.RangeLog, err e
 	return ranges, nil
 }
 
-// GetNodeMetadata implements storage.Log.
-func (l *Log) GetNodeMetadata() []byte { return slices.Clone(l.nodeMetadata) }
-
 // Append implements storage.Log. It retains none of the updates' memory.
 func (l *Log) Append(updates []storage.LogUpdate) error {
 	if l.failure == nil && len(updates) > 0 {
@@ -153,15 +154,21 @@ func (l *Log) Append(updates []storage.LogUpdate) error {
 }
 
 func (l *Log) appendBatch(updates []storage.LogUpdate) error {
+	var err error
 	if l.active.updateBytes >= l.segmentBytes {
-		if err := l.rotateSegment(); err != nil {
-			return err
-		}
+		err = l.rotateSegment()
+	}
+	// A compaction makes many segments obsolete at once. The next rotations reuse them, and no Append removes more than one.
+	if err == nil {
+		err = l.releaseObsoleteSegment(len(l.segments) - 1)
+	}
+	if err != nil {
+		return err
 	}
 	segmentNumber := l.segments[len(l.segments)-1].number
 	getLocation := func(entry storage.LogEntry) entryLocation { return newEntryLocation(segmentNumber, entry) }
 	for index := range updates {
-		if err := l.applyUpdate(&updates[index], getLocation); err != nil {
+		if err := l.ranges.ApplyUpdate(&updates[index], getLocation); err != nil {
 			return err
 		}
 	}
@@ -169,14 +176,6 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 		return err
 	}
 	return l.writeCounter()
-}
-
-func (l *Log) applyUpdate(update *storage.LogUpdate, getLocation func(storage.LogEntry) entryLocation) error {
-	if err := l.ranges.ApplyUpdate(update, getLocation); err != nil {
-		return err
-	}
-	l.nodeMetadata = logstate.ReplaceMetadata(l.nodeMetadata, update.NodeMetadata)
-	return nil
 }
 
 func newEntryLocation(segmentNumber uint64, entry storage.LogEntry) entryLocation {

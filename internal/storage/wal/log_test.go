@@ -187,19 +187,22 @@ func BenchmarkAppend(b *testing.B) {
 
 // TestFailedSyncLosesNoLaterBatch fails each sync in turn, restarts the process, appends, and cuts the power.
 func TestFailedSyncLosesNoLaterBatch(t *testing.T) {
-	for _, ignoresEviction := range []bool{false, true} {
+	for _, eviction := range []string{"reverts", "is ignored", "fails reads", "fails reads before the restart"} {
 		for failedCount := 1; failedCount < 30; failedCount++ {
 			h := newHarness(t)
-			h.fileSystem.IgnoresEviction = ignoresEviction
+			h.fileSystem.IgnoresEviction, h.fileSystem.FailsEvictedReads = eviction == "is ignored", strings.HasPrefix(eviction, "fails")
 			h.fileSystem.FailSync(failedCount)
 			acknowledgedCount := uint64(0)
 			for h.log.Append(newEntryUpdate(0, 0, acknowledgedCount+1)) == nil {
 				acknowledgedCount++
 			}
+			if strings.HasSuffix(eviction, "restart") {
+				h.fileSystem.EvictFiles()
+			}
 			h.Restart(true)
-			require.True(t, h.log.IsIntact())
 			entryCount := uint64(0)
 			if state := h.log.openedRanges[0]; state != nil {
+				require.False(t, state.IsRecovering)
 				entryCount = uint64(len(state.Entries))
 			}
 			require.GreaterOrEqual(t, entryCount, acknowledgedCount)
@@ -222,12 +225,49 @@ func TestCounterOfEarlierBootDoesNotProveIntactDisk(t *testing.T) {
 	h.bootID = 2
 	h.Restart(true)
 	require.Equal(t, CounterMissing, h.log.GetVerdict())
-	require.False(t, h.log.IsIntact())
+	require.True(t, h.log.openedRanges[0].IsRecovering)
+	require.NoError(t, h.log.Append([]storage.LogUpdate{{Clear: true, Base: &storage.LogBase{}}}))
 	h.Restart(true)
-	require.True(t, h.log.IsIntact())
+	require.Equal(t, Intact, h.log.GetVerdict())
 
 	require.NoError(t, disk.ReplaceFile(backup, h.log.counterPath, laterCounter, disk.PrivateFileMode))
 	h.fileSystem = backup
 	h.Restart(true)
 	require.Equal(t, RolledBack, h.log.GetVerdict())
+}
+
+func TestUnreadableAcknowledgedFrameIsNotDiscarded(t *testing.T) {
+	h := newHarness(t)
+	h.fileSystem.FailsEvictedReads = true
+	h.fileSystem.FailSync(1)
+	err := h.log.Append(newEntryUpdate(0, 0, 1))
+	require.ErrorContains(t, err, "sync "+h.log.getSegmentPath(1))
+	require.NoError(t, h.log.writeCounter()) // As if the sync had succeeded.
+	h.fileSystem.EvictFiles()
+	require.ErrorIs(t, h.openLog(), syscall.EIO)
+}
+
+func TestCompactionsRecycleSegments(t *testing.T) {
+	const compactionInterval = 100
+	h, removedCount := newHarness(t), 0
+	h.fileSystem.BeforeChange = func(operation, _ string) error {
+		if operation == "remove" {
+			removedCount++
+		}
+		return nil
+	}
+	index := uint64(1)
+	for ; index < 10*compactionInterval; index++ {
+		require.NoError(t, h.log.Append(newEntryUpdate(0, (max(index/compactionInterval, 1)-1)*compactionInterval, index)))
+	}
+	require.Greater(t, h.log.segments[0].number, uint64(80))
+	require.Less(t, removedCount, 10)
+	for ; index < 11*compactionInterval; index++ { // The log shrinks to one entry.
+		removedCount = 0
+		require.NoError(t, h.log.Append(newEntryUpdate(0, index-1, index)))
+		require.LessOrEqual(t, removedCount, 1)
+	}
+	names, err := h.fileSystem.ListDirectory("/data/wal")
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(names), 4)
 }

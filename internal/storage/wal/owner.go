@@ -7,7 +7,6 @@ import (
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/logstate"
 )
 
 // CheckOwner returns the error that wraps storage.ErrForeign, if Open would return one. It modifies nothing, and
@@ -22,7 +21,7 @@ func (l *Log) checkOwner() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	check := storage.InstanceCheck{Ownership: l.ownership, InstanceID: logstate.GenerateStoreID()}
+	check := storage.InstanceCheck{Ownership: l.ownership, InstanceID: generateID()}
 	salts := map[uint64]uint64{}
 	for _, number := range numbers {
 		path := l.getSegmentPath(number)

@@ -13,7 +13,6 @@ type checkpoint struct {
 	verdict Verdict
 	// firstSegmentNumber is the oldest segment that the log still needs.
 	firstSegmentNumber uint64
-	nodeMetadata       []byte // Since format 2.
 	ranges             []rangeSummary
 	// relocatedEntries are the live entries of the segments that this checkpoint makes obsolete.
 	relocatedEntries []rangeEntry
@@ -35,7 +34,7 @@ type rangeEntry struct {
 
 func appendCheckpoint(buffer []byte, state *checkpoint) []byte {
 	buffer = wire.AppendUvarints(buffer, state.storeID, uint64(state.verdict), state.firstSegmentNumber)
-	buffer = wire.AppendUvarints(wire.AppendBytes(buffer, state.nodeMetadata), uint64(len(state.ranges)))
+	buffer = wire.AppendUvarints(wire.AppendBytes(buffer, nil), uint64(len(state.ranges))) // Format 2 has an unused byte string.
 	for _, summary := range state.ranges {
 		buffer = wire.AppendUvarints(buffer, uint64(summary.rangeID), wire.EncodeBool(summary.hasBase),
 			wire.EncodeBool(summary.isRecovering), summary.entryCount)
@@ -53,7 +52,7 @@ func decodeCheckpoint(payload []byte, version uint32) (checkpoint, error) {
 	if state.verdict > RolledBack {
 		reader.Fail()
 	}
-	state.nodeMetadata = readOptionalBytes(&reader, version > 1)
+	readOptionalBytes(&reader, version > 1)
 	for range reader.ReadCount() {
 		state.ranges = append(state.ranges, rangeSummary{
 			rangeID: readRangeID(&reader), hasBase: reader.ReadBool(), isRecovering: reader.ReadBool(),
@@ -71,14 +70,12 @@ func decodeCheckpoint(payload []byte, version uint32) (checkpoint, error) {
 const (
 	flagClear = 1 << iota
 	flagMetadata
-	flagNodeMetadata
 	flagLimit
 )
 
 func appendUpdates(buffer []byte, updates []storage.LogUpdate) []byte {
 	for _, update := range updates {
-		flags := flagClear*wire.EncodeBool(update.Clear) | flagMetadata*wire.EncodeBool(update.Metadata != nil) |
-			flagNodeMetadata*wire.EncodeBool(update.NodeMetadata != nil)
+		flags := flagClear*wire.EncodeBool(update.Clear) | flagMetadata*wire.EncodeBool(update.Metadata != nil)
 		buffer = wire.AppendUvarints(buffer, uint64(update.Range), flags, wire.EncodeBool(update.Base != nil))
 		if update.Base != nil {
 			buffer = appendBase(buffer, *update.Base)
@@ -88,10 +85,8 @@ func appendUpdates(buffer []byte, updates []storage.LogUpdate) []byte {
 			buffer = appendEntry(buffer, entry)
 		}
 		buffer = appendHardState(buffer, update.HardState)
-		for _, metadata := range [...][]byte{update.Metadata, update.NodeMetadata} {
-			if metadata != nil {
-				buffer = wire.AppendBytes(buffer, metadata)
-			}
+		if update.Metadata != nil {
+			buffer = wire.AppendBytes(buffer, update.Metadata)
 		}
 	}
 	return buffer
@@ -115,7 +110,6 @@ func decodeUpdates(payload []byte) ([]storage.LogUpdate, error) {
 		}
 		update.HardState = readHardState(&reader)
 		update.Metadata = readOptionalBytes(&reader, flags&flagMetadata != 0)
-		update.NodeMetadata = readOptionalBytes(&reader, flags&flagNodeMetadata != 0)
 		updates = append(updates, update)
 	}
 	return updates, reader.GetError()

@@ -1,10 +1,12 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -55,6 +57,9 @@ func (l *Log) replaySegments() error {
 // readNewestSegment returns only durable frames. The sync of the last frame may have failed or never have started.
 func (l *Log) readNewestSegment(number uint64) (*segmentContent, error) {
 	cached, err := l.readSegment(number)
+	if errors.Is(err, syscall.EIO) {
+		cached, err = l.readAcknowledgedFrames(number)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -62,11 +67,24 @@ func (l *Log) readNewestSegment(number uint64) (*segmentContent, error) {
 	if err != nil {
 		return nil, err
 	}
-	offset := int64(cached.frames[len(cached.frames)-1].offset)
-	if err := errors.Join(disk.RewriteRange(file, offset, cached.byteCount-offset), file.Close()); err != nil {
+	_, err = disk.RepairTail(file, int64(cached.frames[len(cached.frames)-1].offset))
+	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	return l.readSegment(number)
+}
+
+// readAcknowledgedFrames accepts an unreadable end of the segment, if the counter proves that it was not acknowledged.
+func (l *Log) readAcknowledgedFrames(number uint64) (*segmentContent, error) {
+	path := l.getSegmentPath(number)
+	data, readErr := disk.ReadFile(l.fileSystem, path)
+	content, err := decodeSegment(path, number, data)
+	stored, counterErr := l.readCounter()
+	if err != nil || counterErr != nil ||
+		stored.bootID != l.bootID || stored.storeID != content.checkpoint.storeID || stored.batchNumber > content.lastBatchNumber {
+		return content, cmp.Or(readErr, err)
+	}
+	return content, nil
 }
 
 func (l *Log) listSegments() (numbers []uint64, err error) {
@@ -113,7 +131,6 @@ func (l *Log) replayContent(content *segmentContent) error {
 		return location
 	}
 	l.storeID, l.verdict = content.checkpoint.storeID, content.checkpoint.verdict
-	l.nodeMetadata = logstate.ReplaceMetadata(nil, content.checkpoint.nodeMetadata)
 	for _, summary := range content.checkpoint.ranges {
 		state := l.ranges[summary.rangeID]
 		if state == nil {
@@ -130,7 +147,7 @@ func (l *Log) replayContent(content *segmentContent) error {
 	}
 	for batchIndex, batch := range content.batches {
 		for index := range batch {
-			if err := l.applyUpdate(&batch[index], getLocation); err != nil {
+			if err := l.ranges.ApplyUpdate(&batch[index], getLocation); err != nil {
 				return newCorruptionError(content.path, content.frames[batchIndex+1].offset, "%v", err)
 			}
 		}

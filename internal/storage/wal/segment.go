@@ -65,7 +65,7 @@ func (l *Log) writeUpdates(updates []storage.LogUpdate) error {
 	return l.active.file.SyncData()
 }
 
-// rotateSegment starts a new segment, and then removes those that its checkpoint makes obsolete.
+// rotateSegment starts a new segment, whose checkpoint may make older ones obsolete.
 func (l *Log) rotateSegment() error {
 	number := uint64(1)
 	if len(l.segments) > 0 {
@@ -78,19 +78,28 @@ func (l *Log) rotateSegment() error {
 	if err := l.createSegment(number, state); err != nil {
 		return err
 	}
-	for index, obsolete := range l.segments[:obsoleteCount] {
-		// An oversized file is not reused, because it would occupy its space forever.
-		if path := l.getSegmentPath(obsolete.number); index == 0 && obsolete.byteCount <= 2*l.segmentBytes {
-			err = l.fileSystem.Rename(path, l.getSparePath())
-		} else {
-			err = l.fileSystem.Remove(path)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	l.obsoleteSegments, l.hasSpare = append(l.obsoleteSegments, l.segments[:obsoleteCount]...), false
 	l.segments = slices.Delete(l.segments, 0, obsoleteCount)
 	return nil
+}
+
+// releaseObsoleteSegment makes the oldest obsolete segment the spare file, or else removes it if more than keptCount
+// are obsolete.
+func (l *Log) releaseObsoleteSegment(keptCount int) error {
+	if len(l.obsoleteSegments) == 0 || l.hasSpare && len(l.obsoleteSegments) <= keptCount {
+		return nil
+	}
+	oldest := l.obsoleteSegments[0]
+	l.obsoleteSegments = l.obsoleteSegments[1:]
+	// An oversized file is not reused, because it would occupy its space forever.
+	if l.hasSpare || oldest.byteCount > 2*l.segmentBytes {
+		return l.fileSystem.Remove(l.getSegmentPath(oldest.number))
+	}
+	l.hasSpare = true
+	if err := l.fileSystem.Rename(l.getSegmentPath(oldest.number), l.getSparePath()); err != nil {
+		return err
+	}
+	return l.fileSystem.SyncDirectory(l.directory) // A power loss must not return the old name to the new content.
 }
 
 func (l *Log) createSegment(number uint64, state *checkpoint) error {
@@ -122,7 +131,11 @@ func (l *Log) createSegment(number uint64, state *checkpoint) error {
 	if _, err := file.WriteAt(content, 0); err != nil {
 		return err
 	}
-	return disk.PublishFile(l.fileSystem, file, l.getSparePath(), l.getSegmentPath(number))
+	if err := disk.PublishFile(l.fileSystem, file, l.getSparePath(), l.getSegmentPath(number)); err != nil {
+		return err
+	}
+	l.active.file, err = l.fileSystem.OpenFile(l.getSegmentPath(number), 0) // Errors name the path that was opened.
+	return errors.Join(err, file.Close())
 }
 
 // segmentContent is a decoded segment. Its entries alias one copy of the file.
