@@ -43,6 +43,9 @@ type faultCommand struct {
 		Site         string  `arg:"" help:"Site name."`
 		Milliseconds float64 `arg:"" name:"ms" help:"Added delay in milliseconds; 0 removes it."`
 	} `cmd:"" help:"Add delay to every round trip of a site."`
+	HalfOpen struct {
+		Site string `arg:"" help:"Site name."`
+	} `cmd:"" help:"Make a site's current TCP connections discard their bytes without an error. New ones work."`
 	Loss struct {
 		Percent float64 `arg:"" help:"From 0 to 100."`
 	} `cmd:"" help:"Set the packet loss between sites."`
@@ -81,6 +84,8 @@ func (c *faultCommand) Run(ctx context.Context, command *kong.Context) error {
 		return manifest.DelayLink(ctx, wan.Link(c.Delay.Link), c.Delay.Milliseconds)
 	case "slow":
 		return manifest.SlowSite(ctx, c.Slow.Site, c.Slow.Milliseconds)
+	case "half-open":
+		return manifest.MakeHalfOpen(ctx, c.HalfOpen.Site)
 	case "loss":
 		return manifest.SetLoss(ctx, c.Loss.Percent)
 	case "clock":

@@ -152,6 +152,14 @@ func (m *Manifest) SlowSite(ctx context.Context, site string, milliseconds float
 	})
 }
 
+// MakeHalfOpen makes the current TCP connections between site and the other sites discard their bytes.
+func (m *Manifest) MakeHalfOpen(ctx context.Context, site string) error {
+	return m.updateFaults(ctx, func(faults *wan.Faults, topology *wan.Topology) error {
+		faults.MakeHalfOpen(site)
+		return topology.CheckSites(site)
+	})
+}
+
 // SetLoss sets the packet loss between sites.
 func (m *Manifest) SetLoss(ctx context.Context, percent float64) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {

@@ -17,7 +17,7 @@ import (
 const maxAdminConnections = 1024
 
 func (s *server) serveAdmin() (func() error, error) {
-	listener, err := net.Listen("tcp", s.options.Config.GetListenAddresses(s.self.Name).Admin)
+	listener, err := net.Listen("tcp", s.listenAddresses.Admin)
 	if err != nil {
 		return nil, fmt.Errorf("admin port: %w", err)
 	}

@@ -42,7 +42,7 @@ func (s *server) prefetchKeys(store *logstore.Store, keys [][]byte) {
 }
 
 func (s *server) serveClients() (func() error, error) {
-	addresses := s.options.Config.GetListenAddresses(s.self.Name)
+	addresses := s.listenAddresses
 	if addresses.ClusterClient != "" {
 		if err := s.listenForClients("cluster client port", addresses.ClusterClient, resp.ClusterClient); err != nil {
 			return nil, err

@@ -14,6 +14,7 @@ import (
 	"leasekv/internal/admin"
 	"leasekv/internal/clock"
 	"leasekv/internal/config"
+	"leasekv/internal/peersocket"
 	"leasekv/internal/replica"
 	"leasekv/internal/resp"
 	"leasekv/internal/security"
@@ -69,6 +70,9 @@ type server struct {
 	adminRoutes []admin.Route
 	latencies   latencyRecorders
 
+	resolver        *peersocket.Resolver
+	listenAddresses config.Addresses
+
 	isRemoved    atomic.Bool
 	hadClusterID bool // When this process started.
 	slotMap      slotMapState
@@ -101,7 +105,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.openLog, s.openStore, s.openClock, s.openTransport, s.startEngine,
+		s.openCredentials, s.openDirectory, s.openLog, s.openStore, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
 		s.startMembership, s.startRemovalChecks, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()

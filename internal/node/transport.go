@@ -10,7 +10,7 @@ import (
 
 func (s *server) openTransport() (_ func() error, err error) {
 	options := transport.Options{
-		NodeID: s.self.ID, ListenAddress: s.options.Config.GetListenAddresses(s.self.Name).Peer,
+		NodeID: s.self.ID, ListenAddress: s.listenAddresses.Peer, LeasePeriod: s.options.Config.LeasePeriod, Resolver: s.resolver,
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: map[string]string{"lease_period": s.options.Config.LeasePeriod.String()}, Logger: s.logger,
 		ReportRemoval:     s.stopAfterRemoval,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,18 +14,32 @@ const RedialInterval = 90 * time.Millisecond
 
 // dialConcurrently starts another attempt every RedialInterval and returns the first result. The kernel repeats
 // a lost SYN only after a second or more, which would prolong every partition.
-func dialConcurrently(parent context.Context, address string, timeout time.Duration) (*net.TCPConn, error) {
+func dialConcurrently(parent context.Context, resolver *Resolver, address string, timeout time.Duration) (*net.TCPConn, error) {
 	type dialResult struct {
 		connection *net.TCPConn
 		err        error
 	}
 	dialContext, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
+	host, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = resolver.ResolveHost(dialContext, host, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
 	results := make(chan dialResult)
+	var attemptCount atomic.Int32
 	dialOnce := func(attemptTimeout time.Duration) {
 		// Go enables TCP_NODELAY by default. Keep-alive probes are left to the acceptor.
 		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: configureOutboundSocket}
-		connection, err := dialer.DialContext(dialContext, "tcp", address)
+		var connection net.Conn
+		// Each attempt has the latest addresses, and begins with another, so that a silent one blocks nothing.
+		addresses, err := resolver.ResolveHost(dialContext, host, 0)
+		firstIndex := int(attemptCount.Add(1) - 1)
+		for offset := 0; offset < len(addresses) && connection == nil; offset++ {
+			connection, err = dialer.DialContext(dialContext, "tcp", net.JoinHostPort(addresses[(firstIndex+offset)%len(addresses)].String(), port))
+		}
 		if networkError, isNetworkError := errors.AsType[net.Error](err); isNetworkError && networkError.Timeout() {
 			return
 		}

@@ -27,6 +27,8 @@ type Stream interface {
 	// GetMaxSegmentSize returns TCP's MSS, which reflects the MTUs of both nodes, any clamping by routers, and the
 	// path MTU that the kernel knows.
 	GetMaxSegmentSize() (int, error)
+	// HasUnreadBytes reports whether Read would return data at once. It may be called during a Read.
+	HasUnreadBytes() bool
 	// FinishHandshake marks the start of the messages, which have no deadline.
 	FinishHandshake() error
 	// SetLinger is the method of net.TCPConn.
@@ -41,11 +43,15 @@ type PacketBatch struct {
 }
 
 // SystemNetwork is the Network of the operating system.
-type SystemNetwork struct{ UDP *UDP }
+type SystemNetwork struct {
+	UDP *UDP
+	// Resolver is needed for addresses with a host name.
+	Resolver *Resolver
+}
 
 // DialStream implements Network.
-func (SystemNetwork) DialStream(ctx context.Context, _, address string, timeout time.Duration) (Stream, error) {
-	connection, err := dialConcurrently(ctx, address, timeout)
+func (n SystemNetwork) DialStream(ctx context.Context, _, address string, timeout time.Duration) (Stream, error) {
+	connection, err := dialConcurrently(ctx, n.Resolver, address, timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,15 @@ func (s *tcpStream) TryWrite(buffer []byte) (int, error) {
 	return s.write.byteCount, nil
 }
 
+// HasUnreadBytes implements Stream.
+func (s *tcpStream) HasUnreadBytes() bool {
+	var byteCount int
+	err := s.raw.Control(func(descriptor uintptr) {
+		byteCount, _, _ = syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+	})
+	return err == nil && byteCount > 0
+}
+
 // FinishHandshake implements Stream.
 func (s *tcpStream) FinishHandshake() error { return s.SetDeadline(time.Time{}) }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"log/slog"
 	"net"
@@ -48,6 +49,7 @@ func newTestNode(t testing.TB, options Options, clusterID uint64) *testNode {
 	t.Helper()
 	node := new(testNode)
 	node.clusterID.Store(clusterID)
+	options.LeasePeriod = cmp.Or(options.LeasePeriod, time.Hour)
 	options.ListenAddress = "127.0.0.1:0"
 	options.Logger = slog.New(slog.NewTextHandler(node, nil))
 	options.GetClusterID = node.clusterID.Load
@@ -95,6 +97,9 @@ func buildPayload(sequence uint64, wordCount int) []byte {
 
 // recordMessage is a Handler. It records a corrupt payload as sequence number 0, which no test sends.
 func (n *testNode) recordMessage(_ topology.NodeID, _ Channel, payload []byte) {
+	if len(payload) == 0 {
+		return
+	}
 	sequence := binary.LittleEndian.Uint64(payload)
 	if !bytes.Equal(payload, buildPayload(sequence, len(payload)/8)) {
 		sequence = 0

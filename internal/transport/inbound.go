@@ -19,13 +19,13 @@ type inboundSlot struct {
 	readerToken chan struct{}
 
 	mutex                 sync.Mutex
-	socket                *socket
+	socket                *stream
 	incarnation, sequence uint64
 }
 
 // replaceSocket closes the previous connection. It returns false for a request that its dialler has abandoned
 // for a later one, which must not be interrupted.
-func (s *inboundSlot) replaceSocket(socket *socket, request handshake) bool {
+func (s *inboundSlot) replaceSocket(socket *stream, request handshake) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if request.Incarnation == s.incarnation && request.Sequence <= s.sequence {
@@ -36,6 +36,17 @@ func (s *inboundSlot) replaceSocket(socket *socket, request handshake) bool {
 	}
 	s.socket, s.incarnation, s.sequence = socket, request.Incarnation, request.Sequence
 	return true
+}
+
+// checkReplacement returns errStillDelivering if the request is to replace a stalled connection that works.
+func (s *inboundSlot) checkReplacement(request handshake) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.stalledSequence != 0 && request.stalledSequence == s.sequence && request.Incarnation == s.incarnation &&
+		s.socket.isDelivering(request.stalledByteCount) {
+		return errStillDelivering
+	}
+	return nil
 }
 
 func (t *Transport) acceptConnections(handler Handler) {
@@ -79,7 +90,7 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	socket.counters = route.counters
 
 	slot := &peer.inbound[request.Channel]
-	if !slot.replaceSocket(socket.socket, request) {
+	if !slot.replaceSocket(socket, request) {
 		return
 	}
 	select {
@@ -92,7 +103,10 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	}
 	reply := t.newHandshake(peer.id, request.Channel)
 	reply.IsAccepted = 1
-	reader := newInboundReader(socket, func(payload []byte) { handler(peer.id, request.Channel, payload) })
+	reader := newInboundReader(socket, func(payload []byte) {
+		peer.listener.recordActivity(request.Incarnation)
+		handler(peer.id, request.Channel, payload)
+	})
 	if request.Session != 0 {
 		reply.Session = t.newSessionID()
 		reader.session = &datagramSession{peer: peer, route: route, socket: socket, hasFrames: make(chan struct{}, 1)}
@@ -106,6 +120,9 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 		return
 	}
 	finishHandshake()
+	if socket.version >= extensionVersion {
+		socket.receiptDelay = t.timeouts.receipt / 3
+	}
 
 	t.connections.addConnections(socket.version, 1)
 	defer t.connections.addConnections(socket.version, -1)
@@ -135,13 +152,21 @@ func (t *Transport) receiveRequest(socket *stream) (handshake, *peer, *route) {
 		err = t.admitPeer(request, socket, route)
 	}
 	if err == nil {
+		err = peer.inbound[request.Channel].checkReplacement(request)
+	}
+	if err == nil {
+		err = peer.checkDuplicate(request, socket.connection.RemoteAddr())
+	}
+	switch {
+	case err == nil:
 		return request, peer, route
+	case route != nil:
+		peer.reportRefusal(err)
+	case peer != nil:
+		t.logRefusal(&peer.refusalLog, address, err)
+	default:
+		t.logRefusal(&t.listenerLog, address, err)
 	}
-	limiter := &t.listenerLog
-	if peer != nil {
-		limiter = &peer.refusalLog
-	}
-	t.logRefusal(limiter, address, err)
 	_ = writeHandshake(socket, t.newRefusal(request, err)) // The connection ends either way.
 	return request, nil, nil
 }

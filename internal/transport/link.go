@@ -32,6 +32,8 @@ type link struct {
 	peer       *peer
 	channel    Channel
 	wakeWriter chan struct{}
+	// receiptBackoff belongs to replaceIfHalfOpen.
+	receiptBackoff receiptBackoff
 
 	// The peer's mutex guards the rest.
 	queue      messageQueue     // Waiting for the socket.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 )
@@ -19,7 +18,7 @@ func (t *Transport) logRateLimited(limiter *logLimiter, message string, attribut
 }
 
 func (t *Transport) logRefusal(limiter *logLimiter, peer string, err error) {
-	if !errors.Is(err, errNotReady) && !isDisconnection(err) {
+	if isRefusal(err) {
 		t.logRateLimited(limiter, "peer connection refused", "peer", peer, "error", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
 
@@ -26,6 +27,8 @@ type peer struct {
 	transport                       *Transport
 	inbound                         [ChannelCount]inboundSlot
 	dialLog, refusalLog, blockedLog logLimiter
+	problems                        problemSet
+	listener                        listenerProcess
 
 	mutex sync.Mutex
 	links [ChannelCount]link
@@ -91,6 +94,7 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 
 func (t *Transport) newPeer(id topology.NodeID) *peer {
 	p := &peer{id: id, transport: t}
+	p.problems.entries = map[status.ProblemKind]*problemEntry{}
 	p.datagramTask.Run = p.runDatagramTimers
 	for channel := range ChannelCount {
 		p.links[channel] = link{transport: t, peer: p, channel: channel, wakeWriter: make(chan struct{}, 1)}

@@ -37,5 +37,5 @@ type Network interface {
 }
 
 // Handler receives messages. Calls for one peer and channel are sequential. The handler owns payload.
-// While it runs, only the messages of that peer and channel wait.
+// While it runs, only the messages of that peer and channel wait. It must ignore an empty payload, which tests a connection.
 type Handler func(peer topology.NodeID, channel Channel, payload []byte)

@@ -9,18 +9,31 @@ import (
 	"time"
 
 	"leasekv/internal/peersocket"
+	"leasekv/internal/status"
 )
 
+// maxRedialDelay bounds the backoff after refusals, each of which costs both nodes a handshake.
+const maxRedialDelay = time.Second
+
+// outboundConnection is a dialled connection with its handshakes.
+type outboundConnection struct {
+	*stream
+	request, reply handshake
+}
+
 // maintainConnection connects and writes until the link has neither a connection nor messages.
-// It opens a connection only after it has stopped writing to the previous one.
+// It writes frames to a connection only after it has stopped writing to the previous one.
 func (l *link) maintainConnection() {
+	delay := peersocket.RedialInterval
 	for isNeeded := true; isNeeded; isNeeded = l.continueIfQueued() {
-		nextAttempt := time.After(peersocket.RedialInterval)
-		if route := l.peer.route.Load(); route != nil {
-			l.runConnection(route)
+		startedAt := time.Now()
+		if route := l.peer.route.Load(); route != nil && isRefusal(l.runConnections(route)) {
+			delay = min(2*delay, maxRedialDelay)
+		} else {
+			delay = peersocket.RedialInterval
 		}
 		select {
-		case <-nextAttempt:
+		case <-time.After(delay - time.Since(startedAt)):
 		case <-l.transport.context.Done():
 			return
 		}
@@ -35,24 +48,53 @@ func (l *link) continueIfQueued() bool {
 	return l.isRunning
 }
 
-func (l *link) runConnection(route *route) {
+// runConnections uses a connection and its replacements. It returns an error if it cannot open the first.
+func (l *link) runConnections(route *route) error {
+	current, err := l.openConnection(route, nil)
+	for current != nil {
+		replacement := make(chan *outboundConnection)
+		go func() { replacement <- l.replaceIfHalfOpen(route, current) }()
+		l.useConnection(route, current)
+		current = <-replacement
+	}
+	return err
+}
+
+// openConnection fails with errStillDelivering if stalled is not nil and works.
+func (l *link) openConnection(route *route, stalled *outboundConnection) (*outboundConnection, error) {
 	t := l.transport
+	var stalledSequence, stalledByteCount uint64
+	if stalled != nil { // Before the dial, so that these bytes have had time to arrive.
+		stalledSequence, stalledByteCount = stalled.request.Sequence, stalled.writtenByteCount.Load()
+	}
 	connection, err := t.network.DialStream(route.context, route.site, route.address, t.timeouts.handshake)
 	if err != nil {
 		if route.context.Err() == nil {
 			t.logRateLimited(&l.peer.dialLog, "cannot connect to peer", "peer", route.name, "error", err)
 		}
-		return
+		return nil, err
 	}
 	socket := &stream{socket: newSocket(connection, route.counters)}
 	defer context.AfterFunc(route.context, socket.closeConnection)()
-	request, reply, err := l.exchangeHandshakes(socket, route)
-	if err == nil {
-		err = l.attachSocket(socket, route, request, reply)
+	request, reply, err := l.exchangeHandshakes(socket, route, stalledSequence, stalledByteCount)
+	if err != nil {
+		socket.resetConnection()
+		return nil, err
 	}
+	l.peer.listener.incarnation.Store(reply.Incarnation)
+	l.peer.clearProblem(status.PeerRefused)
+	socket.hasWritten, socket.hasReceipt = make(chan struct{}, 1), make(chan struct{}, 1)
+	return &outboundConnection{socket, request, reply}, nil
+}
+
+// useConnection closes connection before it returns.
+func (l *link) useConnection(route *route, connection *outboundConnection) {
+	t, socket := l.transport, connection.stream
+	defer context.AfterFunc(route.context, socket.closeConnection)()
+	err := l.attachSocket(socket, route, connection.request, connection.reply)
 	if err == nil {
 		t.connections.addConnections(socket.version, 1)
-		err = l.writeUntilIdle(socket)
+		err = l.writeUntilIdle(connection)
 		t.connections.addConnections(socket.version, -1)
 		l.detachSocket()
 	}
@@ -64,10 +106,10 @@ func (l *link) runConnection(route *route) {
 }
 
 // exchangeHandshakes succeeds once the peer has stopped reading every earlier connection of this link.
-func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply handshake, err error) {
+func (l *link) exchangeHandshakes(socket *stream, route *route, stalledSequence, stalledByteCount uint64) (request, reply handshake, err error) {
 	t := l.transport
 	request = t.newHandshake(l.peer.id, l.channel)
-	request.Sequence = t.connectionSequence.Add(1)
+	request.Sequence, request.stalledSequence, request.stalledByteCount = t.connectionSequence.Add(1), stalledSequence, stalledByteCount
 	if l.usesDatagrams(route) {
 		request.Session = t.newSessionID()
 	}
@@ -85,7 +127,7 @@ func (l *link) exchangeHandshakes(socket *stream, route *route) (request, reply 
 		err = l.checkReply(request, reply, socket, route)
 	}
 	if err != nil {
-		t.logRefusal(&l.peer.refusalLog, route.name, err)
+		l.peer.reportRefusal(err)
 		return request, reply, err
 	}
 	return request, reply, socket.connection.FinishHandshake()
@@ -115,9 +157,13 @@ func (l *link) checkReply(request, reply handshake, socket *stream, route *route
 }
 
 // writeUntilIdle writes whatever senders cannot write without blocking.
-func (l *link) writeUntilIdle(socket *stream) error {
-	readResult := make(chan error, 1)
-	go func() { readResult <- errors.Join(net.ErrClosed, l.readReports(socket)) }()
+func (l *link) writeUntilIdle(connection *outboundConnection) error {
+	socket, readResult := connection.stream, make(chan error, 1)
+	recordReceipt := func() {
+		socket.recordReceipt()
+		l.peer.listener.recordActivity(connection.reply.Incarnation)
+	}
+	go func() { readResult <- errors.Join(net.ErrClosed, l.readReports(socket, recordReceipt)) }()
 	idleTicker := time.NewTicker(l.transport.timeouts.idle)
 	defer idleTicker.Stop()
 	for {
@@ -137,14 +183,17 @@ func (l *link) writeUntilIdle(socket *stream) error {
 }
 
 // readReports returns the error that ends the connection. It ignores the reports of later wire versions.
-func (l *link) readReports(socket io.Reader) error {
+func (l *link) readReports(socket io.Reader, recordReceipt func()) error {
 	report := make([]byte, 1)
 	for {
 		if _, err := io.ReadFull(socket, report); err != nil {
 			return err
 		}
-		if report[0] == overloadReport {
+		switch report[0] {
+		case overloadReport:
 			l.peer.recordOverload()
+		case receiptReport:
+			recordReceipt()
 		}
 	}
 }

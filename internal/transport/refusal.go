@@ -16,6 +16,10 @@ const (
 	incompatibleCode refusalCode = iota + 1
 	// notMemberCode says that the configuration with the reply's rank lacks the dialler.
 	notMemberCode
+	// deliveringCode says that the connection that the request would replace still works.
+	deliveringCode
+	// duplicateCode says that another process runs at the dialler's address.
+	duplicateCode
 )
 
 // refusal is an error that an acceptor sends to the dialler.
@@ -25,6 +29,12 @@ type refusal struct {
 }
 
 func (r refusal) Error() string { return r.reason }
+
+// isRefusal reports whether a handshake has failed for a reason that may need an operator.
+func isRefusal(err error) bool {
+	specific, _ := errors.AsType[refusal](err)
+	return err != nil && specific.code != deliveringCode && !errors.Is(err, errNotReady) && !isDisconnection(err)
+}
 
 // Removal is the proof that this node is not in the newest configuration.
 type Removal struct {

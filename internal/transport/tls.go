@@ -59,6 +59,7 @@ type stream struct {
 	tls     *tls.Conn // Nil without TLS.
 	records recordBuffer
 	version WireVersion // Zero until the peer's handshake has been read.
+	receiptState
 }
 
 // startTLS runs the TLS handshake, as the server if peerName is empty.
@@ -90,16 +91,14 @@ func (s *stream) checkCertificate(options *TLSOptions, route *route) error {
 	return nil
 }
 
-// Read implements io.Reader.
-func (s *stream) Read(buffer []byte) (int, error) {
+func (s *stream) readPlaintext(buffer []byte) (int, error) {
 	if s.tls == nil {
 		return s.socket.Read(buffer)
 	}
 	return s.tls.Read(buffer)
 }
 
-// Write implements io.Writer. The count includes every byte that may reach the peer.
-func (s *stream) Write(buffer []byte) (int, error) {
+func (s *stream) writePlaintext(buffer []byte) (int, error) {
 	if s.tls == nil {
 		return s.socket.Write(buffer)
 	}
@@ -110,8 +109,7 @@ func (s *stream) Write(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// tryWrite is Write without blocking. If isFlushed is false, the next call must be Write, which reports any error.
-func (s *stream) tryWrite(buffer []byte) (byteCount int, isFlushed bool) {
+func (s *stream) tryWritePlaintext(buffer []byte) (byteCount int, isFlushed bool) {
 	if s.tls == nil {
 		byteCount, err := s.socket.tryWrite(buffer)
 		return byteCount, err == nil

@@ -37,6 +37,10 @@ type Options struct {
 	// SharedSettings optionally holds, by name, the settings that must be equal on all nodes. Two nodes that have
 	// different values for one name refuse each other and log both values.
 	SharedSettings map[string]string
+	// LeasePeriod is the time within which a half-open connection is replaced. It defaults to 2 s.
+	LeasePeriod time.Duration
+	// Resolver optionally replaces one that knows no address yet.
+	Resolver *peersocket.Resolver
 	// TLS optionally authenticates peers and encrypts all traffic.
 	TLS *TLSOptions
 	// DatagramChannels lists the channels on which this node sends to other sites over UDP, unless UDP is
@@ -74,6 +78,7 @@ type timeouts struct {
 	handshake time.Duration // For dialling, and again for the handshake.
 	message   time.Duration // For a queued message while there is no connection.
 	stall     time.Duration // For a datagram stream without acknowledgements.
+	receipt   time.Duration // For a write. A third is the acceptor's delay, and the rest the longest round trip that leases allow.
 	idle      time.Duration // An unused connection closes after one to two of these.
 }
 
@@ -131,16 +136,19 @@ func Listen(options Options) (*Transport, error) {
 		return nil, errors.Join(err, listener.Close(), packetSocket.Close())
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.LeasePeriod = cmp.Or(options.LeasePeriod, 2*time.Second)
+	options.Resolver = cmp.Or(options.Resolver, &peersocket.Resolver{Logger: options.Logger})
 	t := &Transport{
 		options:      options,
 		timeouts:     timeouts{handshake: 3 * time.Second, message: 2 * time.Second, stall: 4 * time.Second, idle: 5 * time.Minute},
 		versions:     VersionRange{minWireVersion, maxWireVersion},
 		listener:     listener,
 		packetSocket: packetSocket,
-		network:      peersocket.SystemNetwork{UDP: packetSocket},
+		network:      peersocket.SystemNetwork{UDP: packetSocket, Resolver: options.Resolver},
 		scheduler:    scheduler,
 		incarnation:  rand.Uint64(),
 	}
+	t.timeouts.receipt = options.LeasePeriod * 3 / 8
 	if options.WrapNetwork != nil {
 		t.network = options.WrapNetwork(t.network, scheduler)
 	}

@@ -100,8 +100,8 @@ func TestUnknownReportIsIgnored(t *testing.T) {
 	t.Parallel()
 	sender, _ := testMode{}.newPair(t, nil)
 	peer := sender.membership.Load().peers[2]
-	for _, report := range []byte{overloadReport + 1, overloadReport} {
-		require.ErrorIs(t, peer.links[FeedChannel].readReports(bytes.NewReader([]byte{report})), io.EOF)
+	for _, report := range []byte{255, overloadReport} {
+		require.ErrorIs(t, peer.links[FeedChannel].readReports(bytes.NewReader([]byte{report}), nil), io.EOF)
 		require.Equal(t, report == overloadReport, peer.isOverloaded())
 	}
 }

@@ -16,6 +16,8 @@ type Path struct {
 	LossProbability float64
 	IsOutboundCut   bool
 	IsInboundCut    bool
+	// HalfOpenCount increases when the existing connections become half-open.
+	HalfOpenCount int
 }
 
 func (p Path) hasCut() bool { return p.IsOutboundCut || p.IsInboundCut }
@@ -66,6 +68,7 @@ func (e *Emulator) SetFaults(faults Faults) error {
 		paths[site.Name] = Path{
 			OutboundDelay:   getDelay(outbound),
 			InboundDelay:    getDelay(outbound.GetReverse()),
+			HalfOpenCount:   faults.HalfOpenCounts[e.localSite] + faults.HalfOpenCounts[site.Name],
 			LossProbability: faults.LossPercent / 100,
 			IsOutboundCut:   isTotalLoss || faults.IsCut(e.localSite, site.Name),
 			IsInboundCut:    isTotalLoss || faults.IsCut(site.Name, e.localSite),

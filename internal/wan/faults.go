@@ -28,6 +28,8 @@ type Faults struct {
 	SlowMilliseconds map[string]float64 `json:"slow_ms,omitempty"`
 	// LossPercent is the packet loss between sites.
 	LossPercent float64 `json:"loss_percent,omitempty"`
+	// HalfOpenCounts is how often the connections of a site have been made half-open, by site name.
+	HalfOpenCounts map[string]int `json:"half_open_counts,omitempty"`
 	// ClockOffsetMilliseconds is the wall-clock offset of a node, by node name.
 	ClockOffsetMilliseconds map[string]float64 `json:"clock_offset_ms,omitempty"`
 	// Disks holds the fault of a node's data disk, by node name.
@@ -107,7 +109,7 @@ func (f *Faults) SetDiskFault(node string, fault diskfault.Fault) { setOrDelete(
 
 // HealNetwork ends partitions, cuts, added delay and loss. Clock offsets and disk faults remain.
 func (f *Faults) HealNetwork() {
-	*f = Faults{ClockOffsetMilliseconds: f.ClockOffsetMilliseconds, Disks: f.Disks}
+	*f = Faults{ClockOffsetMilliseconds: f.ClockOffsetMilliseconds, Disks: f.Disks, HalfOpenCounts: f.HalfOpenCounts}
 }
 
 // Validate returns an error that names an invalid field.

@@ -37,7 +37,7 @@ func (n *emulatedNetwork) DialStream(ctx context.Context, site, address string, 
 	if err != nil || n.packetQueues[site] == nil {
 		return stream, err
 	}
-	return newDelayedStream(n, site, stream), nil
+	return newDelayedStream(n, site, newProxiedStream(n.emulator, site, stream)), nil
 }
 
 // WritePackets implements peersocket.Network.
