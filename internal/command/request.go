@@ -61,14 +61,14 @@ type Request struct {
 // QueueObserver counts the writes that wait for admission at their origin.
 type QueueObserver interface {
 	// AddQueuedWrites does not block, and does not call the engine.
-	AddQueuedWrites(delta int)
+	AddQueuedWrites(delta, requestSize int)
 }
 
 // ReportQueued is called with a delta of 1 when a write enters an admission queue of its origin, and with -1 when it
 // leaves that queue, admitted or refused.
 func (r *Request) ReportQueued(delta int) {
 	if r.QueueObserver != nil {
-		r.QueueObserver.AddQueuedWrites(delta)
+		r.QueueObserver.AddQueuedWrites(delta, r.GetSize())
 	}
 }
 

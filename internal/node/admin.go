@@ -38,6 +38,7 @@ func (s *server) GetStatus() status.Node {
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount
 	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount
+	result.Clients = s.clients.GetStatistics()
 	result.CPUSeconds = getCPUTime().Seconds()
 	if process, err := procfs.NewProc(os.Getpid()); err == nil {
 		if stat, err := process.Stat(); err == nil {

@@ -87,7 +87,7 @@ func (u *slotMapUpdater) updateSlotMap(ctx context.Context) {
 // announceStop gives the node's slots to the other nodes of its site, and waits for the clients to follow them.
 func (s *server) announceStop() {
 	s.slotMap.isStopping.Store(true)
-	if s.clients.GetConnectionCount() > 0 {
+	if s.clients.GetStatistics().ClientConnections > 0 {
 		time.Sleep(stopNoticePeriod)
 	}
 }

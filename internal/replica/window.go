@@ -46,6 +46,7 @@ func (op *operation) enterWindow() {
 	w := &r.windowPeer.window
 	queue := &w.queues[wire.EncodeBool(!op.request.IsUnpipelined)]
 	r.windowCount, *queue, w.queued = r.windowCount+1, append(*queue, op), w.queued+op.getCost()
+	op.request.ReportQueued(1)
 	r.engine.advanceWindow(w)
 }
 
@@ -64,6 +65,7 @@ func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
 		}
 		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()
 		op.replica.windowCount--
+		op.request.ReportQueued(-1)
 		if isOverdue {
 			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
 		} else {

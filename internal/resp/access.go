@@ -33,7 +33,7 @@ func (c *connection) needsAuthentication() bool {
 	return c.user == nil && c.server.options.Users != nil
 }
 
-// resetAccess starts the authentication timeout, which also covers the TLS handshake. It may override the
+// resetAccess starts the authentication timeout. It may override the
 // deadline of stopInput, so the caller checks shouldStop before it waits for input.
 func (c *connection) resetAccess() {
 	// RESET does not extend the timeout of a client that has never authenticated.
@@ -49,9 +49,11 @@ func (c *connection) authenticate(name, password []byte) error {
 	}
 	user := c.server.options.Users.Authenticate(string(name), string(password))
 	if user == nil {
+		c.recordEvent(failedLoginEvent, c.server.options.Users.RedactUnknownName(string(name)))
 		return errWrongPassword
 	}
 	c.user = user
+	c.recordEvent(loginEvent, user.GetName())
 	return c.socket.SetReadDeadline(time.Time{})
 }
 
@@ -68,8 +70,32 @@ func (c *connection) handleAuth(arguments [][]byte) error {
 	return c.acknowledgeCommand(arguments)
 }
 
+func (c *connection) getUserName() string {
+	if c.user == nil {
+		return ""
+	}
+	return c.user.GetName()
+}
+
+// denyCommand records that the named command is refused with err, which it returns.
+func (c *connection) denyCommand(name string, err error) error {
+	c.recordEvent(deniedCommandEvent, c.getUserName(), "command", name, "error", err)
+	return err
+}
+
+func (c *connection) newCommandPermissionError(name string) error {
+	return fmt.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.user.GetName(), name)
+}
+
 // authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
 func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
+	if err := c.checkPermissions(spec, arguments); err != nil {
+		return c.denyCommand(spec.Name, err)
+	}
+	return nil
+}
+
+func (c *connection) checkPermissions(spec *command.Spec, arguments [][]byte) error {
 	if c.server.options.Users == nil {
 		return nil
 	}
@@ -86,7 +112,7 @@ func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) er
 		c.isClosing = c.isClosing || c.user != nil
 		return errNoAuth
 	case isWrite && role != security.RoleReadWrite, spec.Name == "dbsize" && !c.user.HasAllKeys():
-		return fmt.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.user.GetName(), spec.Name)
+		return c.newCommandPermissionError(spec.Name)
 	}
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		if !c.user.IsAllowed(arguments[index], isWrite) {
@@ -94,7 +120,7 @@ func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) er
 		}
 	}
 	if nested := spec.GetNestedCommand(arguments); nested != nil {
-		return c.authorizeCommand(command.FindSpec(nested[0]), nested)
+		return c.checkPermissions(command.FindSpec(nested[0]), nested)
 	}
 	return nil
 }

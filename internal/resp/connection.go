@@ -2,10 +2,10 @@ package resp
 
 import (
 	"bytes"
-	"crypto/tls"
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -58,6 +58,8 @@ type connection struct {
 	clientKind ClientKind
 	isClosing  bool
 	id         int64
+	// commandCount is updated once for each input, and may be read by any goroutine.
+	commandCount atomic.Uint64
 	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
 	receivedAt time.Time
 	session
@@ -67,10 +69,8 @@ type connection struct {
 }
 
 func newConnection(server *Server, transport net.Conn, id int64) *connection {
-	c := &connection{server: server, socket: socket{Conn: transport, writeTimeout: server.options.WriteTimeout}, id: id, session: session{protocol: 2}}
-	if server.options.TLSConfig != nil {
-		c.socket.encrypted = tls.Server(&c.socket, server.options.TLSConfig)
-	}
+	c := &connection{server: server, id: id, session: session{protocol: 2}}
+	c.socket.setTransport(transport, &server.options)
 	c.pipeline.server, c.pipeline.socket = server, &c.socket
 	c.routing.mapTime = server.getTime()
 	c.pipeline.progress.L = &c.pipeline.mutex
@@ -79,8 +79,10 @@ func newConnection(server *Server, transport net.Conn, id int64) *connection {
 
 // serve executes commands until the input ends, and closes the connection after the last reply.
 func (c *connection) serve() {
-	if c.resetAccess(); !c.shouldStop() {
-		c.socket.poll(c.handleInput)
+	if c.server.completeHandshake(&c.socket, c.server.options.AuthenticationTimeout) == nil {
+		if c.resetAccess(); !c.shouldStop() {
+			c.socket.poll(c.handleInput)
+		}
 	}
 	c.resetSession()
 	if c.workspace != nil {
@@ -145,7 +147,7 @@ func (c *connection) consumeInput(size int) {
 	c.input = c.input[:len(c.input)+size]
 	unparsed := c.input
 	c.receivedAt = time.Time{}
-	prefetchedCount := 0
+	prefetchedCount, commandCount := 0, uint64(0)
 	var err error
 	for len(unparsed) > 0 && !c.isClosing {
 		if size, err = c.parseCommand(unparsed); size == 0 {
@@ -162,6 +164,7 @@ func (c *connection) consumeInput(size int) {
 				c.receivedAt = time.Time{} // Under backpressure, commands count as unread.
 			}
 			c.executeCommand(c.arguments)
+			commandCount++
 		}
 		if len(c.output) >= outputBatchSize {
 			c.sendOutput()
@@ -170,6 +173,7 @@ func (c *connection) consumeInput(size int) {
 			c.dropBuffersAbove(maxRetainedSize) // The next command may wait for a client that does not read.
 		}
 	}
+	c.commandCount.Add(commandCount)
 	if err == nil {
 		err = c.retainInput(unparsed)
 	}
@@ -188,7 +192,7 @@ func (c *connection) retainInput(unparsed []byte) error {
 	case len(unparsed) >= inputBufferSize && c.needsAuthentication():
 		return command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, inputBufferSize)
 	case len(unparsed) == cap(c.input):
-		if err := c.server.memory.checkAdmission(len(unparsed)); err != nil {
+		if err := c.server.memory.checkAdmission(len(unparsed), charge); err != nil {
 			return err
 		}
 		c.server.memory.addUsage(len(unparsed))

@@ -52,7 +52,7 @@ func (c *connection) executeCommand(arguments [][]byte) {
 		c.output = command.AppendError(c.output, err)
 	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
 		// Only commands without effect have large immediate replies.
-		if err := c.server.memory.checkRoom(size); err != nil {
+		if err := c.server.memory.checkRoom(size, 0); err != nil {
 			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
 		}
 	}

@@ -2,12 +2,14 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"net"
 	"os"
@@ -48,6 +50,7 @@ type fakeBackend struct {
 	records    map[string]storage.Record
 	version    uint64
 	isHolding  bool
+	isQueueing bool // Held requests wait for admission.
 	hasNoLease bool
 	held       []submission
 }
@@ -69,6 +72,9 @@ func (b *fakeBackend) ReadLocal(slot topology.Slot, keys [][]byte, records []sto
 func (b *fakeBackend) Submit(request *command.Request, done func([]byte, bool)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.isQueueing {
+		request.ReportQueued(1)
+	}
 	if b.isHolding {
 		b.held = append(b.held, submission{request, done})
 	} else {
@@ -206,6 +212,7 @@ func startTLSSite(t testing.TB, options Options) *testSite {
 
 func startSite(t testing.TB, options Options) *testSite {
 	site := &testSite{fakeBackend: &fakeBackend{records: map[string]storage.Record{}}}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	var listeners []net.Listener
 	var nodes []topology.Node
 	for index := range 2 {

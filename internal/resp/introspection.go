@@ -115,7 +115,7 @@ func (c *connection) handleInfo(arguments [][]byte) error {
 		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:leasekv\nleasekv_version:%s\nredis_mode:cluster\n"+
 			"process_id:%d\nuptime_in_seconds:%d\n",
 			compatibleVersion, server.options.Version, os.Getpid(), time.Since(server.startTime)/time.Second)},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.GetConnectionCount(), server.options.MaxConnections)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.GetStatistics().ClientConnections, server.options.MaxConnections)},
 		{"Memory", fmt.Sprintf("mem_clients_normal:%d\nmaxmemory_policy:noeviction\n", server.memory.used.Load())},
 		{"Persistence", fmt.Sprintf("loading:%d\n", isLoading)},
 		{"Replication", "role:master\nconnected_slaves:0\n"},

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -28,7 +27,9 @@ type pendingReply struct {
 	// merge combines the parts. If it is nil, the only part is the reply.
 	merge       func(parts [][]byte) []byte
 	isLocalRead bool
-	memorySize  int
+	// isBulk marks a command that followed at least minBulkDepth unanswered requests.
+	isBulk     bool
+	memorySize int
 }
 
 // pipeline holds the commands of one connection that could not be answered at once. It submits their requests
@@ -51,9 +52,12 @@ type pipeline struct {
 	memorySize int
 	isFlushing bool
 	order      keyOrder
-	// isSubmitting is set while a goroutine drains order.ready.
+	// isSubmitting is set while a goroutine drains the queues of order.
 	isSubmitting bool
 	isTimerSet   bool
+	// queuedWriteSize measures the writes that wait for admission in the Backend, and delayedWriteCount those that it refused.
+	queuedWriteSize, delayedWriteCount int
+	memoryTimer                        *time.Timer
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
@@ -63,15 +67,6 @@ type pipeline struct {
 func (p *pipeline) stopInput() {
 	p.isInputStopped.Store(true)
 	_ = p.socket.SetReadDeadline(time.Now()) // It fails only if the socket is closed already.
-}
-
-// waitForCapacity applies backpressure. An idle pipeline always has capacity.
-func (p *pipeline) waitForCapacity() (hasWaited bool) {
-	options := &p.server.options
-	return p.isBusy.Load() && p.waitUntil(func() bool {
-		return p.depth == 0 || p.depth < options.MaxPipelineDepth && p.memorySize < options.MaxConnectionMemory &&
-			p.server.memory.checkRoom(0) == nil
-	})
 }
 
 func (p *pipeline) waitUntilIdle() { p.waitUntil(func() bool { return !p.isBusy.Load() }) }
@@ -116,6 +111,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	pending.isBulk = p.depth >= minBulkDepth
 	p.appendPending(pending)
 	p.scheduleTimeout(pending)
 	// A timeout may answer the command while the mutex is released.
@@ -132,6 +128,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 			p.mutex.Lock()
 		}
 	}
+	p.reportProgress()
 	return pending
 }
 
@@ -153,37 +150,29 @@ func (p *pipeline) chargeMemory(pending *pendingReply, size int) {
 	p.server.memory.addUsage(size)
 }
 
-// limitReply bounds the memory that backpressure cannot: the size of a reply is unknown at submission.
-func (p *pipeline) limitReply(isReadOnly bool, reply []byte) []byte {
-	err := p.server.memory.checkRoom(len(reply))
-	if size, limit := p.memorySize+len(reply), 2*p.server.options.MaxConnectionMemory; size > limit {
-		err = command.NewLimitError("connection memory", size, limit)
-	}
-	if err == nil {
-		return reply
-	}
-	return encodeDiscardedReply(isReadOnly, err)
-}
-
-func encodeDiscardedReply(isReadOnly bool, cause error) []byte {
-	reason := fmt.Sprintf("the reply was discarded (%v)", cause)
-	if isReadOnly {
-		return command.EncodeTryAgain(reason)
-	}
-	return command.EncodeUncertain(reason)
-}
-
 func (p *pipeline) isHeadFinished() bool { return p.head != nil && p.head.unfinishedCount == 0 }
 
-// reportProgress starts to send the replies that are due, and wakes the connection's goroutine.
+// applyChange calls change under the mutex, and then continues whatever it has made possible.
+func (p *pipeline) applyChange(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	p.reportProgress()
+}
+
+// reportProgress starts the tasks and sends the replies that are due, and wakes the connection's goroutine.
 func (p *pipeline) reportProgress() {
+	if len(p.order.changedQueues) > 0 && !p.isSubmitting {
+		p.isSubmitting = true
+		go p.applyChange(func() { p.order.drainQueues(p.startQueuedTask); p.isSubmitting = false })
+	}
 	switch {
 	case p.isFlushing:
 	case p.isHeadFinished():
 		p.isFlushing = true
 		go p.flushReplies()
-	case p.head == nil && len(p.order.generations) == 0:
-		p.tail, p.order.generations = nil, nil
+	case p.head == nil && len(p.order.usages) == 0:
+		p.tail, p.order.usages = nil, nil
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()

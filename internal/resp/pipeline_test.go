@@ -43,10 +43,12 @@ func TestCommandsWaitOnlyForTheirKeys(t *testing.T) {
 	site := startSite(t, Options{})
 	site.holdRequests()
 	client := site.dialServer(t, 0)
-	client.sendCommands("SET a 1", "GET a", "SET a 2", "SET {a}2 3", "SET b 4", "GET b", "GET c", "SET d 5")
-	first := site.takeRequests(t, 3)
-	site.completeRequests(first[2], first[1], first[0])
-	client.expectReplies("+OK", "1")
+	site.update(func() { site.hasNoLease = true })
+	client.sendCommands("GET a", "SET a 2", "SET {a}2 3", "SET b 4", "GET b", "GET c", "SET d 5")
+	first := site.takeRequests(t, 4)
+	site.update(func() { site.hasNoLease = false })
+	site.completeRequests(first[3], first[2], first[1], first[0])
+	client.expectReplies("nil")
 	writes := site.takeRequests(t, 2)
 	if key := string(writes[0].request.Keys[0]); key != "a" {
 		t.Errorf("the write of %q was submitted before an earlier write to its slot", key)
@@ -208,11 +210,12 @@ func TestOverdueCommandsAreAnswered(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: 200 * time.Millisecond})
 	site.holdRequests()
 	client := site.dialServer(t, 0)
-	client.runScript("SET a 1 => -UNCERTAIN...\nGET a => -TRYAGAIN...\nSET a 2 => -TRYAGAIN...")
+	site.update(func() { site.hasNoLease = true })
+	client.runScript("SET a 1 => -UNCERTAIN...\nGET a => -TRYAGAIN...\nGET b => -TRYAGAIN...\nSET b 2 => -TRYAGAIN...")
 	site.releaseRequests()
 	waitUntil(t, func() bool {
-		client.sendCommands("GET a")
-		return client.readReply() == "1"
+		client.sendCommands("MGET a b")
+		return client.readReply() == "[1 nil]"
 	})
 }
 

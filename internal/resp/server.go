@@ -7,13 +7,23 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
+)
+
+// At most maxRejectionCount clients beyond the connection limit are told of it at a time, each within rejectionTimeout.
+const (
+	maxRejectionCount = 128
+	rejectionTimeout  = 2 * time.Second
 )
 
 // Keyspace enumerates the keys of a site. A result reflects every write that was acknowledged before the call, but is
@@ -50,6 +60,8 @@ type Options struct {
 	RecordLocalRead func(latency time.Duration, weight uint64)
 	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them.
 	PrefetchKeys func(keys [][]byte)
+	// Logger receives the audit records. It defaults to slog.Default.
+	Logger *slog.Logger
 	// TLSConfig, if not nil, makes every connection use TLS.
 	TLSConfig *tls.Config
 	// Users, if not nil, makes every connection authenticate.
@@ -83,21 +95,29 @@ type Server struct {
 	memory    *memoryBudget
 	scopes    scopeTracker
 	// getTime is the clock of slot map changes and redirections.
-	getTime func() time.Time
+	getTime    func() time.Time
+	handshakes *handshakeLimiter
+	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
+	rejections    errgroup.Group
+	eventCounts   [auditEventCount]atomic.Uint64
+	auditLimiters [auditEventCount]recordLimiter
+	// queueingConnectionCount counts the connections that have a write waiting for admission.
+	queueingConnectionCount atomic.Int32
 	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
 	connectionGroup sync.WaitGroup
 
 	mutex            sync.Mutex
-	isShutDown       bool
+	isShutDown       atomic.Bool // Set under mutex.
 	listeners        []net.Listener
 	connections      map[*connection]struct{}
 	lastConnectionID int64
-	// closedLocalReadCount is the sum over closed connections. Open ones count separately, to share no cache line.
-	closedLocalReadCount uint64
+	// These are sums over closed connections. Open ones count separately, to share no cache line.
+	closedLocalReadCount, closedCommandCount uint64
 }
 
 // NewServer returns a server that executes commands on backend.
 func NewServer(backend Backend, options Options) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MaxConnections = cmp.Or(options.MaxConnections, 65536)
 	options.MaxPipelineDepth = cmp.Or(options.MaxPipelineDepth, 16384)
 	options.MaxConnectionMemory = cmp.Or(options.MaxConnectionMemory, 64<<20)
@@ -105,7 +125,8 @@ func NewServer(backend Backend, options Options) *Server {
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
 	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)
-	return &Server{
+	server := &Server{
+		handshakes:  newHandshakeLimiter(),
 		backend:     backend,
 		options:     options,
 		startTime:   time.Now(),
@@ -114,12 +135,14 @@ func NewServer(backend Backend, options Options) *Server {
 		scopes:      scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections: make(map[*connection]struct{}),
 	}
+	server.rejections.SetLimit(maxRejectionCount)
+	return server
 }
 
 // Serve accepts clients of one kind from a TCP listener until Shutdown, which closes it, and then returns nil.
 func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 	s.mutex.Lock()
-	if s.isShutDown {
+	if s.isShutDown.Load() {
 		s.mutex.Unlock()
 		return listener.Close()
 	}
@@ -132,12 +155,12 @@ func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 			s.admitConnection(socket, kind)
 		case !errors.Is(err, net.ErrClosed):
 			// The usual cause is a lack of file descriptors, which ends when clients disconnect.
-			slog.Warn("cannot accept a client connection", "address", listener.Addr(), "error", err)
+			s.options.Logger.Warn("cannot accept a client connection", "address", listener.Addr(), "error", err)
 			time.Sleep(100 * time.Millisecond)
 		default:
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			if s.isShutDown {
+			if s.isShutDown.Load() {
 				return nil
 			}
 			return fmt.Errorf("accept clients on %s: %w", listener.Addr(), err)
@@ -145,25 +168,36 @@ func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 	}
 }
 
-func (s *Server) admitConnection(socket net.Conn, kind ClientKind) {
+func (s *Server) admitConnection(transport net.Conn, kind ClientKind) {
 	s.mutex.Lock()
-	connectionCount := len(s.connections)
-	if !s.isShutDown && connectionCount < s.options.MaxConnections {
+	if !s.isShutDown.Load() && len(s.connections) < s.options.MaxConnections {
 		defer s.mutex.Unlock()
 		s.lastConnectionID++
-		client := newConnection(s, socket, s.lastConnectionID)
+		client := newConnection(s, transport, s.lastConnectionID)
 		client.clientKind = kind
 		s.connections[client] = struct{}{}
 		s.connectionGroup.Go(client.serve)
 		return
 	}
 	s.mutex.Unlock()
-	if connectionCount >= s.options.MaxConnections {
-		// Clients recognize the first part of this text. The connection is closed whether or not it is sent.
-		_ = socket.SetDeadline(time.Now().Add(lingerTimeout))
-		_, _ = fmt.Fprintf(socket, "-ERR max number of clients reached: the limit is %d\r\n", s.options.MaxConnections)
+	if !s.isShutDown.Load() {
+		s.recordEvent(rejectedConnectionEvent, "address", transport.RemoteAddr().String(), "limit", s.options.MaxConnections)
+		if s.rejections.TryGo(func() error { s.rejectConnection(transport); return nil }) {
+			return
+		}
 	}
-	_ = socket.Close()
+	_ = transport.Close()
+}
+
+// rejectConnection tells a client of the connection limit. Errors only mean that the client is gone.
+func (s *Server) rejectConnection(transport net.Conn) {
+	client := new(socket)
+	client.setTransport(transport, &s.options)
+	if s.completeHandshake(client, rejectionTimeout) == nil {
+		// Clients recognize the first part of this text.
+		_ = client.sendAll(net.Buffers{fmt.Appendf(nil, "-ERR max number of clients reached: the limit is %d\r\n", s.options.MaxConnections)})
+	}
+	client.closeGracefully()
 }
 
 func (s *Server) removeConnection(client *connection) {
@@ -179,7 +213,7 @@ func (s *Server) removeConnection(client *connection) {
 // that is closed early.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
-	s.isShutDown = true
+	s.isShutDown.Store(true)
 	var err error
 	for _, listener := range s.listeners {
 		err = errors.Join(err, listener.Close())
@@ -215,33 +249,8 @@ func (s *Server) GetLocalReadCount() uint64 {
 	return count
 }
 
-// GetConnectionCount returns the number of open client connections.
-func (s *Server) GetConnectionCount() int {
+func (s *Server) listConnections() []*connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.connections)
-}
-
-// memoryBudget counts the bytes that connections hold beyond their pooled buffers.
-type memoryBudget struct {
-	limit int
-	used  atomic.Int64
-}
-
-func (b *memoryBudget) addUsage(size int) { b.used.Add(int64(size)) }
-
-// checkRoom returns an error if size more bytes would exceed the limit.
-func (b *memoryBudget) checkRoom(size int) error {
-	if total := int(b.used.Load()) + size; total > b.limit {
-		return fmt.Errorf("total client memory %d exceeds the limit of %d", total, b.limit)
-	}
-	return nil
-}
-
-// checkAdmission is checkRoom for a command that has had no effect, and that may fit later.
-func (b *memoryBudget) checkAdmission(size int) error {
-	if err := b.checkRoom(size); err != nil {
-		return fmt.Errorf("TRYAGAIN the command was not executed (%w)", err)
-	}
-	return nil
+	return slices.Collect(maps.Keys(s.connections))
 }

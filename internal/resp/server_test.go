@@ -202,13 +202,16 @@ func TestHalfCloseEndsConnection(t *testing.T) {
 }
 
 func TestConnectionLimit(t *testing.T) {
-	site := startSite(t, Options{MaxConnections: 1})
-	first := site.dialServer(t, 0)
-	first.runScript("PING => +PONG")
-	site.dialServer(t, 0).expectReplies("-ERR max number of clients reached: the limit is 1")
-	require.NoError(t, first.socket.Close())
-	waitUntil(t, func() bool { return site.servers[0].GetConnectionCount() == 0 })
-	site.dialServer(t, 0).runScript("PING => +PONG")
+	for _, start := range siteStarters {
+		site := start(t, Options{MaxConnections: 1})
+		first := site.dialServer(t, 0)
+		first.runScript("PING => +PONG")
+		site.dialServer(t, 0).runScript("PING => -ERR max number of clients reached: the limit is 1")
+		require.EqualValues(t, 1, site.servers[0].GetStatistics().RejectedConnectionCount)
+		require.NoError(t, first.socket.Close())
+		waitUntil(t, func() bool { return site.servers[0].GetStatistics().ClientConnections == 0 })
+		site.dialServer(t, 0).runScript("PING => +PONG")
+	}
 }
 
 func TestMemoryLimits(t *testing.T) {
@@ -228,7 +231,7 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 	client := site.dialServer(t, 0)
 	client.runScript("PING => +PONG")
 	client.sendText(encodeCommand("SET", "a", strings.Repeat("v", 1<<20)) + strings.Repeat("GET a\n", 100))
-	waitUntil(t, func() bool { return site.servers[0].GetConnectionCount() == 0 })
+	waitUntil(t, func() bool { return site.servers[0].GetStatistics().ClientConnections == 0 })
 }
 
 func TestShutdownAnswersWritesInFlight(t *testing.T) {

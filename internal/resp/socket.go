@@ -23,6 +23,7 @@ type socket struct {
 
 	// These fields belong to the connection's goroutine. descriptor is valid while isPolled is set.
 	descriptor int
+	handshake  *handshakeTransport // Nil outside the TLS handshake.
 	isPolled   bool
 	// A drained socket needs no read that fails with EAGAIN: any later event signals readiness again.
 	// isDrained misses an earlier reset, which a successful write, hasSent, rules out.
@@ -36,12 +37,16 @@ type socket struct {
 	backlog []byte
 }
 
+func (s *socket) setTransport(transport net.Conn, options *Options) {
+	s.Conn, s.writeTimeout = transport, options.WriteTimeout
+	if options.TLSConfig != nil {
+		s.encrypted = tls.Server(s, options.TLSConfig)
+	}
+}
+
 // poll calls handleInput whenever input may be available, until it returns true or the read deadline passes.
 // Errors only mean that the client is gone.
 func (s *socket) poll(handleInput func() (isFinished bool)) {
-	if s.encrypted != nil && s.encrypted.Handshake() != nil {
-		return
-	}
 	rawSocket, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return
@@ -68,8 +73,8 @@ func (s *socket) receive(buffer []byte) (int, error) {
 
 // Read implements net.Conn. crypto/tls resumes after EAGAIN, as it does after a deadline.
 func (s *socket) Read(buffer []byte) (size int, err error) {
-	if !s.isPolled {
-		return s.Conn.Read(buffer)
+	if s.handshake != nil {
+		return s.handshake.Read(buffer)
 	}
 	if s.isDrained && s.hasSent {
 		return 0, syscall.EAGAIN
@@ -101,6 +106,9 @@ func (s *socket) sendNow(replies []byte, records *[]byte) (backlogSize int, err 
 
 // Write implements net.Conn.
 func (s *socket) Write(data []byte) (int, error) {
+	if s.handshake != nil {
+		return s.handshake.Write(data)
+	}
 	if s.capture != nil {
 		*s.capture = append(*s.capture, data...)
 		return len(data), nil

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// peerCloseEvent is the event of poll for a FIN, even behind unread input.
+const peerCloseEvent = unix.POLLRDHUP
+
 // These calls never block, so they bypass the scheduler's system call accounting, which wakes its monitor
 // thread and hands processors to other threads.
 

@@ -2,7 +2,13 @@
 
 package resp
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const peerCloseEvent = unix.POLLHUP
 
 // enableDrainReports does nothing: only Linux reports the remaining input with each receive.
 func enableDrainReports(int) {}

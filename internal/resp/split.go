@@ -13,7 +13,7 @@ import (
 func (c *connection) submitPerSlot(spec *command.Spec, arguments [][]byte) error {
 	// The parts take many times the size of the command, so their memory is reserved before they are built.
 	if reservedSize := min(len(arguments), topology.SlotCount) * partOverhead; reservedSize > maxRetainedSize {
-		if err := c.server.memory.checkAdmission(reservedSize); err != nil {
+		if err := c.server.memory.checkAdmission(reservedSize, 0); err != nil {
 			return err
 		}
 		c.server.memory.addUsage(reservedSize)

@@ -31,13 +31,16 @@ type task struct {
 	// requests holds one write, or distinct reads of one slot. They are fixed once isStarted is set.
 	requests []*command.Request
 	parts    []*part
-	// keys lists the generations of keyOrder that the task belongs to.
-	keys      [][]byte
-	isStarted bool
-	// blockerCount is the number of generations and unsubmitted writes that the task waits for.
-	blockerCount int
-	// nextWrite is the next write to the slot, if it arrived before this write was submitted.
-	nextWrite *task
+	sequence uint64
+	// usages has the element of keyOrder for each of keys.
+	keys   [][]byte
+	usages []*keyUsage
+	// isStarted is set while the Backend has the task.
+	isStarted, isFinished bool
+	// isLogged marks reads that are submitted as a write, and so are never answered locally.
+	isLogged bool
+	// isDelayed marks a refused write until it may be submitted again.
+	isDelayed bool
 }
 
 func (t *task) isReadOnly() bool { return t.requests[0].IsReadOnly }
@@ -56,8 +59,20 @@ func (t *task) addRead(request *command.Request, added *part) bool {
 	return true
 }
 
+func (t *task) buildRequest() (request *command.Request, err error) {
+	if request = t.requests[0]; len(t.requests) > 1 {
+		request, err = command.CombineReads(t.requests)
+	}
+	if err == nil && t.isLogged {
+		return command.NewLoggedRead(request)
+	}
+	return request, err
+}
+
 func (p *pipeline) submitTask(t *task, request *command.Request) {
-	request.IsUnpipelined = p.submittedCount.Add(1) == 1
+	if isAlone := p.submittedCount.Add(1) == 1; request.QueueObserver == nil { // A request is immutable once submitted.
+		request.IsUnpipelined, request.QueueObserver = isAlone, p
+	}
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {
 		p.submittedCount.Add(-1)
 		p.finishTask(t, request.ConvertReply(reply), isLocal)
@@ -66,17 +81,14 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 
 // startTask reads locally if it can, and otherwise submits.
 func (p *pipeline) startTask(t *task) {
-	request := t.requests[0]
+	request, err := t.buildRequest()
+	if err != nil {
+		p.finishTask(t, command.AppendError(nil, err), false)
+		return
+	}
 	if !request.IsReadOnly {
 		p.submitTask(t, request)
 		return
-	}
-	if len(t.requests) > 1 {
-		var err error
-		if request, err = command.CombineReads(t.requests); err != nil {
-			p.finishTask(t, command.AppendError(nil, err), false)
-			return
-		}
 	}
 	var values []byte
 	records := make([]storage.Record, len(request.Keys))
@@ -87,34 +99,30 @@ func (p *pipeline) startTask(t *task) {
 	p.submitTask(t, request)
 }
 
-func (p *pipeline) startReadyTasks() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for len(p.order.ready) > 0 {
-		tasks := p.order.ready
-		p.order.ready = nil
-		for _, t := range tasks {
-			// A write that has used most of its time is refused, because its outcome would probably be unknown.
-			last := t.parts[len(t.parts)-1]
-			t.isStarted = last.reply == nil && (t.isReadOnly() || time.Since(last.pending.receivedAt) < p.server.options.AnswerTimeout*3/4)
-			if t.isStarted {
-				p.mutex.Unlock()
-				p.startTask(t)
-				p.mutex.Lock()
-			} else {
-				p.answerTask(t, replyTimeout, false)
-			}
-			p.order.markSubmitted(t)
-		}
+// hasTimeToStart is false for a write that has used most of its time, because its outcome would probably be unknown.
+func (p *pipeline) hasTimeToStart(t *task) bool {
+	last := t.parts[len(t.parts)-1]
+	return last.reply == nil && (t.isReadOnly() || time.Since(last.pending.receivedAt) < p.server.options.AnswerTimeout*3/4)
+}
+
+func (p *pipeline) startQueuedTask(t *task) {
+	if !p.hasTimeToStart(t) {
+		p.answerTask(t, replyTimeout, false)
+		return
 	}
-	p.isSubmitting = false
+	t.setStarted(true)
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	p.startTask(t)
 }
 
 // finishTask runs under the Backend's locks, so it leaves I/O and submission to other goroutines.
 func (p *pipeline) finishTask(t *task, reply []byte, isLocal bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.answerTask(t, reply, isLocal)
+	if !p.retryBulkWrite(t, reply) {
+		p.answerTask(t, reply, isLocal)
+	}
 }
 
 func (p *pipeline) answerTask(t *task, reply []byte, isLocal bool) {
@@ -129,10 +137,6 @@ func (p *pipeline) answerTask(t *task, reply []byte, isLocal bool) {
 		p.answerPart(answered, reply, isLocal)
 	}
 	p.order.removeTask(t)
-	if len(p.order.ready) > 0 && !p.isSubmitting {
-		p.isSubmitting = true
-		go p.startReadyTasks()
-	}
 	p.reportProgress()
 }
 

@@ -80,7 +80,7 @@ func (t *transaction) addCommand(arguments [][]byte, memory *memoryBudget) error
 		return command.NewLimitError("transaction size", t.size, command.MaxRequestSize)
 	}
 	memorySize := size + argumentOverhead*len(arguments)
-	if err := memory.checkAdmission(memorySize); err != nil {
+	if err := memory.checkAdmission(memorySize, t.memorySize); err != nil {
 		return err
 	}
 	memory.addUsage(memorySize)
@@ -147,7 +147,7 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 		err = command.NewLimitError("count of watched keys", count, command.MaxKeyCount)
 	}
 	if err == nil {
-		err = c.server.memory.checkAdmission(request.GetSize())
+		err = c.server.memory.checkAdmission(request.GetSize(), c.watchSet.memorySize)
 	}
 	if err != nil {
 		c.watchSet.hasFailed = true

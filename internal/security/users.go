@@ -92,6 +92,14 @@ func (u *Users) Authenticate(name, password string) *User {
 	return findUser((*u.usersByName.Load())[name], HashPassword(password))
 }
 
+// RedactUnknownName returns name for a log if it is that of a user. Any other name may be a password.
+func (u *Users) RedactUnknownName(name string) string {
+	if len((*u.usersByName.Load())[name]) == 0 {
+		return "(unknown)"
+	}
+	return name
+}
+
 func findUser(candidates []*User, hash PasswordHash) *User {
 	for _, user := range candidates {
 		if subtle.ConstantTimeCompare(user.passwordHash[:], hash[:]) == 1 {

@@ -29,6 +29,7 @@ type Node struct {
 	WriteLatency             Histogram `json:"write_latency"`
 	Protocol
 	Resources
+	Clients
 }
 
 // Protocol is the state of replication and leases at one node.

@@ -1,0 +1,130 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/command"
+)
+
+const (
+	// reserveFactor is how many times its own usage a connection must leave free. Connections that hold much memory
+	// therefore stop first, and cannot take the share of those that hold little.
+	reserveFactor = 8
+	// maxQueuedWriteSize is the size of the writes that may wait for admission before the connections that have more than
+	// an equal share of it pause. It keeps the Backend busy, and the wait far below the Backend's timeout.
+	maxQueuedWriteSize = 512 << 10
+	// minBulkDepth is the number of unanswered requests from which a connection's refused writes are submitted again.
+	// A bulk loader such as redis-cli --pipe cannot resend.
+	minBulkDepth = 64
+	// retryDelay is the pause before a refused write is submitted again, and between two checks of the memory budget.
+	retryDelay = 50 * time.Millisecond
+)
+
+// memoryBudget counts the bytes that connections hold beyond their pooled buffers.
+type memoryBudget struct {
+	limit int
+	used  atomic.Int64
+}
+
+func (b *memoryBudget) addUsage(size int) { b.used.Add(int64(size)) }
+
+// getReserve returns the memory that a connection must leave free if it holds ownSize bytes.
+func (b *memoryBudget) getReserve(ownSize int) int { return min(reserveFactor*ownSize, b.limit/4) }
+
+// checkRoom returns an error unless a connection that holds ownSize bytes may take size more.
+func (b *memoryBudget) checkRoom(size, ownSize int) error {
+	if total, limit := int(b.used.Load())+size, b.limit-b.getReserve(ownSize+size); total > limit {
+		return fmt.Errorf("total client memory %d exceeds the limit of %d for a connection that holds %d", total, limit, ownSize+size)
+	}
+	return nil
+}
+
+// checkAdmission is checkRoom for a command that has had no effect, and that may fit later.
+func (b *memoryBudget) checkAdmission(size, ownSize int) error {
+	if err := b.checkRoom(size, ownSize); err != nil {
+		return fmt.Errorf("TRYAGAIN the command was not executed (%w)", err)
+	}
+	return nil
+}
+
+// waitForCapacity applies backpressure. An idle pipeline always has capacity.
+func (p *pipeline) waitForCapacity() (hasWaited bool) {
+	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
+}
+
+func (p *pipeline) hasCapacity() bool {
+	options, memory := &p.server.options, p.server.memory
+	if p.depth == 0 {
+		return true
+	}
+	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory || p.delayedWriteCount > 0 ||
+		p.queuedWriteSize*int(p.server.queueingConnectionCount.Load()) >= maxQueuedWriteSize {
+		return false
+	}
+	// Reading stops at twice the reserve, which leaves room for the replies to the commands in progress. A client
+	// that has not taken its replies gains nothing from more, so it has the largest reserve.
+	reserve := 2 * memory.getReserve(p.memorySize)
+	if p.isFlushing {
+		reserve = 2 * memory.getReserve(memory.limit)
+	}
+	if int(memory.used.Load())+reserve <= memory.limit {
+		return true
+	}
+	// Other connections free memory without a signal.
+	if p.memoryTimer == nil {
+		p.memoryTimer = time.AfterFunc(retryDelay, func() { p.applyChange(func() {}) })
+	}
+	p.memoryTimer.Reset(retryDelay)
+	return false
+}
+
+// AddQueuedWrites implements command.QueueObserver.
+func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	wasEmpty := p.queuedWriteSize == 0
+	if p.queuedWriteSize += delta * (requestSize + partOverhead); wasEmpty || p.queuedWriteSize == 0 {
+		p.server.queueingConnectionCount.Add(int32(delta))
+	}
+	p.progress.Signal()
+}
+
+// retryBulkWrite reports whether t will be submitted again, instead of being answered with reply.
+func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
+	if t.isReadOnly() || !t.parts[0].pending.isBulk || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) ||
+		p.isInputStopped.Load() || !p.hasTimeToStart(t) || !p.order.requeueWrite(t) {
+		return false
+	}
+	t.isDelayed = true
+	p.delayedWriteCount++
+	time.AfterFunc(retryDelay, func() {
+		p.applyChange(func() {
+			t.isDelayed, p.delayedWriteCount = false, p.delayedWriteCount-1
+			p.order.markChanged(t.requests[0].Slot)
+		})
+	})
+	return true
+}
+
+// limitReply bounds the memory that backpressure cannot: the size of a reply is unknown at submission.
+func (p *pipeline) limitReply(isReadOnly bool, reply []byte) []byte {
+	err := p.server.memory.checkRoom(len(reply), p.memorySize)
+	if size, limit := p.memorySize+len(reply), 2*p.server.options.MaxConnectionMemory; size > limit {
+		err = command.NewLimitError("connection memory", size, limit)
+	}
+	if err == nil {
+		return reply
+	}
+	return encodeDiscardedReply(isReadOnly, err)
+}
+
+func encodeDiscardedReply(isReadOnly bool, cause error) []byte {
+	reason := fmt.Sprintf("the reply was discarded (%v)", cause)
+	if isReadOnly {
+		return command.EncodeTryAgain(reason)
+	}
+	return command.EncodeUncertain(reason)
+}

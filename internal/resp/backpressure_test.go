@@ -1,0 +1,125 @@
+package resp
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+)
+
+// waitUntilPaused waits until count connections of the first server have no capacity.
+func (s *testSite) waitUntilPaused(t *testing.T, count int) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		pausedCount := 0
+		for _, c := range s.servers[0].listConnections() {
+			c.pipeline.applyChange(func() {
+				if !c.pipeline.hasCapacity() {
+					pausedCount++
+				}
+			})
+		}
+		return pausedCount == count
+	})
+}
+
+func TestClientsThatDoNotReadLeaveMemoryForOthers(t *testing.T) {
+	const slowCount, memoryLimit = 8, 16 << 20
+	site := startSite(t, Options{MaxTotalMemory: memoryLimit})
+	client, value := site.dialServer(t, 0), strings.Repeat("v", 6<<10)
+	client.runScript("SET a " + value + " => +OK")
+	for range slowCount {
+		site.dialServer(t, 0).sendText(strings.Repeat("GET a\n", 8000))
+	}
+	site.waitUntilPaused(t, slowCount)
+	require.Less(t, site.servers[0].memory.used.Load(), int64(memoryLimit*3/4))
+
+	site.update(func() { site.hasNoLease = true })
+	client.runScript("GET a => " + value)
+	site.holdRequests()
+	client.sendCommands(slices.Repeat([]string{"SET b 1"}, 100)...)
+	site.completeRequests(site.takeRequests(t, 100)...)
+	client.expectReplies(slices.Repeat([]string{"+OK"}, 100)...)
+}
+
+func TestQueuedWritesPauseOnlyTheBulkConnection(t *testing.T) {
+	const writeCount = 700
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.isQueueing = true, true })
+	bulk, other := site.dialServer(t, 0), site.dialServer(t, 0)
+	bulk.sendCommands(slices.Repeat([]string{"SET a 1"}, writeCount)...)
+	site.waitUntilPaused(t, 1)
+	var queued []submission
+	site.update(func() { queued, site.held = site.held, nil })
+	require.InDelta(t, maxQueuedWriteSize/partOverhead, len(queued), 10)
+
+	other.sendCommands("SET b 1", "SET b 2", "SET b 3")
+	queued = append(queued, site.takeRequests(t, 3)...)
+	site.update(func() { site.isQueueing = false })
+	for _, s := range queued {
+		s.request.ReportQueued(-1)
+	}
+	// Admitted writes do not count, so the rest is read before any reply.
+	site.completeRequests(append(queued, site.takeRequests(t, writeCount+3-len(queued))...)...)
+	bulk.expectReplies(slices.Repeat([]string{"+OK"}, writeCount)...)
+	require.Zero(t, site.servers[0].queueingConnectionCount.Load())
+}
+
+func TestRefusedBulkWriteIsSubmittedAgainUnlessOvertaken(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands("SET first 1")
+	client.sendCommands(append(slices.Repeat([]string{"SET filler 1"}, minBulkDepth-1), "SET a 1", "SET a 2", "SET b 1", "GET a")...)
+	writes := site.takeRequests(t, minBulkDepth+3)
+	for _, index := range []int{0, minBulkDepth, minBulkDepth + 1} {
+		writes[index].done(command.EncodeTryAgain("test"), false)
+	}
+	writes[minBulkDepth+2].done(command.EncodeUncertain("test"), false)
+	site.completeRequests(append(writes[1:minBulkDepth], site.takeRequests(t, 1)...)...)
+	client.expectReplies("-TRYAGAIN test")
+	client.expectReplies(append(slices.Repeat([]string{"+OK"}, minBulkDepth-1), "-TRYAGAIN test", "+OK", "-UNCERTAIN test", "2")...)
+}
+
+func TestAlternatingWritesAndReadsAreAllInFlight(t *testing.T) {
+	const pairCount = 200
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands(slices.Repeat([]string{"INCR a", "GET a", "MGET a {a}2", "GET a"}, pairCount)...)
+	// The reads between two writes share one entry. No write follows the last ones, so they need none.
+	requests := site.takeRequests(t, 2*pairCount-1)
+	require.False(t, slices.ContainsFunc(requests, func(s submission) bool { return s.request.IsReadOnly }))
+	site.completeRequests(requests...)
+	for count := 1; count <= pairCount; count++ {
+		client.expectReplies(fmt.Sprint(":", count), fmt.Sprint(count), fmt.Sprintf("[%d nil]", count), fmt.Sprint(count))
+	}
+}
+
+func TestFailedLoggedReadIsNotAnsweredLocally(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands("SET a 1", "GET a", "SET a 2")
+	requests := site.takeRequests(t, 3)
+	site.completeRequests(requests[0], requests[2])
+	requests[1].done(command.EncodeUncertain("test"), false)
+	client.expectReplies("+OK", "-TRYAGAIN test", "+OK")
+}
+
+func TestWaitingReadDoesNotDelayReadsOfOtherKeys(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	client := site.dialServer(t, 0)
+	client.sendCommands("GET a", "GET a", "GET {a}2", "GET b")
+	reads := site.takeRequests(t, 3)
+	site.update(func() { site.hasNoLease = false })
+	client.sendCommands("GET {a}3")
+	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
+	site.completeRequests(reads...)
+	client.expectReplies("nil", "nil", "nil", "nil", "nil")
+}

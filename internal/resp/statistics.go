@@ -1,0 +1,21 @@
+package resp
+
+import "leasekv/internal/status"
+
+// GetStatistics returns the counters of the client ports. Its cost is proportional to the number of connections.
+func (s *Server) GetStatistics() status.Clients {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result := status.Clients{
+		ClientConnections: len(s.connections), MaxClientConnections: s.options.MaxConnections, ClientMemoryBytes: s.memory.used.Load(),
+		AcceptedConnectionCount: uint64(s.lastConnectionID), RejectedConnectionCount: s.eventCounts[rejectedConnectionEvent].Load(),
+		LoginCount: s.eventCounts[loginEvent].Load(), FailedLoginCount: s.eventCounts[failedLoginEvent].Load(),
+		ClientCommandCount: s.closedCommandCount, DeniedCommandCount: s.eventCounts[deniedCommandEvent].Load(),
+	}
+	for client := range s.connections {
+		if result.ClientCommandCount += client.commandCount.Load(); client.pipeline.isBusy.Load() {
+			result.WaitingClientConnections++
+		}
+	}
+	return result
+}
