@@ -14,6 +14,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: map[string]string{"lease_period": s.options.Config.LeasePeriod.String()}, Logger: s.logger,
 		ReportRemoval:     s.stopAfterRemoval,
+		MemoryBytes:       s.options.Config.MemoryLimit / 4,
 		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
 	}
 	if s.options.Emulation != nil {

@@ -40,6 +40,8 @@ type PacketBatch struct {
 	Address    netip.AddrPort
 	Packets    []byte
 	PacketSize int
+	// SocketIndex selects the sending socket. Only batches with the same index keep their order.
+	SocketIndex SocketIndex
 }
 
 // SystemNetwork is the Network of the operating system.

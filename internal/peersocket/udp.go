@@ -2,13 +2,22 @@ package peersocket
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"syscall"
 )
 
-// packetBufferSize is requested for both socket buffers. The kernel may grant less.
-const packetBufferSize = 4 << 20
+// SocketIndex identifies one of the UDP sockets that share the peer port. Each has its own buffers and reader. On
+// Linux, the bits of SocketIndexMask in the first byte of a packet select the socket that receives it.
+type SocketIndex uint8
+
+const (
+	// PrioritySocket is reserved for the packets that must not wait behind others.
+	PrioritySocket SocketIndex = 0
+	// SocketCount is the number of UDP sockets.
+	SocketCount = 5
+	// SocketIndexMask covers every SocketIndex.
+	SocketIndexMask = 7
+)
 
 // BindPort binds the same port for TCP and UDP. For port 0 it repeats until the kernel's choice is free for both.
 func BindPort(address string) (*net.TCPListener, *UDP, error) {
@@ -21,7 +30,7 @@ func BindPort(address string) (*net.TCPListener, *UDP, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		connection, err := net.ListenUDP("udp", &net.UDPAddr{IP: requested.IP, Port: listener.Addr().(*net.TCPAddr).Port, Zone: requested.Zone})
+		socket, err := listenUDP(&net.UDPAddr{IP: requested.IP, Port: listener.Addr().(*net.TCPAddr).Port, Zone: requested.Zone})
 		if err != nil {
 			_ = listener.Close()
 			if requested.Port == 0 && errors.Is(err, syscall.EADDRINUSE) {
@@ -29,19 +38,10 @@ func BindPort(address string) (*net.TCPListener, *UDP, error) {
 			}
 			return nil, nil, err
 		}
-		socket, err := newUDP(connection)
-		if err == nil {
-			err = errors.Join(socket.SetReadBuffer(packetBufferSize), connection.SetWriteBuffer(packetBufferSize))
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("configure UDP socket: %w", errors.Join(err, listener.Close(), connection.Close()))
-		}
 		return listener, socket, nil
 	}
 }
 
-// SetReadBuffer requests a receive buffer of byteCount bytes.
-func (s *UDP) SetReadBuffer(byteCount int) error { return s.connection.SetReadBuffer(byteCount) }
-
-// Close ends ReadUntilClosed.
-func (s *UDP) Close() error { return s.connection.Close() }
+func setBufferSizes(connection *net.UDPConn, byteCount int) error {
+	return errors.Join(connection.SetReadBuffer(byteCount), connection.SetWriteBuffer(byteCount))
+}

@@ -12,9 +12,25 @@ import (
 // UDP is the UDP socket for all peers.
 type UDP struct{ connection *net.UDPConn }
 
-func newUDP(connection *net.UDPConn) (*UDP, error) {
+// packetBufferSize is requested for both socket buffers. Darwin refuses a size above kern.ipc.maxsockbuf.
+const packetBufferSize = 4 << 20
+
+func listenUDP(address *net.UDPAddr) (*UDP, error) {
+	connection, err := net.ListenUDP("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	if err := setBufferSizes(connection, packetBufferSize); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
 	return &UDP{connection}, nil
 }
+
+// SetReadBuffer requests a receive buffer of byteCount bytes.
+func (s *UDP) SetReadBuffer(byteCount int) error { return s.connection.SetReadBuffer(byteCount) }
+
+// Close ends ReadUntilClosed.
+func (s *UDP) Close() error { return s.connection.Close() }
 
 // GetDropCount is not implemented on Darwin.
 func (s *UDP) GetDropCount() uint32 { return 0 }

@@ -16,8 +16,8 @@ import (
 // readBatchCount is the number of messages in one recvmmsg. With receive offload each may hold 64 KiB of packets.
 const readBatchCount = 16
 
-// UDP is the UDP socket for all peers. Like tcpStream, it uses raw, non-blocking system calls.
-type UDP struct {
+// udpSocket is one member of a UDP. Like tcpStream, it uses raw, non-blocking system calls.
+type udpSocket struct {
 	connection *net.UDPConn
 	raw        syscall.RawConn
 	// isOffloadRefused is set once the kernel or a network device has refused UDP_SEGMENT.
@@ -40,12 +40,12 @@ type multiMessageHeader struct {
 	size uint32
 }
 
-func newUDP(connection *net.UDPConn) (*UDP, error) {
+func newUDPSocket(connection *net.UDPConn) (*udpSocket, error) {
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	s := &UDP{connection: connection, raw: raw}
+	s := &udpSocket{connection: connection, raw: raw}
 	return s, raw.Control(func(descriptor uintptr) {
 		// A kernel that has UDP_GRO (Linux 5.0) has UDP_SEGMENT too. An older one would ignore the control message.
 		s.isOffloadRefused.Store(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1) != nil)
@@ -82,8 +82,8 @@ func (b *messageBuffers) getAddress() netip.AddrPort {
 	return netip.AddrPortFrom(host, binary.BigEndian.Uint16(b.address[2:]))
 }
 
-// GetDropCount returns the number of datagrams that found the receive buffer full, or zero if the socket is closed.
-func (s *UDP) GetDropCount() uint32 {
+// getDropCount returns the number of datagrams that found the receive buffer full, or zero if the socket is closed.
+func (s *udpSocket) getDropCount() uint32 {
 	var counters [unix.SK_MEMINFO_VARS]uint32
 	readSocketOption(s.raw, unix.SOL_SOCKET, unix.SO_MEMINFO, &counters)
 	return counters[unix.SK_MEMINFO_DROPS]
@@ -91,7 +91,7 @@ func (s *UDP) GetDropCount() uint32 {
 
 // writePackets never blocks. If the path's MTU has fallen below batch.PacketSize, the kernel fragments the packets,
 // and writePackets reports it for a batch of several.
-func (s *UDP) writePackets(batch PacketBatch) (exceedsMTU bool, err error) {
+func (s *udpSocket) writePackets(batch PacketBatch) (exceedsMTU bool, err error) {
 	if len(batch.Packets) > batch.PacketSize && !s.isOffloadRefused.Load() {
 		switch err := s.writeMessage(batch.Address, batch.Packets, batch.PacketSize); {
 		case errors.Is(err, unix.EIO):
@@ -110,7 +110,7 @@ func (s *UDP) writePackets(batch PacketBatch) (exceedsMTU bool, err error) {
 	return exceedsMTU, nil
 }
 
-func (s *UDP) writeMessage(address netip.AddrPort, packets []byte, packetSize int) error {
+func (s *udpSocket) writeMessage(address netip.AddrPort, packets []byte, packetSize int) error {
 	var call struct {
 		buffers messageBuffers
 		header  unix.Msghdr
@@ -134,8 +134,8 @@ func (s *UDP) writeMessage(address netip.AddrPort, packets []byte, packetSize in
 	return err
 }
 
-// ReadUntilClosed passes packets of one source to receive, all but the last of packetSize bytes.
-func (s *UDP) ReadUntilClosed(receive func(source netip.AddrPort, packets []byte, packetSize int)) {
+// readUntilClosed passes packets of one source to receive, all but the last of packetSize bytes.
+func (s *udpSocket) readUntilClosed(receive func(source netip.AddrPort, packets []byte, packetSize int)) {
 	data := new([readBatchCount][64 << 10]byte)
 	buffers := make([]messageBuffers, readBatchCount)
 	headers := make([]multiMessageHeader, readBatchCount)

@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"time"
 
-	"leasekv/internal/peersocket"
 	"leasekv/internal/timer"
 	"leasekv/internal/transport/datagram"
 )
@@ -15,55 +14,89 @@ type datagramPath struct {
 	streams      datagram.Peer
 	datagramTask timer.Task
 	deadline     time.Duration // For which datagramTask is scheduled.
-	batch        peersocket.PacketBatch
-	batchSite    string // The destination of batch.
+	output       *packetBuffer // Nil unless it holds packets.
 }
 
-// The limits of one UDP send with segmentation offload.
-const (
-	maxBatchPacketCount = 64
-	maxBatchSize        = 65000
-)
-
-// addPacket appends packet to the batch, after it has flushed a batch that packet cannot extend.
 func (p *peer) addPacket(session *datagramSession, packet []byte) {
-	session.route.counters.sent.Add(uint64(len(packet)))
-	batch := &p.batch
-	if len(batch.Packets) > 0 && (batch.Address != session.address || len(packet) > batch.PacketSize ||
-		len(batch.Packets)%batch.PacketSize != 0 || len(batch.Packets) == maxBatchPacketCount*batch.PacketSize ||
-		len(batch.Packets)+len(packet) > maxBatchSize) {
-		p.flushBatch()
+	if p.output == nil {
+		p.output = packetBufferPool.Get().(*packetBuffer)
 	}
-	if len(batch.Packets) == 0 {
-		batch.Address, batch.PacketSize, p.batchSite = session.address, len(packet), session.route.site
-	}
-	batch.Packets = append(batch.Packets, packet...)
+	p.output.addPacket(session, packet)
 }
 
-// flushBatch treats an error as the loss of the packets.
-func (p *peer) flushBatch() {
-	t, batch := p.transport, p.batch
-	if len(batch.Packets) == 0 {
-		return
+func (p *peer) takeOutput() (output *packetBuffer) {
+	output, p.output = p.output, nil
+	return output
+}
+
+// writePackets consumes output, which may be nil, and treats an error as the loss of the packets. It needs no mutex.
+func (p *peer) writePackets(output *packetBuffer) (exceedsMTU bool) {
+	if output == nil {
+		return false
 	}
-	p.batch.Packets = batch.Packets[:0]
-	exceedsMTU, err := t.network.WritePackets(p.batchSite, batch)
-	if exceedsMTU {
+	defer output.releaseBuffer()
+	t := p.transport
+	for _, batch := range output.batches {
+		batch.route.counters.sent.Add(uint64(len(batch.Packets)))
+		isTooLarge, err := t.network.WritePackets(batch.route.site, batch.PacketBatch)
+		exceedsMTU = exceedsMTU || isTooLarge
+		if err != nil && !errors.Is(err, syscall.EAGAIN) && t.context.Err() == nil {
+			t.logRateLimited(&p.dialLog, "cannot send datagram to peer", "address", batch.Address, "error", err)
+		}
+	}
+	return exceedsMTU
+}
+
+// sendPackets sends what is due, and schedules the next call. It leaves each large backlog to the link's writer,
+// because its callers also serve the lease channel and other peers.
+func (p *peer) sendPackets(now time.Duration) {
+	deadline := datagram.Never
+	for channel := range p.links {
+		l := &p.links[channel]
+		if l.sender == nil || l.isSending {
+			continue
+		}
+		if l.sender.GetDeadline() <= now {
+			if l.hasLargeBacklog() {
+				l.signalWriter()
+				continue
+			}
+			l.sender.SendPackets(now)
+		}
+		deadline = min(deadline, l.sender.GetDeadline())
+	}
+	p.streams.SendAcknowledgements(now)
+	if p.writePackets(p.takeOutput()) {
 		p.streams.ReducePacketSize()
 	}
-	if err != nil && !errors.Is(err, syscall.EAGAIN) && t.context.Err() == nil {
-		t.logRateLimited(&p.dialLog, "cannot send datagram to peer", "address", batch.Address, "error", err)
-	}
-}
-
-// sendPackets sends everything that is due, and schedules the next call.
-func (p *peer) sendPackets(now time.Duration) {
-	p.streams.SendPackets(now)
-	p.flushBatch()
-	if deadline := p.streams.GetDeadline(); deadline != p.deadline {
+	if deadline = min(deadline, p.streams.GetAcknowledgementDeadline()); deadline != p.deadline {
 		p.deadline = deadline
 		p.transport.scheduler.ScheduleTask(&p.datagramTask, deadline)
 	}
+}
+
+// hasLargeBacklog is false while the writer may block on the socket.
+func (l *link) hasLargeBacklog() bool {
+	return !l.isWriting && (l.sender.GetRetransmissionCount() > 1 || l.isDatagram && l.payloadBytes.Load() > maxInlineBytes)
+}
+
+// sendBacklog sends the packets that are due from the link's writer, and releases the mutex for the system calls.
+func (l *link) sendBacklog() {
+	p, scheduler := l.peer, l.transport.scheduler
+	l.isSending = true
+	now := scheduler.GetTime()
+	for ; l.sender.GetDeadline() <= now; now = scheduler.GetTime() {
+		l.sender.SendPackets(now)
+		output := p.takeOutput()
+		p.mutex.Unlock()
+		exceedsMTU := p.writePackets(output)
+		p.mutex.Lock()
+		if exceedsMTU {
+			p.streams.ReducePacketSize()
+		}
+	}
+	l.isSending = false
+	p.sendPackets(now)
 }
 
 // runDatagramTimers is called at least at every probe of a stalled stream.

@@ -6,10 +6,20 @@ import (
 	"net"
 	"net/netip"
 
+	"leasekv/internal/peersocket"
+	"leasekv/internal/topology"
 	"leasekv/internal/transport/datagram"
 )
 
-const exporterLabel = "EXPORTER-leasekv-datagram"
+const (
+	exporterLabel = "EXPORTER-leasekv-datagram"
+	// extendedDatagramVersion is the first wire version whose sessions are extended.
+	extendedDatagramVersion = 7
+	// maxTakenBytes is the step in which the receive window follows the Handler.
+	maxTakenBytes = 1 << 20
+	// maxReceiveQueueBytes stops a sender that continues beyond its receive window, as those of wire version 6 do.
+	maxReceiveQueueBytes = receiveQueueLimit + MaxMessageSize
+)
 
 // datagramSession is one end of a datagram stream. It lives exactly as long as the TCP connection whose handshake
 // created it, and carries that connection's frames between switchMarkers. Its secret is new in every handshake, so the order of
@@ -23,13 +33,51 @@ type datagramSession struct {
 	hasFrames chan struct{}
 
 	// The peer's mutex guards the rest.
-	frames  frameAssembler
-	address netip.AddrPort
+	receiver *datagram.Receiver
+	frames   frameAssembler
+	// takenBytes is the size of the messages that have left frames, and that the Handler may not have received.
+	takenBytes int
+	address    netip.AddrPort
 }
 
-// newSessionID never returns zero, which stands for no session in a handshake.
-func (t *Transport) newSessionID() datagram.SessionID {
-	return datagram.SessionID(t.sessionSequence.Add(2) | 1)
+// newSessionID never returns zero, which stands for no session in a handshake. The low bits select the session's
+// socket: one is reserved for leases, and the others share the remaining streams.
+func (t *Transport) newSessionID(peer topology.NodeID, channel Channel) datagram.SessionID {
+	index := uint32(peersocket.PrioritySocket)
+	if channel != LeaseChannel {
+		index = 1 + (uint32(peer)+uint32(channel))%(peersocket.SocketCount-1)
+	}
+	return datagram.SessionID((t.sessionSequence.Add(2)|1)*(peersocket.SocketIndexMask+1) + index)
+}
+
+func getSocketIndex(id datagram.SessionID) peersocket.SocketIndex {
+	return peersocket.SocketIndex(id & peersocket.SocketIndexMask)
+}
+
+// WriteBytes implements datagram.Sink.
+func (s *datagramSession) WriteBytes(data []byte) {
+	previousBytes := s.frames.queuedBytes
+	if s.frames.addBytes(data); s.frames.queuedBytes != previousBytes {
+		s.peer.transport.receiveMemory.usedBytes.Add(int64(s.frames.queuedBytes - previousBytes))
+	}
+}
+
+// GetReceiveWindow implements datagram.Sink.
+func (s *datagramSession) GetReceiveWindow() int {
+	return s.peer.transport.receiveMemory.getFreeBytes(s.frames.queuedBytes+s.takenBytes, receiveQueueLimit)
+}
+
+// takePayloads returns the next complete messages, and reuses the array of the previous result, which is delivered.
+func (s *datagramSession) takePayloads(delivered [][]byte) (payloads [][]byte) {
+	p := s.peer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.transport.receiveMemory.usedBytes.Add(int64(-s.takenBytes))
+	payloads, s.takenBytes = s.frames.removePayloads(delivered[:0], maxTakenBytes)
+	if now := p.transport.scheduler.GetTime(); s.receiver.UpdateWindow(now) {
+		p.sendPackets(now)
+	}
+	return payloads
 }
 
 // registerSession makes session reachable for packets. Without TLS, the secret is derived from public nonces: it
@@ -37,7 +85,8 @@ func (t *Transport) newSessionID() datagram.SessionID {
 func (t *Transport) registerSession(session *datagramSession, request, reply handshake) (datagram.SessionOptions, error) {
 	options := datagram.SessionOptions{
 		LocalID: request.Session, RemoteID: reply.Session, Secret: sha256.Sum256(append(request.Nonce[:], reply.Nonce[:]...)),
-		Output: func(packet []byte) { session.peer.addPacket(session, packet) },
+		IsExtended: session.socket.version >= extendedDatagramVersion,
+		Output:     func(packet []byte) { session.peer.addPacket(session, packet) },
 	}
 	if session.hasFrames != nil {
 		options.LocalID, options.RemoteID = options.RemoteID, options.LocalID
@@ -62,7 +111,7 @@ func (t *Transport) openReceiver(session *datagramSession, request, reply handsh
 	defer session.peer.mutex.Unlock()
 	options, err := t.registerSession(session, request, reply)
 	if err == nil {
-		session.peer.streams.OpenReceiver(options, session.frames.addBytes)
+		session.receiver = session.peer.streams.OpenReceiver(options, session)
 	}
 	return err
 }
@@ -72,6 +121,7 @@ func (t *Transport) closeReceiver(session *datagramSession) {
 	session.peer.mutex.Lock()
 	defer session.peer.mutex.Unlock()
 	session.peer.streams.CloseSession(session.id)
+	t.receiveMemory.usedBytes.Add(int64(-session.takenBytes - session.frames.queuedBytes))
 }
 
 // receivePackets processes consecutive packets of one source, all but the last of packetSize bytes.
@@ -100,7 +150,7 @@ func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, 
 		}
 		packets = packets[len(packet):]
 		s.route.counters.received.Add(uint64(len(packet)))
-		if s.frames.queuedBytes >= receiveQueueLimit {
+		if s.frames.queuedBytes >= maxReceiveQueueBytes {
 			continue // The sender's window fills, which stops it.
 		}
 		isAuthentic, err := p.streams.ReceivePacket(now, packet)

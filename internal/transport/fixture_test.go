@@ -166,7 +166,7 @@ func requireAccepted(t testing.TB, connection net.Conn) {
 func writeSequences(t testing.TB, connection net.Conn, sequences ...uint64) {
 	var frames []byte
 	for _, sequence := range sequences {
-		frames = append(frames, encodeFrame(buildPayload(sequence, 1))...)
+		frames = append(frames, encodeFrame(buildPayload(sequence, 1)).Bytes...)
 	}
 	_, err := connection.Write(frames)
 	require.NoError(t, err)

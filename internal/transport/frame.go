@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+
+	"leasekv/internal/bufferpool"
 )
 
 // frameHeaderSize is the size of the little-endian payload length that precedes each payload.
@@ -24,10 +27,10 @@ var (
 	probeFrame  = binary.LittleEndian.AppendUint32(nil, probeMarker)
 )
 
-func encodeFrame(payload []byte) []byte {
-	frame := make([]byte, frameHeaderSize+len(payload))
-	copy(frame[frameHeaderSize:], payload)
-	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
+func encodeFrame(payload []byte) *bufferpool.Buffer {
+	frame := bufferpool.AllocateBuffer(frameHeaderSize + len(payload))
+	binary.LittleEndian.PutUint32(frame.Bytes, uint32(len(payload)))
+	copy(frame.Bytes[frameHeaderSize:], payload)
 	return frame
 }
 
@@ -100,6 +103,17 @@ func (a *frameAssembler) addBytes(data []byte) {
 func (a *frameAssembler) finishFrame() {
 	a.queuedBytes += len(a.payload) + messageOverhead
 	a.payloads, a.payload, a.headerSize = append(a.payloads, a.payload), nil, 0
+}
+
+// removePayloads moves payloads to destination until their size reaches sizeLimit.
+func (a *frameAssembler) removePayloads(destination [][]byte, sizeLimit int) (_ [][]byte, size int) {
+	count := 0
+	for ; count < len(a.payloads) && size < sizeLimit; count++ {
+		size += len(a.payloads[count]) + messageOverhead
+	}
+	destination = append(destination, a.payloads[:count]...)
+	a.payloads, a.queuedBytes = slices.Delete(a.payloads, 0, count), a.queuedBytes-size
+	return destination, size
 }
 
 func allocatePayload(header []byte) ([]byte, error) {

@@ -156,10 +156,10 @@ func FuzzReadHandshake(f *testing.F) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(append(encodeFrame(nil), encodeFrame([]byte("payload"))...))
+	f.Add(append(encodeFrame(nil).Bytes, encodeFrame([]byte("payload")).Bytes...))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	probeFrame := binary.LittleEndian.AppendUint32(nil, probeMarker)
-	f.Add(slices.Concat(switchFrame, encodeFrame([]byte("a")), probeFrame, encodeFrame(nil)))
+	f.Add(slices.Concat(switchFrame, encodeFrame([]byte("a")).Bytes, probeFrame, encodeFrame(nil).Bytes))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var assembler frameAssembler
 		for piece := range slices.Chunk(input, 3) {
@@ -179,7 +179,7 @@ func FuzzReadFrame(f *testing.F) {
 			}
 			frame := switchFrame
 			if payload != nil {
-				frame = encodeFrame(payload)
+				frame = encodeFrame(payload).Bytes
 			}
 			remainder, isPrefix := bytes.CutPrefix(input, frame)
 			if !isPrefix {

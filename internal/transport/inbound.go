@@ -108,7 +108,7 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 		handler(peer.id, request.Channel, payload)
 	})
 	if request.Session != 0 {
-		reply.Session = t.newSessionID()
+		reply.Session = t.newSessionID(peer.id, request.Channel)
 		reader.session = &datagramSession{peer: peer, route: route, socket: socket, hasFrames: make(chan struct{}, 1)}
 		if err := t.openReceiver(reader.session, request, reply); err != nil {
 			t.logRefusal(&peer.refusalLog, route.name, err)

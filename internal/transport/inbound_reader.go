@@ -3,16 +3,11 @@ package transport
 import (
 	"bufio"
 	"net"
-	"time"
 )
 
 const (
 	readBufferSize = 64 << 10
-	// receiveQueueLimit bounds the messages of a datagram session that wait for the Handler.
-	receiveQueueLimit = 8 << 20
-	// overloadCheckInterval separates two checks for local drops, and so two overload reports on a connection.
-	overloadCheckInterval = 250 * time.Millisecond
-	// overloadReport is the byte with which an acceptor requests TCP.
+	// overloadReport is the byte with which an acceptor of wire version 6 requests TCP.
 	overloadReport = 1
 )
 
@@ -24,10 +19,8 @@ type inboundReader struct {
 	session *datagramSession // Nil if the dialler requested none.
 	deliver func(payload []byte)
 
-	payloads    [][]byte // Taken from session. Those before nextIndex are delivered.
-	nextIndex   int
-	dropCount   uint32 // Of the UDP socket, at the last check.
-	nextCheckAt time.Duration
+	payloads  [][]byte // Taken from session. Those before nextIndex are delivered.
+	nextIndex int
 }
 
 func newInboundReader(socket *stream, deliver func(payload []byte)) *inboundReader {
@@ -55,7 +48,6 @@ func (r *inboundReader) deliverMessages() error {
 
 // deliverDatagramMessages returns nil after the session's next switchMarker, when r.reader has data.
 func (r *inboundReader) deliverDatagramMessages() error {
-	r.dropCount = r.session.peer.transport.packetSocket.GetDropCount()
 	peekResult := make(chan error, 1)
 	go func() {
 		_, err := r.reader.Peek(1)
@@ -82,7 +74,7 @@ func (r *inboundReader) deliverDatagramMessages() error {
 
 // deliverQueuedMessages reports whether it stopped at a switchMarker.
 func (r *inboundReader) deliverQueuedMessages() bool {
-	for hasTaken := false; ; {
+	for {
 		for r.nextIndex < len(r.payloads) {
 			payload := r.payloads[r.nextIndex]
 			r.payloads[r.nextIndex] = nil
@@ -91,32 +83,13 @@ func (r *inboundReader) deliverQueuedMessages() bool {
 			}
 			r.deliver(payload)
 		}
-		if hasTaken {
+		if r.payloads, r.nextIndex = r.session.takePayloads(r.payloads), 0; len(r.payloads) == 0 {
 			return false
 		}
-		peer, frames := r.session.peer, &r.session.frames
-		peer.mutex.Lock()
-		wasFull := frames.queuedBytes >= receiveQueueLimit
-		r.payloads, frames.payloads, frames.queuedBytes = frames.payloads, r.payloads[:0], 0
-		peer.mutex.Unlock()
-		r.nextIndex, hasTaken = 0, true
-		r.reportOverload(wasFull)
-	}
-}
-
-// reportOverload asks the dialler to use TCP if this node drops datagrams. Parity and retransmissions would add
-// to the load that causes the drops, whereas TCP's flow control stops the sender.
-func (r *inboundReader) reportOverload(wasQueueFull bool) {
-	t := r.session.peer.transport
-	now := t.scheduler.GetTime()
-	if now < r.nextCheckAt && !wasQueueFull {
-		return
-	}
-	previousCount := r.dropCount
-	r.dropCount, r.nextCheckAt = t.packetSocket.GetDropCount(), now+overloadCheckInterval
-	if wasQueueFull || r.dropCount > previousCount {
-		if _, err := r.socket.Write([]byte{overloadReport}); err != nil {
-			r.socket.closeConnection()
+		select {
+		case <-r.socket.closed:
+			return false
+		default:
 		}
 	}
 }

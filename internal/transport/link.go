@@ -4,22 +4,34 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"leasekv/internal/bufferpool"
 	"leasekv/internal/transport/datagram"
 )
 
 const (
-	// A queue accepts a message of any size while it holds less than its limit.
-	leaseQueueLimit = 4 << 20
-	bulkQueueLimit  = 64 << 20
-	// messageOverhead is charged to the queue limit for each message, so that empty ones are bounded too.
-	messageOverhead = 48
 	// batchSize is the capacity of the buffer that coalesces small frames into one write.
 	batchSize = 64 << 10
-	// maxInlinePacketCount bounds the datagrams that Send encrypts and writes itself. Its caller holds the engine's
-	// lock, which a busy voter would otherwise saturate (journal/transport.md).
-	maxInlinePacketCount = 4
+	// maxInlineBytes bounds the backlog that another goroutine than the link's writer encrypts and writes.
+	maxInlineBytes = 4 << 10
+	// Send itself writes at most one message in inlineInterval on average, and inlineBurstCount at once.
+	inlineInterval   = 2 * time.Millisecond
+	inlineBurstCount = 16
 )
+
+// inlineLimiter decides whether Send writes a message itself. That saves a mostly idle node a wake-up, but the
+// caller holds the engine's lock, so a busy node leaves every write to the writers (journal/transport.md).
+type inlineLimiter struct{ busyUntil atomic.Int64 }
+
+// admitMessage may miss a concurrent call.
+func (i *inlineLimiter) admitMessage(now time.Duration) bool {
+	const burstDuration = inlineBurstCount * inlineInterval
+	debt := min(max(time.Duration(i.busyUntil.Load())-now, 0)+inlineInterval, 2*burstDuration)
+	i.busyUntil.Store(int64(now + debt))
+	return debt <= burstDuration
+}
 
 var batchPool = sync.Pool{New: func() any { return new([batchSize]byte) }}
 
@@ -34,6 +46,9 @@ type link struct {
 	wakeWriter chan struct{}
 	// receiptBackoff belongs to replaceIfHalfOpen.
 	receiptBackoff receiptBackoff
+	handoff        handoffQueue // Open while there is a socket. Its messages follow those of queue.
+	// payloadBytes and messageCount cover both queues.
+	payloadBytes, messageCount atomic.Int64
 
 	// The peer's mutex guards the rest.
 	queue      messageQueue     // Waiting for the socket.
@@ -43,6 +58,7 @@ type link struct {
 	sender     *datagram.Sender
 	isRunning  bool // A maintainConnection goroutine exists.
 	isWriting  bool // That goroutine has the exclusive right to write to socket and to pop from queue.
+	isSending  bool // That goroutine has the exclusive right to call sender.SendPackets.
 	isUsed     bool // A message was sent since the last idle check.
 	streamChoice
 }
@@ -53,45 +69,71 @@ func (l *link) usesDatagrams(route *route) bool {
 }
 
 func (l *link) sendMessage(payload []byte) {
-	route := l.peer.route.Load()
-	if route == nil {
+	if l.peer.route.Load() == nil {
 		return
 	}
-	frame := encodeFrame(payload)
+	if l.isFull() {
+		l.transport.droppedMessageCount.Add(1)
+		return
+	}
+	message := queuedMessage{frame: encodeFrame(payload), queuedAt: l.transport.scheduler.GetTime()}
+	l.addUsage(1, len(payload))
+	isInline := l.transport.inlineLimiter.admitMessage(message.queuedAt) && l.payloadBytes.Load() <= maxInlineBytes
+	switch {
+	case !l.handoff.tryPushMessage(message):
+		l.queueAndConnect(message)
+	case isInline && l.peer.mutex.TryLock():
+		l.flushWithoutBlocking()
+		l.peer.mutex.Unlock()
+	default:
+		l.signalWriter()
+	}
+}
 
+func (l *link) queueAndConnect(message queuedMessage) {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	if !l.isRunning && !l.transport.startGoroutine(l.maintainConnection) {
 		return
 	}
 	l.isRunning = true
-	if l.socket == nil {
-		l.dropExpiredMessages()
-	}
-	if l.isFull() {
-		l.transport.droppedMessageCount.Add(1)
+	if l.handoff.tryPushMessage(message) { // The link has connected meanwhile.
+		l.signalWriter()
 		return
 	}
-	l.isUsed = true
-	l.queue.pushMessage(queuedMessage{frame: frame, queuedAt: l.transport.scheduler.GetTime()})
-	l.flushWithoutBlocking()
+	l.dropExpiredMessages()
+	l.queue.pushMessage(message)
 }
-
-// The methods below require the mutex.
 
 func (l *link) isFull() bool {
 	limit := bulkQueueLimit
 	if l.channel == LeaseChannel {
 		limit = leaseQueueLimit
 	}
-	return l.queue.payloadBytes+l.queue.getLength()*messageOverhead >= limit
+	return l.transport.sendMemory.getFreeBytes(int(l.payloadBytes.Load()+l.messageCount.Load()*messageOverhead), limit) == 0
+}
+
+func (l *link) addUsage(messageCount, payloadBytes int) {
+	l.messageCount.Add(int64(messageCount))
+	l.payloadBytes.Add(int64(payloadBytes))
+	l.transport.sendMemory.usedBytes.Add(int64(payloadBytes + messageCount*messageOverhead))
+}
+
+// The methods below require the mutex.
+
+func (l *link) removeHead() (frameSize int) {
+	frame := l.queue.popMessage().frame
+	defer bufferpool.ReleaseBuffer(frame)
+	l.addUsage(-1, frameHeaderSize-len(frame.Bytes))
+	l.isUsed = true
+	return len(frame.Bytes)
 }
 
 // dropExpiredMessages may be called only while there is no socket.
 func (l *link) dropExpiredMessages() {
 	expiryThreshold := l.transport.scheduler.GetTime() - l.transport.timeouts.message
 	for l.queue.getLength() > 0 && l.queue.getHead().queuedAt < expiryThreshold {
-		l.queue.popMessage()
+		l.removeHead()
 		l.transport.droppedMessageCount.Add(1)
 	}
 }
@@ -99,6 +141,7 @@ func (l *link) dropExpiredMessages() {
 // flushWithoutBlocking makes one write from the calling goroutine, and wakes the writer only for a remainder or
 // for many datagrams.
 func (l *link) flushWithoutBlocking() {
+	l.handoff.moveMessages(&l.queue, l.socket != nil)
 	if l.socket == nil || l.queue.getLength() == 0 {
 		return
 	}
@@ -106,11 +149,7 @@ func (l *link) flushWithoutBlocking() {
 		l.chooseStream()
 	}
 	if l.isDatagram {
-		if l.queue.payloadBytes > maxInlinePacketCount*l.sender.GetPacketSize() {
-			l.signalWriter()
-		} else {
-			l.peer.sendPackets(l.transport.scheduler.GetTime())
-		}
+		l.peer.sendPackets(l.transport.scheduler.GetTime())
 		return
 	}
 	if l.isWriting {
@@ -122,6 +161,13 @@ func (l *link) flushWithoutBlocking() {
 	batchPool.Put(buffer)
 	if !isFlushed || l.hasSocketBytes() {
 		l.startWriter()
+	}
+}
+
+// collectMessages requires a socket to which no write is in progress.
+func (l *link) collectMessages() {
+	if l.handoff.moveMessages(&l.queue, true); l.queue.getLength() > 0 {
+		l.chooseStream()
 	}
 }
 
@@ -147,7 +193,7 @@ func (l *link) getHeadBytes() (head []byte, isExtensible bool) {
 	if len(l.marker) > 0 && l.headOffset == 0 {
 		return l.marker, false
 	}
-	return l.queue.getHead().frame[l.headOffset:], len(l.marker) == 0 && l.queue.getLength() > 1
+	return l.queue.getHead().frame.Bytes[l.headOffset:], len(l.marker) == 0 && l.queue.getLength() > 1
 }
 
 // buildBatch returns the next bytes for the socket: part of a single or large frame, or a copy of several in buffer.
@@ -166,7 +212,7 @@ func (l *link) copyUnsentBytes(buffer []byte) int {
 	head, isExtensible := l.getHeadBytes()
 	length, messages := copy(buffer, head), l.queue.getMessages()
 	for index := 1; isExtensible && index < len(messages) && length < len(buffer); index++ {
-		length += copy(buffer[length:], messages[index].frame)
+		length += copy(buffer[length:], messages[index].frame.Bytes)
 	}
 	return length
 }
@@ -195,7 +241,7 @@ func (l *link) consumeBytes(byteCount int) {
 		return
 	}
 	l.headOffset += byteCount
-	for l.queue.getLength() > 0 && l.headOffset >= len(l.queue.getHead().frame) {
-		l.headOffset -= len(l.queue.popMessage().frame)
+	for l.queue.getLength() > 0 && l.headOffset >= len(l.queue.getHead().frame.Bytes) {
+		l.headOffset -= l.removeHead()
 	}
 }

@@ -81,3 +81,17 @@ func BenchmarkSend(b *testing.B) {
 		sender.Send(2, FeedChannel, payload)
 	}
 }
+
+func TestSendBudgetLeavesEachQueueItsReserve(t *testing.T) {
+	t.Parallel()
+	sender, _ := testMode{}.newPair(t, nil)
+	sender.sendMemory.limitBytes = 2 * reservedQueueBytes
+	payload := make([]byte, 1<<20)
+	for _, channel := range []Channel{FeedChannel, RaftChannel} {
+		for range 3 * reservedQueueBytes / len(payload) {
+			sender.Send(2, channel, payload)
+		}
+	}
+	require.Equal(t, 2*reservedQueueBytes, sender.GetQueuedBytes(2, FeedChannel))
+	require.Equal(t, reservedQueueBytes, sender.GetQueuedBytes(2, RaftChannel))
+}

@@ -111,7 +111,7 @@ func (l *link) exchangeHandshakes(socket *stream, route *route, stalledSequence,
 	request = t.newHandshake(l.peer.id, l.channel)
 	request.Sequence, request.stalledSequence, request.stalledByteCount = t.connectionSequence.Add(1), stalledSequence, stalledByteCount
 	if l.usesDatagrams(route) {
-		request.Session = t.newSessionID()
+		request.Session = t.newSessionID(l.peer.id, l.channel)
 	}
 	err = socket.connection.SetDeadline(time.Now().Add(t.timeouts.handshake))
 	if err == nil {
@@ -238,12 +238,13 @@ func (l *link) clearSocket() {
 	}
 	l.socket, l.session, l.sender, l.headOffset, l.isWriting = nil, nil, nil, 0, false
 	l.streamChoice = streamChoice{}
+	l.handoff.moveMessages(&l.queue, false)
 }
 
 func (l *link) detachIfIdle() bool {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
-	isIdle := !l.isUsed && !l.isWriting && l.queue.getLength() == 0 && (l.sender == nil || l.sender.IsDrained() || l.isProbing())
+	isIdle := !l.isUsed && !l.isWriting && l.messageCount.Load() == 0 && (l.sender == nil || l.sender.IsDrained() || l.isProbing())
 	l.isUsed = l.queue.getLength() > 0
 	if isIdle {
 		l.clearSocket()
@@ -256,11 +257,8 @@ func (l *link) writeBacklog(socket *stream) error {
 	defer batchPool.Put(buffer)
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
-	if l.isDatagram {
-		l.peer.sendPackets(l.transport.scheduler.GetTime())
-	}
-	for l.isWriting {
-		l.chooseStream()
+	l.collectMessages()
+	for l.isWriting = l.isWriting || l.hasSocketBytes(); l.isWriting; l.isWriting = l.hasSocketBytes() {
 		batch := l.buildBatch(buffer) // Empty if only TLS records remain.
 		l.peer.mutex.Unlock()
 		byteCount, err := socket.Write(batch)
@@ -269,7 +267,10 @@ func (l *link) writeBacklog(socket *stream) error {
 		if err != nil {
 			return err
 		}
-		l.isWriting = l.hasSocketBytes()
+		l.collectMessages()
+	}
+	if l.sender != nil {
+		l.sendBacklog()
 	}
 	return nil
 }

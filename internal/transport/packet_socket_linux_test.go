@@ -8,7 +8,7 @@ import (
 	"leasekv/internal/transport/datagram"
 )
 
-func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
+func TestReceiveBufferOverflowKeepsDatagrams(t *testing.T) {
 	t.Parallel()
 	sender, receiver, sent := newDatagramPair(t, nil)
 	require.NoError(t, receiver.packetSocket.SetReadBuffer(8*datagram.MinPacketSize))
@@ -24,9 +24,8 @@ func TestReceiveBufferOverflowSelectsTCP(t *testing.T) {
 			return receiver.packetSocket.GetDropCount() > 0
 		})
 	}()
-	waitUntil(t, "the link uses TCP", func() bool {
-		sender.sendNext(&sent, 1)
-		return sender.GetStatistics().DatagramStreams == 0
-	})
 	receiver.requireSequences(t, sent...)
+	sender.sendNext(&sent, 1)
+	receiver.requireSequences(t, sent...)
+	require.EqualValues(t, 1, sender.GetStatistics().SwitchCount)
 }

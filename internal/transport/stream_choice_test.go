@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,46 +65,48 @@ func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 	})
 }
 
-func TestOverloadSelectsTCPTemporarily(t *testing.T) {
+func TestOverloadReportOfVersion6SelectsTCP(t *testing.T) {
 	t.Parallel()
-	runInDatagramModes(t, func(t *testing.T, mode testMode) {
-		sender, receiver := mode.newPair(t, nil)
-		released := make(chan struct{})
-		receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
-			receiver.recordMessage(peer, channel, payload)
-			if len(payload) > 8 {
-				select {
-				case <-released:
-				case <-t.Context().Done():
-				}
-			}
-		})
-		var sent []uint64
-		sendUntilStreamCount := func(expected int) {
-			waitUntil(t, "the link switches", func() bool {
-				sender.sendNext(&sent, 1)
-				return sender.GetStatistics().DatagramStreams == expected
-			})
-			receiver.requireSequences(t, sent...)
-		}
-		sendUntilStreamCount(1)
+	sender, receiver, sent := newDatagramPair(t, nil)
+	for _, session := range receiver.sessions.Range {
+		_, err := session.(*datagramSession).socket.Write([]byte{overloadReport})
+		require.NoError(t, err)
+	}
+	waitUntil(t, "the link uses TCP", func() bool {
+		sender.sendNext(&sent, 1)
+		return sender.GetStatistics().DatagramStreams == 0
+	})
+	receiver.requireSequences(t, sent...)
+}
 
-		sender.sendNext(&sent, 2)
-		receiver.requireSequences(t, sent...)
-		sender.sendNext(&sent, receiveQueueLimit/8)
-		waitUntil(t, "the receive queue is full", func() (isFull bool) {
-			for _, value := range receiver.sessions.Range {
-				session := value.(*datagramSession)
-				session.peer.mutex.Lock()
-				isFull = session.frames.queuedBytes >= receiveQueueLimit
-				session.peer.mutex.Unlock()
+func TestBlockedHandlerStopsSenderWithinMemoryBudget(t *testing.T) {
+	t.Parallel()
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)
+	receiver.receiveMemory.limitBytes = 0
+	var handlerMutex sync.Mutex
+	receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
+		handlerMutex.Lock()
+		defer handlerMutex.Unlock()
+		receiver.recordMessage(peer, channel, payload)
+	})
+	sent := sendUntilDatagrams(t, sender)
+	func() {
+		handlerMutex.Lock()
+		defer handlerMutex.Unlock()
+		// One message at a time, so that few bytes are in flight when the window closes.
+		for lastProgress := time.Now(); len(sent) < reservedQueueBytes>>18 || time.Since(lastProgress) < time.Second; time.Sleep(time.Millisecond) {
+			if sender.GetQueuedBytes(2, FeedChannel) == 0 {
+				sender.sendNext(&sent, 1<<15)
+				lastProgress = time.Now()
 			}
-			return isFull
-		})
-		close(released)
-		sendUntilStreamCount(0)
-		sender.setOverloaded(false)
-		sendUntilStreamCount(1)
+			require.Less(t, receiver.receiveMemory.usedBytes.Load(), int64(4*reservedQueueBytes))
+		}
+	}()
+	receiver.requireSequences(t, sent...)
+	require.EqualValues(t, 1, sender.GetStatistics().SwitchCount)
+	require.EqualValues(t, 1, sender.connectionSequence.Load())
+	waitUntil(t, "the queues have returned their memory", func() bool {
+		return sender.sendMemory.usedBytes.Load() == 0 && receiver.receiveMemory.usedBytes.Load() == 0
 	})
 }
 
@@ -128,21 +131,27 @@ func TestBlockedUDPPortKeepsTCP(t *testing.T) {
 func newDatagramPair(t *testing.T, emulator *wan.Emulator) (sender, receiver *testNode, sent []uint64) {
 	sender, receiver = testMode{datagramChannels: allChannels}.newPair(t, emulator)
 	receiver.Start(receiver.recordMessage)
+	return sender, receiver, sendUntilDatagrams(t, sender)
+}
+
+func sendUntilDatagrams(t testing.TB, sender *testNode) (sent []uint64) {
 	waitUntil(t, "the link uses datagrams", func() bool {
 		sender.sendNext(&sent, 1)
 		return sender.GetStatistics().DatagramStreams == 1
 	})
-	return sender, receiver, sent
+	return sent
 }
 
 func TestSendLeavesManyDatagramsToWriter(t *testing.T) {
 	t.Parallel()
 	sender, receiver, sent := newDatagramPair(t, nil)
+	receiver.requireSequences(t, sent...)
 	sent = append(sent, uint64(len(sent)+1))
-	payload := buildPayload(uint64(len(sent)), (maxInlinePacketCount+1)*datagram.MaxPacketSize/8)
+	payload := buildPayload(uint64(len(sent)), maxInlineBytes/8+1)
 	peer := sender.membership.Load().peers[2]
 	peer.mutex.Lock()
 	countBefore := peer.streams.GetStatistics().SentCount
+	peer.links[FeedChannel].addUsage(1, len(payload))
 	peer.links[FeedChannel].queue.pushMessage(queuedMessage{frame: encodeFrame(payload)})
 	peer.links[FeedChannel].flushWithoutBlocking()
 	countAfter := peer.streams.GetStatistics().SentCount

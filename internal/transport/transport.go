@@ -46,6 +46,8 @@ type Options struct {
 	// DatagramChannels lists the channels on which this node sends to other sites over UDP, unless UDP is
 	// blocked or the peer is overloaded. Every node receives both.
 	DatagramChannels []Channel
+	// MemoryBytes is the budget of all send queues, and again of all receive queues. It defaults to 1 GiB.
+	MemoryBytes int64
 	// WrapNetwork optionally replaces the operating system's network. The result may add tasks to the scheduler.
 	WrapNetwork func(peersocket.Network, *timer.Scheduler) peersocket.Network
 	// Logger defaults to slog.Default().
@@ -103,6 +105,9 @@ type Transport struct {
 	membershipMutex sync.Mutex
 	adoptionMutex   sync.Mutex
 
+	sendMemory, receiveMemory memoryBudget
+	inlineLimiter             inlineLimiter
+
 	sessions        sync.Map // From datagram.SessionID to *datagramSession.
 	sessionSequence atomic.Uint32
 
@@ -149,6 +154,8 @@ func Listen(options Options) (*Transport, error) {
 		incarnation:  rand.Uint64(),
 	}
 	t.timeouts.receipt = options.LeasePeriod * 3 / 8
+	t.sendMemory.limitBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	t.receiveMemory.limitBytes = t.sendMemory.limitBytes
 	if options.WrapNetwork != nil {
 		t.network = options.WrapNetwork(t.network, scheduler)
 	}
@@ -187,9 +194,7 @@ func (t *Transport) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
 	if state == nil {
 		return 0
 	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	return state.links[channel].queue.payloadBytes
+	return int(state.links[channel].payloadBytes.Load())
 }
 
 // GetStatistics returns the traffic counters.

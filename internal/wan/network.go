@@ -14,16 +14,21 @@ type emulatedNetwork struct {
 	emulator     *Emulator
 	underlying   peersocket.Network
 	scheduler    *timer.Scheduler
-	packetQueues map[string]*packetQueue // By remote site. Immutable.
+	packetQueues map[string]*socketQueues // By remote site. Immutable.
 }
+
+type socketQueues [peersocket.SocketCount]packetQueue
 
 // WrapNetwork returns underlying with the delays and faults of e. Sharing the transport's scheduler saves wake-ups.
 func (e *Emulator) WrapNetwork(underlying peersocket.Network, scheduler *timer.Scheduler) peersocket.Network {
-	network := &emulatedNetwork{emulator: e, underlying: underlying, scheduler: scheduler, packetQueues: map[string]*packetQueue{}}
+	network := &emulatedNetwork{emulator: e, underlying: underlying, scheduler: scheduler, packetQueues: map[string]*socketQueues{}}
 	for site := range *e.paths.Load() {
-		queue := &packetQueue{network: network, site: site}
-		queue.releaseTask.Run = queue.releaseDueBatches
-		network.packetQueues[site] = queue
+		queues := new(socketQueues)
+		for index := range queues {
+			queue := &queues[index]
+			queue.network, queue.site, queue.releaseTask.Run = network, site, queue.runRelease
+		}
+		network.packetQueues[site] = queues
 	}
 	return network
 }
@@ -42,8 +47,8 @@ func (n *emulatedNetwork) DialStream(ctx context.Context, site, address string, 
 
 // WritePackets implements peersocket.Network.
 func (n *emulatedNetwork) WritePackets(site string, batch peersocket.PacketBatch) (exceedsMTU bool, err error) {
-	if queue := n.packetQueues[site]; queue != nil {
-		return queue.addBatch(batch)
+	if queues := n.packetQueues[site]; queues != nil {
+		return queues[batch.SocketIndex].addBatch(batch)
 	}
 	return n.underlying.WritePackets(site, batch)
 }

@@ -89,7 +89,7 @@ func TestCutInEitherDirectionEndsAndPreventsConnections(t *testing.T) {
 func TestLossDropsWholePackets(t *testing.T) {
 	const packet, packetCount = "abc", 10_000
 	batch := peersocket.PacketBatch{Packets: bytes.Repeat([]byte(packet), packetCount), PacketSize: len(packet)}
-	delivered := copyDeliveredPackets(batch, 0.25)
+	delivered := appendDeliveredPackets(nil, batch, 0.25)
 	require.True(t, bytes.HasPrefix(batch.Packets, delivered))
 	require.InDelta(t, 0.75*packetCount, len(delivered)/len(packet), 0.05*packetCount)
 }

@@ -7,17 +7,22 @@ import (
 	"sync"
 	"time"
 
+	"leasekv/internal/bufferpool"
 	"leasekv/internal/peersocket"
 	"leasekv/internal/timer"
 )
 
-// packetQueue delays and drops the packets to one site. The windows of the senders bound its size.
+// maxInlineBytes bounds what one task writes on the scheduler's goroutine, where it delays all other tasks.
+const maxInlineBytes = 16 << 10
+
+// packetQueue delays and drops the packets from one socket to one site. The windows of the senders bound its size.
 type packetQueue struct {
 	network     *emulatedNetwork
 	site        string
 	releaseTask timer.Task
 
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// batches keeps a batch until it is written. While it is not empty, a release is scheduled or running.
 	batches []delayedBatch
 	// exceedsMTU and err are the results of earlier writes, which the next addBatch returns.
 	exceedsMTU bool
@@ -26,6 +31,7 @@ type packetQueue struct {
 
 type delayedBatch struct {
 	peersocket.PacketBatch
+	buffer  *bufferpool.Buffer // Holds Packets.
 	dueTime time.Duration
 }
 
@@ -34,15 +40,15 @@ func (q *packetQueue) addBatch(batch peersocket.PacketBatch) (exceedsMTU bool, e
 	if path.IsOutboundCut {
 		return false, nil
 	}
-	batch.Packets = copyDeliveredPackets(batch, path.LossProbability)
+	if path == (Path{}) {
+		return q.network.underlying.WritePackets(q.site, batch)
+	}
+	buffer := bufferpool.AllocateBuffer(len(batch.Packets))
+	batch.Packets = appendDeliveredPackets(buffer.Bytes[:0], batch, path.LossProbability)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch {
-	case len(batch.Packets) == 0:
-	case path.OutboundDelay == 0:
-		q.writeBatch(batch)
-	default:
-		q.batches = append(q.batches, delayedBatch{batch, q.network.scheduler.GetTime() + path.OutboundDelay})
+	if len(batch.Packets) > 0 {
+		q.batches = append(q.batches, delayedBatch{batch, buffer, q.network.scheduler.GetTime() + path.OutboundDelay})
 		if len(q.batches) == 1 {
 			q.network.scheduler.ScheduleTask(&q.releaseTask, q.batches[0].dueTime)
 		}
@@ -53,12 +59,8 @@ func (q *packetQueue) addBatch(batch peersocket.PacketBatch) (exceedsMTU bool, e
 	return exceedsMTU, err
 }
 
-// copyDeliveredPackets omits each packet of batch with lossProbability.
-func copyDeliveredPackets(batch peersocket.PacketBatch, lossProbability float64) []byte {
-	if lossProbability == 0 {
-		return slices.Clone(batch.Packets)
-	}
-	packets := make([]byte, 0, len(batch.Packets))
+// appendDeliveredPackets omits each packet of batch with lossProbability.
+func appendDeliveredPackets(packets []byte, batch peersocket.PacketBatch, lossProbability float64) []byte {
 	for packet := range slices.Chunk(batch.Packets, batch.PacketSize) {
 		if rand.Float64() >= lossProbability {
 			packets = append(packets, packet...)
@@ -67,22 +69,35 @@ func copyDeliveredPackets(batch peersocket.PacketBatch, lossProbability float64)
 	return packets
 }
 
-func (q *packetQueue) releaseDueBatches() {
+func (q *packetQueue) runRelease() {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	now := q.network.scheduler.GetTime()
-	for len(q.batches) > 0 && q.batches[0].dueTime <= now {
-		q.writeBatch(q.batches[0].PacketBatch)
-		q.batches[0] = delayedBatch{}
-		q.batches = q.batches[1:]
+	now, dueCount, dueBytes := q.network.scheduler.GetTime(), 0, 0
+	for ; dueCount < len(q.batches) && q.batches[dueCount].dueTime <= now; dueCount++ {
+		dueBytes += len(q.batches[dueCount].Packets)
 	}
-	if len(q.batches) > 0 {
-		q.network.scheduler.ScheduleTask(&q.releaseTask, q.batches[0].dueTime)
+	due := q.batches[:dueCount]
+	q.mutex.Unlock()
+	if dueBytes > maxInlineBytes {
+		go q.writeBatches(due)
+	} else {
+		q.writeBatches(due)
 	}
 }
 
-// writeBatch requires the mutex.
-func (q *packetQueue) writeBatch(batch peersocket.PacketBatch) {
-	exceedsMTU, err := q.network.underlying.WritePackets(q.site, batch)
-	q.exceedsMTU, q.err = q.exceedsMTU || exceedsMTU, cmp.Or(q.err, err)
+// writeBatches writes and removes due, which is a prefix of batches.
+func (q *packetQueue) writeBatches(due []delayedBatch) {
+	var exceedsMTU bool
+	var firstErr error
+	for index := range due {
+		isTooLarge, err := q.network.underlying.WritePackets(q.site, due[index].PacketBatch)
+		exceedsMTU, firstErr = exceedsMTU || isTooLarge, cmp.Or(firstErr, err)
+		bufferpool.ReleaseBuffer(due[index].buffer)
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.exceedsMTU, q.err = q.exceedsMTU || exceedsMTU, cmp.Or(q.err, firstErr)
+	clear(q.batches[:len(due)])
+	if q.batches = q.batches[len(due):]; len(q.batches) > 0 {
+		q.network.scheduler.ScheduleTask(&q.releaseTask, q.batches[0].dueTime)
+	}
 }

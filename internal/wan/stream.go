@@ -15,7 +15,7 @@ import (
 
 const (
 	// streamWindowBytes bounds the bytes of one stream that wait for their delay.
-	streamWindowBytes = 16 << 20
+	streamWindowBytes = 64 << 20
 	// maxRetryInterval separates the attempts to send across a cut, and bounds the backoff for a full socket.
 	maxRetryInterval = 50 * time.Millisecond
 )

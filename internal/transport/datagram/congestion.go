@@ -11,20 +11,26 @@ const (
 	// minRoundTripLifetime is the time after which a longer route replaces the minimum round trip.
 	minRoundTripLifetime = 10 * time.Second
 
-	// Windows are sums of getCost. A stream that has been quiet may have restingWindow in flight, or on a long path
-	// restingRate bytes a second, so that a rise of the load does not wait for several doublings.
-	restingWindow = 256 * baseSegmentSize
-	restingRate   = 4 << 20
-	// bottleneckLifetime is the time after a sign of congestion for which restingRate does not apply.
+	// Windows are sums of getCost. A stream that has been quiet may send restingBurst, which holds the largest value,
+	// and restingRate bytes a second, at a pacing rate of burstRate bytes a second.
+	restingBurst = 1152 << 10
+	restingRate  = 4 << 20
+	burstRate    = 64 << 20
+	// For bottleneckLifetime after a sign of congestion, it may have only bottleneckWindow in flight.
 	bottleneckLifetime = 30 * time.Second
+	bottleneckWindow   = 256 * baseSegmentSize
+	// unusedWindowLifetime is the time constant of the decay of a window that a stream does not fill.
+	unusedWindowLifetime = 20 * time.Second
 	// maxRouteChangeCount allows one sudden rise of the delay in each direction.
 	maxRouteChangeCount = 2
 	// drainWindow is the least to which queueing delay reduces a window.
 	drainWindow = 48 * baseSegmentSize
 	minWindow   = 16 * baseSegmentSize
-	maxWindow   = maxSegmentSpan * baseSegmentSize
-	// maxBurst fits in a socket buffer of Linux's default size, 208 KiB.
-	maxBurst = 64 * baseSegmentSize
+	// MaxWindow bounds the bytes that a stream has in flight.
+	MaxWindow = 64 << 20
+	// A burst has up to baseBurst bytes, or those of burstDuration at the pacing rate, which covers a late timer.
+	baseBurst     = 64 * baseSegmentSize
+	burstDuration = 4 * time.Millisecond
 	// minCongestiveLossCount is the number of losses in a round below which their rate is not significant.
 	minCongestiveLossCount = 16
 	// congestiveLossRate separates congestion from the random loss of a long path.
@@ -49,8 +55,12 @@ type congestionControl struct {
 
 	routeChangeCount int // Since minRoundTrip last fell or aged.
 
+	// Segments sent before sampleFrom have waited for an interruption. sampledAt is the time of lastSample.
+	sampleFrom, sampledAt, lastSample time.Duration
+
 	window, ceiling int
 	bottleneckUntil time.Duration
+	hasBottleneck   bool // The last round ended before bottleneckUntil.
 	// isCongested means that heavy loss limits the window. Parity would then add to the cause.
 	isCongested bool
 
@@ -59,17 +69,38 @@ type congestionControl struct {
 	roundCost                      int
 
 	// pacedUntil is the time at which everything sent so far would have left at the pacing rate.
-	pacedUntil time.Duration
+	pacedUntil  time.Duration
+	backlogCost int // Sent since the stream last had nothing to send.
 }
 
 func newCongestionControl(now time.Duration) congestionControl {
 	return congestionControl{
 		roundTrip: initialRoundTrip, roundTripDeviation: initialRoundTrip / 8,
-		window: getRestingWindow(initialRoundTrip), ceiling: maxWindow, roundStartAt: now, delayedSince: Never, drainStartAt: Never,
+		window: getRestingWindow(initialRoundTrip), ceiling: MaxWindow, roundStartAt: now, delayedSince: Never, drainStartAt: Never,
 	}
 }
 
+// recordInterruption excludes the delays and losses of an outage or a pause, which say nothing about the path's
+// capacity. A longer route looks the same at first, so one sample must separate two exclusions.
+func (c *congestionControl) recordInterruption(now time.Duration) {
+	if c.sampledAt >= c.sampleFrom {
+		c.sampleFrom = now
+		c.startRound(now + c.getAcknowledgementTimeout())
+	}
+}
+
+// isResuming reports whether acknowledgements still describe an interruption.
+func (c *congestionControl) isResuming(now time.Duration) bool { return now < c.roundStartAt }
+
+func (c *congestionControl) startRound(startAt time.Duration) {
+	c.roundStartAt, c.roundCost, c.roundDelivered, c.roundLostCount = startAt, 0, 0, 0
+}
+
 func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBacklog bool) {
+	if now-sample < c.sampleFrom {
+		return
+	}
+	c.sampledAt, c.lastSample = now, sample
 	sample = max(sample, time.Millisecond)
 	if c.minRoundTrip == 0 {
 		c.roundTrip, c.roundTripDeviation, c.window = sample, sample/8, getRestingWindow(sample)
@@ -93,7 +124,7 @@ func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBac
 	case now-2*sample > c.drainStartAt: // The segment was sent a round trip after the drain began.
 		c.minRoundTrip, c.minRoundTripAt, c.delayedSince, c.drainStartAt = sample, now, Never, Never
 		if !c.isCongested {
-			c.ceiling = maxWindow
+			c.ceiling = MaxWindow
 		}
 	default:
 		c.delayedSince = min(c.delayedSince, now)
@@ -112,10 +143,21 @@ func (c *congestionControl) getLossDelay() time.Duration {
 	return c.roundTrip + max(3*c.roundTripDeviation, c.roundTrip/16, 2*time.Millisecond)
 }
 
-func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost, deliveredCount, lostCount int) {
+// getAcknowledgementTimeout returns the time within which a segment is normally acknowledged.
+func (c *congestionControl) getAcknowledgementTimeout() time.Duration {
+	return c.getLossDelay() + maxAcknowledgementDelay
+}
+
+func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost, deliveredCount, lostCount int, isWindowLimited bool) {
 	c.roundCost += deliveredCost
 	c.roundDelivered += deliveredCount
 	c.roundLostCount += lostCount
+	hasHeavyLoss := c.roundLostCount >= minCongestiveLossCount &&
+		float64(c.roundLostCount) > congestiveLossRate*float64(c.roundDelivered+c.roundLostCount)
+	isUnconstrained := now >= c.bottleneckUntil && c.lastSample < c.minRoundTrip*9/8+piggybackDelay && !hasHeavyLoss
+	if isUnconstrained && isWindowLimited { // Slow start.
+		c.window = min(c.window+deliveredCost, c.ceiling)
+	}
 	elapsed := now - c.roundStartAt
 	if elapsed < c.roundTrip+piggybackDelay {
 		return
@@ -124,8 +166,7 @@ func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost, del
 	isOutage := elapsed > 2*(c.roundTrip+maxAcknowledgementDelay)
 	bandwidthDelayProduct := int(time.Duration(c.roundCost) * (c.minRoundTrip + 2*piggybackDelay) / elapsed)
 	switch {
-	case !isOutage && c.roundLostCount >= minCongestiveLossCount &&
-		float64(c.roundLostCount) > congestiveLossRate*float64(c.roundDelivered+c.roundLostCount):
+	case !isOutage && hasHeavyLoss:
 		c.ceiling, c.isCongested = max(min(c.window/2, 2*bandwidthDelayProduct), minWindow), true
 		c.bottleneckUntil = now + bottleneckLifetime
 	case now-4*c.roundTrip > c.drainStartAt: // Retransmissions, which give no samples, have filled the window.
@@ -135,33 +176,43 @@ func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost, del
 		c.ceiling, c.drainStartAt = min(c.ceiling, max(bandwidthDelayProduct, drainWindow)), now
 		c.bottleneckUntil = now + bottleneckLifetime
 	default:
-		c.ceiling = min(c.ceiling+c.ceiling/4, maxWindow)
+		c.ceiling = min(c.ceiling+c.ceiling/4, MaxWindow)
 	}
-	floor := restingWindow
+	floor := bottleneckWindow
 	if now >= c.bottleneckUntil {
-		floor = getRestingWindow(c.minRoundTrip)
+		floor = max(getRestingWindow(c.minRoundTrip), bandwidthDelayProduct+restingBurst)
 	}
-	c.window = min(max(2*bandwidthDelayProduct, c.window*7/8, floor), c.ceiling)
-	c.isCongested = c.isCongested && c.window == c.ceiling && c.ceiling < maxWindow
-	c.roundStartAt, c.roundCost, c.roundDelivered, c.roundLostCount = now, 0, 0, 0
+	decay := 1.0 / 8
+	if isUnconstrained {
+		decay = min(decay, float64(elapsed)/float64(unusedWindowLifetime))
+	}
+	c.window = min(max(2*bandwidthDelayProduct, int(float64(c.window)*(1-decay)), floor), c.ceiling)
+	c.isCongested = c.isCongested && c.window == c.ceiling && c.ceiling < MaxWindow
+	c.hasBottleneck = now < c.bottleneckUntil
+	c.startRound(now)
 }
 
 // getPacingInterval spreads a window over a round trip. The limit applies when a queue has inflated the estimate.
 func (c *congestionControl) getPacingInterval(cost int) time.Duration {
-	return min(c.roundTrip, c.getRoundTripLimit()) * time.Duration(cost) / time.Duration(c.window)
+	interval := min(c.roundTrip, c.getRoundTripLimit()) * time.Duration(cost) / time.Duration(c.window)
+	if c.hasBottleneck || c.backlogCost > restingBurst {
+		return interval
+	}
+	return min(interval, time.Second*time.Duration(cost)/burstRate)
 }
 
 // getSendTimes returns the earliest time at which a packet may leave, and the time at which a quarter of a burst may.
 func (c *congestionControl) getSendTimes() (packetAt, batchAt time.Duration) {
-	burstDuration := c.getPacingInterval(min(maxBurst, c.window/4) - baseSegmentSize)
-	return c.pacedUntil - burstDuration, c.pacedUntil - burstDuration*3/4
+	lead := max(c.getPacingInterval(min(baseBurst, c.window/4)-baseSegmentSize), burstDuration)
+	return c.pacedUntil - lead, c.pacedUntil - lead*3/4
 }
 
 func getRestingWindow(roundTrip time.Duration) int {
-	return max(restingWindow, int(restingRate*roundTrip.Seconds()))
+	return max(restingBurst, int(restingRate*roundTrip.Seconds()))
 }
 
 func (c *congestionControl) recordPacket(now time.Duration, cost int) {
+	c.backlogCost += cost
 	c.pacedUntil = max(c.pacedUntil, now) + c.getPacingInterval(cost)
 }
 

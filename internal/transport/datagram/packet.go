@@ -27,7 +27,11 @@ const (
 
 	maxRangeCount = 256
 	// maxSegmentSpan bounds the distance from a stream's first missing segment to its last.
-	maxSegmentSpan = 8192
+	maxSegmentSpan = 1 << 16
+	// version6SegmentSpan is the same for a session that is not extended.
+	version6SegmentSpan = 8192
+	// receiveWindowUnit is the number of bytes in one unit of an encoded receive window.
+	receiveWindowUnit = 1 << 20
 )
 
 // SessionID identifies one end of a stream within its process.
@@ -74,6 +78,8 @@ type acknowledgement struct {
 	holdTime     time.Duration // Since the highest segment arrived.
 	missingCount uint64        // Packets of the session that have not arrived.
 	ranges       []segmentRange
+	// receiveWindow limits the bytes in flight. Only extended sessions encode it.
+	receiveWindow int
 }
 
 var errMalformedPacket = errors.New("authenticated datagram is malformed")
@@ -140,7 +146,7 @@ func decodeBody(kind bodyKind, encoded []byte) (body, error) {
 	return b, nil
 }
 
-func appendAcknowledgement(buffer []byte, a *acknowledgement) []byte {
+func appendAcknowledgement(buffer []byte, a *acknowledgement, isExtended bool) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(a.session))
 	for _, field := range [...]uint64{a.nextSequence, uint64(a.holdTime.Milliseconds()), a.missingCount, uint64(len(a.ranges))} {
 		buffer = binary.AppendUvarint(buffer, field)
@@ -150,11 +156,14 @@ func appendAcknowledgement(buffer []byte, a *acknowledgement) []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, received.start-previousEnd), received.end-received.start)
 		previousEnd = received.end
 	}
+	if isExtended {
+		buffer = binary.AppendUvarint(buffer, uint64(a.receiveWindow/receiveWindowUnit))
+	}
 	return buffer
 }
 
 // decodeAcknowledgement overwrites a, reusing its ranges, and returns the rest of encoded.
-func decodeAcknowledgement(encoded []byte, a *acknowledgement) ([]byte, error) {
+func decodeAcknowledgement(encoded []byte, a *acknowledgement, isExtended bool) ([]byte, error) {
 	if len(encoded) < 4 {
 		return nil, errMalformedPacket
 	}
@@ -177,6 +186,9 @@ func decodeAcknowledgement(encoded []byte, a *acknowledgement) ([]byte, error) {
 		start := previousEnd + readField(maxSegmentSpan)
 		previousEnd = start + readField(maxSegmentSpan)
 		a.ranges = append(a.ranges, segmentRange{start, previousEnd})
+	}
+	if a.receiveWindow = MaxWindow; isExtended {
+		a.receiveWindow = int(readField(MaxWindow/receiveWindowUnit)) * receiveWindowUnit
 	}
 	return encoded, err
 }

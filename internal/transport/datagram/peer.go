@@ -40,16 +40,18 @@ type Peer struct {
 func (p *Peer) OpenSender(now time.Duration, options SessionOptions, packetSize int, source Source) *Sender {
 	sender := &Sender{
 		session: newSession(options, 0), peer: p, source: source, congestion: newCongestionControl(now),
-		random: rand.NewPCG(uint64(options.LocalID), uint64(options.RemoteID)), parityAt: Never,
+		random: rand.NewPCG(uint64(options.LocalID), uint64(options.RemoteID)), parityAt: Never, receiveWindow: MaxWindow,
 	}
 	sender.packetSize = min(max(packetSize, MinPacketSize), MaxPacketSize)
 	p.senders = append(p.senders, sender)
 	return sender
 }
 
-// OpenReceiver starts a stream from the peer. deliver receives its bytes in order, and must not retain them.
-func (p *Peer) OpenReceiver(options SessionOptions, deliver func(data []byte)) {
-	p.receivers = append(p.receivers, &Receiver{session: newSession(options, 1), peer: p, deliver: deliver, acknowledgeAt: Never})
+// OpenReceiver starts a stream from the peer.
+func (p *Peer) OpenReceiver(options SessionOptions, sink Sink) *Receiver {
+	receiver := &Receiver{session: newSession(options, 1), peer: p, sink: sink, acknowledgeAt: Never, advertisedWindow: MaxWindow}
+	p.receivers = append(p.receivers, receiver)
+	return receiver
 }
 
 // CloseSession discards the end of a stream with the given LocalID. Its packets are ignored from then on.
@@ -69,24 +71,27 @@ func (p *Peer) ReducePacketSize() {
 func (p *Peer) GetStatistics() Statistics { return p.statistics }
 
 // ReceivePacket decrypts packet in place and processes it, unless it is not authentic or is a replay. After an
-// error, which only a defective peer causes, the packet's session is closed. Call SendPackets afterwards.
+// error, which only a defective peer causes, the packet's session is closed. It may change every deadline.
 func (p *Peer) ReceivePacket(now time.Duration, packet []byte) (isAuthentic bool, err error) {
 	id, isValid := GetSessionID(packet)
 	if !isValid {
 		return false, nil
 	}
-	var plaintext []byte
+	var carrier *session
 	var receiver *Receiver
 	if index := slices.IndexFunc(p.receivers, func(r *Receiver) bool { return r.LocalID == id }); index >= 0 {
 		receiver = p.receivers[index]
-		plaintext = receiver.openPacket(packet)
+		carrier = &receiver.session
 	} else if sender := p.findSender(id); sender != nil {
-		plaintext = sender.openPacket(packet)
+		carrier = &sender.session
+	} else {
+		return false, nil
 	}
+	plaintext := carrier.openPacket(packet)
 	if plaintext == nil {
 		return false, nil
 	}
-	if err = p.receivePlaintext(now, receiver, plaintext); err != nil {
+	if err = p.receivePlaintext(now, receiver, plaintext, carrier.IsExtended); err != nil {
 		p.CloseSession(id)
 	}
 	return true, err
@@ -102,10 +107,10 @@ func (p *Peer) findSender(id SessionID) *Sender {
 }
 
 // receivePlaintext takes a nil receiver for a packet that was addressed to a Sender.
-func (p *Peer) receivePlaintext(now time.Duration, receiver *Receiver, plaintext []byte) (err error) {
+func (p *Peer) receivePlaintext(now time.Duration, receiver *Receiver, plaintext []byte, isExtended bool) (err error) {
 	rest := plaintext[1:]
 	for range plaintext[0] >> 2 {
-		if rest, err = decodeAcknowledgement(rest, &p.acknowledgement); err != nil {
+		if rest, err = decodeAcknowledgement(rest, &p.acknowledgement, isExtended); err != nil {
 			return err
 		}
 		if sender := p.findSender(p.acknowledgement.session); sender != nil {
@@ -128,11 +133,8 @@ func (p *Peer) receivePlaintext(now time.Duration, receiver *Receiver, plaintext
 	return receiver.receiveBody(now, decoded)
 }
 
-// SendPackets sends whatever is due and permitted on all streams.
-func (p *Peer) SendPackets(now time.Duration) {
-	for _, sender := range p.senders {
-		sender.SendPackets(now)
-	}
+// SendAcknowledgements sends those that can wait no longer for a packet of a Sender.
+func (p *Peer) SendAcknowledgements(now time.Duration) {
 	for _, receiver := range p.receivers {
 		if receiver.acknowledgeAt <= now {
 			p.sendPacket(now, &receiver.session, body{}, body{})
@@ -140,12 +142,9 @@ func (p *Peer) SendPackets(now time.Duration) {
 	}
 }
 
-// GetDeadline returns the time at which SendPackets must be called next, or Never. Every other call may change it.
-func (p *Peer) GetDeadline() time.Duration {
+// GetAcknowledgementDeadline returns the time at which SendAcknowledgements must be called next, or Never.
+func (p *Peer) GetAcknowledgementDeadline() time.Duration {
 	deadline := Never
-	for _, sender := range p.senders {
-		deadline = min(deadline, sender.getDeadline())
-	}
 	for _, receiver := range p.receivers {
 		deadline = min(deadline, receiver.acknowledgeAt)
 	}
@@ -167,10 +166,11 @@ func (p *Peer) sendPacket(now time.Duration, carrier *session, parity, b body) {
 			continue
 		}
 		receiver.buildAcknowledgement(now, &p.acknowledgement)
-		if extended := appendAcknowledgement(packet, &p.acknowledgement); len(extended) <= sizeLimit {
+		if extended := appendAcknowledgement(packet, &p.acknowledgement, carrier.IsExtended); len(extended) <= sizeLimit {
 			packet = extended
 			packet[headerSize] += 1 << 2
 			receiver.acknowledgedAt, receiver.acknowledgeAt, receiver.unacknowledgedCost = now, Never, 0
+			receiver.advertisedWindow = p.acknowledgement.receiveWindow
 		}
 	}
 	p.statistics.SentCount++

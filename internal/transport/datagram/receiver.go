@@ -12,15 +12,25 @@ const (
 	maxAcknowledgementDelay = 80 * time.Millisecond
 	// urgentAcknowledgementDelay applies while a segment is missing, and after a duplicate.
 	urgentAcknowledgementDelay = 10 * time.Millisecond
-	maxUnacknowledgedCost      = 64 * baseSegmentSize
+	// bulkAcknowledgementInterval applies once maxUnacknowledgedCost has arrived.
+	bulkAcknowledgementInterval = 4 * time.Millisecond
+	maxUnacknowledgedCost       = 64 * baseSegmentSize
 )
+
+// Sink consumes the bytes of a stream.
+type Sink interface {
+	// WriteBytes receives each byte of the stream once, in order, and must not retain data.
+	WriteBytes(data []byte)
+	// GetReceiveWindow returns the number of bytes that the sender may have in flight, from 0 to MaxWindow. At 0 it
+	// still sends one segment in each round trip.
+	GetReceiveWindow() int
+}
 
 // Receiver is the receiving end of a stream.
 type Receiver struct {
 	session
 	peer *Peer
-	// deliver receives each byte of the stream once, in order.
-	deliver func(data []byte)
+	sink Sink
 
 	// slots starts parityWindow before nextSequence, because parity may cover delivered segments.
 	slots        ring[receivedSlot]
@@ -28,6 +38,7 @@ type Receiver struct {
 	knownLimit   uint64 // One more than the highest known segment.
 	knownLimitAt time.Duration
 
+	advertisedWindow   int
 	unacknowledgedCost int
 	acknowledgedAt     time.Duration
 	acknowledgeAt      time.Duration
@@ -39,6 +50,15 @@ type Receiver struct {
 type receivedSlot struct {
 	mask  uint64
 	value *segment
+}
+
+// UpdateWindow reports whether the Sink's window has grown enough to make an acknowledgement due.
+func (r *Receiver) UpdateWindow(now time.Duration) bool {
+	isDue := r.sink.GetReceiveWindow() > 2*r.advertisedWindow
+	if isDue {
+		r.acknowledgeAt = now
+	}
+	return isDue
 }
 
 func (r *Receiver) receiveBody(now time.Duration, b body) error {
@@ -63,7 +83,7 @@ func (r *Receiver) receiveBody(now time.Duration, b body) error {
 		r.acknowledgeAt = min(r.acknowledgeAt, now+maxAcknowledgementDelay)
 	}
 	if r.unacknowledgedCost += getCost(b.data); r.unacknowledgedCost >= maxUnacknowledgedCost {
-		r.acknowledgeAt = now
+		r.acknowledgeAt = min(r.acknowledgeAt, r.acknowledgedAt+bulkAcknowledgementInterval)
 	}
 	return nil
 }
@@ -114,7 +134,7 @@ func (r *Receiver) deliverSegments(now time.Duration) error {
 		}
 		slot.value.data = slot.value.data[:slot.value.length]
 		r.recordKnown(now, r.nextSequence)
-		r.deliver(slot.value.data)
+		r.sink.WriteBytes(slot.value.data)
 		if r.nextSequence-r.slots.start >= parityWindow {
 			releaseSegment(r.slots.removeFirst().value)
 		}
@@ -126,7 +146,7 @@ func (r *Receiver) deliverSegments(now time.Duration) error {
 func (r *Receiver) buildAcknowledgement(now time.Duration, a *acknowledgement) {
 	*a = acknowledgement{
 		session: r.RemoteID, nextSequence: r.nextSequence, holdTime: now - r.knownLimitAt,
-		missingCount: r.receivedLimit - r.receivedCount, ranges: a.ranges[:0],
+		missingCount: r.receivedLimit - r.receivedCount, ranges: a.ranges[:0], receiveWindow: r.sink.GetReceiveWindow(),
 	}
 	for sequence := r.nextSequence; sequence < r.knownLimit; sequence++ {
 		switch count := len(a.ranges); {

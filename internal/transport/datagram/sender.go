@@ -12,6 +12,8 @@ const (
 	probeInterval = 100 * time.Millisecond
 	// maxInitialProbeInterval bounds the backoff before the first acknowledgement, which a firewall may block forever.
 	maxInitialProbeInterval = 10 * time.Second
+	// maxCallCost bounds the work of one SendPackets, for which the other streams of the Peer wait.
+	maxCallCost = 112 << 10
 )
 
 // Source provides the bytes of a stream.
@@ -36,6 +38,9 @@ type Sender struct {
 	congestion    congestionControl
 	// progressAt is the time of the last acknowledgement of a new segment, or the end of an idle period.
 	progressAt, probedAt time.Duration
+	// An acknowledgement after overdueAt ends an interruption: an outage of the path, or a pause of either node.
+	overdueAt     time.Duration
+	receiveWindow int
 
 	random         *rand.PCG
 	parityCredit   int    // In bytes.
@@ -51,7 +56,7 @@ type sentSlot struct {
 	segment                 *segment // Nil once acknowledged.
 	sentAt                  time.Duration
 	isLost, isRetransmitted bool
-	hadBacklog              bool // The value of hasBacklog when the segment was first sent.
+	hadBacklog              bool // The segment waited in the Source, or followed a burst.
 }
 
 // GetStallDuration returns the time for which segments have been in flight without an acknowledgement of any.
@@ -65,15 +70,18 @@ func (s *Sender) GetStallDuration(now time.Duration) time.Duration {
 // GetPacketSize returns the size limit of new packets.
 func (s *Sender) GetPacketSize() int { return s.packetSize }
 
+// GetRetransmissionCount returns the number of segments that wait for retransmission.
+func (s *Sender) GetRetransmissionCount() int { return len(s.lostSequences) }
+
 // IsDrained reports whether every byte read from the Source is acknowledged.
 func (s *Sender) IsDrained() bool { return s.inFlightCount == 0 }
 
 // HasReachedPeer reports whether an acknowledgement has ever arrived.
 func (s *Sender) HasReachedPeer() bool { return s.isAcknowledged }
 
-// SendPackets sends whatever is due and permitted. Call it when the Source has new bytes.
+// SendPackets sends what is due and permitted, up to maxCallCost. Call it at the time that GetDeadline returns.
 func (s *Sender) SendPackets(now time.Duration) {
-	for s.canSend() {
+	for cost := 0; cost < maxCallCost && s.canSend(); cost += s.packetSize {
 		if packetAt, _ := s.congestion.getSendTimes(); packetAt > now {
 			break
 		}
@@ -88,13 +96,17 @@ func (s *Sender) SendPackets(now time.Duration) {
 		}
 	}
 	s.hasBacklog = s.source.HasBytes()
+	if !s.hasBacklog && len(s.lostSequences) == 0 {
+		s.congestion.backlogCost = 0
+	}
 	if s.IsDrained() {
 		s.tailCount, s.parityAt = 0, Never
 	}
 	if s.parityAt <= now {
 		s.sendParity(now)
 	}
-	if s.getProbeTime() <= now {
+	if probeAt := s.getProbeTime(); probeAt <= now {
+		s.progressAt += now - probeAt // The caller's lateness is no stall of the peer.
 		// The last segment makes the receiver report every gap before it.
 		s.probedAt = now
 		sequence := s.slots.end - 1
@@ -110,8 +122,14 @@ func (s *Sender) SendPackets(now time.Duration) {
 
 // canSend also bounds the memory of the segments that the receiver holds behind a gap.
 func (s *Sender) canSend() bool {
-	return s.inFlightCost < s.congestion.window &&
-		(len(s.lostSequences) > 0 || s.source.HasBytes() && int(s.slots.end-s.slots.start)*s.getSegmentSize() < maxWindow)
+	if s.inFlightCost >= min(s.congestion.window, s.receiveWindow+1) {
+		return false
+	}
+	spanLimit := MaxWindow / s.getSegmentSize()
+	if !s.IsExtended {
+		spanLimit = min(spanLimit, version6SegmentSpan)
+	}
+	return len(s.lostSequences) > 0 || s.source.HasBytes() && int(s.slots.end-s.slots.start) < spanLimit
 }
 
 func (s *Sender) getProbeTime() time.Duration {
@@ -122,10 +140,11 @@ func (s *Sender) getProbeTime() time.Duration {
 	if !s.isAcknowledged {
 		interval = min(max(interval, (s.probedAt-s.progressAt)/4), maxInitialProbeInterval)
 	}
-	return max(s.progressAt+s.congestion.getLossDelay()+maxAcknowledgementDelay, s.probedAt+interval)
+	return max(s.progressAt+s.congestion.getAcknowledgementTimeout(), s.probedAt+interval)
 }
 
-func (s *Sender) getDeadline() time.Duration {
+// GetDeadline returns the time at which SendPackets must be called next, or Never. New bytes in the Source change it.
+func (s *Sender) GetDeadline() time.Duration {
 	deadline := min(s.parityAt, s.getProbeTime())
 	if s.canSend() {
 		_, batchAt := s.congestion.getSendTimes()
@@ -136,11 +155,10 @@ func (s *Sender) getDeadline() time.Duration {
 
 func (s *Sender) sendNewSegment(now time.Duration) {
 	if s.IsDrained() {
-		s.progressAt = now
+		s.progressAt, s.overdueAt = now, now+s.congestion.getAcknowledgementTimeout()
 	}
-	buffer := allocateSegment(s.getSegmentSize())
-	defer releaseSegment(buffer)
-	data := buffer.data[:s.source.ReadBytes(buffer.data[:s.getSegmentSize()])]
+	next := s.readSegment()
+	data := next.data
 	ratio, tailCount := s.peer.loss.getRedundancy()
 	if s.congestion.isCongested {
 		ratio, tailCount = 0, 0
@@ -154,7 +172,7 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 		defer releaseSegment(value)
 		parity, s.parityCredit = s.buildParity(value, 0), 0
 	}
-	*s.slots.appendValue() = sentSlot{segment: newSegment(data, uint16(len(data))), hadBacklog: s.hasBacklog}
+	*s.slots.appendValue() = sentSlot{segment: next, hadBacklog: s.hasBacklog || s.congestion.backlogCost > baseBurst}
 	s.inFlightCount++
 	s.inFlightCost += getCost(data)
 	s.sendSegment(now, parity, s.slots.end-1)
@@ -166,6 +184,18 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 	if s.parityCredit += int(ratio * float64(getCost(data))); s.parityCredit >= max(s.uncoveredSize, baseSegmentSize) {
 		s.sendParity(now)
 	}
+}
+
+// readSegment returns the next bytes of the Source, with little unused capacity.
+func (s *Sender) readSegment() *segment {
+	buffer := allocateSegment(s.getSegmentSize())
+	size := s.source.ReadBytes(buffer.data[:s.getSegmentSize()])
+	buffer.data, buffer.length = buffer.data[:size], uint16(size)
+	if size == s.getSegmentSize() {
+		return buffer
+	}
+	defer releaseSegment(buffer)
+	return newSegment(buffer.data, buffer.length)
 }
 
 func (s *Sender) retransmitSegment(now time.Duration, sequence uint64) {
@@ -228,14 +258,17 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	if limit > s.slots.end || a.missingCount > s.sentCount {
 		return errMalformedPacket
 	}
-	s.isAcknowledged = true
+	if s.isAcknowledged && !s.IsDrained() && now > s.overdueAt {
+		s.congestion.recordInterruption(now)
+	}
+	s.isAcknowledged, s.receiveWindow = true, a.receiveWindow
 	// holdTime belongs to the highest known segment, which a full list of ranges may omit.
 	if limit > s.slots.start && len(a.ranges) < maxRangeCount {
 		if highest := s.slots.getValue(limit - 1); highest.segment != nil && !highest.isRetransmitted {
 			s.congestion.addRoundTripSample(now, now-highest.sentAt-a.holdTime, highest.hadBacklog)
 		}
 	}
-	previousCount := s.inFlightCount
+	previousCount, isWindowLimited := s.inFlightCount, s.hasBacklog && 2*s.inFlightCost >= s.congestion.window
 	deliveredCost := s.releaseSegments(segmentRange{0, a.nextSequence})
 	for _, received := range a.ranges {
 		deliveredCost += s.releaseSegments(received)
@@ -248,9 +281,16 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	if deliveredCount > 0 {
 		s.progressAt = now
 	}
-	s.congestion.recordDelivery(now, deliveredCost, deliveredCount, lostCount)
-	s.peer.loss.addSample(now, deliveredCount, lostCount)
+	if !s.congestion.isResuming(now) {
+		s.congestion.recordDelivery(now, deliveredCost, deliveredCount, lostCount, isWindowLimited)
+		s.peer.loss.addSample(now, deliveredCount, lostCount)
+	}
 	s.peer.statistics.LostCount += uint64(lostCount)
+	nextSentAt := now
+	if next := max(limit, s.slots.start); next < s.slots.end && s.slots.getValue(next).segment != nil {
+		nextSentAt = s.slots.getValue(next).sentAt
+	}
+	s.overdueAt = max(nextSentAt+s.congestion.getAcknowledgementTimeout(), now+probeInterval)
 
 	latestLostTime := now - s.congestion.getLossDelay()
 	for sequence := s.slots.start; sequence < limit; sequence++ {

@@ -37,6 +37,19 @@ func (e *testEnd) ReadBytes(buffer []byte) int {
 	return byteCount
 }
 
+func (e *testEnd) GetDeadline() time.Duration {
+	return min(e.sender.GetDeadline(), e.GetAcknowledgementDeadline())
+}
+
+// testSink passes the bytes to a function.
+type testSink struct {
+	deliver       func(data []byte)
+	receiveWindow int
+}
+
+func (s *testSink) WriteBytes(data []byte) { s.deliver(data) }
+func (s *testSink) GetReceiveWindow() int  { return s.receiveWindow }
+
 type testPacket struct {
 	arrivalAt time.Duration
 	target    int
@@ -56,6 +69,11 @@ type testPath struct {
 	byteCount  int         // Of the packets sent to the second node.
 	isDropped  func() bool // Optionally selects among those packets.
 
+	// Before pausedUntil, the second node does nothing, and its socket holds bufferedPackets.
+	pausedUntil     time.Duration
+	freeBufferBytes int
+	bufferedPackets []testPacket
+
 	lossRate, duplicateRate float64
 	delay, jitter           time.Duration
 	// The bottleneck forwards one packet in serviceTime, and drops those that would wait longer than maxQueueDelay.
@@ -69,17 +87,17 @@ func newSizedTestPath(t testing.TB, seed byte, packetSize int) *testPath {
 	p.random = rand.New(p.source)
 	for index := range p.ends {
 		from, to := &p.ends[index], &p.ends[1-index]
-		options := SessionOptions{LocalID: 1, RemoteID: 2, Secret: [32]byte{byte(index)}}
+		options := SessionOptions{LocalID: 1, RemoteID: 2, IsExtended: true, Secret: [32]byte{byte(index)}}
 		options.Output = func(packet []byte) { p.transmitPacket(1-index, packet) }
 		from.sender = from.OpenSender(0, options, packetSize, from)
 		options.LocalID, options.RemoteID = 2, 1
 		options.Output = func(packet []byte) { p.transmitPacket(index, packet) }
-		to.OpenReceiver(options, func(data []byte) {
+		to.OpenReceiver(options, &testSink{receiveWindow: MaxWindow, deliver: func(data []byte) {
 			to.received = append(to.received, data...)
 			for ; len(from.messages) > 0 && from.messages[0].endOffset <= len(to.received); from.messages = from.messages[1:] {
 				from.delays = append(from.delays, p.now-from.messages[0].sentAt)
 			}
-		})
+		}})
 	}
 	return p
 }
@@ -118,16 +136,25 @@ func (p *testPath) sendMessage(index, size int) {
 func (p *testPath) advanceTime(duration time.Duration) {
 	for range duration / testStep {
 		p.now += testStep
+		isPaused := p.now < p.pausedUntil
+		if !isPaused && len(p.bufferedPackets) > 0 {
+			p.packets, p.bufferedPackets = append(p.bufferedPackets, p.packets...), nil
+		}
 		for len(p.packets) > 0 && p.packets[0].arrivalAt <= p.now {
 			packet := p.packets[0]
 			p.packets = p.packets[1:]
-			if _, err := p.ends[packet.target].ReceivePacket(p.now, packet.content); err != nil {
+			if isPaused && packet.target == 1 {
+				if p.freeBufferBytes -= len(packet.content); p.freeBufferBytes >= 0 {
+					p.bufferedPackets = append(p.bufferedPackets, packet)
+				}
+			} else if _, err := p.ends[packet.target].ReceivePacket(p.now, packet.content); err != nil {
 				p.Fatal(err)
 			}
 		}
 		for index := range p.ends {
-			if end := &p.ends[index]; end.GetDeadline() <= p.now {
-				end.SendPackets(p.now)
+			for end := &p.ends[index]; end.GetDeadline() <= p.now && (index == 0 || !isPaused); {
+				end.sender.SendPackets(p.now)
+				end.SendAcknowledgements(p.now)
 			}
 		}
 	}
