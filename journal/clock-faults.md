@@ -31,7 +31,11 @@ A voter of wire version 6 reports its suspend margin, so during an upgrade its s
 survived, and counted again under the new stream's covers: the scenario `machine-pause-outlasts-lease-stream` read a stale value after the reset.
 
 Random seeds include reported migrations, and fail on any detection without a pause. Unreported pauses are scripted only, because reads before the first sign can be stale.
-Nothing here has run under a real hypervisor.
+
+Under QEMU's `stop` and `cont`, without the device and at a round trip of 100 ms, the guest detected three of three pauses of 3 s, and none of three of 100 ms.
+A `GET` that was queued at the resume still preceded the detection: four of the six pauses gave one or two stale reads, within 53 ms, against three of six
+before the change. That is one run each, on a shared machine. For a connected guest, the detection therefore adds the alert and no measured protection.
+The marker has run only against a mock file.
 
 ## The width of the visibility interval
 
