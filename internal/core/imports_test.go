@@ -17,7 +17,7 @@ var valuePackages = []string{"clock", "storage", "topology", "wire"}
 var allowedImports = map[string][]string{
 	"core/field":     nil,
 	"core/lineage":   {"core/field"},
-	"core/recovery":  {"core/field", "core/lineage"},
+	"core/recovery":  {"core/consensus", "core/field", "core/lineage", "core/rangelog"},
 	"core/rangelog":  {"core/field", "core/lineage"},
 	"core/lease":     {"core/field", "core/rangelog"},
 	"core/consensus": {"core/field", "core/lineage", "core/rangelog"},

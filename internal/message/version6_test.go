@@ -72,7 +72,8 @@ func encodeVersion6Records(t *testing.T) map[string][]byte {
 		"RecoveryAnswer": (&RecoveryAnswer{Nonce: 3, Answer: recovery.Answer{
 			State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, Witnessed: storage.Position{Term: 6, Index: 7},
 			CommittedVoters: []topology.NodeID{8}, LatestVoters: []topology.NodeID{9}, Generations: recovery.Generations{10: 11}, ConfigurationRank: 12,
-		}, Base: storage.LogBase{Position: storage.Position{Term: 13, Index: 14}, Voters: []topology.NodeID{15}}, Entries: []*rangelog.Entry{entry}}).AppendTo(nil, rangeID),
+			Base: storage.LogBase{Position: storage.Position{Term: 13, Index: 14}, Voters: []topology.NodeID{15}}, Entries: []*rangelog.Entry{entry},
+		}}).AppendTo(nil, rangeID),
 		"FeedHeader":    FeedHeader{Token: 1, Offset: 2, CompleteAt: 3 * millisecond}.AppendTo(nil),
 		"FeedEntry":     FeedEntry{Entry: entry, PrecedingTerm: 5}.AppendTo(nil, rangeID),
 		"SnapshotChunk": chunk.AppendTo(nil, rangeID),

@@ -96,13 +96,10 @@ func (d *Decoder) ReadRecoveryQuery() RecoveryQuery {
 	return RecoveryQuery{d.ReadNumber(), d.ReadEpoch(), recovery.Generation(d.ReadNumber()), d.ReadPosition(), d.ReadNumber()}
 }
 
-// RecoveryAnswer adds the entries that the querier lacks. They follow Base, which is the end of the querier's log or a
-// committed position near its store's.
+// RecoveryAnswer has the Nonce of its query.
 type RecoveryAnswer struct {
 	Nonce uint64
 	recovery.Answer
-	Base    storage.LogBase
-	Entries []*rangelog.Entry
 }
 
 // AppendTo implements Record.
@@ -128,8 +125,8 @@ func (d *Decoder) ReadRecoveryAnswer(from topology.NodeID) *RecoveryAnswer {
 			Term: r.ReadUvarint(), CommitIndex: r.ReadUvarint(), Last: d.ReadPosition(), Witnessed: d.ReadPosition(),
 			ConfigurationRank: r.ReadUvarint(), CommittedVoters: field.ReadVoters(r), LatestVoters: field.ReadVoters(r),
 			Generations: recovery.ReadGenerations(r),
+			Base:        storage.LogBase{Position: d.ReadPosition(), Voters: field.ReadVoters(r)},
 		},
-		Base: storage.LogBase{Position: d.ReadPosition(), Voters: field.ReadVoters(r)},
 	}
 	for count := r.ReadCount(); len(m.Entries) < count && d.IsValid(); {
 		m.Entries = append(m.Entries, d.readEntry())

@@ -18,7 +18,7 @@ func (e *Engine) Bootstrap(done func()) {
 	e.readClock()
 	for _, r := range e.replicaList {
 		voters := e.cluster.GetVoters(r.id)
-		if !slices.Contains(voters, e.self.id) || r.voter != nil && (r.voter.recovery == nil || r.voter.recovery.isDecided) {
+		if !slices.Contains(voters, e.self.id) || r.voter != nil && (r.voter.recovery == nil || r.voter.recovery.GetPhase() >= recovery.Decided) {
 			continue
 		}
 		v := r.createVoter(0, recovery.Lost)

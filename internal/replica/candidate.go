@@ -129,6 +129,9 @@ func (v *voter) getCampaignDelay() (delay time.Duration) {
 // campaign skips a term for each voter of a worse rank, so that simultaneous candidates split no vote: the best wins.
 // A voter that is known to have a longer log precedes them all.
 func (v *voter) campaign(hasLongerLog bool) {
+	if !v.hasRequiredEntries() {
+		return
+	}
 	e, term := v.replica.engine, v.getTerm()
 	skippedCount := len(v.appliedVoters) - 1 - v.getRank(e.self.id)
 	if hasLongerLog {

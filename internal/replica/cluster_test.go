@@ -16,6 +16,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
@@ -220,7 +221,7 @@ func (c *testCluster) findNode(role raft.StateType) *testNode {
 // startRecoveryRound returns when n, as a voter with a lost log, has sent its queries.
 func (n *testNode) startRecoveryRound() {
 	n.getVoter().markLogLost()
-	n.cluster.runUntil("a recovery query", func() bool { return n.getVoter().recovery.queriedAt != 0 })
+	n.cluster.runUntil("a recovery query", func() bool { return n.getVoter().recovery.GetPhase() == recovery.Collecting })
 }
 
 // receiveRaftMessage sets the sender and the destination, unless the message has them.

@@ -195,6 +195,7 @@ func (v *voter) advanceElection() (isLeaderless bool) {
 	if v.lastReportAt == 0 || e.now.Sub(v.lastReportAt) >= interval {
 		v.lastReportAt = e.now
 		v.startDeferral()
+		last = storage.GetLaterPosition(last, v.requiredPosition) // No shorter log may count on this vote.
 		for index := range r.links {
 			if p := r.links[index].peer; p != e.self && p.isLive {
 				r.sendVoterRecord(p, message.Leaderless{Term: v.getTerm(), Last: last, Health: uint8(v.getCandidateHealth()), ReachesLeader: v.reachesLeader()})

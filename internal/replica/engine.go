@@ -135,9 +135,10 @@ type Engine struct {
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
 
-	nextRejectionLogAt clock.Instant
-	unknownNode        unknownNode
-	nextBlockageLogAt  [recovery.CauseCount]clock.Instant
+	nextRejectionLogAt                       clock.Instant
+	unknownNode                              unknownNode
+	nextRecoveryRoundAt, nextHolderContactAt clock.Instant
+	nextBlockageLogAt                        [recovery.CauseCount]clock.Instant
 }
 
 const (

@@ -62,8 +62,12 @@ func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTe
 }
 
 func (r *replica) followSource() {
-	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	r.reportCopy()
+	r.requestFeed()
+}
+
+func (r *replica) requestFeed() {
+	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	if r.source != nil && r.source != r.engine.self {
 		r.writeHolderRecord(r.source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index, ChangedAt: r.GetChangedAt()})
 	}
@@ -139,7 +143,11 @@ func (r *replica) chooseSource() {
 	}
 	e.logger.Debug("feed source changed", "range", r.id, "source", best.peer.id)
 	r.source = best.peer
-	r.followSource()
+	if r.followedAt == 0 {
+		r.requestFeed() // The subscriptions have just reported the copy.
+	} else {
+		r.followSource()
+	}
 }
 
 // getFeedLag returns how long the oldest released entry has been missing from the committed log.

@@ -39,6 +39,7 @@ func (e *Engine) runMaintenance() {
 		e.nextDiscoveryAt = e.now.Add(e.timing.Period / 2)
 		e.watchPeer(e.cluster.Nodes[e.options.Random.IntN(len(e.cluster.Nodes))].ID)
 	}
+	e.contactAbsentHolders()
 	if e.leaderCount == 0 {
 		return
 	}

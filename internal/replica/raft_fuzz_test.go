@@ -149,13 +149,14 @@ func (g *inputGenerator) drawRaftMessage(n *testNode) *pb.Message {
 func (g *inputGenerator) sendRecoveryAnswers(n *testNode) {
 	var nonce uint64
 	if v := n.getVoter(); v != nil && v.recovery != nil {
-		nonce = v.recovery.nonce
+		nonce = v.recovery.GetNonce()
 	}
 	base, term := g.drawBase(drawElement(g, n, g.nodes[0]))
-	answer := &message.RecoveryAnswer{Nonce: nonce, Base: storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}}
-	answer.Entries = g.drawEntries(answer.Base, term)
-	suffix := rangelog.Log{Base: answer.Base.Position, Entries: answer.Entries}
+	suffixBase := storage.LogBase{Position: g.mutatePosition(base.Position), Voters: g.mutateVoters(base.Voters)}
+	suffix := rangelog.Log{Base: suffixBase.Position, Entries: g.drawEntries(suffixBase, term)}
+	answer := &message.RecoveryAnswer{Nonce: nonce}
 	answer.Answer = recovery.Answer{
+		Base: suffixBase, Entries: suffix.Entries,
 		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(suffix.GetLast()),
 		CommitIndex: g.mutateNumber(suffix.GetLastIndex()), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
 	}

@@ -98,10 +98,10 @@ func validateRecoveryAnswer(answer *message.RecoveryAnswer) error {
 	return errors.Join(consensus.ValidatePosition(suffix.Base, answer.Term), consensus.ValidateSequence(suffix.Base, suffix.Entries, answer.Term))
 }
 
-// validateRecoveredLog checks the log that finishRecovery would build from an answer of the current round.
+// validateRecoveredLog checks the log that the recovery would build from an answer of the current round.
 func (v *voter) validateRecoveredLog(answer *message.RecoveryAnswer) error {
 	switch state := v.recovery; {
-	case state == nil || state.nonce != answer.Nonce || state.queriedAt == 0 || state.isDecided || answer.Base.Index == 0:
+	case state == nil || !state.AcceptsAnswer(v.replica.engine.now, answer.Nonce) || answer.Base.Index == 0:
 		return nil
 	case answer.Base.Position == v.log.GetLast():
 		return consensus.ValidateVoterChanges(v.log.LatestVoters, answer.Entries)

@@ -128,7 +128,7 @@ func TestInvalidRecoveryAnswerIsDropped(t *testing.T) {
 			c := newTestCluster(t)
 			from, to := c.findNode(raft.StateLeader), c.findNode(raft.StateFollower)
 			to.startRecoveryRound()
-			answer := from.getReplica().describeLog(to.getVoter().recovery.nonce)
+			answer := from.getReplica().describeLog(to.getVoter().recovery.GetNonce())
 			answer.Base.Position = answer.Last
 			answer.Last.Index++
 			answer.Entries = []*rangelog.Entry{{Position: answer.Last}}

@@ -100,7 +100,9 @@ func (v *voter) receiveRaftMessage(m *pb.Message) {
 			return
 		}
 	case pb.MsgVote:
-		v.receiveVoteRequest(m)
+		if v.maySupportCandidate(consensus.GetLogPosition(m)) {
+			v.receiveVoteRequest(m)
+		}
 		return
 	default:
 	}

@@ -48,7 +48,7 @@ func TestRecoveryTakesCommitIndexOfAdoptedLog(t *testing.T) {
 	c.runFor(10 * time.Millisecond)
 	c.setLinks(linkOpen, transport.RaftChannel, listNodes(second), c.nodes)
 	c.setLinks(linkOpen, transport.RaftChannel, listNodes(rebooted), listNodes(first, second, c.nodes[3]))
-	c.runUntil("node 5 has three answers", func() bool { return len(rebooted.getVoter().recovery.answers) == 3 })
+	c.runUntil("node 5 has three answers", func() bool { return rebooted.getVoter().recovery.GetAnswerCount() == 3 })
 
 	// Node 1 commits the large entry. Node 3 receives it, but not the entry of the new term, and then answers.
 	// The other voters and node 5 exchange no further reports of their committed positions.

@@ -133,7 +133,7 @@ func (r *replica) beginEpoch(order disaster.Resumption, last storage.Position, e
 		if r.Epoch == order.Epoch && !r.isFenced() {
 			v := r.createVoter(order.Epoch, recovery.Lost)
 			v.resetLog(position, initial.Membership.Voters)
-			v.recovery.isDecided = true
+			v.recovery.MarkDecided()
 		}
 	})
 }

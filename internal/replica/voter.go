@@ -44,6 +44,10 @@ type voter struct {
 	leader           *leader
 	recovery         *recoveryState
 	election
+
+	recoveredAt      clock.Instant
+	requiredPosition storage.Position // See recovery.Decision.
+	lastCopyCheck    copyCheckInput
 }
 
 // raftLogger discards Raft's messages without formatting them, and keeps its assertions.
@@ -57,7 +61,7 @@ var silentRaftLogger = raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard
 func (r *replica) isVoting() bool { return r.voter != nil && r.voter.rawNode != nil }
 
 func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *voter {
-	r.voter = &voter{replica: r, epoch: epoch, recovery: &recoveryState{logState: logState, startedAt: r.engine.now}}
+	r.voter = &voter{replica: r, epoch: epoch, recovery: r.engine.newRecoveryState(logState)}
 	r.requestCheckpoint()
 	r.requestReconciliation()
 	return r.voter
@@ -261,6 +265,10 @@ func (v *voter) runTick() (isActive bool) {
 	}
 	if v.rawNode == nil {
 		v.advanceRecovery()
+		return true
+	}
+	if v.isRecoveryOutdated() {
+		v.restartRecovery(recovery.Intact)
 		return true
 	}
 	if !v.resumeAppends() {

@@ -16,8 +16,7 @@ const voterMetadataVersion = 1
 // voterMetadata is stored beside the Raft log of a range. It outlives that log and the voter role.
 type voterMetadata struct {
 	generations recovery.Generations
-	// logGeneration and firstProposal are set during a recovery. Only another disk can have had a generation between them.
-	logGeneration, firstProposal recovery.Generation
+	proposals   recovery.Proposals
 	// isLogLost is set from the proof that the log is old or superseded until the next recovery.
 	isLogLost bool
 	// minEpoch is the lowest epoch in which this node may be a voter, and fenceCause the reason for it (rule R8).
@@ -30,7 +29,7 @@ type voterMetadata struct {
 
 func (m *voterMetadata) encodeVoterMetadata() []byte {
 	buffer := wire.AppendUvarints(nil, voterMetadataVersion, wire.EncodeBool(m.isLogLost), uint64(m.minEpoch),
-		uint64(m.fenceCause.Cause), uint64(m.fenceCause.Node), m.removedAt.Term, m.removedAt.Index, uint64(m.logGeneration), uint64(m.firstProposal))
+		uint64(m.fenceCause.Cause), uint64(m.fenceCause.Node), m.removedAt.Term, m.removedAt.Index, uint64(m.proposals.LogGeneration), uint64(m.proposals.First))
 	return m.generations.AppendTo(field.AppendVoters(buffer, m.successors))
 }
 
@@ -44,7 +43,8 @@ func decodeVoterMetadata(data []byte) (voterMetadata, error) {
 	}
 	return voterMetadata{
 		isLogLost: reader.ReadBool(), minEpoch: lineage.ReadEpoch(&reader), fenceCause: recovery.ReadBlockage(&reader),
-		removedAt: field.ReadPosition(&reader), logGeneration: recovery.Generation(reader.ReadUvarint()), firstProposal: recovery.Generation(reader.ReadUvarint()),
+		removedAt:  field.ReadPosition(&reader),
+		proposals:  recovery.Proposals{LogGeneration: recovery.Generation(reader.ReadUvarint()), First: recovery.Generation(reader.ReadUvarint())},
 		successors: field.ReadVoters(&reader), generations: recovery.ReadGenerations(&reader),
 	}, reader.GetError()
 }

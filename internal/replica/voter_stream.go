@@ -82,12 +82,15 @@ func (r *replica) findSubscriberNear(node topology.NodeID, index *int) *subscrib
 }
 
 func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags, report message.CopyReport) {
-	index, isFound := r.searchSubscribers(s.peer.id)
+	isFound := r.findSubscriberNear(s.peer.id, &s.subscriberIndex) != nil
 	if !isFound {
-		r.subscribers = slices.Insert(r.subscribers, index, subscriber{node: s.peer.id, stream: s})
+		if r.subscribers == nil && r.voter != nil {
+			r.subscribers = make([]subscriber, 0, len(r.engine.cluster.Sites))
+		}
+		r.subscribers = slices.Insert(r.subscribers, s.subscriberIndex, subscriber{node: s.peer.id, stream: s})
 		s.subscriptionCount++
 	}
-	holder := &r.subscribers[index]
+	holder := &r.subscribers[s.subscriberIndex]
 	if (holder.flags^flags)&(message.IsVoterFlag|message.IsRequiredFlag) != 0 {
 		r.requestReconciliation()
 	}
@@ -101,6 +104,7 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:
 		r.writeVoterRecord(s, message.Blockage(r.blockage))
 	}
+	r.checkReportedCopy(holder)
 	r.requestMembershipCheck()
 }
 

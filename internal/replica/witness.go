@@ -8,6 +8,7 @@ import (
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
+	"leasekv/internal/transport"
 )
 
 func (r *replica) getWitnessedPosition() storage.Position {
@@ -39,8 +40,7 @@ func (r *replica) forgetUnbackedRelease() bool {
 }
 
 func (r *replica) receiveCopyReport(holder *subscriber, report message.CopyReport) {
-	holder.report, holder.isCopyChecked, r.hasUncheckedCopy = report, false, true
-	r.markChanged()
+	holder.report, holder.isCopyChecked = report, false
 	epoch := lineage.GetEpoch(report.Term)
 	if epoch < r.Epoch {
 		r.writeVoterRecord(holder.stream, message.Epoch(r.Epoch))
@@ -55,52 +55,84 @@ func (r *replica) hasDurablePosition(position storage.Position) bool {
 
 // canVouchFor reports whether the history of the Raft log has the committed position.
 func (v *voter) canVouchFor(position storage.Position) bool {
+	if !v.hasRequiredEntries() {
+		return false
+	}
 	r := v.replica
 	return position.Index == 0 || v.log.HasPosition(position) ||
 		position.Index < v.log.Base.Index && r.LocatePosition(position) == lineage.Contained && r.LocatePosition(v.log.Base) == lineage.Contained
 }
 
-// checkCopies compares the reported copies with this voter's history, as far as that has reached them. Two committed
-// positions of one epoch that conflict prove that acknowledged writes are missing, which stops the voter.
+// copyCheckInput is the state of a voter on which checkCopy depends.
+type copyCheckInput struct {
+	committed, raftBase, raftLast storage.Position
+	generation                    uint64
+	isRunning                     bool
+}
+
+// checkReportedCopy handles a new report in constant time.
+func (r *replica) checkReportedCopy(holder *subscriber) {
+	if v := r.voter; v != nil && !v.isStopped() {
+		if v.recovery != nil {
+			v.recovery.MarkInputChanged()
+		}
+		v.checkCopy(holder)
+	}
+	r.hasUncheckedCopy = r.hasUncheckedCopy || !holder.isCopyChecked
+}
+
+// checkCopies repeats the checks that were inconclusive, if this voter's state has changed since.
 func (v *voter) checkCopies() {
 	r := v.replica
-	r.hasUncheckedCopy = false
-	var highestTerm uint64
+	input := copyCheckInput{r.Log.GetLast(), v.log.Base, v.log.GetLast(), r.generation, v.rawNode != nil}
+	if input == v.lastCopyCheck {
+		return
+	}
+	v.lastCopyCheck, r.hasUncheckedCopy = input, false
 	for index := range r.subscribers {
 		holder := &r.subscribers[index]
-		if holder.isCopyChecked {
-			continue
+		if !holder.isCopyChecked && r.voter == v {
+			v.checkCopy(holder)
 		}
-		if own := r.generations[r.engine.self.id]; v.rawNode != nil && holder.report.Generation > own {
-			v.checkGeneration(holder.report.Generation, own)
-			return
-		}
-		position := holder.report.Position
-		relation := r.LocatePosition(position)
-		if relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == v.epoch {
-			v.stopForConflict(holder.node)
-			return
-		}
-		if v.rawNode != nil && !holder.isVouchedFor && v.canVouchFor(position) {
-			v.coverSubscriber(holder)
-		}
-		// A copy that is not contained gets a whole snapshot, and is then reported again.
-		holder.isCopyChecked = v.rawNode != nil && relation != lineage.Ahead && (holder.isVouchedFor || relation != lineage.Contained)
-		r.hasUncheckedCopy, highestTerm = r.hasUncheckedCopy || !holder.isCopyChecked, max(highestTerm, holder.report.Term)
-	}
-	// After a rollback, only a leader of a higher term commits an entry that contains or contradicts what the holders know.
-	if v.rawNode != nil && highestTerm > v.getTerm() {
-		v.processReady()
-		v.observeTerm(highestTerm)
+		r.hasUncheckedCopy = r.hasUncheckedCopy || !holder.isCopyChecked
 	}
 }
 
-func (r *replica) listWitnesses() []recovery.Witness {
-	witnesses := make([]recovery.Witness, len(r.subscribers))
-	for index := range r.subscribers {
-		witnesses[index] = recovery.Witness{Node: r.subscribers[index].node, Position: r.subscribers[index].report.Position}
+// checkCopy compares a reported copy with this voter's history, as far as that has reached it. Two committed
+// positions of one epoch that conflict prove that acknowledged writes are missing, which stops the voter.
+func (v *voter) checkCopy(holder *subscriber) {
+	r := v.replica
+	if v.rawNode != nil && holder.report.Generation != 0 && holder.report.Generation > r.generations[r.engine.self.id] {
+		v.markLogSuperseded(holder.report.Generation)
+		return
 	}
-	return witnesses
+	position := holder.report.Position
+	relation := r.LocatePosition(position)
+	if relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == v.epoch {
+		v.stopForConflict(holder.node)
+		return
+	}
+	if v.rawNode == nil {
+		return
+	}
+	if !holder.isVouchedFor && v.canVouchFor(position) {
+		v.coverSubscriber(holder)
+	}
+	// A copy that is not contained gets a whole snapshot, and is then reported again.
+	holder.isCopyChecked = relation != lineage.Ahead && (holder.isVouchedFor || relation != lineage.Contained)
+	// After a rollback, only a leader of a higher term commits an entry that contains or contradicts what the holder knows.
+	if holder.report.Term > v.getTerm() {
+		v.processReady()
+		v.observeTerm(holder.report.Term)
+	}
+}
+
+func (r *replica) visitWitnesses(yield func(recovery.Witness) bool) {
+	for index := range r.subscribers {
+		if holder := &r.subscribers[index]; !yield(recovery.Witness{Node: holder.node, Position: holder.report.Position}) {
+			return
+		}
+	}
 }
 
 // listMissingWitnesses returns a holder of each non-voter site that has not reported, unless over half of the sites have.
@@ -118,4 +150,25 @@ func (r *replica) listMissingWitnesses() (missing []topology.NodeID) {
 		return nil
 	}
 	return missing
+}
+
+// contactAbsentHolders keeps connecting to the holders that request no leases here. One that is restored from before
+// this voter joined connects to no current voter, and learns only from these attempts that its configuration is old.
+func (e *Engine) contactAbsentHolders() {
+	if e.now < e.nextHolderContactAt {
+		return
+	}
+	e.nextHolderContactAt = e.now.Add(e.timing.GetMaxCandidacy() / 8)
+	for _, site := range e.cluster.Sites {
+		for _, interval := range e.cluster.HolderIntervals[site.Name] {
+			if !slices.Contains(e.cluster.GetVoters(interval.FirstRange), e.self.id) {
+				continue
+			}
+			for _, id := range interval.Nodes {
+				if p := e.peers[id]; p == nil || p != e.self && (p.voterStream == nil || e.now.Sub(p.voterStream.lastRequestAt) > e.timing.GetSilenceTimeout()) {
+					e.options.Network.Send(id, transport.LeaseChannel, nil)
+				}
+			}
+		}
+	}
 }

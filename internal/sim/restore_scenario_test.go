@@ -124,19 +124,60 @@ var restoreScenarios = []scenario{
 		s.restoreDisk(2, snapshot)
 		s.runUntil(func() bool { return s.hasDecidedRecovery(2) })
 	}},
+	{"restored-machine-joins-lagging-voters", 5, 1, nil, func(s *simulation) {
+		snapshot := s.writeWithoutLastVoters()
+		s.dropMessages(nodeIDs{3, 4, 5}, nodeIDs{1, 2, 6})
+		s.restoreDisk(3, snapshot)
+		s.runFor(3 * s.leasePeriod)
+	}},
+	{"restored-machine-outvotes-complete-log", 5, 1, nil, func(s *simulation) {
+		// Node 2 has the writes, which lets node 3 start. Nodes 3 to 5 are then a majority without them.
+		snapshot := s.writeWithoutLastVoters()
+		s.crashNodes(1, 2)
+		s.restoreDisk(3, snapshot)
+		s.requireBlockage(6, "node-6 has writes that the voters lack")
+		s.dropMessages(nodeIDs{2}, nodeIDs{4, 5})
+		s.startNodes(2)
+		s.runUntilVoting(3)
+		s.crashNodes(2)
+		for _, n := range s.nodes[2:4] {
+			n.policyFault = policyFault{share: 0.1, endsAt: s.now + 2*s.leasePeriod} // It campaigns, whatever the reports say.
+			s.runFor(2 * s.leasePeriod)
+		}
+		s.requireBlockage(6, "has writes that the voters lack")
+	}},
+	{"first-node-is-restored-as-non-voter", 1, 0, nil, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.growToFiveVoters()
+		s.moveVoterRoles(2, 3, 4)
+		s.repeatWrites(2, time.Second)
+		s.crashNodes(1)
+		s.runFor(8 * s.leasePeriod)
+		s.restoreDisk(1, backup)
+		s.requireBlockage(1, "joined after this node's configuration")
+	}},
+	{"follower-counts-lost-acknowledgement", 3, 0, nil, func(s *simulation) {
+		// Only node 2 stores the entry, and loses it. The append reaches node 3 after nodes 1 and 2 have recovered without it.
+		backup := s.backUpDisk(2)
+		s.getNode(1).diskStalledUntil[replica.LogQueue] = s.now + 100*time.Millisecond
+		s.stallMessages(1500*time.Millisecond, nodeIDs{1}, nodeIDs{3}, transport.RaftChannel)
+		s.startWrite(1, 0)
+		s.runFor(50 * time.Millisecond)
+		s.dropMessages(nodeIDs{1}, nodeIDs{3})
+		s.restoreDisk(1, s.getNode(1).disk.copyDisk())
+		s.restoreDisk(2, backup)
+		s.runUntil(func() bool { return s.hasDecidedRecovery(2) })
+		s.isolateNode(3)
+		s.repeatWrites(2, 3*time.Second)
+	}},
 	{"proposed-generation-arrives-indirectly", 3, 0, nil, func(s *simulation) {
 		// Node 3 learns the second proposal of node 1 from the answer of node 2, before the query of node 1 arrives.
-		stallRaft := func(duration time.Duration, senders nodeIDs, receiver topology.NodeID) {
-			s.addLinkFault(duration, linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
-				return slices.Contains(senders, from.id) && to.id == receiver && channel == transport.RaftChannel
-			}})
-		}
 		for index, n := range s.nodes {
 			s.cutPower(n, time.Duration(min(index, 1))*500*time.Millisecond)
 		}
-		stallRaft(2250*time.Millisecond, allNodes, 2)
+		s.stallMessages(2250*time.Millisecond, allNodes, nodeIDs{2}, transport.RaftChannel)
 		s.runFor(1800 * time.Millisecond)
-		stallRaft(800*time.Millisecond, nodeIDs{1}, 3)
+		s.stallMessages(800*time.Millisecond, nodeIDs{1}, nodeIDs{3}, transport.RaftChannel)
 		s.runUntil(func() bool {
 			if s.getNode(1).process.engine.ListCopies()[0].State == recovery.Lost {
 				s.failf("false-loss", "node 1 takes its log as lost after a power loss")
@@ -172,6 +213,16 @@ var restoreScenarios = []scenario{
 		s.applyConfiguration(s.cluster.Sites[1:], s.cluster.Nodes[1:])
 		s.restoreDisk(4, backup)
 	}},
+}
+
+// writeWithoutLastVoters commits writes that nodes 4 and 5 miss. It returns the earlier disk and runtime directory of node 3.
+func (s *simulation) writeWithoutLastVoters() disk {
+	s.dropMessages(nodeIDs{4, 5}, nodeIDs{1, 2, 3, 6})
+	s.backUpDisk(3)
+	snapshot := s.getNode(3).disk.copyDisk()
+	s.repeatWrites(1, 2*time.Second)
+	s.healLinks()
+	return snapshot
 }
 
 func (s *simulation) crashNodes(ids ...topology.NodeID) {

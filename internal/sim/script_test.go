@@ -72,6 +72,13 @@ func (s *simulation) dropMessages(first, second nodeIDs, channels ...transport.C
 	}})
 }
 
+// stallMessages delivers the messages of the next duration from senders to receivers only at its end.
+func (s *simulation) stallMessages(duration time.Duration, senders, receivers nodeIDs, stalled transport.Channel) {
+	s.addLinkFault(duration, linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
+		return channel == stalled && slices.Contains(senders, from.id) && slices.Contains(receivers, to.id)
+	}})
+}
+
 var allNodes = nodeIDs{1, 2, 3, 4, 5, 6}
 
 func (s *simulation) isolateNode(id topology.NodeID) { s.dropMessages(nodeIDs{id}, allNodes) }

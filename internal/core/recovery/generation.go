@@ -12,6 +12,28 @@ import (
 // which the voters that answer it record durably first. A log of a lower generation is superseded.
 type Generation uint64
 
+// Proposals is stored from a voter's first proposal until it has adopted a log. Only another disk can have had a generation
+// between LogGeneration, which is that of the stored log, and First.
+type Proposals struct{ LogGeneration, First Generation }
+
+// proposal is the generation of one round, and the voter's generation before it. They are equal if the log is Intact.
+type proposal struct {
+	Proposals
+	prior, proposed Generation
+}
+
+// isRejectedBy reports whether a node that knew the generation before the query ends the round.
+func (p proposal) isRejectedBy(known Generation) bool { return known > p.prior && known >= p.proposed }
+
+// isLogSupersededBy reports whether known is the generation of another disk. A node may have learned of this very
+// proposal from a third node, so that one proves nothing.
+func (p proposal) isLogSupersededBy(known Generation) bool {
+	if known < p.First {
+		return known > p.LogGeneration
+	}
+	return known != p.proposed && known > p.prior
+}
+
 // Generations has the highest generation that a node knows of each voter, itself included. It is immutable.
 type Generations map[topology.NodeID]Generation
 

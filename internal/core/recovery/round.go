@@ -5,9 +5,11 @@
 package recovery
 
 import (
+	"iter"
 	"slices"
 
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -45,6 +47,10 @@ type Answer struct {
 	Witnessed         storage.Position
 	Generations       Generations
 	ConfigurationRank uint64 // The Rank of its topology.ConfigurationID.
+	// Entries are those that a querier with a proposal lacks. They follow Base, which is the end of its log or a
+	// committed position near its store's.
+	Base    storage.LogBase
+	Entries []*rangelog.Entry
 }
 
 // Witness is a holder's report of the highest committed position that it has had.
@@ -60,15 +66,16 @@ type Round struct {
 	ConfiguredVoters []topology.NodeID
 	// NewerNode is a running node that joined after the voter's configuration, or zero.
 	NewerNode topology.NodeID
-	Witnesses []Witness
-	// HasWitnessMajority is set if more than half of the non-voter sites are among Witnesses, or there is no such site.
-	HasWitnessMajority bool
+	// Witnesses and HasWitnessMajority take time in proportion to the sites, so they are called only when the answers do not decide.
+	Witnesses iter.Seq[Witness]
+	// HasWitnessMajority reports whether more than half of the non-voter sites are among Witnesses, or there is no such site.
+	HasWitnessMajority func() bool
 	// HasWaited is set once every node that is reachable has had the time to answer.
 	HasWaited bool
 }
 
-// FindHighest returns the answer with the highest log, which is the voter's own in a tie.
-func (r *Round) FindHighest() *Answer {
+// findHighest returns the answer with the highest log, which is the voter's own in a tie.
+func (r *Round) findHighest() *Answer {
 	highest := r.Answers[0]
 	for _, answer := range r.Answers {
 		if highest.Last.IsBefore(answer.Last) {
@@ -78,16 +85,16 @@ func (r *Round) FindHighest() *Answer {
 	return highest
 }
 
-// GetHighestTerm returns the highest term of any answer.
-func (r *Round) GetHighestTerm() (term uint64) {
+// getHighestTerm returns the highest term of any answer.
+func (r *Round) getHighestTerm() (term uint64) {
 	for _, answer := range r.Answers {
 		term = max(term, answer.Term)
 	}
 	return term
 }
 
-// MergeGenerations returns what all answers together know.
-func (r *Round) MergeGenerations() (merged Generations) {
+// mergeGenerations returns what all answers together know.
+func (r *Round) mergeGenerations() (merged Generations) {
 	for _, answer := range r.Answers {
 		merged = merged.Merge(answer.Generations)
 	}
@@ -97,7 +104,7 @@ func (r *Round) MergeGenerations() (merged Generations) {
 // FindBlockage returns the zero Blockage if the voter may start Raft: with its own log if that is Intact, and otherwise
 // with the highest one.
 func (r *Round) FindBlockage() Blockage {
-	own, highest := r.Answers[0], r.FindHighest()
+	own, highest := r.Answers[0], r.findHighest()
 	voterSets := [][]topology.NodeID{highest.CommittedVoters, highest.LatestVoters}
 	// hasMajority reports whether, in any or in every voter set, a majority has one of the states.
 	hasMajority := func(needsEverySet bool, states ...State) bool {
@@ -119,26 +126,40 @@ func (r *Round) FindBlockage() Blockage {
 		required = append(required, r.ConfiguredVoters...) // The logs may all precede a change of the voter set.
 	}
 	missingVoter := r.findMissingVoter(required)
-	// A voter with an intact log needs no more than proof. It waits for the others only in case the assumptions are broken.
-	needsEveryone := own.State != Intact || !isProven || !r.HasWaited
-	switch witness := r.findWitnessAhead(highest.Last); {
-	case missingVoter != 0 && needsEveryone:
+	// An Intact voter waits for the others for a while, and after that needs the witnesses in their place: its disk may
+	// have been restored with its proof, or superseded in a recovery that only the missing voters know of.
+	if missingVoter != 0 && (own.State != Intact || !isProven || !r.HasWaited) {
 		return Blockage{VoterMissing, missingVoter}
+	}
+	switch witness := r.findWitnessAhead(r.findElectableLogEnd()); {
 	case r.NewerNode != 0 && !isProven:
 		return Blockage{ConfigurationOld, r.NewerNode}
 	case highest.Last.Index == 0 || hasMajority(false, Lost):
 		return Blockage{Cause: DisksLost}
 	case witness != 0:
 		return Blockage{HolderAhead, witness}
-	case !r.HasWitnessMajority && (!isProven || own.State == Intact && needsEveryone):
+	case missingVoter != 0 && !r.HasWitnessMajority():
+		return Blockage{VoterMissing, missingVoter}
+	case !isProven && !r.HasWitnessMajority(), own.State == Intact && !r.HasWaited && !r.HasWitnessMajority():
 		return Blockage{Cause: WitnessesMissing}
 	default:
 		return Blockage{}
 	}
 }
 
+// findElectableLogEnd returns the end of the highest log that a leader can have once the voter starts. An Intact voter
+// copies no log, so for it only those count that need no recovery.
+func (r *Round) findElectableLogEnd() (last storage.Position) {
+	for _, answer := range r.Answers {
+		if state := r.getState(answer.From); r.Answers[0].State != Intact || state == Intact || state == Running {
+			last = storage.GetLaterPosition(last, answer.Last)
+		}
+	}
+	return last
+}
+
 func (r *Round) hasLeader() bool {
-	term := r.GetHighestTerm()
+	term := r.getHighestTerm()
 	return slices.ContainsFunc(r.Answers, func(answer *Answer) bool { return answer.IsLeader && answer.Term == term })
 }
 
@@ -181,17 +202,43 @@ func (r *Round) findMissingVoter(voters []topology.NodeID) topology.NodeID {
 	return 0
 }
 
-// findWitnessAhead returns a node with a committed position that a log ending at last cannot have, or zero.
-func (r *Round) findWitnessAhead(last storage.Position) topology.NodeID {
-	witnesses := slices.Clip(r.Witnesses)
-	for _, answer := range r.Answers {
-		witnesses = append(witnesses, Witness{answer.From, answer.Witnessed})
+// visitWitnesses yields the holders' reports and the voters' answers.
+func (r *Round) visitWitnesses(yield func(Witness) bool) {
+	for witness := range r.Witnesses {
+		if !yield(witness) {
+			return
+		}
 	}
-	for _, witness := range witnesses {
-		isSameEpoch := lineage.GetEpoch(witness.Position.Term) == lineage.GetEpoch(last.Term)
-		if last.IsBefore(witness.Position) || isSameEpoch && last.Index < witness.Position.Index {
+	for _, answer := range r.Answers {
+		if !yield(Witness{answer.From, answer.Witnessed}) {
+			return
+		}
+	}
+}
+
+// isAheadOf reports whether a log that ends at last cannot have the committed position.
+func (w Witness) isAheadOf(last storage.Position) bool {
+	isSameEpoch := lineage.GetEpoch(w.Position.Term) == lineage.GetEpoch(last.Term)
+	return last.IsBefore(w.Position) || isSameEpoch && last.Index < w.Position.Index
+}
+
+// findWitnessAhead returns a node that is ahead of last, or zero.
+func (r *Round) findWitnessAhead(last storage.Position) topology.NodeID {
+	for witness := range r.visitWitnesses {
+		if witness.isAheadOf(last) {
 			return witness.Node
 		}
 	}
 	return 0
+}
+
+// findCommittedPosition returns the highest witnessed position that an electable log has reached.
+func (r *Round) findCommittedPosition() (committed storage.Position) {
+	last := r.findElectableLogEnd()
+	for witness := range r.visitWitnesses {
+		if !witness.isAheadOf(last) {
+			committed = storage.GetLaterPosition(committed, witness.Position)
+		}
+	}
+	return committed
 }

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"iter"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,7 +22,7 @@ var (
 
 // newRound returns the round of node 1 in a range with one voter for each state. All have the same log.
 func newRound(states ...State) *Round {
-	round := &Round{HasWitnessMajority: true, HasWaited: true}
+	round := &Round{Witnesses: listWitnesses(), HasWitnessMajority: func() bool { return true }, HasWaited: true}
 	for index := range states {
 		round.ConfiguredVoters = append(round.ConfiguredVoters, topology.NodeID(index+1))
 	}
@@ -31,6 +33,10 @@ func newRound(states ...State) *Round {
 	}
 	return round
 }
+
+func listWitnesses(witnesses ...Witness) iter.Seq[Witness] { return slices.Values(witnesses) }
+
+func removeWitnesses(r *Round) { r.HasWitnessMajority = func() bool { return false } }
 
 func TestFindBlockage(t *testing.T) {
 	electLeader := func(r *Round) { r.Answers[1].IsLeader = true }
@@ -49,18 +55,24 @@ func TestFindBlockage(t *testing.T) {
 			r.Answers[1].IsLeader, r.Answers[1].Last, r.Answers[1].LatestVoters = true, laterPosition, []topology.NodeID{1, 2, 3, 4}
 		}, Blockage{VoterMissing, 4}},
 		"all rebooted":                   {[]State{Unproven, Unproven, Lost}, nil, Blockage{}},
-		"all rebooted without witnesses": {[]State{Unproven, Unproven, Intact}, func(r *Round) { r.HasWitnessMajority = false }, Blockage{Cause: WitnessesMissing}},
-		"one rebooted without witnesses": {[]State{Unproven, Intact, Running}, func(r *Round) { r.HasWitnessMajority = false }, Blockage{}},
+		"all rebooted without witnesses": {[]State{Unproven, Unproven, Intact}, removeWitnesses, Blockage{Cause: WitnessesMissing}},
+		"one rebooted without witnesses": {[]State{Unproven, Intact, Running}, removeWitnesses, Blockage{}},
 		"majority lost":                  {[]State{Lost, Lost, Running}, nil, Blockage{Cause: DisksLost}},
 		"stopped voter":                  {[]State{Unproven, Unproven, Stopped}, nil, Blockage{VoterMissing, 3}},
-		"holder ahead":                   {[]State{Unproven, Unproven, Unproven}, func(r *Round) { r.Witnesses = []Witness{{7, laterPosition}} }, Blockage{HolderAhead, 7}},
+		"holder ahead":                   {[]State{Unproven, Unproven, Unproven}, func(r *Round) { r.Witnesses = listWitnesses(Witness{7, laterPosition}) }, Blockage{HolderAhead, 7}},
 		"holder ahead in an older term": {[]State{Unproven}, func(r *Round) {
-			r.Witnesses = []Witness{{7, storage.Position{Term: 4, Index: 11}}}
+			r.Witnesses = listWitnesses(Witness{7, storage.Position{Term: 4, Index: 11}})
 		}, Blockage{HolderAhead, 7}},
-		"former voter ahead":      {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].Witnessed = laterPosition }, Blockage{HolderAhead, 3}},
-		"silent configured voter": {[]State{Unproven, Intact, Lost}, func(r *Round) { r.ConfiguredVoters = []topology.NodeID{1, 2, 4} }, Blockage{VoterMissing, 4}},
-		"newer configuration":     {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].ConfigurationRank = 2 }, Blockage{VoterMissing, 3}},
-		"intact majority":         {[]State{Intact, Intact, Running, silent, silent}, func(r *Round) { r.HasWitnessMajority = false }, Blockage{}},
+		"former voter ahead":                {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].Witnessed = laterPosition }, Blockage{HolderAhead, 3}},
+		"silent configured voter":           {[]State{Unproven, Intact, Lost}, func(r *Round) { r.ConfiguredVoters = []topology.NodeID{1, 2, 4} }, Blockage{VoterMissing, 4}},
+		"newer configuration":               {[]State{Unproven, Intact, Lost}, func(r *Round) { r.Answers[2].ConfigurationRank = 2 }, Blockage{VoterMissing, 3}},
+		"intact majority":                   {[]State{Intact, Intact, Running, silent, silent}, nil, Blockage{}},
+		"intact majority without witnesses": {[]State{Intact, Running, Running, silent, silent}, removeWitnesses, Blockage{VoterMissing, 4}},
+		"all intact without witnesses":      {[]State{Intact, Intact, Intact}, removeWitnesses, Blockage{}},
+		"intact beside running majority":    {[]State{Intact, Running, Running, Running, silent}, removeWitnesses, Blockage{}},
+		"only an unproven log has the write": {[]State{Intact, Intact, Unproven}, func(r *Round) {
+			r.Answers[2].Last, r.Answers[2].Witnessed = laterPosition, laterPosition
+		}, Blockage{HolderAhead, 3}},
 		"intact majority early":   {[]State{Intact, Intact, silent}, func(r *Round) { r.HasWaited = false }, Blockage{VoterMissing, 3}},
 		"intact minority":         {[]State{Intact, Unproven, silent}, nil, Blockage{VoterMissing, 3}},
 		"intact beside new voter": {[]State{Intact, Lost}, nil, Blockage{}},

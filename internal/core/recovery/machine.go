@@ -1,0 +1,189 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// Phase is the state of a Machine. A round that decides nothing returns to Idle; every other transition is to the next phase.
+type Phase uint8
+
+const (
+	// Idle means that no round is in progress.
+	Idle Phase = iota
+	// Proposing means that the generation of the next round is not durable yet.
+	Proposing
+	// Collecting means that the queries are sent, and answers count.
+	Collecting
+	// Decided means that the voter has its log in memory. An adopted log waits until the store durably has its base.
+	Decided
+	// Storing means that the adopted log is replacing the stored one.
+	Storing
+)
+
+// Machine is rule R6 at one voter of one range, from its start until it may start Raft.
+type Machine struct {
+	self         topology.NodeID
+	logState     State // Intact, Unproven or Lost.
+	maxCandidacy time.Duration
+	startedAt    clock.Instant
+	phase        Phase
+
+	// The current round.
+	proposal  proposal
+	nonce     uint64
+	queriedAt clock.Instant
+	answers   []*Answer
+	// isInputChanged is set if the input differs from that of the last evaluation, of which hasWaited is a part.
+	isInputChanged, hasWaited bool
+}
+
+// Decision is the state with which a voter starts Raft.
+type Decision struct {
+	// Log has the entries, the term, the vote and the commit index.
+	Log consensus.VoterLog
+	// IsAdopted is set if Log must first replace the stored log, together with the Generations that the answers know.
+	IsAdopted   bool
+	Generations Generations
+	// RequiredPosition is committed. An Intact log may lack it because it was restored with its proof, so the voter
+	// votes for no log that ends before it, and vouches for no holder until its own log has reached it.
+	RequiredPosition storage.Position
+}
+
+// NewMachine returns an Idle machine. maxCandidacy is the time after which a candidate discards votes.
+func NewMachine(self topology.NodeID, logState State, now clock.Instant, maxCandidacy time.Duration) Machine {
+	return Machine{self: self, logState: logState, startedAt: now, maxCandidacy: maxCandidacy}
+}
+
+// HasVoteTimeoutElapsed reports whether every vote and answer that a node gave before since has lost its effect.
+func HasVoteTimeoutElapsed(now clock.Reading, since clock.Instant, maxCandidacy time.Duration) bool {
+	return now.GetMinAge(since) > clock.AddDriftMargin(maxCandidacy)
+}
+
+func (m *Machine) GetPhase() Phase     { return m.phase }
+func (m *Machine) GetLogState() State  { return m.logState }
+func (m *Machine) GetNonce() uint64    { return m.nonce }
+func (m *Machine) GetAnswerCount() int { return len(m.answers) }
+
+// MarkInputChanged makes the next call of Decide evaluate the round.
+func (m *Machine) MarkInputChanged() { m.isInputChanged = true }
+
+// MarkLogLost lowers an Unproven log to Lost. An Intact voter needs a new Machine, since its rounds propose no generation.
+func (m *Machine) MarkLogLost() { m.logState, m.isInputChanged = Lost, true }
+
+// IsRoundDue reports whether ProposeGeneration may be called.
+func (m *Machine) IsRoundDue(now clock.Reading) bool {
+	return m.phase == Idle && (m.logState == Intact || HasVoteTimeoutElapsed(now, m.startedAt, m.maxCandidacy))
+}
+
+// ProposeGeneration returns the generation of the next round, which is above current and at least minGeneration. The caller
+// makes it and proposals durable before StartRound. An Intact voter keeps its generation, and gets zero.
+func (m *Machine) ProposeGeneration(proposals *Proposals, current, minGeneration Generation) Generation {
+	m.phase, m.proposal = Proposing, proposal{Proposals: *proposals, prior: current, proposed: current}
+	if m.logState == Intact {
+		return 0
+	}
+	m.proposal.proposed = max(current+1, minGeneration)
+	if proposals.First == 0 {
+		*proposals = Proposals{LogGeneration: current, First: m.proposal.proposed}
+		m.proposal.Proposals = *proposals
+	}
+	return m.proposal.proposed
+}
+
+// StartRound is called when the queries with nonce are sent.
+func (m *Machine) StartRound(now clock.Instant, nonce uint64) {
+	m.phase, m.nonce, m.queriedAt, m.isInputChanged = Collecting, nonce, now, true
+}
+
+func (m *Machine) isRoundOpen(now clock.Instant) bool {
+	return m.phase == Collecting && now.Sub(m.queriedAt) <= m.maxCandidacy
+}
+
+// AcceptsAnswer reports whether an answer with nonce belongs to the current round, and is in time.
+func (m *Machine) AcceptsAnswer(now clock.Instant, nonce uint64) bool {
+	return m.isRoundOpen(now) && nonce == m.nonce
+}
+
+// AddAnswer takes an answer that AcceptsAnswer accepts, and reports whether it proves that the voter has run on another disk.
+func (m *Machine) AddAnswer(answer *Answer) (isLogSuperseded bool) {
+	known := answer.Generations[m.self]
+	if m.proposal.isRejectedBy(known) {
+		m.phase, m.answers = Idle, nil
+	} else {
+		m.answers, m.isInputChanged = append(m.answers, answer), true
+	}
+	return m.proposal.isLogSupersededBy(known)
+}
+
+// Decide returns nil unless the open round lets the voter start. It calls getInput only if the input has changed since
+// the last call. getInput returns a Round whose only answer is the voter's own, which describes ownLog.
+func (m *Machine) Decide(now clock.Instant, ownLog *consensus.VoterLog, getInput func() Round) *Decision {
+	hasWaited := now.Sub(m.startedAt) > m.maxCandidacy*3/4
+	if !m.isRoundOpen(now) || !m.isInputChanged && hasWaited == m.hasWaited {
+		return nil
+	}
+	m.isInputChanged, m.hasWaited = false, hasWaited
+	round := m.buildRound(getInput)
+	if round.FindBlockage().Cause != NotBlocked {
+		return nil
+	}
+	decision := &Decision{Log: *ownLog, IsAdopted: m.logState != Intact}
+	if !decision.IsAdopted {
+		decision.RequiredPosition = round.findCommittedPosition()
+	} else if !round.adoptHighestLog(&decision.Log) {
+		return nil
+	} else {
+		decision.Generations = round.mergeGenerations()
+	}
+	m.MarkDecided()
+	return decision
+}
+
+// EndExpiredRound returns to Idle if the answers no longer count, with the reason why they decided nothing.
+func (m *Machine) EndExpiredRound(now clock.Instant, getInput func() Round) (blockage Blockage, isEnded bool) {
+	if m.phase != Collecting || m.isRoundOpen(now) {
+		return Blockage{}, false
+	}
+	round := m.buildRound(getInput)
+	m.phase, m.answers = Idle, nil
+	return round.FindBlockage(), true
+}
+
+// MarkDecided ends the rounds. A voter that is given the first log of an epoch needs none.
+func (m *Machine) MarkDecided() { m.phase, m.answers = Decided, nil }
+
+// MarkStoring is called when the write of the log begins.
+func (m *Machine) MarkStoring() { m.phase = Storing }
+
+func (m *Machine) buildRound(getInput func() Round) Round {
+	round := getInput()
+	round.Answers, round.HasWaited = append(round.Answers, m.answers...), m.hasWaited
+	return round
+}
+
+// adoptHighestLog turns the voter's own log into the highest one. It reports false if that answer lacks its entries.
+func (r *Round) adoptHighestLog(log *consensus.VoterLog) bool {
+	own, highest := r.Answers[0], r.findHighest()
+	if highest != own {
+		if highest.Base.Index == 0 {
+			return false
+		}
+		if highest.Base.Position != log.GetLast() {
+			*log = consensus.NewRaftLog(highest.Base)
+		}
+		log.Entries = slices.Clip(log.Entries)
+		for _, next := range highest.Entries {
+			log.AppendEntry(next)
+		}
+	}
+	// The answers are of different times, so the commit index of another one may name entries that have replaced these.
+	commitIndex := highest.CommitIndex
+	log.HardState = storage.HardState{Term: r.getHighestTerm(), Vote: own.From, Commit: max(log.Base.Index, commitIndex)}
+	return true
+}
