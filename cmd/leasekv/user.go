@@ -16,7 +16,8 @@ type userArgument struct {
 }
 
 type keyPatternsFlag struct {
-	KeyPatterns []string `name:"keys" sep:"none" placeholder:"PATTERN" help:"Limit the user to the keys that match a glob pattern, such as 'card:*'. Repeatable."`
+	KeyPatterns      []string `name:"keys" sep:"none" placeholder:"PATTERN" help:"Limit the user to the keys that match a glob pattern, such as 'card:*'. Repeatable."`
+	WriteKeyPatterns []string `name:"write-keys" sep:"none" placeholder:"PATTERN" help:"Let a read-write user write only those of its keys that match a pattern. Repeatable."`
 }
 
 type userCommand struct {
@@ -54,12 +55,12 @@ func (c *userCommand) Run(command *kong.Context, output io.Writer) error {
 		switch action {
 		case "add":
 			passwordOwner = c.Add.Name
-			return file.AddUser(c.Add.Name, c.Add.Role, c.Add.KeyPatterns)
+			return file.AddUser(c.Add.Name, c.Add.Role, c.Add.KeyPatterns, c.Add.WriteKeyPatterns)
 		case "change":
-			if c.Change.Role == "" && len(c.Change.KeyPatterns) == 0 {
-				return errors.New("expected --role or --keys")
+			if c.Change.Role == "" && len(c.Change.KeyPatterns)+len(c.Change.WriteKeyPatterns) == 0 {
+				return errors.New("expected --role, --keys or --write-keys")
 			}
-			return file.ChangeUser(c.Change.Name, c.Change.Role, c.Change.KeyPatterns)
+			return file.ChangeUser(c.Change.Name, c.Change.Role, c.Change.KeyPatterns, c.Change.WriteKeyPatterns)
 		case "rotate-password":
 			passwordOwner = c.RotatePassword.Name
 			return file.RotatePassword(c.RotatePassword.Name)
@@ -86,9 +87,9 @@ func (c *userCommand) printUsers(directory string, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	rows := [][]any{{"USER", "ROLE", "PASSWORDS", "KEYS"}}
+	rows := [][]any{{"USER", "ROLE", "PASSWORDS", "KEYS", "WRITE KEYS"}}
 	for _, entry := range file.Entries {
-		rows = append(rows, []any{entry.Name, entry.Role, len(entry.PasswordHashes), strings.Join(entry.KeyPatterns, " ")})
+		rows = append(rows, []any{entry.Name, entry.Role, len(entry.PasswordHashes), strings.Join(entry.KeyPatterns, " "), strings.Join(entry.WriteKeyPatterns, " ")})
 	}
 	return printListing(output, c.List.IsJSON, file.Entries, rows)
 }

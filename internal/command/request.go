@@ -124,6 +124,18 @@ func NewExpiryRequest(key []byte) *Request {
 // Append appends the encoding of the request. The encoding is not self-delimiting.
 func (r *Request) Append(buffer []byte) []byte { return append(buffer, r.encoded...) }
 
+// GetName returns the name of the command that the client sent, which is "exec" for a transaction.
+func (r *Request) GetName() string {
+	switch {
+	case r.kind == kindSingle:
+		return r.operations[0].spec.Name
+	case r.isSingleCommand && r.hasOnce:
+		return "once"
+	default:
+		return "exec"
+	}
+}
+
 // GetSize returns the number of bytes that Append appends.
 func (r *Request) GetSize() int { return len(r.encoded) }
 

@@ -102,6 +102,7 @@ var specs = []*Spec{
 	{Name: "command", Arity: -1},
 	{Name: "info", Arity: -1},
 	{Name: "config", Arity: -2},
+	{Name: "slowlog", Arity: -2},
 	{Name: "cluster", Arity: -2},
 	{Name: "readonly", Arity: 1},
 	{Name: "readwrite", Arity: 1},

@@ -40,12 +40,18 @@ func (s *server) GetStatus() status.Node {
 	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount
 	result.Clients = s.clients.GetStatistics()
 	result.CPUSeconds = getCPUTime().Seconds()
+	result.ResidentBytes = uint64(getResidentSize())
+	return result
+}
+
+// getResidentSize returns zero on a system without /proc.
+func getResidentSize() int {
 	if process, err := procfs.NewProc(os.Getpid()); err == nil {
 		if stat, err := process.Stat(); err == nil {
-			result.ResidentBytes = uint64(stat.ResidentMemory())
+			return stat.ResidentMemory()
 		}
 	}
-	return result
+	return 0
 }
 
 // GetConfigDigest implements admin.Node.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"leasekv/internal/command"
 	"leasekv/internal/resp"
 	"leasekv/internal/storage/logstore"
 	"leasekv/internal/topology"
@@ -20,7 +21,7 @@ func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
 		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
-		GetClusterClientAddress: s.options.Config.GetClusterClientAddress,
+		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage,
 	}
 	if s.credentials != nil {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
@@ -30,6 +31,30 @@ func (s *server) createClientServer() (func() error, error) {
 	}
 	s.clients = resp.NewServer(s, options)
 	return s.startSlotMap(), nil
+}
+
+func (s *server) getUsage(intervals []resp.RangeInterval) resp.Usage {
+	usage := resp.Usage{ResidentSize: int64(getResidentSize()), MemoryLimit: s.options.Config.MemoryLimit}
+	for _, interval := range intervals {
+		for rangeID := interval.Start; rangeID < interval.End; rangeID++ {
+			keyCount, _ := s.countStoredKeys(rangeID) // After an error the count may include the membership record.
+			usage.KeyCount += keyCount
+		}
+	}
+	return usage
+}
+
+// countStoredKeys returns the number of clients' keys that the store has in a range.
+func (s *server) countStoredKeys(rangeID topology.RangeID) (int64, error) {
+	keyCount := s.store.CountKeys(rangeID)
+	if rangeID != membershipSlot.GetRange(s.GetCluster().RangeCount) {
+		return keyCount, nil
+	}
+	record, _, err := s.store.Get(rangeID, []byte(command.MembershipKey), nil)
+	if record.Exists {
+		keyCount--
+	}
+	return keyCount, err
 }
 
 func (s *server) prefetchKeys(store *logstore.Store, keys [][]byte) {

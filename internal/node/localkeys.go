@@ -69,14 +69,8 @@ func (k keyspace) countLocalKeys(ctx context.Context, ranges resp.RangeInterval)
 	reader := copyReader{server: k.server, end: ranges.End}
 	for rangeID := ranges.Start; rangeID < ranges.End && err == nil; rangeID++ {
 		err = reader.readRange(ctx, rangeID, func() error {
-			keyCount += k.store.CountKeys(rangeID)
-			if rangeID != membershipSlot.GetRange(k.GetCluster().RangeCount) {
-				return nil
-			}
-			record, _, err := k.store.Get(rangeID, []byte(command.MembershipKey), nil)
-			if record.Exists {
-				keyCount--
-			}
+			storedCount, err := k.countStoredKeys(rangeID)
+			keyCount += storedCount
 			return err
 		})
 	}

@@ -58,6 +58,7 @@ type connection struct {
 	clientKind ClientKind
 	isClosing  bool
 	id         int64
+	openedAt   time.Time
 	// commandCount is updated once for each input, and may be read by any goroutine.
 	commandCount atomic.Uint64
 	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
@@ -74,6 +75,8 @@ func newConnection(server *Server, transport net.Conn, id int64) *connection {
 	c.pipeline.server, c.pipeline.socket = server, &c.socket
 	c.routing.mapTime = server.getTime()
 	c.pipeline.progress.L = &c.pipeline.mutex
+	c.openedAt = time.Now()
+	c.publishIdentity()
 	return c
 }
 

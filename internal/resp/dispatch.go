@@ -41,6 +41,7 @@ var handlers = map[string]handler{
 	"client":    clientSubcommands.dispatch,
 	"config":    configSubcommands.dispatch,
 	"cluster":   clusterSubcommands.dispatch,
+	"slowlog":   slowLogSubcommands.dispatch,
 	"readonly":  (*connection).acknowledgeCommand,
 	"readwrite": (*connection).acknowledgeCommand,
 }
@@ -86,6 +87,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	case isCachingRequested:
 		return errCaching
 	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
+		defer c.publishIdentity()
 		return handlers[spec.Name](c, arguments)
 	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, arguments[1:]):
 		return nil
@@ -128,9 +130,15 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 	c.output = spec.AppendReadReply(c.output, c.protocol, records, now)
 	c.pipeline.localReadCount.Add(1)
 	if !startedAt.IsZero() {
-		c.server.options.RecordLocalRead(time.Since(startedAt), readSampleInterval)
+		c.recordLocalRead(spec, keys, time.Since(startedAt))
 	}
 	return true
+}
+
+func (c *connection) recordLocalRead(spec *command.Spec, keys [][]byte, duration time.Duration) {
+	if c.server.options.RecordLocalRead(duration, readSampleInterval); duration >= c.server.options.SlowReadThreshold {
+		c.pipeline.recordSlowCommand(duration, func() (string, string, [][]byte) { return spec.Name, "the disk or the CPU", keys })
+	}
 }
 
 // evaluateLocally returns the reply to request if that is a read which needs no waiting, and otherwise nil.

@@ -1,12 +1,9 @@
 package resp
 
 import (
-	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"leasekv/internal/command"
 	"leasekv/internal/glob"
@@ -102,33 +99,5 @@ func (c *connection) handleConfigGet(arguments [][]byte) error {
 	for _, parameter := range parameters {
 		c.appendBulks(parameter[:]...)
 	}
-	return nil
-}
-
-func (c *connection) handleInfo(arguments [][]byte) error {
-	server := c.server
-	isLoading := 1
-	if server.backend.IsReady() {
-		isLoading = 0
-	}
-	sections := [][2]string{
-		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:leasekv\nleasekv_version:%s\nredis_mode:cluster\n"+
-			"process_id:%d\nuptime_in_seconds:%d\n",
-			compatibleVersion, server.options.Version, os.Getpid(), time.Since(server.startTime)/time.Second)},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", server.GetStatistics().ClientConnections, server.options.MaxConnections)},
-		{"Memory", fmt.Sprintf("mem_clients_normal:%d\nmaxmemory_policy:noeviction\n", server.memory.used.Load())},
-		{"Persistence", fmt.Sprintf("loading:%d\n", isLoading)},
-		{"Replication", "role:master\nconnected_slaves:0\n"},
-		{"Cluster", "cluster_enabled:1\n"},
-	}
-	var selected []string
-	for _, section := range sections {
-		names := []string{strings.ToUpper(section[0]), "ALL", "DEFAULT", "EVERYTHING"}
-		isNamed := func(argument []byte) bool { return slices.Contains(names, command.NormalizeOption(argument)) }
-		if len(arguments) == 1 || slices.ContainsFunc(arguments[1:], isNamed) {
-			selected = append(selected, "# "+section[0]+"\n"+section[1])
-		}
-	}
-	c.appendText(strings.ReplaceAll(strings.Join(selected, "\n"), "\n", "\r\n"))
 	return nil
 }

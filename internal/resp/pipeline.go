@@ -30,6 +30,10 @@ type pendingReply struct {
 	// isBulk marks a command that followed at least minBulkDepth unanswered requests.
 	isBulk     bool
 	memorySize int
+	// These are set when lastPart finishes the command.
+	lastPart  *part
+	duration  time.Duration
+	waitCause string
 }
 
 // pipeline holds the commands of one connection that could not be answered at once. It submits their requests
@@ -42,6 +46,7 @@ type pipeline struct {
 	isBusy         atomic.Bool
 	isInputStopped atomic.Bool
 	localReadCount atomic.Uint64
+	identity       atomic.Pointer[clientIdentity]
 	submittedCount atomic.Int32 // Of requests that the Backend has not answered.
 
 	// mutex is taken under the Backend's locks, so it is never held during I/O or a call of the Backend.
@@ -107,7 +112,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 		parts: make([]part, len(requests)), receivedAt: receivedAt, unfinishedCount: len(requests), merge: merge, isLocalRead: true,
 	}
 	for index := range pending.parts {
-		pending.parts[index].pending = pending
+		pending.parts[index] = part{pending: pending, request: requests[index]}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -206,6 +211,7 @@ func (p *pipeline) writeReplies(batch []*pendingReply) {
 	}
 	replies := make(net.Buffers, len(batch))
 	for index, pending := range batch {
+		p.recordIfSlow(pending)
 		if replies[index] = pending.parts[0].reply; pending.merge != nil {
 			partReplies := make([][]byte, len(pending.parts))
 			for partIndex := range partReplies {

@@ -56,6 +56,8 @@ type Options struct {
 	Version string
 	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
 	Keyspace Keyspace
+	// GetUsage, if not nil, describes the node for INFO, with the keys of intervals. It does not wait for other nodes.
+	GetUsage func(intervals []RangeInterval) Usage
 	// RecordLocalRead, if not nil, receives a sample of the reads that did not wait. Each stands for weight reads.
 	RecordLocalRead func(latency time.Duration, weight uint64)
 	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them.
@@ -85,6 +87,8 @@ type Options struct {
 	AnswerTimeout time.Duration
 	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
 	WriteTimeout time.Duration
+	// SLOWLOG has the commands that took at least these times, which default to 5 ms and 1 s.
+	SlowReadThreshold, SlowWriteThreshold time.Duration
 }
 
 // Server serves clients on any number of listeners. Its methods are safe for concurrent use.
@@ -99,6 +103,7 @@ type Server struct {
 	handshakes *handshakeLimiter
 	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
 	rejections    errgroup.Group
+	slowLog       slowLog
 	eventCounts   [auditEventCount]atomic.Uint64
 	auditLimiters [auditEventCount]recordLimiter
 	// queueingConnectionCount counts the connections that have a write waiting for admission.
@@ -122,6 +127,8 @@ func NewServer(backend Backend, options Options) *Server {
 	options.MaxPipelineDepth = cmp.Or(options.MaxPipelineDepth, 16384)
 	options.MaxConnectionMemory = cmp.Or(options.MaxConnectionMemory, 64<<20)
 	options.MaxTotalMemory = cmp.Or(options.MaxTotalMemory, 1<<30)
+	options.SlowReadThreshold = cmp.Or(options.SlowReadThreshold, 5*time.Millisecond)
+	options.SlowWriteThreshold = cmp.Or(options.SlowWriteThreshold, time.Second)
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
 	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)

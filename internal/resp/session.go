@@ -49,6 +49,8 @@ func (s subcommands) dispatch(c *connection, arguments [][]byte) error {
 var clientSubcommands = subcommands{
 	"ID":       {2, (*connection).handleClientID},
 	"INFO":     {2, (*connection).handleClientInfo},
+	"LIST":     {-2, (*connection).handleClientList},
+	"KILL":     {-3, (*connection).handleClientKill},
 	"GETNAME":  {2, (*connection).handleClientGetName},
 	"SETNAME":  {3, (*connection).handleClientSetName},
 	"SETINFO":  {4, (*connection).handleClientSetInfo},
@@ -169,12 +171,6 @@ func (c *connection) handleReset([][]byte) error {
 
 func (c *connection) handleClientID([][]byte) error {
 	c.output = command.AppendInteger(c.output, c.id)
-	return nil
-}
-
-func (c *connection) handleClientInfo([][]byte) error {
-	c.appendText(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d lib-name=%s lib-ver=%s\n",
-		c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.name, c.protocol, c.libraryName, c.libraryVersion))
 	return nil
 }
 

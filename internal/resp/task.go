@@ -19,6 +19,7 @@ var (
 // part is the share of one request in the reply to a command.
 type part struct {
 	pending *pendingReply
+	request *command.Request
 	task    *task
 	// requestIndex is the index of the request in task.requests.
 	requestIndex int
@@ -41,6 +42,8 @@ type task struct {
 	isLogged bool
 	// isDelayed marks a refused write until it may be submitted again.
 	isDelayed bool
+	// queuedTime is the wait in keyOrder.
+	queuedTime time.Duration
 }
 
 func (t *task) isReadOnly() bool { return t.requests[0].IsReadOnly }
@@ -111,6 +114,7 @@ func (p *pipeline) startQueuedTask(t *task) {
 		return
 	}
 	t.setStarted(true)
+	t.queuedTime = time.Since(t.parts[0].pending.receivedAt)
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
 	p.startTask(t)
@@ -152,8 +156,15 @@ func (p *pipeline) answerPart(answered *part, reply []byte, isLocal bool) {
 	answered.reply = reply
 	p.chargeMemory(pending, len(reply))
 	pending.isLocalRead = pending.isLocalRead && isLocal && isReadOnly && !isErrorReply(reply)
-	if pending.unfinishedCount--; pending.unfinishedCount == 0 && pending.isLocalRead {
+	if pending.unfinishedCount--; pending.unfinishedCount > 0 {
+		return
+	}
+	if pending.isLocalRead {
 		p.localReadCount.Add(1)
+	}
+	if answered.task != nil {
+		pending.lastPart, pending.duration = answered, time.Since(pending.receivedAt)
+		pending.waitCause = answered.task.getWaitCause(pending.duration, isLocal)
 	}
 }
 

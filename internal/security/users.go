@@ -45,6 +45,8 @@ type permissions struct {
 	isWritable  bool
 	hasAllKeys  bool
 	keyPatterns [][]byte
+	// writeKeyPatterns, unless it is empty, further limits writes.
+	writeKeyPatterns [][]byte
 }
 
 // NewUsers returns the users of entries.
@@ -63,9 +65,7 @@ func (u *Users) Replace(entries []UserEntry) error {
 	for _, entry := range entries {
 		granted := &permissions{
 			role: entry.Role, isWritable: entry.Role == RoleReadWrite, hasAllKeys: slices.Contains(entry.KeyPatterns, allKeysPattern),
-		}
-		for _, pattern := range entry.KeyPatterns {
-			granted.keyPatterns = append(granted.keyPatterns, []byte(pattern))
+			keyPatterns: convertPatterns(entry.KeyPatterns), writeKeyPatterns: convertPatterns(entry.WriteKeyPatterns),
 		}
 		for _, hash := range entry.PasswordHashes {
 			user := findUser(previous[entry.Name], hash)
@@ -122,18 +122,21 @@ func (u *User) GetRole() Role { return u.permissions.Load().role }
 // IsAllowed reports whether the user may read key, or write it if isWrite. It takes no lock and does not allocate.
 func (u *User) IsAllowed(key []byte, isWrite bool) bool {
 	granted := u.permissions.Load()
-	if isWrite && !granted.isWritable {
+	if isWrite && (!granted.isWritable || len(granted.writeKeyPatterns) > 0 && !matchesAny(granted.writeKeyPatterns, key)) {
 		return false
 	}
-	if granted.hasAllKeys {
-		return true
+	return granted.hasAllKeys || matchesAny(granted.keyPatterns, key)
+}
+
+func matchesAny(patterns [][]byte, key []byte) bool {
+	return slices.ContainsFunc(patterns, func(pattern []byte) bool { return glob.Match(pattern, key) })
+}
+
+func convertPatterns(patterns []string) (converted [][]byte) {
+	for _, pattern := range patterns {
+		converted = append(converted, []byte(pattern))
 	}
-	for _, pattern := range granted.keyPatterns {
-		if glob.Match(pattern, key) {
-			return true
-		}
-	}
-	return false
+	return converted
 }
 
 // HasAllKeys reports whether the user may read every key.

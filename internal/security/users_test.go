@@ -44,14 +44,16 @@ func TestAuthenticatedUsersFollowReloads(t *testing.T) {
 	requirePermissions(authenticateUser(MonitorUserName), "false false false false")
 	requirePermissions(authenticateUser(AdminUserName), "false false false false")
 
-	applyEdit(func(file *UsersFile) error { return file.AddUser("fraud", RoleReadWrite, []string{"x", "card:*"}) })
+	applyEdit(func(file *UsersFile) error {
+		return file.AddUser("fraud", RoleReadWrite, []string{"x", "card:*"}, []string{"card:*"})
+	})
 	first := authenticateUser("fraud")
 	requirePermissions(first, "true true false false")
 	if first.HasAllKeys() || !authenticateUser(ReaderUserName).HasAllKeys() {
 		t.Error("HasAllKeys is wrong")
 	}
-	require.ErrorContains(t, EditUsers(directory, func(file *UsersFile) error { return file.AddUser("fraud", RoleAdmin, nil) }), "already exists")
-	applyEdit(func(file *UsersFile) error { return file.ChangeUser("fraud", RoleReadOnly, nil) })
+	require.ErrorContains(t, EditUsers(directory, func(file *UsersFile) error { return file.AddUser("fraud", RoleAdmin, nil, nil) }), "already exists")
+	applyEdit(func(file *UsersFile) error { return file.ChangeUser("fraud", RoleReadOnly, nil, nil) })
 	requirePermissions(first, "true false false false")
 
 	applyEdit(func(file *UsersFile) error { return file.RotatePassword("fraud") })
@@ -69,7 +71,7 @@ func TestConcurrentEditsAreAllKept(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range 8 {
 		group.Go(func() {
-			if err := EditUsers(directory, func(file *UsersFile) error { return file.AddUser(fmt.Sprint("user", index), RoleMonitor, nil) }); err != nil {
+			if err := EditUsers(directory, func(file *UsersFile) error { return file.AddUser(fmt.Sprint("user", index), RoleMonitor, nil, nil) }); err != nil {
 				t.Error(err)
 			}
 		})

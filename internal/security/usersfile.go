@@ -46,6 +46,8 @@ type UserEntry struct {
 	Role Role   `toml:"role" json:"role"`
 	// KeyPatterns are glob patterns. The roles read-only and read-write need at least one; the others have none.
 	KeyPatterns []string `toml:"keys,omitempty" json:"keys,omitempty"`
+	// WriteKeyPatterns, unless it is empty, limits the writes of a read-write user to those of its keys that match one.
+	WriteKeyPatterns []string `toml:"write_keys,omitempty" json:"write_keys,omitempty"`
 	// PasswordHashes has more than one element during a rotation. The newest is last.
 	PasswordHashes []PasswordHash `toml:"password_sha256" json:"-"`
 }
@@ -123,6 +125,10 @@ func validateEntries(entries []UserEntry) error {
 			return fmt.Errorf("keys of user %q is %.80q, expected non-empty patterns, or %q for all keys", entry.Name, entry.KeyPatterns, allKeysPattern)
 		case !entry.Role.HasKeys() && len(entry.KeyPatterns) > 0:
 			return fmt.Errorf("keys of user %q is %.80q, but role %s has no access to keys", entry.Name, entry.KeyPatterns, entry.Role)
+		case entry.WriteKeyPatterns != nil && entry.Role != RoleReadWrite:
+			return fmt.Errorf("write_keys of user %q is %.80q, but role %s cannot write", entry.Name, entry.WriteKeyPatterns, entry.Role)
+		case entry.WriteKeyPatterns != nil && (len(entry.WriteKeyPatterns) == 0 || slices.Contains(entry.WriteKeyPatterns, "")):
+			return fmt.Errorf("write_keys of user %q is %.80q, expected non-empty patterns", entry.Name, entry.WriteKeyPatterns)
 		case len(entry.PasswordHashes) == 0 || slices.Contains(entry.PasswordHashes, HashPassword("")):
 			return fmt.Errorf("password_sha256 of user %q is empty or has the hash of an empty password", entry.Name)
 		}
@@ -132,17 +138,17 @@ func validateEntries(entries []UserEntry) error {
 }
 
 // AddUser adds a user with a random password, which it stores at GetPasswordPath. No keyPatterns means all keys.
-func (f *UsersFile) AddUser(name string, role Role, keyPatterns []string) error {
+func (f *UsersFile) AddUser(name string, role Role, keyPatterns, writeKeyPatterns []string) error {
 	f.Entries = append(f.Entries, UserEntry{Name: name})
 	entry := &f.Entries[len(f.Entries)-1]
-	entry.setPermissions(role, keyPatterns)
+	entry.setPermissions(role, keyPatterns, writeKeyPatterns)
 	return f.addPassword(entry)
 }
 
-// ChangeUser sets the role unless it is empty, and the key patterns unless there are none.
-func (f *UsersFile) ChangeUser(name string, role Role, keyPatterns []string) error {
+// ChangeUser sets the role unless it is empty, and each list of patterns unless it is empty.
+func (f *UsersFile) ChangeUser(name string, role Role, keyPatterns, writeKeyPatterns []string) error {
 	return f.updateEntry(name, func(entry *UserEntry) error {
-		entry.setPermissions(role, keyPatterns)
+		entry.setPermissions(role, keyPatterns, writeKeyPatterns)
 		return f.writeFile()
 	})
 }
@@ -169,9 +175,14 @@ func (f *UsersFile) RemoveUser(name string) error {
 	})
 }
 
-func (e *UserEntry) setPermissions(role Role, keyPatterns []string) {
+func (e *UserEntry) setPermissions(role Role, keyPatterns, writeKeyPatterns []string) {
 	if role != "" {
 		e.Role = role
+	}
+	if slices.Contains(writeKeyPatterns, allKeysPattern) || len(writeKeyPatterns) == 0 && e.Role != RoleReadWrite {
+		e.WriteKeyPatterns = nil
+	} else if len(writeKeyPatterns) > 0 {
+		e.WriteKeyPatterns = writeKeyPatterns
 	}
 	if len(keyPatterns) > 0 || !e.Role.HasKeys() {
 		e.KeyPatterns = keyPatterns
