@@ -322,6 +322,7 @@ func (e *Engine) runTick() {
 		e.tickBudget.transfers, e.tickBudget.rosterChanges, e.tickBudget.campaigns = min(entryCount/4, 4), min(entryCount, 32), 48
 	}
 	e.sweepReplicas()
+	e.expireOperations()
 
 	replicas := e.activeReplicas
 	e.activeReplicas = make([]*replica, 0, len(replicas))
@@ -347,6 +348,7 @@ func (e *Engine) publishChanges() {
 		r.publishChanges()
 	}
 	e.changedReplicas = e.changedReplicas[:0]
+	e.startPendingLoads()
 }
 
 // handlePeerChange makes the ranges reconsider their feed source and leader after a change of p's liveness or

@@ -56,10 +56,9 @@ func (r *replica) observeEpoch(epoch lineage.Epoch) {
 	r.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.Visible.Index, 0, r.Visible.Index
 	r.Intents, r.digests, r.Required = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
 	r.abandonWrites()
-	for _, op := range r.waiters {
-		op.fail("the key's range entered a new epoch")
+	for len(r.waiters) > 0 {
+		r.waiters[0].fail("the key's range entered a new epoch")
 	}
-	r.waiters = nil
 	for index := range r.links {
 		r.links[index].IsCovering = false
 	}

@@ -2,14 +2,22 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 )
 
-// maxLoadAttempts bounds the retries of a read that races with the store.
-const maxLoadAttempts = 8
+const (
+	// maxLoadAttempts bounds the retries of a read that races with the store.
+	maxLoadAttempts = 8
+	// maxConcurrentLoadSize is the size after which a task of ReadQueue loads no further value.
+	maxConcurrentLoadSize = command.MaxValueSize / 2
+	// maxLoadBatchLength is the number of reads that share a task when many stop waiting at once.
+	maxLoadBatchLength = 32
+)
 
 // loadVisibleRecords reads the keys as of the current visible prefix, whose index it returns. It may block, and is
 // safe for concurrent use. The records are nil if there is no readable copy, or if they exceed maxSize.
@@ -47,11 +55,88 @@ func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v
 			return nil
 		}
 	}
-	r.engine.run(ReadQueue, load(command.MaxValueSize/2), func() {
+	r.engine.run(ReadQueue, load(maxConcurrentLoadSize), func() {
 		if isTooLarge {
 			r.engine.run(LargeReadQueue, load(math.MaxInt), func() { done(records, visibleIndex) })
 		} else {
 			done(records, visibleIndex)
 		}
 	})
+}
+
+// readLoad is a read that no longer waits for an entry. Its reply is built outside the engine.
+type readLoad struct {
+	op         *operation
+	generation uint64
+	// reply is nil if there is no readable copy, or if a key may have expired.
+	reply          []byte
+	mayHaveExpired bool
+}
+
+// loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
+func (r *replica) loadRead(op *operation) {
+	r.engine.timeouts.addOperation(op)
+	r.engine.pendingLoads = append(r.engine.pendingLoads, readLoad{op: op, generation: r.generation})
+}
+
+func (e *Engine) startPendingLoads() {
+	for loads := range slices.Chunk(e.pendingLoads, maxLoadBatchLength) {
+		e.startReadLoads(ReadQueue, loads)
+	}
+	e.pendingLoads = nil
+}
+
+// startReadLoads answers the reads in order, and continues in another task after a large value.
+func (e *Engine) startReadLoads(queue Queue, loads []readLoad) {
+	loadedCount, nextQueue, maxSize := 0, ReadQueue, maxConcurrentLoadSize
+	if queue == LargeReadQueue {
+		maxSize = math.MaxInt
+	}
+	e.run(queue, func() error {
+		for size := 0; loadedCount < len(loads) && size <= maxConcurrentLoadSize; loadedCount++ {
+			if isTooLarge := loads[loadedCount].buildReply(maxSize); isTooLarge {
+				nextQueue = LargeReadQueue
+				break
+			}
+			size += len(loads[loadedCount].reply)
+		}
+		return nil
+	}, func() {
+		for index := range loadedCount {
+			loads[index].finishRead()
+		}
+		if loadedCount < len(loads) {
+			e.startReadLoads(nextQueue, loads[loadedCount:])
+		}
+	})
+}
+
+// buildReply runs outside the engine, and uses only the immutable fields of the operation.
+func (l *readLoad) buildReply(maxSize int) (isTooLarge bool) {
+	r, request := l.op.replica, l.op.request
+	records, visibleIndex, isTooLarge := r.loadVisibleRecords(request.Keys, maxSize)
+	if records != nil {
+		reading := r.engine.options.Clock.Read()
+		now := r.engine.witness.Load().GetTimes(&reading).Expiry
+		if l.mayHaveExpired = !finishRecords(records, visibleIndex, now); !l.mayHaveExpired {
+			l.reply = request.Evaluate(records, now).Reply
+		}
+	}
+	return isTooLarge
+}
+
+func (l *readLoad) finishRead() {
+	op, reply := l.op, l.reply
+	l.reply = nil // Later loads share the array.
+	op.replica.engine.timeouts.removeOperation(op)
+	switch {
+	case op.done == nil:
+	case reply == nil && !l.mayHaveExpired || op.replica.generation != l.generation:
+		op.forwardOrRefuse()
+	case l.mayHaveExpired:
+		op.needsEntry = true
+		op.route()
+	default:
+		op.finish(reply, message.AnsweredLocally)
+	}
 }

@@ -30,12 +30,13 @@ type operation struct {
 
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
-	isLoading  bool   // The store is being read.
 	payload    []byte // The encoded request, once it was sent anywhere.
 
 	// The operation is answered when the visible prefix reaches target, with reply if it has an entry.
 	target storage.Position
 	reply  []byte
+
+	waiterIndex, timeoutIndex heapIndex
 
 	sequence uint64 // Of the proposal, or of the forward.
 	sentAt   clock.Instant
@@ -51,9 +52,13 @@ type operation struct {
 
 // originState is the node-level state of client operations.
 type originState struct {
-	lastSequence    uint64
-	operationBytes  int64
-	hasWindowRoom   bool
+	lastSequence   uint64
+	operationBytes int64
+	hasWindowRoom  bool
+	// timeouts has the operations that wait for this node's log or store.
+	timeouts operationHeap[deadlineOrder]
+	// pendingLoads start at the end of the current call.
+	pendingLoads    []readLoad
 	forwards        map[uint64]*operation
 	forwardList     []*operation
 	uncertainWrites map[rangelog.KeyHash]uncertainWrite
@@ -61,8 +66,13 @@ type originState struct {
 
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
 func (e *Engine) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
+	e.SubmitQueued(request, 0, done)
+}
+
+// SubmitQueued is Submit for a request that has already used queueDelay of its time.
+func (e *Engine) SubmitQueued(request *command.Request, queueDelay time.Duration, done func(reply []byte, isLocal bool)) {
 	e.readClock()
-	e.startOperation(request, message.FromClient, clientTimeout, func(reply []byte, result message.Outcome) {
+	e.startOperation(request, message.FromClient, clientTimeout-queueDelay, func(reply []byte, result message.Outcome) {
 		e.countOutcome(request.IsReadOnly, result)
 		done(reply, result <= message.AnsweredInSite)
 	})
@@ -111,9 +121,11 @@ func (op *operation) getPayload() []byte {
 }
 
 func (op *operation) finish(reply []byte, result message.Outcome) {
+	e := op.replica.engine
+	e.timeouts.removeOperation(op)
+	op.replica.waiters.removeOperation(op)
 	if done := op.done; done != nil {
 		op.done = nil
-		e := op.replica.engine
 		e.operationBytes -= op.getMemorySize()
 		if w := op.window; w != nil {
 			w.used, e.hasWindowRoom = w.used-op.getCost(), e.hasWindowRoom || len(w.queues[0])+len(w.queues[1]) > 0
@@ -131,5 +143,12 @@ func (op *operation) fail(reason string) {
 		op.finish(command.EncodeTryAgain(reason), message.Refused)
 	} else {
 		op.finish(command.EncodeUncertain(reason), message.Uncertain)
+	}
+}
+
+// expireOperations ends the operations of e.timeouts whose deadline has passed.
+func (e *Engine) expireOperations() {
+	for len(e.timeouts) > 0 && e.now > e.timeouts[0].deadline {
+		e.timeouts[0].fail("timeout while waiting for the voters of the key's range")
 	}
 }

@@ -5,8 +5,15 @@ import (
 
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
-	"leasekv/internal/storage"
 )
+
+// hasCurrentLease evaluates rule R2 with every intent that has arrived.
+func (r *replica) hasCurrentLease() bool {
+	if r.needsLeaseUpdate {
+		r.updateLease()
+	}
+	return r.lease.IsValid(r.engine.now)
+}
 
 // startRead makes a read that has a lease wait for the entries that rule R4 names. It reports false, and does
 // nothing, if another holder would answer sooner because this log is behind.
@@ -19,7 +26,8 @@ func (r *replica) startRead(op *operation) bool {
 	if v.Generation == 0 {
 		return false
 	}
-	op.target = v.FindBlocker(rangelog.AppendKeyHashes(nil, op.request.Keys), v.VisibleIndex, e.wall)
+	var scratch [8]rangelog.KeyHash
+	op.target = v.FindBlocker(rangelog.AppendKeyHashes(scratch[:0], op.request.Keys), v.VisibleIndex, e.wall)
 	if op.target.Index == 0 {
 		r.loadRead(op)
 		return true
@@ -32,72 +40,59 @@ func (r *replica) startRead(op *operation) bool {
 }
 
 func (r *replica) addWaiter(op *operation) {
-	r.waiters = append(r.waiters, op)
-	r.markChanged()
-	r.scheduleTick()
+	r.waiters.addOperation(op)
+	r.engine.timeouts.addOperation(op)
+	if r.waiters[0] == op { // Whatever continues an earlier target considers this one too.
+		r.markChanged()
+	}
 }
 
 // notifyWaiters continues the operations whose target is visible, or has proved not to be in the log.
 func (r *replica) notifyWaiters() {
-	r.waiters = slices.DeleteFunc(r.waiters, func(op *operation) bool {
-		if !r.IsLoaded || r.install != nil || r.Visible.IsBefore(op.target) {
-			return false
-		}
+	for len(r.waiters) > 0 && r.IsLoaded && r.install == nil && !r.Visible.IsBefore(r.waiters[0].target) {
+		op := r.waiters[0]
+		r.waiters.removeOperation(op)
 		if op.needsEntry {
 			op.finish(op.reply, message.AnsweredRemotely)
 		} else {
 			r.loadRead(op)
 		}
-		return true
-	})
-}
-
-// loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
-func (r *replica) loadRead(op *operation) {
-	e, generation := r.engine, r.generation
-	r.loading, op.isLoading = append(r.loading, op), true
-	r.scheduleTick()
-	r.startLoad(op.request.Keys, func(records []storage.Record, visibleIndex uint64) {
-		op.isLoading = false // The next review removes it from r.loading.
-		switch {
-		case op.done == nil:
-		case records == nil || r.generation != generation:
-			op.forwardOrRefuse()
-		case finishRecords(records, visibleIndex, e.expiryTime):
-			op.finish(op.request.Evaluate(records, e.expiryTime).Reply, message.AnsweredLocally)
-		default:
-			op.needsEntry = true
-			op.route()
-		}
-	})
-}
-
-// advanceOperations applies the timeouts, and continues the reads that a majority has confirmed.
-func (r *replica) advanceOperations() (isActive bool) {
-	e := r.engine
-	isOverdue := func(op *operation) bool {
-		if e.now > op.deadline {
-			op.fail("timeout while waiting for the voters of the key's range")
-		}
-		return op.done == nil
 	}
-	r.waiters = slices.DeleteFunc(r.waiters, isOverdue)
-	r.writes = slices.DeleteFunc(r.writes, isOverdue)
-	r.loading = slices.DeleteFunc(r.loading, func(op *operation) bool { return !op.isLoading || isOverdue(op) })
+}
+
+// awaitConfirmation makes a read without a lease wait for one, or for fresh replies of a majority.
+func (r *replica) awaitConfirmation(op *operation) {
+	r.unconfirmed = append(r.unconfirmed, op)
+	r.engine.timeouts.addOperation(op)
+	r.scheduleTick()
+}
+
+// startConfirmedReads continues the reads of awaitConfirmation in order. Rule R4: replies to requests that were sent
+// after a read arrived replace the duration and the roster.
+func (r *replica) startConfirmedReads() {
+	q := r.buildQuorum()
+	confirmedAt, isRefused := q.GetConfirmationTime(), !r.hasLiveMajority() && !r.mayRegainMajority()
+	for len(r.unconfirmed) > 0 {
+		op := r.unconfirmed[0]
+		if isRefused {
+			op.refuse()
+		}
+		if op.done != nil && (confirmedAt <= op.arrivedAt && !r.hasCurrentLease() || !r.startRead(op) && !op.tryForward()) {
+			return
+		}
+		r.unconfirmed[0], r.unconfirmed = nil, r.unconfirmed[1:]
+	}
+}
+
+// advanceOperations does the periodic work for the range's clients.
+func (r *replica) advanceOperations() (isActive bool) {
+	r.writes = slices.DeleteFunc(r.writes, func(op *operation) bool { return op.done == nil })
 	if len(r.writes) > 0 {
 		r.resendWritesIfDue()
 	}
 	r.routeHeldWrites()
 	if len(r.unconfirmed) > 0 {
-		// Rule R4: replies to requests that were sent after the read arrived replace the duration and the roster.
-		q := r.buildQuorum()
-		confirmedAt := q.GetConfirmationTime()
-		r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(op *operation) bool {
-			if !r.hasLiveMajority() && !r.mayRegainMajority() {
-				op.refuse()
-			}
-			return isOverdue(op) || confirmedAt > op.arrivedAt && r.startRead(op)
-		})
+		r.startConfirmedReads()
 	}
-	return len(r.waiters)+len(r.writes)+len(r.heldWrites)+len(r.unconfirmed)+len(r.loading) > 0
+	return len(r.writes)+len(r.heldWrites)+len(r.unconfirmed) > 0
 }

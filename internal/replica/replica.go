@@ -41,13 +41,12 @@ type replica struct {
 	// Clients.
 	leaderHint      *peer
 	leaderTerm      uint64
-	writeTarget     *peer        // Where the writes were last sent; nil for every voter.
-	writes          []*operation // Sent from this node and not yet in the committed log, in sequence order.
-	waiters         []*operation // Wait for the visible prefix to reach their target.
-	heldWrites      []*operation // Wait for the writes on the previous path to end, which keeps their order.
-	unconfirmed     []*operation // Reads without a lease that wait for fresh replies of a majority.
-	loading         []*operation // Reads that wait for the store.
-	forwardedWrites []*operation // Sent to forwardPeer, from the oldest that is unanswered on.
+	writeTarget     *peer                      // Where the writes were last sent; nil for every voter.
+	writes          []*operation               // Sent from this node and not yet in the committed log, in sequence order.
+	waiters         operationHeap[targetOrder] // Wait for the visible prefix to reach their target.
+	heldWrites      []*operation               // Wait for the writes on the previous path to end, which keeps their order.
+	unconfirmed     []*operation               // Reads without a lease that wait for fresh replies of a majority.
+	forwardedWrites []*operation               // Sent to forwardPeer, from the oldest that is unanswered on.
 	forwardPeer     *peer
 	uncertainPath   *peer // Of the last uncertain write.
 	uncertainUntil  clock.Instant

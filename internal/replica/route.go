@@ -20,14 +20,11 @@ func (op *operation) route() {
 
 func (op *operation) routeRead() {
 	r := op.replica
-	if r.lease.IsValid(r.engine.now) && r.startRead(op) {
+	if r.hasCurrentLease() && r.startRead(op) || op.tryForward() {
 		return
 	}
-	if target := op.chooseForwardTarget(); target != nil {
-		op.forward(target)
-	} else if r.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority()) {
-		r.unconfirmed = append(r.unconfirmed, op)
-		r.scheduleTick()
+	if r.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority()) {
+		r.awaitConfirmation(op)
 	} else {
 		op.refuse()
 	}
@@ -58,10 +55,18 @@ func (op *operation) routeWrite() {
 	}
 }
 
-func (op *operation) forwardOrRefuse() {
-	if target := op.chooseForwardTarget(); target != nil {
+// tryForward reports whether another node can take the operation, and sends it there if so.
+func (op *operation) tryForward() bool {
+	target := op.chooseForwardTarget()
+	if target != nil {
+		op.replica.engine.timeouts.removeOperation(op)
 		op.forward(target)
-	} else {
+	}
+	return target != nil
+}
+
+func (op *operation) forwardOrRefuse() {
+	if !op.tryForward() {
 		op.refuse()
 	}
 }

@@ -38,6 +38,7 @@ func (r *replica) startWrite(op *operation) {
 	r.engine.lastSequence++
 	op.sequence = r.engine.lastSequence
 	r.writes = append(r.writes, op)
+	r.engine.timeouts.addOperation(op)
 	r.sendWrite(len(r.writes) - 1)
 	r.scheduleTick()
 }

@@ -72,7 +72,7 @@ var mutations = []mutation{
 	{"r4-visibility-not-a-prefix", "core/lease/view.go", "!next.IsPast(now) {\n\t\t\tbreak\n\t\t}\n\t\tindex++", "!next.IsPast(now) {\ncontinue\n}\nindex = next.Index"},
 	{"r4-store-ahead-of-view", "replica/view.go", "if records[index].Version > visibleIndex {", "if false {"},
 	{"r4-generation-not-checked", "replica/view.go", "return r.view.Load().Generation == v.Generation", "return true"},
-	{"r4-confirmed-by-old-replies", "replica/read.go", "confirmedAt > op.arrivedAt &&", "confirmedAt > 0 &&"},
+	{"r4-confirmed-by-old-replies", "replica/read.go", "confirmedAt <= op.arrivedAt &&", "confirmedAt <= 0 &&"},
 	{"r4-max-wait-too-short", "replica/schedule.go", "time.Duration(visibleAt-e.wall.Earliest)", "time.Duration(visibleAt-e.wall.Latest)"},
 
 	{"r5-answer-before-visible", "replica/write.go", "r.addWaiter(op)", "op.finish(op.reply, message.AnsweredRemotely)"},
