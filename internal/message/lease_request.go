@@ -68,6 +68,17 @@ func (d *Decoder) ReadHolderReport() HolderReport {
 	}
 }
 
+// Utilization follows a HolderReport from wire version 7 on. It is the percentage of its CPU capacity that the holder uses.
+type Utilization uint64
+
+// AppendTo appends the record.
+func (m Utilization) AppendTo(buffer []byte) []byte {
+	return appendRecord(buffer, UtilizationKind, 0, uint64(m))
+}
+
+// ReadUtilization decodes the current record.
+func (d *Decoder) ReadUtilization() Utilization { return Utilization(d.ReadNumber()) }
+
 // SubscriptionFlags describes a holder's role in a range.
 type SubscriptionFlags uint8
 

@@ -43,6 +43,7 @@ func listSamples() []sample {
 	return []sample{
 		newSample(LeaseRequest{1, 2, 3 * millisecond, 4 * millisecond, 5}, (*Decoder).ReadLeaseRequest),
 		newSample(HolderReport{1, 2 * time.Second, 3 * time.Second, 4 * time.Second, true, false, true, 5, 6, 7, 8}, (*Decoder).ReadHolderReport),
+		newSample(Utilization(65), (*Decoder).ReadUtilization),
 		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3}}, (*Decoder).ReadSubscribe),
 		newSample(Follow{position, 5, 6}, (*Decoder).ReadFollow),
 		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond}, (*Decoder).ReadLeaseReply),

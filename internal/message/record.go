@@ -38,6 +38,7 @@ const (
 	DigestKind
 	EpochKind
 	BlockageKind
+	UtilizationKind
 )
 
 // The Raft channel.

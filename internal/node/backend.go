@@ -1,8 +1,10 @@
 package node
 
 import (
+	"leasekv/internal/callqueue"
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -22,7 +24,24 @@ func (s *server) Submit(request *command.Request, done func(reply []byte, isLoca
 		done(command.EncodeClusterDown("this node has been removed from the cluster"), false)
 	} else if !s.IsReady() {
 		done(command.EncodeLoading("this node has not joined a cluster; run leasekv bootstrap for a new one"), false)
-	} else if !s.callEngine(func() { s.engine.Submit(request, done) }) {
+	} else if delay, isBrief := s.engine.GetClockWait(request); isBrief {
+		s.delayer.delayRead(s.getTime(), delay, func() {
+			if reply := s.engine.RepeatLocalRead(request); reply != nil {
+				done(reply, true)
+			} else {
+				s.queueCommand(request, done)
+			}
+		})
+	} else {
+		s.queueCommand(request, done)
+	}
+}
+
+func (s *server) queueCommand(request *command.Request, done func(reply []byte, isLocal bool)) {
+	queuedAt, size := s.getTime(), request.GetSize()+rangelog.EntryOverhead
+	if !s.hasRoomForCommand() {
+		done(command.EncodeTryAgain("too many commands are queued at this node"), false)
+	} else if !s.postCall(callqueue.ClientPriority, size, func() { s.engine.SubmitQueued(request, s.getTime()-queuedAt, done) }) {
 		done(command.EncodeTryAgain("this node is stopping"), false)
 	}
 }

@@ -69,6 +69,7 @@ type server struct {
 	keyspace    resp.Keyspace
 	adminRoutes []admin.Route
 	latencies   latencyRecorders
+	delayer     readDelayer
 
 	resolver        *peersocket.Resolver
 	listenAddresses config.Addresses
@@ -231,8 +232,6 @@ func (s *server) startEngine() (func() error, error) {
 		s.stop()
 		return nil, err
 	}
-	s.transport.Start(func(from topology.NodeID, channel transport.Channel, payload []byte) {
-		s.callEngine(func() { s.engine.Receive(from, channel, payload) })
-	})
+	s.transport.Start(s.receiveMessage)
 	return func() error { s.stop(); return nil }, nil
 }

@@ -7,21 +7,39 @@ import (
 	"leasekv/internal/clock"
 )
 
-const roundTripWindow = 4 * time.Second
+const (
+	roundTripWindow = 4 * time.Second
+	// An estimate is stable after stableSampleCount samples within stableTolerance of it, or maxUnstableSampleCount of any kind.
+	stableTolerance        = 20 * time.Millisecond
+	stableSampleCount      = 3
+	maxUnstableSampleCount = 40
+)
 
 // RoundTrip estimates a round trip as the minimum of recent samples, which excludes queueing delay.
 type RoundTrip struct {
-	current, previous time.Duration
-	windowEnd         clock.Instant
+	current, previous       time.Duration
+	windowEnd               clock.Instant
+	sampleCount, closeCount int
 }
 
 // AddSample records a measured round trip.
 func (r *RoundTrip) AddSample(now clock.Instant, sample time.Duration) {
 	sample = max(sample, time.Microsecond)
+	r.sampleCount++
+	if excess := sample - r.GetEstimate(); excess < -stableTolerance {
+		r.closeCount = 0
+	} else if excess <= stableTolerance {
+		r.closeCount++
+	}
 	if now >= r.windowEnd {
 		r.previous, r.current, r.windowEnd = r.current, sample, now.Add(roundTripWindow)
 	}
 	r.current = min(r.current, sample)
+}
+
+// IsStable reports whether the estimate no longer includes the setup of the connection and of the subscriptions.
+func (r *RoundTrip) IsStable() bool {
+	return r.closeCount >= stableSampleCount || r.sampleCount >= maxUnstableSampleCount
 }
 
 // GetEstimate returns the round trip, or zero before the first sample.

@@ -74,11 +74,14 @@ func TestAdmissionConvergesBelowCapacityAndRefusesTheExcess(t *testing.T) {
 	runTicks := func(tickCount, offeredRate int) (proposedRate, peakRate, refusedCount int) {
 		for range tickCount {
 			now = now.Add(tick)
-			congestion := NoCongestion
-			if index := len(proposedCounts) - feedbackTickCount; index >= 0 && 20*proposedCounts[index] > capacity {
-				congestion = GeneralCongestion
+			feedback := Feedback{Delay: feedbackTickCount * tick}
+			if index := len(proposedCounts) - feedbackTickCount; index >= 0 {
+				feedback.Utilization = 20 * float64(proposedCounts[index]) / capacity
 			}
-			admission.Update(now, congestion, 0, feedbackTickCount*tick)
+			if feedback.Utilization > 1 {
+				feedback.Congestion = GeneralCongestion
+			}
+			admission.Update(now, feedback)
 			for range offeredRate / 20 {
 				if admission.IsFull(now, 1) {
 					refusedCount++
@@ -148,7 +151,7 @@ func TestAdmissionKeepsSteadyLoadUnlessGeneralCongestionLasts(t *testing.T) {
 					admission.IssueTicket(2048)
 				}
 			}
-			admission.Update(now, congestion, 0.3, 300*time.Millisecond)
+			admission.Update(now, Feedback{Congestion: congestion, Utilization: 0.3, Delay: 300 * time.Millisecond})
 		}
 	}
 	const demand = writesPerStep * float64(time.Second/step)

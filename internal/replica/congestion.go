@@ -8,55 +8,52 @@ import (
 	"leasekv/internal/wire"
 )
 
-const maxBatchingLevel = 3
+const (
+	maxBatchingLevel = 3
+	// slowHolderShare of the holders may be congested for reasons of their own, such as a busy host.
+	slowHolderShare = 0.15
+	// ownLoadUtilization is the utilization above which a node's own work explains its congestion.
+	ownLoadUtilization = 0.5
+)
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
+	load                              policy.Load
 	lastOverloadAt, lastUncongestedAt clock.Instant
 	batchingLevel                     uint8 // Each level adds half of the normal flush interval.
 	batchingChangedAt                 clock.Instant
-	shortOfCPUShare                   float64 // Of the last second or so.
-	isShortOfCPU                      bool
-	utilization                       float64
-	appendCount                       int     // Commands that entered the Raft logs in this tick.
-	appendRate                        float64 // Of those commands, per second.
-	busyOriginCount                   int
+	saturatedShare                    float64           // Of the last second or so.
+	originWindow                      policy.Ticket     // The writes that each origin may have in progress here.
 	isCongested                       bool              // This node, as it reports to the voters.
 	congestion                        policy.Congestion // The nodes that this node's proposals load.
 }
 
-// SetCPUPressure tells the engine the share of its CPUs that the process uses, and whether it is short of CPU.
-// Only the Host can measure that.
-func (e *Engine) SetCPUPressure(utilization float64, isShortOfCPU bool) {
-	e.utilization, e.isShortOfCPU = utilization, isShortOfCPU
-}
+// RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
+func (e *Engine) RecordLoad(sample policy.LoadSample) { e.load.AddSample(sample) }
+
+func (e *Engine) getUtilizationPercent() uint64 { return uint64(100 * e.load.Last.Utilization) }
 
 // congestionCounts counts the nodes of one role by what they last reported.
-type congestionCounts struct{ count, congestedCount, laggingCount int }
+type congestionCounts struct{ count, congestedCount int }
 
 func (c *congestionCounts) addNode(s *voterStream) {
 	c.count++
 	if s.isCongested {
 		c.congestedCount++
 	}
-	if s.isLagging {
-		c.laggingCount++
-	}
 }
 
 // loadSummary describes the nodes that this node's proposals load.
 type loadSummary struct {
 	holders, voters congestionCounts
-	// settledVoters leaves out those that are recovering, which must not slow the others.
-	settledVoters   congestionCounts
-	utilization     float64 // Of the busiest of those.
-	demand          policy.Ticket
-	busyOriginCount int
-	backlogCount    int // Holders whose feed waits for its window.
+	// utilization and hasOverloadedNode omit the nodes that are catching up, which must not slow the others.
+	utilization       float64
+	hasOverloadedNode bool
+	demands           []policy.Ticket
+	backlogCount      int // Holders whose feed waits for its window.
 }
 
-func (e *Engine) summarizeLoad() loadSummary {
-	load := loadSummary{utilization: e.utilization}
+func (e *Engine) summarizeLoad() (load loadSummary) {
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
@@ -65,14 +62,13 @@ func (e *Engine) summarizeLoad() loadSummary {
 		load.holders.addNode(s)
 		if p.linkCount > 0 {
 			load.voters.addNode(s)
-			if p.health < impaired && !p.isCatchingUp {
-				load.settledVoters.addNode(s)
-				load.utilization = max(load.utilization, p.utilization)
-			}
 		}
-		load.demand += s.demand
-		if s.demand > policy.MinWindow {
-			load.busyOriginCount++
+		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
+			load.utilization = max(load.utilization, s.utilization)
+			load.hasOverloadedNode = load.hasOverloadedNode || s.isCongested && s.utilization > ownLoadUtilization
+		}
+		if s.demand > 0 {
+			load.demands = append(load.demands, s.demand)
 		}
 		if len(s.heldFeeds) > 0 {
 			load.backlogCount++
@@ -81,34 +77,33 @@ func (e *Engine) summarizeLoad() loadSummary {
 	return load
 }
 
+func (load *loadSummary) getCongestion() policy.Congestion {
+	switch {
+	case 2*load.voters.congestedCount > load.voters.count,
+		float64(load.holders.congestedCount) > max(slowHolderShare*float64(load.holders.count), 2):
+		return policy.GeneralCongestion
+	case load.hasOverloadedNode:
+		return policy.PartialCongestion
+	default:
+		return policy.NoCongestion
+	}
+}
+
 func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
-	e.busyOriginCount = load.busyOriginCount
-	e.isCongested = e.isShortOfCPU || e.isLagging || e.unstoredBytes > e.options.MemoryBytes/64 ||
+	e.isCongested = e.load.IsSaturated() || e.isLagging || e.unstoredBytes > e.options.MemoryBytes/64 ||
 		e.getLogWriteDelay() > e.timing.GetSilenceTimeout() || load.backlogCount > 1 && 2*load.backlogCount > e.followerCount
-	switch holders := load.holders; {
-	case 2*load.voters.congestedCount > load.voters.count || holders.congestedCount > 1 && 3*holders.congestedCount > holders.count:
-		e.congestion = policy.GeneralCongestion
-	case load.settledVoters.congestedCount > 0 || e.isCongested:
-		e.congestion = policy.PartialCongestion
-	default:
-		e.congestion = policy.NoCongestion
-	}
+	e.congestion = load.getCongestion()
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
 	if e.congestion != policy.GeneralCongestion {
 		e.lastUncongestedAt = e.now
 	} else if e.now.Sub(e.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
 		e.lastOverloadAt = e.now
 	}
-	// Slowing a modest demand would refuse ordinary traffic on a busy machine, and relieve it little.
-	pacedCongestion, utilization := e.congestion, load.utilization
-	e.appendRate += (float64(e.appendCount)/e.timing.GetRenewalInterval().Seconds() - e.appendRate) / 4
-	e.appendCount = 0
-	if load.demand < policy.PacingThresholdDemand && e.appendRate < policy.PacingThresholdRate && 2*load.voters.laggingCount <= load.voters.count {
-		pacedCongestion, utilization = policy.NoCongestion, 0
-		e.admission.ResetCongestionAvoidance()
-	}
-	e.admission.Update(e.now, pacedCongestion, utilization, e.maxHolderRoundTrip/2+3*e.timing.GetRenewalInterval())
+	e.admission.Update(e.now, policy.Feedback{
+		Congestion: e.congestion, Utilization: load.utilization, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+	})
+	e.originWindow = e.admission.GetWindow(load.demands)
 	e.updateFlushInterval()
 }
 
@@ -121,12 +116,12 @@ func (e *Engine) isOverloadRecent() bool {
 // message, so while it is short of CPU it batches for longer, and its holders follow.
 func (e *Engine) updateFlushInterval() {
 	interval := min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
-	e.shortOfCPUShare += (float64(wire.EncodeBool(e.isShortOfCPU)) - e.shortOfCPUShare) / 16
+	e.saturatedShare += (float64(wire.EncodeBool(e.load.IsSaturated())) - e.saturatedShare) / 16
 	switch {
 	case e.now.Sub(e.batchingChangedAt) < e.timing.Period:
-	case e.shortOfCPUShare > 0.5 && e.batchingLevel < maxBatchingLevel && e.leaderCount+e.followerCount > 0:
+	case e.saturatedShare > 0.5 && e.batchingLevel < maxBatchingLevel && e.leaderCount+e.followerCount > 0:
 		e.batchingLevel, e.batchingChangedAt = e.batchingLevel+1, e.now
-	case e.shortOfCPUShare < 0.02 && e.batchingLevel > 0:
+	case e.saturatedShare < 0.02 && e.batchingLevel > 0:
 		e.batchingLevel, e.batchingChangedAt = e.batchingLevel-1, e.now
 	}
 	level := e.batchingLevel

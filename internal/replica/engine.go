@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasekv/internal/callqueue"
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
@@ -43,6 +44,14 @@ const (
 	// QueueCount is the number of queues.
 	QueueCount
 )
+
+// GetPriority returns the priority of the queue's completions. Reads are clients' work.
+func (q Queue) GetPriority() callqueue.Priority {
+	if q == ReadQueue || q == LargeReadQueue {
+		return callqueue.ClientPriority
+	}
+	return callqueue.LeasePriority
+}
 
 // Host runs the engine's blocking work.
 type Host interface {
@@ -83,7 +92,7 @@ type Options struct {
 }
 
 // Engine is the protocol state of one node. Calls must not overlap, except where a method says otherwise.
-// After any call, and after the delay that it last returned, the caller calls Advance.
+// After any call or batch of calls, and after the delay that it last returned, the caller calls Advance.
 type Engine struct {
 	options   Options
 	timing    policy.Timing
@@ -95,8 +104,9 @@ type Engine struct {
 	clockState
 	startedAt clock.Instant
 
-	// Readers access this field without the caller's lock.
-	replicas []atomic.Pointer[replica] // Indexed by range; allocated on first use.
+	// Readers access these fields without the caller's lock.
+	repeatedReadCount atomic.Uint64
+	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.
@@ -310,7 +320,10 @@ func (e *Engine) runTick() {
 	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
 	e.flushDueAt, e.nextFlushAt = e.now, e.now
 	if stall > e.timing.GetSilenceTimeout() {
-		e.lastBehindAt = e.now
+		e.lastBehindAt, e.lastOutageAt = e.now, e.now
+	}
+	if stall > 0 {
+		e.lastStallAt = e.now
 	}
 	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
 	e.tickBudget = tickBudget{rosterChanges: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas)}

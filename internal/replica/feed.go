@@ -5,19 +5,19 @@ import (
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 )
 
-// maxFeedWindow bounds the feed bytes that a holder has not confirmed. It is the most that the holder reads twice
-// after a change of source, and allows 12 MB/s at a round trip of 250 ms.
-const maxFeedWindow = 4 << 20
+// maxFlowWindow is below the size at which the transport drops a channel's queue.
+const maxFlowWindow = 60 << 20
 
 // feedSender sends the committed entries of all ranges that one holder follows.
 type feedSender struct {
-	followCount                         int
-	feedSentOffset, feedConfirmedOffset uint64
-	feedDeadline                        sendDeadline
+	followCount  int
+	feedWindow   policy.FlowWindow
+	feedDeadline sendDeadline
 	// heldFeeds wait, in order, for room in the window.
 	heldFeeds []*replica
 	// feedCompleteAt is the holder's time of the last request at whose arrival no feed was held.
@@ -26,23 +26,30 @@ type feedSender struct {
 
 func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 64 }
 
-func (e *Engine) hasFeedRoom(s *voterStream) bool {
-	return s.feedSentOffset-s.feedConfirmedOffset < uint64(min(maxFeedWindow, e.options.MemoryBytes/32))
+// hasRoom reports whether a feed or snapshot window has room. The windows of one kind share an eighth of the memory.
+func (e *Engine) hasRoom(window *policy.FlowWindow) bool {
+	share := e.options.MemoryBytes / 8 / int64(max(e.followerCount, 4))
+	return window.HasRoom(uint64(min(share, maxFlowWindow)))
+}
+
+// confirmBytes reports whether total is news. A confirmation waits for the holder's next renewal.
+func (e *Engine) confirmBytes(s *voterStream, window *policy.FlowWindow, total uint64) bool {
+	return window.ConfirmBytes(e.now, total, s.roundTrip+e.timing.GetRenewalInterval())
 }
 
 // getFeedOutbox returns the buffer of the next feed message to a holder, after its header.
 func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
 	outbox := e.getOutbox(s.peer, transport.FeedChannel)
 	if len(*outbox) == 0 {
-		*outbox = message.FeedHeader{Token: s.token, Offset: s.feedSentOffset, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
+		*outbox = message.FeedHeader{Token: s.token, Offset: s.feedWindow.SentBytes, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
 	}
 	return outbox
 }
 
 // resumeFeeds continues the held feeds as far as the window allows.
 func (e *Engine) resumeFeeds(s *voterStream, confirmedOffset uint64) {
-	s.feedConfirmedOffset = max(s.feedConfirmedOffset, min(confirmedOffset, s.feedSentOffset))
-	for len(s.heldFeeds) > 0 && e.hasFeedRoom(s) {
+	e.confirmBytes(s, &s.feedWindow, confirmedOffset)
+	for len(s.heldFeeds) > 0 && e.hasRoom(&s.feedWindow) {
 		r := s.heldFeeds[0]
 		s.heldFeeds = s.heldFeeds[1:]
 		if holder := r.findSubscriber(s.peer.id); holder != nil && holder.isFeedHeld {
@@ -123,14 +130,14 @@ func (r *replica) pushFeed(holder *subscriber) {
 	}
 	cursor.state = feedStreaming
 	for _, next := range r.Log.GetEntriesAfter(cursor.index) {
-		if !e.hasFeedRoom(s) {
+		if !e.hasRoom(&s.feedWindow) {
 			holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
 			return
 		}
 		e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
 		outbox := e.getFeedOutbox(s)
 		*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
-		cursor.index, s.feedSentOffset = cursor.index+1, s.feedSentOffset+getFeedCost(next)
+		cursor.index, s.feedWindow.SentBytes = cursor.index+1, s.feedWindow.SentBytes+getFeedCost(next)
 	}
 }
 

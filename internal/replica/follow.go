@@ -87,8 +87,8 @@ func (r *replica) canFeedItself() bool {
 }
 
 // getSourceCost orders the feed sources of a range: by the time since they stalled it, by health, and then by
-// distance, with a penalty for load and a bonus for the current source, so that near ties neither pile up on one
-// voter nor oscillate. A voter that is catching up gets no new followers, but loses those only that it stalls.
+// distance, with a penalty for load and a bonus for the current source, so that near ties do not oscillate.
+// A voter that is catching up gets no new followers, but loses those only that it stalls.
 func (r *replica) getSourceCost(l *link) time.Duration {
 	e, p := r.engine, l.peer
 	var cost time.Duration
@@ -98,7 +98,7 @@ func (r *replica) getSourceCost(l *link) time.Duration {
 	if p == e.self {
 		return cost - time.Second
 	}
-	cost += p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*time.Millisecond
+	cost += p.roundTrip.GetEstimate() + p.feedPenalty
 	if p.health >= impaired || !l.IsCovering {
 		cost += time.Minute
 	}
@@ -112,7 +112,9 @@ func (r *replica) getSourceCost(l *link) time.Duration {
 
 // isSourceDelivering reports whether the feed of the source still arrives, for any range.
 func (r *replica) isSourceDelivering() bool {
-	return r.engine.now.Sub(r.source.lastFeedAt) < r.engine.getSilenceTimeout(r.source)
+	e := r.engine
+	silence := e.now.Sub(max(r.source.lastFeedAt, r.source.gapEndsAt))
+	return silence < e.getSilenceTimeout(r.source) || e.isLate() && silence < e.timing.Period
 }
 
 func (r *replica) chooseSource() {
@@ -123,8 +125,8 @@ func (r *replica) chooseSource() {
 	var best *link
 	for index := range r.links {
 		l := &r.links[index]
-		// A node that is short of CPU misjudges its peers, and a change of source makes it read entries twice.
-		if l.peer == r.source && l.peer != e.self && e.shortOfCPUShare > 0.5 && l.avoidedUntil <= e.now && r.isSourceDelivering() && !r.canFeedItself() {
+		// A node that is late misjudges its peers, and a change of source makes it read entries twice.
+		if l.peer == r.source && l.peer != e.self && e.isLate() && l.avoidedUntil <= e.now && l.peer.isLive && r.isSourceDelivering() && !r.canFeedItself() {
 			return
 		}
 		isUsable := l.peer == e.self && r.canFeedItself() || l.peer != e.self && l.peer.isResponsive()
@@ -166,7 +168,7 @@ func (r *replica) isSourceStalled() bool {
 	switch {
 	case e.now.Sub(since) > 5*e.timing.Period:
 		return true
-	case source == e.self && (e.shortOfCPUShare > 0.5 || e.isOverloadRecent()):
+	case source == e.self && (e.isLate() || e.isOverloadRecent()):
 		return e.now.Sub(since) > e.timing.Period
 	case source == e.self:
 		return e.now.Sub(since) > timeout

@@ -37,10 +37,14 @@ func (h health) penalize(isUnstable bool) health {
 }
 
 type healthState struct {
-	health          health
-	lastImpairedAt  clock.Instant
-	isolatedSince   clock.Instant // Zero unless the node is isolated.
-	lastBehindAt    clock.Instant // When this node was last paused or isolated, or lacked entries of a range of which it is a voter.
+	health         health
+	lastImpairedAt clock.Instant
+	isolatedSince  clock.Instant // Zero unless the node is isolated.
+	lastBehindAt   clock.Instant // When this node was last paused or isolated, or lacked entries of a range of which it is a voter.
+	// lastStallAt is the end of the last pause of this process.
+	lastStallAt clock.Instant
+	// lastOutageAt is when this node was last paused, lagging or copying a range.
+	lastOutageAt    clock.Instant
 	drainStartedAt  clock.Instant
 	feedLag         time.Duration // The highest of any loaded range in the last tick.
 	nextFeedLag     time.Duration
@@ -53,6 +57,9 @@ func (e *Engine) updateHealth() {
 	e.feedLag, e.nextFeedLag = e.nextFeedLag, 0
 	e.recoveringCount, e.nextRecovering = e.nextRecovering, 0
 	e.isLagging = e.feedLag > e.timing.GetMaxGrantDuration() || e.unstoredBytes > e.options.MemoryBytes/32
+	if e.isLagging {
+		e.lastOutageAt = e.now
+	}
 	if reason := e.findImpairment(); reason != "" {
 		e.lastImpairedAt = e.now
 		if e.health < impaired && e.leaderCount > 0 {
@@ -98,6 +105,12 @@ func (e *Engine) findImpairment() string {
 	default:
 		return ""
 	}
+}
+
+// isLate reports whether messages may have arrived that this node has not processed yet.
+func (e *Engine) isLate() bool {
+	return e.saturatedShare > 0.5 || e.load.Last.QueueDelay > e.timing.GetRenewalInterval() ||
+		e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
 }
 
 // isCatchingUp reports whether this node may lack entries that its followers need, without knowing it yet.

@@ -41,7 +41,8 @@ type holderState struct {
 	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
 	lastPeerChangeAt                   clock.Instant
 	linkedVoterCount, timelyVoterCount int
-	stalledVoterCount                  int // Of the timely ones, without this node.
+	stalledVoterCount                  int  // Of the timely ones, without this node.
+	hasFeedLoadChanged                 bool // Since the last balanceFeeds.
 	leaseScratch                       []byte
 }
 
@@ -84,7 +85,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	}
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
-		payload = e.buildHolderReport(p).AppendTo(payload)
+		payload = message.Utilization(e.getUtilizationPercent()).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 	}
 	payload = append(payload, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false
@@ -151,8 +152,9 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	report.Clock.ReceivedAt = e.options.Clock.Read().Elapsed
 	rank, reportedHealth := p.holderStream.decodeRank(report.RankIncrease), health(report.Health)
 	e.offerConfiguration(p, rank)
-	p.isCongested, p.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
+	p.isCongested = report.IsCongested
 	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
+	e.hasFeedLoadChanged = e.hasFeedLoadChanged || p.followerCount != int(report.FollowerCount)
 	p.followerCount, p.window.limit, p.batchingLevel = int(report.FollowerCount), policy.Ticket(report.Window), min(report.BatchingLevel, maxBatchingLevel)
 	isCatchingUp := report.IsCatchingUp || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
 	if p.isCatchingUp != isCatchingUp {

@@ -31,7 +31,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 		e.reopenHolderStream(from)
 		return
 	}
-	from.lastChunkAt = e.now
+	from.lastChunkAt, e.lastOutageAt = e.now, e.now
 	if isFirst {
 		s.install = r.beginInstall(from, chunk.Position, chunk.AfterIndex, received)
 	}

@@ -225,7 +225,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
 	// When the whole cluster is congested, an impaired leader is little worse than others, and elections add load.
-	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isOverloadRecent() && !e.isShortOfCPU
+	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isOverloadRecent() && !e.load.IsSaturated()
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--

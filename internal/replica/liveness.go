@@ -33,7 +33,7 @@ func (e *Engine) isTimely(p *peer) bool {
 // hasTimelyMajority reports whether a voter that answers late counts as failed. If most are late, the cause is more
 // likely this node, or a load that a failover would add to.
 func (e *Engine) hasTimelyMajority() bool {
-	return 2*e.timelyVoterCount > e.linkedVoterCount && !e.isOverloadRecent()
+	return 2*e.timelyVoterCount > e.linkedVoterCount && !e.isOverloadRecent() && !e.isLate()
 }
 
 func (e *Engine) detectLateVoters() {
@@ -80,7 +80,7 @@ func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
 		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
 	case e.isNeededForElections(p):
 		return e.timing.GetMaxRoundTrip()
-	case hadFalsePositive || e.shortOfCPUShare > 0.5 || e.isOverloadRecent():
+	case hadFalsePositive || e.isLate() || e.isOverloadRecent():
 		return 2 * e.timing.GetSilenceTimeout()
 	default:
 		return e.timing.GetSilenceTimeout()
@@ -110,15 +110,16 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		}
 		p.holderStream.needsRenewal = true
 		if stall > 0 {
-			p.lastReplyAt, p.replyDueAt = p.lastReplyAt.Add(stall), p.replyDueAt.Add(stall)
+			p.lastReplyAt, p.replyDueAt = min(p.lastReplyAt.Add(stall), max(p.lastReplyAt, e.now)), p.replyDueAt.Add(stall)
+			p.gapEndsAt = e.now.Add(p.roundTrip.GetEstimate())
 		}
-		if timeoutAt := p.lastReplyAt.Add(e.getSilenceTimeout(p)); p.isLive && (e.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
+		if timeoutAt := max(p.lastReplyAt, p.gapEndsAt).Add(e.getSilenceTimeout(p)); p.isLive && (e.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
 			e.setLiveness(p, false)
 		} else if p.isLive {
 			e.nextTickAt = min(e.nextTickAt, timeoutAt)
 		}
 		if p.linkCount > 0 {
-			isMeasuring = isMeasuring || p.isLive && p.EchoAt == 0
+			isMeasuring = isMeasuring || p.isLive && (p.EchoAt == 0 || e.grantDuration == 0 && !p.roundTrip.IsStable())
 			if roundTrip := p.roundTrip.GetEstimate(); roundTrip != 0 && roundTrip <= e.timing.GetMaxRoundTrip() {
 				roundTrips = append(roundTrips, roundTrip)
 			}

@@ -34,6 +34,7 @@ type peer struct {
 	overloadTimeout           time.Duration // Twice that silence, if the cluster was overloaded.
 	lastReplyAt               clock.Instant
 	replyDueAt                clock.Instant // The latest echo plus the longest round trip that leases allow.
+	gapEndsAt                 clock.Instant // When the reply to the first request after this node's last pause is due.
 	lastFeedAt                clock.Instant
 	lastChunkAt               clock.Instant // When a snapshot chunk of the peer was last received or stored.
 	isLive                    bool
@@ -41,13 +42,13 @@ type peer struct {
 	health                    health
 	stableSince               clock.Instant // The last change of isLive or health.
 	roundTrip                 policy.RoundTrip
-	lead                      policy.Lead // Of the entries that the peer proposes.
-	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
+	lead                      policy.Lead   // Of the entries that the peer proposes.
+	followerCount             int           // The number of nodes that the peer feeds, as it last reported.
+	feedPenalty               time.Duration // Stands for followerCount in the choice of a feed source.
 	maxHolderRoundTrip        time.Duration
 	hasQueuedWrites           bool
 	batchingLevel             uint8
 	isCongested, isCatchingUp bool
-	utilization               float64
 	clockPath                 clock.Path
 
 	window       writeWindow

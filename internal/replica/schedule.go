@@ -210,10 +210,10 @@ func (r *replica) sampleLead() {
 		if ready.VisibleAt == 0 || ready.Term != r.leaderTerm || !e.wall.IsBounded() {
 			continue
 		}
-		// The entries with which a holder catches up after a lapse measure its outage, not its distance.
+		// The entries with which a holder catches up after a lapse or a snapshot measure its outage, not its distance.
 		// What the witness adds to the interval is omitted: a longer lead would not shorten the waits that it causes.
 		delay := time.Duration(e.wall.Earliest-ready.GetProposalTime()) + e.reading.Wall.GetWidth()
-		if delay < e.timing.Period && r.lease.IsValid(e.now) && delay < e.now.Sub(r.lease.ValidSince) {
+		if delay < e.timing.Period && r.lease.IsValid(e.now) && delay < e.now.Sub(max(r.lease.ValidSince, e.lastOutageAt.Add(e.timing.Period))) {
 			r.leaderHint.lead.AddSample(ready.GetProposalTime(), delay)
 			if r.leaderHint == e.self {
 				e.leadTail.AddSample(e.now, delay-e.getBatchingDelay()) // The sample may outlast this flushInterval.

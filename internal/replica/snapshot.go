@@ -6,23 +6,20 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/message"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 )
 
-const (
-	snapshotChunkBytes = 256 << 10
-	// snapshotWindowBytes bounds the chunks that were sent to one holder and that it has not stored yet.
-	snapshotWindowBytes = 8 << 20
-)
+const snapshotChunkBytes = 256 << 10
 
 // snapshotSender sends snapshots to one holder, one range at a time.
 type snapshotSender struct {
-	snapshotQueue             []*replica
-	transfer                  *snapshotTransfer
-	chunkSequence             uint64
-	sentBytes, confirmedBytes uint64
-	lastConfirmedAt           clock.Instant
+	snapshotQueue   []*replica
+	transfer        *snapshotTransfer
+	chunkSequence   uint64
+	snapshotWindow  policy.FlowWindow
+	lastConfirmedAt clock.Instant
 }
 
 // snapshotTransfer is a range's state at a visible position. If afterIndex is not zero it holds only the keys
@@ -45,7 +42,7 @@ func (r *replica) queueSnapshot(s *voterStream) {
 
 // continueSnapshots starts the next step of the stream's transfers, unless one is running or the window is full.
 func (e *Engine) continueSnapshots(s *voterStream) {
-	if s.transfer != nil && s.transfer.isBusy || s.sentBytes-s.confirmedBytes > snapshotWindowBytes {
+	if s.transfer != nil && s.transfer.isBusy || !e.hasRoom(&s.snapshotWindow) {
 		return
 	}
 	for s.transfer == nil && len(s.snapshotQueue) > 0 {
@@ -123,10 +120,10 @@ func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
 		return err
 	}, func() {
 		if s.transfer == t {
-			if s.sentBytes == s.confirmedBytes {
+			if s.snapshotWindow.GetUnconfirmedBytes() == 0 {
 				s.lastConfirmedAt = e.now
 			}
-			s.sentBytes += chunk.GetCost()
+			s.snapshotWindow.SentBytes += chunk.GetCost()
 			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
 		}
 		e.finishTransferStep(s, t, chunk.IsLast)
@@ -152,13 +149,13 @@ func (t *snapshotTransfer) fillChunk(chunk *message.SnapshotChunk) error {
 }
 
 func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {
-	if confirmedBytes > s.confirmedBytes && confirmedBytes <= s.sentBytes {
-		s.confirmedBytes, s.lastConfirmedAt = confirmedBytes, e.now
+	if e.confirmBytes(s, &s.snapshotWindow, confirmedBytes) {
+		s.lastConfirmedAt = e.now
 		e.continueSnapshots(s)
 	}
 }
 
 // isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs.
 func (e *Engine) isSnapshotStalled(s *voterStream) bool {
-	return s.sentBytes > s.confirmedBytes && e.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period
+	return s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period
 }

@@ -23,7 +23,8 @@ func (e *Engine) GetStatus() status.Protocol {
 	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.lead)
 	}
-	result.IsCongested = e.isCongested
+	result.WaitedReadCount += e.repeatedReadCount.Load()
+	result.IsCongested, result.QueueingLevel, result.Utilization = e.isCongested, e.load.Level, e.load.Last.Utilization
 	if e.leaderCount > 0 {
 		result.WriteRateLimit = e.admission.GetRate()
 	}

@@ -187,9 +187,6 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 		}
 		v.log.AppendEntry(next)
 		v.announceEntry(next)
-		if next.Kind == rangelog.CommandEntry {
-			v.replica.engine.appendCount++
-		}
 	}
 	if len(ready.Entries) > 0 {
 		update.Entries = consensus.BuildLogEntries(v.log.Entries[len(v.log.Entries)-len(ready.Entries):])

@@ -38,6 +38,7 @@ type voterStream struct {
 	grantDuration, roundTrip, lead   time.Duration
 	demand                           policy.Ticket // Its writes in progress or waiting for this leader.
 	isLagging, isCongested, hasLease bool
+	utilization                      float64
 
 	feedSender
 	snapshotSender
@@ -177,6 +178,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			if report := d.ReadHolderReport(); d.IsValid() {
 				e.receiveHolderReport(s, report)
 			}
+		case message.UtilizationKind:
+			s.utilization = float64(d.ReadUtilization()) / 100
 		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:
 			e.getReplica(d.Range).receiveHolderStreamRecord(s, d)
 		default:
@@ -247,7 +250,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	if s.needsReport {
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.followerCount),
-			Window: uint64(e.admission.GetWindow(e.busyOriginCount)), UtilizationPercent: uint64(100 * e.utilization),
+			Window: uint64(e.originWindow), UtilizationPercent: e.getUtilizationPercent(),
 			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue(e.now),
 			MaxHolderRoundTrip: e.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
 		}.AppendTo(payload)

@@ -55,6 +55,7 @@ var faultKinds = []faultKind{
 		s.addLinkFault(duration, linkFault{isAffected: s.drawLinkSet(target, -1), delay: s.drawDuration(0, s.leasePeriod/2)})
 	}},
 	{"pause", func(s *simulation, target *node, duration time.Duration) { s.pauseProcess(target.process, duration) }},
+	{"slow CPU", (*simulation).slowCPU},
 	{"crash", func(s *simulation, target *node, duration time.Duration) { s.restartNode(target, duration) }},
 	{"quick restart", func(s *simulation, target *node, _ time.Duration) { s.restartNode(target, time.Millisecond) }},
 	{"drain", (*simulation).drainNode},
@@ -99,9 +100,8 @@ var faultKinds = []faultKind{
 	{"wrong source", (*simulation).injectWrongSource},
 	{"suspend", (*simulation).suspendNode},
 	{"CPU pressure", func(s *simulation, target *node, duration time.Duration) {
-		p := target.process
-		p.callEngine(localSource, func() { p.engine.SetCPUPressure(0, true) })
-		s.schedule(duration, func() { p.callEngine(localSource, func() { p.engine.SetCPUPressure(0, false) }) })
+		target.schedulingDelay = 10 * time.Millisecond
+		s.schedule(duration, func() { target.schedulingDelay = 0 })
 	}},
 	{"overload", func(s *simulation, _ *node, _ time.Duration) {
 		if s.drawChance(0.1) {

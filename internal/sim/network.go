@@ -67,6 +67,8 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	}
 	from, to := p.node, s.getNode(peer)
 	from.sentMessageCount++
+	from.sentBytes += len(payload)
+	p.chargeBytes(len(payload))
 	to.receivedMessageCount++
 	s.addToFingerprint(payload)
 	if channel != transport.LeaseChannel && len(payload) > 0 {
@@ -98,6 +100,7 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 				if channel == transport.LeaseChannel {
 					s.recordLeaseMessage(p, receiver, payload, s.now-sentAt)
 				}
+				receiver.chargeBytes(len(payload))
 				receiver.engine.Receive(from.id, channel, payload)
 			})
 		} else if receiver != nil {

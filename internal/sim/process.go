@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/callqueue"
 	"leasekv/internal/clock"
 	"leasekv/internal/replica"
 	"leasekv/internal/topology"
+	"leasekv/internal/transport"
 )
 
 // wallEpoch is the Unix time, in nanoseconds, at which every run starts.
@@ -22,6 +24,9 @@ type node struct {
 	process     *process // Nil while the node is down.
 	disk        disk
 	policyFault policyFault
+	cpuCosts    cpuCosts
+	// schedulingDelay is only reported to the engine.
+	schedulingDelay time.Duration
 	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.
 	backups, formerHosts []archivedDisk
 
@@ -35,6 +40,7 @@ type node struct {
 	hasLostData, isRecovering              bool
 	isRetired                              bool // It never starts again.
 	sentMessageCount, receivedMessageCount int
+	sentBytes                              int
 }
 
 // process is one run of an engine. It implements replica.Host, clock.Source and transport.Network.
@@ -61,6 +67,7 @@ type process struct {
 	deferred   []deferredCall
 	pathState
 	clockPauseState
+	cpuState
 }
 
 type task struct {
@@ -199,9 +206,17 @@ func (p *process) runWhenResumed(source int, call func()) {
 
 // callEngine does what the driver of a real node does, and then checks the node's local reads.
 func (p *process) callEngine(source int, call func()) {
+	priority := callqueue.ClientPriority
+	if source != localSource {
+		priority = callqueue.GetChannelPriority(transport.Channel((source - 1) % int(transport.ChannelCount)))
+	}
+	p.postCall(source, priority, call)
+}
+
+func (p *process) postCall(source int, priority callqueue.Priority, call func()) {
 	if p.isPaused {
-		p.runWhenResumed(source, func() { p.callEngine(source, call) })
-	} else if p.isRunning() {
+		p.runWhenResumed(source, func() { p.postCall(source, priority, call) })
+	} else if p.isRunning() && !p.queueCall(priority, call) {
 		call()
 		p.simulation.probeReads(p)
 		p.advanceEngine()
@@ -222,9 +237,9 @@ func (p *process) setTimer(delay time.Duration) {
 	p.wakeAt = wakeAt
 	s.schedule(wakeAt-s.now, func() {
 		if p.wakeAt == wakeAt {
-			p.runWhenResumed(localSource, func() {
+			p.postCall(localSource, callqueue.LeasePriority, func() {
 				p.wakeAt = 0
-				p.advanceEngine()
+				p.recordLoad()
 			})
 		}
 	})
@@ -282,7 +297,7 @@ func (p *process) runTask(queue replica.Queue, work, done func()) {
 			s.canPreempt = queue == replica.ReadQueue
 			work()
 			s.canPreempt = false
-			s.schedule(s.drawDuration(0, s.diskLatency/2), func() { p.callEngine(localSource, done) })
+			s.schedule(s.drawDuration(0, s.diskLatency/2), func() { p.postCall(localSource, queue.GetPriority(), done) })
 		})
 	})
 }

@@ -57,6 +57,9 @@ func TestSteadyState(t *testing.T) {
 	}
 }
 
+// slowMachine saturates a voter of world8 at about 3,000 writes of 2 KiB a second.
+var slowMachine = cpuCosts{perCall: 100 * time.Microsecond, perKiB: 30 * time.Microsecond}
+
 func TestSingleWritesSurviveBulkLoad(t *testing.T) {
 	t.Parallel()
 	network, err := wan.LoadTopology("world8")
@@ -64,8 +67,8 @@ func TestSingleWritesSurviveBulkLoad(t *testing.T) {
 	result := runScript(1, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
 		run := startTimingRun(s, 5*time.Millisecond)
 		run.runFor(5 * run.leasePeriod)
-		for _, p := range s.listProcesses() {
-			p.engine.SetCPUPressure(1, true) // The leaders' rates cannot grow.
+		for _, n := range s.nodes {
+			n.cpuCosts = slowMachine
 		}
 		measured := &episode{}
 		run.current = measured

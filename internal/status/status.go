@@ -37,8 +37,12 @@ type Protocol struct {
 	// IsReady is set when the node holds a lease on, and knows the leader of, each of its ranges.
 	IsReady    bool `json:"is_ready"`
 	IsDraining bool `json:"is_draining"`
-	// IsCongested is set while the node is short of CPU, disk or network, which makes the leaders pace writes.
+	// IsCongested is set while work queues for the node's CPUs, disk or network, which makes the leaders pace writes.
 	IsCongested bool `json:"is_congested"`
+	// QueueingLevel is the recent wait for a CPU or the engine, as a multiple of the wait that counts as congestion.
+	QueueingLevel float64 `json:"queueing_level"`
+	// Utilization is the share of its CPUs that the process uses, or of the time that the engine runs, if that is higher.
+	Utilization float64 `json:"utilization"`
 	// WriteRateLimit is the rate at which a leader now proposes writes of 2 KiB, per second. It follows demand.
 	WriteRateLimit float64 `json:"write_rate_limit"`
 

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"leasekv/internal/timer"
+)
+
+// wakeResolution is the difference within which reads share a wake-up. Those that wait for one visibility time
+// differ only by the error of their clock readings.
+const wakeResolution = 50 * time.Microsecond
+
+// readDelayer repeats reads that wait only for the clock. They are the slowest few percent of a healthy node's reads,
+// so a wait for the engine would set the p99.
+type readDelayer struct {
+	mutex sync.Mutex
+	last  *readBatch // Nil once it has started.
+}
+
+type readBatch struct {
+	wakeAt time.Duration
+	reads  []func()
+}
+
+// delayRead calls read on another goroutine, at least delay after now.
+func (r *readDelayer) delayRead(now, delay time.Duration, read func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if wakeAt := now + delay; r.last == nil || wakeAt > r.last.wakeAt || wakeAt < r.last.wakeAt-2*wakeResolution {
+		r.last = &readBatch{wakeAt: wakeAt + wakeResolution}
+		go r.runBatch(r.last, delay+wakeResolution)
+	}
+	r.last.reads = append(r.last.reads, read)
+}
+
+func (r *readDelayer) runBatch(batch *readBatch, delay time.Duration) {
+	timer.Sleep(delay)
+	r.mutex.Lock()
+	if r.last == batch {
+		r.last = nil
+	}
+	r.mutex.Unlock()
+	for _, read := range batch.reads {
+		read()
+	}
+}

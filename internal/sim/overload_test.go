@@ -1,0 +1,197 @@
+//go:build long
+
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+	"leasekv/internal/status"
+	"leasekv/internal/storage"
+	"leasekv/internal/wan"
+)
+
+// runOnTopology calls script once every node serves.
+func runOnTopology(t *testing.T, name string, script func(*simulation)) {
+	t.Helper()
+	network, err := wan.LoadTopology(name)
+	require.NoError(t, err)
+	result := runScript(1, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
+		s.isHistoryIgnored = true
+		s.waitUntilServing()
+		script(s)
+	})
+	require.Nil(t, result.Violation)
+}
+
+// openLoad sends one command at a fixed rate, and counts its outcomes.
+type openLoad struct {
+	rate int
+	loadCounts
+}
+
+type loadCounts struct {
+	successCount, failureCount int
+	maxLatency                 time.Duration
+}
+
+// startOpenLoad sends a SET of valueSize bytes, or a GET if that is zero, to each of origins in turn. Both use 256 keys.
+func startOpenLoad(s *simulation, origins []*node, rate, valueSize int) *openLoad {
+	load, value := &openLoad{rate: rate}, make([]byte, valueSize)
+	var sendCommand func()
+	sendCommand = func() {
+		s.schedule(time.Second/time.Duration(load.rate), sendCommand)
+		key := fmt.Appendf(nil, "open-%d", s.random.IntN(256))
+		request, err := command.Parse(2, chooseValue(valueSize == 0, [][]byte{[]byte("GET"), key}, [][]byte{[]byte("SET"), key, value}))
+		s.requireNoError(err)
+		p, sentAt := drawElement(s.random, origins...).process, s.now
+		recordReply := func(reply []byte, _ bool) {
+			*chooseValue(bytes.HasPrefix(reply, []byte("-")), &load.failureCount, &load.successCount)++
+			load.maxLatency = max(load.maxLatency, s.now-sentAt)
+		}
+		if s.probeBuffer = s.probeBuffer[:0]; request.IsReadOnly && !p.isPaused {
+			if _, isLocal := p.engine.ReadLocal(request.Slot, request.Keys, make([]storage.Record, 1), &s.probeBuffer); isLocal {
+				recordReply(nil, true)
+				return
+			}
+		}
+		p.callEngine(localSource, func() { p.engine.Submit(request, recordReply) })
+	}
+	sendCommand()
+	return load
+}
+
+// measureLoads resets the counts of loads, and runs for duration.
+func measureLoads(s *simulation, duration time.Duration, loads ...*openLoad) {
+	for _, load := range loads {
+		load.loadCounts = loadCounts{}
+	}
+	s.runFor(duration)
+}
+
+func sumCounter(s *simulation, getCounter func(status.Counters) uint64) (total uint64) {
+	for _, p := range s.listProcesses() {
+		total += getCounter(p.engine.GetStatus().Counters)
+	}
+	return total
+}
+
+func countElections(s *simulation) uint64 {
+	return sumCounter(s, func(c status.Counters) uint64 { return c.ElectionCount })
+}
+
+func TestPausedHolderCatchesUpUnderLoad(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		holders := s.nodes[s.voterSiteCount:]
+		for _, n := range holders {
+			n.cpuCosts = cpuCosts{perCall: 100 * time.Microsecond, perKiB: 150 * time.Microsecond}
+		}
+		writes, reads := startOpenLoad(s, s.nodes[:s.voterSiteCount], 1000, 2048), startOpenLoad(s, holders, 9000, 0)
+		s.runFor(8 * time.Second)
+		for _, n := range holders {
+			duplicateCount := n.process.engine.GetStatus().DuplicateEntryCount
+			s.pauseProcess(n.process, 2*time.Second)
+			for range 100 {
+				s.runFor(70 * time.Millisecond)
+				for _, peer := range n.process.engine.GetStatus().Peers[:s.voterSiteCount] {
+					require.True(t, peer.IsLive, "node %d blames %s for its own pause", n.id, peer.Name)
+				}
+			}
+			require.Zero(t, writes.failureCount)
+			measureLoads(s, time.Second, reads)
+			require.Zero(t, reads.failureCount)
+			require.Less(t, reads.maxLatency, 50*time.Millisecond)
+			require.Equal(t, duplicateCount, n.process.engine.GetStatus().DuplicateEntryCount, "node %d has changed its feed source", n.id)
+		}
+	})
+}
+
+func TestFeedWindowFollowsPath(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		const valueSize = 256 << 10
+		farthest := slices.MaxFunc(s.nodes[s.voterSiteCount:], func(a, b *node) int { return int(getNearestVoterLatency(s, a) - getNearestVoterLatency(s, b)) })
+		startOpenLoad(s, s.nodes[:s.voterSiteCount], 60_000_000/valueSize, valueSize)
+		s.runFor(5 * time.Second)
+		applied := func(n *node) float64 { return float64(n.process.engine.GetStatus().AppliedEntryCount) }
+		before := applied(farthest)
+		s.runFor(time.Second)
+		require.Greater(t, (applied(farthest)-before)*valueSize, 55e6)
+		require.Zero(t, farthest.process.engine.GetStatus().FeedLagMs)
+	})
+}
+
+func getNearestVoterLatency(s *simulation, holder *node) time.Duration {
+	latency := time.Hour
+	for _, voter := range s.nodes[:s.voterSiteCount] {
+		latency = min(latency, s.getLink(voter, holder).latency)
+	}
+	return latency
+}
+
+func TestOnlyExcessWritesAreShed(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			n.cpuCosts = slowMachine
+		}
+		writes, reads := startOpenLoad(s, s.nodes, 2000, 2048), startOpenLoad(s, s.nodes, 1000, 0)
+		s.runFor(8 * time.Second)
+		require.Zero(t, writes.failureCount)
+		electionCount := countElections(s)
+		writes.rate = 8000
+		measureLoads(s, 8*time.Second, writes, reads)
+		t.Logf("in overload: writes %+v, reads %+v", writes.loadCounts, reads.loadCounts)
+		require.Greater(t, writes.successCount, 8*2400)
+		require.Positive(t, writes.failureCount)
+		require.Zero(t, reads.failureCount)
+		require.Equal(t, electionCount, countElections(s))
+		writes.rate = 2000
+		s.runFor(5 * time.Second)
+		measureLoads(s, time.Second, writes)
+		require.Zero(t, writes.failureCount)
+	})
+}
+
+func TestTenfoldBurstIsAccepted(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			n.cpuCosts = cpuCosts{perCall: 20 * time.Microsecond, perKiB: 4 * time.Microsecond}
+		}
+		writes := startOpenLoad(s, s.nodes, 600, 2048)
+		s.runFor(8 * time.Second)
+		writes.rate *= 10
+		measureLoads(s, 4*time.Second, writes)
+		require.Zero(t, writes.failureCount)
+		require.Less(t, writes.maxLatency, 1500*time.Millisecond)
+	})
+}
+
+func TestFeedIsSpreadOverVoters(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world40", func(s *simulation) {
+		startOpenLoad(s, s.nodes, 50, 32<<10)
+		s.runFor(25 * time.Second)
+		getDuplicateCount := func(c status.Counters) uint64 { return c.DuplicateEntryCount }
+		duplicateCount := sumCounter(s, getDuplicateCount)
+		for _, n := range s.nodes {
+			n.sentBytes = 0
+		}
+		s.runFor(8 * time.Second)
+		var total, highest int
+		for _, n := range s.nodes[:s.voterSiteCount] {
+			t.Log(n.sentBytes)
+			total, highest = total+n.sentBytes, max(highest, n.sentBytes)
+		}
+		require.LessOrEqual(t, float64(highest*s.voterSiteCount)/float64(total), 1.3)
+		require.Equal(t, duplicateCount, sumCounter(s, getDuplicateCount), "sources still change")
+	})
+}
