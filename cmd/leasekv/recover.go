@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -18,19 +19,17 @@ import (
 	"leasekv/internal/topology"
 )
 
-const (
-	// maxRecoveryRounds bounds how often recover plans again for ranges that are neither blocked nor serving.
-	maxRecoveryRounds = 5
-	// readinessTimeout is how long recover waits for nodes that gain no lease, after every range serves.
-	readinessTimeout = 10 * time.Second
-)
+// readinessTimeout is how long recover waits for nodes that gain no lease, after every range serves.
+const readinessTimeout = 10 * time.Second
 
 type recoverCommand struct {
-	ConfigPath      string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. With --accept-data-loss, a newer membership is written to it."`
-	AcceptsDataLoss bool          `name:"accept-data-loss" help:"Resume the blocked ranges from their best copies. Without it, nothing changes."`
-	Destroyed       []string      `placeholder:"NODE|SITE" help:"Remove these nodes, which will never run again. One that still runs can give stale answers."`
-	IsJSON          bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
-	Timeout         time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
+	ConfigPath       string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. If ranges may be resumed, a newer membership is written to it."`
+	AcceptsDataLoss  bool          `name:"accept-data-loss" xor:"mode" help:"Resume the blocked ranges from their best copies. Without it or --if-lossless, nothing changes."`
+	RequiresLossless bool          `name:"if-lossless" xor:"mode,keep,destroyed" help:"Resume the blocked ranges only if a majority of their voters has a log and no copy has more."`
+	Kept             []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
+	Destroyed        []string      `xor:"destroyed" placeholder:"NODE|SITE" help:"Remove these nodes, which will never run again. Refused while any node hears from one."`
+	IsJSON           bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
+	Timeout          time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
 }
 
 // recoveryRun is one execution of recoverCommand.
@@ -39,6 +38,7 @@ type recoveryRun struct {
 	client       *admin.RecoveryClient
 	textOutput   io.Writer
 	names        nodeNames
+	keptNodes    []topology.NodeID
 	report       recoveryReport
 	lastProgress disaster.Progress
 }
@@ -73,7 +73,18 @@ func (c *recoverCommand) Run(ctx context.Context, output io.Writer) error {
 	return err
 }
 
-// prepareCluster selects the configuration of the recovery, and with --accept-data-loss stores it everywhere.
+func (c *recoverCommand) getMode() disaster.Mode {
+	switch {
+	case c.AcceptsDataLoss:
+		return disaster.AcceptDataLoss
+	case c.RequiresLossless:
+		return disaster.ResumeIfLossless
+	default:
+		return disaster.ReportOnly
+	}
+}
+
+// prepareCluster selects the configuration of the recovery, and stores it everywhere if ranges may be resumed.
 func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	err := r.client.FetchNewestCluster()
 	if err != nil {
@@ -82,8 +93,20 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	for _, node := range slices.Concat(configuration.Cluster.Nodes, r.client.Cluster.Nodes) {
 		r.names[node.ID] = node.Name
 	}
+	for _, name := range r.Kept {
+		nodes := findNodes(r.client.Cluster, name)
+		if len(nodes) == 0 {
+			return fmt.Errorf("--keep names %q, which is neither a node nor a site", name)
+		}
+		r.keptNodes = append(r.keptNodes, nodes...)
+	}
+	for _, id := range r.keptNodes {
+		if err := r.client.Errors[id]; err != nil {
+			return fmt.Errorf("--keep includes a node that does not answer: %w", err)
+		}
+	}
 	err = r.removeDestroyedNodes(configuration.Cluster)
-	if err != nil || !r.AcceptsDataLoss {
+	if err != nil || r.getMode() == disaster.ReportOnly {
 		return err
 	}
 	err = r.client.DistributeCluster()
@@ -113,12 +136,27 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	if len(destroyed) == 0 {
 		return nil
 	}
+	if err := checkPeersAreSilent(r.client.CollectStatuses(), r.names.listNames(destroyed)); err != nil {
+		return err
+	}
 	next, err := cluster.RemoveDestroyedNodes(destroyed, slices.Collect(maps.Keys(r.client.Errors)))
 	if err != nil {
 		return fmt.Errorf("--destroyed: %w", err)
 	}
 	r.client.Cluster = next.StampAfter(cluster, time.Now())
 	fmt.Fprintf(r.textOutput, "Without %s, the voter sites are %s.\n", formatShortList(r.names.listNames(destroyed)), formatShortList(listVoterSites(next)))
+	return nil
+}
+
+// checkPeersAreSilent fails if any node hears from one of destroyedNames, whose admin port may merely be unreachable.
+func checkPeersAreSilent(statuses map[topology.NodeID]admin.Status, destroyedNames []string) error {
+	for _, id := range slices.Sorted(maps.Keys(statuses)) {
+		for _, peer := range statuses[id].Peers {
+			if peer.IsLive && slices.Contains(destroyedNames, peer.Name) {
+				return fmt.Errorf("--destroyed includes node %s, from which node %s still receives messages; stop it permanently, or do not name it", peer.Name, statuses[id].Name)
+			}
+		}
+	}
 	return nil
 }
 
@@ -137,46 +175,29 @@ func (r *recoveryRun) printProgress(progress disaster.Progress) {
 	}
 }
 
+func (r *recoveryRun) buildReport(plans []disaster.Plan) recoveryReport {
+	return buildRecoveryReport(r.client.Cluster, r.names, plans, slices.Collect(maps.Keys(r.client.Errors)))
+}
+
 func (r *recoveryRun) recoverRanges(leasePeriod time.Duration) error {
-	cluster := r.client.Cluster
-	coordinator := &disaster.Coordinator{Nodes: r.client, Cluster: cluster, LeasePeriod: leasePeriod, ReportProgress: r.printProgress}
-	var resumed []disaster.Plan
-	for round := 1; ; round++ {
-		plans, pendingCount, err := coordinator.PlanRecovery()
-		if err == nil && r.AcceptsDataLoss && len(plans) > 0 {
-			var final []disaster.Plan
-			final, err = coordinator.StopVoters(plans)
-			if final != nil {
-				plans = final
-			}
-		}
-		r.report = buildRecoveryReport(cluster, r.names, slices.Concat(resumed, plans), slices.Collect(maps.Keys(r.client.Errors)))
-		r.report.PendingRangeCount, r.report.ResumedRangeCount = pendingCount, len(resumed)
-		if !errors.Is(err, disaster.ErrNoData) && r.client.Context.Err() == nil && (round == 1 || len(plans) > 0) {
-			fmt.Fprint(r.textOutput, r.report.formatText())
-		}
-		if err == nil && len(plans) > 0 {
-			if !r.AcceptsDataLoss {
-				return fmt.Errorf("%d of %d ranges are blocked, and nothing was changed; start every node that still has its disk, "+
-					"or resume the ranges with --accept-data-loss", len(plans), cluster.RangeCount)
-			}
-			err = coordinator.ResumeRanges(plans)
-		}
-		if err != nil {
-			return r.explainError(err)
-		}
-		resumed = append(resumed, plans...)
-		r.report.ResumedRangeCount = len(resumed)
-		if pendingCount == 0 {
-			break
-		} else if round == maxRecoveryRounds {
-			return suggestRerun(fmt.Errorf("%d of %d ranges are not blocked but do not serve yet, which leasekv status follows", pendingCount, cluster.RangeCount))
-		}
+	coordinator := &disaster.Coordinator{
+		Nodes: r.client, Cluster: r.client.Cluster, LeasePeriod: leasePeriod, Mode: r.getMode(), KeptNodes: r.keptNodes, DrawNonce: rand.Uint64,
+		ReportProgress: r.printProgress,
+		ReportPlans: func(plans []disaster.Plan) {
+			report := r.buildReport(plans)
+			fmt.Fprint(r.textOutput, report.formatText())
+		},
 	}
-	if r.AcceptsDataLoss {
+	result, err := coordinator.Run()
+	r.report = r.buildReport(slices.Concat(result.Resumed, result.Blocked))
+	r.report.PendingRangeCount, r.report.ResumedRangeCount = result.PendingCount, len(result.Resumed)
+	if err != nil {
+		return r.explainError(err)
+	}
+	if r.getMode() != disaster.ReportOnly {
 		r.waitUntilReady(leasePeriod / 2)
 	}
-	fmt.Fprintf(r.textOutput, "All %d ranges serve; this command resumed %d.\n", cluster.RangeCount, len(resumed))
+	fmt.Fprintf(r.textOutput, "All %d ranges serve; this command resumed %d.\n", r.report.RangeCount, len(result.Resumed))
 	return nil
 }
 
@@ -185,10 +206,20 @@ func suggestRerun(err error) error {
 }
 
 func (r *recoveryRun) explainError(err error) error {
-	_, isMissing := errors.AsType[*disaster.MissingNodesError](err)
+	blocked := fmt.Sprintf("%d of %d ranges are blocked", r.report.BlockedRangeCount-r.report.ResumedRangeCount, r.report.RangeCount)
 	switch {
-	case isMissing:
-		return errors.New("no range was resumed: " + r.report.describeMissingNodes())
+	case errors.Is(err, disaster.ErrBlocked):
+		flag := "--accept-data-loss"
+		if r.report.LosslessRangeCount == r.report.BlockedRangeCount && len(r.Destroyed) == 0 {
+			flag = "--if-lossless"
+		}
+		return fmt.Errorf("%s, and nothing was changed; start every node that still has its disk, or resume the ranges with %s", blocked, flag)
+	case errors.Is(err, disaster.ErrMissingNodes), errors.Is(err, disaster.ErrConflict), errors.Is(err, disaster.ErrPartitioned):
+		return fmt.Errorf("%s: %s", blocked, r.report.describeRefusal())
+	case errors.Is(err, disaster.ErrDataLoss):
+		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)
+	case errors.Is(err, disaster.ErrOldRelease):
+		return fmt.Errorf("%s, and %w; restart every node with this release, and run the command again", blocked, err)
 	case errors.Is(err, disaster.ErrNoData) && len(r.report.UnreachableNodes) > 0:
 		return fmt.Errorf("%w; start %s, or if the cluster is new, run leasekv bootstrap", err, formatShortList(r.report.UnreachableNodes))
 	case errors.Is(err, disaster.ErrNoData):
@@ -198,12 +229,12 @@ func (r *recoveryRun) explainError(err error) error {
 	}
 }
 
-// waitUntilReady returns when the nodes that answer are ready and each range has all its voters, or after
-// readinessTimeout without progress.
+// waitUntilReady returns when the nodes that answer are ready, or after readinessTimeout without progress.
 func (r *recoveryRun) waitUntilReady(interval time.Duration) {
 	lowestCount, deadline := -1, time.Time{}
+	reachable := slices.DeleteFunc(slices.Clone(r.client.Cluster.Nodes), func(node topology.Node) bool { return r.client.Errors[node.ID] != nil })
 	for {
-		nodes := admin.QueryNodes(r.client.Context, r.client.Cluster.Nodes, r.client.Connector, r.Timeout)
+		nodes := admin.QueryNodes(r.client.Context, reachable, r.client.Connector, r.Timeout)
 		nodes = slices.DeleteFunc(nodes, func(node admin.NodeReport) bool { return node.Status == nil })
 		progress, remainingCount := disaster.Progress{Step: "lease the copies at all nodes"}, 0
 		r.report.UnreadyNodes = nil
@@ -212,9 +243,6 @@ func (r *recoveryRun) waitUntilReady(interval time.Duration) {
 			progress.DoneCount += state.LeasedRangeCount
 			progress.RangeCount += state.RangeCount
 			remainingCount += state.RangeCount - state.LeasedRangeCount + state.LeaderlessRangeCount + state.RecoveringRangeCount
-			if len(nodes) == len(r.client.Cluster.Nodes) { // A range cannot add a voter that is down.
-				remainingCount += state.MovingRangeCount
-			}
 			if node.Problem != "" {
 				r.report.UnreadyNodes = append(r.report.UnreadyNodes, node.Name)
 			}

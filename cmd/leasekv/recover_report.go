@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/disaster"
 	"leasekv/internal/topology"
 )
@@ -33,7 +34,9 @@ type recoveryReport struct {
 	DroppedEntryCount uint64 `json:"dropped_entry_count"`
 
 	UnreachableNodes []string        `json:"unreachable_nodes,omitempty"`
-	MissingNodes     []string        `json:"missing_nodes,omitempty"` // See disaster.Plan.MissingNodes.
+	MissingNodes     []string        `json:"missing_nodes,omitempty"`     // See disaster.Plan.MissingNodes.
+	PartitionedNodes []string        `json:"partitioned_nodes,omitempty"` // See disaster.Plan.IsPartitioned.
+	Conflicts        []*blockedGroup `json:"conflicts,omitempty"`         // See disaster.Plan.Conflict.
 	UnreadyNodes     []string        `json:"unready_nodes,omitempty"`
 	Causes           []*blockedGroup `json:"causes,omitempty"`
 	Nodes            []*copySummary  `json:"nodes,omitempty"`
@@ -70,15 +73,15 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []dis
 		ConfigVersion: cluster.Version, VoterSites: listVoterSites(cluster), RangeCount: cluster.RangeCount, BlockedRangeCount: len(plans),
 		UnreachableNodes: names.listNames(unreachable), Nodes: summarizeCopies(names, plans), Ranges: plans,
 	}
-	groups := map[string]*blockedGroup{}
-	var missing []topology.NodeID
+	var missing, partitioned []topology.NodeID
 	for _, plan := range plans {
-		cause := plan.Blockage.Describe(names.getName(plan.Blockage.Node))
-		if groups[cause] == nil {
-			groups[cause] = &blockedGroup{Cause: cause}
-			r.Causes = append(r.Causes, groups[cause])
+		r.Causes, missing = addToGroup(r.Causes, plan.Blockage.Describe(names.getName(plan.Blockage.Node)), plan.Range), append(missing, plan.MissingNodes...)
+		if len(plan.Conflict) > 0 {
+			r.Conflicts = addToGroup(r.Conflicts, describeConflict(names, plan.Conflict), plan.Range)
 		}
-		groups[cause].Ranges, missing = append(groups[cause].Ranges, plan.Range), append(missing, plan.MissingNodes...)
+		if plan.IsPartitioned {
+			partitioned = append(partitioned, plan.Best.Node)
+		}
 		switch {
 		case plan.IsLossless:
 			r.LosslessRangeCount++
@@ -91,9 +94,26 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []dis
 			r.UncertainRangeCount++
 		}
 	}
-	r.MissingNodes = names.listNames(missing)
+	r.MissingNodes, r.PartitionedNodes = names.listNames(missing), names.listNames(partitioned)
 	slices.SortStableFunc(r.Causes, func(left, right *blockedGroup) int { return len(right.Ranges) - len(left.Ranges) })
 	return r
+}
+
+func addToGroup(groups []*blockedGroup, cause string, rangeID topology.RangeID) []*blockedGroup {
+	index := slices.IndexFunc(groups, func(group *blockedGroup) bool { return group.Cause == cause })
+	if index < 0 {
+		return append(groups, &blockedGroup{cause, []topology.RangeID{rangeID}})
+	}
+	groups[index].Ranges = append(groups[index].Ranges, rangeID)
+	return groups
+}
+
+func describeConflict(names nodeNames, branches []disaster.Branch) string {
+	descriptions := make([]string, len(branches))
+	for index, branch := range branches {
+		descriptions[index] = fmt.Sprintf("a history of epoch %d at %s", lineage.GetEpoch(branch.Committed.Term), formatShortList(names.listNames(branch.Nodes)))
+	}
+	return strings.Join(descriptions, "; ")
 }
 
 // summarizeCopies returns the sources of the most ranges first.
@@ -136,11 +156,14 @@ func (r *recoveryReport) formatText() string {
 			fmt.Fprintf(&text, "  %d %s\n", count, fmt.Sprintf(format, arguments...))
 		}
 	}
-	fmt.Fprintf(&text, "\n%d of %d ranges cannot recover by themselves:\n", r.BlockedRangeCount, r.RangeCount)
-	for _, group := range r.Causes[:min(len(r.Causes), maxListLength)] {
-		printCount(len(group.Ranges), "ranges (%s): %s.", formatRanges(group.Ranges), group.Cause)
+	printGroups := func(groups []*blockedGroup) {
+		for _, group := range groups[:min(len(groups), maxListLength)] {
+			printCount(len(group.Ranges), "ranges (%s): %s.", formatRanges(group.Ranges), group.Cause)
+		}
+		printCount(len(groups)-maxListLength, "more groups of ranges; --json lists them.")
 	}
-	printCount(len(r.Causes)-maxListLength, "more causes; --json lists them.")
+	fmt.Fprintf(&text, "\n%d of %d ranges cannot recover by themselves:\n", r.BlockedRangeCount, r.RangeCount)
+	printGroups(r.Causes)
 	rows := [][]any{{"COPIES AT", "MOST ADVANCED", "OLDER", "EMPTY", "CHOSEN AS BEST"}}
 	for _, node := range r.Nodes[:min(len(r.Nodes), maxCopyRowCount)] {
 		rows = append(rows, []any{node.Name, node.CurrentCount, node.OlderCount, node.EmptyCount, node.SourceCount})
@@ -152,15 +175,27 @@ func (r *recoveryReport) formatText() string {
 	printCount(r.UncertainRangeCount, "ranges keep every write that a node that answers has, and lose any that reached none of those nodes.")
 	printCount(r.TruncatedRangeCount, "ranges lose at least %d log entries, each of which may be an acknowledged write.", r.DroppedEntryCount)
 	printCount(r.EmptyRangeCount, "ranges lose ALL their keys: no node that answers has a copy.")
-	if len(r.MissingNodes) > 0 {
-		fmt.Fprintf(&text, "The ranges cannot be resumed yet: %s.\n", r.describeMissingNodes())
+	if refusal := r.describeRefusal(); refusal != "" {
+		fmt.Fprintf(&text, "The ranges cannot be resumed yet: %s.\n", refusal)
 	}
+	printGroups(r.Conflicts)
 	return text.String() + "\n"
 }
 
-func (r *recoveryReport) describeMissingNodes() string {
-	return fmt.Sprintf("too few of their voters or copies answer; start %s, with empty disks if necessary, "+
-		"or name those that will never run again with --destroyed", formatShortList(r.MissingNodes))
+// describeRefusal returns the empty string if --accept-data-loss would resume the ranges.
+func (r *recoveryReport) describeRefusal() string {
+	switch {
+	case len(r.MissingNodes) > 0:
+		return fmt.Sprintf("too few of their voters or copies answer; start %s, with empty disks if necessary, "+
+			"or name those that will never run again with --destroyed", formatShortList(r.MissingNodes))
+	case len(r.Conflicts) > 0:
+		return "their copies have conflicting histories, and the voters do not decide between them; name a node of the right one with --keep"
+	case len(r.PartitionedNodes) > 0:
+		return fmt.Sprintf("the best copies are at nodes that reach no majority of the voters; reconnect %s, "+
+			"or stop those nodes to give up the writes that only they have", formatShortList(r.PartitionedNodes))
+	default:
+		return ""
+	}
 }
 
 // formatRanges joins consecutive IDs, as in "0-3, 7".

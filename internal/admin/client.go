@@ -25,6 +25,8 @@ const (
 	pollInterval        = 20 * time.Millisecond
 	maxPollInterval     = 250 * time.Millisecond
 	maxParallelRequests = 64
+	// maxResponseBytes has room for the copies of topology.SlotCount ranges with their lineages.
+	maxResponseBytes = 32 << 20
 )
 
 // userVariable names the environment variable that selects the user of NewClusterClient.
@@ -113,7 +115,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 		return nil, err
 	}
 	defer response.Close()
-	content, err := io.ReadAll(io.LimitReader(response, maxBodyBytes))
+	content, err := io.ReadAll(io.LimitReader(response, maxResponseBytes))
 	if err != nil {
 		return nil, fmt.Errorf("%s %s%s: %w", method, c.address, path, err)
 	}
@@ -152,7 +154,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body any
 		return response.Body, nil
 	}
 	defer response.Body.Close()
-	content, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes)) // The status code is the error even without its text.
+	content, _ := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes)) // The status code is the error even without its text.
 	return nil, fmt.Errorf("%s %s: %w", method, request.URL, &ResponseError{StatusCode: response.StatusCode, Message: string(bytes.TrimSpace(content))})
 }
 

@@ -12,7 +12,7 @@ import (
 	"leasekv/internal/wan"
 )
 
-// maxBodyBytes bounds request and response bodies.
+// maxBodyBytes bounds request bodies.
 const maxBodyBytes = 4 << 20
 
 // ErrNoEmulation is what Node.SetFaults returns on a node that runs without WAN emulation.

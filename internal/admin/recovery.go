@@ -20,7 +20,7 @@ const (
 	ResumptionsPath = "/recovery/resumptions"
 )
 
-// EncodedCopies is a list of copies in gob encoding. As JSON, that of topology.SlotCount ranges would exceed maxBodyBytes.
+// EncodedCopies is a list of copies in gob encoding. It is a fraction of the size of JSON.
 type EncodedCopies []byte
 
 // EncodeCopies returns the reply of CopiesPath and FencesPath.
@@ -40,6 +40,22 @@ type RecoveryClient struct {
 	Timeout time.Duration
 	// Errors has the failure of each node in the last request to all of them.
 	Errors map[topology.NodeID]error
+}
+
+// getTimeout is shorter for a node whose last request timed out, so that it does not delay every step by Timeout.
+func (c *RecoveryClient) getTimeout(id topology.NodeID) time.Duration {
+	if errors.Is(c.Errors[id], context.DeadlineExceeded) {
+		return c.Timeout / 5
+	}
+	return c.Timeout
+}
+
+// CollectStatuses returns the status of each node that answers.
+func (c *RecoveryClient) CollectStatuses() map[topology.NodeID]Status {
+	return callAllNodes(c, func(node *topology.Node) (state Status, err error) {
+		err = c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodGet, "/status", nil, &state)
+		return state, err
+	})
 }
 
 // callAllNodes returns the results of the nodes for which call succeeds.
@@ -73,7 +89,7 @@ func (c *RecoveryClient) FetchNewestCluster() error {
 		queried := c.Cluster
 		clusters := callAllNodes(c, func(node *topology.Node) (*topology.Cluster, error) {
 			cluster := new(topology.Cluster)
-			return cluster, c.Connector.CallNode(c.Context, node, c.Timeout, http.MethodGet, ClusterPath, nil, cluster)
+			return cluster, c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodGet, ClusterPath, nil, cluster)
 		})
 		if len(clusters) == 0 {
 			return fmt.Errorf("none of the %d nodes answers: %w", len(queried.Nodes), c.Errors[queried.Nodes[0].ID])
@@ -93,7 +109,7 @@ func (c *RecoveryClient) FetchNewestCluster() error {
 // DistributeCluster makes Cluster durable at every node that answers. It fails if one of them refuses, or none answers.
 func (c *RecoveryClient) DistributeCluster() error {
 	stored := callAllNodes(c, func(node *topology.Node) (struct{}, error) {
-		return struct{}{}, c.Connector.CallNode(c.Context, node, c.Timeout, http.MethodPut, ClusterPath, c.Cluster, nil)
+		return struct{}{}, c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodPut, ClusterPath, c.Cluster, nil)
 	})
 	for _, node := range c.Cluster.Nodes {
 		if err := c.Errors[node.ID]; err != nil && (len(stored) == 0 || c.IsRunning(node.ID)) {
@@ -106,7 +122,7 @@ func (c *RecoveryClient) DistributeCluster() error {
 func (c *RecoveryClient) collectCopies(method, path string, request any) map[topology.NodeID][]disaster.Copy {
 	return callAllNodes(c, func(node *topology.Node) (copies []disaster.Copy, err error) {
 		var encoded EncodedCopies
-		err = c.Connector.CallNode(c.Context, node, c.Timeout, method, path, request, &encoded)
+		err = c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), method, path, request, &encoded)
 		if err == nil {
 			err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&copies)
 		}
@@ -130,7 +146,7 @@ func (c *RecoveryClient) ResumeRanges(id topology.NodeID, resumptions []disaster
 	if node == nil {
 		return fmt.Errorf("no node that answers can resume range %d", resumptions[0].Range)
 	}
-	err := c.Connector.CallNode(c.Context, node, c.Timeout, http.MethodPost, ResumptionsPath, resumptions, nil)
+	err := c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodPost, ResumptionsPath, resumptions, nil)
 	if err != nil {
 		return fmt.Errorf("node %s: %w", node.Name, err)
 	}
@@ -145,3 +161,6 @@ func (c *RecoveryClient) Sleep(duration time.Duration) error {
 	}
 	return context.Cause(c.Context)
 }
+
+// ReadClock implements disaster.Nodes.
+func (c *RecoveryClient) ReadClock() time.Time { return time.Now() }

@@ -22,16 +22,55 @@ type Nodes interface {
 	ResumeRanges(node topology.NodeID, resumptions []Resumption) error
 	// Sleep returns after duration, or earlier with the cause of an interruption.
 	Sleep(duration time.Duration) error
+	// ReadClock returns the current time, of which only differences are used.
+	ReadClock() time.Time
 }
 
+// Mode says which blocked ranges a Coordinator may resume.
+type Mode uint8
+
+const (
+	// ReportOnly changes nothing.
+	ReportOnly Mode = iota
+	// ResumeIfLossless changes nothing unless every plan is lossless.
+	ResumeIfLossless
+	// AcceptDataLoss resumes each range from its best copy.
+	AcceptDataLoss
+)
+
+const (
+	// maxRoundCount bounds how often Run plans the ranges that do not serve.
+	maxRoundCount = 5
+	// maxStopAttempts bounds the wait for a voter's keys, in lease periods.
+	maxStopAttempts = 5
+)
+
 // Coordinator runs one disaster recovery. If it fails or is interrupted at any step, another run completes the job.
+// Several may run at once.
 type Coordinator struct {
 	Nodes Nodes
 	// Cluster is the newest configuration, without the nodes that the operator has declared destroyed.
 	Cluster     *topology.Cluster
 	LeasePeriod time.Duration
+	Mode        Mode
+	// KeptNodes have the history to resume where histories conflict. The first that has one of them decides.
+	KeptNodes []topology.NodeID
+	// ResumesEmptyCluster suppresses ErrNoData.
+	ResumesEmptyCluster bool
+	// DrawNonce returns a random number.
+	DrawNonce func() uint64
 	// ReportProgress is called at each poll of a step.
 	ReportProgress func(Progress)
+	// ReportPlans is called in each round with the final plans, before they are carried out or refused.
+	ReportPlans func([]Plan)
+}
+
+// Result describes the ranges that did not serve at the start of a run.
+type Result struct {
+	// Resumed has the plans that were carried out, and Blocked those of the last round that were not.
+	Resumed, Blocked []Plan
+	// PendingCount counts the ranges that are not blocked and do not serve.
+	PendingCount int
 }
 
 // Progress says how many ranges have completed a step.
@@ -41,23 +80,74 @@ type Progress struct {
 	RangeCount int    `json:"range_count"`
 }
 
-// ErrNoData means that no node that answers has a copy of any range.
-var ErrNoData = errors.New("no node that answers has any data")
+var (
+	// ErrNoData means that no node that answers has a copy of any range.
+	ErrNoData = errors.New("no node that answers has any data")
+	// ErrBlocked means that there is a plan, in the mode ReportOnly.
+	ErrBlocked = errors.New("some ranges are blocked")
+	// ErrMissingNodes means that a plan has MissingNodes.
+	ErrMissingNodes = errors.New("too few voters or copies answer")
+	// ErrConflict means that a plan has a Conflict.
+	ErrConflict = errors.New("the copies have conflicting histories")
+	// ErrPartitioned means that a plan has IsPartitioned.
+	ErrPartitioned = errors.New("the best copy reaches no majority of the voters")
+	// ErrDataLoss means that a plan is not lossless, in the mode ResumeIfLossless.
+	ErrDataLoss = errors.New("acknowledged writes may be missing")
+	// ErrOldRelease means that a node runs a release that begins epochs in another way.
+	ErrOldRelease = errors.New("a node runs an older release")
+)
 
-// MissingNodesError means that a range cannot be resumed safely without some nodes that do not answer.
-type MissingNodesError struct {
-	Range topology.RangeID
-	Nodes []topology.NodeID
+// Run fails unless every range serves at its end.
+func (c *Coordinator) Run() (result Result, err error) {
+	for range maxRoundCount {
+		result.Blocked, result.PendingCount, err = c.planRecovery()
+		if err != nil {
+			return result, err
+		}
+		if err = c.checkPlans(result.Blocked); err == nil && len(result.Blocked) > 0 {
+			err = c.stopVoters(result.Blocked)
+		}
+		c.ReportPlans(result.Blocked)
+		if err == nil && len(result.Blocked) > 0 {
+			err = c.resumeRanges(&result)
+		}
+		if err != nil || len(result.Blocked)+result.PendingCount == 0 {
+			return result, err
+		}
+	}
+	return result, fmt.Errorf("%d of %d ranges do not serve yet, which leasekv status follows", len(result.Blocked)+result.PendingCount, c.Cluster.RangeCount)
 }
 
-func (e *MissingNodesError) Error() string {
-	return fmt.Sprintf("range %d needs an answer from some of the nodes with the IDs %v", e.Range, e.Nodes)
+// checkPlans returns nil if all plans may be carried out.
+func (c *Coordinator) checkPlans(plans []Plan) error {
+	for _, plan := range plans {
+		switch {
+		case slices.ContainsFunc(plan.Copies, func(next Copy) bool { return next.ConfigurationRank == 0 }):
+			return ErrOldRelease
+		case c.Mode == ReportOnly:
+			return ErrBlocked
+		case slices.ContainsFunc(plan.Copies, func(next Copy) bool { return next.ConfigurationRank > c.Cluster.GetID().Rank }):
+			return fmt.Errorf("the membership has changed since version %d", c.Cluster.Version)
+		case len(plan.MissingNodes) > 0:
+			return ErrMissingNodes
+		case c.Mode == ResumeIfLossless && !plan.IsLossless:
+			return ErrDataLoss
+		case len(plan.Conflict) > 0:
+			return ErrConflict
+		case plan.IsPartitioned:
+			return ErrPartitioned
+		}
+		if err := plan.Validate(c.Cluster.RangeCount); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Coordinator) buildSurveys(copies map[topology.NodeID][]Copy) []survey {
 	surveys, isAnswered := make([]survey, c.Cluster.RangeCount), map[topology.NodeID]bool{}
 	for index := range surveys {
-		surveys[index] = survey{cluster: c.Cluster, rangeID: topology.RangeID(index), isAnswered: isAnswered}
+		surveys[index] = survey{cluster: c.Cluster, rangeID: topology.RangeID(index), isAnswered: isAnswered, kept: c.KeptNodes}
 	}
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
 		isAnswered[id] = true
@@ -72,18 +162,17 @@ func (c *Coordinator) buildSurveys(copies map[topology.NodeID][]Copy) []survey {
 
 // pollUntilDone calls countDone with new surveys until it returns rangeCount, or has not grown for timeout.
 func (c *Coordinator) pollUntilDone(step string, rangeCount int, timeout time.Duration, countDone func([]survey) int) (doneCount int, _ error) {
-	interval := c.LeasePeriod / 2
-	highestCount := -1
-	for remaining := timeout; ; remaining -= interval {
+	highestCount, deadline := -1, time.Time{}
+	for {
 		doneCount = countDone(c.buildSurveys(c.Nodes.ListCopies()))
 		c.ReportProgress(Progress{step, doneCount, rangeCount})
 		if doneCount > highestCount {
-			highestCount, remaining = doneCount, timeout
+			highestCount, deadline = doneCount, c.Nodes.ReadClock().Add(timeout)
 		}
-		if doneCount == rangeCount || remaining <= 0 {
+		if doneCount == rangeCount || !c.Nodes.ReadClock().Before(deadline) {
 			return doneCount, nil
 		}
-		if err := c.Nodes.Sleep(interval); err != nil {
+		if err := c.Nodes.Sleep(c.LeasePeriod / 4); err != nil {
 			return doneCount, err
 		}
 	}
@@ -97,9 +186,9 @@ func (s *survey) hasData() bool {
 	return slices.ContainsFunc(s.copies, func(next Copy) bool { return next.Resumable.Index != 0 })
 }
 
-// PlanRecovery changes nothing. It gives the ranges a few lease periods to recover by themselves, and returns a plan for
+// planRecovery changes nothing. It gives the ranges a few lease periods to recover by themselves, and returns a plan for
 // each that is still blocked. pendingCount counts the others that do not serve yet.
-func (c *Coordinator) PlanRecovery() (plans []Plan, pendingCount int, _ error) {
+func (c *Coordinator) planRecovery() (plans []Plan, pendingCount int, _ error) {
 	var hasData bool
 	servingCount, err := c.pollUntilDone("wait for automatic recovery", c.Cluster.RangeCount, 3*c.LeasePeriod, func(surveys []survey) (servingCount int) {
 		plans, hasData = nil, false
@@ -115,47 +204,45 @@ func (c *Coordinator) PlanRecovery() (plans []Plan, pendingCount int, _ error) {
 		}
 		return servingCount
 	})
-	if err == nil && !hasData {
+	if err == nil && !hasData && !c.ResumesEmptyCluster {
 		err = ErrNoData
 	}
 	return plans, c.Cluster.RangeCount - servingCount - len(plans), err
 }
 
-// StopVoters fences the planned ranges at every node that answers, and returns the plans again, from those nodes. No entry
-// is committed after that, so each best copy is final, once a voter whose log is ahead of its keys has fetched those.
-func (c *Coordinator) StopVoters(plans []Plan) ([]Plan, error) {
-	if err := findMissingNodes(plans); err != nil {
-		return nil, err
-	}
-	fences := make([]Fence, len(plans))
+// stopVoters is the first phase. It fences the ranges at every node that answers, and replaces each plan by one from those
+// answers. No entry is committed after that, so each best copy is final, once a voter whose log is ahead of its keys has fetched those.
+func (c *Coordinator) stopVoters(plans []Plan) error {
+	fences, nonce := make([]Fence, len(plans)), c.DrawNonce()
 	for index, plan := range plans {
-		if plan.Epoch > lineage.MaxEpoch {
-			return nil, fmt.Errorf("range %d has used all %d epochs", plan.Range, lineage.MaxEpoch)
-		}
+		plan.Nonce = nonce
 		fences[index] = plan.Fence
 	}
-	plans = slices.Clone(plans)
 	for attempt := 0; ; attempt++ {
 		surveys, completeCount := c.buildSurveys(c.Nodes.StopVoters(fences)), 0
 		for index, plan := range plans {
 			plans[index] = surveys[plan.Range].buildPlan(plan.Blockage)
-			plans[index].Fence = plan.Fence
-			if plans[index].DroppedEntryCount == 0 {
+			plans[index].Fence = fences[index]
+			if !plans[index].isAwaitingKeys() {
 				completeCount++
 			}
 		}
 		c.ReportProgress(Progress{"stop the voters", completeCount, len(plans)})
-		if err := findMissingNodes(plans); err != nil || completeCount == len(plans) || attempt == maxStopAttempts {
-			return plans, err
+		if err := c.checkPlans(plans); err == nil && completeCount == len(plans) || attempt == maxStopAttempts {
+			return err
 		}
 		if err := c.Nodes.Sleep(c.LeasePeriod); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
 
-// ResumeRanges carries out the plans of StopVoters, and waits until each range serves.
-func (c *Coordinator) ResumeRanges(plans []Plan) error {
+// resumeRanges is the second phase. It begins the epochs whose fences a majority has accepted, and moves the plan of each range that
+// then serves from result.Blocked to result.Resumed.
+func (c *Coordinator) resumeRanges(result *Result) error {
+	plans := slices.DeleteFunc(slices.Clone(result.Blocked), func(plan Plan) bool {
+		return 2*len(plan.listAcceptors()) <= len(plan.Voters) || plan.isPreempted(plan.Copies)
+	})
 	resumptions := map[topology.NodeID][]Resumption{}
 	for _, plan := range plans {
 		resumptions[plan.Best.Node] = append(resumptions[plan.Best.Node], plan.buildResumption())
@@ -166,31 +253,25 @@ func (c *Coordinator) ResumeRanges(plans []Plan) error {
 		}
 	}
 	var pending Plan
-	servingCount, err := c.pollUntilDone("resume", len(plans), 30*c.LeasePeriod, func(surveys []survey) (servingCount int) {
+	isResumed := map[topology.RangeID]bool{}
+	doneCount, err := c.pollUntilDone("resume", len(plans), 30*c.LeasePeriod, func(surveys []survey) (doneCount int) {
 		for _, plan := range plans {
-			if surveys[plan.Range].isServing(plan.Epoch) {
-				servingCount++
+			s := surveys[plan.Range]
+			if !isResumed[plan.Range] && s.isServing(plan.Epoch) {
+				isResumed[plan.Range], result.Resumed = true, append(result.Resumed, plan)
+			}
+			if isResumed[plan.Range] || plan.isPreempted(s.copies) {
+				doneCount++
 			} else {
 				pending = plan
 			}
 		}
-		return servingCount
+		return doneCount
 	})
-	if err == nil && servingCount < len(plans) {
+	result.Blocked = slices.DeleteFunc(result.Blocked, func(plan Plan) bool { return isResumed[plan.Range] })
+	if err == nil && doneCount < len(plans) {
 		err = fmt.Errorf("%d of %d ranges do not serve yet; range %d resumes at the node with the ID %d, which must reach a majority of the voters",
-			len(plans)-servingCount, len(plans), pending.Range, pending.Best.Node)
+			len(plans)-doneCount, len(plans), pending.Range, pending.Best.Node)
 	}
 	return err
-}
-
-// maxStopAttempts bounds the wait for a voter's keys, in lease periods.
-const maxStopAttempts = 5
-
-func findMissingNodes(plans []Plan) error {
-	for _, plan := range plans {
-		if len(plan.MissingNodes) > 0 {
-			return &MissingNodesError{plan.Range, plan.MissingNodes}
-		}
-	}
-	return nil
 }

@@ -1,12 +1,10 @@
 package disaster
 
 import (
-	"cmp"
 	"slices"
 
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
-	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
@@ -29,6 +27,10 @@ type Plan struct {
 	IsLossless bool `json:"is_lossless"`
 	// MissingNodes must answer, or be declared destroyed, before the range can be resumed.
 	MissingNodes []topology.NodeID `json:"missing_nodes,omitempty"`
+	// Conflict has the histories among which the operator must choose before the range can be resumed.
+	Conflict []Branch `json:"conflict,omitempty"`
+	// IsPartitioned is set if Best cannot reach the voters, and has entries that the nodes that can reach them lack.
+	IsPartitioned bool `json:"is_partitioned,omitempty"`
 }
 
 // survey is the state of one range at the nodes that answered.
@@ -37,6 +39,14 @@ type survey struct {
 	rangeID    topology.RangeID
 	copies     []Copy
 	isAnswered map[topology.NodeID]bool
+	kept       []topology.NodeID // See Coordinator.KeptNodes.
+}
+
+// omitCopies returns the survey without the copies that isOmitted accepts.
+func (s *survey) omitCopies(isOmitted func(Copy) bool) *survey {
+	rest := *s
+	rest.copies = slices.DeleteFunc(slices.Clone(s.copies), isOmitted)
+	return &rest
 }
 
 func (s *survey) getEpochs() (begun, fenced lineage.Epoch) {
@@ -73,6 +83,14 @@ func (s *survey) listSilentNodes(nodes []topology.NodeID) []topology.NodeID {
 
 // findBlockage returns the zero Blockage if the range serves, or may still recover by itself.
 func (s *survey) findBlockage() (blockage recovery.Blockage) {
+	if index := slices.IndexFunc(s.copies, func(next Copy) bool { return next.IsServing && !next.IsCutOff }); index >= 0 {
+		// A range that serves is stopped only for a voter that could take part in it.
+		serving := s.copies[index]
+		voters := slices.Concat(slices.Concat(serving.VoterSets...), s.cluster.GetVoters(s.rangeID))
+		s = s.omitCopies(func(next Copy) bool {
+			return next.IsCutOff || next.Ancestry.DivergesFrom(serving.Ancestry) || !slices.Contains(voters, next.Node)
+		})
+	}
 	begun, fenced := s.getEpochs()
 	isRunning := func(next Copy) bool { return next.State == recovery.Running && next.Epoch == begun }
 	newest, voters := s.findNewest(), s.cluster.GetVoters(s.rangeID)
@@ -97,7 +115,7 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 	silent := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return s.isAnswered[id] })
 	switch {
 	case blockage.Cause != recovery.NotBlocked:
-	case fenced > begun:
+	case slices.ContainsFunc(s.copies, func(next Copy) bool { return next.MinEpoch > next.Epoch }):
 		blockage.Cause = recovery.StoppedByOperator
 	case 2*(len(voters)-len(silent)-s.countVoters(voters, func(next Copy) bool { return next.State != recovery.Lost })) > len(voters):
 		blockage.Cause = recovery.DisksLost // A voter with an empty disk reports no role, or even no copy, unless it is configured.
@@ -107,72 +125,32 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 	return blockage
 }
 
-// chooseBest returns the copy with the highest log among those that continue the history that served last. Neither a
-// higher epoch nor more entries would identify that history: an earlier recovery, or a rollback, may have missed it.
-func (s *survey) chooseBest() Copy {
-	var latest Copy
-	for _, next := range s.copies {
-		if next.Resumable.Index != 0 && cmp.Or(cmp.Compare(next.ChangedAt, latest.ChangedAt), compareLengths(next.Committed, latest.Committed)) > 0 {
-			latest = next
-		}
-	}
-	var best []Copy
-	for _, next := range s.copies {
-		switch {
-		case !canPrecede(latest.Committed, next.Resumable) || next.Resumable.Index != 0 && !canPrecede(next.Committed, latest.Committed):
-		case len(best) == 0 || best[0].Resumable.IsBefore(next.Resumable):
-			best = []Copy{next}
-		case best[0].Resumable == next.Resumable:
-			best = append(best, next)
-		}
-	}
-	if len(best) == 0 {
-		return Copy{}
-	}
-	best = preferCopies(best, func(next Copy) bool { return !next.IsCutOff })
-	best = preferCopies(best, func(next Copy) bool { return slices.Contains(s.cluster.GetVoters(s.rangeID), next.Node) })
-	return best[int(s.rangeID)%len(best)] // Equal copies share the ranges.
-}
-
-// preferCopies returns the preferred copies, or all if there is none.
-func preferCopies(copies []Copy, isPreferred func(Copy) bool) []Copy {
-	if !slices.ContainsFunc(copies, isPreferred) {
-		return copies
-	}
-	return slices.DeleteFunc(copies, func(next Copy) bool { return !isPreferred(next) })
-}
-
-// canPrecede reports whether one history can have first, and second at or after it.
-func canPrecede(first, second storage.Position) bool {
-	return first.Term <= second.Term && first.Index <= second.Index
-}
-
-func compareLengths(first, second storage.Position) int {
-	return cmp.Or(cmp.Compare(lineage.GetEpoch(first.Term), lineage.GetEpoch(second.Term)), cmp.Compare(first.Index, second.Index))
-}
-
 // countDroppedEntries returns a lower bound of the entries that best lacks, other than those that its epoch has given up.
-func (s *survey) countDroppedEntries(best storage.Position) (count uint64) {
+func (s *survey) countDroppedEntries(best History) (count uint64) {
+	last := best.Resumable
 	for _, next := range s.copies {
 		switch epoch := lineage.GetEpoch(next.Known.Term); {
-		case epoch > lineage.GetEpoch(best.Term):
+		case epoch > best.getEpoch():
 			count = max(count, 1) // The indexes of two epochs are not comparable.
-		case epoch == lineage.GetEpoch(best.Term) && !canPrecede(next.Known, best):
-			count = max(count, max(next.Known.Index, best.Index+1)-best.Index)
+		// As in Raft, the uncommitted entries of a lower log were never acknowledged.
+		case last.IsBefore(next.Known), epoch == best.getEpoch() && !best.ContainsPosition(next.Committed):
+			count = max(count, max(next.Known.Index, last.Index+1)-last.Index)
 		}
 	}
 	return count
 }
 
-// listMissingNodes returns the silent nodes that could still serve as the old voters, that the new epoch needs for a
-// majority, or that may have the only copy.
+// listMissingNodes returns the silent nodes that leave no majority of a voter set that could serve, that may have the only copy,
+// or whose history the operator keeps.
 func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
-	configured := s.cluster.GetVoters(s.rangeID)
-	if silent := s.listSilentNodes(configured); 2*len(silent) >= len(configured) {
-		missing = silent
+	voterSets := append(slices.Concat(s.findNewest().VoterSets, best.VoterSets), s.cluster.GetVoters(s.rangeID))
+	for _, next := range s.copies {
+		if next.MinEpoch > best.getEpoch() {
+			voterSets = append(voterSets, next.FenceVoterSets...)
+		}
 	}
-	for _, voters := range slices.Concat(s.findNewest().VoterSets, best.VoterSets) {
-		if silent := s.listSilentNodes(voters); 2*len(silent) > len(voters) {
+	for _, voters := range voterSets {
+		if silent := s.listSilentNodes(voters); 2*len(silent) >= len(voters) {
 			missing = append(missing, silent...)
 		}
 	}
@@ -181,28 +159,80 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 			missing = append(missing, s.listSilentNodes(s.cluster.GetHolders(site.Name, s.rangeID))...)
 		}
 	}
+	missing = append(missing, s.listSilentNodes(s.kept)...)
 	slices.Sort(missing)
 	return slices.Compact(missing)
 }
 
+// hasAllAcknowledgedWrites reports whether a majority of the voters has a log, and no copy has more than those logs.
+func (s *survey) hasAllAcknowledgedWrites() bool {
+	newest := s.findNewest()
+	hasLog := func(next Copy) bool { return next.State != recovery.Lost }
+	return len(newest.VoterSets) > 0 &&
+		slices.ContainsFunc(s.copies, func(next Copy) bool { return hasLog(next) && !next.Known.IsBefore(newest.findLastEntry(newest.Known)) }) &&
+		!slices.ContainsFunc(newest.VoterSets, func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, hasLog) <= len(voters) })
+}
+
 func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
-	best, newest := s.chooseBest(), s.findNewest()
-	begun, fenced := s.getEpochs()
-	plan := Plan{Fence: Fence{s.rangeID, max(begun, fenced) + 1}, Blockage: blockage, Copies: s.copies, Best: best, MissingNodes: s.listMissingNodes(best)}
-	plan.DroppedEntryCount = s.countDroppedEntries(best.Resumable)
-	plan.IsLossless = best.Resumable.Index != 0 && plan.DroppedEntryCount == 0 &&
-		blockage.Cause != recovery.HolderAhead && blockage.Cause != recovery.HistoryConflict
-	for _, voters := range newest.VoterSets {
-		reliableCount := s.countVoters(voters, func(next Copy) bool { return next.State != recovery.Lost })
-		plan.IsLossless = plan.IsLossless && 2*reliableCount >= len(voters)
+	plan := s.chooseSource(blockage)
+	if connected := s.omitCopies(func(next Copy) bool { return next.IsCutOff }); plan.Best.IsCutOff && len(connected.copies) > 0 && plan.Conflict == nil {
+		best, other := plan.Best, connected.chooseSource(blockage)
+		if other.Best.ContainsPosition(best.findLastEntry(best.Resumable)) || other.IsLossless && other.Best.ContainsPosition(best.findLastEntry(best.Committed)) {
+			plan = other
+		} else {
+			plan.IsPartitioned = true
+		}
 	}
+	begun, fenced := s.getEpochs()
+	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
+	plan.Copies, plan.MissingNodes = s.copies, s.listMissingNodes(plan.Best)
 	return plan
 }
 
-func (p *Plan) buildResumption() Resumption {
-	order := Resumption{Fence: p.Fence, From: p.Best.Resumable, MinIndex: indexMargin}
+// chooseSource returns the part of a plan that says which entries are kept.
+func (s *survey) chooseSource(blockage recovery.Blockage) Plan {
+	plan, branches := Plan{Blockage: blockage}, s.chooseBranch()
+	if len(branches) == 0 {
+		return plan
+	}
+	if len(branches) > 1 {
+		plan.Conflict = branches
+	}
+	plan.Best = s.chooseBest(branches[0])
+	plan.DroppedEntryCount = s.countDroppedEntries(plan.Best.History)
+	plan.IsLossless = plan.Best.Resumable.Index != 0 && plan.DroppedEntryCount == 0 && plan.Conflict == nil && s.hasAllAcknowledgedWrites() &&
+		blockage.Cause != recovery.HolderAhead && blockage.Cause != recovery.HistoryConflict
+	return plan
+}
+
+// isAwaitingKeys reports whether a node has a higher log than Best, without the keys before it.
+func (p *Plan) isAwaitingKeys() bool {
+	return slices.ContainsFunc(p.Copies, func(next Copy) bool {
+		return p.Best.Resumable.IsBefore(next.Known) && next.Resumable.IsBefore(next.Known)
+	})
+}
+
+// listAcceptors returns the voters of the new epoch that have accepted the fence.
+func (p *Plan) listAcceptors() (acceptors []topology.NodeID) {
 	for _, next := range p.Copies {
-		order.MinIndex, order.ChangedAt = max(order.MinIndex, next.Known.Index+indexMargin), max(order.ChangedAt, next.ChangedAt)
+		if next.AcceptedBallot == p.GetBallot() && slices.Contains(p.Voters, next.Node) {
+			acceptors = append(acceptors, next.Node)
+		}
+	}
+	return acceptors
+}
+
+// isPreempted reports whether, by copies, the epoch will never serve: another run has fenced it, or Best will not begin it.
+func (p *Plan) isPreempted(copies []Copy) bool {
+	return slices.ContainsFunc(copies, func(next Copy) bool {
+		return max(next.Epoch, next.MinEpoch) > p.Epoch || next.Node == p.Best.Node && next.Epoch < p.Epoch && next.AcceptedBallot != p.GetBallot()
+	})
+}
+
+func (p *Plan) buildResumption() Resumption {
+	order := Resumption{Range: p.Range, Ballot: p.GetBallot(), From: p.Best.Resumable, Acceptors: p.listAcceptors()}
+	for _, next := range p.Copies {
+		order.MinIndex, order.Generation = max(order.MinIndex, next.Known.Index+indexMargin), max(order.Generation, next.Generation+1)
 	}
 	return order
 }

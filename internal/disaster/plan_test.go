@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -32,7 +31,7 @@ func newSurvey(t *testing.T, copies ...Copy) survey {
 func newCopy(node topology.NodeID, state recovery.State, term, committedIndex, lastIndex uint64) Copy {
 	last := storage.Position{Term: term, Index: lastIndex}
 	return Copy{
-		Node: node, State: state, Committed: storage.Position{Term: term, Index: committedIndex}, Resumable: last, Known: last,
+		Node: node, State: state, History: History{Committed: storage.Position{Term: term, Index: committedIndex}, Resumable: last}, Known: last,
 		VoterSets: [][]topology.NodeID{{1, 2, 3}},
 	}
 }
@@ -58,30 +57,6 @@ func TestPlan(t *testing.T) {
 	}
 }
 
-func TestHistoryThatServedLastIsResumed(t *testing.T) {
-	firstTerm := lineage.Epoch(1).GetFirstTerm()
-	for name, test := range map[string]struct{ term, index, droppedCount uint64 }{
-		"longer":       {firstTerm + 1, 90, 82},
-		"higher term":  {firstTerm + 9, 90, 82},
-		"higher epoch": {lineage.Epoch(2).GetFirstTerm() + 1, indexMargin, 1},
-	} {
-		s := newSurvey(t, newCopy(1, recovery.Intact, firstTerm+2, 8, 8), newCopy(2, recovery.Intact, test.term, test.index, test.index))
-		s.copies[0].ChangedAt, s.copies[1].ChangedAt = 2000, 1000
-		plan := s.buildPlan(s.findBlockage())
-		require.EqualValues(t, 1, plan.Best.Node, name)
-		require.Equal(t, test.droppedCount, plan.DroppedEntryCount, name)
-		require.EqualValues(t, 2000, plan.buildResumption().ChangedAt, name)
-	}
-}
-
-func TestCutOffCopyIsChosenOnlyIfAhead(t *testing.T) {
-	s := newSurvey(t, newCopy(1, recovery.Intact, 2, 5, 5), newCopy(4, recovery.Lost, 2, 5, 5))
-	s.copies[0].IsCutOff = true
-	require.EqualValues(t, 4, s.chooseBest().Node)
-	s.copies[0].Resumable.Index++
-	require.EqualValues(t, 1, s.chooseBest().Node)
-}
-
 func TestVoterThatReportsNoCopyCountsAsLost(t *testing.T) {
 	s := newSurvey(t, newCopy(4, recovery.Lost, 2, 5, 5))
 	s.isAnswered[1], s.isAnswered[2] = true, true
@@ -101,7 +76,34 @@ func TestRunningMajorityNeedsNoPlanUnlessFenced(t *testing.T) {
 func TestEqualCopiesShareTheRanges(t *testing.T) {
 	s, counts := newSurvey(t, newCopy(4, recovery.Lost, 2, 5, 5), newCopy(5, recovery.Lost, 2, 5, 5)), map[topology.NodeID]int{}
 	for s.rangeID = range topology.RangeID(64) {
-		counts[s.chooseBest().Node]++
+		counts[s.buildPlan(recovery.Blockage{}).Best.Node]++
 	}
 	require.Equal(t, map[topology.NodeID]int{4: 32, 5: 32}, counts)
+}
+
+func TestPartitionedCopyIsNoSource(t *testing.T) {
+	for name, test := range map[string]struct {
+		committedIndex, lastIndex uint64
+		otherState                recovery.State
+		isPartitioned             bool
+	}{
+		"equal copy":                            {5, 5, recovery.Lost, false},
+		"entries that no majority had":          {5, 9, recovery.Unproven, false},
+		"entries that a lost disk may have had": {5, 9, recovery.Lost, true},
+		"committed entries":                     {9, 9, recovery.Unproven, true},
+	} {
+		s := newSurvey(t, newCopy(1, recovery.Intact, 2, test.committedIndex, test.lastIndex), newCopy(2, recovery.Unproven, 2, 5, 5), newCopy(3, test.otherState, 2, 5, 5))
+		s.copies[0].IsCutOff = true
+		plan := s.buildPlan(recovery.Blockage{})
+		require.Equal(t, test.isPartitioned, plan.IsPartitioned, name)
+		require.Equal(t, test.isPartitioned, plan.Best.Node == 1, name)
+	}
+}
+
+func TestPartitionedVoterStopsNoRangeThatServes(t *testing.T) {
+	s := newSurvey(t, newCopy(1, recovery.Running, 2, 5, 5), newCopy(2, recovery.Running, 2, 5, 5), newCopy(3, recovery.Intact, 2, 5, 5))
+	s.copies[0].IsServing, s.copies[2].MinEpoch = true, 1
+	require.Equal(t, recovery.StoppedByOperator, s.findBlockage().Cause)
+	s.copies[2].IsCutOff = true
+	require.Zero(t, s.findBlockage())
 }

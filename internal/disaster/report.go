@@ -3,26 +3,47 @@
 package disaster
 
 import (
+	"fmt"
+
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
-	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
+// History is the part of a node's log from which an epoch can begin. It is zero if the node lacks the keys.
+type History struct {
+	// Committed is the last position that the node knows to be committed, and Resumable the end of its Raft log after that.
+	Committed storage.Position `json:"committed,omitzero"`
+	Resumable storage.Position `json:"resumable,omitzero"`
+	Lineage   lineage.Lineage  `json:"-"` // Up to Resumable.
+	Ancestry  lineage.Ancestry `json:"-"`
+}
+
+// ContainsPosition also accepts a position that is older than the lineage.
+func (h History) ContainsPosition(position storage.Position) bool {
+	relation := h.Lineage.LocatePosition(position, h.Resumable)
+	return relation == lineage.Contained || relation == lineage.Unknown
+}
+
 // Copy is what one node has of one range.
 type Copy struct {
 	Range topology.RangeID `json:"range"`
 	Node  topology.NodeID  `json:"node"`
+	// ConfigurationRank is zero in the report of a node of wire version 6.
+	ConfigurationRank uint64 `json:"-"`
 	// Epoch is the highest that the node has seen begin, and MinEpoch the lowest in which it may be a voter.
 	Epoch    lineage.Epoch `json:"epoch,omitempty"`
 	MinEpoch lineage.Epoch `json:"min_epoch,omitempty"`
-	// Committed is the end of the committed history whose keys the node has, or zero.
-	Committed storage.Position `json:"committed,omitzero"`
-	// ChangedAt is that of the membership at Committed.
-	ChangedAt rangelog.Timestamp `json:"changed_at,omitempty"`
-	// Resumable is Committed, extended by the node's Raft log. It is zero if no epoch can begin from this copy.
-	Resumable storage.Position `json:"resumable,omitzero"`
+	// AcceptedBallot is that of the fence of MinEpoch, if the running process has accepted it and is no voter in that epoch yet.
+	AcceptedBallot lineage.Ballot `json:"-"`
+	// FenceVoterSets has the voters of each epoch whose fence the node has accepted, and whose copy it lacks.
+	FenceVoterSets [][]topology.NodeID `json:"-"`
+	// Generation is the highest that the node knows of any voter, or would propose by its clock.
+	Generation recovery.Generation `json:"-"`
+	History
 	// Known is the highest position that the node has had in any log, with or without the keys before it.
 	Known storage.Position `json:"known,omitzero"`
 	// VoterSets are the sets of which a majority could commit an entry after Known.
@@ -38,19 +59,50 @@ type Copy struct {
 	IsServing bool `json:"is_serving,omitempty"`
 }
 
-// Fence tells a node to be no voter of Range in any epoch below Epoch.
+// Fence tells a node to be no voter of Range in any epoch below Epoch, which will begin with Voters.
 type Fence struct {
-	Range topology.RangeID `json:"range"`
-	Epoch lineage.Epoch    `json:"epoch"`
+	Range  topology.RangeID  `json:"range"`
+	Epoch  lineage.Epoch     `json:"epoch"`
+	Nonce  uint64            `json:"nonce,omitempty"`
+	Voters []topology.NodeID `json:"voters"`
 }
 
-// Resumption tells a node to begin the epoch of Fence from its own copy.
+// GetBallot returns the identity of the epoch.
+func (f Fence) GetBallot() lineage.Ballot { return lineage.NewBallot(f.Epoch, f.Nonce) }
+
+// Validate checks a fence that a node has received.
+func (f Fence) Validate(rangeCount int) error {
+	if f.Epoch > lineage.MaxEpoch {
+		return fmt.Errorf("range %d has used all %d epochs", f.Range, lineage.MaxEpoch)
+	}
+	return validateVoters(f.Range, rangeCount, f.Voters)
+}
+
+func validateVoters(rangeID topology.RangeID, rangeCount int, voters []topology.NodeID) error {
+	if int(rangeID) >= rangeCount || len(voters) == 0 || len(voters) > field.MaxVoterCount || !field.HasDistinctNodeIDs(voters) {
+		return fmt.Errorf("got range %d with the voters %v, expected a range below %d with 1 to %d voters; run leasekv recover from the nodes' release",
+			rangeID, voters, rangeCount, field.MaxVoterCount)
+	}
+	return nil
+}
+
+// Resumption tells a node to begin, from its own copy, the epoch of the fence with Ballot.
 type Resumption struct {
-	Fence
-	// From is the Copy.Resumable that the node reported. The node declines if it has less by now.
+	Range  topology.RangeID `json:"range"`
+	Ballot lineage.Ballot   `json:"ballot"`
+	// From is the History.Resumable that the node reported. The node declines if it no longer has that position.
 	From storage.Position `json:"from"`
 	// MinIndex is the lowest index at which the epoch may begin.
 	MinIndex uint64 `json:"min_index"`
-	// ChangedAt is the highest of any copy. That of the epoch exceeds it.
-	ChangedAt rangelog.Timestamp `json:"changed_at"`
+	// Acceptors are the voters that have accepted the fence, and Generation is the one that they take.
+	Acceptors  []topology.NodeID   `json:"acceptors"`
+	Generation recovery.Generation `json:"generation"`
+}
+
+// Validate checks a resumption that a node has received.
+func (r Resumption) Validate(rangeCount int) error {
+	if r.MinIndex > consensus.MaxLogIndex {
+		return fmt.Errorf("min_index of range %d is %d, expected at most %d", r.Range, r.MinIndex, uint64(consensus.MaxLogIndex))
+	}
+	return validateVoters(r.Range, rangeCount, r.Acceptors)
 }

@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -33,7 +35,7 @@ func TestRecoveryOfARebootedMajorityWithoutSomeNodes(t *testing.T) {
 				}
 			}
 			c.requireBlocked(test.cause)
-			require.Contains(t, c.runTool("recover", "--accept-data-loss"), "8 ranges lose no acknowledged write")
+			require.Contains(t, c.runTool("recover", "--if-lossless"), "8 ranges lose no acknowledged write")
 			c.requireRecovered("stolen")
 			c.writeCards("sydney-0", "replaced")
 			c.applyToNodes(c.StartNode, test.missingNodes...)
@@ -72,13 +74,16 @@ func TestRecoveryIsRepeatedAfterAnInterruption(t *testing.T) {
 	waitForStatusText(t, c.Cluster, "voter singapore-0 does not answer")
 	configuration, err := config.Load(c.GetConfigPath())
 	require.NoError(t, err)
+	client := c.newRecoveryClient()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	client.Context = ctx
 	coordinator := disaster.Coordinator{
-		Nodes: c.newRecoveryClient(), Cluster: configuration.Cluster, LeasePeriod: configuration.LeasePeriod, ReportProgress: func(disaster.Progress) {},
+		Nodes: client, Cluster: configuration.Cluster, LeasePeriod: configuration.LeasePeriod, Mode: disaster.AcceptDataLoss, DrawNonce: rand.Uint64,
+		ReportProgress: func(disaster.Progress) {}, ReportPlans: func([]disaster.Plan) { interrupt() },
 	}
-	plans, _, err := coordinator.PlanRecovery()
-	require.NoError(t, err)
-	_, err = coordinator.StopVoters(plans)
-	require.NoError(t, err)
+	_, err = coordinator.Run()
+	require.ErrorIs(t, err, context.Canceled)
 
 	// Without durable fences, the ranges would recover automatically once all voters run.
 	c.applyToNodes(c.KillNode, world8Voters...)
@@ -116,7 +121,7 @@ func TestRecoveryWithoutDestroyedVoters(t *testing.T) {
 		})
 		output, err := c.buildCommand("recover", "--accept-data-loss").CombinedOutput()
 		require.Error(t, err)
-		require.Contains(t, string(output), "no range was resumed")
+		require.Contains(t, string(output), "too few of their voters or copies answer")
 		require.Zero(t, c.getHighestEpoch())
 		waitForStatusText(t, c.Cluster, "ashburn-0.*: unreachable")
 		c.runTool("recover", "--accept-data-loss", "--destroyed=ashburn-0,san-jose-0,sao-paulo-0")

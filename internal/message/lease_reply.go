@@ -85,15 +85,18 @@ type Cover struct {
 	Base         uint64
 	Epoch        lineage.Epoch
 	IsVouchedFor bool
+	Ballot       lineage.Ballot // Of Epoch, or zero if it is unknown.
 }
 
 // AppendTo implements Record.
 func (m Cover) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, CoverKind, rangeID, m.Base, uint64(m.Epoch), wire.EncodeBool(m.IsVouchedFor))
+	return appendRecord(buffer, CoverKind, rangeID, m.Base, uint64(m.Epoch), wire.EncodeBool(m.IsVouchedFor), uint64(m.Ballot))
 }
 
 // ReadCover decodes the current record.
-func (d *Decoder) ReadCover() Cover { return Cover{d.ReadNumber(), d.ReadEpoch(), d.body.ReadBool()} }
+func (d *Decoder) ReadCover() Cover {
+	return Cover{d.ReadNumber(), d.ReadEpoch(), d.body.ReadBool(), d.readBallot()}
+}
 
 // AppendIntent appends the intent of announced. Only that of a roster entry depends on the holder's node and process.
 func AppendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.Entry, node topology.NodeID, process rangelog.ProcessID) []byte {
@@ -174,14 +177,25 @@ func (m Digest) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 func (d *Decoder) ReadDigest() Digest { return Digest{d.ReadPosition(), d.ReadNumber()} }
 
 // Epoch tells a holder of an epoch that has begun (rule R8).
-type Epoch lineage.Epoch
+type Epoch struct {
+	Number   lineage.Epoch
+	Ancestry lineage.Ancestry
+	// Replaced, unless it is zero, is the ballot of a divergent epoch that the holder reported before the sender last had a lease.
+	Replaced lineage.Ballot
+}
 
 // AppendTo implements Record.
 func (m Epoch) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, EpochKind, rangeID, uint64(m))
+	buffer, offset := beginRecord(buffer, EpochKind, rangeID, uint64(m.Number))
+	return finishRecord(wire.AppendUvarints(m.Ancestry.AppendTo(buffer), uint64(m.Replaced)), offset, 0)
 }
 
-// ReadEpoch decodes the current record.
+// ReadEpochRecord decodes the current record.
+func (d *Decoder) ReadEpochRecord() Epoch {
+	return Epoch{d.ReadEpoch(), lineage.ReadAncestry(&d.body), d.readBallot()}
+}
+
+// ReadEpoch decodes an epoch number.
 func (d *Decoder) ReadEpoch() lineage.Epoch { return lineage.ReadEpoch(&d.body) }
 
 // Blockage tells a holder why the sender takes no part in the range as a voter.

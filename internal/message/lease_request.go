@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/field"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
@@ -100,6 +101,8 @@ type CopyReport struct {
 	Term uint64
 	// Generation is the one that the holder knows of the receiver.
 	Generation recovery.Generation
+	// Ancestry is that of the epoch of Term.
+	Ancestry lineage.Ancestry
 }
 
 // Subscribe asks a voter for a cover and the intents of a range. A repetition asks for its watermark.
@@ -111,13 +114,15 @@ type Subscribe struct {
 // AppendTo implements Record.
 func (m Subscribe) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	position := m.Report.Position
-	return appendRecord(buffer, SubscribeKind, rangeID, position.Term, position.Index, uint64(m.Flags), m.Report.Term-position.Term, uint64(m.Report.Generation))
+	buffer, offset := beginRecord(buffer, SubscribeKind, rangeID, position.Term, position.Index, uint64(m.Flags), m.Report.Term-position.Term, uint64(m.Report.Generation))
+	return finishRecord(m.Report.Ancestry.AppendTo(buffer), offset, 0)
 }
 
 // ReadSubscribe decodes the current record.
 func (d *Decoder) ReadSubscribe() Subscribe {
 	r, position := &d.body, d.ReadPosition()
-	return Subscribe{SubscriptionFlags(r.ReadUvarint()) & knownFlags, CopyReport{position, position.Term + r.ReadUvarint(), recovery.Generation(r.ReadUvarint())}}
+	flags := SubscriptionFlags(r.ReadUvarint()) & knownFlags
+	return Subscribe{flags, CopyReport{position, position.Term + r.ReadUvarint(), recovery.Generation(r.ReadUvarint()), lineage.ReadAncestry(r)}}
 }
 
 // Acknowledge says that the holder knows of the position and of every earlier entry in its log (rule R3).
@@ -133,17 +138,27 @@ func (d *Decoder) ReadPosition() storage.Position { return field.ReadPosition(&d
 
 // Follow asks for the entries after Committed, or else for the keys that changed after StoredIndex.
 type Follow struct {
-	Committed   storage.Position
-	StoredIndex uint64
-	ChangedAt   rangelog.Timestamp // Of the membership at Committed.
+	Committed      storage.Position
+	StoredIndex    uint64
+	AcceptedBallot lineage.Ballot // Of the last fence that the holder has accepted (rule R8).
 }
 
 // AppendTo implements Record.
 func (m Follow) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, FollowKind, rangeID, m.Committed.Term, m.Committed.Index, m.StoredIndex, uint64(m.ChangedAt))
+	return appendRecord(buffer, FollowKind, rangeID, m.Committed.Term, m.Committed.Index, m.StoredIndex, 0, uint64(m.AcceptedBallot))
 }
 
 // ReadFollow decodes the current record.
 func (d *Decoder) ReadFollow() Follow {
-	return Follow{d.ReadPosition(), d.body.ReadUvarint(), rangelog.Timestamp(d.body.ReadUvarint())}
+	position, storedIndex := d.ReadPosition(), d.ReadNumber()
+	d.ReadNumber() // Only wire version 6 uses this timestamp.
+	return Follow{position, storedIndex, d.readBallot()}
+}
+
+// readBallot returns zero at the end of a record of wire version 6.
+func (d *Decoder) readBallot() lineage.Ballot {
+	if !d.body.HasMore() {
+		return 0
+	}
+	return lineage.Ballot(d.ReadNumber())
 }

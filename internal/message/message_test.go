@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
@@ -44,13 +45,14 @@ func listSamples() []sample {
 		newSample(LeaseRequest{1, 2, 3 * millisecond, 4 * millisecond, 5}, (*Decoder).ReadLeaseRequest),
 		newSample(HolderReport{1, 2 * time.Second, 3 * time.Second, 4 * time.Second, true, false, true, 5, 6, 7, 8}, (*Decoder).ReadHolderReport),
 		newSample(Utilization(65), (*Decoder).ReadUtilization),
-		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3}}, (*Decoder).ReadSubscribe),
-		newSample(Follow{position, 5, 6}, (*Decoder).ReadFollow),
+		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3, lineage.Ancestry{1 << 50}}}, (*Decoder).ReadSubscribe),
+		newSample(Follow{position, 5, 1 << 50}, (*Decoder).ReadFollow),
 		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond}, (*Decoder).ReadLeaseReply),
 		newSample(VoterReport{1, 2, 3, 4, 5, 6, true, false, true, time.Second, clock.Exchange{
 			SentAt: 7, HoldTime: 8, LatestAtRequest: 9, EarliestAtReply: -10, HasSource: true,
 		}}, (*Decoder).ReadVoterReport),
-		newSample(Cover{2, 3, true}, (*Decoder).ReadCover),
+		newSample(Cover{2, 3, true, 1 << 50}, (*Decoder).ReadCover),
+		newSample(Epoch{2, lineage.Ancestry{1 << 50, 2 << 50}, 3 << 50}, (*Decoder).ReadEpochRecord),
 		newSample(Leader{1, 2}, (*Decoder).ReadLeader),
 		newSample(Digest{position, 1 << 63}, (*Decoder).ReadDigest),
 		newSample(GrantAges{{Process: 1, Age: time.Second}}, (*Decoder).ReadGrantAges),

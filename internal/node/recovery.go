@@ -16,9 +16,7 @@ func (s *server) startRecoveryRoutes() (func() error, error) {
 	s.adminRoutes = append(s.adminRoutes,
 		admin.NewJSONRoute("GET "+admin.CopiesPath, func(ctx context.Context, _ struct{}) (admin.EncodedCopies, error) { return s.listCopies(ctx) }),
 		admin.NewJSONRoute("POST "+admin.FencesPath, s.stopVoters),
-		admin.NewJSONRoute("POST "+admin.ResumptionsPath, func(ctx context.Context, resumptions []disaster.Resumption) (struct{}, error) {
-			return struct{}{}, s.awaitEngine(ctx, func(done func()) { s.engine.ResumeRanges(resumptions); done() })
-		}),
+		admin.NewJSONRoute("POST "+admin.ResumptionsPath, s.resumeRanges),
 		admin.NewJSONRoute("PUT "+admin.ClusterPath, func(ctx context.Context, cluster *topology.Cluster) (struct{}, error) {
 			return struct{}{}, s.storeCluster(ctx, cluster)
 		}))
@@ -49,11 +47,25 @@ func (s *server) listCopies(ctx context.Context) (admin.EncodedCopies, error) {
 }
 
 func (s *server) stopVoters(ctx context.Context, fences []disaster.Fence) (admin.EncodedCopies, error) {
+	for _, fence := range fences {
+		if err := fence.Validate(s.GetCluster().RangeCount); err != nil {
+			return nil, err
+		}
+	}
 	err := s.awaitEngine(ctx, func(done func()) { s.engine.StopVoters(fences, done) })
 	if err != nil {
 		return nil, err
 	}
 	return s.listCopies(ctx)
+}
+
+func (s *server) resumeRanges(ctx context.Context, resumptions []disaster.Resumption) (struct{}, error) {
+	for _, order := range resumptions {
+		if err := order.Validate(s.GetCluster().RangeCount); err != nil {
+			return struct{}{}, err
+		}
+	}
+	return struct{}{}, s.awaitEngine(ctx, func(done func()) { s.engine.ResumeRanges(resumptions); done() })
 }
 
 // storeCluster returns once the node durably has cluster, or a configuration of at least that rank.

@@ -34,5 +34,5 @@ func (e *Engine) Bootstrap(done func()) {
 
 func (r *replica) createInitialState(voters []topology.NodeID) {
 	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true}) // An interrupted snapshot may have left keys.
-	r.installLocalState(initialPosition, rangelog.Metadata{Membership: &rangelog.Membership{Voters: voters}}, func() {})
+	r.installLocalState(initialPosition, rangelog.Metadata{Membership: &rangelog.Membership{Voters: voters}})
 }

@@ -6,7 +6,6 @@ import (
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
-	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 )
 
@@ -64,11 +63,11 @@ func (e *Engine) resumeFeeds(s *voterStream, confirmedOffset uint64) {
 
 // feedCursor is a voter's position in the committed entries that it sends to one holder.
 type feedCursor struct {
-	state       feedState
-	term        uint64 // Of the end of the holder's log when it asked.
-	index       uint64 // The last entry that the holder has or was sent.
-	storedIndex uint64 // The holder's store has every write up to this index.
-	changedAt   rangelog.Timestamp
+	state          feedState
+	term           uint64 // Of the end of the holder's log when it asked.
+	index          uint64 // The last entry that the holder has or was sent.
+	storedIndex    uint64 // The holder's store has every write up to this index.
+	acceptedBallot lineage.Ballot
 }
 
 type feedState uint8
@@ -84,7 +83,7 @@ func (r *replica) startFeed(holder *subscriber, follow message.Follow) {
 	if holder.feed.state == feedStopped {
 		holder.stream.followCount++
 	}
-	holder.feed = feedCursor{state: feedRequested, term: follow.Committed.Term, index: follow.Committed.Index, storedIndex: follow.StoredIndex, changedAt: follow.ChangedAt}
+	holder.feed = feedCursor{state: feedRequested, term: follow.Committed.Term, index: follow.Committed.Index, storedIndex: follow.StoredIndex, acceptedBallot: follow.AcceptedBallot}
 	if r.voter == nil || !r.IsLoaded {
 		r.fedIndex = 0
 	}
@@ -139,22 +138,4 @@ func (r *replica) pushFeed(holder *subscriber) {
 		*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
 		cursor.index, s.feedWindow.SentBytes = cursor.index+1, s.feedWindow.SentBytes+getFeedCost(next)
 	}
-}
-
-// verifyFollower reports whether a requested feed can start (rule R8). A holder whose copy is not known to be a prefix
-// of this one is set back to the start, so that it gets a whole snapshot. Two cases are left to the operator: a conflict
-// within the epoch, and a copy that has served more recently than this one, whose epoch a later recovery may have missed.
-func (r *replica) verifyFollower(holder *subscriber) bool {
-	cursor := &holder.feed
-	for _, position := range [...]storage.Position{holder.report.Position, {Term: cursor.term, Index: cursor.index}} {
-		switch relation := r.LocatePosition(position); {
-		case relation == lineage.Ahead || relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == r.Epoch:
-			return false
-		case relation != lineage.Contained && lineage.GetEpoch(position.Term) < r.Epoch && cursor.changedAt > r.GetChangedAt() && !r.lease.IsValid(r.engine.now):
-			return false
-		case relation != lineage.Contained:
-			cursor.index, cursor.storedIndex = 0, 0
-		}
-	}
-	return true
 }

@@ -69,7 +69,7 @@ func (r *replica) followSource() {
 func (r *replica) requestFeed() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	if r.source != nil && r.source != r.engine.self {
-		r.writeHolderRecord(r.source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index, ChangedAt: r.GetChangedAt()})
+		r.writeHolderRecord(r.source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index, AcceptedBallot: r.getAcceptedBallot()})
 	}
 }
 

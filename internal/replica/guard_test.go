@@ -66,6 +66,7 @@ func TestFeedStartsOnlyAfterHolderKnowsTheEpoch(t *testing.T) {
 	r := holder.getReplica()
 	source := c.nodes[r.source.id-1].getReplica()
 	requestFeed := func() feedState {
+		r.source = holder.engine.getPeer(source.engine.self.id)
 		r.followSource()
 		holder.engine.sendLeaseRequest(r.source)
 		messages := c.messages
@@ -77,9 +78,9 @@ func TestFeedStartsOnlyAfterHolderKnowsTheEpoch(t *testing.T) {
 		}
 		return source.findSubscriber(holder.id).feed.state
 	}
-	source.observeEpoch(r.Epoch + 1)
+	source.observeEpoch(r.Epoch+1, nil)
 	require.Equal(t, feedStopped, requestFeed())
-	r.observeEpoch(source.Epoch)
+	r.observeEpoch(source.Epoch, nil)
 	require.Equal(t, feedRequested, requestFeed())
 }
 

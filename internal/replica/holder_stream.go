@@ -198,8 +198,7 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	switch e := r.engine; d.Kind {
 	case message.CoverKind:
 		cover := d.ReadCover()
-		r.observeEpoch(cover.Epoch)
-		if l := r.findLink(p); l != nil && d.IsValid() && cover.Epoch == r.Epoch {
+		if l := r.findLink(p); l != nil && d.IsValid() && r.isCurrentEpoch(cover.Epoch, cover.Ballot) {
 			l.IsVouchedFor = cover.IsVouchedFor
 			r.setCover(p, true, cover.Base)
 			if !cover.IsVouchedFor {
@@ -207,7 +206,9 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 			}
 		}
 	case message.EpochKind:
-		r.observeEpoch(d.ReadEpoch())
+		if announced := d.ReadEpochRecord(); d.IsValid() {
+			r.receiveEpoch(p, announced)
+		}
 	case message.BlockageKind:
 		if blockage, l := d.ReadBlockage(), r.findLink(p); l != nil {
 			l.blockage = blockage
@@ -215,7 +216,8 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	case message.UncoverKind:
 		r.setCover(p, false, 0)
 	case message.LeaderKind:
-		if hint := d.ReadLeader(); hint.Node != 0 {
+		// A voter of a divergent epoch sends its records too, and never covers.
+		if hint, l := d.ReadLeader(), r.findLink(p); hint.Node != 0 && (len(r.ancestry) == 0 || l != nil && l.IsCovering) {
 			r.setLeaderHint(hint.Term, e.getPeer(hint.Node))
 		}
 	case message.SnapshotPendingKind:

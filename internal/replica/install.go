@@ -59,7 +59,8 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	if from != r.source || r.install != nil {
 		return nil
 	}
-	if lineage.GetEpoch(position.Term) != r.Epoch || !r.Log.GetLast().IsBefore(position) || afterIndex > r.Visible.Index {
+	if lineage.GetEpoch(position.Term) != r.Epoch || !r.Log.GetLast().IsBefore(position) || afterIndex > r.Visible.Index ||
+		r.ancestry.DivergesFrom(received.Membership.Origin.Ancestry) {
 		r.followSource()
 		return nil
 	}
@@ -87,8 +88,8 @@ func (r *replica) abortInstall() {
 	r.scheduleTick()
 }
 
-// installLocalState makes the keys that the store has after the queued updates the state at position, and then calls done.
-func (r *replica) installLocalState(position storage.Position, installed rangelog.Metadata, done func()) {
+// installLocalState makes the keys that the store has after the queued updates the state at position.
+func (r *replica) installLocalState(position storage.Position, installed rangelog.Metadata) {
 	r.engine.queueUpdate(storage.Update{Range: r.id, Applied: position, Metadata: installed.Encode()})
 	install := &snapshotInstall{replica: r, position: position, metadata: installed, isComplete: true}
 	r.install = install
@@ -96,7 +97,6 @@ func (r *replica) installLocalState(position storage.Position, installed rangelo
 	r.engine.runAfterUpdates(nil, func() {
 		if r.install == install {
 			r.finishInstall()
-			done()
 		}
 	})
 }

@@ -173,14 +173,11 @@ func (r *replica) updateVoterRole() {
 	self := r.engine.self.id
 	isMember := slices.Contains(r.GetCommittedMembership().Voters, self)
 	switch v := r.voter; {
+	case v != nil && v.epoch < r.Epoch, v == nil && r.isAcceptor():
+		r.joinEpoch()
 	case v == nil && isMember:
 		r.createVoter(r.Epoch, recovery.Lost)
-	case v != nil && v.epoch < r.Epoch:
-		// Until the new epoch is durable here, the old log may be needed to begin another one.
-		if r.hasDurableIndex(r.Log.Base.Index) {
-			v.remove()
-		}
-		r.requestReconciliation()
+		r.stopObsoleteVoter()
 	case v == nil || isMember || r.GetCommittedMembership().RemovedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
 	case slices.Contains(v.log.LatestVoters, self) && r.Log.GetLast().IsBefore(v.log.GetLast()):
 	case r.isRemovalPending():

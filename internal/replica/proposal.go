@@ -55,7 +55,7 @@ func (r *replica) receiveProposal(p *proposal) {
 func (v *voter) admitProposal(p *proposal) bool {
 	r := v.replica
 	decision := v.leader.requests.OrderRequest(p.RequestID, p.Previous, p.AfterIndex, func() bool {
-		return (!r.IsLoaded || !r.GetCommittedMembership().IsForming) && v.assignTicket(p)
+		return v.assignTicket(p)
 	})
 	if decision == rangelog.AcceptedRequest {
 		v.loadRecords(p)

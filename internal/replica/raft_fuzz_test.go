@@ -105,7 +105,7 @@ func (g *inputGenerator) drawEntries(base storage.LogBase, term uint64) (entries
 		case rangelog.CommandEntry:
 			next.Data = rangelog.EncodeCommand(rangelog.RequestID{Origin: 9, Sequence: base.Index}, rangelog.Schedule{}, nil, []storage.Write{{Key: []byte("counter")}})
 		case rangelog.RosterEntry:
-			next.Data = rangelog.EncodeRosterChange([]rangelog.Member{{Node: id, Process: rangelog.ProcessID(g.drawInteger(2))}}, 1)
+			next.Data = rangelog.EncodeRosterChange([]rangelog.Member{{Node: id, Process: rangelog.ProcessID(g.drawInteger(2))}})
 		case rangelog.VoterEntry:
 			changed := slices.DeleteFunc(slices.Clone(base.Voters), func(other topology.NodeID) bool { return other == id })
 			if len(changed) == len(base.Voters) {

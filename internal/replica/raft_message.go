@@ -133,9 +133,8 @@ func (v *voter) conflictsWithCommitted(m *pb.Message) bool {
 		slices.ContainsFunc(m.GetEntries(), func(appended *pb.Entry) bool { return isConflict(appended.GetTerm(), appended.GetIndex()) })
 }
 
-// acceptsTerm observes the epoch of a peer's term, and reports whether a running voter of that epoch is here.
+// acceptsTerm reports whether a running voter of the epoch of term is here.
 func (r *replica) acceptsTerm(term uint64) bool {
-	r.observeEpoch(lineage.GetEpoch(term))
 	return r.isVoting() && lineage.GetEpoch(term) == r.Epoch
 }
 
@@ -146,7 +145,9 @@ func (e *Engine) receiveVoterRecords(from *peer, d *message.Decoder) {
 		case message.GrantAgesKind:
 			grantAges = d.ReadGrantAges()
 		case message.RaftKind, message.DurableKind, message.LeaderlessKind, message.RecoveryQueryKind, message.RecoveryAnswerKind:
-			e.getReplica(d.Range).receiveVoterRecord(from, d, grantAges)
+			if r := e.getReplica(d.Range); r.mayShareEpoch(from, d.Kind) {
+				r.receiveVoterRecord(from, d, grantAges)
+			}
 		default:
 		}
 	}
@@ -171,13 +172,13 @@ func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, grantAges m
 			})
 		}
 	case message.RecoveryQueryKind:
-		if query := d.ReadRecoveryQuery(); d.IsValid() {
+		if query := d.ReadRecoveryQuery(); d.IsValid() && query.Epoch <= r.Epoch {
 			r.receiveRecoveryQuery(from, query)
 		}
 	case message.RecoveryAnswerKind:
 		answer := d.ReadRecoveryAnswer(from.id)
 		isValid := d.IsValid() && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
-		if isValid && !r.acceptsTerm(answer.Term) && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(answer)) {
+		if isValid && lineage.GetEpoch(answer.Term) == r.Epoch && !r.isVoting() && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(answer)) {
 			r.voter.receiveRecoveryAnswer(answer)
 		}
 	default:

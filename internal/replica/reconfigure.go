@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/tracker"
 
@@ -29,26 +28,18 @@ func (v *voter) proposeMembershipChange() {
 	}
 	current := r.GetCommittedMembership()
 	changes, configured := v.listRosterChanges(current), e.cluster.GetVoters(r.id)
-	if current.IsForming && !v.hasWorkingMajority(configured) {
-		changes = nil
-	}
 	switch {
 	case len(changes) > 0 || current.RemovedVoter != 0:
-		v.proposeEntries(rangelog.EncodeRosterChange(changes, e.getTimestampAfter(current.ChangedAt)))
+		v.proposeEntries(rangelog.EncodeRosterChange(changes))
 		e.counters.RosterChangeCount++
 	case slices.Equal(current.Voters, configured):
-		l.needsMembershipCheck = current.IsForming
+		l.needsMembershipCheck = false
 		return
 	case !v.proposeVoterChange(current.Voters, configured):
 		return
 	}
 	e.tickBudget.rosterChanges--
 	l.changeIndex = v.log.GetLastIndex()
-}
-
-// getTimestampAfter returns the current time, or previous plus one if the clock is not certainly beyond that.
-func (e *Engine) getTimestampAfter(previous rangelog.Timestamp) rangelog.Timestamp {
-	return max(previous+1, rangelog.Timestamp(max(e.expiryTime.Earliest, 0)/int64(time.Millisecond)))
 }
 
 // listRosterChanges admits the holders that this voter grants to, and removes those that will not return.
@@ -89,11 +80,6 @@ func (v *voter) listWorkingVoters() []topology.NodeID {
 		}
 	})
 	return working
-}
-
-func (v *voter) hasWorkingMajority(voters []topology.NodeID) bool {
-	working := slices.DeleteFunc(v.listWorkingVoters(), func(id topology.NodeID) bool { return !slices.Contains(voters, id) })
-	return len(working) >= rangelog.GetMajority(len(voters))
 }
 
 // proposeVoterChange takes one step from the current voter set towards the configured one (rule R7), if the

@@ -39,7 +39,6 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 
 func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) {
 	e := r.engine
-	r.observeEpoch(query.Epoch)
 	if query.Generation == 0 {
 		r.sendVoterRecord(from, r.describeLog(query.Nonce))
 		return

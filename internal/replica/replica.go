@@ -57,8 +57,8 @@ type replica struct {
 	// The voter role.
 	voter *voter
 	voterMetadata
-	blockage             recovery.Blockage
-	resumption           *resumption
+	blockage recovery.Blockage
+	epochState
 	hasUncheckedCopy     bool         // Of a subscriber.
 	subscribers          []subscriber // Sorted by node.
 	fedIndex             uint64       // The end of the log when no follower last lacked an entry.
@@ -118,7 +118,7 @@ func (r *replica) loadState(state storage.RangeState) error {
 
 // resetState starts the committed log at a stored position, which is released and visible by construction.
 func (r *replica) resetState(position storage.Position, stored rangelog.Metadata) {
-	r.observeEpoch(lineage.GetEpoch(position.Term))
+	r.observeEpoch(lineage.GetEpoch(position.Term), stored.Membership.Origin.Ancestry)
 	if !r.IsCopyInEpoch() {
 		r.ReleasedIndex, r.announcedRelease, r.DurableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
 	}
@@ -291,6 +291,7 @@ func (r *replica) runTick() (isActive bool) {
 	r.checkMissingCopy()
 	isActive = r.advanceOperations() || isActive
 	isActive = r.resumption != nil && r.resumeIfDue() || isActive
+	isActive = r.hasDivergentHolder && r.replaceDivergentEpochs() || isActive
 	if r.voter != nil {
 		if r.fedIndex != r.Log.GetLastIndex() {
 			r.pushFeeds()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lineage"
@@ -31,15 +32,20 @@ func (e *Engine) ListCopies() []disaster.Copy {
 }
 
 func (r *replica) describeCopy() disaster.Copy {
-	configured := r.engine.cluster.GetVoters(r.id)
+	e := r.engine
+	configured := e.cluster.GetVoters(r.id)
 	described := disaster.Copy{
-		Range: r.id, Node: r.engine.self.id, Epoch: r.Epoch, MinEpoch: r.minEpoch, Committed: r.Log.GetLast(), ChangedAt: r.GetChangedAt(),
-		Known: r.getWitnessedPosition(), State: r.getLogState(), Blockage: r.blockage,
-		IsCutOff:  r.engine.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
-		IsServing: r.isVoting() && r.lease.IsValid(r.engine.now) && r.getWriteTarget() != nil,
+		Range: r.id, Node: e.self.id, ConfigurationRank: e.cluster.GetID().Rank, Epoch: r.Epoch, MinEpoch: r.minEpoch, AcceptedBallot: r.getAcceptedBallot(),
+		Known: r.getWitnessedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage,
+		Generation: recovery.Generation(max(e.reading.SystemTime, 0) / int64(time.Millisecond)),
+		IsCutOff:   e.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
+		IsServing:  r.isVoting() && r.lease.IsValid(e.now) && r.getWriteTarget() != nil,
+	}
+	for _, generation := range r.generations {
+		described.Generation = max(described.Generation, generation)
 	}
 	described.IsLogBehind = r.voter != nil && r.voter.log.GetLast().IsBefore(described.Known)
-	described.Resumable, _ = r.findResumableEntries()
+	described.History, _ = r.buildHistory()
 	switch v := r.voter; {
 	case v != nil && v.log.Base.Index != 0 && !v.log.GetLast().IsBefore(described.Known):
 		described.Known, described.VoterSets = v.log.GetLast(), [][]topology.NodeID{v.log.GetVoters(v.log.HardState.Commit), v.log.LatestVoters}
@@ -52,28 +58,65 @@ func (r *replica) describeCopy() disaster.Copy {
 	return described
 }
 
-// findResumableEntries returns the entries after the visible prefix, and their end. They include the uncommitted ones of
-// the Raft log, which other voters may have committed. The end is zero if they do not make the stored keys exact.
-func (r *replica) findResumableEntries() (storage.Position, []*rangelog.Entry) {
+// buildHistory returns the history from which an epoch could begin here, and its entries after the visible prefix. They include
+// the uncommitted ones of the Raft log, which other voters may have committed. It is zero if they do not make the stored keys exact.
+func (r *replica) buildHistory() (disaster.History, []*rangelog.Entry) {
 	if !r.IsLoaded || r.install != nil {
-		return storage.Position{}, nil
+		return disaster.History{}, nil
 	}
-	last, entries := r.Log.GetLast(), r.Log.GetEntriesAfter(r.Visible.Index)
-	if v := r.voter; v != nil && v.log.HasPosition(last) {
-		last, entries = v.log.GetLast(), slices.Concat(entries, v.log.GetEntriesAfter(last.Index))
+	history := disaster.History{Committed: r.Log.GetLast(), Resumable: r.Log.GetLast(), Lineage: r.Lineage, Ancestry: r.GetOrigin().Ancestry}
+	entries := slices.Clip(r.Log.GetEntriesAfter(r.Visible.Index))
+	if v := r.voter; v != nil && v.log.HasPosition(history.Committed) {
+		for _, next := range v.log.GetEntriesAfter(history.Committed.Index) {
+			if next.Term != history.Resumable.Term {
+				history.Lineage = history.Lineage.AddTermEnd(history.Resumable)
+			}
+			if next.Index <= v.log.HardState.Commit {
+				history.Committed = next.Position
+			}
+			history.Resumable, entries = next.Position, append(entries, next)
+		}
 	}
-	if last.Index < r.ExactFrom.Index || last.Term < r.ExactFrom.Term {
-		return storage.Position{}, nil
+	if last := history.Resumable; last.Index < r.ExactFrom.Index || last.Term < r.ExactFrom.Term {
+		return disaster.History{}, nil
 	}
-	return last, entries
+	return history, entries
 }
 
-// StopVoters applies the fences, and calls done when they are durable.
+func (r *replica) getAcceptedBallot() lineage.Ballot {
+	if r.acceptedFence == nil {
+		return 0
+	}
+	return r.acceptedFence.GetBallot()
+}
+
+// getFenceVoterSets returns nil once the copy is in the epoch of the last fence, whose recovery has stopped the earlier ones.
+func (r *replica) getFenceVoterSets() [][]topology.NodeID {
+	if lineage.GetEpoch(r.getWitnessedPosition().Term) >= r.minEpoch {
+		return nil
+	}
+	return slices.Clip(r.fenceVoterSets)
+}
+
+// acceptFence is the first phase of an epoch. A node accepts one fence for each epoch, and only before that has begun.
+func (r *replica) acceptFence(fence disaster.Fence) {
+	if fence.Epoch <= max(r.Epoch, r.minEpoch) {
+		return
+	}
+	r.fenceVoterSets = r.getFenceVoterSets()
+	if !slices.ContainsFunc(r.fenceVoterSets, func(voters []topology.NodeID) bool { return slices.Equal(voters, fence.Voters) }) {
+		r.fenceVoterSets = append(r.fenceVoterSets, fence.Voters)
+	}
+	r.raiseFence(fence.Epoch, recovery.Blockage{Cause: recovery.StoppedByOperator})
+	r.acceptedFence = &fence
+}
+
+// StopVoters applies the fences, which have passed Validate, and calls done when they are durable.
 func (e *Engine) StopVoters(fences []disaster.Fence, done func()) {
 	e.readClock()
 	for _, fence := range fences {
-		if int(fence.Range) < len(e.replicas) && fence.Epoch <= lineage.MaxEpoch && e.replicas[fence.Range].Load() != nil {
-			e.getReplica(fence.Range).raiseFence(fence.Epoch, recovery.Blockage{Cause: recovery.StoppedByOperator})
+		if e.replicas[fence.Range].Load() != nil {
+			e.getReplica(fence.Range).acceptFence(fence)
 		}
 	}
 	e.queueLogUpdate(nil, done)
@@ -101,39 +144,36 @@ func (r *replica) resumeIfDue() (isPending bool) {
 		return true
 	}
 	r.resumption = nil
-	if last, entries := r.findResumableEntries(); r.minEpoch == order.Epoch && r.isFenced() && !last.IsBefore(order.From) {
-		r.beginEpoch(order.Resumption, last, entries)
+	if r.getAcceptedBallot() != order.Ballot || order.Ballot == 0 || !r.isFenced() {
+		return false
+	}
+	if history, entries := r.buildHistory(); history.ContainsPosition(order.From) {
+		r.beginEpoch(order.Resumption, history, entries)
+	} else {
+		r.acceptedFence = nil // The coordinator then plans again.
 	}
 	return false
 }
 
-// beginEpoch stores entries, and makes this node the only voter after them. It then adds the configured voters by rule R7.
-func (r *replica) beginEpoch(order disaster.Resumption, last storage.Position, entries []*rangelog.Entry) {
-	e := r.engine
-	position := storage.Position{Term: lineage.GetNextTerm(order.Epoch.GetFirstTerm(), 0, uint64(e.processID)), Index: max(last.Index+1, order.MinIndex)}
-	initial := rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{e.self.id}, IsForming: true}, Lineage: lineage.Unrelated}
-	initial.Membership.ChangedAt = e.getTimestampAfter(max(order.ChangedAt, r.GetChangedAt()))
+// beginEpoch stores entries, and then the state at which the epoch begins. The acceptors fetch that state as any holder does.
+func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History, entries []*rangelog.Entry) {
+	e, last := r.engine, history.Resumable
+	membership := &rangelog.Membership{Voters: r.acceptedFence.Voters, Origin: rangelog.EpochOrigin{
+		Ancestry: append(slices.Clip(history.Ancestry), order.Ballot), Acceptors: order.Acceptors, Generation: uint64(order.Generation),
+	}}
+	if !slices.Contains(membership.Voters, e.self.id) {
+		membership.RemovedVoter = e.self.id // Only a node with the voter role is a feed source. It counts in no majority.
+	}
+	initial := rangelog.Metadata{Membership: membership, Lineage: lineage.Unrelated}
 	if last.Index == 0 {
 		r.discardState()
 	} else {
-		previous := r.Visible
-		initial.Lineage, r.ExactFrom = r.Lineage.GetPrefix(previous), last
+		initial.Lineage, r.ExactFrom = history.Lineage.AddTermEnd(last), last
 		e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
 		for _, next := range entries {
-			if next.Term != previous.Term {
-				initial.Lineage = initial.Lineage.AddTermEnd(previous)
-			}
-			previous = next.Position
 			e.queueUpdate(storage.Update{Range: r.id, Writes: next.Writes})
 		}
-		initial.Lineage = initial.Lineage.AddTermEnd(last)
 	}
 	e.counters.ResumedRangeCount++
-	r.installLocalState(position, initial, func() {
-		if r.Epoch == order.Epoch && !r.isFenced() {
-			v := r.createVoter(order.Epoch, recovery.Lost)
-			v.resetLog(position, initial.Membership.Voters)
-			v.recovery.MarkDecided()
-		}
-	})
+	r.installLocalState(storage.Position{Term: uint64(order.Ballot), Index: max(last.Index+1, order.MinIndex)}, initial)
 }

@@ -256,6 +256,10 @@ func (v *voter) runTick() (isActive bool) {
 	if v.isStopped() {
 		return false
 	}
+	if r := v.replica; r.IsLoaded && r.GetCommittedMembership().IsForming && lineage.GetEpoch(r.Visible.Term) == v.epoch {
+		r.raiseFence(v.epoch+1, recovery.Blockage{Cause: recovery.StoppedByOperator})
+		return false
+	}
 	if v.hasConflictingCopy() {
 		v.stopForConflict(v.replica.engine.self.id)
 		return false

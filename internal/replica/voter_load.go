@@ -24,7 +24,7 @@ func (r *replica) loadVoter(stored *storage.RangeLog) {
 	if err == nil {
 		term = max(term, stored.HardState.Term)
 	}
-	r.observeEpoch(lineage.GetEpoch(term))
+	r.observeEpoch(lineage.GetEpoch(term), nil)
 	r.Required = storage.GetLaterPosition(r.Required, r.removedAt)
 	r.stopObsoleteVoter()
 	if err != nil {

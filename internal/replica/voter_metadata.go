@@ -22,6 +22,8 @@ type voterMetadata struct {
 	// minEpoch is the lowest epoch in which this node may be a voter, and fenceCause the reason for it (rule R8).
 	minEpoch   lineage.Epoch
 	fenceCause recovery.Blockage
+	// fenceVoterSets has the voters of the epochs that may have begun after a fence here, without this node.
+	fenceVoterSets [][]topology.NodeID
 	// removedAt is the committed position at which this node last ended its voter role, and successors the voter set there.
 	removedAt  storage.Position
 	successors []topology.NodeID
@@ -30,7 +32,11 @@ type voterMetadata struct {
 func (m *voterMetadata) encodeVoterMetadata() []byte {
 	buffer := wire.AppendUvarints(nil, voterMetadataVersion, wire.EncodeBool(m.isLogLost), uint64(m.minEpoch),
 		uint64(m.fenceCause.Cause), uint64(m.fenceCause.Node), m.removedAt.Term, m.removedAt.Index, uint64(m.proposals.LogGeneration), uint64(m.proposals.First))
-	return m.generations.AppendTo(field.AppendVoters(buffer, m.successors))
+	buffer = wire.AppendUvarints(m.generations.AppendTo(field.AppendVoters(buffer, m.successors)), uint64(len(m.fenceVoterSets)))
+	for _, voters := range m.fenceVoterSets {
+		buffer = field.AppendVoters(buffer, voters)
+	}
+	return buffer
 }
 
 func decodeVoterMetadata(data []byte) (voterMetadata, error) {
@@ -41,12 +47,18 @@ func decodeVoterMetadata(data []byte) (voterMetadata, error) {
 	if reader.ReadUvarint() != voterMetadataVersion {
 		reader.Fail()
 	}
-	return voterMetadata{
+	decoded := voterMetadata{
 		isLogLost: reader.ReadBool(), minEpoch: lineage.ReadEpoch(&reader), fenceCause: recovery.ReadBlockage(&reader),
 		removedAt:  field.ReadPosition(&reader),
 		proposals:  recovery.Proposals{LogGeneration: recovery.Generation(reader.ReadUvarint()), First: recovery.Generation(reader.ReadUvarint())},
 		successors: field.ReadVoters(&reader), generations: recovery.ReadGenerations(&reader),
-	}, reader.GetError()
+	}
+	if reader.HasMore() { // The metadata of wire version 6 ends here.
+		for range reader.ReadCount() {
+			decoded.fenceVoterSets = append(decoded.fenceVoterSets, field.ReadVoters(&reader))
+		}
+	}
+	return decoded, reader.GetError()
 }
 
 // saveVoterMetadata calls done, if any, once the current metadata is durable.

@@ -18,7 +18,7 @@ func (r *replica) getWitnessedPosition() storage.Position {
 func (r *replica) writeSubscription(l *link) {
 	position := r.getWitnessedPosition()
 	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.Required.Term)
-	r.writeHolderRecord(l.peer, message.Subscribe{Flags: l.flags, Report: message.CopyReport{Position: position, Term: term, Generation: r.generations[l.peer.id]}})
+	r.writeHolderRecord(l.peer, message.Subscribe{Flags: l.flags, Report: message.CopyReport{Position: position, Term: term, Generation: r.generations[l.peer.id], Ancestry: r.ancestry}})
 }
 
 // reportCopy repeats the subscriptions. Each voter checks the copy again, and answers with its watermark.
@@ -41,11 +41,7 @@ func (r *replica) forgetUnbackedRelease() bool {
 
 func (r *replica) receiveCopyReport(holder *subscriber, report message.CopyReport) {
 	holder.report, holder.isCopyChecked = report, false
-	epoch := lineage.GetEpoch(report.Term)
-	if epoch < r.Epoch {
-		r.writeVoterRecord(holder.stream, message.Epoch(r.Epoch))
-	}
-	r.observeEpoch(epoch)
+	r.compareEpochs(holder)
 }
 
 // hasDurablePosition is hasDurableIndex for a position that the copy must not contradict.
@@ -102,6 +98,9 @@ func (v *voter) checkCopies() {
 // positions of one epoch that conflict prove that acknowledged writes are missing, which stops the voter.
 func (v *voter) checkCopy(holder *subscriber) {
 	r := v.replica
+	if r.isDivergent(holder) {
+		return
+	}
 	if v.rawNode != nil && holder.report.Generation != 0 && holder.report.Generation > r.generations[r.engine.self.id] {
 		v.markLogSuperseded(holder.report.Generation)
 		return

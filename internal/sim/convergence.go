@@ -62,6 +62,9 @@ func (s *simulation) findDifferentCopies() string {
 		var expected map[string]string
 		for _, site := range s.cluster.Sites {
 			for _, id := range s.cluster.GetHolders(site.Name, rangeID) {
+				if s.getNode(id).isRetired {
+					continue
+				}
 				actual := s.listStoredKeys(s.getNode(id).disk.store, rangeID)
 				if expected != nil && !maps.Equal(actual, expected) {
 					return fmt.Sprintf("node %d has %v in range %d, expected %v", id, actual, rangeID, expected)

@@ -200,6 +200,7 @@ var disasterScenarios = []scenario{
 				s.failf("split-history", "%v is not refused", op)
 			}
 		}
+		s.isOperatorOnCall = true // The processes that accepted the fence have ended.
 	}},
 }
 
@@ -229,7 +230,7 @@ func meetLateWitness(s *simulation, lostDuration, newDuration time.Duration) {
 }
 
 // meetAbandonedEpoch recovers recoveryCount times, and then once more from older disks while one node is absent. The
-// writes since then must survive that node's return, although its history is longer.
+// writes since then must survive that node's return, although its history is longer, and the range must not stop.
 func meetAbandonedEpoch(s *simulation, absent topology.NodeID, recoveryCount int) {
 	backups := s.backUpDisks(1, 2, 3, 4)
 	delete(backups, absent)
@@ -249,9 +250,11 @@ func meetAbandonedEpoch(s *simulation, absent topology.NodeID, recoveryCount int
 	s.isOperatorOnCall = false
 	s.repeatWrites(1, time.Second)
 	s.healLinks()
-	s.runFor(10 * s.leasePeriod) // Every holder tries every feed source.
-	s.requireBlockage(1, fmt.Sprintf("node-%d has", absent))
-	s.resumeRanges()
+	for range 100 {
+		if s.runFor(s.leasePeriod / 10); !s.canReadLocally(s.getNode(1).process, s.slots[0]) {
+			s.failf("unavailable", "node 1 has no lease after the return of node %d", absent)
+		}
+	}
 	s.checkConvergence()
 }
 
@@ -312,29 +315,25 @@ func (s *simulation) requireBlockage(id topology.NodeID, cause string) {
 
 // resumeRanges runs leasekv recover --accept-data-loss without the unreachable nodes, and requires that it succeeds.
 func (s *simulation) resumeRanges(unreachable ...topology.NodeID) []disaster.Plan {
-	o := &operator{simulation: s, isUnreachable: map[*node]bool{}}
-	for _, id := range unreachable {
-		o.isUnreachable[s.getNode(id)] = true
+	return s.newOperator(unreachable...).requireResumption()
+}
+
+func (o *operator) requireResumption() []disaster.Plan {
+	o.requireNoError(o.startCommand().waitUntilDone().err)
+	if len(o.outcome.Resumed) == 0 {
+		o.failf("not-blocked", "no range needs the operator")
 	}
-	coordinator := o.newCoordinator()
-	plans, _, err := coordinator.PlanRecovery()
-	s.requireNoError(err)
-	if len(plans) == 0 {
-		s.failf("not-blocked", "no range needs the operator")
-	}
-	plans, err = coordinator.StopVoters(plans)
-	s.requireNoError(err)
-	s.requireNoError(coordinator.ResumeRanges(plans))
-	return plans
+	return o.outcome.Resumed
 }
 
 // beginEpochAt fences range 0 at some nodes while it still serves, and resumes it at one of them without delay.
 func (s *simulation) beginEpochAt(id topology.NodeID, fenced ...topology.NodeID) {
-	fence, pendingCount := disaster.Fence{Epoch: 1}, len(fenced)
+	fence, pendingCount := disaster.Fence{Epoch: 1, Voters: s.cluster.GetVoters(0)}, len(fenced)
 	for _, fencedID := range fenced {
 		p := s.getNode(fencedID).process
 		p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{fence}, func() { pendingCount-- }) })
 	}
 	s.runUntil(func() bool { return pendingCount == 0 })
-	s.requireNoError((&operator{simulation: s}).ResumeRanges(id, []disaster.Resumption{{Fence: fence}}))
+	p, order := s.getNode(id).process, disaster.Resumption{Ballot: fence.GetBallot(), Acceptors: fence.Voters, Generation: 1 << 50}
+	p.callEngine(localSource, func() { p.engine.ResumeRanges([]disaster.Resumption{order}) })
 }

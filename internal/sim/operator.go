@@ -3,131 +3,217 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/disaster"
 	"leasekv/internal/topology"
 )
 
-// operator runs leasekv recover. It implements disaster.Nodes.
+// operator is one run of leasekv recover. It implements disaster.Nodes. The coordinator is a coroutine, so other runs and
+// faults proceed during each of its requests.
 type operator struct {
 	*simulation
-	// isUnreachable selects the nodes whose admin ports do not answer.
-	isUnreachable map[*node]bool
-	// injectsFaults lets faults begin while the command waits.
-	injectsFaults bool
+	mode      disaster.Mode
+	keptNodes []topology.NodeID
+	// unreachable has the nodes whose admin ports do not answer.
+	unreachable []topology.NodeID
+	// maxDelay bounds the delay of each request.
+	maxDelay time.Duration
+	// interruptionChance is the probability that the command ends before any one request that changes a node.
+	interruptionChance float64
+	// beforeResumption, if not nil, runs between the two phases.
+	beforeResumption func()
+
+	yield func(time.Duration) bool
 	// hasStoppedAll is set if every node answered the last call of StopVoters.
-	hasStoppedAll bool
+	hasStoppedAll         bool
+	isInterrupted, isDone bool
+	outcome               disaster.Result
+	err                   error
 }
 
 type operatorState struct {
 	// isOperatorOnCall is set once a range may need the operator. Until then, a blocked range is a failure.
 	isOperatorOnCall bool
 	hasOperatorActed bool
+	// checksEveryRecovery is set if the checks restart at each loss of a disk, so that no recovery may lose a checked write.
+	checksEveryRecovery bool
+	// servingBallots has the epoch of each range that served last.
+	servingBallots map[topology.RangeID]lineage.Ballot
+	coroutineStops []func()
 }
 
-// findProcess returns nil unless the node's admin port answers.
-func (o *operator) findProcess(id topology.NodeID) *process {
-	if n := o.getNode(id); n.process != nil && !n.process.isPaused && !o.isUnreachable[n] {
-		return n.process
+var errInterrupted = errors.New("the command was interrupted")
+
+// callNode calls call in the node's engine after a delay, unless the node's admin port does not answer.
+func (o *operator) callNode(id topology.NodeID, call func(*process)) {
+	if p := o.getNode(id).process; p != nil && !p.node.isRetired && !o.isInterrupted && !slices.Contains(o.unreachable, id) {
+		o.schedule(o.drawDuration(0, o.maxDelay), func() { p.callEngine(localSource, func() { call(p) }) })
 	}
-	return nil
+}
+
+// collectCopies returns the copies of the nodes at which call has called reply before the timeout.
+func (o *operator) collectCopies(timeout time.Duration, call func(p *process, reply func())) map[topology.NodeID][]disaster.Copy {
+	copies := map[topology.NodeID][]disaster.Copy{}
+	for _, member := range o.cluster.Nodes {
+		o.callNode(member.ID, func(p *process) { call(p, func() { copies[member.ID] = p.engine.ListCopies() }) })
+	}
+	_ = o.Sleep(o.maxDelay + timeout) // The next call reports an interruption.
+	return maps.Clone(copies)
 }
 
 func (o *operator) ListCopies() map[topology.NodeID][]disaster.Copy {
-	copies := map[topology.NodeID][]disaster.Copy{}
-	for _, member := range o.cluster.Nodes {
-		if p := o.findProcess(member.ID); p != nil {
-			copies[member.ID] = p.engine.ListCopies()
-		}
-	}
-	return copies
+	return o.collectCopies(time.Millisecond, func(_ *process, reply func()) { reply() })
+}
+
+// drawInterruption reports whether the command has ended.
+func (o *operator) drawInterruption() bool {
+	o.isInterrupted = o.isInterrupted || o.drawChance(o.interruptionChance)
+	return o.isInterrupted
 }
 
 func (o *operator) StopVoters(fences []disaster.Fence) map[topology.NodeID][]disaster.Copy {
-	o.tracef("the operator stops the voters: %v", fences)
+	o.tracef("an operator stops the voters: %v", fences)
 	o.isOperatorOnCall, o.hasOperatorActed = true, true
-	copies, deadline := map[topology.NodeID][]disaster.Copy{}, o.now+o.leasePeriod/4
-	for _, member := range o.cluster.Nodes {
-		if p := o.findProcess(member.ID); p != nil {
-			p.callEngine(localSource, func() {
-				p.engine.StopVoters(fences, func() {
-					if o.now <= deadline {
-						copies[member.ID] = p.engine.ListCopies()
-					}
-				})
-			})
+	copies := o.collectCopies(o.leasePeriod/4, func(p *process, reply func()) {
+		if !o.drawInterruption() {
+			p.engine.StopVoters(fences, reply)
 		}
-	}
-	o.runFor(deadline - o.now)
+	})
 	o.hasStoppedAll = len(copies) == len(o.cluster.Nodes)
 	return copies
 }
 
 func (o *operator) ResumeRanges(id topology.NodeID, resumptions []disaster.Resumption) error {
-	p := o.findProcess(id)
-	if p == nil {
-		return fmt.Errorf("node %d does not answer", id)
+	if o.drawInterruption() || o.getNode(id).process == nil {
+		return fmt.Errorf("the request to node %d has failed", id)
 	}
-	// Nothing may depend on the indexes of a new epoch being higher than those that it has lost.
+	// Only a WATCH from before a loss of writes may depend on the indexes of a new epoch being higher than the lost ones.
 	for index := range resumptions {
-		resumptions[index].MinIndex *= uint64(o.random.IntN(2))
+		if !o.checksEveryRecovery {
+			resumptions[index].MinIndex *= uint64(o.random.IntN(2))
+		}
 	}
-	o.tracef("the operator resumes at node %d: %v", id, resumptions)
+	o.tracef("an operator resumes at node %d: %v", id, resumptions)
 	o.result.Counts["resumed range"] += len(resumptions)
-	p.callEngine(localSource, func() { p.engine.ResumeRanges(resumptions) })
-	return nil
+	o.callNode(id, func(p *process) { p.engine.ResumeRanges(resumptions) })
+	return o.Sleep(o.maxDelay)
 }
 
 func (o *operator) Sleep(duration time.Duration) error {
-	if o.injectsFaults && o.drawChance(0.15) {
-		return errors.New("interrupted")
+	if o.isInterrupted || !o.yield(duration) {
+		o.isInterrupted = true
+		return errInterrupted
 	}
-	if o.injectsFaults && o.drawChance(0.5) {
-		o.injectFault()
-	}
-	o.runFor(duration)
 	return nil
 }
 
-func (o *operator) newCoordinator() *disaster.Coordinator {
-	return &disaster.Coordinator{Nodes: o, Cluster: o.cluster, LeasePeriod: o.leasePeriod, ReportProgress: func(disaster.Progress) {}}
-}
+func (o *operator) ReadClock() time.Time { return time.Unix(0, int64(o.now)) }
 
-// recoverRanges runs the command with --accept-data-loss. The checks continue unless a write may be missing, so a plan
-// that claims to be lossless is held to it.
-func (o *operator) recoverRanges() {
-	for _, member := range o.cluster.Nodes {
-		if p := o.findProcess(member.ID); p != nil {
-			o.giveConfiguration(p)
-		}
-	}
-	coordinator := o.newCoordinator()
-	plans, _, err := coordinator.PlanRecovery()
-	if errors.Is(err, disaster.ErrNoData) && len(o.ListCopies()) == len(o.cluster.Nodes) {
-		err = nil // Resuming every range empty stands in for a new bootstrap.
-	}
-	if err == nil && len(plans) > 0 {
-		plans, err = coordinator.StopVoters(plans)
-	}
-	if err != nil || len(plans) == 0 {
-		o.tracef("the operator resumes no range: %v", err)
+// reviewPlans continues the checks unless a write may be missing, so a plan that claims to be lossless is held to it.
+func (o *operator) reviewPlans(plans []disaster.Plan) {
+	if len(plans) == 0 {
 		return
 	}
-	o.tracef("the operator has the plans %+v", plans)
+	o.tracef("an operator has the plans %+v", plans)
 	isLossless := !slices.ContainsFunc(plans, func(plan disaster.Plan) bool { return !plan.IsLossless })
 	hasLostDisk := len(o.selectNodes(func(n *node) bool { return n.hasLostData })) > 0
-	if !isLossless || o.hasLostWrites || hasLostDisk && !o.hasStoppedAll {
+	if !o.checksEveryRecovery && (o.hasLostWrites || hasLostDisk && (!isLossless || !o.hasStoppedAll) || o.isReplacingVoter && !isLossless) {
 		o.suspendChecks()
 	} else {
-		o.result.Counts["lossless resumption"]++
+		o.result.Counts["checked resumption"]++
 	}
-	o.tracef("the operator has resumed the ranges: %v", coordinator.ResumeRanges(plans))
+	if o.beforeResumption != nil {
+		o.beforeResumption()
+	}
 }
 
-// injectOperatorRecovery blocks the ranges by a power loss that one node does not return from in time, and lets an
-// operator resume them who may reach only some nodes.
+// startCommand returns at once. The command then runs as events.
+func (o *operator) startCommand() *operator {
+	coordinator := &disaster.Coordinator{
+		Nodes: o, Cluster: o.cluster, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
+		ReportProgress: func(disaster.Progress) {}, ReportPlans: o.reviewPlans,
+	}
+	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
+		o.yield = yield
+		answers := o.collectCopies(time.Millisecond, func(p *process, reply func()) { p.engine.SetCluster(coordinator.Cluster); reply() })
+		// Resuming every range empty stands in for a new bootstrap.
+		coordinator.ResumesEmptyCluster = len(answers) == len(o.cluster.Nodes)
+		o.outcome, o.err = coordinator.Run()
+		o.tracef("an operator's command ends: %v", o.err)
+		o.isDone = true
+	})
+	var step func()
+	step = func() {
+		if delay, isRunning := resume(); isRunning {
+			o.schedule(delay, step)
+		}
+	}
+	o.coroutineStops = append(o.coroutineStops, stop)
+	o.schedule(0, step)
+	return o
+}
+
+func (o *operator) waitUntilDone() *operator {
+	for !o.isDone {
+		o.runFor(o.leasePeriod / 20)
+	}
+	return o
+}
+
+// stopOperators ends the coroutines of a simulation that has ended.
+func (s *simulation) stopOperators() {
+	for _, stop := range s.coroutineStops {
+		stop()
+	}
+}
+
+// newOperator returns a run with --accept-data-loss.
+func (s *simulation) newOperator(unreachable ...topology.NodeID) *operator {
+	return &operator{simulation: s, mode: disaster.AcceptDataLoss, unreachable: unreachable}
+}
+
+// recoverRanges runs the command, and again with --keep if it asks for that. It keeps the history that served last, if that is known.
+func (s *simulation) recoverRanges() {
+	first := s.newOperator().startCommand().waitUntilDone()
+	if !errors.Is(first.err, disaster.ErrConflict) {
+		return
+	}
+	s.result.Counts["operator's choice"]++
+	second := s.newOperator()
+	for _, plan := range first.outcome.Blocked {
+		for _, branch := range plan.Conflict {
+			if slices.Contains(branch.Ancestry, s.servingBallots[plan.Range]) {
+				second.keptNodes = slices.Concat(branch.Nodes, second.keptNodes)
+			} else {
+				second.keptNodes = append(second.keptNodes, branch.Nodes...)
+			}
+		}
+	}
+	second.startCommand().waitUntilDone()
+}
+
+// startRandomOperator starts a run that may be slow, be interrupted, or reach only some nodes.
+func (s *simulation) startRandomOperator(isUnreachable map[*node]bool) *operator {
+	o := s.newOperator()
+	for _, n := range s.selectNodes(func(n *node) bool { return isUnreachable[n] }) {
+		o.unreachable = append(o.unreachable, n.id)
+	}
+	o.mode = drawElement(s.random, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.ResumeIfLossless)
+	o.maxDelay, o.interruptionChance = drawElement(s.random, 0, s.leasePeriod/10, s.leasePeriod), drawElement(s.random, 0, 0, 0.1)
+	if s.drawChance(0.3) {
+		s.schedule(s.drawDuration(3*s.leasePeriod, 8*s.leasePeriod), func() { o.isInterrupted = true })
+	}
+	s.tracef("an operator starts in mode %d without the nodes %v", o.mode, o.unreachable)
+	return o.startCommand()
+}
+
+// injectOperatorRecovery blocks the ranges by a power loss that one node does not return from in time. One or two operators
+// resume them, while other faults continue.
 func (s *simulation) injectOperatorRecovery(target *node, downtime time.Duration) {
 	if !s.drawChance(0.3) {
 		return
@@ -137,9 +223,15 @@ func (s *simulation) injectOperatorRecovery(target *node, downtime time.Duration
 	for _, n := range s.selectNodes(func(n *node) bool { return isAffected[n] && n != target }) {
 		s.cutPower(n, s.drawDuration(0, s.leasePeriod/4))
 	}
-	o := &operator{simulation: s, injectsFaults: s.drawChance(0.5)}
-	if s.drawChance(0.2) {
-		o.isUnreachable = s.drawNodeSet(target)
+	operators := []*operator{s.startRandomOperator(nil)}
+	if s.drawChance(0.4) {
+		operators = append(operators, s.startRandomOperator(s.drawNodeSet(target)))
 	}
-	o.recoverRanges()
+	for range s.random.IntN(4) {
+		s.runFor(s.drawDuration(0, 4*s.leasePeriod))
+		s.injectFault()
+	}
+	for _, o := range operators {
+		o.waitUntilDone()
+	}
 }

@@ -20,7 +20,7 @@ var (
 	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds")
 	isTraced  = flag.Bool("trace-events", false, "write the trace of each run to standard output")
 	// requiredSetting makes a search for failures of one rare setting or fault cheaper.
-	requiredSetting = flag.String("setting", "", "run only the seeds whose settings, as the trace prints them, contain this text")
+	requiredSetting = flag.String("setting", "", "run only the seeds whose settings, as the trace prints them, contain this text; \"disasters\" selects those of forced recovery")
 )
 
 func TestMain(m *testing.M) {
@@ -36,6 +36,9 @@ func getTraceOutput() io.Writer {
 }
 
 func isSelectedSeed(seed uint64) bool {
+	if *requiredSetting == "disasters" {
+		return isDisasterSeed(seed)
+	}
 	return strings.Contains(fmt.Sprintf("%+v", drawSettings(seed)), *requiredSetting)
 }
 

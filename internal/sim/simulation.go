@@ -60,6 +60,9 @@ type simulation struct {
 
 // Run simulates the cluster, the faults and the workload that seed selects. It writes a trace unless trace is nil.
 func Run(seed uint64, trace io.Writer) Result {
+	if isDisasterSeed(seed) {
+		return runScript(seed, trace, drawDisasterSettings(seed), (*simulation).runRandomDisasters)
+	}
 	return runScript(seed, trace, drawSettings(seed), (*simulation).runRandomFaults)
 }
 
@@ -85,6 +88,7 @@ func runScript(seed uint64, trace io.Writer, chosen settings, script func(*simul
 		default:
 			s.result.Violation = &Violation{Kind: "panic", Time: s.now, Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
 		}
+		s.stopOperators()
 		result = s.result
 	}()
 	s.tracef("settings %+v", chosen)
@@ -143,7 +147,7 @@ func (s *simulation) waitUntil(kind string, timeout time.Duration, getProblem fu
 	startedAt, operatorRunCount := s.now, 0
 	for problem := getProblem(); problem != ""; problem = getProblem() {
 		if s.isOperatorOnCall && operatorRunCount < maxOperatorRunCount && s.now > startedAt+4*s.leasePeriod {
-			(&operator{simulation: s}).recoverRanges()
+			s.recoverRanges()
 			startedAt, operatorRunCount = s.now, operatorRunCount+1
 		} else if s.now > startedAt+timeout {
 			for _, p := range s.listProcesses() {

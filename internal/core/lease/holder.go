@@ -99,7 +99,7 @@ func (q *Quorum) GetConfirmationTime() clock.Instant {
 // is not in the roster, or may be removed from it. isAwaitingLog is set if a longer committed log may improve the result.
 func SelectQuorum(c *rangelog.Copy, node topology.NodeID, process rangelog.ProcessID, findCover func(topology.NodeID) *Cover) (_ Quorum, isAwaitingLog bool) {
 	committed := c.Log.GetLast()
-	if !c.IsLoaded || c.GetCommittedMembership().IsForming || committed.IsBefore(c.Required) {
+	if !c.IsLoaded || committed.IsBefore(c.Required) {
 		return Quorum{}, true
 	}
 	current := c.GetCommittedMembership()

@@ -58,6 +58,14 @@ func (l Lineage) GetPrefix(last storage.Position) Lineage {
 	return l
 }
 
+// GetEndBefore returns the last position of the highest term below term, or zero.
+func (l Lineage) GetEndBefore(term uint64) storage.Position {
+	if index := l.searchTerm(term); index > 0 {
+		return l.termEnds[index-1]
+	}
+	return storage.Position{}
+}
+
 // CanEndAt reports whether l can be the lineage of a history that ends at last.
 func (l Lineage) CanEndAt(last storage.Position) bool {
 	return !slices.ContainsFunc(l.termEnds, func(end storage.Position) bool { return end.Term >= last.Term || end.Index >= last.Index })
@@ -109,4 +117,14 @@ func Read(reader *wire.Reader) Lineage {
 		l.termEnds, previous = append(l.termEnds, end), end
 	}
 	return l
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l Lineage) MarshalBinary() ([]byte, error) { return l.AppendTo(nil), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *Lineage) UnmarshalBinary(data []byte) error {
+	reader := wire.NewReader(data)
+	*l = Read(&reader)
+	return reader.GetError()
 }

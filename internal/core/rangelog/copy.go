@@ -42,12 +42,12 @@ func (c *Copy) GetCommittedMembership() *Membership {
 	return c.GetMembership(c.Log.GetLastIndex())
 }
 
-// GetChangedAt returns the ChangedAt of the committed membership, or zero without a copy.
-func (c *Copy) GetChangedAt() Timestamp {
+// GetOrigin returns the origin of the epoch of the committed log, which is zero without a copy.
+func (c *Copy) GetOrigin() EpochOrigin {
 	if !c.IsLoaded {
-		return 0
+		return EpochOrigin{}
 	}
-	return c.GetCommittedMembership().ChangedAt
+	return c.BaseMembership.Origin
 }
 
 // IsCopyInEpoch reports whether the committed log ends in the latest epoch. Until then it may have entries that the epoch

@@ -62,7 +62,6 @@ func ReadSchedule(reader *wire.Reader) Schedule {
 // MembershipChange is the content of a roster entry or a voter entry.
 type MembershipChange struct {
 	Members      []Member          // Sorted by node.
-	ChangedAt    Timestamp         // Zero if no member changes, and in disk format 1.
 	ChangedVoter topology.NodeID   // Added if it is in voters, and otherwise removed.
 	Voters       []topology.NodeID // The voter set after the entry.
 }
@@ -108,12 +107,8 @@ func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []stor
 	return data
 }
 
-func EncodeRosterChange(members []Member, changedAt Timestamp) []byte {
-	data := appendMembers([]byte{byte(RosterEntry)}, members)
-	if len(members) == 0 {
-		return data // A range that cannot serve may still commit this entry.
-	}
-	return binary.AppendUvarint(data, uint64(changedAt))
+func EncodeRosterChange(members []Member) []byte {
+	return appendMembers([]byte{byte(RosterEntry)}, members)
 }
 
 func EncodeVoterChange(changedVoter topology.NodeID, voters []topology.NodeID) []byte {
@@ -137,10 +132,7 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 			e.Keys.addHash(HashKey(e.Writes[index].Key))
 		}
 	case RosterEntry:
-		e.Change = &MembershipChange{Members: readMembers(&reader)}
-		if reader.HasMore() {
-			e.Change.ChangedAt = Timestamp(reader.ReadUvarint())
-		}
+		e.Change = &MembershipChange{Members: readMembers(&reader)} // Wire version 6 appends a timestamp.
 	case VoterEntry:
 		e.Change = &MembershipChange{ChangedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader)}
 		if len(e.Change.Voters) == 0 {

@@ -7,15 +7,13 @@ import (
 	"time"
 
 	"leasekv/internal/core/field"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
 )
 
 // ProcessID is the incarnation of a node: random, nonzero, and new at every start.
 type ProcessID uint64
-
-// Timestamp is a time in Unix milliseconds.
-type Timestamp uint64
 
 // Member is a holder that writes must account for. In a roster change, a zero process removes the node.
 type Member struct {
@@ -31,12 +29,18 @@ type Membership struct {
 	// RemovedVoter is set from a voter's removal until the next change. That voter keeps its role meanwhile: the
 	// others may forget, in a crash, that the removal is committed, and would then need its vote.
 	RemovedVoter topology.NodeID
-	// IsForming is set from the start of an epoch until the first holder is admitted. The range takes no command
-	// meanwhile, because its voters are not yet a majority of the configured ones (rule R8).
+	Origin       EpochOrigin
+	// IsForming is set in an epoch that a node of wire version 6 began as its only voter, until the first holder is admitted.
+	// No voter runs in such an epoch.
 	IsForming bool
-	// ChangedAt is the time of the last roster change, or else of the start of the epoch. It increases along a history.
-	// No history serves after a rollback without such a change, so of two that conflict it tells which served last.
-	ChangedAt Timestamp
+}
+
+// EpochOrigin describes the recovery that began an epoch (rule R8). It is zero if Ancestry is unknown.
+type EpochOrigin struct {
+	Ancestry lineage.Ancestry
+	// Acceptors are the voters that may have started without rule R6. Generation supersedes their earlier logs.
+	Acceptors  []topology.NodeID
+	Generation uint64
 }
 
 func GetMajority(voterCount int) int { return voterCount/2 + 1 }
@@ -59,7 +63,7 @@ func (m *Membership) FindMember(node topology.NodeID) Member {
 func (m *Membership) applyEntry(next *Entry) *Membership {
 	switch next.Kind {
 	case VoterEntry:
-		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, IsForming: m.IsForming, ChangedAt: m.ChangedAt}
+		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, Origin: m.Origin, IsForming: m.IsForming}
 		if !slices.Contains(changed.Voters, next.Change.ChangedVoter) {
 			changed.RemovedVoter = next.Change.ChangedVoter
 		}
@@ -75,7 +79,7 @@ func (m *Membership) applyEntry(next *Entry) *Membership {
 				roster = slices.Insert(roster, index, change)
 			}
 		}
-		return &Membership{Voters: m.Voters, Roster: roster, IsForming: m.IsForming && len(roster) == 0, ChangedAt: max(m.ChangedAt, next.Change.ChangedAt)}
+		return &Membership{Voters: m.Voters, Roster: roster, Origin: m.Origin, IsForming: m.IsForming && len(roster) == 0}
 	default:
 		return m
 	}

@@ -7,7 +7,7 @@ import (
 	"leasekv/internal/wire"
 )
 
-// metadataVersion 1 has no term of ExactFrom, no IsForming, no ChangedAt and no Lineage.
+// metadataVersion 1 has no term of ExactFrom, no IsForming and no Lineage. In version 2, Origin is optional.
 const metadataVersion = 2
 
 // Metadata is stored with the keys of a range, and sent with its snapshots.
@@ -22,7 +22,11 @@ type Metadata struct {
 func (m Metadata) Encode() []byte {
 	buffer := wire.AppendUvarints(nil, metadataVersion, m.ExactFrom.Index, uint64(m.Membership.RemovedVoter))
 	buffer = appendMembers(field.AppendVoters(buffer, m.Membership.Voters), m.Membership.Roster)
-	return m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ExactFrom.Term, wire.EncodeBool(m.Membership.IsForming), uint64(m.Membership.ChangedAt)))
+	buffer = m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ExactFrom.Term, wire.EncodeBool(m.Membership.IsForming), 0))
+	if origin := m.Membership.Origin; len(origin.Ancestry) > 0 {
+		buffer = wire.AppendUvarints(field.AppendVoters(origin.Ancestry.AppendTo(buffer), origin.Acceptors), origin.Generation)
+	}
+	return buffer
 }
 
 func DecodeMetadata(data []byte) (Metadata, error) {
@@ -32,7 +36,11 @@ func DecodeMetadata(data []byte) (Metadata, error) {
 	decoded.Membership = &Membership{RemovedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader), Roster: readMembers(&reader)}
 	if version >= 2 {
 		decoded.ExactFrom.Term, decoded.Membership.IsForming = reader.ReadUvarint(), reader.ReadBool()
-		decoded.Membership.ChangedAt, decoded.Lineage = Timestamp(reader.ReadUvarint()), lineage.Read(&reader)
+		reader.ReadUvarint() // Only wire version 6 uses this timestamp.
+		decoded.Lineage = lineage.Read(&reader)
+		if ancestry := lineage.ReadAncestry(&reader); len(ancestry) > 0 {
+			decoded.Membership.Origin = EpochOrigin{ancestry, field.ReadVoters(&reader), reader.ReadUvarint()}
+		}
 	}
 	if version < 1 || version > metadataVersion || len(decoded.Membership.Voters) == 0 {
 		reader.Fail()

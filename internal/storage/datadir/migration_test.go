@@ -3,9 +3,11 @@ package datadir
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,9 +126,7 @@ func TestMigratedDirectoryRefusesOtherFilesOfFormat1(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	node, other := extractNode(t, root, 3), extractNode(t, root, 1)
-	require.NoError(t, node.runOpened(func(_ *Directory, log *wal.Log, _ *logstore.Store) {
-		require.Equal(t, wal.CounterMissing, log.GetVerdict(), "a counter of format 1 has no boot ID")
-	}))
+	require.NoError(t, node.runOpened(func(*Directory, *wal.Log, *logstore.Store) {}))
 	own, foreign := node.readFiles(t), fileContents{}
 	for path, content := range other.readFiles(t) {
 		if name, isData := strings.CutPrefix(path, other.path); isData && filepath.Base(path) != identityFileName {
@@ -138,5 +138,18 @@ func TestMigratedDirectoryRefusesOtherFilesOfFormat1(t *testing.T) {
 	}
 	for _, name := range []string{LogName, StoreName} {
 		node.requireRefusal(t, mixFiles(own, foreign, filepath.Join(node.path, name)), "format 1")
+	}
+}
+
+func TestCounterOfFormat1IsProofOnlyInItsBoot(t *testing.T) {
+	for age, expected := range map[time.Duration]wal.Verdict{time.Second: wal.Intact, 20 * 365 * 24 * time.Hour: wal.CounterMissing, -time.Hour: wal.CounterMissing} {
+		root, modifiedAt := t.TempDir(), time.Now().Add(-age)
+		node := newTestNode(root, 3, "c-0")
+		node.options.FileSystem = disk.OS{}
+		storagetest.ExtractFormat1(t, disk.OS{}, root, "c-0")
+		require.NoError(t, os.Chtimes(filepath.Join(root, "runtime", "c-0", "wal-counter"), modifiedAt, modifiedAt))
+		require.NoError(t, node.runOpened(func(_ *Directory, log *wal.Log, _ *logstore.Store) {
+			require.Equal(t, expected, log.GetVerdict(), "age %v", age)
+		}))
 	}
 }

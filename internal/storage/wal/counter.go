@@ -10,8 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -108,7 +110,7 @@ func (l *Log) checkCounter() error {
 		verdict = CounterMissing
 	case stored.storeID == l.storeID && stored.batchNumber > l.batchNumber: // A counter of any boot is a lower bound.
 		verdict = RolledBack
-	case stored.bootID != l.bootID:
+	case stored.bootID != l.bootID && !l.isCurrentFormat1Counter(stored):
 		verdict = CounterMissing
 	case stored.storeID != l.storeID:
 		verdict = RolledBack
@@ -125,6 +127,17 @@ func (l *Log) checkCounter() error {
 		l.ranges.MarkRecovering()
 	}
 	return nil
+}
+
+// isCurrentFormat1Counter reports whether stored, which has no boot ID in format 1, matches the log and was written in this boot.
+func (l *Log) isCurrentFormat1Counter(stored counter) bool {
+	if stored.version != 1 || stored.storeID != l.storeID || stored.batchNumber != l.batchNumber {
+		return false
+	}
+	var uptime unix.Timespec
+	info, err := os.Stat(l.counterPath)
+	return err == nil && unix.ClockGettime(uptimeClock, &uptime) == nil &&
+		info.ModTime().Before(time.Now()) && time.Since(info.ModTime()) < time.Duration(uptime.Nano())
 }
 
 // expireVerdict resets the stored verdict once the log has ranges and none is recovering.

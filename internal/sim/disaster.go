@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// isDisasterSeed selects the seeds that run runRandomDisasters, since other faults rarely block a range.
+func isDisasterSeed(seed uint64) bool { return seed%8 == 3 }
+
+func drawDisasterSettings(seed uint64) settings {
+	random, chosen := rand.New(rand.NewPCG(seed, 8)), drawSettings(seed)
+	chosen.voterSiteCount, chosen.rangeCount, chosen.slotCount, chosen.copiesPerSite = drawElement(random, 3, 3, 4, 5, 5), 1, 1, 1
+	chosen.siteNodeCounts = slices.Repeat([]int{1}, chosen.voterSiteCount+1+random.IntN(2))
+	chosen.commandInterval, chosen.clockSettings, chosen.hasEqualNonces = chosen.leasePeriod/8, clockSettings{}, false
+	return chosen
+}
+
+// runRandomDisasters blocks a range repeatedly, and lets operators compete for it. No write that is acknowledged after the
+// last loss of a disk may be lost, and no two epochs may serve at once (rule R8).
+func (s *simulation) runRandomDisasters() {
+	s.checksEveryRecovery, s.servingBallots = true, map[topology.RangeID]lineage.Ballot{}
+	s.checkServingEpochs()
+	s.checkConvergence()
+	var backups []disk
+	for _, n := range s.nodes {
+		backups = append(backups, n.disk.cloneDisk())
+	}
+	for range 1 + s.random.IntN(2) {
+		s.runCompetingRecoveries()
+		s.checkConvergence()
+	}
+	if s.servingBallots[0] != 0 && s.drawChance(0.5) {
+		s.abandonEpoch(backups)
+	}
+	s.checkLiveness()
+}
+
+// checkServingEpochs repeats itself until the end of the run.
+func (s *simulation) checkServingEpochs() {
+	s.schedule(s.leasePeriod/10, s.checkServingEpochs)
+	servingNodes := map[topology.RangeID]topology.NodeID{}
+	for _, p := range s.listProcesses() {
+		for _, next := range p.engine.ListCopies() {
+			if !next.IsServing {
+				continue
+			}
+			if other := servingNodes[next.Range]; other != 0 && s.servingBallots[next.Range] != next.Ancestry.GetBallot() {
+				s.failf("split-epoch", "nodes %d and %d serve range %d in different epochs", other, next.Node, next.Range)
+			}
+			servingNodes[next.Range], s.servingBallots[next.Range] = next.Node, next.Ancestry.GetBallot()
+		}
+	}
+}
+
+// loseDisk restarts the node with another disk, and the checks with new keys.
+func (s *simulation) loseDisk(n *node, replacement disk) {
+	s.replaceDisk(n, s.drawDuration(0, s.leasePeriod/2), func() disk { return replacement })
+	s.suspendChecks()
+	s.restartChecks()
+}
+
+// drawPartition replaces all link faults. It returns a side with the largest minority of the voters, or with no node.
+func (s *simulation) drawPartition() (isInMinority map[*node]bool) {
+	isInMinority, s.linkFaults = map[*node]bool{}, nil
+	if s.drawChance(0.3) {
+		return isInMinority
+	}
+	order := s.random.Perm(s.voterSiteCount)
+	for index, n := range s.nodes {
+		if index < len(order) && 2*order[index]+2 < len(order) || index >= len(order) && s.drawChance(0.5) {
+			s.tracef("the partition includes node %d", n.id)
+			isInMinority[n] = true
+		}
+	}
+	s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return isInMinority[from] != isInMinority[to] }})
+	return isInMinority
+}
+
+func (s *simulation) runCompetingRecoveries() {
+	s.isOperatorOnCall = true
+	isInMinority, erasedShare := s.drawPartition(), drawElement(s.random, 0, 0.3, 0.8)
+	failNode := func(n *node) {
+		if s.drawChance(erasedShare) {
+			s.loseDisk(n, newDisk(s.cluster))
+		} else {
+			s.cutPower(n, s.drawDuration(0, s.leasePeriod/2))
+		}
+	}
+	for _, n := range s.nodes[:s.voterSiteCount] {
+		failNode(n)
+	}
+	var operators []*operator
+	for range 2 + s.random.IntN(3) {
+		for range 1 + s.random.IntN(2) {
+			operators = append(operators, s.startRandomOperator(drawElement(s.random, nil, isInMinority, isInMinority)))
+		}
+		s.runFor(s.drawDuration(3*s.leasePeriod, 8*s.leasePeriod))
+		if target := drawElement(s.random, s.nodes...); s.drawChance(0.3) {
+			s.restartNode(target, s.drawLogDuration(time.Millisecond, 8*s.leasePeriod))
+		}
+		// The voters that both majorities share are the only ones that know of the earlier recovery.
+		wasInMinority := isInMinority
+		isInMinority = s.drawPartition()
+		for _, n := range s.nodes[:s.voterSiteCount] {
+			if !wasInMinority[n] && !isInMinority[n] && s.drawChance(0.5) {
+				failNode(n)
+			}
+		}
+	}
+	s.linkFaults = nil
+	for _, o := range operators {
+		o.isInterrupted = true
+	}
+}
+
+// abandonEpoch recovers from backups while one node is absent, which then returns with its epoch. That must stop nothing,
+// unless the others restart at that time. The operator must then keep their history.
+func (s *simulation) abandonEpoch(backups []disk) {
+	s.result.Counts["abandoned epoch"]++
+	absent := drawElement(s.random, s.nodes...)
+	s.requireNoError(absent.disk.store.Sync())
+	absent.isRetired = true
+	s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from == absent || to == absent }})
+	if s.drawChance(0.5) {
+		s.crashNode(absent)
+	}
+	for index, n := range s.nodes {
+		if backups[index].isRolledBack = true; n != absent {
+			s.loseDisk(n, backups[index])
+		}
+	}
+	s.checkConvergence()
+	if s.isOperatorOnCall = s.drawChance(0.5); s.isOperatorOnCall {
+		for _, n := range s.selectNodes(func(*node) bool { return true }) {
+			s.cutPower(n, s.leasePeriod/10)
+		}
+	}
+	absent.isRetired, s.linkFaults = false, nil
+	s.startNode(absent)
+	s.checkConvergence()
+}

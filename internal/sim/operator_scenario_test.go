@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/disaster"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+// operatorScenarios inject faults during and after leasekv recover (rule R8).
+var operatorScenarios = []scenario{
+	{"source-is-partitioned-from-nodes-and-operator", 5, 1, nil, func(s *simulation) { partitionSource(s, 1) }},
+	{"source-is-partitioned-from-nodes", 5, 1, nil, func(s *simulation) { partitionSource(s) }},
+	{"second-recovery-on-the-other-side", 5, 1, nil, func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2, 3}, nodeIDs{4, 5, 6})
+		s.rebootNodes(1, 2, 3)
+		s.resumeRanges(4, 5, 6)
+		s.healLinks()
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4, 5, 6})
+		s.suspendChecks()
+		s.restoreDisk(3, newDisk(s.cluster))
+		s.resumeRanges(1, 2)
+		s.restartChecks()
+		s.requireWriteWithin(4, 2*s.leasePeriod)
+		s.requireNoAnswer(1)
+		s.isOperatorOnCall = false
+	}},
+	{"two-operators-plan-one-epoch", 5, 1, nil, func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{4, 5})
+		s.crashNodes(6)
+		s.rebootNodes(1, 2, 3, 4, 5)
+		first, second := s.newOperator(4, 5).startCommand(), s.newOperator(1, 2).startCommand()
+		s.runFor(8 * s.leasePeriod)
+		first.isInterrupted, second.isInterrupted = true, true
+		ballots := map[lineage.Epoch]lineage.Ballot{}
+		for _, p := range s.listProcesses() {
+			for _, ballot := range p.engine.ListCopies()[0].Ancestry {
+				epoch := lineage.GetEpoch(uint64(ballot))
+				if ballots[epoch] != 0 && ballots[epoch] != ballot {
+					s.failf("split-epoch", "epoch %d has begun twice", epoch)
+				}
+				ballots[epoch] = ballot
+			}
+		}
+	}},
+	{"absent-voters-replace-a-failed-acceptor", 5, 1, nil, func(s *simulation) {
+		s.recoverWithout(4, 5)
+		s.repeatWrites(1, time.Second)
+		s.crashNodes(1)
+		s.startNodes(4, 5)
+		s.requireWriteWithin(6, 5*s.leasePeriod)
+		s.runFor(2 * s.leasePeriod)
+		s.crashNodes(2)
+		s.requireWriteWithin(6, 3*s.leasePeriod)
+	}},
+	{"absent-voter-is-removed", 5, 1, nil, func(s *simulation) {
+		s.recoverWithout(5)
+		s.retireNode(5)
+		// Each step of a membership command waits until no range is moving.
+		s.waitUntilServing()
+		s.applyConfiguration(slices.Delete(slices.Clone(s.cluster.Sites), 4, 5), slices.Delete(slices.Clone(s.cluster.Nodes), 4, 5))
+	}},
+	{"acceptor-returns-to-former-host", 3, 1, nil, func(s *simulation) {
+		s.backUpDisk(2)
+		formerHost := s.getNode(2).disk.copyDisk()
+		s.recoverWithout(3)
+		s.startNodes(3)
+		s.waitUntilServing()
+		// Only nodes 1 and 2 have the writes. Node 2 then has an intact log of the earlier epoch, and gets its copy from node 3.
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
+		s.repeatWrites(1, 3*time.Second)
+		s.crashNodes(1)
+		s.restoreDisk(2, formerHost)
+		s.healLinks()
+		s.runFor(5 * s.leasePeriod)
+		s.requireNoAnswer(3)
+	}},
+	{"acceptors-have-forgotten-their-generations", 3, 1, nil, func(s *simulation) {
+		s.rebootNodes(1, 2, 3)
+		s.waitUntilServing()
+		s.restoreDisk(1, newDisk(s.cluster))
+		s.restoreDisk(2, newDisk(s.cluster))
+		s.resumeRanges()
+		s.isOperatorOnCall = false
+	}},
+	{"recoveries-have-different-voters", 3, 1, nil, func(s *simulation) {
+		// The first epoch has the voters 1, 2 and 4. Node 2 has only its fence, and is a majority of the next configuration with node 3.
+		s.rebootNodes(1, 2, 3)
+		s.dropMessages(nodeIDs{1, 4}, nodeIDs{2, 3})
+		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
+		sites[2].IsVoter, sites[3].IsVoter = false, true
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		s.resumeRanges(3)
+		s.applyConfiguration(original, s.cluster.Nodes)
+		s.newOperator(1, 4).requireRefusal(disaster.ErrMissingNodes)
+	}},
+	{"operator-keeps-history-of-one-holder", 1, 3, nil, func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.dropMessages(nodeIDs{2, 3}, allNodes)
+		s.repeatWrites(1, 3*time.Second)
+		s.runFor(s.leasePeriod)
+		s.healLinks()
+		s.isolateNode(4)
+		s.suspendChecks()
+		s.restoreDisk(1, backup)
+		s.runFor(4 * s.leasePeriod)
+		s.healLinks()
+		s.requireBlockage(2, "node-4 has writes that the voters have lost")
+		o := s.newOperator()
+		o.keptNodes = nodeIDs{4}
+		o.requireResumption()
+		s.isHistoryIgnored, s.isOperatorOnCall = false, false
+	}},
+	{"lossless-recovery-is-refused", 3, 1, nil, func(s *simulation) {
+		s.crashNodes(3)
+		s.restoreDisk(2, newDisk(s.cluster))
+		s.runFor(s.leasePeriod)
+		o := s.newOperator()
+		o.mode = disaster.ResumeIfLossless
+		o.requireRefusal(disaster.ErrDataLoss)
+		s.isOperatorOnCall = false // Without a fence, the range resumes when node 3 starts.
+	}},
+	{"fence-at-one-non-voter-stops-nothing", 3, 1, nil, func(s *simulation) {
+		p := s.getNode(4).process
+		p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{{Epoch: 1, Voters: s.cluster.GetVoters(0)}}, func() {}) })
+		if o := s.newOperator().startCommand().waitUntilDone(); o.err != nil || s.hasOperatorActed {
+			s.failf("wrong-plan", "the command has stopped a range that serves, or has failed with %v", o.err)
+		}
+	}},
+	{"epoch-of-wire-version-6-has-one-voter", 3, 1, nil, func(s *simulation) {
+		// The disk of node 1 is as that release leaves it directly after it has begun an epoch.
+		forming, position := s.backUpDisk(1), storage.Position{Term: uint64(lineage.NewBallot(1, 0)), Index: 1 << 24}
+		metadata := rangelog.Metadata{Membership: &rangelog.Membership{Voters: nodeIDs{1}, IsForming: true}, Lineage: lineage.Unrelated}
+		s.requireNoError(errors.Join(
+			forming.store.Apply([]storage.Update{{Applied: position, Metadata: metadata.Encode()}}), forming.store.Sync(),
+			forming.log.Append([]storage.LogUpdate{{
+				Clear: true, Base: &storage.LogBase{Position: position, Voters: nodeIDs{1}}, HardState: storage.HardState{Term: position.Term, Commit: position.Index},
+			}})))
+		s.restoreDisk(1, forming)
+		s.requireBlockage(1, "has not finished")
+		s.resumeRanges()
+		s.isOperatorOnCall = false
+	}},
+	{"voter-change-waits-for-release-of-previous", 5, 1, nil, func(s *simulation) {
+		s.isolateNode(6)
+		sites := slices.Clone(s.cluster.Sites)
+		sites[3].IsVoter, sites[4].IsVoter = false, false
+		s.applyConfiguration(sites, s.cluster.Nodes)
+		for ; s.canReadLocally(s.getNode(6).process, s.slots[0]); s.runFor(time.Millisecond) {
+			if voters := s.getNode(1).process.engine.ListCopies()[0].VoterSets[0]; len(voters) < 4 {
+				s.failf("early-change", "the voters are %v while node 6 has a lease from the original five", voters)
+			}
+		}
+	}},
+}
+
+// partitionSource isolates node 1 just before it begins an epoch. A second run must resume the range without it.
+func partitionSource(s *simulation, unreachable ...topology.NodeID) {
+	s.crashNodes(5)
+	s.rebootNodes(1, 2, 3, 4)
+	first := s.newOperator()
+	first.beforeResumption = func() { s.isolateNode(1) }
+	first.startCommand()
+	s.runUntil(func() bool { return s.getNode(1).process.engine.GetStatus().ResumedRangeCount > 0 })
+	first.isInterrupted = true
+	s.resumeRanges(unreachable...)
+	s.requireWriteWithin(2, 2*s.leasePeriod)
+	s.requireNoAnswer(1)
+	s.isOperatorOnCall = false
+}
+
+func (s *simulation) rebootNodes(ids ...topology.NodeID) { s.restoreDisks(s.backUpDisks(ids...)) }
+
+// recoverWithout reboots the voters other than absent, which stay down, and runs leasekv recover --if-lossless.
+func (s *simulation) recoverWithout(absent ...topology.NodeID) {
+	s.crashNodes(absent...)
+	s.rebootNodes(slices.DeleteFunc(slices.Clone(s.cluster.GetVoters(0)), func(id topology.NodeID) bool { return slices.Contains(absent, id) })...)
+	o := s.newOperator()
+	o.mode = disaster.ResumeIfLossless
+	o.requireResumption()
+	s.isOperatorOnCall = false
+}
+
+func (o *operator) requireRefusal(expected error) {
+	if err := o.startCommand().waitUntilDone().err; !errors.Is(err, expected) {
+		o.failf("wrong-plan", "the command ends with %v, expected %v", err, expected)
+	}
+}
+
+// requireNoAnswer requires that neither a read nor a write succeeds at the node.
+func (s *simulation) requireNoAnswer(id topology.NodeID) {
+	for _, kind := range []stepKind{getAllStep, setStep} {
+		op := s.startCommand(s.getNode(id).process, s.slots[0], step{kind: kind})
+		if s.runFor(answerTimeout); op.outcome == succeeded {
+			s.failf("split-history", "%v succeeds", op)
+		}
+	}
+}
