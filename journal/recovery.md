@@ -41,6 +41,8 @@ A probe entry at the leader was planned to prove conflicts. Adopting the holder'
 
 ## Resuming
 
+This section describes 5fa2a26. `forced-recovery.md` says why both of its choices were replaced.
+
 The released design let a declared majority elect a leader among logs of an older epoch. That needed an "unverified" state in 16 files. Now one node
 begins the epoch alone, and ordinary membership changes add the voters, so a running voter never has an entry of another epoch. The price is time,
 since each added voter waits out a candidacy.

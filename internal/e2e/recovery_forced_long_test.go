@@ -66,7 +66,7 @@ func TestRecoveryAfterAllVotersAreRestored(t *testing.T) {
 	c.requireRecovered("stolen")
 }
 
-// The test runs the command's steps up to StopVoters itself, since a signal cannot be timed to precede ResumeRanges.
+// The test runs the coordinator itself, since a signal cannot be timed to precede ResumeRanges.
 func TestRecoveryIsRepeatedAfterAnInterruption(t *testing.T) {
 	c := startParallelCluster(t, 1)
 	c.applyToNodes(c.powerOffNode, world8Voters...)

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+)
+
+func TestDestroyedNodeMustBeSilent(t *testing.T) {
+	var state admin.Status
+	state.Name, state.Peers = "london-0", []status.Peer{{Name: "tokyo-0"}, {Name: "ashburn-0", IsLive: true}}
+	statuses := map[topology.NodeID]admin.Status{1: state}
+	require.NoError(t, checkPeersAreSilent(statuses, []string{"tokyo-0"}))
+	require.ErrorContains(t, checkPeersAreSilent(statuses, []string{"tokyo-0", "ashburn-0"}), "ashburn-0, from which node london-0")
+}

@@ -1,0 +1,62 @@
+# Forced recovery in two phases
+
+## The problem
+
+Scripts on real processes gave these results at 5fa2a26:
+
+| Steps | Result | Cause |
+|---|---|---|
+| Cut off the source during `recover`, and run it again | Frozen cards read as active there | The epoch's only voter confirmed its own reads |
+| Recover with three voters, wipe one, recover on the other side | Both sides served | The first epoch had three voters, so two were a majority |
+| Two runs at once; or upgrade, go back and upgrade again | 100 of 100, and 500 of 500 freezes lost | The abandoned history had the later timestamp |
+| Recover with three voters, lose one, start the other two | They never voted | Growth needed a working majority of the larger set |
+| An edge node returns with an abandoned epoch | Every range stopped | Epoch numbers were compared without their origin |
+
+100,000 seeds had missed these. The simulator called the coordinator's steps itself, one run at a time, and injected faults only in its sleeps. After any
+plan that might lose writes it suspended all checks until the faults had ended, so a split epoch was invisible. Partitions lasted at most three
+lease periods, less than one run.
+
+## Starting the voters
+
+| Option | Verdict |
+|---|---|
+| Guard reads in the forming state (1df4174) | Fixes the first row only. Removed with that state |
+| The command carries the log to each voter | Not built. A range is up to 1 GB, and the feed already sends deltas and snapshots |
+| One node stores the initial state with all voters in it, and the acceptors fetch it | Chosen. A source that is no voter is recorded as a removed voter, which already feeds without voting |
+
+An acceptor skips R6, so it must not have voted in the epoch before. The accepted ballot is therefore kept in memory only, as in `bootstrap`. If too many acceptors
+restart before they install, the range stays blocked and needs another run.
+
+Three additions came from working through the cases:
+
+- With "the rest join by R6" alone, the fourth row still fails: two running voters and two without a log need the fifth. An intact log of the earlier epoch
+  proves that the node has not voted in this one, so it joins as intact. That is wrong for an acceptor on a former host, so the epoch records its acceptors.
+- A wiped acceptor has generation 0, and any voter that remembers a higher one would mark its new log as lost. The run gives all acceptors one new generation.
+- Two runs with different configurations can have disjoint majorities, if the only common voter has the fence and not the state. A fence therefore stores its voters.
+
+## Choosing a history
+
+"The majority of the voters" alone is wrong when all voters are restored from a backup of an abandoned history: they have it, and have not served it since. The other
+history is then at more nodes, so that case asks for `--keep`. "The highest epoch" alone, as in Paxos, is wrong once the voter that two majorities share has lost its disk.
+
+## Abandoned epochs
+
+| Option | Verdict |
+|---|---|
+| Never stop for a non-voter after a recovery | Not built. It ends the detection of later rollbacks for good |
+| Skip a random number of epochs | Not built. 14 bits make collisions likely, and a higher abandoned number remains |
+| The serving voters move above the abandoned number | Not built. Every holder would lose its lease |
+| Each copy lists its ballots, and a lease decides between divergent lists | Chosen. One byte in each subscription until the first recovery |
+
+The first version left the ballot out of covers. A returning voter's watermark then reached the others, whose feeds lagged for ever. A scenario found it. 375 disaster seeds did not, because
+their absent node always restarted; now it may also stay running behind a partition.
+
+## A silent node
+
+Each poll waited 5 s for it, and the steps counted polls. They now count time, and a node that has timed out gets a fifth of the timeout. With one stopped non-voter, a report and a
+recovery took 28 s until service, against 15 s with that node killed, in one run on a shared machine. 5fa2a26 was reported at 108 against 18 s.
+
+## The upgrade from format 1
+
+Its restart counter has no boot ID, so every upgrade counted as a reboot and needed all five voters. The counter now counts if it equals the log's batch number and the file was modified
+after the boot.
