@@ -46,6 +46,13 @@ type faultCommand struct {
 	HalfOpen struct {
 		Site string `arg:"" help:"Site name."`
 	} `cmd:"" help:"Make a site's current TCP connections discard their bytes without an error. New ones work."`
+	Filter struct {
+		Site      string `arg:"" help:"Site name."`
+		DropsUDP  bool   `name:"drop-udp" help:"Drop all UDP packets."`
+		DropsTCP  bool   `name:"drop-tcp" help:"Drop all TCP packets."`
+		MTU       int    `name:"mtu" placeholder:"BYTES" help:"Drop larger IP packets; at least 1280."`
+		SendsICMP bool   `name:"icmp" help:"Report --mtu to the senders."`
+	} `cmd:"" help:"Drop part of the traffic between a site and all others. Without flags, remove the filter."`
 	Loss struct {
 		Percent float64 `arg:"" help:"From 0 to 100."`
 	} `cmd:"" help:"Set the packet loss between sites."`
@@ -57,7 +64,7 @@ type faultCommand struct {
 		Node  string `arg:"" help:"Node name, such as london-0."`
 		State string `arg:"" enum:"ok,slow,stalled,hung,full,sync-error" help:"ok, slow (300 ms per sync), stalled (syncs block), hung (writes block too), full (ENOSPC) or sync-error (one sync fails)."`
 	} `cmd:"" help:"Set the state of the disk under a node's log and store."`
-	Heal struct{} `cmd:"" help:"End partitions, cuts, added delay and loss."`
+	Heal struct{} `cmd:"" help:"End partitions, cuts, filters, added delay and loss."`
 }
 
 func (c *faultCommand) Run(ctx context.Context, command *kong.Context) error {
@@ -86,6 +93,9 @@ func (c *faultCommand) Run(ctx context.Context, command *kong.Context) error {
 		return manifest.SlowSite(ctx, c.Slow.Site, c.Slow.Milliseconds)
 	case "half-open":
 		return manifest.MakeHalfOpen(ctx, c.HalfOpen.Site)
+	case "filter":
+		filter := wan.Filter{DropsUDP: c.Filter.DropsUDP, DropsTCP: c.Filter.DropsTCP, MTU: c.Filter.MTU, SendsICMP: c.Filter.SendsICMP}
+		return manifest.SetFilter(ctx, c.Filter.Site, filter)
 	case "loss":
 		return manifest.SetLoss(ctx, c.Loss.Percent)
 	case "clock":

@@ -160,6 +160,14 @@ func (m *Manifest) MakeHalfOpen(ctx context.Context, site string) error {
 	})
 }
 
+// SetFilter replaces the filter of the traffic between site and the other sites.
+func (m *Manifest) SetFilter(ctx context.Context, site string, filter wan.Filter) error {
+	return m.updateFaults(ctx, func(faults *wan.Faults, topology *wan.Topology) error {
+		faults.SetFilter(site, filter)
+		return topology.CheckSites(site)
+	})
+}
+
 // SetLoss sets the packet loss between sites.
 func (m *Manifest) SetLoss(ctx context.Context, percent float64) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"leasekv/internal/diskfault"
+	"leasekv/internal/wan"
 )
 
 // rollingWriteLimit is the slowest write that does not count as a stall during a rolling restart.
@@ -31,6 +32,10 @@ var faultKinds = []faultKind{
 	{"most", buildPartialCut(3)},
 	{"slow200", buildSlow(200)},
 	{"slow800", buildSlow(800)},
+	{"no-udp", buildFilter(wan.Filter{DropsUDP: true})},
+	{"no-tcp", buildFilter(wan.Filter{DropsTCP: true})},
+	{"mtu", buildFilter(wan.Filter{MTU: 1400})},
+	{"mtu-icmp", buildFilter(wan.Filter{MTU: 1400, SendsICMP: true})},
 	{"flap", buildFlap},
 	{"stop", buildGracefulRestart},
 	{"pause-cut", buildPauseAndPartition},
@@ -77,6 +82,7 @@ func getScenarios() []scenario {
 		}
 	}
 	addGroup("n", 0, 1, "crash", "pause", "partition", "cut-out", "cut-in", "half", "most", "slow200", "slow800", "flap",
+		"no-udp", "no-tcp", "mtu", "mtu-icmp",
 		"pause-cut", "clock-fwd", "clock-back", "clock-cut", "wipe", "rollback", "bad-store",
 		"full-disk", "bad-sync", "slow-disk", "stalled-disk", "hung-disk")
 	addGroup("v", 1, 0)

@@ -14,7 +14,8 @@ const RedialInterval = 90 * time.Millisecond
 
 // dialConcurrently starts another attempt every RedialInterval and returns the first result. The kernel repeats
 // a lost SYN only after a second or more, which would prolong every partition.
-func dialConcurrently(parent context.Context, resolver *Resolver, address string, timeout time.Duration) (*net.TCPConn, error) {
+func dialConcurrently(parent context.Context, resolver *Resolver, request DialRequest) (*net.TCPConn, error) {
+	address, timeout := request.Address, request.Timeout
 	type dialResult struct {
 		connection *net.TCPConn
 		err        error
@@ -32,7 +33,7 @@ func dialConcurrently(parent context.Context, resolver *Resolver, address string
 	var attemptCount atomic.Int32
 	dialOnce := func(attemptTimeout time.Duration) {
 		// Go enables TCP_NODELAY by default. Keep-alive probes are left to the acceptor.
-		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: configureOutboundSocket}
+		dialer := net.Dialer{Timeout: attemptTimeout, KeepAlive: -1, Control: request.configureSocket}
 		var connection net.Conn
 		// Each attempt has the latest addresses, and begins with another, so that a silent one blocks nothing.
 		addresses, err := resolver.ResolveHost(dialContext, host, 0)

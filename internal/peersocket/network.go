@@ -13,10 +13,20 @@ const UserTimeout = 4 * time.Second
 
 // Network carries the connections and packets that a node originates. Calls are concurrent.
 type Network interface {
-	// DialStream connects to address, which is in site.
-	DialStream(ctx context.Context, site, address string, timeout time.Duration) (Stream, error)
+	DialStream(ctx context.Context, request DialRequest) (Stream, error)
 	// WritePackets neither blocks nor retains batch. If exceedsMTU is true, later packets should have the minimum size.
 	WritePackets(site string, batch PacketBatch) (exceedsMTU bool, err error)
+}
+
+// SmallSegmentSize is the MSS of an IPv6 path with the minimum MTU, 1,280 bytes.
+const SmallSegmentSize = 1220
+
+// DialRequest describes a connection to Address, which is in Site.
+type DialRequest struct {
+	Site, Address string
+	Timeout       time.Duration
+	// HasSmallSegments limits both directions to SmallSegmentSize.
+	HasSmallSegments bool
 }
 
 // Stream is a reliable connection. It supports one reader and one writer at a time.
@@ -52,8 +62,8 @@ type SystemNetwork struct {
 }
 
 // DialStream implements Network.
-func (n SystemNetwork) DialStream(ctx context.Context, _, address string, timeout time.Duration) (Stream, error) {
-	connection, err := dialConcurrently(ctx, n.Resolver, address, timeout)
+func (n SystemNetwork) DialStream(ctx context.Context, request DialRequest) (Stream, error) {
+	connection, err := dialConcurrently(ctx, n.Resolver, request)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,7 @@ package peersocket
 
 import "syscall"
 
-func configureOutboundSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func (DialRequest) configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return syscall.Read(int(descriptor), buffer)

@@ -14,13 +14,16 @@ const (
 	maxRTOMilliseconds = 1000
 )
 
-// configureOutboundSocket requests BBR, which keeps its throughput under loss, and bounds the retransmission
+// configureSocket requests BBR, which keeps its throughput under loss, and bounds the retransmission
 // backoff, which would outlast a partition. The options only affect speed, so a refusal is ignored.
-func configureOutboundSocket(_, _ string, raw syscall.RawConn) error {
+func (r DialRequest) configureSocket(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(UserTimeout.Milliseconds()))
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxOption, maxRTOMilliseconds)
+		if r.HasSmallSegments {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, SmallSegmentSize)
+		}
 	})
 }
 

@@ -8,6 +8,9 @@ const (
 	PeerRefused        ProblemKind = "peer_refused"
 	DuplicateNode      ProblemKind = "duplicate_node"
 	HalfOpenConnection ProblemKind = "half_open_connection"
+	UDPBlocked         ProblemKind = "udp_blocked"
+	TCPBlocked         ProblemKind = "tcp_blocked"
+	MTUBlackHole       ProblemKind = "mtu_black_hole"
 	LookupFailed       ProblemKind = "lookup_failed"
 )
 

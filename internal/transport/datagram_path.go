@@ -11,10 +11,13 @@ import (
 
 // datagramPath is the part of a peer that sends datagrams. The peer's mutex guards it.
 type datagramPath struct {
-	streams      datagram.Peer
-	datagramTask timer.Task
-	deadline     time.Duration // For which datagramTask is scheduled.
-	output       *packetBuffer // Nil unless it holds packets.
+	streams       datagram.Peer
+	datagramTask  timer.Task
+	deadline      time.Duration // For which datagramTask is scheduled.
+	maxPacketSize int           // The MSS of the last connection that was not limited to small segments.
+	// The links use TCP until tcpUntil, and dial with small segments until smallSegmentsUntil.
+	tcpUntil, smallSegmentsUntil time.Duration
+	output                       *packetBuffer // Nil unless it holds packets.
 }
 
 func (p *peer) addPacket(session *datagramSession, packet []byte) {
@@ -56,6 +59,7 @@ func (p *peer) sendPackets(now time.Duration) {
 		if l.sender == nil || l.isSending {
 			continue
 		}
+		l.checkDatagramPath(now)
 		if l.sender.GetDeadline() <= now {
 			if l.hasLargeBacklog() {
 				l.signalWriter()
@@ -99,25 +103,9 @@ func (l *link) sendBacklog() {
 	p.sendPackets(now)
 }
 
-// runDatagramTimers is called at least at every probe of a stalled stream.
 func (p *peer) runDatagramTimers() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	t := p.transport
-	now := t.scheduler.GetTime()
 	p.deadline = -1
-	p.sendPackets(now)
-	for channel := range p.links {
-		l := &p.links[channel]
-		if l.sender == nil || l.sender.GetStallDuration(now) < t.timeouts.stall {
-			continue
-		}
-		if l.isProbing() {
-			t.logRateLimited(&p.blockedLog, "peer answers on TCP but not on UDP; "+
-				`allow UDP in both directions on the peer port, or set lease_transport = "tcp"`,
-				"peer", l.session.route.name, "address", l.session.address, "timeout", t.timeouts.stall)
-		} else {
-			l.socket.resetConnection()
-		}
-	}
+	p.sendPackets(p.transport.scheduler.GetTime())
 }

@@ -13,8 +13,6 @@ import (
 
 const (
 	exporterLabel = "EXPORTER-leasekv-datagram"
-	// extendedDatagramVersion is the first wire version whose sessions are extended.
-	extendedDatagramVersion = 7
 	// maxTakenBytes is the step in which the receive window follows the Handler.
 	maxTakenBytes = 1 << 20
 	// maxReceiveQueueBytes stops a sender that continues beyond its receive window, as those of wire version 6 do.
@@ -85,7 +83,7 @@ func (s *datagramSession) takePayloads(delivered [][]byte) (payloads [][]byte) {
 func (t *Transport) registerSession(session *datagramSession, request, reply handshake) (datagram.SessionOptions, error) {
 	options := datagram.SessionOptions{
 		LocalID: request.Session, RemoteID: reply.Session, Secret: sha256.Sum256(append(request.Nonce[:], reply.Nonce[:]...)),
-		IsExtended: session.socket.version >= extendedDatagramVersion,
+		IsExtended: session.socket.version >= extensionVersion,
 		Output:     func(packet []byte) { session.peer.addPacket(session, packet) },
 	}
 	if session.hasFrames != nil {
@@ -121,6 +119,7 @@ func (t *Transport) closeReceiver(session *datagramSession) {
 	session.peer.mutex.Lock()
 	defer session.peer.mutex.Unlock()
 	session.peer.streams.CloseSession(session.id)
+	session.receiver = nil
 	t.receiveMemory.usedBytes.Add(int64(-session.takenBytes - session.frames.queuedBytes))
 }
 

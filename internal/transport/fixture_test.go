@@ -62,6 +62,7 @@ func newTestNode(t testing.TB, options Options, clusterID uint64) *testNode {
 	var err error
 	node.Transport, err = Listen(options)
 	require.NoError(t, err)
+	node.timeouts.fallback = testTimeout
 	node.timeouts.message, node.timeouts.handshake, node.timeouts.stall = testTimeout, testTimeout, testTimeout
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	return node

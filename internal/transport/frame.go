@@ -20,6 +20,13 @@ const (
 	switchMarker = math.MaxUint32 - 1
 	// probeMarker is ignored. Its acknowledgement proves that datagrams pass in both directions.
 	probeMarker = math.MaxUint32 - 2
+
+	// The other markers travel on a connection while its frames are on an extended datagram session.
+
+	// pingMarker requests a pingReport.
+	pingMarker = math.MaxUint32 - 3
+	// segmentMarker precedes the number (4 bytes), the length (2) and the bytes of a segment of the session.
+	segmentMarker = math.MaxUint32 - 4
 )
 
 var (

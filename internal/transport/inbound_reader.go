@@ -49,10 +49,7 @@ func (r *inboundReader) deliverMessages() error {
 // deliverDatagramMessages returns nil after the session's next switchMarker, when r.reader has data.
 func (r *inboundReader) deliverDatagramMessages() error {
 	peekResult := make(chan error, 1)
-	go func() {
-		_, err := r.reader.Peek(1)
-		peekResult <- err
-	}()
+	go func() { peekResult <- r.session.readControlFrames(r.reader) }()
 	var err error
 	for !r.deliverQueuedMessages() {
 		if err != nil {

@@ -61,6 +61,8 @@ type link struct {
 	isSending  bool // That goroutine has the exclusive right to call sender.SendPackets.
 	isUsed     bool // A message was sent since the last idle check.
 	streamChoice
+	blockedDialDuration time.Duration // Of the consecutive dials that have failed in the network.
+	nextReportAt        time.Duration
 }
 
 // usesDatagrams is false within a site, where TCP repairs a loss in well under a millisecond.
@@ -157,7 +159,7 @@ func (l *link) flushWithoutBlocking() {
 	}
 	buffer := batchPool.Get().(*[batchSize]byte)
 	byteCount, isFlushed := l.socket.tryWrite(l.buildBatch(buffer))
-	l.consumeBytes(byteCount)
+	l.consumeSocketBytes(byteCount)
 	batchPool.Put(buffer)
 	if !isFlushed || l.hasSocketBytes() {
 		l.startWriter()
@@ -176,16 +178,13 @@ func (l *link) startWriter() {
 	l.signalWriter()
 }
 
-func (l *link) signalWriter() {
-	select {
-	case l.wakeWriter <- struct{}{}:
-	default:
-	}
-}
+func (l *link) signalWriter() { sendSignal(l.wakeWriter) }
 
 func (l *link) hasUnsentBytes() bool { return l.queue.getLength() > 0 || len(l.marker) > 0 }
 
-func (l *link) hasSocketBytes() bool { return !l.isDatagram && l.hasUnsentBytes() }
+func (l *link) hasSocketBytes() bool {
+	return len(l.control) > 0 || !l.isDatagram && l.hasUnsentBytes()
+}
 
 // getHeadBytes returns the rest of the current frame or marker, and whether later frames may be sent with it.
 // It requires unsent bytes.
@@ -200,6 +199,9 @@ func (l *link) getHeadBytes() (head []byte, isExtensible bool) {
 func (l *link) buildBatch(buffer *[batchSize]byte) []byte {
 	if !l.hasSocketBytes() {
 		return nil
+	}
+	if len(l.control) > 0 {
+		return l.control[:min(len(l.control), batchSize)]
 	}
 	if head, isExtensible := l.getHeadBytes(); !isExtensible || len(head) >= batchSize {
 		return head[:min(len(head), batchSize)]
@@ -230,6 +232,18 @@ func (l *link) ReadBytes(buffer []byte) int {
 	length := l.copyUnsentBytes(buffer)
 	l.consumeBytes(length)
 	return length
+}
+
+func (l *link) consumeSocketBytes(byteCount int) {
+	switch {
+	case byteCount == 0:
+	case len(l.control) == 0:
+		l.consumeBytes(byteCount)
+	case len(l.control) == byteCount:
+		l.control = nil
+	default:
+		l.control = l.control[byteCount:]
+	}
 }
 
 func (l *link) consumeBytes(byteCount int) {

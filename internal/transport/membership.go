@@ -5,7 +5,6 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
@@ -22,18 +21,17 @@ type membership struct {
 
 // peer holds the state for one node in both directions.
 type peer struct {
-	id                              topology.NodeID
-	route                           atomic.Pointer[route] // Nil if the node is not a member.
-	transport                       *Transport
-	inbound                         [ChannelCount]inboundSlot
-	dialLog, refusalLog, blockedLog logLimiter
-	problems                        problemSet
-	listener                        listenerProcess
+	id                  topology.NodeID
+	route               atomic.Pointer[route] // Nil if the node is not a member.
+	transport           *Transport
+	inbound             [ChannelCount]inboundSlot
+	dialLog, refusalLog logLimiter
+	problems            problemSet
+	listener            listenerProcess
 
 	mutex sync.Mutex
 	links [ChannelCount]link
 	datagramPath
-	overloadedUntil time.Duration // Until then, the links to the peer use TCP.
 }
 
 // route is the immutable location of a peer. Cancelling its context closes the connections that use it.

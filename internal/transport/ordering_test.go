@@ -63,7 +63,7 @@ func TestOrderAcrossConnectionFailuresAndRestarts(t *testing.T) {
 		sendBurst := func() {
 			for range 20 {
 				sequence++
-				sender.setOverloaded(random.IntN(2) == 0)
+				sender.setTCPPreference(random.IntN(2) == 0)
 				sender.Send(2, RaftChannel, buildPayload(sequence, 1+random.IntN(1<<random.IntN(17))))
 			}
 		}

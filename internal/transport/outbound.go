@@ -44,7 +44,9 @@ func (l *link) continueIfQueued() bool {
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	l.dropExpiredMessages()
-	l.isRunning = l.queue.getLength() > 0
+	if l.isRunning = l.queue.getLength() > 0; !l.isRunning {
+		l.blockedDialDuration = 0
+	}
 	return l.isRunning
 }
 
@@ -67,7 +69,7 @@ func (l *link) openConnection(route *route, stalled *outboundConnection) (*outbo
 	if stalled != nil { // Before the dial, so that these bytes have had time to arrive.
 		stalledSequence, stalledByteCount = stalled.request.Sequence, stalled.writtenByteCount.Load()
 	}
-	connection, err := t.network.DialStream(route.context, route.site, route.address, t.timeouts.handshake)
+	connection, err := l.dialStream(route, stalled != nil)
 	if err != nil {
 		if route.context.Err() == nil {
 			t.logRateLimited(&l.peer.dialLog, "cannot connect to peer", "peer", route.name, "error", err)
@@ -79,6 +81,7 @@ func (l *link) openConnection(route *route, stalled *outboundConnection) (*outbo
 	request, reply, err := l.exchangeHandshakes(socket, route, stalledSequence, stalledByteCount)
 	if err != nil {
 		socket.resetConnection()
+		l.peer.recordHandshakeError(err)
 		return nil, err
 	}
 	l.peer.listener.incarnation.Store(reply.Incarnation)
@@ -192,6 +195,8 @@ func (l *link) readReports(socket io.Reader, recordReceipt func()) error {
 		switch report[0] {
 		case overloadReport:
 			l.peer.recordOverload()
+		case pingReport:
+			l.recordPingReport()
 		case receiptReport:
 			recordReceipt()
 		}
@@ -203,16 +208,12 @@ func (l *link) attachSocket(socket *stream, route *route, request, reply handsha
 	l.peer.mutex.Lock()
 	defer l.peer.mutex.Unlock()
 	if request.Session != 0 {
-		packetSize, err := socket.connection.GetMaxSegmentSize()
-		if err != nil {
-			return err
-		}
 		session := &datagramSession{peer: l.peer, route: route, socket: socket}
 		options, err := l.transport.registerSession(session, request, reply)
 		if err != nil {
 			return err
 		}
-		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.GetTime(), options, packetSize, l)
+		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.GetTime(), options, l.peer.maxPacketSize, l)
 		l.hasProbe = true
 	}
 	l.dropExpiredMessages()
@@ -263,7 +264,7 @@ func (l *link) writeBacklog(socket *stream) error {
 		l.peer.mutex.Unlock()
 		byteCount, err := socket.Write(batch)
 		l.peer.mutex.Lock()
-		l.consumeBytes(byteCount)
+		l.consumeSocketBytes(byteCount)
 		if err != nil {
 			return err
 		}

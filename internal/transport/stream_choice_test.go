@@ -24,14 +24,14 @@ func runInDatagramModes(t *testing.T, test func(*testing.T, testMode)) {
 	}
 }
 
-// setOverloaded overrides the overload reports of node 2.
-func (n *testNode) setOverloaded(isOverloaded bool) {
+// setTCPPreference overrides the choice of the stream to node 2.
+func (n *testNode) setTCPPreference(prefersTCP bool) {
 	peer := n.membership.Load().peers[2]
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	peer.overloadedUntil = 0
-	if isOverloaded {
-		peer.overloadedUntil = time.Hour
+	peer.tcpUntil = 0
+	if prefersTCP {
+		peer.tcpUntil = time.Hour
 	}
 }
 
@@ -46,15 +46,18 @@ func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 	runInDatagramModes(t, func(t *testing.T, mode testMode) {
 		emulator := newTestEmulator(t, "a", 4)
 		require.NoError(t, emulator.SetFaults(wan.Faults{LossPercent: 5}))
-		for _, emulator := range []*wan.Emulator{nil, emulator} {
+		for index, emulator := range []*wan.Emulator{nil, nil, emulator, emulator} {
 			sender, receiver := mode.newPair(t, emulator)
+			if index%2 == 0 {
+				receiver.versions.Max = minWireVersion
+			}
 			receiver.Start(receiver.recordMessage)
 			random := rand.New(rand.NewPCG(5, 6))
 			var sent []uint64
 			waitUntil(t, "the link has switched 100 times", func() bool {
 				for range 5 {
 					if sender.GetQueuedBytes(2, FeedChannel) < 1<<20 {
-						sender.setOverloaded(random.IntN(2) == 0)
+						sender.setTCPPreference(random.IntN(2) == 0)
 						sender.sendNext(&sent, 1+random.IntN(1<<random.IntN(15)))
 					}
 				}

@@ -81,6 +81,8 @@ type timeouts struct {
 	message   time.Duration // For a queued message while there is no connection.
 	stall     time.Duration // For a datagram stream without acknowledgements.
 	receipt   time.Duration // For a write. A third is the acceptor's delay, and the rest the longest round trip that leases allow.
+	probe     time.Duration // For the first acknowledgement of a datagram stream, before it is reported as blocked.
+	fallback  time.Duration // The least for which one of TCP and UDP must be silent while the other answers.
 	idle      time.Duration // An unused connection closes after one to two of these.
 }
 
@@ -153,6 +155,7 @@ func Listen(options Options) (*Transport, error) {
 		scheduler:    scheduler,
 		incarnation:  rand.Uint64(),
 	}
+	t.timeouts.probe, t.timeouts.fallback = 4*time.Second, 300*time.Millisecond
 	t.timeouts.receipt = options.LeasePeriod * 3 / 8
 	t.sendMemory.limitBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	t.receiveMemory.limitBytes = t.sendMemory.limitBytes

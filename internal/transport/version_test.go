@@ -102,6 +102,6 @@ func TestUnknownReportIsIgnored(t *testing.T) {
 	peer := sender.membership.Load().peers[2]
 	for _, report := range []byte{255, overloadReport} {
 		require.ErrorIs(t, peer.links[FeedChannel].readReports(bytes.NewReader([]byte{report}), nil), io.EOF)
-		require.Equal(t, report == overloadReport, peer.isOverloaded())
+		require.Equal(t, report == overloadReport, peer.prefersTCP())
 	}
 }

@@ -18,9 +18,10 @@ type Path struct {
 	IsInboundCut    bool
 	// HalfOpenCount increases when the existing connections become half-open.
 	HalfOpenCount int
+	Filter
 }
 
-func (p Path) hasCut() bool { return p.IsOutboundCut || p.IsInboundCut }
+func (p Path) blocksTCP() bool { return p.IsOutboundCut || p.IsInboundCut || p.DropsTCP }
 
 // GetDelay returns the one-way delay of a write of byteCount bytes, given random, uniform in [0, 1).
 // The loss of any segment costs one more round trip, as a TCP retransmission does. A loss of 100% is a cut.
@@ -68,6 +69,7 @@ func (e *Emulator) SetFaults(faults Faults) error {
 		paths[site.Name] = Path{
 			OutboundDelay:   getDelay(outbound),
 			InboundDelay:    getDelay(outbound.GetReverse()),
+			Filter:          combineFilters(faults.Filters[e.localSite], faults.Filters[site.Name]),
 			HalfOpenCount:   faults.HalfOpenCounts[e.localSite] + faults.HalfOpenCounts[site.Name],
 			LossProbability: faults.LossPercent / 100,
 			IsOutboundCut:   isTotalLoss || faults.IsCut(e.localSite, site.Name),

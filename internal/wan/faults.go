@@ -1,6 +1,7 @@
 package wan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -28,6 +29,8 @@ type Faults struct {
 	SlowMilliseconds map[string]float64 `json:"slow_ms,omitempty"`
 	// LossPercent is the packet loss between sites.
 	LossPercent float64 `json:"loss_percent,omitempty"`
+	// Filters holds the filter of a site, by site name.
+	Filters map[string]Filter `json:"filters,omitempty"`
 	// HalfOpenCounts is how often the connections of a site have been made half-open, by site name.
 	HalfOpenCounts map[string]int `json:"half_open_counts,omitempty"`
 	// ClockOffsetMilliseconds is the wall-clock offset of a node, by node name.
@@ -107,7 +110,7 @@ func (f *Faults) GetClockOffset(node string) (time.Duration, bool) {
 // SetDiskFault sets the fault of the data disk of node.
 func (f *Faults) SetDiskFault(node string, fault diskfault.Fault) { setOrDelete(&f.Disks, node, fault) }
 
-// HealNetwork ends partitions, cuts, added delay and loss. Clock offsets and disk faults remain.
+// HealNetwork ends partitions, cuts, filters, added delay and loss. Clock offsets and disk faults remain.
 func (f *Faults) HealNetwork() {
 	*f = Faults{ClockOffsetMilliseconds: f.ClockOffsetMilliseconds, Disks: f.Disks, HalfOpenCounts: f.HalfOpenCounts}
 }
@@ -147,7 +150,7 @@ func (f *Faults) Validate(topology *Topology) error {
 			return fmt.Errorf("disks[%q]: %w", node, err)
 		}
 	}
-	return checkRange("loss_percent", f.LossPercent, 100)
+	return cmp.Or(f.validateFilters(topology), checkRange("loss_percent", f.LossPercent, 100))
 }
 
 func setOrDelete[Value comparable](values *map[string]Value, key string, value Value) {

@@ -3,7 +3,7 @@ package wan
 import (
 	"context"
 	"fmt"
-	"time"
+	"syscall"
 
 	"leasekv/internal/peersocket"
 	"leasekv/internal/timer"
@@ -34,15 +34,16 @@ func (e *Emulator) WrapNetwork(underlying peersocket.Network, scheduler *timer.S
 }
 
 // DialStream implements peersocket.Network. As in TCP, a connection needs both directions.
-func (n *emulatedNetwork) DialStream(ctx context.Context, site, address string, timeout time.Duration) (peersocket.Stream, error) {
-	if n.emulator.GetPath(site).hasCut() {
-		return nil, fmt.Errorf("dial %s: an emulated fault cuts the path to site %s", address, site)
+func (n *emulatedNetwork) DialStream(ctx context.Context, request peersocket.DialRequest) (peersocket.Stream, error) {
+	site := request.Site
+	if n.emulator.GetPath(site).blocksTCP() {
+		return nil, fmt.Errorf("dial %s: an emulated fault cuts the path to site %s: %w", request.Address, site, syscall.EHOSTUNREACH)
 	}
-	stream, err := n.underlying.DialStream(ctx, site, address, timeout)
+	stream, err := n.underlying.DialStream(ctx, request)
 	if err != nil || n.packetQueues[site] == nil {
 		return stream, err
 	}
-	return newDelayedStream(n, site, newProxiedStream(n.emulator, site, stream)), nil
+	return newDelayedStream(n, request, newProxiedStream(n.emulator, site, stream)), nil
 }
 
 // WritePackets implements peersocket.Network.

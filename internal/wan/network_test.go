@@ -27,7 +27,7 @@ func dialEmulatedStream(t *testing.T) (*delayedStream, net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	dialled, err := emulator.WrapNetwork(peersocket.SystemNetwork{}, scheduler).DialStream(t.Context(), "b", listener.Addr().String(), time.Minute)
+	dialled, err := emulator.WrapNetwork(peersocket.SystemNetwork{}, scheduler).DialStream(t.Context(), peersocket.DialRequest{Site: "b", Address: listener.Addr().String(), Timeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, dialled.Close()) })
 	for { // A slow DialStream opens several connections.
@@ -81,7 +81,7 @@ func TestCutInEitherDirectionEndsAndPreventsConnections(t *testing.T) {
 		require.Equal(t, expected, string(actual))
 		_, err = stream.Write([]byte("data"))
 		require.ErrorIs(t, err, syscall.ETIMEDOUT)
-		_, err = stream.network.DialStream(t.Context(), "b", accepted.LocalAddr().String(), time.Minute)
+		_, err = stream.network.DialStream(t.Context(), peersocket.DialRequest{Site: "b", Address: accepted.LocalAddr().String(), Timeout: time.Minute})
 		require.ErrorContains(t, err, "cuts the path to site b")
 	}
 }
@@ -89,7 +89,7 @@ func TestCutInEitherDirectionEndsAndPreventsConnections(t *testing.T) {
 func TestLossDropsWholePackets(t *testing.T) {
 	const packet, packetCount = "abc", 10_000
 	batch := peersocket.PacketBatch{Packets: bytes.Repeat([]byte(packet), packetCount), PacketSize: len(packet)}
-	delivered := appendDeliveredPackets(nil, batch, 0.25)
+	delivered := appendDeliveredPackets(nil, batch, Path{LossProbability: 0.25})
 	require.True(t, bytes.HasPrefix(batch.Packets, delivered))
 	require.InDelta(t, 0.75*packetCount, len(delivered)/len(packet), 0.05*packetCount)
 }

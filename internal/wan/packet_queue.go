@@ -37,14 +37,14 @@ type delayedBatch struct {
 
 func (q *packetQueue) addBatch(batch peersocket.PacketBatch) (exceedsMTU bool, err error) {
 	path := q.network.emulator.GetPath(q.site)
-	if path.IsOutboundCut {
+	if path.IsOutboundCut || path.DropsUDP {
 		return false, nil
 	}
 	if path == (Path{}) {
 		return q.network.underlying.WritePackets(q.site, batch)
 	}
 	buffer := bufferpool.AllocateBuffer(len(batch.Packets))
-	batch.Packets = appendDeliveredPackets(buffer.Bytes[:0], batch, path.LossProbability)
+	batch.Packets = appendDeliveredPackets(buffer.Bytes[:0], batch, path)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(batch.Packets) > 0 {
@@ -54,15 +54,15 @@ func (q *packetQueue) addBatch(batch peersocket.PacketBatch) (exceedsMTU bool, e
 		}
 	}
 	// LossProbability is that of a packet on a path without jumbo frames.
-	exceedsMTU, err = q.exceedsMTU || path.LossProbability > 0, q.err
+	exceedsMTU, err = q.exceedsMTU || path.LossProbability > 0 || path.SendsICMP && path.exceedsMTU(udpHeaderSize+batch.PacketSize), q.err
 	q.exceedsMTU, q.err = false, nil
 	return exceedsMTU, err
 }
 
-// appendDeliveredPackets omits each packet of batch with lossProbability.
-func appendDeliveredPackets(packets []byte, batch peersocket.PacketBatch, lossProbability float64) []byte {
+// appendDeliveredPackets omits the packets of batch that path drops.
+func appendDeliveredPackets(packets []byte, batch peersocket.PacketBatch, path Path) []byte {
 	for packet := range slices.Chunk(batch.Packets, batch.PacketSize) {
-		if rand.Float64() >= lossProbability {
+		if rand.Float64() >= path.LossProbability && !path.exceedsMTU(udpHeaderSize+len(packet)) {
 			packets = append(packets, packet...)
 		}
 	}

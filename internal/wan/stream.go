@@ -27,6 +27,7 @@ type delayedStream struct {
 	peersocket.Stream
 	network                     *emulatedNetwork
 	site                        string
+	hasSmallSegments            bool
 	userTimeout                 time.Duration
 	releaseTask, retransmitTask timer.Task
 
@@ -46,8 +47,8 @@ type delayedWrite struct {
 	dueTime time.Duration
 }
 
-func newDelayedStream(network *emulatedNetwork, site string, underlying peersocket.Stream) *delayedStream {
-	s := &delayedStream{Stream: underlying, network: network, site: site, userTimeout: peersocket.UserTimeout}
+func newDelayedStream(network *emulatedNetwork, request peersocket.DialRequest, underlying peersocket.Stream) *delayedStream {
+	s := &delayedStream{Stream: underlying, network: network, site: request.Site, hasSmallSegments: request.HasSmallSegments, userTimeout: peersocket.UserTimeout}
 	s.windowChanged.L, s.releaseTask.Run, s.retransmitTask.Run = &s.mutex, s.runRelease, s.runRetransmission
 	return s
 }
@@ -58,6 +59,24 @@ func (s *delayedStream) FinishHandshake() error {
 	defer s.mutex.Unlock()
 	s.isEstablished = true
 	return s.Stream.FinishHandshake()
+}
+
+func (s *delayedStream) isDropped(path Path, byteCount int) bool {
+	return path.IsOutboundCut || path.DropsTCP || !s.hasSmallSegments && !path.SendsICMP && path.exceedsMTU(tcpHeaderSize+byteCount)
+}
+
+// Read implements io.Reader. The acceptor's bytes have no delay, but wait for the end of a cut.
+func (s *delayedStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Stream.Read(buffer)
+	for ; err == nil; time.Sleep(maxRetryInterval) {
+		if path := s.network.emulator.GetPath(s.site); !path.IsInboundCut && !path.DropsTCP {
+			return byteCount, nil
+		}
+		s.mutex.Lock()
+		err = s.err
+		s.mutex.Unlock()
+	}
+	return 0, err
 }
 
 // TryWrite implements peersocket.Stream.
@@ -100,12 +119,12 @@ func (s *delayedStream) runRetransmission() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	path, now := s.network.emulator.GetPath(s.site), s.network.scheduler.GetTime()
-	if unsent := s.unsent; len(unsent) > 0 && !path.IsOutboundCut {
+	if unsent := s.unsent; len(unsent) > 0 && !s.isDropped(path, len(unsent)) {
 		s.unsent = nil
 		s.sendBytes(unsent, path)
 	}
 	switch {
-	case s.err != nil || !path.hasCut():
+	case s.err != nil || !path.blocksTCP() && len(s.unsent) == 0:
 		s.failureTime = 0
 	case now >= s.failureTime:
 		s.closeWithError(syscall.ETIMEDOUT)
@@ -124,12 +143,13 @@ func (s *delayedStream) acceptBytes(buffer []byte) int {
 	}
 	s.bufferedBytes += len(buffer)
 	path := s.network.emulator.GetPath(s.site)
-	if path.hasCut() && s.failureTime == 0 {
+	isDropped := s.isDropped(path, len(buffer))
+	if (isDropped || path.blocksTCP()) && s.failureTime == 0 {
 		now := s.network.scheduler.GetTime()
 		s.failureTime = now + s.userTimeout
 		s.network.scheduler.ScheduleTask(&s.retransmitTask, now+maxRetryInterval)
 	}
-	if path.IsOutboundCut || len(s.unsent) > 0 {
+	if isDropped || len(s.unsent) > 0 {
 		s.unsent = append(s.unsent, buffer...)
 	} else {
 		s.sendBytes(slices.Clone(buffer), path)

@@ -8,6 +8,7 @@ package datagram
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 )
 
@@ -54,7 +55,16 @@ const (
 	parityBody
 	// pairBody is the length of a parityBody, that body, and a segmentBody.
 	pairBody
+	// The kinds from here on exist only in extended sessions. Such a body follows the bits of noBody, and has a
+	// byte with its kind and then the layout of a parityBody.
+
+	// sizeProbeBody pads a packet to length bytes. Its sequence is the number of the round of probes.
+	sizeProbeBody
+	// fragmentBody is part of a segment of length bytes. If mask is 1<<i, it starts at byte i times fragmentSize.
+	fragmentBody
 )
+
+const fragmentSize = baseSegmentSize - 1
 
 const pairHeaderSize = 2
 
@@ -78,8 +88,9 @@ type acknowledgement struct {
 	holdTime     time.Duration // Since the highest segment arrived.
 	missingCount uint64        // Packets of the session that have not arrived.
 	ranges       []segmentRange
-	// receiveWindow limits the bytes in flight. Only extended sessions encode it.
+	// Only extended sessions encode the rest. receiveWindow limits the bytes in flight.
 	receiveWindow int
+	sizeProbe     sizeProbe
 }
 
 var errMalformedPacket = errors.New("authenticated datagram is malformed")
@@ -89,15 +100,22 @@ func expandNumber(lowBits uint32, reference uint64) uint64 {
 	return reference + uint64(int32(lowBits-uint32(reference)))
 }
 
+var bodyHeaderSizes = [...]int{
+	segmentBody: 4, parityBody: parityHeaderSize, sizeProbeBody: 1 + parityHeaderSize, fragmentBody: 1 + parityHeaderSize,
+}
+
 func (b *body) getSize() int {
-	return [...]int{noBody: 0, segmentBody: 4, parityBody: parityHeaderSize}[b.kind] + len(b.data)
+	return bodyHeaderSizes[b.kind] + len(b.data)
 }
 
 func appendBody(buffer []byte, b *body) []byte {
+	if b.kind > pairBody {
+		buffer = append(buffer, byte(b.kind))
+	}
 	if b.kind != noBody {
 		buffer = binary.LittleEndian.AppendUint32(buffer, b.sequence)
 	}
-	if b.kind == parityBody {
+	if b.kind >= parityBody {
 		buffer = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(buffer, b.mask), b.length)
 	}
 	return append(buffer, b.data...)
@@ -113,6 +131,11 @@ func appendBodies(buffer []byte, parity, b *body) []byte {
 
 // decodeBodies returns an empty parity unless kind is pairBody.
 func decodeBodies(kind bodyKind, encoded []byte) (parity, b body, err error) {
+	if kind == noBody && len(encoded) > 0 {
+		if kind = bodyKind(encoded[0]); kind != sizeProbeBody && kind != fragmentBody {
+			return parity, b, errMalformedPacket
+		}
+	}
 	if kind == pairBody {
 		if len(encoded) < pairHeaderSize {
 			return parity, b, errMalformedPacket
@@ -139,7 +162,8 @@ func decodeBody(kind bodyKind, encoded []byte) (body, error) {
 	switch kind {
 	case segmentBody:
 		b.sequence, b.mask, b.length = binary.LittleEndian.Uint32(encoded), 1, uint16(len(b.data))
-	case parityBody:
+	case parityBody, sizeProbeBody, fragmentBody:
+		encoded = encoded[bodyHeaderSizes[kind]-parityHeaderSize:]
 		b.sequence, b.mask = binary.LittleEndian.Uint32(encoded), binary.LittleEndian.Uint64(encoded[4:])
 		b.length = binary.LittleEndian.Uint16(encoded[12:])
 	}
@@ -158,6 +182,7 @@ func appendAcknowledgement(buffer []byte, a *acknowledgement, isExtended bool) [
 	}
 	if isExtended {
 		buffer = binary.AppendUvarint(buffer, uint64(a.receiveWindow/receiveWindowUnit))
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(a.sizeProbe.round)), uint64(a.sizeProbe.size))
 	}
 	return buffer
 }
@@ -187,8 +212,9 @@ func decodeAcknowledgement(encoded []byte, a *acknowledgement, isExtended bool) 
 		previousEnd = start + readField(maxSegmentSpan)
 		a.ranges = append(a.ranges, segmentRange{start, previousEnd})
 	}
-	if a.receiveWindow = MaxWindow; isExtended {
+	if a.receiveWindow, a.sizeProbe = MaxWindow, (sizeProbe{}); isExtended {
 		a.receiveWindow = int(readField(MaxWindow/receiveWindowUnit)) * receiveWindowUnit
+		a.sizeProbe = sizeProbe{round: uint32(readField(math.MaxUint32)), size: int(readField(MaxPacketSize))}
 	}
 	return encoded, err
 }

@@ -37,19 +37,25 @@ type Peer struct {
 }
 
 // OpenSender starts a stream to the peer. packetSize is clamped to the range from MinPacketSize to MaxPacketSize.
+// An extended session uses that size only while the path is known to carry it.
 func (p *Peer) OpenSender(now time.Duration, options SessionOptions, packetSize int, source Source) *Sender {
 	sender := &Sender{
 		session: newSession(options, 0), peer: p, source: source, congestion: newCongestionControl(now),
 		random: rand.NewPCG(uint64(options.LocalID), uint64(options.RemoteID)), parityAt: Never, receiveWindow: MaxWindow,
 	}
-	sender.packetSize = min(max(packetSize, MinPacketSize), MaxPacketSize)
+	if sender.mtu.maxPacketSize = min(max(packetSize, MinPacketSize), MaxPacketSize); !options.IsExtended {
+		sender.packetSize = sender.mtu.maxPacketSize
+	}
 	p.senders = append(p.senders, sender)
 	return sender
 }
 
 // OpenReceiver starts a stream from the peer.
 func (p *Peer) OpenReceiver(options SessionOptions, sink Sink) *Receiver {
-	receiver := &Receiver{session: newSession(options, 1), peer: p, sink: sink, acknowledgeAt: Never, advertisedWindow: MaxWindow}
+	receiver := &Receiver{
+		session: newSession(options, 1), peer: p, sink: sink, acknowledgeAt: Never, advertisedWindow: MaxWindow,
+		partialSegments: map[uint64]*partialSegment{},
+	}
 	p.receivers = append(p.receivers, receiver)
 	return receiver
 }
@@ -63,7 +69,7 @@ func (p *Peer) CloseSession(id SessionID) {
 // ReducePacketSize limits the new segments of all open streams to MinPacketSize. An Output function may call it.
 func (p *Peer) ReducePacketSize() {
 	for _, sender := range p.senders {
-		sender.packetSize = MinPacketSize
+		sender.packetSize, sender.mtu.maxPacketSize = MinPacketSize, MinPacketSize
 	}
 }
 
@@ -154,15 +160,18 @@ func (p *Peer) GetAcknowledgementDeadline() time.Duration {
 // sendPacket sends b together with parity, which may be empty, and the pending acknowledgements that fit.
 func (p *Peer) sendPacket(now time.Duration, carrier *session, parity, b body) {
 	packet := append(append(p.packet[:0], make([]byte, headerSize)...), byte(b.kind))
-	sizeLimit := carrier.packetSize - tagSize - b.getSize()
-	if parity.kind != noBody {
+	// A packet must not exceed the path MTU only because of its acknowledgements, which would start no size probe.
+	sizeLimit := MinPacketSize - tagSize - b.getSize()
+	if b.kind > pairBody {
+		packet[headerSize] = byte(noBody)
+	} else if parity.kind != noBody {
 		packet[headerSize] = byte(pairBody)
 		sizeLimit -= pairHeaderSize + parity.getSize()
 	}
 	for _, receiver := range p.receivers {
 		isDue := b.kind == noBody || now-receiver.acknowledgedAt >= piggybackDelay
 		// Full segments carry no acknowledgement, so that a burst has equal sizes, as segmentation offload requires.
-		if receiver.acknowledgeAt == Never || !isDue || len(b.data) >= carrier.getSegmentSize() {
+		if receiver.acknowledgeAt == Never || !isDue || len(b.data) >= fragmentSize {
 			continue
 		}
 		receiver.buildAcknowledgement(now, &p.acknowledgement)

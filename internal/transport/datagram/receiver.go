@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 )
@@ -38,6 +39,10 @@ type Receiver struct {
 	knownLimit   uint64 // One more than the highest known segment.
 	knownLimitAt time.Duration
 
+	sizeProbe sizeProbe
+	// partialSegments has only segments from nextSequence on.
+	partialSegments map[uint64]*partialSegment
+
 	advertisedWindow   int
 	unacknowledgedCost int
 	acknowledgedAt     time.Duration
@@ -62,8 +67,20 @@ func (r *Receiver) UpdateWindow(now time.Duration) bool {
 }
 
 func (r *Receiver) receiveBody(now time.Duration, b body) error {
+	if b.kind == sizeProbeBody {
+		if probe := (sizeProbe{b.sequence, min(int(b.length), MaxPacketSize)}); probe.isNewerThan(r.sizeProbe) {
+			r.sizeProbe, r.acknowledgeAt = probe, min(r.acknowledgeAt, now+urgentAcknowledgementDelay)
+		}
+		return nil
+	}
 	sequence := expandNumber(b.sequence, r.nextSequence)
-	if sequence >= r.nextSequence+maxSegmentSpan || uint64(bits.Len64(b.mask)) > sequence+1 {
+	if sequence >= r.nextSequence+maxSegmentSpan { // The packet has overtaken the segments of AbandonPath.
+		return nil
+	}
+	if b.kind == fragmentBody {
+		return r.receiveFragment(now, sequence, b)
+	}
+	if uint64(bits.Len64(b.mask)) > sequence+1 {
 		return errMalformedPacket
 	}
 	isNew := sequence >= r.nextSequence
@@ -86,6 +103,27 @@ func (r *Receiver) receiveBody(now time.Duration, b body) error {
 		r.acknowledgeAt = min(r.acknowledgeAt, r.acknowledgedAt+bulkAcknowledgementInterval)
 	}
 	return nil
+}
+
+func (r *Receiver) receiveFragment(now time.Duration, sequence uint64, b body) error {
+	if r.acknowledgeAt = min(r.acknowledgeAt, now+urgentAcknowledgementDelay); sequence < r.nextSequence {
+		return nil
+	}
+	partial := cmp.Or(r.partialSegments[sequence], new(partialSegment))
+	r.partialSegments[sequence] = partial
+	if isComplete, err := partial.addFragment(b); !isComplete {
+		return err
+	}
+	delete(r.partialSegments, sequence)
+	return r.ReceiveSegment(now, b.sequence, partial.data)
+}
+
+// ReceiveSegment accepts a segment that has arrived by another route, and ignores a duplicate.
+func (r *Receiver) ReceiveSegment(now time.Duration, sequence uint32, data []byte) error {
+	if len(data) == 0 || len(data) > maxSegmentSize {
+		return errMalformedPacket
+	}
+	return r.receiveBody(now, body{kind: segmentBody, sequence: sequence, mask: 1, length: uint16(len(data)), data: data})
 }
 
 // insertEquation eliminates the equation's highest segment until it finds a free slot, or proves redundant.
@@ -134,6 +172,7 @@ func (r *Receiver) deliverSegments(now time.Duration) error {
 		}
 		slot.value.data = slot.value.data[:slot.value.length]
 		r.recordKnown(now, r.nextSequence)
+		delete(r.partialSegments, r.nextSequence)
 		r.sink.WriteBytes(slot.value.data)
 		if r.nextSequence-r.slots.start >= parityWindow {
 			releaseSegment(r.slots.removeFirst().value)
@@ -146,7 +185,7 @@ func (r *Receiver) deliverSegments(now time.Duration) error {
 func (r *Receiver) buildAcknowledgement(now time.Duration, a *acknowledgement) {
 	*a = acknowledgement{
 		session: r.RemoteID, nextSequence: r.nextSequence, holdTime: now - r.knownLimitAt,
-		missingCount: r.receivedLimit - r.receivedCount, ranges: a.ranges[:0], receiveWindow: r.sink.GetReceiveWindow(),
+		missingCount: r.receivedLimit - r.receivedCount, ranges: a.ranges[:0], receiveWindow: r.sink.GetReceiveWindow(), sizeProbe: r.sizeProbe,
 	}
 	for sequence := r.nextSequence; sequence < r.knownLimit; sequence++ {
 		switch count := len(a.ranges); {

@@ -35,12 +35,13 @@ type Sender struct {
 	inFlightCost  int      // Without the segments that wait for retransmission.
 	lostSequences []uint64 // Segments that wait for retransmission.
 	missingCount  uint64   // The highest that the receiver has reported.
+	mtu           mtuDiscovery
 	congestion    congestionControl
 	// progressAt is the time of the last acknowledgement of a new segment, or the end of an idle period.
 	progressAt, probedAt time.Duration
 	// An acknowledgement after overdueAt ends an interruption: an outage of the path, or a pause of either node.
-	overdueAt     time.Duration
-	receiveWindow int
+	overdueAt, acknowledgedAt time.Duration
+	receiveWindow             int
 
 	random         *rand.PCG
 	parityCredit   int    // In bytes.
@@ -64,7 +65,7 @@ func (s *Sender) GetStallDuration(now time.Duration) time.Duration {
 	if s.IsDrained() {
 		return 0
 	}
-	return now - s.progressAt
+	return min(now, s.getProbeTime()) - s.progressAt
 }
 
 // GetPacketSize returns the size limit of new packets.
@@ -76,7 +77,18 @@ func (s *Sender) GetRetransmissionCount() int { return len(s.lostSequences) }
 // IsDrained reports whether every byte read from the Source is acknowledged.
 func (s *Sender) IsDrained() bool { return s.inFlightCount == 0 }
 
-// HasReachedPeer reports whether an acknowledgement has ever arrived.
+// IsOverdue reports whether an acknowledgement should have arrived by now.
+func (s *Sender) IsOverdue(now time.Duration) bool { return !s.IsDrained() && now >= s.overdueAt }
+
+// GetAcknowledgementTime returns the time at which the last acknowledgement arrived.
+func (s *Sender) GetAcknowledgementTime() time.Duration { return s.acknowledgedAt }
+
+// GetRecoveryTimeout returns the time after the end of an outage within which an acknowledgement arrives.
+func (s *Sender) GetRecoveryTimeout() time.Duration {
+	return probeInterval + s.congestion.getAcknowledgementTimeout()
+}
+
+// HasReachedPeer reports whether a segment has been acknowledged.
 func (s *Sender) HasReachedPeer() bool { return s.isAcknowledged }
 
 // SendPackets sends what is due and permitted, up to maxCallCost. Call it at the time that GetDeadline returns.
@@ -140,7 +152,7 @@ func (s *Sender) getProbeTime() time.Duration {
 	if !s.isAcknowledged {
 		interval = min(max(interval, (s.probedAt-s.progressAt)/4), maxInitialProbeInterval)
 	}
-	return max(s.progressAt+s.congestion.getAcknowledgementTimeout(), s.probedAt+interval)
+	return max(s.overdueAt, s.probedAt+interval)
 }
 
 // GetDeadline returns the time at which SendPackets must be called next, or Never. New bytes in the Source change it.
@@ -167,7 +179,7 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 	// Parity for small segments travels with the next one, so a quiet stream needs no more packets or timers.
 	var parity body
 	paritySize := pairHeaderSize + parityHeaderSize + s.uncoveredSize
-	if tailCount == 0 && paritySize <= min(s.parityCredit, s.getSegmentSize()-len(data)) {
+	if tailCount == 0 && paritySize <= min(s.parityCredit, baseSegmentSize-len(data)) {
 		value := allocateSegment(s.uncoveredSize)
 		defer releaseSegment(value)
 		parity, s.parityCredit = s.buildParity(value, 0), 0
@@ -199,7 +211,9 @@ func (s *Sender) readSegment() *segment {
 }
 
 func (s *Sender) retransmitSegment(now time.Duration, sequence uint64) {
-	s.slots.getValue(sequence).isRetransmitted = true
+	slot := s.slots.getValue(sequence)
+	slot.isRetransmitted = true
+	s.suspectBlackHole(slot)
 	s.peer.statistics.RetransmittedCount++
 	s.sendSegment(now, body{}, sequence)
 }
@@ -211,6 +225,11 @@ func (s *Sender) sendSegment(now time.Duration, parity body, sequence uint64) {
 	}
 	slot.sentAt, slot.isLost = now, false
 	s.congestion.recordPacket(now, getCost(slot.segment.data))
+	s.sendSizeProbesIfDue(now)
+	if s.IsExtended && len(slot.segment.data) > s.getSegmentSize() {
+		s.sendFragments(now, sequence, slot.segment.data)
+		return
+	}
 	s.peer.sendPacket(now, &s.session, parity, body{kind: segmentBody, sequence: uint32(sequence), data: slot.segment.data})
 }
 
@@ -258,10 +277,13 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	if limit > s.slots.end || a.missingCount > s.sentCount {
 		return errMalformedPacket
 	}
-	if s.isAcknowledged && !s.IsDrained() && now > s.overdueAt {
+	if s.isAcknowledged && s.IsOverdue(now) {
 		s.congestion.recordInterruption(now)
 	}
-	s.isAcknowledged, s.receiveWindow = true, a.receiveWindow
+	if !s.isAcknowledged && limit > s.slots.start {
+		s.isAcknowledged, s.missingCount = true, a.missingCount // The earlier losses were those of a blocked path.
+	}
+	s.acknowledgedAt, s.receiveWindow = now, a.receiveWindow
 	// holdTime belongs to the highest known segment, which a full list of ranges may omit.
 	if limit > s.slots.start && len(a.ranges) < maxRangeCount {
 		if highest := s.slots.getValue(limit - 1); highest.segment != nil && !highest.isRetransmitted {
@@ -294,19 +316,44 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 
 	latestLostTime := now - s.congestion.getLossDelay()
 	for sequence := s.slots.start; sequence < limit; sequence++ {
-		if slot := s.slots.getValue(sequence); slot.segment != nil && !slot.isLost && slot.sentAt <= latestLostTime {
-			slot.isLost = true
-			s.inFlightCost -= getCost(slot.segment.data)
-			s.lostSequences = append(s.lostSequences, sequence)
+		if slot := s.slots.getValue(sequence); slot.segment != nil && slot.sentAt <= latestLostTime {
+			s.markLost(sequence)
 		}
 	}
+	s.receiveProbeResult(now, a.sizeProbe)
 	return nil
+}
+
+func (s *Sender) markLost(sequence uint64) {
+	if slot := s.slots.getValue(sequence); !slot.isLost {
+		slot.isLost = true
+		s.inFlightCost -= getCost(slot.segment.data)
+		s.lostSequences = append(s.lostSequences, sequence)
+	}
+}
+
+// AbandonPath passes every unacknowledged segment and the rest of the Source to forward, which must deliver them to
+// Receiver.ReceiveSegment reliably and not retain data. HasReachedPeer is false until a later segment is acknowledged.
+func (s *Sender) AbandonPath(forward func(sequence uint32, data []byte)) {
+	for s.source.HasBytes() {
+		s.slots.appendValue().segment = s.readSegment()
+	}
+	for sequence := s.slots.start; sequence < s.slots.end; sequence++ {
+		if next := s.slots.removeFirst().segment; next != nil {
+			forward(uint32(sequence), next.data)
+			releaseSegment(next)
+		}
+	}
+	s.inFlightCount, s.inFlightCost, s.lostSequences, s.isAcknowledged = 0, 0, nil, false
 }
 
 func (s *Sender) releaseSegments(received segmentRange) (cost int) {
 	for sequence := max(received.start, s.slots.start); sequence < received.end; sequence++ {
 		if slot := s.slots.getValue(sequence); slot.segment != nil {
 			cost += getCost(slot.segment.data)
+			if !slot.isRetransmitted && len(slot.segment.data) >= s.getSegmentSize() {
+				s.mtu.fullSegmentSentAt = max(s.mtu.fullSegmentSentAt, slot.sentAt)
+			}
 			if !slot.isLost {
 				s.inFlightCost -= getCost(slot.segment.data)
 			}

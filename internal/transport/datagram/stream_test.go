@@ -66,6 +66,7 @@ type testPath struct {
 	packets []testPacket
 
 	packetSize int
+	mtu        int         // Unless it is zero, larger packets are dropped.
 	byteCount  int         // Of the packets sent to the second node.
 	isDropped  func() bool // Optionally selects among those packets.
 
@@ -105,6 +106,9 @@ func newSizedTestPath(t testing.TB, seed byte, packetSize int) *testPath {
 func (p *testPath) transmitPacket(target int, packet []byte) {
 	if len(packet) > p.packetSize {
 		p.Fatalf("packet has %d bytes, expected at most %d", len(packet), p.packetSize)
+	}
+	if p.mtu > 0 && len(packet) > p.mtu {
+		return
 	}
 	departureAt := p.now
 	if target == 1 {
@@ -193,6 +197,7 @@ func TestStreamSurvivesLossReorderingAndDuplication(t *testing.T) {
 			}
 			if path.random.IntN(20) == 0 {
 				path.lossRate = []float64{0, 0.01, 0.1, 0.4, 1}[path.random.IntN(5)]
+				path.mtu = []int{0, 0, 1372, MinPacketSize}[path.random.IntN(4)]
 				path.duplicateRate, path.jitter = path.random.Float64()/4, time.Millisecond<<path.random.IntN(10)
 			}
 			path.sendMessage(path.random.IntN(2), 1+path.random.IntN(1<<path.random.IntN(18)))
