@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
+	"leasekv/internal/logqueue"
 	"leasekv/internal/node"
 	"leasekv/internal/wan"
 )
@@ -34,21 +37,28 @@ type serveCommand struct {
 var errLogged = errors.New("the error is in the log")
 
 func (c *serveCommand) Run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGPIPE) // Go otherwise ends the process when the reader of standard error has exited.
+	logWriter := logqueue.NewWriter(os.Stderr)
+	defer logWriter.Flush()
 	handlerOptions := &slog.HandlerOptions{Level: c.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, handlerOptions)
+	var handler slog.Handler = slog.NewTextHandler(logWriter, handlerOptions)
 	if c.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, handlerOptions)
+		handler = slog.NewJSONHandler(logWriter, handlerOptions)
 	}
 	slog.SetDefault(slog.New(handler).With("node", c.Name))
-	err := c.runNode(ctx)
-	if err != nil && c.LogFormat == "json" {
+	err := c.runNode(ctx, logWriter)
+	switch {
+	case err == nil:
+		return nil
+	case c.LogFormat == "json":
 		slog.Error("exiting", "error", err)
-		return errLogged
+	default:
+		fmt.Fprintln(logWriter, "leasekv: error:", err)
 	}
-	return err
+	return errLogged
 }
 
-func (c *serveCommand) runNode(ctx context.Context) error {
+func (c *serveCommand) runNode(ctx context.Context, logWriter *logqueue.Writer) error {
 	options, err := c.buildOptions()
 	if err != nil {
 		return err
@@ -57,9 +67,11 @@ func (c *serveCommand) runNode(ctx context.Context) error {
 		go func() {
 			err := devcluster.WaitForSupervisorExit(c.SupervisorLockPath)
 			slog.Error("exiting because the dev command has exited", "error", err)
+			logWriter.Flush()
 			os.Exit(1)
 		}()
 	}
+	options.GetDroppedLogLineCount = logWriter.GetDroppedCount
 	return node.Run(ctx, options)
 }
 

@@ -39,6 +39,7 @@ func (s *server) GetStatus() status.Node {
 	submittedCount := result.WaitedReadCount + result.SiteReadCount
 	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount
 	result.Clients = s.clients.GetStatistics()
+	result.DroppedLogLineCount = s.options.GetDroppedLogLineCount()
 	result.CPUSeconds = getCPUTime().Seconds()
 	result.ResidentBytes = uint64(getResidentSize())
 	return result

@@ -42,6 +42,8 @@ type Options struct {
 	DataDirectory    string
 	RuntimeDirectory string
 	Version          string
+	// GetDroppedLogLineCount returns the number of lines that the log's reader has not taken.
+	GetDroppedLogLineCount func() uint64
 	// Emulation, if not nil, adds the delays of a wide-area network and the fault controls.
 	Emulation   *wan.Topology
 	Faults      wan.Faults

@@ -132,6 +132,8 @@ type Resources struct {
 	SiteSentBytes     uint64  `json:"site_sent_bytes"` // Socket payload to nodes of this site.
 	SiteReceivedBytes uint64  `json:"site_received_bytes"`
 	PeerConnections   int     `json:"peer_connections"`
+	// DroppedLogLineCount counts the lines that were lost because the log's reader was blocked or gone.
+	DroppedLogLineCount uint64 `json:"dropped_log_line_count"`
 	// DatagramStreams is the current number of outbound streams that use UDP.
 	DatagramStreams      int    `json:"datagram_streams"`
 	TransportSwitchCount uint64 `json:"transport_switch_count"`
