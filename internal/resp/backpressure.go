@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,10 @@ const (
 	// maxQueuedWriteSize is the size of the writes that may wait for admission before the connections that have more than
 	// an equal share of it pause. It keeps the Backend busy, and the wait far below the Backend's timeout.
 	maxQueuedWriteSize = 512 << 10
+	// maxWaitingReadCount is the same for the number of reads in the Backend, whose replies have an unknown size. Each
+	// connection may have minWaitingReadCount, so that a few keys being written do not delay its other reads.
+	maxWaitingReadCount = 1024
+	minWaitingReadCount = 16
 	// minBulkDepth is the number of unanswered requests from which a connection's refused writes are submitted again.
 	// A bulk loader such as redis-cli --pipe cannot resend.
 	minBulkDepth = 64
@@ -50,6 +55,22 @@ func (b *memoryBudget) checkAdmission(size, ownSize int) error {
 	return nil
 }
 
+// queueUsage is a connection's part of a queue that all connections share.
+type queueUsage struct {
+	size int
+	// userCount counts the connections whose size is not zero.
+	userCount *atomic.Int32
+}
+
+func (u *queueUsage) addSize(delta int) {
+	wasEmpty := u.size == 0
+	if u.size += delta; wasEmpty || u.size == 0 {
+		u.userCount.Add(int32(cmp.Compare(delta, 0)))
+	}
+}
+
+func (u *queueUsage) hasReachedShare(limit int) bool { return u.size*int(u.userCount.Load()) >= limit }
+
 // waitForCapacity applies backpressure. An idle pipeline always has capacity.
 func (p *pipeline) waitForCapacity() (hasWaited bool) {
 	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
@@ -61,7 +82,8 @@ func (p *pipeline) hasCapacity() bool {
 		return true
 	}
 	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory || p.delayedWriteCount > 0 ||
-		p.queuedWriteSize*int(p.server.queueingConnectionCount.Load()) >= maxQueuedWriteSize {
+		p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
+		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) {
 		return false
 	}
 	// Reading stops at twice the reserve, which leaves room for the replies to the commands in progress. A client
@@ -85,10 +107,7 @@ func (p *pipeline) hasCapacity() bool {
 func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	wasEmpty := p.queuedWriteSize == 0
-	if p.queuedWriteSize += delta * (requestSize + partOverhead); wasEmpty || p.queuedWriteSize == 0 {
-		p.server.queueingConnectionCount.Add(int32(delta))
-	}
+	p.queuedWrites.addSize(delta * (requestSize + partOverhead))
 	p.progress.Signal()
 }
 

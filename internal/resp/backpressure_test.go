@@ -2,9 +2,11 @@ package resp
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,7 +68,26 @@ func TestQueuedWritesPauseOnlyTheBulkConnection(t *testing.T) {
 	// Admitted writes do not count, so the rest is read before any reply.
 	site.completeRequests(append(queued, site.takeRequests(t, writeCount+3-len(queued))...)...)
 	bulk.expectReplies(slices.Repeat([]string{"+OK"}, writeCount)...)
-	require.Zero(t, site.servers[0].queueingConnectionCount.Load())
+	require.Zero(t, site.servers[0].writerCount.Load())
+}
+
+func TestWaitingReadsPauseOnlyTheConnectionWithMost(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	var commands []string
+	for index := range maxWaitingReadCount + 100 {
+		commands = append(commands, fmt.Sprint("GET ", index))
+	}
+	var reads []submission
+	for index, expectedCount := range []int{maxWaitingReadCount, maxWaitingReadCount / 2} {
+		client := site.dialServer(t, 0)
+		client.sendCommands(commands...)
+		site.waitUntilPaused(t, index+1)
+		reads = append(reads, site.takeRequests(t, expectedCount)...)
+		defer client.expectReplies(slices.Repeat([]string{"nil"}, len(commands))...)
+	}
+	site.releaseRequests()
+	site.completeRequests(reads...)
 }
 
 func TestRefusedBulkWriteIsSubmittedAgainUnlessOvertaken(t *testing.T) {
@@ -122,4 +143,23 @@ func TestWaitingReadDoesNotDelayReadsOfOtherKeys(t *testing.T) {
 	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
 	site.completeRequests(reads...)
 	client.expectReplies("nil", "nil", "nil", "nil", "nil")
+}
+
+func TestOverlappingReadsOfOneKeyRetainNoSentReply(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	client := site.dialServer(t, 0)
+	client.sendCommands("SET a 1")
+	var firstRead weak.Pointer[command.Request]
+	for index := range uint64(5) {
+		client.sendCommands("GET a")
+		waitUntil(t, func() bool { return site.servers[0].GetStatistics().ClientCommandCount == index+2 })
+		previous := site.takeRequests(t, 1)
+		if site.completeRequests(previous...); index == 1 {
+			firstRead = weak.Make(previous[0].request)
+		}
+		client.readReply()
+	}
+	runtime.GC()
+	require.True(t, firstRead.Value() == nil, "the first read is still reachable")
 }

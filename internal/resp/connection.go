@@ -74,6 +74,7 @@ func newConnection(server *Server, transport net.Conn, id int64) *connection {
 	c.socket.setTransport(transport, &server.options)
 	c.pipeline.server, c.pipeline.socket = server, &c.socket
 	c.routing.mapTime = server.getTime()
+	c.pipeline.queuedWrites.userCount, c.pipeline.waitingReads.userCount = &server.writerCount, &server.readerCount
 	c.pipeline.progress.L = &c.pipeline.mutex
 	c.openedAt = time.Now()
 	c.publishIdentity()

@@ -47,7 +47,6 @@ type pipeline struct {
 	isInputStopped atomic.Bool
 	localReadCount atomic.Uint64
 	identity       atomic.Pointer[clientIdentity]
-	submittedCount atomic.Int32 // Of requests that the Backend has not answered.
 
 	// mutex is taken under the Backend's locks, so it is never held during I/O or a call of the Backend.
 	mutex      sync.Mutex
@@ -60,9 +59,11 @@ type pipeline struct {
 	// isSubmitting is set while a goroutine drains the queues of order.
 	isSubmitting bool
 	isTimerSet   bool
-	// queuedWriteSize measures the writes that wait for admission in the Backend, and delayedWriteCount those that it refused.
-	queuedWriteSize, delayedWriteCount int
-	memoryTimer                        *time.Timer
+	// queuedWrites is the size of the writes that wait for admission in the Backend, and waitingReads the number of its reads.
+	queuedWrites, waitingReads queueUsage
+	submittedCount             int // Of requests that the Backend has not answered.
+	delayedWriteCount          int
+	memoryTimer                *time.Timer
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
@@ -190,9 +191,11 @@ func (p *pipeline) flushReplies() {
 	var batch []*pendingReply
 	for p.isHeadFinished() {
 		depth, memorySize := 0, 0
-		for batch = batch[:0]; p.isHeadFinished() && memorySize < maxRetainedSize; p.head = p.head.next {
-			batch = append(batch, p.head)
-			depth, memorySize = depth+len(p.head.parts), memorySize+p.head.memorySize
+		for batch = batch[:0]; p.isHeadFinished() && memorySize < maxRetainedSize; {
+			// keyOrder may keep a finished task, which must not keep every later reply.
+			first := p.head
+			p.head, first.next, batch = first.next, nil, append(batch, first)
+			depth, memorySize = depth+len(first.parts), memorySize+first.memorySize
 		}
 		p.mutex.Unlock()
 		p.writeReplies(batch)

@@ -106,8 +106,8 @@ type Server struct {
 	slowLog       slowLog
 	eventCounts   [auditEventCount]atomic.Uint64
 	auditLimiters [auditEventCount]recordLimiter
-	// queueingConnectionCount counts the connections that have a write waiting for admission.
-	queueingConnectionCount atomic.Int32
+	// These count the connections that have queued writes, and waiting reads.
+	writerCount, readerCount atomic.Int32
 	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
 	connectionGroup sync.WaitGroup
 

@@ -73,13 +73,25 @@ func (t *task) buildRequest() (request *command.Request, err error) {
 }
 
 func (p *pipeline) submitTask(t *task, request *command.Request) {
-	if isAlone := p.submittedCount.Add(1) == 1; request.QueueObserver == nil { // A request is immutable once submitted.
-		request.IsUnpipelined, request.QueueObserver = isAlone, p
+	p.mutex.Lock()
+	if p.countSubmission(request, 1); request.QueueObserver == nil { // A request is immutable once submitted.
+		request.IsUnpipelined, request.QueueObserver = p.submittedCount == 1, p
 	}
+	p.mutex.Unlock()
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {
-		p.submittedCount.Add(-1)
-		p.finishTask(t, request.ConvertReply(reply), isLocal)
+		// This runs under the Backend's locks, so it leaves I/O and submission to other goroutines.
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.countSubmission(request, -1); !p.retryBulkWrite(t, reply) {
+			p.answerTask(t, request.ConvertReply(reply), isLocal)
+		}
 	})
+}
+
+func (p *pipeline) countSubmission(request *command.Request, delta int) {
+	if p.submittedCount += delta; request.IsReadOnly {
+		p.waitingReads.addSize(delta)
+	}
 }
 
 // startTask reads locally if it can, and otherwise submits.
@@ -120,13 +132,10 @@ func (p *pipeline) startQueuedTask(t *task) {
 	p.startTask(t)
 }
 
-// finishTask runs under the Backend's locks, so it leaves I/O and submission to other goroutines.
 func (p *pipeline) finishTask(t *task, reply []byte, isLocal bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.retryBulkWrite(t, reply) {
-		p.answerTask(t, reply, isLocal)
-	}
+	p.answerTask(t, reply, isLocal)
 }
 
 func (p *pipeline) answerTask(t *task, reply []byte, isLocal bool) {

@@ -50,6 +50,8 @@ type operation struct {
 	watch    *command.Watch
 	// isRepeated marks the result of mergeAttempts for several attempts, which has no position in a process's pipeline.
 	isRepeated bool
+	// previousWrite and nextWrite are set for a logged read.
+	previousWrite, nextWrite *operation
 
 	calledAt, returnedAt time.Duration
 	outcome              outcome
@@ -160,6 +162,12 @@ func (o *operation) buildRequest() (*command.Request, error) {
 	switch {
 	case o.watch != nil:
 		return command.ParseTransaction(2, []command.Watch{*o.watch}, commands)
+	case o.previousWrite != nil:
+		read, err := command.Parse(2, commands[0])
+		if err != nil {
+			return nil, err
+		}
+		return command.NewLoggedRead(read)
 	case len(commands) > 1:
 		return command.ParseTransaction(2, nil, commands)
 	default:

@@ -88,6 +88,8 @@ func (s *simulation) startClients() {
 		startDrawnCommand(addEffect)
 	case choice == 8:
 		s.startCommand(p, target, step{watchStep, key})
+	case choice == 9 && s.drawChance(0.3):
+		s.startLoggedRead(p, target, key)
 	case choice == 9:
 		for range 3 {
 			s.startCommand(p, target, step{setStep, key})
