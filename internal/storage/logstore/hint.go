@@ -130,26 +130,26 @@ func (s *Store) readHint(replayed *segment) record {
 	return content
 }
 
-func (s *Store) applyHint(hint record) error {
+func (s *Store) applyHint(hint record, batch *replayedBatch) error {
+	batch.headers, batch.entries = append(batch.headers[:0], updateHeader{}), batch.entries[:0]
 	for reader := (recordReader{file: bytes.NewReader(hint), offset: hintHeaderBytes}); reader.offset < int64(len(hint)); {
 		next, err := reader.readRecord()
+		if err == nil && next.isMove() {
+			moved := rangeEntry{rangeID: next.getRangeID()}
+			moved.entry, err = decodeEntry(next.getBody())
+			batch.entries = append(batch.entries, moved)
+			batch.headers[len(batch.headers)-1].writeCount++
+		} else if err == nil {
+			var header updateHeader
+			header, err = next.decodeUpdate()
+			header.writeCount = 0 // The moves of the omitted headers follow it too.
+			batch.headers = append(batch.headers, header)
+		}
 		if err != nil {
 			return err
 		}
-		if next.isMove() {
-			moved, err := decodeEntry(next.getBody())
-			if err != nil {
-				return err
-			}
-			s.putEntry(next.getRangeID(), moved)
-			continue
-		}
-		header, err := next.decodeUpdate()
-		if err != nil {
-			return err
-		}
-		s.applyHeader(&header)
 	}
+	s.replayBatch(batch)
 	return nil
 }
 

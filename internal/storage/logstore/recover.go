@@ -161,6 +161,7 @@ func (s *Store) repairTail(written *segment, syncedOffset int64) error {
 func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 	var reader recordReader
 	var previous segmentSample
+	var batch replayedBatch
 	for index, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
 		reader.resetTo(replayed.file)
 		reader.chunkBytes = sampleBytes
@@ -175,7 +176,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 			break
 		}
 		if err == nil {
-			endAddress, err = s.replaySegment(replayed, &reader)
+			endAddress, err = s.replaySegment(replayed, &reader, &batch)
 		}
 		if err != nil {
 			return 0, replayed.wrapError(reader.offset, err)
@@ -189,27 +190,42 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 }
 
 // replaySegment applies the valid batches that follow the start record, and returns their end.
-func (s *Store) replaySegment(replayed *segment, reader *recordReader) (logAddress, error) {
+func (s *Store) replaySegment(replayed *segment, reader *recordReader, batch *replayedBatch) (logAddress, error) {
 	if hint := s.readHint(replayed); hint != nil {
 		s.hintedNumber = replayed.number
-		return replayed.getAddress(replayed.size), s.applyHint(hint)
+		return replayed.getAddress(replayed.size), s.applyHint(hint, batch)
 	}
 	reader.file, reader.chunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes}, 0
-	var batch replayedBatch
 	for {
 		endAddress := replayed.getAddress(reader.offset)
-		if err := s.readBatch(reader, replayed.slot, &batch); errors.Is(err, errInvalidRecord) {
+		if err := s.readBatch(reader, replayed.slot, batch); errors.Is(err, errInvalidRecord) {
 			return endAddress, nil
 		} else if err != nil {
 			return 0, err
 		}
-		for header, entries := range batch.iterateUpdates() {
-			s.applyHeader(header)
-			for _, next := range entries {
-				s.putEntry(next.rangeID, next.entry)
-			}
+		s.replayBatch(batch)
+	}
+}
+
+func (s *Store) replayBatch(batch *replayedBatch) {
+	entryIndex := 0
+	for header, entries := range batch.iterateUpdates() {
+		s.applyHeader(header)
+		for range entries {
+			s.replayEntry(batch.entries, entryIndex)
+			entryIndex++
 		}
 	}
+}
+
+// replayEntry is called with ascending values of index.
+func (s *Store) replayEntry(entries []rangeEntry, index int) {
+	if remaining := entries[index:]; index%PrefetchKeyCount == 0 {
+		s.prefetchEntries(len(remaining), func(distance int) indexKey {
+			return indexKey{remaining[distance].rangeID, remaining[distance].getFingerprint()}
+		})
+	}
+	s.putEntry(entries[index].rangeID, entries[index].entry)
 }
 
 // prefetchingReader replaces the readahead that is disabled on segments.
