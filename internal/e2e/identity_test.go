@@ -29,31 +29,32 @@ func (d *deployment) waitForLogText(expected string) {
 	})
 }
 
-// storagetest.ExtractFormat1 describes how the fixture was made. Only its ports are changed here.
-func TestClusterOfFormat1IsUpgraded(t *testing.T) {
+func (d *deployment) editFile(name string, edit func(string) string) {
+	content, err := os.ReadFile(filepath.Join(d.directory, name))
+	require.NoError(d.t, err)
+	require.NoError(d.t, os.WriteFile(filepath.Join(d.directory, name), []byte(edit(string(content))), 0o600))
+}
+
+// startReleasedCluster starts the fixture that storagetest.ExtractCluster describes, on other ports, and checks its content.
+func startReleasedCluster(t *testing.T, formatVersion int) (_ *deployment, requireContent func(name string)) {
 	const fixtureBasePort = 21400
 	d, basePort, names := newDeployment(t), findBasePort(), []string{"a-0", "b-0", "c-0", "d-0"}
-	storagetest.ExtractFormat1(t, disk.OS{}, d.directory, "")
-	editFile := func(name string, edit func(string) string) {
-		content, err := os.ReadFile(filepath.Join(d.directory, name))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(filepath.Join(d.directory, name), []byte(edit(string(content))), 0o600))
-	}
+	storagetest.ExtractCluster(t, formatVersion, disk.OS{}, d.directory, "")
 	var portPairs []string
 	for index := range 3 * len(names) {
 		offset := index%3*config.PortSpacing + index/3
 		portPairs = append(portPairs, fmt.Sprint(":", fixtureBasePort+offset), fmt.Sprint(":", basePort+offset))
 	}
 	replacePorts := strings.NewReplacer(portPairs...).Replace
-	editFile("cluster.toml", replacePorts)
+	d.editFile("cluster.toml", replacePorts)
 	for index, name := range names {
-		editFile(filepath.Join("data", name, "configuration"), replacePorts)
+		d.editFile(filepath.Join("data", name, "configuration"), replacePorts)
 		for _, parent := range []string{filepath.Join(d.directory, "data"), filepath.Join(d.directory, "runtime")} {
 			require.NoError(t, os.Rename(filepath.Join(parent, name), fmt.Sprint(parent, "-", index+1)))
 		}
 		d.startNode(name)
 	}
-	requireContent := func(name string) {
+	requireContent = func(name string) {
 		client := d.connectToNode(name)
 		for prefix, keyCount := range map[string]int{"key:": 200, "expiring:": 50, "late:": 50} {
 			for index := range keyCount {
@@ -86,6 +87,13 @@ func TestClusterOfFormat1IsUpgraded(t *testing.T) {
 	for _, name := range names {
 		requireContent(name)
 	}
+	return d, requireContent
+}
+
+func TestClusterOfFormat2IsUpgraded(t *testing.T) { startReleasedCluster(t, 2) }
+
+func TestClusterOfFormat1IsUpgraded(t *testing.T) {
+	d, requireContent := startReleasedCluster(t, 1)
 
 	// An empty node joins although cluster.toml has no deployment_id.
 	d.stopNode("d-0", syscall.SIGKILL)
@@ -97,7 +105,7 @@ func TestClusterOfFormat1IsUpgraded(t *testing.T) {
 	// The cluster ID becomes the deployment_id, one node at a time.
 	answer, err := admin.NewClient(d.loadConfig().Cluster.Nodes[0].AdminAddress).GetStatus(t.Context())
 	require.NoError(t, err)
-	editFile("cluster.toml", func(content string) string { return fmt.Sprintf("deployment_id = %q\n%s", answer.ClusterID, content) })
+	d.editFile("cluster.toml", func(content string) string { return fmt.Sprintf("deployment_id = %q\n%s", answer.ClusterID, content) })
 	d.stopNode("a-0", syscall.SIGKILL)
 	d.startNode("a-0")
 	d.waitUntilReady()

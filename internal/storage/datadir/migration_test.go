@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -19,10 +21,14 @@ import (
 	"leasekv/internal/topology"
 )
 
-// extractNode returns a node of the fixture that storagetest.ExtractFormat1 describes.
-func extractNode(t *testing.T, root string, id topology.NodeID) testNode {
+// extractNode returns a node of the fixture that storagetest.ExtractCluster describes.
+func extractNode(t *testing.T, formatVersion int, root string, id topology.NodeID) testNode {
 	node := newTestNode(root, id, fmt.Sprintf("%c-0", 'a'+id-1))
-	storagetest.ExtractFormat1(t, node.options.FileSystem, root, node.options.NodeName)
+	storagetest.ExtractCluster(t, formatVersion, node.options.FileSystem, root, node.options.NodeName)
+	content, err := disk.ReadFile(node.options.FileSystem, filepath.Join(node.path, identityFileName))
+	var stored identity
+	require.NoError(t, errors.Join(err, json.Unmarshal(content, &stored)))
+	node.options.DeploymentID = uint64(stored.DeploymentID)
 	return node
 }
 
@@ -62,10 +68,13 @@ func (n testNode) readContent(t *testing.T) (content nodeContent) {
 	return content
 }
 
-func TestFormat1OpensWhole(t *testing.T) {
+func TestFormat1OpensWhole(t *testing.T) { requireWholeContent(t, 1) }
+func TestFormat2OpensWhole(t *testing.T) { requireWholeContent(t, 2) }
+
+func requireWholeContent(t *testing.T, formatVersion int) {
 	t.Parallel()
 	for id := topology.NodeID(1); id <= 4; id++ {
-		node := extractNode(t, t.TempDir(), id)
+		node := extractNode(t, formatVersion, t.TempDir(), id)
 		content := node.readContent(t)
 		for index := range 200 {
 			require.Equal(t, fmt.Sprint("value:", index), string(content.records[fmt.Sprint("key:", index)].Value))
@@ -104,7 +113,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 
 func TestMigrationSurvivesPowerLossBeforeEveryFileOperation(t *testing.T) {
 	t.Parallel()
-	node, random := extractNode(t, t.TempDir(), 1), rand.New(rand.NewPCG(1, 1))
+	node, random := extractNode(t, 1, t.TempDir(), 1), rand.New(rand.NewPCG(1, 1))
 	fileSystem := node.options.FileSystem.(*storagetest.FileSystem)
 	restarted := node
 	restarted.options.FileSystem = fileSystem.Clone()
@@ -125,7 +134,7 @@ func TestMigrationSurvivesPowerLossBeforeEveryFileOperation(t *testing.T) {
 func TestMigratedDirectoryRefusesOtherFilesOfFormat1(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
-	node, other := extractNode(t, root, 3), extractNode(t, root, 1)
+	node, other := extractNode(t, 1, root, 3), extractNode(t, 1, root, 1)
 	require.NoError(t, node.runOpened(func(*Directory, *wal.Log, *logstore.Store) {}))
 	own, foreign := node.readFiles(t), fileContents{}
 	for path, content := range other.readFiles(t) {
@@ -146,7 +155,7 @@ func TestCounterOfFormat1IsProofOnlyInItsBoot(t *testing.T) {
 		root, modifiedAt := t.TempDir(), time.Now().Add(-age)
 		node := newTestNode(root, 3, "c-0")
 		node.options.FileSystem = disk.OS{}
-		storagetest.ExtractFormat1(t, disk.OS{}, root, "c-0")
+		storagetest.ExtractCluster(t, 1, disk.OS{}, root, "c-0")
 		require.NoError(t, os.Chtimes(filepath.Join(root, "runtime", "c-0", "wal-counter"), modifiedAt, modifiedAt))
 		require.NoError(t, node.runOpened(func(_ *Directory, log *wal.Log, _ *logstore.Store) {
 			require.Equal(t, expected, log.GetVerdict(), "age %v", age)

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Writes format1.tar.gz beside this script. Needs redis-cli, and the ports 21400-21403, 22400-22403 and 23400-23403.
+# Writes formatN.tar.gz beside this script. Needs redis-cli, and the ports 21400-21403, 22400-22403 and 23400-23403.
 #
-# Usage: create-format1.sh BINARY_OF_COMMIT_35cd99b
+# Usage: create-fixture.sh BINARY N
 set -euo pipefail
-binary=$(realpath "$1") output_path=$(realpath "$(dirname "$0")")/format1.tar.gz directory=$(mktemp -d)
+binary=$(realpath "$1") output_path=$(realpath "$(dirname "$0")")/format$2.tar.gz directory=$(mktemp -d)
 declare -A process_ids
 trap 'jobs -pr | xargs -r kill -9; rm -rf "$directory"' EXIT
 cd "$directory"

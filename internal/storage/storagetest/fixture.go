@@ -2,10 +2,10 @@ package storagetest
 
 import (
 	"archive/tar"
-	"bytes"
 	"compress/gzip"
-	_ "embed"
+	"embed"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
@@ -16,13 +16,14 @@ import (
 	"leasekv/internal/storage/disk"
 )
 
-//go:embed testdata/format1.tar.gz
-var format1Archive []byte
+//go:embed testdata/format*.tar.gz
+var archives embed.FS
 
-// ExtractFormat1 writes below directory those files of a cluster of disk format 1 whose path contains filter:
+// ExtractCluster writes below directory those files of a cluster of that disk format whose path contains filter:
 // cluster.toml, data/NODE and runtime/NODE.
 //
-// testdata/create-format1.sh made them with the binary of commit 35cd99b. The voters a-0, b-0 and c-0 and the
+// testdata/create-fixture.sh made them with the binary of commit 35cd99b for format 1, and of 5fa2a26 for format 2.
+// The voters a-0, b-0 and c-0 and the
 // non-voter d-0 have the IDs 1 to 4. Each key NAME:N has the value "value:N", except that large:N has 180+N with
 // leading zeros to 64 KiB. The script:
 //
@@ -30,8 +31,10 @@ var format1Archive []byte
 //  2. stopped c-0 and d-0 with SIGTERM;
 //  3. set 50 keys late:N, and 50 expired:N with a TTL of 5 s;
 //  4. killed a-0 and b-0 with SIGKILL, before their stores had the last acknowledged writes.
-func ExtractFormat1(t testing.TB, fileSystem disk.FileSystem, directory, filter string) {
-	decompressed, err := gzip.NewReader(bytes.NewReader(format1Archive))
+func ExtractCluster(t testing.TB, formatVersion int, fileSystem disk.FileSystem, directory, filter string) {
+	compressed, err := archives.Open(fmt.Sprintf("testdata/format%d.tar.gz", formatVersion))
+	require.NoError(t, err)
+	decompressed, err := gzip.NewReader(compressed)
 	require.NoError(t, err)
 	for archive := tar.NewReader(decompressed); ; {
 		header, err := archive.Next()
