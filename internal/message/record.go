@@ -39,6 +39,7 @@ const (
 	EpochKind
 	BlockageKind
 	UtilizationKind
+	ExhaustionKind
 )
 
 // The Raft channel.

@@ -40,6 +40,7 @@ func (s *server) GetStatus() status.Node {
 	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount
 	result.Clients = s.clients.GetStatistics()
 	result.DroppedLogLineCount = s.options.GetDroppedLogLineCount()
+	s.capacity.addToStatus(&result)
 	result.CPUSeconds = getCPUTime().Seconds()
 	result.ResidentBytes = uint64(getResidentSize())
 	return result

@@ -23,6 +23,7 @@ func (s *server) createClientServer() (func() error, error) {
 		MaxTotalMemory: int(s.options.Config.MemoryLimit / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage,
 	}
+	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
 	if s.credentials != nil {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
 	}

@@ -63,6 +63,7 @@ type server struct {
 	directory   *datadir.Directory
 	log         *wal.Log
 	store       storage.Store
+	capacity    capacityMonitor
 	clock       *clock.Clock
 	emulator    *wan.Emulator
 	diskFaults  *disk.FaultInjector // nil without emulation.
@@ -91,7 +92,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	failure, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail}
-	limitMemory(options.Config.MemoryLimit)
 	if options.Emulation != nil {
 		s.logger.Warn("fault injection is enabled: --emulate-wan delays peer traffic, and the admin port accepts network, disk and clock faults")
 		s.diskFaults = disk.NewFaultInjector(options.DataDirectory)
@@ -108,7 +108,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.openLog, s.openStore, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
+		s.openCredentials, s.openDirectory, s.readLimits, s.openLog, s.openStore, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
+		s.startCapacityChecks,
 		s.startMembership, s.startRemovalChecks, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
@@ -227,7 +228,8 @@ func (s *server) startEngine() (func() error, error) {
 		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: buildVisibilityPolicy(settings.Visibility),
 		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries,
-		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Store: s.store, Log: s.log, Host: s, Logger: s.logger,
+		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Host: s, Logger: s.logger,
+		Store: limitedStore{s.store, &s.capacity}, Log: limitedLog{s.log, &s.capacity},
 		IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
 	})
 	if err != nil {

@@ -22,10 +22,13 @@ func limitMemory(memoryLimit int64) {
 }
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.
-func (s *server) openStore() (_ func() error, err error) {
+func (s *server) openStore() (func() error, error) {
 	path, options := s.directory.GetPath(datadir.StoreName), logstore.NewOptions(s.options.Config.MemoryLimit)
 	options.FileSystem, options.Ownership = s.getFileSystem(), s.directory.GetOwnership()
-	if s.store, err = logstore.Open(path, options); errors.Is(err, storage.ErrCorrupt) {
+	limits := s.capacity.limits
+	options.IndexBytes, options.DiskReserveBytes, options.MaxFileCount = limits.GetIndexBytes(), limits.GetDiskReserveBytes(), limits.GetInternalFileCount()
+	store, err := logstore.Open(path, options)
+	if errors.Is(err, storage.ErrCorrupt) {
 		if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
 			return nil, fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", err, rangeID)
 		}
@@ -35,15 +38,16 @@ func (s *server) openStore() (_ func() error, err error) {
 		if err := errors.Join(os.RemoveAll(retainedPath), os.Rename(path, retainedPath)); err != nil {
 			return nil, fmt.Errorf("rename the corrupt store: %w", err)
 		}
-		s.store, err = logstore.Open(path, options)
+		store, err = logstore.Open(path, options)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if err := s.directory.FinishMigration(); err != nil { // The log is already open.
-		return nil, errors.Join(err, s.store.Close())
+		return nil, errors.Join(err, store.Close())
 	}
-	return s.store.Close, nil
+	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
+	return store.Close, nil
 }
 
 func findSoleVoterRange(cluster *topology.Cluster, id topology.NodeID) (_ topology.RangeID, isFound bool) {

@@ -127,7 +127,7 @@ func (r *replica) hasDurableIndex(index uint64) bool {
 // startCheckpointIfDue syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
 // is less than one interval behind needs no snapshot.
 func (e *Engine) startCheckpointIfDue() {
-	isRegular := e.now.Sub(e.lastCheckpointAt) > e.options.CheckpointInterval || e.bytesSinceCheckpoint > e.options.MemoryBytes/16
+	isRegular := e.now.Sub(e.lastCheckpointAt) > e.options.CheckpointInterval || e.bytesSinceCheckpoint > e.getCheckpointBytes()
 	isUrgent := e.isSyncUrgent && e.now.Sub(e.lastSyncAt) > urgentCheckpointInterval
 	if e.isSyncing || len(e.checkpointReplicas) == 0 || !isRegular && !isUrgent {
 		return

@@ -141,6 +141,7 @@ type Engine struct {
 	maintenanceState
 	healthState
 	congestionState
+	capacityState
 	scheduler
 	openTransfers []*snapshotTransfer
 	counters      status.Counters

@@ -86,6 +86,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
 		payload = message.Utilization(e.getUtilizationPercent()).AppendTo(e.buildHolderReport(p).AppendTo(payload))
+		payload = message.Exhaustion(e.exhaustedResource).AppendTo(payload)
 	}
 	payload = append(payload, s.records...)
 	s.records, s.needsRenewal = s.records[:0], false

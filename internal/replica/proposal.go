@@ -82,7 +82,7 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 
 // loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
 func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
-	if p.request.IsBlind || p.records != nil && p.loadedIndex >= v.log.Base.Index {
+	if !v.needsRecords(p.request) || p.records != nil && p.loadedIndex >= v.log.Base.Index {
 		return true
 	}
 	if !p.isLoading {
@@ -175,7 +175,7 @@ func (e *Engine) wakePacedVoters() {
 func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
 	e, request := v.replica.engine, p.request
 	records := make([]storage.Record, len(request.Keys))
-	if !request.IsBlind {
+	if v.needsRecords(request) {
 		for index, key := range request.Keys {
 			hash := rangelog.HashKey(key)
 			record := rangelog.FindRecord(batch, key, hash)
@@ -190,6 +190,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	}
 	position := storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
 	outcome, when := evaluateScheduled(request, records, e.expiryTime, e.scheduleWrite(v.leader, request, lead), position.Index)
+	v.limitGrowth(request, records, &outcome, &when)
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
 	return rangelog.DecodeEntry(position, rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes))
 }

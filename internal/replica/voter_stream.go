@@ -40,6 +40,7 @@ type voterStream struct {
 	isLagging, isCongested, hasLease bool
 	utilization                      float64
 
+	holderCapacity
 	feedSender
 	snapshotSender
 }
@@ -178,6 +179,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			if report := d.ReadHolderReport(); d.IsValid() {
 				e.receiveHolderReport(s, report)
 			}
+		case message.ExhaustionKind:
+			e.receiveExhaustion(s, d.ReadExhaustion())
 		case message.UtilizationKind:
 			s.utilization = float64(d.ReadUtilization()) / 100
 		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:
@@ -197,6 +200,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 }
 
 func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
+	s.holderCapacity = holderCapacity{}
 	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
 	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
 	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Ticket(report.Demand)

@@ -142,7 +142,7 @@ func NewServer(backend Backend, options Options) *Server {
 		scopes:      scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections: make(map[*connection]struct{}),
 	}
-	server.rejections.SetLimit(maxRejectionCount)
+	server.rejections.SetLimit(min(maxRejectionCount, 8+options.MaxConnections/8)) // A low limit may be that of the file descriptors.
 	return server
 }
 

@@ -29,6 +29,7 @@ type Node struct {
 	WriteLatency             Histogram `json:"write_latency"`
 	Protocol
 	Resources
+	Storage
 	Clients
 }
 
@@ -87,6 +88,8 @@ type Counters struct {
 	RosterChangeCount   uint64 `json:"roster_change_count"`
 	SnapshotCount       uint64 `json:"snapshot_count"`
 	RecoveryCount       uint64 `json:"recovery_count"`
+	// GrowthRefusalCount counts the writes that this node, as their leader, answered with OOM.
+	GrowthRefusalCount uint64 `json:"growth_refusal_count"`
 	// DuplicateEntryCount counts the entries that a feed delivered although the log had them.
 	DuplicateEntryCount uint64 `json:"duplicate_entry_count"`
 	DivergenceCount     uint64 `json:"divergence_count"`

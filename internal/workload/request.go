@@ -152,7 +152,7 @@ func (g *generator) classifyReply(r request, response *respclient.Reply, err err
 		return history.Indeterminate
 	case err != nil, response.HasErrorCode("UNCERTAIN"):
 		return history.Indeterminate
-	case response.HasErrorCode("TRYAGAIN", "CLUSTERDOWN", "LOADING", "MOVED"):
+	case response.HasErrorCode("TRYAGAIN", "CLUSTERDOWN", "LOADING", "OOM", "MOVED"):
 		return history.Refused
 	}
 	var isValid bool

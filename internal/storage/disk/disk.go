@@ -124,6 +124,9 @@ func (OS) GetSpace(path string) (Space, error) {
 	if err := syscall.Statfs(path, &statistics); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
+	if statistics.Blocks == 0 { // A tmpfs without a size limit.
+		return Space{TotalBytes: 1 << 50, AvailableBytes: 1 << 50}, nil
+	}
 	blockBytes := uint64(statistics.Bsize)
 	return Space{TotalBytes: int64(statistics.Blocks * blockBytes), AvailableBytes: int64(statistics.Bavail * blockBytes)}, nil
 }

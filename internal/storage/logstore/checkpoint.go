@@ -30,17 +30,21 @@ func (s *Store) getCheckpointInterval() int64 {
 func (s *Store) getCheckpointBytes() int64 { return s.entryCount*entryBytes + s.metadataBytes }
 
 func (s *Store) writeCheckpointIfDue() error {
+	if !s.hasSpace(0) {
+		return nil
+	}
 	s.writeMutex.Lock()
+	s.recentWrites.addTerm(time.Now(), 0)
 	_, err := s.prepareAppend() // After a Clear, the active segment may be mostly garbage and due to be sealed.
 	err = s.recordFailure("checkpoint", err)
-	intervalBytes := s.getCheckpointInterval()
+	intervalBytes, checkpointBytes := s.getCheckpointInterval(), s.getCheckpointBytes()
 	active := s.getActiveSegment()
 	sealedBytes := -active.size
 	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
 		sealedBytes += replayed.size
 	}
 	s.writeMutex.Unlock()
-	if err != nil || sealedBytes < intervalBytes {
+	if err != nil || sealedBytes < intervalBytes || !s.hasSpace(checkpointBytes) {
 		return err
 	}
 	if err := s.writeCheckpoint(active.number); !errors.Is(err, errClosing) {

@@ -126,10 +126,13 @@ func (s *Store) runCollectionStep() (hasVictim bool, err error) {
 		c.reader.resetTo(s.newSequentialReader(c.victim, &c.yielder))
 		c.isScanned = false
 	}
-	if s.getLiveBytes(c.victim) > 0 {
-		err = s.copyLiveRecords()
-	} else {
+	switch {
+	case s.getLiveBytes(c.victim) == 0:
 		c.isScanned = true
+	case !s.hasSpace(stepBytes + maxWriteBytes):
+		return false, nil
+	default:
+		err = s.copyLiveRecords()
 	}
 	if err == nil && (c.isScanned || len(c.moves) >= maxMoveCount) {
 		err = s.publishMoves()

@@ -32,7 +32,7 @@ func (s *Store) writeHintsIfDue() error {
 	s.writeMutex.Lock()
 	isDue := s.getCheckpointInterval() > maxUnhintedBytes && s.liveBytes > s.entryCount*minHintedRecordBytes
 	s.writeMutex.Unlock()
-	if !isDue {
+	if !isDue || !s.hasSpace(maxUpdateBytes) {
 		return nil
 	}
 	return s.writeHints()

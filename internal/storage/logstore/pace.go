@@ -37,7 +37,7 @@ func (d *decayingSum) addTerm(now time.Time, term int64) {
 
 // getRecentBytes returns the garbage that the write rate justifies. It requires writeMutex.
 func (s *Store) getRecentBytes() int64 {
-	return min(int64(s.recentWrites.value), s.options.MaxRecentBytes, s.availableBytes/4)
+	return min(int64(s.recentWrites.value), s.options.MaxRecentBytes, s.availableBytes.Load()/4)
 }
 
 // getGarbagePressure is 0 where collection starts, and 1 at the limit. It requires writeMutex.
@@ -45,7 +45,8 @@ func (s *Store) getGarbagePressure() float64 {
 	garbageBytes := s.segmentBytes - s.liveBytes - spareSegmentCount*s.options.minSegmentBytes
 	startBytes := max(s.liveBytes*startPercent/100, s.getRecentBytes())
 	limitBytes := max(s.liveBytes*limitPercent/100, s.getRecentBytes()*3/2)
-	return float64(garbageBytes-startBytes) / float64(limitBytes-startBytes+1)
+	reserveBytes := s.options.DiskReserveBytes
+	return max(float64(garbageBytes-startBytes)/float64(limitBytes-startBytes+1), float64(reserveBytes/2-s.availableBytes.Load())/float64(reserveBytes/4+1))
 }
 
 // paceWrites ties the rate of collection to that of Apply, and returns the delay of an Apply of appliedBytes.
@@ -63,14 +64,4 @@ func (s *Store) paceWrites(pressure float64, appliedBytes int64) time.Duration {
 		deficitBytes += max(0, s.backlogBytes.Load()-limit)
 	}
 	return time.Duration(appliedBytes * deficitBytes / deficitPerNanosecond)
-}
-
-// refreshAvailableBytes keeps the last value if the file system reports none.
-func (s *Store) refreshAvailableBytes() {
-	space, err := s.fileSystem.GetSpace(s.directory)
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.recentWrites.addTerm(time.Now(), 0); err == nil {
-		s.availableBytes = space.AvailableBytes
-	}
 }

@@ -148,8 +148,8 @@ func TestApplySlowsGraduallyWithoutBackgroundWork(t *testing.T) {
 
 func TestRecentGarbageIsCollectedOnceWritesEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := openPacedStore(t, Options{FileSystem: storagetest.NewFileSystem(), MaxRecentBytes: 8 << 20, minSegmentBytes: 1 << 10, isManual: true})
-		store.refreshAvailableBytes()
+		fileSystem := storagetest.NewFileSystem()
+		store := openPacedStore(t, Options{FileSystem: fileSystem, MaxRecentBytes: 8 << 20, minSegmentBytes: 1 << 10, isManual: true})
 		random := rand.New(rand.NewPCG(0, 0))
 		for count := range 300 {
 			require.NoError(t, applyWrite(store, random.IntN(32), largeRecord))
@@ -159,11 +159,31 @@ func TestRecentGarbageIsCollectedOnceWritesEnd(t *testing.T) {
 			}
 			require.Less(t, store.segmentBytes-store.liveBytes, int64(9<<20))
 		}
-		store.availableBytes = 8 << 20
+		fileSystem.AvailableBytes = 8 << 20
 		finishBackgroundWork(t, store)
 		require.Less(t, store.segmentBytes-store.liveBytes, int64(3<<20))
 		time.Sleep(10 * recentPeriod)
 		finishBackgroundWork(t, store)
 		require.Less(t, store.segmentBytes, store.liveBytes*3/2)
 	})
+}
+
+func TestBackgroundWorkFollowsAvailableSpace(t *testing.T) {
+	fileSystem := storagetest.NewFileSystem()
+	store := openPacedStore(t, Options{FileSystem: fileSystem, DiskReserveBytes: 64 << 20, minSegmentBytes: 256 << 10, isManual: true})
+	for count := range 130 {
+		require.NoError(t, applyWrite(store, count%100*(1+2*(count/100)), largeRecord))
+	}
+	finishWithSpace := func(availableBytes int64) (garbagePercent int64) {
+		fileSystem.AvailableBytes, fileSystem.BeforeChange = availableBytes, nil
+		if availableBytes == 0 {
+			fileSystem.BeforeChange = func(operation, _ string) error { return map[string]error{"write": syscall.ENOSPC}[operation] }
+		}
+		finishBackgroundWork(t, store)
+		return 100*store.segmentBytes/store.liveBytes - 100
+	}
+	for _, availableBytes := range []int64{0, 64 << 20, 0} {
+		require.EqualValues(t, 30, finishWithSpace(availableBytes))
+	}
+	require.Less(t, finishWithSpace(16<<20), int64(5))
 }

@@ -145,7 +145,11 @@ func (s *Store) getSegmentsFrom(number uint64) []*segment {
 // getRemainingBytes returns the space before a segment is sealed. Segments grow with the data and the write rate, so
 // that a small store has little garbage, and a large or busy one has few files.
 func (s *Store) getRemainingBytes(active *segment) int64 {
-	return min(max(s.liveBytes/96, s.getRecentBytes()/48, s.options.minSegmentBytes), maxSegmentBytes) - active.size
+	divisor := int64(96)
+	if s.options.MaxFileCount > 0 {
+		divisor = min(divisor, s.options.MaxFileCount/16+1)
+	}
+	return min(max(max(s.liveBytes, 2*s.getRecentBytes())/divisor, s.options.minSegmentBytes), maxSegmentBytes) - active.size
 }
 
 func (s *Store) createSegment(isCold bool) (*segment, error) {

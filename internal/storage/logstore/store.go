@@ -20,20 +20,22 @@ import (
 
 	"github.com/dchest/siphash"
 
+	"leasekv/internal/capacity"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
 )
 
-// indexBytesPerKey is the mean memory of the index per key or tombstone.
-const indexBytesPerKey = 48
-
 // Options configures a Store.
 type Options struct {
 	// CacheBytes is the size of the record cache, which is outside the Go heap and is touched as it fills.
 	CacheBytes int64
-	// IndexBytes, unless zero, is the size of the index above which the store logs a warning every minute.
+	// IndexBytes, unless zero, is the memory for the index. Near it, the store retains tombstones only briefly.
 	IndexBytes int64
+	// DiskReserveBytes is space that should stay available. Below half of it, the store collects all the garbage that it can.
+	DiskReserveBytes int64
+	// MaxFileCount, unless zero, is the number of file descriptors that the store shares. Few of them enlarge the segments.
+	MaxFileCount int64
 	// MaxBacklogBytes, unless zero, is the amount of log that may wait for the disk before Apply slows down.
 	MaxBacklogBytes int64
 	// MaxRecentBytes bounds the garbage that a small store keeps because of a high write rate.
@@ -55,7 +57,7 @@ func (o Options) getFileSystem() disk.FileSystem {
 // NewOptions returns the options for this process, with the store's shares of its memory limit.
 func NewOptions(memoryLimit int64) Options {
 	return Options{
-		CacheBytes: memoryLimit / 8, IndexBytes: memoryLimit / 3, MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,
+		CacheBytes: memoryLimit / 8, MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,
 		ShouldYield: runtime.GOMAXPROCS(0) == 1,
 	}
 }
@@ -79,7 +81,11 @@ type Store struct {
 	// diskPrefetchCount is the number of further calls of PrefetchKeys that start disk reads.
 	diskPrefetchCount atomic.Int32
 	// backlogBytes of the log have not been handed to the disk.
-	backlogBytes atomic.Int64
+	backlogBytes   atomic.Int64
+	availableBytes atomic.Int64 // Of the file system.
+
+	usageMutex sync.Mutex
+	usage      capacity.Usage
 
 	writeMutex        sync.Mutex
 	segments          []*segment // The log, ascending. The last one is active.
@@ -92,7 +98,6 @@ type Store struct {
 	// firstReplayedNumber is the first segment that the durable checkpoint needs. Of the log, only earlier ones are collected.
 	firstReplayedNumber uint64
 	recentWrites        decayingSum // In bytes.
-	availableBytes      int64       // Of the file system.
 	writeBuffer         []byte
 	entryBuffer         []entry
 	batchWrites         []batchWrite
@@ -148,12 +153,13 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.closeFiles())
 	}
+	s.usage.InitialIndexBytes = s.GetUsage().IndexBytes
 	if !options.isManual {
 		s.startWorker("writeback", s.writebackSignal, func() error { return s.writeBackLog(syncIntervalBytes) })
 		s.startWorker("write hints", s.hintSignal, s.writeHintsIfDue)
-		s.startWorker("checkpoint", s.checkpointSignal, func() error { s.refreshAvailableBytes(); return s.writeCheckpointIfDue() })
+		s.startWorker("checkpoint", s.checkpointSignal, s.writeCheckpointIfDue)
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
-		s.startWorker("purge tombstones", nil, func() error { s.checkIndexSize(); return s.purgeOldTombstones(time.Now()) })
+		s.startWorker("purge tombstones", nil, func() error { return s.purgeOldTombstones(time.Now()) })
 	}
 	return s, nil
 }
@@ -172,16 +178,6 @@ func (s *Store) startWorker(operation string, wakeup signal, work func() error) 
 			}
 		}
 	})
-}
-
-func (s *Store) checkIndexSize() {
-	s.writeMutex.Lock()
-	entryCount := s.entryCount
-	s.writeMutex.Unlock()
-	if limit := s.options.IndexBytes; limit > 0 && entryCount*indexBytesPerKey > limit {
-		slog.Warn("the index exceeds its share of memory_limit: raise memory_limit or add nodes to the site",
-			"key_count", entryCount, "index_bytes", entryCount*indexBytesPerKey, "share_bytes", limit)
-	}
 }
 
 func (s *Store) isClosing() bool {

@@ -49,7 +49,7 @@ func (s *Store) sampleTombstones(index *rangeIndex, now time.Time) (dueVersion u
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	retention := tombstoneRetention
-	if index.tombstoneCount > 64+index.keyCount.Load()/4 {
+	if index.tombstoneCount > 64+index.keyCount.Load()/4 || s.options.IndexBytes > 0 && s.entryCount*indexBytesPerKey > s.options.IndexBytes*9/10 {
 		retention = minTombstoneRetention
 	}
 	if index.tombstoneCount == 0 || now.Sub(index.sampledAt) < retention {

@@ -27,6 +27,8 @@ type FileSystem struct {
 	IgnoresEviction bool
 	// FailsEvictedReads makes the sectors that a failed sync was to append unreadable after disk.Evict, as ext4 does.
 	FailsEvictedReads bool
+	// AvailableBytes is what GetSpace reports. It limits no write.
+	AvailableBytes int64
 
 	mutex           sync.Mutex
 	current, synced map[string]*inode
@@ -67,7 +69,7 @@ func (n *inode) getContentAfterSync() []byte {
 // NewFileSystem returns a file system with an empty root directory.
 func NewFileSystem() *FileSystem {
 	root := &inode{}
-	return &FileSystem{current: map[string]*inode{"/": root}, synced: map[string]*inode{"/": root}}
+	return &FileSystem{AvailableBytes: 1 << 40, current: map[string]*inode{"/": root}, synced: map[string]*inode{"/": root}}
 }
 
 // FailSync sets BeforeChange so that the sync of a file with that count, starting at 1, fails with EIO.
@@ -232,9 +234,9 @@ func (f *FileSystem) Remove(path string) error {
 	return f.runChange("remove", path, func() error { _, err := f.unlinkInode(path); return err })
 }
 
-// GetSpace implements disk.FileSystem, with a constant result.
+// GetSpace implements disk.FileSystem.
 func (f *FileSystem) GetSpace(string) (disk.Space, error) {
-	return disk.Space{TotalBytes: 1 << 40, AvailableBytes: 1 << 40}, nil
+	return disk.Space{TotalBytes: 1 << 40, AvailableBytes: f.AvailableBytes}, nil
 }
 
 func (f *FileSystem) unlinkInode(path string) (*inode, error) {

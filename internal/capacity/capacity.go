@@ -1,0 +1,133 @@
+// Package capacity rates the resources that grow with a node's data: disk space, index memory and file descriptors.
+package capacity
+
+// Resource identifies a resource. The values are part of the wire format.
+type Resource uint8
+
+// The resources.
+const (
+	None Resource = iota
+	Disk
+	IndexMemory
+	FileDescriptors
+)
+
+// String returns the name for messages.
+func (r Resource) String() string {
+	switch r {
+	case Disk:
+		return "disk space"
+	case IndexMemory:
+		return "index memory"
+	case FileDescriptors:
+		return "file descriptors"
+	default:
+		return "an unknown resource"
+	}
+}
+
+// GetRemedy returns what an operator does about a shortage.
+func (r Resource) GetRemedy() string {
+	remedies := map[Resource]string{Disk: "free or enlarge the disk", IndexMemory: "raise memory_limit", FileDescriptors: "raise LimitNOFILE"}
+	return remedies[r] + ", add nodes to the site, or delete keys"
+}
+
+// Level is the severity of a shortage.
+type Level uint8
+
+const (
+	// Sufficient means no shortage.
+	Sufficient Level = iota
+	// Low raises an alert.
+	Low
+	// Exhausted asks the leaders to refuse writes that add data.
+	Exhausted
+	// Critical means that the node stores nothing until the shortage ends.
+	Critical
+)
+
+const (
+	lowRatio = 0.8
+	// The index has a third of memory_limit, and the Go heap twice that.
+	criticalIndexRatio = 1.5
+	// The last fifth of the file descriptors that clients cannot take is for overwrites.
+	criticalFileRatio = 1.25
+	// maxInternalFileCount covers the segments of the largest store, and the peers.
+	maxInternalFileCount = 1 << 16
+)
+
+// Limits is what a node may use.
+type Limits struct {
+	MemoryBytes, DiskBytes, FileCount int64
+}
+
+// GetIndexBytes returns the share of the memory for the index.
+func (l Limits) GetIndexBytes() int64 { return l.MemoryBytes / 3 }
+
+// GetDiskReserveBytes returns the space that data must leave for the Raft log and for garbage collection.
+func (l Limits) GetDiskReserveBytes() int64 {
+	return min(max(l.MemoryBytes/4, 128<<20), 1<<30, l.DiskBytes/3)
+}
+
+// GetClientFileCount returns the number of file descriptors that client connections may take.
+func (l Limits) GetClientFileCount() int64 { return l.FileCount - l.GetInternalFileCount() }
+
+// GetInternalFileCount returns the number of file descriptors for everything but client connections.
+func (l Limits) GetInternalFileCount() int64 { return min(l.FileCount/2, maxInternalFileCount) }
+
+// Usage is what a node uses.
+type Usage struct {
+	// InitialIndexBytes is IndexBytes at the start of the process.
+	IndexBytes, InitialIndexBytes int64
+	// StoreBytes is the size of the store, which overwrites alone can raise to ProjectedStoreBytes.
+	StoreBytes, ProjectedStoreBytes int64
+	AvailableDiskBytes              int64
+	FileCount                       int64 // Without client connections.
+}
+
+// Rating is the state of a node's resources.
+type Rating struct {
+	// A resource is exhausted at a ratio of 1.
+	DiskRatio, IndexRatio, FileRatio float64
+	// Resource has the highest Level. It is None if that is Sufficient.
+	Resource Resource
+	Level    Level
+}
+
+// RateUsage compares usage with the limits.
+func (l Limits) RateUsage(usage Usage) Rating {
+	reserveBytes := l.GetDiskReserveBytes()
+	rating := Rating{
+		DiskRatio:  float64(usage.ProjectedStoreBytes+reserveBytes) / float64(min(usage.StoreBytes, usage.ProjectedStoreBytes)+usage.AvailableDiskBytes+1),
+		IndexRatio: float64(usage.IndexBytes) / float64(l.GetIndexBytes()),
+		FileRatio:  criticalFileRatio * float64(usage.FileCount) / float64(l.GetInternalFileCount()),
+	}
+	rating.addResource(Disk, rating.DiskRatio, usage.AvailableDiskBytes < reserveBytes/8)
+	// After memory_limit was lowered, the node must still store the deletes that make the index fit.
+	rating.addResource(IndexMemory, rating.IndexRatio, rating.IndexRatio >= criticalIndexRatio && usage.IndexBytes > usage.InitialIndexBytes*21/20)
+	rating.addResource(FileDescriptors, rating.FileRatio, rating.FileRatio >= criticalFileRatio)
+	return rating
+}
+
+func (r *Rating) addResource(resource Resource, ratio float64, isCritical bool) {
+	level := Sufficient
+	switch {
+	case isCritical:
+		level = Critical
+	case ratio >= 1:
+		level = Exhausted
+	case ratio >= lowRatio:
+		level = Low
+	}
+	if level > r.Level {
+		r.Resource, r.Level = resource, level
+	}
+}
+
+// GetExhaustedResource returns None below Exhausted.
+func (r *Rating) GetExhaustedResource() Resource {
+	if r.Level < Exhausted {
+		return None
+	}
+	return r.Resource
+}

@@ -1,0 +1,37 @@
+package capacity
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLevels(t *testing.T) {
+	const mebibyte = 1 << 20
+	limits := Limits{MemoryBytes: 3000 * mebibyte, DiskBytes: 10000 * mebibyte, FileCount: 1000} // The reserve is 750 MiB.
+	getDiskUsage := func(store, projected, available int64) Usage {
+		return Usage{StoreBytes: store * mebibyte, ProjectedStoreBytes: projected * mebibyte, AvailableDiskBytes: available * mebibyte}
+	}
+	for name, test := range map[string]struct {
+		usage    Usage
+		resource Resource
+		level    Level
+	}{
+		"half full":                  {getDiskUsage(5000, 6000, 5000), None, Sufficient},
+		"little space for garbage":   {getDiskUsage(5000, 7500, 5000), Disk, Low},
+		"no space for garbage":       {getDiskUsage(6200, 9300, 3800), Disk, Exhausted},
+		"the same after overwrites":  {getDiskUsage(9300, 9300, 700), Disk, Exhausted},
+		"other files in the reserve": {getDiskUsage(10, 15, 700), Disk, Exhausted},
+		"full disk":                  {getDiskUsage(10, 15, 90), Disk, Critical},
+		"large index":                {Usage{IndexBytes: 800 * mebibyte, AvailableDiskBytes: limits.DiskBytes}, IndexMemory, Low},
+		"full index and low disk":    {Usage{IndexBytes: 1000 * mebibyte, AvailableDiskBytes: 800 * mebibyte}, IndexMemory, Exhausted},
+		"oversized index":            {Usage{IndexBytes: 1500 * mebibyte, AvailableDiskBytes: limits.DiskBytes}, IndexMemory, Critical},
+		"lowered memory_limit":       {Usage{IndexBytes: 1500 * mebibyte, InitialIndexBytes: 1500 * mebibyte, AvailableDiskBytes: limits.DiskBytes}, IndexMemory, Exhausted},
+		"many files":                 {Usage{FileCount: 400, AvailableDiskBytes: limits.DiskBytes}, FileDescriptors, Exhausted},
+		"all files":                  {Usage{FileCount: 500, AvailableDiskBytes: limits.DiskBytes}, FileDescriptors, Critical},
+	} {
+		rating := limits.RateUsage(test.usage)
+		require.Equal(t, test.resource, rating.Resource, name)
+		require.Equal(t, test.level, rating.Level, name)
+	}
+}

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/status"
+)
+
+// TestNodeSurvivesItsLimits fills the index while idle clients hold every file descriptor that they can get.
+func TestNodeSurvivesItsLimits(t *testing.T) {
+	const fileLimit, batchKeyCount = 256, 1000
+	d := newDeployment(t)
+	d.runTool("init", "--site=a:a:127.0.0.1", "--ranges=4", fmt.Sprint("--base-port=", findBasePort()),
+		"--insecure", "--clock=none", "--set=memory_limit=64MiB")
+	node := d.loadConfig().Cluster.Nodes[0]
+	command := exec.Command("sh", "-c", fmt.Sprint("ulimit -n ", fileLimit, ` && exec "$0" serve --node=a-0 --data-dir=data --runtime-dir=runtime 2>nodes.log`), executable)
+	command.Dir = d.directory
+	require.NoError(t, command.Start())
+	d.processes[node.Name] = &nodeProcess{id: node.ID, command: command}
+	d.runTool("bootstrap")
+	d.waitUntilReady()
+	client := d.connectToNode(node.Name)
+	setValue(t, client, "card", "ok")
+	for range 2 * fileLimit {
+		connection, err := net.Dial("tcp", node.ClientAddress)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+	}
+
+	var err error
+	for batchIndex := 0; err == nil; batchIndex++ {
+		require.Less(t, batchIndex, 650, "the index has no limit")
+		var arguments []any
+		for index := range batchKeyCount {
+			arguments = append(arguments, fmt.Sprintf("{%d}%d", batchIndex, index), 1)
+		}
+		if err = client.MSet(t.Context(), arguments...).Err(); redis.HasErrorPrefix(err, "TRYAGAIN") || redis.HasErrorPrefix(err, "UNCERTAIN") {
+			err = nil // The machine is busy.
+		}
+	}
+	require.ErrorContains(t, err, "OOM the command would add data, but node a-0 is out of index memory")
+	setValue(t, client, "card", "frozen")
+	requireValue(t, client, "card", "frozen")
+	waitUntil(t, func() error { return client.Del(t.Context(), "{0}0").Err() })
+	answer, err := admin.NewClient(node.AdminAddress).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, status.CapacityExhausted, answer.Shortage.Kind)
+	require.GreaterOrEqual(t, answer.IndexUsageRatio, 1.0)
+}

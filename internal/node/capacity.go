@@ -1,0 +1,155 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"leasekv/internal/capacity"
+	"leasekv/internal/status"
+	"leasekv/internal/storage"
+)
+
+const (
+	capacityCheckInterval = 250 * time.Millisecond
+	// fixedFileCount covers the listeners, the Raft log and the admin port's connections.
+	fixedFileCount = 32
+)
+
+// capacityMonitor keeps the node within its disk, memory and file descriptors.
+type capacityMonitor struct {
+	limits              capacity.Limits
+	getStoreUsage       func() capacity.Usage
+	peerConnectionCount atomic.Int64
+	// pendingLogBytes is the size of the current Append, which after a wait has everything that arrived meanwhile.
+	pendingLogBytes atomic.Int64
+	lastUsage       atomic.Pointer[capacity.Usage]
+	stopped         chan struct{}
+}
+
+// readLimits lowers memory_limit to the limit of the process's cgroup.
+func (s *server) readLimits() (func() error, error) {
+	settings := s.options.Config
+	if limit, err := memlimit.FromCgroup(); err == nil && limit < uint64(settings.MemoryLimit) { // It fails if there is no limit.
+		s.logger.Warn("using the cgroup's memory limit, which is below memory_limit", "cgroup_bytes", limit, "memory_limit", settings.MemoryLimit)
+		settings.MemoryLimit = int64(limit)
+	}
+	limitMemory(settings.MemoryLimit)
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	space, err := s.getFileSystem().GetSpace(s.options.DataDirectory)
+	s.capacity.limits = capacity.Limits{MemoryBytes: settings.MemoryLimit, DiskBytes: space.TotalBytes, FileCount: int64(min(fileLimit.Cur, math.MaxInt32))}
+	return nil, err
+}
+
+func (m *capacityMonitor) measureUsage() capacity.Usage {
+	usage := m.getStoreUsage()
+	usage.FileCount += m.peerConnectionCount.Load() + fixedFileCount
+	usage.AvailableDiskBytes = max(0, usage.AvailableDiskBytes-m.pendingLogBytes.Load())
+	return usage
+}
+
+// waitForCapacity blocks while one of the resources is critical. The engine treats that like a disk that hangs.
+func (m *capacityMonitor) waitForCapacity(resources ...capacity.Resource) {
+	for {
+		if rating := m.limits.RateUsage(m.measureUsage()); rating.Level < capacity.Critical || !slices.Contains(resources, rating.Resource) {
+			return
+		}
+		select {
+		case <-m.stopped:
+			return
+		case <-time.After(capacityCheckInterval):
+		}
+	}
+}
+
+type limitedStore struct {
+	storage.Store
+	monitor *capacityMonitor
+}
+
+func (s limitedStore) Apply(updates []storage.Update) error {
+	s.monitor.waitForCapacity(capacity.Disk, capacity.IndexMemory, capacity.FileDescriptors)
+	return s.Store.Apply(updates)
+}
+
+type limitedLog struct {
+	storage.Log
+	monitor *capacityMonitor
+}
+
+func (l limitedLog) Append(updates []storage.LogUpdate) error {
+	byteCount := 0
+	for index := range updates {
+		for _, entry := range updates[index].Entries {
+			byteCount += len(entry.Data)
+		}
+	}
+	l.monitor.pendingLogBytes.Store(int64(byteCount))
+	defer l.monitor.pendingLogBytes.Store(0)
+	l.monitor.waitForCapacity(capacity.Disk)
+	return l.Log.Append(updates)
+}
+
+// startCapacityChecks follows startEngine, so that its closer ends the waits before the engine stops.
+func (s *server) startCapacityChecks() (func() error, error) {
+	m := &s.capacity
+	var previous capacity.Rating
+	checkCapacity := func() {
+		m.peerConnectionCount.Store(int64(s.transport.GetConnectionCount()))
+		usage := m.measureUsage()
+		m.lastUsage.Store(&usage)
+		rating := m.limits.RateUsage(usage)
+		s.callEngine(func() { s.engine.SetCapacity(rating.GetExhaustedResource(), usage.AvailableDiskBytes) })
+		if rating.Level > previous.Level {
+			s.logger.Warn("capacity shortage", "detail", describeShortage(rating).Detail)
+		} else if rating.Level < previous.Level && rating.Level < capacity.Exhausted {
+			s.logger.Info("the node has capacity for more data", "resource", previous.Resource.String())
+		}
+		previous = rating
+	}
+	checkCapacity()
+	var checker sync.WaitGroup
+	checker.Go(func() {
+		for ticks := time.Tick(capacityCheckInterval); ; checkCapacity() {
+			select {
+			case <-m.stopped:
+				return
+			case <-ticks:
+			}
+		}
+	})
+	return func() error { close(m.stopped); checker.Wait(); return nil }, nil
+}
+
+func describeShortage(rating capacity.Rating) status.Problem {
+	kind, format := status.CapacityLow, "over 80%% of the %v for data is used: %s"
+	switch rating.Level {
+	case capacity.Exhausted:
+		kind, format = status.CapacityExhausted, "out of %v for more data: %s"
+	case capacity.Critical:
+		kind, format = status.StoragePaused, "out of %v, and stores no writes: %s"
+	default:
+	}
+	return status.Problem{Kind: kind, Detail: fmt.Sprintf(format, rating.Resource, rating.Resource.GetRemedy())}
+}
+
+func (m *capacityMonitor) addToStatus(result *status.Node) {
+	usage := m.lastUsage.Load()
+	rating := m.limits.RateUsage(*usage)
+	result.Storage = status.Storage{
+		DiskUsageRatio: rating.DiskRatio, IndexUsageRatio: rating.IndexRatio, FileUsageRatio: rating.FileRatio, MemoryLimitBytes: m.limits.MemoryBytes,
+		IndexBytes: usage.IndexBytes, StoreBytes: usage.StoreBytes, DiskAvailableBytes: usage.AvailableDiskBytes,
+	}
+	if rating.Level > capacity.Sufficient {
+		result.Shortage = new(describeShortage(rating))
+	}
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"leasekv/internal/capacity"
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
+)
+
+// maxValueGrowthBytes lets a flag or a counter become longer on a full disk.
+const maxValueGrowthBytes = 256
+
+// capacityState is the refusal of writes that add data to nodes without room for it.
+type capacityState struct {
+	exhaustedResource capacity.Resource
+	maxLogGrowthBytes int64         // Zero if there is no limit.
+	lastExhaustionAt  clock.Instant // When a holder last reported one.
+}
+
+// holderCapacity is what followed a holder's last report.
+type holderCapacity struct{ exhaustedResource capacity.Resource }
+
+// SetCapacity tells the engine which resource is exhausted, if any, and how much of the disk is available.
+func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int64) {
+	// The log holds two checkpoint intervals, in files of up to twice their size.
+	e.exhaustedResource, e.maxLogGrowthBytes = exhausted, max(availableDiskBytes/8, 1<<20)
+}
+
+// getCheckpointBytes returns the stored bytes after which the Raft logs are compacted.
+func (e *Engine) getCheckpointBytes() int64 {
+	if e.maxLogGrowthBytes == 0 {
+		return e.options.MemoryBytes / 16
+	}
+	return min(e.options.MemoryBytes/16, e.maxLogGrowthBytes)
+}
+
+func (e *Engine) receiveExhaustion(s *voterStream, exhausted capacity.Resource) {
+	s.exhaustedResource, e.lastExhaustionAt = exhausted, e.now
+}
+
+// findExhaustedHolder returns one of the exhausted holders if they are over a third of the range's voters, or of its
+// holders. Fewer do not stop the cluster's growth: each of them stops storing instead.
+func (r *replica) findExhaustedHolder() (exhausted *voterStream) {
+	e := r.engine
+	if e.lastExhaustionAt == 0 || e.now.Sub(e.lastExhaustionAt) > e.timing.Period {
+		return nil
+	}
+	var holderCount, voterCount int
+	voters := r.getVoters()
+	for index := range r.subscribers {
+		s := r.subscribers[index].stream
+		if s.exhaustedResource == capacity.None || e.now.Sub(s.lastRequestAt) > e.timing.Period {
+			continue
+		}
+		if holderCount++; slices.Contains(voters, s.peer.id) {
+			voterCount++
+		}
+		if exhausted == nil || exhausted.exhaustedResource == capacity.IndexMemory { // The other resources refuse more.
+			exhausted = s
+		}
+	}
+	if 3*voterCount <= len(voters) && 3*holderCount <= max(len(r.subscribers), len(e.cluster.Sites)) {
+		return nil
+	}
+	return exhausted
+}
+
+// needsRecords reports whether the leader reads the keys of the request before it evaluates it.
+func (v *voter) needsRecords(request *command.Request) bool {
+	return !request.IsBlind || v.replica.findExhaustedHolder() != nil
+}
+
+// limitGrowth replaces an outcome that adds data, while the holders have no room for it, by an error. The error is an
+// entry of the log, so every copy of a resent request gets it.
+func (v *voter) limitGrowth(request *command.Request, records []storage.Record, outcome *command.Outcome, when *rangelog.Schedule) {
+	e, s := v.replica.engine, v.replica.findExhaustedHolder()
+	if s == nil {
+		return
+	}
+	keyCount, valueBytes := request.GetGrowth(records, *outcome)
+	if keyCount <= 0 && (valueBytes <= maxValueGrowthBytes || s.exhaustedResource == capacity.IndexMemory) {
+		return
+	}
+	name := fmt.Sprint(s.peer.id)
+	if node := e.cluster.GetNode(s.peer.id); node != nil {
+		name = node.Name
+	}
+	e.counters.GrowthRefusalCount++
+	reason := fmt.Sprintf("the command would add data, but node %s is out of %v; deletes and overwrites are accepted", name, s.exhaustedResource)
+	*outcome, *when = command.Outcome{Reply: command.EncodeOutOfCapacity(reason)}, rangelog.Schedule{}
+}

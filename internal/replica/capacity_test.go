@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/capacity"
+	"leasekv/internal/command"
+)
+
+func TestGrowthIsRefusedWhileHoldersAreExhausted(t *testing.T) {
+	c, largeValue := bootstrapTestCluster(t, testVoterCount, 3, stepDuration), strings.Repeat("x", 2*maxValueGrowthBytes)
+	c.requireConvergence()
+	setExhausted := func(resource capacity.Resource, nodeIndexes ...int) {
+		for _, n := range c.nodes {
+			n.engine.SetCapacity(capacity.None, 1<<30)
+		}
+		for _, index := range nodeIndexes {
+			c.nodes[index].engine.SetCapacity(resource, 1<<20)
+		}
+		for range 20 {
+			c.runStep()
+		}
+	}
+	requireReply := func(text, expectedPrefix string) {
+		t.Helper()
+		request, err := command.Parse(2, bytes.Fields([]byte(text)))
+		require.NoError(t, err)
+		var actual string
+		c.nodes[testVoterCount].engine.Submit(request, func(reply []byte, _ bool) { actual = string(request.ConvertReply(reply)) })
+		c.runUntil("a reply", func() bool { return actual != "" })
+		require.True(t, strings.HasPrefix(actual, expectedPrefix), "the reply to %.20s is %q, expected %q", text, actual, expectedPrefix)
+	}
+	setExhausted(capacity.Disk, 0, 3) // A third of the voters, and of the holders.
+	requireReply("MSET {a}card ok {a}limit 9 {a}token 1", "+OK")
+
+	setExhausted(capacity.Disk, 1, 2)
+	requireReply("SET {a}new 1", "-OOM the command would add data, but node site1 is out of disk space")
+	for _, text := range []string{"INCR {a}new", "MSET {a}card no {a}new 1", "SET {a}card " + largeValue} {
+		requireReply(text, "-OOM ")
+	}
+	requireReply("MGET {a}card {a}new", "*2\r\n$2\r\nok\r\n$-1\r\n")
+	requireReply("SET {a}card frozen", "+OK")
+	requireReply("INCR {a}limit", ":10")
+	requireReply("DEL {a}token", ":1")
+
+	setExhausted(capacity.IndexMemory, 3, 4, 5)
+	requireReply("SET {a}token 1", "-OOM the command would add data, but node site5 is out of index memory")
+	requireReply("SET {a}card "+largeValue, "+OK")
+
+	setExhausted(capacity.None)
+	requireReply("SET {a}new 1", "+OK")
+}

@@ -1,0 +1,39 @@
+package logstore
+
+import "leasekv/internal/capacity"
+
+// indexBytesPerKey is the mean memory of the index per key or tombstone.
+const indexBytesPerKey = 48
+
+// GetUsage measures the available space. It does not wait for Apply: during one, the other fields are those of an
+// earlier call.
+func (s *Store) GetUsage() capacity.Usage {
+	availableBytes := s.refreshAvailableBytes()
+	s.usageMutex.Lock()
+	defer s.usageMutex.Unlock()
+	if s.writeMutex.TryLock() {
+		checkpointBytes := s.getCheckpointBytes()
+		s.usage = capacity.Usage{
+			IndexBytes: s.entryCount * indexBytesPerKey, InitialIndexBytes: s.usage.InitialIndexBytes,
+			FileCount:           int64(len(s.segments) + len(s.coldSegments)),
+			StoreBytes:          s.segmentBytes + checkpointBytes,
+			ProjectedStoreBytes: s.liveBytes*(100+limitPercent)/100 + 2*checkpointBytes,
+		}
+		s.writeMutex.Unlock()
+	}
+	s.usage.AvailableDiskBytes = availableBytes
+	return s.usage
+}
+
+// refreshAvailableBytes keeps the last value if the file system reports none.
+func (s *Store) refreshAvailableBytes() int64 {
+	if space, err := s.fileSystem.GetSpace(s.directory); err == nil {
+		s.availableBytes.Store(space.AvailableBytes)
+	}
+	return s.availableBytes.Load()
+}
+
+// hasSpace reports whether background work may write requiredBytes. Otherwise it waits, since a failed write ends the store.
+func (s *Store) hasSpace(requiredBytes int64) bool {
+	return s.refreshAvailableBytes() > requiredBytes+s.options.DiskReserveBytes/16
+}
