@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -71,6 +72,8 @@ type Options struct {
 	Visibility  VisibilityPolicy
 	// MemoryBytes is the budget from which the bounds of logs and queues are derived.
 	MemoryBytes int64
+	// MaxBatchBytes is the size at which a Raft append or a batch of records is split. Zero selects maxBatchBytes.
+	MaxBatchBytes int
 	// CheckpointInterval is the time between two syncs of a voter's store. Logs are kept for one to two intervals.
 	CheckpointInterval time.Duration
 	// DigestInterval is the time between two comparisons of a range's replicas that one leader starts.
@@ -168,6 +171,7 @@ func NewEngine(options Options) (*Engine, error) {
 	if node == nil {
 		return nil, fmt.Errorf("node ID %d is not in configuration version %d", options.NodeID, options.Cluster.Version)
 	}
+	options.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, maxBatchBytes)
 	e := &Engine{
 		options:     options,
 		timing:      policy.Timing{Period: options.LeasePeriod},

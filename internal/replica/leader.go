@@ -130,7 +130,7 @@ func (v *voter) proposeEntries(data ...[]byte) {
 // pipelineAppend sends the entries after previous to the followers that have not answered the term's first append.
 // Raft sends them nothing more until then, which would add a round trip to the writes that waited for the election.
 func (v *voter) pipelineAppend(previous storage.Position) {
-	entries, err := v.log.GetStorage().Entries(previous.Index+1, v.log.GetLastIndex()+1, maxBatchBytes)
+	entries, err := v.log.GetStorage().Entries(previous.Index+1, v.log.GetLastIndex()+1, uint64(v.replica.engine.options.MaxBatchBytes))
 	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
 		if err == nil && progress.State == tracker.StateProbe && p.isLive {
 			v.sendDirectMessage(p, &pb.Message{

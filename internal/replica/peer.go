@@ -93,7 +93,7 @@ func (e *Engine) countLiveVoters(voters []topology.NodeID) int {
 
 // getOutbox returns the buffer to which the caller appends whole records.
 func (e *Engine) getOutbox(p *peer, channel transport.Channel) *[]byte {
-	if len(p.outbox[channel]) >= maxBatchBytes && p != e.self {
+	if len(p.outbox[channel]) >= e.options.MaxBatchBytes && p != e.self {
 		e.sendOutbox(p, channel)
 	}
 	switch channel {

@@ -72,7 +72,7 @@ func (v *voter) startRaft() {
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(e.self.id), ElectionTick: 2, HeartbeatTick: 1, Storage: v.log.GetStorage(), Applied: v.log.Base.Index,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: silentRaftLogger,
-		MaxSizePerMsg: maxBatchBytes, MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 256, MaxInflightBytes: 32 << 20,
+		MaxSizePerMsg: uint64(e.options.MaxBatchBytes), MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 256, MaxInflightBytes: 32 << 20,
 	})
 	if err != nil {
 		e.options.Host.Fail(fmt.Errorf("start Raft for range %d: %w", r.id, err))

@@ -54,6 +54,11 @@ var faultKinds = []faultKind{
 	{"delay", func(s *simulation, target *node, duration time.Duration) {
 		s.addLinkFault(duration, linkFault{isAffected: s.drawLinkSet(target, -1), delay: s.drawDuration(0, s.leasePeriod/2)})
 	}},
+	{"slow link", func(s *simulation, target *node, duration time.Duration) {
+		s.addLinkFault(duration, linkFault{isAffected: s.drawLinkSet(target, -1), messageInterval: s.drawLogDuration(time.Millisecond, s.leasePeriod/10)})
+	}},
+	{"failed leaders", func(s *simulation, _ *node, _ time.Duration) { s.failLeaders(drawElement(s.random, s.slots...)) }},
+	{"reboot during election", (*simulation).rebootDuringElection},
 	{"pause", func(s *simulation, target *node, duration time.Duration) { s.pauseProcess(target.process, duration) }},
 	{"slow CPU", (*simulation).slowCPU},
 	{"crash", func(s *simulation, target *node, duration time.Duration) { s.restartNode(target, duration) }},

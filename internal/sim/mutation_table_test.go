@@ -110,6 +110,8 @@ var mutations = []mutation{
 	{"r6-outdated-recovery-kept", "replica/voter.go", "if v.isRecoveryOutdated() {", "if false {"},
 	{"r6-absent-holder-not-contacted", "replica/maintenance.go", "e.contactAbsentHolders()", ""},
 	{"r6-earlier-acks-count", "replica/recovery_query.go", "v.DiscardAcks(from.id)", "_ = v"},
+	{"r6-commit-index-of-any-answer", "core/recovery/machine.go", "commitIndex := highest.CommitIndex",
+		"var commitIndex uint64\nfor _, answer := range r.Answers {\ncommitIndex = min(max(commitIndex, answer.CommitIndex), log.GetLastIndex())\n}"},
 	{"r6-no-discovery", "replica/maintenance.go", "e.now >= e.nextDiscoveryAt {", "false {"},
 
 	{"clock-contradicting-voter-set-ignored", "clock/witness.go", "return selected\n", "return narrowest\n"},

@@ -27,6 +27,10 @@ type linkFault struct {
 	delay      time.Duration
 	// isStalled delivers the messages at endsAt, as TCP does after a short outage.
 	isStalled bool
+	// messageInterval separates the deliveries on each channel, so that the receiver acts between them.
+	messageInterval time.Duration
+	// isLost, if not nil, replaces all of the above except endsAt, and drops messages by their content.
+	isLost func(from, to *node, channel transport.Channel, payload []byte) bool
 }
 
 type network struct {
@@ -78,7 +82,10 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	deliveryAt := s.now + l.latency + s.drawDuration(0, min(s.jitter, l.latency))
 	for index := range s.linkFaults {
 		fault := &s.linkFaults[index]
-		if fault.endsAt <= s.now || !fault.isAffected(from, to, channel) {
+		if fault.endsAt > s.now && fault.isLost != nil && fault.isLost(from, to, channel, payload) {
+			return
+		}
+		if fault.endsAt <= s.now || fault.isLost != nil || !fault.isAffected(from, to, channel) {
 			continue
 		}
 		if s.drawChance(fault.lossChance) {
@@ -87,6 +94,7 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 		if deliveryAt += fault.delay; fault.isStalled {
 			deliveryAt = max(deliveryAt, fault.endsAt+l.latency)
 		}
+		deliveryAt = max(deliveryAt, min(l.lastDeliveryAt[channel]+fault.messageInterval, fault.endsAt))
 	}
 	deliveryAt = max(deliveryAt, l.lastDeliveryAt[channel])
 	l.lastDeliveryAt[channel] = deliveryAt

@@ -170,6 +170,13 @@ var restoreScenarios = []scenario{
 		s.isolateNode(3)
 		s.repeatWrites(2, 3*time.Second)
 	}},
+	{"recovery-round-spans-election", 5, 1, func(chosen *settings) { chosen.maxBatchBytes = 1 }, func(s *simulation) {
+		for range 10 {
+			s.rebootDuringElection(s.getNode(5), 0)
+			s.runFor(s.leasePeriod)
+			s.waitUntilServing()
+		}
+	}},
 	{"proposed-generation-arrives-indirectly", 3, 0, nil, func(s *simulation) {
 		// Node 3 learns the second proposal of node 1 from the answer of node 2, before the query of node 1 arrives.
 		for index, n := range s.nodes {

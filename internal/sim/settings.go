@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"leasekv/internal/replica"
@@ -19,6 +20,7 @@ type settings struct {
 	leasePeriod        time.Duration
 	visibility         replica.VisibilityPolicy
 	memoryBytes        int64
+	maxBatchBytes      int // Zero selects the default of the engine.
 	checkpointInterval time.Duration
 	digestInterval     time.Duration
 
@@ -112,6 +114,12 @@ func drawSettings(seed uint64) settings {
 	if random.IntN(8) == 0 {
 		chosen.faultInterval, chosen.faultPhase, chosen.commandInterval = period, 24*period, period/8
 		chosen.faultNames = append(chosen.faultNames[:1], "membership change", drawElement(random, "restored disk", "host change"), "many restored disks")
+	}
+	chosen.maxBatchBytes = drawElement(random, 0, 0, 1, 300)
+	// Only with five voters can a majority commit without both a recovering voter and a lagging one.
+	if random.IntN(10) == 0 {
+		chosen.voterSiteCount, chosen.siteNodeCounts = 5, slices.Repeat([]int{1}, 5+random.IntN(2))
+		chosen.faultNames, chosen.maxBatchBytes = append(chosen.faultNames[:random.IntN(2)], "reboot during election"), 1
 	}
 	chosen.drawClockSettings(seed)
 	return chosen
