@@ -89,7 +89,12 @@ type Entry struct {
 // EntryOverhead approximates the memory of an entry beyond its data.
 const EntryOverhead = 384
 
-func (e *Entry) GetMemorySize() int64 { return int64(len(e.Data)) + EntryOverhead }
+// writeOverhead approximates the memory of each further element of Writes and Keys.
+const writeOverhead = 96
+
+func (e *Entry) GetMemorySize() int64 {
+	return int64(len(e.Data)+writeOverhead*max(len(e.Writes)-1, 0)) + EntryOverhead
+}
 
 // EncodeCommand returns the data of an entry that holds the final effect of a client request.
 func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []storage.Write) []byte {
