@@ -18,6 +18,9 @@ import (
 
 const (
 	capacityCheckInterval = 250 * time.Millisecond
+	// An Append below smallWriteBytes needs no measurement within measurementLifetime of one that found nothing critical.
+	smallWriteBytes     = 1 << 20
+	measurementLifetime = 10 * time.Millisecond
 	// fixedFileCount covers the listeners, the Raft log and the admin port's connections.
 	fixedFileCount = 32
 )
@@ -83,19 +86,23 @@ func (s limitedStore) Apply(updates []storage.Update) error {
 
 type limitedLog struct {
 	storage.Log
-	monitor *capacityMonitor
+	monitor    *capacityMonitor
+	measuredAt time.Time
 }
 
-func (l limitedLog) Append(updates []storage.LogUpdate) error {
+func (l *limitedLog) Append(updates []storage.LogUpdate) error {
 	byteCount := 0
 	for index := range updates {
 		for _, entry := range updates[index].Entries {
 			byteCount += len(entry.Data)
 		}
 	}
-	l.monitor.pendingLogBytes.Store(int64(byteCount))
-	defer l.monitor.pendingLogBytes.Store(0)
-	l.monitor.waitForCapacity(capacity.Disk)
+	if byteCount >= smallWriteBytes || time.Since(l.measuredAt) > measurementLifetime {
+		l.monitor.pendingLogBytes.Store(int64(byteCount))
+		l.monitor.waitForCapacity(capacity.Disk)
+		l.monitor.pendingLogBytes.Store(0)
+		l.measuredAt = time.Now()
+	}
 	return l.Log.Append(updates)
 }
 

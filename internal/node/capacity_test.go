@@ -20,7 +20,7 @@ func TestWritesWaitWhileDiskIsFull(t *testing.T) {
 			limits: capacity.Limits{MemoryBytes: 1 << 30, DiskBytes: 1 << 30, FileCount: 1024}, stopped: make(chan struct{}),
 			getStoreUsage: func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: availableBytes.Load()} },
 		}
-		store, log := limitedStore{memory.NewStore(), monitor}, limitedLog{memory.NewLog(), monitor}
+		store, log := limitedStore{memory.NewStore(), monitor}, &limitedLog{Log: memory.NewLog(), monitor: monitor}
 		requireWait := func(write func() error, endWait func()) {
 			availableBytes.Store(0)
 			startedAt := time.Now()

@@ -229,7 +229,7 @@ func (s *server) startEngine() (func() error, error) {
 		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries,
 		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Host: s, Logger: s.logger,
-		Store: limitedStore{s.store, &s.capacity}, Log: limitedLog{s.log, &s.capacity},
+		Store: limitedStore{s.store, &s.capacity}, Log: &limitedLog{Log: s.log, monitor: &s.capacity},
 		IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
 	})
 	if err != nil {

@@ -75,6 +75,8 @@ const (
 	StartWriteback
 	// Evict drops the clean pages of the range.
 	Evict
+	// OmitAccessTime keeps reads from updating the inode, for which they may wait for the file system's journal.
+	OmitAccessTime
 )
 
 // OS is the file system of the operating system.

@@ -46,6 +46,10 @@ func (f osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix
 func (f osFile) Advise(advice Advice, offset, length int64) {
 	// A failed hint has no effect, and the next SyncData reports a failed writeback.
 	_ = f.callWithDescriptor("advise", func(descriptor int) error {
+		if advice == OmitAccessTime { // Unlike a flag of open, it may fail without effect for a file of another user.
+			_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_NOATIME)
+			return err
+		}
 		if advice == StartWriteback {
 			return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
 		}

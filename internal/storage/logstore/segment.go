@@ -102,6 +102,7 @@ func (s *Store) openSegment(opened *segment, flags int) (err error) {
 		return err
 	}
 	opened.file.Advise(disk.DisableReadahead, 0, 0)
+	opened.file.Advise(disk.OmitAccessTime, 0, 0)
 	opened.referenceCount.Store(1)
 	list := s.getSegmentList(opened)
 	*list, s.lastSegmentNumber = append(*list, opened), opened.number

@@ -18,11 +18,12 @@ import (
 // benchmark writes values that begin with their key's index and their version, and verifies every read.
 type benchmark struct {
 	options
-	store   storage.Store
-	random  *rand.Rand
-	zipf    *rand.Zipf
-	updates []storage.Update
-	version uint64
+	store             storage.Store
+	random            *rand.Rand
+	zipf              *rand.Zipf
+	updates           []storage.Update
+	version           uint64
+	slowestOpenCursor time.Duration
 	// versions holds the last applied version of each key.
 	versions []atomic.Uint32
 }
@@ -140,7 +141,9 @@ func (b *benchmark) measureReads() error {
 
 // readRange returns the number of writes after afterVersion.
 func (b *benchmark) readRange(rangeID topology.RangeID, afterVersion uint64) (writeCount int, _ error) {
+	openedAt := time.Now()
 	cursor, err := b.store.OpenCursor(rangeID, afterVersion)
+	b.slowestOpenCursor = max(b.slowestOpenCursor, time.Since(openedAt))
 	if err != nil {
 		return 0, err
 	}
@@ -162,8 +165,9 @@ func (b *benchmark) measureCursors() error {
 			}
 		}
 		elapsed := readUsage().subtract(start).wallTime
-		fmt.Printf("%s: %.0f MB/s, %v a range\n", []string{"snapshot", "delta of 1%"}[index],
-			float64(writeCount*b.valueBytes)/1e6/elapsed.Seconds(), (elapsed / time.Duration(rangeCount)).Round(10*time.Microsecond))
+		fmt.Printf("%s: %.0f MB/s, %v a range, slowest OpenCursor %v\n", []string{"snapshot", "delta of 1%"}[index],
+			float64(writeCount*b.valueBytes)/1e6/elapsed.Seconds(), (elapsed / time.Duration(rangeCount)).Round(10*time.Microsecond),
+			b.slowestOpenCursor.Round(10*time.Microsecond))
 	}
 	return nil
 }

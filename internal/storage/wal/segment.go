@@ -21,6 +21,8 @@ const (
 	// paddingBytes of zeros follow a small frame that extends the file. The next frames then overwrite allocated
 	// blocks, for which fdatasync needs no file system journal commit.
 	paddingBytes = 256 << 10
+	// A write ends at a multiple of blockBytes, so the kernel need not read the rest of an evicted block of a reused file.
+	blockBytes = 4096
 )
 
 type segment struct {
@@ -52,6 +54,7 @@ func (l *Log) writeUpdates(updates []storage.LogUpdate) error {
 	if padding := min(paddingBytes, l.segmentBytes); current.byteCount+frameBytes > l.active.fileBytes && frameBytes < padding/4 {
 		buffer = append(buffer, make([]byte, padding)...)
 	}
+	buffer = append(buffer, make([]byte, -(current.byteCount+int64(len(buffer)))&(blockBytes-1))...)
 	if _, err := l.active.file.WriteAt(buffer, current.byteCount); err != nil {
 		return err
 	}
