@@ -39,6 +39,9 @@ Three additions came from working through the cases:
 "The majority of the voters" alone is wrong when all voters are restored from a backup of an abandoned history: they have it, and have not served it since. The other
 history is then at more nodes, so that case asks for `--keep`. "The highest epoch" alone, as in Paxos, is wrong once the voter that two majorities share has lost its disk.
 
+The first version let an epoch at one voter override a majority. That discards the latest writes if the majority was restored from snapshots of running machines and has served since. Nothing
+on the disks tells that case from a majority that has not, so it also asks for `--keep`.
+
 ## Abandoned epochs
 
 | Option | Verdict |
@@ -60,3 +63,18 @@ recovery took 28 s until service, against 15 s with that node killed, in one run
 
 Its restart counter has no boot ID, so every upgrade counted as a reboot and needed all five voters. The counter now counts if it equals the log's batch number and the file was modified
 after the boot.
+
+## The simulator
+
+The coordinator runs as a coroutine, so runs overlap each other and the faults, and a run can end between two requests. Every eighth seed blocks a range repeatedly under lasting
+partitions. Its checks restart on new keys at each loss of a disk and are never suspended, so any later write must survive every recovery.
+
+| Mutation | Result |
+|---|---|
+| The highest position wins | A lost write or a history that is not linearizable in 33 of 125 such seeds |
+| Only the acceptors are voters | No wrong answer in 125 seeds with independent partitions. With consecutive majorities that share few voters, a stale read in the 16th |
+
+The seeds found two outages in the new code:
+
+- A holder that crashed during a delta from the new epoch reported that epoch, so no voter announced it, and the holder ignored every cover.
+- Two voters ran in divergent epochs with one number, and `recover` counted them as a running majority.

@@ -34,10 +34,12 @@ func (h History) findLastEntry(position storage.Position) storage.Position {
 	return position
 }
 
+func (h History) hasEntryInEpoch() bool { return h.findLastEntry(h.Resumable) == h.Resumable }
+
 // isSupersededBy reports whether the recovery that began the epoch of later has certainly given up h. Of two divergent
 // epochs that have both served, the one with the higher number may be the earlier.
 func (h History) isSupersededBy(later History) bool {
-	return h.getEpoch() < later.getEpoch() && (!h.Ancestry.DivergesFrom(later.Ancestry) || h.findLastEntry(h.Resumable) != h.Resumable)
+	return h.getEpoch() < later.getEpoch() && (!h.Ancestry.DivergesFrom(later.Ancestry) || !h.hasEntryInEpoch())
 }
 
 func (s *survey) listBranches() (branches []Branch) {
@@ -64,22 +66,20 @@ func (s *survey) chooseBranch() []Branch {
 	for _, id := range s.kept {
 		branches = preferElements(branches, func(branch Branch) bool { return slices.Contains(branch.Nodes, id) })
 	}
-	// As in Paxos, an epoch that one voter has installed may have been chosen by a majority.
-	branches = dropSuperseded(branches, func(branch Branch) bool { return countCommonNodes(branch.Nodes, voters) > 0 })
-	for _, branch := range branches {
-		// Restored voters have a history without having served it since. More nodes then have the other one.
-		isOutnumbered := slices.ContainsFunc(branches, func(other Branch) bool { return len(other.Nodes) > len(branch.Nodes) })
-		if 2*countCommonNodes(branch.Nodes, voters) > len(voters) && !isOutnumbered {
-			return []Branch{branch}
+	hasMajority := func(branch Branch) bool {
+		return branch.hasEntryInEpoch() && 2*countCommonNodes(branch.Nodes, voters) > len(voters)
+	}
+	if index := slices.IndexFunc(branches, hasMajority); index >= 0 {
+		// Restored voters have a history without having served it since. The other one is then at more nodes, or a voter has its epoch.
+		majority := branches[index]
+		if !slices.ContainsFunc(branches, func(other Branch) bool {
+			return len(other.Nodes) > len(majority.Nodes) || majority.isSupersededBy(other.History) && countCommonNodes(other.Nodes, voters) > 0
+		}) {
+			return []Branch{majority}
 		}
 	}
-	return dropSuperseded(branches, func(Branch) bool { return true })
-}
-
-// dropSuperseded removes the branches that are superseded by one that isCounted accepts.
-func dropSuperseded(branches []Branch, isCounted func(Branch) bool) []Branch {
 	return slices.DeleteFunc(slices.Clone(branches), func(branch Branch) bool {
-		return slices.ContainsFunc(branches, func(later Branch) bool { return isCounted(later) && branch.isSupersededBy(later.History) })
+		return !hasMajority(branch) && slices.ContainsFunc(branches, func(later Branch) bool { return branch.isSupersededBy(later.History) })
 	})
 }
 

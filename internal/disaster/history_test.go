@@ -41,7 +41,8 @@ func TestChoiceOfHistory(t *testing.T) {
 		"no majority":                              {[]History{short, common, common, long}, nil, History{}},
 		"no majority for divergent epochs":         {[]History{first, {}, higher}, nil, History{}},
 		"outnumbered majority":                     {[]History{short, short, long, long, long}, nil, History{}},
-		"epoch of one voter":                       {[]History{long, long, first}, nil, first},
+		"epoch of one voter":                       {[]History{long, common, first, long}, nil, first},
+		"majority against the epoch of one voter":  {[]History{long, long, first}, nil, History{}},
 		"epoch of one non-voter":                   {[]History{long, {}, {}, first}, nil, first},
 		"majority with an epoch that never served": {[]History{begun, begun, higher}, nil, higher},
 		"kept node against the majority":           {[]History{short, short, short, long}, []topology.NodeID{4}, long},
@@ -61,4 +62,11 @@ func TestChoiceOfHistory(t *testing.T) {
 			require.Equal(t, test.expected, plan.Best.History, name)
 		}
 	}
+}
+
+func TestVotersOfDivergentEpochsAreNoRunningMajority(t *testing.T) {
+	s := newSurvey(t, newCopy(1, recovery.Running, 2, 5, 5), Copy{Node: 2, Blockage: recovery.Blockage{Cause: recovery.VoterMissing, Node: 3}}, newCopy(3, recovery.Running, 3, 5, 5))
+	require.Zero(t, s.findBlockage())
+	s.copies[0].Ancestry, s.copies[2].Ancestry = lineage.Ancestry{1}, lineage.Ancestry{2}
+	require.Equal(t, recovery.VoterMissing, s.findBlockage().Cause)
 }

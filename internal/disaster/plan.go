@@ -92,10 +92,12 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 		})
 	}
 	begun, fenced := s.getEpochs()
-	isRunning := func(next Copy) bool { return next.State == recovery.Running && next.Epoch == begun }
 	newest, voters := s.findNewest(), s.cluster.GetVoters(s.rangeID)
 	if len(newest.VoterSets) > 0 {
 		voters = newest.VoterSets[0]
+	}
+	isRunning := func(next Copy) bool {
+		return next.State == recovery.Running && next.Epoch == begun && !next.Ancestry.DivergesFrom(newest.Ancestry)
 	}
 	hasKeys := slices.ContainsFunc(s.copies, func(next Copy) bool {
 		return isRunning(next) && !next.Resumable.IsBefore(next.Known) && next.Resumable.Term == newest.Known.Term

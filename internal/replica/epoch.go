@@ -114,8 +114,9 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 // It has run since before the epoch began, so the node has given no vote or acknowledgement in it, from any disk.
 func (r *replica) isAcceptor() bool {
 	origin, self := r.GetOrigin(), r.engine.self.id
+	isSource := r.BaseMembership.RemovedVoter == self && r.Log.Base.Term == uint64(r.getAcceptedBallot())
 	return r.acceptedFence != nil && r.getAcceptedBallot() == origin.Ancestry.GetBallot() &&
-		(slices.Contains(origin.Acceptors, self) || r.BaseMembership.RemovedVoter == self)
+		(slices.Contains(origin.Acceptors, self) || isSource)
 }
 
 // joinEpoch replaces the Raft log of an earlier epoch, once the copy of the new one is durable. Until then, the old log

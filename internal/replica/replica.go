@@ -112,6 +112,7 @@ func (r *replica) loadState(state storage.RangeState) error {
 	err = cmp.Or(err, consensus.ValidateCopy(state.Applied, stored))
 	if err == nil {
 		r.resetState(state.Applied, stored)
+		r.observeEpoch(lineage.GetEpoch(stored.ExactFrom.Term), nil) // A delta from a later epoch may have been interrupted.
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -66,14 +67,18 @@ func (s *simulation) loseDisk(n *node, replacement disk) {
 }
 
 // drawPartition replaces all link faults. It returns a side with the largest minority of the voters, or with no node.
-func (s *simulation) drawPartition() (isInMinority map[*node]bool) {
+func (s *simulation) drawPartition(wasInMinority map[*node]bool) (isInMinority map[*node]bool) {
 	isInMinority, s.linkFaults = map[*node]bool{}, nil
 	if s.drawChance(0.3) {
 		return isInMinority
 	}
-	order := s.random.Perm(s.voterSiteCount)
+	voters := slices.Clone(s.nodes[:s.voterSiteCount])
+	s.random.Shuffle(len(voters), reflect.Swapper(voters))
+	if s.drawChance(0.7) { // Consecutive majorities then share as few voters as possible.
+		voters = slices.DeleteFunc(voters, func(n *node) bool { return wasInMinority[n] })
+	}
 	for index, n := range s.nodes {
-		if index < len(order) && 2*order[index]+2 < len(order) || index >= len(order) && s.drawChance(0.5) {
+		if slices.Contains(voters[:(s.voterSiteCount-1)/2], n) || index >= s.voterSiteCount && s.drawChance(0.5) {
 			s.tracef("the partition includes node %d", n.id)
 			isInMinority[n] = true
 		}
@@ -84,7 +89,7 @@ func (s *simulation) drawPartition() (isInMinority map[*node]bool) {
 
 func (s *simulation) runCompetingRecoveries() {
 	s.isOperatorOnCall = true
-	isInMinority, erasedShare := s.drawPartition(), drawElement(s.random, 0, 0.3, 0.8)
+	isInMinority, erasedShare := s.drawPartition(nil), drawElement(s.random, 0, 0.3, 0.8)
 	failNode := func(n *node) {
 		if s.drawChance(erasedShare) {
 			s.loseDisk(n, newDisk(s.cluster))
@@ -106,7 +111,7 @@ func (s *simulation) runCompetingRecoveries() {
 		}
 		// The voters that both majorities share are the only ones that know of the earlier recovery.
 		wasInMinority := isInMinority
-		isInMinority = s.drawPartition()
+		isInMinority = s.drawPartition(wasInMinority)
 		for _, n := range s.nodes[:s.voterSiteCount] {
 			if !wasInMinority[n] && !isInMinority[n] && s.drawChance(0.5) {
 				failNode(n)

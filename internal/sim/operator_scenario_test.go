@@ -31,10 +31,11 @@ var operatorScenarios = []scenario{
 		s.isOperatorOnCall = false
 	}},
 	{"two-operators-plan-one-epoch", 5, 1, nil, func(s *simulation) {
-		s.dropMessages(nodeIDs{1, 2}, nodeIDs{4, 5})
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
 		s.crashNodes(6)
 		s.rebootNodes(1, 2, 3, 4, 5)
-		first, second := s.newOperator(4, 5).startCommand(), s.newOperator(1, 2).startCommand()
+		first, second := s.newOperator(3, 4).startCommand(), s.newOperator(1, 2).startCommand()
+		first.beforeResumption = func() { s.isolateNode(5) }
 		s.runFor(8 * s.leasePeriod)
 		first.isInterrupted, second.isInterrupted = true, true
 		ballots := map[lineage.Epoch]lineage.Ballot{}
@@ -83,6 +84,7 @@ var operatorScenarios = []scenario{
 	{"acceptors-have-forgotten-their-generations", 3, 1, nil, func(s *simulation) {
 		s.rebootNodes(1, 2, 3)
 		s.waitUntilServing()
+		s.crashNodes(3)
 		s.restoreDisk(1, newDisk(s.cluster))
 		s.restoreDisk(2, newDisk(s.cluster))
 		s.resumeRanges()
@@ -115,6 +117,40 @@ var operatorScenarios = []scenario{
 		o.keptNodes = nodeIDs{4}
 		o.requireResumption()
 		s.isHistoryIgnored, s.isOperatorOnCall = false, false
+	}},
+	{"voter-without-lease-replaces-no-copy", 3, 1, nil, func(s *simulation) {
+		// Snapshots of running machines let epoch 0 serve again. Node 3 then brings back epoch 1, which lacks those writes.
+		snapshots := s.backUpDisks(1, 2, 4)
+		for id := range snapshots {
+			snapshots[id] = s.getNode(id).disk.copyDisk()
+		}
+		s.recoverWithout(2)
+		s.isolateNode(3)
+		s.suspendChecks()
+		for _, id := range (nodeIDs{1, 2, 4}) {
+			s.restoreDisk(id, snapshots[id])
+		}
+		s.runFor(2 * s.leasePeriod)
+		s.restartChecks()
+		s.requireWriteWithin(1, 2*s.leasePeriod)
+		s.healLinks()
+		s.runFor(5 * s.leasePeriod)
+		s.checksEveryRecovery = true
+		s.newOperator().requireRefusal(disaster.ErrConflict)
+		o := s.newOperator()
+		o.keptNodes = nodeIDs{1}
+		o.requireResumption()
+	}},
+	{"holder-restarts-during-delta-into-epoch", 3, 1, nil, func(s *simulation) {
+		interrupted := s.backUpDisk(4)
+		s.recoverWithout(3)
+		states, err := interrupted.store.LoadRanges()
+		s.requireNoError(err)
+		metadata, err := rangelog.DecodeMetadata(states[0].Metadata)
+		s.requireNoError(err)
+		metadata.ExactFrom = s.getNode(1).process.engine.ListCopies()[0].Committed
+		s.requireNoError(interrupted.store.Apply([]storage.Update{{Metadata: metadata.Encode()}}))
+		s.restoreDisk(4, interrupted)
 	}},
 	{"lossless-recovery-is-refused", 3, 1, nil, func(s *simulation) {
 		s.crashNodes(3)
