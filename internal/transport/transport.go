@@ -111,6 +111,7 @@ type Transport struct {
 	inlineLimiter             inlineLimiter
 
 	sessions        sync.Map // From datagram.SessionID to *datagramSession.
+	streamRate      datagram.StreamRate
 	sessionSequence atomic.Uint32
 
 	connectionSequence   atomic.Uint64

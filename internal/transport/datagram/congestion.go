@@ -2,7 +2,6 @@ package datagram
 
 import (
 	"cmp"
-	"math"
 	"time"
 )
 
@@ -16,8 +15,8 @@ const (
 	restingBurst = 1152 << 10
 	restingRate  = 4 << 20
 	burstRate    = 64 << 20
-	// For bottleneckLifetime after a sign of congestion, it may have only bottleneckWindow in flight.
-	bottleneckLifetime = 30 * time.Second
+	// For bottleneckLifetime after a sign of congestion and the backlog that follows, it may have only bottleneckWindow in flight.
+	bottleneckLifetime = 5 * time.Second
 	bottleneckWindow   = 256 * baseSegmentSize
 	// unusedWindowLifetime is the time constant of the decay of a window that a stream does not fill.
 	unusedWindowLifetime = 20 * time.Second
@@ -29,23 +28,47 @@ const (
 	// MaxWindow bounds the bytes that a stream has in flight.
 	MaxWindow = 64 << 20
 	// A burst has up to baseBurst bytes, or those of burstDuration at the pacing rate, which covers a late timer.
-	baseBurst     = 64 * baseSegmentSize
-	burstDuration = 4 * time.Millisecond
-	// minCongestiveLossCount is the number of losses in a round below which their rate is not significant.
-	minCongestiveLossCount = 16
-	// congestiveLossRate separates congestion from the random loss of a long path.
-	congestiveLossRate = 0.15
+	baseBurst               = 64 * baseSegmentSize
+	bottleneckBurst         = 4 * baseSegmentSize // A full queue would drop most of a larger one.
+	burstDuration           = 4 * time.Millisecond
+	minSignificantLossCount = 16
+	// congestiveLossRate exceeds the random loss of a long path, and the loss that a competing BBR flow causes.
+	congestiveLossRate = 0.25
+	// A stream with a backlog older than yieldInterval gives up yieldFraction of its rate when a full queue drops a
+	// packet, at most once in that interval. It regains that rate in about the same time.
+	yieldInterval = 4 * time.Second
+	yieldFraction = 0.15
+	// unresponsiveLossRate, after a stream has yielded, means that the other traffic does not react to loss.
+	unresponsiveLossRate = 0.03
 )
 
 // getCost returns the bytes that a segment counts for. The minimum bounds the rate of small packets too.
 func getCost(data []byte) int { return max(len(data), baseSegmentSize) }
 
-// congestionControl limits a stream to twice its measured bandwidth-delay product, as BBR does, and halves that
-// after a round of heavy loss. A loss-based window would collapse at 1% loss and 300 ms.
+// packetCounts counts the packets of a period.
+type packetCounts struct{ deliveredCount, lostCount int }
+
+func (p *packetCounts) addCounts(other packetCounts) {
+	p.deliveredCount += other.deliveredCount
+	p.lostCount += other.lostCount
+}
+
+// getLossRate returns zero if the losses are too few to be significant.
+func (p *packetCounts) getLossRate() float64 {
+	if p.lostCount < minSignificantLossCount {
+		return 0
+	}
+	return float64(p.lostCount) / float64(p.deliveredCount+p.lostCount)
+}
+
+// congestionControl limits a stream to twice its measured bandwidth-delay product, as BBR does, and to what the path
+// delivers after a round of heavy loss. A loss-based window would collapse at 1% loss and 300 ms.
 //
 // A stream without a backlog takes a long round trip for a longer route. If the delay keeps growing, or there is a
 // backlog, it drains its share of the queue. A delay that outlasts the drain becomes the new minimum.
 type congestionControl struct {
+	streamRate *StreamRate
+
 	roundTrip, roundTripDeviation time.Duration
 	minRoundTrip, minRoundTripAt  time.Duration // minRoundTrip is zero before the first sample.
 
@@ -61,22 +84,30 @@ type congestionControl struct {
 	window, ceiling int
 	bottleneckUntil time.Duration
 	hasBottleneck   bool // The last round ended before bottleneckUntil.
-	// isCongested means that heavy loss limits the window. Parity would then add to the cause.
+	// isCongested means that loss limits the window. Parity would then add to the cause.
 	isCongested bool
 
-	roundStartAt                   time.Duration
-	roundDelivered, roundLostCount int
-	roundCost                      int
+	// reducedAt is the time of the last reaction to loss. sinceReduction counts the packets sent after it.
+	reducedAt      time.Duration
+	sinceReduction packetCounts
+
+	roundStartAt, roundMinSample time.Duration
+	round                        packetCounts
+	previousLossRate             float64
+	roundCost                    int
 
 	// pacedUntil is the time at which everything sent so far would have left at the pacing rate.
-	pacedUntil  time.Duration
-	backlogCost int // Sent since the stream last had nothing to send.
+	pacedUntil time.Duration
+	// backlogCost has been sent since backlogSince, when the stream last had nothing to send.
+	backlogCost  int
+	backlogSince time.Duration
 }
 
-func newCongestionControl(now time.Duration) congestionControl {
+func newCongestionControl(now time.Duration, streamRate *StreamRate) congestionControl {
 	return congestionControl{
 		roundTrip: initialRoundTrip, roundTripDeviation: initialRoundTrip / 8,
 		window: getRestingWindow(initialRoundTrip), ceiling: MaxWindow, roundStartAt: now, delayedSince: Never, drainStartAt: Never,
+		reducedAt: now - time.Hour, streamRate: streamRate,
 	}
 }
 
@@ -93,14 +124,14 @@ func (c *congestionControl) recordInterruption(now time.Duration) {
 func (c *congestionControl) isResuming(now time.Duration) bool { return now < c.roundStartAt }
 
 func (c *congestionControl) startRound(startAt time.Duration) {
-	c.roundStartAt, c.roundCost, c.roundDelivered, c.roundLostCount = startAt, 0, 0, 0
+	c.roundStartAt, c.roundMinSample, c.round, c.roundCost = startAt, Never, packetCounts{}, 0
 }
 
 func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBacklog bool) {
 	if now-sample < c.sampleFrom {
 		return
 	}
-	c.sampledAt, c.lastSample = now, sample
+	c.sampledAt, c.lastSample, c.roundMinSample = now, sample, min(c.roundMinSample, sample)
 	sample = max(sample, time.Millisecond)
 	if c.minRoundTrip == 0 {
 		c.roundTrip, c.roundTripDeviation, c.window = sample, sample/8, getRestingWindow(sample)
@@ -148,35 +179,81 @@ func (c *congestionControl) getAcknowledgementTimeout() time.Duration {
 	return c.getLossDelay() + maxAcknowledgementDelay
 }
 
-func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost, deliveredCount, lostCount int, isWindowLimited bool) {
+func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost int, counts packetCounts, isWindowLimited bool) {
 	c.roundCost += deliveredCost
-	c.roundDelivered += deliveredCount
-	c.roundLostCount += lostCount
-	hasHeavyLoss := c.roundLostCount >= minCongestiveLossCount &&
-		float64(c.roundLostCount) > congestiveLossRate*float64(c.roundDelivered+c.roundLostCount)
-	isUnconstrained := now >= c.bottleneckUntil && c.lastSample < c.minRoundTrip*9/8+piggybackDelay && !hasHeavyLoss
+	c.round.addCounts(counts)
+	if c.hasReductionTakenEffect(now) {
+		c.sinceReduction.addCounts(counts)
+	}
+	isUnconstrained := now >= c.bottleneckUntil && c.lastSample < c.minRoundTrip*9/8+piggybackDelay && c.round.getLossRate() <= congestiveLossRate/2
 	if isUnconstrained && isWindowLimited { // Slow start.
 		c.window = min(c.window+deliveredCost, c.ceiling)
 	}
-	elapsed := now - c.roundStartAt
-	if elapsed < c.roundTrip+piggybackDelay {
-		return
+	if now-c.roundStartAt >= c.roundTrip+piggybackDelay {
+		c.updateCeiling(now)
+		c.finishRound(now, isUnconstrained)
 	}
+}
+
+func (c *congestionControl) hasReductionTakenEffect(now time.Duration) bool {
+	return now-c.reducedAt > c.roundTrip+c.getAcknowledgementTimeout()
+}
+
+// getNeededWindow returns the window that sustains the delivery rate of the current round at roundTrip.
+func (c *congestionControl) getNeededWindow(now, roundTrip time.Duration) int {
+	return int(time.Duration(c.roundCost) * (roundTrip + 2*piggybackDelay) / (now - c.roundStartAt))
+}
+
+func (c *congestionControl) updateCeiling(now time.Duration) {
 	// Congestion lets some packets through. After an outage, a smaller window would only delay the backlog.
-	isOutage := elapsed > 2*(c.roundTrip+maxAcknowledgementDelay)
-	bandwidthDelayProduct := int(time.Duration(c.roundCost) * (c.minRoundTrip + 2*piggybackDelay) / elapsed)
+	isOutage := now-c.roundStartAt > 2*(c.roundTrip+maxAcknowledgementDelay)
+	lossRate := c.round.getLossRate()
+	if c.hasBottleneck { // A competing flow's probe for bandwidth lasts one round.
+		lossRate = (lossRate + c.previousLossRate) / 2
+	}
+	isQueueFull := c.round.lostCount > 0 && c.roundMinSample != Never && c.roundMinSample > c.minRoundTrip*9/8
 	switch {
-	case !isOutage && hasHeavyLoss:
-		c.ceiling, c.isCongested = max(min(c.window/2, 2*bandwidthDelayProduct), minWindow), true
-		c.bottleneckUntil = now + bottleneckLifetime
+	case !isOutage && lossRate > congestiveLossRate,
+		!isOutage && isQueueFull && c.backlogCost > 0 && now-max(c.backlogSince, c.reducedAt) > yieldInterval:
+		c.reduceCeiling(now)
 	case now-4*c.roundTrip > c.drainStartAt: // Retransmissions, which give no samples, have filled the window.
 		c.delayedSince, c.drainStartAt = Never, Never
 	case c.drainStartAt != Never:
 	case !isOutage && c.delayedSince <= c.roundStartAt:
-		c.ceiling, c.drainStartAt = min(c.ceiling, max(bandwidthDelayProduct, drainWindow)), now
+		c.ceiling, c.drainStartAt = min(c.ceiling, max(c.getNeededWindow(now, c.minRoundTrip), drainWindow)), now
 		c.bottleneckUntil = now + bottleneckLifetime
 	default:
-		c.ceiling = min(c.ceiling+c.ceiling/4, MaxWindow)
+		c.ceiling = min(int(float64(c.ceiling)*(1+c.getGrowth(now))), MaxWindow)
+	}
+}
+
+func (c *congestionControl) reduceCeiling(now time.Duration) {
+	if !c.hasReductionTakenEffect(now) {
+		return
+	}
+	deliveredWindow := min(float64(c.window)*(1-c.round.getLossRate()), float64(c.getNeededWindow(now, min(c.roundTrip, c.getRoundTripLimit()))))
+	c.ceiling, c.isCongested = max(int(deliveredWindow*(1-yieldFraction)), minWindow), true
+	c.reducedAt, c.sinceReduction, c.bottleneckUntil = now, packetCounts{}, now+bottleneckLifetime
+}
+
+// getGrowth returns the fraction by which the current round raises the ceiling. After a reduction, the ceiling follows
+// a cubic curve, which leaves room for loss-based TCP.
+func (c *congestionControl) getGrowth(now time.Duration) float64 {
+	const maxGrowth = 0.25
+	if c.sinceReduction.getLossRate() > unresponsiveLossRate {
+		return maxGrowth
+	}
+	age := float64(now-c.reducedAt) / float64(yieldInterval)
+	return min(3*yieldFraction*age*age*float64(now-c.roundStartAt)/float64(yieldInterval), maxGrowth)
+}
+
+func (c *congestionControl) finishRound(now time.Duration, isUnconstrained bool) {
+	elapsed, bandwidthDelayProduct := now-c.roundStartAt, c.getNeededWindow(now, c.minRoundTrip)
+	if now < c.bottleneckUntil && c.backlogCost > 0 && c.backlogSince < c.roundStartAt {
+		c.bottleneckUntil = now + bottleneckLifetime
+	}
+	if c.backlogCost == 0 || c.backlogSince > c.roundStartAt {
+		c.streamRate.addSample(now, float64(c.roundCost)/elapsed.Seconds())
 	}
 	floor := bottleneckWindow
 	if now >= c.bottleneckUntil {
@@ -189,6 +266,7 @@ func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost, del
 	c.window = min(max(2*bandwidthDelayProduct, int(float64(c.window)*(1-decay)), floor), c.ceiling)
 	c.isCongested = c.isCongested && c.window == c.ceiling && c.ceiling < MaxWindow
 	c.hasBottleneck = now < c.bottleneckUntil
+	c.previousLossRate = c.round.getLossRate()
 	c.startRound(now)
 }
 
@@ -203,7 +281,11 @@ func (c *congestionControl) getPacingInterval(cost int) time.Duration {
 
 // getSendTimes returns the earliest time at which a packet may leave, and the time at which a quarter of a burst may.
 func (c *congestionControl) getSendTimes() (packetAt, batchAt time.Duration) {
-	lead := max(c.getPacingInterval(min(baseBurst, c.window/4)-baseSegmentSize), burstDuration)
+	burstCost := baseBurst
+	if c.hasBottleneck {
+		burstCost = bottleneckBurst
+	}
+	lead := max(c.getPacingInterval(burstCost-baseSegmentSize), burstDuration)
 	return c.pacedUntil - lead, c.pacedUntil - lead*3/4
 }
 
@@ -212,40 +294,12 @@ func getRestingWindow(roundTrip time.Duration) int {
 }
 
 func (c *congestionControl) recordPacket(now time.Duration, cost int) {
+	if c.backlogCost == 0 {
+		c.backlogSince = now
+		if now >= c.bottleneckUntil { // Twice the rate lets the stream catch up too.
+			c.window = min(max(c.window, int(2*c.streamRate.getRate(now)*(c.roundTrip+piggybackDelay).Seconds())), c.ceiling)
+		}
+	}
 	c.backlogCost += cost
 	c.pacedUntil = max(c.pacedUntil, now) + c.getPacingInterval(cost)
-}
-
-const (
-	// baseParityRatio applies to every path, because the first loss would otherwise cost a round trip.
-	baseParityRatio  = 1.0 / 20
-	lossTimeConstant = 15 * time.Second
-	// minLossCount keeps the added parity on for 18 s after a single loss.
-	minLossCount = 0.3
-	// maxLossesPerSample keeps the end of an outage from counting as a lossy path for minutes.
-	maxLossesPerSample = 8
-)
-
-// lossEstimate holds exponentially decaying packet counts for all streams to a peer.
-type lossEstimate struct {
-	lostCount, totalCount float64
-	updatedAt             time.Duration
-}
-
-func (e *lossEstimate) addSample(now time.Duration, deliveredCount, lostCount int) {
-	decay := math.Exp(float64(e.updatedAt-now) / float64(lossTimeConstant))
-	lostCount = min(lostCount, maxLossesPerSample)
-	e.lostCount = e.lostCount*decay + float64(lostCount)
-	e.totalCount = e.totalCount*decay + float64(deliveredCount+lostCount)
-	e.updatedAt = now
-}
-
-// getRedundancy returns the parity bytes for each byte of a stream, and the parity packets after the last segment of
-// a burst. The latter are zero on a path without recent loss.
-func (e *lossEstimate) getRedundancy() (ratio float64, tailCount int) {
-	if e.lostCount < minLossCount {
-		return baseParityRatio, 0
-	}
-	lossRate := min(e.lostCount/e.totalCount, 0.1)
-	return baseParityRatio + 4*lossRate, 1 + int(math.Sqrt(200*lossRate))
 }

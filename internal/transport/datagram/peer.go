@@ -27,6 +27,9 @@ func (s *Statistics) Add(other Statistics) {
 // Peer holds the streams to and from one node. They share a loss estimate and carry each other's acknowledgements.
 // The zero value is ready. A Peer and its streams are not safe for concurrent use. Times are monotonic.
 type Peer struct {
+	// StreamRate is optionally shared by all peers of a node. Set it before the first call.
+	StreamRate *StreamRate
+
 	senders    []*Sender
 	receivers  []*Receiver
 	loss       lossEstimate
@@ -40,7 +43,7 @@ type Peer struct {
 // An extended session uses that size only while the path is known to carry it.
 func (p *Peer) OpenSender(now time.Duration, options SessionOptions, packetSize int, source Source) *Sender {
 	sender := &Sender{
-		session: newSession(options, 0), peer: p, source: source, congestion: newCongestionControl(now),
+		session: newSession(options, 0), peer: p, source: source, congestion: newCongestionControl(now, p.StreamRate),
 		random: rand.NewPCG(uint64(options.LocalID), uint64(options.RemoteID)), parityAt: Never, receiveWindow: MaxWindow,
 	}
 	if sender.mtu.maxPacketSize = min(max(packetSize, MinPacketSize), MaxPacketSize); !options.IsExtended {

@@ -14,8 +14,8 @@ const (
 	// urgentAcknowledgementDelay applies while a segment is missing, and after a duplicate.
 	urgentAcknowledgementDelay = 10 * time.Millisecond
 	// bulkAcknowledgementInterval applies once maxUnacknowledgedCost has arrived.
-	bulkAcknowledgementInterval = 4 * time.Millisecond
-	maxUnacknowledgedCost       = 64 * baseSegmentSize
+	bulkAcknowledgementInterval = 10 * time.Millisecond
+	maxUnacknowledgedCost       = 16 * baseSegmentSize
 )
 
 // Sink consumes the bytes of a stream.

@@ -134,6 +134,10 @@ func (s *Sender) SendPackets(now time.Duration) {
 
 // canSend also bounds the memory of the segments that the receiver holds behind a gap.
 func (s *Sender) canSend() bool {
+	// Retransmissions are only paced. Segments beyond a full list of ranges stay in flight until the gaps are filled.
+	if len(s.lostSequences) > 0 {
+		return true
+	}
 	if s.inFlightCost >= min(s.congestion.window, s.receiveWindow+1) {
 		return false
 	}
@@ -141,7 +145,7 @@ func (s *Sender) canSend() bool {
 	if !s.IsExtended {
 		spanLimit = min(spanLimit, version6SegmentSpan)
 	}
-	return len(s.lostSequences) > 0 || s.source.HasBytes() && int(s.slots.end-s.slots.start) < spanLimit
+	return s.source.HasBytes() && int(s.slots.end-s.slots.start) < spanLimit
 }
 
 func (s *Sender) getProbeTime() time.Duration {
@@ -233,12 +237,16 @@ func (s *Sender) sendSegment(now time.Duration, parity body, sequence uint64) {
 	s.peer.sendPacket(now, &s.session, parity, body{kind: segmentBody, sequence: uint32(sequence), data: slot.segment.data})
 }
 
-// sendParity also covers the first missing segment and a random half of the other recent ones. One loss is then
-// repaired by the next parity packet, and k losses by about k+2.
+// On a path with recent loss, sendParity also covers the first missing segment and a random half of the other recent
+// ones. One loss is then repaired by the next parity packet, and k losses by about k+2.
 func (s *Sender) sendParity(now time.Duration) {
 	value := allocateSegment(s.getSegmentSize())
 	defer releaseSegment(value)
-	parity := s.buildParity(value, s.random.Uint64()|1<<(s.slots.end-1-s.slots.start))
+	var selection uint64
+	if s.tailCount > 0 {
+		selection = s.random.Uint64() | 1<<(s.slots.end-1-s.slots.start)
+	}
+	parity := s.buildParity(value, selection)
 	s.parityCredit, s.parityAt = max(s.parityCredit-getCost(parity.data), 0), Never
 	if s.tailCount--; s.tailCount > 0 {
 		s.parityAt = now + parityInterval
@@ -304,7 +312,7 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 		s.progressAt = now
 	}
 	if !s.congestion.isResuming(now) {
-		s.congestion.recordDelivery(now, deliveredCost, deliveredCount, lostCount, isWindowLimited)
+		s.congestion.recordDelivery(now, deliveredCost, packetCounts{deliveredCount, lostCount}, isWindowLimited)
 		s.peer.loss.addSample(now, deliveredCount, lostCount)
 	}
 	s.peer.statistics.LostCount += uint64(lostCount)

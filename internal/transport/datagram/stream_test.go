@@ -274,6 +274,7 @@ func TestOverheadWithoutLoss(t *testing.T) {
 func TestLargePacketsFitPacketRateLimit(t *testing.T) {
 	path := newSizedTestPath(t, 1, MaxPacketSize)
 	path.serviceTime, path.maxQueueDelay = 2*time.Millisecond, 2*time.Second
+	path.exchangeMessages(1, 40, 3*testDelay) // A link sends its probe first.
 	path.exchangeMessages(500, 12000, 10*time.Millisecond)
 	path.requireMaxDelay(100, testDelay+20*time.Millisecond)
 }

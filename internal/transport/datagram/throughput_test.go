@@ -87,3 +87,38 @@ func TestLargestValueIsNotDelayedByPacing(t *testing.T) {
 		path.requireMaxDelay(0, delay+20*time.Millisecond)
 	}
 }
+
+func TestQuietStreamStartsAtRateOfOtherStreams(t *testing.T) {
+	t.Parallel()
+	const rate = 20e6
+	busy, quiet, streamRate := newSizedTestPath(t, 1, MaxPacketSize), newSizedTestPath(t, 2, MaxPacketSize), new(StreamRate)
+	busy.ends[0].sender.congestion.streamRate, quiet.ends[0].sender.congestion.streamRate = streamRate, streamRate
+	busy.offerLoad(busy.openCountedStream(), rate, 4*time.Second)
+	quiet.exchangeMessages(1, 40, 4*time.Second)
+	quiet.exchangeMessages(100, rate/100, 10*time.Millisecond)
+	quiet.requireMaxDelay(0, testDelay+20*time.Millisecond)
+}
+
+// Loss-based TCP gets a share of a link only if the loss rate stays low.
+func TestLastingBacklogKeepsLossLow(t *testing.T) {
+	t.Parallel()
+	path := newTestPath(t, 1)
+	path.delay, path.serviceTime, path.maxQueueDelay = 50*time.Millisecond, 500*time.Microsecond, 100*time.Millisecond
+	linkRate, stream := baseSegmentSize/path.serviceTime.Seconds(), path.openCountedStream()
+	path.offerLoad(stream, 2*linkRate, 10*time.Second)
+	before := path.ends[0].GetStatistics()
+	require.Greater(t, path.offerLoad(stream, 2*linkRate, 20*time.Second), 0.9*linkRate)
+	after := path.ends[0].GetStatistics()
+	require.Less(t, after.LostCount-before.LostCount, (after.SentCount-before.SentCount)/100)
+}
+
+// A BBR flow keeps a queue full and ignores this loss.
+func TestUnresponsiveTrafficDoesNotStarveStream(t *testing.T) {
+	t.Parallel()
+	const rate = 1e6
+	path := newTestPath(t, 1)
+	path.delay, path.lossRate = 50*time.Millisecond, 0.18
+	stream := path.openCountedStream()
+	path.offerLoad(stream, rate, 5*time.Second)
+	require.Greater(t, path.offerLoad(stream, rate, 15*time.Second), 0.9*rate)
+}
