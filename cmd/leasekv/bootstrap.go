@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 	"time"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
+	"leasekv/internal/status"
 )
 
 type bootstrapCommand struct {
@@ -28,5 +31,10 @@ func (c *bootstrapCommand) Run(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	_, err = fmt.Fprintf(output, "created cluster %016x with %d ranges\n", clusterID, configuration.Cluster.RangeCount)
+	// The other kinds of problem are normal until the nodes have connected.
+	lastingKinds := []status.ProblemKind{status.NoClockSource, status.SlowDisk, status.VersionMismatch, status.CertificateMismatch}
+	findings := admin.CollectReport(ctx, configuration.Cluster, admin.NewToolConnector(configuration), 2*time.Second).Findings
+	findings = slices.DeleteFunc(findings, func(finding admin.Finding) bool { return !slices.Contains(lastingKinds, finding.Kind) })
+	fmt.Fprint(os.Stderr, formatFindings(findings, true))
 	return err
 }

@@ -4,13 +4,9 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
-	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -68,25 +64,4 @@ func runCommand(parser *kong.Kong, arguments []string) error {
 		return err
 	}
 	return command.Run()
-}
-
-// describeBuild returns the output of --version.
-func describeBuild() string {
-	details := []string{runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
-	if build, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
-		for _, setting := range build.Settings {
-			if setting.Key == "CGO_ENABLED" || setting.Key == "vcs.revision" || setting.Key == "vcs.time" {
-				details = append(details, setting.Key+"="+setting.Value)
-			}
-		}
-	}
-	return fmt.Sprintf("leasekv %s (%s)", getVersion(), strings.Join(details, ", "))
-}
-
-// getVersion returns the module version that the Go toolchain derived from the commit.
-func getVersion() string {
-	if build, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
-		return build.Main.Version
-	}
-	return "(devel)"
 }

@@ -78,7 +78,7 @@ func (c *serveCommand) runNode(ctx context.Context, logWriter *logqueue.Writer) 
 func (c *serveCommand) buildOptions() (options node.Options, err error) {
 	options = node.Options{
 		Name: c.Name, DataDirectory: c.DataDirectory, RuntimeDirectory: c.RuntimeDirectory,
-		Version: getVersion(), ClockOffset: c.ClockOffset,
+		Version: getVersion(), Build: describeBuild(), ClockOffset: c.ClockOffset,
 	}
 	if c.DataDirectory == "" {
 		return options, errors.New("--data-dir is empty")

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
+	"leasekv/internal/status"
 )
 
 // maxProblemLineCount keeps the text readable when many nodes have failed.
@@ -78,14 +80,14 @@ func formatReport(report admin.Report, showsNodes bool) string {
 		fmt.Fprintf(&text, "%d range copies are moving.\n", movingRangeCount)
 	}
 	text.WriteString(formatProblems(report.Nodes, showsNodes))
-	text.WriteString(formatBlockages(report.Nodes))
-	text.WriteString(formatClockProblems(report.Nodes, showsNodes))
+	// formatProblems has named the unreachable nodes.
+	text.WriteString(formatFindings(slices.DeleteFunc(slices.Clone(report.Findings), matchKind(status.NodeUnreachable)), showsNodes))
 	text.WriteString(formatFaultInjection(report.Nodes))
 	for _, delay := range report.WriteDelays {
 		fmt.Fprintf(&text, "Site %s delays writes: %s has waited %s for %s.\n",
 			delay.Site, delay.Voter, formatMilliseconds(delay.BlockingMs), delay.Node)
 	}
-	if len(report.WriteDelays) == 0 && report.ReachableNodeCount > 0 {
+	if len(report.WriteDelays) == 0 && report.ReadyNodeCount > 0 && !slices.ContainsFunc(report.Findings, matchKind(status.SlowLink)) {
 		text.WriteString("No site delays writes beyond its round trip.\n")
 	}
 	return text.String()

@@ -9,6 +9,7 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/status"
+	"leasekv/internal/topology"
 )
 
 func TestStatusOfAThousandFailedNodesFitsOnAPage(t *testing.T) {
@@ -45,8 +46,9 @@ func TestStatusNamesNodesWithFaultInjection(t *testing.T) {
 func TestStatusGivesTheCauseOfBlockedRanges(t *testing.T) {
 	blocked := new(admin.Status)
 	blocked.ClusterID, blocked.BlockedRangeCount, blocked.Blockages = "1", 7, []status.Blockage{{Cause: "disks are lost", RangeCount: 7}}
-	text := formatReport(admin.Report{Nodes: []admin.NodeReport{{Name: "a-0", Status: blocked}, {Name: "b-0"}, {Name: "c-0", Status: blocked}}}, false)
-	require.Contains(t, text, "7 ranges are blocked at a-0, c-0: disks are lost.")
+	nodes := []admin.NodeReport{{Name: "a-0", IsReachable: true, Problems: blocked.Diagnose()}, {Name: "b-0"}, {Name: "c-0", IsReachable: true, Problems: blocked.Diagnose()}}
+	text := formatReport(admin.Report{Nodes: nodes, Findings: admin.ListFindings(new(topology.Cluster), nodes)}, false)
+	require.Contains(t, text, "Ranges are blocked: a-0, c-0: disks are lost.")
 	require.Contains(t, text, "leasekv recover")
-	require.ErrorContains(t, admin.CheckReady(blocked.Node), "7 ranges are blocked: disks are lost")
+	require.ErrorContains(t, blocked.CheckReady(), "7 ranges are blocked: disks are lost")
 }

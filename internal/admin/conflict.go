@@ -12,7 +12,7 @@ func markConfigurationConflicts(nodes []NodeReport) {
 	holderCounts := make(map[topology.ConfigurationID]int)
 	idsByVersion := make(map[uint64]topology.ConfigurationID)
 	for _, node := range nodes {
-		if node.Status == nil {
+		if !hasConfigurationID(node) {
 			continue
 		}
 		id, selected := node.Status.ConfigurationID, idsByVersion[node.Status.ConfigVersion]
@@ -22,8 +22,13 @@ func markConfigurationConflicts(nodes []NodeReport) {
 		}
 	}
 	for index, node := range nodes {
-		if node.Status != nil && node.Status.ConfigurationID.Digest != idsByVersion[node.Status.ConfigVersion].Digest {
+		if hasConfigurationID(node) && node.Status.ConfigurationID.Digest != idsByVersion[node.Status.ConfigVersion].Digest {
 			nodes[index].Problem = fmt.Sprintf("its membership version %d differs from that of other nodes; run leasekv node resume", node.Status.ConfigVersion)
 		}
 	}
+}
+
+// hasConfigurationID is false for a node that does not answer, or whose release has no such ID.
+func hasConfigurationID(node NodeReport) bool {
+	return node.Status != nil && node.Status.ConfigurationID.Rank != 0
 }

@@ -38,7 +38,8 @@ type bootstrapRequest struct {
 // Status is the document at /status.
 type Status struct {
 	status.Node
-	ConfigDigest string `json:"config_digest"`
+	ConfigDigest string           `json:"config_digest"`
+	Problems     []status.Problem `json:"problems"` // Nil only from a release without Diagnose.
 }
 
 // Route is a further endpoint of the admin port.
@@ -55,13 +56,14 @@ func NewHandler(node Node, routes ...Route) http.Handler {
 	}
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writeResult(writer, nil, 0) })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		writeResult(writer, CheckReady(node.GetStatus()), http.StatusServiceUnavailable)
+		writeResult(writer, new(node.GetStatus()).CheckReady(), http.StatusServiceUnavailable)
 	})
 	mux.Handle("GET /metrics", newMetricsHandler(node))
 	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
+		state := node.GetStatus()
 		// A write error means that the client has disconnected.
-		_ = json.NewEncoder(writer).Encode(Status{Node: node.GetStatus(), ConfigDigest: node.GetConfigDigest()})
+		_ = json.NewEncoder(writer).Encode(Status{Node: state, ConfigDigest: node.GetConfigDigest(), Problems: append([]status.Problem{}, state.Diagnose()...)})
 	})
 	mux.Handle("POST /bootstrap", newUpdateHandler(func(request bootstrapRequest) error {
 		if request.ClusterID == 0 {
@@ -75,24 +77,6 @@ func NewHandler(node Node, routes ...Route) http.Handler {
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return mux
-}
-
-// CheckReady returns the reason why a node should not receive clients, or nil.
-func CheckReady(node status.Node) error {
-	switch {
-	case node.IsRemoved:
-		return errors.New("removed from the cluster")
-	case node.IsDraining:
-		return errors.New("draining")
-	case node.ClusterID == "":
-		return errors.New("not bootstrapped")
-	case !node.IsReady && len(node.Blockages) > 0:
-		return fmt.Errorf("not ready: %d ranges are blocked: %s", node.BlockedRangeCount, node.Blockages[0].Cause)
-	case !node.IsReady:
-		return fmt.Errorf("not ready: %d of %d ranges leased, %d leaderless, %d recovering",
-			node.LeasedRangeCount, node.RangeCount, node.LeaderlessRangeCount, node.RecoveringRangeCount)
-	}
-	return nil
 }
 
 // newUpdateHandler returns a handler that decodes the JSON request body and passes it to apply.

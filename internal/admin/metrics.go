@@ -92,7 +92,7 @@ func buildHistogram(description *prometheus.Desc, histogram status.Histogram, la
 // statusCollector exports one status snapshot per scrape.
 type statusCollector struct {
 	node                     Node
-	info, latency            *prometheus.Desc
+	info, latency, problem   *prometheus.Desc
 	nodeMetrics, peerMetrics []fieldMetric
 }
 
@@ -102,7 +102,8 @@ func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	node := c.node.GetStatus()
-	output <- prometheus.MustNewConstMetric(c.info, prometheus.GaugeValue, 1, node.Name, node.Site, node.Version, node.ClusterID)
+	output <- prometheus.MustNewConstMetric(c.info, prometheus.GaugeValue, 1, node.Name, node.Site, node.Version, node.ClusterID, node.AuthorityDigest)
+	c.collectProblems(output, node.Diagnose())
 	collectFields(output, c.nodeMetrics, node)
 	output <- buildHistogram(c.latency, node.ReadLatency, "read")
 	output <- buildHistogram(c.latency, node.WriteLatency, "write")
@@ -111,11 +112,29 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 }
 
+// collectProblems exports every kind, so that a query for an absent one is not empty.
+func (c *statusCollector) collectProblems(output chan<- prometheus.Metric, problems []status.Problem) {
+	values := map[status.Problem]float64{}
+	for kind := range status.Descriptions {
+		values[status.Problem{Kind: kind}] = 0
+	}
+	for _, kind := range status.ClusterKinds {
+		delete(values, status.Problem{Kind: kind})
+	}
+	for _, problem := range problems {
+		values[status.Problem{Kind: problem.Kind, Peer: problem.Peer}] = 1
+	}
+	for problem, value := range values {
+		output <- prometheus.MustNewConstMetric(c.problem, prometheus.GaugeValue, value, string(problem.Kind), problem.Peer)
+	}
+}
+
 func newMetricsHandler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), &statusCollector{
-		node: node,
-		info: prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id"}, nil),
+		node:    node,
+		info:    prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id", "ca_digest"}, nil),
+		problem: prometheus.NewDesc("leasekv_problem", "1 while the node has this problem.", []string{"kind", "peer"}, nil),
 		latency: prometheus.NewDesc("leasekv_command_duration_seconds",
 			"The time of a command inside the node. Reads that do not wait are sampled.", []string{"kind"}, nil),
 		nodeMetrics: newFieldMetrics(reflect.TypeFor[status.Node](), "leasekv_"),

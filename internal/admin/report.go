@@ -3,10 +3,14 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
+	"net/url"
 	"slices"
+	"syscall"
 	"time"
 
 	"leasekv/internal/config"
@@ -26,6 +30,7 @@ type Report struct {
 	ReachableNodeCount int          `json:"reachable_node_count"`
 	ReadyNodeCount     int          `json:"ready_node_count"`
 	WriteDelays        []WriteDelay `json:"write_delays"` // At most one per site, the longest first.
+	Findings           []Finding    `json:"findings"`
 	Sites              []SiteReport `json:"sites"`
 	Nodes              []NodeReport `json:"nodes"`
 }
@@ -54,6 +59,8 @@ type SiteReport struct {
 	LocalReadCount     uint64           `json:"local_read_count"`     // Answered inside the site.
 	NonLocalReadCount  uint64           `json:"non_local_read_count"` // Answered elsewhere, or refused.
 	WriteCount         uint64           `json:"write_count"`
+	RefusedReadCount   uint64           `json:"refused_read_count"`
+	FailedWriteCount   uint64           `json:"failed_write_count"` // Refused or uncertain.
 	ReadLatency        status.Histogram `json:"read_latency"`
 	WriteLatency       status.Histogram `json:"write_latency"`
 }
@@ -64,6 +71,13 @@ type NodeReport struct {
 	Site    string  `json:"site"`
 	Problem string  `json:"problem,omitempty"` // Why the node is not ready.
 	Status  *Status `json:"status"`            // Nil if the node did not answer.
+
+	// The input of ListFindings.
+	IsReachable     bool             `json:"is_reachable"`
+	IsRefusing      bool             `json:"is_refusing"` // It refuses the commands of some of its ranges.
+	Release         string           `json:"release,omitempty"`
+	AuthorityDigest string           `json:"ca_digest,omitempty"`
+	Problems        []status.Problem `json:"problems,omitempty"`
 }
 
 // Connector returns a client for the admin port of a node.
@@ -106,7 +120,7 @@ func CollectReport(ctx context.Context, cluster *topology.Cluster, connector Con
 		cluster, nodes = newer, QueryNodes(ctx, newer.Nodes, connector, timeout)
 	}
 	markConfigurationConflicts(nodes)
-	report := Report{ConfigVersion: cluster.Version, Nodes: nodes, WriteDelays: FindWriteDelays(nodes)}
+	report := Report{ConfigVersion: cluster.Version, Nodes: nodes, WriteDelays: FindWriteDelays(nodes), Findings: ListFindings(cluster, nodes)}
 	for _, site := range cluster.Sites {
 		summary := SummarizeSite(cluster, site, nodes)
 		report.ReachableNodeCount += summary.ReachableNodeCount
@@ -147,6 +161,8 @@ func (s *SiteReport) addStatus(node *status.Node) {
 	}
 	s.LocalReadCount += node.LocalReadCount + node.WaitedReadCount + node.SiteReadCount
 	s.NonLocalReadCount += node.RemoteReadCount + node.RefusedReadCount
+	s.RefusedReadCount += node.RefusedReadCount
+	s.FailedWriteCount += node.RefusedWriteCount + node.UncertainWriteCount
 	s.WriteCount += node.WriteCount
 	s.ReadLatency.Add(node.ReadLatency)
 	s.WriteLatency.Add(node.WriteLatency)
@@ -168,16 +184,52 @@ func queryNode(ctx context.Context, node *topology.Node, connector Connector, ti
 	err := connector.CallNode(ctx, node, timeout, http.MethodGet, "/status", nil, &answer)
 	switch {
 	case err != nil:
-		result.Problem = fmt.Sprintf("unreachable: %v", err)
+		result.Problem = DescribeCallError(err)
 	case answer.Name != node.Name:
 		result.Problem = fmt.Sprintf("%s is node %q", node.AdminAddress, answer.Name)
 	default:
-		result.Status = &answer
-		if err := CheckReady(answer.Node); err != nil {
-			result.Problem = err.Error()
-		}
+		result.setStatus(&answer)
 	}
 	return result
+}
+
+func (n *NodeReport) setStatus(answer *Status) {
+	n.Status, n.IsReachable, n.IsRefusing = answer, true, answer.CheckServing() != nil
+	n.Release, n.AuthorityDigest, n.Problems = describeRelease(&answer.Node), answer.AuthorityDigest, answer.Problems
+	if answer.Problems == nil {
+		n.Problems = answer.Diagnose()
+	}
+	if err := answer.CheckReady(); err != nil {
+		n.Problem = err.Error()
+	}
+}
+
+func describeRelease(node *status.Node) string {
+	if node.MaxWireVersion == 0 {
+		return fmt.Sprintf("release %s, whose wire version is too old for a rolling upgrade", node.Version)
+	}
+	return fmt.Sprintf("release %s, wire versions %d to %d", node.Version, node.MinWireVersion, node.MaxWireVersion)
+}
+
+// DescribeCallError explains why a node did not answer. The common causes omit the address, so that nodes share them.
+func DescribeCallError(err error) string {
+	if requestError, isRequestError := errors.AsType[*url.Error](err); isRequestError {
+		err = requestError.Err
+	}
+	_, isLookupError := errors.AsType[*net.DNSError](err)
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	_, isNetworkError := errors.AsType[*net.OpError](err)
+	switch {
+	case isLookupError:
+		return "unreachable: its host name does not resolve"
+	case errno == syscall.ECONNREFUSED:
+		return "unreachable: connection refused, so the process is probably not running"
+	case errors.Is(err, context.DeadlineExceeded):
+		return "unreachable: no answer in time from the node, its network or DNS"
+	case isSystemError && isNetworkError:
+		return "unreachable: " + errno.Error()
+	}
+	return "unreachable: " + err.Error()
 }
 
 // FindWriteDelays returns the longest delay that each site causes, the longest first. It ignores the view of a node

@@ -5,10 +5,12 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,8 +38,9 @@ type siteView struct {
 	admin.SiteReport
 	// CollectedAtMs is the serving node's Unix time of the answer, or zero if there is no recent one.
 	CollectedAtMs int64              `json:"collected_at_ms"`
-	Problem       string             `json:"problem,omitempty"` // Of the first node that has one.
-	WriteDelays   []admin.WriteDelay `json:"write_delays"`      // That the site's voters observe.
+	WriteDelays   []admin.WriteDelay `json:"write_delays"` // That the site's voters observe.
+	// Nodes have no Status. If the site does not answer, they are those that were asked.
+	Nodes []admin.NodeReport `json:"nodes"`
 }
 
 // clusterView is the data of the page.
@@ -46,6 +49,8 @@ type clusterView struct {
 	ConfigVersion   uint64     `json:"config_version"`
 	LatencyBoundsMs []float64  `json:"latency_bounds_ms"`
 	Sites           []siteView `json:"sites"`
+	// Findings is nil until every site has answered or failed to.
+	Findings []admin.Finding `json:"findings"`
 }
 
 // siteCache is guarded by dashboard.mutex.
@@ -53,6 +58,7 @@ type siteCache struct {
 	view         siteView
 	requestedAt  time.Time
 	isRefreshing bool
+	hasResult    bool
 	failureCount int // Selects the node to ask.
 }
 
@@ -97,9 +103,8 @@ func (d *dashboard) describeOwnSite(ctx context.Context, _ struct{}) (siteView, 
 	reports := admin.QueryNodes(ctx, nodes, d.connector, nodeTimeout)
 	view := siteView{SiteReport: admin.SummarizeSite(cluster, *site, reports), WriteDelays: admin.FindWriteDelays(reports)}
 	for _, report := range reports {
-		if report.Problem != "" && view.Problem == "" {
-			view.Problem = report.Name + ": " + report.Problem
-		}
+		report.Status = nil
+		view.Nodes = append(view.Nodes, report)
 	}
 	return view, nil
 }
@@ -111,6 +116,8 @@ func (d *dashboard) describeCluster(context.Context, struct{}) (clusterView, err
 	caches := make(map[string]*siteCache, len(cluster.Sites))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	var nodes []admin.NodeReport
+	isComplete := true
 	for _, site := range cluster.Sites {
 		cache := d.caches[site.Name]
 		if cache == nil || time.Since(cache.requestedAt) > maxSiteAge {
@@ -122,6 +129,10 @@ func (d *dashboard) describeCluster(context.Context, struct{}) (clusterView, err
 			go d.refreshSite(cluster, cluster.GetNode(nodes[cache.failureCount%len(nodes)]), cache)
 		}
 		caches[site.Name], result.Sites = cache, append(result.Sites, cache.view)
+		nodes, isComplete = append(nodes, cache.view.Nodes...), isComplete && cache.hasResult
+	}
+	if isComplete {
+		result.Findings = admin.ListFindings(cluster, nodes)
 	}
 	d.caches = caches
 	return result, nil
@@ -134,8 +145,13 @@ func (d *dashboard) refreshSite(cluster *topology.Cluster, node *topology.Node, 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err != nil {
-		view = siteView{SiteReport: admin.SummarizeSite(cluster, *cluster.FindSite(node.Site), nil), Problem: fmt.Sprintf("%s: unreachable: %v", node.Name, err)}
+		failed := slices.DeleteFunc(slices.Clone(cache.view.Nodes), func(report admin.NodeReport) bool {
+			return report.IsReachable || report.Name == node.Name || cluster.FindNode(report.Name) == nil
+		})
+		failed = append(failed, admin.NodeReport{Name: node.Name, Site: node.Site, Problem: admin.DescribeCallError(err)})
+		slices.SortFunc(failed, func(left, right admin.NodeReport) int { return cmp.Compare(left.Name, right.Name) })
+		view = siteView{SiteReport: admin.SummarizeSite(cluster, *cluster.FindSite(node.Site), nil), Nodes: failed}
 		cache.failureCount++
 	}
-	cache.view, cache.isRefreshing = view, false
+	cache.view, cache.isRefreshing, cache.hasResult = view, false, true
 }

@@ -2,6 +2,7 @@
 const pollIntervalMs = 1000;
 const requestTimeoutMs = 5000;
 const windowMs = 10000;
+const maxListLength = 5;
 const missing = "–";
 
 const samplesBySite = new Map();
@@ -11,6 +12,20 @@ function createElement(tag, className, ...children) {
   element.className = className;
   element.append(...children);
   return element;
+}
+
+// updateChildren changes only what differs, so that the selection and the focus survive.
+function updateChildren(parent, children) {
+  children.forEach((next, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(next);
+    else if (current.nodeName !== next.nodeName) current.replaceWith(next);
+    else if (next instanceof Element) {
+      for (const { name, value } of next.attributes) current.setAttribute(name, value);
+      updateChildren(current, [...next.childNodes]);
+    } else if (current.data !== next.data) current.data = next.data;
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
 const computeSum = (numbers) => numbers.reduce((sum, number) => sum + number, 0);
@@ -32,6 +47,9 @@ function measureTraffic(site) {
   return {
     localReadRate: getRate("local_read_count"),
     readRate: getRate("local_read_count") + getRate("non_local_read_count"),
+    refusedReadRate: getRate("refused_read_count"),
+    failedWriteRate: getRate("failed_write_count"),
+    measuredSiteCount: Number(Number.isFinite(seconds)),
     writeRate: getRate("write_count"),
     readCounts: getCounts("read_latency"),
     writeCounts: getCounts("write_latency"),
@@ -51,7 +69,11 @@ function formatQuantile(counts, quantile, bounds) {
 }
 
 const trafficColumns = {
-  "Reads/s": (traffic) => formatNumber(traffic.readRate),
+  "Failed/s": (traffic) => {
+    const rate = traffic.refusedReadRate + traffic.failedWriteRate;
+    return createElement("span", rate ? "critical" : "", formatNumber(Math.ceil(rate)));
+  },
+  "Reads/s": (traffic) => formatNumber(Math.max(traffic.readRate - traffic.refusedReadRate, 0)),
   "Local reads": (traffic) => (traffic.readRate ? `${(Math.floor(traffic.localReadRate / traffic.readRate * 1e4) / 100).toFixed(2)}%` : missing),
   "Read p99": (traffic, bounds) => formatQuantile(traffic.readCounts, 0.99, bounds),
   "Writes/s": (traffic) => formatNumber(traffic.writeRate),
@@ -69,44 +91,78 @@ const siteColumns = {
   "Clock bound": (site) => [site.clock_bound_ms < 0 ? createElement("span", "warning", "none") : formatDuration(site.clock_bound_ms)],
 };
 
+const formatTraffic = (getContent, traffic, bounds) => (traffic.measuredSiteCount ? getContent(traffic, bounds) : missing);
+
+// These kinds do not say which of two nodes is at fault.
+const remoteKinds = ["majority_at_risk", "voter_unreachable", "round_trip_too_long", "version_mismatch", "certificate_mismatch"];
+const kindLabels = { slow_link: "slow link, delays writes" };
+
 // describeState returns a class and a text.
-function describeState(site, delays) {
+function describeState(site, findings, delays) {
+  const nodes = site.nodes ?? [];
+  const findOwnFinding = (node) =>
+    findings.find(({ kind, items }) => !remoteKinds.includes(kind) && items.some((item) => item.nodes?.includes(node.name)));
+  const node = nodes.find((candidate) => candidate.problem) ?? nodes.find(findOwnFinding);
+  if (node) {
+    const kind = findOwnFinding(node)?.kind ?? "not_ready";
+    let label = kindLabels[kind] ?? kind.replaceAll("_", " ");
+    if (node.is_refusing) label = "refuses commands";
+    if (!node.is_reachable) label = "unreachable";
+    return [site.ready_node_count ? "warning" : "critical", `${node.name}: ${label}`];
+  }
   const delay = delays.find((candidate) => candidate.site === site.name);
-  if (delay) return ["error", `Delays writes by ${formatDuration(delay.blocking_ms)} (${delay.node})`];
-  if (site.problem) return [site.ready_node_count ? "warning" : "error", site.problem];
+  if (delay) return ["warning", `${delay.node}: delays writes by ${formatDuration(delay.blocking_ms)}`];
   if (!site.collected_at_ms) return ["", "Loading"];
+  if (site.ready_node_count < site.node_count) return ["warning", "Not ready"];
   if (site.moving_range_count) return ["normal", `Moving ${formatNumber(site.moving_range_count)} ranges`];
   return ["normal", "Ready"];
 }
 
-function createRow(site, traffic, bounds, delays) {
-  const role = site.voter ? `voter, leads ${formatNumber(site.leader_range_count)}` : "holder";
+function createRow(site, state, traffic, bounds) {
+  const leaderships = site.reachable_node_count ? `, leads ${formatNumber(site.leader_range_count)}` : "";
   const cells = [
+    ...Object.values(trafficColumns).map((getContent) => [formatTraffic(getContent, traffic, bounds)]),
     ...Object.values(siteColumns).map((getChildren) => getChildren(site)),
-    ...Object.values(trafficColumns).map((getText) => [getText(traffic, bounds)]),
   ];
   return createElement("tr", "",
-    createElement("td", "", site.name, createElement("span", "detail", `${site.region} · ${role}`)),
-    ...cells.map((children) => createElement("td", "", ...(site.reachable_node_count ? children : [missing]))),
-    createElement("td", ...describeState(site, delays)));
+    createElement("td", "", site.name, createElement("span", "detail", `${site.region} · ${site.voter ? `voter${leaderships}` : "non-voter"}`)),
+    createElement("td", ...state),
+    ...cells.map((children) => createElement("td", "", ...(site.reachable_node_count ? children : [missing]))));
 }
 
-function showSummary(className, text) {
-  Object.assign(document.getElementById("summary"), { className, textContent: text });
+function shortenList(texts) {
+  return texts.length > maxListLength ? [...texts.slice(0, maxListLength), `and ${texts.length - maxListLength} more`] : texts;
 }
 
-function showCluster({ node, config_version: version, latency_bounds_ms: bounds, sites }) {
+function createFinding({ severity, title, items, remedy }) {
+  const lines = items.map(({ nodes, detail }) => [shortenList(nodes ?? []).join(", "), detail].filter(Boolean).join(": "));
+  return createElement("article", severity,
+    createElement("h2", "", title), createElement("ul", "", ...shortenList(lines).map((line) => createElement("li", "", line))),
+    createElement("p", "remedy", remedy));
+}
+
+function showText(id, className, text) {
+  updateChildren(Object.assign(document.getElementById(id), { className }), [new Text(text)]);
+}
+
+function showCluster({ node, config_version: version, latency_bounds_ms: bounds, sites, findings }) {
   const delays = sites.flatMap((site) => site.write_delays ?? []).sort((left, right) => right.blocking_ms - left.blocking_ms);
   const traffic = sites.map(measureTraffic);
   const total = traffic.reduce(addTraffic);
   const readyCount = sites.filter((site) => site.ready_node_count === site.node_count).length;
-  if (sites.some((site) => site.collected_at_ms || site.problem)) {
-    showSummary(readyCount === sites.length ? "normal" : "warning", `${readyCount} of ${sites.length} sites are ready`);
+  if (findings) {
+    const outage = findings.find(({ kind }) => kind === "cluster_down");
+    const severity = findings[0]?.severity ?? (readyCount === sites.length ? "normal" : "warning");
+    showText("summary", severity, `${outage ? `${outage.title}: ` : ""}${readyCount} of ${sites.length} sites are ready`);
+  } else {
+    showText("summary", "", "Loading");
   }
-  document.getElementById("source").textContent = `Membership version ${version}, seen from ${node}`;
-  document.getElementById("totals").replaceChildren(...Object.entries(trafficColumns).map(([name, getText]) =>
-    createElement("div", "", createElement("dt", "", name), createElement("dd", "", getText(total, bounds)))));
-  document.getElementById("sites").replaceChildren(...sites.map((site, index) => createRow(site, traffic[index], bounds, delays)));
+  showText("source", "", `Membership version ${version}, seen from ${node}`);
+  updateChildren(document.getElementById("findings"), (findings ?? []).map(createFinding));
+  updateChildren(document.getElementById("totals"), Object.entries(trafficColumns).map(([name, getContent]) =>
+    createElement("div", "", createElement("dt", "", name), createElement("dd", "", formatTraffic(getContent, total, bounds)))));
+  updateChildren(document.getElementById("sites"),
+    sites.map((site, index) => createRow(site, describeState(site, findings ?? [], delays), traffic[index], bounds)));
 }
 
 async function refreshPage() {
@@ -119,12 +175,12 @@ async function refreshPage() {
     document.body.className = "";
   } catch (error) {
     document.body.className = "stale";
-    showSummary("error", `This node does not answer (${error.message}), so the figures are old`);
+    showText("summary", "critical", `This node does not answer (${error.message}), so the figures are old`);
   }
 }
 
 document.getElementById("headings").append(
-  ...["Site", ...Object.keys(siteColumns), ...Object.keys(trafficColumns), "State"].map((name) => createElement("th", "", name)));
+  ...["Site", "State", ...Object.keys(trafficColumns), ...Object.keys(siteColumns)].map((name) => createElement("th", "", name)));
 for (;;) {
   if (!document.hidden) await refreshPage();
   await new Promise((resolve) => setTimeout(resolve, pollIntervalMs));

@@ -51,7 +51,7 @@ func (m *Manifest) checkStatus(ctx context.Context, node Node) error {
 	if err != nil {
 		return err
 	}
-	return admin.CheckReady(answer.Node)
+	return answer.CheckReady()
 }
 
 // probeClientPort deletes and reads an absent key: a complete write and read that leave no data.

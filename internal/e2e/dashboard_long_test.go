@@ -68,15 +68,21 @@ func (b *browser) callMethod(method string, parameters map[string]any) map[strin
 	}
 }
 
+func (b *browser) evaluateScript(expression string) string {
+	result, _ := b.callMethod("Runtime.evaluate", map[string]any{"expression": expression})["result"].(map[string]any)
+	return fmt.Sprint(result["value"])
+}
+
+func (b *browser) matchText(pattern string) error {
+	if text := b.evaluateScript("document.body.innerText"); !regexp.MustCompile(pattern).MatchString(text) {
+		return fmt.Errorf("the page does not match %q: %s", pattern, text)
+	}
+	return nil
+}
+
 func (b *browser) waitForText(pattern string) {
 	b.t.Helper()
-	waitUntil(b.t, func() error {
-		text := fmt.Sprint(b.callMethod("Runtime.evaluate", map[string]any{"expression": "document.body.innerText"}))
-		if !regexp.MustCompile(pattern).MatchString(text) {
-			return fmt.Errorf("the page does not match %q: %s", pattern, text)
-		}
-		return nil
-	})
+	waitUntil(b.t, func() error { return b.matchText(pattern) })
 }
 
 func TestDashboardInChromium(t *testing.T) {
@@ -87,10 +93,24 @@ func TestDashboardInChromium(t *testing.T) {
 	address := url.URL{Scheme: "https", User: url.UserPassword(access.UserName, access.Password), Host: configuration.Cluster.FindNode("a-0").AdminAddress}
 	page := openPage(t, address.String())
 	page.waitForText(`3 of 3 sites are ready`)
-	page.waitForText(`<b>c</b> · voter, leads \d+\s+2/2\s+16/16`)
+	page.waitForText(`<b>c</b> · voter, leads \d+\s+Ready[^<]*2/2\s+16/16`)
+	page.evaluateScript(`getSelection().selectAllChildren(document.querySelector("td:nth-child(2)"))`)
 	d.runUnderLoad("dashboard", func() { page.waitForText(`Read p99\s+≤ [\d.]+ ms\s+Writes/s\s+[1-9]\d*\s+Write p50\s+≤`) })
+	require.Equal(t, "Ready", page.evaluateScript("getSelection().toString()"))
 	d.stopNode("c-0", syscall.SIGKILL)
-	page.waitForText(`(?s)2 of 3 sites are ready.*1/2\s+8/16.*c-0: unreachable`)
+	page.waitForText(`(?s)2 of 3 sites are ready.*One more voter failure.*c-0: unreachable.*1/2\s+8/16`)
+	d.stopNode("c-1", syscall.SIGKILL)
+	d.stopNode("b-0", syscall.SIGKILL)
+	page.callMethod("Emulation.setDeviceMetricsOverride", map[string]any{"width": 390, "height": 700, "deviceScaleFactor": 1, "mobile": true})
+	page.waitForText(`(?s)Cluster down: 0 of 3 sites.*voters are unreachable at b, c.*process is probably not running`)
+	require.Equal(t, "true", page.evaluateScript(
+		`document.documentElement.scrollWidth <= 390 && document.querySelector("article").getBoundingClientRect().bottom < 700`))
+	client := d.connectToNode("a-0")
+	waitUntil(t, func() error {
+		require.Error(t, client.Set(t.Context(), "key", "value", 0).Err())
+		require.Error(t, client.Get(t.Context(), "key").Err())
+		return page.matchText(`Failed/s\s+[1-9]\d*\s+Reads/s\s+0\s[^W]*Writes/s\s+0\s+Write p50\s+–`)
+	})
 	d.stopNode("a-0", syscall.SIGKILL)
 	page.waitForText(`This node does not answer`)
 }

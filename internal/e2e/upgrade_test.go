@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/admin"
 	"leasekv/internal/devcluster"
 )
 
@@ -80,7 +79,7 @@ func waitForWireVersion(t *testing.T, cluster *devcluster.Cluster, node devclust
 		if state.LowestPeerWireVersion != expected {
 			return fmt.Errorf("lowest_peer_wire_version of %s is %d, expected %d", node.Name, state.LowestPeerWireVersion, expected)
 		}
-		return admin.CheckReady(state.Node)
+		return state.CheckReady()
 	})
 }
 

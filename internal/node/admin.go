@@ -18,7 +18,7 @@ import (
 func (s *server) GetStatus() status.Node {
 	traffic, cluster := s.transport.GetStatistics(), s.GetCluster()
 	result := status.Node{
-		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, ConfigVersion: cluster.Version, ConfigurationID: cluster.GetID(),
+		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, Build: s.options.Build, ConfigVersion: cluster.Version, ConfigurationID: cluster.GetID(),
 		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: topology.FormatID(uint64(s.engine.GetProcessID())),
 		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
 		MinWireVersion: int(traffic.SupportedVersions.Min), MaxWireVersion: int(traffic.SupportedVersions.Max),
@@ -32,9 +32,10 @@ func (s *server) GetStatus() status.Node {
 	}
 	if s.credentials != nil {
 		result.CertificateExpirySeconds = s.credentials.GetExpiry().Unix()
+		result.AuthorityDigest = s.credentials.GetAuthorityDigest()
 	}
 	s.callEngine(func() { result.Protocol = s.engine.GetStatus() })
-	result.IsReady = result.IsReady && !result.IsRemoved
+	s.addHealthToStatus(&result)
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount
 	result.LocalReadCount = max(s.clients.GetLocalReadCount(), submittedCount) - submittedCount

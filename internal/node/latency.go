@@ -1,13 +1,14 @@
 package node
 
 import (
+	"bytes"
 	"time"
 
 	"leasekv/internal/command"
 	"leasekv/internal/status"
 )
 
-// latencyRecorders measures every command that waits, and a sample of the local reads, which do not.
+// latencyRecorders measures every successful command that waits, and a sample of the local reads, which do not.
 type latencyRecorders struct{ reads, writes status.LatencyRecorder }
 
 // timeRequest returns done with a measurement that starts now.
@@ -17,7 +18,9 @@ func (r *latencyRecorders) timeRequest(request *command.Request, done func([]byt
 		recorder = &r.reads
 	}
 	return func(reply []byte, isLocal bool) {
-		recorder.Record(time.Since(startedAt), 1)
+		if !bytes.HasPrefix(reply, []byte("-")) { // Quick refusals would make an outage look fast.
+			recorder.Record(time.Since(startedAt), 1)
+		}
 		done(reply, isLocal)
 	}
 }

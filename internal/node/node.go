@@ -42,6 +42,7 @@ type Options struct {
 	DataDirectory    string
 	RuntimeDirectory string
 	Version          string
+	Build            string
 	// GetDroppedLogLineCount returns the number of lines that the log's reader has not taken.
 	GetDroppedLogLineCount func() uint64
 	// Emulation, if not nil, adds the delays of a wide-area network and the fault controls.
@@ -71,6 +72,7 @@ type server struct {
 	clients     *resp.Server
 	keyspace    resp.Keyspace
 	adminRoutes []admin.Route
+	health      healthMonitor
 	latencies   latencyRecorders
 	delayer     readDelayer
 
@@ -110,7 +112,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.readLimits, s.openLog, s.openStore, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
 		s.startCapacityChecks,
-		s.startMembership, s.startRemovalChecks, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.serveAdmin, s.serveClients,
+		s.startMembership, s.startRemovalChecks, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if errors.Is(err, storage.ErrForeign) || errors.Is(err, storage.ErrCorrupt) {

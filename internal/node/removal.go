@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"time"
 
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
@@ -60,23 +59,16 @@ func (s *server) checkMembership(cluster *topology.Cluster) error {
 // that were all removed together would meet no refusal.
 func (s *server) startRemovalChecks() (func() error, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		var cluster *topology.Cluster
-		var holders map[topology.NodeID]bool
-		for ticks := time.Tick(s.options.Config.LeasePeriod / 2); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticks:
-			}
-			if current := s.GetCluster(); current != cluster && s.directory.GetClusterID() != 0 {
-				cluster, holders = current, findHolders(current, s.self.ID)
-			}
-			for id := range holders {
-				s.transport.ContactPeer(id)
-			}
+	var cluster *topology.Cluster
+	var holders map[topology.NodeID]bool
+	go runPeriodically(ctx, s.options.Config.LeasePeriod/2, func() {
+		if current := s.GetCluster(); current != cluster && s.directory.GetClusterID() != 0 {
+			cluster, holders = current, findHolders(current, s.self.ID)
 		}
-	}()
+		for id := range holders {
+			s.transport.ContactPeer(id)
+		}
+	})
 	return func() error { cancel(); return nil }, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/admin"
 	"leasekv/internal/membership"
 	"leasekv/internal/topology"
 )
@@ -19,7 +18,7 @@ func (s *server) resumeChange(ctx context.Context, resumer *membership.Resumer) 
 		return nil
 	}
 	for _, id := range voters[:ownIndex] {
-		if state := membership.QueryStatuses(ctx, []topology.Node{*cluster.GetNode(id)}, s.getConnector())[id]; state != nil && admin.CheckReady(*state) == nil {
+		if state := membership.QueryStatuses(ctx, []topology.Node{*cluster.GetNode(id)}, s.getConnector())[id]; state != nil && state.CheckReady() == nil {
 			return nil
 		}
 	}

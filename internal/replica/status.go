@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -19,6 +20,7 @@ func (e *Engine) GetStatus() status.Protocol {
 		IsDraining: e.drainStartedAt != 0, LeaderRangeCount: e.leaderCount, Counters: e.counters,
 		GrantDurationMs: convertToMilliseconds(e.grantDuration), FeedLagMs: convertToMilliseconds(e.feedLag),
 	}
+	result.MaxRoundTripMs = convertToMilliseconds(e.timing.GetMaxRoundTrip())
 	e.addClockToStatus(&result)
 	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.lead)
@@ -47,7 +49,8 @@ func (e *Engine) GetStatus() status.Protocol {
 			continue
 		}
 		described := status.Peer{
-			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(),
+			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(), IsVoter: p.linkCount > 0,
+			IsAnswering: p.EchoAt != 0 && e.now.Sub(p.lastReplyAt) < e.timing.Period,
 			RoundTripMs: convertToMilliseconds(p.roundTrip.GetEstimate()), BlockingMs: convertToMilliseconds(blocking[p.id]),
 		}
 		if s := p.voterStream; s != nil {
@@ -81,7 +84,20 @@ func (r *replica) addToStatus(result *status.Protocol) {
 	if r.lease.IsValid(e.now) {
 		result.LeasedRangeCount++
 	}
-	if r.getWriteTarget() == nil {
+	if r.getWriteTarget() == nil && !r.hasRelayedLeader() {
 		result.LeaderlessRangeCount++
 	}
+	voters := r.getVoters()
+	if liveCount := e.countLiveVoters(voters); !r.hasLiveMajority() && !r.mayRegainMajority() {
+		result.UnavailableRangeCount++
+	} else if liveCount < len(voters) && liveCount <= rangelog.GetMajority(len(voters)) {
+		result.AtRiskRangeCount++
+	}
+}
+
+// hasRelayedLeader reports whether only this node has lost the leader, so that the other voters relay its writes. They
+// would have replaced a failed leader within a lease period.
+func (r *replica) hasRelayedLeader() bool {
+	e, leader := r.engine, r.leaderHint
+	return leader != nil && !leader.isLive && e.now.Sub(e.lastPeerChangeAt) > e.timing.Period && r.hasElectableMajority()
 }

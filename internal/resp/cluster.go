@@ -185,7 +185,7 @@ func (c *connection) handleClusterInfo([][]byte) error {
 		return err
 	}
 	state := "fail"
-	if c.server.backend.IsReady() {
+	if c.server.backend.IsReady() && c.server.checkServing() == nil {
 		state = "ok"
 	}
 	text := fmt.Sprintf("cluster_state:%s\ncluster_slots_assigned:%[2]d\ncluster_slots_ok:%[2]d\ncluster_slots_pfail:0\n"+

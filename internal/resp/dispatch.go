@@ -27,7 +27,7 @@ var handlers = map[string]handler{
 	"multi":     (*connection).handleMulti,
 	"exec":      (*connection).handleExec,
 	"discard":   (*connection).handleDiscard,
-	"ping":      (*connection).handleEcho,
+	"ping":      (*connection).handlePing,
 	"echo":      (*connection).handleEcho,
 	"scan":      (*connection).handleScan,
 	"dbsize":    (*connection).handleDatabaseSize,

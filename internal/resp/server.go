@@ -58,6 +58,8 @@ type Options struct {
 	Keyspace Keyspace
 	// GetUsage, if not nil, describes the node for INFO, with the keys of intervals. It does not wait for other nodes.
 	GetUsage func(intervals []RangeInterval) Usage
+	// CheckServing, if not nil, returns the error with which health checks fail, or nil. It does not block.
+	CheckServing func() error
 	// RecordLocalRead, if not nil, receives a sample of the reads that did not wait. Each stands for weight reads.
 	RecordLocalRead func(latency time.Duration, weight uint64)
 	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them.

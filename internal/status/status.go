@@ -27,6 +27,14 @@ type Node struct {
 	ClockStepCount           uint64    `json:"clock_step_count"`
 	ReadLatency              Histogram `json:"read_latency"`
 	WriteLatency             Histogram `json:"write_latency"`
+	// AuthorityDigest identifies the CA certificates that the node trusts. It is empty without TLS.
+	AuthorityDigest string `json:"ca_digest,omitempty"`
+	// Build has the commit, toolchain and platform of the binary.
+	Build       string `json:"build"`
+	ClockSource string `json:"clock_source"`
+	// DiskProbeMs is the shorter of the last two probes of the disk, or the age of one that is stalled.
+	DiskProbeMs        float64   `json:"disk_probe_ms"`
+	ConnectionProblems []Problem `json:"connection_problems,omitempty"`
 	Protocol
 	Resources
 	Storage
@@ -53,12 +61,18 @@ type Protocol struct {
 	LeaderRangeCount     int `json:"leader_range_count"`
 	LeaderlessRangeCount int `json:"leaderless_range_count"`
 	RecoveringRangeCount int `json:"recovering_range_count"`
+	// UnavailableRangeCount counts the ranges of the node whose reachable voters that are not blocked are no majority.
+	UnavailableRangeCount int `json:"unavailable_range_count"`
+	// AtRiskRangeCount counts those that have lost a voter, and would be unavailable after the loss of one more.
+	AtRiskRangeCount int `json:"at_risk_range_count"`
 	// MovingRangeCount counts the ranges whose copy or voter set does not match the configuration yet.
 	MovingRangeCount int `json:"moving_range_count"`
 	// BlockedRangeCount counts the ranges in which this node, or a majority of the voters, cannot finish its recovery.
 	BlockedRangeCount int        `json:"blocked_range_count"`
 	Blockages         []Blockage `json:"blockages,omitempty"`
 
+	// MaxRoundTripMs is the longest round trip over which a voter grants leases.
+	MaxRoundTripMs  float64 `json:"max_round_trip_ms"`
 	GrantDurationMs float64 `json:"grant_duration_ms"`
 	LeadMs          float64 `json:"lead_ms"`
 	FeedLagMs       float64 `json:"feed_lag_ms"`
@@ -119,6 +133,12 @@ type Peer struct {
 	Site        string  `json:"site"`
 	IsLive      bool    `json:"is_live"`
 	RoundTripMs float64 `json:"round_trip_ms"`
+	// BaselineRoundTripMs is the lowest RoundTripMs of the last hours.
+	BaselineRoundTripMs float64 `json:"baseline_round_trip_ms"`
+	// IsAnswering is set if the peer has replied to this holder within a lease period, however late.
+	IsAnswering bool `json:"is_answering"`
+	// IsVoter is set if the peer is a voter of one of this node's ranges.
+	IsVoter bool `json:"is_voter"`
 	// IsGranted is set while this node, as a voter, renews the peer's leases.
 	IsGranted bool `json:"is_granted"`
 	// BlockingMs is how long the oldest unreleased write has been waiting for the peer.

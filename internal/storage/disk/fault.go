@@ -48,6 +48,13 @@ func (i *FaultInjector) SetFault(fault diskfault.Fault) {
 	}
 }
 
+// GetFault returns the current fault.
+func (i *FaultInjector) GetFault() diskfault.Fault {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.fault
+}
+
 // OpenFile implements FileSystem.
 func (i *FaultInjector) OpenFile(path string, flags int) (File, error) {
 	file, err := i.OS.OpenFile(path, flags)

@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+)
+
+// Finding is one kind of problem, over all nodes.
+type Finding struct {
+	Kind status.ProblemKind `json:"kind"`
+	status.Description
+	Items []FindingItem `json:"items"`
+}
+
+// FindingItem is a detail, with the nodes that it applies to. Either may be empty.
+type FindingItem struct {
+	Nodes  []string `json:"nodes"`
+	Detail string   `json:"detail"`
+}
+
+// findingSet groups the items of each kind by their detail.
+type findingSet map[status.ProblemKind]map[string][]string
+
+func (s findingSet) addItem(kind status.ProblemKind, detail string, nodeNames ...string) {
+	if s[kind] == nil {
+		s[kind] = map[string][]string{}
+	}
+	s[kind][detail] = append(s[kind][detail], nodeNames...)
+}
+
+// hasOwnProblem reports whether the node has a problem of that kind that concerns no single peer.
+func (n *NodeReport) hasOwnProblem(kind status.ProblemKind) bool {
+	return slices.ContainsFunc(n.Problems, func(problem status.Problem) bool { return problem.Kind == kind && problem.Peer == "" })
+}
+
+// ListFindings combines the problems of the nodes of cluster, the most urgent first. It does not use NodeReport.Status.
+func ListFindings(cluster *topology.Cluster, nodes []NodeReport) []Finding {
+	set, nodesByName := findingSet{}, make(map[string]NodeReport, len(nodes))
+	for _, node := range nodes {
+		nodesByName[node.Name] = node
+	}
+	for _, node := range nodes {
+		if !node.IsReachable {
+			set.addItem(status.NodeUnreachable, node.Problem, node.Name)
+			continue
+		}
+		set.addItem(status.VersionMismatch, node.Release, node.Name)
+		if node.AuthorityDigest != "" {
+			set.addItem(status.CertificateMismatch, "ca.crt has the digest "+node.AuthorityDigest, node.Name)
+		}
+		for _, problem := range node.Problems {
+			if !isConsequence(problem, node, nodesByName[problem.Peer]) {
+				set.addItem(problem.Kind, problem.Describe(), node.Name)
+			}
+		}
+	}
+	for _, kind := range []status.ProblemKind{status.VersionMismatch, status.CertificateMismatch} {
+		if len(set[kind]) == 1 {
+			delete(set, kind)
+		}
+	}
+	if outage := describeOutage(cluster, nodesByName); outage != "" {
+		set.addItem(status.ClusterDown, outage)
+		delete(set, status.MajorityLost)
+	}
+	return set.listFindings()
+}
+
+// isConsequence reports whether another problem, of node or of the peer, explains problem.
+func isConsequence(problem status.Problem, node, peer NodeReport) bool {
+	if problem.Kind == status.VoterUnreachable {
+		return node.hasOwnProblem(status.MajorityLost) || node.hasOwnProblem(status.MajorityAtRisk) || peer.hasOwnProblem(status.MajorityLost)
+	}
+	return problem.Kind == status.SlowLink && peer.hasOwnProblem(status.SlowLink)
+}
+
+func (s findingSet) listFindings() []Finding {
+	findings := []Finding{}
+	for kind, nodesByDetail := range s {
+		// A node of a later release may report a kind that this one lacks.
+		finding := Finding{Kind: kind, Description: cmp.Or(status.Descriptions[kind], status.Description{Severity: status.Warning, Title: string(kind)})}
+		for detail, nodeNames := range nodesByDetail {
+			finding.Items = append(finding.Items, FindingItem{Nodes: nodeNames, Detail: detail})
+		}
+		slices.SortFunc(finding.Items, func(left, right FindingItem) int {
+			return cmp.Or(slices.Compare(left.Nodes, right.Nodes), cmp.Compare(left.Detail, right.Detail))
+		})
+		findings = append(findings, finding)
+	}
+	slices.SortFunc(findings, func(left, right Finding) int {
+		return cmp.Or(cmp.Compare(left.Severity, right.Severity), cmp.Compare(left.Kind, right.Kind))
+	})
+	return findings
+}
+
+// describeOutage returns the empty string unless some range is refused by every one of its holders that answers.
+func describeOutage(cluster *topology.Cluster, nodesByName map[string]NodeReport) string {
+	downCount := 0
+	for rangeID := range topology.RangeID(cluster.RangeCount) {
+		if isRangeDown(cluster, rangeID, nodesByName) {
+			downCount++
+		}
+	}
+	if downCount == 0 {
+		return ""
+	}
+	voterSites, isMajorityLost := map[string]bool{}, false
+	for _, node := range nodesByName {
+		isMajorityLost = isMajorityLost || node.hasOwnProblem(status.MajorityLost)
+		for _, problem := range node.Problems {
+			if voter := cluster.FindNode(problem.Peer); voter != nil && problem.Kind == status.VoterUnreachable {
+				voterSites[voter.Site] = true
+			}
+		}
+	}
+	if !isMajorityLost {
+		return fmt.Sprintf("up to %d of %d ranges are blocked", downCount, cluster.RangeCount)
+	}
+	return fmt.Sprintf("%d of %d ranges have lost the majority of their voters; voters are unreachable at %s",
+		downCount, cluster.RangeCount, status.FormatNames(slices.Sorted(maps.Keys(voterSites))))
+}
+
+func isRangeDown(cluster *topology.Cluster, rangeID topology.RangeID, nodesByName map[string]NodeReport) (isDown bool) {
+	for _, site := range cluster.Sites {
+		for _, id := range cluster.GetHolders(site.Name, rangeID) {
+			node := nodesByName[cluster.GetNode(id).Name]
+			if node.IsReachable && !node.IsRefusing && !node.hasOwnProblem(status.NotBootstrapped) {
+				return false
+			}
+			isDown = isDown || node.IsRefusing
+		}
+	}
+	return isDown
+}

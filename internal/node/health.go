@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/diskfault"
+	"leasekv/internal/status"
+)
+
+const (
+	healthInterval = time.Second
+	// loggedProblemAge is the number of consecutive checks after which a problem is logged.
+	loggedProblemAge = 3
+	// baselineDriftMsPerHour lets a permanently longer route become the baseline.
+	baselineDriftMsPerHour = 10
+
+	diskProbeFileName = "probe"
+	diskProbeInterval = 5 * time.Second
+	// stalledSyncTime is the duration at which a single sync counts. Shorter ones must repeat.
+	stalledSyncTime = time.Second
+)
+
+// healthMonitor holds the measurements that only the diagnosis needs.
+type healthMonitor struct {
+	servingError atomic.Pointer[error] // The result of CheckServing for the latest status.
+
+	mutex             sync.Mutex
+	baselinesMs       map[string]float64 // By peer name.
+	baselinesUpdateAt time.Time
+	probeStartedAt    time.Time // Zero unless a probe of the disk is in progress.
+	probeDurations    [2]time.Duration
+}
+
+// checkServing returns an error reply. It does not enter the engine, so its result can be healthInterval old.
+func (s *server) checkServing() error {
+	if !s.IsReady() {
+		return command.Error("LOADING this node has not joined a cluster")
+	}
+	if err := s.health.servingError.Load(); err != nil && *err != nil {
+		return fmt.Errorf("CLUSTERDOWN %w", *err)
+	}
+	return nil
+}
+
+// addHealthToStatus completes a status that has the engine's state.
+func (s *server) addHealthToStatus(result *status.Node) {
+	result.ConnectionProblems, result.ClockSource = s.transport.ListProblems(), string(s.options.Config.Clock.Source)
+	result.IsReady = result.IsReady && !result.IsRemoved
+	h, now := &s.health, time.Now()
+	h.servingError.Store(new(result.CheckServing()))
+
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	syncTime := slices.Min(h.probeDurations[:])
+	if !h.probeStartedAt.IsZero() && now.Sub(h.probeStartedAt) > stalledSyncTime {
+		syncTime = now.Sub(h.probeStartedAt)
+	}
+	result.DiskProbeMs = syncTime.Seconds() * 1000
+
+	baselinesMs, driftMs := make(map[string]float64, len(result.Peers)), now.Sub(h.baselinesUpdateAt).Hours()*baselineDriftMsPerHour
+	for index := range result.Peers {
+		peer := &result.Peers[index]
+		peer.BaselineRoundTripMs = peer.RoundTripMs
+		if previous := h.baselinesMs[peer.Name]; previous > 0 {
+			peer.BaselineRoundTripMs = min(peer.RoundTripMs, previous+driftMs)
+		}
+		baselinesMs[peer.Name] = peer.BaselineRoundTripMs
+	}
+	h.baselinesMs, h.baselinesUpdateAt = baselinesMs, now
+}
+
+func (s *server) startHealthChecks() (func() error, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ages := map[status.ProblemKind]int{}
+	var group sync.WaitGroup
+	group.Go(func() { runPeriodically(ctx, healthInterval, func() { s.logProblems(ages) }) })
+	go runPeriodically(ctx, diskProbeInterval, func() { // The stop does not wait for a disk that hangs.
+		for s.probeDisk() > status.SlowSyncMs*time.Millisecond && ctx.Err() == nil {
+			time.Sleep(healthInterval)
+		}
+	})
+	return func() error { cancel(); group.Wait(); return nil }, nil
+}
+
+// runPeriodically calls action after each interval, until ctx ends.
+func runPeriodically(ctx context.Context, interval time.Duration, action func()) {
+	for ticks := time.Tick(interval); ; action() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+// logProblems logs the start and the end of each kind of problem that lasts. The transport logs its own.
+func (s *server) logProblems(ages map[status.ProblemKind]int) {
+	state, isPresent := s.GetStatus(), map[status.ProblemKind]bool{}
+	state.ConnectionProblems = nil
+	for _, problem := range state.Diagnose() {
+		if isPresent[problem.Kind] {
+			continue
+		}
+		isPresent[problem.Kind] = true
+		if ages[problem.Kind]++; ages[problem.Kind] == loggedProblemAge {
+			s.logger.Warn("problem detected", "kind", problem.Kind, "detail", problem.Describe(), "remedy", status.Descriptions[problem.Kind].Remedy)
+		}
+	}
+	maps.DeleteFunc(ages, func(kind status.ProblemKind, age int) bool {
+		if !isPresent[kind] && age >= loggedProblemAge {
+			s.logger.Info("problem ended", "kind", kind)
+		}
+		return !isPresent[kind]
+	})
+}
+
+// probeDisk times a small durable write, because an idle node or a non-voter makes none. The log and the store report errors.
+func (s *server) probeDisk() time.Duration {
+	if s.diskFaults != nil && s.diskFaults.GetFault() == diskfault.SyncError {
+		return 0 // The single failure is meant for the log or the store.
+	}
+	h, startedAt := &s.health, time.Now()
+	h.mutex.Lock()
+	h.probeStartedAt = startedAt
+	h.mutex.Unlock()
+	if file, err := s.getFileSystem().OpenFile(s.directory.GetPath(diskProbeFileName), os.O_CREATE); err == nil {
+		if _, err := file.WriteAt([]byte{0}, 0); err == nil {
+			_ = file.SyncData()
+		}
+		_ = file.Close()
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.probeStartedAt, h.probeDurations = time.Time{}, [2]time.Duration{time.Since(startedAt), h.probeDurations[0]}
+	return h.probeDurations[0]
+}
