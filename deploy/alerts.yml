@@ -1,22 +1,146 @@
-# Prometheus rules for a scrape job named leasekv. docs/operations.md explains the metrics.
+# Prometheus rules for a scrape job named leasekv. docs/runbook.md has an entry for each alert.
+# A range is at least 3m, so that it has two samples at Prometheus's default scrape interval of 1m.
 groups:
   - name: leasekv
     rules:
       - record: instance:leasekv:site
         expr: max by (instance, site) (leasekv_info)
-      - record: instance:local_reads:rate1m
-        expr: rate(leasekv_local_reads_total[1m]) + rate(leasekv_waited_reads_total[1m]) + rate(leasekv_site_reads_total[1m])
-      - record: instance:non_local_reads:rate1m
-        expr: rate(leasekv_remote_reads_total[1m]) + rate(leasekv_refused_reads_total[1m])
-      - record: site:local_reads:ratio_rate1m
+      - record: instance:local_reads:rate3m
+        expr: rate(leasekv_local_reads_total[3m]) + rate(leasekv_waited_reads_total[3m]) + rate(leasekv_site_reads_total[3m])
+      - record: instance:non_local_reads:rate3m
+        expr: rate(leasekv_remote_reads_total[3m]) + rate(leasekv_refused_reads_total[3m])
+      - record: site:local_reads:ratio_rate3m
         expr: >
-          sum by (site) (instance:local_reads:rate1m * on (instance) group_left (site) instance:leasekv:site)
-          / sum by (site) ((instance:local_reads:rate1m + instance:non_local_reads:rate1m) * on (instance) group_left (site) instance:leasekv:site)
+          sum by (site) (instance:local_reads:rate3m * on (instance) group_left (site) instance:leasekv:site)
+          / sum by (site) ((instance:local_reads:rate3m + instance:non_local_reads:rate3m) * on (instance) group_left (site) instance:leasekv:site)
       - record: site_kind:command_duration_seconds:p99
         expr: >
           histogram_quantile(0.99, sum by (site, kind, le) (
-            rate(leasekv_command_duration_seconds_bucket[1m]) * on (instance) group_left (site) instance:leasekv:site))
+            rate(leasekv_command_duration_seconds_bucket[3m]) * on (instance) group_left (site) instance:leasekv:site))
+      - record: node_kind_peer:problem:max
+        expr: max by (node, kind, peer) ((leasekv_problem == 1) * on (instance) group_left (node) max by (instance, node) (leasekv_info))
 
+      - alert: LeasekvClusterDown
+        expr: count(leasekv_unavailable_ranges > 0) > 0 unless count(max by (site) (leasekv_unavailable_ranges * on (instance) group_left (site) instance:leasekv:site) == 0)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Every site that answers refuses the commands of some ranges."
+      - alert: LeasekvMajorityLost
+        expr: node_kind_peer:problem:max{kind="majority_lost"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} cannot reach a majority of the voters, and refuses commands."
+      - alert: LeasekvMajorityAtRisk
+        expr: node_kind_peer:problem:max{kind="majority_at_risk"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more voter failure stops reads and writes at {{ $labels.node }}."
+      - alert: LeasekvVoterUnreachable
+        expr: node_kind_peer:problem:max{kind="voter_unreachable"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot reach the voter {{ $labels.peer }}."
+      - alert: LeasekvNodeRemoved
+        expr: node_kind_peer:problem:max{kind="removed"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has been removed from the cluster, and still runs."
+      - alert: LeasekvNodeNotJoined
+        expr: node_kind_peer:problem:max{kind="not_bootstrapped"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has not joined a cluster."
+      - alert: LeasekvRoundTripTooLong
+        expr: node_kind_peer:problem:max{kind="round_trip_too_long"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A round trip from {{ $labels.node }} to a voter exceeds a quarter of lease_period."
+      - alert: LeasekvSlowLink
+        expr: node_kind_peer:problem:max{kind="slow_link"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The round trip from {{ $labels.node }} to {{ or $labels.peer `every voter` }} is over 100 ms longer than usual."
+      - alert: LeasekvSlowDisk
+        expr: node_kind_peer:problem:max{kind="slow_disk"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is slow or stalled."
+      - alert: LeasekvOverloaded
+        expr: node_kind_peer:problem:max{kind="overloaded"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is short of CPU, disk or network bandwidth."
+      - alert: LeasekvPeerRefused
+        expr: node_kind_peer:problem:max{kind="peer_refused"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} and {{ $labels.peer }} refuse each other. leasekv status gives the reason."
+      - alert: LeasekvDuplicateNode
+        expr: node_kind_peer:problem:max{kind="duplicate_node"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} reports that two processes run as one node, on its connection with {{ $labels.peer }}."
+      - alert: LeasekvHalfOpenConnection
+        expr: node_kind_peer:problem:max{kind="half_open_connection"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has replaced a half-open connection to {{ $labels.peer }}."
+      - alert: LeasekvLookupFailed
+        expr: node_kind_peer:problem:max{kind="lookup_failed"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot look up the host name of {{ $labels.peer }}."
+      - alert: LeasekvUDPBlocked
+        expr: node_kind_peer:problem:max{kind="udp_blocked"} == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The path from {{ $labels.node }} to {{ $labels.peer }} drops UDP."
+      - alert: LeasekvTCPBlocked
+        expr: node_kind_peer:problem:max{kind="tcp_blocked"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The path from {{ $labels.node }} to {{ $labels.peer }} drops TCP."
+      - alert: LeasekvMTUBlackHole
+        expr: node_kind_peer:problem:max{kind="mtu_black_hole"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The path from {{ $labels.node }} to {{ $labels.peer }} drops large packets."
+      - alert: LeasekvVersionMismatch
+        expr: count(count by (version) (leasekv_info)) > 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes run {{ $value }} releases."
+      - alert: LeasekvCertificateMismatch
+        expr: count(count by (ca_digest) (leasekv_info{ca_digest!=""})) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes trust {{ $value }} different sets of CA certificates."
+      - alert: LeasekvLogLinesDropped
+        expr: increase(leasekv_dropped_log_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines, because their reader is blocked or gone."
+      - alert: LeasekvConnectionsRejected
+        expr: increase(leasekv_rejected_connections_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejects clients at its connection limit."
       - alert: LeasekvNodeDown
         expr: up{job="leasekv"} == 0
         for: 2m
@@ -31,8 +155,8 @@ groups:
           summary: "{{ $labels.instance }} cannot write to {{ $value }} ranges: it is cut off, or they have no quorum."
       - alert: LeasekvElectionsRepeated
         # A failure and the return from it end within seconds.
-        expr: increase(leasekv_elections_total[30s]) > 0
-        for: 5m
+        expr: increase(leasekv_elections_total[3m]) > 0
+        for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps starting elections. Check the voters' CPUs, disks and links."
@@ -43,14 +167,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks leases, so it forwards or refuses reads."
       - alert: LeasekvLocalReadShareLow
-        expr: site:local_reads:ratio_rate1m < 0.99
-        for: 2m
+        expr: site:local_reads:ratio_rate3m < 0.99
+        for: 4m
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} answers only {{ $value | humanizePercentage }} of its reads itself."
       - alert: LeasekvReadLatencyHigh
         expr: site_kind:command_duration_seconds:p99{kind="read"} > 0.005
-        for: 2m
+        for: 4m
         labels: {severity: critical}
         annotations:
           summary: "Reads at site {{ $labels.site }} take {{ $value | humanizeDuration }} at p99."
@@ -73,8 +197,8 @@ groups:
         annotations:
           summary: "Clients were told that the outcome of {{ $value | humanize }} writes is unknown."
       - alert: LeasekvWritesRefused
-        expr: sum(rate(leasekv_refused_writes_total[1m])) > 0.01 * sum(rate(leasekv_writes_total[1m]))
-        for: 2m
+        expr: sum(rate(leasekv_refused_writes_total[3m])) > 0.01 * sum(rate(leasekv_writes_total[3m]))
+        for: 4m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanize }} writes per second are refused."

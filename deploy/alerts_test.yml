@@ -68,3 +68,64 @@ tests:
             exp_annotations:
               summary: a has proof that acknowledged writes were lost, and has stopped. Run leasekv recover.
       - {eval_time: 6m, alertname: LeasekvHistoryConflict, exp_alerts: []}
+  - name: the alerts fire at the default scrape interval
+    interval: 1m
+    input_series:
+      - {series: 'up{job="leasekv", instance="c"}', values: 0x400}
+      - {series: 'leasekv_info{instance="a", node="a-0", site="a", version="1", ca_digest="1"}', values: 1x400}
+      - {series: 'leasekv_info{instance="b", node="b-0", site="b", version="2", ca_digest="2"}', values: 1x400}
+      - {series: 'leasekv_local_reads_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_waited_reads_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_site_reads_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_remote_reads_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_refused_reads_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_writes_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_refused_writes_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_uncertain_writes_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_elections_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_clock_pauses_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_clock_steps_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_history_conflicts_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_divergences_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_dropped_log_lines_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_rejected_connections_total{instance="a"}', values: 0+1x400}
+      - {series: 'leasekv_unavailable_ranges{instance="a"}', values: 1x400}
+      - {series: 'leasekv_leaderless_ranges{instance="a"}', values: 1x400}
+      - {series: 'leasekv_leased_ranges{instance="a"}', values: 0x400}
+      - {series: 'leasekv_ranges{instance="a"}', values: 1x400}
+      - {series: 'leasekv_moving_ranges{instance="a"}', values: 0x400}
+      - {series: 'leasekv_recovering_ranges{instance="a"}', values: 1x400}
+      - {series: 'leasekv_blocked_ranges{instance="a"}', values: 1x400}
+      - {series: 'leasekv_feed_lag_seconds{instance="a"}', values: 2x400}
+      - {series: 'leasekv_clock_offset_seconds{instance="a"}', values: 1x400}
+      - {series: 'leasekv_is_clock_disputed{instance="a"}', values: 1x400}
+      - {series: 'leasekv_clock_bound_seconds{instance="a"}', values: 1x400}
+      - {series: 'leasekv_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x400}
+      - {series: 'leasekv_is_fault_injection_enabled{instance="a"}', values: 1x400}
+      - {series: 'leasekv_clock_bound_seconds{instance="b"}', values: -1x400}
+      - {series: 'leasekv_peer_blocking_seconds{instance="a", peer_site="b"}', values: 1x400}
+      - {series: 'leasekv_peer_round_trip_seconds{instance="a", peer_site="b"}', values: 0x400}
+      - {series: 'leasekv_command_duration_seconds_bucket{instance="a", kind="read", le="4"}', values: 0x400}
+      - {series: 'leasekv_command_duration_seconds_bucket{instance="a", kind="read", le="+Inf"}', values: 0+1x400}
+      - {series: 'leasekv_command_duration_seconds_bucket{instance="a", kind="write", le="4"}', values: 0x400}
+      - {series: 'leasekv_command_duration_seconds_bucket{instance="a", kind="write", le="+Inf"}', values: 0+1x400}
+      - {series: 'leasekv_problem{instance="a", kind="majority_lost"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="majority_at_risk"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="voter_unreachable"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="removed"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="not_bootstrapped"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="round_trip_too_long"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="slow_link"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="slow_disk"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="overloaded"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="peer_refused"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="duplicate_node"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="half_open_connection"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="lookup_failed"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="udp_blocked"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="tcp_blocked"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="mtu_black_hole"}', values: 1x400}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 390m
+        exp_samples: [{value: 43}]

@@ -52,3 +52,17 @@ func TestAlertRulesUseExportedMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestAlertsCoverProblemsAndHaveRunbookEntries(t *testing.T) {
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	require.NoError(t, err)
+	runbook, err := os.ReadFile("../../docs/runbook.md")
+	require.NoError(t, err)
+	for kind, description := range status.Descriptions {
+		require.True(t, strings.Contains(string(rules), "alert: "+description.Alert+"\n"), "%s has no alert", kind)
+	}
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(rules), -1) {
+		require.True(t, strings.Contains(string(runbook), "| `"+match[1]+"` |"), "docs/runbook.md lacks %s", match[1])
+	}
+	require.Empty(t, regexp.MustCompile(`\[(\d+s|[12]m)\]`).FindAllString(string(rules), -1), "ranges too short for a scrape every minute")
+}

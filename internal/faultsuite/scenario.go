@@ -36,6 +36,7 @@ var faultKinds = []faultKind{
 	{"no-tcp", buildFilter(wan.Filter{DropsTCP: true})},
 	{"mtu", buildFilter(wan.Filter{MTU: 1400})},
 	{"mtu-icmp", buildFilter(wan.Filter{MTU: 1400, SendsICMP: true})},
+	{"half-open", buildHalfOpen},
 	{"flap", buildFlap},
 	{"stop", buildGracefulRestart},
 	{"pause-cut", buildPauseAndPartition},
@@ -82,7 +83,7 @@ func getScenarios() []scenario {
 		}
 	}
 	addGroup("n", 0, 1, "crash", "pause", "partition", "cut-out", "cut-in", "half", "most", "slow200", "slow800", "flap",
-		"no-udp", "no-tcp", "mtu", "mtu-icmp",
+		"no-udp", "no-tcp", "mtu", "mtu-icmp", "half-open",
 		"pause-cut", "clock-fwd", "clock-back", "clock-cut", "wipe", "rollback", "bad-store",
 		"full-disk", "bad-sync", "slow-disk", "stalled-disk", "hung-disk")
 	addGroup("v", 1, 0)
