@@ -74,6 +74,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.node }} is slow or stalled."
+      - alert: LeasekvCapacityLow
+        expr: node_kind_peer:problem:max{kind="capacity_low"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is running out of disk space, index memory or file descriptors."
+      - alert: LeasekvCapacityExhausted
+        expr: node_kind_peer:problem:max{kind="capacity_exhausted"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has no capacity for more data."
+      - alert: LeasekvStoragePaused
+        expr: node_kind_peer:problem:max{kind="storage_paused"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has stopped storing writes for lack of capacity."
       - alert: LeasekvOverloaded
         expr: node_kind_peer:problem:max{kind="overloaded"} == 1
         for: 2m

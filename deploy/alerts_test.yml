@@ -125,7 +125,10 @@ tests:
       - {series: 'leasekv_problem{instance="a", kind="udp_blocked"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="tcp_blocked"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="mtu_black_hole"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="capacity_low"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="capacity_exhausted"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="storage_paused"}', values: 1x400}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 390m
-        exp_samples: [{value: 43}]
+        exp_samples: [{value: 46}]

@@ -136,6 +136,9 @@ func describeSlowLink(target string, increaseMs float64) string {
 }
 
 func (n *Node) diagnoseResources() (problems []Problem) {
+	if n.Shortage != nil {
+		problems = append(problems, *n.Shortage)
+	}
 	if n.DiskProbeMs > SlowSyncMs {
 		problems = append(problems, Problem{Kind: SlowDisk, Detail: fmt.Sprintf("a sync of the disk takes at least %.1f s", n.DiskProbeMs/1000)})
 	} else if n.IsCongested && n.UnavailableRangeCount == 0 { // The feed of a node that is cut off lags too.
