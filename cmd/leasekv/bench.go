@@ -27,6 +27,8 @@ type benchRunCommand struct {
 	ConfigPath    string `name:"config" group:"Cluster" xor:"cluster" required:"" placeholder:"FILE" help:"cluster.toml of any cluster."`
 	Topology      string `group:"Cluster" placeholder:"world8|world40|FILE" help:"With --config: round-trip times, so that the freeze probe reads at the farthest site instead of at each in turn."`
 
+	Proxies map[string]string `name:"proxy" group:"Cluster" placeholder:"SITE=ADDRESS" help:"Send the requests of SITE through the leasekv proxy at ADDRESS. Repeatable."`
+
 	profileFlags `group:"Workload"`
 	SkipsLoad    bool `name:"no-load" group:"Workload" xor:"load" help:"Reuse the keys that an earlier run loaded. Replies are still checked."`
 	IsLoadOnly   bool `name:"load-only" group:"Workload" xor:"load" help:"Load the keys and exit."`
@@ -122,6 +124,9 @@ func (c *benchRunCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	options, err := c.buildOptions()
 	if err != nil {
+		return err
+	}
+	if err := options.SetProxies(c.Proxies); err != nil {
 		return err
 	}
 	options.SkipLoad, options.MinSuccessRatio, options.Progress = c.SkipsLoad, c.MinSuccessRatio, os.Stderr

@@ -23,6 +23,7 @@ type commandLine struct {
 	Init        initCommand        `cmd:"" help:"Write the configuration, certificates and users of a new cluster."`
 	Bootstrap   bootstrapCommand   `cmd:"" help:"Create the cluster, once, after its nodes have been started."`
 	Serve       serveCommand       `cmd:"" help:"Run one node."`
+	Proxy       proxyCommand       `cmd:"" help:"Give an application one standalone Redis address for a site."`
 	Certificate certificateCommand `cmd:"" name:"cert" help:"List, issue and renew certificates."`
 	User        userCommand        `cmd:"" help:"List, add, change and remove users."`
 	Bench       benchCommand       `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`

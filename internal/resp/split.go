@@ -19,7 +19,20 @@ func (c *connection) submitPerSlot(spec *command.Spec, arguments [][]byte) error
 		c.server.memory.addUsage(reservedSize)
 		defer c.server.memory.addUsage(-reservedSize)
 	}
-	var partArguments [][][]byte
+	partArguments, merge := SplitBySlot(spec, arguments)
+	requests := make([]*command.Request, len(partArguments))
+	for partIndex := range requests {
+		var err error
+		if requests[partIndex], err = command.Parse(c.protocol, partArguments[partIndex]); err != nil {
+			return err
+		}
+	}
+	c.submitRequests(merge, requests...)
+	return nil
+}
+
+// SplitBySlot returns one command for each slot of a command with FlagSplit, and the function that merges their replies.
+func SplitBySlot(spec *command.Spec, arguments [][]byte) (partArguments [][][]byte, merge func(parts [][]byte) []byte) {
 	partsBySlot := make(map[topology.Slot]int)
 	partsByKey := make([]int, len(arguments)-1)
 	for keyIndex, key := range arguments[1:] {
@@ -33,14 +46,7 @@ func (c *connection) submitPerSlot(spec *command.Spec, arguments [][]byte) error
 		partArguments[partIndex] = append(partArguments[partIndex], key)
 		partsByKey[keyIndex] = partIndex
 	}
-	requests := make([]*command.Request, len(partArguments))
-	for partIndex := range requests {
-		var err error
-		if requests[partIndex], err = command.Parse(c.protocol, partArguments[partIndex]); err != nil {
-			return err
-		}
-	}
-	c.submitRequests(func(parts [][]byte) []byte {
+	return partArguments, func(parts [][]byte) []byte {
 		switch failedIndex := slices.IndexFunc(parts, isErrorReply); {
 		case failedIndex >= 0 && spec.Flags&command.FlagWrite != 0 && slices.ContainsFunc(parts, mayHaveTakenEffect):
 			cause := bytes.TrimSpace(parts[failedIndex][1:])
@@ -52,8 +58,7 @@ func (c *connection) submitPerSlot(spec *command.Spec, arguments [][]byte) error
 		default:
 			return mergeCounts(parts)
 		}
-	}, requests...)
-	return nil
+	}
 }
 
 func mayHaveTakenEffect(reply []byte) bool {

@@ -23,11 +23,7 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	if directory == "" {
 		return ClientAccess{}, nil
 	}
-	bundle, err := textfile.Read(GetBundlePath(directory))
-	if err != nil {
-		return ClientAccess{}, fmt.Errorf("read the CA bundle: %w", err)
-	}
-	roots, err := parseBundle(GetBundlePath(directory), bundle)
+	tlsConfig, err := LoadClientTLSConfig(directory)
 	if err != nil {
 		return ClientAccess{}, err
 	}
@@ -35,10 +31,20 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	if err != nil {
 		return ClientAccess{}, fmt.Errorf("read the password of user %q: %w", userName, err)
 	}
-	return ClientAccess{
-		TLSConfig: &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots},
-		UserName:  userName, Password: password,
-	}, nil
+	return ClientAccess{TLSConfig: tlsConfig, UserName: userName, Password: password}, nil
+}
+
+// LoadClientTLSConfig returns a configuration that trusts the CA bundle of a credentials directory.
+func LoadClientTLSConfig(directory string) (*tls.Config, error) {
+	bundle, err := textfile.Read(GetBundlePath(directory))
+	if err != nil {
+		return nil, fmt.Errorf("read the CA bundle: %w", err)
+	}
+	roots, err := parseBundle(GetBundlePath(directory), bundle)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}, nil
 }
 
 // readPassword returns the only non-blank line of the file at path. Its errors omit the content.

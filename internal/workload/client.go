@@ -155,6 +155,12 @@ type siteClient struct {
 
 func (c *client) connectSite(site Site) (*siteClient, error) {
 	s, table := &siteClient{client: c, clientAddresses: map[string]string{}}, &routingTable{}
+	if site.ProxyAddress != "" {
+		proxy := c.newNode(site.ProxyAddress)
+		s.table.Store(&routingTable{nodes: []*nodeClient{proxy}, intervals: []slotInterval{{node: proxy}}})
+		c.goroutines.Go(s.monitorNodes)
+		return s, nil
+	}
 	for _, node := range site.Nodes {
 		table.nodes = append(table.nodes, c.newNode(node.ClientAddress))
 		s.clientAddresses[node.ClusterClientAddress] = node.ClientAddress

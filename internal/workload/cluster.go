@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"leasekv/internal/admin"
@@ -80,6 +81,21 @@ func (o *Options) SetProbePorts(offset int) error {
 			site.Nodes[index].HeartbeatAddress = address
 		}
 		o.Sites[siteIndex].ProbeAddress = site.Nodes[0].HeartbeatAddress
+	}
+	return nil
+}
+
+// SetProxies sets the ProxyAddress of the sites that are keys of addresses.
+func (o *Options) SetProxies(addresses map[string]string) error {
+	for name, address := range addresses {
+		index := slices.IndexFunc(o.Sites, func(site Site) bool { return site.Name == name })
+		if index < 0 {
+			return fmt.Errorf("site %q of proxy %q is not in the cluster", name, address)
+		}
+		if parsed, _ := netip.ParseAddrPort(address); o.Access.Password != "" && !parsed.Addr().IsLoopback() {
+			return fmt.Errorf("proxy address is %q, expected a loopback IP address and a port, because the password is sent without TLS", address)
+		}
+		o.Sites[index].ProxyAddress = address
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type Site struct {
 	FarthestSite string
 	// ProbeAddress is where the Share of the site's first node listens for the freeze probe.
 	ProbeAddress string
+	// ProxyAddress, if set, is a standalone server without TLS that gets all requests of the site.
+	ProxyAddress string
 	// GetPrimaryIndex, if not nil, divides the slots among the Shares, by index in Nodes. Unlike the slot map, it ignores health.
 	GetPrimaryIndex func(topology.Slot) int
 }

@@ -36,7 +36,7 @@ func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
 		return err
 	}
 	table := site.table.Load()
-	g.sites[siteIndex], g.shareSiteIndex, g.shareNode = site, siteIndex, table.nodes[nodeIndex]
+	g.sites[siteIndex], g.shareSiteIndex, g.shareNode = site, siteIndex, table.nodes[nodeIndex%len(table.nodes)] // A proxy is the only node.
 	g.lastWriteID.Store(uint64(g.processIndex) << writeSequenceBits)
 	g.ownedSlots = table.getSlots(g.options.Sites[siteIndex], nodeIndex)
 	if len(g.ownedSlots) == 0 {
@@ -50,13 +50,12 @@ func (g *generator) connectShareNode(siteIndex, nodeIndex int) error {
 }
 
 func (t *routingTable) getSlots(site Site, nodeIndex int) map[topology.Slot]bool {
-	slots := map[topology.Slot]bool{}
+	slots, getIndex := map[topology.Slot]bool{}, site.GetPrimaryIndex
+	if getIndex == nil {
+		getIndex = func(slot topology.Slot) int { return slices.Index(t.nodes, t.getOwner(slot)) }
+	}
 	for slot := range topology.Slot(topology.SlotCount) {
-		isOwned := t.getOwner(slot) == t.nodes[nodeIndex]
-		if site.GetPrimaryIndex != nil {
-			isOwned = site.GetPrimaryIndex(slot) == nodeIndex
-		}
-		if isOwned {
+		if getIndex(slot) == nodeIndex {
 			slots[slot] = true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -141,7 +142,7 @@ func (o *Options) openSession(ctx context.Context, address string) (*session, er
 }
 
 func (o *Options) prepareSession(s *session, address string) error {
-	if o.Access.TLSConfig != nil {
+	if o.Access.TLSConfig != nil && !slices.ContainsFunc(o.Sites, func(site Site) bool { return site.ProxyAddress == address }) {
 		configuration := o.Access.TLSConfig.Clone()
 		if configuration.ServerName == "" {
 			configuration.ServerName, _, _ = net.SplitHostPort(address) // The dial has validated the address.

@@ -1,0 +1,173 @@
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+	"leasekv/internal/respclient"
+	"leasekv/internal/topology"
+)
+
+// testTimeout only ends a test that has already failed.
+const testTimeout = time.Minute
+
+// receivedCommand is a command that a fake node leaves for the test to answer.
+type receivedCommand struct {
+	text       string
+	connection net.Conn
+}
+
+func (r receivedCommand) sendReplies(lines ...string) {
+	_, _ = io.WriteString(r.connection, strings.Join(lines, "\r\n")+"\r\n")
+}
+
+// fakeNode answers HELLO and CLUSTER ROUTES itself.
+type fakeNode struct {
+	t        *testing.T
+	listener net.Listener
+	commands chan receivedCommand
+	routes   atomic.Pointer[string]
+}
+
+func (n *fakeNode) serveConnection(connection net.Conn) {
+	defer connection.Close()
+	reader, parsed := respclient.Reader{Source: connection}, respclient.Reply{}
+	for reader.ReadReply(&parsed) == nil {
+		var words []string
+		for _, element := range parsed.Elements {
+			words = append(words, string(element.Data))
+		}
+		switch received, routes := (receivedCommand{strings.Join(words, " "), connection}), n.routes.Load(); {
+		case words[0] == "HELLO":
+			received.sendReplies("*0")
+		case words[0] == "CLUSTER" && routes == nil:
+			received.sendReplies("-ERR unknown subcommand")
+		case words[0] == "CLUSTER":
+			_, _ = connection.Write(command.AppendBulk(nil, *routes))
+		default:
+			n.commands <- received
+		}
+	}
+}
+
+// expectCommands returns the last of the next commands, which must have arrived on one connection.
+func (n *fakeNode) expectCommands(expected ...string) (last receivedCommand) {
+	n.t.Helper()
+	for index, text := range expected {
+		select {
+		case received := <-n.commands:
+			require.Equal(n.t, text, received.text)
+			require.True(n.t, index == 0 || received.connection == last.connection, "%s used another connection", text)
+			last = received
+		case <-time.After(testTimeout):
+			n.t.Fatalf("timeout while waiting for %s", text)
+		}
+	}
+	return last
+}
+
+// testCluster has the nodes 0 and 1 in site a, each with a copy of everything, and the node 2 in site b.
+// The primary of the key bar is node 0, and that of foo is node 1.
+type testCluster struct {
+	t       *testing.T
+	nodes   []*fakeNode
+	proxy   *Proxy
+	address string
+}
+
+func startProxy(t *testing.T, options Options) *testCluster {
+	listen := func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		return listener
+	}
+	c := &testCluster{t: t}
+	var members []topology.Node
+	for index, siteName := range []string{"a", "a", "b"} {
+		n := &fakeNode{t: t, listener: listen(), commands: make(chan receivedCommand, 100)}
+		go func() {
+			for connection, err := n.listener.Accept(); err == nil; connection, err = n.listener.Accept() {
+				go n.serveConnection(connection)
+			}
+		}()
+		name := fmt.Sprint("node", index)
+		c.nodes, members = append(c.nodes, n), append(members, topology.Node{
+			ID: topology.NodeID(index + 1), Name: name, Site: siteName, ClientAddress: n.listener.Addr().String(), PeerAddress: name + ":1", AdminAddress: name + ":2",
+		})
+	}
+	var err error
+	options.Site, options.FallbackSites, options.FallbackDelay = "a", []string{"b"}, testTimeout
+	options.Cluster, err = topology.NewCluster(2, 2, []topology.Site{{Name: "a", Region: "a"}, {Name: "b", Region: "b", IsVoter: true}}, members)
+	require.NoError(t, err)
+	c.proxy, err = New(options)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	listener, served := listen(), make(chan error)
+	c.address = listener.Addr().String()
+	go func() { served <- c.proxy.Serve(ctx, listener) }()
+	t.Cleanup(func() {
+		if cancel(); !t.Failed() {
+			require.NoError(t, <-served)
+			require.Zero(t, c.proxy.memorySize.Load())
+			c.expectNoCommand()
+		}
+	})
+	return c
+}
+
+var (
+	withHedging    = Options{AnswerTimeout: testTimeout}
+	withoutHedging = Options{AnswerTimeout: testTimeout, HedgeDelay: testTimeout}
+)
+
+func (c *testCluster) expectNoCommand() {
+	c.t.Helper()
+	time.Sleep(30 * time.Millisecond)
+	for index, n := range c.nodes {
+		if len(n.commands) > 0 {
+			c.t.Fatalf("node %d received %s", index, (<-n.commands).text)
+		}
+	}
+}
+
+type testClient struct {
+	t          *testing.T
+	connection net.Conn
+	reader     *bufio.Reader
+}
+
+func (c *testCluster) connectClient(commands ...string) *testClient {
+	connection, err := net.Dial("tcp", c.address)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(c.t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	client := &testClient{c.t, connection, bufio.NewReader(connection)}
+	client.sendCommands(commands...)
+	return client
+}
+
+func (c *testClient) sendCommands(commands ...string) {
+	_, err := c.connection.Write(respclient.EncodePipeline(commands...))
+	require.NoError(c.t, err)
+}
+
+// expectReplies compares prefixes, with spaces in place of line ends.
+func (c *testClient) expectReplies(prefixes ...string) {
+	c.t.Helper()
+	for _, prefix := range prefixes {
+		reply, err := readReply(c.reader)
+		require.NoError(c.t, err)
+		require.True(c.t, strings.HasPrefix(strings.ReplaceAll(string(reply), "\r\n", " "), prefix), "reply is %.200q, expected %q", reply, prefix)
+	}
+}

@@ -1,0 +1,183 @@
+package proxy
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/respclient"
+)
+
+const (
+	readBufferSize = 16 << 10
+	idleTimeout    = 5 * time.Minute
+)
+
+// identity is the state of a client's connection that a link must share in order to carry its commands.
+type identity struct {
+	protocol           int
+	hasCredentials     bool
+	userName, password string
+}
+
+func (i identity) encodeHello() []byte {
+	if i.hasCredentials {
+		return respclient.AppendCommand(nil, "HELLO", strconv.Itoa(i.protocol), "AUTH", i.userName, i.password)
+	}
+	return respclient.AppendCommand(nil, "HELLO", strconv.Itoa(i.protocol))
+}
+
+// link is a connection to a node. It belongs to one session while it has unanswered commands or watched keys, so no
+// client waits behind another.
+type link struct {
+	node     *node
+	identity identity
+	output   *sender
+	close    context.CancelFunc
+	// owner is nil while the link is idle. It changes under the mutex of the pool, which also guards hasEnded.
+	owner    atomic.Pointer[session]
+	hasEnded bool
+	// progressTime is the time since createdAt of the last reply, or of the last command that found attempts empty.
+	createdAt    time.Time
+	progressTime atomic.Int64
+	isWaiting    atomic.Bool
+
+	// The mutex of the owner guards these fields.
+	attempts   []*attempt
+	isRejected bool
+	hasFailed  bool
+}
+
+func (l *link) recordProgress() { l.progressTime.Store(int64(time.Since(l.createdAt))) }
+
+// linkPool holds the idle links to one node. Its methods are safe for concurrent use.
+type linkPool struct {
+	mutex sync.Mutex
+	idle  []*link
+}
+
+// acquireLink returns an idle link, or a new one that queues commands until it has connected.
+func (n *node) acquireLink(owner *session, id identity) *link {
+	n.pool.mutex.Lock()
+	defer n.pool.mutex.Unlock()
+	for index, l := range slices.Backward(n.pool.idle) {
+		if l.identity == id {
+			n.pool.idle = slices.Delete(n.pool.idle, index, index+1)
+			l.owner.Store(owner)
+			return l
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &link{node: n, identity: id, output: newSender(), close: cancel, createdAt: time.Now()}
+	l.owner.Store(owner)
+	l.output.enqueueBytes(id.encodeHello())
+	go l.runConnection(ctx, owner.proxy.router)
+	return l
+}
+
+// releaseLink takes a link without attempts from its owner.
+func (p *linkPool) releaseLink(l *link) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if l.owner.Store(nil); l.isRejected {
+		l.close()
+	} else if !l.hasEnded {
+		p.idle = append(p.idle, l)
+	}
+}
+
+// removeLink returns the last owner of a link that has ended, or nil.
+func (p *linkPool) removeLink(l *link) *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	l.hasEnded, p.idle = true, slices.DeleteFunc(p.idle, func(other *link) bool { return other == l })
+	return l.owner.Load()
+}
+
+func (p *linkPool) closeIdleLinks() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, l := range p.idle {
+		l.close()
+	}
+}
+
+func (l *link) runConnection(ctx context.Context, r *router) {
+	connection, err := r.options.dialNode(ctx, l.node.address)
+	mayHaveSent := err == nil
+	if mayHaveSent {
+		context.AfterFunc(ctx, func() { _ = connection.Close() })
+		// After a failed write, the replies that have arrived are still read.
+		go l.output.sendQueuedBytes(func(data []byte) { _, _ = connection.Write(data) })
+		err = l.receiveReplies(r, bufio.NewReaderSize(timedReader{l, connection, r.options.AnswerTimeout}, readBufferSize))
+	}
+	l.close()
+	l.output.closeQueue()
+	if owner := l.node.pool.removeLink(l); owner != nil {
+		owner.handleLinkFailure(l, mayHaveSent, err)
+	}
+}
+
+func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
+	hello, err := readReply(reader)
+	if err != nil {
+		return err
+	}
+	// A node that rejects the identity refuses the following commands too, and those replies tell the client why.
+	if !isErrorReply(hello) {
+		r.acceptedIdentity.Store(&l.identity)
+	}
+	for {
+		reply, err := readReply(reader)
+		if err != nil {
+			return err
+		}
+		l.recordProgress()
+		if owner := l.owner.Load(); owner == nil || !owner.handleReply(l, reply, isErrorReply(hello)) {
+			return fmt.Errorf("reply %.40q has no command", reply)
+		}
+	}
+}
+
+// timedReader fails when a waiting link makes no progress for answerTimeout, or an idle one for idleTimeout.
+type timedReader struct {
+	link          *link
+	connection    net.Conn
+	answerTimeout time.Duration
+}
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	for l, timeout := r.link, r.answerTimeout; ; {
+		_ = r.connection.SetReadDeadline(time.Now().Add(timeout)) // If it fails, so does the read.
+		size, err := r.connection.Read(buffer)
+		if size > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return size, err
+		}
+		isWaiting := l.isWaiting.Load()
+		silence := time.Since(l.createdAt) - time.Duration(l.progressTime.Load())
+		if timeout = r.answerTimeout; isWaiting {
+			timeout -= silence
+		}
+		if timeout <= 0 || silence > idleTimeout && l.node.pool.removeIfIdle(l) {
+			return 0, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond))
+		}
+	}
+}
+
+func (p *linkPool) removeIfIdle(l *link) (isRemoved bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.Index(p.idle, l)
+	if index >= 0 {
+		p.idle = slices.Delete(p.idle, index, index+1)
+	}
+	return index >= 0
+}

@@ -1,0 +1,153 @@
+package proxy
+
+import (
+	"fmt"
+	"maps"
+
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+)
+
+// A session's unanswered requests for one slot are either one readBatch, which any node may answer as a whole, or
+// ordered requests on one link, whose node keeps their order. A request that fits neither waits until the slot has none.
+
+// noSlot is the slot of the commands without keys, which have no order.
+const noSlot topology.Slot = topology.SlotCount
+
+// requestOverhead approximates the bytes of bookkeeping for one request.
+const requestOverhead = 512
+
+// request is the part of a call that concerns one slot.
+type request struct {
+	call  *call
+	index int // In call.replies.
+	slot  topology.Slot
+	// payload has the encoded commands. The reply to the last answers the request, and skippedCount precede it.
+	payload      []byte
+	skippedCount int
+	isWrite      bool
+	// isDryRun makes the first error among the skipped replies answer the request.
+	isDryRun bool
+}
+
+type slotState struct {
+	batch *readBatch
+	// link has orderedCount unanswered requests for the slot.
+	link         *link
+	orderedCount int
+}
+
+// linkKey keeps batches off the links of ordered requests, behind which they would seem late.
+type linkKey struct {
+	node      *node
+	isOrdered bool
+}
+
+type ordering struct {
+	slots map[topology.Slot]slotState
+	// links has the session's links that accept further requests.
+	links map[linkKey]*link
+	// openBatches collect reads until the input is exhausted.
+	openBatches []*readBatch
+	// uncertainCalls has the last call of each slot that was lost with its link.
+	uncertainCalls map[topology.Slot]*call
+	// mayHaveBacklog is set if the next input may have been waiting in the socket.
+	mayHaveBacklog bool
+}
+
+// startInput forgets the uncertain calls whose replies were sent before the input arrived.
+func (s *session) startInput(isBufferFull bool) {
+	if !s.mayHaveBacklog && len(s.uncertainCalls) > 0 {
+		maps.DeleteFunc(s.uncertainCalls, func(_ topology.Slot, lost *call) bool { return lost.isDelivered })
+	}
+	s.mayHaveBacklog = isBufferFull
+}
+
+func (s *session) getLink(key linkKey) *link {
+	if s.links[key] == nil {
+		s.links[key] = key.node.acquireLink(s, s.identity)
+	}
+	return s.links[key]
+}
+
+// detachLink keeps requests for further slots off l.
+func (s *session) detachLink(l *link) {
+	for _, key := range [...]linkKey{{l.node, false}, {l.node, true}} {
+		if s.links[key] == l {
+			delete(s.links, key)
+		}
+	}
+}
+
+func (s *session) selectOrderedNode(slot topology.Slot, tried []*node) *node {
+	selected, _ := s.proxy.router.selectNode(slot, tried, false)
+	return selected
+}
+
+// submitRequest may wait for the earlier requests of the slot. If required is not nil, the request must use that link.
+func (s *session) submitRequest(r request, required *link) {
+	r.call.memorySize += len(r.payload) + requestOverhead
+	s.addMemoryUsage(len(r.payload) + requestOverhead)
+	isRead := !r.isWrite && required == nil
+	s.waitUntil(func() bool {
+		switch state := s.slots[r.slot]; {
+		case state.batch != nil:
+			return isRead && state.batch.canAddRequest()
+		case state.link != nil && required == nil: // A busy slot must not stay on a node that it has left.
+			return state.link.node == s.selectOrderedNode(r.slot, nil)
+		default:
+			return state.link == nil || state.link == required
+		}
+	})
+	if isRead && s.slots[r.slot].link == nil {
+		s.addToBatch(r)
+	} else {
+		s.sendOrdered(&attempt{requests: []request{r}, isLinkRequired: required != nil}, required)
+	}
+}
+
+// sendOrdered sends the only request of a, of which no byte has been sent. If l is nil, it chooses the link.
+func (s *session) sendOrdered(a *attempt, l *link) {
+	r := a.requests[0]
+	state := s.slots[r.slot]
+	if r.isWrite && s.uncertainCalls[r.slot] != nil {
+		s.answerRequest(r, command.EncodeTryAgain("the write could overtake an earlier one of this pipeline, whose outcome is unknown"))
+		return
+	}
+	if l == nil {
+		if l = state.link; l == nil {
+			if target := s.selectOrderedNode(r.slot, a.unreachableNodes); target != nil {
+				l = s.getLink(linkKey{target, true})
+			}
+		}
+	}
+	if l == nil || l.hasFailed {
+		s.answerRequest(r, command.EncodeTryAgain("the proxy cannot connect to a node"))
+		return
+	}
+	s.slots[r.slot] = slotState{link: l, orderedCount: state.orderedCount + 1}
+	l.sendAttempt(a)
+}
+
+func (s *session) removeOrdered(slot topology.Slot) {
+	if state := s.slots[slot]; state.orderedCount == 1 {
+		delete(s.slots, slot)
+	} else {
+		s.slots[slot] = slotState{link: state.link, orderedCount: state.orderedCount - 1}
+	}
+}
+
+// failOrdered handles an ordered request that removeOrdered has removed from the failed link l.
+func (s *session) failOrdered(a *attempt, l *link, mayHaveSent bool, cause error) {
+	r, reason := a.requests[0], fmt.Sprintf("the proxy's connection to %s failed (%v)", l.node.address, cause)
+	switch {
+	case !mayHaveSent && !a.isLinkRequired:
+		a.unreachableNodes = append(a.unreachableNodes, l.node)
+		s.sendOrdered(a, nil)
+	case mayHaveSent && r.isWrite:
+		s.uncertainCalls[r.slot] = r.call
+		s.answerRequest(r, command.EncodeUncertain(reason))
+	default:
+		s.answerRequest(r, command.EncodeTryAgain(reason))
+	}
+}

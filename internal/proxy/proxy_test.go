@@ -1,0 +1,189 @@
+package proxy
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLateReadsAreAnsweredTogetherByTheOtherCopy(t *testing.T) {
+	c := startProxy(t, withHedging)
+	client := c.connectClient("GET bar", "GET bar")
+	c.nodes[0].expectCommands("GET bar", "GET bar").sendReplies("+new")
+	c.nodes[1].expectCommands("GET bar", "GET bar").sendReplies("+old", "+old")
+	client.expectReplies("+old", "+old")
+}
+
+func TestWriteWaitsForAHedgedReadAndIsNotHedged(t *testing.T) {
+	c := startProxy(t, withHedging)
+	client := c.connectClient("GET bar", "INCR bar", "GET bar", "INCR bar")
+	c.nodes[0].expectCommands("GET bar")
+	hedge := c.nodes[1].expectCommands("GET bar")
+	c.expectNoCommand()
+	hedge.sendReplies("+0")
+	ordered := c.nodes[0].expectCommands("INCR bar", "GET bar", "INCR bar")
+	c.expectNoCommand()
+	ordered.sendReplies(":1", "+1", "-TRYAGAIN")
+	client.expectReplies("+0", ":1", "+1", "-TRYAGAIN")
+}
+
+func TestReadWaitsForAnEarlierReadOfItsSlot(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("GET bar")
+	first := c.nodes[0].expectCommands("GET bar")
+	client.sendCommands("GET foo", "GET bar")
+	c.nodes[1].expectCommands("GET foo").sendReplies("+other")
+	c.expectNoCommand()
+	first.sendReplies("+1")
+	c.nodes[0].expectCommands("GET bar").sendReplies("+2")
+	client.expectReplies("+1", "+other", "+2")
+}
+
+func TestLostWriteIsNeitherResentNorOvertaken(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("INCR foo", "SET bar 1")
+	earlier := c.nodes[1].expectCommands("INCR foo")
+	lost := c.nodes[0].expectCommands("SET bar 1")
+	c.nodes[0].routes.Store(new(`{"site":"a"}`))
+	c.waitUntilSelected(1)
+	require.NoError(t, lost.connection.Close())
+	client.sendCommands("SET bar 2", "INCR foo")
+	c.nodes[1].expectCommands("INCR foo")
+	earlier.sendReplies(":1", ":2")
+	client.expectReplies(":1", "-UNCERTAIN", "-TRYAGAIN the write could overtake", ":2")
+
+	client.sendCommands("GET bar")
+	c.nodes[1].expectCommands("GET bar").sendReplies("+0")
+	client.expectReplies("+0")
+	client.sendCommands("SET bar 3")
+	c.nodes[1].expectCommands("SET bar 3").sendReplies("+OK")
+	client.expectReplies("+OK")
+}
+
+// waitUntilSelected waits until writes of slot 0 go to the node with nodeIndex.
+func (c *testCluster) waitUntilSelected(nodeIndex int) {
+	require.Eventually(c.t, func() bool {
+		selected, _ := c.proxy.router.selectNode(0, nil, false)
+		return selected.address == c.nodes[nodeIndex].listener.Addr().String()
+	}, testTimeout, time.Millisecond)
+}
+
+func TestSilentNodesCauseTimeouts(t *testing.T) {
+	c := startProxy(t, Options{AnswerTimeout: time.Second, HedgeDelay: time.Second})
+	client := c.connectClient("INCR bar", "GET bar")
+	c.nodes[0].expectCommands("INCR bar", "GET bar")
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN")
+}
+
+func TestUnsentWritesGoToTheNextNodeInOrder(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	require.NoError(t, c.nodes[0].listener.Close())
+	require.NoError(t, c.nodes[1].listener.Close())
+	client := c.connectClient("SET bar 1", "SET bar 2", "GET bar")
+	for _, text := range []string{"SET bar 1", "SET bar 2", "GET bar"} {
+		c.nodes[2].expectCommands(text).sendReplies("+" + text)
+		client.expectReplies("+" + text)
+	}
+}
+
+func TestRefusedReadFallsBackToTheNextSite(t *testing.T) {
+	for _, reply := range []string{"+value", "-CLUSTERDOWN last"} {
+		c := startProxy(t, withoutHedging)
+		client := c.connectClient("GET bar")
+		c.nodes[0].expectCommands("GET bar").sendReplies("-CLUSTERDOWN first")
+		require.NoError(t, c.nodes[1].expectCommands("GET bar").connection.Close())
+		c.nodes[2].expectCommands("GET bar").sendReplies(reply)
+		client.expectReplies(reply)
+	}
+}
+
+func TestProxyFollowsRoutesAndHealth(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	for _, step := range []struct {
+		canServe      bool
+		expectedIndex int
+	}{{true, 1}, {false, 2}, {true, 1}} {
+		routes := fmt.Sprintf(`{"site":"a","can_serve":%t,"intervals":[{"addresses":[%q]}]}`, step.canServe, c.nodes[1].listener.Addr())
+		c.nodes[0].routes.Store(&routes)
+		c.nodes[1].routes.Store(&routes)
+		c.waitUntilSelected(step.expectedIndex)
+		client := c.connectClient("INCR bar")
+		c.nodes[step.expectedIndex].expectCommands("INCR bar").sendReplies(":1")
+		client.expectReplies(":1")
+	}
+}
+
+func TestCommandIsSplitBySlot(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("MGET foo bar {foo}2", "DEL foo bar")
+	c.nodes[0].expectCommands("MGET bar").sendReplies("*1", "$-1")
+	c.nodes[1].expectCommands("MGET foo {foo}2").sendReplies("*2", "$1", "x", "$1", "y")
+	c.nodes[0].expectCommands("DEL bar").sendReplies("-TRYAGAIN")
+	c.nodes[1].expectCommands("DEL foo").sendReplies(":1")
+	client.expectReplies("*3 $1 x $-1 $1 y", "-UNCERTAIN")
+}
+
+func TestTransactionUsesTheConnectionOfItsWatch(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("WATCH bar")
+	watch := c.nodes[0].expectCommands("WATCH bar")
+	watch.sendReplies("+OK")
+	client.expectReplies("+OK")
+	other := c.connectClient("MULTI", "INCR bar", "EXEC")
+	unwatched := c.nodes[0].expectCommands("MULTI", "INCR bar", "EXEC")
+	require.NotSame(t, watch.connection, unwatched.connection)
+	client.sendCommands("MULTI", "GET bar", "EXEC")
+	require.Same(t, watch.connection, c.nodes[0].expectCommands("MULTI", "GET bar", "EXEC", "UNWATCH").connection)
+	watch.sendReplies("+OK", "+QUEUED", "*-1", "+OK")
+	client.expectReplies("+OK", "+QUEUED", "*-1")
+	unwatched.sendReplies("+OK", "-NOPERM key", "-EXECABORT")
+	other.expectReplies("+OK", "+QUEUED", "-EXECABORT Transaction discarded because of: NOPERM key")
+}
+
+func TestLostOrInvalidWatchFailsTheTransaction(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("WATCH bar", "GET bar")
+	watch := c.nodes[0].expectCommands("WATCH bar", "GET bar")
+	watch.sendReplies("+OK")
+	require.NoError(t, watch.connection.Close())
+	client.expectReplies("+OK", "-TRYAGAIN")
+	client.sendCommands("MULTI", "INCR bar", "EXEC", "WATCH", "MULTI", "INCR bar", "EXEC", "MULTI", "INCR bar", "SCAN 0", "EXEC")
+	client.expectReplies("+OK", "+QUEUED", "*-1", "-ERR wrong number", "+OK", "+QUEUED", "*-1", "+OK", "+QUEUED", "-ERR", "-EXECABORT")
+}
+
+func TestCommandsThatTheProxyAnswers(t *testing.T) {
+	client := startProxy(t, withoutHedging).connectClient("CLUSTER SLOTS", "EVAL", "EXEC", "CLIENT CACHING YES", "GET bar",
+		"CLIENT CACHING YES", "MULTI", "GET bar", "EXEC", "MULTI", "RESET", "DISCARD", "CLIENT GETNAME", "QUIT", "INCR bar")
+	client.expectReplies("-ERR This instance", "-ERR unknown command", "-ERR EXEC without", "-ERR client-side", "-ERR client-side",
+		"-ERR client-side", "+OK", "+QUEUED", "-EXECABORT", "+OK", "+RESET", "-ERR DISCARD without", "$-1", "+OK")
+}
+
+func TestBudgetLimitsTheShareOfHedges(t *testing.T) {
+	const readCount = 1_000_000
+	var budget hedgeBudget
+	hedgeCount := 0
+	for range readCount {
+		if budget.recordReads(1); budget.admitHedges(1, 1) {
+			hedgeCount++
+		}
+	}
+	require.InDelta(t, 0.03, float64(hedgeCount)/readCount, 0.002)
+	for range hedgeReserve / 2 {
+		require.True(t, budget.admitHedges(1, 2), "older reads have a reserve")
+	}
+}
+
+func FuzzReadReply(f *testing.F) {
+	f.Add([]byte("%1\r\n=5\r\ntxt:a\r\n*3\r\n_\r\n$-1\r\n:1\r\n+OK\r\n"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if reply, err := readReply(bufio.NewReader(bytes.NewReader(input))); err == nil {
+			require.True(t, bytes.HasPrefix(input, reply))
+			_, err = readReply(bufio.NewReader(bytes.NewReader(reply[:len(reply)-1])))
+			require.Error(t, err)
+		}
+	})
+}

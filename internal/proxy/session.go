@@ -1,0 +1,217 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/resp"
+	"leasekv/internal/topology"
+)
+
+// These limits are those of a node.
+const (
+	maxPipelineDepth        = 16384
+	maxSessionMemory        = 64 << 20
+	minSessionMemory        = 256 << 10
+	maxUnauthenticatedCount = 32
+	authenticationTimeout   = 10 * time.Second
+	writeTimeout            = time.Minute
+	lingerTimeout           = 100 * time.Millisecond
+)
+
+// call is a command of the client.
+type call struct {
+	// replies has an element for each request. If merge is nil, the only one is the reply to the command.
+	replies         [][]byte
+	merge           func(replies [][]byte) []byte
+	unansweredCount int
+	memorySize      int
+	isDelivered     bool
+}
+
+// session is a client's connection. Every method needs mutex, except those that say that they take it.
+type session struct {
+	proxy  *Proxy
+	client net.Conn
+	id     int64
+	output *sender
+
+	mutex sync.Mutex
+	// progress wakes the goroutine that reads commands.
+	progress sync.Cond
+	// calls has the commands whose replies are not in output yet, oldest first.
+	calls      []*call
+	memorySize int
+	isClosing  bool
+	clientState
+	unauthenticatedCount int
+	ordering
+}
+
+func newSession(p *Proxy, client net.Conn, id int64) *session {
+	s := &session{proxy: p, client: client, id: id, output: newSender(), clientState: clientState{identity: identity{protocol: 2}}}
+	s.progress.L = &s.mutex
+	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[linkKey]*link), make(map[topology.Slot]*call)
+	return s
+}
+
+// serve takes the mutex. It returns when the connection is closed, after the reply to the last command that it read.
+func (s *session) serve(ctx context.Context, isAdmitted bool) {
+	defer s.client.Close()
+	var group sync.WaitGroup
+	group.Go(func() { s.output.sendQueuedBytes(s.writeReplies) })
+	s.mutex.Lock()
+	defer context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.stopInput()
+	})()
+	if isAdmitted {
+		s.updateReadDeadline()
+		s.readCommands()
+	} else {
+		_ = s.client.SetReadDeadline(time.Now().Add(authenticationTimeout)) // It bounds a TLS handshake.
+		s.answerWithError(fmt.Errorf("ERR max number of clients reached: the limit is %d", maxSessionCount))
+	}
+	s.endWatch()
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	s.mutex.Unlock()
+	s.output.closeQueue()
+	group.Wait()
+	// Closing a socket that has unread input resets the connection, which can discard the last replies.
+	if closer, canCloseWrite := s.client.(interface{ CloseWrite() error }); canCloseWrite && closer.CloseWrite() == nil {
+		_ = s.client.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, s.client)
+	}
+}
+
+func (s *session) stopInput() {
+	s.isClosing = true
+	s.updateReadDeadline()
+}
+
+func (s *session) updateReadDeadline() {
+	var deadline time.Time
+	if s.isClosing {
+		deadline = time.Now()
+	} else if s.needsAuthentication() {
+		deadline = time.Now().Add(authenticationTimeout)
+	}
+	_ = s.client.SetReadDeadline(deadline) // It fails only if the socket is closed.
+}
+
+func (s *session) readCommands() {
+	var parser resp.Parser
+	for input := make([]byte, 0, readBufferSize); !s.isClosing; {
+		s.mutex.Unlock()
+		size, err := s.client.Read(input[len(input):cap(input)])
+		s.mutex.Lock()
+		input = input[:len(input)+size]
+		s.startInput(len(input) == cap(input))
+		unparsed := s.executeCommands(&parser, input)
+		s.sendOpenBatches()
+		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
+		switch {
+		case len(unparsed) >= readBufferSize && s.needsAuthentication():
+			s.answerWithError(command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize))
+			s.isClosing = true
+		case len(unparsed) == cap(input):
+			input = slices.Grow(input, len(input))
+		case len(unparsed) == 0 && cap(input) > maxRetainedSize:
+			input, parser = make([]byte, 0, readBufferSize), resp.Parser{}
+		case len(unparsed) < len(input):
+			input = append(input[:0], unparsed...)
+		}
+	}
+}
+
+func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed []byte) {
+	for len(input) > 0 && !s.isClosing {
+		arguments, size, err := parser.ParseCommand(input)
+		if err != nil {
+			s.answerWithError(err)
+			s.isClosing = true
+		}
+		if size == 0 {
+			break
+		}
+		if input = input[size:]; len(arguments) > 0 {
+			s.waitUntil(func() bool { return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() })
+			s.executeCommand(arguments)
+		}
+	}
+	return input
+}
+
+// waitUntil stops reading commands until condition holds.
+func (s *session) waitUntil(condition func() bool) {
+	for !condition() {
+		if s.mayHaveBacklog = true; len(s.openBatches) > 0 {
+			s.sendOpenBatches()
+		} else {
+			s.progress.Wait()
+		}
+	}
+}
+
+func (s *session) getMemoryLimit() int {
+	if s.proxy.memorySize.Load() > maxTotalMemory {
+		return minSessionMemory
+	}
+	return maxSessionMemory
+}
+
+func (s *session) addMemoryUsage(size int) {
+	s.memorySize += size
+	s.proxy.memorySize.Add(int64(size))
+}
+
+func (s *session) addCall(requestCount int, merge func([][]byte) []byte) *call {
+	added := &call{replies: make([][]byte, requestCount), merge: merge, unansweredCount: requestCount}
+	s.calls = append(s.calls, added)
+	return added
+}
+
+func (s *session) answerLocally(reply []byte) {
+	s.answerRequest(request{call: s.addCall(1, nil)}, reply)
+}
+
+func (s *session) answerWithError(err error) { s.answerLocally(command.AppendError(nil, err)) }
+
+// answerRequest also sends every reply that is now due.
+func (s *session) answerRequest(r request, reply []byte) {
+	r.call.replies[r.index] = reply
+	r.call.unansweredCount--
+	r.call.memorySize += len(reply)
+	s.addMemoryUsage(len(reply))
+	for len(s.calls) > 0 && s.calls[0].unansweredCount == 0 {
+		first := s.calls[0]
+		if reply = first.replies[0]; first.merge != nil {
+			reply = first.merge(first.replies)
+		}
+		s.addMemoryUsage(len(reply) - first.memorySize)
+		s.output.enqueueBytes(reply)
+		first.isDelivered, s.calls[0], s.calls = true, nil, s.calls[1:]
+	}
+	s.progress.Signal()
+}
+
+// writeReplies takes the mutex.
+func (s *session) writeReplies(data []byte) {
+	_ = s.client.SetWriteDeadline(time.Now().Add(writeTimeout)) // If it fails, so does the write.
+	_, err := s.client.Write(data)
+	if err != nil {
+		_ = s.client.Close() // The stream now lacks replies, so nothing more may be sent on it.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosing = s.isClosing || err != nil
+	s.addMemoryUsage(-len(data))
+	s.progress.Signal()
+}
