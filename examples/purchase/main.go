@@ -20,11 +20,13 @@ import (
 type site struct{ reader, writer *redis.ClusterClient }
 
 func connectToSite(address string) site {
-	connect := func() *redis.ClusterClient {
-		// The server answers within 4 s. A resent write could be applied twice, so only debitCard resends.
-		return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}, ReadTimeout: 5 * time.Second, MaxRedirects: -1})
+	connect := func(timeout time.Duration, retryCount int) *redis.ClusterClient {
+		return redis.NewClusterClient(&redis.ClusterOptions{
+			Addrs: []string{address}, ReadTimeout: timeout, MaxRedirects: retryCount, ClusterStateReloadInterval: time.Second,
+		})
 	}
-	return site{connect(), connect()}
+	// The server answers within 4 s. A resent write could be applied twice, so only debitCard resends.
+	return site{reader: connect(time.Second, 3), writer: connect(5*time.Second, -1)}
 }
 
 // formatKey puts the card in a hash tag, so that one command reads its keys atomically.

@@ -3,6 +3,7 @@ package proxy
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"leasekv/internal/command"
 	"leasekv/internal/topology"
@@ -50,16 +51,22 @@ type ordering struct {
 	// openBatches collect reads until the input is exhausted.
 	openBatches []*readBatch
 	// uncertainCalls has the last call of each slot that was lost with its link.
-	uncertainCalls map[topology.Slot]*call
+	uncertainCalls map[topology.Slot]uncertainCall
 	// mayHaveBacklog is set if the next input may have been waiting in the socket.
 	mayHaveBacklog bool
 }
 
-// startInput forgets the uncertain calls whose replies were sent before the input arrived.
+type uncertainCall struct {
+	*call
+	lostAt time.Time
+}
+
+// startInput forgets the uncertain calls whose replies were sent before the input arrived. A session that always seems
+// to have a backlog forgets them after a timeout.
 func (s *session) startInput(isBufferFull bool) {
-	if !s.mayHaveBacklog && len(s.uncertainCalls) > 0 {
-		maps.DeleteFunc(s.uncertainCalls, func(_ topology.Slot, lost *call) bool { return lost.isDelivered })
-	}
+	maps.DeleteFunc(s.uncertainCalls, func(_ topology.Slot, lost uncertainCall) bool {
+		return lost.isDelivered && (!s.mayHaveBacklog || time.Since(lost.lostAt) > s.proxy.options.AnswerTimeout)
+	})
 	s.mayHaveBacklog = isBufferFull
 }
 
@@ -110,7 +117,7 @@ func (s *session) submitRequest(r request, required *link) {
 func (s *session) sendOrdered(a *attempt, l *link) {
 	r := a.requests[0]
 	state := s.slots[r.slot]
-	if r.isWrite && s.uncertainCalls[r.slot] != nil {
+	if r.isWrite && s.uncertainCalls[r.slot].call != nil {
 		s.answerRequest(r, command.EncodeTryAgain("the write could overtake an earlier one of this pipeline, whose outcome is unknown"))
 		return
 	}
@@ -145,7 +152,7 @@ func (s *session) failOrdered(a *attempt, l *link, mayHaveSent bool, cause error
 		a.unreachableNodes = append(a.unreachableNodes, l.node)
 		s.sendOrdered(a, nil)
 	case mayHaveSent && r.isWrite:
-		s.uncertainCalls[r.slot] = r.call
+		s.uncertainCalls[r.slot] = uncertainCall{r.call, time.Now()}
 		s.answerRequest(r, command.EncodeUncertain(reason))
 	default:
 		s.answerRequest(r, command.EncodeTryAgain(reason))

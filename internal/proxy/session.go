@@ -57,7 +57,7 @@ type session struct {
 func newSession(p *Proxy, client net.Conn, id int64) *session {
 	s := &session{proxy: p, client: client, id: id, output: newSender(), clientState: clientState{identity: identity{protocol: 2}}}
 	s.progress.L = &s.mutex
-	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[linkKey]*link), make(map[topology.Slot]*call)
+	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[linkKey]*link), make(map[topology.Slot]uncertainCall)
 	return s
 }
 

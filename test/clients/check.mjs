@@ -1,30 +1,33 @@
-// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|scan. fixture_test.go runs it.
+// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|scan|rounds. fixture_test.go runs it.
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import net from "node:net";
+import readline from "node:readline";
 import { Cluster, Redis } from "ioredis";
 import nodeRedis from "redis";
 import nodeRedis4 from "redis4"; // Version 4 converts cursors to numbers.
 
-const { address, caFile, username, password, isCluster, prefix } = JSON.parse(process.argv[3]);
-const [host, port] = [address.split(":")[0], Number(address.split(":")[1])];
+const { addresses, caFile, username, password, isCluster, prefix } = JSON.parse(process.argv[3]);
+const seeds = addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) }));
 const ca = caFile ? fs.readFileSync(caFile) : undefined;
 const ignoreError = () => {}; // The calls that fail report the error too.
 
-async function connectIORedis(readsReplicas) {
+async function connectIORedis(isReader) {
   const options = {
     username, password, tls: ca && { ca },
-    commandTimeout: 5000, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
+    commandTimeout: isReader ? 1000 : 5000, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
   };
   const client = isCluster
-    ? new Cluster([{ host, port }], {
-      redisOptions: options, retryDelayOnFailover: 0, lazyConnect: true, scaleReads: readsReplicas ? "all" : "master",
+    ? new Cluster(seeds, {
+      redisOptions: options, retryDelayOnFailover: 0, slotsRefreshInterval: 1000, dnsLookup: (name, callback) => callback(null, name),
+      lazyConnect: true, scaleReads: isReader ? "all" : "master",
     })
-    : new Redis({ host, port, ...options, lazyConnect: true });
+    : new Redis({ ...seeds[0], ...options, lazyConnect: true });
   await client.on("error", ignoreError).connect();
   return {
     client,
     nodes: isCluster ? client.nodes("master") : [client],
+    countNodes: () => client.nodes("master").length,
     scanNode: (node) => node.scanStream(),
     countKeys: (node) => node.dbsize(),
     readValues: (keys) => client.mget(keys),
@@ -33,16 +36,20 @@ async function connectIORedis(readsReplicas) {
   };
 }
 
-async function connectNodeRedis({ createClient, createCluster }, readsReplicas) {
-  const options = { username, password, socket: { tls: Boolean(ca), ca }, disableOfflineQueue: true };
-  const url = `${ca ? "rediss" : "redis"}://${address}`;
+async function connectNodeRedis({ createClient, createCluster }, isReader) {
+  const options = {
+    username, password, disableOfflineQueue: true, pingInterval: 300,
+    socket: { tls: Boolean(ca), ca, socketTimeout: isReader ? 1000 : 5000, reconnectStrategy: 100 },
+  };
+  const rootNodes = addresses.map((address) => ({ url: `${ca ? "rediss" : "redis"}://${address}` }));
   const client = isCluster
-    ? createCluster({ rootNodes: [{ url }], defaults: options, useReplicas: readsReplicas })
-    : createClient({ url, ...options });
+    ? createCluster({ rootNodes, defaults: options, topologyRefreshOnReconnectionAttemptStrategy: 100, useReplicas: isReader })
+    : createClient({ ...rootNodes[0], ...options });
   await client.on("error", ignoreError).connect();
   return {
     client,
     nodes: isCluster ? await Promise.all(client.masters.map((master) => client.nodeClient(master))) : [client],
+    countNodes: () => client.masters.length,
     scanNode: (node) => node.scanIterator(),
     countKeys: (node) => node.dbSize(),
     readValues: (keys) => client.mGet(keys),
@@ -67,8 +74,8 @@ function dropAfterIncrement() {
 
 const connect = {
   ioredis: connectIORedis,
-  "node-redis": (readsReplicas) => connectNodeRedis(nodeRedis, readsReplicas),
-  "node-redis-4": (readsReplicas) => connectNodeRedis(nodeRedis4, readsReplicas),
+  "node-redis": (isReader) => connectNodeRedis(nodeRedis, isReader),
+  "node-redis-4": (isReader) => connectNodeRedis(nodeRedis4, isReader),
 }[process.argv[2]];
 
 async function checkCommands() {
@@ -102,5 +109,22 @@ async function checkScan() {
   assert.equal(totalCount, expected.length);
 }
 
-await { commands: checkCommands, scan: checkScan }[process.argv[4]]();
+async function runRounds() {
+  const [reader, writer] = [await connect(true), await connect(false)];
+  const runRound = async (value, ...keys) => {
+    for (const key of keys) {
+      await writer.client.set(key, value);
+      assert.equal(await reader.client.get(key), value);
+    }
+    return `${reader.countNodes()} ${writer.countNodes()}`;
+  };
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    console.log(await runRound(...line.split(" ")).catch((error) => {
+      if (error instanceof assert.AssertionError) throw error;
+      return JSON.stringify(String(error));
+    }));
+  }
+}
+
+await { commands: checkCommands, scan: checkScan, rounds: runRounds }[process.argv[4]]();
 process.exit(0);

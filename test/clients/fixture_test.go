@@ -4,12 +4,14 @@ package clients
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,19 +22,31 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// endpoint is what a client needs to connect. Only Address is set without TLS.
+const clusterClientPortOffset = 500
+
+// endpoint is what a client needs to connect.
 type endpoint struct {
-	Address   string `json:"address"`
-	CAFile    string `json:"caFile"`
-	Username  string `json:"username"`
-	Password  string `json:"password"`
-	IsCluster bool   `json:"isCluster"`
+	// Addresses has the client ports of the site, or its cluster client ports if IsCluster is set.
+	Addresses []string `json:"addresses"`
+	CAFile    string   `json:"caFile"`
+	Username  string   `json:"username"`
+	Password  string   `json:"password"`
+	IsCluster bool     `json:"isCluster"`
 	// Prefix makes the keys of a test unique.
 	Prefix string `json:"prefix"`
 
-	tlsConfig *tls.Config
+	tlsConfig              *tls.Config
+	directory              string
+	clusterClientAddresses []string
 	// isDropArmed makes a connection close right after it has sent an INCR, once.
 	isDropArmed *atomic.Bool
+}
+
+func (e endpoint) selectClientKind(isCluster bool) endpoint {
+	if e.IsCluster, e.isDropArmed = isCluster, new(atomic.Bool); isCluster {
+		e.Addresses = e.clusterClientAddresses
+	}
+	return e
 }
 
 // requireResult takes the results of a call, so that it can be written requireResult(t, expected)(call()).
@@ -56,24 +70,32 @@ type siteLayout struct {
 	usesTLS                          bool
 }
 
-// startCluster starts one site.
-func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
-	directory := filepath.Join(t.TempDir(), "cluster")
-	process := exec.CommandContext(t.Context(), executable, "dev", "--topology=testdata/one-site.json", "--base-port=0", "--data-dir="+directory,
-		fmt.Sprint("--nodes-per-site=", layout.nodeCount), fmt.Sprint("--set=copies_per_site=", layout.copyCount),
-		fmt.Sprint("--ranges=", layout.rangeCount), fmt.Sprint("--tls=", layout.usesTLS))
+// startServer returns the last word of the line with which the command reports that it is ready.
+func startServer(t *testing.T, executable string, arguments ...string) string {
+	process := exec.CommandContext(t.Context(), executable, arguments...)
 	process.Stderr, process.Cancel = os.Stderr, func() error { return process.Process.Signal(os.Interrupt) }
 	output, err := process.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() })
-	for lines := bufio.NewScanner(output); !strings.HasPrefix(lines.Text(), "ready"); {
+	lines := bufio.NewScanner(output)
+	for !strings.HasPrefix(lines.Text(), "ready") {
 		if !lines.Scan() {
-			t.Fatal("leasekv dev exited before it was ready")
+			t.Fatalf("leasekv %s exited before it was ready", arguments[0])
 		}
 	}
+	return lines.Text()[strings.LastIndex(lines.Text(), " ")+1:]
+}
+
+// startCluster starts the voter site paris, and returns the endpoint of the site london.
+func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
+	directory := filepath.Join(t.TempDir(), "cluster")
+	startServer(t, executable, "dev", "--topology=testdata/two-sites.json", "--base-port=0", "--data-dir="+directory,
+		fmt.Sprint("--nodes-per-site=", layout.nodeCount), fmt.Sprint("--set=copies_per_site=", layout.copyCount),
+		fmt.Sprint("--ranges=", layout.rangeCount), fmt.Sprint("--tls=", layout.usesTLS))
 	var manifest struct {
 		Nodes []struct {
+			Site    string
 			Address string `json:"client_addr"`
 		}
 		TLS struct {
@@ -82,7 +104,14 @@ func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
 		}
 	}
 	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, "cluster.json")), &manifest))
-	target := endpoint{Address: manifest.Nodes[0].Address, CAFile: manifest.TLS.CAFile}
+	target := endpoint{CAFile: manifest.TLS.CAFile, directory: directory}
+	for _, node := range manifest.Nodes {
+		if node.Site == "london" {
+			target.Addresses = append(target.Addresses, node.Address)
+			address := netip.MustParseAddrPort(node.Address)
+			target.clusterClientAddresses = append(target.clusterClientAddresses, netip.AddrPortFrom(address.Addr(), address.Port()+clusterClientPortOffset).String())
+		}
+	}
 	if layout.usesTLS {
 		target.Username, target.Password = "app", string(bytes.TrimSpace(readFile(t, manifest.TLS.PasswordFiles["app"])))
 		target.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
@@ -128,9 +157,10 @@ func buildExecutable(t *testing.T) string {
 // runChecks runs each check with a standalone client and with a cluster client.
 func runChecks(t *testing.T, target endpoint, checks map[string]func(*testing.T, endpoint)) {
 	for name, check := range checks {
-		for _, target.IsCluster = range []bool{false, true} {
-			t.Run(fmt.Sprint(name, "/cluster=", target.IsCluster), func(t *testing.T) {
-				target.Prefix, target.isDropArmed = t.Name(), new(atomic.Bool)
+		for _, isCluster := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/cluster=", isCluster), func(t *testing.T) {
+				target := target.selectClientKind(isCluster)
+				target.Prefix = t.Name()
 				check(t, target)
 			})
 		}
@@ -138,25 +168,44 @@ func runChecks(t *testing.T, target endpoint, checks map[string]func(*testing.T,
 }
 
 func TestClients(t *testing.T) {
+	t.Parallel()
 	executable := buildExecutable(t)
 	checks := map[string]func(*testing.T, endpoint){
 		"go-redis": checkGoRedis, "valkey-go": checkValkeyGo,
-		"ioredis": newNodeCheck("ioredis", "commands"), "node-redis": newNodeCheck("node-redis", "commands"),
+		"ioredis": newScriptCheck("ioredis", "commands"), "node-redis": newScriptCheck("node-redis", "commands"),
+		"redis-py": newScriptCheck("redis-py", "commands"),
 	}
 	for _, usesTLS := range []bool{false, true} {
 		t.Run(fmt.Sprint("tls=", usesTLS), func(t *testing.T) {
-			runChecks(t, startCluster(t, executable, siteLayout{nodeCount: 3, copyCount: 2, rangeCount: 16, usesTLS: usesTLS}), checks)
+			target := startCluster(t, executable, siteLayout{nodeCount: 3, copyCount: 2, rangeCount: 16, usesTLS: usesTLS})
+			runChecks(t, target, checks)
+			if !usesTLS {
+				return
+			}
+			address := startServer(t, executable, "proxy", "--site=london", "--listen=127.0.0.1:0", "--config", filepath.Join(target.directory, "cluster.toml"))
+			target.Addresses, target.CAFile, target.tlsConfig = []string{address}, "", nil
+			for name, check := range checks {
+				target.Prefix = name
+				t.Run(name+"/proxy", func(t *testing.T) { check(t, target.selectClientKind(false)) })
+			}
 		})
 	}
 }
 
-// newNodeCheck needs node on the PATH, and npm ci in this directory.
-func newNodeCheck(library, checkName string) func(*testing.T, endpoint) {
+// newScriptCommand needs node on the PATH, npm ci in this directory, and redis-py in the interpreter $PYTHON or python3.
+func newScriptCommand(t *testing.T, library, checkName string, target endpoint) *exec.Cmd {
+	encoded, err := json.Marshal(target)
+	require.NoError(t, err)
+	process := exec.CommandContext(t.Context(), "node", "check.mjs", library, string(encoded), checkName)
+	if library == "redis-py" {
+		process = exec.CommandContext(t.Context(), cmp.Or(os.Getenv("PYTHON"), "python3"), "check.py", string(encoded), checkName)
+	}
+	process.Stderr = t.Output()
+	return process
+}
+
+func newScriptCheck(library, checkName string) func(*testing.T, endpoint) {
 	return func(t *testing.T, target endpoint) {
-		encoded, err := json.Marshal(target)
-		require.NoError(t, err)
-		if output, err := exec.CommandContext(t.Context(), "node", "check.mjs", library, string(encoded), checkName).CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, output)
-		}
+		require.NoError(t, newScriptCommand(t, library, checkName, target).Run())
 	}
 }

@@ -12,19 +12,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func connectGoRedis(target endpoint, readsReplicas bool) redis.UniversalClient {
+func connectGoRedis(target endpoint, isReader bool) redis.UniversalClient {
 	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
 		return target.dialAddress(ctx, address, target.tlsConfig)
 	}
+	timeout, retryCount := 5*time.Second, -1
+	if isReader {
+		timeout, retryCount = time.Second, 3
+	}
 	if target.IsCluster {
 		return redis.NewClusterClient(&redis.ClusterOptions{
-			Addrs: []string{target.Address}, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
-			ReadTimeout: 5 * time.Second, MaxRedirects: -1, Dialer: dial, RouteRandomly: readsReplicas,
+			Addrs: target.Addresses, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
+			ReadTimeout: timeout, MaxRedirects: retryCount, ClusterStateReloadInterval: time.Second, Dialer: dial, RouteRandomly: isReader,
 		})
 	}
 	return redis.NewClient(&redis.Options{
-		Addr: target.Address, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
-		ReadTimeout: 5 * time.Second, MaxRetries: -1, Dialer: dial,
+		Addr: target.Addresses[0], Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
+		ReadTimeout: timeout, MaxRetries: retryCount, Dialer: dial,
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// scannedKeyCount is also in check.mjs.
+// scannedKeyCount is also in check.mjs and check.py.
 const scannedKeyCount = 300
 
 func listScannedKeys() (keys []string) {
@@ -62,10 +62,12 @@ func checkValkeyGoScan(t *testing.T, target endpoint) {
 }
 
 func TestEachKeyIsListedAndCountedOnce(t *testing.T) {
+	t.Parallel()
 	executable := buildExecutable(t)
 	checks := map[string]func(*testing.T, endpoint){
-		"go-redis": checkGoRedisScan, "valkey-go": checkValkeyGoScan, "ioredis": newNodeCheck("ioredis", "scan"),
-		"node-redis": newNodeCheck("node-redis", "scan"), "node-redis-4": newNodeCheck("node-redis-4", "scan"),
+		"go-redis": checkGoRedisScan, "valkey-go": checkValkeyGoScan, "ioredis": newScriptCheck("ioredis", "scan"),
+		"node-redis": newScriptCheck("node-redis", "scan"), "node-redis-4": newScriptCheck("node-redis-4", "scan"),
+		"redis-py": newScriptCheck("redis-py", "scan"),
 	}
 	for _, layout := range []siteLayout{{1, 1, 4096, false}, {3, 1, 16, false}, {3, 2, 16, true}} {
 		t.Run(fmt.Sprintf("%+v", layout), func(t *testing.T) {
@@ -73,9 +75,12 @@ func TestEachKeyIsListedAndCountedOnce(t *testing.T) {
 			target.isDropArmed = new(atomic.Bool)
 			writer := connectGoRedis(target, false)
 			defer writer.Close()
+			pipeline := writer.Pipeline()
 			for _, key := range listScannedKeys() {
-				require.NoError(t, writer.Set(t.Context(), key, 1, 0).Err())
+				pipeline.Set(t.Context(), key, 1, 0)
 			}
+			_, err := pipeline.Exec(t.Context())
+			require.NoError(t, err)
 			runChecks(t, target, checks)
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,9 +14,13 @@ import (
 )
 
 func connectValkeyGo(t *testing.T, target endpoint, isCacheDisabled bool) valkey.Client {
+	addresses := slices.Clone(target.Addresses)
+	if !target.IsCluster {
+		addresses = addresses[:1]
+	}
 	client, err := valkey.NewClient(valkey.ClientOption{
-		InitAddress: []string{target.Address}, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
-		ForceSingleClient: !target.IsCluster, DisableCache: isCacheDisabled,
+		InitAddress: addresses, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
+		ForceSingleClient: !target.IsCluster, DisableCache: isCacheDisabled, ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: time.Second},
 		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, tlsConfig *tls.Config) (net.Conn, error) {
 			return target.dialAddress(ctx, address, tlsConfig)
 		},

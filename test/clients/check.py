@@ -1,0 +1,80 @@
+"""Usage: python check.py ENDPOINT_JSON commands|scan|rounds. fixture_test.go runs it."""
+import json
+import sys
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+endpoint = json.loads(sys.argv[1])
+prefix = endpoint["prefix"]
+
+
+def connect_client(is_reader):
+    options = dict(
+        username=endpoint["username"] or None, password=endpoint["password"] or None, decode_responses=True,
+        socket_connect_timeout=1, socket_timeout=1 if is_reader else 5, retry=Retry(NoBackoff(), 3 if is_reader else 0),
+    )
+    if endpoint["caFile"]:
+        options.update(ssl=True, ssl_ca_certs=endpoint["caFile"])
+    nodes = [redis.cluster.ClusterNode(host, int(port)) for host, port in (address.split(":") for address in endpoint["addresses"])]
+    if endpoint["isCluster"]:
+        return redis.RedisCluster(startup_nodes=nodes, dynamic_startup_nodes=False, reinitialize_steps=1, **options)
+    return redis.Redis(nodes[0].host, nodes[0].port, **options)
+
+
+def drop_next_reply():
+    read_response = redis.connection.AbstractConnection.read_response
+
+    def fail_after_reading(connection, *arguments, **options):
+        redis.connection.AbstractConnection.read_response = read_response
+        read_response(connection, *arguments, **options)
+        connection.disconnect()
+        raise redis.ConnectionError("the test dropped the reply")
+
+    redis.connection.AbstractConnection.read_response = fail_after_reading
+
+
+def check_commands():
+    freeze, spent = f"{{{prefix}}}:freeze", f"{{{prefix}}}:spent"
+    assert writer.set(freeze, "no")
+    assert writer.set(freeze, "yes", ifeq="no")
+    for _ in range(2):
+        assert writer.execute_command("ONCE", f"{{{prefix}}}:purchase", 60, "INCREX", spent, "BYINT", 70, "UBOUND", 100) == [70, 70]
+    assert reader.mget(freeze, spent, f"{{{prefix}}}:absent") == ["yes", "70", None]
+    pipeline = writer.pipeline(transaction=False)
+    for index in range(100):
+        pipeline.set(f"{prefix}{index}", index).get(f"{prefix}{index}")
+    assert pipeline.execute()[1::2] == [str(index) for index in range(100)]
+    assert writer.pipeline(transaction=True).incr(spent).execute() == [71]
+
+    assert writer.get(spent) == "71"  # The next reply is then not that of a handshake.
+    drop_next_reply()
+    try:
+        writer.incr(spent)
+    except redis.ConnectionError:
+        assert reader.get(spent) == "72"
+    else:
+        raise AssertionError("INCR was resent after a connection loss")
+
+
+def check_scan():
+    expected = sorted(f"key:{index}" for index in range(300))
+    assert sorted(reader.scan_iter()) == expected
+    assert (reader.dbsize(target_nodes=reader.PRIMARIES) if endpoint["isCluster"] else reader.dbsize()) == len(expected)
+
+
+def run_rounds():
+    for line in sys.stdin:
+        value, *keys = line.split()
+        try:
+            for key in keys:
+                writer.set(key, value)
+                assert reader.get(key) == value
+            print(len(reader.get_primaries()), len(writer.get_primaries()), flush=True)
+        except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
+            print(repr(error), flush=True)
+
+
+reader, writer = connect_client(is_reader=True), connect_client(is_reader=False)
+{"commands": check_commands, "scan": check_scan, "rounds": run_rounds}[sys.argv[2]]()
