@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -110,12 +111,26 @@ func (s *udpSocket) writePackets(batch PacketBatch) (exceedsMTU bool, err error)
 	return exceedsMTU, nil
 }
 
-func (s *udpSocket) writeMessage(address netip.AddrPort, packets []byte, packetSize int) error {
-	var call struct {
-		buffers messageBuffers
-		header  unix.Msghdr
-		errno   syscall.Errno
+// sendCall holds the arguments and the result of one sendmsg, so that a call allocates nothing.
+type sendCall struct {
+	buffers  messageBuffers
+	header   unix.Msghdr
+	errno    syscall.Errno
+	callback func(descriptor uintptr)
+}
+
+var sendCallPool = sync.Pool{New: func() any {
+	call := new(sendCall)
+	call.callback = func(descriptor uintptr) {
+		_, _, call.errno = unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&call.header)), 0)
 	}
+	return call
+}}
+
+func (s *udpSocket) writeMessage(address netip.AddrPort, packets []byte, packetSize int) error {
+	call := sendCallPool.Get().(*sendCall)
+	defer sendCallPool.Put(call)
+	call.buffers, call.errno = messageBuffers{}, 0
 	call.buffers.setAddress(address)
 	call.header = call.buffers.buildHeader(packets)
 	if control := &call.buffers.control; len(packets) > packetSize {
@@ -125,9 +140,7 @@ func (s *udpSocket) writeMessage(address netip.AddrPort, packets []byte, packetS
 	} else {
 		call.header.SetControllen(0)
 	}
-	err := s.raw.Control(func(descriptor uintptr) {
-		_, _, call.errno = unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&call.header)), 0)
-	})
+	err := s.raw.Control(call.callback)
 	if call.errno != 0 {
 		return call.errno
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -115,10 +114,10 @@ func TestBlockedHandlerStopsSenderWithinMemoryBudget(t *testing.T) {
 
 func TestBlockedUDPPortKeepsTCP(t *testing.T) {
 	t.Parallel()
-	for _, emulator := range []*wan.Emulator{nil, newTestEmulator(t, "a", 4)} {
+	for _, emulator := range []*wan.Emulator{newTestEmulator(t, "a", 0), newTestEmulator(t, "a", 4)} {
 		sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, emulator)
-		sender.timeouts.stall = time.Millisecond
-		blockUDPPort(t, receiver)
+		sender.timeouts.probe = time.Millisecond
+		setFilter(t, emulator, wan.Filter{DropsUDP: true})
 		receiver.Start(receiver.recordMessage)
 		var sent []uint64
 		waitUntil(t, "the sender logs the port", func() bool {
@@ -172,12 +171,4 @@ func TestPacketSizeFollowsTCP(t *testing.T) {
 	receiver.requireSequences(t, sent...)
 	after := sender.GetStatistics().Datagrams
 	require.Less(t, after.SentCount-after.RetransmittedCount-(before.SentCount-before.RetransmittedCount), uint64(100))
-}
-
-func blockUDPPort(t *testing.T, node *testNode) {
-	address := net.UDPAddrFromAddrPort(node.listener.Addr().(*net.TCPAddr).AddrPort())
-	require.NoError(t, node.packetSocket.Close())
-	discarder, err := net.ListenUDP("udp", address)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, discarder.Close()) })
 }

@@ -38,6 +38,8 @@ const (
 	// packet, at most once in that interval. It regains that rate in about the same time.
 	yieldInterval = 4 * time.Second
 	yieldFraction = 0.15
+	// additiveIncrease in each round lets a stream with a small share of a link gain on the others.
+	additiveIncrease = baseSegmentSize
 	// unresponsiveLossRate, after a stream has yielded, means that the other traffic does not react to loss.
 	unresponsiveLossRate = 0.03
 )
@@ -81,9 +83,9 @@ type congestionControl struct {
 	// Segments sent before sampleFrom have waited for an interruption. sampledAt is the time of lastSample.
 	sampleFrom, sampledAt, lastSample time.Duration
 
-	window, ceiling int
-	bottleneckUntil time.Duration
-	hasBottleneck   bool // The last round ended before bottleneckUntil.
+	window, ceiling, ceilingBeforeDrain int
+	bottleneckUntil                     time.Duration
+	hasBottleneck                       bool // The last round ended before bottleneckUntil.
 	// isCongested means that loss limits the window. Parity would then add to the cause.
 	isCongested bool
 
@@ -154,9 +156,7 @@ func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBac
 		c.window = min(max(c.window, getRestingWindow(sample)), c.ceiling)
 	case now-2*sample > c.drainStartAt: // The segment was sent a round trip after the drain began.
 		c.minRoundTrip, c.minRoundTripAt, c.delayedSince, c.drainStartAt = sample, now, Never, Never
-		if !c.isCongested {
-			c.ceiling = MaxWindow
-		}
+		c.ceiling = max(c.ceiling, c.ceilingBeforeDrain)
 	default:
 		c.delayedSince = min(c.delayedSince, now)
 	}
@@ -212,18 +212,20 @@ func (c *congestionControl) updateCeiling(now time.Duration) {
 		lossRate = (lossRate + c.previousLossRate) / 2
 	}
 	isQueueFull := c.round.lostCount > 0 && c.roundMinSample != Never && c.roundMinSample > c.minRoundTrip*9/8
+	mayYield := c.backlogCost > 0 && now-max(c.backlogSince, c.reducedAt) > yieldInterval
 	switch {
 	case !isOutage && lossRate > congestiveLossRate,
-		!isOutage && isQueueFull && c.backlogCost > 0 && now-max(c.backlogSince, c.reducedAt) > yieldInterval:
+		!isOutage && isQueueFull && mayYield:
 		c.reduceCeiling(now)
 	case now-4*c.roundTrip > c.drainStartAt: // Retransmissions, which give no samples, have filled the window.
 		c.delayedSince, c.drainStartAt = Never, Never
 	case c.drainStartAt != Never:
 	case !isOutage && c.delayedSince <= c.roundStartAt:
+		c.ceilingBeforeDrain = c.ceiling
 		c.ceiling, c.drainStartAt = min(c.ceiling, max(c.getNeededWindow(now, c.minRoundTrip), drainWindow)), now
 		c.bottleneckUntil = now + bottleneckLifetime
 	default:
-		c.ceiling = min(int(float64(c.ceiling)*(1+c.getGrowth(now))), MaxWindow)
+		c.ceiling = min(int(float64(c.ceiling)*(1+c.getGrowth(now)))+additiveIncrease, MaxWindow)
 	}
 }
 
@@ -233,6 +235,7 @@ func (c *congestionControl) reduceCeiling(now time.Duration) {
 	}
 	deliveredWindow := min(float64(c.window)*(1-c.round.getLossRate()), float64(c.getNeededWindow(now, min(c.roundTrip, c.getRoundTripLimit()))))
 	c.ceiling, c.isCongested = max(int(deliveredWindow*(1-yieldFraction)), minWindow), true
+	c.ceilingBeforeDrain = c.ceiling
 	c.reducedAt, c.sinceReduction, c.bottleneckUntil = now, packetCounts{}, now+bottleneckLifetime
 }
 

@@ -79,15 +79,19 @@ func (s *Sender) receiveProbeResult(now time.Duration, result sizeProbe) {
 		return
 	}
 	size := min(max(result.size, MinPacketSize), m.maxPacketSize)
+	if result.round > m.result.round {
+		m.reducedRoundCount++
+	}
+	m.result = result
 	if size < s.packetSize {
+		if result.round < m.round && m.reducedRoundCount < blackHoleRoundCount {
+			return // The almost full socket of a paused receiver also accepts only the small probes.
+		}
 		for _, sender := range s.peer.senders {
 			sender.limitPacketSize(now, size)
 		}
 	}
-	if result.round > m.result.round {
-		m.reducedRoundCount++
-	}
-	s.packetSize, m.result = size, result
+	s.packetSize = size
 	switch {
 	case size == m.maxPacketSize:
 		m.reducedRoundCount, m.nextRoundAt = 0, Never

@@ -148,7 +148,8 @@ func (p *testPath) advanceTime(duration time.Duration) {
 			packet := p.packets[0]
 			p.packets = p.packets[1:]
 			if isPaused && packet.target == 1 {
-				if p.freeBufferBytes -= len(packet.content); p.freeBufferBytes >= 0 {
+				if len(packet.content) <= p.freeBufferBytes {
+					p.freeBufferBytes -= len(packet.content)
 					p.bufferedPackets = append(p.bufferedPackets, packet)
 				}
 			} else if _, err := p.ends[packet.target].ReceivePacket(p.now, packet.content); err != nil {

@@ -63,11 +63,12 @@ func TestPausedReceiverGetsFullRateAtOnce(t *testing.T) {
 			path.delay = delay
 			stream := path.openCountedStream()
 			path.offerLoad(stream, rate, 3*time.Second)
-			path.pauseReceiver(pause, 1<<20)
+			path.pauseReceiver(pause, 100*MaxPacketSize+3*MinPacketSize) // Only the small size probes fit in the rest.
 			path.offerLoad(stream, rate, pause)
 			resumedAt := path.now
 			for float64(stream.offeredBytes-stream.deliveredBytes) > rate*(delay+5*testStep).Seconds() {
 				path.offerLoad(stream, rate, testStep)
+				require.Equal(t, MaxPacketSize, path.ends[0].sender.GetPacketSize())
 				require.Less(t, path.now-resumedAt, 5*delay+pause/2, "delay %v, pause %v", delay, pause)
 			}
 			statistics := path.ends[0].GetStatistics()
