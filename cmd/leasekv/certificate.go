@@ -71,10 +71,11 @@ func printListing(output io.Writer, isJSON bool, document any, rows [][]any) err
 }
 
 type certificateIssueCommand struct {
-	Names      []string `arg:"" optional:"" name:"node" help:"Node names."`
-	IsAll      bool     `name:"all" help:"Issue the certificates of all nodes."`
-	DayCount   uint16   `name:"days" default:"730" help:"Validity in days."`
-	ExtraHosts []string `name:"extra-host" placeholder:"HOST" help:"A further DNS name or IP address, such as that of a load balancer. Repeat it at each renewal."`
+	Names         []string `arg:"" optional:"" name:"node" help:"Node names."`
+	IsAll         bool     `name:"all" help:"Issue the certificates of all nodes."`
+	DayCount      uint16   `name:"days" default:"730" help:"Validity in days."`
+	ExtraHosts    []string `name:"extra-host" placeholder:"HOST" help:"A further DNS name or IP address, such as that of a load balancer."`
+	DropsOldHosts bool     `name:"drop-old-hosts" help:"Do not keep the DNS names and IP addresses of the previous certificate."`
 }
 
 func (c *certificateIssueCommand) Run(parent *certificateCommand, output io.Writer) error {
@@ -99,7 +100,7 @@ func (c *certificateIssueCommand) Run(parent *certificateCommand, output io.Writ
 		}
 		nodes = append(nodes, *node)
 	}
-	options := security.CertificateOptions{Validity: time.Duration(c.DayCount) * 24 * time.Hour, ExtraHosts: c.ExtraHosts}
+	options := security.CertificateOptions{Validity: time.Duration(c.DayCount) * 24 * time.Hour, ExtraHosts: c.ExtraHosts, KeepsOldHosts: !c.DropsOldHosts}
 	if err := security.IssueNodeCertificates(configuration.CredentialsDirectory, nodes, options); err != nil {
 		return err
 	}

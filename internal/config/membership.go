@@ -70,6 +70,14 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 	for index, site := range f.Sites {
 		sites[index] = topology.Site{Name: site.Name, Region: site.Region, IsVoter: site.IsVoter}
 	}
+	cluster, err := topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, f.listNodes())
+	if err != nil || !f.SeparatesCopyHosts {
+		return cluster, err
+	}
+	return cluster.SeparateCopyHosts()
+}
+
+func (f *File) listNodes() []topology.Node {
 	nodes := make([]topology.Node, len(f.Nodes))
 	for index, node := range f.Nodes {
 		nodes[index] = topology.Node{
@@ -77,14 +85,10 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 			PeerAddress: node.PeerAddress, ClientAddress: node.ClientAddress, AdminAddress: node.AdminAddress,
 		}
 	}
-	cluster, err := topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, nodes)
-	if err != nil || !f.SeparatesCopyHosts {
-		return cluster, err
-	}
-	return cluster.SeparateCopyHosts()
+	return nodes
 }
 
-// decodeCluster refuses a file whose members have been edited, because the edit would have no effect.
+// decodeCluster refuses a file with edits of its members other than their addresses, which would have no effect.
 func (f *File) decodeCluster() (*topology.Cluster, error) {
 	encoded, err := base64.StdEncoding.DecodeString(f.Membership.Encoded)
 	if err != nil {
@@ -93,6 +97,9 @@ func (f *File) decodeCluster() (*topology.Cluster, error) {
 	cluster, err := topology.Decode(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("membership.encoded: %w", err)
+	}
+	if cluster, err = cluster.AdoptAddresses(f.listNodes(), cluster.Version); err != nil {
+		return nil, err
 	}
 	expected := *f
 	expected.setMembers(cluster)

@@ -32,7 +32,7 @@ func TestWriteForClusterKeepsSettingsVersionAndPlacement(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for _, edit := range []struct{ original, replacement, expected string }{
-		{"'b:1'", "'c:1'", "PeerAddress:c:1"},
+		{"\nid = ", "\nid = 9", "ID:9"},
 		{"version = 5", "version = 6", "membership.version is 6"},
 		{"encoded = '", "encoded = 'x", "membership.encoded"},
 	} {

@@ -13,8 +13,11 @@ import (
 	"leasekv/internal/admin"
 )
 
-// maxAdminConnections keeps unauthenticated connections from using up the node's file descriptors.
-const maxAdminConnections = 1024
+// getMaxUntrustedConnections keeps the unauthenticated connections of a port from using up the file descriptors. The
+// admin and peer ports share the tenth that the clients and the store leave.
+func (s *server) getMaxUntrustedConnections() int {
+	return int(min(max(s.capacity.limits.FileCount/20, 8), 1024))
+}
 
 func (s *server) serveAdmin() (func() error, error) {
 	listener, err := net.Listen("tcp", s.listenAddresses.Admin)
@@ -37,7 +40,7 @@ func (s *server) serveAdmin() (func() error, error) {
 		// Anyone can cause a failed handshake, so it must not be able to fill the log.
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateNew && connectionCount.Add(1) > maxAdminConnections {
+			if state == http.StateNew && int(connectionCount.Add(1)) > s.getMaxUntrustedConnections() {
 				_ = connection.Close() // The server then reports StateClosed.
 			} else if state == http.StateClosed || state == http.StateHijacked {
 				connectionCount.Add(-1)

@@ -199,6 +199,12 @@ func (s *server) selectCluster() (*topology.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if moved, err := cluster.ApplyMove(s.options.Config.Cluster, s.self.ID); err != nil {
+		return nil, err
+	} else if moved != cluster && s.checkMembership(cluster) == nil {
+		s.logger.Warn("this node's peer_addr has changed, so it adopts every address in the configuration file", "version", moved.Version)
+		return moved, s.directory.SaveConfiguration(moved.Encode())
+	}
 	if isEdited {
 		s.logger.Warn("ignoring edited sites and nodes in the configuration file; use the node and site commands", "version", cluster.Version)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"leasekv/internal/config"
+	"leasekv/internal/message"
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -13,8 +14,13 @@ func (s *server) openTransport() (_ func() error, err error) {
 		NodeID: s.self.ID, ListenAddress: s.listenAddresses.Peer, LeasePeriod: s.options.Config.LeasePeriod, Resolver: s.resolver,
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
 		SharedSettings: map[string]string{"lease_period": s.options.Config.LeasePeriod.String()}, Logger: s.logger,
-		ReportRemoval:     s.stopAfterRemoval,
-		MemoryBytes:       s.options.Config.MemoryLimit / 4,
+		MaxPendingHandshakes: s.getMaxUntrustedConnections(),
+		ReportRemoval:        s.stopAfterRemoval,
+		MemoryBytes:          s.options.Config.MemoryLimit / 4,
+		// The engine offers its configuration only after an exchange, which fails while the peer has this node's old address.
+		ReportOutdatedPeer: func(id topology.NodeID) {
+			s.transport.Send(id, transport.SnapshotChannel, message.AppendConfiguration(nil, s.GetCluster()))
+		},
 		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
 	}
 	if s.options.Emulation != nil {

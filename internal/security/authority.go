@@ -39,6 +39,8 @@ const (
 type CertificateOptions struct {
 	Validity   time.Duration // The default is DefaultValidity.
 	ExtraHosts []string      // Further DNS names and IP addresses, such as that of a load balancer.
+	// KeepsOldHosts adds the DNS names and IP addresses of the certificate that is replaced, if that is readable.
+	KeepsOldHosts bool
 }
 
 // IssueNodeCertificate issues or renews the certificate of node, at GetNodeCertificatePath, with the CA key in
@@ -63,7 +65,7 @@ func IssueNodeCertificates(directory string, nodes []topology.Node, options Cert
 	group.SetLimit(maxParallelWrites)
 	for _, node := range nodes {
 		group.Go(func() error {
-			template, err := buildNodeTemplate(node, options)
+			template, err := buildNodeTemplate(node, options.addOldHosts(directory, node.Name))
 			if err == nil {
 				_, err = writeKeyPair(GetNodeCertificatePath(directory, node.Name), template, authority)
 			}
@@ -74,6 +76,16 @@ func IssueNodeCertificates(directory string, nodes []topology.Node, options Cert
 		})
 	}
 	return group.Wait()
+}
+
+func (o CertificateOptions) addOldHosts(directory, nodeName string) CertificateOptions {
+	if previous, err := ReadNodeCertificate(directory, nodeName); err == nil && o.KeepsOldHosts {
+		o.ExtraHosts = slices.Concat(o.ExtraHosts, previous.DNSNames)
+		for _, address := range previous.IPAddresses {
+			o.ExtraHosts = append(o.ExtraHosts, address.String())
+		}
+	}
+	return o
 }
 
 func buildNodeTemplate(node topology.Node, options CertificateOptions) (*x509.Certificate, error) {

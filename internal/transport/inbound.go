@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -10,7 +11,7 @@ import (
 	"leasekv/internal/peersocket"
 )
 
-const maxPendingHandshakes = 1024
+const defaultMaxPendingHandshakes = 1024
 
 // inboundSlot serializes the connections from one peer on one channel. A connection is answered only while it
 // holds readerToken, and after its predecessor was closed; the dialler sends no frame before the answer. So no
@@ -50,7 +51,7 @@ func (s *inboundSlot) checkReplacement(request handshake) error {
 }
 
 func (t *Transport) acceptConnections(handler Handler) {
-	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	pendingHandshakes := make(chan struct{}, cmp.Or(t.options.MaxPendingHandshakes, defaultMaxPendingHandshakes))
 	for {
 		pendingHandshakes <- struct{}{}
 		finishHandshake := sync.OnceFunc(func() { <-pendingHandshakes })

@@ -86,6 +86,9 @@ func (l *link) openConnection(route *route, stalled *outboundConnection) (*outbo
 	}
 	l.peer.listener.incarnation.Store(reply.Incarnation)
 	l.peer.clearProblem(status.PeerRefused)
+	if l.channel == LeaseChannel && reply.rank != 0 && reply.rank < request.rank && t.options.ReportOutdatedPeer != nil {
+		t.options.ReportOutdatedPeer(l.peer.id)
+	}
 	socket.hasWritten, socket.hasReceipt = make(chan struct{}, 1), make(chan struct{}, 1)
 	return &outboundConnection{socket, request, reply}, nil
 }

@@ -32,6 +32,10 @@ type Options struct {
 	AdoptClusterID func(clusterID uint64) error
 	// ReportUnknownNode is optionally called for each refused node that has this cluster's ID and is not a member.
 	ReportUnknownNode func(id topology.NodeID)
+	// ReportOutdatedPeer is optionally called when a peer with an older configuration accepts a LeaseChannel connection.
+	ReportOutdatedPeer func(id topology.NodeID)
+	// MaxPendingHandshakes bounds the accepted connections that are not authenticated yet. It defaults to 1024.
+	MaxPendingHandshakes int
 	// ReportRemoval is optionally called for each refusal which proves that this node is no longer a member.
 	ReportRemoval func(Removal)
 	// SharedSettings optionally holds, by name, the settings that must be equal on all nodes. Two nodes that have
