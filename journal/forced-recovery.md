@@ -78,3 +78,6 @@ The seeds found two outages in the new code:
 
 - A holder that crashed during a delta from the new epoch reported that epoch, so no voter announced it, and the holder ignored every cover.
 - Two voters ran in divergent epochs with one number, and `recover` counted them as a running majority.
+
+Two of 3,000 disaster seeds reported a stale read that no client could see. The checker took every stored write as visible, but a source stores its uncommitted entries before a majority
+has installed them, and a later run may omit that source. Such writes now count from the epoch's first committed entry. Reads still count at once.

@@ -81,14 +81,13 @@ func (o observedStore) Get(rangeID topology.RangeID, key, buffer []byte) (storag
 // Apply checks the local reads after each update, since a reader may observe any part of a batch.
 func (o observedStore) Apply(updates []storage.Update) error {
 	s := o.process.simulation
+	var proposed []storage.Write
 	for _, update := range updates {
 		update.Writes = slices.DeleteFunc(slices.Clone(update.Writes), func(write storage.Write) bool { return bytes.Equal(write.Key, padding.Key) })
 		if err := o.Store.Apply([]storage.Update{update}); err != nil {
 			return err
 		}
-		for _, write := range update.Writes {
-			s.recordAppliedWrite(o.process, write)
-		}
+		proposed = s.recordUpdate(o.process, update, proposed)
 		s.probeReads(o.process)
 	}
 	return nil

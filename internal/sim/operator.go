@@ -10,6 +10,7 @@ import (
 
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/disaster"
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
@@ -44,6 +45,8 @@ type operatorState struct {
 	checksEveryRecovery bool
 	// servingBallots has the epoch of each range that served last.
 	servingBallots map[topology.RangeID]lineage.Ballot
+	// proposedWrites has the entries with which each epoch began, by range and ballot, until it has committed an entry.
+	proposedWrites map[epochID][]storage.Write
 	coroutineStops []func()
 }
 

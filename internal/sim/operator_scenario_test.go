@@ -144,6 +144,8 @@ var operatorScenarios = []scenario{
 	{"holder-restarts-during-delta-into-epoch", 3, 1, nil, func(s *simulation) {
 		interrupted := s.backUpDisk(4)
 		s.recoverWithout(3)
+		s.startNodes(3)
+		s.waitUntilServing()
 		states, err := interrupted.store.LoadRanges()
 		s.requireNoError(err)
 		metadata, err := rangelog.DecodeMetadata(states[0].Metadata)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
@@ -80,6 +81,7 @@ func (s *simulation) runRandomFaults() {
 func runScript(seed uint64, trace io.Writer, chosen settings, script func(*simulation)) (result Result) {
 	s := &simulation{settings: chosen, random: rand.New(rand.NewPCG(seed, 1)), trace: trace}
 	s.result.Counts, s.entryHashes = map[string]int{}, map[entryID]uint64{}
+	s.proposedWrites = map[epochID][]storage.Write{}
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
