@@ -81,3 +81,10 @@ The seeds found two outages in the new code:
 
 Two of 3,000 disaster seeds reported a stale read that no client could see. The checker took every stored write as visible, but a source stores its uncommitted entries before a majority
 has installed them, and a later run may omit that source. Such writes now count from the epoch's first committed entry. Reads still count at once.
+
+## What an independent check found
+
+- `--if-lossless` lost 157 keys. A voter had returned to a former host and had reached no peer yet, so it reported an intact log. The run now compares the generations of all reports, as R6 does.
+- One voter's epoch overrode seven restored nodes that had served since, and the report called that free of loss. It now asks for `--keep`, and counts those entries.
+- A run that started within 0.5 s of the failure took the last leases as service, and exited with status 0. It now first waits for the longest grant. A scenario had met this earlier, and
+  was given a delay instead of being taken as a finding.

@@ -63,6 +63,8 @@ type Coordinator struct {
 	ReportProgress func(Progress)
 	// ReportPlans is called in each round with the final plans, before they are carried out or refused.
 	ReportPlans func([]Plan)
+
+	lastSurveys []survey
 }
 
 // Result describes the ranges that did not serve at the start of a run.
@@ -99,6 +101,10 @@ var (
 
 // Run fails unless every range serves at its end.
 func (c *Coordinator) Run() (result Result, err error) {
+	// After the longest grant, no lease is left from before a failure that preceded the command.
+	if err := c.Nodes.Sleep(c.LeasePeriod / 2); err != nil {
+		return result, err
+	}
 	for range maxRoundCount {
 		result.Blocked, result.PendingCount, err = c.planRecovery()
 		if err != nil {
@@ -157,6 +163,10 @@ func (c *Coordinator) buildSurveys(copies map[topology.NodeID][]Copy) []survey {
 			}
 		}
 	}
+	for index, earlier := range c.lastSurveys {
+		surveys[index].earlierCopies = earlier.copies
+	}
+	c.lastSurveys = surveys
 	return surveys
 }
 

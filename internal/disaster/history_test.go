@@ -64,6 +64,13 @@ func TestChoiceOfHistory(t *testing.T) {
 	}
 }
 
+func TestEntriesOfAnEarlierEpochCountAsDropped(t *testing.T) {
+	common := History{Resumable: storage.Position{Term: 1, Index: 1}}.appendTerm(1, 10)
+	earlier, later := common.appendTerm(1, 5), common.beginEpoch(1, 1).appendTerm(1, 5)
+	s := newSurvey(t, Copy{Node: 1, History: earlier, Known: earlier.Resumable}, Copy{Node: 2, History: later, Known: later.Resumable})
+	require.NotZero(t, s.buildPlan(recovery.Blockage{}).DroppedEntryCount)
+}
+
 func TestVotersOfDivergentEpochsAreNoRunningMajority(t *testing.T) {
 	s := newSurvey(t, newCopy(1, recovery.Running, 2, 5, 5), Copy{Node: 2, Blockage: recovery.Blockage{Cause: recovery.VoterMissing, Node: 3}}, newCopy(3, recovery.Running, 3, 5, 5))
 	require.Zero(t, s.findBlockage())

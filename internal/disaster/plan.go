@@ -35,11 +35,12 @@ type Plan struct {
 
 // survey is the state of one range at the nodes that answered.
 type survey struct {
-	cluster    *topology.Cluster
-	rangeID    topology.RangeID
-	copies     []Copy
-	isAnswered map[topology.NodeID]bool
-	kept       []topology.NodeID // See Coordinator.KeptNodes.
+	cluster       *topology.Cluster
+	rangeID       topology.RangeID
+	copies        []Copy
+	earlierCopies []Copy // Of the previous survey.
+	isAnswered    map[topology.NodeID]bool
+	kept          []topology.NodeID // See Coordinator.KeptNodes.
 }
 
 // omitCopies returns the survey without the copies that isOmitted accepts.
@@ -127,7 +128,7 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 	return blockage
 }
 
-// countDroppedEntries returns a lower bound of the entries that best lacks, other than those that its epoch has given up.
+// countDroppedEntries returns a lower bound of the entries that best lacks.
 func (s *survey) countDroppedEntries(best History) (count uint64) {
 	last := best.Resumable
 	for _, next := range s.copies {
@@ -135,7 +136,7 @@ func (s *survey) countDroppedEntries(best History) (count uint64) {
 		case epoch > best.getEpoch():
 			count = max(count, 1) // The indexes of two epochs are not comparable.
 		// As in Raft, the uncommitted entries of a lower log were never acknowledged.
-		case last.IsBefore(next.Known), epoch == best.getEpoch() && !best.ContainsPosition(next.Committed):
+		case last.IsBefore(next.Known), !best.ContainsPosition(next.Committed):
 			count = max(count, max(next.Known.Index, last.Index+1)-last.Index)
 		}
 	}
@@ -166,10 +167,23 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 	return slices.Compact(missing)
 }
 
+// isLogSuperseded reports whether a node knows a generation that voter can only have had on another disk.
+func (s *survey) isLogSuperseded(voter Copy) bool {
+	// While voter recovers, a report of the same survey may have a proposal that it made after its own report.
+	reports := s.earlierCopies
+	if voter.Proposals.First == 0 || voter.MinEpoch > voter.Epoch {
+		reports = slices.Concat(reports, s.copies)
+	}
+	return slices.ContainsFunc(reports, func(other Copy) bool {
+		known := other.Generations[voter.Node]
+		return known > voter.Generations[voter.Node] || voter.Proposals.LogGeneration < known && known < voter.Proposals.First
+	})
+}
+
 // hasAllAcknowledgedWrites reports whether a majority of the voters has a log, and no copy has more than those logs.
 func (s *survey) hasAllAcknowledgedWrites() bool {
 	newest := s.findNewest()
-	hasLog := func(next Copy) bool { return next.State != recovery.Lost }
+	hasLog := func(next Copy) bool { return next.State != recovery.Lost && !s.isLogSuperseded(next) }
 	return len(newest.VoterSets) > 0 &&
 		slices.ContainsFunc(s.copies, func(next Copy) bool { return hasLog(next) && !next.Known.IsBefore(newest.findLastEntry(newest.Known)) }) &&
 		!slices.ContainsFunc(newest.VoterSets, func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, hasLog) <= len(voters) })

@@ -43,6 +43,9 @@ type Copy struct {
 	FenceVoterSets [][]topology.NodeID `json:"-"`
 	// Generation is the highest that the node knows of any voter, or would propose by its clock.
 	Generation recovery.Generation `json:"-"`
+	// Generations and Proposals show whether the node has run on another disk (rule R6).
+	Generations recovery.Generations `json:"-"`
+	Proposals   recovery.Proposals   `json:"-"`
 	History
 	// Known is the highest position that the node has had in any log, with or without the keys before it.
 	Known storage.Position `json:"known,omitzero"`

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -37,9 +38,10 @@ func (r *replica) describeCopy() disaster.Copy {
 	described := disaster.Copy{
 		Range: r.id, Node: e.self.id, ConfigurationRank: e.cluster.GetID().Rank, Epoch: r.Epoch, MinEpoch: r.minEpoch, AcceptedBallot: r.getAcceptedBallot(),
 		Known: r.getWitnessedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage,
-		Generation: recovery.Generation(max(e.reading.SystemTime, 0) / int64(time.Millisecond)),
-		IsCutOff:   e.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
-		IsServing:  r.isVoting() && r.lease.IsValid(e.now) && r.getWriteTarget() != nil,
+		Generation:  recovery.Generation(max(e.reading.SystemTime, 0) / int64(time.Millisecond)),
+		Generations: maps.Clone(r.generations), Proposals: r.proposals,
+		IsCutOff:  e.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
+		IsServing: r.isVoting() && r.lease.IsValid(e.now) && r.getWriteTarget() != nil,
 	}
 	for _, generation := range r.generations {
 		described.Generation = max(described.Generation, generation)

@@ -154,10 +154,11 @@ var operatorScenarios = []scenario{
 		s.requireNoError(interrupted.store.Apply([]storage.Update{{Metadata: metadata.Encode()}}))
 		s.restoreDisk(4, interrupted)
 	}},
+	{"superseded-intact-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.copyDisk) }},
+	{"superseded-rebooted-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.cloneDisk) }},
 	{"lossless-recovery-is-refused", 3, 1, nil, func(s *simulation) {
 		s.crashNodes(3)
 		s.restoreDisk(2, newDisk(s.cluster))
-		s.runFor(s.leasePeriod)
 		o := s.newOperator()
 		o.mode = disaster.ResumeIfLossless
 		o.requireRefusal(disaster.ErrDataLoss)
@@ -209,6 +210,19 @@ func partitionSource(s *simulation, unreachable ...topology.NodeID) {
 	s.resumeRanges(unreachable...)
 	s.requireWriteWithin(2, 2*s.leasePeriod)
 	s.requireNoAnswer(1)
+	s.isOperatorOnCall = false
+}
+
+// recoverWithFormerHost returns node 2 to a disk that lacks the last writes, and keeps it from learning that from node 3.
+func recoverWithFormerHost(s *simulation, prepareDisk func(disk) disk) {
+	formerHost := s.moveToSpareHost(2)
+	s.isolateNode(3)
+	s.repeatWrites(1, 3*time.Second)
+	s.crashNodes(1)
+	s.restoreDisk(2, prepareDisk(formerHost))
+	o := s.newOperator()
+	o.mode = disaster.ResumeIfLossless
+	o.requireRefusal(disaster.ErrDataLoss)
 	s.isOperatorOnCall = false
 }
 
