@@ -32,11 +32,11 @@ const (
 	// minRate, in units per second, plays the part of TCP's initial window: it is enough to measure a node with.
 	minRate = 500
 	// decreaseFactor applies once for each round with congestion.
-	decreaseFactor = 0.7
+	decreaseFactor = 0.8
 	// The rate is at least steadyHeadroom times the steady usage, and at most maxHeadroom times the current one.
 	steadyHeadroom, maxHeadroom = 1.3, 16
 	// For avoidancePeriod after the usage caused congestion, the rate grows by avoidanceGrowth a second.
-	avoidancePeriod = 10 * time.Second
+	avoidancePeriod = 4 * time.Second
 	avoidanceGrowth = 0.06
 	// steadyPeriod is the time constant of steadyUsage, and of the decay of an unused rate.
 	steadyPeriod = 5 * time.Second
@@ -50,7 +50,7 @@ type rateController struct {
 	roundStartedAt       clock.Instant
 	roundStartTotal      float64
 	usage, previousUsage float64 // The admitted rates of the last two rounds.
-	// steadyUsage follows usage while nothing queues, and decays while general congestion lasts.
+	// steadyUsage follows usage without congestion, and decays while general congestion lasts.
 	steadyUsage float64
 
 	lastDecreaseAt, avoidanceEndsAt clock.Instant
@@ -72,7 +72,10 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 		c.roundStartedAt, c.roundStartTotal = now, total
 		if feedback.Congestion == GeneralCongestion {
 			c.steadyUsage -= c.steadyUsage * weight
-		} else if feedback.Congestion == NoCongestion && !hasQueue {
+		} else if feedback.Congestion == NoCongestion && hasQueue {
+			// This usage may be the capacity, so the floor stays below it.
+			c.steadyUsage += max(c.usage*decreaseFactor/steadyHeadroom-c.steadyUsage, 0) * weight
+		} else if feedback.Congestion == NoCongestion {
 			c.steadyUsage += (c.usage - c.steadyUsage) * weight
 		}
 	}

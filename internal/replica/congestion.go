@@ -18,20 +18,28 @@ const (
 
 // congestionState is the backpressure on writes.
 type congestionState struct {
-	load                              policy.Load
-	lastOverloadAt, lastUncongestedAt clock.Instant
-	batchingLevel                     uint8 // Each level adds half of the normal flush interval.
-	batchingChangedAt                 clock.Instant
-	saturatedShare                    float64           // Of the last second or so.
-	originWindow                      policy.Ticket     // The writes that each origin may have in progress here.
-	isCongested                       bool              // This node, as it reports to the voters.
-	congestion                        policy.Congestion // The nodes that this node's proposals load.
+	load                                policy.Load
+	lastOverloadAt, lastUncongestedAt   clock.Instant
+	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
+	batchingChangedAt                   clock.Instant
+	saturatedShare                      float64       // Of the last second or so.
+	originWindow                        policy.Ticket // The writes that each origin may have in progress here.
+	isCongested                         bool          // This node, as it reports to the voters.
+	hasFeedBacklog                      bool          // Most followers wait for their windows.
+	lastUnqueuedAt, nextCongestionLogAt clock.Instant
+	congestion                          policy.Congestion // The nodes that this node's proposals load.
 }
 
 // RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
 func (e *Engine) RecordLoad(sample policy.LoadSample) { e.load.AddSample(sample) }
 
-func (e *Engine) getUtilizationPercent() uint64 { return uint64(100 * e.load.Last.Utilization) }
+// getUtilizationPercent counts a full uplink as a full CPU.
+func (e *Engine) getUtilizationPercent() uint64 {
+	if e.isCongested && e.hasFeedBacklog {
+		return 100
+	}
+	return uint64(100 * e.load.Last.Utilization)
+}
 
 // congestionCounts counts the nodes of one role by what they last reported.
 type congestionCounts struct{ count, congestedCount int }
@@ -89,10 +97,39 @@ func (load *loadSummary) getCongestion() policy.Congestion {
 	}
 }
 
+// findQueue returns the resource for which work queues at this node, or the empty string.
+func (e *Engine) findQueue() string {
+	switch {
+	case e.load.IsSaturated():
+		return "CPU"
+	case e.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout():
+		return "disk"
+	case e.hasFeedBacklog:
+		return "outgoing feed"
+	case e.isLagging:
+		return "incoming feed"
+	default:
+		return ""
+	}
+}
+
+// updateOwnCongestion counts only a standing queue. One that a burst or a pause of this node has left drains by itself.
+func (e *Engine) updateOwnCongestion(hasFeedBacklog bool) {
+	e.hasFeedBacklog = hasFeedBacklog
+	resource, wasCongested := e.findQueue(), e.isCongested
+	if resource == "" {
+		e.lastUnqueuedAt = e.now
+	}
+	e.isCongested = e.now.Sub(e.lastUnqueuedAt) > e.timing.GetSilenceTimeout()
+	if e.isCongested && !wasCongested && e.now >= e.nextCongestionLogAt {
+		e.nextCongestionLogAt = e.now.Add(e.timing.Period)
+		e.logger.Info("work is queueing", "resource", resource, "queue_delay", e.load.Last.QueueDelay, "utilization_percent", e.getUtilizationPercent())
+	}
+}
+
 func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
-	e.isCongested = e.load.IsSaturated() || e.isLagging || e.unstoredBytes > e.options.MemoryBytes/64 ||
-		e.getLogWriteDelay() > e.timing.GetSilenceTimeout() || load.backlogCount > 1 && 2*load.backlogCount > e.followerCount
+	e.updateOwnCongestion(load.backlogCount > 1 && 2*load.backlogCount > e.followerCount)
 	e.congestion = load.getCongestion()
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
 	if e.congestion != policy.GeneralCongestion {

@@ -11,11 +11,22 @@ import (
 	"leasekv/internal/storage"
 )
 
+const (
+	// followerPenalty is the extra round trip that a holder accepts for a source with one follower fewer.
+	followerPenalty = 35 * time.Millisecond
+	// sourceBonus exceeds followerPenalty, so that the load that a change moves is no reason to change back.
+	sourceBonus = followerPenalty + 3*time.Millisecond
+	// urgentCostDifference separates a fault of the source from its distance and load.
+	urgentCostDifference = 30 * time.Second
+)
+
 // feedFollower is a holder's choice of the voter that sends it committed entries.
 type feedFollower struct {
 	source *peer // This node itself while its own Raft log is the source.
 	// avoidsUntil is when no voter is avoided any longer for having stalled this range, or zero.
-	avoidsUntil       clock.Instant
+	avoidsUntil clock.Instant
+	// improveAt is when the range may leave a working source for a better one, or zero.
+	improveAt         clock.Instant
 	followedAt        clock.Instant
 	lastProgressAt    clock.Instant
 	behindIndex       uint64 // The released index at behindSince, which the log has not reached.
@@ -96,16 +107,18 @@ func (r *replica) getSourceCost(l *link) time.Duration {
 		cost = time.Hour + 100*l.avoidedUntil.Sub(e.now)
 	}
 	if p == e.self {
-		return cost - time.Second
+		return cost - 2*urgentCostDifference
 	}
-	cost += p.roundTrip.GetEstimate() + p.feedPenalty
+	// Beyond 60% of its longest round trip, a voter's entries and releases would lengthen the lead.
+	roundTrip := p.roundTrip.GetEstimate()
+	cost += roundTrip + 8*max(roundTrip-p.maxHolderRoundTrip*3/5, 0) + time.Duration(p.followerCount)*followerPenalty
 	if p.health >= impaired || !l.IsCovering {
 		cost += time.Minute
 	}
 	if p == r.source {
-		cost -= 15 * time.Millisecond
+		cost -= sourceBonus
 	} else if p.isCatchingUp {
-		cost += time.Second
+		cost += urgentCostDifference / 2
 	}
 	return cost
 }
@@ -134,7 +147,7 @@ func (r *replica) chooseSource() {
 			best = l
 		}
 	}
-	if best == nil || best.peer == r.source {
+	if best == nil || best.peer == r.source || r.postponeChange(best) {
 		return
 	}
 	if r.source != nil && r.source != e.self {
@@ -150,6 +163,29 @@ func (r *replica) chooseSource() {
 	} else {
 		r.followSource()
 	}
+}
+
+// postponeChange reports whether the range keeps a working source for now. Each range waits for a random time, so the
+// voters' loads and the new stream's window can follow. Otherwise all holders would move from voter to voter together.
+func (r *replica) postponeChange(best *link) bool {
+	e, current := r.engine, r.findLink(r.source)
+	if current == nil || r.source == e.self || !r.source.isResponsive() || r.getSourceCost(current)-r.getSourceCost(best) > urgentCostDifference {
+		return false
+	}
+	if r.improveAt == 0 {
+		r.improveAt = e.now.Add(time.Duration(e.options.Random.Int64N(int64(4 * e.timing.Period))))
+		r.scheduleTick()
+	}
+	return e.now < r.improveAt
+}
+
+// improveSourceIfDue reports whether a postponed change is still to come.
+func (r *replica) improveSourceIfDue() (isPending bool) {
+	if r.improveAt != 0 && r.engine.now >= r.improveAt {
+		r.chooseSource()
+		r.improveAt = 0
+	}
+	return r.improveAt != 0
 }
 
 // getFeedLag returns how long the oldest released entry has been missing from the committed log.
@@ -212,6 +248,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	if previous := r.source; !previous.isLive {
 		r.chooseSource()
 	} else if r.isSourceStalled() {
+		e.counters.FeedStallCount++
 		r.avoidsUntil = e.now.Add(5 * e.timing.Period)
 		r.findLink(previous).avoidedUntil = r.avoidsUntil
 		r.chooseSource()

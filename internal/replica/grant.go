@@ -27,6 +27,7 @@ type grantorState struct {
 	grantees                                       []*grantee
 	maxHolderRoundTrip                             time.Duration
 	followerCount                                  int
+	feedLoad                                       float64 // Counts each follower by the share of its ranges that it follows here.
 	lastGeneralFaultAt                             clock.Instant
 	needsMembershipCheck, hasPostponedRosterChange bool
 }
@@ -79,7 +80,7 @@ func (e *Engine) hasLease() bool {
 func (e *Engine) detectLapsedHolders(stall time.Duration) {
 	var lapsed []*voterStream
 	var holderCount, renewedCount int
-	e.maxHolderRoundTrip, e.followerCount = 0, 0
+	e.maxHolderRoundTrip, e.followerCount, e.feedLoad = 0, 0, 0
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil {
@@ -95,6 +96,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		}
 		if s.followCount > 0 {
 			e.followerCount++
+			e.feedLoad += float64(s.followCount) / float64(s.subscriptionCount)
 		}
 		if !s.isGranted {
 			continue

@@ -107,10 +107,11 @@ func (e *Engine) findImpairment() string {
 	}
 }
 
+func (e *Engine) hasBacklog() bool { return e.load.Last.QueueDelay > e.timing.GetRenewalInterval() }
+
 // isLate reports whether messages may have arrived that this node has not processed yet.
 func (e *Engine) isLate() bool {
-	return e.saturatedShare > 0.5 || e.load.Last.QueueDelay > e.timing.GetRenewalInterval() ||
-		e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
+	return e.saturatedShare > 0.5 || e.hasBacklog() || e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
 }
 
 // isCatchingUp reports whether this node may lack entries that its followers need, without knowing it yet.

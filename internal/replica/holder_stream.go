@@ -41,8 +41,7 @@ type holderState struct {
 	// lastPeerChangeAt is the last time at which a voter or a holder failed or returned.
 	lastPeerChangeAt                   clock.Instant
 	linkedVoterCount, timelyVoterCount int
-	stalledVoterCount                  int  // Of the timely ones, without this node.
-	hasFeedLoadChanged                 bool // Since the last balanceFeeds.
+	stalledVoterCount                  int // Of the timely ones, without this node.
 	leaseScratch                       []byte
 }
 
@@ -155,7 +154,9 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	e.offerConfiguration(p, rank)
 	p.isCongested = report.IsCongested
 	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
-	e.hasFeedLoadChanged = e.hasFeedLoadChanged || p.followerCount != int(report.FollowerCount)
+	if p.followerCount != int(report.FollowerCount) {
+		e.unsweptCount = len(e.replicaList)
+	}
 	p.followerCount, p.window.limit, p.batchingLevel = int(report.FollowerCount), policy.Ticket(report.Window), min(report.BatchingLevel, maxBatchingLevel)
 	isCatchingUp := report.IsCatchingUp || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
 	if p.isCatchingUp != isCatchingUp {

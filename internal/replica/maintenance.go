@@ -22,7 +22,6 @@ type maintenanceState struct {
 	expiringCount   int // Unfinished deletions, and the search for them.
 	nextDigestAt    clock.Instant
 	nextDiscoveryAt clock.Instant
-	nextBalanceAt   clock.Instant
 	digestCursor    int
 	digestCount     int // Being computed.
 }
@@ -41,9 +40,6 @@ func (e *Engine) runMaintenance() {
 		e.watchPeer(e.cluster.Nodes[e.options.Random.IntN(len(e.cluster.Nodes))].ID)
 	}
 	e.contactAbsentHolders()
-	if e.now >= e.nextBalanceAt {
-		e.balanceFeeds()
-	}
 	if e.leaderCount == 0 {
 		return
 	}

@@ -42,9 +42,8 @@ type peer struct {
 	health                    health
 	stableSince               clock.Instant // The last change of isLive or health.
 	roundTrip                 policy.RoundTrip
-	lead                      policy.Lead   // Of the entries that the peer proposes.
-	followerCount             int           // The number of nodes that the peer feeds, as it last reported.
-	feedPenalty               time.Duration // Stands for followerCount in the choice of a feed source.
+	lead                      policy.Lead // Of the entries that the peer proposes.
+	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
 	maxHolderRoundTrip        time.Duration
 	hasQueuedWrites           bool
 	batchingLevel             uint8

@@ -289,6 +289,7 @@ func (r *replica) runTick() (isActive bool) {
 		}
 	}
 	isActive = r.checkFeedProgress() || isActive
+	isActive = r.improveSourceIfDue() || isActive
 	r.checkMissingCopy()
 	isActive = r.advanceOperations() || isActive
 	isActive = r.resumption != nil && r.resumeIfDue() || isActive

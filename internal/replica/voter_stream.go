@@ -193,7 +193,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		return
 	}
 	s.echoAt, s.lastRequestAt = request.SentAt, e.now
-	if len(s.heldFeeds) == 0 {
+	// This request may have passed Raft messages that were queued before it.
+	if len(s.heldFeeds) == 0 && !e.hasBacklog() {
 		s.feedCompleteAt = request.SentAt
 	}
 	e.decideGrant(s, request.ConfirmedAt)
@@ -253,7 +254,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	payload := message.LeaseReply{Token: s.token, Sequence: s.sendSequence, SentAt: e.getRunningTime(), EchoAt: s.echoAt, GrantAt: s.grantAt}.AppendTo(e.getLeaseBuffer(p))
 	if s.needsReport {
 		payload = message.VoterReport{
-			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.followerCount),
+			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
 			Window: uint64(e.originWindow), UtilizationPercent: e.getUtilizationPercent(),
 			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue(e.now),
 			MaxHolderRoundTrip: e.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
