@@ -33,8 +33,10 @@ const (
 	minRate = 500
 	// decreaseFactor applies once for each round with congestion.
 	decreaseFactor = 0.8
-	// The rate is at least steadyHeadroom times the steady usage, and at most maxHeadroom times the current one.
-	steadyHeadroom, maxHeadroom = 1.3, 16
+	// Without congestion the rate is between minHeadroom and maxHeadroom times the usage.
+	minHeadroom, maxHeadroom = 1.05, 16
+	// The rate is at least steadyHeadroom times the steady usage.
+	steadyHeadroom = 1.3
 	// For avoidancePeriod after the usage caused congestion, the rate grows by avoidanceGrowth a second.
 	avoidancePeriod = 4 * time.Second
 	avoidanceGrowth = 0.06
@@ -86,8 +88,9 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 		c.decreaseRate(now, floor, feedback.Delay)
 		return
 	}
-	// Each step takes at most a third of the idle capacity, since the kernel and other processes need some of that.
-	headroom := min(1+max(1-feedback.Utilization, 0.1)/3/feedback.Utilization, maxHeadroom)
+	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
+	idleShare := 1 - feedback.Utilization
+	headroom := min(max(1+idleShare*idleShare*idleShare/3/feedback.Utilization, minHeadroom), maxHeadroom)
 	// Only a usage that has lasted for two rounds shows in the utilization.
 	target := max(min(c.usage, c.previousUsage)*headroom, floor)
 	if now < c.avoidanceEndsAt {

@@ -25,7 +25,7 @@ type congestionState struct {
 	saturatedShare                      float64       // Of the last second or so.
 	originWindow                        policy.Ticket // The writes that each origin may have in progress here.
 	isCongested                         bool          // This node, as it reports to the voters.
-	hasFeedBacklog                      bool          // Most followers wait for their windows.
+	isUplinkFull                        bool          // Most followers wait for their windows, or every voter's replies are late.
 	lastUnqueuedAt, nextCongestionLogAt clock.Instant
 	congestion                          policy.Congestion // The nodes that this node's proposals load.
 }
@@ -35,7 +35,7 @@ func (e *Engine) RecordLoad(sample policy.LoadSample) { e.load.AddSample(sample)
 
 // getUtilizationPercent counts a full uplink as a full CPU.
 func (e *Engine) getUtilizationPercent() uint64 {
-	if e.isCongested && e.hasFeedBacklog {
+	if e.isCongested && e.isUplinkFull {
 		return 100
 	}
 	return uint64(100 * e.load.Last.Utilization)
@@ -58,6 +58,7 @@ type loadSummary struct {
 	utilization       float64
 	hasOverloadedNode bool
 	demands           []policy.Ticket
+	lateVoterCount    int
 	backlogCount      int // Holders whose feed waits for its window.
 }
 
@@ -70,6 +71,9 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		load.holders.addNode(s)
 		if p.linkCount > 0 {
 			load.voters.addNode(s)
+			if p != e.self && p.queueDelay > e.timing.GetRenewalInterval() {
+				load.lateVoterCount++
+			}
 		}
 		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
 			load.utilization = max(load.utilization, s.utilization)
@@ -104,18 +108,18 @@ func (e *Engine) findQueue() string {
 		return "CPU"
 	case e.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout():
 		return "disk"
-	case e.hasFeedBacklog:
-		return "outgoing feed"
+	case e.isUplinkFull:
+		return "network"
 	case e.isLagging:
-		return "incoming feed"
+		return "feed"
 	default:
 		return ""
 	}
 }
 
 // updateOwnCongestion counts only a standing queue. One that a burst or a pause of this node has left drains by itself.
-func (e *Engine) updateOwnCongestion(hasFeedBacklog bool) {
-	e.hasFeedBacklog = hasFeedBacklog
+func (e *Engine) updateOwnCongestion(isUplinkFull bool) {
+	e.isUplinkFull = isUplinkFull
 	resource, wasCongested := e.findQueue(), e.isCongested
 	if resource == "" {
 		e.lastUnqueuedAt = e.now
@@ -129,7 +133,8 @@ func (e *Engine) updateOwnCongestion(hasFeedBacklog bool) {
 
 func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
-	e.updateOwnCongestion(load.backlogCount > 1 && 2*load.backlogCount > e.followerCount)
+	e.updateOwnCongestion(load.backlogCount > 1 && 2*load.backlogCount > e.followerCount ||
+		e.followerCount > 1 && load.lateVoterCount > 1 && load.lateVoterCount >= load.voters.count-1)
 	e.congestion = load.getCongestion()
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
 	if e.congestion != policy.GeneralCongestion {

@@ -42,7 +42,10 @@ type holderState struct {
 	lastPeerChangeAt                   clock.Instant
 	linkedVoterCount, timelyVoterCount int
 	stalledVoterCount                  int // Of the timely ones, without this node.
-	leaseScratch                       []byte
+	// unacknowledged is the range of the last intents in the current message, the earliest of which has unacknowledgedSchedule.
+	unacknowledged         *replica
+	unacknowledgedSchedule rangelog.Schedule
+	leaseScratch           []byte
 }
 
 // openHolderStream starts to request leases from p. The peer counts as live until it had time to answer.
@@ -134,6 +137,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 	for d.ReadNext() {
 		e.receiveVoterStreamRecord(p, d)
 	}
+	e.writeAcknowledgement()
 	if !d.IsValid() || echoAt > e.now {
 		e.reopenHolderStream(p)
 		return
@@ -238,14 +242,32 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	}
 }
 
-// acknowledgePosition tells the voters that this holder knows of position and of every earlier entry in its log.
+// acknowledgePosition notes that this holder knows of position and of every earlier entry in its log.
 func (r *replica) acknowledgePosition(position storage.Position, when rangelog.Schedule) {
 	if e := r.engine; r.Acknowledged.IsBefore(position) {
-		r.Acknowledged = position
-		for index := range r.links {
-			p := r.links[index].peer
-			p.holderStream.records = message.Acknowledge(position).AppendTo(p.holderStream.records, r.id)
-			e.requireArrival(&p.holderStream.deadline, e.getArrivalDeadline(when, acknowledgementShare, p.maxHolderRoundTrip), p.roundTrip.GetEstimate())
+		if e.unacknowledged != r {
+			e.writeAcknowledgement()
+			e.unacknowledged, e.unacknowledgedSchedule = r, when
+		} else if when.VisibleAt < e.unacknowledgedSchedule.VisibleAt {
+			e.unacknowledgedSchedule = when
 		}
+		r.Acknowledged = position
+	}
+}
+
+// writeAcknowledgement tells the voters once of consecutive intents of a range.
+func (e *Engine) writeAcknowledgement() {
+	r := e.unacknowledged
+	if r == nil {
+		return
+	}
+	e.unacknowledged = nil
+	var scratch [32]byte
+	record := message.Acknowledge(r.Acknowledged).AppendTo(scratch[:0], r.id)
+	for index := range r.links {
+		p := r.links[index].peer
+		p.holderStream.records = append(p.holderStream.records, record...)
+		arrivalAt := e.getArrivalDeadline(e.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
+		e.requireArrival(&p.holderStream.deadline, arrivalAt, p.roundTrip.GetEstimate())
 	}
 }

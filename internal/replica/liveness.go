@@ -8,7 +8,8 @@ import (
 
 func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	p.roundTrip.AddSample(e.now, e.now.Sub(echoAt))
-	p.isSlowed = e.now.Sub(echoAt) > p.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()*2/3
+	p.queueDelay = e.now.Sub(echoAt) - p.roundTrip.GetEstimate()
+	p.isSlowed = p.queueDelay > e.timing.GetSilenceTimeout()*2/3
 	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
 	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
 	isUsable := e.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()

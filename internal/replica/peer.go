@@ -38,7 +38,8 @@ type peer struct {
 	lastFeedAt                clock.Instant
 	lastChunkAt               clock.Instant // When a snapshot chunk of the peer was last received or stored.
 	isLive                    bool
-	isSlowed                  bool // Its last reply took much longer than the round trip estimate.
+	queueDelay                time.Duration // By how much its last reply exceeded the round trip estimate.
+	isSlowed                  bool          // Its last reply took much longer than the round trip estimate.
 	health                    health
 	stableSince               clock.Instant // The last change of isLive or health.
 	roundTrip                 policy.RoundTrip

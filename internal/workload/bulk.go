@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// loadWindow is the number of preload writes in flight. At 450 ms each, it loads 9,000 keys a second.
+	typicalWriteLatency = 450 * time.Millisecond
+	// loadWindow is the least number of preload writes in flight, which loads 9,000 keys a second.
 	loadWindow     = 4096
 	readBackWindow = 64
 	minBackoff     = 20 * time.Millisecond
@@ -65,8 +66,11 @@ func (g *generator) describeFirstViolation() string {
 	return " (first wrong reply: " + g.violations[0] + ")"
 }
 
-// getWriteWindow returns this process's part of loadWindow.
-func (g *generator) getWriteWindow() int { return max(int(loadWindow*g.getSiteShare()), 1) }
+// getWriteWindow returns this process's part of loadWindow, or of what the measurement has in flight, if that is more.
+func (g *generator) getWriteWindow() int {
+	window := max(loadWindow, g.options.WriteRate*typicalWriteLatency.Seconds()*g.getOwnedSlotShare())
+	return max(int(window*g.getSiteShare()), 1)
+}
 
 // getHomeSite returns the site that loads card, and whether this process does.
 func (g *generator) getHomeSite(card cardID) (siteIndex int, isLocal bool) {
