@@ -22,8 +22,12 @@ const (
 // Feedback is what the nodes that a leader's writes load have reported.
 type Feedback struct {
 	Congestion Congestion
-	// Utilization is that of the busiest node. It sets only the step by which the rate grows.
+	// Utilization is the mean of the voters or of the holders, or the leader's own. It sets only the step by which the rate grows.
 	Utilization float64
+	// AppendedCost is the total of all leaders' writes that this node has appended, which have caused that utilization.
+	AppendedCost Ticket
+	// QueueingLeaderCount counts the other leaders that compete for the idle capacity.
+	QueueingLeaderCount int
 	// Delay is the time until the effect of a change is reported, and the length of a round.
 	Delay time.Duration
 }
@@ -31,6 +35,8 @@ type Feedback struct {
 const (
 	// minRate, in units per second, plays the part of TCP's initial window: it is enough to measure a node with.
 	minRate = 500
+	// Below minCongestiveUtilization other processes cause the congestion, and fewer writes would relieve it little.
+	minCongestiveUtilization = 0.25
 	// decreaseFactor applies once for each round with congestion.
 	decreaseFactor = 0.8
 	// Without congestion the rate is between minHeadroom and maxHeadroom times the usage.
@@ -44,14 +50,23 @@ const (
 	steadyPeriod = 5 * time.Second
 )
 
+// usageMeter has the rates of the last two rounds.
+type usageMeter struct{ total, last, previous float64 }
+
+func (m *usageMeter) finishRound(total float64, duration time.Duration) {
+	*m = usageMeter{total: total, last: (total - m.total) / duration.Seconds(), previous: m.last}
+}
+
+// getSustainedUsage returns the usage that has lasted long enough to show in the utilization.
+func (m *usageMeter) getSustainedUsage() float64 { return min(m.last, m.previous) }
+
 // rateController finds the rate just below the one at which queues form.
 type rateController struct {
 	rate     float64
 	headroom float64 // The factor by which the usage may grow at once; zero during congestion and its avoidance.
 
-	roundStartedAt       clock.Instant
-	roundStartTotal      float64
-	usage, previousUsage float64 // The admitted rates of the last two rounds.
+	roundStartedAt clock.Instant
+	own, all       usageMeter // Of this leader, and of all leaders of its ranges.
 	// steadyUsage follows usage without congestion, and decays while general congestion lasts.
 	steadyUsage float64
 
@@ -66,19 +81,23 @@ func (c *rateController) getExpectedRate() float64 { return c.GetRate() * max(c.
 
 // updateRate takes the total cost that was admitted so far.
 func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total float64, hasQueue bool) {
+	if feedback.Congestion == GeneralCongestion && feedback.Utilization < minCongestiveUtilization {
+		feedback.Congestion = NoCongestion
+	}
 	elapsed := now.Sub(c.roundStartedAt)
 	isRoundComplete := elapsed >= feedback.Delay
 	weight := min(elapsed.Seconds()/steadyPeriod.Seconds(), 1)
 	if isRoundComplete {
-		c.usage, c.previousUsage = (total-c.roundStartTotal)/elapsed.Seconds(), c.usage
-		c.roundStartedAt, c.roundStartTotal = now, total
+		c.own.finishRound(total, elapsed)
+		c.all.finishRound(float64(feedback.AppendedCost), elapsed)
+		c.roundStartedAt = now
 		if feedback.Congestion == GeneralCongestion {
 			c.steadyUsage -= c.steadyUsage * weight
 		} else if feedback.Congestion == NoCongestion && hasQueue {
 			// This usage may be the capacity, so the floor stays below it.
-			c.steadyUsage += max(c.usage*decreaseFactor/steadyHeadroom-c.steadyUsage, 0) * weight
+			c.steadyUsage += max(c.own.last*decreaseFactor/steadyHeadroom-c.steadyUsage, 0) * weight
 		} else if feedback.Congestion == NoCongestion {
-			c.steadyUsage += (c.usage - c.steadyUsage) * weight
+			c.steadyUsage += (c.own.last - c.steadyUsage) * weight
 		}
 	}
 	// A load that the nodes have carried so far is not the cause of a new congestion.
@@ -91,8 +110,12 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
 	idleShare := 1 - feedback.Utilization
 	headroom := min(max(1+idleShare*idleShare*idleShare/3/feedback.Utilization, minHeadroom), maxHeadroom)
-	// Only a usage that has lasted for two rounds shows in the utilization.
-	target := max(min(c.usage, c.previousUsage)*headroom, floor)
+	usage := c.own.getSustainedUsage()
+	share := usage
+	if hasQueue { // The leader of a hot range may take what the others leave.
+		share = max(share, c.all.getSustainedUsage()/float64(feedback.QueueingLeaderCount+1))
+	}
+	target := max(usage+share*(headroom-1), floor)
 	if now < c.avoidanceEndsAt {
 		target = min(target, c.GetRate()*math.Exp(avoidanceGrowth*elapsed.Seconds()))
 	} else {
@@ -107,7 +130,7 @@ func (c *rateController) decreaseRate(now clock.Instant, floor float64, interval
 	if now.Sub(c.lastDecreaseAt) < interval {
 		return
 	}
-	usage := min(max(c.usage, c.previousUsage), c.rate)
+	usage := min(max(c.own.last, c.own.previous), c.rate)
 	if usage > floor {
 		c.avoidanceEndsAt = now.Add(avoidancePeriod)
 	}

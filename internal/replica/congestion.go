@@ -23,6 +23,7 @@ type congestionState struct {
 	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
 	batchingChangedAt                   clock.Instant
 	saturatedShare                      float64       // Of the last second or so.
+	appendedCost                        policy.Ticket // Of all commands that have entered the Raft logs.
 	originWindow                        policy.Ticket // The writes that each origin may have in progress here.
 	isCongested                         bool          // This node, as it reports to the voters.
 	isUplinkFull                        bool          // Most followers wait for their windows, or every voter's replies are late.
@@ -33,33 +34,41 @@ type congestionState struct {
 // RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
 func (e *Engine) RecordLoad(sample policy.LoadSample) { e.load.AddSample(sample) }
 
-// getUtilizationPercent counts a full uplink as a full CPU.
+// getUtilizationPercent counts a full uplink or disk as a full CPU.
 func (e *Engine) getUtilizationPercent() uint64 {
-	if e.isCongested && e.isUplinkFull {
+	if e.isCongested && (e.isUplinkFull || e.hasDiskQueue()) {
 		return 100
 	}
 	return uint64(100 * e.load.Last.Utilization)
 }
 
 // congestionCounts counts the nodes of one role by what they last reported.
-type congestionCounts struct{ count, congestedCount int }
+type congestionCounts struct {
+	count, congestedCount int
+	utilizationSum        float64
+}
 
 func (c *congestionCounts) addNode(s *voterStream) {
 	c.count++
+	c.utilizationSum += s.utilization
 	if s.isCongested {
 		c.congestedCount++
 	}
 }
 
+func (c *congestionCounts) getMeanUtilization() float64 {
+	return c.utilizationSum / float64(max(c.count, 1))
+}
+
 // loadSummary describes the nodes that this node's proposals load.
 type loadSummary struct {
 	holders, voters congestionCounts
-	// utilization and hasOverloadedNode omit the nodes that are catching up, which must not slow the others.
-	utilization       float64
-	hasOverloadedNode bool
-	demands           []policy.Ticket
-	lateVoterCount    int
-	backlogCount      int // Holders whose feed waits for its window.
+	// hasOverloadedNode omits the nodes that are catching up, which must not slow the others.
+	hasOverloadedNode   bool
+	demands             []policy.Ticket
+	queueingLeaderCount int
+	lateVoterCount      int
+	backlogCount        int // Holders whose feed waits for its window.
 }
 
 func (e *Engine) summarizeLoad() (load loadSummary) {
@@ -68,16 +77,21 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
+		if !s.isCongested || s.utilization <= ownLoadUtilization {
+			s.lastUnsaturatedAt = e.now
+		}
 		load.holders.addNode(s)
 		if p.linkCount > 0 {
 			load.voters.addNode(s)
+			if p != e.self && p.hasQueuedWrites {
+				load.queueingLeaderCount++
+			}
 			if p != e.self && p.queueDelay > e.timing.GetRenewalInterval() {
 				load.lateVoterCount++
 			}
 		}
 		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.utilization = max(load.utilization, s.utilization)
-			load.hasOverloadedNode = load.hasOverloadedNode || s.isCongested && s.utilization > ownLoadUtilization
+			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/2
 		}
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
@@ -101,12 +115,16 @@ func (load *loadSummary) getCongestion() policy.Congestion {
 	}
 }
 
+func (e *Engine) hasDiskQueue() bool {
+	return e.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout()
+}
+
 // findQueue returns the resource for which work queues at this node, or the empty string.
 func (e *Engine) findQueue() string {
 	switch {
 	case e.load.IsSaturated():
 		return "CPU"
-	case e.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout():
+	case e.hasDiskQueue():
 		return "disk"
 	case e.isUplinkFull:
 		return "network"
@@ -143,7 +161,8 @@ func (e *Engine) updateCongestion() {
 		e.lastOverloadAt = e.now
 	}
 	e.admission.Update(e.now, policy.Feedback{
-		Congestion: e.congestion, Utilization: load.utilization, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+		Congestion: e.congestion, Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization(), e.load.Last.Utilization),
+		AppendedCost: e.appendedCost, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.originWindow = e.admission.GetWindow(load.demands)
 	e.updateFlushInterval()

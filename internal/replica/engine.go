@@ -146,6 +146,7 @@ type Engine struct {
 	congestionState
 	capacityState
 	scheduler
+	feedRateMeter
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
 
@@ -163,7 +164,7 @@ const (
 )
 
 // tickBudget spreads work that concerns thousands of ranges over several ticks.
-type tickBudget struct{ rosterChanges, transfers, recoveries, campaigns int }
+type tickBudget struct{ rosterChanges, transfers, recoveries, campaigns, optionalForwards int }
 
 // NewEngine loads the stored ranges and joins the protocol.
 func NewEngine(options Options) (*Engine, error) {
@@ -331,7 +332,7 @@ func (e *Engine) runTick() {
 		e.lastStallAt = e.now
 	}
 	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
-	e.tickBudget = tickBudget{rosterChanges: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas)}
+	e.tickBudget = tickBudget{rosterChanges: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas), optionalForwards: optionalForwardsPerTick}
 	e.checkClock()
 	e.renewLeases(stall)
 	e.detectLapsedHolders(stall)
@@ -339,6 +340,7 @@ func (e *Engine) runTick() {
 	if e.isOverloadRecent() {
 		e.tickBudget.transfers, e.tickBudget.rosterChanges, e.tickBudget.campaigns = min(entryCount/4, 4), min(entryCount, 32), 48
 	}
+	e.updateFeedRatesIfDue()
 	e.sweepReplicas()
 	e.expireOperations()
 

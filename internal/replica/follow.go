@@ -27,6 +27,8 @@ type feedFollower struct {
 	avoidsUntil clock.Instant
 	// improveAt is when the range may leave a working source for a better one, or zero.
 	improveAt         clock.Instant
+	feedRate          float64 // In bytes per second.
+	committedBytes    int
 	followedAt        clock.Instant
 	lastProgressAt    clock.Instant
 	behindIndex       uint64 // The released index at behindSince, which the log has not reached.
@@ -111,23 +113,25 @@ func (r *replica) getSourceCost(l *link) time.Duration {
 	}
 	// Beyond 60% of its longest round trip, a voter's entries and releases would lengthen the lead.
 	roundTrip := p.roundTrip.GetEstimate()
-	cost += roundTrip + 8*max(roundTrip-p.maxHolderRoundTrip*3/5, 0) + time.Duration(p.followerCount)*followerPenalty
+	cost += roundTrip + 4*max(roundTrip-p.maxHolderRoundTrip*3/5, 0) + time.Duration(p.followerCount)*followerPenalty
 	if p.health >= impaired || !l.IsCovering {
 		cost += time.Minute
 	}
 	if p == r.source {
-		cost -= sourceBonus
-	} else if p.isCatchingUp {
+		return cost + getFeedRateCost(p.feedRate) + min(r.getFeedLag(), e.timing.Period) - sourceBonus
+	}
+	if p.isCatchingUp {
 		cost += urgentCostDifference / 2
 	}
-	return cost
+	return cost + getFeedRateCost(p.feedRate+r.feedRate)
 }
 
 // isSourceDelivering reports whether the feed of the source still arrives, for any range.
 func (r *replica) isSourceDelivering() bool {
 	e := r.engine
 	silence := e.now.Sub(max(r.source.lastFeedAt, r.source.gapEndsAt))
-	return silence < e.getSilenceTimeout(r.source) || e.isLate() && silence < e.timing.Period
+	// A retransmission delays the feed for less time than a change to a stream whose window must grow first.
+	return silence < e.getSilenceTimeout(r.source)+2*r.source.roundTrip.GetEstimate() || e.isLate() && silence < e.timing.Period
 }
 
 func (r *replica) chooseSource() {
@@ -157,7 +161,10 @@ func (r *replica) chooseSource() {
 		}
 	}
 	e.logger.Debug("feed source changed", "range", r.id, "source", best.peer.id)
-	r.source = best.peer
+	if r.source != nil {
+		r.source.feedRate -= r.feedRate
+	}
+	r.source, best.peer.feedRate = best.peer, best.peer.feedRate+r.feedRate
 	if r.followedAt == 0 {
 		r.requestFeed() // The subscriptions have just reported the copy.
 	} else {
@@ -173,7 +180,7 @@ func (r *replica) postponeChange(best *link) bool {
 		return false
 	}
 	if r.improveAt == 0 {
-		r.improveAt = e.now.Add(time.Duration(e.options.Random.Int64N(int64(4 * e.timing.Period))))
+		r.improveAt = e.now.Add(time.Duration(e.options.Random.Int64N(int64(2 * e.timing.Period))))
 		r.scheduleTick()
 	}
 	return e.now < r.improveAt

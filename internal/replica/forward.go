@@ -19,8 +19,9 @@ func (e *Engine) watchPeer(id topology.NodeID) *peer {
 	return p
 }
 
-// maxOptionalForwards keeps the reads that piled up during a pause from overloading the nearest voter.
-const maxOptionalForwards = 256
+// optionalForwardsPerTick keeps the reads of a node that has fallen behind from overloading the nearest voter, and their
+// replies from taking the feed's bandwidth.
+const optionalForwardsPerTick = 24
 
 // chooseForwardTarget returns a holder in this site, or else the nearest healthy voter, or nil.
 func (op *operation) chooseForwardTarget() *peer {
@@ -38,7 +39,7 @@ func (op *operation) chooseForwardTarget() *peer {
 	}
 	// A read that can wait here does so rather than load a congested voter, whose congestion may be why it must wait.
 	canWait := !op.needsEntry && op.replica.IsLoaded && op.replica.install == nil && op.replica.hasLiveMajority()
-	if canWait && len(e.forwards) >= maxOptionalForwards {
+	if canWait && e.tickBudget.optionalForwards <= 0 {
 		return nil
 	}
 	var best *peer
@@ -80,6 +81,8 @@ func (op *operation) forward(target *peer) {
 	e.forwards[op.sequence] = op
 	if op.needsEntry {
 		r.forwardedWrites, r.forwardPeer = append(r.forwardedWrites, op), target
+	} else if next == message.FromRemoteSite {
+		e.tickBudget.optionalForwards--
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
 	op.streamToken = target.holderStream.token

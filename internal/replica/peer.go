@@ -45,6 +45,7 @@ type peer struct {
 	roundTrip                 policy.RoundTrip
 	lead                      policy.Lead // Of the entries that the peer proposes.
 	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
+	feedRate                  float64     // The sum over the ranges that this node follows there.
 	maxHolderRoundTrip        time.Duration
 	hasQueuedWrites           bool
 	batchingLevel             uint8

@@ -163,6 +163,7 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 	now := r.engine.now
 	preceding := r.GetCommittedMembership()
 	r.ExtendLog(next, now)
+	r.countCommittedBytes(len(next.Data))
 	r.lastProgressAt = now
 	r.resolveIntents()
 	if next.Membership != preceding {

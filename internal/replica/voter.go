@@ -17,6 +17,7 @@ import (
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -187,6 +188,9 @@ func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
 		}
 		v.log.AppendEntry(next)
 		v.announceEntry(next)
+		if next.Kind == rangelog.CommandEntry {
+			v.replica.engine.appendedCost += policy.GetCost(len(next.Data))
+		}
 	}
 	if len(ready.Entries) > 0 {
 		update.Entries = consensus.BuildLogEntries(v.log.Entries[len(v.log.Entries)-len(ready.Entries):])

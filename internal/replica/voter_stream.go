@@ -27,12 +27,13 @@ type voterStream struct {
 	subscriptionCount             int
 	subscriberIndex               int // The holder's index among the subscribers of the last range.
 
-	grantee         *grantee
-	echoAt, grantAt clock.Instant // In the holder's time: the latest request received, and the latest granted.
-	lastRequestAt   clock.Instant
-	clockRequest    clockRequest  // Of the latest renewal.
-	responsiveSince clock.Instant // Zero while the holder does not keep up.
-	isGranted       bool
+	grantee           *grantee
+	echoAt, grantAt   clock.Instant // In the holder's time: the latest request received, and the latest granted.
+	lastRequestAt     clock.Instant
+	clockRequest      clockRequest  // Of the latest renewal.
+	responsiveSince   clock.Instant // Zero while the holder does not keep up.
+	lastUnsaturatedAt clock.Instant // When the holder was last not congested by its own work.
+	isGranted         bool
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead   time.Duration

@@ -82,7 +82,7 @@ func (p *pipeline) hasCapacity() bool {
 		return true
 	}
 	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory || p.delayedWriteCount > 0 ||
-		p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
+		p.depth >= minBulkDepth && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
 		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) {
 		return false
 	}
