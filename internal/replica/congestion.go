@@ -91,7 +91,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			}
 		}
 		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/2
+			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/2 || p == e.self && s.lastUnsaturatedAt != e.now
 		}
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
