@@ -71,11 +71,7 @@ func TestTCPCrossesMTUBlackHole(t *testing.T) {
 		emulator := newTestEmulator(t, "a", 4)
 		sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
 		sender.timeouts.handshake, sender.timeouts.receipt, receiver.timeouts.receipt = time.Second, 120*time.Millisecond, 120*time.Millisecond
-		receiver.Start(func(peer topology.NodeID, channel Channel, payload []byte) {
-			if len(payload) > 0 {
-				receiver.recordMessage(peer, channel, payload)
-			}
-		})
+		receiver.Start(receiver.recordNonEmptyMessage)
 		if isConnected {
 			sender.Send(2, FeedChannel, buildPayload(1, 1))
 			receiver.requireSequences(t, 1)
@@ -122,5 +118,28 @@ func TestCutIsNotTakenForBlockedUDP(t *testing.T) {
 		sender.sendNext(&sent, 2000)
 		waitUntil(t, "the sender has probed for a second", func() bool { return sender.GetStatistics().Datagrams.RetransmittedCount > 20 })
 		require.EqualValues(t, 1, sender.GetStatistics().SwitchCount)
+	}
+}
+
+func TestForgottenSessionIsReplaced(t *testing.T) {
+	t.Parallel()
+	emulator := newTestEmulator(t, "a", 4)
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, emulator)
+	sender.timeouts.receipt, receiver.timeouts.receipt = 120*time.Millisecond, 120*time.Millisecond
+	receiver.Start(receiver.recordNonEmptyMessage)
+	sent := sendUntilDatagrams(t, sender)
+	receiver.requireSequences(t, sent...)
+	require.NoError(t, emulator.SetFaults(wan.Faults{HalfOpenCounts: map[string]int{"b": 1}}))
+	receiver.sessions.Clear()
+	previousCount := len(sent)
+	waitUntil(t, "messages arrive in datagrams again", func() bool {
+		sender.sendNext(&sent, 1)
+		return len(receiver.getSequences()) > previousCount && sender.GetStatistics().DatagramStreams == 1
+	})
+}
+
+func (n *testNode) recordNonEmptyMessage(peer topology.NodeID, channel Channel, payload []byte) {
+	if len(payload) > 0 {
+		n.recordMessage(peer, channel, payload)
 	}
 }
