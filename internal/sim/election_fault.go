@@ -16,14 +16,14 @@ import (
 // failLeaders lets two or three consecutive leaders of one range append entries that no follower receives, so that the
 // voters' logs conflict. It returns them in order.
 func (s *simulation) failLeaders(written *slot) (leaders []*node) {
-	rangeID, muted := written.id.GetRange(s.rangeCount), map[*node]*process{}
+	rangeID, isActive := written.id.GetRange(s.rangeCount), true
 	var sender *node
-	isSelecting := true
 	s.addLinkFault(3*s.leasePeriod, linkFault{isLost: func(from, _ *node, channel transport.Channel, payload []byte) bool {
-		if channel == transport.RaftChannel && isSelecting && sender == nil && s.hasAppend(payload, rangeID) {
-			sender, muted[from] = from, from.process
+		isLost := isActive && channel == transport.RaftChannel && s.hasRecord(payload, rangeID, isAppend)
+		if isLost {
+			sender = from
 		}
-		return channel == transport.RaftChannel && muted[from] == from.process
+		return isLost
 	}})
 	s.startSet(drawElement(s.random, s.nodes...), written) // Its append identifies the leader.
 	for remainingCount := 2 + s.random.IntN(2); remainingCount > 0; remainingCount-- {
@@ -40,10 +40,10 @@ func (s *simulation) failLeaders(written *slot) (leaders []*node) {
 		for range 1 + s.random.IntN(4) {
 			s.startSet(leader, written)
 		}
-		s.runFor(s.drawDuration(0, s.leasePeriod/8))
-		s.restartNode(leader, s.drawDuration(0, s.leasePeriod/2))
+		s.runFor(s.drawDuration(0, s.leasePeriod/40))
+		s.restartNode(leader, s.drawDuration(0, s.leasePeriod/4))
 	}
-	isSelecting = false
+	isActive = false
 	return leaders
 }
 
@@ -53,9 +53,16 @@ func (s *simulation) startSet(n *node, written *slot) {
 	}
 }
 
-func (s *simulation) hasAppend(payload []byte, rangeID topology.RangeID) bool {
-	for d := message.NewDecoder(payload, s.rangeCount); d.ReadNext(); {
-		if d.Kind == message.RaftKind && d.Range == rangeID && d.ReadRaft().GetType() == pb.MsgApp {
+func isAppend(d *message.Decoder) bool {
+	return d.Kind == message.RaftKind && d.ReadRaft().GetType() == pb.MsgApp
+}
+
+func isLeaderlessReport(d *message.Decoder) bool { return d.Kind == message.LeaderlessKind }
+
+func (s *simulation) hasRecord(payload []byte, rangeID topology.RangeID, isMatch func(*message.Decoder) bool) bool {
+	d := message.NewDecoder(payload, s.rangeCount)
+	for d.ReadNext() {
+		if d.Range == rangeID && isMatch(&d) {
 			return true
 		}
 	}
@@ -63,7 +70,7 @@ func (s *simulation) hasAppend(payload []byte, rangeID topology.RangeID) bool {
 }
 
 // rebootDuringElection makes the recovery round of a voter span an election. From about the time of its queries, only one
-// candidate reaches the other voters. One of those receives only its first appends, and answers late.
+// candidate gets the reports that it needs. One other voter receives only its first appends, and answers late.
 func (s *simulation) rebootDuringElection(target *node, _ time.Duration) {
 	written := drawElement(s.random, s.slots...)
 	// The roles go to the failed leaders first, whose logs differ most.
@@ -82,25 +89,20 @@ func (s *simulation) rebootDuringElection(target *node, _ time.Duration) {
 	rebooted, candidate, late, candidacy := takeNode(), takeNode(), takeNode(), s.leasePeriod/2
 	s.tracef("node %d reboots, node %d can be elected, and node %d answers late", rebooted.id, candidate.id, late.id)
 	s.cutPower(rebooted, time.Millisecond)
-	addRaftFault := func(duration time.Duration, fault linkFault, isAffected func(from, to *node) bool) {
-		fault.isAffected = func(from, to *node, channel transport.Channel) bool {
-			return channel == transport.RaftChannel && isAffected(from, to)
-		}
-		s.addLinkFault(duration, fault)
-	}
-	stall := linkFault{isStalled: true}
-	isElectionLink := func(from, to *node) bool { return from != rebooted && to != rebooted }
-	addRaftFault(candidacy+s.drawDuration(0, candidacy/4), stall, isElectionLink)
-	addRaftFault(2*candidacy, stall, func(from, to *node) bool { return isElectionLink(from, to) && from != candidate && to != candidate })
-	addRaftFault(candidacy+s.drawDuration(candidacy*3/4, candidacy), stall, func(from, to *node) bool { return from == rebooted && to == late })
-	s.runFor(candidacy)
-	remainingCount := 1 + s.random.IntN(2)
-	s.addLinkFault(candidacy, linkFault{isLost: func(_, to *node, channel transport.Channel, payload []byte) bool {
-		if to == late && channel == transport.RaftChannel && s.hasAppend(payload, rangeID) {
-			remainingCount--
-			return remainingCount < 0
-		}
-		return to == late && channel == transport.FeedChannel
+	s.addLinkFault(candidacy+s.drawDuration(candidacy*3/4, candidacy), linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
+		return from == rebooted && to == late && channel == transport.RaftChannel
 	}})
-	s.runFor(s.drawDuration(0, 3*candidacy))
+	electionAt, remainingAppendCount := s.now+candidacy+s.drawDuration(0, candidacy/4), 1+s.random.IntN(2)
+	s.addLinkFault(2*candidacy, linkFault{isLost: func(_, to *node, channel transport.Channel, payload []byte) bool {
+		switch {
+		case channel != transport.RaftChannel:
+			return to == late && channel == transport.FeedChannel
+		case to == late && s.hasRecord(payload, rangeID, isAppend):
+			remainingAppendCount--
+			return remainingAppendCount < 0
+		default:
+			return (to != candidate || s.now < electionAt) && s.hasRecord(payload, rangeID, isLeaderlessReport)
+		}
+	}})
+	s.runFor(s.drawDuration(candidacy, 4*candidacy))
 }
