@@ -89,8 +89,9 @@ const (
 	IsLoadedFlag                                 // The holder has a copy.
 	IsVoterFlag                                  // The holder has the voter role, so a node without a current copy can find the range there.
 	IsRequiredFlag                               // The holder is a voter whose committed voter set includes the receiver.
+	IsFencedFlag                                 // A forced recovery has reached the holder, so its copy confirms no log (rule R6).
 
-	knownFlags = IsLeavingFlag | IsLoadedFlag | IsVoterFlag | IsRequiredFlag
+	knownFlags = IsLeavingFlag | IsLoadedFlag | IsVoterFlag | IsRequiredFlag | IsFencedFlag
 )
 
 // CopyReport makes a holder a witness of the history (rule R8).

@@ -37,6 +37,7 @@ func (r *replica) raiseFence(minEpoch lineage.Epoch, cause recovery.Blockage) {
 	}
 	r.minEpoch, r.acceptedFence = minEpoch, nil
 	r.saveVoterMetadata(nil)
+	r.reportCopy()
 	r.stopObsoleteVoter()
 }
 

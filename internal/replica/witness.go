@@ -18,7 +18,11 @@ func (r *replica) getWitnessedPosition() storage.Position {
 func (r *replica) writeSubscription(l *link) {
 	position := r.getWitnessedPosition()
 	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.Required.Term)
-	r.writeHolderRecord(l.peer, message.Subscribe{Flags: l.flags, Report: message.CopyReport{Position: position, Term: term, Generation: r.generations[l.peer.id], Ancestry: r.ancestry}})
+	flags := l.flags
+	if r.isFenced() {
+		flags |= message.IsFencedFlag
+	}
+	r.writeHolderRecord(l.peer, message.Subscribe{Flags: flags, Report: message.CopyReport{Position: position, Term: term, Generation: r.generations[l.peer.id], Ancestry: r.ancestry}})
 }
 
 // reportCopy repeats the subscriptions. Each voter checks the copy again, and answers with its watermark.
@@ -134,13 +138,19 @@ func (r *replica) visitWitnesses(yield func(recovery.Witness) bool) {
 	}
 }
 
+// isWitness is false for a fenced holder, because a later epoch may serve without its knowledge.
+func (r *replica) isWitness(id topology.NodeID) bool {
+	holder := r.findSubscriber(id)
+	return holder != nil && holder.flags&message.IsFencedFlag == 0
+}
+
 // listMissingWitnesses returns a holder of each non-voter site that has not reported, unless over half of the sites have.
 func (r *replica) listMissingWitnesses() (missing []topology.NodeID) {
 	cluster, siteCount := r.engine.cluster, 0
 	for _, site := range cluster.Sites {
 		if holders := cluster.GetHolders(site.Name, r.id); len(holders) > 0 && !slices.Contains(cluster.GetVoters(r.id), holders[0]) {
 			siteCount++
-			if !slices.ContainsFunc(holders, func(id topology.NodeID) bool { return r.findSubscriber(id) != nil }) {
+			if !slices.ContainsFunc(holders, r.isWitness) {
 				missing = append(missing, holders[0])
 			}
 		}

@@ -112,6 +112,7 @@ var mutations = []mutation{
 	{"r6-earlier-acks-count", "replica/recovery_query.go", "v.DiscardAcks(from.id)", "_ = v"},
 	{"r6-commit-index-of-any-answer", "core/recovery/machine.go", "commitIndex := highest.CommitIndex",
 		"var commitIndex uint64\nfor _, answer := range r.Answers {\ncommitIndex = min(max(commitIndex, answer.CommitIndex), log.GetLastIndex())\n}"},
+	{"r6-fenced-holder-is-witness", "replica/witness.go", " && holder.flags&message.IsFencedFlag == 0", ""},
 	{"r6-no-discovery", "replica/maintenance.go", "e.now >= e.nextDiscoveryAt {", "false {"},
 
 	{"clock-contradicting-voter-set-ignored", "clock/witness.go", "return selected\n", "return narrowest\n"},

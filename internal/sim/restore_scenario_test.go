@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasekv/internal/core/recovery"
+	"leasekv/internal/disaster"
 	"leasekv/internal/replica"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -145,6 +146,14 @@ var restoreScenarios = []scenario{
 			s.runFor(2 * s.leasePeriod)
 		}
 		s.requireBlockage(6, "has writes that the voters lack")
+	}},
+	{"fenced-holder-is-no-witness", 3, 1, nil, func(s *simulation) {
+		// A recovery may have fenced node 2 on another host, and begun an epoch that node 4 has not heard of.
+		s.crashNodes(1)
+		holder := s.getNode(4).process
+		holder.callEngine(localSource, func() { holder.engine.StopVoters([]disaster.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {}) })
+		s.restartNode(s.getNode(2), 0)
+		s.requireBlockage(3, "voter node-1 does not answer")
 	}},
 	{"first-node-is-restored-as-non-voter", 1, 0, nil, func(s *simulation) {
 		backup := s.backUpDisk(1)

@@ -44,7 +44,7 @@ type Blockage struct {
 func (b Blockage) Describe(nodeName string) string {
 	switch b.Cause {
 	case VoterMissing:
-		return fmt.Sprintf("voter %s does not answer, and too few voters both answer and have proof of an intact disk", nodeName)
+		return fmt.Sprintf("voter %s does not answer, and too few other voters and sites can confirm the logs", nodeName)
 	case WitnessesMissing:
 		return "a majority of the voters has rebooted or was restored, and at most half of the non-voter sites answer to confirm their logs"
 	case ConfigurationOld:
