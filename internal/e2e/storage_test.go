@@ -15,8 +15,8 @@ import (
 
 const damagedValue = "a value that is damaged on the disk"
 
-// damageStore changes one byte of damagedValue in the store of node, which must have stored it.
-func damageStore(node devcluster.Node) error {
+// overwriteStoredValue writes prefix over damagedValue in the store of node, which must have stored it.
+func overwriteStoredValue(node devcluster.Node, prefix string) error {
 	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*.log"))
 	if err != nil || len(paths) != 1 {
 		return fmt.Errorf("the store has the log segments %v, expected one: %w", paths, err)
@@ -31,7 +31,7 @@ func damageStore(node devcluster.Node) error {
 	if offset < 0 {
 		return fmt.Errorf("%s lacks the value: %w", paths[0], err)
 	}
-	_, err = file.WriteAt([]byte("A"), int64(offset))
+	_, err = file.WriteAt([]byte(prefix), int64(offset))
 	return err
 }
 
@@ -48,7 +48,11 @@ func TestCorruptStoreIsFetchedAgain(t *testing.T) {
 	setValue(t, connectToNode(t, cluster, "b-0"), "key", damagedValue)
 	for _, node := range []devcluster.Node{cluster.Nodes[0], cluster.Nodes[3]} { // A voter and a non-voter.
 		client := connectToNode(t, cluster, node.Name)
-		waitUntil(t, func() error { return damageStore(node) })
+		waitUntil(t, func() error { return overwriteStoredValue(node, "") })
+		require.NoError(t, cluster.StopNode(ctx, node.Name)) // The restart empties the record cache.
+		require.NoError(t, cluster.StartNode(ctx, node.Name))
+		waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
+		require.NoError(t, overwriteStoredValue(node, "A"))
 		waitUntil(t, func() error {
 			if value, err := client.Get(ctx, "key").Result(); err == nil && value != damagedValue {
 				t.Fatalf("%s answered %q, expected %q", node.Name, value, damagedValue)

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,16 +27,21 @@ const (
 
 type cacheBucket [bucketWayCount]atomic.Uint64
 
-// recordCache keeps recently read records in a ring buffer outside the Go heap. A hit writes no shared memory: it
-// copies the item and then checks that the ring has not wrapped over it. Items are identified by log address, which
-// is never reused, so nothing has to be invalidated. A key is admitted at its second miss.
+// recordCache keeps records in a ring buffer outside the Go heap. An item is identified by the log address of its record,
+// which is never reused, and follows its key through overwrites and collection. Until the ring is full, it admits every
+// record that is written or read. From then on it admits a key at its second miss.
+//
+// A hit writes no shared memory: it copies the item, and then checks that the item has not been changed or evicted.
 type recordCache struct {
 	ring    []byte
 	buckets []cacheBucket
-	_       [64]byte
+	// usableBytes is the part of ring that holds items. It only shrinks.
+	usableBytes atomic.Uint64
+	_           [64]byte
 	// head is the position after the newest item. Positions only grow, and start at len(ring).
-	head        atomic.Uint64
-	isInserting atomic.Bool
+	head  atomic.Uint64
+	_     [64]byte
+	mutex sync.Mutex // Guards the changes of ring.
 }
 
 func newRecordCache(capacityBytes int64) (*recordCache, error) {
@@ -45,6 +53,7 @@ func newRecordCache(capacityBytes int64) (*recordCache, error) {
 	}
 	cache := &recordCache{ring: ring, buckets: make([]cacheBucket, bucketCount)}
 	cache.head.Store(uint64(ringBytes))
+	cache.usableBytes.Store(uint64(ringBytes))
 	// Not released by Close, which a reader may still race with. Munmap fails only on an invalid argument.
 	runtime.AddCleanup(cache, func(ring []byte) { _ = unix.Munmap(ring) }, ring)
 	return cache, nil
@@ -81,10 +90,29 @@ func (b *cacheBucket) chooseWord(key fingerprint, oldestPosition uint64) (chosen
 	return chosen
 }
 
+func getItemBytes(recordBytes int) uint64 {
+	return uint64(itemHeaderBytes+recordBytes+itemAlignment-1) &^ (itemAlignment - 1)
+}
+
+// getAddress returns the header of the item at position. It is zero while the record is being replaced.
+func (c *recordCache) getAddress(position uint64) *atomic.Uint64 {
+	return (*atomic.Uint64)(unsafe.Pointer(&c.ring[position%uint64(len(c.ring))]))
+}
+
+// isEvicted reports whether the ring has wrapped over the item at position, or has shrunk below its end.
+func (c *recordCache) isEvicted(position uint64, recordBytes int) bool {
+	ringBytes := uint64(len(c.ring))
+	return c.head.Load() > position+ringBytes || position%ringBytes+getItemBytes(recordBytes) > c.usableBytes.Load()
+}
+
+func (c *recordCache) hasRoom(recordBytes int) bool {
+	return c.head.Load()+getItemBytes(recordBytes) <= uint64(len(c.ring))+c.usableBytes.Load()
+}
+
 // getItem returns the record at position, or nil unless it has that address. An insertion may be overwriting it.
 func (c *recordCache) getItem(position uint64, address logAddress, size int) record {
 	item := c.ring[position%uint64(len(c.ring)):]
-	if position == 0 || len(item) < itemHeaderBytes+size || logAddress(binary.LittleEndian.Uint64(item)) != address {
+	if position == 0 || len(item) < itemHeaderBytes+size || logAddress(c.getAddress(position).Load()) != address {
 		return nil
 	}
 	return record(item[itemHeaderBytes:][:size])
@@ -105,7 +133,7 @@ func (c *recordCache) appendCached(buffer []byte, key fingerprint, keyBytes []by
 	extended := append(buffer, cached[valueStart:]...)
 	var fence atomic.Uint32
 	fence.Store(1) // Orders the loads above before the next one on processors that reorder loads.
-	if !isHit || c.head.Load() > position+uint64(len(c.ring)) {
+	if !isHit || logAddress(c.getAddress(position).Load()) != address || c.isEvicted(position, size) {
 		return buffer, 0, 0, false
 	}
 	return extended, version, expiresAt, true
@@ -116,21 +144,87 @@ func (c *recordCache) offerRecord(key fingerprint, address logAddress, verified 
 	bucket := c.getBucket(key)
 	word, _ := bucket.findWord(key)
 	if word == nil {
-		bucket.chooseWord(key, c.head.Load()-uint64(len(c.ring))).Store(key.hash << 48)
-		return
+		if word = bucket.chooseWord(key, c.head.Load()-uint64(len(c.ring))); word.Load() != 0 || !c.hasRoom(len(verified)) {
+			word.Store(key.hash << 48)
+			return
+		}
 	}
-	ringBytes, itemBytes := uint64(len(c.ring)), uint64(itemHeaderBytes+len(verified)+itemAlignment-1)&^(itemAlignment-1)
-	if itemBytes > ringBytes/8 || !c.isInserting.CompareAndSwap(false, true) {
+	if c.mutex.TryLock() {
+		c.insertItem(word, key, address, verified)
+		c.mutex.Unlock()
+	}
+}
+
+func (c *recordCache) insertItem(word *atomic.Uint64, key fingerprint, address logAddress, inserted record) {
+	ringBytes, usableBytes, itemBytes := uint64(len(c.ring)), c.usableBytes.Load(), getItemBytes(len(inserted))
+	if itemBytes > usableBytes/8 {
 		return
 	}
 	position := c.head.Load()
-	if remainingBytes := ringBytes - position%ringBytes; remainingBytes < itemBytes {
-		position += remainingBytes
+	if offset := position % ringBytes; offset+itemBytes > usableBytes {
+		position += ringBytes - offset
 	}
 	c.head.Swap(position + itemBytes) // Unlike Store, Swap also orders the later stores after it.
-	item := c.ring[position%ringBytes:]
-	binary.LittleEndian.PutUint64(item, uint64(address))
-	copy(item[itemHeaderBytes:], verified)
+	c.writeItem(position, address, inserted)
 	word.Store(key.hash<<48 | position/itemAlignment&positionMask)
-	c.isInserting.Store(false)
+}
+
+func (c *recordCache) writeItem(position uint64, address logAddress, written record) {
+	c.getAddress(position).Swap(0)
+	copy(c.ring[position%uint64(len(c.ring))+itemHeaderBytes:], written)
+	c.getAddress(position).Store(uint64(address))
+}
+
+// cachedRecord identifies a record. Its address is zero if there is none.
+type cachedRecord struct {
+	address logAddress
+	size    int
+}
+
+// findItem requires mutex. The position is zero unless the record is cached.
+func (c *recordCache) findItem(key fingerprint, target cachedRecord) (word *atomic.Uint64, position uint64) {
+	word, position = c.getBucket(key).findWord(key)
+	if c.isEvicted(position, target.size) || c.getItem(position, target.address, target.size) == nil {
+		return word, 0
+	}
+	return word, position
+}
+
+// replaceRecord is told of each written value, and requires mutex. It reuses the item of the previous record if that is
+// large enough, so overwrites of a cached key evict no other key.
+func (c *recordCache) replaceRecord(key fingerprint, previous cachedRecord, address logAddress, written record) {
+	word, position := c.findItem(key, previous)
+	switch {
+	case position != 0 && getItemBytes(len(written)) <= getItemBytes(previous.size):
+		c.writeItem(position, address, written)
+	case !c.hasRoom(len(written)): // If the key was cached, its next miss admits it.
+	case word != nil:
+		c.insertItem(word, key, address, written)
+	default:
+		if word = c.getBucket(key).chooseWord(key, 0); word.Load() == 0 {
+			c.insertItem(word, key, address, written)
+		}
+	}
+}
+
+// moveRecord is told of each record that collection has copied.
+func (c *recordCache) moveRecord(key fingerprint, source cachedRecord, target logAddress) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, position := c.findItem(key, source); position != 0 {
+		c.getAddress(position).Store(uint64(target))
+	}
+}
+
+// shrinkTo returns the memory beyond capacityBytes to the kernel.
+func (c *recordCache) shrinkTo(capacityBytes int64) {
+	usableBytes := uint64(capacityBytes) &^ uint64(os.Getpagesize()-1)
+	if usableBytes >= c.usableBytes.Load() {
+		return
+	}
+	c.mutex.Lock()
+	c.usableBytes.Swap(usableBytes)
+	c.mutex.Unlock()
+	_ = unix.Madvise(c.ring[usableBytes:], unix.MADV_DONTNEED) // It fails only on an invalid argument.
+	runtime.KeepAlive(c)
 }

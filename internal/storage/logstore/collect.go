@@ -291,6 +291,7 @@ func (s *Store) applyMoves(moves []move) error {
 		s.getRange(pending.rangeID).preparePageChange(pending.key.hash)
 		// Readers may use the copy at once, and a checkpoint that has it is not published unless the write succeeds.
 		atomic.StoreUint64(&found.location, uint64(pending.target))
+		s.cache.moveRecord(pending.key, s.identifyRecord(pending.source), s.identifyRecord(pending.target).address)
 		s.slotLiveBytes[pending.source.getSlot()] -= int64(pending.source.getSize())
 		s.slotLiveBytes[pending.target.getSlot()] += int64(pending.source.getSize())
 		buffer = appendMove(buffer, pending.rangeID, found)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,10 @@ import (
 type Options struct {
 	// CacheBytes is the size of the record cache, which is outside the Go heap and is touched as it fills.
 	CacheBytes int64
+	// SharedBytes enlarge the cache until the index needs them.
+	SharedBytes int64
+	// RecordSharedBytes, unless nil, is told the part of SharedBytes that the cache has, whenever that changes.
+	RecordSharedBytes func(cacheBytes int64)
 	// IndexBytes, unless zero, is the memory for the index. Near it, the store retains tombstones only briefly.
 	IndexBytes int64
 	// DiskReserveBytes is space that should stay available. Below half of it, the store collects all the garbage that it can.
@@ -54,10 +59,12 @@ func (o Options) getFileSystem() disk.FileSystem {
 	return cmp.Or[disk.FileSystem](o.FileSystem, disk.OS{})
 }
 
-// NewOptions returns the options for this process, with the store's shares of its memory limit.
+// NewOptions returns the options for this process, with the store's shares of its memory limit. The store then sets
+// the limit of the Go heap.
 func NewOptions(memoryLimit int64) Options {
 	return Options{
 		CacheBytes: memoryLimit / 8, MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,
+		SharedBytes: memoryLimit * 5 / 24, RecordSharedBytes: func(cacheBytes int64) { debug.SetMemoryLimit(GetHeapLimit(memoryLimit) - cacheBytes) },
 		ShouldYield: runtime.GOMAXPROCS(0) == 1,
 	}
 }
@@ -83,6 +90,8 @@ type Store struct {
 	// backlogBytes of the log have not been handed to the disk.
 	backlogBytes   atomic.Int64
 	availableBytes atomic.Int64 // Of the file system.
+
+	indexStepCount int64 // The steps of SharedBytes that the index has. Only Open and Apply use it.
 
 	usageMutex sync.Mutex
 	usage      capacity.Usage
@@ -147,12 +156,13 @@ func Open(directory string, options Options) (*Store, error) {
 		*y = s.newYielder()
 	}
 	var err error
-	if s.cache, err = newRecordCache(options.CacheBytes); err == nil {
+	if s.cache, err = newRecordCache(options.CacheBytes + options.SharedBytes); err == nil {
 		err = s.recoverState()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), s.closeFiles())
 	}
+	s.divideSharedMemory(s.entryCount)
 	s.usage.InitialIndexBytes = s.GetUsage().IndexBytes
 	if !options.isManual {
 		s.startWorker("writeback", s.writebackSignal, func() error { return s.writeBackLog(syncIntervalBytes) })

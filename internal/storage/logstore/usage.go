@@ -37,3 +37,22 @@ func (s *Store) refreshAvailableBytes() int64 {
 func (s *Store) hasSpace(requiredBytes int64) bool {
 	return s.refreshAvailableBytes() > requiredBytes+s.options.DiskReserveBytes/16
 }
+
+// divideSharedMemory moves SharedBytes from the cache to the index, one step ahead of its growth, and never back.
+func (s *Store) divideSharedMemory(entryCount int64) {
+	const totalStepCount = 64
+	sharedBytes := s.options.SharedBytes
+	if sharedBytes == 0 {
+		return
+	}
+	stepCount := min(entryCount*indexBytesPerKey*totalStepCount/sharedBytes+1, totalStepCount)
+	if stepCount <= s.indexStepCount {
+		return
+	}
+	s.indexStepCount = stepCount
+	cacheBytes := sharedBytes * (totalStepCount - stepCount) / totalStepCount
+	s.cache.shrinkTo(s.options.CacheBytes + cacheBytes)
+	if s.options.RecordSharedBytes != nil {
+		s.options.RecordSharedBytes(cacheBytes)
+	}
+}

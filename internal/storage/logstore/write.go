@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"leasekv/internal/cpucache"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -24,8 +25,9 @@ func (s *Store) Apply(updates []storage.Update) error {
 	}
 	err = s.recordFailure("apply", err)
 	s.recentWrites.addTerm(time.Now(), byteCount)
-	pressure := s.getGarbagePressure()
+	pressure, entryCount := s.getGarbagePressure(), s.entryCount
 	s.writeMutex.Unlock()
+	s.divideSharedMemory(entryCount)
 	if err != nil {
 		return err
 	}
@@ -125,13 +127,13 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 	if err != nil {
 		return nil, err
 	}
-	s.applyBatch(updates[:updateCount], writes, offset)
+	s.applyBatch(updates[:updateCount], writes, buffer, offset)
 	return updates[updateCount:], nil
 }
 
 // applyBatch changes the state in memory, once the records are at offset of the active segment.
-func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, offset int64) {
-	slot, writeIndex := s.getActiveSegment().slot, 0
+func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, records []byte, offset int64) {
+	slot, writeIndex, firstOffset := s.getActiveSegment().slot, 0, offset
 	for updateIndex := range updates {
 		update := &updates[updateIndex]
 		header := newUpdateHeader(update)
@@ -139,11 +141,15 @@ func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, offset
 		offset += int64(updateHeaderBytes + len(update.Metadata))
 		for index := range update.Writes {
 			if writeIndex%PrefetchKeyCount == 0 {
-				s.prefetchEntries(len(writes)-writeIndex, func(distance int) indexKey { return writes[writeIndex+distance].indexKey })
+				s.prefetchEntries(len(writes)-writeIndex, func(distance int) indexKey {
+					cpucache.Prefetch(s.cache.getBucket(writes[writeIndex+distance].key))
+					return writes[writeIndex+distance].indexKey
+				})
 			}
 			if write := &update.Writes[index]; !writes[writeIndex].isSuperseded {
 				size := getWriteSize(write)
-				s.putEntry(update.Range, newEntry(writes[writeIndex].key, write, newLocation(slot, offset, size, write.Exists)))
+				next := newEntry(writes[writeIndex].key, write, newLocation(slot, offset, size, write.Exists))
+				s.putRecord(update.Range, next, records[offset-firstOffset:][:size])
 				offset += int64(size)
 			}
 			writeIndex++
@@ -170,9 +176,28 @@ func (s *Store) getOrCreateRange(rangeID topology.RangeID) *rangeIndex {
 	return index
 }
 
-func (s *Store) putEntry(rangeID topology.RangeID, next entry) {
+func (s *Store) putEntry(rangeID topology.RangeID, next entry) (replaced location) {
 	index := s.getOrCreateRange(rangeID)
-	s.accountRecord(index, index.putEntry(&next, &s.entryBuffer), location(next.location), next.version)
+	replaced = index.putEntry(&next, &s.entryBuffer)
+	s.accountRecord(index, replaced, location(next.location), next.version)
+	return replaced
+}
+
+// putRecord updates the index and the cache. The cache's mutex keeps a miss between the two from adding a second item.
+func (s *Store) putRecord(rangeID topology.RangeID, next entry, written record) {
+	s.cache.mutex.Lock()
+	defer s.cache.mutex.Unlock()
+	if replaced, target := s.putEntry(rangeID, next), location(next.location); !target.isTombstone() {
+		s.cache.replaceRecord(next.getFingerprint(), s.identifyRecord(replaced), s.identifyRecord(target).address, written)
+	}
+}
+
+// identifyRecord requires writeMutex.
+func (s *Store) identifyRecord(source location) cachedRecord {
+	if source == 0 {
+		return cachedRecord{}
+	}
+	return cachedRecord{s.slots[source.getSlot()].Load().getAddress(source.getOffset()), source.getSize()}
 }
 
 // accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.

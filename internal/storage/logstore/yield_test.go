@@ -77,7 +77,7 @@ func requireValue(t *testing.T, store *Store, keyIndex int, expected []byte) {
 }
 
 func TestReadBlocksOnlyAfterMaxPollCount(t *testing.T) {
-	fileSystem, value := &coldFileSystem{FileSystem: storagetest.NewFileSystem()}, []byte("value")
+	fileSystem, value := &coldFileSystem{FileSystem: storagetest.NewFileSystem()}, bytes.Repeat([]byte("value"), 200) // Too large for the cache.
 	store := openColdStore(t, fileSystem, 0)
 	for keyIndex, pendingCount := range []int{0, 1, maxPollCount, maxPollCount + 1} {
 		require.NoError(t, applyWrite(store, keyIndex, storage.Record{Value: value, Version: 1, Exists: true}))
@@ -98,6 +98,9 @@ func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
 		keys = append(keys, getKey(keyIndex))
 	}
 	keys = append(keys, getKey(4))
+	require.NoError(t, store.Close())
+	store = openColdStore(t, fileSystem, 1<<20)
+	store.cache.head.Add(uint64(len(store.cache.ring))) // A full cache admits a key at its second miss.
 	for missCount := range 2 {
 		fileSystem.pendingCount = missCount
 		requireValue(t, store, 0, value)
