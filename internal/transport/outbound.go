@@ -217,7 +217,7 @@ func (l *link) attachSocket(socket *stream, route *route, request, reply handsha
 			return err
 		}
 		l.session, l.sender = session, l.peer.streams.OpenSender(l.transport.scheduler.GetTime(), options, l.peer.maxPacketSize, l)
-		l.hasProbe = true
+		l.hasProbe, l.sender.IsUrgent = true, l.channel == LeaseChannel
 	}
 	l.dropExpiredMessages()
 	l.socket = socket

@@ -24,7 +24,6 @@ const (
 	maxRouteChangeCount = 2
 	// drainWindow is the least to which queueing delay reduces a window.
 	drainWindow = 48 * baseSegmentSize
-	minWindow   = 16 * baseSegmentSize
 	// MaxWindow bounds the bytes that a stream has in flight.
 	MaxWindow = 64 << 20
 	// A burst has up to baseBurst bytes, or those of burstDuration at the pacing rate, which covers a late timer.
@@ -32,16 +31,12 @@ const (
 	bottleneckBurst         = 4 * baseSegmentSize // A full queue would drop most of a larger one.
 	burstDuration           = 4 * time.Millisecond
 	minSignificantLossCount = 16
-	// congestiveLossRate exceeds the random loss of a long path, and the loss that a competing BBR flow causes.
+	// congestiveLossRate exceeds the random loss of a long path.
 	congestiveLossRate = 0.25
-	// A stream with a backlog older than yieldInterval gives up yieldFraction of its rate when a full queue drops a
-	// packet, at most once in that interval. It regains that rate in about the same time.
-	yieldInterval = 4 * time.Second
-	yieldFraction = 0.15
-	// additiveIncrease in each round lets a stream with a small share of a link gain on the others.
-	additiveIncrease = baseSegmentSize
-	// unresponsiveLossRate, after a stream has yielded, means that the other traffic does not react to loss.
-	unresponsiveLossRate = 0.03
+	// minRoundDuration limits the error that the jitter of acknowledgements causes in a delivery rate.
+	minRoundDuration = 100 * time.Millisecond
+	// minQueueDelay is the least rise of the round trip that indicates a queue.
+	minQueueDelay = 10 * time.Millisecond
 )
 
 // getCost returns the bytes that a segment counts for. The minimum bounds the rate of small packets too.
@@ -63,8 +58,8 @@ func (p *packetCounts) getLossRate() float64 {
 	return float64(p.lostCount) / float64(p.deliveredCount+p.lostCount)
 }
 
-// congestionControl limits a stream to twice its measured bandwidth-delay product, as BBR does, and to what the path
-// delivers after a round of heavy loss. A loss-based window would collapse at 1% loss and 300 ms.
+// congestionControl limits a stream to twice its measured bandwidth-delay product. Once it has met a bottleneck, it
+// paces the stream at the measured bandwidth, as BBR does. A loss-based window would collapse at 1% loss and 300 ms.
 //
 // A stream without a backlog takes a long round trip for a longer route. If the delay keeps growing, or there is a
 // backlog, it drains its share of the queue. A delay that outlasts the drain becomes the new minimum.
@@ -86,17 +81,11 @@ type congestionControl struct {
 	window, ceiling, ceilingBeforeDrain int
 	bottleneckUntil                     time.Duration
 	hasBottleneck                       bool // The last round ended before bottleneckUntil.
-	// isCongested means that loss limits the window. Parity would then add to the cause.
-	isCongested bool
+	bandwidth                           bandwidthEstimate
 
-	// reducedAt is the time of the last reaction to loss. sinceReduction counts the packets sent after it.
-	reducedAt      time.Duration
-	sinceReduction packetCounts
-
-	roundStartAt, roundMinSample time.Duration
-	round                        packetCounts
-	previousLossRate             float64
-	roundCost                    int
+	roundStartAt time.Duration
+	round        packetCounts
+	roundCost    int
 
 	// pacedUntil is the time at which everything sent so far would have left at the pacing rate.
 	pacedUntil time.Duration
@@ -109,7 +98,7 @@ func newCongestionControl(now time.Duration, streamRate *StreamRate) congestionC
 	return congestionControl{
 		roundTrip: initialRoundTrip, roundTripDeviation: initialRoundTrip / 8,
 		window: getRestingWindow(initialRoundTrip), ceiling: MaxWindow, roundStartAt: now, delayedSince: Never, drainStartAt: Never,
-		reducedAt: now - time.Hour, streamRate: streamRate,
+		streamRate: streamRate,
 	}
 }
 
@@ -118,6 +107,7 @@ func newCongestionControl(now time.Duration, streamRate *StreamRate) congestionC
 func (c *congestionControl) recordInterruption(now time.Duration) {
 	if c.sampledAt >= c.sampleFrom {
 		c.sampleFrom = now
+		c.bandwidth.stopProbing()
 		c.startRound(now + c.getAcknowledgementTimeout())
 	}
 }
@@ -126,14 +116,14 @@ func (c *congestionControl) recordInterruption(now time.Duration) {
 func (c *congestionControl) isResuming(now time.Duration) bool { return now < c.roundStartAt }
 
 func (c *congestionControl) startRound(startAt time.Duration) {
-	c.roundStartAt, c.roundMinSample, c.round, c.roundCost = startAt, Never, packetCounts{}, 0
+	c.roundStartAt, c.round, c.roundCost = startAt, packetCounts{}, 0
 }
 
 func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBacklog bool) {
 	if now-sample < c.sampleFrom {
 		return
 	}
-	c.sampledAt, c.lastSample, c.roundMinSample = now, sample, min(c.roundMinSample, sample)
+	c.sampledAt, c.lastSample = now, sample
 	sample = max(sample, time.Millisecond)
 	if c.minRoundTrip == 0 {
 		c.roundTrip, c.roundTripDeviation, c.window = sample, sample/8, getRestingWindow(sample)
@@ -182,21 +172,18 @@ func (c *congestionControl) getAcknowledgementTimeout() time.Duration {
 func (c *congestionControl) recordDelivery(now time.Duration, deliveredCost int, counts packetCounts, isWindowLimited bool) {
 	c.roundCost += deliveredCost
 	c.round.addCounts(counts)
-	if c.hasReductionTakenEffect(now) {
-		c.sinceReduction.addCounts(counts)
+	if counts.lostCount >= minBurstLossCount && c.lastSample-c.minRoundTrip >= minQueueDelay {
+		c.bandwidth.stopProbing()
 	}
 	isUnconstrained := now >= c.bottleneckUntil && c.lastSample < c.minRoundTrip*9/8+piggybackDelay && c.round.getLossRate() <= congestiveLossRate/2
 	if isUnconstrained && isWindowLimited { // Slow start.
 		c.window = min(c.window+deliveredCost, c.ceiling)
 	}
-	if now-c.roundStartAt >= c.roundTrip+piggybackDelay {
+	if now-c.roundStartAt >= max(c.roundTrip+piggybackDelay, minRoundDuration) {
+		c.updateBandwidth(now)
 		c.updateCeiling(now)
 		c.finishRound(now, isUnconstrained)
 	}
-}
-
-func (c *congestionControl) hasReductionTakenEffect(now time.Duration) bool {
-	return now-c.reducedAt > c.roundTrip+c.getAcknowledgementTimeout()
 }
 
 // getNeededWindow returns the window that sustains the delivery rate of the current round at roundTrip.
@@ -207,16 +194,7 @@ func (c *congestionControl) getNeededWindow(now, roundTrip time.Duration) int {
 func (c *congestionControl) updateCeiling(now time.Duration) {
 	// Congestion lets some packets through. After an outage, a smaller window would only delay the backlog.
 	isOutage := now-c.roundStartAt > 2*(c.roundTrip+maxAcknowledgementDelay)
-	lossRate := c.round.getLossRate()
-	if c.hasBottleneck { // A competing flow's probe for bandwidth lasts one round.
-		lossRate = (lossRate + c.previousLossRate) / 2
-	}
-	isQueueFull := c.round.lostCount > 0 && c.roundMinSample != Never && c.roundMinSample > c.minRoundTrip*9/8
-	mayYield := c.backlogCost > 0 && now-max(c.backlogSince, c.reducedAt) > yieldInterval
 	switch {
-	case !isOutage && lossRate > congestiveLossRate,
-		!isOutage && isQueueFull && mayYield:
-		c.reduceCeiling(now)
 	case now-4*c.roundTrip > c.drainStartAt: // Retransmissions, which give no samples, have filled the window.
 		c.delayedSince, c.drainStartAt = Never, Never
 	case c.drainStartAt != Never:
@@ -225,37 +203,33 @@ func (c *congestionControl) updateCeiling(now time.Duration) {
 		c.ceiling, c.drainStartAt = min(c.ceiling, max(c.getNeededWindow(now, c.minRoundTrip), drainWindow)), now
 		c.bottleneckUntil = now + bottleneckLifetime
 	default:
-		c.ceiling = min(int(float64(c.ceiling)*(1+c.getGrowth(now)))+additiveIncrease, MaxWindow)
+		c.ceiling = min(c.ceiling+c.ceiling/4, MaxWindow)
 	}
 }
 
-func (c *congestionControl) reduceCeiling(now time.Duration) {
-	if !c.hasReductionTakenEffect(now) {
-		return
+func (c *congestionControl) updateBandwidth(now time.Duration) {
+	sample := roundSample{duration: now - c.roundStartAt, lossRate: c.round.getLossRate(), hasBacklog: c.hasLastingBacklog(now)}
+	sample.rate = float64(c.roundCost) / sample.duration.Seconds()
+	if queueDelay := c.lastSample - c.minRoundTrip; queueDelay >= minQueueDelay {
+		sample.queueDelay = queueDelay
 	}
-	deliveredWindow := min(float64(c.window)*(1-c.round.getLossRate()), float64(c.getNeededWindow(now, min(c.roundTrip, c.getRoundTripLimit()))))
-	c.ceiling, c.isCongested = max(int(deliveredWindow*(1-yieldFraction)), minWindow), true
-	c.ceilingBeforeDrain = c.ceiling
-	c.reducedAt, c.sinceReduction, c.bottleneckUntil = now, packetCounts{}, now+bottleneckLifetime
+	if sample.hasCongestiveLoss() {
+		c.bottleneckUntil = now + bottleneckLifetime
+	}
+	c.bandwidth.addSample(sample, c.hasBottleneck)
 }
 
-// getGrowth returns the fraction by which the current round raises the ceiling. After a reduction, the ceiling follows
-// a cubic curve, which leaves room for loss-based TCP.
-func (c *congestionControl) getGrowth(now time.Duration) float64 {
-	const maxGrowth = 0.25
-	if c.sinceReduction.getLossRate() > unresponsiveLossRate {
-		return maxGrowth
-	}
-	age := float64(now-c.reducedAt) / float64(yieldInterval)
-	return min(3*yieldFraction*age*age*float64(now-c.roundStartAt)/float64(yieldInterval), maxGrowth)
+// hasLastingBacklog reports whether the stream has had bytes to send for a whole round.
+func (c *congestionControl) hasLastingBacklog(now time.Duration) bool {
+	return c.backlogCost > 0 && now-c.backlogSince >= max(c.roundTrip, minRoundDuration)
 }
 
 func (c *congestionControl) finishRound(now time.Duration, isUnconstrained bool) {
 	elapsed, bandwidthDelayProduct := now-c.roundStartAt, c.getNeededWindow(now, c.minRoundTrip)
-	if now < c.bottleneckUntil && c.backlogCost > 0 && c.backlogSince < c.roundStartAt {
+	if now < c.bottleneckUntil && c.hasLastingBacklog(now) {
 		c.bottleneckUntil = now + bottleneckLifetime
 	}
-	if c.backlogCost == 0 || c.backlogSince > c.roundStartAt {
+	if !c.hasLastingBacklog(now) {
 		c.streamRate.addSample(now, float64(c.roundCost)/elapsed.Seconds())
 	}
 	floor := bottleneckWindow
@@ -267,16 +241,17 @@ func (c *congestionControl) finishRound(now time.Duration, isUnconstrained bool)
 		decay = min(decay, float64(elapsed)/float64(unusedWindowLifetime))
 	}
 	c.window = min(max(2*bandwidthDelayProduct, int(float64(c.window)*(1-decay)), floor), c.ceiling)
-	c.isCongested = c.isCongested && c.window == c.ceiling && c.ceiling < MaxWindow
 	c.hasBottleneck = now < c.bottleneckUntil
-	c.previousLossRate = c.round.getLossRate()
 	c.startRound(now)
 }
 
-// getPacingInterval spreads a window over a round trip. The limit applies when a queue has inflated the estimate.
+// getPacingInterval spreads a window over a round trip, unless the bandwidth of a bottleneck is known.
 func (c *congestionControl) getPacingInterval(cost int) time.Duration {
+	if c.hasBottleneck {
+		return time.Duration(float64(cost) / c.bandwidth.pacingRate * float64(time.Second))
+	}
 	interval := min(c.roundTrip, c.getRoundTripLimit()) * time.Duration(cost) / time.Duration(c.window)
-	if c.hasBottleneck || c.backlogCost > restingBurst {
+	if c.backlogCost > restingBurst {
 		return interval
 	}
 	return min(interval, time.Second*time.Duration(cost)/burstRate)

@@ -11,6 +11,8 @@ const (
 	lossTimeConstant = 15 * time.Second
 	// minLossCount keeps the added parity on for 18 s after a single loss.
 	minLossCount = 0.3
+	// minBurstLossCount losses in one acknowledgement indicate an overflowing queue.
+	minBurstLossCount = 4
 	// maxLossesPerSample keeps the end of an outage from counting as a lossy path for minutes.
 	maxLossesPerSample = 8
 )
@@ -18,10 +20,14 @@ const (
 // lossEstimate holds exponentially decaying packet counts for all streams to a peer.
 type lossEstimate struct {
 	lostCount, totalCount float64
-	updatedAt             time.Duration
+	updatedAt, burstUntil time.Duration
 }
 
-func (e *lossEstimate) addSample(now time.Duration, deliveredCount, lostCount int) {
+// addSample counts the losses at a bottleneck as one, which protects quiet streams and adds little to busy ones.
+func (e *lossEstimate) addSample(now time.Duration, deliveredCount, lostCount int, hasBottleneck bool) {
+	if hasBottleneck {
+		lostCount = min(lostCount, 1)
+	}
 	decay := math.Exp(float64(e.updatedAt-now) / float64(lossTimeConstant))
 	lostCount = min(lostCount, maxLossesPerSample)
 	e.lostCount = e.lostCount*decay + float64(lostCount)
@@ -31,10 +37,13 @@ func (e *lossEstimate) addSample(now time.Duration, deliveredCount, lostCount in
 
 // getRedundancy returns the parity bytes for each byte of a stream, and the parity packets after the last segment of
 // a burst. The latter are zero on a path without recent loss.
-func (e *lossEstimate) getRedundancy() (ratio float64, tailCount int) {
-	if e.lostCount < minLossCount {
-		return baseParityRatio, 0
+func (e *lossEstimate) getRedundancy(isMaximal bool) (ratio float64, tailCount int) {
+	lossRate := 0.1
+	if !isMaximal {
+		if e.lostCount < minLossCount {
+			return baseParityRatio, 0
+		}
+		lossRate = min(e.lostCount/e.totalCount, lossRate)
 	}
-	lossRate := min(e.lostCount/e.totalCount, 0.1)
 	return baseParityRatio + 4*lossRate, 1 + int(math.Sqrt(200*lossRate))
 }

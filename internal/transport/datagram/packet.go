@@ -90,7 +90,9 @@ type acknowledgement struct {
 	ranges       []segmentRange
 	// Only extended sessions encode the rest. receiveWindow limits the bytes in flight.
 	receiveWindow int
-	sizeProbe     sizeProbe
+	// reportedFrom is nextSequence, unless the ranges continue a full list. Earlier gaps are then not reported.
+	reportedFrom uint64
+	sizeProbe    sizeProbe
 }
 
 var errMalformedPacket = errors.New("authenticated datagram is malformed")
@@ -183,6 +185,7 @@ func appendAcknowledgement(buffer []byte, a *acknowledgement, isExtended bool) [
 	if isExtended {
 		buffer = binary.AppendUvarint(buffer, uint64(a.receiveWindow/receiveWindowUnit))
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(a.sizeProbe.round)), uint64(a.sizeProbe.size))
+		buffer = binary.AppendUvarint(buffer, a.reportedFrom-a.nextSequence)
 	}
 	return buffer
 }
@@ -212,9 +215,10 @@ func decodeAcknowledgement(encoded []byte, a *acknowledgement, isExtended bool) 
 		previousEnd = start + readField(maxSegmentSpan)
 		a.ranges = append(a.ranges, segmentRange{start, previousEnd})
 	}
-	if a.receiveWindow, a.sizeProbe = MaxWindow, (sizeProbe{}); isExtended {
+	if a.receiveWindow, a.sizeProbe, a.reportedFrom = MaxWindow, (sizeProbe{}), a.nextSequence; isExtended {
 		a.receiveWindow = int(readField(MaxWindow/receiveWindowUnit)) * receiveWindowUnit
 		a.sizeProbe = sizeProbe{round: uint32(readField(math.MaxUint32)), size: int(readField(MaxPacketSize))}
+		a.reportedFrom += readField(maxSegmentSpan)
 	}
 	return encoded, err
 }

@@ -174,15 +174,14 @@ func (p *Peer) sendPacket(now time.Duration, carrier *session, parity, b body) {
 	for _, receiver := range p.receivers {
 		isDue := b.kind == noBody || now-receiver.acknowledgedAt >= piggybackDelay
 		// Full segments carry no acknowledgement, so that a burst has equal sizes, as segmentation offload requires.
-		if receiver.acknowledgeAt == Never || !isDue || len(b.data) >= fragmentSize {
+		if receiver.acknowledgeAt == Never || !isDue || receiver.IsExtended != carrier.IsExtended || len(b.data) >= fragmentSize {
 			continue
 		}
 		receiver.buildAcknowledgement(now, &p.acknowledgement)
 		if extended := appendAcknowledgement(packet, &p.acknowledgement, carrier.IsExtended); len(extended) <= sizeLimit {
 			packet = extended
 			packet[headerSize] += 1 << 2
-			receiver.acknowledgedAt, receiver.acknowledgeAt, receiver.unacknowledgedCost = now, Never, 0
-			receiver.advertisedWindow = p.acknowledgement.receiveWindow
+			receiver.recordAcknowledgement(now, &p.acknowledgement)
 		}
 	}
 	p.statistics.SentCount++

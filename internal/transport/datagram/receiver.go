@@ -43,6 +43,7 @@ type Receiver struct {
 	// partialSegments has only segments from nextSequence on.
 	partialSegments map[uint64]*partialSegment
 
+	unreportedFrom     uint64 // Zero unless the last acknowledgement had a full list of ranges.
 	advertisedWindow   int
 	unacknowledgedCost int
 	acknowledgedAt     time.Duration
@@ -186,8 +187,9 @@ func (r *Receiver) buildAcknowledgement(now time.Duration, a *acknowledgement) {
 	*a = acknowledgement{
 		session: r.RemoteID, nextSequence: r.nextSequence, holdTime: now - r.knownLimitAt,
 		missingCount: r.receivedLimit - r.receivedCount, ranges: a.ranges[:0], receiveWindow: r.sink.GetReceiveWindow(), sizeProbe: r.sizeProbe,
+		reportedFrom: max(r.nextSequence, r.unreportedFrom),
 	}
-	for sequence := r.nextSequence; sequence < r.knownLimit; sequence++ {
+	for sequence := a.reportedFrom; sequence < r.knownLimit; sequence++ {
 		switch count := len(a.ranges); {
 		case r.slots.getValue(sequence).mask != 1:
 		case count > 0 && a.ranges[count-1].end == sequence:
@@ -197,5 +199,13 @@ func (r *Receiver) buildAcknowledgement(now time.Duration, a *acknowledgement) {
 		default:
 			a.ranges = append(a.ranges, segmentRange{sequence, sequence + 1})
 		}
+	}
+}
+
+// recordAcknowledgement takes one that has been sent. In an extended session, the next continues a full list at once.
+func (r *Receiver) recordAcknowledgement(now time.Duration, a *acknowledgement) {
+	r.acknowledgedAt, r.acknowledgeAt, r.unacknowledgedCost, r.advertisedWindow, r.unreportedFrom = now, Never, 0, a.receiveWindow, 0
+	if r.IsExtended && len(a.ranges) == maxRangeCount {
+		r.acknowledgeAt, r.unreportedFrom = now, a.ranges[maxRangeCount-1].end
 	}
 }

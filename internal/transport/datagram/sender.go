@@ -27,16 +27,19 @@ type Source interface {
 // Sender is the sending end of a stream.
 type Sender struct {
 	session
-	peer   *Peer
-	source Source
+	// IsUrgent gives a stream of few bytes the most parity while any stream to the peer loses many packets.
+	IsUrgent bool
+	peer     *Peer
+	source   Source
 
-	slots         ring[sentSlot] // From the first unacknowledged segment.
-	inFlightCount int
-	inFlightCost  int      // Without the segments that wait for retransmission.
-	lostSequences []uint64 // Segments that wait for retransmission.
-	missingCount  uint64   // The highest that the receiver has reported.
-	mtu           mtuDiscovery
-	congestion    congestionControl
+	slots           ring[sentSlot] // From the first unacknowledged segment.
+	inFlightCount   int
+	inFlightCost    int           // Without the segments that wait for retransmission.
+	lostSequences   []uint64      // Segments that wait for retransmission.
+	deliveredSentAt time.Duration // The latest transmission of an acknowledged segment. No later one counts as lost.
+	missingCount    uint64        // The highest that the receiver has reported.
+	mtu             mtuDiscovery
+	congestion      congestionControl
 	// progressAt is the time of the last acknowledgement of a new segment, or the end of an idle period.
 	progressAt, probedAt time.Duration
 	// An acknowledgement after overdueAt ends an interruption: an outage of the path, or a pause of either node.
@@ -175,9 +178,11 @@ func (s *Sender) sendNewSegment(now time.Duration) {
 	}
 	next := s.readSegment()
 	data := next.data
-	ratio, tailCount := s.peer.loss.getRedundancy()
-	if s.congestion.isCongested {
-		ratio, tailCount = 0, 0
+	ratio, tailCount := s.peer.loss.getRedundancy(s.IsUrgent && now < s.peer.loss.burstUntil)
+	if s.congestion.hasBottleneck { // More parity would add to the cause of the loss.
+		if ratio = baseParityRatio; s.congestion.hasLastingBacklog(now) {
+			ratio, tailCount = 0, 0
+		}
 	}
 
 	// Parity for small segments travels with the next one, so a quiet stream needs no more packets or timers.
@@ -313,7 +318,10 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	}
 	if !s.congestion.isResuming(now) {
 		s.congestion.recordDelivery(now, deliveredCost, packetCounts{deliveredCount, lostCount}, isWindowLimited)
-		s.peer.loss.addSample(now, deliveredCount, lostCount)
+		s.peer.loss.addSample(now, deliveredCount, lostCount, s.congestion.hasBottleneck)
+	}
+	if lostCount >= minBurstLossCount {
+		s.peer.loss.burstUntil = now + bottleneckLifetime
 	}
 	s.peer.statistics.LostCount += uint64(lostCount)
 	nextSentAt := now
@@ -323,7 +331,10 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	s.overdueAt = max(nextSentAt+s.congestion.getAcknowledgementTimeout(), now+probeInterval)
 
 	latestLostTime := now - s.congestion.getLossDelay()
-	for sequence := s.slots.start; sequence < limit; sequence++ {
+	if s.IsExtended { // A full list of wire version 6 hides the later deliveries.
+		latestLostTime = min(latestLostTime, s.deliveredSentAt)
+	}
+	for sequence := max(s.slots.start, a.reportedFrom); sequence < limit; sequence++ {
 		if slot := s.slots.getValue(sequence); slot.segment != nil && slot.sentAt <= latestLostTime {
 			s.markLost(sequence)
 		}
@@ -358,7 +369,7 @@ func (s *Sender) AbandonPath(forward func(sequence uint32, data []byte)) {
 func (s *Sender) releaseSegments(received segmentRange) (cost int) {
 	for sequence := max(received.start, s.slots.start); sequence < received.end; sequence++ {
 		if slot := s.slots.getValue(sequence); slot.segment != nil {
-			cost += getCost(slot.segment.data)
+			cost, s.deliveredSentAt = cost+getCost(slot.segment.data), max(s.deliveredSentAt, slot.sentAt)
 			if !slot.isRetransmitted && len(slot.segment.data) >= s.getSegmentSize() {
 				s.mtu.fullSegmentSentAt = max(s.mtu.fullSegmentSentAt, slot.sentAt)
 			}
