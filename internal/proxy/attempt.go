@@ -1,6 +1,9 @@
 package proxy
 
 import (
+	"errors"
+	"slices"
+
 	"leasekv/internal/command"
 )
 
@@ -100,8 +103,8 @@ func (s *session) releaseIfIdle(l *link) {
 func (s *session) handleLinkFailure(l *link, mayHaveSent bool, cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	attempts := l.attempts
-	if l.attempts, l.hasFailed = nil, true; len(attempts) > 0 && !l.isRejected {
+	attempts, isSuperseded := l.attempts, errors.Is(cause, errSuperseded)
+	if l.attempts, l.hasFailed = nil, true; len(attempts) > 0 && !l.isRejected && !isSuperseded {
 		l.node.setFailure(cause)
 	}
 	s.detachLink(l)
@@ -111,11 +114,18 @@ func (s *session) handleLinkFailure(l *link, mayHaveSent bool, cause error) {
 		}
 	}
 	for _, a := range attempts {
-		if a.batch != nil {
+		switch {
+		case a.batch == nil:
+			s.failOrdered(a, l, mayHaveSent, cause)
+		case a.batch.isAnswered:
+		case isSuperseded:
+			replacement := s.getLink(linkKey{node: l.node})
+			a.batch.waitingLinks[slices.Index(a.batch.waitingLinks, l)] = replacement
+			replacement.sendAttempt(a)
+		default:
 			a.batch.lastFailure = cause
 			s.finishAttempt(a.batch, l, nil)
-		} else {
-			s.failOrdered(a, l, mayHaveSent, cause)
 		}
 	}
+	s.progress.Signal()
 }

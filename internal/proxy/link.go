@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,9 +40,9 @@ type link struct {
 	identity identity
 	output   *sender
 	close    context.CancelFunc
-	// owner is nil while the link is idle. It changes under the mutex of the pool, which also guards hasEnded.
-	owner    atomic.Pointer[session]
-	hasEnded bool
+	// owner is nil while the link is idle. It changes under the mutex of the pool, which also guards the next fields.
+	owner                  atomic.Pointer[session]
+	hasEnded, isSuperseded bool
 	// progressTime is the time since createdAt of the last reply, or of the last command that found attempts empty.
 	createdAt    time.Time
 	progressTime atomic.Int64
@@ -58,60 +56,8 @@ type link struct {
 
 func (l *link) recordProgress() { l.progressTime.Store(int64(time.Since(l.createdAt))) }
 
-// linkPool holds the idle links to one node. Its methods are safe for concurrent use.
-type linkPool struct {
-	mutex sync.Mutex
-	idle  []*link
-}
-
-// acquireLink returns an idle link, or a new one that queues commands until it has connected.
-func (n *node) acquireLink(owner *session, id identity) *link {
-	n.pool.mutex.Lock()
-	defer n.pool.mutex.Unlock()
-	for index, l := range slices.Backward(n.pool.idle) {
-		if l.identity == id {
-			n.pool.idle = slices.Delete(n.pool.idle, index, index+1)
-			l.owner.Store(owner)
-			return l
-		}
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{node: n, identity: id, output: newSender(), close: cancel, createdAt: time.Now()}
-	l.owner.Store(owner)
-	l.output.enqueueBytes(id.encodeHello())
-	go l.runConnection(ctx, owner.proxy.router)
-	return l
-}
-
-// releaseLink takes a link without attempts from its owner.
-func (p *linkPool) releaseLink(l *link) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if l.owner.Store(nil); l.isRejected {
-		l.close()
-	} else if !l.hasEnded {
-		p.idle = append(p.idle, l)
-	}
-}
-
-// removeLink returns the last owner of a link that has ended, or nil.
-func (p *linkPool) removeLink(l *link) *session {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	l.hasEnded, p.idle = true, slices.DeleteFunc(p.idle, func(other *link) bool { return other == l })
-	return l.owner.Load()
-}
-
-func (p *linkPool) closeIdleLinks() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, l := range p.idle {
-		l.close()
-	}
-}
-
 func (l *link) runConnection(ctx context.Context, r *router) {
-	connection, err := r.options.dialNode(ctx, l.node.address)
+	connection, err := l.dialInTurn(ctx, r)
 	mayHaveSent := err == nil
 	if mayHaveSent {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -124,6 +70,7 @@ func (l *link) runConnection(ctx context.Context, r *router) {
 	if owner := l.node.pool.removeLink(l); owner != nil {
 		owner.handleLinkFailure(l, mayHaveSent, err)
 	}
+	l.node.pool.offerIdleLink(l.identity)
 }
 
 func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
@@ -170,14 +117,4 @@ func (r timedReader) Read(buffer []byte) (int, error) {
 			return 0, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond))
 		}
 	}
-}
-
-func (p *linkPool) removeIfIdle(l *link) (isRemoved bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	index := slices.Index(p.idle, l)
-	if index >= 0 {
-		p.idle = slices.Delete(p.idle, index, index+1)
-	}
-	return index >= 0
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -72,7 +73,7 @@ func (s *session) startInput(isBufferFull bool) {
 
 func (s *session) getLink(key linkKey) *link {
 	if s.links[key] == nil {
-		s.links[key] = key.node.acquireLink(s, s.identity)
+		s.links[key] = key.node.acquireLink(s, s.identity, true)
 	}
 	return s.links[key]
 }
@@ -148,6 +149,8 @@ func (s *session) removeOrdered(slot topology.Slot) {
 func (s *session) failOrdered(a *attempt, l *link, mayHaveSent bool, cause error) {
 	r, reason := a.requests[0], fmt.Sprintf("the proxy's connection to %s failed (%v)", l.node.address, cause)
 	switch {
+	case errors.Is(cause, errSuperseded):
+		s.sendOrdered(a, nil)
 	case !mayHaveSent && !a.isLinkRequired:
 		a.unreachableNodes = append(a.unreachableNodes, l.node)
 		s.sendOrdered(a, nil)

@@ -105,8 +105,6 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (o *Options) dialNode(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

@@ -117,6 +117,27 @@ func TestProxyFollowsRoutesAndHealth(t *testing.T) {
 	}
 }
 
+func TestRequestsThatWaitToDialTakeAnIdleLink(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	first := c.connectClient("GET bar")
+	established := c.nodes[0].expectCommands("GET bar")
+	target, _ := c.proxy.router.selectNode(0, nil, false)
+	for range maxDialCount {
+		target.pool.dialTokens <- struct{}{}
+	}
+	for _, commands := range [][]string{{"SET bar 1", "SET bar 2"}, {"GET bar", "GET bar"}} {
+		second := c.connectClient(commands...)
+		c.expectNoCommand()
+		established.sendReplies("+last")
+		first.expectReplies("+last")
+		require.Same(t, established.connection, c.nodes[0].expectCommands(commands...).connection)
+		established.sendReplies("+last")
+		first = second
+	}
+	established.sendReplies("+last")
+	first.expectReplies("+last", "+last")
+}
+
 func TestCommandIsSplitBySlot(t *testing.T) {
 	c := startProxy(t, withoutHedging)
 	client := c.connectClient("MGET foo bar {foo}2", "DEL foo bar")

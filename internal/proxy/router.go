@@ -72,7 +72,7 @@ func (s *site) setRoutes(intervals []slotmap.RouteInterval) {
 		for _, address := range interval.Addresses {
 			holder := s.nodesByAddress[address]
 			if holder == nil {
-				holder = &node{address: address, site: s}
+				holder = &node{address: address, site: s, pool: linkPool{dialTokens: make(chan struct{}, maxDialCount)}}
 				holder.lateSince.Store(notLate)
 				s.nodesByAddress[address] = holder
 			}

@@ -85,7 +85,7 @@ func (s *session) handleWatch(arguments [][]byte) error {
 	}
 	slot := topology.HashSlot(arguments[1])
 	if s.watchLink == nil {
-		s.watchLink, s.watchedSlot = s.selectOrderedNode(slot, nil).acquireLink(s, s.identity), slot
+		s.watchLink, s.watchedSlot = s.selectOrderedNode(slot, nil).acquireLink(s, s.identity, false), slot
 	}
 	s.submitRequest(request{call: s.addCall(1, nil), slot: slot, payload: appendCommand(nil, arguments)}, s.watchLink)
 	return nil

@@ -1,0 +1,125 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxDialCount bounds the concurrent dials to one node. After a stall every client needs a link at once, and the
+// TLS handshakes would take longer than reusing the links that the node has answered meanwhile.
+const maxDialCount = 2
+
+var errSuperseded = errors.New("an idle link replaces the one that waited to dial")
+
+// linkPool holds the idle links to one node. Its methods are safe for concurrent use.
+type linkPool struct {
+	mutex sync.Mutex
+	idle  []*link
+	// queued has the links that wait to dial and whose requests may move to another link.
+	queued []*link
+	// dialTokens has an element for each dial in progress.
+	dialTokens chan struct{}
+}
+
+// acquireLink returns an idle link, or a new one that queues commands until it has connected.
+func (n *node) acquireLink(owner *session, id identity, canBeSuperseded bool) *link {
+	n.pool.mutex.Lock()
+	defer n.pool.mutex.Unlock()
+	for index, l := range slices.Backward(n.pool.idle) {
+		if l.identity == id {
+			n.pool.idle = slices.Delete(n.pool.idle, index, index+1)
+			l.owner.Store(owner)
+			return l
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &link{node: n, identity: id, output: newSender(), close: cancel, createdAt: time.Now()}
+	l.owner.Store(owner)
+	l.output.enqueueBytes(id.encodeHello())
+	if canBeSuperseded {
+		n.pool.queued = append(n.pool.queued, l)
+	}
+	go l.runConnection(ctx, owner.proxy.router)
+	return l
+}
+
+// releaseLink takes a link without attempts from its owner.
+func (p *linkPool) releaseLink(l *link) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if l.owner.Store(nil); l.isRejected {
+		l.close()
+	} else if !l.hasEnded {
+		p.idle = append(p.idle, l)
+		p.supersedeQueuedLink(l.identity)
+	}
+}
+
+// supersedeQueuedLink needs the mutex.
+func (p *linkPool) supersedeQueuedLink(id identity) {
+	hasIdentity := func(l *link) bool { return l.identity == id }
+	if index := slices.IndexFunc(p.queued, hasIdentity); index >= 0 && slices.ContainsFunc(p.idle, hasIdentity) {
+		p.queued[index].isSuperseded = true
+		p.queued[index].close()
+		p.queued = slices.Delete(p.queued, index, index+1)
+	}
+}
+
+// offerIdleLink follows the end of a superseded link, whose session may no longer have needed the idle one.
+func (p *linkPool) offerIdleLink(id identity) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.supersedeQueuedLink(id)
+}
+
+// removeLink returns the last owner of a link that has ended, or nil.
+func (p *linkPool) removeLink(l *link) *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	l.hasEnded, p.idle = true, slices.DeleteFunc(p.idle, func(other *link) bool { return other == l })
+	return l.owner.Load()
+}
+
+func (p *linkPool) closeIdleLinks() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, l := range p.idle {
+		l.close()
+	}
+}
+
+func (p *linkPool) removeIfIdle(l *link) (isRemoved bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.Index(p.idle, l)
+	if index >= 0 {
+		p.idle = slices.Delete(p.idle, index, index+1)
+	}
+	return index >= 0
+}
+
+// dialInTurn fails with errSuperseded if an idle link appears before l may dial.
+func (l *link) dialInTurn(ctx context.Context, r *router) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	p := &l.node.pool
+	if l.node.site == r.localSite { // The round trips to another site would make the limit too low.
+		select {
+		case p.dialTokens <- struct{}{}:
+			defer func() { <-p.dialTokens }()
+		case <-ctx.Done():
+		}
+	}
+	p.mutex.Lock()
+	p.queued = slices.DeleteFunc(p.queued, func(other *link) bool { return other == l })
+	isSuperseded := l.isSuperseded
+	p.mutex.Unlock()
+	if isSuperseded {
+		return nil, errSuperseded
+	}
+	return r.options.dialNode(ctx, l.node.address)
+}
