@@ -53,12 +53,16 @@ Splitting the keys among the nodes creates gaps that the whole-site scan did not
 | Gap | Remedy |
 |---|---|
 | A range moves during one node's iteration, possibly between two other nodes | The tag is a hash of the site's map, so the cursor is refused. Two maps share a tag once in 65,535 |
-| It moves between two nodes' iterations, or the client's map is stale | A node lists its previous ranges for two minutes. Keeping them for ever would bring the duplicates back |
-| One node advertises a substitute that has not seen the failure | A second copy monitors its primary, and a node asks its substitutes before it starts a scan |
+| It moves between two nodes' iterations, or the client's map is stale | A node also lists the ranges that moved since the client may have loaded its map |
+| One node advertises a substitute that has not seen the failure | A substitute is advertised only once it [claims](proxy.md#the-slot-map) the range |
+| valkey-glide credits a node with the slots that it has at the end of its iteration, unless its epoch changed: 37% of the keys were omitted | `cluster_my_epoch` is the time of the node's last map change. A counter would repeat after a restart |
 
 A wrong guess was that a site's nodes agree on failures. A node monitored a neighbor only while it forwarded to it, so the last row was the
-normal case: without both remedies, the test with a killed node loses keys. A map older than two minutes remains a gap, as in Redis Cluster:
-the server cannot see which map a client has.
+normal case: without both remedies, the test with a killed node loses keys.
+
+Listing moved ranges for a fixed two minutes left a client with an older map without half of the keys, and listing them for ever would bring the
+duplicates back. The server cannot see a client's map, so it bounds its age by the connection's, and by when the client's host last got a map.
+A wrong bound costs duplicates. The evidence is missing if that node has restarted, or if another process on the host loaded a newer map and the client kept no connection.
 
 ## WATCH
 

@@ -1,0 +1,61 @@
+# Hiding a slow node from its own site
+
+With one copy, a node that paused 300 ms every few seconds took its site's check p99 to about 300 ms. A second copy did not help by
+itself, because no reply made a client reload its slot map, and only the client's side can act within one pause.
+
+Every figure here is one run on a 32-core machine that was shared with other work, at load averages of 15 to 200. Compare within a row.
+
+## The slot map
+
+| Choice | Alternative, and why not (by argument) |
+|---|---|
+| A node judges its own health, from timer lateness and leases | Judging peers by their replies blames them for one's own pauses, and nodes disagree |
+| Heartbeats are an HTTP stream on the admin port | The engine's liveness covered only the nodes that it forwarded to, and took its lock every 50 ms |
+| A map names a substitute only once it claims the range | Otherwise two nodes redirect to each other, and a scan must first ask every substitute. That check is now deleted |
+| `MOVED` for four slots a second on a connection | For every slot, a client that does not follow redirections would fail all of them, though any node can answer |
+| A slot that returns within 5 s of a `MOVED` closes that connection at its next command | Running the command would overtake the redirected one; redirecting for ever would loop |
+
+The load generator took each process's share from the slot map, which now omits slow nodes. It uses the configured placement instead.
+
+## The proxy
+
+It could have been the node's Redis server with another backend. That needs the users file on each application host, a privileged user,
+and a way to carry `WATCH` versions. Passing each client's credentials through needs none of them.
+
+Two reads of a key that are hedged separately can return a new value and then an old one, and a hedged read can see its connection's
+later write. So consecutive reads of a slot are hedged as one batch, and the next command of that slot waits for it.
+
+The runs have four sites of three nodes, 80 ms apart, with TLS, and 1,000 checks and 60 writes a second at each. One non-voter site uses the proxy.
+
+| Change | Before | After |
+|---|---|---|
+| One thread instead of two; instead of 32 | 0.57 to 0.61 core; 0.68 to 0.70 | 0.41 to 0.43 core |
+| System calls that bypass the scheduler, whose monitor thread took 26% of the profile | 0.41 to 0.44 core | 0.24 to 0.27 core |
+| Hedges limited to 3%, with a reserve that grows with a read's age, instead of 4% with a burst of 1,000 | 6.1% more reads | 1.5 to 4.0% |
+| Two dials at a time to a node, and waiting requests take the next idle connection. One copy, first pause of 300 ms | Slowest check 2.5 and 3.0 s; 899 descriptors | 0.46 and 0.50 s; about 200 |
+
+A test found that splitting `DEL` by slot deleted the permitted keys of a command that a node refuses whole. The proxy now has a node queue
+and discard such a command first.
+
+The added latency at p50 was 0.06 to 0.09 ms for one client in a closed loop without TLS (six alternating runs). In the open loop above, where
+each check wakes an idle process, it was 0.28 ms at a load average of 36, and more at higher ones. That misses the aim of 0.2 ms; an idle machine is not measured.
+
+| Fault at one node, two copies | Failed checks | p99; p99.9 in ms | The same at an untouched site without the proxy |
+|---|---|---|---|
+| None | 0 | 3.6; 7.3 | 2.7; 4.7 |
+| Crash and restart | 0 | 23; 279 | 4.9; 186 |
+| Pause of 7 s | 0 | 13; 219 | 8.6; 170 |
+| Crash and restart, almost no writes | 0 | 23; 31 | 18; 27 |
+| Pause of 5 s, almost no writes | 0 | 15; 26 | 7.6; 15 |
+| 300 ms every 1 to 3 s, almost no writes | 0 | 8.1; 20 | 5.9; 51 |
+
+The tail of 200 ms appears at every site and disappears with the writes, so it is the wait for releases that the failed holder delays. No hedge shortens that.
+
+## What a second copy costs
+
+| Copies | WAN bytes received by the site | CPU of its three nodes | Check p99 with a stuttering node, without the proxy |
+|---|---|---|---|
+| 1 | 0.62 MB/s | 0.44 core | 369 ms; with the proxy, 340 to 418 |
+| 2 | 1.24 MB/s | 0.46 to 0.59 core | 260 ms |
+
+Only both together remove the pauses from the tail. Feeding the second copy from the first would save the WAN traffic, and is not built.
