@@ -35,7 +35,8 @@ The runs have four sites of three nodes, 80 ms apart, with TLS, and 1,000 checks
 | Two dials at a time to a node, and waiting requests take the next idle connection. One copy, first pause of 300 ms | Slowest check 2.5 and 3.0 s; 899 descriptors | 0.46 and 0.50 s; about 200 |
 
 A test found that splitting `DEL` by slot deleted the permitted keys of a command that a node refuses whole. The proxy now has a node queue
-and discard such a command first.
+and discard such a command first. An independent check found a pipelined write that overtook an earlier one by way of the fallback site: the proxy
+refused such writes only after a lost connection, and not after a node's own `UNCERTAIN`. It now decides by the reply alone.
 
 The added latency at p50 was 0.06 to 0.09 ms for one client in a closed loop without TLS (six alternating runs). In the open loop above, where
 each check wakes an idle process, it was 0.28 ms at a load average of 36, and more at higher ones. That misses the aim of 0.2 ms; an idle machine is not measured.

@@ -3,7 +3,6 @@ package proxy
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"leasekv/internal/command"
@@ -51,7 +50,7 @@ type ordering struct {
 	links map[linkKey]*link
 	// openBatches collect reads until the input is exhausted.
 	openBatches []*readBatch
-	// uncertainCalls has the last call of each slot that was lost with its link.
+	// uncertainCalls has the last call of each slot that got UNCERTAIN, from the proxy or from a node.
 	uncertainCalls map[topology.Slot]uncertainCall
 	// mayHaveBacklog is set if the next input may have been waiting in the socket.
 	mayHaveBacklog bool
@@ -59,15 +58,24 @@ type ordering struct {
 
 type uncertainCall struct {
 	*call
-	lostAt time.Time
+	// inputWait is the time that the session has waited for input since the reply was sent.
+	inputWait time.Duration
 }
 
-// startInput forgets the uncertain calls whose replies were sent before the input arrived. A session that always seems
-// to have a backlog forgets them after a timeout.
-func (s *session) startInput(isBufferFull bool) {
-	maps.DeleteFunc(s.uncertainCalls, func(_ topology.Slot, lost uncertainCall) bool {
-		return lost.isDelivered && (!s.mayHaveBacklog || time.Since(lost.lostAt) > s.proxy.options.AnswerTimeout)
-	})
+// maxBacklogWait exceeds the time spent in the reads that empty a socket's buffer, none of which blocks.
+const maxBacklogWait = 500 * time.Millisecond
+
+// startInput follows a read that took inputWait. It forgets the uncertain calls whose replies were sent before the input arrived.
+func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
+	for slot, uncertain := range s.uncertainCalls {
+		switch uncertain.inputWait += inputWait; {
+		case !uncertain.isDelivered:
+		case s.mayHaveBacklog && uncertain.inputWait < maxBacklogWait:
+			s.uncertainCalls[slot] = uncertain
+		default:
+			delete(s.uncertainCalls, slot)
+		}
+	}
 	s.mayHaveBacklog = isBufferFull
 }
 
@@ -155,7 +163,6 @@ func (s *session) failOrdered(a *attempt, l *link, mayHaveSent bool, cause error
 		a.unreachableNodes = append(a.unreachableNodes, l.node)
 		s.sendOrdered(a, nil)
 	case mayHaveSent && r.isWrite:
-		s.uncertainCalls[r.slot] = uncertainCall{r.call, time.Now()}
 		s.answerRequest(r, command.EncodeUncertain(reason))
 	default:
 		s.answerRequest(r, command.EncodeTryAgain(reason))

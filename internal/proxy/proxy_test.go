@@ -43,15 +43,25 @@ func TestReadWaitsForAnEarlierReadOfItsSlot(t *testing.T) {
 	client.expectReplies("+1", "+other", "+2")
 }
 
-func TestLostWriteIsNeitherResentNorOvertaken(t *testing.T) {
+func TestUncertainWriteIsNeitherResentNorOvertaken(t *testing.T) {
+	t.Run("lost connection", func(t *testing.T) {
+		checkUncertainWrite(t, func(write receivedCommand) { require.NoError(t, write.connection.Close()) })
+	})
+	t.Run("reply of the node", func(t *testing.T) {
+		checkUncertainWrite(t, func(write receivedCommand) { write.sendReplies("-UNCERTAIN timeout") })
+	})
+}
+
+func checkUncertainWrite(t *testing.T, endWrite func(receivedCommand)) {
 	c := startProxy(t, withoutHedging)
 	client := c.connectClient("INCR foo", "SET bar 1")
 	earlier := c.nodes[1].expectCommands("INCR foo")
 	lost := c.nodes[0].expectCommands("SET bar 1")
 	c.nodes[0].routes.Store(new(`{"site":"a"}`))
 	c.waitUntilSelected(1)
-	require.NoError(t, lost.connection.Close())
 	client.sendCommands("SET bar 2", "INCR foo")
+	c.expectNoCommand()
+	endWrite(lost)
 	c.nodes[1].expectCommands("INCR foo")
 	earlier.sendReplies(":1", ":2")
 	client.expectReplies(":1", "-UNCERTAIN", "-TRYAGAIN the write could overtake", ":2")

@@ -110,10 +110,11 @@ func (s *session) readCommands() {
 	var parser resp.Parser
 	for input := make([]byte, 0, readBufferSize); !s.isClosing; {
 		s.mutex.Unlock()
+		startedAt := time.Now()
 		size, err := s.client.Read(input[len(input):cap(input)])
 		s.mutex.Lock()
 		input = input[:len(input)+size]
-		s.startInput(len(input) == cap(input))
+		s.startInput(time.Since(startedAt), len(input) == cap(input))
 		unparsed := s.executeCommands(&parser, input)
 		s.sendOpenBatches()
 		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
@@ -186,6 +187,9 @@ func (s *session) answerWithError(err error) { s.answerLocally(command.AppendErr
 
 // answerRequest also sends every reply that is now due.
 func (s *session) answerRequest(r request, reply []byte) {
+	if hasErrorCode(reply, "UNCERTAIN") {
+		s.uncertainCalls[r.slot] = uncertainCall{call: r.call}
+	}
 	r.call.replies[r.index] = reply
 	r.call.unansweredCount--
 	r.call.memorySize += len(reply)
