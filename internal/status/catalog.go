@@ -93,7 +93,7 @@ var Descriptions = map[ProblemKind]Description{
 		"Copy the current ca.crt to every node before any node gets a certificate of a new CA."},
 	PeerRefused: {Warning, "LeasekvPeerRefused", "Nodes that refuse each other",
 		"Correct the release, setting or certificate that the reason names."},
-	DuplicateNode: {Critical, "LeasekvDuplicateNode", "Two processes run as one node",
+	DuplicateNode: {Critical, "LeasekvDuplicateNode", "Duplicate nodes",
 		"Stop the copy and delete its data directory. It is refused while the original runs."},
 	HalfOpenConnection: {Warning, "LeasekvHalfOpenConnection", "Half-open connections in the last two minutes",
 		"If this repeats, check the firewalls, NAT and proxies between these nodes."},
