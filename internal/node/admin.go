@@ -15,7 +15,10 @@ import (
 )
 
 // GetStatus implements admin.Node.
-func (s *server) GetStatus() status.Node {
+func (s *server) GetStatus() status.Node { return s.buildStatus(s.engine.GetStatus) }
+
+// buildStatus calls getProtocol in the engine.
+func (s *server) buildStatus(getProtocol func() status.Protocol) status.Node {
 	traffic, cluster := s.transport.GetStatistics(), s.GetCluster()
 	result := status.Node{
 		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, Build: s.options.Build, ConfigVersion: cluster.Version, ConfigurationID: cluster.GetID(),
@@ -34,7 +37,7 @@ func (s *server) GetStatus() status.Node {
 		result.CertificateExpirySeconds = s.credentials.GetExpiry().Unix()
 		result.AuthorityDigest = s.credentials.GetAuthorityDigest()
 	}
-	s.callEngine(func() { result.Protocol = s.engine.GetStatus() })
+	s.callEngine(func() { result.Protocol = getProtocol() })
 	s.addHealthToStatus(&result)
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount

@@ -12,6 +12,7 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/diskfault"
+	"leasekv/internal/slotmap"
 	"leasekv/internal/status"
 )
 
@@ -101,9 +102,25 @@ func runPeriodically(ctx context.Context, interval time.Duration, action func())
 	}
 }
 
+// getProtocolForDiagnosis visits the ranges, which occupies the engine for milliseconds, only if one may be blocked,
+// unavailable or at risk.
+func (s *server) getProtocolForDiagnosis() status.Protocol {
+	result, failedVoterCount := s.engine.GetStatusWithoutRanges(), 0
+	for _, peer := range result.Peers {
+		if peer.IsVoter && !peer.IsLive {
+			failedVoterCount++
+		}
+	}
+	toleratedCount := (len(s.GetCluster().GetVoters(0)) - 1) / 2
+	if failedVoterCount >= max(toleratedCount, 1) || s.slotMap.heartbeat.Load().Health >= slotmap.Unleased {
+		return s.engine.GetStatus()
+	}
+	return result
+}
+
 // logProblems logs the start and the end of each kind of problem that lasts. The transport logs its own.
 func (s *server) logProblems(ages map[status.ProblemKind]int) {
-	state, isPresent := s.GetStatus(), map[status.ProblemKind]bool{}
+	state, isPresent := s.buildStatus(s.getProtocolForDiagnosis), map[status.ProblemKind]bool{}
 	state.ConnectionProblems = nil
 	for _, problem := range state.Diagnose() {
 		if isPresent[problem.Kind] {

@@ -112,7 +112,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.readLimits, s.openLog, s.openStore, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
 		s.startCapacityChecks,
-		s.startMembership, s.startRemovalChecks, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
+		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if errors.Is(err, storage.ErrForeign) || errors.Is(err, storage.ErrCorrupt) {

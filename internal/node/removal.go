@@ -1,13 +1,11 @@
 package node
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/topology"
@@ -53,38 +51,4 @@ func (s *server) checkMembership(cluster *topology.Cluster) error {
 			s.self.Name, removal.PeerName)
 	}
 	return nil
-}
-
-// startRemovalChecks keeps a voter connected to the holders of its ranges. It otherwise only answers them, so voters
-// that were all removed together would meet no refusal.
-func (s *server) startRemovalChecks() (func() error, error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var cluster *topology.Cluster
-	var holders map[topology.NodeID]bool
-	go runPeriodically(ctx, s.options.Config.LeasePeriod/2, func() {
-		if current := s.GetCluster(); current != cluster && s.directory.GetClusterID() != 0 {
-			cluster, holders = current, findHolders(current, s.self.ID)
-		}
-		for id := range holders {
-			s.transport.ContactPeer(id)
-		}
-	})
-	return func() error { cancel(); return nil }, nil
-}
-
-// findHolders returns the other nodes that hold a range of which voterID is a voter.
-func findHolders(cluster *topology.Cluster, voterID topology.NodeID) map[topology.NodeID]bool {
-	holders := map[topology.NodeID]bool{}
-	for rangeID := range topology.RangeID(cluster.RangeCount) {
-		if !slices.Contains(cluster.GetVoters(rangeID), voterID) {
-			continue
-		}
-		for _, site := range cluster.Sites {
-			for _, id := range cluster.GetHolders(site.Name, rangeID) {
-				holders[id] = true
-			}
-		}
-	}
-	delete(holders, voterID)
-	return holders
 }

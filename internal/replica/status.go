@@ -15,6 +15,20 @@ func convertToMilliseconds(duration time.Duration) float64 {
 
 // GetStatus describes the node. Its cost grows with the number of ranges.
 func (e *Engine) GetStatus() status.Protocol {
+	result := e.buildStatus(e.replicaList)
+	result.Blockages = e.listBlockages()
+	for _, blockage := range result.Blockages {
+		result.BlockedRangeCount += blockage.RangeCount
+	}
+	result.IsReady = result.LeasedRangeCount == result.RangeCount && result.LeaderlessRangeCount == 0 &&
+		result.RecoveringRangeCount == 0 && !result.IsDraining
+	return result
+}
+
+// GetStatusWithoutRanges is GetStatus with zero in every field that needs a pass over the ranges.
+func (e *Engine) GetStatusWithoutRanges() status.Protocol { return e.buildStatus(nil) }
+
+func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	e.readClock()
 	result := status.Protocol{
 		IsDraining: e.drainStartedAt != 0, LeaderRangeCount: e.leaderCount, Counters: e.counters,
@@ -31,18 +45,12 @@ func (e *Engine) GetStatus() status.Protocol {
 		result.WriteRateLimit = e.admission.GetRate()
 	}
 	blocking := map[topology.NodeID]time.Duration{}
-	for _, r := range e.replicaList {
+	for _, r := range replicas {
 		r.addToStatus(&result)
 		if r.isVoting() && r.IsLoaded && r.ReleasedIndex < r.Log.GetLastIndex() {
 			blocking[r.voter.Blocker] = max(blocking[r.voter.Blocker], e.now.Sub(r.Log.GetEntry(r.ReleasedIndex+1).CommittedAt))
 		}
 	}
-	result.Blockages = e.listBlockages()
-	for _, blockage := range result.Blockages {
-		result.BlockedRangeCount += blockage.RangeCount
-	}
-	result.IsReady = result.LeasedRangeCount == result.RangeCount && result.LeaderlessRangeCount == 0 &&
-		result.RecoveringRangeCount == 0 && !result.IsDraining
 	for _, p := range e.peerList {
 		node := e.cluster.GetNode(p.id)
 		if p == e.self || node == nil || p.holderStream == nil && p.voterStream == nil && blocking[p.id] == 0 {

@@ -25,7 +25,7 @@ type outboundConnection struct {
 // It writes frames to a connection only after it has stopped writing to the previous one.
 func (l *link) maintainConnection() {
 	delay := peersocket.RedialInterval
-	for isNeeded := true; isNeeded; isNeeded = l.continueIfQueued() {
+	for l.continueIfQueued() {
 		startedAt := time.Now()
 		if route := l.peer.route.Load(); route != nil && isRefusal(l.runConnections(route)) {
 			delay = min(2*delay, maxRedialDelay)

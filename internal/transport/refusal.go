@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"errors"
-
-	"leasekv/internal/topology"
-)
+import "errors"
 
 // maxReasonSize bounds a reason, which may quote the request.
 const maxReasonSize = 512
@@ -65,16 +61,5 @@ func (t *Transport) detectRemoval(reply handshake, socket *stream, route *route)
 	if isRemoved && t.options.ReportRemoval != nil && reply.ClusterID != 0 && reply.ClusterID == t.options.GetClusterID() &&
 		socket.checkCertificate(t.options.TLS, route) == nil {
 		t.options.ReportRemoval(Removal{PeerName: route.name, Rank: reply.rank})
-	}
-}
-
-// ContactPeer makes one connection attempt, unless the peer's LeaseChannel has a connection or is making attempts.
-// A peer closes its connections with a node that it removes, so repeated calls lead to ReportRemoval.
-func (t *Transport) ContactPeer(id topology.NodeID) {
-	if p := t.membership.Load().peers[id]; p != nil {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		l := &p.links[LeaseChannel]
-		l.isRunning = l.isRunning || t.startGoroutine(l.maintainConnection)
 	}
 }

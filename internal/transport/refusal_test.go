@@ -43,10 +43,8 @@ func TestRemovalNeedsNewerConfigurationOfAuthenticatedMember(t *testing.T) {
 				sender.SetCluster(cluster)
 			}
 			receiver.Start(receiver.recordMessage)
-			waitUntil(t, "two handshakes have ended", func() bool {
-				sender.ContactPeer(2)
-				return sender.connectionSequence.Load() > 2
-			})
+			sender.Send(2, LeaseChannel, nil)
+			sender.waitForFailedHandshakes(t)
 			if test.isRemoved {
 				require.Equal(t, &Removal{PeerName: "b-0", Rank: test.receiverVersion}, reported.Load())
 			} else {
@@ -63,6 +61,6 @@ func TestDiallerLogsReasonOfAcceptor(t *testing.T) {
 	cluster.Nodes = cluster.Nodes[1:]
 	receiver.SetCluster(cluster)
 	receiver.Start(receiver.recordMessage)
-	sender.ContactPeer(2)
+	sender.Send(2, LeaseChannel, nil)
 	waitUntil(t, "the dialler logs the reason", func() bool { return sender.countLogLines("b-0 answers: node 1 is not in") == 1 })
 }
