@@ -14,6 +14,7 @@ const (
 	probeGain         = 1.25
 	repeatedProbeGain = 1.5
 	minDrainGain      = 0.75
+	overflowLossRate  = 0.1
 	// minPacingRate is in bytes a second.
 	minPacingRate = 64 << 10
 )
@@ -28,6 +29,9 @@ type roundSample struct {
 func (s roundSample) hasCongestiveLoss() bool {
 	return s.lossRate > congestiveLossRate || s.lossRate > 0 && s.queueDelay > 0 && s.hasBacklog
 }
+
+// isOverflowing excludes the small loss rate at which loss-based TCP keeps a shared queue.
+func (s roundSample) isOverflowing() bool { return s.lossRate > overflowLossRate && s.queueDelay > 0 }
 
 // bandwidthEstimate is the highest delivery rate of the last cycle in which the path limited the stream. A full
 // bottleneck delivers at its capacity, so neither a loss nor a stall lowers the estimate below that.
@@ -45,7 +49,7 @@ func (b *bandwidthEstimate) addSample(sample roundSample, isPaced bool) {
 		b.cleanRoundCount = 0
 	}
 	switch {
-	case !isPaced || sample.lossRate > 0 && sample.queueDelay > 0:
+	case !isPaced || sample.isOverflowing():
 		b.rates = [cycleLength]float64{sample.rate, b.previous.rate}
 	case sample.hasBacklog && b.previous.hasBacklog || sample.hasCongestiveLoss():
 		copy(b.rates[1:], b.rates[:])

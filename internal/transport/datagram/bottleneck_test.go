@@ -150,3 +150,19 @@ func TestBacklogDrainsAtCapacityOfBottleneck(t *testing.T) {
 		}
 	}
 }
+
+func TestLateTimersDoNotLowerPacingRate(t *testing.T) {
+	t.Parallel()
+	path := newLimitedPath(t, 30*time.Millisecond)
+	path.capacity = 10e6
+	runUntil := func(end time.Duration) (deliveredBytes int) {
+		for ; path.now < end; path.runStep() {
+			if path.now%(20*time.Millisecond) == 0 {
+				path.pausedUntil[0] = path.now + 12*time.Millisecond
+			}
+		}
+		return path.feed.deliveredBytes
+	}
+	previousBytes := runUntil(5 * time.Second)
+	assert.Greater(t, float64(runUntil(10*time.Second)-previousBytes)/5, 0.9*path.capacity)
+}

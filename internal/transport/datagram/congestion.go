@@ -35,6 +35,8 @@ const (
 	congestiveLossRate = 0.25
 	// minRoundDuration limits the error that the jitter of acknowledgements causes in a delivery rate.
 	minRoundDuration = 100 * time.Millisecond
+	// A backlog makes up for maxTimerLateness. Lost time would lower the delivery rate, and so the next pacing rate.
+	maxTimerLateness = 25 * time.Millisecond
 	// minQueueDelay is the least rise of the round trip that indicates a queue.
 	minQueueDelay = 10 * time.Millisecond
 )
@@ -273,11 +275,11 @@ func getRestingWindow(roundTrip time.Duration) int {
 
 func (c *congestionControl) recordPacket(now time.Duration, cost int) {
 	if c.backlogCost == 0 {
-		c.backlogSince = now
+		c.backlogSince, c.pacedUntil = now, max(c.pacedUntil, now)
 		if now >= c.bottleneckUntil { // Twice the rate lets the stream catch up too.
 			c.window = min(max(c.window, int(2*c.streamRate.getRate(now)*(c.roundTrip+piggybackDelay).Seconds())), c.ceiling)
 		}
 	}
 	c.backlogCost += cost
-	c.pacedUntil = max(c.pacedUntil, now) + c.getPacingInterval(cost)
+	c.pacedUntil = max(c.pacedUntil, now-maxTimerLateness) + c.getPacingInterval(cost)
 }
