@@ -61,7 +61,7 @@ size it has not been timed: the run reached its timeout first.
 - **Checkpoints instead of hint files.** With a hint file per segment, a tombstone or a Clear must outlive every older
   segment that mentions its keys, which forces collection in log order or the rewriting of hints. A checkpoint of the
   whole index has no such dependency, and exposes a missing segment. It costs 0.13 of write amplification, and a restart
-  does read the values written since the checkpoint: at most about an eighth of the data.
+  does read the values written since the checkpoint: at most about an eighth of the data. Hints for that part came later (storage-at-peak.md).
 - **Cache.** A ring buffer outside the Go heap. A hit copies the record and then checks that the ring has not wrapped, so
   it writes no shared memory. The checksum is verified on entry, not on each hit. A key is admitted at its second miss,
   which keeps uniform reads from touching fresh memory. A hit costs 0.22 µs among 1,000 keys and 0.68 µs among 100,000,
@@ -163,3 +163,49 @@ They saved a TLB miss per cached read (see read-path.md). But on one-core virtua
 the first touch of each 2 MiB page stopped all reads for 7 to 20 ms, about once a second until the cache was full
 (execution traces of two of 40 machines). The read tail matters more. Touching the whole cache at start would avoid
 that, at the price of an eighth of `memory_limit` in every idle node of a dev cluster.
+
+## Measurements before the changes of storage-at-peak.md
+
+### Data ten times the memory
+
+Three voters and a non-voter on four-core AMD EPYC virtual machines with ext4 held 5.5 GB of values each, after a load and two
+scattered overwrites of every key. `memory_limit` was 448 MiB. During the measurement a full tmpfs left the node and the page cache
+a mean of 502 to 530 MiB together. Each node served 3,000 uniform reads/s and applied 2,400 writes/s, with 2,500 to 2,800 disk reads/s.
+[bench.md](../docs/bench.md#data-larger-than-memory) has the commands. Check p99 in three runs of 60 s, at commit `17cfd94`:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Voter 1 | 3.4 ms (1% steal) | 3.5 (2%) | 3.7 (2%) |
+| Voter 2 | **5.4** (9%) | **6.3** (9%) | 3.7 (3%) |
+| Voter 3 | 3.2 (4%) | 2.0 (1%) | 1.8 (0%) |
+| Non-voter | 1.5 (1%) | 1.2 (0%) | 1.2 (0%) |
+
+The goal of 5 ms is missed where the machine had 9% steal. In three runs before these, with about 600 MiB, p99 was 1.1 to 4.5 ms
+in eleven results with at most 3% steal, and 27 ms in one with 17%. No check or write failed, and no reply was wrong.
+Peak resident memory was 359 MiB, and the data directory peaked at 1.51 x the values.
+
+### The store alone
+
+[storebench](../internal/storage/storebench) loads keys with 2 KB values, overwrites them as fast as it can, and verifies
+every read. CPU is that of the whole process, with garbage collection, checkpoints and writeback. Four runs each with
+300 MB and Zipf writes, on two of those machines:
+
+```sh
+go build -o storebench ./internal/storage/storebench
+taskset -c 0,1 ./storebench -keys 150000 -zipf -overwrites 3 -paced 0
+```
+
+| | Two cores | One core |
+|---|---|---|
+| CPU per write: load | 3.7 to 3.9 µs | 3.4 to 3.8 µs |
+| CPU per write: last overwrite | 8.6 to 9.9 µs | 11.2 to 13.3 µs |
+| Writes/s in the last overwrite | 89,000 to 103,000 | 38,000 to 42,000 |
+| Disk space over values, at its peak | 1.57 | 1.58 |
+| CPU per read: among 1,000 keys / among all | 0.18 to 0.28 / 1.5 to 2.1 µs | 0.18 to 0.20 / 1.5 to 2.0 µs |
+| Snapshot of a range | 605 to 914 MB/s | 78 to 80 MB/s |
+| Restart with a cold page cache | 65 to 105 ms | 87 to 112 ms |
+| Peak resident memory | 284 MiB | 283 MiB |
+
+With 12 million keys (`-keys 12000000 -overwrites 0 -paced 0`, 24 GB in the page cache, commit `1d3c9db`) the load runs at 99,000
+writes/s and 13 µs each, a uniform read costs 4.1 µs, and the index takes 534 MiB. That extrapolates to 13 GiB at 300
+million. A restart reads 32 bytes per key of checkpoint, and up to about eight times as much log.

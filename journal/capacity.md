@@ -1,0 +1,26 @@
+# Running out of capacity
+
+## Problem
+
+Every node stores the same data, so equal disks fill at once: all voters exited and could not start. Nothing bounded the index, and idle clients could take the
+file descriptors that the store needs for a new segment.
+
+## Choices
+
+- **The leader refuses, in the log.** Only it knows whether a key exists. While holders are exhausted it loads the records even for a plain `SET`, and replaces the outcome by an
+  entry with an error. A refusal at admission would leave a resent write uncertain.
+- **Over a third of the voters or holders.** Refusing for any one holder would let a log file on one edge machine stop new token revocations everywhere. A node
+  that is short by itself pauses its disk writes instead, which the engine already handles as a hung disk.
+- **The projected size counts, not the free space.** Overwrites must go on, and they grow a freshly loaded store by half. Three voters with disks of 400 MiB refused
+  growth at 129 MiB of data, and then accepted all 34,800 overwrites of 20 KB in 15 s, with at least 133 MiB available at the end. The Raft log is compacted after an eighth of the available space.
+- **An id-key of `ONCE` is no growth,** or a freeze that is safe to resend would be refused.
+
+## What failed
+
+- A paused voter exited when space was freed: its next Append held everything that had arrived meanwhile, more than the disk. The pending Append now counts as used space.
+  On such a small disk the voter then stays paused until it is restarted.
+- With the index bounded, a node with a `memory_limit` of 128 MiB still reached 166 MiB under `MSET`s of 50 small keys. The decoded writes of the Raft log took 75 MB, and were not
+  counted. With 96 bytes for each, it reached 98 MiB in a run that loaded 650,000 keys instead of 900,000.
+- One `statfs` per Append took 2.5% of a small node's CPU. Small Appends now reuse a measurement for 10 ms.
+
+Another process that fills the disk between a measurement and a write still stops the node.
