@@ -48,10 +48,26 @@ Real packets, a round trip of 103 ms, and `tbf` at 40 Mbit/s on the receiver's i
 | Yield 15% to a full queue, and regrow on a cubic curve | 2.3, 36; 1.7, 36 | 34, 3.5; 22, 17 | 1.1%; 0.6% |
 | And bursts of 4 packets, not 64, at a bottleneck | 7.8, 30; 4.5, 33 | Not run | Not run |
 | And an acknowledgement for 16 segments, not 64, and heavy loss averaged over two rounds | 13, 24; 7.4, 30 | 33, 3.7; 32, 7.1 | 0.9%; 0.8% |
-| **And additive increase, and undoing a drain that did not help** (load average 160) | 13, 23; 9.0, 29 | 30, 2.1; 28, 10 | 4.4%; 1.7% |
+| And additive increase, and undoing a drain that did not help (load average 160) | 13, 23; 9.0, 29 | 30, 2.1; 28, 10 | 4.4%; 1.7% |
 
 Starvation by BBR was unexpected, and matters most, because snapshots use BBR. It keeps the queue full, so every burst loses much of itself. The last row also
 removed a case in which CUBIC held a stream to 6.6 of its 12 Mbit/s behind a queue of 400 ms.
 
-**Not solved:** four streams with lasting backlogs take each other for unresponsive traffic behind a queue of 25 ms, lose 12%, and leave CUBIC 0.6 Mbit/s. Making them
-yield at the same instants changed nothing (0.8). One controller for all streams to a site was not tried.
+Four streams with lasting backlogs left CUBIC 0.6 Mbit/s behind a queue of 25 ms, and making them yield at the same instants changed nothing (0.8).
+
+## Pacing at the bandwidth
+That controller failed at the peak. Each pair of virtual machines was a drop-tail bottleneck of 25 to 40 MB/s with about 1.5 MB of buffer, and after one stall a feed of 22 MB/s
+got about 13 for 10 to 30 s. In `TestBacklogDrainsAtCapacityOfBottleneck` at 200 ms, it still lagged 20 s after a stall of 250 ms. The reductions were replaced:
+
+| Change | Its own effect |
+|---|---|
+| Pace at the highest delivery rate of four rounds, without parity | Seven of eight simulated backlogs drained within 6 s. The eighth took 15 s, because a burst had set a low first estimate |
+| Probe in every round after a clean cycle, and continue a full list of ranges in further acknowledgements | A stall of 250 ms drains in 0.4 to 0.65 s, and a pause of 2 s in 4.5 to 5.7 s, at 94% of the capacity or more. 256 ranges had limited the repairs in a round trip |
+| The most parity for leases after a burst of losses | The worst lease message is 145 ms late instead of 378 |
+| A backlog makes up for 25 ms of timer lateness | Found with real packets at a load average of 330: a stream that was alone used 25 to 29 of 40 Mbit/s, and now 35 to 39. Lost time lowered the estimate, and so the next rate |
+| Rejected: a window of one bandwidth-delay product after loss | Less loss at a fixed capacity, none less at a varying one, and a worse lease delay |
+| Rejected: two draining rounds, and fewer probes in a long backlog | CUBIC got 0.7 and 2.8 Mbit/s instead of 0.3, but the slowest drains took 6.3 s instead of 5.6, and 1.1 s instead of 0.6 |
+| Yield 15% once a backlog is 30 s old | CUBIC gets 1.9, 3.7 and 9.9 Mbit/s with queues of 25, 100 and 400 ms, instead of 0.3, 0.3 and 2.9 |
+
+With real packets and `tbf` at 30 MB/s with 1.5 MB, a backlog drained at 29 MB/s. **Not solved:** several streams with lasting backlogs leave CUBIC 2 to 7% of a link,
+and a backlog loses up to 20% of its packets while the capacity varies. One controller for all streams to a site was not tried.

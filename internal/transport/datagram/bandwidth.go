@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -15,15 +16,20 @@ const (
 	repeatedProbeGain = 1.5
 	minDrainGain      = 0.75
 	overflowLossRate  = 0.1
+	// A stream with a backlog older than overloadAge is not catching up. After a loss, it keeps to yieldGain times
+	// its delivery rate for yieldDuration.
+	overloadAge   = 30 * time.Second
+	yieldGain     = 0.85
+	yieldDuration = 4 * time.Second
 	// minPacingRate is in bytes a second.
 	minPacingRate = 64 << 10
 )
 
 // roundSample describes one round of acknowledgements.
 type roundSample struct {
-	duration, queueDelay time.Duration
-	rate, lossRate       float64 // rate is the cost delivered in a second.
-	hasBacklog           bool
+	duration, queueDelay     time.Duration
+	rate, lossRate           float64 // rate is the cost delivered in a second.
+	hasBacklog, isOverloaded bool
 }
 
 func (s roundSample) hasCongestiveLoss() bool {
@@ -40,6 +46,7 @@ type bandwidthEstimate struct {
 	previous        roundSample
 	cleanRoundCount int
 	phase           int
+	yield           overloadYield
 	pacingRate      float64
 }
 
@@ -62,7 +69,7 @@ func (b *bandwidthEstimate) addSample(sample roundSample, isPaced bool) {
 	switch {
 	case !isPaced: // A short burst may have caused the loss, so the first probe is early.
 		b.phase, b.cleanRoundCount = 1, cycleLength/2
-	case b.cleanRoundCount >= cycleLength:
+	case b.cleanRoundCount >= cycleLength && (!sample.isOverloaded || b.yield.remaining < -yieldDuration):
 		b.phase, gain = 1, repeatedProbeGain
 	case b.phase == 0 && sample.queueDelay == 0:
 		gain = probeGain / (1 - min(sample.lossRate, congestiveLossRate)) // Random loss must not cancel the probe.
@@ -71,7 +78,26 @@ func (b *bandwidthEstimate) addSample(sample roundSample, isPaced bool) {
 	case b.phase == drainPhase:
 		gain = max(1-sample.queueDelay.Seconds()/sample.duration.Seconds(), minDrainGain)
 	}
-	b.pacingRate = max(gain*slices.Max(b.rates[:]), minPacingRate)
+	b.pacingRate = max(min(gain*slices.Max(b.rates[:]), b.yield.updateLimit(sample)), minPacingRate)
+}
+
+// overloadYield leaves part of a link to loss-based TCP, which gets nothing at the loss rate that probes cause.
+type overloadYield struct {
+	remaining  time.Duration
+	roundCount int
+	rateLimit  float64
+}
+
+// updateLimit returns the highest pacing rate for the next round.
+func (y *overloadYield) updateLimit(sample roundSample) float64 {
+	y.remaining, y.roundCount = y.remaining-sample.duration, y.roundCount+1
+	switch {
+	case y.remaining <= 0 && sample.isOverloaded && sample.hasCongestiveLoss():
+		*y = overloadYield{remaining: yieldDuration, rateLimit: yieldGain * sample.rate}
+	case y.remaining <= 0, y.roundCount > 2 && sample.lossRate > 0: // The other traffic ignores loss.
+		y.rateLimit = math.Inf(1)
+	}
+	return y.rateLimit
 }
 
 // stopProbing returns to the estimate before the next sample.

@@ -211,6 +211,7 @@ func (c *congestionControl) updateCeiling(now time.Duration) {
 
 func (c *congestionControl) updateBandwidth(now time.Duration) {
 	sample := roundSample{duration: now - c.roundStartAt, lossRate: c.round.getLossRate(), hasBacklog: c.hasLastingBacklog(now)}
+	sample.isOverloaded = sample.hasBacklog && now-c.backlogSince > overloadAge
 	sample.rate = float64(c.roundCost) / sample.duration.Seconds()
 	if queueDelay := c.lastSample - c.minRoundTrip; queueDelay >= minQueueDelay {
 		sample.queueDelay = queueDelay

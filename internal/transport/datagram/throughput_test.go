@@ -123,3 +123,12 @@ func TestUnresponsiveTrafficDoesNotStarveStream(t *testing.T) {
 	path.offerLoad(stream, rate, 5*time.Second)
 	require.Greater(t, path.offerLoad(stream, rate, 15*time.Second), 0.9*rate)
 }
+
+func TestOverloadedStreamLeavesPartOfLinkUnused(t *testing.T) {
+	t.Parallel()
+	path := newTestPath(t, 1)
+	path.delay, path.serviceTime, path.maxQueueDelay = 100*time.Millisecond, 500*time.Microsecond, 25*time.Millisecond
+	linkRate, stream := baseSegmentSize/path.serviceTime.Seconds(), path.openCountedStream()
+	require.Greater(t, path.offerLoad(stream, 2*linkRate, overloadAge)/linkRate, 0.93)
+	require.InDelta(t, 0.85, path.offerLoad(stream, 2*linkRate, 20*time.Second)/linkRate, 0.07)
+}
