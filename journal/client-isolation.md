@@ -1,6 +1,6 @@
 # One client's traffic hurts only itself
 
-All figures are single runs on a shared 32-core machine whose load average was 10 to 65. Counts are reliable, and times are upper bounds.
+All figures are single runs on a shared 32-core machine whose load average was 10 to 120. Counts are reliable, and times are upper bounds.
 
 ## Clients that do not read
 
@@ -38,8 +38,11 @@ That alone was expected to be enough, and was not: the leader also refuses write
 | Pausing only | 13,772 | 18 |
 | **Both** | 0 | 19 |
 
-Only pipelines at least 64 deep are resubmitted, so that an ordinary client still learns of overload at once. The cost of pausing: an
-open-loop client that pipelines more than the cluster takes now builds a queue in its socket, where it used to get refusals.
+A million keys at eight sites, with a load average near 100, were all stored in 366 s, but 678 of the replies were `UNCERTAIN` timeouts.
+
+At first every connection paused. On separate machines under write overload, that also paused the benchmark's pipelines of 2 to 15
+commands: their unread writes took over 5 s instead of being refused, and the clients failed over. So only a connection with 64
+unanswered commands or 2 MiB is paused or resubmitted. An open-loop client beyond that depth still builds a queue in its socket.
 
 ## Reads between writes on one connection
 

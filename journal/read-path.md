@@ -127,6 +127,29 @@ in that ratio. The index's misses had already overlapped with those of the bucke
 Most of the gap is in the kernel. A pipeline of 16 spent 8.2 µs in the lock release that ends the client's wake-up, against 2.8 in Valkey. That is 0.34 µs per GET, and the whole kernel
 gap. Valkey answers all ready connections in one burst, so presumably its loopback client sleeps less often. A client on another machine is not woken by the server's core; that was not measured.
 
+## One value ahead, and what was rejected with it
+
+Requesting the 512 lines of 16 values at once stalled the processor for 15% of a pipelined GET. Now each value loads while the command
+before it runs, and a key's slot is hashed once. The machine's load average was 100 to 340, and alternating rounds varied by 20%. So all
+servers ran at the same time on one core, which resolves about 2%. CPU time over that of the earlier code, as the median of 9 rounds
+with 1,024 ranges, and of 11 with 512; 20,000 cards with keys of 40 bytes:
+
+| | GET | Pipeline of 16 | Check: MGET of three keys, TLS |
+|---|---|---|---|
+| **One value ahead, one slot hash** (not measured apart) | 0.99, 0.99 | 0.94, 0.97 | 0.98, 1.00 |
+| That, with only the views' pointers prefetched | 0.98 | 1.02 | |
+| That, with the views prefetched in two stages | 0.97 | 0.98 | 0.99 |
+| That, with `tls.Conn` prefetched before the receive | | | 0.99 |
+| That, with profile-guided optimization from a 45-machine run | 1.00 | 0.96 | 0.99 |
+| That, with huge pages for the record cache (the second run also with two stages) | 0.98, 0.96 | 0.90, 0.90 | 0.98, 0.97 |
+| Valkey 9.1.0 | 0.91, 0.90 | 0.93, 0.92 | 1.07 |
+
+Huge pages would put the pipeline ahead of Valkey. But on these virtual machines the first touch of one takes 6.7 ms at the median, which
+is more than a check's whole budget, for 2% of its CPU time.
+
+At 8,000 checks a second on four cores, a check cost 60 µs against Valkey's 55, in alternating rounds before this change. The send was 25%
+of it, Go's scheduler and monitor thread 23%, TLS without system calls 12% (AES-GCM under 5%), and copies under 2%.
+
 ## Not solved
 
 - **Twice Valkey on 8 cores without a pipeline.** We are level. A GET costs at least 16 µs, three quarters of it in the kernel's

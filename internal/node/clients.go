@@ -28,7 +28,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
 	}
 	if store, isLog := s.store.(*logstore.Store); isLog {
-		options.PrefetchKeys = func(keys [][]byte) { s.prefetchKeys(store, keys) }
+		options.PrefetchKeys = func(slots []topology.Slot, keys, values [][]byte) { s.prefetchKeys(store, slots, keys, values) }
 	}
 	s.clients = resp.NewServer(s, options)
 	return s.startSlotMap(), nil
@@ -58,13 +58,13 @@ func (s *server) countStoredKeys(rangeID topology.RangeID) (int64, error) {
 	return keyCount, err
 }
 
-func (s *server) prefetchKeys(store *logstore.Store, keys [][]byte) {
+func (s *server) prefetchKeys(store *logstore.Store, slots []topology.Slot, keys, values [][]byte) {
 	rangeIDs, rangeCount := make([]topology.RangeID, 0, resp.MaxPrefetchCount), s.GetCluster().RangeCount
-	for _, key := range keys {
-		rangeIDs = append(rangeIDs, topology.HashSlot(key).GetRange(rangeCount))
+	for _, slot := range slots {
+		rangeIDs = append(rangeIDs, slot.GetRange(rangeCount))
 	}
 	s.engine.PrefetchViews(rangeIDs)
-	store.PrefetchKeys(rangeIDs, keys)
+	store.PrefetchKeys(rangeIDs, keys, values)
 }
 
 func (s *server) serveClients() (func() error, error) {

@@ -21,9 +21,11 @@ const (
 	// connection may have minWaitingReadCount, so that a few keys being written do not delay its other reads.
 	maxWaitingReadCount = 1024
 	minWaitingReadCount = 16
-	// minBulkDepth is the number of unanswered requests from which a connection's refused writes are submitted again.
-	// A bulk loader such as redis-cli --pipe cannot resend.
+	// A connection with minBulkDepth unanswered requests, or minBulkSize bytes of them, is a bulk load. It gets
+	// backpressure, and its refused writes are submitted again: redis-cli --pipe cannot resend. Any other client gets
+	// its refusals in time, because it would take a pause for a failure of the node.
 	minBulkDepth = 64
+	minBulkSize  = 2 << 20
 	// retryDelay is the pause before a refused write is submitted again, and between two checks of the memory budget.
 	retryDelay = 50 * time.Millisecond
 )
@@ -76,13 +78,15 @@ func (p *pipeline) waitForCapacity() (hasWaited bool) {
 	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
 }
 
+func (p *pipeline) isBulk() bool { return p.depth >= minBulkDepth || p.memorySize >= minBulkSize }
+
 func (p *pipeline) hasCapacity() bool {
 	options, memory := &p.server.options, p.server.memory
 	if p.depth == 0 {
 		return true
 	}
 	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory || p.delayedWriteCount > 0 ||
-		p.depth >= minBulkDepth && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
+		p.isBulk() && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
 		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) {
 		return false
 	}

@@ -71,6 +71,21 @@ func TestQueuedWritesPauseOnlyTheBulkConnection(t *testing.T) {
 	require.Zero(t, site.servers[0].writerCount.Load())
 }
 
+func TestShallowPipelinesAreReadUnderWriteOverload(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.isQueueing = true, true })
+	var queued []submission
+	for range 20 {
+		site.dialServer(t, 0).sendCommands(slices.Repeat([]string{"SET a 1"}, minBulkDepth)...)
+		queued = append(queued, site.takeRequests(t, minBulkDepth)...)
+	}
+	// A few large values are a bulk load all the same.
+	site.dialServer(t, 0).sendText(strings.Repeat(encodeCommand("SET", "b", strings.Repeat("v", command.MaxValueSize)), 2))
+	queued = append(queued, site.takeRequests(t, 2)...)
+	site.waitUntilPaused(t, 21)
+	site.completeRequests(queued...)
+}
+
 func TestWaitingReadsPauseOnlyTheConnectionWithMost(t *testing.T) {
 	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	site.update(func() { site.isHolding, site.hasNoLease = true, true })

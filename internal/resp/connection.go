@@ -151,17 +151,15 @@ func (c *connection) consumeInput(size int) {
 	c.input = c.input[:len(c.input)+size]
 	unparsed := c.input
 	c.receivedAt = time.Time{}
-	prefetchedCount, commandCount := 0, uint64(0)
+	var commandCount uint64
 	var err error
 	for len(unparsed) > 0 && !c.isClosing {
 		if size, err = c.parseCommand(unparsed); size == 0 {
 			break
 		}
 		unparsed = unparsed[size:]
-		if prefetchedCount > 0 {
-			prefetchedCount--
-		} else if prefetch := c.server.options.PrefetchKeys; prefetch != nil && !c.needsAuthentication() {
-			prefetchedCount = c.prefetcher.prefetchReads(c.arguments, unparsed, prefetch)
+		if c.server.options.PrefetchKeys != nil && !c.needsAuthentication() {
+			c.prefetcher.prepareCommand(c.arguments, unparsed, &c.server.options)
 		}
 		if len(c.arguments) > 0 {
 			if c.pipeline.waitForCapacity() {
@@ -177,6 +175,7 @@ func (c *connection) consumeInput(size int) {
 			c.dropBuffersAbove(maxRetainedSize) // The next command may wait for a client that does not read.
 		}
 	}
+	c.prefetcher.discardBatch()
 	c.commandCount.Add(commandCount)
 	if err == nil {
 		err = c.retainInput(unparsed)

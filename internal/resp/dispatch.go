@@ -8,7 +8,6 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
-	"leasekv/internal/topology"
 )
 
 // maxPooledKeyCount bounds the keys of a command that is read without allocating.
@@ -115,10 +114,10 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 	c.values = c.values[:0]
 	var now clock.Interval
 	// Each run of keys in one slot is read atomically, and so is a command on one slot.
-	for start, slot := 0, topology.HashSlot(keys[0]); start < len(keys); {
+	for start, slot := 0, c.prefetcher.getSlot(0, keys[0]); start < len(keys); {
 		end, nextSlot := start+1, slot
 		for ; end < len(keys); end++ {
-			if nextSlot = topology.HashSlot(keys[end]); nextSlot != slot {
+			if nextSlot = c.prefetcher.getSlot(end, keys[end]); nextSlot != slot {
 				break
 			}
 		}

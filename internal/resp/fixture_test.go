@@ -233,7 +233,7 @@ func startSite(t testing.TB, options Options) *testSite {
 		require.NoError(t, err)
 		site.clusterClientAddresses = append(site.clusterClientAddresses, clusterListener.Addr().String())
 		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
-		options.PrefetchKeys = func([][]byte) {}
+		options.PrefetchKeys = func([]topology.Slot, [][]byte, [][]byte) {}
 		server := NewServer(site.fakeBackend, options)
 		server.getTime = func() time.Time { return time.Now().Add(time.Duration(site.clockOffset.Load())) }
 		site.servers = append(site.servers, server)

@@ -4,7 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/respclient"
+	"leasekv/internal/topology"
 )
 
 // parseStream returns the commands of data, and whether it is malformed, if it arrives segmentSize bytes at a time.
@@ -50,11 +56,20 @@ func FuzzParser(f *testing.F) {
 }
 
 func TestPrefetchCoversConsecutiveReads(t *testing.T) {
-	following := encodeCommand("MGET", "b", "c") + encodeCommand("TTL", "d") + encodeCommand("SET", "e", "1") + encodeCommand("GET", "f")
-	var prefetched string
-	followingCount := new(prefetcher).prefetchReads([][]byte{[]byte("GET"), []byte("a")}, []byte(following),
-		func(keys [][]byte) { prefetched = string(bytes.Join(keys, nil)) })
-	if prefetched != "abcd" || followingCount != 2 {
-		t.Errorf("prefetched keys %q of %d following commands, expected abcd of 2", prefetched, followingCount)
+	input := respclient.EncodePipeline("GET a", "MGET b c", "TTL d", "SET e 1", "GET f", "MGET"+strings.Repeat(" g", MaxPrefetchCount),
+		"MGET"+strings.Repeat(" h", MaxPrefetchCount+1), "GET i")
+	var batches []string
+	options := Options{PrefetchKeys: func(_ []topology.Slot, keys, _ [][]byte) { batches = append(batches, string(bytes.Join(keys, nil))) }}
+	var commands parser
+	var lookahead prefetcher
+	for len(input) > 0 {
+		size, err := commands.parseCommand(input)
+		require.NoError(t, err)
+		input = input[size:]
+		lookahead.prepareCommand(commands.arguments, input, &options)
+		for index, key := range commands.arguments[1:] {
+			require.Equal(t, topology.HashSlot(key), lookahead.getSlot(index, key))
+		}
 	}
+	require.Equal(t, []string{"abcd", "f", strings.Repeat("g", MaxPrefetchCount), "i"}, batches)
 }

@@ -27,7 +27,7 @@ type pendingReply struct {
 	// merge combines the parts. If it is nil, the only part is the reply.
 	merge       func(parts [][]byte) []byte
 	isLocalRead bool
-	// isBulk marks a command that followed at least minBulkDepth unanswered requests.
+	// isBulk marks a command that arrived while pipeline.isBulk held.
 	isBulk     bool
 	memorySize int
 	// These are set when lastPart finishes the command.
@@ -117,7 +117,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	pending.isBulk = p.depth >= minBulkDepth
+	pending.isBulk = p.isBulk()
 	p.appendPending(pending)
 	p.scheduleTimeout(pending)
 	// A timeout may answer the command while the mutex is released.

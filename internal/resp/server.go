@@ -62,8 +62,9 @@ type Options struct {
 	CheckServing func() error
 	// RecordLocalRead, if not nil, receives a sample of the reads that did not wait. Each stands for weight reads.
 	RecordLocalRead func(latency time.Duration, weight uint64)
-	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them.
-	PrefetchKeys func(keys [][]byte)
+	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them. It may
+	// set values[i] to the memory that the read of keys[i] will copy, which the server prefetches but never reads.
+	PrefetchKeys func(slots []topology.Slot, keys, values [][]byte)
 	// Logger receives the audit records. It defaults to slog.Default.
 	Logger *slog.Logger
 	// TLSConfig, if not nil, makes every connection use TLS.

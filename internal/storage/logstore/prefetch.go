@@ -62,11 +62,11 @@ func (s *Store) prefetchEntries(keyCount int, getKey func(index int) indexKey) {
 	}
 }
 
-// PrefetchKeys loads the memory that Get of each key will read into the processor's cache: the entry and the cached
-// item. While reads miss the page cache, it also starts the disk reads, so that those overlap too.
-func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) {
+// PrefetchKeys loads the entry of each key into the processor's cache. If keys[i] is cached, it sets items[i] to memory
+// that the caller may prefetch, but not read. While reads miss the page cache, it also starts the disk reads.
+func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys, items [][]byte) {
 	var fingerprints [PrefetchKeyCount]fingerprint
-	var items [PrefetchKeyCount][]byte
+	var ringSuffixes [PrefetchKeyCount][]byte
 	s.prefetchEntries(len(keys), func(index int) indexKey {
 		fingerprints[index] = s.getFingerprint(keys[index])
 		cpucache.Prefetch(s.cache.getBucket(fingerprints[index]))
@@ -74,8 +74,8 @@ func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) {
 	})
 	for index, key := range fingerprints[:len(keys)] {
 		if _, position := s.cache.getBucket(key).findWord(key); position != 0 {
-			items[index] = s.cache.ring[position%uint64(len(s.cache.ring)):]
-			cpucache.Prefetch(&items[index][0]) // Its size is in the entry, which has not arrived yet.
+			ringSuffixes[index] = s.cache.ring[position%uint64(len(s.cache.ring)):]
+			cpucache.Prefetch(&ringSuffixes[index][0]) // Its size is in the entry, which has not arrived yet.
 		}
 	}
 	shouldReadDisk := len(keys) > 1 && s.diskPrefetchCount.Load() > 0
@@ -84,8 +84,8 @@ func (s *Store) PrefetchKeys(rangeIDs []topology.RangeID, keys [][]byte) {
 	}
 	for keyIndex, key := range fingerprints[:len(keys)] {
 		if found := s.findEntry(indexKey{rangeIDs[keyIndex], key}); found != nil {
-			source, item := found.getLocation(), items[keyIndex]
-			cpucache.PrefetchSlice(item[:min(len(item), itemHeaderBytes+source.getSize(), prefetchBytes)])
+			source, item := found.getLocation(), ringSuffixes[keyIndex]
+			items[keyIndex] = item[:min(len(item), itemHeaderBytes+source.getSize(), prefetchBytes)]
 			if shouldReadDisk && !source.isTombstone() {
 				s.startDiskRead(key, source)
 			}

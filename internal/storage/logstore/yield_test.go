@@ -105,7 +105,7 @@ func TestPrefetchStartsDiskReadsOnlyAfterMiss(t *testing.T) {
 		fileSystem.pendingCount = missCount
 		requireValue(t, store, 0, value)
 		for range 2 * diskPrefetchesPerMiss {
-			store.PrefetchKeys(make([]topology.RangeID, len(keys)), keys)
+			store.PrefetchKeys(make([]topology.RangeID, len(keys)), keys, make([][]byte, len(keys)))
 		}
 		storagetest.RequireEqual(t, "prefetch count", fileSystem.prefetchCount, missCount*2*diskPrefetchesPerMiss)
 	}
