@@ -88,3 +88,6 @@ has installed them, and a later run may omit that source. Such writes now count 
 - One voter's epoch overrode seven restored nodes that had served since, and the report called that free of loss. It now asks for `--keep`, and counts those entries.
 - A run that started within 0.5 s of the failure took the last leases as service, and exited with status 0. It now first waits for the longest grant. A scenario had met this earlier, and
   was given a delay instead of being taken as a finding.
+- An acceptor returned to its former host, and restarted the old epoch with two voters and two of three non-voter sites that had missed the fence: 97 keys were stale. The quorums of `recover` and R6
+  did not intersect. With a silent voter, `recover` now needs half of the non-voter sites. The price is that three voters with fewer sites than that need `--destroyed`.
+- One lost fence request to the only current copy made the run resume from a backup and overwrite that copy. A run now remembers the last report of each node.

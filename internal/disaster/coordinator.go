@@ -165,6 +165,11 @@ func (c *Coordinator) buildSurveys(copies map[topology.NodeID][]Copy) []survey {
 	}
 	for index, earlier := range c.lastSurveys {
 		surveys[index].earlierCopies = earlier.copies
+		for _, next := range slices.Concat(earlier.copies, earlier.silentCopies) {
+			if !isAnswered[next.Node] {
+				surveys[index].silentCopies = append(surveys[index].silentCopies, next)
+			}
+		}
 	}
 	c.lastSurveys = surveys
 	return surveys

@@ -39,6 +39,7 @@ type survey struct {
 	rangeID       topology.RangeID
 	copies        []Copy
 	earlierCopies []Copy // Of the previous survey.
+	silentCopies  []Copy // The last reports of the nodes that answered only earlier surveys.
 	isAnswered    map[topology.NodeID]bool
 	kept          []topology.NodeID // See Coordinator.KeptNodes.
 }
@@ -143,6 +144,21 @@ func (s *survey) countDroppedEntries(best History) (count uint64) {
 	return count
 }
 
+// hasWitnessQuorum reports whether all holders answer at half of the non-voter sites or more. A silent voter could otherwise
+// restart the old epoch with those sites, and with voters that return to disks from before their fences (rule R6).
+func (s *survey) hasWitnessQuorum() bool {
+	var siteCount, answeredCount int
+	for _, site := range s.cluster.Sites {
+		if holders := s.cluster.GetHolders(site.Name, s.rangeID); len(holders) > 0 && !slices.Contains(s.cluster.GetVoters(s.rangeID), holders[0]) {
+			siteCount++
+			if len(s.listSilentNodes(holders)) == 0 {
+				answeredCount++
+			}
+		}
+	}
+	return 2*answeredCount >= siteCount
+}
+
 // listMissingNodes returns the silent nodes that leave no majority of a voter set that could serve, that may have the only copy,
 // or whose history the operator keeps.
 func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
@@ -152,8 +168,9 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 			voterSets = append(voterSets, next.FenceVoterSets...)
 		}
 	}
+	hasFencedWitnesses := s.hasWitnessQuorum()
 	for _, voters := range voterSets {
-		if silent := s.listSilentNodes(voters); 2*len(silent) >= len(voters) {
+		if silent := s.listSilentNodes(voters); 2*len(silent) >= len(voters) || !hasFencedWitnesses {
 			missing = append(missing, silent...)
 		}
 	}
@@ -192,8 +209,7 @@ func (s *survey) hasAllAcknowledgedWrites() bool {
 func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	plan := s.chooseSource(blockage)
 	if connected := s.omitCopies(func(next Copy) bool { return next.IsCutOff }); plan.Best.IsCutOff && len(connected.copies) > 0 && plan.Conflict == nil {
-		best, other := plan.Best, connected.chooseSource(blockage)
-		if other.Best.ContainsPosition(best.findLastEntry(best.Resumable)) || other.IsLossless && other.Best.ContainsPosition(best.findLastEntry(best.Committed)) {
+		if other := connected.chooseSource(blockage); other.canReplaceCopy(plan.Best) {
 			plan = other
 		} else {
 			plan.IsPartitioned = true
@@ -202,7 +218,23 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	begun, fenced := s.getEpochs()
 	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
 	plan.Copies, plan.MissingNodes = s.copies, s.listMissingNodes(plan.Best)
+	// One lost request must not turn the best copy into one that is overwritten.
+	if len(s.silentCopies) > 0 {
+		extended := *s
+		extended.copies = slices.Concat(s.copies, s.silentCopies)
+		other := extended.chooseSource(blockage)
+		for _, silent := range s.silentCopies {
+			if !plan.canReplaceCopy(silent) && (other.Conflict != nil || !plan.canReplaceCopy(other.Best)) {
+				plan.MissingNodes = append(plan.MissingNodes, silent.Node)
+			}
+		}
+	}
 	return plan
+}
+
+// canReplaceCopy reports whether the plan keeps every entry of other that may have been acknowledged.
+func (p *Plan) canReplaceCopy(other Copy) bool {
+	return p.Best.ContainsPosition(other.findLastEntry(other.Resumable)) || p.IsLossless && p.Best.ContainsPosition(other.findLastEntry(other.Committed))
 }
 
 // chooseSource returns the part of a plan that says which entries are kept.

@@ -146,6 +146,8 @@ var mutations = []mutation{
 	{"r8-epoch-of-interrupted-delta-forgotten", "replica/replica.go", "r.observeEpoch(lineage.GetEpoch(stored.ExactFrom.Term), nil)", ""},
 	{"r8-superseded-log-is-lossless", "disaster/plan.go", " && !s.isLogSuperseded(next)", ""},
 	{"r8-last-lease-counts-as-service", "disaster/coordinator.go", "Sleep(c.LeasePeriod / 2)", "Sleep(0)"},
+	{"r8-witnesses-not-fenced", "disaster/plan.go", "2*answeredCount >= siteCount", "true"},
+	{"r8-silent-best-copy-forgotten", "disaster/plan.go", "len(s.silentCopies) > 0", "false"},
 	{"r8-kept-node-ignored", "disaster/history.go", "range s.kept {", "range s.kept[:0] {"},
 	{"r8-single-voter-serves", "replica/resumption.go", "Voters: r.acceptedFence.Voters,", "Voters: []topology.NodeID{e.self.id},"},
 	{"r8-minority-begins-epoch", "disaster/coordinator.go", "2*len(plan.listAcceptors()) <= len(plan.Voters) ||", ""},

@@ -26,8 +26,8 @@ type operator struct {
 	maxDelay time.Duration
 	// interruptionChance is the probability that the command ends before any one request that changes a node.
 	interruptionChance float64
-	// beforeResumption, if not nil, runs between the two phases.
-	beforeResumption func()
+	// Unless they are nil, beforeFences runs before each attempt of the first phase, and beforeResumption before the second.
+	beforeFences, beforeResumption func()
 
 	yield func(time.Duration) bool
 	// hasStoppedAll is set if every node answered the last call of StopVoters.
@@ -80,6 +80,9 @@ func (o *operator) drawInterruption() bool {
 }
 
 func (o *operator) StopVoters(fences []disaster.Fence) map[topology.NodeID][]disaster.Copy {
+	if o.beforeFences != nil {
+		o.beforeFences()
+	}
 	o.tracef("an operator stops the voters: %v", fences)
 	o.isOperatorOnCall, o.hasOperatorActed = true, true
 	copies := o.collectCopies(o.leasePeriod/4, func(p *process, reply func()) {

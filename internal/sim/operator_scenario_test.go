@@ -16,23 +16,24 @@ import (
 var operatorScenarios = []scenario{
 	{"source-is-partitioned-from-nodes-and-operator", 5, 1, nil, func(s *simulation) { partitionSource(s, 1) }},
 	{"source-is-partitioned-from-nodes", 5, 1, nil, func(s *simulation) { partitionSource(s) }},
-	{"second-recovery-on-the-other-side", 5, 1, nil, func(s *simulation) {
-		s.dropMessages(nodeIDs{1, 2, 3}, nodeIDs{4, 5, 6})
+	{"second-recovery-on-the-other-side", 5, 2, nil, func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2, 3, 7}, nodeIDs{4, 5, 6})
 		s.rebootNodes(1, 2, 3)
 		s.resumeRanges(4, 5, 6)
 		s.healLinks()
-		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4, 5, 6})
+		s.dropMessages(nodeIDs{1, 2, 7}, nodeIDs{3, 4, 5, 6})
 		s.suspendChecks()
 		s.restoreDisk(3, newDisk(s.cluster))
-		s.resumeRanges(1, 2)
+		s.resumeRanges(1, 2, 7)
 		s.restartChecks()
 		s.requireWriteWithin(4, 2*s.leasePeriod)
 		s.requireNoAnswer(1)
 		s.isOperatorOnCall = false
 	}},
-	{"two-operators-plan-one-epoch", 5, 1, nil, func(s *simulation) {
+	{"two-operators-plan-one-epoch", 5, 2, nil, func(s *simulation) {
 		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
 		s.crashNodes(6)
+		s.isolateNode(7)
 		s.rebootNodes(1, 2, 3, 4, 5)
 		first, second := s.newOperator(3, 4).startCommand(), s.newOperator(1, 2).startCommand()
 		first.beforeResumption = func() { s.isolateNode(5) }
@@ -90,10 +91,10 @@ var operatorScenarios = []scenario{
 		s.resumeRanges()
 		s.isOperatorOnCall = false
 	}},
-	{"recoveries-have-different-voters", 3, 1, nil, func(s *simulation) {
+	{"recoveries-have-different-voters", 3, 2, nil, func(s *simulation) {
 		// The first epoch has the voters 1, 2 and 4. Node 2 has only its fence, and is a majority of the next configuration with node 3.
 		s.rebootNodes(1, 2, 3)
-		s.dropMessages(nodeIDs{1, 4}, nodeIDs{2, 3})
+		s.dropMessages(nodeIDs{1, 4}, nodeIDs{2, 3, 5})
 		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
 		sites[2].IsVoter, sites[3].IsVoter = false, true
 		s.applyConfiguration(sites, s.cluster.Nodes)
@@ -156,6 +157,30 @@ var operatorScenarios = []scenario{
 	}},
 	{"superseded-intact-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.copyDisk) }},
 	{"superseded-rebooted-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.cloneDisk) }},
+	{"silent-voter-has-the-witnesses", 3, 1, nil, func(s *simulation) {
+		// After a recovery by nodes 1 and 2, node 2 could restart epoch 0 from its former host with nodes 3 and 4.
+		s.backUpDisk(2)
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
+		formerHost := s.getNode(2).disk
+		s.restoreDisk(2, newDisk(s.cluster))
+		s.checksEveryRecovery = true
+		if s.newOperator(3, 4).startCommand().waitUntilDone().err == nil {
+			s.requireWriteWithin(1, 2*s.leasePeriod)
+		}
+		s.healLinks()
+		s.isolateNode(1)
+		s.restoreDisk(2, formerHost)
+		s.runFor(5 * s.leasePeriod)
+	}},
+	{"best-copy-misses-one-fence", 3, 1, nil, func(s *simulation) {
+		backups := s.backUpDisks(1, 2, 3)
+		s.repeatWrites(1, time.Second)
+		s.restoreDisks(backups)
+		s.checksEveryRecovery = true
+		o := s.newOperator().startCommand()
+		o.beforeFences = func() { o.unreachable, o.beforeFences = nodeIDs{4}, func() { o.unreachable = nil } }
+		s.requireNoError(o.waitUntilDone().err)
+	}},
 	{"lossless-recovery-is-refused", 3, 1, nil, func(s *simulation) {
 		s.crashNodes(3)
 		s.restoreDisk(2, newDisk(s.cluster))
