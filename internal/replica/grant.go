@@ -91,6 +91,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 			e.closeVoterStream(p)
 			continue
 		}
+		e.probeSnapshotChannel(s)
 		if e.now.Sub(s.lastRequestAt) > e.timing.GetSilenceTimeout() {
 			s.responsiveSince = 0
 		}

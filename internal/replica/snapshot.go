@@ -15,11 +15,11 @@ const snapshotChunkBytes = 256 << 10
 
 // snapshotSender sends snapshots to one holder, one range at a time.
 type snapshotSender struct {
-	snapshotQueue   []*replica
-	transfer        *snapshotTransfer
-	chunkSequence   uint64
-	snapshotWindow  policy.FlowWindow
-	lastConfirmedAt clock.Instant
+	snapshotQueue                []*replica
+	transfer                     *snapshotTransfer
+	chunkSequence                uint64
+	snapshotWindow               policy.FlowWindow
+	lastConfirmedAt, lastProbeAt clock.Instant
 }
 
 // snapshotTransfer is a range's state at a visible position. If afterIndex is not zero it holds only the keys
@@ -153,6 +153,20 @@ func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {
 		s.lastConfirmedAt = e.now
 		e.continueSnapshots(s)
 	}
+}
+
+// probeSnapshotChannel sends an empty chunk while a confirmation is overdue. If the last chunks were lost, only the gap
+// before a further one makes the holder ask again.
+func (e *Engine) probeSnapshotChannel(s *voterStream) {
+	isOverdue := s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(max(s.lastConfirmedAt, s.lastProbeAt)) > s.roundTrip+e.timing.GetSilenceTimeout()
+	if !isOverdue || s.transfer != nil && s.transfer.isBusy {
+		return
+	}
+	s.chunkSequence++
+	probe := &message.SnapshotChunk{Token: s.token, Sequence: s.chunkSequence}
+	s.snapshotWindow.SentBytes += probe.GetCost()
+	s.lastProbeAt = e.now
+	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, 0))
 }
 
 // isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs.

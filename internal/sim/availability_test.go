@@ -48,9 +48,7 @@ var availabilityScenarios = []scenario{
 		// Node 3 misses its removal and keeps its Raft log, and the leader compacts its own log beyond the removal.
 		original, sites := s.cluster.Sites, slices.Clone(s.cluster.Sites)
 		sites[2].IsVoter = false
-		s.dropMessages(nodeIDs{3}, allNodes, transport.RaftChannel, transport.FeedChannel)
-		// A lost chunk would be requested again only after five periods.
-		s.stallMessages(3*time.Second, allNodes, nodeIDs{3}, transport.SnapshotChannel)
+		s.dropMessages(nodeIDs{3}, allNodes, transport.RaftChannel, transport.FeedChannel, transport.SnapshotChannel)
 		s.applyConfiguration(sites, s.cluster.Nodes)
 		s.repeatWrites(1, 3*time.Second)
 		s.healLinks()
