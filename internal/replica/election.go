@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -166,7 +167,7 @@ func (v *voter) advanceElection() (isLeaderless bool) {
 		v.receiveVoteRequest(request)
 	}
 	v.passCandidacyIfRejected()
-	last, interval := v.log.GetLast(), e.timing.GetSilenceTimeout()
+	last, interval := v.log.GetLast(), v.getReportInterval()
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
 		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*interval
 	})
@@ -203,6 +204,16 @@ func (v *voter) advanceElection() (isLeaderless bool) {
 		}
 	}
 	return true
+}
+
+// getReportInterval returns the time between two reports in one term, each of which counts for twice as long. When thousands
+// of ranges have no leader, the repetitions alone can saturate the voters, and delay every vote beyond its candidacy.
+func (v *voter) getReportInterval() time.Duration {
+	e := v.replica.engine
+	if v.leaderPeer == nil && e.isOverloadRecent() {
+		return e.timing.GetMaxCandidacy()
+	}
+	return e.timing.GetSilenceTimeout()
 }
 
 func (v *voter) findReport(id topology.NodeID) *leaderlessReport {

@@ -150,10 +150,10 @@ type Engine struct {
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
 
-	nextRejectionLogAt                       clock.Instant
-	unknownNode                              unknownNode
-	nextRecoveryRoundAt, nextHolderContactAt clock.Instant
-	nextBlockageLogAt                        [recovery.CauseCount]clock.Instant
+	nextRejectionLogAt  clock.Instant
+	unknownNode         unknownNode
+	nextHolderContactAt clock.Instant
+	nextBlockageLogAt   [recovery.CauseCount]clock.Instant
 }
 
 const (

@@ -98,7 +98,7 @@ func (v *voter) startRoundIfDue() {
 		}
 		r.hasDurableIndex(r.StoredIndex)
 	}
-	if e.tickBudget.recoveries <= 0 || e.now < e.nextRecoveryRoundAt || !state.IsRoundDue(e.reading) {
+	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.reading) {
 		return
 	}
 	e.tickBudget.recoveries--
@@ -136,12 +136,7 @@ func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 
 func (v *voter) receiveRecoveryAnswer(answer *message.RecoveryAnswer) {
 	e, state := v.replica.engine, v.recovery
-	if state == nil || state.GetPhase() >= recovery.Decided {
-		return
-	}
-	if !state.AcceptsAnswer(e.now, answer.Nonce) {
-		// New queries would wait in the queue that delayed this answer, and keep it long. It drains first.
-		e.nextRecoveryRoundAt = e.now.Add(2 * e.timing.GetRenewalInterval())
+	if state == nil || !state.AcceptsAnswer(e.now, answer.Nonce) {
 		return
 	}
 	v.contactNodes(answer.CommittedVoters)

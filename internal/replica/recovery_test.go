@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"leasekv/internal/command"
-	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -91,23 +88,4 @@ func TestRecoveryTakesCommitIndexOfAdoptedLog(t *testing.T) {
 			t.Errorf("node %d reports %v 30 s after the last fault", n.id, blockages)
 		}
 	}
-}
-
-func TestLateAnswerPostponesNextRound(t *testing.T) {
-	c := newTestCluster(t)
-	leader, recovering := c.findNode(raft.StateLeader), c.findNode(raft.StateFollower)
-	c.setLinks(linkDropping, transport.RaftChannel, listNodes(recovering), c.nodes)
-	recovering.startRecoveryRound()
-	state := recovering.getVoter().recovery
-	late := leader.getReplica().describeLog(state.GetNonce()).AppendTo(nil, 0)
-	c.runUntil("the end of the round", func() bool { return state.GetPhase() == recovery.Idle })
-	for range 40 {
-		recovering.receiveRecord(leader.id, late)
-		c.runStep()
-		if phase := state.GetPhase(); phase != recovery.Idle {
-			t.Fatalf("the phase is %d while late answers arrive, expected Idle", phase)
-		}
-	}
-	clear(c.links)
-	c.requireConvergence()
 }
