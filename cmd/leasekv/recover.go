@@ -136,8 +136,11 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	if len(destroyed) == 0 {
 		return nil
 	}
-	if err := checkPeersAreSilent(r.client.CollectStatuses(), r.names.listNames(destroyed)); err != nil {
-		return err
+	if names := r.names.listNames(destroyed); checkPeersAreSilent(r.client.CollectStatuses(), names) != nil {
+		time.Sleep(failureDetectionTime)
+		if err := checkPeersAreSilent(r.client.CollectStatuses(), names); err != nil {
+			return err
+		}
 	}
 	next, err := cluster.RemoveDestroyedNodes(destroyed, slices.Collect(maps.Keys(r.client.Errors)))
 	if err != nil {
@@ -147,6 +150,9 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	fmt.Fprintf(r.textOutput, "Without %s, the voter sites are %s.\n", formatShortList(r.names.listNames(destroyed)), formatShortList(listVoterSites(next)))
 	return nil
 }
+
+// failureDetectionTime lets the nodes notice a peer that failed just before the command started.
+const failureDetectionTime = 2 * time.Second
 
 // checkPeersAreSilent fails if any node hears from one of destroyedNames, whose admin port may merely be unreachable.
 func checkPeersAreSilent(statuses map[topology.NodeID]admin.Status, destroyedNames []string) error {
