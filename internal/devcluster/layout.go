@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -33,7 +34,7 @@ const (
 	// Free ports are taken from below the ephemeral range, so that no outgoing connection occupies the port
 	// of a node while it restarts.
 	minFreePort, maxFreePort = 10000, 32767
-	maxPortAttempts          = 50
+	maxPortAttempts          = 500
 	maxMemoryLimit           = 1 << 30
 )
 
@@ -266,11 +267,33 @@ func FindFreeBasePort(nodeCount int) (int, error) {
 				addresses = append(addresses, net.JoinHostPort(loopbackHost, strconv.Itoa(port+index)))
 			}
 		}
-		if err = checkFree(addresses...); err == nil {
+		if err = reserveAddresses(addresses); err == nil {
 			return ports.Client, nil
 		}
 	}
 	return 0, fmt.Errorf("found no free ports for %d nodes from %d to %d: %w", nodeCount, minFreePort, maxFreePort, err)
+}
+
+// reservations has the addresses that FindFreeBasePort has returned. They stay free until their nodes start, so clusters
+// that one process starts together could otherwise overlap.
+var reservations struct {
+	sync.Mutex
+	addresses []string
+}
+
+func reserveAddresses(addresses []string) error {
+	reservations.Lock()
+	defer reservations.Unlock()
+	for _, address := range addresses {
+		if slices.Contains(reservations.addresses, address) {
+			return fmt.Errorf("address %s is reserved for another cluster", address)
+		}
+	}
+	if err := checkFree(addresses...); err != nil {
+		return err
+	}
+	reservations.addresses = append(reservations.addresses, addresses...)
+	return nil
 }
 
 func checkFree(addresses ...string) error {

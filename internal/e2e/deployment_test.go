@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +18,7 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
+	"leasekv/internal/devcluster"
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 )
@@ -42,16 +41,11 @@ type nodeProcess struct {
 
 // findBasePort returns the first of free client ports with free admin and peer ports, below the ephemeral ones.
 func findBasePort() int {
-	for {
-		basePort, isFree := 12000+rand.IntN(16000), true
-		for index := 0; index < 5*maxDeploymentNodeCount && isFree; index++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", basePort+index%5*config.StandardClusterClientPortOffset+index/5))
-			isFree = err == nil && listener.Close() == nil
-		}
-		if isFree {
-			return basePort
-		}
+	basePort, err := devcluster.FindFreeBasePort(maxDeploymentNodeCount)
+	if err != nil {
+		panic(err)
 	}
+	return basePort
 }
 
 // newDeployment returns a deployment with an empty directory.
