@@ -20,7 +20,7 @@ type devCommand struct {
 	Topology          string        `placeholder:"world8|world40|FILE" help:"Sites and round-trip times (default: world8)."`
 	AsymmetrySeed     *int          `placeholder:"N" help:"Make a tenth of the site pairs, chosen by this seed, 10% slower in one direction and 10% faster in the other."`
 	NodesPerSite      *int          `placeholder:"N" help:"Nodes at each site (default: 1)."`
-	RangeCount        *int          `name:"ranges" placeholder:"N" help:"Number of ranges, a power of two (default: 1024)."`
+	RangeCount        *int          `name:"ranges" placeholder:"N" help:"Number of ranges, a power of two (default: 512)."`
 	DataDirectory     string        `name:"data-dir" placeholder:"DIR" help:"Directory to create or reuse (default: a temporary one, deleted on exit)."`
 	BasePort          *int          `placeholder:"P" help:"First client port; admin ports start at P+1000 and peer ports at P+2000. 0 picks free ports (default: 7000)."`
 	Settings          []string      `name:"set" sep:"none" placeholder:"KEY=VALUE" help:"Change a setting of cluster.toml, such as lease_period=1s. Repeatable."`

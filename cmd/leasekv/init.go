@@ -25,7 +25,7 @@ type initCommand struct {
 	NodesPerSite *int               `xor:"count" placeholder:"N" help:"With a topology, the nodes at each site (default: 1)."`
 	HostPattern  string             `name:"host" xor:"host" placeholder:"PATTERN" help:"With a topology, the host of each node, such as {node}.example.com (default: 127.0.0.1)."`
 	VoterSites   []string           `name:"voters" placeholder:"SITE" help:"Voter sites (default: those of the topology, or five spread over the regions)."`
-	RangeCount   int                `name:"ranges" default:"4096" help:"Number of ranges, a power of two. It cannot be changed later."`
+	RangeCount   int                `name:"ranges" default:"512" help:"Number of ranges, a power of two. It cannot be changed later."`
 	BasePort     int                `default:"7000" help:"Client port. The admin port is 1000 higher and the peer port 2000 higher."`
 	ClockSource  config.ClockSource `name:"clock" default:"chrony" help:"Source of the wall clock's error bound: chrony, kernel, none, or stated with --set clock.bound=1ms."`
 	IsInsecure   bool               `name:"insecure" help:"Create no certificates or users. Nodes then need serve --insecure to leave loopback."`
@@ -92,6 +92,7 @@ func (c *initCommand) buildFile() (*config.File, error) {
 		}
 	}
 	file := config.NewFile()
+	file.Visibility.Postpone = true
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
 	file.SeparatesCopyHosts = true
 	file.DeploymentID = config.GenerateDeploymentID()

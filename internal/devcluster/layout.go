@@ -26,7 +26,7 @@ import (
 // Defaults for a new directory.
 const (
 	DefaultTopology   = "world8"
-	DefaultRangeCount = 1024
+	DefaultRangeCount = 512
 )
 
 const (
@@ -76,6 +76,7 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	memoryLimit := memorySize / 2 / uint64(nodeCount)
 
 	file := config.NewFile()
+	file.Visibility.Postpone = true
 	file.ClusterClientPortOffset = getClusterClientPortOffset(nodeCount)
 	file.DeploymentID = config.GenerateDeploymentID()
 	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)

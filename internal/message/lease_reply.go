@@ -140,6 +140,21 @@ func (m Release) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	return appendRecord(buffer, ReleaseKind, rangeID, uint64(m))
 }
 
+// PromiseWireVersion is the first wire version with PromiseTime.
+const PromiseWireVersion = 7
+
+// PromiseTime precedes a Cover or a Release whose promise has not passed (rule R9).
+type PromiseTime rangelog.Schedule
+
+// AppendTo implements Record.
+func (m PromiseTime) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, PromiseTimeKind, rangeID)
+	return finishRecord(rangelog.AppendSchedule(buffer, rangelog.Schedule(m)), offset, 0)
+}
+
+// ReadPromiseTime decodes the current record.
+func (d *Decoder) ReadPromiseTime() rangelog.Schedule { return rangelog.ReadSchedule(&d.body) }
+
 // Leader names the leader of a term.
 type Leader struct {
 	Term uint64

@@ -40,6 +40,7 @@ const (
 	BlockageKind
 	UtilizationKind
 	ExhaustionKind
+	PromiseTimeKind
 )
 
 // The Raft channel.

@@ -1,7 +1,10 @@
 package message
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"leasekv/internal/core/field"
@@ -21,13 +24,45 @@ func AppendRaft(buffer []byte, rangeID topology.RangeID, m *pb.Message) ([]byte,
 	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(finishRecord(buffer, offset, size), m)
 }
 
-// ReadRaft decodes the current record.
+var (
+	entriesField = (*pb.Message)(nil).ProtoReflect().Descriptor().Fields().ByName("entries").Number()
+	dataField    = (*pb.Entry)(nil).ProtoReflect().Descriptor().Fields().ByName("Data").Number()
+)
+
+// ReadRaft decodes the current record. The data of entries aliases it, where proto.Unmarshal would copy every value.
 func (d *Decoder) ReadRaft() *pb.Message {
 	m := &pb.Message{}
-	if proto.Unmarshal(d.body.ReadBytes(), m) != nil {
-		d.RejectRecord()
-	}
+	d.unmarshalWithoutField(d.body.ReadBytes(), m, entriesField, func(encoded []byte) {
+		entry := &pb.Entry{}
+		d.unmarshalWithoutField(encoded, entry, dataField, func(data []byte) { entry.Data = slices.Clip(data) })
+		m.Entries = append(m.Entries, entry)
+	})
 	return m
+}
+
+// unmarshalWithoutField decodes encoded into m, except that it passes each value of one length-delimited field to takeValue.
+func (d *Decoder) unmarshalWithoutField(encoded []byte, m proto.Message, skipped protowire.Number, takeValue func([]byte)) {
+	mergeFields := func(fields []byte) {
+		if len(fields) > 0 && (proto.UnmarshalOptions{Merge: true}).Unmarshal(fields, m) != nil {
+			d.RejectRecord()
+		}
+	}
+	for offset := 0; offset < len(encoded); {
+		number, wireType, size := protowire.ConsumeField(encoded[offset:])
+		if size < 0 {
+			break
+		}
+		if number != skipped || wireType != protowire.BytesType {
+			offset += size
+			continue
+		}
+		mergeFields(encoded[:offset])
+		_, _, tagSize := protowire.ConsumeTag(encoded[offset:])
+		value, _ := protowire.ConsumeBytes(encoded[offset+tagSize:])
+		takeValue(value)
+		encoded, offset = encoded[offset+size:], 0
+	}
+	mergeFields(encoded)
 }
 
 // GrantAges applies to the Durable records that follow it in the message.

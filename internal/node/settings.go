@@ -10,6 +10,7 @@ import (
 
 func buildVisibilityPolicy(settings config.Visibility) replica.VisibilityPolicy {
 	policy := replica.VisibilityPolicy{
+		IsPostponed:      settings.Postpone,
 		LeadCoversExpiry: settings.LeadCoversExpiry,
 		Mode: map[config.VisibilityMode]replica.VisibilityMode{
 			config.VisibilityAll: replica.ScheduleAll, config.VisibilityRecent: replica.ScheduleRecent, config.VisibilityNone: replica.ScheduleNone,

@@ -23,6 +23,9 @@ func (s *server) openTransport() (_ func() error, err error) {
 		},
 		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
 	}
+	if s.options.Config.Visibility.Postpone {
+		options.MinVersion = message.PromiseWireVersion // An older node would show a postponed entry.
+	}
 	if s.options.Emulation != nil {
 		s.emulator, err = wan.NewEmulator(s.options.Emulation, s.self.Site)
 		if err != nil {

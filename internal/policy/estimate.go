@@ -51,89 +51,41 @@ func (r *RoundTrip) GetEstimate() time.Duration {
 }
 
 const (
-	leadBucketCount   = 12
-	recentBucketCount = 4
-	// ignoredBucketCount is the number of one-second buckets that the stall of one failure can touch.
-	ignoredBucketCount = 2
+	leadBucketCount = 8
+	leadBucketWidth = 200 * time.Millisecond
+	// maxLeadStep is the most by which a sample exceeds the estimate, so that a stall raises that little.
+	maxLeadStep = 20 * time.Millisecond
 )
 
-// Lead estimates the time from a leader's proposal until a holder has the entry and knows of its release.
-// It keeps the maximum of each recent second of proposals and ignores the highest two, so it follows
-// persistent jitter and packet loss but not a single stall.
+// Lead estimates the time from a leader's proposal until a later event of the entry. It is the second highest of the
+// maxima of the last buckets with proposals. Rarer delays are not its job: the voters postpone those entries.
 type Lead struct {
 	maxima       [leadBucketCount]time.Duration
 	bucketCount  int
-	latestSecond int64
+	latestBucket int64
+	estimate     time.Duration
 }
 
 // AddSample records the delay of an entry that was proposed at the given Unix time in nanoseconds.
 func (l *Lead) AddSample(proposedAt int64, delay time.Duration) {
-	second := proposedAt / int64(time.Second)
-	if second > l.latestSecond || second < l.latestSecond-leadBucketCount {
+	if l.estimate != 0 {
+		delay = min(delay, l.estimate+maxLeadStep)
+	}
+	bucket := proposedAt / int64(leadBucketWidth)
+	if bucket > l.latestBucket || bucket < l.latestBucket-8*leadBucketCount {
+		if l.bucketCount++; l.bucketCount > leadBucketCount/2 {
+			sorted := l.maxima
+			slices.Sort(sorted[:])
+			l.estimate = sorted[leadBucketCount-2]
+		}
 		copy(l.maxima[1:], l.maxima[:])
-		l.maxima[0], l.latestSecond = 0, second
-		l.bucketCount = min(l.bucketCount+1, leadBucketCount)
+		l.maxima[0], l.latestBucket = 0, bucket
 	}
-	index := min(int(l.latestSecond-second), l.bucketCount-1)
-	l.maxima[max(index, 0)] = max(l.maxima[max(index, 0)], delay)
+	l.maxima[0] = max(l.maxima[0], delay)
 }
 
-// GetEstimate returns the lead, or zero if there are too few samples.
-func (l *Lead) GetEstimate() time.Duration {
-	if l.bucketCount < leadBucketCount/2 {
-		return 0
-	}
-	sorted := l.maxima
-	slices.Sort(sorted[:])
-	// After an overload the delay falls by more than jitter explains, and the older buckets no longer matter.
-	return min(sorted[leadBucketCount-1-ignoredBucketCount], slices.Max(l.maxima[:recentBucketCount])*5/4)
-}
-
-// tailSeconds is how long a LeadTail remembers a delay.
-const tailSeconds = 64
-
-// LeadTail estimates the delay that a leader's releases exceed about once a minute without any failure. A busy machine
-// at any site causes such delays, too rarely for Lead to follow, and each makes reads wait at every site.
-type LeadTail struct {
-	maxima  [tailSeconds]time.Duration
-	seconds [tailSeconds]int64
-}
-
-// AddSample records the delay of an entry that was released at now.
-func (t *LeadTail) AddSample(now clock.Instant, delay time.Duration) {
-	second := int64(now) / int64(time.Second)
-	if index := second % tailSeconds; t.seconds[index] != second || delay > t.maxima[index] {
-		t.seconds[index], t.maxima[index] = second, delay
-	}
-}
-
-// DiscardSince forgets the delays that a failure explains.
-func (t *LeadTail) DiscardSince(since clock.Instant) {
-	for index, second := range t.seconds {
-		if second >= int64(since)/int64(time.Second) {
-			t.maxima[index] = 0
-		}
-	}
-}
-
-// GetEstimate returns the second highest delay of separate stalls, or zero.
-func (t *LeadTail) GetEstimate(now clock.Instant) (estimate time.Duration) {
-	oldestSecond := int64(now)/int64(time.Second) - tailSeconds
-	highestIndex := 0
-	for index, second := range t.seconds {
-		if second <= oldestSecond {
-			t.maxima[index] = 0
-		} else if t.maxima[index] > t.maxima[highestIndex] {
-			highestIndex = index
-		}
-	}
-	for index, second := range t.seconds {
-		if distance := second - t.seconds[highestIndex]; distance < -1 || distance > 1 {
-			estimate = max(estimate, t.maxima[index])
-		}
-	}
-	return estimate
-}
+// GetEstimate returns the delay, or zero if there are too few samples.
+func (l *Lead) GetEstimate() time.Duration { return l.estimate }
 
 // Backoff withholds grants from a holder whose lease lapses repeatedly, because each lapse stalls writes.
 type Backoff struct {

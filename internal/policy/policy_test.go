@@ -36,17 +36,16 @@ func TestChooseGrantDuration(t *testing.T) {
 
 func TestLeadIgnoresOneStallAndFollowsLastingDelay(t *testing.T) {
 	var lead Lead
-	second := int64(1000)
-	addSeconds := func(count int, delay time.Duration) {
-		for range count {
-			second++
-			lead.AddSample(second*int64(time.Second), delay)
+	proposedAt := int64(time.Hour)
+	for _, step := range []struct{ bucketCount, delay, expected int }{
+		{2, 400, 0}, {10, 400, 400}, {1, 1100, 400}, {10, 400, 400}, {3, 1100, 420}, {9, 400, 400}, {30, 600, 600}, {9, 300, 300},
+	} {
+		for range step.bucketCount {
+			proposedAt += int64(leadBucketWidth)
+			lead.AddSample(proposedAt, buildDurations(step.delay)[0])
 		}
-	}
-	for _, step := range []struct{ secondCount, delay, expected int }{{2, 400, 0}, {10, 400, 400}, {2, 1100, 400}, {1, 700, 700}, {12, 300, 300}} {
-		addSeconds(step.secondCount, buildDurations(step.delay)[0])
 		if actual := lead.GetEstimate(); actual != buildDurations(step.expected)[0] {
-			t.Fatalf("after %d s at %d ms the lead is %v, expected %d ms", step.secondCount, step.delay, actual, step.expected)
+			t.Fatalf("after %d buckets at %d ms the lead is %v, expected %d ms", step.bucketCount, step.delay, actual, step.expected)
 		}
 	}
 }
@@ -108,35 +107,6 @@ func TestAdmissionConvergesBelowCapacityAndRefusesTheExcess(t *testing.T) {
 	if _, _, refusedCount := runTicks(20, 1000); refusedCount > 0 || len(queue) > 0 {
 		t.Errorf("3 s after the overload %d writes were refused and %d are queued", refusedCount, len(queue))
 	}
-}
-
-func TestLeadTailFollowsRepeatedStallsOnly(t *testing.T) {
-	var tail LeadTail
-	const usual, stall = 300 * time.Millisecond, 450 * time.Millisecond
-	now := clock.Instant(time.Hour)
-	runSeconds := func(count int, delay time.Duration) {
-		for range count {
-			now = now.Add(time.Second)
-			tail.AddSample(now, delay)
-		}
-	}
-	requireEstimate := func(description string, expected time.Duration) {
-		t.Helper()
-		if actual := tail.GetEstimate(now); actual != expected {
-			t.Errorf("%s: estimate is %v, expected %v", description, actual, expected)
-		}
-	}
-	runSeconds(10, usual)
-	runSeconds(2, stall)
-	runSeconds(20, usual)
-	requireEstimate("one stall", usual)
-	runSeconds(1, stall)
-	tail.DiscardSince(now)
-	requireEstimate("a second stall that a failure explains", usual)
-	runSeconds(1, stall)
-	requireEstimate("a second stall", stall)
-	runSeconds(tailSeconds, usual)
-	requireEstimate("a minute later", usual)
 }
 
 func TestAdmissionKeepsSteadyLoadUnlessGeneralCongestionLasts(t *testing.T) {

@@ -22,7 +22,7 @@ func (e *Engine) GetClockWait(request *command.Request) (delay time.Duration, is
 	}
 	var scratch [8]rangelog.KeyHash
 	index := v.FindBlocker(rangelog.AppendKeyHashes(scratch[:0], request.Keys), v.VisibleIndex, now).Index
-	if index <= v.VisibleIndex || index > min(v.ReleasedIndex, v.StoredIndex+uint64(len(v.Entries))) {
+	if index <= v.VisibleIndex || index > min(v.ShowableIndex, v.StoredIndex+uint64(len(v.Entries))) {
 		return 0, false
 	}
 	delay = time.Duration(v.Entries[index-v.StoredIndex-1].VisibleAt - now.Earliest)

@@ -191,11 +191,7 @@ func (e *Engine) updateFlushInterval() {
 			level = max(level, p.batchingLevel)
 		}
 	}
-	interval += interval * time.Duration(level) / 2
-	if interval > e.flushInterval*5/4 {
-		e.slowerFlushAt = e.now
-	}
-	e.flushInterval = interval
+	e.flushInterval = interval + interval*time.Duration(level)/2
 }
 
 // isDelayedByElection reports whether the proposal probably waited for this leader's election. Such writes arrive in a

@@ -16,7 +16,7 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 	if !holder.isVouchedFor {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}
-	r.writeVoterRecord(s, message.Cover{Base: base, Epoch: v.epoch, IsVouchedFor: holder.isVouchedFor, Ballot: r.ancestry.GetBallot()})
+	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsVouchedFor: holder.isVouchedFor, Ballot: r.ancestry.GetBallot()})
 	for _, announced := range v.log.GetEntriesAfter(base) {
 		s.records = message.AppendIntent(s.records, r.id, announced, s.grantee.node, s.grantee.process)
 	}

@@ -15,8 +15,10 @@ import (
 const (
 	// acknowledgementShare is when an acknowledgement must reach a voter, which has the release to send yet.
 	acknowledgementShare = 0.8
-	// deliveryShare is when the entry and its release must reach a holder.
+	// deliveryShare is when the entry must reach a holder.
 	deliveryShare = 1.0
+	// releaseShare is when a watermark must. Those of a majority reach the farthest holder no sooner.
+	releaseShare = 1.2
 )
 
 // getArrivalDeadline returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.

@@ -147,6 +147,8 @@ type Engine struct {
 	capacityState
 	scheduler
 	feedRateMeter
+	postponeState
+	arrivalClock
 	openTransfers []*snapshotTransfer
 	counters      status.Counters
 
@@ -306,8 +308,9 @@ func (e *Engine) flush() {
 		v.step()
 	}
 	e.publishChanges()
+	e.postponeOverdueEntries()
 	e.startLogWrite()
-	e.flushDueAt = clock.Never
+	e.flushDueAt = e.nextPostponeAt
 	if len(e.dirtyVoters)+len(e.pacedVoters) > 0 {
 		e.requestFlush()
 	}
@@ -343,6 +346,7 @@ func (e *Engine) runTick() {
 	e.updateFeedRatesIfDue()
 	e.sweepReplicas()
 	e.expireOperations()
+	e.nearlyOverdue, e.nextPostponeAt = e.nearlyOverdue[:0], clock.Never
 
 	replicas := e.activeReplicas
 	e.activeReplicas = make([]*replica, 0, len(replicas))
@@ -394,7 +398,7 @@ func (e *Engine) sweepReplicas() {
 func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
 	r := e.replicas[rangeID].Load()
 	if r == nil {
-		r = &replica{engine: e, id: rangeID}
+		r = &replica{engine: e, id: rangeID, promiser: lease.NewPromiser(e.startedAt, lease.GetHorizon(e.timing.Period))}
 		r.view.Store(&lease.View{})
 		e.replicas[rangeID].Store(r)
 		e.replicaList = append(e.replicaList, r)

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/disaster"
@@ -90,6 +91,8 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 		r.Log.Entries, r.Lineage = slices.Clip(r.Log.Entries[:r.Visible.Index-r.Log.Base.Index]), r.Lineage.GetPrefix(r.Visible)
 	}
 	r.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.Visible.Index, 0, r.Visible.Index
+	r.promises = lease.PromiseTable{}
+	r.promiser.EnterEpoch()
 	r.Intents, r.digests, r.Required = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
 	r.abandonWrites()
 	for len(r.waiters) > 0 {

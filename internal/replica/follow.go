@@ -22,7 +22,8 @@ const (
 
 // feedFollower is a holder's choice of the voter that sends it committed entries.
 type feedFollower struct {
-	source *peer // This node itself while its own Raft log is the source.
+	source       *peer // This node itself while its own Raft log is the source.
+	backupSource *peer // Also sends the entries, or is nil.
 	// avoidsUntil is when no voter is avoided any longer for having stalled this range, or zero.
 	avoidsUntil clock.Instant
 	// improveAt is when the range may leave a working source for a better one, or zero.
@@ -43,6 +44,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 	}
 	header := d.ReadFeedHeader()
 	from.lastFeedAt = e.now
+	e.recordArrival(from)
 	for d.ReadNext() {
 		if d.Kind != message.FeedEntryKind {
 			continue
@@ -82,11 +84,18 @@ func (r *replica) followSource() {
 func (r *replica) requestFeed() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	if r.source != nil && r.source != r.engine.self {
-		r.writeHolderRecord(r.source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index, AcceptedBallot: r.getAcceptedBallot()})
+		r.writeFollow(r.source)
 	}
 }
 
+func (r *replica) writeFollow(source *peer) {
+	r.writeHolderRecord(source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index, AcceptedBallot: r.getAcceptedBallot()})
+}
+
 func (r *replica) forgetSource(p *peer) {
+	if r.backupSource == p {
+		r.backupSource = nil
+	}
 	if r.source == p {
 		r.source, r.isSnapshotPending = nil, false
 		r.requestReroute()
@@ -165,6 +174,11 @@ func (r *replica) chooseSource() {
 		r.source.feedRate -= r.feedRate
 	}
 	r.source, best.peer.feedRate = best.peer, best.peer.feedRate+r.feedRate
+	defer r.updateBackupSource()
+	if r.source == r.backupSource {
+		r.backupSource, r.followedAt = nil, e.now
+		return
+	}
 	if r.followedAt == 0 {
 		r.requestFeed() // The subscriptions have just reported the copy.
 	} else {

@@ -24,6 +24,8 @@ type holderStream struct {
 	voterSentAt                   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
 	pauseDetector                 clock.PauseDetector
 
+	promiseTime rangelog.Schedule // Of the next Cover or Release.
+
 	feedOffset uint64 // Confirmed, which reopens the voter's window.
 	// feedCompleteAt is a local time by which the voter had committed no entry that it has not delivered.
 	feedCompleteAt clock.Instant
@@ -136,6 +138,9 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 	}
 	for d.ReadNext() {
 		e.receiveVoterStreamRecord(p, d)
+		if d.Kind == message.CoverKind || d.Kind == message.ReleaseKind {
+			s.promiseTime = rangelog.Schedule{}
+		}
 	}
 	e.writeAcknowledgement()
 	if !d.IsValid() || echoAt > e.now {
@@ -143,6 +148,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 		return
 	}
 	s.voterSentAt = reply.SentAt
+	e.recordArrival(p)
 	// Rule R1: readers must see the intents before the grant that follows them.
 	e.publishChanges()
 	e.leaseGroups.RecordGrant(&p.ReplyTimes, grantAt, e.now)
@@ -183,8 +189,10 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		if announced := d.ReadIntent(); d.IsValid() && !filter.hasIntent(announced.Position) {
 			e.getReplica(d.Range).recordIntent(p, announced)
 		}
+	case message.PromiseTimeKind:
+		p.holderStream.promiseTime = d.ReadPromiseTime()
 	case message.ReleaseKind:
-		if index := d.ReadNumber(); index > filter.releasedIndex {
+		if index := d.ReadNumber(); index > filter.releasedIndex || p.holderStream.promiseTime.VisibleAt != 0 {
 			e.getReplica(d.Range).recordWatermark(p, index)
 		}
 	case message.CoverKind, message.UncoverKind, message.EpochKind, message.BlockageKind, message.LeaderKind, message.SnapshotPendingKind, message.DigestKind:
@@ -195,8 +203,7 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 
 func (r *replica) recordWatermark(p *peer, index uint64) {
 	if l := r.findLink(p); l != nil && l.IsCovering {
-		r.engine.filters[r.id].releasedIndex = index
-		r.raiseReleasedIndex(index)
+		r.recordPromise(p, index)
 	}
 }
 
@@ -207,6 +214,7 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		if l := r.findLink(p); l != nil && d.IsValid() && r.isCurrentEpoch(cover.Epoch, cover.Ballot) {
 			l.IsVouchedFor = cover.IsVouchedFor
 			r.setCover(p, true, cover.Base)
+			r.recordPromise(p, cover.Base)
 			if !cover.IsVouchedFor {
 				r.writeSubscription(l) // The last report may be older than the voter's lineage.
 			}

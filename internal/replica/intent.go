@@ -49,6 +49,11 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	if len(r.Intents) > maxIntentCount {
 		r.discardIntents()
 	}
+	if r.voter != nil {
+		r.scheduleTick()
+	} else if r.source != nil && r.source.isSilent {
+		r.updateBackupSource()
+	}
 	r.markChanged()
 }
 

@@ -67,6 +67,9 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 		e.lastPeerChangeAt = e.now
 		if !isLive {
 			e.lastVoterFailureAt = e.now
+			if e.failoverStartedAt == 0 || e.now.Sub(e.failoverStartedAt) > e.timing.Period {
+				e.failoverStartedAt = e.now
+			}
 		}
 		e.handlePeerChange(p)
 	}

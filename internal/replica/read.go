@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/storage"
 )
 
 // hasCurrentLease evaluates rule R2 with every intent that has arrived.
@@ -26,8 +27,7 @@ func (r *replica) startRead(op *operation) bool {
 	if v.Generation == 0 {
 		return false
 	}
-	var scratch [8]rangelog.KeyHash
-	op.target = v.FindBlocker(rangelog.AppendKeyHashes(scratch[:0], op.request.Keys), v.VisibleIndex, e.wall)
+	op.target = r.findBlocker(op)
 	if op.target.Index == 0 {
 		r.loadRead(op)
 		return true
@@ -37,6 +37,12 @@ func (r *replica) startRead(op *operation) bool {
 	}
 	r.addWaiter(op)
 	return true
+}
+
+func (r *replica) findBlocker(op *operation) storage.Position {
+	var scratch [8]rangelog.KeyHash
+	v := r.view.Load()
+	return v.FindBlocker(rangelog.AppendKeyHashes(scratch[:0], op.request.Keys), v.VisibleIndex, r.engine.wall)
 }
 
 func (r *replica) addWaiter(op *operation) {

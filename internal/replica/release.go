@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
@@ -73,8 +75,7 @@ func (r *replica) getAcknowledgements(holder rangelog.Member, rosterIndex int) l
 	return subscription.acknowledged
 }
 
-// announceRelease sends the watermark. While there is time, only the holders that this voter feeds need it promptly:
-// the others have a nearer voter.
+// announceRelease sends the watermark to every holder, since each needs those of half of the voters.
 func (v *voter) announceRelease() {
 	r, e := v.replica, v.replica.engine
 	var first rangelog.Schedule
@@ -82,13 +83,14 @@ func (v *voter) announceRelease() {
 		first = v.log.GetEntry(index).Schedule
 	}
 	r.announcedRelease = v.getReleasedIndex()
-	var scratch [32]byte
-	r.broadcastBytes(message.Release(r.announcedRelease).AppendTo(scratch[:0], r.id), first.MayBeVisible(e.wall))
-	arrivalAt := e.getArrivalDeadline(first, deliveryShare, e.maxHolderRoundTrip)
+	r.broadcastRelease(first.MayBeVisible(e.wall))
+	if first.VisibleAt != 0 && r.leaderHint != nil && e.wall.IsBounded() {
+		r.leaderHint.releaseDelay.AddSample(first.GetProposalTime(), time.Duration(e.wall.Latest-first.GetProposalTime()))
+	}
+	arrivalAt := e.getArrivalDeadline(first, releaseShare, e.maxHolderRoundTrip)
 	for index := range r.subscribers {
-		if holder := &r.subscribers[index]; holder.feed.state != feedStopped {
-			e.requireArrival(&holder.stream.deadline, arrivalAt, holder.stream.roundTrip)
-		}
+		s := r.subscribers[index].stream
+		e.requireArrival(&s.deadline, arrivalAt, s.roundTrip)
 	}
 }
 

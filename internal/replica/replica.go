@@ -35,7 +35,9 @@ type replica struct {
 	links []link
 	lease *lease.Group
 	// isAwaitingLog is set while a longer committed log may improve the lease.
-	isAwaitingLog bool
+	isAwaitingLog      bool
+	promises           lease.PromiseTable
+	hasNewPostponement bool // Since the waiting reads were last evaluated.
 	feedFollower
 
 	// Clients.
@@ -62,6 +64,8 @@ type replica struct {
 	hasUncheckedCopy     bool         // Of a subscriber.
 	subscribers          []subscriber // Sorted by node.
 	fedIndex             uint64       // The end of the log when no follower last lacked an entry.
+	promiser             lease.Promiser
+	postponedAt          clock.Instant
 	announcedRelease     uint64
 	isCheckpointRequired bool
 	compactableIndex     uint64 // The durable index of the previous checkpoint.
@@ -123,6 +127,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	if !r.IsCopyInEpoch() {
 		r.ReleasedIndex, r.announcedRelease, r.DurableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
 	}
+	r.promises.ForgetMajority()
 	r.Lineage = stored.Lineage
 	r.IsLoaded, r.Log, r.BaseMembership, r.ExactFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ExactFrom
 	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
@@ -197,6 +202,7 @@ func (r *replica) publishChanges() {
 		v.checkCopies()
 	}
 	if r.IsLoaded {
+		r.evaluatePromises()
 		r.sampleLead()
 		r.advanceVisibility()
 	}
@@ -206,6 +212,9 @@ func (r *replica) publishChanges() {
 	r.checkInvariants()
 	r.publishView()
 	if len(r.waiters) > 0 {
+		if r.hasNewPostponement {
+			r.repeatWaitingReads()
+		}
 		r.notifyWaiters()
 	}
 	if r.voter != nil {
@@ -218,12 +227,15 @@ func (r *replica) publishChanges() {
 	}
 }
 
-// getNextReleased returns the entry after the visible prefix if it is released, and otherwise nil.
+// getNextReleased returns the entry after the visible prefix if it is released and no longer postponed, and otherwise nil.
 func (r *replica) getNextReleased() *rangelog.Entry {
 	if r.Visible.Index >= min(r.ReleasedIndex, r.Log.GetLastIndex()) || r.install != nil {
 		return nil
 	}
-	return r.Log.GetEntry(r.Visible.Index + 1)
+	if next := r.Log.GetEntry(r.Visible.Index + 1); r.promises.IsShowable(next) {
+		return next
+	}
+	return nil
 }
 
 // getVisibilityTime returns the local time at which the entry's visibility time is certainly past.
@@ -253,6 +265,9 @@ func (r *replica) advanceVisibility() {
 
 func (r *replica) scheduleWake(wakeAt clock.Instant) {
 	e := r.engine
+	if r.isTimed && r.wakeAt > e.now {
+		wakeAt = min(wakeAt, r.wakeAt)
+	}
 	r.wakeAt, e.nextWakeAt = wakeAt, min(e.nextWakeAt, wakeAt)
 	if !r.isTimed {
 		r.isTimed = true
@@ -300,6 +315,7 @@ func (r *replica) runTick() (isActive bool) {
 			r.pushFeeds()
 		}
 		isActive = r.voter.runTick() || isActive
+		isActive = r.isVoting() && r.checkPostponement() || isActive
 	}
 	return isActive
 }

@@ -8,7 +8,6 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
-	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 )
 
@@ -29,6 +28,9 @@ type VisibilityPolicy struct {
 	Mode VisibilityMode
 	// IsUnscheduledKey, if not nil, exempts the writes to a key.
 	IsUnscheduledKey func(key []byte) bool
+	// IsPostponed lets this voter postpone late entries (rule R9), so that reads do not wait for them. A new cluster has it
+	// on. An upgraded one turns it on once no node has wire version 6; see journal/postponed-visibility.md.
+	IsPostponed bool
 	// LeadCoversExpiry schedules far enough ahead that reads do not wait even when a holder fails. It is off by
 	// default because it about doubles the latency of every write; see journal/scheduled-visibility.md.
 	LeadCoversExpiry bool
@@ -44,55 +46,40 @@ const (
 // scheduler chooses visibility times at a leader.
 type scheduler struct {
 	lead, grid time.Duration
-	leadTail   policy.LeadTail
 	// batchedVoters have proposals that wait for nextBatchAt. isBatchOpen is set in the flush that proposes them.
 	batchedVoters []*voter
 	nextBatchAt   clock.Instant
 	isBatchOpen   bool
-	// slowerFlushAt is when the flush interval last grew, which the measured leads do not reflect for a while.
-	slowerFlushAt clock.Instant
-	// lastPacedAt is when writes last waited for admission. The delays of such a burst end with it, so leadTail omits them.
-	lastPacedAt clock.Instant
 	// recentKeys has the keys written in this window and in the previous one.
 	recentKeys       [2]map[rangelog.KeyHash]struct{}
 	recentKeysWindow int64
 }
 
-// updateLead sets the lead to the highest that a holder has measured. After a failure or a return the measurements
-// are out of date, and the lead is at least that of a release by this node alone. A late holder delays this node's
-// own releases as much as those of others, so their rare delays are added.
+// updateLead sets the lead to the highest that a holder has measured. Until most have, and just after a voter has failed,
+// it is at least that of a release by this node alone.
 func (e *Engine) updateLead() {
-	isSettled := e.now.Sub(e.lastPeerChangeAt) > 3*e.timing.Period
 	var lead time.Duration
+	var holderCount, measuredCount int
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil || !s.isGranted || s.isLagging {
 			continue
 		}
-		lead = max(lead, s.lead)
-		if s.lead == 0 || !isSettled {
-			lead = max(lead, e.maxHolderRoundTrip+s.roundTrip/2+e.getBatchingDelay())
+		if holderCount++; s.lead != 0 {
+			lead, measuredCount = max(lead, s.lead), measuredCount+1
 		}
 		if e.options.Visibility.LeadCoversExpiry {
 			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+e.getBatchingDelay())
 		}
 	}
-	if len(e.pacedVoters) > 0 {
-		e.lastPacedAt = e.now
-	}
-	if e.now.Sub(max(e.lastPeerChangeAt, e.lastPacedAt)) < e.timing.Period || e.isOverloadRecent() {
-		e.leadTail.DiscardSince(e.now.Add(-e.timing.Period))
-	}
-	if own := e.self.lead.GetEstimate(); own != 0 && isSettled {
-		lead += min(max(e.leadTail.GetEstimate(e.now)+e.getBatchingDelay()-own, 0), e.timing.GetSlack())
+	if 4*measuredCount <= 3*holderCount || e.lastVoterFailureAt != 0 && e.now.Sub(e.lastVoterFailureAt) < e.timing.Period {
+		lead = max(lead, e.maxHolderRoundTrip*3/2+e.getBatchingDelay())
 	}
 	if !e.options.Visibility.LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
 	}
-	e.lead = lead + time.Millisecond
-	if e.now.Sub(e.slowerFlushAt) < 2*e.timing.Period {
-		e.lead += e.flushInterval
-	}
+	// A batch is proposed half a flush interval before its lead begins.
+	e.lead = max(lead-e.flushInterval/2, 0) + time.Millisecond
 	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
 		e.grid /= 2
 	}
@@ -201,12 +188,15 @@ func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
 	return isRecent
 }
 
-// sampleLead measures how long scheduled entries took to be committed here and released.
+// sampleLead measures how long scheduled entries took to be committed here and released by half of the voters.
 func (r *replica) sampleLead() {
 	e := r.engine
 	readyIndex := min(r.ReleasedIndex, r.Log.GetLastIndex())
 	for ; r.sampledIndex < readyIndex; r.sampledIndex++ {
 		ready := r.Log.GetEntry(r.sampledIndex + 1)
+		if !r.promises.IsShowable(ready) {
+			return
+		}
 		if ready.VisibleAt == 0 || ready.Term != r.leaderTerm || !e.wall.IsBounded() {
 			continue
 		}
@@ -215,9 +205,6 @@ func (r *replica) sampleLead() {
 		delay := time.Duration(e.wall.Earliest-ready.GetProposalTime()) + e.reading.Wall.GetWidth()
 		if delay < e.timing.Period && r.lease.IsValid(e.now) && delay < e.now.Sub(max(r.lease.ValidSince, e.lastOutageAt.Add(e.timing.Period))) {
 			r.leaderHint.lead.AddSample(ready.GetProposalTime(), delay)
-			if r.leaderHint == e.self {
-				e.leadTail.AddSample(e.now, delay-e.getBatchingDelay()) // The sample may outlast this flushInterval.
-			}
 		}
 	}
 }

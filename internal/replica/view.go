@@ -22,6 +22,7 @@ func (r *replica) publishView() {
 	r.view.Store(&lease.View{
 		Lease: r.lease, Intents: r.Intents, Entries: r.Log.GetEntriesAfter(r.StoredIndex),
 		StoredIndex: r.StoredIndex, VisibleIndex: r.Visible.Index, ReleasedIndex: r.ReleasedIndex, Generation: r.generation,
+		Postponement: r.promises.Postponement,
 	})
 }
 

@@ -101,7 +101,8 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 	r.receiveCopyReport(holder, report)
 	switch {
 	case r.isVoting() && isFound:
-		r.writeVoterRecord(s, message.Release(r.voter.getReleasedIndex()))
+		index := r.voter.getReleasedIndex()
+		r.writePromise(s, index, message.Release(index))
 	case r.isVoting():
 		r.voter.coverSubscriber(holder)
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:

@@ -40,6 +40,7 @@ func (r *replica) forgetUnbackedRelease() bool {
 		return false
 	}
 	r.ReleasedIndex, r.announcedRelease, r.engine.filters[r.id].releasedIndex = lastIndex, min(r.announcedRelease, lastIndex), 0
+	r.promises.ForgetPromisesAfter(lastIndex)
 	return true
 }
 

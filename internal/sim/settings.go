@@ -65,6 +65,7 @@ func drawSettings(seed uint64) settings {
 		leasePeriod:    period,
 		visibility: replica.VisibilityPolicy{
 			Mode:             drawElement(random, replica.ScheduleNone, replica.ScheduleRecent, replica.ScheduleAll, replica.ScheduleAll),
+			IsPostponed:      seed%5 != 0,
 			LeadCoversExpiry: random.IntN(5) == 0,
 		},
 		memoryBytes:        drawElement[int64](random, 1<<30, 1<<30, 1<<30, 1<<30, 128<<10, 32<<10),

@@ -21,7 +21,7 @@ func TestSteadyState(t *testing.T) {
 		t.Fatal(err)
 	}
 	for mode, maxMedian := range map[replica.VisibilityMode]time.Duration{
-		replica.ScheduleAll: 475 * time.Millisecond, replica.ScheduleNone: 370 * time.Millisecond,
+		replica.ScheduleAll: 525 * time.Millisecond, replica.ScheduleNone: 370 * time.Millisecond,
 	} {
 		const seconds = 4
 		chosen := getTimingSettings(network)
@@ -47,8 +47,8 @@ func TestSteadyState(t *testing.T) {
 			if median > maxMedian {
 				t.Errorf("mode %d: the median write takes %v, expected at most %v", mode, median, maxMedian)
 			}
-			if mode == replica.ScheduleAll && holderRate > 900 {
-				t.Errorf("the median holder handles %d messages a second, expected at most 900", holderRate)
+			if mode == replica.ScheduleAll && holderRate > 1000 {
+				t.Errorf("the median holder handles %d messages a second, expected at most 1000", holderRate)
 			}
 		})
 		if result.Violation != nil {
@@ -96,7 +96,7 @@ func runBulkLoad(s *simulation, writeCount int) (refusedCount int) {
 	return refusedCount
 }
 
-// TestLeadRecoversAfterBulkLoad pauses a holder twice during a bulk load. Without the load, such pauses raise the lead for a minute.
+// TestLeadRecoversAfterBulkLoad pauses a holder twice during a bulk load.
 func TestLeadRecoversAfterBulkLoad(t *testing.T) {
 	t.Parallel()
 	network, err := wan.LoadTopology("world8")

@@ -26,6 +26,7 @@ type episode struct {
 	writeLatencies []time.Duration
 	// blockedTime is for how long reads of a key that is written all the time waited for more than 10 ms.
 	blockedTime time.Duration
+	slowestRead time.Duration
 	// unleasedTime is for how long keys without writes could not be read locally, summed over the untouched nodes.
 	unleasedTime        time.Duration
 	firstUnleasedDetail string
@@ -46,6 +47,7 @@ func getTimingSettings(network *wan.Topology) settings {
 	slices.SortStableFunc(sites, func(a, b topology.Site) int { return strings.Compare(fmt.Sprint(b.IsVoter), fmt.Sprint(a.IsVoter)) })
 	chosen := getScenarioSettings(5, len(sites)-5)
 	chosen.rangeCount, chosen.visibility.Mode, chosen.checkpointInterval = timingRangeCount, replica.ScheduleAll, 2*time.Second
+	chosen.visibility.IsPostponed = true
 	chosen.clockBound, chosen.diskLatency, chosen.jitter = time.Millisecond, 2*time.Millisecond, time.Millisecond
 	chosen.getLatency = func(from, to int) time.Duration { return network.GetRoundTrip(sites[from].Name, sites[to].Name) / 2 }
 	return chosen
@@ -103,6 +105,10 @@ func (f *timingRun) sendCommands() {
 	p.callEngine(localSource, func() {
 		if _, isLocal := p.engine.ReadLocal(read.Slot, read.Keys, make([]storage.Record, 1), new([]byte)); !isLocal && !current.touched[origin] {
 			p.engine.Submit(read, func([]byte, bool) {
+				if wait := f.now - startedAt; wait > current.slowestRead && !f.current.touched[origin] {
+					f.tracef("a read of node %d in range %d has waited %v", origin.id, rangeID, wait)
+					current.slowestRead = wait
+				}
 				if f.now-startedAt > 10*time.Millisecond {
 					current.blockedTime += f.writeInterval
 				}

@@ -94,7 +94,8 @@ type Counters struct {
 	SiteReadCount       uint64 `json:"site_read_count"`   // Answered by another node of this site.
 	RemoteReadCount     uint64 `json:"remote_read_count"` // Answered by another site, or through the log.
 	RefusedReadCount    uint64 `json:"refused_read_count"`
-	FeedStallCount      uint64 `json:"feed_stall_count"` // Ranges that left a source because it withheld released entries.
+	PostponementCount   uint64 `json:"postponement_count"` // Promises that postponed the late writes of a range.
+	FeedStallCount      uint64 `json:"feed_stall_count"`   // Ranges that left a source because it withheld released entries.
 	WriteCount          uint64 `json:"write_count"`
 	RefusedWriteCount   uint64 `json:"refused_write_count"`
 	UncertainWriteCount uint64 `json:"uncertain_write_count"`

@@ -55,7 +55,9 @@ type Options struct {
 	// WrapNetwork optionally replaces the operating system's network. The result may add tasks to the scheduler.
 	WrapNetwork func(peersocket.Network, *timer.Scheduler) peersocket.Network
 	// Logger defaults to slog.Default().
-	Logger *slog.Logger
+	// MinVersion, if not zero, refuses the peers that lack a feature which this node uses.
+	MinVersion WireVersion
+	Logger     *slog.Logger
 }
 
 // Statistics holds totals since Listen. Bytes are socket payload, including handshakes, headers and TLS records.
@@ -153,7 +155,7 @@ func Listen(options Options) (*Transport, error) {
 	t := &Transport{
 		options:      options,
 		timeouts:     timeouts{handshake: 3 * time.Second, message: 2 * time.Second, stall: 4 * time.Second, idle: 5 * time.Minute},
-		versions:     VersionRange{minWireVersion, maxWireVersion},
+		versions:     VersionRange{max(minWireVersion, options.MinVersion), maxWireVersion},
 		listener:     listener,
 		packetSocket: packetSocket,
 		network:      peersocket.SystemNetwork{UDP: packetSocket, Resolver: options.Resolver},

@@ -134,7 +134,7 @@ func TestReadWaitsOnlyForItsKeysNearTheirVisibility(t *testing.T) {
 	schedule := rangelog.Schedule{VisibleAt: visibleAt, MaxWait: time.Second}
 	pending, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, schedule, nil, []storage.Write{{Key: []byte("a")}}))
 	require.NoError(t, err)
-	v := View{Entries: []*rangelog.Entry{pending}, StoredIndex: 10, VisibleIndex: 10, ReleasedIndex: 11}
+	v := View{Entries: []*rangelog.Entry{pending}, StoredIndex: 10, VisibleIndex: 10, ReleasedIndex: 11, Postponement: Postponement{ShowableIndex: 11}}
 	findBlocker := func(key string, earliest, latest int64) storage.Position {
 		now := clock.Interval{Earliest: visibleAt + earliest, Latest: visibleAt + latest}
 		return v.FindBlocker([]rangelog.KeyHash{rangelog.HashKey([]byte(key))}, v.GetVisibleIndex(now), now)

@@ -16,14 +16,15 @@ type View struct {
 	StoredIndex   uint64
 	VisibleIndex  uint64
 	ReleasedIndex uint64
-	Generation    uint64 // Zero while there is no readable copy.
+	Postponement
+	Generation uint64 // Zero while there is no readable copy.
 }
 
 // GetVisibleIndex extends the visible prefix by the reader's own clock, so reads do not depend on a timer.
 func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
 	index := v.VisibleIndex
 	for _, next := range v.Entries[index-v.StoredIndex:] {
-		if next.Index > v.ReleasedIndex || !next.IsPast(now) {
+		if !v.IsShowable(next) || next.Index > v.ReleasedIndex || !next.IsPast(now) {
 			break
 		}
 		index++
@@ -35,12 +36,12 @@ func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
 // node might show by now (rule R4). The position is zero if there is none.
 func (v *View) FindBlocker(hashes []rangelog.KeyHash, visibleIndex uint64, now clock.Interval) storage.Position {
 	for index := len(v.Intents) - 1; index >= 0; index-- {
-		if pending := &v.Intents[index]; pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) {
+		if pending := &v.Intents[index]; pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) && !v.IsPostponed(pending.Index, pending.Schedule, now) {
 			return pending.Position
 		}
 	}
 	for _, pending := range slices.Backward(v.Entries[visibleIndex-v.StoredIndex:]) {
-		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) {
+		if pending.MayBeVisible(now) && pending.Keys.HasAnyHash(hashes) && !v.IsPostponed(pending.Index, pending.Schedule, now) {
 			return pending.Position
 		}
 	}

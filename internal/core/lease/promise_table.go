@@ -1,0 +1,158 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/field"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/topology"
+)
+
+// PromiseTable has the promises that a holder has received about one range (rule R9).
+type PromiseTable struct {
+	voters []voterPromises
+	// Postponement is the result of the last Evaluate.
+	Postponement
+	isChanged bool
+}
+
+type voterPromises struct {
+	voter       topology.NodeID
+	passedIndex uint64 // The highest of a promise whose time has passed.
+	pending     []receivedPromise
+}
+
+type receivedPromise struct {
+	Promise
+	receivedAt clock.Instant
+}
+
+// Postponement is what the voters have promised together. It is immutable.
+type Postponement struct {
+	// ShowableIndex is the last scheduled entry that half of the voters allow to be shown.
+	ShowableIndex uint64
+	// majorityPromises each say that a majority allows no entry after Index before VisibleAt.
+	majorityPromises []Promise
+}
+
+// IsShowable reports whether a released entry needs no further promise.
+func (p *Postponement) IsShowable(released *rangelog.Entry) bool {
+	return released.VisibleAt == 0 || released.Index <= p.ShowableIndex
+}
+
+// IsPostponed reports whether no node can have shown the entry at index with the schedule when.
+func (p *Postponement) IsPostponed(index uint64, when rangelog.Schedule, now clock.Interval) bool {
+	for _, promise := range p.majorityPromises {
+		if when.VisibleAt != 0 && promise.Index < index && !promise.MayBeVisible(now) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *PromiseTable) findVoter(voter topology.NodeID) *voterPromises {
+	for index := range t.voters {
+		if t.voters[index].voter == voter {
+			return &t.voters[index]
+		}
+	}
+	t.voters = append(t.voters, voterPromises{voter: voter})
+	return &t.voters[len(t.voters)-1]
+}
+
+// AddPromise takes a promise of a voter that covers the range.
+func (t *PromiseTable) AddPromise(voter topology.NodeID, promise Promise, now clock.Instant) {
+	if v := t.findVoter(voter); promise.MaxWait == 0 {
+		v.passedIndex = max(v.passedIndex, promise.Index)
+	} else {
+		v.pending, t.isChanged = append(v.pending, receivedPromise{promise, now}), true
+	}
+}
+
+// ForgetPromisesAfter is for watermarks above index, which may name other entries from now on (rule R8).
+func (t *PromiseTable) ForgetPromisesAfter(index uint64) {
+	for voterIndex := range t.voters {
+		v := &t.voters[voterIndex]
+		v.passedIndex = min(v.passedIndex, index)
+		v.pending = slices.DeleteFunc(v.pending, func(p receivedPromise) bool { return p.Index > index })
+	}
+	t.ForgetMajority()
+}
+
+// Evaluate updates Postponement for a loaded copy. It returns the time until the next promise passes, or zero if all have.
+func (t *PromiseTable) Evaluate(c *rangelog.Copy, now *clock.Reading, wall clock.Interval) (nextWait time.Duration) {
+	for index := range t.voters {
+		v := &t.voters[index]
+		if len(v.pending) == 0 {
+			continue
+		}
+		v.pending = slices.DeleteFunc(v.pending, func(p receivedPromise) bool {
+			wait := getRemainingWait(p.Schedule, p.receivedAt, now, wall)
+			if wait == 0 {
+				v.passedIndex = max(v.passedIndex, p.Index)
+			} else if nextWait == 0 || wait < nextWait {
+				nextWait = wait
+			}
+			return wait == 0
+		})
+	}
+	// Every holder with a lease knows of a released change of the voter set, and skips nothing until that is visible.
+	releasedIndex := max(min(c.ReleasedIndex, c.Log.GetLastIndex()), c.Visible.Index)
+	voters := c.GetMembership(releasedIndex).Voters
+	var indexes [field.MaxVoterCount]uint64
+	for index, voter := range voters {
+		indexes[index] = t.findVoter(voter).passedIndex
+	}
+	slices.Sort(indexes[:len(voters)])
+	t.ShowableIndex = max(indexes[len(voters)/2], findLastVoterChange(c, releasedIndex))
+	if nextWait == 0 || hasPendingVoterChange(c) {
+		t.majorityPromises = nil
+	} else if t.isChanged {
+		t.majorityPromises, t.isChanged = t.listMajorityPromises(voters), false
+	}
+	return nextWait
+}
+
+// findLastVoterChange returns the last change of the voter set after the visible prefix and up to limit, or zero.
+func findLastVoterChange(c *rangelog.Copy, limit uint64) uint64 {
+	for index := limit; index > c.Visible.Index && c.GetMembership(index) != c.GetMembership(c.Visible.Index); index-- {
+		if c.Log.GetEntry(index).Kind == rangelog.VoterEntry {
+			return index
+		}
+	}
+	return 0
+}
+
+func hasPendingVoterChange(c *rangelog.Copy) bool {
+	return findLastVoterChange(c, c.Log.GetLastIndex()) != 0 ||
+		slices.ContainsFunc(c.Intents, func(i rangelog.Intent) bool { return i.Restriction != nil && i.Restriction.Voters != nil })
+}
+
+func (t *PromiseTable) listMajorityPromises(voters []topology.NodeID) (joint []Promise) {
+	// Each round takes the promises with the next higher index, so latest has each voter's best for the entries after it.
+	var latest [field.MaxVoterCount]rangelog.Schedule
+	for index, nextIndex := uint64(0), uint64(0); nextIndex != ^uint64(0); index = nextIndex {
+		nextIndex = ^uint64(0)
+		for slot, voter := range voters {
+			for _, p := range t.findVoter(voter).pending {
+				if p.Index > index {
+					nextIndex = min(nextIndex, p.Index)
+				} else if p.VisibleAt > latest[slot].VisibleAt {
+					latest[slot] = p.Schedule
+				}
+			}
+		}
+		sorted := latest
+		slices.SortFunc(sorted[:len(voters)], func(a, b rangelog.Schedule) int { return int(b.VisibleAt - a.VisibleAt) })
+		until := sorted[rangelog.GetMajority(len(voters))-1]
+		if until.VisibleAt != 0 && (len(joint) == 0 || until.VisibleAt > joint[len(joint)-1].VisibleAt) {
+			joint = append(joint, Promise{index, until})
+		}
+	}
+	return joint
+}
+
+// ForgetMajority is for a snapshot, which may change the voter set without an entry in the log.
+func (t *PromiseTable) ForgetMajority() { t.Postponement, t.isChanged = Postponement{}, true }

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
+)
+
+// overdueMargin is by how much a release may exceed its usual delay before the voter postpones the entry.
+const overdueMargin = 10 * time.Millisecond
+
+// postponeState is the node-level state of the decision to postpone (rule R9).
+type postponeState struct {
+	// nearlyOverdue has the ranges whose postponeAt precedes the next tick.
+	nearlyOverdue  []*replica
+	nextPostponeAt clock.Instant
+	// failoverStartedAt is the first failure of a voter in the last lease period, or an earlier one.
+	failoverStartedAt clock.Instant
+}
+
+// appendPromiseTime appends what precedes a Cover or a Release of releasedIndex.
+func (r *replica) appendPromiseTime(buffer []byte, releasedIndex uint64) []byte {
+	if promise := r.promiser.MakePromise(releasedIndex, &r.engine.reading, r.engine.wall); promise.MaxWait != 0 {
+		return message.PromiseTime(promise.Schedule).AppendTo(buffer, r.id)
+	}
+	return buffer
+}
+
+// writePromise sends one holder record, a Cover or a Release of releasedIndex.
+func (r *replica) writePromise(s *voterStream, releasedIndex uint64, record message.Record) {
+	s.records = r.appendPromiseTime(s.records, releasedIndex)
+	r.writeVoterRecord(s, record)
+}
+
+func (r *replica) broadcastRelease(isUrgent bool) {
+	var scratch [64]byte
+	index := r.voter.getReleasedIndex()
+	r.broadcastBytes(message.Release(index).AppendTo(r.appendPromiseTime(scratch[:0], index), r.id), isUrgent)
+}
+
+// recordPromise takes the index of a Cover or a Release from a covering voter.
+func (r *replica) recordPromise(p *peer, index uint64) {
+	when := p.holderStream.promiseTime
+	r.promises.AddPromise(p.id, lease.Promise{Index: index, Schedule: when}, r.engine.now)
+	r.hasNewPostponement = r.hasNewPostponement || when.VisibleAt != 0
+	r.raiseReleasedIndex(index)
+	r.markChanged()
+}
+
+func (r *replica) evaluatePromises() {
+	e := r.engine
+	if wait := r.promises.Evaluate(&r.Copy, &e.reading, e.wall); wait > 0 && r.ReleasedIndex > r.promises.ShowableIndex {
+		r.scheduleWake(e.now.Add(wait))
+	}
+	// Beyond the log the voter set is unknown, so any voter's watermark may be needed.
+	e.filters[r.id].releasedIndex = min(r.promises.ShowableIndex, r.ReleasedIndex, r.Log.GetLastIndex())
+}
+
+// repeatWaitingReads gives the reads whose target has been postponed the earlier one that rule R4 names now.
+func (r *replica) repeatWaitingReads() {
+	e := r.engine
+	if r.hasNewPostponement = false; !r.hasCurrentLease() || r.view.Load().Generation == 0 || r.getFeedLag() > e.timing.GetSilenceTimeout() {
+		return // The reads of a node that has fallen behind are many, and wait for earlier entries.
+	}
+	for _, op := range slices.Clone(r.waiters) {
+		if op.needsEntry {
+			continue
+		}
+		if target := r.findBlocker(op); target.IsBefore(op.target) {
+			r.waiters.removeOperation(op)
+			op.target = target
+			r.waiters.addOperation(op)
+		}
+	}
+}
+
+// findFirstUnreleased returns the schedule of the first scheduled entry or intent that this voter has not released.
+func (r *replica) findFirstUnreleased() rangelog.Schedule {
+	for _, next := range r.Log.GetEntriesAfter(max(r.ReleasedIndex, r.Log.Base.Index)) {
+		if next.VisibleAt != 0 {
+			return next.Schedule
+		}
+	}
+	for index := range r.Intents {
+		if next := &r.Intents[index]; next.VisibleAt != 0 {
+			return next.Schedule
+		}
+	}
+	return rangelog.Schedule{}
+}
+
+// getPostponeTime returns when the voter next postpones the range's unreleased entries, or Never. A promise that
+// leaves when the release usually does reaches the holders in time, since the lead allows for that release.
+func (r *replica) getPostponeTime() clock.Instant {
+	e, first := r.engine, r.findFirstUnreleased()
+	if first.VisibleAt == 0 || !e.wall.IsBounded() || !r.isVoting() {
+		return clock.Never
+	}
+	// The last postponement outlasts the stall. The bound on a write's stall has no room for that after a second fault.
+	failoverAge := e.now.Sub(e.failoverStartedAt)
+	if time.Duration(e.wall.Latest-first.VisibleAt) > e.timing.Period*3/8 ||
+		e.failoverStartedAt != 0 && failoverAge > e.timing.Period/2 && failoverAge < e.timing.Period {
+		return clock.Never
+	}
+	delay := first.MaxWait - e.maxHolderRoundTrip/2
+	if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
+		delay = min(max(delay, r.leaderHint.releaseDelay.GetEstimate()+overdueMargin), first.MaxWait)
+	}
+	return max(e.now.Add(time.Duration(first.GetProposalTime()-e.wall.Latest)+delay), r.postponedAt.Add(e.timing.GetRenewalInterval()))
+}
+
+// checkPostponement reports whether the range has an entry that may become overdue.
+func (r *replica) checkPostponement() (isActive bool) {
+	e := r.engine
+	if !e.options.Visibility.IsPostponed {
+		return false
+	}
+	if e.options.PolicyOverride.ApplyToChoice(false) {
+		r.postponeEntries()
+	}
+	postponeAt := r.getPostponeTime()
+	if postponeAt < e.now.Add(e.timing.GetRenewalInterval()) {
+		e.nearlyOverdue, e.nextPostponeAt = append(e.nearlyOverdue, r), min(e.nextPostponeAt, postponeAt)
+	}
+	return postponeAt != clock.Never
+}
+
+// postponeOverdueEntries runs in a flush, after the releases.
+func (e *Engine) postponeOverdueEntries() {
+	if e.now < e.nextPostponeAt {
+		return
+	}
+	e.nextPostponeAt = clock.Never
+	e.nearlyOverdue = slices.DeleteFunc(e.nearlyOverdue, func(r *replica) bool {
+		postponeAt := r.getPostponeTime()
+		if postponeAt <= e.now {
+			r.postponeEntries()
+			return true
+		}
+		e.nextPostponeAt = min(e.nextPostponeAt, postponeAt)
+		return postponeAt >= e.nextTickAt
+	})
+}
+
+// postponeEntries promises a time that the next promise reaches the farthest holder before.
+func (r *replica) postponeEntries() {
+	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.Period)
+	duration := e.options.PolicyOverride.ApplyToDuration(e.maxHolderRoundTrip/2+e.timing.GetRenewalInterval()*3/2, 4*horizon)
+	r.postponedAt = e.now
+	if r.promiser.Postpone(&r.Copy, e.self.id, e.processID, e.wall.Latest+int64(duration), horizon, &e.reading, e.wall) {
+		e.counters.PostponementCount++
+		r.broadcastRelease(true)
+	}
+}
