@@ -14,7 +14,8 @@ Unless they are simulated, the figures are from one shared 32-core machine with 
 | **A quiet stream starts at twice the rate of the node's busiest** | Simulated: a step from idle to 20 MB/s at 300 ms is under 20 ms late. Without it, a holder that changed its source lagged 0.5 to 0.9 s on 45 machines |
 
 With two 1 MiB writes a second on world8, the old and the new build running at once, the hot-card check p99 was 583 and 53 ms (46 and 35 without those writes).
-With ten, datagrams and emulated TCP, which has no pacing, both gave large writes a p50 of 1.3 s, so the rest is not the transport's.
+With ten, datagrams and emulated TCP, which has no pacing, both gave large writes a p50 of 1.3 s, so the rest was not the transport's. With the later
+changes to the engine, on a quieter machine, ten a second left the check p99 at 3.4 ms.
 
 ## Pauses
 An acknowledgement that ends a silence marks an interruption: the losses of the next round trip and the samples of earlier segments are ignored.

@@ -30,3 +30,5 @@ twenty 2 KB writes. No write failed, and no read was stale.
 | Without ICMP, `lease_transport = "tcp"` | **3,523** | 3,579 | 1.9 s |
 
 The last row exceeds the lease period once. The likely cause is that a write needs several connections in series, and each is replaced only after its own timeout.
+A replacement also loses the messages in flight. In the fault suite, a black hole at a voter alone gave a slowest write of 0.8 to 1.2 s in six episodes, but 1.1 and 1.7 s
+while some streams were still on TCP after dropped UDP.

@@ -132,3 +132,17 @@ func TestOverloadedStreamLeavesPartOfLinkUnused(t *testing.T) {
 	require.Greater(t, path.offerLoad(stream, 2*linkRate, overloadAge)/linkRate, 0.93)
 	require.InDelta(t, 0.85, path.offerLoad(stream, 2*linkRate, 20*time.Second)/linkRate, 0.07)
 }
+
+func TestMoreGapsThanOneAcknowledgementListsAreRepairedTogether(t *testing.T) {
+	path := newTestPath(t, 1)
+	path.exchangeMessages(1, 40, 3*testDelay)
+	path.ends[0].sender.congestion.window = MaxWindow
+	packetCount := 0
+	path.isDropped = func() bool {
+		packetCount++
+		return packetCount%2 == 0 && packetCount < 12*maxRangeCount
+	}
+	path.ends[0].sender.congestion.startRound(time.Minute) // Keeps the pacing rate.
+	path.sendMessage(0, 14*maxRangeCount*baseSegmentSize)
+	path.requireMaxDelay(0, 10*testDelay)
+}
