@@ -62,8 +62,10 @@ func (o Options) getFileSystem() disk.FileSystem {
 // NewOptions returns the options for this process, with the store's shares of its memory limit. The store then sets
 // the limit of the Go heap.
 func NewOptions(memoryLimit int64) Options {
+	const fixedMemoryBytes = 16 << 20 // The executable, which a small limit has no other room for.
 	return Options{
-		CacheBytes: memoryLimit / 8, MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,
+		CacheBytes:      max(memoryLimit/8-fixedMemoryBytes, memoryLimit/64),
+		MaxBacklogBytes: min(memoryLimit/16, 64<<20), MaxRecentBytes: memoryLimit / 2,
 		SharedBytes: memoryLimit * 5 / 24, RecordSharedBytes: func(cacheBytes int64) { debug.SetMemoryLimit(GetHeapLimit(memoryLimit) - cacheBytes) },
 		ShouldYield: runtime.GOMAXPROCS(0) == 1,
 	}
