@@ -8,6 +8,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
 	"leasekv/internal/storage"
 )
 
@@ -38,8 +39,8 @@ func (e *Engine) getCheckpointBytes() int64 {
 	return min(e.options.MemoryBytes/16, e.maxLogGrowthBytes)
 }
 
-func (e *Engine) receiveExhaustion(s *voterStream, exhausted capacity.Resource) {
-	s.exhaustedResource, e.lastExhaustionAt = exhausted, e.now
+func (e *Engine) receiveExhaustion(s *voterStream, exhausted message.Exhaustion) {
+	s.exhaustedResource, e.lastExhaustionAt = capacity.Resource(exhausted), e.now
 }
 
 // findExhaustedHolder returns one of the exhausted holders if they are over a third of the range's voters, or of its
