@@ -91,3 +91,6 @@ has installed them, and a later run may omit that source. Such writes now count 
 - An acceptor returned to its former host, and restarted the old epoch with two voters and two of three non-voter sites that had missed the fence: 97 keys were stale. The quorums of `recover` and R6
   did not intersect. With a silent voter, `recover` now needs half of the non-voter sites. The price is that three voters with fewer sites than that need `--destroyed`.
 - One lost fence request to the only current copy made the run resume from a backup and overwrite that copy. A run now remembers the last report of each node.
+
+A cluster without non-voter sites has no witness to fence. There, a run with a silent voter refuses if a voter has no log. A disk that was copied to a spare host looks like a reboot, and
+refusing that too would forbid the commonest recovery, a rebooted majority with one dead voter. That case remains a stated limit.

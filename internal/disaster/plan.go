@@ -156,6 +156,10 @@ func (s *survey) hasWitnessQuorum() bool {
 			}
 		}
 	}
+	if voters := s.cluster.GetVoters(s.rangeID); siteCount == 0 {
+		// Rule R6 then needs no witness, and a voter without its log may have left that on another host.
+		return s.countVoters(voters, func(next Copy) bool { return next.State == recovery.Lost }) == 0
+	}
 	return 2*answeredCount >= siteCount
 }
 

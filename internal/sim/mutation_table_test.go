@@ -148,6 +148,7 @@ var mutations = []mutation{
 	{"r8-last-lease-counts-as-service", "disaster/coordinator.go", "Sleep(c.LeasePeriod / 2)", "Sleep(0)"},
 	{"r8-witnesses-not-fenced", "disaster/plan.go", "2*answeredCount >= siteCount", "true"},
 	{"r8-silent-best-copy-forgotten", "disaster/plan.go", "len(s.silentCopies) > 0", "false"},
+	{"r8-empty-acceptor-without-witnesses", "disaster/plan.go", "siteCount == 0 {", "false {"},
 	{"r8-kept-node-ignored", "disaster/history.go", "range s.kept {", "range s.kept[:0] {"},
 	{"r8-single-voter-serves", "replica/resumption.go", "Voters: r.acceptedFence.Voters,", "Voters: []topology.NodeID{e.self.id},"},
 	{"r8-minority-begins-epoch", "disaster/coordinator.go", "2*len(plan.listAcceptors()) <= len(plan.Voters) ||", ""},

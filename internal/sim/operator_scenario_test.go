@@ -157,21 +157,8 @@ var operatorScenarios = []scenario{
 	}},
 	{"superseded-intact-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.copyDisk) }},
 	{"superseded-rebooted-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.cloneDisk) }},
-	{"silent-voter-has-the-witnesses", 3, 1, nil, func(s *simulation) {
-		// After a recovery by nodes 1 and 2, node 2 could restart epoch 0 from its former host with nodes 3 and 4.
-		s.backUpDisk(2)
-		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
-		formerHost := s.getNode(2).disk
-		s.restoreDisk(2, newDisk(s.cluster))
-		s.checksEveryRecovery = true
-		if s.newOperator(3, 4).startCommand().waitUntilDone().err == nil {
-			s.requireWriteWithin(1, 2*s.leasePeriod)
-		}
-		s.healLinks()
-		s.isolateNode(1)
-		s.restoreDisk(2, formerHost)
-		s.runFor(5 * s.leasePeriod)
-	}},
+	{"silent-voter-has-the-witnesses", 3, 1, nil, returnAcceptorToOldEpoch},
+	{"silent-voter-needs-no-witness", 3, 0, nil, returnAcceptorToOldEpoch},
 	{"best-copy-misses-one-fence", 3, 1, nil, func(s *simulation) {
 		backups := s.backUpDisks(1, 2, 3)
 		s.repeatWrites(1, time.Second)
@@ -277,4 +264,20 @@ func (s *simulation) requireNoAnswer(id topology.NodeID) {
 			s.failf("split-history", "%v succeeds", op)
 		}
 	}
+}
+
+// returnAcceptorToOldEpoch tries a recovery with nodes 1 and 2, and then joins the former host of node 2 with the other nodes.
+func returnAcceptorToOldEpoch(s *simulation) {
+	s.backUpDisk(2)
+	s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
+	formerHost := s.getNode(2).disk
+	s.restoreDisk(2, newDisk(s.cluster))
+	s.checksEveryRecovery = true
+	if s.newOperator(3, 4).startCommand().waitUntilDone().err == nil {
+		s.requireWriteWithin(1, 2*s.leasePeriod)
+	}
+	s.healLinks()
+	s.isolateNode(1)
+	s.restoreDisk(2, formerHost)
+	s.runFor(5 * s.leasePeriod)
 }

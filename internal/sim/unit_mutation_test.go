@@ -25,6 +25,9 @@ var unitMutations = map[string][]mutation{
 	"TestFeedEntryExtendsOnlyTheLogOfItsPredecessor": {
 		{"r8-feed-ignores-preceding-term", "replica/follow.go", "Term: precedingTerm,", "Term: last.Term,"},
 	},
+	"TestRaftMessageNeedsASubscriptionOfTheSameEpoch": {
+		{"r8-divergent-voter-takes-part", "replica/conflict.go", "if len(r.ancestry) == 0 {", "if true {"},
+	},
 	"TestFeedStartsOnlyAfterHolderKnowsTheEpoch": {
 		{"r8-feed-before-epoch-is-known", "replica/voter_stream.go", "lineage.GetEpoch(holder.report.Term) == r.Epoch", "lineage.GetEpoch(holder.report.Term) <= r.Epoch"},
 	},
