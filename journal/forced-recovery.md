@@ -94,3 +94,9 @@ has installed them, and a later run may omit that source. Such writes now count 
 
 A cluster without non-voter sites has no witness to fence. There, a run with a silent voter refuses if a voter has no log. A disk that was copied to a spare host looks like a reboot, and
 refusing that too would forbid the commonest recovery, a rebooted majority with one dead voter. That case remains a stated limit.
+
+## Seeds with rule R9
+
+Five of 12,400 stayed unavailable, and `recover` saw no blockage. It had no part in them: a majority had decided by R6 and waited to store its Raft base, which needed the promises of those same voters.
+An entry up to the Raft base now needs none, since some node has shown it. A sixth seed was a checker error: `WATCH` correctly found a key absent at an index of a history that was then lost, and
+the checker looked that index up in the surviving one.

@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
 )
 
 func TestRaftMessageNeedsASubscriptionOfTheSameEpoch(t *testing.T) {
@@ -26,4 +28,31 @@ func TestRaftMessageNeedsASubscriptionOfTheSameEpoch(t *testing.T) {
 	require.False(t, acceptsHeartbeat())
 	r.removeSubscriber(from)
 	require.False(t, acceptsHeartbeat())
+}
+
+func TestHolderIgnoresTheCoverOfADivergentEpoch(t *testing.T) {
+	for ballot, isCovering := range map[lineage.Ballot]bool{1: true, 2: false} {
+		c := newTestCluster(t)
+		source, holder := c.findNode(raft.StateFollower), c.nodes[testVoterCount]
+		r, p := holder.getReplica(), holder.engine.getPeer(source.id)
+		r.ancestry, source.getReplica().ancestry = lineage.Ancestry{1}, lineage.Ancestry{ballot}
+		r.setCover(p, false, 0)
+		source.getVoter().coverSubscribers()
+		for range 20 {
+			c.runStep()
+		}
+		require.Equal(t, isCovering, r.isCoveredBy(p))
+	}
+}
+
+func TestEntryAtTheRaftBaseNeedsNoPromise(t *testing.T) {
+	n := newTestCluster(t).findNode(raft.StateFollower)
+	r, last := n.getReplica(), n.getReplica().Log.GetLast()
+	next, err := rangelog.DecodeEntry(storage.Position{Term: last.Term, Index: last.Index + 1}, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{VisibleAt: 1e9}, nil, nil))
+	require.NoError(t, err)
+	r.appendCommitted(next)
+	r.raiseReleasedIndex(next.Index)
+	require.Nil(t, r.getNextReleased())
+	n.getVoter().resetLog(next.Position, r.getVoters())
+	require.Same(t, next, r.getNextReleased())
 }

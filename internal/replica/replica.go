@@ -232,10 +232,16 @@ func (r *replica) getNextReleased() *rangelog.Entry {
 	if r.Visible.Index >= min(r.ReleasedIndex, r.Log.GetLastIndex()) || r.install != nil {
 		return nil
 	}
-	if next := r.Log.GetEntry(r.Visible.Index + 1); r.promises.IsShowable(next) {
+	if next := r.Log.GetEntry(r.Visible.Index + 1); r.promises.IsShowable(next) || r.precedesRaftBase(next) {
 		return next
 	}
 	return nil
+}
+
+// precedesRaftBase reports whether some node has stored, and so shown, the entry. It then needs no promise, of which too few
+// arrive while a majority of the voters waits to store its base (rule R6).
+func (r *replica) precedesRaftBase(committed *rangelog.Entry) bool {
+	return r.voter != nil && committed.Index <= r.voter.log.Base.Index && r.Log.HasPosition(r.voter.log.Base)
 }
 
 // getVisibilityTime returns the local time at which the entry's visibility time is certainly past.

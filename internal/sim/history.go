@@ -172,6 +172,9 @@ func (s *simulation) normalizeReply(op *operation) string {
 	case op.hasKind(watchStep):
 		watch, err := op.parseWatch()
 		s.requireNoError(err)
+		if watch.Digest == 0 && s.hasLostWrites {
+			return formatValue(modelRecord{}) // The version of an absent key may be an index of a lost history.
+		}
 		write := op.slot.keys[last.keys[0]].findWrite(watch.Version)
 		return formatValue(modelRecord{exists: write.exists, value: write.value})
 	case last.reply == deadlineReply && nonNegativeReplyPattern.MatchString(op.reply):

@@ -140,7 +140,6 @@ var mutations = []mutation{
 	{"r8-abandoned-epoch-kept", "replica/conflict.go", "announced.Replaced == 0 ||", "true ||"},
 	{"r8-highest-position-resumed", "disaster/history.go", "	for _, id := range s.kept {",
 		"if len(branches) > 0 {\nreturn []Branch{slices.MaxFunc(branches, func(a, b Branch) int { return int(a.Committed.Term - b.Committed.Term) })}\n}\nfor _, id := range s.kept {"},
-	{"r8-cover-without-ballot", "replica/cover.go", ", Ballot: r.ancestry.GetBallot()", ""},
 	{"r8-only-acceptors-vote", "replica/resumption.go", "Voters: r.acceptedFence.Voters,", "Voters: order.Acceptors,"},
 	{"r8-former-host-of-acceptor-is-intact", "replica/epoch.go", " && !slices.Contains(origin.Acceptors, e.self.id)", ""},
 	{"r8-epoch-of-interrupted-delta-forgotten", "replica/replica.go", "r.observeEpoch(lineage.GetEpoch(stored.ExactFrom.Term), nil)", ""},

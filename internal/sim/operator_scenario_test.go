@@ -134,6 +134,7 @@ var operatorScenarios = []scenario{
 		s.runFor(2 * s.leasePeriod)
 		s.restartChecks()
 		s.requireWriteWithin(1, 2*s.leasePeriod)
+		s.repeatWrites(1, time.Second)
 		s.healLinks()
 		s.runFor(5 * s.leasePeriod)
 		s.checksEveryRecovery = true
@@ -273,8 +274,11 @@ func returnAcceptorToOldEpoch(s *simulation) {
 	formerHost := s.getNode(2).disk
 	s.restoreDisk(2, newDisk(s.cluster))
 	s.checksEveryRecovery = true
-	if s.newOperator(3, 4).startCommand().waitUntilDone().err == nil {
-		s.requireWriteWithin(1, 2*s.leasePeriod)
+	err := s.newOperator(3, 4).startCommand().waitUntilDone().err
+	if err == nil {
+		s.repeatWrites(1, time.Second)
+	} else if !errors.Is(err, disaster.ErrMissingNodes) {
+		s.requireNoError(err)
 	}
 	s.healLinks()
 	s.isolateNode(1)

@@ -28,6 +28,12 @@ var unitMutations = map[string][]mutation{
 	"TestRaftMessageNeedsASubscriptionOfTheSameEpoch": {
 		{"r8-divergent-voter-takes-part", "replica/conflict.go", "if len(r.ancestry) == 0 {", "if true {"},
 	},
+	"TestHolderIgnoresTheCoverOfADivergentEpoch": {
+		{"r8-cover-without-ballot", "replica/cover.go", ", Ballot: r.ancestry.GetBallot()", ""},
+	},
+	"TestEntryAtTheRaftBaseNeedsNoPromise": {
+		{"r9-raft-base-needs-promises", "replica/replica.go", " || r.precedesRaftBase(next)", ""},
+	},
 	"TestFeedStartsOnlyAfterHolderKnowsTheEpoch": {
 		{"r8-feed-before-epoch-is-known", "replica/voter_stream.go", "lineage.GetEpoch(holder.report.Term) == r.Epoch", "lineage.GetEpoch(holder.report.Term) <= r.Epoch"},
 	},
