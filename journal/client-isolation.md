@@ -39,6 +39,8 @@ That alone was expected to be enough, and was not: the leader also refuses write
 | **Both** | 0 | 19 |
 
 A million keys at eight sites, with a load average near 100, were all stored in 366 s, but 678 of the replies were `UNCERTAIN` timeouts.
+A second run, of 145 s, had 96. A write was then resubmitted within its first 3 s, and kept its timeout of 3.9 s. Now each attempt has its own
+timeout, and attempts continue for 10 s. Two runs then had no error, in 138 and 90 s.
 
 At first every connection paused. On separate machines under write overload, that also paused the benchmark's pipelines of 2 to 15
 commands: their unread writes took over 5 s instead of being refused, and the clients failed over. So only a connection with 64

@@ -26,6 +26,8 @@ const (
 	// its refusals in time, because it would take a pause for a failure of the node.
 	minBulkDepth = 64
 	minBulkSize  = 2 << 20
+	// retryPeriod bounds the time for which a bulk load's write is submitted again.
+	retryPeriod = 10 * time.Second
 	// retryDelay is the pause before a refused write is submitted again, and between two checks of the memory budget.
 	retryDelay = 50 * time.Millisecond
 )
@@ -117,10 +119,13 @@ func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 
 // retryBulkWrite reports whether t will be submitted again, instead of being answered with reply.
 func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
-	if t.isReadOnly() || !t.parts[0].pending.isBulk || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) ||
-		p.isInputStopped.Load() || !p.hasTimeToStart(t) || !p.order.requeueWrite(t) {
+	pending := t.parts[0].pending
+	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) ||
+		!time.Now().Before(pending.retryDeadline) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
 		return false
 	}
+	// The write counts as read again. With only the rest of its time, it would often end as UNCERTAIN.
+	pending.receivedAt = time.Now()
 	t.isDelayed = true
 	p.delayedWriteCount++
 	time.AfterFunc(retryDelay, func() {

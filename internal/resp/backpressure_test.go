@@ -121,6 +121,20 @@ func TestRefusedBulkWriteIsSubmittedAgainUnlessOvertaken(t *testing.T) {
 	client.expectReplies(append(slices.Repeat([]string{"+OK"}, minBulkDepth-1), "-TRYAGAIN test", "+OK", "-UNCERTAIN test", "2")...)
 }
 
+func TestResubmittedWriteGetsNewTimeout(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands(slices.Repeat([]string{"SET a 1"}, minBulkDepth+1)...)
+	writes := site.takeRequests(t, minBulkDepth+1)
+	p := &site.servers[0].listConnections()[0].pipeline
+	p.applyChange(func() { p.tail.receivedAt = p.tail.receivedAt.Add(-testTimeout * 9 / 10) })
+	site.completeRequests(writes[:minBulkDepth]...)
+	site.releaseRequests()
+	writes[minBulkDepth].done(command.EncodeTryAgain("test"), false)
+	client.expectReplies(slices.Repeat([]string{"+OK"}, minBulkDepth+1)...)
+}
+
 func TestAlternatingWritesAndReadsAreAllInFlight(t *testing.T) {
 	const pairCount = 200
 	site := startSite(t, Options{AnswerTimeout: testTimeout})

@@ -27,9 +27,9 @@ type pendingReply struct {
 	// merge combines the parts. If it is nil, the only part is the reply.
 	merge       func(parts [][]byte) []byte
 	isLocalRead bool
-	// isBulk marks a command that arrived while pipeline.isBulk held.
-	isBulk     bool
-	memorySize int
+	// retryDeadline is zero unless the command is a part of a bulk load.
+	retryDeadline time.Time
+	memorySize    int
 	// These are set when lastPart finishes the command.
 	lastPart  *part
 	duration  time.Duration
@@ -117,7 +117,9 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	pending.isBulk = p.isBulk()
+	if p.isBulk() {
+		pending.retryDeadline = receivedAt.Add(retryPeriod)
+	}
 	p.appendPending(pending)
 	p.scheduleTimeout(pending)
 	// A timeout may answer the command while the mutex is released.
