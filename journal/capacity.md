@@ -21,6 +21,7 @@ file descriptors that the store needs for a new segment.
   On such a small disk the voter then stays paused until it is restarted.
 - With the index bounded, a node with a `memory_limit` of 128 MiB still reached 166 MiB under `MSET`s of 50 small keys. The decoded writes of the Raft log took 75 MB, and were not
   counted. With 96 bytes for each, it reached 98 MiB in a run that loaded 650,000 keys instead of 900,000.
+- With the index full and the record cache filled by writes, that node reached 134 MiB. The cache now leaves 16 MiB to the executable, and the peak is 123 MiB.
 - One `statfs` per Append took 2.5% of a small node's CPU. Small Appends now reuse a measurement for 10 ms.
 
 Another process that fills the disk between a measurement and a write still stops the node.
