@@ -25,9 +25,12 @@ type FlowWindow struct {
 // GetUnconfirmedBytes returns the used part of the window.
 func (w *FlowWindow) GetUnconfirmedBytes() uint64 { return w.SentBytes - w.confirmedBytes }
 
+// GetSize returns the size of the window if memory does not limit it.
+func (w *FlowWindow) GetSize() uint64 { return max(w.size, MinFlowWindow) }
+
 // HasRoom reports whether more may be sent.
 func (w *FlowWindow) HasRoom(maxSize uint64) bool {
-	return w.GetUnconfirmedBytes() < min(max(w.size, MinFlowWindow), maxSize)
+	return w.GetUnconfirmedBytes() < min(w.GetSize(), maxSize)
 }
 
 // ConfirmBytes takes the receiver's total, and reports whether that has grown. delay is the time from a send to its confirmation.

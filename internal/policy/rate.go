@@ -22,7 +22,7 @@ const (
 // Feedback is what the nodes that a leader's writes load have reported.
 type Feedback struct {
 	Congestion Congestion
-	// Utilization is the mean of the voters or of the holders, or the leader's own. It sets only the step by which the rate grows.
+	// Utilization is the mean of the voters or of the holders. It sets only the step by which the rate grows.
 	Utilization float64
 	// AppendedCost is the total of all leaders' writes that this node has appended, which have caused that utilization.
 	AppendedCost Ticket
@@ -44,8 +44,8 @@ const (
 	// The rate is at least steadyHeadroom times the steady usage.
 	steadyHeadroom = 1.3
 	// For avoidancePeriod after the usage caused congestion, the rate grows by avoidanceGrowth a second.
-	avoidancePeriod = 4 * time.Second
-	avoidanceGrowth = 0.06
+	avoidancePeriod = 8 * time.Second
+	avoidanceGrowth = 0.03
 	// steadyPeriod is the time constant of steadyUsage, and of the decay of an unused rate.
 	steadyPeriod = 5 * time.Second
 )

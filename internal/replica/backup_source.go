@@ -67,7 +67,7 @@ func (r *replica) updateBackupSource() {
 	if r.backupSource != nil || !isNeeded || len(r.Intents) == 0 || !r.canExtendLog() || r.getFeedLag() > e.timing.GetSilenceTimeout() {
 		return
 	}
-	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + getFeedRateCost(p.feedRate)/4 }
+	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + p.getFeedRateCost(0)/4 }
 	for index := range r.links {
 		if p := r.links[index].peer; p != e.self && r.isCoveredBy(p) && !p.isSilent && (r.backupSource == nil || getCost(p) < getCost(r.backupSource)) {
 			r.backupSource = p

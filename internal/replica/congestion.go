@@ -91,7 +91,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			}
 		}
 		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/2 || p == e.self && s.lastUnsaturatedAt != e.now
+			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/2
 		}
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
@@ -128,7 +128,7 @@ func (e *Engine) findQueue() string {
 		return "disk"
 	case e.isUplinkFull:
 		return "network"
-	case e.isLagging:
+	case e.isLagging || e.feedLag > e.getMaxFeedLag():
 		return "feed"
 	default:
 		return ""
@@ -161,7 +161,7 @@ func (e *Engine) updateCongestion() {
 		e.lastOverloadAt = e.now
 	}
 	e.admission.Update(e.now, policy.Feedback{
-		Congestion: e.congestion, Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization(), e.load.Last.Utilization),
+		Congestion: e.congestion, Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()),
 		AppendedCost: e.appendedCost, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.originWindow = e.admission.GetWindow(load.demands)

@@ -14,8 +14,10 @@ const maxFlowWindow = 60 << 20
 
 // feedSender sends the committed entries of all ranges that one holder follows.
 type feedSender struct {
-	followCount  int
-	feedWindow   policy.FlowWindow
+	followCount int
+	feedWindow  policy.FlowWindow
+	// feedLimit is the offset up to which the transport's queue stays short. Entries that wait here can go to another source.
+	feedLimit    uint64
 	feedDeadline sendDeadline
 	// heldFeeds wait, in order, for room in the window.
 	heldFeeds []*replica
@@ -29,6 +31,10 @@ func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 
 func (e *Engine) hasRoom(window *policy.FlowWindow) bool {
 	share := e.options.MemoryBytes / 8 / int64(max(e.followerCount, 4))
 	return window.HasRoom(uint64(min(share, maxFlowWindow)))
+}
+
+func (e *Engine) hasFeedRoom(s *voterStream) bool {
+	return s.feedWindow.SentBytes < s.feedLimit && e.hasRoom(&s.feedWindow)
 }
 
 // confirmBytes reports whether total is news. A confirmation waits for the holder's next renewal.
@@ -48,7 +54,9 @@ func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
 // resumeFeeds continues the held feeds as far as the window allows.
 func (e *Engine) resumeFeeds(s *voterStream, confirmedOffset uint64) {
 	e.confirmBytes(s, &s.feedWindow, confirmedOffset)
-	for len(s.heldFeeds) > 0 && e.hasRoom(&s.feedWindow) {
+	room := int(s.feedWindow.GetSize()*2/3) - e.options.Network.GetQueuedBytes(s.peer.id, transport.FeedChannel)
+	s.feedLimit = s.feedWindow.SentBytes + uint64(max(room, 0))
+	for len(s.heldFeeds) > 0 && e.hasFeedRoom(s) {
 		r := s.heldFeeds[0]
 		s.heldFeeds = s.heldFeeds[1:]
 		if holder := r.findSubscriber(s.peer.id); holder != nil && holder.isFeedHeld {
@@ -129,7 +137,7 @@ func (r *replica) pushFeed(holder *subscriber) {
 	}
 	cursor.state = feedStreaming
 	for _, next := range r.Log.GetEntriesAfter(cursor.index) {
-		if !e.hasRoom(&s.feedWindow) {
+		if !e.hasFeedRoom(s) {
 			holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
 			return
 		}

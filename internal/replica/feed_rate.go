@@ -12,6 +12,11 @@ const (
 	feedRatePenalty = 25 * time.Millisecond
 	// minMeasuredFeedRate, in bytes per second, is the rate below which no range is visited to measure it.
 	minMeasuredFeedRate = 2e6
+	maxSlowness         = 4
+	// slownessDecay is the share of its slowness that a path loses at each measurement.
+	slownessDecay = 1.0 / 64
+	// busyUtilization is that above which a voter's followers begin to move.
+	busyUtilization = 0.6
 )
 
 // feedRateMeter measures the committed entries of each range, and of each source.
@@ -21,8 +26,26 @@ type feedRateMeter struct {
 	hasFeedRates       bool
 }
 
-func getFeedRateCost(bytesPerSecond float64) time.Duration {
-	return time.Duration(bytesPerSecond / 1e6 * float64(feedRatePenalty))
+// feedPath is the load that a holder puts on the path from one voter, and what it has learned of that path's capacity.
+type feedPath struct {
+	feedRate float64 // The sum over the ranges that it follows there, in bytes per second.
+	// slowness rises while that feed lags or the voter is busy, and decays. Each unit adds feedRatePenalty once more.
+	slowness       float64
+	lastSlowFeedAt clock.Instant
+	utilization    float64 // As the voter last reported.
+}
+
+func (p *feedPath) getFeedRateCost(addedRate float64) time.Duration {
+	return time.Duration((p.feedRate + addedRate) / 1e6 * (1 + p.slowness) * float64(feedRatePenalty))
+}
+
+// getMaxFeedLag returns the lag that no batching or reordering explains.
+func (e *Engine) getMaxFeedLag() time.Duration { return e.timing.GetRenewalInterval() * 3 / 2 }
+
+func (e *Engine) recordSlowFeed(p *peer) {
+	if e.hasFeedRates && e.now.Sub(p.lastSlowFeedAt) > e.timing.GetSilenceTimeout() && !e.isLate() {
+		p.slowness, p.lastSlowFeedAt, e.unsweptCount = min(p.slowness+0.5, maxSlowness), e.now, len(e.replicaList)
+	}
 }
 
 func (e *Engine) updateFeedRatesIfDue() {
@@ -37,7 +60,7 @@ func (e *Engine) updateFeedRatesIfDue() {
 		return
 	}
 	for _, p := range e.peerList {
-		p.feedRate = 0
+		p.feedRate, p.slowness = 0, min(p.slowness*(1-slownessDecay)+max(p.utilization-busyUtilization, 0), maxSlowness)
 	}
 	for _, r := range e.replicaList {
 		if r.feedRate = 0; e.hasFeedRates {

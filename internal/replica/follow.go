@@ -120,19 +120,17 @@ func (r *replica) getSourceCost(l *link) time.Duration {
 	if p == e.self {
 		return cost - 2*urgentCostDifference
 	}
-	// Beyond 60% of its longest round trip, a voter's entries and releases would lengthen the lead.
-	roundTrip := p.roundTrip.GetEstimate()
-	cost += roundTrip + 4*max(roundTrip-p.maxHolderRoundTrip*3/5, 0) + time.Duration(p.followerCount)*followerPenalty
+	cost += p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*followerPenalty
 	if p.health >= impaired || !l.IsCovering {
 		cost += time.Minute
 	}
 	if p == r.source {
-		return cost + getFeedRateCost(p.feedRate) + min(r.getFeedLag(), e.timing.Period) - sourceBonus
+		return cost + p.getFeedRateCost(0) - sourceBonus
 	}
 	if p.isCatchingUp {
 		cost += urgentCostDifference / 2
 	}
-	return cost + getFeedRateCost(p.feedRate+r.feedRate)
+	return cost + p.getFeedRateCost(r.feedRate)
 }
 
 // isSourceDelivering reports whether the feed of the source still arrives, for any range.
@@ -193,8 +191,12 @@ func (r *replica) postponeChange(best *link) bool {
 	if current == nil || r.source == e.self || !r.source.isResponsive() || r.getSourceCost(current)-r.getSourceCost(best) > urgentCostDifference {
 		return false
 	}
-	if r.improveAt == 0 {
-		r.improveAt = e.now.Add(time.Duration(e.options.Random.Int64N(int64(2 * e.timing.Period))))
+	maxDelay := 2 * e.timing.Period
+	if r.getFeedLag() > e.getMaxFeedLag() {
+		maxDelay /= 8
+	}
+	if r.improveAt == 0 || r.improveAt > e.now.Add(maxDelay) {
+		r.improveAt = e.now.Add(time.Duration(e.options.Random.Int64N(int64(maxDelay))))
 		r.scheduleTick()
 	}
 	return e.now < r.improveAt
@@ -265,6 +267,9 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	}
 	if r.IsLoaded {
 		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
+		if r.getFeedLag() > e.getMaxFeedLag() {
+			e.recordSlowFeed(r.source)
+		}
 	}
 	if previous := r.source; !previous.isLive {
 		r.chooseSource()

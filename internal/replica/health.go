@@ -57,7 +57,7 @@ func (e *Engine) updateHealth() {
 	e.feedLag, e.nextFeedLag = e.nextFeedLag, 0
 	e.recoveringCount, e.nextRecovering = e.nextRecovering, 0
 	e.isLagging = e.feedLag > e.timing.GetMaxGrantDuration() || e.unstoredBytes > e.options.MemoryBytes/32
-	if e.isLagging || e.feedLag > e.timing.GetSilenceTimeout()/2 {
+	if e.isLagging || e.feedLag > e.getMaxFeedLag() {
 		e.lastOutageAt = e.now
 	}
 	if reason := e.findImpairment(); reason != "" {

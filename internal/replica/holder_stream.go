@@ -162,7 +162,7 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	report.Clock.ReceivedAt = e.options.Clock.Read().Elapsed
 	rank, reportedHealth := p.holderStream.decodeRank(report.RankIncrease), health(report.Health)
 	e.offerConfiguration(p, rank)
-	p.isCongested = report.IsCongested
+	p.isCongested, p.utilization = report.IsCongested, float64(report.UtilizationPercent)/100
 	p.maxHolderRoundTrip, p.hasQueuedWrites = report.MaxHolderRoundTrip, report.HasQueuedWrites
 	if p.followerCount != int(report.FollowerCount) {
 		e.unsweptCount = len(e.replicaList)

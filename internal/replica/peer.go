@@ -41,14 +41,14 @@ type peer struct {
 	queueDelay          time.Duration // By how much its last reply exceeded the round trip estimate.
 	silenceDetector
 	// releaseDelay is the time from the peer's proposals until this voter releases them.
-	releaseDelay              policy.Lead
-	isSlowed                  bool // Its last reply took much longer than the round trip estimate.
-	health                    health
-	stableSince               clock.Instant // The last change of isLive or health.
-	roundTrip                 policy.RoundTrip
-	lead                      policy.Lead // Of the entries that the peer proposes.
-	followerCount             int         // The number of nodes that the peer feeds, as it last reported.
-	feedRate                  float64     // The sum over the ranges that this node follows there.
+	releaseDelay  policy.Lead
+	isSlowed      bool // Its last reply took much longer than the round trip estimate.
+	health        health
+	stableSince   clock.Instant // The last change of isLive or health.
+	roundTrip     policy.RoundTrip
+	lead          policy.Lead // Of the entries that the peer proposes.
+	followerCount int         // The number of nodes that the peer feeds, as it last reported.
+	feedPath
 	maxHolderRoundTrip        time.Duration
 	hasQueuedWrites           bool
 	batchingLevel             uint8
