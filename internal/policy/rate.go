@@ -43,8 +43,8 @@ const (
 	minHeadroom, maxHeadroom = 1.05, 16
 	// The rate is at least steadyHeadroom times the steady usage.
 	steadyHeadroom = 1.3
-	// For avoidancePeriod after the usage caused congestion, the rate grows by avoidanceGrowth a second.
-	avoidancePeriod = 8 * time.Second
+	// For avoidancePeriod after the usage caused congestion, the rate grows by avoidanceGrowth a second while the demand lasts.
+	avoidancePeriod = 20 * time.Second
 	avoidanceGrowth = 0.03
 	// steadyPeriod is the time constant of steadyUsage, and of the decay of an unused rate.
 	steadyPeriod = 5 * time.Second
@@ -116,6 +116,9 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 		share = max(share, c.all.getSustainedUsage()/float64(feedback.QueueingLeaderCount+1))
 	}
 	target := max(usage+share*(headroom-1), floor)
+	if c.own.last < c.rate/2 {
+		c.avoidanceEndsAt = 0
+	}
 	if now < c.avoidanceEndsAt {
 		target = min(target, c.GetRate()*math.Exp(avoidanceGrowth*elapsed.Seconds()))
 	} else {
