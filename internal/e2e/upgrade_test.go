@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/devcluster"
+	"leasekv/internal/message"
 )
 
 // buildNextRelease returns a binary with one more wire version, handshake field and shared setting.
@@ -89,7 +90,7 @@ func TestRollingUpgrade(t *testing.T) {
 	state, err := cluster.GetNodeStatus(ctx, &cluster.Nodes[0])
 	require.NoError(t, err)
 	oldVersion := state.MaxWireVersion
-	require.Positive(t, state.MinWireVersion)
+	require.GreaterOrEqual(t, state.MinWireVersion, message.PromiseWireVersion, "a new cluster has visibility.postpone")
 
 	var writeCount atomic.Int64
 	replaceBinary := func(node devcluster.Node, path string, expectedVersion int) {

@@ -132,7 +132,8 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	r.IsLoaded, r.Log, r.BaseMembership, r.ExactFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ExactFrom
 	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
-	r.raiseReleasedIndex(position.Index)
+	// forgetUnbackedRelease finds the promises beyond the log through ReleasedIndex.
+	r.raiseReleasedIndex(max(position.Index, r.promises.GetReleasedIndex()))
 	r.resolveIntents()
 	r.abandonWrites()
 	r.requestCheckpoint()
@@ -201,8 +202,8 @@ func (r *replica) publishChanges() {
 	if v := r.voter; r.hasUncheckedCopy && v != nil && !v.isStopped() {
 		v.checkCopies()
 	}
+	r.evaluatePromises()
 	if r.IsLoaded {
-		r.evaluatePromises()
 		r.sampleLead()
 		r.advanceVisibility()
 	}

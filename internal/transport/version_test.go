@@ -47,6 +47,22 @@ func TestBothNodesLogDisjointVersions(t *testing.T) {
 	})
 }
 
+func TestMinVersionRefusesVersion6InBothDirections(t *testing.T) {
+	t.Parallel()
+	current, old := newTestNode(t, Options{NodeID: 1, MinVersion: 7}, testClusterID), newTestNode(t, Options{NodeID: 2}, testClusterID)
+	old.versions = VersionRange{6, 6}
+	linkNodes(current, old)
+	current.Start(current.recordMessage)
+	old.Start(old.recordMessage)
+	current.Send(2, LeaseChannel, buildPayload(1, 1))
+	old.Send(1, LeaseChannel, buildPayload(1, 1))
+	for _, node := range []*testNode{current, old} {
+		node.waitForFailedHandshakes(t)
+		require.Empty(t, node.getSequences())
+	}
+	require.Positive(t, current.countLogLines("the peer supports 6 and this node 7"))
+}
+
 func TestVersion5GetsRefusalThatItCanDecode(t *testing.T) {
 	t.Parallel()
 	_, receiver := testMode{}.newPair(t, nil)

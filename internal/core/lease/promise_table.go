@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -81,8 +82,19 @@ func (t *PromiseTable) ForgetPromisesAfter(index uint64) {
 	t.ForgetMajority()
 }
 
-// Evaluate updates Postponement for a loaded copy. It returns the time until the next promise passes, or zero if all have.
-func (t *PromiseTable) Evaluate(c *rangelog.Copy, now *clock.Reading, wall clock.Interval) (nextWait time.Duration) {
+// GetReleasedIndex returns the highest index of any promise.
+func (t *PromiseTable) GetReleasedIndex() (index uint64) {
+	for _, v := range t.voters {
+		index = max(index, v.passedIndex)
+		for _, p := range v.pending {
+			index = max(index, p.Index)
+		}
+	}
+	return index
+}
+
+// removePassedPromises returns the time until the next promise passes, or zero if all have.
+func (t *PromiseTable) removePassedPromises(now *clock.Reading, wall clock.Interval) (nextWait time.Duration) {
 	for index := range t.voters {
 		v := &t.voters[index]
 		if len(v.pending) == 0 {
@@ -97,6 +109,15 @@ func (t *PromiseTable) Evaluate(c *rangelog.Copy, now *clock.Reading, wall clock
 			}
 			return wait == 0
 		})
+	}
+	return nextWait
+}
+
+// Evaluate updates Postponement. It returns the time after which the result may change without a message, or zero.
+func (t *PromiseTable) Evaluate(c *rangelog.Copy, now *clock.Reading, wall clock.Interval) time.Duration {
+	nextWait := t.removePassedPromises(now, wall)
+	if !c.IsLoaded {
+		return 0
 	}
 	// Every holder with a lease knows of a released change of the voter set, and skips nothing until that is visible.
 	releasedIndex := max(min(c.ReleasedIndex, c.Log.GetLastIndex()), c.Visible.Index)
@@ -145,7 +166,7 @@ func (t *PromiseTable) listMajorityPromises(voters []topology.NodeID) (joint []P
 			}
 		}
 		sorted := latest
-		slices.SortFunc(sorted[:len(voters)], func(a, b rangelog.Schedule) int { return int(b.VisibleAt - a.VisibleAt) })
+		slices.SortFunc(sorted[:len(voters)], func(a, b rangelog.Schedule) int { return cmp.Compare(b.VisibleAt, a.VisibleAt) })
 		until := sorted[rangelog.GetMajority(len(voters))-1]
 		if until.VisibleAt != 0 && (len(joint) == 0 || until.VisibleAt > joint[len(joint)-1].VisibleAt) {
 			joint = append(joint, Promise{index, until})
