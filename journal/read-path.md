@@ -144,8 +144,11 @@ with 1,024 ranges, and of 11 with 512; 20,000 cards with keys of 40 bytes:
 | That, with huge pages for the record cache (the second run also with two stages) | 0.98, 0.96 | 0.90, 0.90 | 0.98, 0.97 |
 | Valkey 9.1.0 | 0.91, 0.90 | 0.93, 0.92 | 1.07 |
 
-Huge pages would put the pipeline ahead of Valkey. But on these virtual machines the first touch of one takes 6.7 ms at the median, which
+In those runs huge pages put the pipeline ahead of Valkey. But on these virtual machines the first touch of one takes 6.7 ms at the median, which
 is more than a check's whole budget, for 2% of its CPU time.
+
+The gain does not show in `KEY_COUNT=50000 scripts/compare-reads.sh one-core` on that machine. Medians of seven rounds, in µs against
+Valkey's: 16.6 and 14.5 without a pipeline, 2.70 and 2.23 with one; over TLS, 18.7 and 18.6, and 3.55 and 4.26.
 
 At 8,000 checks a second on four cores, a check cost 60 µs against Valkey's 55, in alternating rounds before this change. The send was 25%
 of it, Go's scheduler and monitor thread 23%, TLS without system calls 12% (AES-GCM under 5%), and copies under 2%.
