@@ -36,13 +36,11 @@ type indexMark struct {
 	generation, index uint64
 }
 
-// storeEntry extends the visible prefix by next, and queues its writes.
-func (r *replica) storeEntry(next *rangelog.Entry) {
+// storeEntry queues the writes of next, which has followed previous into the visible prefix.
+func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
 	e := r.engine
-	isNewTerm := next.Term != r.Visible.Term
-	r.Visible = next.Position
 	update := storage.Update{Range: r.id, Writes: next.Writes, Applied: next.Position}
-	if next.Change != nil || isNewTerm {
+	if next.Change != nil || next.Term != previous.Term {
 		update.Metadata = r.encodeMetadata()
 	}
 	e.queueUpdate(update)

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/topology"
@@ -58,11 +59,5 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 
 // getLeasedView returns a view with every intent that precedes the lease, or nil without a lease.
 func (r *replica) getLeasedView() *lease.View {
-	e, group := r.engine, r.view.Load().Lease
-	_, hasLease := e.ReadLocal(topology.Slot(int(r.id)*topology.SlotCount/len(e.replicas)), nil, nil, nil)
-	v := r.view.Load()
-	if !hasLease || group == nil || v.Lease != group {
-		return nil
-	}
-	return v
+	return lease.LoadLeasedView(&r.view, r.engine.options.Clock, new(clock.Reading))
 }

@@ -77,7 +77,7 @@ func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchan
 	}
 	p.clockPath.AddExchange(exchange, e.reading.ResumedAt)
 	// A new stream cannot reveal a pause, so its grants must not meet a witness from before it.
-	if !e.expiryTime.IsBounded() || p.holderStream.receiveSequence == 1 {
+	if !e.expiryTime.IsBounded() || p.holderStream.IsFirstMessage() {
 		e.updateWitness()
 	}
 }

@@ -35,7 +35,7 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 	}
 	e.pauseDetectedAt, e.reading.ResumedAt = e.now, e.now
 	for _, voter := range e.peerList {
-		e.leaseGroups.DiscardGrants(&voter.ReplyTimes, e.now)
+		e.holder.DiscardGrants(&voter.ReplyTimes, e.now)
 	}
 	e.updateWitness()
 	e.counters.ClockPauseCount++

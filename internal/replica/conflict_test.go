@@ -52,7 +52,9 @@ func TestEntryAtTheRaftBaseNeedsNoPromise(t *testing.T) {
 	require.NoError(t, err)
 	r.appendCommitted(next)
 	r.raiseReleasedIndex(next.Index)
-	require.Nil(t, r.getNextReleased())
+	r.advanceVisibility()
+	require.Equal(t, last, r.Visible)
 	n.getVoter().resetLog(next.Position, r.getVoters())
-	require.Same(t, next, r.getNextReleased())
+	r.advanceVisibility()
+	require.Equal(t, next.Position, r.Visible)
 }

@@ -18,7 +18,7 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 	}
 	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsVouchedFor: holder.isVouchedFor, Ballot: r.ancestry.GetBallot()})
 	for _, announced := range v.log.GetEntriesAfter(base) {
-		s.records = message.AppendIntent(s.records, r.id, announced, s.grantee.node, s.grantee.process)
+		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
 	}
 	if v.leaderPeer != nil {
 		r.writeVoterRecord(s, message.Leader{Term: v.roleTerm, Node: v.leaderPeer.id})
@@ -50,7 +50,7 @@ func (v *voter) announceEntry(announced *rangelog.Entry) {
 	}
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		s.records = message.AppendIntent(s.records, r.id, announced, s.grantee.node, s.grantee.process)
+		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
 	}
 	r.broadcastBytes(nil, isUrgent)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
@@ -98,7 +99,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		engine.getReplica(0).resetState(initialPosition, rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{1}}})
 		engine.Advance()
-		engine.getPeer(1).holderStream.token = 0
+		engine.getPeer(1).holderStream.Stream = lease.NewStream(0)
 		engine.Receive(1, transport.Channel(channel), payload)
 		engine.Advance()
 		if leasedCount := engine.GetStatus().LeasedRangeCount; host.failure != nil || leasedCount != 0 {

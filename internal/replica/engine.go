@@ -116,7 +116,7 @@ type Engine struct {
 	self        *peer
 	peers       map[topology.NodeID]*peer
 	peerList    []*peer
-	leaseGroups lease.Groups
+	holder      *lease.Holder
 
 	// Each list holds a replica at most once, and has a flag in the replica.
 	changedReplicas []*replica // Published before the current call returns.
@@ -176,17 +176,17 @@ func NewEngine(options Options) (*Engine, error) {
 	}
 	options.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, maxBatchBytes)
 	e := &Engine{
-		options:     options,
-		timing:      policy.Timing{Period: options.LeasePeriod},
-		processID:   rangelog.ProcessID(options.Random.Uint64() | 1),
-		cluster:     options.Cluster,
-		site:        node.Site,
-		logger:      options.Logger,
-		replicas:    make([]atomic.Pointer[replica], options.Cluster.RangeCount),
-		filters:     make([]duplicateFilter, options.Cluster.RangeCount),
-		peers:       map[topology.NodeID]*peer{},
-		leaseGroups: lease.Groups{},
-		nextWakeAt:  clock.Never,
+		options:    options,
+		timing:     policy.Timing{Period: options.LeasePeriod},
+		processID:  rangelog.ProcessID(options.Random.Uint64() | 1),
+		cluster:    options.Cluster,
+		site:       node.Site,
+		logger:     options.Logger,
+		replicas:   make([]atomic.Pointer[replica], options.Cluster.RangeCount),
+		filters:    make([]duplicateFilter, options.Cluster.RangeCount),
+		peers:      map[topology.NodeID]*peer{},
+		holder:     lease.NewHolder(),
+		nextWakeAt: clock.Never,
 	}
 	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
 	e.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
@@ -194,6 +194,7 @@ func NewEngine(options Options) (*Engine, error) {
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
 	e.nextDigestAt = e.now.Add(options.DigestInterval)
+	e.grantor = lease.NewGrantor(e.startedAt, e.timing.Period)
 	e.self = e.getPeer(options.NodeID)
 	if err := e.loadRanges(); err != nil {
 		return nil, err

@@ -46,7 +46,7 @@ func (e *Engine) confirmBytes(s *voterStream, window *policy.FlowWindow, total u
 func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
 	outbox := e.getOutbox(s.peer, transport.FeedChannel)
 	if len(*outbox) == 0 {
-		*outbox = message.FeedHeader{Token: s.token, Offset: s.feedWindow.SentBytes, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
+		*outbox = message.FeedHeader{Token: s.GetToken(), Offset: s.feedWindow.SentBytes, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
 	}
 	return outbox
 }

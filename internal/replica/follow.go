@@ -55,7 +55,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		}
 	}
 	// The entries of an earlier stream are as good as any, but its offsets and times have no meaning.
-	if s := from.holderStream; s != nil && s.token == header.Token {
+	if s := from.holderStream; s != nil && s.GetToken() == header.Token {
 		s.feedOffset, s.feedCompleteAt = header.Offset, header.CompleteAt
 	}
 }

@@ -85,7 +85,7 @@ func (op *operation) forward(target *peer) {
 		e.tickBudget.optionalForwards--
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
-	op.streamToken = target.holderStream.token
+	op.streamToken = target.holderStream.GetToken()
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
 		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.getPayload(),
@@ -187,7 +187,7 @@ func (op *operation) receiveForwardReply(from *peer, result message.Outcome, rep
 // shorter than the silence timeout.
 func (op *operation) mayBeLost() bool {
 	s := op.forwardedTo.holderStream
-	return s == nil || s.token != op.streamToken
+	return s == nil || s.GetToken() != op.streamToken
 }
 
 // expireForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.

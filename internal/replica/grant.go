@@ -1,30 +1,18 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
-	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/topology"
 )
 
-// grantee records the grants of this voter process to one holder process.
-type grantee struct {
-	node    topology.NodeID
-	process rangelog.ProcessID
-	// lastGrantAt starts at this process's start, since an earlier process may have granted until then.
-	lastGrantAt clock.Instant
-	// lastCurrentAt is the last time at which this was the latest known process of a node in the cluster.
-	lastCurrentAt clock.Instant
-}
-
 // grantorState is the node-level state of the voter role.
 type grantorState struct {
-	grantees                                       []*grantee
+	grantor                                        lease.Grantor
 	maxHolderRoundTrip                             time.Duration
 	followerCount                                  int
 	feedLoad                                       float64 // Counts each follower by the share of its ranges that it follows here.
@@ -32,25 +20,14 @@ type grantorState struct {
 	needsMembershipCheck, hasPostponedRosterChange bool
 }
 
-func (e *Engine) getGrantee(node topology.NodeID, process rangelog.ProcessID) *grantee {
-	for _, g := range e.grantees {
-		if g.process == process {
-			return g
-		}
-	}
-	g := &grantee{node: node, process: process, lastGrantAt: e.startedAt, lastCurrentAt: e.now}
-	e.grantees = append(e.grantees, g)
-	return g
-}
-
-// decideGrant answers the holder's latest request with a grant if it keeps up with the stream. confirmedAt is
+// decideGrant reports whether to grant the latest request, which it does if the holder keeps up with the stream. confirmedAt is
 // the send time of the last reply that it has processed. A holder that gets no grants delays no write, so a
 // slow, half-connected or flapping holder is excluded here, for all ranges at once.
-func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
+func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
 	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*e.timing.GetRenewalInterval()
 	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.getRunningTime().Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
 		s.responsiveSince = 0
-		return
+		return false
 	}
 	if s.responsiveSince == 0 {
 		s.responsiveSince = e.now
@@ -59,21 +36,11 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) {
 		// A holder that a majority grants to delays writes anyway. Withholding would only make its lease depend on
 		// every one of those voters.
 		if e.options.PolicyOverride.ApplyToChoice(!s.hasLease && s.peer.backoff.IsWithheld(e.now, s.responsiveSince)) {
-			return
+			return false
 		}
 		s.isGranted, e.needsMembershipCheck, e.lastPeerChangeAt = true, true, e.now
 	}
-	s.grantAt, s.grantee.lastGrantAt = s.echoAt, e.now
-}
-
-// hasLease reports whether this node, as a holder, has a lease of any range.
-func (e *Engine) hasLease() bool {
-	for _, group := range e.leaseGroups {
-		if group.IsValid(e.now) {
-			return true
-		}
-	}
-	return false
+	return true
 }
 
 // detectLapsedHolders detects holders whose grants lapsed, and summarizes the reports of the others.
@@ -103,7 +70,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 			continue
 		}
 		holderCount++
-		age := e.now.Sub(s.grantee.lastGrantAt)
+		age := e.now.Sub(s.Grantee.GetLastGrantTime())
 		if age > e.timing.GetMaxRoundTrip() {
 			lapsed = append(lapsed, s)
 			continue
@@ -125,7 +92,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		}
 	}
 	e.updateLead()
-	e.pruneGrantees()
+	e.grantor.PruneGrantees(&e.reading, 30*e.timing.Period, e.isSuperseded) // The rosters have dropped them by then.
 	if e.needsMembershipCheck || e.hasPostponedRosterChange && e.now.Sub(e.lastGeneralFaultAt) > e.timing.Period {
 		e.needsMembershipCheck, e.hasPostponedRosterChange = false, false
 		for _, r := range e.replicaList {
@@ -136,31 +103,8 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 
 // isSuperseded reports whether the node has left the cluster, or runs another process by now.
 func (e *Engine) isSuperseded(node topology.NodeID, process rangelog.ProcessID) bool {
-	if p := e.peers[node]; p != nil && p.voterStream != nil && p.voterStream.grantee.process != process {
+	if p := e.peers[node]; p != nil && p.voterStream != nil && p.voterStream.Grantee.Process != process {
 		return true
 	}
 	return e.cluster.GetNode(node) == nil
-}
-
-// pruneGrantees forgets superseded processes, long after their grants expired and the rosters dropped them.
-func (e *Engine) pruneGrantees() {
-	e.grantees = slices.DeleteFunc(e.grantees, func(g *grantee) bool {
-		if !e.isSuperseded(g.node, g.process) {
-			g.lastCurrentAt = e.now
-		}
-		p := e.peers[g.node]
-		isInUse := p != nil && p.voterStream != nil && p.voterStream.grantee == g
-		return !isInUse && e.now.Sub(g.lastCurrentAt) > 30*e.timing.Period
-	})
-}
-
-// listGrantAges reports the holders that are not being renewed. The ages are valid for every entry that is
-// already in this voter's log, because a later grant follows that entry's intent (rule R3).
-func (e *Engine) listGrantAges() (grantAges message.GrantAges) {
-	for _, g := range e.grantees {
-		if age := e.reading.GetMinAge(g.lastGrantAt); age > 2*e.timing.GetRenewalInterval() {
-			grantAges = append(grantAges, lease.GrantAge{Process: g.process, Age: min(age, e.timing.Period)})
-		}
-	}
-	return grantAges
 }

@@ -93,7 +93,7 @@ func TestEachLogBatchReportsItsOwnGrantAges(t *testing.T) {
 	*outbox = message.Leaderless{}.AppendTo(nil, 0) // Other records normally precede the acknowledgement.
 	expectedAges := []time.Duration{time.Second, 0}
 	for _, age := range expectedAges {
-		e.getGrantee(holder.id, holder.engine.processID).lastGrantAt = e.now.Add(-age)
+		e.getPeer(holder.id).voterStream.AnswerRequest(holder.engine.now, true, e.now.Add(-age))
 		e.logBatchNumber++
 		v.broadcastDurableAck(v.log.GetLast())
 	}
@@ -114,4 +114,31 @@ func TestEachLogBatchReportsItsOwnGrantAges(t *testing.T) {
 		}
 	}
 	require.Equal(t, expectedAges, ages)
+}
+
+func TestLocalReadDoesNotAllocate(t *testing.T) {
+	holder := newTestCluster(t).nodes[testVoterCount]
+	keys, records, buffer := [][]byte{[]byte("counter")}, make([]storage.Record, 1), make([]byte, 0, 1024)
+	var isServed bool
+	require.Zero(t, testing.AllocsPerRun(10, func() { _, isServed = holder.engine.ReadLocal(0, keys, records, &buffer) }))
+	require.True(t, isServed)
+}
+
+// Readers see a grant at once, and so before the engine publishes the other changes of the call.
+func TestReplyPublishesItsIntents(t *testing.T) {
+	c := newTestCluster(t)
+	source, holder := c.findNode(raft.StateLeader), c.nodes[testVoterCount]
+	r, p := holder.getReplica(), source.engine.getPeer(holder.id)
+	position := r.Log.GetLast()
+	position.Index++
+	entry, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, []storage.Write{{Key: []byte("counter")}}))
+	require.NoError(t, err)
+	source.getVoter().announceEntry(entry)
+	source.engine.sendLeaseReply(p)
+	for _, m := range c.messages {
+		if m.to == holder.id && m.channel == transport.LeaseChannel {
+			holder.engine.receiveLeaseMessage(holder.engine.getPeer(m.from), new(message.NewDecoder(m.payload, 1)))
+		}
+	}
+	require.Len(t, r.view.Load().Intents, 1)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
@@ -12,17 +13,14 @@ import (
 	"leasekv/internal/transport"
 )
 
-// holderStream is the holder's end of a lease stream. Both ends number their messages. After a gap, or a restart
-// of the voter, the holder opens a stream with a new token, on which no range is covered yet.
+// holderStream is the holder's end of a lease stream.
 type holderStream struct {
+	lease.Stream
 	rankEncoding
-	token                         uint64
-	sendSequence, receiveSequence uint64
-	records                       []byte
-	deadline                      sendDeadline
-	needsRenewal                  bool
-	voterSentAt                   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
-	pauseDetector                 clock.PauseDetector
+	deadline      sendDeadline
+	needsRenewal  bool
+	voterSentAt   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
+	pauseDetector clock.PauseDetector
 
 	promiseTime rangelog.Schedule // Of the next Cover or Release.
 
@@ -53,7 +51,7 @@ type holderState struct {
 // openHolderStream starts to request leases from p. The peer counts as live until it had time to answer.
 func (e *Engine) openHolderStream(p *peer) {
 	if p.holderStream == nil {
-		p.holderStream = &holderStream{token: e.options.Random.Uint64(), needsRenewal: true}
+		p.holderStream = &holderStream{Stream: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
 		p.isLive, p.lastReplyAt, p.stableSince = true, e.now.Add(e.timing.GetMaxGrantDuration()), e.now
 		e.requestFlush()
 	}
@@ -63,7 +61,7 @@ func (e *Engine) reopenHolderStream(p *peer) {
 	if install := p.holderStream.install; install != nil && install.replica.install == install {
 		install.replica.abortInstall()
 	}
-	p.holderStream = &holderStream{token: e.options.Random.Uint64(), needsRenewal: true}
+	p.holderStream = &holderStream{Stream: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
 	e.requestFlush()
 	for index := 0; index < len(e.replicaList) && p.linkCount > 0; index++ {
 		e.replicaList[index].resubscribe(p)
@@ -72,19 +70,19 @@ func (e *Engine) reopenHolderStream(p *peer) {
 
 // writeHolderRecord appends a record about r to the stream to voter p.
 func (r *replica) writeHolderRecord(p *peer, record message.Record) {
-	p.holderStream.records = record.AppendTo(p.holderStream.records, r.id)
+	p.holderStream.Records = record.AppendTo(p.holderStream.Records, r.id)
 	r.engine.requireArrival(&p.holderStream.deadline, 0, 0)
 }
 
 func (e *Engine) sendLeaseRequest(p *peer) {
 	s := p.holderStream
-	if !s.needsRenewal && len(s.records) == 0 {
+	if !s.needsRenewal && len(s.Records) == 0 {
 		return
 	}
-	s.sendSequence++
-	e.keepConnected(p, s.sendSequence, transport.RequestChannel)
-	request := message.LeaseRequest{Token: s.token, Sequence: s.sendSequence, SentAt: e.now, ConfirmedAt: s.voterSentAt}
-	if s.sendSequence == 1 {
+	sequence, records := s.TakeMessage()
+	e.keepConnected(p, sequence, transport.RequestChannel)
+	request := message.LeaseRequest{Token: s.GetToken(), Sequence: sequence, SentAt: e.now, ConfirmedAt: s.voterSentAt}
+	if sequence == 1 {
 		request.Process = e.processID
 	}
 	payload := request.AppendTo(e.getLeaseBuffer(p))
@@ -92,8 +90,8 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 		payload = message.Utilization(e.getUtilizationPercent()).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Exhaustion(e.exhaustedResource).AppendTo(payload)
 	}
-	payload = append(payload, s.records...)
-	s.records, s.needsRenewal = s.records[:0], false
+	payload = append(payload, records...)
+	s.needsRenewal = false
 	e.sendLeaseMessage(p, payload)
 }
 
@@ -101,7 +99,7 @@ func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 	s := p.holderStream
 	report := message.HolderReport{
 		RankIncrease: s.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
-		IsLagging: e.isLagging, HasLease: e.hasLease(), IsCongested: e.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
+		IsLagging: e.isLagging, HasLease: e.holder.HasLease(e.now), IsCongested: e.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
 		SnapshotBytes: s.snapshotBytes, FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
 	}
 	if e.drainStartedAt == 0 && p.linkCount > 0 {
@@ -126,36 +124,38 @@ func (e *Engine) sendLeaseMessage(p *peer, payload []byte) {
 }
 
 func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message.Decoder) {
-	s, echoAt, grantAt := p.holderStream, reply.EchoAt, reply.GrantAt
-	if s == nil || s.token != reply.Token {
+	s := p.holderStream
+	if s == nil {
 		return
 	}
-	e.detectPause(p, reply)
-	s.receiveSequence++
-	if reply.Sequence != s.receiveSequence {
+	header := lease.Reply{Token: reply.Token, Sequence: reply.Sequence, EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}
+	switch e.holder.ReceiveReply(&s.Stream, &p.ReplyTimes, header, e.now, lease.ReplySteps{
+		DetectPause:  func() { e.detectPause(p, reply) },
+		ApplyRecords: func() bool { return e.receiveVoterStreamRecords(p, d) },
+		PublishViews: e.publishChanges,
+	}) {
+	case lease.ReplyIgnored:
+	case lease.StreamBroken:
 		e.reopenHolderStream(p)
-		return
+	case lease.ReplyAccepted:
+		s.voterSentAt = reply.SentAt
+		if reply.EchoAt > p.EchoAt || p.EchoAt == 0 {
+			e.recordEcho(p, reply.EchoAt)
+		}
+		p.notifyEchoWaiters()
 	}
+}
+
+func (e *Engine) receiveVoterStreamRecords(p *peer, d *message.Decoder) (isValid bool) {
 	for d.ReadNext() {
 		e.receiveVoterStreamRecord(p, d)
 		if d.Kind == message.CoverKind || d.Kind == message.ReleaseKind {
-			s.promiseTime = rangelog.Schedule{}
+			p.holderStream.promiseTime = rangelog.Schedule{}
 		}
 	}
 	e.writeAcknowledgement()
-	if !d.IsValid() || echoAt > e.now {
-		e.reopenHolderStream(p)
-		return
-	}
-	s.voterSentAt = reply.SentAt
 	e.recordArrival(p)
-	// Rule R1: readers must see the intents before the grant that follows them.
-	e.publishChanges()
-	e.leaseGroups.RecordGrant(&p.ReplyTimes, grantAt, e.now)
-	if echoAt > p.EchoAt || p.EchoAt == 0 {
-		e.recordEcho(p, echoAt)
-	}
-	p.notifyEchoWaiters()
+	return d.IsValid()
 }
 
 func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
@@ -274,7 +274,7 @@ func (e *Engine) writeAcknowledgement() {
 	record := message.Acknowledge(r.Acknowledged).AppendTo(scratch[:0], r.id)
 	for index := range r.links {
 		p := r.links[index].peer
-		p.holderStream.records = append(p.holderStream.records, record...)
+		p.holderStream.Records = append(p.holderStream.Records, record...)
 		arrivalAt := e.getArrivalDeadline(e.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
 		e.requireArrival(&p.holderStream.deadline, arrivalAt, p.roundTrip.GetEstimate())
 	}

@@ -18,7 +18,7 @@ type snapshotInstall struct {
 func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 	chunk, writes := d.ReadSnapshotChunk()
 	s, r, size, isLast := from.holderStream, e.getReplica(d.Range), chunk.GetCost(), chunk.IsLast
-	if s == nil || s.token != chunk.Token {
+	if s == nil || s.GetToken() != chunk.Token {
 		return
 	}
 	received, err := rangelog.DecodeMetadata(chunk.Metadata)

@@ -30,6 +30,7 @@ type peer struct {
 	linkCount    int           // The number of ranges to which this node subscribes there.
 	neededUntil  clock.Instant // Keeps the stream open, for liveness, without a link.
 	lease.ReplyTimes
+	EchoAt              clock.Instant // Of the latest reply, for liveness. Zero while there is no stream.
 	lastFalsePositiveAt clock.Instant // When the peer last answered just after it had timed out.
 	overloadTimeout     time.Duration // Twice that silence, if the cluster was overloaded.
 	lastReplyAt         clock.Instant
@@ -179,9 +180,9 @@ func (e *Engine) receiveLeaseMessage(from *peer, d *message.Decoder) {
 	case message.LeaseReplyKind:
 		e.receiveLeaseReply(from, d.ReadLeaseReply(), d)
 	case message.StreamResetKind:
-		if from.holderStream != nil && from.holderStream.token == d.ReadNumber() {
+		if from.holderStream != nil && from.holderStream.GetToken() == d.ReadNumber() {
 			// A voter closes the stream of a silent holder, so its grants may be older than the elapsed clock shows.
-			e.leaseGroups.DiscardGrants(&from.ReplyTimes, e.now)
+			e.holder.DiscardGrants(&from.ReplyTimes, e.now)
 			e.reopenHolderStream(from)
 		}
 	default:

@@ -32,7 +32,7 @@ func (r *replica) appendPromiseTime(buffer []byte, releasedIndex uint64) []byte 
 
 // writePromise sends one holder record, a Cover or a Release of releasedIndex.
 func (r *replica) writePromise(s *voterStream, releasedIndex uint64, record message.Record) {
-	s.records = r.appendPromiseTime(s.records, releasedIndex)
+	s.Records = r.appendPromiseTime(s.Records, releasedIndex)
 	r.writeVoterRecord(s, record)
 }
 

@@ -48,7 +48,7 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 	r, e := v.replica, v.replica.engine
 	for index := range r.subscribers {
 		holder := &r.subscribers[index]
-		admitted := rangelog.Member{Node: holder.node, Process: holder.stream.grantee.process, GrantDuration: holder.stream.grantDuration}
+		admitted := rangelog.Member{Node: holder.node, Process: holder.stream.Grantee.Process, GrantDuration: holder.stream.grantDuration}
 		existing := current.FindMember(holder.node)
 		if existing.Process == admitted.Process && e.isOverloadRecent() {
 			e.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.

@@ -18,7 +18,7 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 		outbox := e.getOutbox(p, transport.RaftChannel)
 		if p.grantAgesBatch != e.logBatchNumber || len(*outbox) == 0 {
 			p.grantAgesBatch = e.logBatchNumber
-			*outbox = e.listGrantAges().AppendTo(*outbox)
+			*outbox = message.GrantAges(e.grantor.ListGrantAges(&e.reading, 2*e.timing.GetRenewalInterval())).AppendTo(*outbox)
 		}
 		*outbox = message.Durable(position).AppendTo(*outbox, v.replica.id)
 	}
@@ -65,14 +65,15 @@ func (v *voter) advanceRelease() {
 	v.PruneAcks(min(r.ReleasedIndex, r.Log.GetLastIndex()), e.now.Add(-2*e.timing.Period))
 }
 
-// getAcknowledgements returns none unless the subscriber is the holder's process.
-func (r *replica) getAcknowledgements(holder rangelog.Member, rosterIndex int) lease.Acknowledgements {
-	subscription := r.findSubscriberNear(holder.Node, &rosterIndex)
-	if subscription == nil || subscription.stream.grantee.process != holder.Process {
-		r.engine.getGrantee(holder.Node, holder.Process) // Its silence is reported from now on.
-		return lease.Acknowledgements{}
+// getAcknowledgements returns those of the holder's node, which may run another process by now.
+func (r *replica) getAcknowledgements(holder rangelog.Member, rosterIndex int) (acknowledged lease.Acknowledgements) {
+	if subscription := r.findSubscriberNear(holder.Node, &rosterIndex); subscription != nil {
+		acknowledged = subscription.acknowledged
 	}
-	return subscription.acknowledged
+	if acknowledged.Process != holder.Process {
+		r.engine.grantor.TrackGrantee(holder.Node, holder.Process, r.engine.now) // Its silence is reported from now on.
+	}
+	return acknowledged
 }
 
 // announceRelease sends the watermark to every holder, since each needs those of half of the voters.

@@ -228,45 +228,23 @@ func (r *replica) publishChanges() {
 	}
 }
 
-// getNextReleased returns the entry after the visible prefix if it is released and no longer postponed, and otherwise nil.
-func (r *replica) getNextReleased() *rangelog.Entry {
-	if r.Visible.Index >= min(r.ReleasedIndex, r.Log.GetLastIndex()) || r.install != nil {
-		return nil
+func (r *replica) getRaftBase() storage.Position {
+	if r.voter == nil {
+		return storage.Position{}
 	}
-	if next := r.Log.GetEntry(r.Visible.Index + 1); r.promises.IsShowable(next) || r.precedesRaftBase(next) {
-		return next
-	}
-	return nil
-}
-
-// precedesRaftBase reports whether some node has stored, and so shown, the entry. It then needs no promise, of which too few
-// arrive while a majority of the voters waits to store its base (rule R6).
-func (r *replica) precedesRaftBase(committed *rangelog.Entry) bool {
-	return r.voter != nil && committed.Index <= r.voter.log.Base.Index && r.Log.HasPosition(r.voter.log.Base)
-}
-
-// getVisibilityTime returns the local time at which the entry's visibility time is certainly past.
-func (e *Engine) getVisibilityTime(scheduled *rangelog.Entry) clock.Instant {
-	if scheduled.IsPast(e.wall) {
-		return e.now
-	}
-	visibleAt := e.now.Add(clock.AddDriftMargin(scheduled.MaxWait) - e.reading.GetMinAge(scheduled.SeenAt))
-	if e.wall.IsBounded() {
-		visibleAt = min(visibleAt, e.now+clock.Instant(scheduled.VisibleAt-e.wall.Earliest))
-	}
-	return visibleAt
+	return r.voter.log.Base
 }
 
 func (r *replica) advanceVisibility() {
-	for next := r.getNextReleased(); next != nil; next = r.getNextReleased() {
-		if visibleAt := r.engine.getVisibilityTime(next); visibleAt > r.engine.now {
-			r.scheduleTick()
-			if len(r.waiters) > 0 {
-				r.scheduleWake(visibleAt)
-			}
-			return
+	e := r.engine
+	if r.install != nil {
+		return
+	}
+	if wait := r.promises.AdvanceVisibility(&r.Copy, r.getRaftBase(), &e.reading, e.wall, r.storeEntry); wait > 0 {
+		r.scheduleTick()
+		if len(r.waiters) > 0 {
+			r.scheduleWake(e.now.Add(wait))
 		}
-		r.storeEntry(next)
 	}
 }
 
@@ -305,8 +283,8 @@ func (r *replica) runTick() (isActive bool) {
 		r.needsReroute = false
 		r.updateRoutes()
 	}
-	if next := r.getNextReleased(); next != nil {
-		isActive = r.engine.getVisibilityTime(next) > r.engine.now
+	if next, wait := r.promises.FindNextVisible(&r.Copy, r.getRaftBase(), &r.engine.reading, r.engine.wall); next != nil && r.install == nil {
+		isActive = wait > 0
 		if !isActive {
 			r.markChanged()
 		}

@@ -112,7 +112,7 @@ func (e *Engine) Close() {
 func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
 	t.isBusy = true
 	s.chunkSequence++
-	chunk := &message.SnapshotChunk{Token: s.token, Sequence: s.chunkSequence}
+	chunk := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
 	var payload []byte
 	e.run(ReadQueue, func() error {
 		err := t.fillChunk(chunk)
@@ -163,7 +163,7 @@ func (e *Engine) probeSnapshotChannel(s *voterStream) {
 		return
 	}
 	s.chunkSequence++
-	probe := &message.SnapshotChunk{Token: s.token, Sequence: s.chunkSequence}
+	probe := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
 	s.snapshotWindow.SentBytes += probe.GetCost()
 	s.lastProbeAt = e.now
 	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, 0))

@@ -19,11 +19,7 @@ func (r *replica) publishView() {
 		}
 		return
 	}
-	r.view.Store(&lease.View{
-		Lease: r.lease, Intents: r.Intents, Entries: r.Log.GetEntriesAfter(r.StoredIndex),
-		StoredIndex: r.StoredIndex, VisibleIndex: r.Visible.Index, ReleasedIndex: r.ReleasedIndex, Generation: r.generation,
-		Postponement: r.promises.Postponement,
-	})
+	r.view.Store(lease.BuildView(&r.Copy, r.lease, r.promises.Postponement, r.generation))
 }
 
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
@@ -78,16 +74,11 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	if r == nil {
 		return clock.Unbounded, false
 	}
-	v := r.view.Load()
-	group, reading := v.Lease, e.options.Clock.ReadFast()
+	var reading clock.Reading
+	v := lease.LoadLeasedView(&r.view, e.options.Clock, &reading)
 	times := e.witness.Load().GetTimes(&reading)
 	now := times.Expiry
-	if !group.IsValid(reading.Elapsed) {
-		return now, false
-	}
-	// The view is loaded again, because only a view that is newer than the grant has all of its intents.
-	v = r.view.Load()
-	if v.Lease != group {
+	if v == nil {
 		return now, false
 	}
 	visibleIndex := v.VisibleIndex

@@ -17,18 +17,14 @@ import (
 
 // voterStream is the voter's end of a lease stream.
 type voterStream struct {
+	lease.GrantStream
 	rankEncoding
-	peer                          *peer
-	token                         uint64
-	sendSequence, receiveSequence uint64
-	records                       []byte
-	deadline                      sendDeadline
-	needsReport                   bool
-	subscriptionCount             int
-	subscriberIndex               int // The holder's index among the subscribers of the last range.
+	peer              *peer
+	deadline          sendDeadline
+	needsReport       bool
+	subscriptionCount int
+	subscriberIndex   int // The holder's index among the subscribers of the last range.
 
-	grantee           *grantee
-	echoAt, grantAt   clock.Instant // In the holder's time: the latest request received, and the latest granted.
 	lastRequestAt     clock.Instant
 	clockRequest      clockRequest  // Of the latest renewal.
 	responsiveSince   clock.Instant // Zero while the holder does not keep up.
@@ -90,7 +86,7 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 		if r.subscribers == nil && r.voter != nil {
 			r.subscribers = make([]subscriber, 0, len(r.engine.cluster.Sites))
 		}
-		r.subscribers = slices.Insert(r.subscribers, s.subscriberIndex, subscriber{node: s.peer.id, stream: s})
+		r.subscribers = slices.Insert(r.subscribers, s.subscriberIndex, subscriber{node: s.peer.id, stream: s, acknowledged: lease.Acknowledgements{Process: s.Grantee.Process}})
 		s.subscriptionCount++
 	}
 	holder := &r.subscribers[s.subscriberIndex]
@@ -126,7 +122,7 @@ func (r *replica) removeSubscriber(node topology.NodeID) {
 
 // writeVoterRecord appends a record about r to the stream to one holder.
 func (r *replica) writeVoterRecord(s *voterStream, record message.Record) {
-	s.records = record.AppendTo(s.records, r.id)
+	s.Records = record.AppendTo(s.Records, r.id)
 	r.engine.requireArrival(&s.deadline, 0, 0)
 }
 
@@ -139,7 +135,7 @@ func (r *replica) broadcastRecord(record message.Record) {
 func (r *replica) broadcastBytes(record []byte, isUrgent bool) {
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		s.records = append(s.records, record...)
+		s.Records = append(s.Records, record...)
 		if isUrgent {
 			r.engine.requireArrival(&s.deadline, 0, 0)
 		}
@@ -151,6 +147,7 @@ func (e *Engine) closeVoterStream(p *peer) {
 	if s == nil {
 		return
 	}
+	s.CloseStream()
 	p.voterStream = nil
 	e.sendOutbox(p, transport.FeedChannel) // Its header names this stream.
 	for index := 0; index < len(e.replicaList) && s.subscriptionCount > 0; index++ {
@@ -167,14 +164,13 @@ func (e *Engine) resetVoterStream(p *peer, token uint64) {
 func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *message.Decoder) {
 	if request.Sequence == 1 {
 		e.closeVoterStream(p)
-		p.voterStream = &voterStream{peer: p, token: request.Token, grantee: e.getGrantee(p.id, request.Process)}
+		p.voterStream = &voterStream{peer: p, GrantStream: e.grantor.OpenStream(request.Token, p.id, request.Process, e.now)}
 	}
 	s := p.voterStream
-	if s == nil || s.token != request.Token || request.Sequence != s.receiveSequence+1 {
+	if s == nil || !s.AcceptRequest(request.Token, request.Sequence) {
 		e.resetVoterStream(p, request.Token)
 		return
 	}
-	s.receiveSequence = request.Sequence
 	for d.ReadNext() {
 		switch d.Kind {
 		case message.HolderReportKind:
@@ -194,12 +190,12 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		e.resetVoterStream(p, request.Token)
 		return
 	}
-	s.echoAt, s.lastRequestAt = request.SentAt, e.now
+	s.lastRequestAt = e.now
 	// This request may have passed Raft messages that were queued before it.
 	if len(s.heldFeeds) == 0 && !e.hasBacklog() {
 		s.feedCompleteAt = request.SentAt
 	}
-	e.decideGrant(s, request.ConfirmedAt)
+	s.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.now)
 }
 
 func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
@@ -248,12 +244,12 @@ func (r *replica) receiveHolderStreamRecord(s *voterStream, d *message.Decoder) 
 // sendLeaseReply sends the pending records, followed in effect by the latest grant.
 func (e *Engine) sendLeaseReply(p *peer) {
 	s := p.voterStream
-	if !s.needsReport && len(s.records) == 0 {
+	if !s.needsReport && len(s.Records) == 0 {
 		return
 	}
-	s.sendSequence++
-	e.keepConnected(p, s.sendSequence, transport.RequestChannel, transport.FeedChannel)
-	payload := message.LeaseReply{Token: s.token, Sequence: s.sendSequence, SentAt: e.getRunningTime(), EchoAt: s.echoAt, GrantAt: s.grantAt}.AppendTo(e.getLeaseBuffer(p))
+	reply, records := s.TakeReply()
+	e.keepConnected(p, reply.Sequence, transport.RequestChannel, transport.FeedChannel)
+	payload := message.LeaseReply{Token: reply.Token, Sequence: reply.Sequence, SentAt: e.getRunningTime(), EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}.AppendTo(e.getLeaseBuffer(p))
 	if s.needsReport {
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
@@ -262,7 +258,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 			MaxHolderRoundTrip: e.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
 		}.AppendTo(payload)
 	}
-	payload = append(payload, s.records...)
-	s.records, s.needsReport = s.records[:0], false
+	payload = append(payload, records...)
+	s.needsReport = false
 	e.sendLeaseMessage(p, payload)
 }

@@ -71,8 +71,21 @@ var unitMutations = map[string][]mutation{
 		{"r9-promise-above-released-index", "replica/replica.go", "r.promises.GetReleasedIndex()", "0"},
 		{"r9-promises-survive-new-stream", "replica/witness.go", "r.promises.ForgetPromisesAfter(lastIndex)", ""},
 	},
-	"TestLocalReadNeedsTheLeaseOfItsOwnView": {
-		{"r4-lease-of-earlier-view", "replica/view.go", "v.Lease != group", "false"},
+	"TestGrantCountsOnlyAfterItsRecords": {
+		{"r4-grant-before-view", "core/lease/stream.go", "steps.PublishViews()", "defer steps.PublishViews()"},
+		{"r1-reply-of-earlier-stream", "core/lease/stream.go", "reply.Token != s.token", "false"},
+		{"r1-grant-after-malformed-record", "core/lease/stream.go", "s.isBroken = true", ""},
+		{"r1-grant-of-future-request", "core/lease/stream.go", "max(reply.EchoAt, reply.GrantAt)", "reply.EchoAt"},
+	},
+	"TestReplyPublishesItsIntents": {
+		{"r4-views-not-published", "replica/holder_stream.go", "PublishViews: e.publishChanges", "PublishViews: func() {}"},
+	},
+	"TestPruningNeverRaisesGrantAge": {
+		{"r3-grantee-with-stream-pruned", "core/lease/grantor.go", "known.streamCount == 0 && ", ""},
+		{"r3-recent-grantee-pruned", "core/lease/grantor.go", "now.GetMinAge(known.lastGrantAt) >= g.maxAge && ", ""},
+	},
+	"TestLoadLeasedView": {
+		{"r4-lease-of-earlier-view", "core/lease/view.go", "v.Lease != group", "false"},
 	},
 	"TestFeedEntryExtendsOnlyTheLogOfItsPredecessor": {
 		{"r8-feed-ignores-preceding-term", "replica/follow.go", "Term: precedingTerm,", "Term: last.Term,"},
@@ -84,7 +97,12 @@ var unitMutations = map[string][]mutation{
 		{"r8-cover-without-ballot", "replica/cover.go", ", Ballot: r.ancestry.GetBallot()", ""},
 	},
 	"TestEntryAtTheRaftBaseNeedsNoPromise": {
-		{"r9-raft-base-needs-promises", "replica/replica.go", " || r.precedesRaftBase(next)", ""},
+		{"r9-raft-base-needs-promises", "replica/replica.go", "return r.voter.log.Base", "return storage.Position{}"},
+	},
+	"TestAdvanceVisibility": {
+		{"r9-raft-base-of-another-history", "core/lease/visibility.go", " || !c.Log.HasPosition(raftBase)", ""},
+		{"r9-shown-beyond-raft-base", "core/lease/visibility.go", "next.Index > raftBase.Index || ", ""},
+		{"r4-unreleased-entry-stored", "core/lease/visibility.go", "min(c.ReleasedIndex, ", "min("},
 	},
 	"TestFeedStartsOnlyAfterHolderKnowsTheEpoch": {
 		{"r8-feed-before-epoch-is-known", "replica/voter_stream.go", "lineage.GetEpoch(holder.report.Term) == r.Epoch", "lineage.GetEpoch(holder.report.Term) <= r.Epoch"},

@@ -15,7 +15,7 @@ import (
 
 // ReplyTimes are the holder's send times of the latest request that a voter node has answered, and has granted (rule R1).
 type ReplyTimes struct {
-	EchoAt, grantAt clock.Instant
+	echoAt, grantAt clock.Instant
 	discardedUntil  clock.Instant // Replies to the requests up to this time do not count.
 }
 
@@ -92,7 +92,7 @@ func (g *Group) IsValid(now clock.Instant) bool {
 
 // GetConfirmationTime returns the latest time at which the holder sent requests that the quorum has answered (rule R4).
 func (q *Quorum) GetConfirmationTime() clock.Instant {
-	return q.getMajorityTime(func(p *ReplyTimes) clock.Instant { return p.EchoAt })
+	return q.getMajorityTime(func(p *ReplyTimes) clock.Instant { return p.echoAt })
 }
 
 // SelectQuorum implements rule R2 for one holder process, except for the time. A zero grantDuration means that the process
@@ -137,47 +137,60 @@ func SelectQuorum(c *rangelog.Copy, node topology.NodeID, process rangelog.Proce
 	return q, isAwaitingLog
 }
 
-// Groups has the lease of each quorum that a range of the holder uses.
-type Groups map[Quorum]*Group
+// Holder has the leases of one holder process. Only ReceiveReply extends them.
+type Holder struct {
+	groups map[Quorum]*Group // One for each quorum that a range uses.
+}
+
+func NewHolder() *Holder { return &Holder{groups: map[Quorum]*Group{}} }
+
+// HasLease reports whether any range has a lease.
+func (h *Holder) HasLease(now clock.Instant) bool {
+	for _, group := range h.groups {
+		if group.IsValid(now) {
+			return true
+		}
+	}
+	return false
+}
 
 // MoveRange moves a range from the group current, if any, to that of q. It returns nil if q can give no lease.
-func (groups Groups) MoveRange(current *Group, q Quorum, now clock.Instant) *Group {
+func (h *Holder) MoveRange(current *Group, q Quorum, now clock.Instant) *Group {
 	if current != nil {
 		if current.Quorum == q {
 			return current
 		}
 		current.rangeCount--
 		if current.rangeCount == 0 {
-			delete(groups, current.Quorum)
+			delete(h.groups, current.Quorum)
 		}
 	}
 	if q.grantDuration == 0 || q.peerCount < q.requiredCount {
 		return nil
 	}
-	next := groups[q]
+	next := h.groups[q]
 	if next == nil {
 		next = &Group{Quorum: q}
 		next.updateExpiry(now)
-		groups[q] = next
+		h.groups[q] = next
 	}
 	next.rangeCount++
 	return next
 }
 
-// RecordGrant extends the leases. The caller has published every intent that preceded the grant (rule R1).
-func (groups Groups) RecordGrant(p *ReplyTimes, grantAt, now clock.Instant) {
+func (h *Holder) recordGrant(p *ReplyTimes, grantAt, now clock.Instant) {
 	if grantAt > p.grantAt {
 		p.grantAt = grantAt
-		for _, group := range groups {
+		for _, group := range h.groups {
 			group.updateExpiry(now)
 		}
 	}
 }
 
 // DiscardGrants makes the voter's grants count only for requests after now, so those in flight do not either.
-func (groups Groups) DiscardGrants(p *ReplyTimes, now clock.Instant) {
+func (h *Holder) DiscardGrants(p *ReplyTimes, now clock.Instant) {
 	p.discardedUntil = now
-	for _, group := range groups {
+	for _, group := range h.groups {
 		group.updateExpiry(now)
 	}
 }

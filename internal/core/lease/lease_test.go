@@ -52,7 +52,7 @@ func TestLeaseExpiry(t *testing.T) {
 		}
 		test.adjust(c, covers)
 		q, _ := SelectQuorum(c, holderNode, process, func(id topology.NodeID) *Cover { return &covers[id-1] })
-		requireExpiry(t, test.expiresAt, Groups{}.MoveRange(nil, q, 0), name)
+		requireExpiry(t, test.expiresAt, NewHolder().MoveRange(nil, q, 0), name)
 	}
 }
 
@@ -72,19 +72,19 @@ func TestGrantsFromBeforeRaisedBase(t *testing.T) {
 		"cover interrupted":           {[]uint64{uncover, 20}, 10, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, groups := newCopy(), Groups{}
+			c, leases := newCopy(), NewHolder()
 			c.BaseMembership.Voters = []topology.NodeID{1}
 			cover := Cover{Voter: &ReplyTimes{grantAt: 10 * second}, IsCovering: true, IsVouchedFor: true, base: 10}
 			var group *Group
 			updateLease := func() {
 				q, _ := SelectQuorum(c, holderNode, process, func(topology.NodeID) *Cover { return &cover })
-				group = groups.MoveRange(group, q, 0)
+				group = leases.MoveRange(group, q, 0)
 			}
 			for _, base := range test.bases {
 				updateLease()
 				cover.ReplaceCover(base != uncover, base, group, c.Log.GetLastIndex())
 				updateLease()
-				groups.RecordGrant(cover.Voter, cover.Voter.grantAt+10*second, 0)
+				leases.recordGrant(cover.Voter, cover.Voter.grantAt+10*second, 0)
 			}
 			c.Log.Base.Index = test.finalIndex
 			updateLease()
@@ -123,7 +123,9 @@ func TestRelease(t *testing.T) {
 		c, tracker := newCopy(), ReleaseTracker{durableAcks: test.acks}
 		c.ExtendLog(&rangelog.Entry{Position: position}, 10*second)
 		releasedIndex, _ := tracker.FindReleasedIndex(c, clock.Reading{Elapsed: (10 * second).Add(test.age)},
-			func(rangelog.Member, int) Acknowledgements { return Acknowledgements{latest: test.acknowledged} })
+			func(rangelog.Member, int) Acknowledgements {
+				return Acknowledgements{Process: process, latest: test.acknowledged}
+			})
 		require.Equal(t, test.isReleased, releasedIndex == position.Index, name)
 	}
 }
@@ -148,14 +150,14 @@ func TestReadWaitsOnlyForItsKeysNearTheirVisibility(t *testing.T) {
 }
 
 func TestDiscardGrantsIncludesThoseInFlight(t *testing.T) {
-	voter, groups := &ReplyTimes{grantAt: 10 * second}, Groups{}
+	voter, leases := &ReplyTimes{grantAt: 10 * second}, NewHolder()
 	q := Quorum{peerCount: 1, requiredCount: 1, grantDuration: 5 * time.Second}
 	q.peers[0] = voter
-	group := groups.MoveRange(nil, q, 0)
-	groups.DiscardGrants(voter, 12*second)
+	group := leases.MoveRange(nil, q, 0)
+	leases.DiscardGrants(voter, 12*second)
 	requireExpiry(t, 0, group, "received grant")
-	groups.RecordGrant(voter, 11*second, 13*second)
+	leases.recordGrant(voter, 11*second, 13*second)
 	requireExpiry(t, 0, group, "grant in flight")
-	groups.RecordGrant(voter, 13*second, 14*second)
+	leases.recordGrant(voter, 13*second, 14*second)
 	requireExpiry(t, 18*second, group, "later request")
 }

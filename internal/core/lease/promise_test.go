@@ -252,3 +252,33 @@ func TestReadSkipsPostponedWrites(t *testing.T) {
 		require.Equal(t, test.expectedIndex, h.findBlockerIndex(100), name)
 	}
 }
+
+// Entries 11 and 12 are due at 100 and 200 ms.
+func TestAdvanceVisibility(t *testing.T) {
+	for name, test := range map[string]struct {
+		releasedIndex, promisedIndex uint64
+		raftBase                     storage.Position
+		milliseconds                 int
+		expectedIndex                uint64
+	}{
+		"before the second time":    {12, 12, storage.Position{}, 150, 11},
+		"after both times":          {12, 12, storage.Position{}, 300, 12},
+		"one is released":           {11, 12, storage.Position{}, 300, 11},
+		"one is promised":           {12, 11, storage.Position{}, 300, 11},
+		"one precedes the base":     {12, 10, storage.Position{Term: 2, Index: 11}, 300, 11},
+		"base of a conflicting log": {12, 10, storage.Position{Term: 3, Index: 11}, 300, 10},
+	} {
+		h := newTestHolder(1)
+		appendEntry(t, h.Copy, encodeWrite(newSchedule(100)))
+		appendEntry(t, h.Copy, encodeWrite(newSchedule(200)))
+		h.ReleasedIndex, h.ShowableIndex = test.releasedIndex, test.promisedIndex
+		now, wall := readClocks(test.milliseconds)
+		stored := h.Visible
+		h.AdvanceVisibility(h.Copy, test.raftBase, now, wall, func(next *rangelog.Entry, previous storage.Position) {
+			require.Equal(t, stored, previous, name)
+			stored = next.Position
+		})
+		require.Equal(t, stored, h.Visible, name)
+		require.Equal(t, test.expectedIndex, stored.Index, name)
+	}
+}

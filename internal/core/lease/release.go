@@ -43,7 +43,10 @@ type ReleaseTracker struct {
 }
 
 // Acknowledgements are the highest position that a holder process has confirmed, and its highest of an earlier term.
-type Acknowledgements struct{ latest, previous storage.Position }
+type Acknowledgements struct {
+	Process          rangelog.ProcessID
+	latest, previous storage.Position
+}
 
 // AddPosition reports whether position is the new highest.
 func (a *Acknowledgements) AddPosition(position storage.Position) bool {
@@ -57,8 +60,11 @@ func (a *Acknowledgements) AddPosition(position storage.Position) bool {
 	return true
 }
 
-// getKnownIndex returns an index up to which the holder knows of every entry of the committed log.
-func (a Acknowledgements) getKnownIndex(log *rangelog.Log) uint64 {
+// getKnownIndex returns an index up to which process knows of every entry of the committed log.
+func (a Acknowledgements) getKnownIndex(log *rangelog.Log, process rangelog.ProcessID) uint64 {
+	if a.Process != process {
+		return 0
+	}
 	committed := log.GetLast()
 	for _, position := range [...]storage.Position{a.latest, a.previous} {
 		if position.Term == committed.Term || log.HasPosition(position) {
@@ -131,7 +137,7 @@ func (t *ReleaseTracker) FindReleasedIndex(
 		for offset := range preceding.Roster {
 			rosterIndex := (first + offset) % len(preceding.Roster)
 			holder := preceding.Roster[rosterIndex]
-			index := getAcknowledgements(holder, rosterIndex).getKnownIndex(&c.Log)
+			index := getAcknowledgements(holder, rosterIndex).getKnownIndex(&c.Log, holder.Process)
 			if index < limit {
 				index = max(index, t.getExpiredIndex(&c.Log, now, holder, preceding.Voters, releasedIndex, limit))
 			}

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/rangelog"
@@ -18,6 +19,29 @@ type View struct {
 	ReleasedIndex uint64
 	Postponement
 	Generation uint64 // Zero while there is no readable copy.
+}
+
+// BuildView returns the view of a loaded copy.
+func BuildView(c *rangelog.Copy, group *Group, promised Postponement, generation uint64) *View {
+	return &View{
+		Lease: group, Intents: c.Intents, Entries: c.Log.GetEntriesAfter(c.StoredIndex), Postponement: promised,
+		StoredIndex: c.StoredIndex, VisibleIndex: c.Visible.Index, ReleasedIndex: c.ReleasedIndex, Generation: generation,
+	}
+}
+
+// LoadLeasedView reads the clocks into now, checks the lease, and only then takes the view (rule R4). It returns nil
+// without a lease. It is safe for concurrent use, and neither locks nor allocates.
+func LoadLeasedView(published *atomic.Pointer[View], source clock.Source, now *clock.Reading) *View {
+	v := published.Load()
+	group := v.Lease
+	if *now = source.ReadFast(); !group.IsValid(now.Elapsed) {
+		return nil
+	}
+	// The view is loaded again, because only a view that is newer than the grant has all of its intents.
+	if v = published.Load(); v.Lease != group {
+		return nil
+	}
+	return v
 }
 
 // GetVisibleIndex extends the visible prefix by the reader's own clock, so reads do not depend on a timer.
