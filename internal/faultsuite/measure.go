@@ -36,7 +36,9 @@ type Row struct {
 	SlowestRead         workload.Milliseconds `json:"slowest_read_ms"`
 
 	// These cover the sites without a touched node. At the others, reads of that node's ranges may cross the WAN.
-	CheckP99           workload.Milliseconds `json:"check_p99_ms"`         // At the worst node.
+	CheckP99           workload.Milliseconds `json:"check_p99_ms"` // At the worst node.
+	CheckLimit         workload.Milliseconds `json:"check_limit_ms"`
+	SlowestCheck       workload.Milliseconds `json:"slowest_check_ms"`
 	SlowestIdleRead    workload.Milliseconds `json:"slowest_idle_read_ms"` // Of keys with no write in flight.
 	DelayedIdleCount   int                   `json:"delayed_idle_read_count"`
 	DelayedIdlePercent float64               `json:"delayed_idle_read_percent"` // At the worst node.
@@ -52,7 +54,7 @@ type Row struct {
 	// These cover the consistency clients at every node whose process was not suspended.
 	SlowestAnswer   workload.Milliseconds `json:"slowest_answer_ms"`
 	SlowestPipeline workload.Milliseconds `json:"slowest_pipeline_ms"`
-	// Misses names the missed targets: write, read (p99), idle, answer, pipeline and leaders (which did not spread out again).
+	// Misses names the missed targets: write, read (p99), check, idle, answer, pipeline and leaders (which did not spread out again).
 	Misses []string `json:"misses"`
 }
 
@@ -148,6 +150,9 @@ func (row *Row) addUntouchedSample(s locatedSample, w *window) {
 	latency := workload.Milliseconds(s.milliseconds)
 	if s.kind == purchaseReadSample {
 		row.CheckCount++
+		if s.neighborOutage == nil {
+			row.SlowestCheck = max(row.SlowestCheck, latency)
+		}
 	}
 	if s.kind != writeSample {
 		row.SlowestRead = max(row.SlowestRead, latency)
@@ -176,6 +181,7 @@ func (row *Row) evaluateTargets(w *window) {
 	row.Name, row.TouchedNodes, row.FaultTime = w.name, w.getTouchedNodes(), w.faultWallTime
 	row.FaultSeconds, row.WindowSeconds = (w.faultEnd - w.faultStart).Seconds(), (w.end - w.faultStart).Seconds()
 	row.WriteLimit = workload.Milliseconds(w.writeLimit.Milliseconds())
+	row.CheckLimit = workload.Milliseconds(w.checkLimit.Milliseconds())
 	hasTargets := w.writeLimit > 0
 	for _, target := range []struct {
 		name     string
@@ -183,6 +189,7 @@ func (row *Row) evaluateTargets(w *window) {
 	}{
 		{"write", hasTargets && (row.SlowestWrite > row.WriteLimit || row.FailedWriteCount > 0)},
 		{"read", hasTargets && row.CheckP99 > purchaseReadLimit},
+		{"check", row.CheckLimit > 0 && row.SlowestCheck > row.CheckLimit},
 		{"idle", hasTargets && row.DelayedIdleCount > 0},
 		{"answer", row.SlowestAnswer > answerLimit},
 		{"pipeline", row.SlowestPipeline > answerLimit},

@@ -32,6 +32,8 @@ type episode struct {
 	faults []fault
 	// writeLimit bounds the slowest write at the untouched nodes. Zero sets no target for writes or reads.
 	writeLimit time.Duration
+	// checkLimit, unless it is zero, bounds the slowest check at the untouched sites.
+	checkLimit time.Duration
 	// skipsBalance starts the next episode before the leaderships have spread out again.
 	skipsBalance bool
 }
@@ -109,7 +111,7 @@ func (r *runner) runLoad(ctx context.Context, episodes iter.Seq[episode]) (*Repo
 }
 
 func (r *runner) runEpisode(ctx context.Context, next episode) error {
-	current := &window{name: next.name, writeLimit: next.writeLimit, start: r.samples.getTime()}
+	current := &window{name: next.name, writeLimit: next.writeLimit, checkLimit: next.checkLimit, start: r.samples.getTime()}
 	r.windows = append(r.windows, current)
 	defer func() { current.end = r.samples.getTime() }()
 	if err := sleepFor(ctx, leadInDuration); err != nil {

@@ -71,6 +71,22 @@ type scenario struct {
 	voterCount, nonVoterCount int
 }
 
+// getCheckLimit returns the target for the slowest check while one node or site stops, is cut off or returns. It
+// returns zero for any other fault, through which reads may wait for a write.
+func (s scenario) getCheckLimit() time.Duration {
+	isOutage := slices.ContainsFunc([]string{"-crash", "-stop", "-pause", "-partition", "-pause-cut"}, func(suffix string) bool {
+		return strings.HasSuffix(s.name, suffix)
+	})
+	switch {
+	case !isOutage || s.voterCount+s.nonVoterCount != 1:
+		return 0
+	case s.voterCount == 1:
+		return 150 * time.Millisecond
+	default:
+		return 60 * time.Millisecond
+	}
+}
+
 // getScenarios returns every scenario. The prefix n stands for a non-voter site, v for a voter site, and vv for two.
 // A change scenario has its fault at a voter site during a membership change.
 func getScenarios() []scenario {
@@ -156,7 +172,7 @@ func selectSites(sites []string, firstIndex, count int) (selected []string) {
 func (r *runner) buildEpisode(s scenario, rotation int) episode {
 	const nonVoterStride = 11 // Spreads the choice over the regions, whose sites are adjacent.
 	sites := slices.Concat(selectSites(r.voterSites, rotation, s.voterCount), selectSites(r.nonVoterSites, rotation*nonVoterStride, s.nonVoterCount))
-	result := episode{name: s.name, faults: []fault{s.build(r, sites, r.options.FaultDuration)}}
+	result := episode{name: s.name, checkLimit: s.getCheckLimit(), faults: []fault{s.build(r, sites, r.options.FaultDuration)}}
 	switch {
 	case s.name == "rolling":
 		result.writeLimit = rollingWriteLimit

@@ -26,11 +26,11 @@ func (r *Report) GetMissCount() (missCount int) {
 func (r *Report) FormatTable() string {
 	var text strings.Builder
 	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(writer, "\tuntouched nodes\t\t\t\t\t\t\t\ttouched nodes\t\t\t\t\t")
-	fmt.Fprintln(writer, "episode\tslowest write ms\tlimit\tat s\tfailed\tcheck p99\tfailed\tidle max\tdelayed\tfailed reads\twithin ms\trecovery s\tanswer ms\tpipeline ms\tmisses")
+	fmt.Fprintln(writer, "\tuntouched nodes\t\t\t\t\t\t\t\t\t\ttouched nodes\t\t\t\t\t")
+	fmt.Fprintln(writer, "episode\tslowest write ms\tlimit\tat s\tfailed\tcheck p99\tmax\tlimit\tfailed\tidle max\tdelayed\tfailed reads\twithin ms\trecovery s\tanswer ms\tpipeline ms\tmisses")
 	for _, row := range r.Rows {
-		fmt.Fprintf(writer, "%s\t%.0f\t%.0f\t%.1f\t%d\t%v\t%d\t%v\t%d\t%d/%d\t%.0f\t%.1f\t%.0f\t%.0f\t%s\n", row.Name,
-			row.SlowestWrite, row.WriteLimit, row.SlowestWriteSeconds, row.FailedWriteCount, row.CheckP99, row.FailedCheckCount,
+		fmt.Fprintf(writer, "%s\t%.0f\t%.0f\t%.1f\t%d\t%v\t%.0f\t%.0f\t%d\t%v\t%d\t%d/%d\t%.0f\t%.1f\t%.0f\t%.0f\t%s\n", row.Name,
+			row.SlowestWrite, row.WriteLimit, row.SlowestWriteSeconds, row.FailedWriteCount, row.CheckP99, row.SlowestCheck, row.CheckLimit, row.FailedCheckCount,
 			row.SlowestIdleRead, row.DelayedIdleCount, row.TouchedFailedReadCount, row.TouchedReadCount, row.SlowestTouchedReadError,
 			row.RecoverySeconds, row.SlowestAnswer, row.SlowestPipeline, strings.Join(row.Misses, ","))
 	}
@@ -52,10 +52,10 @@ func (r *Report) FormatCompactTable() string {
 	rows := slices.Clone(r.Rows)
 	for {
 		var text strings.Builder
-		fmt.Fprintln(&text, "episode write@s/failed p99 idle/delayed refusal recovery answer misses")
+		fmt.Fprintln(&text, "episode write@s/failed p99/max idle/delayed refusal recovery answer misses")
 		for _, row := range rows {
-			fmt.Fprintf(&text, "%s %.0f@%.1f/%d %.1f %.0f/%d %.0f %.1f %.0f ", row.Name, row.SlowestWrite, row.SlowestWriteSeconds, row.FailedWriteCount,
-				row.CheckP99, row.SlowestIdleRead, row.DelayedIdleCount, row.SlowestTouchedReadError, row.RecoverySeconds, row.SlowestAnswer)
+			fmt.Fprintf(&text, "%s %.0f@%.1f/%d %.1f/%.0f %.0f/%d %.0f %.1f %.0f ", row.Name, row.SlowestWrite, row.SlowestWriteSeconds, row.FailedWriteCount,
+				row.CheckP99, row.SlowestCheck, row.SlowestIdleRead, row.DelayedIdleCount, row.SlowestTouchedReadError, row.RecoverySeconds, row.SlowestAnswer)
 			for _, miss := range row.Misses {
 				text.WriteString(strings.ToUpper(miss[:1]))
 			}
@@ -89,8 +89,9 @@ func formatOutliers(samples *sampleLog, windows []*window) []byte {
 	var lines []string
 	for s := range samples.locateSamples(windows) {
 		w := windows[s.windowIndex]
-		isSlow := !s.isConsistencyCommand() && convertMilliseconds(float64(s.milliseconds)) > w.writeLimit
-		isDelayed := s.neighborOutage == nil && s.isDelayedIdleRead()
+		latency := convertMilliseconds(float64(s.milliseconds))
+		isSlow := !s.isConsistencyCommand() && latency > w.writeLimit
+		isDelayed := s.neighborOutage == nil && (s.isDelayedIdleRead() || s.kind == purchaseReadSample && w.checkLimit > 0 && latency > w.checkLimit)
 		if w.writeLimit > 0 && s.outage == nil && (s.isUnexpectedFailure() || isSlow || isDelayed) && len(lines) < maxOutlierCount {
 			lines = append(lines, fmt.Sprintf("%s %s %v %s %s %.0fms failed=%v\n", formatTime(samples.origin.Add(s.start)), w.name,
 				(s.start-w.faultStart).Round(time.Millisecond), s.node.name, sampleKindNames[s.kind], s.milliseconds, s.isFailure))

@@ -29,8 +29,11 @@ func (row *Row) listFailures() (failures []string) {
 	requireAtMost("failed_check_count", float64(row.FailedCheckCount), 0)
 	requireAtMost("failed_command_count", float64(row.FailedCommandCount), 0)
 	requireAtMost("slowest_write_ms", float64(row.SlowestWrite), float64(row.WriteLimit+latencyMargin))
-	// A read waits for a write of its key that is in flight.
+	// A read may wait for a write of its key that is in flight.
 	requireAtMost("slowest_read_ms", float64(row.SlowestRead), float64(row.WriteLimit+latencyMargin))
+	if row.CheckLimit > 0 {
+		requireAtMost("slowest_check_ms", float64(row.SlowestCheck), float64(row.CheckLimit+latencyMargin))
+	}
 	requireAtMost("delayed_idle_read_percent", row.DelayedIdlePercent, maxDelayedIdlePercent)
 	return failures
 }

@@ -83,6 +83,34 @@ func TestVerdictAndMissesOfOneRequest(t *testing.T) {
 	}
 }
 
+func TestSlowestCheckOfOneFault(t *testing.T) {
+	for _, test := range []struct {
+		scenario, node  string
+		milliseconds    float64
+		expectedMisses  []string
+		expectedFailure string
+	}{
+		{"n-crash", remoteNode, 60, nil, ""},
+		{"n-crash", remoteNode, 61, []string{"check"}, ""},
+		{"n-crash", remoteNode, 1061, []string{"check"}, "slowest_check_ms is 1061"},
+		{"v-partition", remoteNode, 150, nil, ""},
+		{"node-v-pause", remoteNode, 151, []string{"check"}, ""},
+		{"node-v-pause", neighborNode, 1500, nil, ""},
+		{"vv-crash", remoteNode, 1500, nil, ""},
+		{"v-clock-fwd", remoteNode, 1500, nil, ""},
+	} {
+		scenarios, err := selectScenarios([]string{test.scenario}, 2)
+		require.NoError(t, err)
+		samples, faults := newPassingSamples(), newCrashWindow()
+		faults.checkLimit = scenarios[0].getCheckLimit()
+		for range 100 { // The slow check is above the p99.
+			samples.addSample(remoteNode, purchaseReadSample, samples.origin, 0, false)
+		}
+		samples.addSample(test.node, purchaseReadSample, samples.origin, convertMilliseconds(test.milliseconds), false)
+		require.Equal(t, test.expectedMisses, requireVerdict(t, samples, test.expectedFailure, faults).Misses, "%+v", test)
+	}
+}
+
 func TestEpisodeWithoutRequestsFails(t *testing.T) {
 	requireVerdict(t, newEmptySamples(), "write_count is 0", newCrashWindow())
 }

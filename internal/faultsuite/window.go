@@ -21,7 +21,7 @@ type outage struct {
 // window is the interval of one episode. A request belongs to the window that contains its start.
 type window struct {
 	name                             string
-	writeLimit                       time.Duration
+	writeLimit, checkLimit           time.Duration
 	start, faultStart, faultEnd, end time.Duration
 	faultWallTime                    time.Time
 	outages                          []outage

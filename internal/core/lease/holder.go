@@ -1,4 +1,4 @@
-// Package lease decides when a holder may read locally, and when a voter may release an entry (rules R1 to R4).
+// Package lease decides when a holder may read locally, and when a voter may release an entry (rules R1 to R4 and R9).
 package lease
 
 import (
