@@ -33,9 +33,10 @@ const (
 	loopbackHost = "127.0.0.1"
 	// Free ports are taken from below the ephemeral range, so that no outgoing connection occupies the port
 	// of a node while it restarts.
-	minFreePort, maxFreePort = 10000, 32767
-	maxPortAttempts          = 500
-	maxMemoryLimit           = 1 << 30
+	minFreePort        = 10000
+	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
+	maxPortAttempts    = 500
+	maxMemoryLimit     = 1 << 30
 )
 
 // HasCluster reports whether Start would reuse a cluster in directory.
@@ -257,8 +258,20 @@ func (m *Manifest) describeNodes(configuration *config.Config, options Options) 
 	return nil
 }
 
+// parseMaxFreePort returns the port below ephemeralRange ("FIRST LAST"), limited to 16383 through 32767.
+func parseMaxFreePort(ephemeralRange string) int {
+	const lowerLimit, upperLimit = 16383, 32767
+	var firstPort int
+	if _, err := fmt.Sscan(ephemeralRange, &firstPort); err != nil {
+		return upperLimit
+	}
+	return min(max(firstPort-1, lowerLimit), upperLimit)
+}
+
 // FindFreeBasePort returns a random base port for which the ports of nodeCount nodes on loopback are free.
 func FindFreeBasePort(nodeCount int) (int, error) {
+	ephemeralRange, _ := os.ReadFile(ephemeralRangePath) // Absent on macOS, whose range starts at 49152.
+	maxFreePort := parseMaxFreePort(string(ephemeralRange))
 	var err error
 	for range maxPortAttempts {
 		ports := config.NewPorts(minFreePort + rand.IntN(maxFreePort-minFreePort-3*config.PortSpacing))
