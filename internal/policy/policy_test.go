@@ -136,3 +136,47 @@ func TestAdmissionKeepsSteadyLoadUnlessGeneralCongestionLasts(t *testing.T) {
 		t.Errorf("rate is %.0f after six seconds of congestion, expected at most %v", admission.GetRate(), demand/2)
 	}
 }
+
+func TestRoundTripIsStableOnlyAfterConnectionSetup(t *testing.T) {
+	var roundTrip RoundTrip
+	// Requests that were queued during the handshake are answered together.
+	for index, sample := range buildDurations(450, 400, 350, 300, 250, 200, 201, 203, 200) {
+		if roundTrip.IsStable() {
+			t.Fatalf("the estimate is stable at %v, before sample %d", roundTrip.GetEstimate(), index)
+		}
+		roundTrip.AddSample(clock.Instant(time.Hour), sample)
+	}
+	if !roundTrip.IsStable() || roundTrip.GetEstimate() != 200*time.Millisecond {
+		t.Errorf("the estimate is %v, expected a stable 200ms", roundTrip.GetEstimate())
+	}
+}
+
+func TestFlowWindowFollowsRateAndSurvivesPause(t *testing.T) {
+	const roundTrip, bytesPerRound, maxSize = 300 * time.Millisecond, 18e6, 60 << 20
+	var window FlowWindow
+	now := clock.Instant(time.Hour)
+	runRound := func(offeredBytes uint64, duration time.Duration) (sentBytes uint64) {
+		for ; sentBytes < offeredBytes && window.HasRoom(maxSize); sentBytes += 1e5 {
+			window.SentBytes += 1e5
+		}
+		now = now.Add(duration)
+		window.ConfirmBytes(now, window.SentBytes, roundTrip)
+		return sentBytes
+	}
+	for range 4 {
+		runRound(bytesPerRound, roundTrip)
+	}
+	if sentBytes := runRound(bytesPerRound, 2*time.Second); sentBytes != bytesPerRound {
+		t.Errorf("%d bytes were sent in a round at 60 MB/s, expected %v", sentBytes, bytesPerRound)
+	}
+	if sentBytes := runRound(1e9, roundTrip); sentBytes < 2*bytesPerRound || sentBytes > maxSize {
+		t.Errorf("%d bytes were sent in the round after a pause, expected from twice %v to %d", sentBytes, bytesPerRound, maxSize)
+	}
+}
+
+func TestOriginWindowIsMaxMinFair(t *testing.T) {
+	var admission Admission
+	if window := admission.GetWindow([]Ticket{9000, 20, 80, 400}); window != (minRate-100)/2 {
+		t.Errorf("the window is %v, expected half of what the two small demands leave of %d", window, minRate)
+	}
+}

@@ -16,6 +16,7 @@ type linkID struct{ from, to topology.NodeID }
 // link is one direction between two nodes. It outlives their processes, so each channel is FIFO across restarts.
 type link struct {
 	latency        time.Duration
+	sentBytes      int
 	lastDeliveryAt [transport.ChannelCount]time.Duration
 }
 
@@ -71,7 +72,6 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	}
 	from, to := p.node, s.getNode(peer)
 	from.sentMessageCount++
-	from.sentBytes += len(payload)
 	p.chargeBytes(len(payload))
 	to.receivedMessageCount++
 	s.addToFingerprint(payload)
@@ -79,6 +79,7 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 		s.lastRangeTrafficAt = s.now
 	}
 	l := s.getLink(from, to)
+	l.sentBytes += len(payload)
 	deliveryAt := s.now + l.latency + s.drawDuration(0, min(s.jitter, l.latency))
 	for index := range s.linkFaults {
 		fault := &s.linkFaults[index]

@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/replica"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
+	"leasekv/internal/transport"
 	"leasekv/internal/wan"
 )
 
@@ -182,16 +184,58 @@ func TestFeedIsSpreadOverVoters(t *testing.T) {
 		s.runFor(25 * time.Second)
 		getDuplicateCount := func(c status.Counters) uint64 { return c.DuplicateEntryCount }
 		duplicateCount := sumCounter(s, getDuplicateCount)
-		for _, n := range s.nodes {
-			n.sentBytes = 0
+		for _, l := range s.links {
+			l.sentBytes = 0
 		}
 		s.runFor(8 * time.Second)
 		var total, highest int
 		for _, n := range s.nodes[:s.voterSiteCount] {
-			t.Log(n.sentBytes)
-			total, highest = total+n.sentBytes, max(highest, n.sentBytes)
+			sentBytes := 0
+			for _, to := range s.nodes {
+				sentBytes += s.getLink(n, to).sentBytes
+			}
+			total, highest = total+sentBytes, max(highest, sentBytes)
 		}
 		require.LessOrEqual(t, float64(highest*s.voterSiteCount)/float64(total), 1.3)
 		require.Equal(t, duplicateCount, sumCounter(s, getDuplicateCount), "sources still change")
+	})
+}
+
+func TestHeavyFeedUsesSeveralSources(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		const valueSize = 128 << 10
+		startOpenLoad(s, s.nodes[:s.voterSiteCount], 20_000_000/valueSize, valueSize)
+		s.runFor(10 * time.Second)
+		for _, l := range s.links {
+			l.sentBytes = 0
+		}
+		s.runFor(time.Second)
+		for id, l := range s.links {
+			require.Less(t, l.sentBytes, 12_000_000, "bytes from node %d to node %d", id.from, id.to)
+		}
+	})
+}
+
+// TestCopyDoesNotRaiseLead delays a holder's feed as much as its snapshots, as when they fill its link.
+func TestCopyDoesNotRaiseLead(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		startOpenLoad(s, s.nodes[:s.voterSiteCount], 300, 64)
+		s.runFor(8 * time.Second)
+		leader, holder := s.nodes[0].process.engine, s.nodes[s.voterSiteCount]
+		usualLeadMs := leader.GetStatus().LeadMs
+		s.replaceDisk(holder, time.Second, func() disk { return newDisk(holder.disk.cluster) })
+		for range 30 {
+			holder.diskStalledUntil[replica.StateQueue] = s.now + 190*time.Millisecond
+			for _, voter := range s.nodes[:s.voterSiteCount] {
+				voter.diskStalledUntil[replica.ReadQueue] = s.now + 199*time.Millisecond
+			}
+			s.addLinkFault(200*time.Millisecond, linkFault{delay: 600 * time.Millisecond, isAffected: func(_, to *node, channel transport.Channel) bool {
+				return to == holder && channel == transport.FeedChannel
+			}})
+			s.runFor(200 * time.Millisecond)
+		}
+		require.InDelta(t, usualLeadMs, leader.GetStatus().LeadMs, 25)
 	})
 }

@@ -40,7 +40,6 @@ type node struct {
 	hasLostData, isRecovering              bool
 	isRetired                              bool // It never starts again.
 	sentMessageCount, receivedMessageCount int
-	sentBytes                              int
 }
 
 // process is one run of an engine. It implements replica.Host, clock.Source and transport.Network.
