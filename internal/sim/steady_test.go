@@ -117,3 +117,31 @@ func TestLeadRecoversAfterBulkLoad(t *testing.T) {
 	require.Nil(t, result.Violation)
 	require.InDelta(t, leadBeforeMs, leadAfterMs, 15)
 }
+
+func TestReadNearVisibilityTimeNeedsNoEngineCall(t *testing.T) {
+	t.Parallel()
+	network, err := wan.LoadTopology("world8")
+	require.NoError(t, err)
+	var declinedCount, servedCount int
+	result := runScript(1, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
+		run := startTimingRun(s, 2*time.Millisecond)
+		run.runFor(2 * run.leasePeriod)
+		engine := s.nodes[s.voterSiteCount].process.engine
+		for index := range 10_000 {
+			s.runFor(300 * time.Microsecond)
+			read, err := command.Parse(2, [][]byte{[]byte("GET"), run.rangeKeys[index%run.rangeCount]})
+			s.requireNoError(err)
+			if engine.RepeatLocalRead(read) != nil {
+				continue
+			}
+			declinedCount++
+			if delay, isBrief := engine.GetClockWait(read); isBrief {
+				s.runFor(delay + 50*time.Microsecond)
+				servedCount += chooseValue(engine.RepeatLocalRead(read) != nil, 1, 0)
+			}
+		}
+	})
+	require.Nil(t, result.Violation)
+	require.Greater(t, declinedCount, 20)
+	require.Greater(t, servedCount, declinedCount*9/10)
+}
