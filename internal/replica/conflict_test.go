@@ -57,4 +57,6 @@ func TestEntryAtTheRaftBaseNeedsNoPromise(t *testing.T) {
 	n.getVoter().resetLog(next.Position, r.getVoters())
 	r.advanceVisibility()
 	require.Equal(t, next.Position, r.Visible)
+	r.compactLog(next.Index)
+	require.NotPanics(t, r.sampleLead)
 }

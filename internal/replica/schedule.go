@@ -192,7 +192,7 @@ func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
 func (r *replica) sampleLead() {
 	e := r.engine
 	readyIndex := min(r.ReleasedIndex, r.Log.GetLastIndex())
-	for ; r.sampledIndex < readyIndex; r.sampledIndex++ {
+	for r.sampledIndex = max(r.sampledIndex, r.Visible.Index); r.sampledIndex < readyIndex; r.sampledIndex++ {
 		ready := r.Log.GetEntry(r.sampledIndex + 1)
 		if !r.promises.IsShowable(ready) {
 			return
