@@ -39,7 +39,8 @@ type connection struct {
 func (c *connection) sendCommands(ctx context.Context, commands ...string) []reply {
 	start, replies := time.Now(), make([]reply, len(commands))
 	if c.socket == nil {
-		ctx, cancel := context.WithTimeout(ctx, replyTimeout) // A paused node does not answer the TLS handshake.
+		// A paused node does not answer the TLS handshake. A canceled dial would count as a failure of the node.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), replyTimeout)
 		defer cancel()
 		socket, err := c.dial(ctx, c.address)
 		if err != nil {
