@@ -92,8 +92,16 @@ has installed them, and a later run may omit that source. Such writes now count 
   did not intersect. With a silent voter, `recover` now needs half of the non-voter sites. The price is that three voters with fewer sites than that need `--destroyed`.
 - One lost fence request to the only current copy made the run resume from a backup and overwrite that copy. A run now remembers the last report of each node.
 
-A cluster without non-voter sites has no witness to fence. There, a run with a silent voter refuses if a voter has no log. A disk that was copied to a spare host looks like a reboot, and
-refusing that too would forbid the commonest recovery, a rebooted majority with one dead voter. That case remains a stated limit.
+## Clusters without non-voter sites
+
+Such a cluster has no witness to fence. An acceptor on a spare host can return to its first host, and restart the old epoch with a voter that the run missed.
+
+| Option | Verdict |
+|---|---|
+| With a silent voter, refuse if another has no log | The first version. A copied disk is unproven, as after a reboot, so the scenario `silent-voter-joins-original-of-copied-disk` still restarted the old epoch |
+| Store a host ID with the log, to distinguish a copy from a reboot | Not built. Cloned machines share their IDs |
+| R6 needs every voter when no majority runs | Not built. With one of three voters down, any restart of a process would need the operator |
+| `recover` needs every voter, or `--destroyed` | Chosen. It affects only ranges that already need the operator. The cost is that `--if-lossless` does not resume a rebooted majority with one dead voter |
 
 ## Seeds with rule R9
 

@@ -186,8 +186,12 @@ func (r *recoveryReport) formatText() string {
 func (r *recoveryReport) describeRefusal() string {
 	switch {
 	case len(r.MissingNodes) > 0:
-		return fmt.Sprintf("too few of their voters or copies answer; start %s, with empty disks if necessary, "+
-			"or name those that will never run again with --destroyed", formatShortList(r.MissingNodes))
+		reason := "too few of their voters or copies answer"
+		if slices.ContainsFunc(r.Ranges, func(plan disaster.Plan) bool { return plan.NeedsEveryVoter && len(plan.MissingNodes) > 0 }) {
+			reason = "they have no non-voter site, so a voter that does not answer could later serve the old data"
+		}
+		return fmt.Sprintf("%s; start %s, with empty disks if necessary, "+
+			"or name those that will never run again with --destroyed, which needs --accept-data-loss", reason, formatShortList(r.MissingNodes))
 	case len(r.Conflicts) > 0:
 		return "their copies have conflicting histories, and the voters do not decide between them; name a node of the right one with --keep"
 	case len(r.PartitionedNodes) > 0:

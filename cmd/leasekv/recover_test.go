@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/disaster"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -16,4 +17,9 @@ func TestDestroyedNodeMustBeSilent(t *testing.T) {
 	statuses := map[topology.NodeID]admin.Status{1: state}
 	require.NoError(t, checkPeersAreSilent(statuses, []string{"tokyo-0"}))
 	require.ErrorContains(t, checkPeersAreSilent(statuses, []string{"tokyo-0", "ashburn-0"}), "ashburn-0, from which node london-0")
+}
+
+func TestRefusalWithoutNonVoterSitesNamesReasonAndFlag(t *testing.T) {
+	report := recoveryReport{MissingNodes: []string{"tokyo-0"}, Ranges: []disaster.Plan{{MissingNodes: []topology.NodeID{3}, NeedsEveryVoter: true}}}
+	require.Regexp(t, "no non-voter site.*start tokyo-0.*--destroyed", report.describeRefusal())
 }

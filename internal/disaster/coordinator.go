@@ -134,10 +134,10 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 			return ErrBlocked
 		case slices.ContainsFunc(plan.Copies, func(next Copy) bool { return next.ConfigurationRank > c.Cluster.GetID().Rank }):
 			return fmt.Errorf("the membership has changed since version %d", c.Cluster.Version)
-		case len(plan.MissingNodes) > 0:
-			return ErrMissingNodes
 		case c.Mode == ResumeIfLossless && !plan.IsLossless:
 			return ErrDataLoss
+		case len(plan.MissingNodes) > 0:
+			return ErrMissingNodes
 		case len(plan.Conflict) > 0:
 			return ErrConflict
 		case plan.IsPartitioned:

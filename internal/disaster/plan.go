@@ -27,6 +27,8 @@ type Plan struct {
 	IsLossless bool `json:"is_lossless"`
 	// MissingNodes must answer, or be declared destroyed, before the range can be resumed.
 	MissingNodes []topology.NodeID `json:"missing_nodes,omitempty"`
+	// NeedsEveryVoter is set if the range has no non-voter site, so that MissingNodes has every silent voter.
+	NeedsEveryVoter bool `json:"needs_every_voter,omitempty"`
 	// Conflict has the histories among which the operator must choose before the range can be resumed.
 	Conflict []Branch `json:"conflict,omitempty"`
 	// IsPartitioned is set if Best cannot reach the voters, and has entries that the nodes that can reach them lack.
@@ -144,10 +146,8 @@ func (s *survey) countDroppedEntries(best History) (count uint64) {
 	return count
 }
 
-// hasWitnessQuorum reports whether all holders answer at half of the non-voter sites or more. A silent voter could otherwise
-// restart the old epoch with those sites, and with voters that return to disks from before their fences (rule R6).
-func (s *survey) hasWitnessQuorum() bool {
-	var siteCount, answeredCount int
+// countNonVoterSites counts the sites that hold the range without voting, and those of them at which all holders answer.
+func (s *survey) countNonVoterSites() (siteCount, answeredCount int) {
 	for _, site := range s.cluster.Sites {
 		if holders := s.cluster.GetHolders(site.Name, s.rangeID); len(holders) > 0 && !slices.Contains(s.cluster.GetVoters(s.rangeID), holders[0]) {
 			siteCount++
@@ -156,11 +156,15 @@ func (s *survey) hasWitnessQuorum() bool {
 			}
 		}
 	}
-	if voters := s.cluster.GetVoters(s.rangeID); siteCount == 0 {
-		// Rule R6 then needs no witness, and a voter without its log may have left that on another host.
-		return s.countVoters(voters, func(next Copy) bool { return next.State == recovery.Lost }) == 0
-	}
-	return 2*answeredCount >= siteCount
+	return siteCount, answeredCount
+}
+
+// hasWitnessQuorum reports whether there are non-voter sites, and half of them or more answer. A silent voter could otherwise
+// restart the old epoch by rule R6, with voters that return to disks from before their fences. No report excludes such a
+// disk, since a copy on a spare host is Unproven, like the original after a reboot.
+func (s *survey) hasWitnessQuorum() bool {
+	siteCount, answeredCount := s.countNonVoterSites()
+	return siteCount > 0 && 2*answeredCount >= siteCount
 }
 
 // listMissingNodes returns the silent nodes that leave no majority of a voter set that could serve, that may have the only copy,
@@ -222,6 +226,8 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	begun, fenced := s.getEpochs()
 	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
 	plan.Copies, plan.MissingNodes = s.copies, s.listMissingNodes(plan.Best)
+	nonVoterSiteCount, _ := s.countNonVoterSites()
+	plan.NeedsEveryVoter = nonVoterSiteCount == 0
 	// One lost request must not turn the best copy into one that is overwritten.
 	if len(s.silentCopies) > 0 {
 		extended := *s

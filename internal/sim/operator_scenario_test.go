@@ -158,8 +158,22 @@ var operatorScenarios = []scenario{
 	}},
 	{"superseded-intact-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.copyDisk) }},
 	{"superseded-rebooted-disk-is-not-lossless", 3, 0, nil, func(s *simulation) { recoverWithFormerHost(s, disk.cloneDisk) }},
-	{"silent-voter-has-the-witnesses", 3, 1, nil, returnAcceptorToOldEpoch},
-	{"silent-voter-needs-no-witness", 3, 0, nil, returnAcceptorToOldEpoch},
+	{"silent-voter-has-the-witnesses", 3, 1, nil, func(s *simulation) { returnAcceptorToOldEpoch(s, newDisk(s.cluster)) }},
+	{"silent-voter-needs-no-witness", 3, 0, nil, func(s *simulation) { returnAcceptorToOldEpoch(s, newDisk(s.cluster)) }},
+	{"silent-voter-joins-original-of-copied-disk", 3, 0, nil, func(s *simulation) {
+		s.backUpDisk(2)
+		s.crashNodes(2)
+		returnAcceptorToOldEpoch(s, s.getNode(2).disk.cloneDisk())
+	}},
+	{"removed-voter-needs-no-fence", 3, 0, nil, func(s *simulation) {
+		s.retireNode(3)
+		s.rebootNodes(1, 2)
+		s.checksEveryRecovery = true
+		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
+		s.applyConfiguration(s.cluster.Sites[:2], s.cluster.Nodes[:2])
+		s.resumeRanges()
+		s.isOperatorOnCall = false
+	}},
 	{"best-copy-misses-one-fence", 3, 1, nil, func(s *simulation) {
 		backups := s.backUpDisks(1, 2, 3)
 		s.repeatWrites(1, time.Second)
@@ -267,12 +281,12 @@ func (s *simulation) requireNoAnswer(id topology.NodeID) {
 	}
 }
 
-// returnAcceptorToOldEpoch tries a recovery with nodes 1 and 2, and then joins the former host of node 2 with the other nodes.
-func returnAcceptorToOldEpoch(s *simulation) {
+// returnAcceptorToOldEpoch tries a recovery with node 1, and node 2 on spareDisk. It then joins the former host of node 2 with the other nodes.
+func returnAcceptorToOldEpoch(s *simulation, spareDisk disk) {
 	s.backUpDisk(2)
 	s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
 	formerHost := s.getNode(2).disk
-	s.restoreDisk(2, newDisk(s.cluster))
+	s.restoreDisk(2, spareDisk)
 	s.checksEveryRecovery = true
 	err := s.newOperator(3, 4).startCommand().waitUntilDone().err
 	if err == nil {
