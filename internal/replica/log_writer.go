@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
@@ -13,6 +14,8 @@ type logWriter struct {
 	logUpdates     []storage.LogUpdate
 	logCompletions []func()
 	logBatchNumber uint64
+	// queuedLogBytes is the size of the entries of logUpdates, and writingLogBytes that of the batch being written.
+	queuedLogBytes, writingLogBytes int64
 	// logWriteStartedAt is zero while no batch is being written.
 	logWriteStartedAt    clock.Instant
 	lastLogWriteDuration time.Duration
@@ -25,11 +28,19 @@ func (e *Engine) queueLogUpdate(update *storage.LogUpdate, done func()) {
 			update.Metadata = e.getReplica(update.Range).encodeVoterMetadata()
 		}
 		e.logUpdates = append(e.logUpdates, *update)
+		for _, logged := range update.Entries {
+			e.queuedLogBytes += int64(len(logged.Data)) + rangelog.EntryOverhead
+		}
 	}
 	if done != nil {
 		e.logCompletions = append(e.logCompletions, done)
 	}
 	e.requestFlush()
+}
+
+// isLogBacklogFull reports whether this node must neither take appends nor propose, which bounds its memory while the disk blocks.
+func (e *Engine) isLogBacklogFull() bool {
+	return e.queuedLogBytes+e.writingLogBytes > e.options.MemoryBytes/8
 }
 
 func (e *Engine) startLogWrite() {
@@ -38,6 +49,7 @@ func (e *Engine) startLogWrite() {
 		return
 	}
 	e.logUpdates, e.logCompletions, e.logWriteStartedAt = nil, nil, e.now
+	e.queuedLogBytes, e.writingLogBytes = 0, e.queuedLogBytes
 	e.run(LogQueue, func() error {
 		if len(updates) == 0 {
 			return nil
@@ -50,6 +62,7 @@ func (e *Engine) startLogWrite() {
 		e.lastLogWriteDuration, e.logWriteStartedAt = e.getLogWriteDelay(), 0
 		e.requestFlush()
 		e.logBatchNumber++
+		e.writingLogBytes = 0
 		for _, done := range completions {
 			done()
 		}

@@ -110,7 +110,7 @@ func (v *voter) processProposals() {
 	} else if v.leaderPeer == nil && v.candidate != nil {
 		v.copyProposals(v.candidate)
 	}
-	if !v.canPropose() || v.awaitBatch() {
+	if !v.canPropose() || v.replica.engine.isLogBacklogFull() || v.awaitBatch() {
 		return
 	}
 	e := v.replica.engine

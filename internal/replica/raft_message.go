@@ -86,7 +86,8 @@ func (v *voter) receiveRaftMessage(m *pb.Message) {
 		v.processReady() // The snapshot may replace entries: see receiveAppend.
 		return
 	case pb.MsgApp:
-		if !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
+		// The leader repeats a dropped append, as after a loss in the network.
+		if !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
 			v.receiveAppend(m)
 		}
 		return
