@@ -29,6 +29,11 @@ func (s *server) openTransport() (_ func() error, err error) {
 		ReportOutdatedPeer: func(id topology.NodeID) {
 			s.transport.Send(id, transport.SnapshotChannel, message.AppendConfiguration(nil, s.GetCluster()))
 		},
+		ReportReplacement: func(id topology.NodeID, channel transport.Channel) {
+			if channel == transport.RequestChannel {
+				s.callEngine(func() { s.engine.ObserveReplacement(id) })
+			}
+		},
 		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
 	}
 	options.MinVersion = getMinWireVersion(s.options.Config.Visibility)

@@ -85,7 +85,7 @@ func (op *operation) forward(target *peer) {
 		e.tickBudget.optionalForwards--
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
-	op.streamToken = target.holderStream.GetToken()
+	op.streamToken, op.isInterrupted = target.holderStream.GetToken(), false
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
 		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.getPayload(),
@@ -183,11 +183,24 @@ func (op *operation) receiveForwardReply(from *peer, result message.Outcome, rep
 	}
 }
 
-// mayBeLost reports whether the lease stream to the target was reset since the forward, as by a restart that is
-// shorter than the silence timeout.
+// ObserveReplacement is told that a RequestChannel connection to or from the node was replaced, so commands or replies
+// may be lost.
+func (e *Engine) ObserveReplacement(id topology.NodeID) {
+	e.readClock()
+	for _, op := range e.forwardList {
+		if op.forwardedTo != nil && op.forwardedTo.id == id {
+			op.isInterrupted = true
+		}
+	}
+	e.expireForwards()
+	e.publishChanges()
+}
+
+// mayBeLost reports whether a connection or the lease stream to the target was reset since the forward, as by a
+// restart that is shorter than the silence timeout.
 func (op *operation) mayBeLost() bool {
 	s := op.forwardedTo.holderStream
-	return s == nil || s.GetToken() != op.streamToken
+	return op.isInterrupted || s == nil || s.GetToken() != op.streamToken
 }
 
 // expireForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.

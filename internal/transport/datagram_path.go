@@ -14,7 +14,7 @@ type datagramPath struct {
 	streams       datagram.Peer
 	datagramTask  timer.Task
 	deadline      time.Duration // For which datagramTask is scheduled.
-	maxPacketSize int           // The MSS of the last connection that was not limited to small segments.
+	maxPacketSize int           // The last result of measureSegmentSize.
 	// The links use TCP until tcpUntil, and dial with small segments until smallSegmentsUntil.
 	tcpUntil, smallSegmentsUntil time.Duration
 	output                       *packetBuffer // Nil unless it holds packets.

@@ -121,6 +121,9 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 		return
 	}
 	finishHandshake()
+	if request.stalledSequence != 0 {
+		peer.reportReplacement(request.Channel)
+	}
 	if socket.version >= extensionVersion {
 		socket.receiptDelay = t.timeouts.receipt / 3
 	}

@@ -19,6 +19,7 @@ const maxRedialDelay = time.Second
 type outboundConnection struct {
 	*stream
 	request, reply handshake
+	dialledAt      time.Time // When the dial succeeded.
 }
 
 // maintainConnection connects and writes until the link has neither a connection nor messages.
@@ -57,7 +58,9 @@ func (l *link) runConnections(route *route) error {
 		replacement := make(chan *outboundConnection)
 		go func() { replacement <- l.replaceIfHalfOpen(route, current) }()
 		l.useConnection(route, current)
-		current = <-replacement
+		if current = <-replacement; current != nil {
+			l.peer.reportReplacement(l.channel)
+		}
 	}
 	return err
 }
@@ -76,7 +79,7 @@ func (l *link) openConnection(route *route, stalled *outboundConnection) (*outbo
 		}
 		return nil, err
 	}
-	socket := &stream{socket: newSocket(connection, route.counters)}
+	socket, dialledAt := &stream{socket: newSocket(connection, route.counters)}, time.Now()
 	defer context.AfterFunc(route.context, socket.closeConnection)()
 	request, reply, err := l.exchangeHandshakes(socket, route, stalledSequence, stalledByteCount)
 	if err != nil {
@@ -90,7 +93,7 @@ func (l *link) openConnection(route *route, stalled *outboundConnection) (*outbo
 		t.options.ReportOutdatedPeer(l.peer.id)
 	}
 	socket.hasWritten, socket.hasReceipt = make(chan struct{}, 1), make(chan struct{}, 1)
-	return &outboundConnection{socket, request, reply}, nil
+	return &outboundConnection{socket, request, reply, dialledAt}, nil
 }
 
 // useConnection closes connection before it returns.

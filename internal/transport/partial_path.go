@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,17 +22,23 @@ const (
 )
 
 // dialStream connects with segments that every path carries if isReplacement is set, or larger ones may have been lost.
+// Between sites, only snapshots try larger ones: a write crosses several connections, and would wait for each to find a black hole.
 func (l *link) dialStream(route *route, isReplacement bool) (peersocket.Stream, error) {
 	t, p := l.transport, l.peer
 	request := peersocket.DialRequest{Site: route.site, Address: route.address, Timeout: t.timeouts.handshake}
 	p.mutex.Lock()
 	startedAt := t.scheduler.GetTime()
-	request.HasSmallSegments = isReplacement || startedAt < p.smallSegmentsUntil
+	request.HasSmallSegments = isReplacement || startedAt < p.smallSegmentsUntil || !route.isLocalSite && l.channel != SnapshotChannel
 	if timeout, isAnswering := p.getBlockedDialTimeout(startedAt); isAnswering {
 		request.Timeout = timeout
 	}
 	p.mutex.Unlock()
 
+	if l.usesDatagrams(route) {
+		var measurement sync.WaitGroup
+		defer measurement.Wait()
+		measurement.Go(func() { p.measureSegmentSize(route, request) })
+	}
 	connection, err := t.network.DialStream(route.context, request)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -42,17 +49,23 @@ func (l *link) dialStream(route *route, isReplacement bool) (peersocket.Stream, 
 	} else {
 		l.blockedDialDuration = 0
 	}
+	return connection, err
+}
+
+// measureSegmentSize takes the bound of the datagram size from a connection that carries no data. Unlike the route's
+// MTU, its segment size reflects the peer's interface and MSS clamping. A failure keeps the previous bound.
+func (p *peer) measureSegmentSize(route *route, request peersocket.DialRequest) {
+	request.HasSmallSegments = false
+	connection, err := p.transport.network.DialStream(route.context, request)
 	if err != nil {
-		return nil, err
+		return
 	}
 	segmentSize, err := connection.GetMaxSegmentSize()
-	if err != nil {
-		return nil, errors.Join(err, connection.Close())
-	}
-	if !request.HasSmallSegments {
+	if errors.Join(err, connection.Close()) == nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
 		p.maxPacketSize = segmentSize
 	}
-	return connection, nil
 }
 
 // isBlockedDial excludes local causes, such as a failed lookup or a lack of descriptors.

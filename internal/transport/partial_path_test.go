@@ -73,15 +73,33 @@ func TestTCPCrossesMTUBlackHole(t *testing.T) {
 		sender.timeouts.handshake, sender.timeouts.receipt, receiver.timeouts.receipt = time.Second, 120*time.Millisecond, 120*time.Millisecond
 		receiver.Start(receiver.recordNonEmptyMessage)
 		if isConnected {
-			sender.Send(2, FeedChannel, buildPayload(1, 1))
+			sender.Send(2, SnapshotChannel, buildPayload(1, 1))
 			receiver.requireSequences(t, 1)
 		}
 		setFilter(t, emulator, wan.Filter{MTU: 1280})
 		waitUntil(t, "a large message arrives", func() bool {
-			sender.Send(2, FeedChannel, buildPayload(2, 200))
+			sender.Send(2, SnapshotChannel, buildPayload(2, 200))
 			return slices.Contains(receiver.getSequences(), 2)
 		})
+		require.True(t, !isConnected || sender.listsProblem(status.HalfOpenConnection))
 	}
+}
+
+func TestMTUBlackHoleInterruptsNoConnectionOfAWrite(t *testing.T) {
+	t.Parallel()
+	emulator := newTestEmulator(t, "a", 4)
+	sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
+	receiver.Start(receiver.recordMessage)
+	var sent []uint64
+	for _, filter := range []wan.Filter{{}, {MTU: 1280}} {
+		setFilter(t, emulator, filter)
+		for _, channel := range []Channel{LeaseChannel, RaftChannel, FeedChannel, RequestChannel} {
+			sent = append(sent, uint64(len(sent)+1))
+			sender.Send(2, channel, buildPayload(uint64(len(sent)), 2000))
+			receiver.requireSequences(t, sent...)
+		}
+	}
+	require.EqualValues(t, 4, sender.connectionSequence.Load())
 }
 
 func TestBlockedTCPFailsTheWholePeer(t *testing.T) {

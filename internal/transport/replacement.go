@@ -39,19 +39,25 @@ func (b *receiptBackoff) increaseExponent() {
 // replaceIfHalfOpen returns the connection that the peer has accepted instead of current, or nil once current is closed.
 // Silence alone ends no connection: the peer decides, so its pause or overload loses no message.
 func (l *link) replaceIfHalfOpen(route *route, current *outboundConnection) *outboundConnection {
+	var failedAt time.Time
 	for current.version >= extensionVersion && current.waitForMissingReceipt(l.getReceiptTimeout) {
+		startedAt := time.Now()
 		replacement, err := l.openConnection(route, current)
 		if errors.Is(err, errStillDelivering) {
 			l.receiptBackoff.increaseExponent()
 			continue
 		} else if err != nil {
+			failedAt = time.Now()
 			sendSignal(current.hasWritten) // The write still has no receipt.
 			continue
 		}
 		if current.request.stalledSequence != 0 && current.receiptCount.Load() == 0 {
 			l.receiptBackoff.increaseExponent() // The previous replacement has not helped.
 		}
-		if !current.isClosed() {
+		// The acceptor closes current before it replies, so a closed connection proves nothing. A restart or a
+		// partition explains the stall.
+		wasReachable := startedAt.Sub(failedAt) > 2*l.getReceiptTimeout() && replacement.dialledAt.Sub(startedAt) < l.transport.timeouts.receipt
+		if !current.isClosed() || wasReachable && replacement.reply.Incarnation == current.reply.Incarnation {
 			l.peer.reportProblem(status.HalfOpenConnection, "replaced a connection that had stopped delivering without an error", nil)
 		}
 		current.resetConnection()
@@ -59,6 +65,12 @@ func (l *link) replaceIfHalfOpen(route *route, current *outboundConnection) *out
 		return replacement
 	}
 	return nil
+}
+
+func (p *peer) reportReplacement(channel Channel) {
+	if report := p.transport.options.ReportReplacement; report != nil {
+		report(p.id, channel)
+	}
 }
 
 func (l *link) getReceiptTimeout() time.Duration {

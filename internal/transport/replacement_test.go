@@ -36,6 +36,12 @@ func TestHalfOpenConnectionsAreReplaced(t *testing.T) {
 		emulator := newTestEmulator(t, "a", 0)
 		sender, receiver := mode.newPair(t, emulator)
 		sender.timeouts.receipt, receiver.timeouts.receipt = testReceiptTimeout, testReceiptTimeout
+		var isReported [2]atomic.Bool
+		for index, node := range []*testNode{sender, receiver} {
+			node.options.ReportReplacement = func(_ topology.NodeID, channel Channel) {
+				isReported[index].CompareAndSwap(false, channel == RaftChannel)
+			}
+		}
 		receiver.Start(receiver.recordMessage)
 		sender.Send(2, LeaseChannel, buildPayload(1, 1))
 		receiver.requireSequences(t, 1)
@@ -60,6 +66,7 @@ func TestHalfOpenConnectionsAreReplaced(t *testing.T) {
 		receiver.requireSequences(t, 1, 2, 3, 4)
 		require.True(t, sender.hasProblem(status.HalfOpenConnection, "b-0"))
 		require.Equal(t, 1, sender.countLogLines("stopped delivering"))
+		require.True(t, isReported[0].Load() && isReported[1].Load())
 	})
 }
 

@@ -34,6 +34,8 @@ type Options struct {
 	ReportUnknownNode func(id topology.NodeID)
 	// ReportOutdatedPeer is optionally called when a peer with an older configuration accepts a LeaseChannel connection.
 	ReportOutdatedPeer func(id topology.NodeID)
+	// ReportReplacement is optionally called at both ends once a half-open connection is replaced. Its last messages are lost.
+	ReportReplacement func(id topology.NodeID, channel Channel)
 	// MaxPendingHandshakes bounds the accepted connections that are not authenticated yet. It defaults to 1024.
 	MaxPendingHandshakes int
 	// ReportRemoval is optionally called for each refusal which proves that this node is no longer a member.
