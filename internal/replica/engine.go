@@ -149,8 +149,10 @@ type Engine struct {
 	feedRateMeter
 	postponeState
 	arrivalClock
-	openTransfers []*snapshotTransfer
-	counters      status.Counters
+	copy               copyState
+	lastFollowSequence uint64
+	openTransfers      []*snapshotTransfer
+	counters           status.Counters
 
 	nextRejectionLogAt  clock.Instant
 	unknownNode         unknownNode
@@ -357,6 +359,7 @@ func (e *Engine) runTick() {
 			r.scheduleTick()
 		}
 	}
+	e.checkCopyIfDue()
 	e.publishChanges()
 	e.expireForwards()
 	e.pruneUncertainWrites()

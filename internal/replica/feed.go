@@ -129,7 +129,7 @@ func (r *replica) pushFeed(holder *subscriber) {
 	if cursor.index < r.Log.Base.Index {
 		if cursor.state == feedRequested {
 			cursor.state = feedAwaitingSnapshot
-			r.queueSnapshot(holder.stream)
+			r.queueSnapshot(holder.stream, cursor.storedIndex != 0)
 		} else {
 			holder.stopFeed() // The holder asks again, with its current stored index.
 		}

@@ -34,6 +34,8 @@ type feedFollower struct {
 	lastProgressAt    clock.Instant
 	behindIndex       uint64 // The released index at behindSince, which the log has not reached.
 	behindSince       clock.Instant
+	followSequence    uint64 // Orders the requests of all ranges.
+	keepsSourceUntil  clock.Instant
 	isSnapshotPending bool
 	install           *snapshotInstall
 }
@@ -83,6 +85,8 @@ func (r *replica) followSource() {
 
 func (r *replica) requestFeed() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
+	r.engine.lastFollowSequence++
+	r.followSequence = r.engine.lastFollowSequence
 	if r.source != nil && r.source != r.engine.self {
 		r.writeFollow(r.source)
 	}
@@ -143,7 +147,7 @@ func (r *replica) isSourceDelivering() bool {
 
 func (r *replica) chooseSource() {
 	e := r.engine
-	if r.isSnapshotPending && r.source.isLive {
+	if r.isAwaitingSnapshot() && r.source.isLive {
 		return
 	}
 	var best *link
@@ -161,17 +165,22 @@ func (r *replica) chooseSource() {
 	if best == nil || best.peer == r.source || r.postponeChange(best) {
 		return
 	}
+	r.setSource(best.peer)
+}
+
+func (r *replica) setSource(source *peer) {
+	e := r.engine
 	if r.source != nil && r.source != e.self {
 		r.writeHolderRecord(r.source, message.UnfollowKind)
 		if r.install != nil && !r.install.isComplete {
 			r.abortInstall()
 		}
 	}
-	e.logger.Debug("feed source changed", "range", r.id, "source", best.peer.id)
+	e.logger.Debug("feed source changed", "range", r.id, "source", source.id)
 	if r.source != nil {
 		r.source.feedRate -= r.feedRate
 	}
-	r.source, best.peer.feedRate = best.peer, best.peer.feedRate+r.feedRate
+	r.source, source.feedRate = source, source.feedRate+r.feedRate
 	defer r.updateBackupSource()
 	if r.source == r.backupSource {
 		r.backupSource, r.followedAt = nil, e.now
@@ -250,6 +259,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 		}
 		return false
 	}
+	r.startCopyIfMissing()
 	if r.getFeedLag() == 0 {
 		r.behindSince, r.behindIndex = e.now, r.ReleasedIndex
 	}

@@ -31,6 +31,9 @@ type holderStream struct {
 	snapshotSequence uint64 // The last snapshot chunk received.
 	snapshotBytes    uint64 // Snapshot bytes stored or discarded, which reopen the voter's window.
 	install          *snapshotInstall
+
+	confirmedSnapshotBytes uint64
+	snapshotConfirmedAt    clock.Instant
 }
 
 // holderState is the node-level state of the holder role.
@@ -100,7 +103,7 @@ func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 	report := message.HolderReport{
 		RankIncrease: s.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
 		IsLagging: e.isLagging, HasLease: e.holder.HasLease(e.now), IsCongested: e.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
-		SnapshotBytes: s.snapshotBytes, FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
+		SnapshotBytes: e.confirmSnapshotBytes(s), FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
 	}
 	if e.drainStartedAt == 0 && p.linkCount > 0 {
 		report.GrantDuration = e.options.PolicyOverride.ApplyToDuration(e.grantDuration, e.timing.Period)

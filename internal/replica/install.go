@@ -9,10 +9,11 @@ import (
 
 // snapshotInstall is a snapshot that is being stored. Meanwhile the range is not read and its log does not grow.
 type snapshotInstall struct {
-	replica    *replica
-	position   storage.Position
-	metadata   rangelog.Metadata
-	isComplete bool // The last chunk is queued, so the installation can no longer be aborted.
+	replica     *replica
+	position    storage.Position
+	metadata    rangelog.Metadata
+	storedBytes uint64
+	isComplete  bool // The last chunk is queued, so the installation can no longer be aborted.
 }
 
 func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
@@ -47,6 +48,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 	e.queueUpdate(update)
 	e.runAfterUpdates(nil, func() {
 		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
+		e.countStoredChunk(install, size, isLast)
 		if isLast && r.install == install {
 			r.finishInstall()
 			e.counters.SnapshotCount++

@@ -16,6 +16,7 @@ const snapshotChunkBytes = 256 << 10
 // snapshotSender sends snapshots to one holder, one range at a time.
 type snapshotSender struct {
 	snapshotQueue                []*replica
+	queuedDeltaCount             int // The prefix of snapshotQueue of which the holder has an older copy.
 	transfer                     *snapshotTransfer
 	chunkSequence                uint64
 	snapshotWindow               policy.FlowWindow
@@ -34,9 +35,15 @@ type snapshotTransfer struct {
 	isBusy     bool // Work outside the engine owns the fields above.
 }
 
-func (r *replica) queueSnapshot(s *voterStream) {
+// queueSnapshot puts deltas first: a range whose copy has outlasted the log needs one to become current.
+func (r *replica) queueSnapshot(s *voterStream, isDelta bool) {
 	r.writeVoterRecord(s, message.SnapshotPending(r.Log.Base))
-	s.snapshotQueue = append(s.snapshotQueue, r)
+	if isDelta {
+		s.snapshotQueue = slices.Insert(s.snapshotQueue, s.queuedDeltaCount, r)
+		s.queuedDeltaCount++
+	} else {
+		s.snapshotQueue = append(s.snapshotQueue, r)
+	}
 	r.engine.continueSnapshots(s)
 }
 
@@ -47,7 +54,7 @@ func (e *Engine) continueSnapshots(s *voterStream) {
 	}
 	for s.transfer == nil && len(s.snapshotQueue) > 0 {
 		r := s.snapshotQueue[0]
-		s.snapshotQueue = s.snapshotQueue[1:]
+		s.snapshotQueue, s.queuedDeltaCount = s.snapshotQueue[1:], max(s.queuedDeltaCount-1, 0)
 		holder := r.findSubscriber(s.peer.id)
 		if holder == nil || holder.feed.state != feedAwaitingSnapshot {
 			continue
@@ -96,7 +103,7 @@ func (e *Engine) cancelSnapshots(s *voterStream) {
 	if t := s.transfer; t != nil && !t.isBusy {
 		e.closeTransfer(t)
 	}
-	s.snapshotQueue, s.transfer = nil, nil
+	s.snapshotQueue, s.queuedDeltaCount, s.transfer = nil, 0, nil
 }
 
 // Close releases the cursors of unfinished transfers. The Host must have stopped all work.

@@ -35,6 +35,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		GrantDurationMs: convertToMilliseconds(e.grantDuration), FeedLagMs: convertToMilliseconds(e.feedLag),
 	}
 	result.MaxRoundTripMs = convertToMilliseconds(e.timing.GetMaxRoundTrip())
+	result.CopyProgress = e.getCopyProgress()
 	e.addClockToStatus(&result)
 	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.lead)

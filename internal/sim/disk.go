@@ -98,7 +98,24 @@ func (o observedStore) OpenCursor(rangeID topology.RangeID, afterVersion uint64)
 	if o.process.simulation.hasPaddedSnapshots {
 		cursor = &paddedCursor{Cursor: cursor}
 	}
+	if count := o.process.simulation.wholeSnapshotChunkCount; count > 0 && afterVersion == 0 {
+		cursor = &prefixedCursor{cursor, count}
+	}
 	return cursor, err
+}
+
+// prefixedCursor returns padding before the first key.
+type prefixedCursor struct {
+	storage.Cursor
+	paddingCount int
+}
+
+func (c *prefixedCursor) Next() (storage.Write, bool, error) {
+	if c.paddingCount == 0 {
+		return c.Cursor.Next()
+	}
+	c.paddingCount--
+	return padding, true, nil
 }
 
 // paddedCursor returns padding after each existing key, which keeps the digests of equal ranges equal.

@@ -34,7 +34,9 @@ type settings struct {
 	hasUnboundedClocks bool
 	// hasPaddedSnapshots makes each existing key of a snapshot fill a chunk, so that installations get interrupted.
 	hasPaddedSnapshots bool
-	preemptionChance   float64
+	// wholeSnapshotChunkCount is the number of padding chunks at the start of each whole snapshot.
+	wholeSnapshotChunkCount int
+	preemptionChance        float64
 
 	commandInterval time.Duration // The mean time between two client commands.
 	faultInterval   time.Duration // The mean time between two faults.

@@ -60,6 +60,8 @@ func (n *Node) CheckReady() error {
 		return nil
 	case len(n.Blockages) > 0:
 		return fmt.Errorf("not ready: %d ranges are blocked: %s", n.BlockedRangeCount, n.Blockages[0].Cause)
+	case n.UncopiedRangeCount > 0:
+		return errors.New("not ready: " + n.DescribeCopy() + n.describeCause())
 	}
 	return fmt.Errorf("not ready: %d of %d ranges leased, %d leaderless, %d recovering%s",
 		n.LeasedRangeCount, n.RangeCount, n.LeaderlessRangeCount, n.RecoveringRangeCount, n.describeCause())

@@ -85,6 +85,7 @@ type Protocol struct {
 	HasClockSource bool `json:"has_clock_source"`
 
 	Peers []Peer `json:"peers"`
+	CopyProgress
 	Counters
 }
 
