@@ -39,7 +39,10 @@ The acceptor asks the kernel for unread bytes, because after a pause the new han
 | A voter paused for 2 s, a non-voter for 3 s, with each transport | 0 of 158 connections lost |
 
 Emulated handshakes have no delay, so a real path adds three round trips. An idle connection is tested after a busy one was replaced,
-so it takes twice as long. Commands that were forwarded into a half-open connection still wait 3.8 s for their timeout.
+so it takes twice as long. Commands that were forwarded into a half-open connection at first waited 3.8 s for their timeout. Both ends now tell
+the engine of a replacement, which repeats the reads at once.
+
+Many replacements went unreported: the dialler reported one only if the old connection was still open, but the acceptor closes that before it replies.
 
 ## A copy of a running node
 

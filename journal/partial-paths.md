@@ -32,3 +32,14 @@ twenty 2 KB writes. No write failed, and no read was stale.
 The last row exceeds the lease period once. The likely cause is that a write needs several connections in series, and each is replaced only after its own timeout.
 A replacement also loses the messages in flight. In the fault suite, a black hole at a voter alone gave a slowest write of 0.8 to 1.2 s in six episodes, but 1.1 and 1.7 s
 while some streams were still on TCP after dropped UDP.
+
+## Small segments from the start
+The write of 3,523 ms above crossed several TCP connections, each of which needed its own receipt timeout. Between sites, all connections but
+those for snapshots now begin with segments of 1,220 bytes, so there is nothing to detect. By calculation that adds under 1% of headers at an MTU of
+1,500; with jumbo frames and `lease_transport = "tcp"` it is seven times the packets, whose CPU cost was not measured.
+
+| Rejected, by argument | Reason |
+|---|---|
+| Replacing all connections with a peer after the first | The request, Raft and the feed use different pairs of nodes, so the timeouts still add up |
+| Periodic full-size probes on every connection | Idle traffic, and a write still loses its messages once |
+| The route's MTU as the bound of datagrams, which used to be the connection's MSS | It ignores MSS clamping, so such paths would be reported as black holes. A second dial without data measures the MSS instead |

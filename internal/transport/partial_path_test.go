@@ -71,6 +71,11 @@ func TestTCPCrossesMTUBlackHole(t *testing.T) {
 		emulator := newTestEmulator(t, "a", 4)
 		sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
 		sender.timeouts.handshake, sender.timeouts.receipt, receiver.timeouts.receipt = time.Second, 120*time.Millisecond, 120*time.Millisecond
+		// A late reply lets the sender see the end of the previous connection first.
+		receiver.options.GetClusterID = func() uint64 {
+			time.Sleep(20 * time.Millisecond)
+			return testClusterID
+		}
 		receiver.Start(receiver.recordNonEmptyMessage)
 		if isConnected {
 			sender.Send(2, SnapshotChannel, buildPayload(1, 1))
@@ -160,4 +165,22 @@ func (n *testNode) recordNonEmptyMessage(peer topology.NodeID, channel Channel, 
 	if len(payload) > 0 {
 		n.recordMessage(peer, channel, payload)
 	}
+}
+
+func TestSmallSegmentsDoNotLimitDatagrams(t *testing.T) {
+	t.Parallel()
+	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, newTestEmulator(t, "a", 4))
+	receiver.Start(receiver.recordMessage)
+	sent, peer := sendUntilDatagrams(t, sender), sender.membership.Load().peers[2]
+	waitUntil(t, "a link sends jumbo datagrams", func() bool {
+		sender.sendNext(&sent, 2000)
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		for channel := range peer.links {
+			if stream := peer.links[channel].sender; stream != nil && stream.GetPacketSize() > 1500 {
+				return true
+			}
+		}
+		return false
+	})
 }
