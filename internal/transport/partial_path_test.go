@@ -70,7 +70,10 @@ func TestTCPCrossesMTUBlackHole(t *testing.T) {
 	for _, isConnected := range []bool{false, true} {
 		emulator := newTestEmulator(t, "a", 4)
 		sender, receiver := testMode{credentials: newTestCredentials(t)}.newPair(t, emulator)
-		sender.timeouts.handshake, sender.timeouts.receipt, receiver.timeouts.receipt = time.Second, 120*time.Millisecond, 120*time.Millisecond
+		sender.timeouts.receipt, receiver.timeouts.receipt = 120*time.Millisecond, 120*time.Millisecond
+		if !isConnected {
+			sender.timeouts.handshake = time.Second
+		}
 		// A late reply lets the sender see the end of the previous connection first.
 		receiver.options.GetClusterID = func() uint64 {
 			time.Sleep(20 * time.Millisecond)

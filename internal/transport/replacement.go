@@ -56,7 +56,8 @@ func (l *link) replaceIfHalfOpen(route *route, current *outboundConnection) *out
 		}
 		// The acceptor closes current before it replies, so a closed connection proves nothing. A restart or a
 		// partition explains the stall.
-		wasReachable := startedAt.Sub(failedAt) > 2*l.getReceiptTimeout() && replacement.dialledAt.Sub(startedAt) < l.transport.timeouts.receipt
+		maxDialDuration := max(l.transport.timeouts.receipt, l.transport.timeouts.handshake/4)
+		wasReachable := startedAt.Sub(failedAt) > 2*l.getReceiptTimeout() && replacement.dialledAt.Sub(startedAt) < maxDialDuration
 		if !current.isClosed() || wasReachable && replacement.reply.Incarnation == current.reply.Incarnation {
 			l.peer.reportProblem(status.HalfOpenConnection, "replaced a connection that had stopped delivering without an error", nil)
 		}
