@@ -23,8 +23,11 @@ Seven processes on a shared, busy machine with the delays of world8 copied 2 GB 
 | One | 108 | 0.5%, 0 | 8 | 1,016 |
 | All voters | 157 | 66%, 70% | 20 | 1,578 |
 | One | 122 | 0, 17% | 32 | 1,157 |
+| All voters | 427 | 2.4%, 0.5% | 3.4 | 1,605 |
+| All voters | 426 | 0, 0 | 3.2 | 1,416 |
+| All voters, to the voter in Singapore | 295 | 0, 0 | 5.0 | 1,391 |
 
-The load average was 20 to 80 on 32 cores, so these runs say nothing of the latency at other sites.
+The load average was 20 to 80 on 32 cores, and the runs used several commits. In the last two, the write p50 and p99 were 477 and 583 ms both before and during the copy.
 
 ## A copy that outlasts the log
 A range of over 1 GB can take longer than the voter keeps its log, and then needs a delta. That delta joined the end of the queue: in the simulator,
