@@ -21,6 +21,10 @@ const (
 	// connection may have minWaitingReadCount, so that a few keys being written do not delay its other reads.
 	maxWaitingReadCount = 1024
 	minWaitingReadCount = 16
+	// maxBlockedReplySize is the same for the replies that are queued behind waiting reads. Executing further commands
+	// would send none of them sooner, and costs a copy of each.
+	maxBlockedReplySize = 8 << 20
+	minBlockedReplySize = 32 << 10
 	// A connection with minBulkDepth unanswered requests, or minBulkSize bytes of them, is a bulk load. It gets
 	// backpressure, and its refused writes are submitted again: redis-cli --pipe cannot resend. Any other client gets
 	// its refusals in time, because it would take a pause for a failure of the node.
@@ -89,7 +93,8 @@ func (p *pipeline) hasCapacity() bool {
 	}
 	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory || p.delayedWriteCount > 0 ||
 		p.isBulk() && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
-		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) {
+		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) ||
+		p.waitingReads.size > 0 && p.memorySize >= max(minBlockedReplySize, maxBlockedReplySize/int(p.waitingReads.userCount.Load())) {
 		return false
 	}
 	// Reading stops at twice the reserve, which leaves room for the replies to the commands in progress. A client

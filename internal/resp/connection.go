@@ -170,6 +170,8 @@ func (c *connection) consumeInput(size int) {
 		}
 		if len(c.output) >= outputBatchSize {
 			c.sendOutput()
+			// Otherwise each connection with a backlog runs for a whole time slice before the engine renews a lease.
+			runtime.Gosched()
 		}
 		if c.pipeline.isBusy.Load() {
 			c.dropBuffersAbove(maxRetainedSize) // The next command may wait for a client that does not read.
