@@ -71,6 +71,8 @@ type rateController struct {
 	steadyUsage float64
 
 	lastDecreaseAt, avoidanceEndsAt clock.Instant
+	// recoveryRate is the result of a congestion's first decrease. The later ones only drain the queues.
+	recoveryRate float64
 }
 
 // GetRate returns the current limit, in writes of 2 KiB per second.
@@ -110,6 +112,10 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
 	idleShare := 1 - feedback.Utilization
 	headroom := min(max(1+idleShare*idleShare*idleShare/3/feedback.Utilization, minHeadroom), maxHeadroom)
+	if c.steadyUsage >= minRate && feedback.Utilization >= minCongestiveUtilization {
+		// On top of a steady load, the steps of one feedback delay would already make holders lag.
+		headroom = minHeadroom
+	}
 	usage := c.own.getSustainedUsage()
 	share := usage
 	if hasQueue { // The leader of a hot range may take what the others leave.
@@ -120,7 +126,7 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 		c.avoidanceEndsAt = 0
 	}
 	if now < c.avoidanceEndsAt {
-		target = min(target, c.GetRate()*math.Exp(avoidanceGrowth*elapsed.Seconds()))
+		target = max(min(target, c.GetRate()*math.Exp(avoidanceGrowth*elapsed.Seconds())), min(c.rate/decreaseFactor, c.recoveryRate))
 	} else {
 		c.headroom = headroom
 	}
@@ -137,5 +143,9 @@ func (c *rateController) decreaseRate(now clock.Instant, floor float64, interval
 	if usage > floor {
 		c.avoidanceEndsAt = now.Add(avoidancePeriod)
 	}
-	c.rate, c.lastDecreaseAt = max(usage*decreaseFactor, floor), now
+	c.rate = max(usage*decreaseFactor, floor)
+	if now.Sub(c.lastDecreaseAt) >= 2*interval {
+		c.recoveryRate = c.rate
+	}
+	c.lastDecreaseAt = now
 }

@@ -25,11 +25,12 @@ const (
 	// would send none of them sooner, and costs a copy of each.
 	maxBlockedReplySize = 8 << 20
 	minBlockedReplySize = 32 << 10
-	// A connection with minBulkDepth unanswered requests, or minBulkSize bytes of them, is a bulk load. It gets
-	// backpressure, and its refused writes are submitted again: redis-cli --pipe cannot resend. Any other client gets
-	// its refusals in time, because it would take a pause for a failure of the node.
+	// A connection is a bulk load if it has minBulkSize bytes of unanswered requests, or minBulkDepth of them after it
+	// sent that many in one burstPeriod. It gets backpressure, and its refused writes are submitted again: redis-cli --pipe
+	// cannot resend. Any other client gets its refusals in time, because it would take a pause for a failure of the node.
 	minBulkDepth = 64
 	minBulkSize  = 2 << 20
+	burstPeriod  = 100 * time.Millisecond
 	// retryPeriod bounds the time for which a bulk load's write is submitted again.
 	retryPeriod = 10 * time.Second
 	// retryDelay is the pause before a refused write is submitted again, and between two checks of the memory budget.
@@ -84,7 +85,25 @@ func (p *pipeline) waitForCapacity() (hasWaited bool) {
 	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
 }
 
-func (p *pipeline) isBulk() bool { return p.depth >= minBulkDepth || p.memorySize >= minBulkSize }
+// burstDetector distinguishes a pipeline that is deep because its client sends without waiting from one that is deep
+// because replies are slow.
+type burstDetector struct {
+	periodStartedAt time.Time
+	requestCount    int
+}
+
+func (d *burstDetector) hasDetectedBurst() bool { return d.requestCount >= minBulkDepth }
+
+func (d *burstDetector) addRequests(count int, receivedAt time.Time) {
+	if !d.hasDetectedBurst() && receivedAt.Sub(d.periodStartedAt) > burstPeriod {
+		*d = burstDetector{periodStartedAt: receivedAt}
+	}
+	d.requestCount += count
+}
+
+func (p *pipeline) isBulk() bool {
+	return p.depth >= minBulkDepth && p.burst.hasDetectedBurst() || p.memorySize >= minBulkSize
+}
 
 func (p *pipeline) hasCapacity() bool {
 	options, memory := &p.server.options, p.server.memory

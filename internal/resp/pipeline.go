@@ -64,6 +64,7 @@ type pipeline struct {
 	submittedCount             int // Of requests that the Backend has not answered.
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
+	burst                      burstDetector // Since the pipeline was last idle.
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
@@ -120,6 +121,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	if p.isBulk() {
 		pending.retryDeadline = receivedAt.Add(retryPeriod)
 	}
+	p.burst.addRequests(len(requests), receivedAt)
 	p.appendPending(pending)
 	p.scheduleTimeout(pending)
 	// A timeout may answer the command while the mutex is released.
@@ -180,7 +182,7 @@ func (p *pipeline) reportProgress() {
 		p.isFlushing = true
 		go p.flushReplies()
 	case p.head == nil && len(p.order.usages) == 0:
-		p.tail, p.order.usages = nil, nil
+		p.tail, p.order.usages, p.burst = nil, nil, burstDetector{}
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()
