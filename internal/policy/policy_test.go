@@ -180,3 +180,33 @@ func TestOriginWindowIsMaxMinFair(t *testing.T) {
 		t.Errorf("the window is %v, expected half of what the two small demands leave of %d", window, minRate)
 	}
 }
+
+// runRounds gives the controller rounds of half a second, in which the demand uses as much of the rate as it can.
+func runRounds(c *rateController, roundCount int, demand float64, congestion Congestion) {
+	const delay = 500 * time.Millisecond
+	for range roundCount {
+		total := c.own.total + min(demand, c.GetRate())*delay.Seconds()
+		c.updateRate(c.roundStartedAt.Add(delay), Feedback{Congestion: congestion, Utilization: 0.3, Delay: delay}, total, demand > c.GetRate())
+	}
+}
+
+func TestRateGrowsSlowlyAboveSteadyLoad(t *testing.T) {
+	var c rateController
+	runRounds(&c, 60, 1500, NoCongestion)
+	if runRounds(&c, 4, 3000, NoCongestion); c.GetRate() < 1900 || c.GetRate() > 2300 {
+		t.Errorf("rate is %.0f two seconds after the demand doubled from 1500, expected 1900 to 2300", c.GetRate())
+	}
+}
+
+func TestRateReturnsToFirstDecreaseAfterQueuesDrain(t *testing.T) {
+	var c rateController
+	runRounds(&c, 10, 1e6, NoCongestion)
+	runRounds(&c, 1, 1e6, GeneralCongestion)
+	expectedRate := c.GetRate()
+	if runRounds(&c, 3, 1e6, GeneralCongestion); c.GetRate() > 0.7*expectedRate {
+		t.Fatalf("rate is %.0f after further congestion, expected under 70%% of %.0f", c.GetRate(), expectedRate)
+	}
+	if runRounds(&c, 4, 1e6, NoCongestion); c.GetRate() < expectedRate || c.GetRate() > 1.1*expectedRate {
+		t.Errorf("rate is %.0f two seconds after the congestion, expected about %.0f", c.GetRate(), expectedRate)
+	}
+}

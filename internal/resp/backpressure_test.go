@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/storage"
 )
 
 // waitUntilPaused waits until count connections of the first server have no capacity.
@@ -191,4 +193,34 @@ func TestOverlappingReadsOfOneKeyRetainNoSentReply(t *testing.T) {
 	}
 	runtime.GC()
 	require.True(t, firstRead.Value() == nil, "the first read is still reachable")
+}
+
+func TestRepliesBehindWaitingReadPauseTheConnection(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout, MaxConnectionMemory: 8 * maxBlockedReplySize, MaxTotalMemory: 1 << 30})
+	client, value := site.dialServer(t, 0), strings.Repeat("v", maxBlockedReplySize/100)
+	client.runScript("SET a 1 => +OK")
+	site.update(func() {
+		site.records["a"] = storage.Record{Value: []byte(value), Exists: true}
+		site.isHolding, site.hasNoLease = true, true
+	})
+	client.sendCommands("GET waiting")
+	waitingRead := site.takeRequests(t, 1)
+	site.update(func() { site.hasNoLease = false })
+	client.sendCommands(slices.Repeat([]string{"GET a"}, 150)...)
+	site.waitUntilPaused(t, 1)
+	site.completeRequests(waitingRead...)
+	client.expectReplies(append([]string{"nil"}, slices.Repeat([]string{value}, 150)...)...)
+}
+
+func TestSteadySenderWithSlowRepliesIsNoBulkLoad(t *testing.T) {
+	for interval, isExpectedBulk := range map[time.Duration]bool{10 * time.Millisecond: false, 100 * time.Microsecond: true} {
+		p, now := &pipeline{}, time.Now()
+		for ; p.depth < 3*minBulkDepth; p.depth++ {
+			p.burst.addRequests(1, now.Add(time.Duration(p.depth)*interval))
+		}
+		p.burst.addRequests(1, now.Add(time.Minute)) // Backpressure slows a bulk load without ending it.
+		if p.isBulk() != isExpectedBulk {
+			t.Errorf("isBulk is %t with a request every %v", p.isBulk(), interval)
+		}
+	}
 }
