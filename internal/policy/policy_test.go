@@ -190,11 +190,13 @@ func runRounds(c *rateController, roundCount int, demand float64, congestion Con
 	}
 }
 
-func TestRateGrowsSlowlyAboveSteadyLoad(t *testing.T) {
+func TestOneCongestedRoundDoesNotSlowGrowth(t *testing.T) {
 	var c rateController
-	runRounds(&c, 60, 1500, NoCongestion)
-	if runRounds(&c, 4, 3000, NoCongestion); c.GetRate() < 1900 || c.GetRate() > 2300 {
-		t.Errorf("rate is %.0f two seconds after the demand doubled from 1500, expected 1900 to 2300", c.GetRate())
+	runRounds(&c, 6, 1e6, NoCongestion)
+	previousRate := c.GetRate()
+	runRounds(&c, 1, 1e6, GeneralCongestion)
+	if runRounds(&c, 4, 1e6, NoCongestion); c.GetRate() < 1.3*previousRate {
+		t.Errorf("rate is %.0f two seconds after one congested round, expected over 1.3 times %.0f", c.GetRate(), previousRate)
 	}
 }
 

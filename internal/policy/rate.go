@@ -112,10 +112,6 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
 	idleShare := 1 - feedback.Utilization
 	headroom := min(max(1+idleShare*idleShare*idleShare/3/feedback.Utilization, minHeadroom), maxHeadroom)
-	if c.steadyUsage >= minRate && feedback.Utilization >= minCongestiveUtilization {
-		// On top of a steady load, the steps of one feedback delay would already make holders lag.
-		headroom = minHeadroom
-	}
 	usage := c.own.getSustainedUsage()
 	share := usage
 	if hasQueue { // The leader of a hot range may take what the others leave.
@@ -140,11 +136,13 @@ func (c *rateController) decreaseRate(now clock.Instant, floor float64, interval
 		return
 	}
 	usage := min(max(c.own.last, c.own.previous), c.rate)
-	if usage > floor {
+	// A stalled peer or a path in slow start causes congestion for one round, which says nothing about the capacity.
+	isFirstDecrease := now.Sub(c.lastDecreaseAt) >= 2*interval
+	if usage > floor && (!isFirstDecrease || now < c.avoidanceEndsAt) {
 		c.avoidanceEndsAt = now.Add(avoidancePeriod)
 	}
 	c.rate = max(usage*decreaseFactor, floor)
-	if now.Sub(c.lastDecreaseAt) >= 2*interval {
+	if isFirstDecrease {
 		c.recoveryRate = c.rate
 	}
 	c.lastDecreaseAt = now
