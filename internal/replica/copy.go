@@ -44,8 +44,9 @@ func (e *Engine) checkCopyIfDue() {
 	}
 	e.copy.missingCount, e.copy.nextCheckAt = len(missing), e.now.Add(e.timing.Period/8)
 	e.copy.isYielding = e.hasLiveBacklog()
-	// The last snapshots are probably in flight already.
-	if remaining, isKnown := e.estimateCopyTime(); !isKnown || remaining > e.timing.Period/2 {
+	// The snapshots of a small copy, and the last ones of a large copy, are probably in flight already.
+	remaining, isKnown := e.estimateCopyTime()
+	if e.now.Sub(e.copy.startedAt) > e.timing.Period/2 && (!isKnown || remaining > e.timing.Period/2) {
 		e.balanceCopySources(missing)
 	}
 }
