@@ -11,12 +11,17 @@ import (
 // UserTimeout is the time without an acknowledgement after which a dialled Stream fails (TCP_USER_TIMEOUT).
 const UserTimeout = 4 * time.Second
 
-// Network carries the connections and packets that a node originates. Calls are concurrent.
+// Network carries the connections that a node dials, and its packets. Calls are concurrent.
 type Network interface {
 	DialStream(ctx context.Context, request DialRequest) (Stream, error)
 	// WritePackets neither blocks nor retains batch. If exceedsMTU is true, later packets should have the minimum size.
 	WritePackets(site string, batch PacketBatch) (exceedsMTU bool, err error)
+	// DeliverPackets passes a batch that has arrived from site to receiver. It does not retain batch.
+	DeliverPackets(site string, batch PacketBatch, receiver PacketReceiver)
 }
+
+// PacketReceiver neither blocks nor retains batch, whose Address is the source.
+type PacketReceiver func(batch PacketBatch)
 
 // SmallSegmentSize is the MSS of an IPv6 path with the minimum MTU, 1,280 bytes.
 const SmallSegmentSize = 1220
@@ -73,4 +78,9 @@ func (n SystemNetwork) DialStream(ctx context.Context, request DialRequest) (Str
 // WritePackets implements Network.
 func (n SystemNetwork) WritePackets(_ string, batch PacketBatch) (exceedsMTU bool, err error) {
 	return n.UDP.writePackets(batch)
+}
+
+// DeliverPackets implements Network.
+func (SystemNetwork) DeliverPackets(_ string, batch PacketBatch, receiver PacketReceiver) {
+	receiver(batch)
 }

@@ -123,16 +123,31 @@ func (t *Transport) closeReceiver(session *datagramSession) {
 	t.receiveMemory.usedBytes.Add(int64(-session.takenBytes - session.frames.queuedBytes))
 }
 
-// receivePackets processes consecutive packets of one source, all but the last of packetSize bytes.
-func (t *Transport) receivePackets(source netip.AddrPort, packets []byte, packetSize int) {
-	for len(packets) > 0 {
+// findSession returns the session of the first packet that has one, and the packets from that one on, or nil.
+func (t *Transport) findSession(packets []byte, packetSize int) (*datagramSession, []byte) {
+	for ; len(packets) > 0; packets = packets[min(packetSize, len(packets)):] {
 		id, isValid := datagram.GetSessionID(packets[:min(packetSize, len(packets))])
-		value, isKnown := t.sessions.Load(id)
-		if !isValid || !isKnown {
-			packets = packets[min(packetSize, len(packets)):]
-			continue
+		if value, isKnown := t.sessions.Load(id); isValid && isKnown {
+			return value.(*datagramSession), packets
 		}
-		packets = value.(*datagramSession).receivePackets(source, packets, packetSize)
+	}
+	return nil, nil
+}
+
+// readPackets passes the received packets through the network until packetSocket is closed.
+func (t *Transport) readPackets() {
+	receiver := t.receiveBatch // A method value allocates.
+	t.packetSocket.ReadUntilClosed(func(source netip.AddrPort, packets []byte, packetSize int) {
+		if session, packets := t.findSession(packets, packetSize); session != nil {
+			batch := peersocket.PacketBatch{Address: source, Packets: packets, PacketSize: packetSize, SocketIndex: getSocketIndex(session.id)}
+			t.network.DeliverPackets(session.route.site, batch, receiver)
+		}
+	})
+}
+
+func (t *Transport) receiveBatch(batch peersocket.PacketBatch) {
+	for session, packets := t.findSession(batch.Packets, batch.PacketSize); session != nil; {
+		session, packets = t.findSession(session.receivePackets(batch.Address, packets, batch.PacketSize), batch.PacketSize)
 	}
 }
 

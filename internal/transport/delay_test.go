@@ -27,3 +27,18 @@ func TestEmulatedDelayAppliesToOneDirection(t *testing.T) {
 		require.GreaterOrEqual(t, time.Since(start), 50*time.Millisecond)
 	})
 }
+
+func TestReceiverAppliesEmulatedDelayToDatagrams(t *testing.T) {
+	t.Parallel()
+	mode := testMode{datagramChannels: allChannels}
+	sender, receiver := mode.newNode(t, 1, nil), mode.newNode(t, 2, newTestEmulator(t, "b", 40))
+	sender.timeouts.fallback = testTimeout
+	linkNodes(sender, receiver)
+	receiver.Start(receiver.recordMessage)
+	sent := sendUntilDatagrams(t, sender)
+	receiver.requireSequences(t, sent...)
+	start := time.Now()
+	sender.sendNext(&sent, 1)
+	receiver.requireSequences(t, sent...)
+	require.GreaterOrEqual(t, time.Since(start), 20*time.Millisecond)
+}

@@ -176,7 +176,7 @@ func Listen(options Options) (*Transport, error) {
 	t.sessionSequence.Store(rand.Uint32())
 	context.AfterFunc(t.context, scheduler.Stop)
 	t.startGoroutine(scheduler.RunUntilStopped)
-	t.startGoroutine(func() { packetSocket.ReadUntilClosed(t.receivePackets) })
+	t.startGoroutine(t.readPackets)
 	return t, nil
 }
 

@@ -11,8 +11,12 @@ const segmentSize = 1400
 
 // Path is the state of the network from the local site to another. The zero value is a perfect network.
 type Path struct {
-	OutboundDelay   time.Duration
-	InboundDelay    time.Duration
+	OutboundDelay time.Duration
+	InboundDelay  time.Duration
+	// OutboundPropagation and InboundPropagation are the parts of those delays that no fault has added. The receiver of
+	// a packet applies them, so that the packets in flight survive a crash or a pause of their sender.
+	OutboundPropagation, InboundPropagation time.Duration
+
 	LossProbability float64
 	IsOutboundCut   bool
 	IsInboundCut    bool
@@ -67,13 +71,15 @@ func (e *Emulator) SetFaults(faults Faults) error {
 		}
 		outbound := Link{From: e.localSite, To: site.Name}
 		paths[site.Name] = Path{
-			OutboundDelay:   getDelay(outbound),
-			InboundDelay:    getDelay(outbound.GetReverse()),
-			Filter:          combineFilters(faults.Filters[e.localSite], faults.Filters[site.Name]),
-			HalfOpenCount:   faults.HalfOpenCounts[e.localSite] + faults.HalfOpenCounts[site.Name],
-			LossProbability: faults.LossPercent / 100,
-			IsOutboundCut:   isTotalLoss || faults.IsCut(e.localSite, site.Name),
-			IsInboundCut:    isTotalLoss || faults.IsCut(site.Name, e.localSite),
+			OutboundDelay:       getDelay(outbound),
+			InboundDelay:        getDelay(outbound.GetReverse()),
+			OutboundPropagation: e.topology.getOneWayDelay(outbound),
+			InboundPropagation:  e.topology.getOneWayDelay(outbound.GetReverse()),
+			Filter:              combineFilters(faults.Filters[e.localSite], faults.Filters[site.Name]),
+			HalfOpenCount:       faults.HalfOpenCounts[e.localSite] + faults.HalfOpenCounts[site.Name],
+			LossProbability:     faults.LossPercent / 100,
+			IsOutboundCut:       isTotalLoss || faults.IsCut(e.localSite, site.Name),
+			IsInboundCut:        isTotalLoss || faults.IsCut(site.Name, e.localSite),
 		}
 	}
 	e.paths.Store(&paths)

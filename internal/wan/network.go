@@ -9,7 +9,7 @@ import (
 	"leasekv/internal/timer"
 )
 
-// emulatedNetwork applies the paths of an Emulator to the traffic that a node sends to other sites.
+// emulatedNetwork applies the paths of an Emulator to the traffic between a node and other sites.
 type emulatedNetwork struct {
 	emulator     *Emulator
 	underlying   peersocket.Network
@@ -17,7 +17,7 @@ type emulatedNetwork struct {
 	packetQueues map[string]*socketQueues // By remote site. Immutable.
 }
 
-type socketQueues [peersocket.SocketCount]packetQueue
+type socketQueues [peersocket.SocketCount]struct{ outbound, inbound packetQueue }
 
 // WrapNetwork returns underlying with the delays and faults of e. Sharing the transport's scheduler saves wake-ups.
 func (e *Emulator) WrapNetwork(underlying peersocket.Network, scheduler *timer.Scheduler) peersocket.Network {
@@ -25,8 +25,9 @@ func (e *Emulator) WrapNetwork(underlying peersocket.Network, scheduler *timer.S
 	for site := range *e.paths.Load() {
 		queues := new(socketQueues)
 		for index := range queues {
-			queue := &queues[index]
-			queue.network, queue.site, queue.releaseTask.Run = network, site, queue.runRelease
+			for _, queue := range []*packetQueue{&queues[index].outbound, &queues[index].inbound} {
+				queue.network, queue.site, queue.releaseTask.Run = network, site, queue.runRelease
+			}
 		}
 		network.packetQueues[site] = queues
 	}
@@ -49,7 +50,16 @@ func (n *emulatedNetwork) DialStream(ctx context.Context, request peersocket.Dia
 // WritePackets implements peersocket.Network.
 func (n *emulatedNetwork) WritePackets(site string, batch peersocket.PacketBatch) (exceedsMTU bool, err error) {
 	if queues := n.packetQueues[site]; queues != nil {
-		return queues[batch.SocketIndex].addBatch(batch)
+		return queues[batch.SocketIndex].outbound.addOutboundBatch(batch)
 	}
 	return n.underlying.WritePackets(site, batch)
+}
+
+// DeliverPackets implements peersocket.Network.
+func (n *emulatedNetwork) DeliverPackets(site string, batch peersocket.PacketBatch, receiver peersocket.PacketReceiver) {
+	if delay := n.emulator.GetPath(site).InboundPropagation; delay > 0 {
+		n.packetQueues[site][batch.SocketIndex].inbound.addInboundBatch(batch, delay, receiver)
+	} else {
+		n.underlying.DeliverPackets(site, batch, receiver)
+	}
 }

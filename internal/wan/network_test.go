@@ -16,18 +16,22 @@ import (
 	"leasekv/internal/topology"
 )
 
-// dialEmulatedStream returns both ends of a connection from site a to site b.
-func dialEmulatedStream(t *testing.T) (*delayedStream, net.Conn) {
-	emulator, err := NewEmulator(&Topology{Sites: []topology.Site{{Name: "a"}, {Name: "b"}}, RoundTripMilliseconds: [][]float64{{0, 4}, {4, 0}}}, "a")
-	require.NoError(t, err)
+func startScheduler(t *testing.T) *timer.Scheduler {
 	scheduler, err := timer.NewScheduler()
 	require.NoError(t, err)
 	go scheduler.RunUntilStopped()
 	t.Cleanup(scheduler.Stop)
+	return scheduler
+}
+
+// dialEmulatedStream returns both ends of a connection from site a to site b.
+func dialEmulatedStream(t *testing.T) (*delayedStream, net.Conn) {
+	emulator, err := NewEmulator(&Topology{Sites: []topology.Site{{Name: "a"}, {Name: "b"}}, RoundTripMilliseconds: [][]float64{{0, 4}, {4, 0}}}, "a")
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	dialled, err := emulator.WrapNetwork(peersocket.SystemNetwork{}, scheduler).DialStream(t.Context(), peersocket.DialRequest{Site: "b", Address: listener.Addr().String(), Timeout: time.Minute})
+	dialled, err := emulator.WrapNetwork(peersocket.SystemNetwork{}, startScheduler(t)).DialStream(t.Context(), peersocket.DialRequest{Site: "b", Address: listener.Addr().String(), Timeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, dialled.Close()) })
 	for { // A slow DialStream opens several connections.
@@ -92,4 +96,36 @@ func TestLossDropsWholePackets(t *testing.T) {
 	delivered := appendDeliveredPackets(nil, batch, Path{LossProbability: 0.25})
 	require.True(t, bytes.HasPrefix(batch.Packets, delivered))
 	require.InDelta(t, 0.75*packetCount, len(delivered)/len(packet), 0.05*packetCount)
+}
+
+// recordingNetwork stores the packets that reach the socket.
+type recordingNetwork struct {
+	peersocket.SystemNetwork
+	written []byte
+}
+
+func (n *recordingNetwork) WritePackets(_ string, batch peersocket.PacketBatch) (bool, error) {
+	n.written = append(n.written, batch.Packets...)
+	return false, nil
+}
+
+func TestPacketsInFlightSurviveTheirSender(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	sites := &Topology{Sites: []topology.Site{{Name: "a"}, {Name: "b"}}, RoundTripMilliseconds: [][]float64{{0, 100}, {100, 0}}}
+	wrapNetwork := func(site string, underlying peersocket.Network) peersocket.Network {
+		emulator, err := NewEmulator(sites, site)
+		require.NoError(t, err)
+		return emulator.WrapNetwork(underlying, startScheduler(t))
+	}
+	var socket recordingNetwork
+	batch := peersocket.PacketBatch{Packets: []byte("abcdef"), PacketSize: 3}
+	_, err := wrapNetwork("a", &socket).WritePackets("b", batch)
+	require.NoError(t, err)
+	require.Equal(t, "abcdef", string(socket.written), "the packets must reach the socket before WritePackets returns")
+
+	received, start := make(chan string, 1), time.Now()
+	wrapNetwork("b", peersocket.SystemNetwork{}).DeliverPackets("a", batch, func(batch peersocket.PacketBatch) { received <- string(batch.Packets) })
+	clear(batch.Packets)
+	require.Equal(t, "abcdef", <-received)
+	require.GreaterOrEqual(t, time.Since(start), delay)
 }

@@ -74,10 +74,12 @@ func TestFaultsDeterminePaths(t *testing.T) {
 	encoded, err := json.Marshal(original)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &faults))
+	propagationDelays := map[string]time.Duration{"tokyo": convertMilliseconds(81.5), "sydney": convertMilliseconds(142.5)}
 	checkPaths := func(expectedPaths map[string]Path) {
 		t.Helper()
 		require.NoError(t, emulator.SetFaults(faults))
 		for site, expected := range expectedPaths {
+			expected.OutboundPropagation, expected.InboundPropagation = propagationDelays[site], propagationDelays[site]
 			if actual := emulator.GetPath(site); actual != expected {
 				t.Errorf("path to %s is %+v, expected %+v", site, actual, expected)
 			}
