@@ -109,3 +109,16 @@ to 19,000-21,000, then fell to 9,000-13,000. With 12,000 in flight, every run of
 from second 2 to second 4. The cause was not investigated. These runs predate the changes to the write rate in c3c38b2 and 53275ac.
 
 In the quiet pair, idle CPU is about 40% higher than at 5fa2a26, and within the goal of 3% for a non-voter.
+
+The write runs were repeated with those two changes, on a host with under 1 s of steal in every run:
+
+| | 5fa2a26 | 1fb394a |
+|---|---|---|
+| 1,500 in flight: writes/s | 4,752; 7,563; 8,930 | 11,258; 14,680; 15,818 |
+| CPU µs per write, median voter | 221, 162, 141 | 124, 108, 95 |
+| Elections at the first voter | 0, 78, 0 | 699, 0, 0 |
+| 12,000 in flight: writes/s | 5,758; 7,530; 6,595 | 12,874; 14,880; 12,800 |
+| CPU µs per write, median voter | 185, 144, 169 | 103, 95, 110 |
+| Refused writes | 8,263; 2,514; 2,449 | 1, 26, 0 |
+
+The median rate is almost twice that of 5fa2a26. Both goals are still missed, and the stall from second 2 to second 4 remains.
