@@ -43,7 +43,9 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 			receiver.requireSequences(t, append(expected, 2001)...)
 			waitUntil(t, "both nodes count the same bytes", func() bool {
 				sent, received := sender.GetStatistics(), receiver.GetStatistics()
-				isEqual := sent.WANSentBytes == received.WANReceivedBytes || sent.Datagrams.LostCount > 0
+				// The emulator may drop a probe, which LostCount omits.
+				mayHaveLoss := sent.Datagrams.LostCount > 0 || emulator != nil && mode.datagramChannels != nil
+				isEqual := sent.WANSentBytes == received.WANReceivedBytes || mayHaveLoss && sent.WANSentBytes > received.WANReceivedBytes
 				return received.WANReceivedBytes > uint64(lastSize) && isEqual && (sent.Datagrams.SentCount > 0) == (mode.datagramChannels != nil) &&
 					sent.WANReceivedBytes == received.WANSentBytes && sent.SiteSentBytes == 0 &&
 					sent.PeerConnections == 1 && sender.GetQueuedBytes(2, FeedChannel) == 0
