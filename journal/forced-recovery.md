@@ -108,3 +108,11 @@ Such a cluster has no witness to fence. An acceptor on a spare host can return t
 Five of 12,400 stayed unavailable, and `recover` saw no blockage. It had no part in them: a majority had decided by R6 and waited to store its Raft base, which needed the promises of those same voters.
 An entry up to the Raft base now needs none, since some node has shown it. A sixth seed was a checker error: `WATCH` correctly found a key absent at an index of a history that was then lost, and
 the checker looked that index up in the surviving one.
+
+## A term that one process used twice
+
+One of 35,000 seeds (24,987, at 995aeb5) logged two entries at one position. Two voters were restored to before a recovery, and a second
+recovery began another epoch with the same number. The third voter never restarted, so it kept its nonce, and later campaigned for a term
+that it had led in the abandoned epoch. A copy from that epoch could then have passed for a prefix of the new history.
+`TermAllocator` changes the nonce whenever the term has fallen. A random nonce for each campaign would also do, but the simulator could then
+no longer force equal nonces.

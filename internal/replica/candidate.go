@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -138,7 +137,7 @@ func (v *voter) campaign(hasLongerLog bool) {
 		skippedCount += len(v.appliedVoters)
 	}
 	v.candidacyReports = slices.Clone(v.reports)
-	v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(lineage.GetNextTerm(term, skippedCount, uint64(e.processID)) - 1)})
+	v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(v.replica.terms.AllocateTerm(term, skippedCount, uint64(e.processID)) - 1)})
 	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
 	v.processReady()
 	if v.getTerm() != term {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
 )
 
@@ -38,4 +39,19 @@ func TestRejectedCandidateDoesNotWaitForFlappingVoter(t *testing.T) {
 	flapping.lastFalsePositiveAt = v.replica.engine.now
 	v.passCandidacyIfRejected()
 	require.True(t, v.isCandidacyPassedOn)
+}
+
+func TestProcessNeverCampaignsTwiceForOneTerm(t *testing.T) {
+	v, _, _ := createFollower(t)
+	initialLog, terms := v.log, map[uint64]bool{}
+	for range 3 {
+		v.campaign(false)
+		require.NotContains(t, terms, v.getTerm())
+		terms[v.getTerm()] = true
+		// The process continues with an earlier log, as after a recovery that abandons its epoch.
+		v.stopRaft()
+		v = v.replica.createVoter(v.epoch, recovery.Intact)
+		v.log = initialLog
+		v.startRaft()
+	}
 }

@@ -58,6 +58,7 @@ type replica struct {
 
 	// The voter role.
 	voter *voter
+	terms lineage.TermAllocator // It outlives each voter.
 	voterMetadata
 	blockage recovery.Blockage
 	epochState

@@ -34,5 +34,18 @@ func GetNextTerm(current uint64, skippedCount int, processID uint64) uint64 {
 	return (current>>nonceBits+1+uint64(skippedCount))<<nonceBits | processID>>(64-nonceBits)
 }
 
+// TermAllocator keeps one process from campaigning twice for a term of a range. A voter's term falls without a restart
+// when its epoch is abandoned for another with the same number.
+type TermAllocator struct{ lastTerm, regressionCount uint64 }
+
+// AllocateTerm is GetNextTerm, with another nonce after each fall of current.
+func (a *TermAllocator) AllocateTerm(current uint64, skippedCount int, processID uint64) uint64 {
+	if current < a.lastTerm {
+		a.regressionCount++
+	}
+	a.lastTerm = GetNextTerm(current, skippedCount, processID+a.regressionCount<<(64-nonceBits))
+	return a.lastTerm
+}
+
 // ReadEpoch decodes an epoch from a varint.
 func ReadEpoch(reader *wire.Reader) Epoch { return field.ReadEnum(reader, MaxEpoch+1) }
