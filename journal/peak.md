@@ -43,6 +43,8 @@ capacity for longer. 53275ac removes it.
 
 What remains: the network is the limit, and its only signal is a holder's lag, which reads of those keys notice too. Also, all leaders
 grow by the same factor, so their rates do not converge. In run 14 one ended at 586 writes/s against a median of 2,250.
+With one machine a site and 10,000 writes/s offered, ten American sites
+kept reporting a queue in their feed, and two of the five leaders fell to 696 and 1,028 writes/s while the others kept over 2,100.
 An additive increase would be the next design to try.
 
 ## A node that was paused

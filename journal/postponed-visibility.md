@@ -14,6 +14,9 @@ An earlier version reached 68 and 201 ms in 96 seeds on world8. On 55 machines a
 second of a non-voter's pause fell from 246 to 6.1 ms. Write p50 rose from 496 to 532 ms. [one-machine-runs.md](one-machine-runs.md) has
 alternating runs, in which it rose by 50 ms.
 
+On [45 machines](../docs/benchmarks.md#faults), three of six faults missed the goal. After the non-voter's pause, the slowest checks came 2 s
+after it resumed. After the crash and the voter site's partition they came at the onset, the latter at the sites near it. The causes were not traced.
+
 `TestSteadyState` measured 436 ms and 846 messages a second before, and 497 and 941 after. Its limits rose from 475 and 900 to 525 and 1,000.
 
 ## Alternatives
