@@ -52,3 +52,9 @@ and syncs the last frame of the Raft log and the store's log after its sync mark
 mode that ignores eviction and one that ignores the rewrite, and both tests fail if either step is removed. No real failing device was used.
 
 The first model kept a sector marked as failed after its eviction, and so reported a loss that the code did not have.
+
+## A copy that no voter vouched for again
+
+One of 40,000 seeds (36,953, at f9f4eb4) left a voter without a lease. It had restarted with a copy that was over 32 terms old, which another voter
+could not place in its lineage. That voter expected a whole snapshot and a new report, but the copy caught up from its own Raft log. With two
+voters down, the missing grant was needed. A holder now repeats its report to such voters at each new term of its committed log.

@@ -169,7 +169,11 @@ func (r *replica) canExtendLog() bool {
 func (r *replica) appendCommitted(next *rangelog.Entry) {
 	now := r.engine.now
 	preceding := r.GetCommittedMembership()
+	isNewTerm := next.Term != r.Log.GetLast().Term
 	r.ExtendLog(next, now)
+	if isNewTerm {
+		r.requestVouching()
+	}
 	r.countCommittedBytes(len(next.Data))
 	r.lastProgressAt = now
 	r.resolveIntents()

@@ -32,6 +32,16 @@ func (r *replica) reportCopy() {
 	}
 }
 
+// requestVouching reports the copy to the voters that do not vouch for it. It follows each new term of the committed
+// log, because a copy that was older than their lineage may have caught up without a snapshot.
+func (r *replica) requestVouching() {
+	for index := range r.links {
+		if l := &r.links[index]; l.IsCovering && !l.IsVouchedFor {
+			r.writeSubscription(l)
+		}
+	}
+}
+
 // forgetUnbackedRelease lowers releasedIndex to the end of the log, and reports whether it has changed. A watermark
 // names only an index, and voters that have restarted from older disks may give that index to another entry.
 func (r *replica) forgetUnbackedRelease() bool {
@@ -122,7 +132,7 @@ func (v *voter) checkCopy(holder *subscriber) {
 	if !holder.isVouchedFor && v.canVouchFor(position) {
 		v.coverSubscriber(holder)
 	}
-	// A copy that is not contained gets a whole snapshot, and is then reported again.
+	// A copy that is not contained is reported again once it has caught up.
 	holder.isCopyChecked = relation != lineage.Ahead && (holder.isVouchedFor || relation != lineage.Contained)
 	// After a rollback, only a leader of a higher term commits an entry that contains or contradicts what the holder knows.
 	if holder.report.Term > v.getTerm() {

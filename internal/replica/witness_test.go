@@ -1,0 +1,18 @@
+package replica
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3"
+)
+
+func TestCopyThatCatchesUpWithoutSnapshotIsVouchedFor(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireConvergence()
+	holder, leader := c.findNode(raft.StateFollower), c.findNode(raft.StateLeader)
+	// This is the state after a report that was older than the leader's lineage.
+	l, subscription := holder.getReplica().findLink(holder.engine.getPeer(leader.id)), leader.getReplica().findSubscriber(holder.id)
+	l.IsVouchedFor, subscription.isVouchedFor, subscription.isCopyChecked = false, false, true
+	holder.getVoter().campaign(false)
+	c.runUntil("a cover that vouches for the copy", func() bool { return l.IsVouchedFor })
+}
