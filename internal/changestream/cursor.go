@@ -1,0 +1,40 @@
+package changestream
+
+import (
+	"cmp"
+	"slices"
+
+	"leasekv/internal/storage"
+)
+
+// RangeCursor is a reader's progress in one range. The zero value precedes the range's first snapshot.
+type RangeCursor struct {
+	// Term and Index name the last log entry that was read.
+	Term  uint64 `json:"term,string"`
+	Index uint64 `json:"index"`
+	// CompleteTime is before the time of every later change.
+	CompleteTime Time `json:"complete_time_ms"`
+}
+
+// GetPosition returns the position of the last log entry that was read.
+func (c RangeCursor) GetPosition() storage.Position {
+	return storage.Position{Term: c.Term, Index: c.Index}
+}
+
+// Cursor is a reader's progress in a cluster. It is valid at every node, and is stored as JSON.
+type Cursor struct {
+	ClusterID uint64 `json:"cluster_id,string"`
+	// Ranges is indexed by range.
+	Ranges []RangeCursor `json:"ranges"`
+}
+
+// GetCompleteTime returns the latest time up to which the changes of all ranges have been read. The writes up to any one
+// time are a consistent cut: with a write, they include every write that was visible before it began.
+func (c *Cursor) GetCompleteTime() Time {
+	return slices.MinFunc(c.Ranges, func(a, b RangeCursor) int { return cmp.Compare(a.CompleteTime, b.CompleteTime) }).CompleteTime
+}
+
+// Clone returns a copy that shares no memory with c.
+func (c *Cursor) Clone() *Cursor {
+	return &Cursor{ClusterID: c.ClusterID, Ranges: slices.Clone(c.Ranges)}
+}
