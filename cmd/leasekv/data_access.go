@@ -1,0 +1,23 @@
+package main
+
+import (
+	"leasekv/internal/changestream"
+	"leasekv/internal/config"
+	"leasekv/internal/security"
+)
+
+// dataAccessFlags are the flags of the commands that read or write keys in bulk.
+type dataAccessFlags struct {
+	ConfigPath string `name:"config" default:"cluster.toml" help:"Configuration of the cluster."`
+	Site       string `placeholder:"SITE" help:"Site to use (default: the one that answers first)."`
+	UserName   string `name:"user" env:"LEASEKV_USER" default:"app" help:"User whose key permissions apply. Its password file is in the credentials directory."`
+}
+
+func (f *dataAccessFlags) loadOptions() (changestream.Options, error) {
+	configuration, err := config.Load(f.ConfigPath)
+	if err != nil {
+		return changestream.Options{}, err
+	}
+	access, err := security.LoadClientAccess(configuration.CredentialsDirectory, f.UserName)
+	return changestream.Options{Config: configuration, Access: access, Site: f.Site}, err
+}
