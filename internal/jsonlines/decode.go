@@ -1,0 +1,73 @@
+package jsonlines
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"leasekv/internal/changestream"
+)
+
+type recordFields struct {
+	Key         json.RawMessage `json:"key"`
+	KeyBase64   json.RawMessage `json:"key_base64"`
+	Value       json.RawMessage `json:"value"`
+	ValueBase64 json.RawMessage `json:"value_base64"`
+	ExpiresAt   json.RawMessage `json:"expires_at"`
+}
+
+// ParseRecord parses one line, which must describe an existing key. It ignores unknown members. The result does not alias line.
+func ParseRecord(line []byte) (record changestream.Record, err error) {
+	if !utf8.Valid(line) { // The JSON decoder would replace the invalid bytes.
+		return record, errors.New("the text is not UTF-8; put other bytes in key_base64 or value_base64")
+	}
+	if !bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) {
+		return record, errors.New("the line is not a JSON object")
+	}
+	var fields recordFields
+	if err := json.Unmarshal(line, &fields); err != nil {
+		return record, fmt.Errorf("invalid JSON: %w", err)
+	}
+	if record.Key, err = parseBytesField("key", fields.Key, fields.KeyBase64); err != nil {
+		return record, err
+	}
+	if record.Value, err = parseBytesField("value", fields.Value, fields.ValueBase64); err != nil {
+		return record, err
+	}
+	record.Exists = true
+	if !isAbsent(fields.ExpiresAt) {
+		record.ExpiresAt, err = ParseExpiry(string(getText(fields.ExpiresAt)))
+	}
+	return record, err
+}
+
+func isAbsent(field json.RawMessage) bool { return field == nil || string(field) == "null" }
+
+// getText returns the content of a valid JSON string, and the source text of any other value, so a number keeps its digits.
+func getText(field json.RawMessage) []byte {
+	switch {
+	case field[0] != '"':
+		return field
+	case !bytes.ContainsRune(field, '\\'):
+		return field[1 : len(field)-1]
+	}
+	var text string
+	_ = json.Unmarshal(field, &text) // The whole line was validated.
+	return []byte(text)
+}
+
+func parseBytesField(name string, plain, encoded json.RawMessage) (content []byte, err error) {
+	switch {
+	case isAbsent(plain) && isAbsent(encoded):
+		return nil, fmt.Errorf("%s is missing or null", name)
+	case isAbsent(encoded):
+		return getText(plain), nil
+	case !isAbsent(plain):
+		return nil, fmt.Errorf("the record has both %[1]s and %[1]s_base64", name)
+	case encoded[0] != '"' || json.Unmarshal(encoded, &content) != nil:
+		return nil, fmt.Errorf("%s_base64 is not a string in standard Base64", name)
+	}
+	return content, nil
+}
