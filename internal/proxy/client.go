@@ -49,7 +49,8 @@ func (s *session) handleAuth(arguments [][]byte) error {
 	if len(arguments) > 3 {
 		return command.ErrSyntax
 	}
-	requested := identity{protocol: s.identity.protocol, hasCredentials: true, userName: "default", password: string(arguments[len(arguments)-1])}
+	requested := s.identity
+	requested.hasCredentials, requested.userName, requested.password = true, "default", string(arguments[len(arguments)-1])
 	if len(arguments) == 3 {
 		requested.userName = string(arguments[1])
 	}
@@ -105,6 +106,10 @@ func (s *session) handleClient(arguments [][]byte) error {
 		if s.waitForSuccess(s.forwardCommand(arguments, nil)) {
 			s.name = string(arguments[2])
 		}
+	case subcommand == "PRIORITY" && len(arguments) == 3:
+		requested := s.identity
+		requested.isLowPriority = command.NormalizeOption(arguments[2]) == "LOW"
+		s.changeIdentity(requested, arguments)
 	case len(arguments) != 2:
 		s.forwardCommand(arguments, nil)
 	case subcommand == "ID":

@@ -24,13 +24,20 @@ type identity struct {
 	protocol           int
 	hasCredentials     bool
 	userName, password string
+	isLowPriority      bool
 }
 
+// encodeHello returns HELLO, and then CLIENT PRIORITY if isLowPriority is set.
 func (i identity) encodeHello() []byte {
+	arguments := []string{"HELLO", strconv.Itoa(i.protocol)}
 	if i.hasCredentials {
-		return respclient.AppendCommand(nil, "HELLO", strconv.Itoa(i.protocol), "AUTH", i.userName, i.password)
+		arguments = append(arguments, "AUTH", i.userName, i.password)
 	}
-	return respclient.AppendCommand(nil, "HELLO", strconv.Itoa(i.protocol))
+	encoded := respclient.AppendCommand(nil, arguments...)
+	if i.isLowPriority {
+		return respclient.AppendCommand(encoded, "CLIENT", "PRIORITY", "LOW")
+	}
+	return encoded
 }
 
 // link is a connection to a node. It belongs to one session while it has unanswered commands or watched keys, so no
@@ -75,11 +82,14 @@ func (l *link) runConnection(ctx context.Context, r *router) {
 
 func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
 	hello, err := readReply(reader)
+	if err == nil && l.identity.isLowPriority {
+		_, err = readReply(reader)
+	}
 	if err != nil {
 		return err
 	}
 	// A node that rejects the identity refuses the following commands too, and those replies tell the client why.
-	if !isErrorReply(hello) {
+	if !isErrorReply(hello) && !l.identity.isLowPriority {
 		r.acceptedIdentity.Store(&l.identity)
 	}
 	for {

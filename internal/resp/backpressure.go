@@ -102,7 +102,15 @@ func (d *burstDetector) addRequests(count int, receivedAt time.Time) {
 }
 
 func (p *pipeline) isBulk() bool {
-	return p.depth >= minBulkDepth && p.burst.hasDetectedBurst() || p.memorySize >= minBulkSize
+	return p.isLowPriority || p.depth >= minBulkDepth && p.burst.hasDetectedBurst() || p.memorySize >= minBulkSize
+}
+
+// setLowPriority first waits for the requests in progress, because writes of different priorities keep no order.
+func (p *pipeline) setLowPriority(isLowPriority bool) {
+	if isLowPriority != p.isLowPriority { // Only the caller's goroutine changes the field.
+		p.waitUntilIdle()
+		p.applyChange(func() { p.isLowPriority = isLowPriority })
+	}
 }
 
 func (p *pipeline) hasCapacity() bool {

@@ -224,3 +224,17 @@ func TestSteadySenderWithSlowRepliesIsNoBulkLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestClientPriorityMarksLaterWrites(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client := site.dialServer(t, 0)
+	site.holdRequests()
+	client.sendCommands("SET a 1", "CLIENT PRIORITY low", "CLIENT PRIORITY urgent", "SET a 2", "RESET", "SET a 3")
+	for _, isLowPriority := range []bool{false, true, false} {
+		held := site.takeRequests(t, 1)
+		require.Equal(t, isLowPriority, held[0].request.IsLowPriority)
+		require.Equal(t, !isLowPriority, held[0].request.IsUnpipelined)
+		site.completeRequests(held...)
+	}
+	client.expectReplies("+OK", "+OK", "-ERR priority is 'urgent', expected LOW or NORMAL", "+OK", "+RESET", "+OK")
+}

@@ -65,6 +65,7 @@ type pipeline struct {
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
 	burst                      burstDetector // Since the pipeline was last idle.
+	isLowPriority              bool
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool

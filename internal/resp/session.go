@@ -56,6 +56,7 @@ var clientSubcommands = subcommands{
 	"SETINFO":  {4, (*connection).handleClientSetInfo},
 	"TRACKING": {-3, (*connection).handleClientTracking},
 	"CACHING":  {3, (*connection).handleClientCaching},
+	"PRIORITY": {3, (*connection).handleClientPriority},
 	// The server evicts neither keys nor clients, so these have nothing to turn off.
 	"NO-EVICT": {3, (*connection).acknowledgeCommand},
 	"NO-TOUCH": {3, (*connection).acknowledgeCommand},
@@ -165,6 +166,7 @@ func (c *connection) resetSession() {
 func (c *connection) handleReset([][]byte) error {
 	c.resetSession()
 	c.resetAccess()
+	c.pipeline.setLowPriority(false)
 	c.output = command.AppendStatus(c.output, "RESET")
 	return nil
 }
@@ -224,4 +226,13 @@ func (c *connection) handleClientTracking(arguments [][]byte) error {
 func (c *connection) handleClientCaching(arguments [][]byte) error {
 	c.isCachingRequested = command.NormalizeOption(arguments[2]) == "YES"
 	return errCaching
+}
+
+func (c *connection) handleClientPriority(arguments [][]byte) error {
+	priority := command.NormalizeOption(arguments[2])
+	if priority != "LOW" && priority != "NORMAL" {
+		return fmt.Errorf("ERR priority is '%.128s', expected LOW or NORMAL", arguments[2])
+	}
+	c.pipeline.setLowPriority(priority == "LOW")
+	return c.acknowledgeCommand(arguments)
 }
