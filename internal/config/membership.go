@@ -71,8 +71,12 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 		sites[index] = topology.Site{Name: site.Name, Region: site.Region, IsVoter: site.IsVoter}
 	}
 	cluster, err := topology.NewCluster(f.RangeCount, f.CopiesPerSite, sites, f.listNodes())
-	if err != nil || !f.SeparatesCopyHosts {
-		return cluster, err
+	if err != nil {
+		return nil, err
+	}
+	cluster = cluster.WithSettings(topology.Settings{ClusterVersion: f.ClusterVersion})
+	if !f.SeparatesCopyHosts {
+		return cluster, nil
 	}
 	return cluster.SeparateCopyHosts()
 }

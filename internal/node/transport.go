@@ -9,14 +9,6 @@ import (
 	"leasekv/internal/wan"
 )
 
-// getMinWireVersion returns zero if every supported version is safe.
-func getMinWireVersion(settings config.Visibility) transport.WireVersion {
-	if settings.Postpone {
-		return message.PromiseWireVersion // An older node would show a postponed entry.
-	}
-	return 0
-}
-
 func (s *server) openTransport() (_ func() error, err error) {
 	options := transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.listenAddresses.Peer, LeasePeriod: s.options.Config.LeasePeriod, Resolver: s.resolver,
@@ -36,7 +28,6 @@ func (s *server) openTransport() (_ func() error, err error) {
 		},
 		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
 	}
-	options.MinVersion = getMinWireVersion(s.options.Config.Visibility)
 	if s.options.Emulation != nil {
 		s.emulator, err = wan.NewEmulator(s.options.Emulation, s.self.Site)
 		if err != nil {

@@ -54,6 +54,7 @@ type Cluster struct {
 	LastNodeID NodeID `json:"last_node_id,omitempty"`
 	// Timestamp is a hybrid logical time, in Unix microseconds, of the step that made this version. See StampAfter.
 	Timestamp uint64 `json:"timestamp,omitempty"`
+	Settings
 
 	digest        uint64
 	sitesByName   map[string]*Site

@@ -44,7 +44,7 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 			Incarnation:    t.incarnation,
 			Channel:        channel,
 		},
-		versions:           t.versions,
+		versions:           t.getVersions(),
 		settings:           t.options.SharedSettings,
 		handshakeExtension: handshakeExtension{rank: members.rank},
 	}

@@ -145,7 +145,7 @@ func (t *Transport) receiveRequest(socket *stream) (handshake, *peer, *route) {
 		t.logRefusal(&t.listenerLog, address, err)
 		return handshake{}, nil, nil
 	}
-	request, version, err := readHandshake(socket, t.versions)
+	request, version, err := readHandshake(socket, t.getVersions())
 	socket.version = version
 	if isDisconnection(err) {
 		return request, nil, nil

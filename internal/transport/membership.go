@@ -14,6 +14,7 @@ import (
 type membership struct {
 	rangeCount uint32
 	rank       uint64
+	minVersion WireVersion
 	nodes      map[topology.NodeID]topology.Node
 	// peers keeps removed nodes too, so that one node never has two sets of links and slots.
 	peers map[topology.NodeID]*peer
@@ -66,6 +67,7 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 	defer t.membershipMutex.Unlock()
 	nodes := make(map[topology.NodeID]topology.Node, len(cluster.Nodes))
 	next := &membership{rangeCount: uint32(cluster.RangeCount), rank: cluster.GetID().Rank, nodes: nodes, peers: maps.Clone(t.membership.Load().peers)}
+	next.minVersion = WireVersion(cluster.ClusterVersion)
 	for _, node := range cluster.Nodes {
 		nodes[node.ID] = node
 		if next.peers[node.ID] == nil {

@@ -130,7 +130,7 @@ func (l *link) exchangeHandshakes(socket *stream, route *route, stalledSequence,
 		err = writeHandshake(socket, request)
 	}
 	if err == nil {
-		reply, socket.version, err = readHandshake(socket, t.versions)
+		reply, socket.version, err = readHandshake(socket, t.getVersions())
 	}
 	if err == nil {
 		err = l.checkReply(request, reply, socket, route)

@@ -57,9 +57,7 @@ type Options struct {
 	// WrapNetwork optionally replaces the operating system's network. The result may add tasks to the scheduler.
 	WrapNetwork func(peersocket.Network, *timer.Scheduler) peersocket.Network
 	// Logger defaults to slog.Default().
-	// MinVersion, if not zero, refuses the peers that lack a feature which this node uses.
-	MinVersion WireVersion
-	Logger     *slog.Logger
+	Logger *slog.Logger
 }
 
 // Statistics holds totals since Listen. Bytes are socket payload, including handshakes, headers and TLS records.
@@ -157,7 +155,7 @@ func Listen(options Options) (*Transport, error) {
 	t := &Transport{
 		options:      options,
 		timeouts:     timeouts{handshake: 3 * time.Second, message: 2 * time.Second, stall: 4 * time.Second, idle: 5 * time.Minute},
-		versions:     VersionRange{max(minWireVersion, options.MinVersion), maxWireVersion},
+		versions:     VersionRange{minWireVersion, maxWireVersion},
 		listener:     listener,
 		packetSocket: packetSocket,
 		network:      peersocket.SystemNetwork{UDP: packetSocket, Resolver: options.Resolver},
@@ -234,7 +232,7 @@ func (t *Transport) GetStatistics() Statistics {
 		SiteSentBytes:       t.siteBytes.sent.Load(),
 		SiteReceivedBytes:   t.siteBytes.received.Load(),
 		PeerConnections:     connectionCount,
-		SupportedVersions:   t.versions,
+		SupportedVersions:   t.getVersions(),
 		LowestVersionInUse:  lowestVersion,
 		DroppedMessageCount: t.droppedMessageCount.Load(),
 	}

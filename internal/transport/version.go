@@ -25,6 +25,11 @@ func (r VersionRange) String() string {
 	return fmt.Sprintf("%d to %d", r.Min, r.Max)
 }
 
+// getVersions returns the range of new connections. It excludes the nodes that would misread the cluster's data.
+func (t *Transport) getVersions() VersionRange {
+	return VersionRange{max(t.versions.Min, t.membership.Load().minVersion), t.versions.Max}
+}
+
 // negotiateVersion returns the highest version in both ranges, which is equal at both ends of a connection.
 func negotiateVersion(local, remote VersionRange) (WireVersion, error) {
 	version := min(local.Max, remote.Max)

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/topology"
 )
 
 // connectVersions sends one message between two new nodes with the given ranges.
@@ -47,11 +49,12 @@ func TestBothNodesLogDisjointVersions(t *testing.T) {
 	})
 }
 
-func TestMinVersionRefusesVersion6InBothDirections(t *testing.T) {
+func TestClusterVersion7RefusesVersion6InBothDirections(t *testing.T) {
 	t.Parallel()
-	current, old := newTestNode(t, Options{NodeID: 1, MinVersion: 7}, testClusterID), newTestNode(t, Options{NodeID: 2}, testClusterID)
+	current, old := newTestNode(t, Options{NodeID: 1}, testClusterID), newTestNode(t, Options{NodeID: 2}, testClusterID)
 	old.versions = VersionRange{6, 6}
 	linkNodes(current, old)
+	current.SetCluster(newTestCluster(current.GetAddress(), old.GetAddress()).WithSettings(topology.Settings{ClusterVersion: 7}))
 	current.Start(current.recordMessage)
 	old.Start(old.recordMessage)
 	current.Send(2, LeaseChannel, buildPayload(1, 1))
