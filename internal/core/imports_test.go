@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"go/build"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,12 +22,25 @@ var allowedImports = map[string][]string{
 	"core/rangelog":  {"core/field", "core/lineage"},
 	"core/lease":     {"core/field", "core/rangelog"},
 	"core/consensus": {"core/field", "core/lineage", "core/rangelog"},
-	"message":        {"core/field", "core/lease", "core/lineage", "core/rangelog", "core/recovery"},
+	"message":        {"core/consensus", "core/field", "core/lease", "core/lineage", "core/rangelog", "core/recovery"},
 	"policy":         nil,
 }
 
 // effectPackages would let a layer act or decide other than through its parameters and results.
 var effectPackages = []string{"os", "net", "log", "log/slog", "math/rand/v2", "sync"}
+
+func TestOnlyConsensusImportsRaft(t *testing.T) {
+	require.NoError(t, filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == filepath.Join("..", "core", "consensus") {
+			return err
+		}
+		layer, _ := build.ImportDir(path, 0) // A directory without Go files has no imports.
+		for _, imported := range layer.Imports {
+			require.NotContains(t, imported, "go.etcd.io/raft", "import of %s", path)
+		}
+		return nil
+	}))
+}
 
 func TestLayersImportOnlyLowerLayers(t *testing.T) {
 	sources, err := filepath.Glob("*/*.go")

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/storage"
@@ -29,8 +29,7 @@ func encodeVersion6Records(t *testing.T) map[string][]byte {
 	rosterEntry.Position, voterEntry.Position = position, position
 	chunk := &SnapshotChunk{Token: 1, Sequence: 2, Position: position, AfterIndex: 3, TombstoneFloor: 4, Metadata: []byte{5}, IsLast: true}
 	chunk.AddWrite(&write)
-	raftRecord, err := AppendRaft(nil, rangeID, &pb.Message{Type: new(pb.MsgApp), From: new(uint64(1)), To: new(uint64(2)), Term: &position.Term})
-	require.NoError(t, err)
+	raftRecord := AppendRaft(nil, rangeID, &consensus.Message{Type: consensus.Append, From: 1, To: 2, Term: position.Term})
 	cluster := &topology.Cluster{
 		Version: 3, RangeCount: 4, CopiesPerSite: 1, Sites: []topology.Site{{Name: "a", Region: "b", IsVoter: true}},
 		Nodes: []topology.Node{{ID: 2, Name: "c", Site: "a", PeerAddress: "h:1", ClientAddress: "h:2", AdminAddress: "h:3"}},

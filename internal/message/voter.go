@@ -1,12 +1,7 @@
 package message
 
 import (
-	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
@@ -17,52 +12,16 @@ import (
 	"leasekv/internal/wire"
 )
 
-// AppendRaft appends a record with a message of etcd raft.
-func AppendRaft(buffer []byte, rangeID topology.RangeID, m *pb.Message) ([]byte, error) {
-	size := proto.Size(m)
+// AppendRaft appends a record with a Raft message.
+func AppendRaft(buffer []byte, rangeID topology.RangeID, m *consensus.Message) []byte {
+	size := m.GetEncodedSize()
 	buffer, offset := beginRecord(buffer, RaftKind, rangeID, uint64(size))
-	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(finishRecord(buffer, offset, size), m)
+	return m.AppendTo(finishRecord(buffer, offset, size))
 }
 
-var (
-	entriesField = (*pb.Message)(nil).ProtoReflect().Descriptor().Fields().ByName("entries").Number()
-	dataField    = (*pb.Entry)(nil).ProtoReflect().Descriptor().Fields().ByName("Data").Number()
-)
-
-// ReadRaft decodes the current record. The data of entries aliases it, where proto.Unmarshal would copy every value.
-func (d *Decoder) ReadRaft() *pb.Message {
-	m := &pb.Message{}
-	d.unmarshalWithoutField(d.body.ReadBytes(), m, entriesField, func(encoded []byte) {
-		entry := &pb.Entry{}
-		d.unmarshalWithoutField(encoded, entry, dataField, func(data []byte) { entry.Data = slices.Clip(data) })
-		m.Entries = append(m.Entries, entry)
-	})
-	return m
-}
-
-// unmarshalWithoutField decodes encoded into m, except that it passes each value of one length-delimited field to takeValue.
-func (d *Decoder) unmarshalWithoutField(encoded []byte, m proto.Message, skipped protowire.Number, takeValue func([]byte)) {
-	mergeFields := func(fields []byte) {
-		if len(fields) > 0 && (proto.UnmarshalOptions{Merge: true}).Unmarshal(fields, m) != nil {
-			d.RejectRecord()
-		}
-	}
-	for offset := 0; offset < len(encoded); {
-		number, wireType, size := protowire.ConsumeField(encoded[offset:])
-		if size < 0 {
-			break
-		}
-		if number != skipped || wireType != protowire.BytesType {
-			offset += size
-			continue
-		}
-		mergeFields(encoded[:offset])
-		_, _, tagSize := protowire.ConsumeTag(encoded[offset:])
-		value, _ := protowire.ConsumeBytes(encoded[offset+tagSize:])
-		takeValue(value)
-		encoded, offset = encoded[offset+size:], 0
-	}
-	mergeFields(encoded)
+// ReadRaft decodes the current record. An error concerns only this record.
+func (d *Decoder) ReadRaft() (consensus.Message, error) {
+	return consensus.DecodeMessage(d.body.ReadBytes())
 }
 
 // GrantAges applies to the Durable records that follow it in the message.

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -137,8 +135,7 @@ func (v *voter) campaign(hasLongerLog bool) {
 		skippedCount += len(v.appliedVoters)
 	}
 	v.candidacyReports = slices.Clone(v.reports)
-	v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(v.replica.terms.AllocateTerm(term, skippedCount, uint64(e.processID)) - 1)})
-	_ = v.rawNode.Campaign() // Raft declines silently, and the next review tries again.
+	v.raft.StartCampaign(v.replica.terms.AllocateTerm(term, skippedCount, uint64(e.processID))) // Raft declines silently, and the next review tries again.
 	v.processReady()
 	if v.getTerm() != term {
 		v.candidacyStartedAt, v.rejectionCount, v.rejecter, v.isCandidacyPassedOn = e.now, 0, nil, false
@@ -153,18 +150,18 @@ func (v *voter) isDisruptive(p *peer) bool {
 	return !p.isLive && p.linkCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
 }
 
-func (v *voter) receiveVoteRequest(m *pb.Message) {
+func (v *voter) receiveVoteRequest(m *consensus.Message) {
 	e := v.replica.engine
-	from := e.getPeer(topology.NodeID(m.GetFrom()))
+	from := e.getPeer(m.From)
 	if v.isDisruptive(from) {
-		if !v.hasWorkingLeader() && m.GetTerm() > v.getTerm() {
-			v.ignoredRequest = m
+		if !v.hasWorkingLeader() && m.Term > v.getTerm() {
+			v.ignoredRequest = new(*m)
 		}
 		return
 	}
 	v.stepRaft(m)
 	v.processReady()
-	if m.GetTerm() == v.getTerm() && v.role == raft.StateFollower {
+	if m.Term == v.getTerm() && v.role == consensus.Follower {
 		if v.candidate == nil && v.leaderPeer == nil && v.undecidedUntil == 0 { // It had learned of the term from a report.
 			v.undecidedUntil = e.now.Add(v.getElectionTimeout())
 		}
@@ -185,7 +182,7 @@ func (v *voter) getElectionTimeout() time.Duration {
 }
 
 func (v *voter) receiveRejection(from *peer) {
-	if v.role == raft.StateCandidate && v.replica.isUsableVoter(from) {
+	if v.role == consensus.Candidate && v.replica.isUsableVoter(from) {
 		v.rejectionCount, v.rejecter = v.rejectionCount+1, from
 		v.passCandidacyIfRejected()
 	}
@@ -194,13 +191,13 @@ func (v *voter) receiveRejection(from *peer) {
 // passCandidacyIfRejected passes the candidacy to a voter with a longer log if the other usable voters are no majority.
 // This one would otherwise wait for the votes of failed voters until its timeout.
 func (v *voter) passCandidacyIfRejected() {
-	if v.role != raft.StateCandidate || v.rejecter == nil {
+	if v.role != consensus.Candidate || v.rejecter == nil {
 		return
 	}
 	e, minority := v.replica.engine, rangelog.GetMajority(len(v.appliedVoters))-1
 	stableCount := e.countVoters(v.appliedVoters, func(p *peer) bool { return p == v.rejecter || v.isStableVoter(p) })
 	if !v.isCandidacyPassedOn && stableCount-v.rejectionCount <= minority && v.countUsableVoters()-v.rejectionCount >= minority {
-		v.sendDirectMessage(v.rejecter, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+		v.sendDirectMessage(v.rejecter, &consensus.Message{Type: consensus.TimeoutNow})
 		v.isCandidacyPassedOn = true
 	}
 	if v.isCandidacyPassedOn && !v.rejecter.health.canWinElection() {

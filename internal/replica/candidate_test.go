@@ -5,15 +5,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
 )
 
 // createFollower returns one of three voters, and its two peers.
 func createFollower(t *testing.T) (_ *voter, first, second *peer) {
-	follower := newTestCluster(t).findNode(raft.StateFollower)
+	follower := newTestCluster(t).findNode(consensus.Follower)
 	v := follower.getVoter()
 	others := slices.DeleteFunc(slices.Clone(v.appliedVoters), func(id topology.NodeID) bool { return id == follower.id })
 	require.Len(t, others, 2)

@@ -10,18 +10,19 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
+	"leasekv/internal/wire"
 )
 
 const (
@@ -214,7 +215,7 @@ func (c *testCluster) requireConvergence() {
 	})
 }
 
-func (c *testCluster) findNode(role raft.StateType) *testNode {
+func (c *testCluster) findNode(role consensus.Role) *testNode {
 	return c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.getReplica().isVoting() && n.getVoter().role == role })]
 }
 
@@ -228,9 +229,9 @@ func (n *testNode) startRecoveryRound() {
 func (n *testNode) receiveRaftMessage(from topology.NodeID, m *pb.Message) {
 	addressed := &pb.Message{From: new(uint64(from)), To: new(uint64(n.id))}
 	proto.Merge(addressed, m)
-	data, err := message.AppendRaft(nil, 0, addressed)
+	data, err := proto.Marshal(addressed)
 	n.cluster.requireNoError(err)
-	n.receiveRecord(from, data)
+	n.receiveRecord(from, wire.AppendBytes([]byte{byte(message.RaftKind), 0}, wire.AppendBytes(nil, data)))
 }
 
 func (n *testNode) receiveRecord(from topology.NodeID, record []byte) {

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
@@ -14,7 +14,7 @@ import (
 
 func TestRaftMessageNeedsASubscriptionOfTheSameEpoch(t *testing.T) {
 	c := newTestCluster(t)
-	from, to := c.findNode(raft.StateLeader).id, c.findNode(raft.StateFollower)
+	from, to := c.findNode(consensus.Leader).id, c.findNode(consensus.Follower)
 	r, v := to.getReplica(), to.getVoter()
 	acceptsHeartbeat := func() bool {
 		term := v.getTerm() + 1
@@ -33,7 +33,7 @@ func TestRaftMessageNeedsASubscriptionOfTheSameEpoch(t *testing.T) {
 func TestHolderIgnoresTheCoverOfADivergentEpoch(t *testing.T) {
 	for ballot, isCovering := range map[lineage.Ballot]bool{1: true, 2: false} {
 		c := newTestCluster(t)
-		source, holder := c.findNode(raft.StateFollower), c.nodes[testVoterCount]
+		source, holder := c.findNode(consensus.Follower), c.nodes[testVoterCount]
 		r, p := holder.getReplica(), holder.engine.getPeer(source.id)
 		r.ancestry, source.getReplica().ancestry = lineage.Ancestry{1}, lineage.Ancestry{ballot}
 		r.setCover(p, false, 0)
@@ -46,7 +46,7 @@ func TestHolderIgnoresTheCoverOfADivergentEpoch(t *testing.T) {
 }
 
 func TestEntryAtTheRaftBaseNeedsNoPromise(t *testing.T) {
-	n := newTestCluster(t).findNode(raft.StateFollower)
+	n := newTestCluster(t).findNode(consensus.Follower)
 	r, last := n.getReplica(), n.getReplica().Log.GetLast()
 	next, err := rangelog.DecodeEntry(storage.Position{Term: last.Term, Index: last.Index + 1}, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{VisibleAt: 1e9}, nil, nil))
 	require.NoError(t, err)

@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3"
-
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 )
@@ -42,7 +41,7 @@ func (v *voter) coverSubscribers() {
 // announceEntry sends the intent of a scheduled entry at once only from the leader, whose copy arrives first.
 func (v *voter) announceEntry(announced *rangelog.Entry) {
 	r := v.replica
-	isUrgent := v.role != raft.StateFollower || announced.MayBeVisible(r.engine.wall)
+	isUrgent := v.role != consensus.Follower || announced.MayBeVisible(r.engine.wall)
 	if announced.Kind != rangelog.RosterEntry {
 		var scratch [64]byte
 		r.broadcastBytes(message.AppendIntent(scratch[:0], r.id, announced, 0, 0), isUrgent)

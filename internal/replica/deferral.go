@@ -1,8 +1,6 @@
 package replica
 
-import (
-	pb "go.etcd.io/raft/v3/raftpb"
-)
+import "leasekv/internal/core/consensus"
 
 // maxDeferredAppends bounds their memory. The leader sends the rest again.
 const maxDeferredAppends = 64
@@ -18,12 +16,12 @@ func (v *voter) startDeferral() {
 }
 
 // deferAppend reports whether the message must wait, and keeps it if so.
-func (v *voter) deferAppend(m *pb.Message) bool {
-	if m.GetTerm() != v.getTerm() || len(v.deferredAppends) == 0 && v.replica.engine.now >= v.deferralEndsAt {
+func (v *voter) deferAppend(m *consensus.Message) bool {
+	if m.Term != v.getTerm() || len(v.deferredAppends) == 0 && v.replica.engine.now >= v.deferralEndsAt {
 		return false
 	}
 	if len(v.deferredAppends) < maxDeferredAppends {
-		v.deferredAppends = append(v.deferredAppends, m)
+		v.deferredAppends = append(v.deferredAppends, new(*m))
 	}
 	v.replica.scheduleTick()
 	return true
@@ -34,10 +32,10 @@ func (v *voter) resumeAppends() (isVoting bool) {
 	if deferred := v.deferredAppends; v.replica.engine.now >= v.deferralEndsAt {
 		v.deferredAppends = nil
 		for _, m := range deferred {
-			if v.rawNode != nil {
+			if v.raft != nil {
 				v.receiveRaftMessage(m)
 			}
 		}
 	}
-	return v.rawNode != nil
+	return v.raft != nil
 }

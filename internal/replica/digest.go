@@ -20,7 +20,7 @@ func (e *Engine) proposeDigest() {
 		if v := e.replicaList[e.digestCursor].voter; v != nil && v.leader != nil {
 			v.processReady()
 			if v.canPropose() {
-				v.proposeEntries([]byte{byte(rangelog.DigestEntry)})
+				v.proposeData([]byte{byte(rangelog.DigestEntry)})
 			}
 			return
 		}

@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
@@ -36,11 +33,11 @@ type election struct {
 	candidate       *peer
 	voteRequestedAt clock.Instant
 	// ignoredRequest is a vote request that arrived during an election from a voter that seemed to have failed.
-	ignoredRequest *pb.Message
+	ignoredRequest *consensus.Message
 	reports        []leaderlessReport
 	// deferredAppends come from a leader that this voter has reported, and wait until deferralEndsAt. They would make
 	// the log longer than the report says, and the successor would lose the vote that it counts on.
-	deferredAppends                   []*pb.Message
+	deferredAppends                   []*consensus.Message
 	deferralStartedAt, deferralEndsAt clock.Instant
 }
 
@@ -56,13 +53,13 @@ type leaderlessReport struct {
 // updateRole follows a change of Raft's term, role or leader.
 func (v *voter) updateRole() {
 	r, e := v.replica, v.replica.engine
-	status := v.rawNode.BasicStatus()
+	status := v.raft.GetStatus()
 	var leaderPeer *peer
-	if status.Lead != raft.None {
-		leaderPeer = e.getPeer(topology.NodeID(status.Lead))
+	if status.Leader != 0 {
+		leaderPeer = e.getPeer(status.Leader)
 	}
-	isNewTerm := status.GetTerm() != v.roleTerm
-	if !isNewTerm && status.RaftState == v.role && leaderPeer == v.leaderPeer {
+	isNewTerm := status.Term != v.roleTerm
+	if !isNewTerm && status.Role == v.role && leaderPeer == v.leaderPeer {
 		return
 	}
 	if isNewTerm {
@@ -71,7 +68,7 @@ func (v *voter) updateRole() {
 		}
 		v.undecidedUntil = e.now.Add(v.getElectionTimeout())
 		v.candidate, v.deferredAppends, v.deferralEndsAt = nil, nil, 0
-	} else if v.role == raft.StateCandidate {
+	} else if v.role == consensus.Candidate {
 		v.undecidedUntil = 0 // It has won or lost.
 	}
 	if leaderPeer != nil {
@@ -79,12 +76,12 @@ func (v *voter) updateRole() {
 		if leaderPeer != v.leaderPeer {
 			v.reports = nil // They do not concern this leader.
 		}
-		r.broadcastRecord(message.Leader{Term: status.GetTerm(), Node: leaderPeer.id})
+		r.broadcastRecord(message.Leader{Term: status.Term, Node: leaderPeer.id})
 	}
-	v.roleTerm, v.role, v.leaderPeer, v.electableSince, v.lastReportAt = status.GetTerm(), status.RaftState, leaderPeer, 0, 0
-	e.logger.Debug("role changed", "range", r.id, "term", v.roleTerm, "role", v.role, "leader", status.Lead)
+	v.roleTerm, v.role, v.leaderPeer, v.electableSince, v.lastReportAt = status.Term, status.Role, leaderPeer, 0, 0
+	e.logger.Debug("role changed", "range", r.id, "term", v.roleTerm, "role", v.role, "leader", status.Leader)
 	v.stopLeading()
-	if v.role == raft.StateLeader {
+	if v.role == consensus.Leader {
 		v.startLeading()
 	}
 	r.requestReroute()
@@ -122,13 +119,13 @@ func (v *voter) isCutOffFromLeader() bool {
 // observeTerm adopts a higher term that another voter is in.
 func (v *voter) observeTerm(term uint64) {
 	if term > v.getTerm() && consensus.ValidateTerm(term) == nil {
-		v.stepRaft(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
+		v.raft.RaiseTerm(term)
 		v.processReady()
 	}
 }
 
 func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
-	if v.ignoredRequest.GetFrom() == uint64(report.from.id) {
+	if v.ignoredRequest != nil && v.ignoredRequest.From == report.from.id {
 		v.ignoredRequest = nil // That candidate has given up.
 	}
 	v.processReady()
@@ -140,7 +137,7 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 		return
 	}
 	if report.from == v.leaderPeer && report.term >= v.getTerm() {
-		_ = v.rawNode.ForgetLeader() // It cannot fail at a follower.
+		v.raft.ForgetLeader()
 		v.processReady()
 	}
 	if report.term > v.getTerm() && (v.leader != nil || !v.hasWorkingLeader()) {

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
@@ -87,9 +87,9 @@ func TestFeedStartsOnlyAfterHolderKnowsTheEpoch(t *testing.T) {
 // A grant age holds only for the entries that the voter had when it measured the age (rule R3).
 func TestEachLogBatchReportsItsOwnGrantAges(t *testing.T) {
 	c := newTestCluster(t)
-	follower, holder := c.findNode(raft.StateFollower), c.nodes[testVoterCount]
+	follower, holder := c.findNode(consensus.Follower), c.nodes[testVoterCount]
 	e, v := follower.engine, follower.getVoter()
-	outbox := e.getOutbox(e.getPeer(c.findNode(raft.StateLeader).id), transport.RaftChannel)
+	outbox := e.getOutbox(e.getPeer(c.findNode(consensus.Leader).id), transport.RaftChannel)
 	*outbox = message.Leaderless{}.AppendTo(nil, 0) // Other records normally precede the acknowledgement.
 	expectedAges := []time.Duration{time.Second, 0}
 	for _, age := range expectedAges {
@@ -127,7 +127,7 @@ func TestLocalReadDoesNotAllocate(t *testing.T) {
 // Readers see a grant at once, and so before the engine publishes the other changes of the call.
 func TestReplyPublishesItsIntents(t *testing.T) {
 	c := newTestCluster(t)
-	source, holder := c.findNode(raft.StateLeader), c.nodes[testVoterCount]
+	source, holder := c.findNode(consensus.Leader), c.nodes[testVoterCount]
 	r, p := holder.getReplica(), source.engine.getPeer(holder.id)
 	position := r.Log.GetLast()
 	position.Index++

@@ -1,13 +1,11 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-
 	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
@@ -67,8 +65,7 @@ func (v *voter) startLeading() {
 // rewindFollowers starts the term's appends at the released index, or where a follower has reported that its log ends.
 // Raft assumes that every follower has the whole log, and would need a round trip to learn otherwise.
 func (v *voter) rewindFollowers() {
-	var rejections []*pb.Message
-	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
 		index := v.replica.ReleasedIndex
 		for _, report := range v.candidacyReports {
 			if report.from == p {
@@ -76,16 +73,11 @@ func (v *voter) rewindFollowers() {
 			}
 		}
 		index = max(index, v.log.Base.Index)
-		if p.isLive && progress.State == tracker.StateProbe && index < progress.Next-1 {
-			rejections = append(rejections, &pb.Message{
-				Type: pb.MsgAppResp.Enum(), From: new(uint64(p.id)), Term: new(v.getTerm()),
-				Reject: new(true), Index: new(progress.Next - 1), RejectHint: &index,
-			})
+		if p.isLive && progress.IsProbed && index < progress.NextIndex-1 {
+			v.raft.RewindProbe(progress, index)
+			v.markDirty()
 		}
 	})
-	for _, rejection := range rejections {
-		v.stepRaft(rejection)
-	}
 }
 
 func (v *voter) stopLeading() {
@@ -110,56 +102,71 @@ func (v *voter) canPropose() bool {
 }
 
 // proposeEntries appends entries to the log, in the caller's step (rule R5).
-func (v *voter) proposeEntries(data ...[]byte) {
-	e, l := v.replica.engine, v.leader
-	m := &pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(e.self.id)), Entries: make([]*pb.Entry, len(data))}
-	batch := proposedBatch{lastIndex: v.log.GetLastIndex() + uint64(len(data))}
-	for index := range data {
-		m.Entries[index] = &pb.Entry{Data: data[index]}
-		batch.size += int64(len(data[index])) + rangelog.EntryOverhead
+func (v *voter) proposeEntries(entries ...*rangelog.Entry) {
+	e, l, previous := v.replica.engine, v.leader, v.log.GetLast()
+	batch := proposedBatch{lastIndex: previous.Index + uint64(len(entries))}
+	for _, proposed := range entries {
+		batch.size += int64(len(proposed.Data)) + rangelog.EntryOverhead
 	}
 	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
-	previous := v.log.GetLast()
-	v.stepRaft(m)
+	v.raft.ProposeEntries(entries)
 	v.processReady()
 	if v.leader != nil && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
 		v.pipelineAppend(previous)
 	}
 }
 
+// proposeData appends one encoded entry.
+func (v *voter) proposeData(data []byte) {
+	proposed, err := rangelog.DecodeEntry(storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + 1}, data)
+	if err != nil {
+		v.replica.engine.options.Host.Fail(fmt.Errorf("propose an entry in range %d: %w", v.replica.id, err))
+		return
+	}
+	v.proposeEntries(proposed)
+}
+
 // pipelineAppend sends the entries after previous to the followers that have not answered the term's first append.
 // Raft sends them nothing more until then, which would add a round trip to the writes that waited for the election.
 func (v *voter) pipelineAppend(previous storage.Position) {
-	entries, err := v.log.GetStorage().Entries(previous.Index+1, v.log.GetLastIndex()+1, uint64(v.replica.engine.options.MaxBatchBytes))
-	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
-		if err == nil && progress.State == tracker.StateProbe && p.isLive {
-			v.sendDirectMessage(p, &pb.Message{
-				Type: pb.MsgApp.Enum(), LogTerm: &previous.Term, Index: &previous.Index, Entries: entries, Commit: new(v.log.HardState.Commit),
-			})
+	m := v.raft.BuildAppend(previous)
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
+		if progress.IsProbed && p.isLive {
+			v.sendDirectMessage(p, &m)
 		}
 	})
 }
 
-func (v *voter) visitFollowers(visit func(p *peer, progress *tracker.Progress)) {
-	e := v.replica.engine
-	v.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := e.getPeer(topology.NodeID(id)); p != e.self {
-			visit(p, &progress)
-		}
-	})
+func (v *voter) visitFollowers(visit func(p *peer, progress consensus.Progress)) {
+	if v.raft.HasDeferredAcks() {
+		v.raft.StepDeferredInput()
+		v.markDirty()
+	}
+	v.raft.VisitFollowers(func(progress consensus.Progress) { visit(v.replica.engine.getPeer(progress.Follower), progress) })
+}
+
+// deferAck reports whether the response to an append waits for the next proposal, or the next check of the followers.
+// Only a membership change waits for Raft's commit index.
+func (v *voter) deferAck(m *consensus.Message) bool {
+	r := v.replica
+	if v.leader == nil || v.leader.changeIndex > v.appliedIndex || !v.raft.DeferAck(m) {
+		return false
+	}
+	r.scheduleTick()
+	return true
 }
 
 // sendHeartbeats tells the selected followers who leads. Their answers make Raft resend what they lack.
 func (v *voter) sendHeartbeats(isSelected func(id topology.NodeID, matchIndex uint64) bool) {
-	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
-		if isSelected(p.id, progress.Match) {
-			v.sendDirectMessage(p, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Commit: new(min(progress.Match, v.log.HardState.Commit))})
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
+		if isSelected(p.id, progress.MatchIndex) {
+			v.sendDirectMessage(p, &consensus.Message{Type: consensus.Heartbeat, CommitIndex: min(progress.MatchIndex, v.log.HardState.Commit)})
 		}
 	})
 }
 
-func (v *voter) sendDirectMessage(p *peer, m *pb.Message) {
-	m.From, m.To, m.Term = new(uint64(v.replica.engine.self.id)), new(uint64(p.id)), new(v.getTerm())
+func (v *voter) sendDirectMessage(p *peer, m *consensus.Message) {
+	m.From, m.To, m.Term = v.replica.engine.self.id, p.id, v.getTerm()
 	v.sendRaftMessage(m)
 }
 
@@ -175,7 +182,7 @@ func (v *voter) runLeaderTick() (isActive bool) {
 			return isWorking && matchIndex < checkedIndex
 		})
 	}
-	isActive = l.hasLateVoter || l.checkedIndex < v.log.GetLastIndex() || len(l.unreleased) > 0
+	isActive = l.hasLateVoter || l.checkedIndex < v.log.GetLastIndex() || len(l.unreleased) > 0 || v.raft.HasDeferredAcks()
 	if target := l.transferTarget; target != nil && (!r.isCoveredBy(target) || !target.health.canWinElection()) {
 		l.pausedUntil, l.transferTarget, l.isBestPossible = 0, nil, false
 	}
@@ -207,7 +214,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	}
 	ownHealth := getHealth(e.self.id, v.getHealth())
 	best, bestHealth := e.self, ownHealth
-	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
 		candidateHealth := getHealth(p.id, p.health)
 		if !r.isCoveredBy(p) || candidateHealth >= impaired && (ownHealth != leaving || candidateHealth > impaired) ||
 			v.compareLeaders(p.id, candidateHealth, e.self.id, ownHealth) >= 0 {
@@ -216,7 +223,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		isPending = true
 		holder := r.findSubscriber(p.id)
 		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
-		hasLog := progress.State == tracker.StateReplicate && progress.Next > v.log.GetLastIndex()
+		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
 		if isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0 &&
 			v.compareLeaders(p.id, candidateHealth, best.id, bestHealth) < 0 {
 			best, bestHealth = p, candidateHealth
@@ -231,7 +238,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		e.tickBudget.transfers--
 		v.leader.transferTarget = best
 		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()), e.now
-		v.sendDirectMessage(best, &pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+		v.sendDirectMessage(best, &consensus.Message{Type: consensus.TimeoutNow})
 	}
 	return isPending || ownHealth > e.health
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"leasekv/internal/core/consensus"
+
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 )
 
 // blockingHost defers the work of one queue.
@@ -31,7 +32,7 @@ func (n *testNode) blockQueue(queue Queue) (unblockQueue func()) {
 
 func TestBlockedLogBoundsQueuedUpdates(t *testing.T) {
 	const memoryBytes, valueBytes = 2 << 20, 16 << 10
-	for _, role := range []raft.StateType{raft.StateFollower, raft.StateLeader} {
+	for _, role := range []consensus.Role{consensus.Follower, consensus.Leader} {
 		c := newTestCluster(t)
 		blocked := c.findNode(role)
 		blocked.engine.options.MemoryBytes = memoryBytes

@@ -115,7 +115,6 @@ func (v *voter) processProposals() {
 	}
 	e := v.replica.engine
 	var batch []*rangelog.Entry
-	var data [][]byte
 	isBlocked, lead := false, v.getBatchLead()
 	v.dropProposals(func(p *proposal) bool {
 		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
@@ -133,11 +132,11 @@ func (v *voter) processProposals() {
 			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
 			return true
 		}
-		batch, data = append(batch, next), append(data, next.Data)
+		batch = append(batch, next)
 		return true
 	})
-	if len(data) > 0 {
-		v.proposeEntries(data...)
+	if len(batch) > 0 {
+		v.proposeEntries(batch...)
 	}
 	if len(v.proposals) > 0 && !v.isPaced && !e.admission.IsDue(e.now, v.proposals[0].ticket) {
 		v.isPaced, e.pacedVoters = true, append(e.pacedVoters, pacedVoter{v, v.proposals[0].ticket})

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/core/consensus"
@@ -134,8 +133,8 @@ func (g *inputGenerator) drawRaftMessage(n *testNode) *pb.Message {
 		Commit: new(g.mutateNumber(base.Index + uint64(g.drawInteger(4)))), Reject: new(g.drawInteger(3) == 2), RejectHint: new(g.mutateNumber(base.Index)),
 	}
 	if m.GetType() == pb.MsgSnap {
-		m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: consensus.BuildConfState(g.mutateVoters(base.Voters))}}
-		m.Snapshot.Metadata.ConfState.VotersOutgoing = consensus.BuildConfState(g.mutateVoters(nil)).GetVoters()
+		m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: buildConfState(g.mutateVoters(base.Voters))}}
+		m.Snapshot.Metadata.ConfState.VotersOutgoing = buildConfState(g.mutateVoters(nil)).GetVoters()
 		return m
 	}
 	for _, next := range g.drawEntries(base, term) {
@@ -179,7 +178,7 @@ func (g *inputGenerator) sendVoterRecord(from topology.NodeID, n *testNode) {
 
 // runMessages interleaves generated Raft records with real traffic, of which it corrupts that on the channels.
 func (g *inputGenerator) runMessages(channels ...transport.Channel) {
-	target := g.findNode(drawElement(g, raft.StateFollower, raft.StateLeader))
+	target := g.findNode(drawElement(g, consensus.Follower, consensus.Leader))
 	drawElement(g, func() {}, func() { target.getVoter().campaign(false) }, target.startRecoveryRound)()
 	for len(g.choices) > 0 {
 		n := drawElement(g, target, drawElement(g, g.nodes...))
@@ -296,4 +295,12 @@ func FuzzArbitraryInput(f *testing.F) {
 		f.Add(uint8(seed), generateChoices(seed))
 	}
 	f.Fuzz(runInputScenario)
+}
+
+func buildConfState(voters []topology.NodeID) *pb.ConfState {
+	ids := make([]uint64, len(voters))
+	for index, id := range voters {
+		ids[index] = uint64(id)
+	}
+	return &pb.ConfState{Voters: ids}
 }

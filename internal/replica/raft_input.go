@@ -3,10 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
@@ -39,42 +37,32 @@ func (e *Engine) logInvalidInput(m string, attributes ...any) {
 	}
 }
 
-// decodeAppend returns the entries of an append if Raft can store and apply them.
-func (v *voter) decodeAppend(m *pb.Message) (_ []*rangelog.Entry, err error) {
-	entries, previous := make([]*rangelog.Entry, len(m.GetEntries())), consensus.GetLogPosition(m)
-	var hasVoterChange bool
-	for index, raftEntry := range m.GetEntries() {
-		entries[index], err = consensus.DecodeRaftEntry(raftEntry)
-		if err != nil {
-			return nil, err
-		}
-		hasVoterChange = hasVoterChange || entries[index].Kind == rangelog.VoterEntry
-	}
-	err = consensus.ValidateSequence(previous, entries, m.GetTerm())
-	if err != nil || !hasVoterChange {
-		return entries, err
+// validateAppend checks that Raft can apply the voter changes of an append.
+func (v *voter) validateAppend(m *consensus.Message) error {
+	if !slices.ContainsFunc(m.Entries, func(appended *rangelog.Entry) bool { return appended.Kind == rangelog.VoterEntry }) {
+		return nil
 	}
 	v.processReady()
+	previous, added := m.Position, m.Entries
 	if !v.log.HasPosition(previous) {
-		return entries, nil // Raft stores none of the entries.
+		return nil // Raft stores none of the entries.
 	}
-	added := entries
 	for len(added) > 0 && v.log.HasPosition(added[0].Position) {
 		previous, added = added[0].Position, added[1:]
 	}
-	return entries, consensus.ValidateVoterChanges(v.log.GetVoters(previous.Index), added)
+	return consensus.ValidateVoterChanges(v.log.GetVoters(previous.Index), added)
 }
 
 // validateAppendResponse checks that a leader has the index. It sends only entries that are in v.log, and removes none.
-func (v *voter) validateAppendResponse(m *pb.Message) error {
-	if m.GetIndex() <= v.log.GetLastIndex() {
+func (v *voter) validateAppendResponse(m *consensus.Message) error {
+	if m.Position.Index <= v.log.GetLastIndex() {
 		return nil
 	}
-	status := v.rawNode.BasicStatus()
-	if status.RaftState != raft.StateLeader || status.GetTerm() != m.GetTerm() {
+	status := v.raft.GetStatus()
+	if status.Role != consensus.Leader || status.Term != m.Term {
 		return nil
 	}
-	return fmt.Errorf("acknowledged index %d exceeds the leader's last index %d", m.GetIndex(), v.log.GetLastIndex())
+	return fmt.Errorf("acknowledged index %d exceeds the leader's last index %d", m.Position.Index, v.log.GetLastIndex())
 }
 
 // validateRecoveryAnswer checks that the answer describes a log, or none, and that its entries are a suffix of that log.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
@@ -76,7 +76,7 @@ func TestInvalidRaftMessageIsDropped(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			defer reportPanic(t)
 			c := newTestCluster(t)
-			from, to := c.findNode(raft.StateLeader), c.findNode(raft.StateFollower)
+			from, to := c.findNode(consensus.Leader), c.findNode(consensus.Follower)
 			if test.isToLeader {
 				from, to = to, from
 			}
@@ -95,7 +95,7 @@ func TestInvalidRaftMessageIsDropped(t *testing.T) {
 func TestCommitIndexBeyondJustTruncatedLogMarksLogLost(t *testing.T) {
 	defer reportPanic(t)
 	c := newTestCluster(t)
-	from, to := c.findNode(raft.StateLeader).id, c.findNode(raft.StateFollower)
+	from, to := c.findNode(consensus.Leader).id, c.findNode(consensus.Follower)
 	v := to.getVoter()
 	last, longAppend, shortAppend := v.log.GetLast(), buildAppend(v), buildAppend(v)
 	for offset := range uint64(3) {
@@ -126,7 +126,7 @@ func TestInvalidRecoveryAnswerIsDropped(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			defer reportPanic(t)
 			c := newTestCluster(t)
-			from, to := c.findNode(raft.StateLeader), c.findNode(raft.StateFollower)
+			from, to := c.findNode(consensus.Leader), c.findNode(consensus.Follower)
 			to.startRecoveryRound()
 			answer := from.getReplica().describeLog(to.getVoter().recovery.GetNonce())
 			answer.Base.Position = answer.Last
@@ -156,7 +156,7 @@ func TestInconsistentStoredLogRecoversAsLost(t *testing.T) {
 		t.Run(cause, func(t *testing.T) {
 			defer reportPanic(t)
 			c := newTestCluster(t)
-			n := c.findNode(raft.StateFollower)
+			n := c.findNode(consensus.Follower)
 			n.editStoredLog(edit)
 			c.requireNoError(n.startEngine())
 			n.requireRejections(1, cause)
@@ -170,7 +170,7 @@ func TestInconsistentStoredLogRecoversAsLost(t *testing.T) {
 func TestLeaderProposesNoVoterChangeThatContradictsItsLog(t *testing.T) {
 	c := newTestCluster(t)
 	storedVoters := []topology.NodeID{5}
-	if c.findNode(raft.StateLeader).getVoter().proposeVoterChange(storedVoters, c.configuration.GetVoters(0)) {
+	if c.findNode(consensus.Leader).getVoter().proposeVoterChange(storedVoters, c.configuration.GetVoters(0)) {
 		t.Fatalf("the leader has proposed a change of the voter set %v, which its log does not have", storedVoters)
 	}
 	c.requireConvergence()

@@ -1,107 +1,79 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
 
-// stepRaft passes a message to Raft, which rejects those of nodes that are not voters.
-func (v *voter) stepRaft(m *pb.Message) {
-	if v.rawNode.Step(m) == nil {
-		v.markDirty()
+// stepRaft passes a validated message to Raft.
+func (v *voter) stepRaft(m *consensus.Message) {
+	v.raft.StepMessage(m)
+	v.markDirty()
+}
+
+func (v *voter) sendRaftMessage(m *consensus.Message) {
+	e := v.replica.engine
+	outbox := e.getOutbox(e.getPeer(m.To), transport.RaftChannel)
+	*outbox = message.AppendRaft(*outbox, v.replica.id, m)
+	if l := v.leader; m.Type == consensus.Snapshot && l != nil && l.offeredIndex != v.log.Base.Index {
+		l.offeredIndex, l.offerExpiresAt = v.log.Base.Index, e.now.Add(e.timing.Period)
 	}
 }
 
-func (v *voter) sendRaftMessage(m *pb.Message) {
-	e, target := v.replica.engine, topology.NodeID(m.GetTo())
-	if target == e.self.id {
-		v.receiveRaftMessage(m)
-		return
-	}
-	if target == 0 {
-		return
-	}
-	outbox := e.getOutbox(e.getPeer(target), transport.RaftChannel)
-	buffer, err := message.AppendRaft(*outbox, v.replica.id, m)
-	if err != nil {
-		e.options.Host.Fail(fmt.Errorf("encode a Raft message of range %d: %w", v.replica.id, err))
-		return
-	}
-	*outbox = buffer
-	if m.GetType() == pb.MsgSnap {
-		// The follower accepts it only once it has the keys, so the offer is repeated with each heartbeat.
-		v.rawNode.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
-		if l := v.leader; l != nil && l.offeredIndex != v.log.Base.Index {
-			l.offeredIndex, l.offerExpiresAt = v.log.Base.Index, e.now.Add(e.timing.Period)
-		}
-	}
-}
-
-func (v *voter) receiveRaftMessage(m *pb.Message) {
+func (v *voter) receiveRaftMessage(m *consensus.Message) {
 	r, e := v.replica, v.replica.engine
-	switch m.GetType() {
-	case pb.MsgVoteResp:
+	switch m.Type {
+	case consensus.VoteResponse:
 		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
 			return // Rule R6: the voter may have lost its disk since, and voted again.
 		}
 		if v.isCandidacyPassedOn {
 			return // A winner's log would be longer than that of the next candidate, which would unseat it and lose.
 		}
-		if m.GetReject() && m.GetTerm() == v.getTerm() {
-			v.receiveRejection(e.getPeer(topology.NodeID(m.GetFrom())))
+		if m.IsRejected && m.Term == v.getTerm() {
+			v.receiveRejection(e.getPeer(m.From))
 		}
-	case pb.MsgTimeoutNow:
+	case consensus.TimeoutNow:
 		v.deferralEndsAt = 0
 		if !v.resumeAppends() {
 			return
 		}
 		v.processReady()
-		if m.GetTerm() == v.getTerm() && v.role == raft.StateFollower && v.isElectable() {
+		if m.Term == v.getTerm() && v.role == consensus.Follower && v.isElectable() {
 			v.campaign(true)
 		}
 		return
-	case pb.MsgSnap:
-		snapshot := m.GetSnapshot().GetMetadata()
-		index := snapshot.GetIndex()
-		if state := snapshot.GetConfState(); state != nil && !slices.Contains(state.GetVoters(), uint64(e.self.id)) {
-			// The snapshot precedes this voter's addition, and Raft ignores one that does not name it.
-			state.Learners = []uint64{uint64(e.self.id)}
-		}
-		r.raiseReleasedIndex(index)
-		if !r.hasDurablePosition(storage.Position{Term: snapshot.GetTerm(), Index: index}) {
+	case consensus.Snapshot:
+		r.raiseReleasedIndex(m.Snapshot.Index)
+		if !r.hasDurablePosition(m.Snapshot.Position) {
 			return
 		}
 		v.stepRaft(m)
 		v.processReady() // The snapshot may replace entries: see receiveAppend.
 		return
-	case pb.MsgApp:
+	case consensus.Append:
 		// The leader repeats a dropped append, as after a loss in the network.
 		if !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
 			v.receiveAppend(m)
 		}
 		return
-	case pb.MsgAppResp:
-		if !r.acceptsMessage(topology.NodeID(m.GetFrom()), v.validateAppendResponse(m)) {
+	case consensus.AppendResponse:
+		if v.deferAck(m) || !r.acceptsMessage(m.From, v.validateAppendResponse(m)) {
 			return
 		}
-	case pb.MsgHeartbeat:
-		if m.GetTerm() >= v.getTerm() && m.GetCommit() > v.log.GetLastIndex() {
+	case consensus.Heartbeat:
+		if m.Term >= v.getTerm() && m.CommitIndex > v.log.GetLastIndex() {
 			v.markLogLost() // The leader sends only a commit index that this voter has acknowledged.
 			return
 		}
-	case pb.MsgVote:
-		if v.maySupportCandidate(consensus.GetLogPosition(m)) {
+	case consensus.VoteRequest:
+		if v.maySupportCandidate(m.Position) {
 			v.receiveVoteRequest(m)
 		}
 		return
@@ -112,13 +84,12 @@ func (v *voter) receiveRaftMessage(m *pb.Message) {
 
 // receiveAppend records replaced entries at once, so v.log is always a prefix of Raft's log. Otherwise a commit index, or
 // the completion of an earlier write, could name an entry that only one of the two has.
-func (v *voter) receiveAppend(m *pb.Message) {
-	entries, err := v.decodeAppend(m)
-	if !v.replica.acceptsMessage(topology.NodeID(m.GetFrom()), err) {
+func (v *voter) receiveAppend(m *consensus.Message) {
+	if !v.replica.acceptsMessage(m.From, v.validateAppend(m)) {
 		return
 	}
+	mayReplace := v.raft.MayReplaceEntries(m)
 	v.stepRaft(m)
-	mayReplace := v.log.AddReceived(entries)
 	if mayReplace {
 		v.processReady()
 	}
@@ -126,12 +97,12 @@ func (v *voter) receiveAppend(m *pb.Message) {
 
 // conflictsWithCommitted reports whether an append contradicts a committed entry, which Raft assumes to be impossible.
 // If the leader's entry is committed too, checkCopies stops the range.
-func (v *voter) conflictsWithCommitted(m *pb.Message) bool {
+func (v *voter) conflictsWithCommitted(m *consensus.Message) bool {
 	isConflict := func(term, index uint64) bool {
 		return index >= v.log.Base.Index && index <= v.log.HardState.Commit && v.log.GetPosition(index).Term != term
 	}
-	return isConflict(m.GetLogTerm(), m.GetIndex()) ||
-		slices.ContainsFunc(m.GetEntries(), func(appended *pb.Entry) bool { return isConflict(appended.GetTerm(), appended.GetIndex()) })
+	return isConflict(m.Position.Term, m.Position.Index) ||
+		slices.ContainsFunc(m.Entries, func(appended *rangelog.Entry) bool { return isConflict(appended.Term, appended.Index) })
 }
 
 // acceptsTerm reports whether a running voter of the epoch of term is here.
@@ -157,9 +128,9 @@ func (e *Engine) receiveVoterRecords(from *peer, d *message.Decoder) {
 func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, grantAges message.GrantAges) {
 	switch e := r.engine; d.Kind {
 	case message.RaftKind:
-		m := d.ReadRaft()
-		if d.IsValid() && r.acceptsMessage(from.id, consensus.ValidateRaftMessage(m, from.id, e.self.id)) && r.acceptsTerm(m.GetTerm()) {
-			r.voter.receiveRaftMessage(m)
+		m, err := d.ReadRaft()
+		if d.IsValid() && r.acceptsMessage(from.id, err) && r.acceptsMessage(from.id, consensus.ValidateMessage(&m, from.id, e.self.id)) && r.acceptsTerm(m.Term) {
+			r.voter.receiveRaftMessage(&m)
 		}
 	case message.DurableKind:
 		if position := d.ReadPosition(); r.isVoting() && d.IsValid() {

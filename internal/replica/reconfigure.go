@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"go.etcd.io/raft/v3/tracker"
-
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
@@ -30,7 +28,7 @@ func (v *voter) proposeMembershipChange() {
 	changes, configured := v.listRosterChanges(current), e.cluster.GetVoters(r.id)
 	switch {
 	case len(changes) > 0 || current.RemovedVoter != 0:
-		v.proposeEntries(rangelog.EncodeRosterChange(changes))
+		v.proposeData(rangelog.EncodeRosterChange(changes))
 		e.counters.RosterChangeCount++
 	case slices.Equal(current.Voters, configured):
 		l.needsMembershipCheck = false
@@ -74,8 +72,8 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 // listWorkingVoters returns the leader, and the followers that run and have the last change.
 func (v *voter) listWorkingVoters() []topology.NodeID {
 	working := []topology.NodeID{v.replica.engine.self.id}
-	v.visitFollowers(func(p *peer, progress *tracker.Progress) {
-		if v.replica.isCoveredBy(p) && progress.Match >= v.leader.changeIndex {
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
+		if v.replica.isCoveredBy(p) && progress.MatchIndex >= v.leader.changeIndex {
 			working = append(working, p.id)
 		}
 	})
@@ -113,8 +111,6 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	if len(change.Voters) == 0 || consensus.ValidateVoterChanges(v.log.LatestVoters, []*rangelog.Entry{{Kind: rangelog.VoterEntry, Change: change}}) != nil {
 		return false // The voter set of the stored copy contradicts the Raft log.
 	}
-	_ = v.rawNode.ProposeConfChange(consensus.BuildConfChange(change, rangelog.EncodeVoterChange(change.ChangedVoter, change.Voters))) // A dropped change is proposed again.
-	v.processReady()
-	v.markDirty()
+	v.proposeData(rangelog.EncodeVoterChange(change.ChangedVoter, change.Voters)) // A dropped change is proposed again.
 	return true
 }

@@ -2,16 +2,11 @@ package replica
 
 import (
 	"fmt"
-	"io"
-	"log"
-	"math"
 	"slices"
-
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/field"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
@@ -28,13 +23,13 @@ type voter struct {
 	replica     *replica
 	epoch       lineage.Epoch
 	log         consensus.VoterLog
-	rawNode     *raft.RawNode // Nil while recovering (rule R6), and after removal.
+	raft        *consensus.Node // Nil while recovering (rule R6), and after removal.
 	isDirty     bool
 	isPaced     bool // It is in the engine's pacedVoters.
 	isBatched   bool // It is in the engine's batchedVoters.
 	isRaftDirty bool // Raft may have output.
 
-	role          raft.StateType
+	role          consensus.Role
 	leaderPeer    *peer // Nil if Raft knows no leader.
 	appliedIndex  uint64
 	appliedVoters []topology.NodeID
@@ -51,15 +46,7 @@ type voter struct {
 	lastCopyCheck    copyCheckInput
 }
 
-// raftLogger discards Raft's messages without formatting them, and keeps its assertions.
-type raftLogger struct{ *raft.DefaultLogger }
-
-func (raftLogger) Infof(string, ...any)    {}
-func (raftLogger) Warningf(string, ...any) {}
-
-var silentRaftLogger = raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
-
-func (r *replica) isVoting() bool { return r.voter != nil && r.voter.rawNode != nil }
+func (r *replica) isVoting() bool { return r.voter != nil && r.voter.raft != nil }
 
 func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *voter {
 	r.voter = &voter{replica: r, epoch: epoch, recovery: r.engine.newRecoveryState(logState)}
@@ -70,16 +57,12 @@ func (r *replica) createVoter(epoch lineage.Epoch, logState recovery.State) *vot
 
 func (v *voter) startRaft() {
 	r, e := v.replica, v.replica.engine
-	rawNode, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(e.self.id), ElectionTick: 2, HeartbeatTick: 1, Storage: v.log.GetStorage(), Applied: v.log.Base.Index,
-		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: silentRaftLogger,
-		MaxSizePerMsg: uint64(e.options.MaxBatchBytes), MaxCommittedSizePerReady: math.MaxUint64, MaxInflightMsgs: 256, MaxInflightBytes: 32 << 20,
-	})
+	node, err := consensus.NewNode(e.self.id, &v.log, e.options.MaxBatchBytes)
 	if err != nil {
 		e.options.Host.Fail(fmt.Errorf("start Raft for range %d: %w", r.id, err))
 		return
 	}
-	v.rawNode, v.recovery, v.appliedIndex, v.appliedVoters = rawNode, nil, v.log.Base.Index, v.log.BaseVoters
+	v.raft, v.recovery, v.appliedIndex, v.appliedVoters = node, nil, v.log.Base.Index, v.log.BaseVoters
 	v.roleTerm = v.getTerm()
 	r.setBlockage(recovery.Blockage{})
 	v.coverSubscribers()
@@ -90,7 +73,7 @@ func (v *voter) startRaft() {
 func (v *voter) stopRaft() {
 	v.stopLeading()
 	v.dropProposals(func(*proposal) bool { return true })
-	v.rawNode = nil
+	v.raft = nil
 	v.replica.broadcastRecord(message.UncoverKind)
 }
 
@@ -124,7 +107,7 @@ func (v *voter) getTerm() uint64 { return v.log.HardState.Term }
 
 // step does all pending work of the voter. It runs in a flush.
 func (v *voter) step() {
-	if v.rawNode == nil {
+	if v.raft == nil {
 		return
 	}
 	if v.isRaftDirty {
@@ -143,100 +126,83 @@ func (v *voter) step() {
 
 // processReady moves Raft's output into the log and the outboxes. An entry is announced as it enters the log.
 func (v *voter) processReady() {
-	for v.rawNode.HasReady() {
-		ready := v.rawNode.Ready()
-		update, err := v.recordReady(&ready)
-		if err != nil {
-			v.replica.engine.options.Host.Fail(fmt.Errorf("range %d: %w", v.replica.id, err))
-			return
+	var buffer [field.MaxVoterCount]consensus.Message
+	for {
+		ready, hasOutput := v.raft.TakeReady(buffer[:0])
+		if !hasOutput {
+			break
 		}
-		for _, m := range ready.Messages {
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
-				v.queueDurableResponses(update, m.GetResponses())
-			case raft.LocalApplyThread:
-				v.applyEntries(m)
-			default:
-				v.sendRaftMessage(m)
-			}
+		v.recordReady(&ready)
+		for index := range ready.Messages {
+			v.sendRaftMessage(&ready.Messages[index])
 		}
-		if ready.SoftState != nil || update != nil {
+		v.queueLogWrite(&ready)
+		if ready.HasStatusChange {
 			v.updateRole()
 		}
 	}
-	v.isRaftDirty, v.log.Received = false, nil
+	v.isRaftDirty = false
 }
 
-// recordReady updates the log in memory, and returns what must become durable, or nil.
-func (v *voter) recordReady(ready *raft.Ready) (*storage.LogUpdate, error) {
-	update, previous := storage.LogUpdate{Range: v.replica.id}, v.log.HardState
-	hardState := previous
-	if ready.HardState != nil {
-		hardState = storage.HardState{Term: ready.GetTerm(), Vote: topology.NodeID(ready.GetVote()), Commit: ready.GetCommit()}
-	}
-	if !raft.IsEmptySnap(ready.Snapshot) {
-		update.Clear, update.Base = true, new(consensus.BuildSnapshotBase(ready.Snapshot.GetMetadata()))
-		v.log, v.appliedIndex, v.appliedVoters = consensus.NewRaftLog(*update.Base), update.Base.Index, update.Base.Voters
+// recordReady derives what follows from the changes of the log in memory.
+func (v *voter) recordReady(ready *consensus.Ready) {
+	r := v.replica
+	if ready.HasSnapshot {
 		v.coverSubscribers()
-		v.replica.requestReconciliation()
 	}
-	v.log.HardState, update.HardState = hardState, hardState
-	for _, raftEntry := range ready.Entries {
-		next, err := v.log.TakeEntry(raftEntry)
-		if err != nil {
-			return nil, err
-		}
-		v.log.AppendEntry(next)
+	for _, next := range ready.Entries {
 		v.announceEntry(next)
 		if next.Kind == rangelog.CommandEntry {
 			v.replica.engine.appendedCost += policy.GetCost(len(next.Data))
 		}
 	}
-	if len(ready.Entries) > 0 {
-		update.Entries = consensus.BuildLogEntries(v.log.Entries[len(v.log.Entries)-len(ready.Entries):])
-		v.replica.scheduleTick()
-	} else if !update.Clear && hardState.Term == previous.Term && hardState.Vote == previous.Vote {
-		return nil, nil // The commit index alone is written with the next update.
+	if ready.AppliedVoters != nil {
+		v.appliedVoters = ready.AppliedVoters
+		r.requestReconciliation()
 	}
-	return &update, nil
+	if v.appliedIndex = ready.AppliedIndex; len(ready.Entries) > 0 || v.appliedIndex > r.Log.GetLastIndex() {
+		r.scheduleTick()
+	}
 }
 
-func (v *voter) queueDurableResponses(update *storage.LogUpdate, responses []*pb.Message) {
-	if update == nil && len(responses) == 0 {
+// queueLogWrite makes the changes durable, and then sends the responses.
+func (v *voter) queueLogWrite(ready *consensus.Ready) {
+	if !ready.NeedsWrite && ready.Responses.IsEmpty() {
 		return
 	}
+	var update *storage.LogUpdate
+	if ready.NeedsWrite {
+		update = &storage.LogUpdate{Range: v.replica.id, HardState: v.log.HardState, Entries: consensus.BuildLogEntries(ready.Entries)}
+		if ready.HasSnapshot {
+			update.Clear, update.Base = true, new(v.log.GetBase(v.log.Base.Index))
+		}
+	}
 	var appended storage.Position
-	if last := v.log.GetLast(); update != nil && len(update.Entries) > 0 && last.Term == v.getTerm() {
+	if last := v.log.GetLast(); len(ready.Entries) > 0 && last.Term == v.getTerm() {
 		appended = last
 	}
-	v.replica.engine.queueLogUpdate(update, func() {
-		if v.rawNode == nil {
-			return
-		}
-		for _, response := range responses {
-			v.sendRaftMessage(response)
-		}
-		if appended.Index != 0 {
-			v.broadcastDurableAck(appended)
-		}
-	})
+	responses := ready.Responses
+	v.replica.engine.queueLogUpdate(update, func() { v.completeLogWrite(responses, appended) })
 }
 
-func (v *voter) applyEntries(m *pb.Message) {
-	for _, raftEntry := range m.GetEntries() {
-		v.appliedIndex = raftEntry.GetIndex()
-		if raftEntry.GetType() == pb.EntryConfChange {
-			applied := v.log.GetEntry(v.appliedIndex)
-			v.rawNode.ApplyConfChange(consensus.BuildConfChange(applied.Change, nil))
-			v.appliedVoters = applied.Change.Voters
-			v.replica.requestReconciliation()
+func (v *voter) completeLogWrite(responses consensus.Responses, appended storage.Position) {
+	if v.raft == nil {
+		return
+	}
+	var buffer [2]consensus.Message
+	messages, mayHaveOutput := v.raft.CompleteWrite(responses, buffer[:0])
+	if mayHaveOutput {
+		v.markDirty()
+	}
+	for index := range messages {
+		if m := &messages[index]; m.To == v.replica.engine.self.id {
+			v.receiveRaftMessage(m)
+		} else {
+			v.sendRaftMessage(m)
 		}
 	}
-	if v.appliedIndex > v.replica.Log.GetLastIndex() {
-		v.replica.scheduleTick()
-	}
-	for _, response := range m.GetResponses() {
-		v.stepRaft(response)
+	if appended.Index != 0 {
+		v.broadcastDurableAck(appended)
 	}
 }
 
@@ -247,7 +213,7 @@ func (v *voter) compactLog(index uint64) (isDone bool) {
 		return false
 	}
 	index = min(index, v.appliedIndex)
-	if v.rawNode != nil && index > v.log.Base.Index {
+	if v.raft != nil && index > v.log.Base.Index {
 		base := v.log.GetBase(index)
 		v.log.DropPrefix(index)
 		v.log.BaseVoters = base.Voters
@@ -268,7 +234,7 @@ func (v *voter) runTick() (isActive bool) {
 		v.stopForConflict(v.replica.engine.self.id)
 		return false
 	}
-	if v.rawNode == nil {
+	if v.raft == nil {
 		v.advanceRecovery()
 		return true
 	}
@@ -312,11 +278,12 @@ func (v *voter) learnVoterChange() {
 	}
 	for _, next := range v.log.GetEntriesAfter(v.log.HardState.Commit) {
 		if next.Kind == rangelog.VoterEntry && r.Log.HasPosition(next.Position) {
-			var leaderID uint64
+			var leaderID topology.NodeID
 			if v.leaderPeer != nil {
-				leaderID = uint64(v.leaderPeer.id)
+				leaderID = v.leaderPeer.id
 			}
-			v.stepRaft(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &leaderID, Term: new(v.getTerm()), Commit: &next.Index})
+			v.raft.RaiseCommitIndex(next.Index, leaderID)
+			v.markDirty()
 		}
 	}
 }

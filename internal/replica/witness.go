@@ -95,7 +95,7 @@ func (r *replica) checkReportedCopy(holder *subscriber) {
 // checkCopies repeats the checks that were inconclusive, if this voter's state has changed since.
 func (v *voter) checkCopies() {
 	r := v.replica
-	input := copyCheckInput{r.Log.GetLast(), v.log.Base, v.log.GetLast(), r.generation, v.rawNode != nil}
+	input := copyCheckInput{r.Log.GetLast(), v.log.Base, v.log.GetLast(), r.generation, v.raft != nil}
 	if input == v.lastCopyCheck {
 		return
 	}
@@ -116,7 +116,7 @@ func (v *voter) checkCopy(holder *subscriber) {
 	if r.isDivergent(holder) {
 		return
 	}
-	if v.rawNode != nil && holder.report.Generation != 0 && holder.report.Generation > r.generations[r.engine.self.id] {
+	if v.raft != nil && holder.report.Generation != 0 && holder.report.Generation > r.generations[r.engine.self.id] {
 		v.markLogSuperseded(holder.report.Generation)
 		return
 	}
@@ -126,7 +126,7 @@ func (v *voter) checkCopy(holder *subscriber) {
 		v.stopForConflict(holder.node)
 		return
 	}
-	if v.rawNode == nil {
+	if v.raft == nil {
 		return
 	}
 	if !holder.isVouchedFor && v.canVouchFor(position) {

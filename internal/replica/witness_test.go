@@ -3,13 +3,13 @@ package replica
 import (
 	"testing"
 
-	"go.etcd.io/raft/v3"
+	"leasekv/internal/core/consensus"
 )
 
 func TestCopyThatCatchesUpWithoutSnapshotIsVouchedFor(t *testing.T) {
 	c := newTestCluster(t)
 	c.requireConvergence()
-	holder, leader := c.findNode(raft.StateFollower), c.findNode(raft.StateLeader)
+	holder, leader := c.findNode(consensus.Follower), c.findNode(consensus.Leader)
 	// This is the state after a report that was older than the leader's lineage.
 	l, subscription := holder.getReplica().findLink(holder.engine.getPeer(leader.id)), leader.getReplica().findSubscriber(holder.id)
 	l.IsVouchedFor, subscription.isVouchedFor, subscription.isCopyChecked = false, false, true

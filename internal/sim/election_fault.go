@@ -4,8 +4,7 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/message"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -54,7 +53,11 @@ func (s *simulation) startSet(n *node, written *slot) {
 }
 
 func isAppend(d *message.Decoder) bool {
-	return d.Kind == message.RaftKind && d.ReadRaft().GetType() == pb.MsgApp
+	if d.Kind != message.RaftKind {
+		return false
+	}
+	m, err := d.ReadRaft()
+	return err == nil && m.Type == consensus.Append
 }
 
 func isLeaderlessReport(d *message.Decoder) bool { return d.Kind == message.LeaderlessKind }

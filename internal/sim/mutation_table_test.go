@@ -160,8 +160,9 @@ var mutations = []mutation{
 	{"r8-no-wait-for-leases", "replica/resumption.go", "(order.receivedAt) < delay", "(order.receivedAt) < 0*delay"},
 
 	{"r7-raft-snapshot-before-keys", "replica/raft_message.go", "if !r.hasDurablePosition(", "if false && !r.hasDurablePosition("},
-	{"r7-snapshot-before-addition-ignored", "replica/raft_message.go", "state.Learners = []uint64{uint64(e.self.id)}", ""},
-	{"r7-snapshot-before-addition-starts-recovery", "replica/raft_message.go", "state.Learners = []uint64{uint64(e.self.id)}", "v.markLogLost()\nreturn"},
+	{"r7-snapshot-before-addition-ignored", "core/consensus/node.go", "built.Snapshot.Metadata.ConfState.Learners = []uint64{uint64(n.id)}", ""},
+	{"r7-snapshot-before-addition-starts-recovery", "replica/raft_message.go", "r.raiseReleasedIndex(m.Snapshot.Index)",
+		"if !slices.Contains(m.Snapshot.Voters, e.self.id) {\nv.markLogLost()\nreturn\n}\nr.raiseReleasedIndex(m.Snapshot.Index)"},
 	{"r7-added-voter-not-told", "replica/placement.go", "flags |= message.IsRequiredFlag", ""},
 	{"r7-discarded-intents-not-required", "replica/intent.go", "r.Required, r.Intents = storage.GetLaterPosition(r.Required, r.Acknowledged), nil", "r.Intents = nil"},
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.Required = storage.GetLaterPosition(r.Required, r.Log.GetLast())", ""},

@@ -1,4 +1,4 @@
-// These tests pin the behavior of etcd raft that package replica relies on beyond the documented API.
+// These tests pin the behavior of etcd raft that Node and its callers rely on beyond the documented API.
 // Each test names the function that depends on it.
 
 package consensus_test
@@ -75,7 +75,7 @@ func (m *member) processReady() (sent []*pb.Message) {
 			case 1:
 				requireEqual(m.t, "Step error", m.Step(message), nil)
 			default:
-				requireEqual(m.t, "context size", len(message.GetContext()), 0) // See validateRaftMessage.
+				requireEqual(m.t, "context size", len(message.GetContext()), 0) // See DecodeMessage.
 				sent = append(sent, message)
 			}
 		}
@@ -93,7 +93,7 @@ func (m *member) receiveMessage(messageType pb.MessageType, from, term uint64, m
 	return m.processReady()
 }
 
-// See campaign and observeTerm.
+// See StartCampaign and RaiseTerm.
 func TestForgetLeaderRaisesTermSilently(t *testing.T) {
 	for _, m := range []*member{newFollower(t), newLeader(t)} {
 		requireEqual(t, "message count", len(m.receiveMessage(pb.MsgForgetLeader, raft.None, 1<<60, &pb.Message{})), 0)
@@ -104,7 +104,7 @@ func TestForgetLeaderRaisesTermSilently(t *testing.T) {
 	}
 }
 
-// See rewindFollowers.
+// See RewindProbe.
 func TestRejectionWithoutLogTermRewindsProbeToHint(t *testing.T) {
 	m := newLeader(t)
 	sent := m.receiveMessage(pb.MsgAppResp, 2, 2, &pb.Message{Reject: new(true), Index: new(m.Status().Progress[2].Next - 1), RejectHint: new(uint64(6))})
@@ -113,7 +113,7 @@ func TestRejectionWithoutLogTermRewindsProbeToHint(t *testing.T) {
 	requireEqual(t, "match index", m.Status().Progress[2].Match, 0)
 }
 
-// See pipelineAppend and proposeEntries.
+// See BuildAppend and ProposeEntries.
 func TestAcknowledgementOfUnsentAppendCommits(t *testing.T) {
 	m := newLeader(t)
 	requireEqual(t, "message count while probing", len(m.receiveMessage(pb.MsgProp, 1, 0, &pb.Message{Entries: []*pb.Entry{{}, {}}})), 0)
@@ -128,7 +128,7 @@ func TestUnsolicitedHeartbeatResponseRepeatsAppend(t *testing.T) {
 	requireEqual(t, "entry index", sent[0].GetEntries()[0].GetIndex(), 9)
 }
 
-// See learnVoterChange.
+// See RaiseCommitIndex.
 func TestHeartbeatWithoutSenderCommits(t *testing.T) {
 	m := newFollower(t)
 	sent := m.receiveMessage(pb.MsgHeartbeat, raft.None, 1, &pb.Message{Commit: new(uint64(7))})
@@ -138,7 +138,7 @@ func TestHeartbeatWithoutSenderCommits(t *testing.T) {
 	requireEqual(t, "vote", m.Status().GetVote(), 1)
 }
 
-// See receiveRaftMessage.
+// See StepMessage.
 func TestSnapshotBeforeAdditionRequiresLearner(t *testing.T) {
 	m, snapshot := newFollower(t), buildSnapshot(20, 2, 3)
 	requireEqual(t, "index without learner", m.receiveMessage(pb.MsgSnap, 2, 1, &pb.Message{Snapshot: snapshot})[0].GetIndex(), 5)
@@ -150,7 +150,7 @@ func TestSnapshotBeforeAdditionRequiresLearner(t *testing.T) {
 	requireEqual(t, "voter and learner counts", [2]int{len(state.GetVoters()), len(state.GetLearners())}, [2]int{3, 0})
 }
 
-// See sendRaftMessage.
+// See appendMessage.
 func TestFailedSnapshotIsRepeatedOncePerHeartbeat(t *testing.T) {
 	m := newLeader(t)
 	sent := m.receiveMessage(pb.MsgAppResp, 2, 2, &pb.Message{Reject: new(true), Index: new(uint64(8)), RejectHint: new(uint64(1))})
@@ -168,7 +168,7 @@ func TestStoredVoteForItselfRejectsCandidatesOfThatTerm(t *testing.T) {
 	requireEqual(t, "rejection", sent[0].GetReject(), true)
 }
 
-// See recordReady, queueDurableResponses and takeEntry.
+// See TakeReady and matchesEntry.
 func TestAsynchronousReadyHasReceivedEntriesAndOneAppendMessage(t *testing.T) {
 	m, message := newFollower(t), buildAppend(9)
 	m.stepMessage(pb.MsgApp, 2, 3, message)

@@ -3,18 +3,18 @@ package consensus
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
 )
 
 // raftStorage implements raft.Storage.
 type raftStorage struct{ log *VoterLog }
 
-// GetStorage returns the log as Raft reads it.
-func (l *VoterLog) GetStorage() raft.Storage { return raftStorage{l} }
-
 // InitialState implements raft.Storage.
 func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	state := s.log.HardState
-	return &pb.HardState{Term: &state.Term, Vote: new(uint64(state.Vote)), Commit: &state.Commit}, BuildConfState(s.log.BaseVoters), nil
+	return &pb.HardState{Term: &state.Term, Vote: new(uint64(state.Vote)), Commit: &state.Commit}, buildConfState(s.log.BaseVoters), nil
 }
 
 // Entries implements raft.Storage.
@@ -25,20 +25,25 @@ func (s raftStorage) Entries(low, high, maxSize uint64) ([]*pb.Entry, error) {
 	if high > s.log.GetLastIndex()+1 {
 		return nil, raft.ErrUnavailable
 	}
-	var entries []*pb.Entry
-	var size uint64
-	for _, e := range s.log.GetEntriesAfter(low - 1)[:high-low] {
-		size += uint64(len(e.Data)) + 32
-		if size > maxSize && len(entries) > 0 {
-			break
-		}
-		raftEntry, err := getRaftEntry(e)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, raftEntry)
+	return buildRaftEntries(limitAppendSize(s.log.GetEntriesAfter(low - 1)[:high-low], maxSize)), nil
+}
+
+func getAppendSize(entries []*rangelog.Entry) (size int) {
+	for _, e := range entries {
+		size += len(e.Data) + 32
 	}
-	return entries, nil
+	return size
+}
+
+// limitAppendSize returns the longest prefix within maxSize, and at least one entry.
+func limitAppendSize(entries []*rangelog.Entry, maxSize uint64) []*rangelog.Entry {
+	var size uint64
+	for index := range entries {
+		if size += uint64(getAppendSize(entries[index : index+1])); size > maxSize && index > 0 {
+			return entries[:index]
+		}
+	}
+	return entries
 }
 
 // Term implements raft.Storage.
@@ -58,9 +63,7 @@ func (s raftStorage) LastIndex() (uint64, error) { return s.log.GetLastIndex(), 
 // FirstIndex implements raft.Storage.
 func (s raftStorage) FirstIndex() (uint64, error) { return s.log.Base.Index + 1, nil }
 
-// Snapshot implements raft.Storage. It has no data: the follower gets the keys as any holder does.
+// Snapshot implements raft.Storage.
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) {
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
-		Index: new(s.log.Base.Index), Term: new(s.log.Base.Term), ConfState: BuildConfState(s.log.BaseVoters),
-	}}, nil
+	return buildSnapshot(storage.LogBase{Position: s.log.Base, Voters: s.log.BaseVoters}), nil
 }

@@ -2,12 +2,8 @@ package consensus
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
@@ -84,46 +80,26 @@ func ValidateVoterChanges(voters []topology.NodeID, entries []*rangelog.Entry) e
 	return nil
 }
 
-// ValidateRaftMessage makes the checks that need no log. See decodeAppend for the entries.
-func ValidateRaftMessage(message *pb.Message, from, to topology.NodeID) error {
-	term := message.GetTerm()
+// ValidateMessage makes the checks that need no log.
+func ValidateMessage(m *Message, from, to topology.NodeID) error {
 	switch {
-	case message.GetFrom() != uint64(from) || message.GetTo() != uint64(to) || from == to || from == 0:
-		return fmt.Errorf("%v from node %d to node %d names sender %d and destination %d", message.GetType(), from, to, message.GetFrom(), message.GetTo())
-	case term == 0:
-		return fmt.Errorf("%v has term 0, which marks a local message", message.GetType())
-	case len(message.GetContext())+len(message.GetResponses()) > 0:
-		return fmt.Errorf("%v has a context or responses", message.GetType())
+	case m.From != from || m.To != to || from == to || from == 0:
+		return fmt.Errorf("%v from node %d to node %d names sender %d and destination %d", m.Type, from, to, m.From, m.To)
+	case m.Term == 0:
+		return fmt.Errorf("%v has term 0, which marks a local message", m.Type)
+	case (m.Type == Snapshot) != (m.Snapshot != nil):
+		return fmt.Errorf("%v lacks its snapshot, or has an unexpected one", m.Type)
 	}
-	switch message.GetType() {
-	case pb.MsgApp, pb.MsgVote:
-		return ValidatePosition(GetLogPosition(message), term)
-	case pb.MsgSnap:
-		return validateSnapshot(message.GetSnapshot().GetMetadata(), term)
-	case pb.MsgAppResp, pb.MsgVoteResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow:
-		return ValidateTerm(term)
+	switch m.Type {
+	case Append, VoteRequest:
+		return cmp.Or(ValidatePosition(m.Position, m.Term), ValidateSequence(m.Position, m.Entries, m.Term))
+	case Snapshot:
+		return ValidateBase(*m.Snapshot, m.Term)
+	case AppendResponse, VoteResponse, Heartbeat, HeartbeatResponse, TimeoutNow:
+		return ValidateTerm(m.Term)
 	default:
-		return fmt.Errorf("voters do not exchange messages of type %v", message.GetType())
+		return fmt.Errorf("voters do not exchange messages of type %v", m.Type)
 	}
-}
-
-// GetLogPosition returns the position before the entries of an append, or the last one of a candidate.
-func GetLogPosition(message *pb.Message) storage.Position {
-	return storage.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
-}
-
-func validateSnapshot(snapshot *pb.SnapshotMetadata, currentTerm uint64) error {
-	state := snapshot.GetConfState()
-	if len(state.GetLearners())+len(state.GetLearnersNext())+len(state.GetVotersOutgoing()) > 0 || state.GetAutoLeave() {
-		return errors.New("the snapshot has learners or a joint configuration")
-	}
-	if state != nil && len(state.ProtoReflect().GetUnknown()) > 0 {
-		return errors.New("the snapshot's voter set has unknown fields")
-	}
-	if slices.ContainsFunc(state.GetVoters(), func(id uint64) bool { return id > math.MaxUint32 }) {
-		return errors.New("the snapshot's voter set has a node ID above 32 bits")
-	}
-	return ValidateBase(BuildSnapshotBase(snapshot), currentTerm)
 }
 
 // DecodeStoredLog returns the zero log if stored has only metadata.

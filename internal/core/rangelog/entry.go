@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"leasekv/internal/clock"
 	"leasekv/internal/core/field"
 	"leasekv/internal/storage"
@@ -78,8 +76,6 @@ type Entry struct {
 	Request RequestID
 	Reply   []byte
 	Change  *MembershipChange
-
-	RaftEntry *pb.Entry // Set in a voter's log.
 
 	// These fields are set when the entry joins the committed log.
 	Membership          *Membership // After the entry.
