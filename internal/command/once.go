@@ -67,6 +67,9 @@ func parseOnce(once *Spec, arguments [][]byte, isFromClient bool) (retentionMill
 	return retention.expiry.milliseconds, nil
 }
 
+// IsOnceRecord reports whether value is that of an id-key.
+func IsOnceRecord(value []byte) bool { return bytes.HasPrefix(value, []byte(onceRecordPrefix)) }
+
 func isOnceCommand(arguments [][]byte) bool {
 	return len(arguments) > 0 && bytes.EqualFold(arguments[0], []byte("once"))
 }

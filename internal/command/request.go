@@ -2,7 +2,6 @@
 package command
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -112,15 +111,14 @@ func ParseTransaction(protocol int, watches []Watch, commands [][][]byte) (*Requ
 	return Decode(encodeRequest(protocol, kindTransaction, watches, commands))
 }
 
-// NewExpiryRequest returns a request that deletes key if it has expired, and otherwise changes nothing.
-func NewExpiryRequest(key []byte) *Request {
-	return &Request{
-		Slot:     topology.HashSlot(key),
-		Keys:     [][]byte{bytes.Clone(key)},
-		encoded:  encodeRequest(2, kindExpiry, []Watch{{Key: key}}, nil),
-		protocol: 2,
-		kind:     kindExpiry,
+// NewExpiryRequest returns a request that deletes those of keys that have expired. The keys are distinct, and belong
+// to one range. Wire version 6 allows only one.
+func NewExpiryRequest(keys ...[]byte) *Request {
+	watches := make([]Watch, len(keys))
+	for index, key := range keys {
+		watches[index].Key = key
 	}
+	return &Request{Slot: topology.HashSlot(keys[0]), Keys: keys, encoded: encodeRequest(2, kindExpiry, watches, nil), protocol: 2, kind: kindExpiry}
 }
 
 // Append appends the encoding of the request. The encoding is not self-delimiting.
@@ -181,7 +179,7 @@ func Decode(data []byte) (*Request, error) {
 	watchCount, operationCount := len(request.watches), len(request.operations)
 	if reader.GetError() != nil ||
 		kind == kindSingle && (watchCount != 0 || operationCount != 1) ||
-		kind == kindExpiry && (watchCount != 1 || operationCount != 0) {
+		kind == kindExpiry && (watchCount == 0 || operationCount != 0) {
 		return nil, fmt.Errorf("ERR request of kind %d has %d watched keys and %d commands: %w",
 			kind, watchCount, operationCount, wire.ErrMalformed)
 	}
@@ -288,7 +286,7 @@ func (b *requestBuilder) addKey(key []byte) (int, error) {
 		request.Slot, request.Keys = slot, [][]byte{key}
 		return 0, nil
 	}
-	if slot != request.Slot {
+	if slot != request.Slot && request.kind != kindExpiry {
 		return 0, ErrCrossSlot
 	}
 	if b.keyIndexes == nil {

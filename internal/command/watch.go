@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -43,6 +44,12 @@ func readWatches(reply []byte, _ int, records []storage.Record, _ clock.Interval
 		reply = AppendInteger(reply, int64(computeDigest(&records[index])))
 	}
 	return reply
+}
+
+// WatchesExpiredKey reports whether the request is a WATCH that a local read of records cannot answer. It needs an
+// entry that deletes the expired key, because a later deletion would abort the transaction.
+func (r *Request) WatchesExpiredKey(records []storage.Record) bool {
+	return r.GetName() == "watch" && slices.ContainsFunc(records, func(record storage.Record) bool { return !record.Exists && record.ExpiresAt != 0 })
 }
 
 // ParseWatchReply returns the watches in the reply to a WATCH request for keys. The watches alias keys.

@@ -104,6 +104,8 @@ func AppendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.E
 	case rangelog.VoterEntry:
 		buffer, offset := beginRecord(buffer, VoterIntentKind, rangeID, announced.Term, announced.Index)
 		return finishRecord(field.AppendVoters(buffer, announced.Change.Voters), offset, 0)
+	case rangelog.SealEntry:
+		return appendRecord(buffer, SealIntentKind, rangeID, announced.Term, announced.Index, uint64(announced.SealedUntil))
 	case rangelog.RosterEntry:
 		if index, isFound := rangelog.SearchMembers(announced.Change.Members, node); isFound {
 			changed := announced.Change.Members[index]
@@ -118,12 +120,14 @@ func AppendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.E
 	return finishRecord(rangelog.AppendKeySet(rangelog.AppendSchedule(buffer, announced.Schedule), &announced.Keys), offset, 0)
 }
 
-// ReadIntent decodes a record of any of the three intent kinds.
+// ReadIntent decodes a record of any of the intent kinds.
 func (d *Decoder) ReadIntent() rangelog.Intent {
 	r, decoded := &d.body, rangelog.Intent{Position: d.ReadPosition()}
 	switch d.Kind {
 	case VoterIntentKind:
 		decoded.Restriction = &rangelog.Restriction{Voters: field.ReadVoters(r)}
+	case SealIntentKind:
+		decoded.SealedUntil = rangelog.ReadSealTime(r)
 	case RosterIntentKind:
 		decoded.Restriction = &rangelog.Restriction{GrantDuration: field.ReadDuration(r)}
 	default:

@@ -41,6 +41,7 @@ const (
 	UtilizationKind
 	ExhaustionKind
 	PromiseTimeKind
+	SealIntentKind
 )
 
 // The Raft channel.

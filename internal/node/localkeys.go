@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/replica"
 	"leasekv/internal/resp"
 	"leasekv/internal/storage"
@@ -15,7 +17,9 @@ import (
 
 const (
 	// maxPageSize keeps a page of the largest keys within the size limit of the admin port.
-	maxPageSize         = 500
+	maxPageSize = 500
+	// maxScannedKeyCount ends a page among expired keys.
+	maxScannedKeyCount  = 4096
 	barrierPollInterval = time.Millisecond
 )
 
@@ -27,8 +31,9 @@ type copyReader struct {
 	barriers map[topology.RangeID]replica.StoreBarrier
 }
 
-// readRange calls read while the store has a complete copy of the range with every acknowledged write.
-func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, read func() error) error {
+// readRange calls read while the store has a complete copy of the range with every acknowledged write. The
+// records that passed covers have expired.
+func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, read func(passed rangelog.Seal) error) error {
 	if rangeCount := r.GetCluster().RangeCount; int(r.end) > rangeCount {
 		return fmt.Errorf("end range is %d, expected at most range_count %d", r.end, rangeCount)
 	}
@@ -42,7 +47,7 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 		time.Sleep(barrierPollInterval)
 	}
 	if isStored {
-		if err := read(); err != nil {
+		if err := read(barrier.GetPassedSeal()); err != nil {
 			return err
 		}
 		isValid, isStored = barrier.GetState()
@@ -68,10 +73,11 @@ func (r *copyReader) createBarriers(start topology.RangeID) {
 func (k keyspace) countLocalKeys(ctx context.Context, ranges resp.RangeInterval) (keyCount int64, err error) {
 	reader := copyReader{server: k.server, end: ranges.End}
 	for rangeID := ranges.Start; rangeID < ranges.End && err == nil; rangeID++ {
-		err = reader.readRange(ctx, rangeID, func() error {
-			storedCount, err := k.countStoredKeys(rangeID)
-			keyCount += storedCount
-			return err
+		err = reader.readRange(ctx, rangeID, func(passed rangelog.Seal) error {
+			storedCount, storedErr := k.countStoredKeys(rangeID)
+			expiredCount, expiredErr := k.store.CountExpiredKeys(rangeID, passed.Until, passed.Index)
+			keyCount += storedCount - expiredCount
+			return errors.Join(storedErr, expiredErr)
 		})
 	}
 	return keyCount, err
@@ -81,12 +87,15 @@ func (k keyspace) countLocalKeys(ctx context.Context, ranges resp.RangeInterval)
 func (k keyspace) scanLocalKeys(ctx context.Context, request scanRequest) (scanPage, error) {
 	page, limit := scanPage{Next: request.Position}, min(request.Limit, maxPageSize)
 	reader := copyReader{server: k.server, end: request.End}
-	for len(page.Keys) < limit && getRange(page.Next) < request.End {
+	for scannedCount := 0; len(page.Keys) < limit && scannedCount < maxScannedKeyCount && getRange(page.Next) < request.End; {
 		rangeID := getRange(page.Next)
 		var keys [][]byte
 		var position uint64
-		err := reader.readRange(ctx, rangeID, func() (err error) {
+		err := reader.readRange(ctx, rangeID, func(passed rangelog.Seal) (err error) {
 			keys, position, err = k.store.ScanKeys(rangeID, page.Next%(1<<storage.ScanPositionBitCount), limit-len(page.Keys))
+			if scannedCount += len(keys); err == nil {
+				keys, err = k.removeExpiredKeys(rangeID, keys, passed)
+			}
 			return err
 		})
 		if err != nil && page.Next == request.Position {
@@ -101,6 +110,24 @@ func (k keyspace) scanLocalKeys(ctx context.Context, request scanRequest) (scanP
 		page.Next = uint64(rangeID)<<storage.ScanPositionBitCount | position
 	}
 	return page, nil
+}
+
+// removeExpiredKeys reads the records of keys only if the range has an expired key.
+func (k keyspace) removeExpiredKeys(rangeID topology.RangeID, keys [][]byte, passed rangelog.Seal) ([][]byte, error) {
+	hasExpiredKey := false
+	err := k.store.VisitExpiringKeys(rangeID, 0, passed.Until, func(*storage.Write) bool {
+		hasExpiredKey = true
+		return false
+	})
+	var buffer []byte
+	keys = slices.DeleteFunc(keys, func(key []byte) bool {
+		var record storage.Record
+		if hasExpiredKey && err == nil {
+			record, buffer, err = k.store.Get(rangeID, key, buffer[:0])
+		}
+		return passed.CoversRecord(&record)
+	})
+	return keys, err
 }
 
 func getRange(position uint64) topology.RangeID {

@@ -40,7 +40,7 @@ type indexMark struct {
 func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
 	e := r.engine
 	update := storage.Update{Range: r.id, Writes: next.Writes, Applied: next.Position}
-	if next.Change != nil || next.Term != previous.Term {
+	if next.Change != nil || next.Kind == rangelog.SealEntry || next.Term != previous.Term {
 		update.Metadata = r.encodeMetadata()
 	}
 	e.queueUpdate(update)

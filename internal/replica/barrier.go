@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
@@ -55,6 +56,17 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 	}
 	hasEntry := len(v.Entries) > 0 && v.StoredIndex < b.index
 	return true, !hasEntry && !slices.ContainsFunc(v.Intents, func(pending rangelog.Intent) bool { return pending.Index <= b.index })
+}
+
+// GetPassedSeal returns a seal that covers the stored records which reads take as expired (rule R10).
+func (b StoreBarrier) GetPassedSeal() rangelog.Seal {
+	seals := b.replica.view.Load().Seals
+	if len(seals) == 0 {
+		return rangelog.Seal{}
+	}
+	passed := seals[len(seals)-1]
+	passed.Until = min(passed.Until, time.Duration(b.replica.engine.readExpiryTime().Earliest).Milliseconds())
+	return passed
 }
 
 // getLeasedView returns a view with every intent that precedes the lease, or nil without a lease.

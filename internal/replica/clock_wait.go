@@ -33,7 +33,7 @@ func (e *Engine) GetClockWait(request *command.Request) (delay time.Duration, is
 func (e *Engine) RepeatLocalRead(request *command.Request) []byte {
 	records := make([]storage.Record, len(request.Keys))
 	now, isServed := e.ReadLocal(request.Slot, request.Keys, records, new([]byte))
-	if !isServed {
+	if !isServed || request.WatchesExpiredKey(records) {
 		return nil
 	}
 	e.repeatedReadCount.Add(1)

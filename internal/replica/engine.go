@@ -168,7 +168,7 @@ const (
 )
 
 // tickBudget spreads work that concerns thousands of ranges over several ticks.
-type tickBudget struct{ rosterChanges, transfers, recoveries, campaigns, optionalForwards int }
+type tickBudget struct{ rosterChanges, seals, transfers, recoveries, campaigns, optionalForwards int }
 
 // NewEngine loads the stored ranges and joins the protocol.
 func NewEngine(options Options) (*Engine, error) {
@@ -338,7 +338,7 @@ func (e *Engine) runTick() {
 		e.lastStallAt = e.now
 	}
 	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
-	e.tickBudget = tickBudget{rosterChanges: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas), optionalForwards: optionalForwardsPerTick}
+	e.tickBudget = tickBudget{rosterChanges: entryCount, seals: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas), optionalForwards: optionalForwardsPerTick}
 	e.checkClock()
 	e.renewLeases(stall)
 	e.detectLapsedHolders(stall)

@@ -188,7 +188,7 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		if report := d.ReadVoterReport(); d.IsValid() {
 			e.receiveVoterReport(p, report)
 		}
-	case message.KeyIntentKind, message.RosterIntentKind, message.VoterIntentKind:
+	case message.KeyIntentKind, message.RosterIntentKind, message.VoterIntentKind, message.SealIntentKind:
 		if announced := d.ReadIntent(); d.IsValid() && !filter.hasIntent(announced.Position) {
 			e.getReplica(d.Range).recordIntent(p, announced)
 		}

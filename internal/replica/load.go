@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
@@ -19,16 +20,16 @@ const (
 	maxLoadBatchLength = 32
 )
 
-// loadVisibleRecords reads the keys as of the current visible prefix, whose index it returns. It may block, and is
+// loadVisibleRecords reads the keys as of the visible prefix of the view that it returns. It may block, and is
 // safe for concurrent use. The records are nil if there is no readable copy, or if they exceed maxSize.
-func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Record, visibleIndex uint64, isTooLarge bool) {
+func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Record, _ *lease.View, isTooLarge bool) {
 	records, hashes := make([]storage.Record, len(keys)), rangelog.AppendKeyHashes(nil, keys)
 	for range maxLoadAttempts {
 		v := r.view.Load()
 		isLoaded := v.Generation != 0
 		for index, size := 0, 0; isLoaded && index < len(keys); index++ {
 			if size > maxSize {
-				return nil, 0, true
+				return nil, nil, true
 			}
 			records[index] = command.UnloadedRecord
 			if size <= command.MaxReplySize {
@@ -37,29 +38,29 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Re
 			}
 		}
 		if isLoaded {
-			return records, v.VisibleIndex, false
+			return records, v, false
 		}
 	}
-	return nil, 0, false
+	return nil, &lease.View{}, false
 }
 
 // startLoad passes the result of loadVisibleRecords to done. Loads of several large values run one at a time,
 // which bounds their memory.
-func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, visibleIndex uint64)) {
+func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v *lease.View)) {
 	var records []storage.Record
-	var visibleIndex uint64
+	var v *lease.View
 	var isTooLarge bool
 	load := func(maxSize int) func() error {
 		return func() error {
-			records, visibleIndex, isTooLarge = r.loadVisibleRecords(keys, maxSize)
+			records, v, isTooLarge = r.loadVisibleRecords(keys, maxSize)
 			return nil
 		}
 	}
 	r.engine.run(ReadQueue, load(maxConcurrentLoadSize), func() {
 		if isTooLarge {
-			r.engine.run(LargeReadQueue, load(math.MaxInt), func() { done(records, visibleIndex) })
+			r.engine.run(LargeReadQueue, load(math.MaxInt), func() { done(records, v) })
 		} else {
-			done(records, visibleIndex)
+			done(records, v)
 		}
 	})
 }
@@ -68,9 +69,9 @@ func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v
 type readLoad struct {
 	op         *operation
 	generation uint64
-	// reply is nil if there is no readable copy, or if a key may have expired.
-	reply          []byte
-	mayHaveExpired bool
+	// reply is nil if there is no readable copy, or if expiryWait is set.
+	reply      []byte
+	expiryWait *expiryWait
 }
 
 // loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
@@ -111,16 +112,11 @@ func (e *Engine) startReadLoads(queue Queue, loads []readLoad) {
 	})
 }
 
-// buildReply runs outside the engine, and uses only the immutable fields of the operation.
+// buildReply runs outside the engine, and uses only the fields of the operation that no load changes.
 func (l *readLoad) buildReply(maxSize int) (isTooLarge bool) {
-	r, request := l.op.replica, l.op.request
-	records, visibleIndex, isTooLarge := r.loadVisibleRecords(request.Keys, maxSize)
+	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize)
 	if records != nil {
-		reading := r.engine.options.Clock.Read()
-		now := r.engine.witness.Load().GetTimes(&reading).Expiry
-		if l.mayHaveExpired = !finishRecords(records, visibleIndex, now); !l.mayHaveExpired {
-			l.reply = request.Evaluate(records, now).Reply
-		}
+		l.reply, l.expiryWait = l.op.evaluateRead(v, records)
 	}
 	return isTooLarge
 }
@@ -131,11 +127,10 @@ func (l *readLoad) finishRead() {
 	op.replica.engine.timeouts.removeOperation(op)
 	switch {
 	case op.done == nil:
-	case reply == nil && !l.mayHaveExpired || op.replica.generation != l.generation:
+	case reply == nil && l.expiryWait == nil || op.replica.generation != l.generation:
 		op.forwardOrRefuse()
-	case l.mayHaveExpired:
-		op.needsEntry = true
-		op.route()
+	case l.expiryWait != nil:
+		op.awaitExpiry(*l.expiryWait)
 	default:
 		op.finish(reply, message.AnsweredLocally)
 	}

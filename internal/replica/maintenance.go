@@ -2,24 +2,15 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/command"
-	"leasekv/internal/message"
-	"leasekv/internal/topology"
 )
 
-const (
-	expiryInterval       = 250 * time.Millisecond
-	maxExpiryBatch       = 2048
-	maxConcurrentDigests = 32
-)
+const maxConcurrentDigests = 32
 
 // maintenanceState schedules the entries that no client asks for.
 type maintenanceState struct {
-	nextExpiryAt    clock.Instant
-	expiringCount   int // Unfinished deletions, and the search for them.
+	expiryState
 	nextDigestAt    clock.Instant
 	nextDiscoveryAt clock.Instant
 	digestCursor    int
@@ -43,31 +34,9 @@ func (e *Engine) runMaintenance() {
 	if e.leaderCount == 0 {
 		return
 	}
-	if e.now >= e.nextExpiryAt && e.expiringCount == 0 && e.expiryTime != clock.Unbounded {
-		e.nextExpiryAt = e.now.Add(expiryInterval)
-		e.deleteExpiredKeys()
-	}
+	e.runExpiry()
 	if e.options.DigestInterval > 0 && e.now >= e.nextDigestAt {
 		e.nextDigestAt = e.now.Add(e.options.DigestInterval)
 		e.proposeDigest()
 	}
-}
-
-// deleteExpiredKeys proposes the deletion of expired keys in the ranges that this node leads.
-func (e *Engine) deleteExpiredKeys() {
-	e.expiringCount++
-	now := e.expiryTime.Earliest / int64(time.Millisecond)
-	var keys [][]byte
-	e.run(ScanQueue, func() (err error) {
-		keys, err = e.options.Store.ListExpiredKeys(now, maxExpiryBatch, func(rangeID topology.RangeID) bool {
-			r := e.replicas[rangeID].Load()
-			return r != nil && r.isLeader.Load()
-		})
-		return err
-	}, func() {
-		e.expiringCount += len(keys) - 1
-		for _, key := range keys {
-			e.startOperation(command.NewExpiryRequest(key), message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) { e.expiringCount-- })
-		}
-	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
@@ -33,8 +34,9 @@ type operation struct {
 	payload    []byte // The encoded request, once it was sent anywhere.
 
 	// The operation is answered when the visible prefix reaches target, with reply if it has an entry.
-	target storage.Position
-	reply  []byte
+	target    storage.Position
+	reply     []byte
+	startedAt lease.ReadTime // When rule R4 chose the target of a read.
 
 	waiterIndex, timeoutIndex heapIndex
 

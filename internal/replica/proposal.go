@@ -7,6 +7,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
@@ -29,6 +30,7 @@ type proposal struct {
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records     []storage.Record
 	loadedIndex uint64
+	loadedSeals rangelog.Seals
 	isLoading   bool
 }
 
@@ -87,9 +89,9 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 	}
 	if !p.isLoading {
 		p.isLoading = true
-		v.replica.startLoad(p.request.Keys, func(records []storage.Record, index uint64) {
-			p.records, p.loadedIndex, p.isLoading = records, index, false
-			if records != nil && index >= v.log.Base.Index {
+		v.replica.startLoad(p.request.Keys, func(records []storage.Record, view *lease.View) {
+			p.records, p.loadedIndex, p.loadedSeals, p.isLoading = records, view.VisibleIndex, view.Seals, false
+			if records != nil && p.loadedIndex >= v.log.Base.Index {
 				v.markDirty()
 			}
 		})
@@ -188,7 +190,8 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 		}
 	}
 	position := storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
-	outcome, when := evaluateScheduled(request, records, e.expiryTime, e.scheduleWrite(v.leader, request, lead), position.Index)
+	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
+	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	v.limitGrowth(request, records, &outcome, &when)
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
 	return rangelog.DecodeEntry(position, rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes))

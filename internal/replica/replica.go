@@ -71,6 +71,7 @@ type replica struct {
 	isCheckpointRequired bool
 	compactableIndex     uint64 // The durable index of the previous checkpoint.
 	digests              *digestRound
+	rangeExpiry
 }
 
 // markChanged schedules publishChanges, which publishes the change to readers.
@@ -177,7 +178,7 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 	r.countCommittedBytes(len(next.Data))
 	r.lastProgressAt = now
 	r.resolveIntents()
-	if next.Membership != preceding {
+	if next.Change != nil {
 		r.invalidateLease()
 		if next.Kind == rangelog.VoterEntry || preceding.RemovedVoter != 0 || !r.isPlaced {
 			r.requestReconciliation()
@@ -276,6 +277,7 @@ func (e *Engine) wakeTimedReplicas() {
 		}
 		return !r.isTimed
 	})
+	e.repeatDelayedReads()
 }
 
 // runTick does the range's periodic work, and reports whether more may follow without a further event.

@@ -141,7 +141,7 @@ func (e *Engine) ResumeRanges(resumptions []disaster.Resumption) {
 func (r *replica) resumeIfDue() (isPending bool) {
 	e, order := r.engine, r.resumption
 	// By then every lease of the stopped voters has expired, and every scheduled entry is past its visibility time.
-	delay := clock.AddDriftMargin(max(e.timing.GetMaxGrantDuration(), e.timing.GetMaxLead()) + e.timing.GetSlack())
+	delay := clock.AddDriftMargin(max(e.timing.GetMaxGrantDuration(), e.timing.GetMaxLead(), rangelog.SealLimit) + e.timing.GetSlack())
 	if e.reading.GetMinAge(order.receivedAt) < delay || r.install != nil {
 		return true
 	}
@@ -172,6 +172,7 @@ func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History
 	} else {
 		initial.Lineage, r.ExactFrom = history.Lineage.AddTermEnd(last), last
 		e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
+		membership.Seals = r.GetMembership(r.Visible.Index).Seals.AddEntries(entries...)
 		for _, next := range entries {
 			e.queueUpdate(storage.Update{Range: r.id, Writes: next.Writes})
 		}

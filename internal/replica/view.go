@@ -49,24 +49,6 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 	return r.view.Load().Generation == v.Generation
 }
 
-// finishRecords prepares the records of a read as of visibleIndex. It reports false if a key may have expired:
-// only an entry expires a key (rule R5).
-func finishRecords(records []storage.Record, visibleIndex uint64, now clock.Interval) bool {
-	horizon := now.Latest
-	if !now.IsBounded() {
-		horizon = now.Earliest // Otherwise every read of a key with a deadline would become an entry.
-	}
-	for index := range records {
-		record := &records[index]
-		if !record.Exists {
-			record.Version = visibleIndex // WATCH compares it with the leader's tombstone.
-		} else if record.ExpiresAt != 0 && record.ExpiresAt <= horizon/1e6 {
-			return false
-		}
-	}
-	return true
-}
-
 // ReadLocal implements rule R4 for a read that needs no waiting. It is safe for concurrent use, takes no lock,
 // and does not allocate for up to eight keys. The interval is the time against which deadlines are evaluated.
 func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
@@ -94,7 +76,11 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 			}
 		}
 	}
-	return now, r.loadRecords(v, visibleIndex, keys, hashes, records, buffer) && finishRecords(records[:len(keys)], visibleIndex, now)
+	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer) {
+		return now, false
+	}
+	undecided, _ := e.finishRecords(v, visibleIndex, v.GetReadTime(now), keys, records)
+	return now, undecided == nil
 }
 
 // PrefetchViews loads the views that ReadLocal will read into the processor's cache, so that the misses overlap.

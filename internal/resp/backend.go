@@ -11,7 +11,8 @@ import (
 // Backend executes requests. Its methods are safe for concurrent use.
 type Backend interface {
 	// ReadLocal fills records[i] with the record of keys[i], linearizably and atomically, if that needs no waiting.
-	// The keys belong to slot. Values are appended to *buffer or alias immutable memory. No record has expired.
+	// The keys belong to slot. Values are appended to *buffer or alias immutable memory. An expired record does not exist,
+	// but keeps its ExpiresAt.
 	ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool)
 	// Submit executes request, which it retains, and calls done exactly once, within 4 s, with the encoded reply,
 	// which may be an error. done must not block or call the Backend. Writes to one slot that one goroutine submits

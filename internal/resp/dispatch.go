@@ -148,7 +148,7 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
 	c.values = c.values[:0]
 	now, isServed := c.server.backend.ReadLocal(request.Slot, request.Keys, records, &c.values)
-	if !isServed {
+	if !isServed || request.WatchesExpiredKey(records) {
 		return nil
 	}
 	c.pipeline.localReadCount.Add(1)

@@ -68,6 +68,10 @@ func (p *pageScanner) scanPage(ctx context.Context, selected scope, bucket uint6
 		for _, key := range batch {
 			p.addKey(key)
 		}
+		if len(batch) == 0 { // The batch has ended among expired keys.
+			blockSize := uint64(1) << bits.Len64(position>>bucketShift-p.startBucket)
+			p.endBucket = min(p.endBucket, (position>>bucketShift)&^(blockSize-1)+blockSize)
+		}
 	}
 	if len(selected.listIntervalsFrom(p.endBucket)) == 0 {
 		return 0, nil

@@ -108,7 +108,7 @@ func (p *pipeline) startTask(t *task) {
 	}
 	var values []byte
 	records := make([]storage.Record, len(request.Keys))
-	if now, isServed := p.server.backend.ReadLocal(request.Slot, request.Keys, records, &values); isServed {
+	if now, isServed := p.server.backend.ReadLocal(request.Slot, request.Keys, records, &values); isServed && !request.WatchesExpiredKey(records) {
 		p.finishTask(t, request.Evaluate(records, now).Reply, true)
 		return
 	}

@@ -25,8 +25,7 @@ func (s *simulation) restartWithSourceError(id topology.NodeID, offset time.Dura
 
 // runTemplate runs the command of commandForms that has template, and requires that it succeeds.
 func (s *simulation) runTemplate(id topology.NodeID, template string) *operation {
-	kind := slices.IndexFunc(commandForms, func(form commandForm) bool { return form.template == template })
-	op := s.startCommand(s.getNode(id).process, s.slots[0], step{kind: stepKind(kind)})
+	op := s.startCommand(s.getNode(id).process, s.slots[0], step{kind: findStepKind(template)})
 	s.runUntil(func() bool { return op.outcome != pending })
 	if op.outcome != succeeded {
 		s.failf("unavailable", "%v did not succeed", op)

@@ -97,6 +97,7 @@ var commandForms = []commandForm{
 	{"SET key id KEEPTTL", storeEffect, always, keepDeadline, statusReply},
 	{"SET key id EX seconds", storeEffect, always, setDeadline, statusReply},
 	{"SET key id PX milliseconds", storeEffect, always, setDeadline, statusReply},
+	{"SET key id PX long-milliseconds", storeEffect, always, setDeadline, statusReply},
 	{"SET key id NX PX milliseconds", storeEffect, ifAbsent, setDeadline, statusReply},
 	{"SET key id EXAT unix-seconds", storeEffect, always, setDeadline, statusReply},
 	{"SET key id PXAT unix-milliseconds", storeEffect, always, setDeadline, statusReply},

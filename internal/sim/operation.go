@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 )
 
 // Each slot has two registers and a counter. All values are integers.
@@ -94,6 +95,9 @@ func (s *simulation) bindStep(op *operation, next step) boundCommand {
 		case "milliseconds":
 			number = 1 + s.random.Int64N(500)
 			bound.timeToLive = time.Duration(number) * time.Millisecond
+		case "long-milliseconds": // Long enough for a seal.
+			bound.timeToLive = (rangelog.SealLimit + s.drawDuration(1600*time.Millisecond, 2*time.Second)).Truncate(time.Millisecond)
+			number = bound.timeToLive.Milliseconds()
 		case "unix-seconds":
 			bound.absoluteDeadline = (s.now + time.Second).Truncate(time.Second)
 			number = (wallEpoch + int64(bound.absoluteDeadline)) / int64(time.Second)

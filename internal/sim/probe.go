@@ -101,6 +101,9 @@ func (s *simulation) probeKey(p *process, target *slot, keyIndex int) (isLocal b
 		s.failf("stale-read", "node %d reads %s = %d at index %d, after it was shown to exist at index %d and to be absent at index %d",
 			p.node.id, key.name, s.parseValue(record), record.Version, key.existingVersion, key.absentVersion)
 	}
+	if !record.Exists && record.ExpiresAt != 0 {
+		s.result.Counts["local read of an expired key"]++
+	}
 	s.recordShownVersion(p, key, record)
 	return true
 }

@@ -48,6 +48,8 @@ type settings struct {
 	hasWrongClocks bool
 	// hasMixedVersions makes every second node send the records of a later wire version.
 	hasMixedVersions bool
+	// hasSealedKeys makes the clients of the first slot call startSealedKey.
+	hasSealedKeys bool
 	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.
 	hasEqualNonces bool
 	// exceedsAssumptions lets any number of disks lose data. The checks of reads and writes then start again on new keys.
@@ -109,6 +111,7 @@ func drawSettings(seed uint64) settings {
 		chosen.faultNames = append(chosen.faultNames, "clock step")
 	}
 	chosen.hasMixedVersions = seed%4 == 0
+	chosen.hasSealedKeys = chosen.slotCount > 1 && seed%3 != 0
 	chosen.exceedsAssumptions = random.IntN(5) == 0
 	if chosen.exceedsAssumptions {
 		chosen.faultNames = append(chosen.faultNames, drawElement(random, "many restored disks", "many restored disks", "host change"))

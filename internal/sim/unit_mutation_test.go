@@ -15,6 +15,12 @@ var unitMutations = map[string][]mutation{
 	"TestEachLogBatchReportsItsOwnGrantAges": {
 		{"r3-ages-of-earlier-batch", "replica/release.go", "p.grantAgesBatch != e.logBatchNumber || ", ""},
 	},
+	"TestEvaluateDeadline": {
+		{"r10-absent-by-latest", "core/lease/expiry.go", "record.ExpiresAt <= startedAt.earliest", "record.ExpiresAt <= startedAt.horizon"},
+		{"r10-present-by-start-time", "core/lease/expiry.go", "time.Duration(readClock().Latest).Milliseconds()", "startedAt.horizon"},
+		{"r10-unbounded-clock-ignores-intents", "core/lease/expiry.go", "v.Intents[index].SealedUntil", "0*v.Intents[index].SealedUntil"},
+		{"r10-unbounded-clock-ignores-entries", "core/lease/expiry.go", "pending.SealedUntil", "0*pending.SealedUntil"},
+	},
 	"TestFindCommitIndex": {
 		{"r3-commit-past-voter-change", "core/lease/release.go", "pending = pending[:changeIndex]", ""},
 		{"r3-commit-of-earlier-term", "core/lease/release.go", " || pending[len(pending)-1].Term != term", ""},

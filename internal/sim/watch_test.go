@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -10,8 +9,7 @@ import (
 
 // runCommand returns when the command of a template of commandForms has succeeded at p.
 func (s *simulation) runCommand(p *process, template string, key int) *operation {
-	kind := slices.IndexFunc(commandForms, func(form commandForm) bool { return form.template == template })
-	op := s.startCommand(p, s.slots[0], step{stepKind(kind), key})
+	op := s.startCommand(p, s.slots[0], step{findStepKind(template), key})
 	s.runUntil(func() bool { return op.outcome == succeeded })
 	return op
 }

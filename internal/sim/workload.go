@@ -25,6 +25,7 @@ type slot struct {
 	inFlight   []*operation
 	// openWriteCount counts the anonymous writes whose outcome is not known.
 	openWriteCount int
+	idleUntil      time.Duration // See startSealedKey.
 }
 
 type workload struct {
@@ -64,7 +65,7 @@ func (s *simulation) startClients() {
 	}
 	s.schedule(s.drawDuration(0, 2*s.commandInterval), s.startClients)
 	p, target := drawElement(s.random, s.nodes...).process, drawElement(s.random, s.slots...)
-	if !target.acceptsCommand(p) {
+	if !target.acceptsCommand(p) || s.now < target.idleUntil {
 		return
 	}
 	key := s.random.IntN(counterKey)
@@ -96,6 +97,8 @@ func (s *simulation) startClients() {
 		}
 	case choice == 10:
 		s.startCommand(p, target, step{getStep, key}, step{setStep, 1 - key})
+	case choice == 11 && target == s.slots[0] && s.hasSealedKeys:
+		s.startSealedKey(p, target, key)
 	case choice == 11:
 		s.startCommand(p, target, step{setStep, key})
 	case choice <= 13:
@@ -147,7 +150,7 @@ func (s *simulation) startOperation(op *operation) *operation {
 		records := make([]storage.Record, len(request.Keys))
 		s.canPreempt = true
 		now, isLocal := p.engine.ReadLocal(request.Slot, request.Keys, records, new([]byte))
-		if s.canPreempt = false; isLocal && p.isRunning() {
+		if s.canPreempt = false; isLocal && p.isRunning() && !request.WatchesExpiredKey(records) {
 			s.result.Counts["local read"]++
 			s.finishOperation(op, request.Evaluate(records, now).Reply)
 			return op

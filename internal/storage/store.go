@@ -92,9 +92,11 @@ type Store interface {
 	// next position, which is below 1<<48 and is zero at the end. A complete scan returns every key that existed
 	// throughout it.
 	ScanKeys(rangeID topology.RangeID, position uint64, limit int) (keys [][]byte, nextPosition uint64, err error)
-	// ListExpiredKeys returns at most limit existing keys with 0 < ExpiresAt <= now, from the ranges that
-	// isSelected accepts. It is cheap when there are none.
-	ListExpiredKeys(now int64, limit int, isSelected func(topology.RangeID) bool) ([][]byte, error)
+	// VisitExpiringKeys calls visit for each existing key of the range with after < ExpiresAt <= until, where after is not
+	// negative, until visit returns false. The write is valid during the call. It is cheap if no deadline is up to until.
+	VisitExpiringKeys(rangeID topology.RangeID, after, until int64, visit func(*Write) bool) error
+	// CountExpiredKeys returns the number of existing keys of the range with 0 < ExpiresAt <= until and Version < beforeVersion.
+	CountExpiredKeys(rangeID topology.RangeID, until int64, beforeVersion uint64) (int64, error)
 	Close() error
 }
 

@@ -18,7 +18,8 @@ type View struct {
 	VisibleIndex  uint64
 	ReleasedIndex uint64
 	Postponement
-	Generation uint64 // Zero while there is no readable copy.
+	Seals      rangelog.Seals // Up to VisibleIndex.
+	Generation uint64         // Zero while there is no readable copy.
 }
 
 // BuildView returns the view of a loaded copy.
@@ -26,6 +27,7 @@ func BuildView(c *rangelog.Copy, group *Group, promised Postponement, generation
 	return &View{
 		Lease: group, Intents: c.Intents, Entries: c.Log.GetEntriesAfter(c.StoredIndex), Postponement: promised,
 		StoredIndex: c.StoredIndex, VisibleIndex: c.Visible.Index, ReleasedIndex: c.ReleasedIndex, Generation: generation,
+		Seals: c.GetMembership(c.Visible.Index).Seals,
 	}
 }
 

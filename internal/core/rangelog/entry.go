@@ -23,6 +23,7 @@ const (
 	RosterEntry
 	VoterEntry
 	DigestEntry
+	SealEntry
 )
 
 // RequestID identifies a client write. In any log, the sequences of one origin strictly increase (rule R5).
@@ -68,8 +69,9 @@ type MembershipChange struct {
 type Entry struct {
 	storage.Position
 	Schedule
-	Keys   KeySet
-	Writes []storage.Write
+	Keys        KeySet
+	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
+	Writes      []storage.Write
 
 	Kind    EntryKind
 	Data    []byte
@@ -139,6 +141,8 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 		if len(e.Change.Voters) == 0 {
 			reader.Fail()
 		}
+	case SealEntry:
+		e.SealedUntil = ReadSealTime(&reader)
 	case DigestEntry:
 	default:
 		reader.Fail()

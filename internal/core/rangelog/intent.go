@@ -14,6 +14,7 @@ type Intent struct {
 	storage.Position
 	Schedule
 	Keys        KeySet
+	SealedUntil int64 // As in Entry.
 	Restriction *Restriction
 	SeenAt      clock.Instant
 }

@@ -33,6 +33,7 @@ type Membership struct {
 	// IsForming is set in an epoch that a node of wire version 6 began as its only voter, until the first holder is admitted.
 	// No voter runs in such an epoch.
 	IsForming bool
+	Seals     Seals
 }
 
 // EpochOrigin describes the recovery that began an epoch (rule R8). It is zero if Ancestry is unknown.
@@ -63,7 +64,7 @@ func (m *Membership) FindMember(node topology.NodeID) Member {
 func (m *Membership) applyEntry(next *Entry) *Membership {
 	switch next.Kind {
 	case VoterEntry:
-		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, Origin: m.Origin, IsForming: m.IsForming}
+		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, Origin: m.Origin, IsForming: m.IsForming, Seals: m.Seals}
 		if !slices.Contains(changed.Voters, next.Change.ChangedVoter) {
 			changed.RemovedVoter = next.Change.ChangedVoter
 		}
@@ -79,7 +80,11 @@ func (m *Membership) applyEntry(next *Entry) *Membership {
 				roster = slices.Insert(roster, index, change)
 			}
 		}
-		return &Membership{Voters: m.Voters, Roster: roster, Origin: m.Origin, IsForming: m.IsForming && len(roster) == 0}
+		return &Membership{Voters: m.Voters, Roster: roster, Origin: m.Origin, IsForming: m.IsForming && len(roster) == 0, Seals: m.Seals}
+	case SealEntry:
+		changed := *m
+		changed.Seals = m.Seals.AddEntries(next)
+		return &changed
 	default:
 		return m
 	}

@@ -7,7 +7,7 @@ import (
 	"leasekv/internal/wire"
 )
 
-// metadataVersion 1 has no term of ExactFrom, no IsForming and no Lineage. In version 2, Origin is optional.
+// metadataVersion 1 has no term of ExactFrom, no IsForming and no Lineage. In version 2, Origin and Seals are optional.
 const metadataVersion = 2
 
 // Metadata is stored with the keys of a range, and sent with its snapshots.
@@ -23,8 +23,15 @@ func (m Metadata) Encode() []byte {
 	buffer := wire.AppendUvarints(nil, metadataVersion, m.ExactFrom.Index, uint64(m.Membership.RemovedVoter))
 	buffer = appendMembers(field.AppendVoters(buffer, m.Membership.Voters), m.Membership.Roster)
 	buffer = m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ExactFrom.Term, wire.EncodeBool(m.Membership.IsForming), 0))
-	if origin := m.Membership.Origin; len(origin.Ancestry) > 0 {
-		buffer = wire.AppendUvarints(field.AppendVoters(origin.Ancestry.AppendTo(buffer), origin.Acceptors), origin.Generation)
+	origin, seals := m.Membership.Origin, m.Membership.Seals
+	if len(origin.Ancestry)+len(seals) > 0 {
+		buffer = origin.Ancestry.AppendTo(buffer)
+	}
+	if len(origin.Ancestry) > 0 {
+		buffer = wire.AppendUvarints(field.AppendVoters(buffer, origin.Acceptors), origin.Generation)
+	}
+	if len(seals) > 0 {
+		buffer = seals.appendTo(buffer)
 	}
 	return buffer
 }
@@ -40,6 +47,9 @@ func DecodeMetadata(data []byte) (Metadata, error) {
 		decoded.Lineage = lineage.Read(&reader)
 		if ancestry := lineage.ReadAncestry(&reader); len(ancestry) > 0 {
 			decoded.Membership.Origin = EpochOrigin{ancestry, field.ReadVoters(&reader), reader.ReadUvarint()}
+		}
+		if reader.HasMore() {
+			decoded.Membership.Seals = readSeals(&reader)
 		}
 	}
 	if version < 1 || version > metadataVersion || len(decoded.Membership.Voters) == 0 {

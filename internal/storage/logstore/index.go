@@ -3,6 +3,7 @@ package logstore
 import (
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,7 @@ type rangeIndex struct {
 	tombstoneFloor atomic.Uint64
 	keyCount       atomic.Int64
 	earliestExpiry atomic.Uint32 // A lower bound on that of each page.
+	expiryMutex    sync.Mutex    // Held while the bounds are recomputed.
 
 	state                  storage.RangeState
 	tombstoneCount         int64

@@ -95,7 +95,7 @@ type page struct {
 	entries   []entry
 	depth     uint8
 	usedCount int
-	// earliestExpiry is a lower bound, except while ListExpiredKeys recomputes it.
+	// earliestExpiry is a lower bound, except while visitExpiringEntries recomputes it.
 	earliestExpiry atomic.Uint32
 }
 

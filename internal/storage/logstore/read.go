@@ -112,37 +112,3 @@ func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) (
 	}
 	return result.Keys, 0, nil
 }
-
-// ListExpiredKeys implements storage.Store. It visits only the ranges and pages whose earliest expiry has passed.
-// It resets each bound before it visits the entries, so a concurrent Apply either is seen or lowers the bound again.
-func (s *Store) ListExpiredKeys(now int64, limit int, isSelected func(topology.RangeID) bool) (keys [][]byte, err error) {
-	s.expiryMutex.Lock()
-	defer s.expiryMutex.Unlock()
-	nowSecond := getExpirySecond(max(now, 1))
-	var buffer []byte
-	var write storage.Write
-	for rangeID := topology.RangeID(0); rangeID < s.getRangeLimit() && len(keys) < limit && err == nil; rangeID++ {
-		index := s.getRange(rangeID)
-		if index == nil || index.earliestExpiry.Load() > nowSecond || !isSelected(rangeID) {
-			continue
-		}
-		index.earliestExpiry.Store(noExpiry)
-		for _, current := range index.iteratePages(0) {
-			if current.earliestExpiry.Load() <= nowSecond && len(keys) < limit {
-				current.earliestExpiry.Store(noExpiry)
-				for candidate := range current.iterateEntries() {
-					lowerExpiry(&current.earliestExpiry, candidate.expiry)
-					if candidate.expiry > nowSecond || len(keys) == limit || err != nil {
-						continue
-					}
-					_, _, err = s.readCurrent(rangeID, candidate.getFingerprint(), &buffer, &write)
-					if err == nil && 0 < write.ExpiresAt && write.ExpiresAt <= now {
-						keys = append(keys, bytes.Clone(write.Key))
-					}
-				}
-			}
-			lowerExpiry(&index.earliestExpiry, current.earliestExpiry.Load())
-		}
-	}
-	return keys, err
-}

@@ -126,7 +126,6 @@ type Store struct {
 	// purgeMutex is held from the record of a purge until the index reflects it.
 	purgeMutex   sync.Mutex
 	purgeYielder yielder
-	expiryMutex  sync.Mutex
 	collector    collector
 
 	writebackSignal, hintSignal, checkpointSignal, collectionSignal signal

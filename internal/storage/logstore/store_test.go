@@ -68,9 +68,9 @@ func TestIndexWithManyPages(t *testing.T) {
 		}
 		storagetest.RequireEqual(t, "count of scanned keys", len(scanned), keyCount*3/4)
 		for now, expectedCount := range map[int64]int{999: 0, 1000: 1, keyCount * 500: keyCount / 200, keyCount * 1000: keyCount / 100} {
-			keys, err := h.store.ListExpiredKeys(now, keyCount, func(topology.RangeID) bool { return true })
+			expiredCount, err := h.store.CountExpiredKeys(0, now, keyCount+1)
 			require.NoError(t, err)
-			storagetest.RequireEqual(t, fmt.Sprint("count of keys expired at ", now), len(keys), expectedCount)
+			storagetest.RequireEqual(t, fmt.Sprint("count of keys expired at ", now), int(expiredCount), expectedCount)
 		}
 	}
 	storagetest.RequireEqual(t, "entry count", h.store.entryCount, keyCount*3/4)

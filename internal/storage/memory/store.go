@@ -5,7 +5,6 @@ package memory
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 
@@ -145,20 +144,27 @@ func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) (
 	return page.Keys, page.NextPosition, nil
 }
 
-// ListExpiredKeys implements storage.Store.
-func (s *Store) ListExpiredKeys(now int64, limit int, isSelected func(topology.RangeID) bool) ([][]byte, error) {
+// VisitExpiringKeys implements storage.Store.
+func (s *Store) VisitExpiringKeys(rangeID topology.RangeID, after, until int64, visit func(*storage.Write) bool) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	var keys [][]byte
-	isExpired := func(record storage.Record) bool { return 0 < record.ExpiresAt && record.ExpiresAt <= now }
-	for _, rangeID := range slices.Sorted(maps.Keys(s.current)) {
-		for _, write := range s.current[rangeID].selectWrites(isExpired) {
-			if len(keys) < limit && isSelected(rangeID) {
-				keys = append(keys, write.Key)
-			}
+	for _, write := range s.current[rangeID].selectWrites(func(record storage.Record) bool { return after < record.ExpiresAt && record.ExpiresAt <= until }) {
+		if !visit(&write) {
+			break
 		}
 	}
-	return keys, nil
+	return nil
+}
+
+// CountExpiredKeys implements storage.Store.
+func (s *Store) CountExpiredKeys(rangeID topology.RangeID, until int64, beforeVersion uint64) (keyCount int64, err error) {
+	err = s.VisitExpiringKeys(rangeID, 0, until, func(write *storage.Write) bool {
+		if write.Version < beforeVersion {
+			keyCount++
+		}
+		return true
+	})
+	return keyCount, err
 }
 
 // OpenCursor implements storage.Store. The cursor returns keys in ascending order.

@@ -150,15 +150,22 @@ func (r *storeRun) checkKeys(rangeIndex int) {
 	}
 	RequireEqual(t, "scanned keys", sortKeys(scannedKeys), slices.Sorted(maps.Keys(existing)))
 
-	now := r.random.Int64N(12)
-	expired := state.selectRecords(func(record modelRecord) bool { return record.expiresAt > 0 && record.expiresAt <= now })
-	isSelected := func(candidate topology.RangeID) bool { return candidate == rangeID }
-	keys, err := store.ListExpiredKeys(now, modelKeyCount, isSelected)
+	after, until, beforeVersion := r.random.Int64N(4), r.random.Int64N(12), r.random.Uint64N(r.version+2)
+	expiring := state.selectRecords(func(record modelRecord) bool { return record.expiresAt > after && record.expiresAt <= until })
+	listKeys := func(limit int) (keys [][]byte) {
+		require.NoError(t, store.VisitExpiringKeys(rangeID, after, until, func(write *storage.Write) bool {
+			keys = append(keys, bytes.Clone(write.Key))
+			return len(keys) < limit
+		}))
+		return keys
+	}
+	RequireEqual(t, "expiring keys", sortKeys(listKeys(modelKeyCount)), slices.Sorted(maps.Keys(expiring)))
+	RequireEqual(t, "limited count of expiring keys", len(listKeys(2)), min(2, len(expiring)))
+	expiredCount, err := store.CountExpiredKeys(rangeID, until, beforeVersion)
 	require.NoError(t, err)
-	RequireEqual(t, "expired keys", sortKeys(keys), slices.Sorted(maps.Keys(expired)))
-	keys, err = store.ListExpiredKeys(now, 2, isSelected)
-	require.NoError(t, err)
-	RequireEqual(t, "limited count of expired keys", len(keys), min(2, len(expired)))
+	RequireEqual(t, "count of expired keys", int(expiredCount), len(state.selectRecords(func(record modelRecord) bool {
+		return record.expiresAt > 0 && record.expiresAt <= until && record.version < beforeVersion
+	})))
 }
 
 func sortKeys(keys [][]byte) (sorted []string) {
@@ -218,7 +225,7 @@ func checkConcurrentReads(t *testing.T, store storage.Store) {
 				if err == nil && readerIndex == 0 {
 					err = store.Sync()
 				} else if err == nil && readerIndex == 1 {
-					_, err = store.ListExpiredKeys(lastVersion, 1, func(topology.RangeID) bool { return true })
+					_, err = store.CountExpiredKeys(0, lastVersion, lastVersion)
 				}
 				if err != nil || record.Version < minimumVersion || !bytes.Equal(record.Value, getValue(record.Version)) {
 					t.Errorf("Get after version %d returned version %d, %d bytes, error %v", minimumVersion, record.Version, len(record.Value), err)

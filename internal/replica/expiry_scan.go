@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+const (
+	expiryScanInterval = 250 * time.Millisecond
+	// deletionInterval lets the keys of a range that expire one by one share an entry.
+	deletionInterval = time.Second
+	// maxDeletionCount and maxDeletionBytes bound the keys of one entry and their values, which the leader loads.
+	maxDeletionCount = 256
+	maxDeletionBytes = maxConcurrentLoadSize
+	// maxScanDeletionCount ends a scan, and the next one starts at the next tick. That paces a mass expiry.
+	maxScanDeletionCount = 1024
+	// maxPendingDeletionCount bounds the keys of all deletions in progress.
+	maxPendingDeletionCount = 16 * maxScanDeletionCount
+	// deadlineSampleSize bounds the records that a scan reads to find the deadlines of one second in a range.
+	deadlineSampleSize = 32
+)
+
+// expiryState is the node-level state of rule R10.
+type expiryState struct {
+	nextExpiryScanAt     clock.Instant
+	isScanningExpiry     bool
+	expiryCursor         int // The index in replicaList at which deletions continue.
+	pendingDeletionCount int
+	unsealedReplicas     []*replica // Those with unsealedDeadlines.
+	delayedReads         []delayedRead
+}
+
+// rangeExpiry is a leader's progress through the deadlines of one range. Times are in Unix milliseconds.
+type rangeExpiry struct {
+	unsealedDeadlines []int64 // Sorted.
+	isDeleting        atomic.Bool
+
+	// Only the scan uses these fields.
+	sampledUntil   int64
+	nextDeletionAt clock.Instant
+}
+
+// expiryScan searches the ranges that this node leads, outside the engine.
+type expiryScan struct {
+	store     storage.Store
+	startedAt clock.Instant
+	// Keys are deleted up to expiredUntil, and deadlines sampled up to sampledUntil, which is zero without seals.
+	expiredUntil, sampledUntil int64
+	remainingCount             int // Of keys to delete.
+	cursor                     int
+	results                    []expiryResult
+}
+
+type expiryResult struct {
+	replica     *replica
+	deadlines   []int64
+	expiredKeys [][]byte
+}
+
+// runExpiry proposes the seals and deletions that are due.
+func (e *Engine) runExpiry() {
+	if len(e.unsealedReplicas) > 0 && e.expiryTime.IsBounded() {
+		e.proposeSeals()
+	}
+	if e.now < e.nextExpiryScanAt || e.isScanningExpiry || e.expiryTime == clock.Unbounded {
+		return
+	}
+	earliest, replicas := time.Duration(e.expiryTime.Earliest), e.replicaList
+	scan := &expiryScan{store: e.options.Store, startedAt: e.now, expiredUntil: earliest.Milliseconds(), cursor: e.expiryCursor}
+	if e.pendingDeletionCount == 0 || e.supportsSeals() && e.pendingDeletionCount < maxPendingDeletionCount {
+		scan.remainingCount = maxScanDeletionCount
+	}
+	if e.supportsSeals() && e.options.Visibility.Mode != ScheduleNone && e.expiryTime.IsBounded() {
+		// The store indexes deadlines by whole seconds.
+		scan.sampledUntil = (earliest + rangelog.SealLimit + 2*expiryScanInterval + time.Second).Truncate(time.Second).Milliseconds() - 1
+	}
+	e.isScanningExpiry, e.nextExpiryScanAt = true, e.now.Add(expiryScanInterval)
+	e.run(ReadQueue, func() error { return scan.scanRanges(replicas) }, func() { e.finishExpiryScan(scan) })
+}
+
+// supportsSeals reports whether every node decodes seals, and deletions of several expired keys.
+func (e *Engine) supportsSeals() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
+
+func (s *expiryScan) scanRanges(replicas []*replica) (err error) {
+	firstIndex := s.cursor
+	for offset := range replicas {
+		index := (firstIndex + offset) % len(replicas)
+		r := replicas[index]
+		if !r.isLeader.Load() {
+			r.sampledUntil = 0
+			continue
+		}
+		result := expiryResult{replica: r}
+		if s.sampledUntil != 0 && s.sampledUntil != r.sampledUntil {
+			result.deadlines, err = s.sampleDeadlines(r)
+		}
+		if err == nil && s.remainingCount > 0 && s.startedAt >= r.nextDeletionAt && !r.isDeleting.Load() {
+			result.expiredKeys, err = s.listExpiredKeys(r)
+			s.remainingCount, s.cursor = s.remainingCount-len(result.expiredKeys), index+1
+		}
+		if err != nil {
+			return fmt.Errorf("find the expiring keys of range %d: %w", r.id, err)
+		}
+		if len(result.deadlines)+len(result.expiredKeys) > 0 {
+			s.results = append(s.results, result)
+		}
+	}
+	return nil
+}
+
+// sampleDeadlines returns deadlines whose seals cover the keys up to s.sampledUntil. A deadline that many keys share is
+// in any sample. The id-keys of ONCE need no seal, because only the leader reads them.
+func (s *expiryScan) sampleDeadlines(r *replica) (deadlines []int64, err error) {
+	sampleInterval := func(after, until int64) error {
+		recordCount := 0
+		return s.store.VisitExpiringKeys(r.id, after, until, func(write *storage.Write) bool {
+			if !command.IsOnceRecord(write.Value) {
+				deadlines = append(deadlines, write.ExpiresAt)
+			}
+			if recordCount++; recordCount == deadlineSampleSize && len(deadlines) > 0 {
+				deadlines = append(deadlines, until)
+			}
+			return recordCount < deadlineSampleSize
+		})
+	}
+	after := r.sampledUntil
+	if r.sampledUntil = s.sampledUntil; after < s.expiredUntil { // No earlier leader is known to have sealed the past.
+		after, err = s.expiredUntil, sampleInterval(after, s.expiredUntil)
+	}
+	if err == nil {
+		err = sampleInterval(after, s.sampledUntil)
+	}
+	return deadlines, err
+}
+
+func (s *expiryScan) listExpiredKeys(r *replica) (keys [][]byte, err error) {
+	valueBytes, hasRoom := 0, true
+	err = s.store.VisitExpiringKeys(r.id, 0, s.expiredUntil, func(write *storage.Write) bool {
+		keys, valueBytes = append(keys, bytes.Clone(write.Key)), valueBytes+len(write.Value)
+		hasRoom = len(keys) < maxDeletionCount && valueBytes < maxDeletionBytes
+		return hasRoom
+	})
+	if hasRoom && len(keys) > 0 {
+		r.nextDeletionAt = s.startedAt.Add(deletionInterval)
+	}
+	return keys, err
+}
+
+func (e *Engine) finishExpiryScan(scan *expiryScan) {
+	e.isScanningExpiry, e.expiryCursor = false, scan.cursor
+	if scan.remainingCount <= 0 {
+		e.nextExpiryScanAt = e.now
+	}
+	for _, result := range scan.results {
+		result.replica.queueDeadlines(result.deadlines)
+		result.replica.deleteExpiredKeys(result.expiredKeys)
+	}
+}
+
+// deleteExpiredKeys submits ordinary writes, so admission paces them, and a key that was written meanwhile stays.
+func (r *replica) deleteExpiredKeys(keys [][]byte) {
+	e, batchLength, remainingCount := r.engine, 1, len(keys)
+	if e.supportsSeals() {
+		batchLength = maxDeletionCount
+	}
+	for batch := range slices.Chunk(keys, batchLength) {
+		r.isDeleting.Store(true)
+		e.pendingDeletionCount += len(batch)
+		e.startOperation(command.NewExpiryRequest(batch...), message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) {
+			e.pendingDeletionCount, remainingCount = e.pendingDeletionCount-len(batch), remainingCount-len(batch)
+			r.isDeleting.Store(remainingCount > 0)
+		})
+	}
+}
