@@ -30,6 +30,8 @@ type commandLine struct {
 	Status      statusCommand      `cmd:"" help:"Show the state of every site."`
 	Node        nodeCommand        `cmd:"" help:"List, add, drain, remove and replace nodes."`
 	Site        siteCommand        `cmd:"" help:"Add and remove sites, and move the voter role."`
+	Export      exportCommand      `cmd:"" help:"Print the keys as of one time, as JSON Lines."`
+	Changes     changesCommand     `cmd:"" help:"Print each visible write as a line of JSON, until stopped."`
 	Recover     recoverCommand     `cmd:"" help:"Report the ranges that cannot recover by themselves, and resume them from their best copies."`
 }
 

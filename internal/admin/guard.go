@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 
 	"leasekv/internal/security"
@@ -20,6 +21,8 @@ type Guard struct {
 	IsMember func(nodeName string) bool
 	// IsLoopback says that the port listens on a loopback address.
 	IsLoopback bool
+	// DataPaths take POST requests of users with keys. Their handlers authenticate them.
+	DataPaths []string
 }
 
 // WrapHandler returns handler behind the guard. Only /healthz and /readyz are open. Other reads need the
@@ -57,6 +60,9 @@ func (g Guard) checkRequest(request *http.Request) (statusCode int, err error) {
 		if g.IsLoopback && host != "localhost" && net.ParseIP(host) == nil {
 			return http.StatusForbidden, fmt.Errorf("header Host is %.100q, expected localhost or an IP address", request.Host)
 		}
+		return 0, nil
+	}
+	if request.Method == http.MethodPost && slices.Contains(g.DataPaths, request.URL.EscapedPath()) {
 		return 0, nil
 	}
 	if request.TLS != nil {

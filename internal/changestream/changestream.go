@@ -30,6 +30,8 @@ type Record struct {
 	Key, Value []byte
 	ExpiresAt  Time // Zero means no expiry.
 	Exists     bool
+	// IsUnchanged marks a record without Value, in a whole snapshot, of a key that was not written since the range's cursor.
+	IsUnchanged bool
 }
 
 // Change is one write of one key.

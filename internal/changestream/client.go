@@ -1,43 +1,131 @@
 package changestream
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"time"
 
+	"leasekv/internal/admin"
 	"leasekv/internal/config"
 	"leasekv/internal/security"
+	"leasekv/internal/topology"
 )
+
+const (
+	probeTimeout = 5 * time.Second
+	// maxContactCount is the number of nodes of each site that Connect asks.
+	maxContactCount = 3
+)
+
+// errFinished ends a read that has reached its target.
+var errFinished = errors.New("the read is finished")
 
 // Options configure a Client.
 type Options struct {
 	Config *config.Config
 	// Access names a user with the role read-only or read-write, who receives only the keys of its patterns.
 	Access security.ClientAccess
-	// Site is the site to read from. If it is empty, the site whose node answers first is used.
+	// Site is the site to read from. The default is that of the cursor, or else the one whose node answers first.
 	// Other sites serve only the ranges that this one cannot.
 	Site string
+	// UnavailableTimeout ends a read when no node has served one of the ranges for that long. The default is a minute.
+	UnavailableTimeout time.Duration
 }
 
 // Client reads from one cluster. It is safe for concurrent use.
 type Client struct {
-	options    Options
-	clusterID  uint64
-	rangeCount int
+	options Options
+	initial ClusterReply
+	site    string
+}
+
+// probeResult is a node's answer at ClusterPath.
+type probeResult struct {
+	node  *topology.Node
+	reply ClusterReply
+	err   error
 }
 
 // Connect fetches the cluster's current configuration from one of its nodes.
 func Connect(ctx context.Context, options Options) (*Client, error) {
-	return nil, errors.ErrUnsupported
+	options.UnavailableTimeout = cmp.Or(options.UnavailableTimeout, time.Minute)
+	c := &Client{options: options}
+	first := c.findFirstNode(ctx)
+	if first.err != nil {
+		return nil, fmt.Errorf("no node serves the change stream: node %s: %w", first.node.Name, first.err)
+	}
+	if c.initial, c.site = first.reply, cmp.Or(options.Site, first.node.Site); c.initial.Cluster.FindSite(c.site) == nil {
+		return nil, fmt.Errorf("site %q is not in the cluster", c.site)
+	}
+	return c, nil
+}
+
+// findFirstNode returns the first node that can serve, or else any that answers, or else the most specific error.
+func (c *Client) findFirstNode(ctx context.Context) (best probeResult) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cluster := c.options.Config.Cluster
+	results, probeCount := make(chan probeResult, len(cluster.Nodes)), 0
+	for _, site := range cluster.Sites {
+		ids := cluster.GetSiteNodes(site.Name)
+		for _, id := range ids[:min(len(ids), maxContactCount)] {
+			probeCount++
+			go func() { results <- c.probeNode(ctx, cluster.GetNode(id)) }()
+		}
+	}
+	for range probeCount {
+		result := <-results
+		if result.err == nil && result.reply.CanServe {
+			return result
+		}
+		if _, isResponse := errors.AsType[*admin.ResponseError](result.err); best.node == nil || best.err != nil && (result.err == nil || isResponse) {
+			best = result
+		}
+	}
+	return best
+}
+
+func (c *Client) newNodeClient(node *topology.Node) *admin.Client {
+	return admin.NewDataClient(c.options.Access, c.options.Config.DeploymentID, node)
+}
+
+func (c *Client) probeNode(ctx context.Context, node *topology.Node) probeResult {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	result := probeResult{node: node}
+	if result.err = c.newNodeClient(node).Call(ctx, http.MethodPost, ClusterPath, nil, &result.reply); result.err == nil && result.reply.Cluster == nil {
+		result.err = fmt.Errorf("the reply to %s has no cluster", ClusterPath)
+	}
+	return result
 }
 
 // GetClusterID returns the ID that the cluster got at its bootstrap.
-func (c *Client) GetClusterID() uint64 { return c.clusterID }
+func (c *Client) GetClusterID() uint64 { return c.initial.ClusterID }
 
 // GetRangeCount returns the cluster's number of ranges.
-func (c *Client) GetRangeCount() int { return c.rangeCount }
+func (c *Client) GetRangeCount() int { return c.initial.Cluster.RangeCount }
 
-// GetSite returns the site that the client reads from.
-func (c *Client) GetSite() string { return c.options.Site }
+// GetSite returns the site that the client reads from, unless a cursor names another.
+func (c *Client) GetSite() string { return c.site }
+
+// GetKeyPatterns returns the patterns of the keys that the user may read, or nil for all keys. Reads fail if they change.
+func (c *Client) GetKeyPatterns() (patterns []string) {
+	for _, pattern := range c.initial.KeyPatterns {
+		patterns = append(patterns, string(pattern))
+	}
+	return patterns
+}
+
+func (c *Client) newRequest(match string) Request {
+	return Request{ClusterID: c.GetClusterID(), KeyPatterns: c.initial.KeyPatterns, Match: []byte(match)}
+}
+
+func (c *Client) newCursor() *Cursor {
+	return &Cursor{ClusterID: c.GetClusterID(), Site: c.site, Ranges: make([]RangeCursor, c.GetRangeCount())}
+}
 
 // ReadOptions select what Read delivers.
 type ReadOptions struct {
@@ -45,25 +133,42 @@ type ReadOptions struct {
 	Cursor *Cursor
 	// Match is a Redis glob pattern for the keys. Empty matches all.
 	Match string
+	// IsDeletesOnly omits the records that exist.
+	IsDeletesOnly bool
 	// AcceptsSnapshots replaces ErrHistoryGone by a snapshot of that range, which is incremental unless the range has
 	// forgotten a deleted key.
 	AcceptsSnapshots bool
+
+	// startsAtPresent makes a zero cursor start without a snapshot. isTransient means that no later read continues this one.
+	startsAtPresent, isTransient bool
 }
 
-// Read delivers snapshots and changes until ctx ends or an error occurs. It continues at other nodes after a failure,
-// and ends with an error once a range has been unavailable for a minute.
+// Read delivers snapshots and changes until ctx ends or an error occurs. It continues at other nodes after a failure.
 func (c *Client) Read(ctx context.Context, options ReadOptions, consumer Consumer) error {
-	return errors.ErrUnsupported
+	cursor := cmp.Or(options.Cursor, c.newCursor()).Clone()
+	if cursor.ClusterID != c.GetClusterID() || len(cursor.Ranges) != c.GetRangeCount() {
+		return fmt.Errorf("%w: it has cluster ID %s and %d ranges, expected %s and %d", ErrHistoryReplaced,
+			topology.FormatID(cursor.ClusterID), len(cursor.Ranges), topology.FormatID(c.GetClusterID()), c.GetRangeCount())
+	}
+	if c.options.Site != "" || c.initial.Cluster.FindSite(cursor.Site) == nil {
+		cursor.Site = c.site
+	}
+	return newReader(c, options, cursor, consumer).run(ctx)
 }
 
 // GetCurrentCursor returns a cursor that follows every write that was visible before the call, and precedes every write
 // that begins after it returns.
-func (c *Client) GetCurrentCursor(ctx context.Context) (*Cursor, error) {
-	return nil, errors.ErrUnsupported
-}
-
-// Export passes each key that matches and existed at one time to addRecords, once. It returns that time, which is
-// after the start of the call.
-func (c *Client) Export(ctx context.Context, match string, addRecords func([]Record) error) (Time, error) {
-	return 0, errors.ErrUnsupported
+func (c *Client) GetCurrentCursor(ctx context.Context) (current *Cursor, _ error) {
+	options := ReadOptions{IsDeletesOnly: true, startsAtPresent: true, isTransient: true}
+	err := c.Read(ctx, options, Consumer{Checkpoint: func(cursor *Cursor) error {
+		if cursor.GetCompleteTime() == 0 {
+			return nil
+		}
+		current = cursor.Clone()
+		return errFinished
+	}})
+	if current != nil {
+		return current, nil
+	}
+	return nil, err
 }

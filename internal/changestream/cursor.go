@@ -24,6 +24,8 @@ func (c RangeCursor) GetPosition() storage.Position {
 // Cursor is a reader's progress in a cluster. It is valid at every node, and is stored as JSON.
 type Cursor struct {
 	ClusterID uint64 `json:"cluster_id,string"`
+	// Site retains the history for this reader. It is the default of a later Read.
+	Site string `json:"site"`
 	// Ranges is indexed by range.
 	Ranges []RangeCursor `json:"ranges"`
 }
@@ -36,5 +38,12 @@ func (c *Cursor) GetCompleteTime() Time {
 
 // Clone returns a copy that shares no memory with c.
 func (c *Cursor) Clone() *Cursor {
-	return &Cursor{ClusterID: c.ClusterID, Ranges: slices.Clone(c.Ranges)}
+	return &Cursor{ClusterID: c.ClusterID, Site: c.Site, Ranges: slices.Clone(c.Ranges)}
+}
+
+// Advance applies the cursor of a Progress or an OpenedSnapshot.
+func (c *RangeCursor) Advance(next RangeCursor) {
+	if c.CompleteTime = max(c.CompleteTime, next.CompleteTime); next.Index != 0 {
+		c.Term, c.Index = next.Term, next.Index
+	}
 }

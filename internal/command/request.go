@@ -39,7 +39,11 @@ type Request struct {
 	IsReadOnly bool
 	// IsBlind is set if the outcome does not depend on the current records, so Evaluate accepts zero records.
 	IsBlind bool
+	// NeedsVersion7 is set if one of the commands has FlagVersion7.
+	NeedsVersion7 bool
 
+	// User is the name of the client's user, or empty. Only AppendWithUser encodes it.
+	User string
 	// IsUnpipelined is set by a client's connection that has no other request in progress. It is not a part of the wire form.
 	IsUnpipelined bool
 	// IsLowPriority is set after CLIENT PRIORITY LOW, and excludes IsUnpipelined. It is not a part of the wire form.
@@ -192,6 +196,7 @@ func Decode(data []byte) (*Request, error) {
 	for index := range request.operations {
 		if request.operations[index].spec.Flags&FlagWrite != 0 {
 			request.IsReadOnly = false
+			request.NeedsVersion7 = request.NeedsVersion7 || request.operations[index].spec.Flags&FlagVersion7 != 0
 		}
 	}
 	return request, nil

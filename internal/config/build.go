@@ -38,6 +38,7 @@ func (f *File) Build() (*Config, error) {
 		CredentialsDirectory:    f.CredentialsDirectory,
 		file:                    *f,
 	}
+	built.ChangeHistoryLimit = check.parseByteSize("change_history_limit", cmp.Or(f.ChangeHistoryLimit, "8GiB"), 0)
 	checkChoice(&check, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
 	if f.Clock.Source == ClockSourceStated {
 		built.Clock.Bound = check.parseDuration("clock.bound", f.Clock.Bound, time.Microsecond, time.Second)

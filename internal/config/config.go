@@ -47,12 +47,14 @@ type Config struct {
 	// DeploymentID is zero if the file has no deployment_id. The cluster ID then stands for it.
 	DeploymentID uint64
 	// Cluster is the membership and placement that the file describes. A running cluster may have a later version.
-	Cluster        *topology.Cluster
-	LeasePeriod    time.Duration
-	MemoryLimit    int64 // Bytes per node.
-	Clock          Clock
-	Visibility     Visibility
-	LeaseTransport string
+	Cluster     *topology.Cluster
+	LeasePeriod time.Duration
+	MemoryLimit int64 // Bytes per node.
+	// ChangeHistoryLimit bounds the bytes of a node's files for readers of the change stream.
+	ChangeHistoryLimit int64
+	Clock              Clock
+	Visibility         Visibility
+	LeaseTransport     string
 	// ClusterClientPortOffset is added to a client port to get the port for cluster clients. Zero turns that port off.
 	ClusterClientPortOffset int
 	// CredentialsDirectory is the directory of package security, or empty for a cluster without TLS and users.

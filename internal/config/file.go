@@ -25,6 +25,7 @@ type File struct {
 	SeparatesCopyHosts      bool                    `toml:"separate_copy_hosts,omitempty" comment:"The copies of a range in a site start on different hosts. Fixed when the cluster is created."`
 	LeasePeriod             string                  `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
 	MemoryLimit             string                  `toml:"memory_limit" comment:"Memory per node."`
+	ChangeHistoryLimit      string                  `toml:"change_history_limit,omitempty"`
 	LeaseTransport          string                  `toml:"lease_transport"`
 	ClusterClientPortOffset int                     `toml:"cluster_client_port_offset" comment:"The slot map sends cluster clients to each client port plus this. 0 turns that port off."`
 	CredentialsDirectory    string                  `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`

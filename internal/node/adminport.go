@@ -27,6 +27,7 @@ func (s *server) serveAdmin() (func() error, error) {
 	guard := admin.Guard{
 		IsMember:   func(nodeName string) bool { return s.GetCluster().FindNode(nodeName) != nil },
 		IsLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		DataPaths:  changeStreamPaths,
 	}
 	if s.credentials != nil {
 		guard.Users = s.credentials.GetUsers()

@@ -65,6 +65,7 @@ type server struct {
 	log         *wal.Log
 	store       storage.Store
 	capacity    capacityMonitor
+	changes     changeHistory
 	clock       *clock.Clock
 	emulator    *wan.Emulator
 	diskFaults  *disk.FaultInjector // nil without emulation.
@@ -110,8 +111,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.readLimits, s.openLog, s.openStore, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
-		s.startCapacityChecks,
+		s.openCredentials, s.openDirectory, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
+		s.startChangeStream, s.startCapacityChecks,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
@@ -238,7 +239,7 @@ func (s *server) startEngine() (func() error, error) {
 		SiteAsymmetries: settings.Clock.SiteAsymmetries,
 		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Host: s, Logger: s.logger,
 		Store: limitedStore{s.store, &s.capacity}, Log: &limitedLog{Log: s.log, monitor: &s.capacity},
-		IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
+		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
 	})
 	if err != nil {
 		s.stop()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"leasekv/internal/changestream/changelog"
 	"leasekv/internal/clock"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
@@ -21,6 +22,7 @@ const (
 type stateWriter struct {
 	updates       []storage.Update
 	storedMarks   []indexMark
+	changes       []changelog.Record
 	batchBytes    int64
 	unstoredBytes int64 // Of entries that are visible and not stored.
 
@@ -44,6 +46,7 @@ func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
 		update.Metadata = r.encodeMetadata()
 	}
 	e.queueUpdate(update)
+	r.queueChange(next, previous)
 	e.storedMarks = append(e.storedMarks, indexMark{r, r.generation, next.Index})
 	e.batchBytes += next.GetMemorySize()
 	e.unstoredBytes += next.GetMemorySize()
@@ -67,7 +70,10 @@ func (e *Engine) submitUpdates() {
 func (e *Engine) runAfterUpdates(work func() error, done func()) {
 	updates, marks, batchBytes := e.updates, e.storedMarks, e.batchBytes
 	e.updates, e.storedMarks, e.batchBytes = make([]storage.Update, 0, len(updates)), make([]indexMark, 0, len(marks)), 0
+	changes := e.changes
+	e.changes = make([]changelog.Record, 0, len(changes))
 	e.run(StateQueue, func() error {
+		e.options.Changes.Append(changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
 		if len(updates) > 0 {
 			if err := e.options.Store.Apply(updates); err != nil {
 				return fmt.Errorf("apply %d updates to the store: %w", len(updates), err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"leasekv/internal/callqueue"
+	"leasekv/internal/changestream/changelog"
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
@@ -90,6 +91,7 @@ type Options struct {
 	Network transport.Network
 	Store   storage.Store
 	Log     storage.Log
+	Changes *changelog.Log
 	Host    Host
 	Logger  *slog.Logger
 }

@@ -139,7 +139,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 
 // decodeRequest rejects the current record unless payload is a request to its range.
 func (e *Engine) decodeRequest(d *message.Decoder, payload []byte) *command.Request {
-	request, err := command.Decode(payload)
+	request, err := command.DecodeWithUser(payload)
 	if err != nil || request.Slot.GetRange(len(e.replicas)) != d.Range {
 		d.RejectRecord()
 	}

@@ -28,6 +28,7 @@ type leader struct {
 	pausedUntil    clock.Instant
 	transferTarget *peer
 	lastVisibleAt  int64
+	lastEntryTime  int64
 	nextCheckAt    clock.Instant
 	checkedIndex   uint64 // The last index at the previous check of the followers.
 	unreleased     []proposedBatch
@@ -54,7 +55,7 @@ func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
 		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log),
-		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true,
+		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastEntryTime: v.findLastEntryTime(),
 	}
 	e.leaderCount++
 	v.replica.isLeader.Store(true)

@@ -9,6 +9,7 @@ import (
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 )
 
 const (
@@ -105,6 +106,8 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 	e.operationBytes += op.getMemorySize()
 	if isOverloaded {
 		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
+	} else if request.NeedsVersion7 && source == message.FromClient && !e.cluster.HasClusterVersion(topology.ClusterVersion7) {
+		op.finish([]byte(command.ReplyNeedsVersion7), message.Refused)
 	} else if op.needsEntry {
 		op.enterWindow()
 	} else {
@@ -117,7 +120,9 @@ func (op *operation) getMemorySize() int64 {
 }
 
 func (op *operation) getPayload() []byte {
-	if op.payload == nil {
+	if op.payload == nil && op.needsEntry && op.replica.engine.hasEntryStamps() {
+		op.payload = op.request.AppendWithUser(make([]byte, 0, op.request.GetSize()+len(op.request.User)+32))
+	} else if op.payload == nil {
 		op.payload = op.request.Append(make([]byte, 0, op.request.GetSize()+32))
 	}
 	return op.payload

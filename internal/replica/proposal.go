@@ -194,5 +194,9 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	v.limitGrowth(request, records, &outcome, &when)
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
-	return rangelog.DecodeEntry(position, rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes))
+	data := rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
+	if len(outcome.Writes) > 0 {
+		data = v.stampEntry(data, when, request.User)
+	}
+	return rangelog.DecodeEntry(position, data)
 }

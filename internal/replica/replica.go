@@ -134,6 +134,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	r.IsLoaded, r.Log, r.BaseMembership, r.ExactFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ExactFrom
 	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
+	r.engine.options.Changes.SetHead(r.id, position)
 	// forgetUnbackedRelease finds the promises beyond the log through ReleasedIndex.
 	r.raiseReleasedIndex(max(position.Index, r.promises.GetReleasedIndex()))
 	r.resolveIntents()

@@ -75,12 +75,7 @@ func (e *Engine) openTransfer(s *voterStream, r *replica, afterIndex uint64) {
 	t := &snapshotTransfer{replica: r, position: r.Visible, metadata: r.encodeMetadata(), afterIndex: afterIndex, isBusy: true}
 	s.transfer, e.openTransfers = t, append(e.openTransfers, t)
 	e.runAfterUpdates(func() (err error) {
-		t.cursor, err = e.options.Store.OpenCursor(r.id, t.afterIndex)
-		if err == nil && t.afterIndex != 0 && t.cursor.GetTombstoneFloor() > t.afterIndex {
-			t.cursor.Close() // Deletions since afterIndex are no longer known.
-			t.afterIndex = 0
-			t.cursor, err = e.options.Store.OpenCursor(r.id, 0)
-		}
+		t.cursor, t.afterIndex, err = e.openDeltaCursor(r.id, t.afterIndex)
 		return err
 	}, func() { e.finishTransferStep(s, t, false) })
 }

@@ -165,5 +165,8 @@ func (c *connection) getReceiveTime() time.Time {
 
 func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*command.Request) *pendingReply {
 	c.sendOutput()
+	for _, request := range requests {
+		request.User = c.getUserName()
+	}
 	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime())
 }

@@ -139,5 +139,13 @@ func convertPatterns(patterns []string) (converted [][]byte) {
 	return converted
 }
 
+// GetKeyPatterns returns the immutable patterns of the keys that the user may read, or nil if that is every key or none.
+func (u *User) GetKeyPatterns() [][]byte {
+	if granted := u.permissions.Load(); !granted.hasAllKeys {
+		return granted.keyPatterns
+	}
+	return nil
+}
+
 // HasAllKeys reports whether the user may read every key.
 func (u *User) HasAllKeys() bool { return u.permissions.Load().hasAllKeys }

@@ -105,6 +105,7 @@ var commandForms = []commandForm{
 	{"SETEX key seconds id", storeEffect, always, setDeadline, statusReply},
 	{"PSETEX key milliseconds id", storeEffect, always, setDeadline, statusReply},
 	{"GETSET key id", storeEffect, always, clearDeadline, oldValueReply},
+	{"SETIFUNCHANGED key 1000000000000 1000000000000 0 id", storeEffect, always, clearDeadline, countReply},
 	{"MSET key id other id", storeEffect, always, clearDeadline, statusReply},
 	{"MSETNX key id other id", storeEffect, ifAbsent, clearDeadline, countReply},
 

@@ -27,6 +27,7 @@ func drawDisasterSettings(seed uint64) settings {
 func (s *simulation) runRandomDisasters() {
 	s.checksEveryRecovery, s.servingBallots = true, map[topology.RangeID]lineage.Ballot{}
 	s.checkServingEpochs()
+	s.startChangeReaders()
 	s.checkConvergence()
 	var backups []disk
 	for _, n := range s.nodes {

@@ -29,6 +29,7 @@ func (s *simulation) checkLiveness() {
 		s.waitUntilServing()
 	}
 	s.checkWrites()
+	s.waitForChangeReaders()
 	if s.digestInterval == 0 {
 		s.waitUntil("not-idle", s.getConvergenceTimeout(), s.findActivity)
 	} else if !hasMinorityDown {

@@ -174,7 +174,7 @@ var mutations = []mutation{
 	{"r7-discarded-intents-not-required", "replica/intent.go", "r.Required, r.Intents = storage.GetLaterPosition(r.Required, r.Acknowledged), nil", "r.Intents = nil"},
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.Required = storage.GetLaterPosition(r.Required, r.Log.GetLast())", ""},
 	{"r7-snapshot-at-commit", "replica/snapshot.go", "position: r.Visible,", "position: r.Log.GetLast(),"},
-	{"r7-delta-without-deletions", "replica/snapshot.go", "t.cursor.GetTombstoneFloor() > t.afterIndex {", "false {"},
+	{"r7-delta-without-deletions", "replica/changes.go", "cursor.GetTombstoneFloor() > knownIndex {", "false {"},
 	{"r7-full-snapshot-not-cleared", "replica/replica.go", "r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})", ""},
 	{"r7-interrupted-delta-counts-as-exact", "replica/install.go", "r.ExactFrom = storage.GetLaterPosition(received.ExactFrom, position)", ""},
 	{"r7-chunk-gap-ignored", "replica/install.go", " || chunk.Sequence != s.snapshotSequence {", " {"},

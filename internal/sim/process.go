@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"leasekv/internal/callqueue"
+	"leasekv/internal/changestream/changelog"
 	"leasekv/internal/clock"
 	"leasekv/internal/replica"
 	"leasekv/internal/topology"
@@ -52,6 +53,7 @@ type process struct {
 	node       *node
 	engine     *replica.Engine
 	cluster    *topology.Cluster
+	changes    *changelog.Log
 
 	startedAt   time.Duration
 	clockOrigin time.Duration
@@ -101,7 +103,7 @@ func (s *simulation) startNode(n *node) {
 	s.tracef("node %d starts with configuration %d", n.id, n.disk.cluster.Version)
 	p := &process{
 		simulation: s, node: n, cluster: n.disk.cluster, startedAt: s.now, keptLogShare: 1,
-		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour),
+		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour), changes: changelog.NewLog(s.rangeCount, changeHistoryBytes, nil),
 	}
 	handler := slog.DiscardHandler
 	if s.trace != nil {
@@ -114,7 +116,7 @@ func (s *simulation) startNode(n *node) {
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, SiteAsymmetries: s.statedAsymmetries,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
 		Network: p, Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
-		Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p}, IsLogRolledBack: n.disk.isRolledBack,
+		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p}, IsLogRolledBack: n.disk.isRolledBack,
 	})
 	n.disk.isRolledBack = false
 	s.requireNoError(err)

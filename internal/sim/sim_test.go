@@ -78,7 +78,8 @@ func TestSeeds(t *testing.T) {
 	if *seedCount < defaultSeedCount || *requiredSetting != "" || t.Failed() {
 		return
 	}
-	for _, name := range []string{"local read", "preempted read", "refused command", "uncertain command", "election", "snapshot", "recovery", "random decision", "repeated ONCE", "logged read", "local read of an expired key"} {
+	for _, name := range []string{"local read", "preempted read", "refused command", "uncertain command", "election", "snapshot", "recovery", "random decision", "repeated ONCE", "logged read", "local read of an expired key",
+		"streamed change", "stream gap", "incremental stream snapshot"} {
 		if counts[name] == 0 {
 			t.Errorf("the count of %q is 0 after %d seeds", name, *seedCount)
 		}

@@ -57,6 +57,7 @@ type simulation struct {
 	faultState
 	clockFaultState
 	clockUncertainties clockUncertainties
+	changeReaders      []*changeReader
 }
 
 // Run simulates the cluster, the faults and the workload that seed selects. It writes a trace unless trace is nil.
@@ -69,6 +70,7 @@ func Run(seed uint64, trace io.Writer) Result {
 
 func (s *simulation) runRandomFaults() {
 	s.startClients()
+	s.startChangeReaders()
 	s.runFor(s.drawDuration(0, 2*s.leasePeriod))
 	s.injectFaults()
 	if s.isOperatorOnCall {

@@ -141,6 +141,7 @@ func (s *simulation) startOperation(op *operation) *operation {
 	target.operations, target.inFlight = append(target.operations, op), append(target.inFlight, op)
 	request, err := op.buildRequest()
 	s.requireNoError(err)
+	request.User = formatUser(op.id)
 	request.IsUnpipelined = !slices.ContainsFunc(target.inFlight, func(other *operation) bool { return other != op && other.process == p })
 	if s.trace != nil {
 		s.tracef("start %v", op)

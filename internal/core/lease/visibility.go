@@ -21,7 +21,7 @@ func (p *Postponement) FindNextVisible(c *rangelog.Copy, raftBase storage.Positi
 	if !p.IsShowable(next) && (next.Index > raftBase.Index || !c.Log.HasPosition(raftBase)) {
 		return nil, 0
 	}
-	return next, getRemainingWait(next.Schedule, next.SeenAt, now, wall)
+	return next, max(getRemainingWait(next.Schedule, next.SeenAt, now, wall), getRemainingWait(next.Stamp, next.SeenAt, now, wall))
 }
 
 // AdvanceVisibility extends the visible prefix as far as possible, and calls storeEntry after each entry. It returns

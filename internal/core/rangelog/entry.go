@@ -69,15 +69,18 @@ type MembershipChange struct {
 type Entry struct {
 	storage.Position
 	Schedule
+	// Stamp has the timestamp if that is not VisibleAt. The entry is not visible before it either.
+	Stamp       Schedule
 	Keys        KeySet
 	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
 	Writes      []storage.Write
 
-	Kind    EntryKind
-	Data    []byte
-	Request RequestID
-	Reply   []byte
-	Change  *MembershipChange
+	Kind       EntryKind
+	userOffset uint32 // In Data, or zero.
+	Data       []byte
+	Request    RequestID
+	Reply      []byte
+	Change     *MembershipChange
 
 	// These fields are set when the entry joins the committed log.
 	Membership          *Membership // After the entry.
@@ -96,7 +99,7 @@ func (e *Entry) GetMemorySize() int64 {
 
 // EncodeCommand returns the data of an entry that holds the final effect of a client request.
 func EncodeCommand(request RequestID, when Schedule, reply []byte, writes []storage.Write) []byte {
-	size := 48 + len(reply)
+	size := 48 + typicalStampSize + len(reply)
 	for index := range writes {
 		size += 24 + len(writes[index].Key) + len(writes[index].Value)
 	}
@@ -134,6 +137,7 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 			e.Writes[index] = field.ReadWrite(&reader, position.Index)
 			e.Keys.addHash(HashKey(e.Writes[index].Key))
 		}
+		e.readStamp(&reader)
 	case RosterEntry:
 		e.Change = &MembershipChange{Members: readMembers(&reader)} // Wire version 6 appends a timestamp.
 	case VoterEntry:

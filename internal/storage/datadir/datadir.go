@@ -24,6 +24,7 @@ import (
 const (
 	LogName               = "log"
 	StoreName             = "store"
+	ChangesName           = "changes"
 	lockFileName          = "lock"
 	configurationFileName = "configuration"
 )

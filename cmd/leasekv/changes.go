@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/jsonlines"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/textfile"
+)
+
+const (
+	cursorSaveInterval    = time.Second
+	changesReportInterval = 10 * time.Second
+)
+
+// keyOutputFlags are the flags of the commands that print keys, and therefore report on standard error.
+type keyOutputFlags struct {
+	dataAccessFlags
+	Match  string `placeholder:"GLOB" help:"Only the keys that match this Redis pattern."`
+	IsJSON bool   `name:"json" help:"Report progress on standard error as JSON."`
+}
+
+func (f *keyOutputFlags) connect(ctx context.Context) (*changestream.Client, *slog.Logger, error) {
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+	if f.IsJSON {
+		handler = slog.NewJSONHandler(os.Stderr, nil)
+	}
+	options, err := f.loadOptions()
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := changestream.Connect(ctx, options)
+	return client, slog.New(handler), err
+}
+
+type changesCommand struct {
+	keyOutputFlags
+	CursorPath string `name:"cursor-file" placeholder:"FILE" help:"Resume from this file if it exists, and keep the position in it. Otherwise start at the present."`
+}
+
+func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
+	cursor, err := loadCursor(c.CursorPath)
+	if err != nil {
+		return fmt.Errorf("--cursor-file %s: %w", c.CursorPath, err)
+	}
+	client, logger, err := c.connect(ctx)
+	if err == nil && cursor == nil {
+		cursor, err = client.GetCurrentCursor(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	printer := &changePrinter{output: output, logger: logger, cursorPath: c.CursorPath, cursor: cursor, reportedAt: time.Now()}
+	if err := printer.saveCursor(); err != nil {
+		return err
+	}
+	logger.Info("ready", "complete_up_to", cursor.GetCompleteTime().String())
+	err = client.Read(ctx, changestream.ReadOptions{Cursor: cursor, Match: c.Match},
+		changestream.Consumer{AddChanges: printer.printChanges, Checkpoint: printer.recordCheckpoint})
+	if errors.Is(err, context.Cause(ctx)) {
+		err = nil
+	} else if errors.Is(err, changestream.ErrHistoryGone) || errors.Is(err, changestream.ErrHistoryReplaced) {
+		err = fmt.Errorf("%w; start again without the cursor, and then reload the keys with leasekv export", err)
+	}
+	return errors.Join(err, printer.saveCursor())
+}
+
+// loadCursor returns nil if there is no file at path.
+func loadCursor(path string) (*changestream.Cursor, error) {
+	content, err := textfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	cursor := new(changestream.Cursor)
+	if err := textfile.DecodeJSON(content, cursor); err != nil {
+		return nil, err
+	}
+	if len(cursor.Ranges) == 0 || slices.ContainsFunc(cursor.Ranges, func(c changestream.RangeCursor) bool { return c.Index == 0 }) {
+		return nil, errors.New("expected a cursor with an index for every range")
+	}
+	return cursor, nil
+}
+
+// changePrinter saves a cursor only after the output has every change before it.
+type changePrinter struct {
+	output              io.Writer
+	logger              *slog.Logger
+	cursorPath          string // May be empty.
+	cursor              *changestream.Cursor
+	lines               []byte
+	changeCount         int
+	savedAt, reportedAt time.Time
+}
+
+func (p *changePrinter) printChanges(changes []changestream.Change) error {
+	p.lines, p.changeCount = p.lines[:0], p.changeCount+len(changes)
+	for _, change := range changes {
+		user := []byte("null")
+		if change.User != "" {
+			user, _ = json.Marshal(change.User) // A string always has an encoding.
+		}
+		p.lines = fmt.Appendf(jsonlines.AppendFields(append(p.lines, '{'), change.Record),
+			`,"time":"%v","user":%s,"range":%d,"index":%d}`+"\n", change.Time, user, change.Range, change.Index)
+	}
+	_, err := p.output.Write(p.lines)
+	return err
+}
+
+func (p *changePrinter) recordCheckpoint(cursor *changestream.Cursor) error {
+	if p.cursor = cursor.Clone(); time.Since(p.reportedAt) > changesReportInterval {
+		p.reportedAt = time.Now()
+		p.logger.Info("following", "change_count", p.changeCount, "complete_up_to", cursor.GetCompleteTime().String())
+	}
+	if time.Since(p.savedAt) < cursorSaveInterval {
+		return nil
+	}
+	return p.saveCursor()
+}
+
+func (p *changePrinter) saveCursor() error {
+	if p.savedAt = time.Now(); p.cursorPath == "" {
+		return nil
+	}
+	if err := syncOutput(p.output); err != nil {
+		return err
+	}
+	content, err := json.Marshal(p.cursor)
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceFile(disk.OS{}, p.cursorPath, content, disk.PrivateFileMode)
+}
+
+// syncOutput makes output durable if it is a regular file.
+func syncOutput(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	if information, err := file.Stat(); err != nil || !information.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
+}

@@ -1,0 +1,163 @@
+package changestream
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"leasekv/internal/topology"
+)
+
+// maxGapCount is the number of nodes that are asked for a history before it counts as gone.
+const maxGapCount = 3
+
+func (r *reader) isCurrent(request *nodeRequest) bool { return r.requests[request.getKey()] == request }
+
+// endRequest gives err to the ranges that request still has.
+func (r *reader) endRequest(request *nodeRequest, err error) {
+	request.cancel()
+	delete(r.requests, request.getKey())
+	for index := range r.ranges {
+		if state := &r.ranges[index]; state.owner == request {
+			state.owner, state.lastErr = nil, err
+		}
+	}
+}
+
+func (r *reader) receiveFailure(request *nodeRequest, err error) error {
+	if !r.isCurrent(request) {
+		return nil
+	}
+	isPermanent, err := r.recordFailure(request.node, err)
+	if isPermanent {
+		return err
+	}
+	r.endRequest(request, err)
+	return nil
+}
+
+func (r *reader) receiveFrame(request *nodeRequest, frame *Frame) (err error) {
+	if !r.isCurrent(request) {
+		return nil
+	}
+	if request.isSnapshot {
+		err = r.deliverSnapshots(request, frame)
+	} else {
+		err = r.deliverChanges(request, frame)
+	}
+	for _, refusal := range frame.Refusals {
+		if err == nil && r.ranges[refusal.Range].owner == request {
+			err = r.receiveRefusal(request.node, refusal)
+		}
+	}
+	if !slices.ContainsFunc(r.ranges, func(state rangeState) bool { return state.owner == request }) {
+		if r.endRequest(request, nil); request.isSnapshot {
+			scale := min(targetSnapshotDuration.Seconds()/time.Since(request.startedAt).Seconds(), 8)
+			r.snapshotRangeCount = min(max(int(scale*float64(request.rangeCount)), 1), len(r.ranges))
+		}
+	}
+	return err
+}
+
+func (r *reader) advanceCursor(rangeID topology.RangeID, cursor RangeCursor) {
+	r.cursor.Ranges[rangeID].Advance(cursor)
+	state := &r.ranges[rangeID]
+	*state = rangeState{owner: state.owner, refused: state.refused}
+}
+
+func (r *reader) deliverChanges(request *nodeRequest, frame *Frame) error {
+	changes := slices.DeleteFunc(frame.Changes, func(change Change) bool { return r.ranges[change.Range].owner != request })
+	for _, progress := range frame.Progress {
+		if r.ranges[progress.Range].owner == request {
+			r.advanceCursor(progress.Range, progress.RangeCursor)
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	return callConsumer(r.consumer.AddChanges, changes)
+}
+
+func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
+	state := &r.ranges[refusal.Range]
+	if state.refused == nil {
+		state.refused = refusals{}
+	}
+	state.owner, state.lastErr, state.refused[node.ID] = nil, newRefusalError(node, refusal), time.Now()
+	switch {
+	case refusal.Cause == Replaced:
+		return state.lastErr
+	case refusal.Cause == Gone && r.options.startsAtPresent:
+		r.cursor.Ranges[refusal.Range] = RangeCursor{}
+	case refusal.Cause == Gone:
+		state.gapCount, state.hasHomeGap = state.gapCount+1, state.hasHomeGap || node.Site == r.homeSite
+		if state.gapCount >= maxGapCount {
+			state.needsSnapshot, state.refused = true, nil
+		}
+	}
+	return nil
+}
+
+func (r *reader) deliverSnapshots(request *nodeRequest, frame *Frame) error {
+	if len(request.snapshots) == 0 {
+		request.snapshots = frame.Snapshots
+		return r.beginSnapshot(request)
+	}
+	opened := request.snapshots[0]
+	if state := &r.ranges[opened.Range]; state.owner == request {
+		if err := r.deliverRecords(opened.Snapshot, frame); err != nil {
+			return err
+		}
+		if frame.IsSnapshotEnd && state.owner == request {
+			state.owner, state.refused = nil, nil
+			r.advanceCursor(opened.Range, opened.Cursor)
+		}
+	}
+	if !frame.IsSnapshotEnd {
+		return nil
+	}
+	request.snapshots = request.snapshots[1:]
+	return r.beginSnapshot(request)
+}
+
+// isGapCheck reports whether the range's snapshot is not for the consumer. An empty incremental snapshot shows that the missing
+// entries wrote no selected key, as with the roster entries of an idle range.
+func (r *reader) isGapCheck(rangeID topology.RangeID) bool {
+	return !r.options.AcceptsSnapshots && r.cursor.Ranges[rangeID].Index != 0
+}
+
+func (r *reader) beginSnapshot(request *nodeRequest) error {
+	if len(request.snapshots) == 0 || r.isGapCheck(request.snapshots[0].Range) {
+		return nil
+	}
+	return callConsumer(r.consumer.BeginSnapshot, request.snapshots[0].Snapshot)
+}
+
+func (r *reader) deliverRecords(snapshot Snapshot, frame *Frame) error {
+	if r.isGapCheck(snapshot.Range) {
+		if len(frame.Records) == 0 && snapshot.IsIncremental {
+			return nil
+		}
+		return r.confirmGap(snapshot.Range)
+	}
+	if len(frame.Records) > 0 && r.consumer.AddRecords != nil {
+		if err := r.consumer.AddRecords(snapshot.Range, frame.Records); err != nil {
+			return err
+		}
+	}
+	if !frame.IsSnapshotEnd {
+		return nil
+	}
+	return callConsumer(r.consumer.EndSnapshot, snapshot)
+}
+
+// confirmGap ends the read, unless the reader's site, which retains the most, has yet to answer.
+func (r *reader) confirmGap(rangeID topology.RangeID) error {
+	state := &r.ranges[rangeID]
+	err := fmt.Errorf("%w: range %d was read up to %v", ErrHistoryGone, rangeID, r.cursor.Ranges[rangeID].CompleteTime)
+	if state.hasHomeGap {
+		return err
+	}
+	*state = rangeState{failedTickCount: state.failedTickCount, lastErr: err}
+	return nil
+}

@@ -1,0 +1,174 @@
+package changestream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"leasekv/internal/topology"
+)
+
+// maxOverlayBytes bounds the changes that an export keeps in memory.
+const maxOverlayBytes = 1 << 30
+
+// exportSource is a response whose snapshots are open.
+type exportSource struct {
+	node     *topology.Node
+	response *nodeResponse
+	header   *Frame
+	err      error
+}
+
+// exporter opens a snapshot of every range at nearly one time, and corrects them with the changes up to the latest of those.
+type exporter struct {
+	client  *Client
+	match   string
+	sources []*exportSource
+	cursor  *Cursor // Follows the snapshots.
+	time    Time
+	// overlay has the state at time of each key that was written after its snapshot.
+	overlay map[string]Record
+}
+
+// Export passes each key that matches and existed at one time to addRecords, once. It returns that time, which is
+// after the start of the call. It fails if a node does after the first record.
+func (c *Client) Export(ctx context.Context, match string, addRecords func([]Record) error) (Time, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	e := &exporter{client: c, match: match, cursor: c.newCursor(), overlay: map[string]Record{}}
+	defer func() {
+		for _, source := range e.sources {
+			source.response.closeBody()
+		}
+	}()
+	var mutex sync.Mutex
+	addLiveRecords := func(records []Record) error {
+		records = slices.DeleteFunc(records, func(r Record) bool { return !r.Exists || r.ExpiresAt != 0 && r.ExpiresAt <= e.time })
+		mutex.Lock()
+		defer mutex.Unlock()
+		return addRecords(records)
+	}
+	group.Go(func() error {
+		if err := e.openSnapshots(ctx); err != nil {
+			return err
+		}
+		if err := e.readOverlay(ctx); !errors.Is(err, errFinished) {
+			return err
+		}
+		for _, source := range e.sources {
+			group.Go(func() error { return e.readRecords(source, addLiveRecords) })
+		}
+		return addLiveRecords(slices.Collect(maps.Values(e.overlay)))
+	})
+	err := group.Wait()
+	return e.time, err
+}
+
+// openSnapshots asks other nodes for the ranges that a node does not serve.
+func (e *exporter) openSnapshots(ctx context.Context) (lastErr error) {
+	routes, refused := newRouter(e.client.initial.Cluster, e.cursor.Site), refusals{}
+	for deadline := time.Now().Add(e.client.options.UnavailableTimeout); ctx.Err() == nil; time.Sleep(tickInterval) {
+		for _, source := range e.requestSnapshots(ctx, routes, refused) {
+			if source.err != nil {
+				isPermanent, err := routes.recordFailure(source.node, source.err)
+				if lastErr = err; isPermanent {
+					return err
+				}
+				continue
+			}
+			e.sources = append(e.sources, source)
+			for _, opened := range source.header.Snapshots {
+				e.cursor.Ranges[opened.Range], e.time = opened.Cursor, max(e.time, opened.Time)
+			}
+			for _, refusal := range source.header.Refusals {
+				refused[source.node.ID], lastErr = time.Now(), newRefusalError(source.node, refusal)
+			}
+		}
+		if !slices.Contains(e.cursor.Ranges, RangeCursor{}) {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("some ranges were unavailable for %v: %w", e.client.options.UnavailableTimeout, lastErr)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// requestSnapshots sends one request to each node that is selected for a range without a snapshot.
+func (e *exporter) requestSnapshots(ctx context.Context, routes *router, refused refusals) (sources []*exportSource) {
+	cursorsByNode := map[*topology.Node][]Progress{}
+	for rangeID := range topology.RangeID(len(e.cursor.Ranges)) {
+		if e.cursor.Ranges[rangeID].Index != 0 {
+			continue
+		}
+		node := routes.selectNode(rangeID, refused, time.Now())
+		if node == nil {
+			clear(refused)
+			clear(routes.failedNodes)
+			return nil
+		}
+		cursorsByNode[node] = append(cursorsByNode[node], Progress{Range: rangeID})
+	}
+	var requests sync.WaitGroup
+	for node, cursors := range cursorsByNode {
+		source, body := &exportSource{node: node}, e.client.newRequest(e.match)
+		sources, body.Cursors = append(sources, source), cursors
+		requests.Go(func() {
+			if source.response, source.err = e.client.sendRequest(ctx, node, SnapshotPath, body); source.err != nil {
+				return
+			}
+			if source.header, source.err = source.response.readFrame(); source.err != nil {
+				source.response.closeBody()
+			}
+		})
+	}
+	requests.Wait()
+	return sources
+}
+
+func (e *exporter) readOverlay(ctx context.Context) error {
+	overlayBytes := 0
+	return e.client.Read(ctx, ReadOptions{Cursor: e.cursor, Match: e.match, isTransient: true}, Consumer{
+		AddChanges: func(changes []Change) error {
+			for _, change := range changes {
+				if change.Time <= e.time {
+					change.Key, change.Value = slices.Clone(change.Key), slices.Clone(change.Value)
+					e.overlay[string(change.Key)] = change.Record
+					overlayBytes += 2*len(change.Key) + len(change.Value) + 128
+				}
+			}
+			if overlayBytes > maxOverlayBytes {
+				return fmt.Errorf("over %d bytes were written while the snapshots were opened; repeat the export", maxOverlayBytes)
+			}
+			return nil
+		},
+		Checkpoint: func(cursor *Cursor) error {
+			if cursor.GetCompleteTime() >= e.time {
+				return errFinished
+			}
+			return nil
+		},
+	})
+}
+
+func (e *exporter) readRecords(source *exportSource, addRecords func([]Record) error) error {
+	isOverlaid := func(record Record) bool { _, isFound := e.overlay[string(record.Key)]; return isFound }
+	for remainingCount := len(source.header.Snapshots); remainingCount > 0; {
+		frame, err := source.response.readFrame()
+		if err != nil {
+			return fmt.Errorf("node %s stopped sending: %w", source.node.Name, err)
+		}
+		if err := addRecords(slices.DeleteFunc(frame.Records, isOverlaid)); err != nil {
+			return err
+		}
+		if frame.IsSnapshotEnd {
+			remainingCount--
+		}
+	}
+	return nil
+}

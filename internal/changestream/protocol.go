@@ -1,0 +1,171 @@
+package changestream
+
+import (
+	"encoding/binary"
+
+	"leasekv/internal/core/field"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// The endpoints of the admin port. Each takes a POST with a Request in JSON.
+const (
+	// ClusterPath answers with a ClusterReply in JSON.
+	ClusterPath = "/changes/v1/cluster"
+	// FollowPath answers with frames until the client disconnects. A zero cursor starts at the present.
+	FollowPath = "/changes/v1/follow"
+	// SnapshotPath answers with one frame that has Snapshots or Refusals for all ranges. The records of each snapshot
+	// follow in that order, in frames of which the last has IsSnapshotEnd. A zero cursor selects a whole snapshot.
+	SnapshotPath = "/changes/v1/snapshot"
+)
+
+// Request selects ranges and keys.
+type Request struct {
+	ClusterID     uint64     `json:"cluster_id,string"`
+	Cursors       []Progress `json:"cursors"`
+	Match         []byte     `json:"match"`
+	IsDeletesOnly bool       `json:"deletes_only"`
+	// KeyPatterns are those of the ClusterReply. A response ends when the user's differ.
+	KeyPatterns [][]byte `json:"key_patterns"`
+	// IsResumable asks the node to retain its history for a later request.
+	IsResumable bool `json:"resumable"`
+}
+
+// ClusterReply is a node's view of its cluster.
+type ClusterReply struct {
+	ClusterID uint64            `json:"cluster_id,string"`
+	Cluster   *topology.Cluster `json:"cluster"`
+	// CanServe is set if the node has most of its leases.
+	CanServe bool `json:"can_serve"`
+	// KeyPatterns limit the keys that the user may read, unless they are nil.
+	KeyPatterns [][]byte `json:"key_patterns"`
+}
+
+// Progress is the cursor of one range. In a frame, a zero position means that it is unchanged.
+type Progress struct {
+	Range topology.RangeID `json:"range"`
+	RangeCursor
+}
+
+// OpenedSnapshot is a snapshot and the cursor that follows it.
+type OpenedSnapshot struct {
+	Snapshot
+	Cursor RangeCursor
+}
+
+// RefusalCause says why a node stops serving a range.
+type RefusalCause uint8
+
+const (
+	// Unavailable means that the node has no lease, or is behind the cursor.
+	Unavailable RefusalCause = iota
+	// Gone means that the node lacks the entry after the cursor.
+	Gone
+	// Replaced means that the range's history does not contain the cursor.
+	Replaced
+)
+
+// Refusal ends the part of a response that concerns one range.
+type Refusal struct {
+	Range topology.RangeID
+	Cause RefusalCause
+}
+
+// Frame is the unit of a response. Its Progress includes its Changes.
+type Frame struct {
+	Changes       []Change
+	Progress      []Progress
+	Snapshots     []OpenedSnapshot
+	Refusals      []Refusal
+	IsSnapshotEnd bool
+	Records       []Record
+}
+
+// ConvertWrite returns a record that aliases write.
+func ConvertWrite(write storage.Write) Record {
+	return Record{Key: write.Key, Value: write.Value, ExpiresAt: Time(write.ExpiresAt), Exists: write.Exists}
+}
+
+// AppendTo appends the encoding of r. After Frame.AppendTo, that adds r to the frame's Records.
+func (r *Record) AppendTo(buffer []byte) []byte {
+	return field.AppendWrite(append(buffer, byte(wire.EncodeBool(r.IsUnchanged))), &storage.Write{Key: r.Key, Record: storage.Record{Value: r.Value, ExpiresAt: int64(r.ExpiresAt), Exists: r.Exists}})
+}
+
+// AppendTo appends the encoding of f. In a response, its length precedes it as four little-endian bytes.
+func (f *Frame) AppendTo(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(f.Changes)))
+	for index := range f.Changes {
+		change := &f.Changes[index]
+		buffer = wire.AppendUvarints(change.AppendTo(buffer), uint64(change.Range), change.Index, uint64(change.Time))
+		buffer = wire.AppendBytes(buffer, []byte(change.User))
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(f.Progress)))
+	var previousTime Time // Most ranges share one, so an idle range takes five bytes.
+	for _, progress := range f.Progress {
+		buffer = wire.AppendUvarints(buffer, uint64(progress.Range), progress.Term, progress.Index, uint64(progress.CompleteTime^previousTime))
+		previousTime = progress.CompleteTime
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(f.Snapshots)))
+	for _, opened := range f.Snapshots {
+		buffer = wire.AppendUvarints(buffer, uint64(opened.Range), wire.EncodeBool(opened.IsIncremental), uint64(opened.Time),
+			opened.Cursor.Term, opened.Cursor.Index, uint64(opened.Cursor.CompleteTime))
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(f.Refusals)))
+	for _, refusal := range f.Refusals {
+		buffer = wire.AppendUvarints(buffer, uint64(refusal.Range), uint64(refusal.Cause))
+	}
+	buffer = binary.AppendUvarint(buffer, wire.EncodeBool(f.IsSnapshotEnd))
+	for index := range f.Records {
+		buffer = f.Records[index].AppendTo(buffer)
+	}
+	return buffer
+}
+
+type frameDecoder struct {
+	wire.Reader
+	rangeCount int
+}
+
+func (d *frameDecoder) readRange() topology.RangeID {
+	return field.ReadEnum(&d.Reader, topology.RangeID(d.rangeCount))
+}
+
+func (d *frameDecoder) readRecord() Record {
+	isUnchanged, record := d.ReadBool(), ConvertWrite(field.ReadWrite(&d.Reader, 0))
+	record.IsUnchanged = isUnchanged
+	return record
+}
+
+func (d *frameDecoder) readCursor(previousTime Time) RangeCursor {
+	return RangeCursor{d.ReadUvarint(), d.ReadUvarint(), Time(d.ReadUvarint()) ^ previousTime}
+}
+
+// readList stops at the first error, so its memory is proportional to the valid input.
+func readList[Element any](d *frameDecoder, readElement func() Element) (elements []Element) {
+	for count := d.ReadCount(); len(elements) < count && d.GetError() == nil; {
+		elements = append(elements, readElement())
+	}
+	return elements
+}
+
+// DecodeFrame returns a frame that aliases data, and whose ranges are below rangeCount.
+func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
+	d, f := &frameDecoder{wire.NewReader(data), rangeCount}, new(Frame)
+	f.Changes = readList(d, func() Change {
+		return Change{d.readRecord(), d.readRange(), d.ReadUvarint(), Time(d.ReadUvarint()), string(d.ReadBytes())}
+	})
+	var last Progress
+	f.Progress = readList(d, func() Progress {
+		last = Progress{d.readRange(), d.readCursor(last.CompleteTime)}
+		return last
+	})
+	f.Snapshots = readList(d, func() OpenedSnapshot {
+		return OpenedSnapshot{Snapshot{d.readRange(), d.ReadBool(), Time(d.ReadUvarint())}, d.readCursor(0)}
+	})
+	f.Refusals = readList(d, func() Refusal { return Refusal{d.readRange(), field.ReadEnum(&d.Reader, Replaced+1)} })
+	for f.IsSnapshotEnd = d.ReadBool(); d.HasMore(); {
+		f.Records = append(f.Records, d.readRecord())
+	}
+	return f, d.GetError()
+}

@@ -1,0 +1,69 @@
+package changestream
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/topology"
+)
+
+// refusalLifetime is the time for which a node that has refused a range is used only if no other node is left.
+const refusalLifetime = 10 * time.Second
+
+// router selects the node that serves a range.
+type router struct {
+	cluster *topology.Cluster
+	// sites has the reader's site first, then those of its region, and voters before others.
+	sites    []topology.Site
+	homeSite string
+	// failedNodes has the error of each node that has not answered a probe since.
+	failedNodes map[topology.NodeID]error
+}
+
+// refusals has the time at which each node last refused one range.
+type refusals map[topology.NodeID]time.Time
+
+func newRouter(cluster *topology.Cluster, homeSite string) *router {
+	r := &router{homeSite: homeSite, failedNodes: map[topology.NodeID]error{}}
+	r.setCluster(cluster)
+	return r
+}
+
+func (r *router) setCluster(cluster *topology.Cluster) {
+	home := cmp.Or(cluster.FindSite(r.homeSite), &topology.Site{})
+	getRank := func(site topology.Site) int {
+		return slices.Index([]bool{site.Name == home.Name, site.Region == home.Region, site.IsVoter, true}, true)
+	}
+	r.cluster = cluster
+	r.sites = slices.SortedStableFunc(slices.Values(cluster.Sites), func(a, b topology.Site) int { return getRank(a) - getRank(b) })
+}
+
+// selectNode returns the nearest holder that has neither failed nor recently refused the range, or nil.
+func (r *router) selectNode(rangeID topology.RangeID, refused refusals, now time.Time) *topology.Node {
+	for _, site := range r.sites {
+		for _, id := range r.cluster.GetHolders(site.Name, rangeID) {
+			if r.failedNodes[id] == nil && now.Sub(refused[id]) > refusalLifetime {
+				return r.cluster.GetNode(id)
+			}
+		}
+	}
+	return nil
+}
+
+// recordFailure returns err with the node's name, and whether every node would answer the same.
+func (r *router) recordFailure(node *topology.Node, err error) (isPermanent bool, _ error) {
+	err = fmt.Errorf("node %s: %w", node.Name, err)
+	r.failedNodes[node.ID] = err
+	response, isResponse := errors.AsType[*admin.ResponseError](err)
+	return isResponse && slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}, response.StatusCode), err
+}
+
+func newRefusalError(node *topology.Node, refusal Refusal) error {
+	causes := [...]error{Unavailable: errors.New("the node has no lease, or is behind the cursor"), Gone: ErrHistoryGone, Replaced: ErrHistoryReplaced}
+	return fmt.Errorf("range %d at node %s: %w", refusal.Range, node.Name, causes[refusal.Cause])
+}

@@ -1,0 +1,163 @@
+package server
+
+import (
+	"fmt"
+	"math"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/changestream/changelog"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+// A range is refused after this many consecutive rounds without a lease, or without a complete proof.
+const (
+	maxUnleasedRoundCount = 5
+	maxUnprovenRoundCount = 15
+)
+
+type followedRange struct {
+	changestream.Progress
+	proof Proof
+	// provenTime is that of the latest proof whose entries the current round includes, or zero.
+	provenTime       changestream.Time
+	isLeased         bool
+	hasNewPosition   bool
+	failedRoundCount int
+}
+
+// Follower reads the changes of some ranges from a node's history, in rounds that each end at the log's end at their start.
+// It is deterministic, and never calls into the engine.
+type Follower struct {
+	leases     Leases
+	log        *changelog.Log
+	isSelected func(*storage.Write) bool
+	ranges     []*followedRange // Indexed by range, and nil unless it is followed.
+
+	offset, endOffset int64
+	heads             []storage.Position // At endOffset.
+	isProving         bool
+
+	records []byte
+	frame   changestream.Frame
+}
+
+// NewFollower returns a follower of the writes that isSelected accepts. A zero cursor starts at the range's first proof.
+func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progress, isSelected func(*storage.Write) bool) *Follower {
+	f := &Follower{leases: leases, log: log, isSelected: isSelected}
+	f.heads, f.endOffset = log.CopyHeads(nil)
+	f.ranges = make([]*followedRange, len(f.heads))
+	startTime := int64(math.MaxInt64)
+	for _, cursor := range cursors {
+		f.ranges[cursor.Range] = &followedRange{Progress: cursor}
+		if cursor.Index != 0 && cursor.GetPosition() != f.heads[cursor.Range] {
+			startTime = min(startTime, cursor.CompleteTime.ConvertToTime().UnixNano())
+		}
+	}
+	if f.offset = f.endOffset; startTime != math.MaxInt64 {
+		f.offset = min(log.FindOffset(startTime), f.endOffset)
+	}
+	return f
+}
+
+// StartRound begins a round. If isProving, it also advances the complete time of each range, or refuses the range.
+func (f *Follower) StartRound(isProving bool) {
+	if f.isProving = isProving; isProving {
+		completeTime := readCompleteTime(f.leases)
+		for _, followed := range f.ranges {
+			if followed == nil {
+				continue
+			}
+			// A busy range always has entries in flight, so only the proof of an earlier round completes.
+			current := Proof{f.leases.CreateStoreBarrier(followed.Range), completeTime}
+			isPending, isProven := followed.proof.GetState()
+			isLeased, isIdle := current.GetState()
+			if followed.provenTime, followed.isLeased = 0, isLeased; isIdle {
+				followed.provenTime = completeTime
+			} else if isProven {
+				followed.provenTime = followed.proof.completeTime
+			}
+			if isIdle || isProven || !isPending {
+				followed.proof = current
+			}
+		}
+	}
+	f.heads, f.endOffset = f.log.CopyHeads(f.heads) // The log has every stored entry.
+}
+
+// ReadFrame returns the next part of the round, which is valid until the next call.
+func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error) {
+	f.frame = changestream.Frame{Changes: f.frame.Changes[:0], Progress: f.frame.Progress[:0]}
+	if f.offset == f.endOffset {
+		if f.isProving {
+			f.finishProofs()
+		}
+		return &f.frame, true, nil
+	}
+	f.records, f.offset = f.log.ReadRecords(f.records, f.offset, f.endOffset)
+	for reader := wire.NewReader(f.records); reader.HasMore(); {
+		record := changelog.ReadRecord(&reader)
+		// Any other record is a duplicate, follows a gap, or belongs to another history.
+		if followed := f.ranges[record.Range]; followed != nil && followed.Index != 0 && followed.GetPosition() == record.GetPrevious() {
+			if err := f.addRecord(followed, &record); err != nil {
+				return nil, false, fmt.Errorf("change history of range %d: %w", record.Range, err)
+			}
+		}
+	}
+	for index := range f.frame.Progress {
+		followed := f.ranges[f.frame.Progress[index].Range]
+		f.frame.Progress[index], followed.hasNewPosition = followed.Progress, false
+	}
+	return &f.frame, false, nil
+}
+
+func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) error {
+	entry, err := rangelog.DecodeEntry(record.Position, record.Data)
+	if err != nil {
+		return err
+	}
+	// An entry that a proof did not require was not visible by its time, whatever the leader's timestamp is.
+	followed.Advance(changestream.RangeCursor{Term: record.Term, Index: record.Index, CompleteTime: convertTime(entry.GetTime()) - 1})
+	for index, write := range entry.Writes {
+		if f.isSelected(&entry.Writes[index]) {
+			f.frame.Changes = append(f.frame.Changes, changestream.Change{
+				Record: changestream.ConvertWrite(write), Range: record.Range, Index: record.Index, Time: followed.CompleteTime + 1, User: string(entry.GetUser()),
+			})
+		}
+	}
+	if !followed.hasNewPosition {
+		followed.hasNewPosition, f.frame.Progress = true, append(f.frame.Progress, followed.Progress)
+	}
+	return nil
+}
+
+func (f *Follower) finishProofs() {
+	for rangeID, followed := range f.ranges {
+		if followed == nil {
+			continue
+		}
+		head, progress := f.heads[rangeID], changestream.Progress{Range: followed.Range}
+		if followed.Index == 0 && followed.provenTime > 0 {
+			progress.Term, progress.Index = head.Term, head.Index
+			followed.Advance(progress.RangeCursor)
+		}
+		followed.failedRoundCount++
+		switch position := followed.GetPosition(); {
+		case position == head && followed.provenTime > 0:
+			progress.CompleteTime, followed.failedRoundCount = followed.provenTime, 0
+			followed.Advance(progress.RangeCursor)
+			f.frame.Progress = append(f.frame.Progress, progress)
+		// A cursor that stays ahead of a proven head may be in another history, which a snapshot request decides.
+		case position.Index != 0 && position.IsBefore(head), followed.failedRoundCount >= maxUnleasedRoundCount && followed.provenTime > 0:
+			f.refuseRange(followed.Range, changestream.Gone)
+		case followed.failedRoundCount >= maxUnprovenRoundCount || followed.failedRoundCount >= maxUnleasedRoundCount && !followed.isLeased:
+			f.refuseRange(followed.Range, changestream.Unavailable)
+		}
+	}
+}
+
+func (f *Follower) refuseRange(rangeID topology.RangeID, cause changestream.RefusalCause) {
+	f.ranges[rangeID], f.frame.Refusals = nil, append(f.frame.Refusals, changestream.Refusal{Range: rangeID, Cause: cause})
+}

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"time"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/clock"
+	"leasekv/internal/replica"
+	"leasekv/internal/topology"
+)
+
+// Leases has the methods of replica.Engine that prove a cut complete. They are safe for concurrent use.
+type Leases interface {
+	CreateStoreBarrier(topology.RangeID) replica.StoreBarrier
+	ReadWallTime() clock.Interval
+}
+
+// Proof shows that a range is complete up to a time, at no cost to other nodes. A holder with a lease knows of every entry
+// that any node has shown (rule R3), so an entry beyond the barrier becomes visible after the barrier's creation.
+type Proof struct {
+	replica.StoreBarrier
+	// completeTime is a result of readCompleteTime from before the barrier's creation.
+	completeTime changestream.Time
+}
+
+// CreateProof returns a proof for the present, which holds once its barrier is stored.
+func CreateProof(leases Leases, rangeID topology.RangeID) Proof {
+	completeTime := readCompleteTime(leases)
+	return Proof{leases.CreateStoreBarrier(rangeID), completeTime}
+}
+
+// readCompleteTime returns the last millisecond that has certainly ended.
+func readCompleteTime(leases Leases) changestream.Time {
+	return convertTime(leases.ReadWallTime().Earliest) - 1
+}
+
+func convertTime(nanoseconds int64) changestream.Time {
+	return changestream.Time(nanoseconds / int64(time.Millisecond))
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/command"
+	"leasekv/internal/glob"
+	"leasekv/internal/security"
+	"leasekv/internal/storage"
+)
+
+// response sends the frames for one request.
+type response struct {
+	request   changestream.Request
+	user      *security.User // Nil in a cluster without users.
+	writer    http.ResponseWriter
+	buffer    []byte
+	hasFailed bool // The client has disconnected, or has lost its role.
+}
+
+func (r *response) readRequest(request *http.Request, cluster changestream.ClusterReply) error {
+	body, err := io.ReadAll(http.MaxBytesReader(r.writer, request.Body, maxRequestBytes))
+	if err == nil {
+		err = json.Unmarshal(body, &r.request)
+	}
+	switch rangeCount := cluster.Cluster.RangeCount; {
+	case err != nil:
+		return fmt.Errorf("invalid request body: %w", err)
+	case r.request.ClusterID != cluster.ClusterID:
+		return fmt.Errorf("cluster_id is %d, expected %d", r.request.ClusterID, cluster.ClusterID)
+	case len(r.request.Match) > command.MaxKeySize:
+		return fmt.Errorf("match has %d bytes, expected at most %d", len(r.request.Match), command.MaxKeySize)
+	default:
+		for index, cursor := range r.request.Cursors {
+			if int(cursor.Range) >= rangeCount || index > 0 && cursor.Range <= r.request.Cursors[index-1].Range {
+				return fmt.Errorf("cursor %d has range %d, expected ascending ranges below %d", index, cursor.Range, rangeCount)
+			}
+		}
+		return nil
+	}
+}
+
+// checkPermissions keeps a reader's cursor from passing changes that a reload of the users has hidden from it.
+func (r *response) checkPermissions() error {
+	if r.user != nil && (!slices.EqualFunc(r.user.GetKeyPatterns(), r.request.KeyPatterns, bytes.Equal) || !r.user.GetRole().HasKeys()) {
+		return fmt.Errorf("the key patterns of user %q have changed during the read", r.user.GetName())
+	}
+	return nil
+}
+
+func (r *response) isSelected(write *storage.Write) bool {
+	key := write.Key
+	return (!r.request.IsDeletesOnly || !write.Exists) && string(key) != command.MembershipKey && (r.user == nil || r.user.IsAllowed(key, false)) &&
+		(len(r.request.Match) == 0 || glob.Match(r.request.Match, key))
+}
+
+func (r *response) sendRound(follower *Follower, isProving bool) error {
+	follower.StartRound(isProving)
+	for {
+		frame, isRoundEnd, err := follower.ReadFrame()
+		if err == nil && (isProving || !isRoundEnd) {
+			err = r.sendFrame(frame, nil)
+		}
+		if err != nil || isRoundEnd {
+			return err
+		}
+	}
+}
+
+// sendFrame adds encodedRecords to the records of frame.
+func (r *response) sendFrame(frame *changestream.Frame, encodedRecords []byte) (err error) {
+	defer func() { r.hasFailed = err != nil }()
+	if err := r.checkPermissions(); err != nil {
+		return err
+	}
+	r.buffer = frame.AppendTo(append(r.buffer[:0], 0, 0, 0, 0))
+	binary.LittleEndian.PutUint32(r.buffer, uint32(len(r.buffer)-4+len(encodedRecords)))
+	controller := http.NewResponseController(r.writer)
+	if err := controller.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	if _, err := (&net.Buffers{r.buffer, encodedRecords}).WriteTo(r.writer); err != nil {
+		return err
+	}
+	return controller.Flush()
+}

@@ -1,0 +1,148 @@
+// Package server is a node's side of the change stream.
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/changestream/changelog"
+	"leasekv/internal/replica"
+	"leasekv/internal/security"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+const (
+	// A node serves 64 follow requests, or 8 snapshot requests, or a mix of both.
+	maxResponseWeight = 64
+	snapshotWeight    = 8
+
+	maxRequestBytes = 4 << 20
+	// writeTimeout bounds the time for which a stalled reader keeps the files of its snapshots.
+	writeTimeout  = 5 * time.Minute
+	roundInterval = 20 * time.Millisecond
+	proofInterval = 200 * time.Millisecond
+	// minRetention applies to a request that is not resumable. Requests renew the retention at half of it.
+	minRetention = time.Minute
+)
+
+// Node is the running node. Its methods are safe for concurrent use.
+type Node interface {
+	Leases
+	// DescribeCluster returns an error while the cluster cannot serve the change stream.
+	DescribeCluster() (changestream.ClusterReply, error)
+	// OpenSnapshot waits for the result of Engine.OpenSnapshot.
+	OpenSnapshot(rangeID topology.RangeID, after storage.Position) replica.Snapshot
+}
+
+// Options configure a Server.
+type Options struct {
+	Log     *changelog.Log
+	Archive *changelog.Archive
+	Users   *security.Users // Nil in a cluster without users.
+	Logger  *slog.Logger
+}
+
+// Server is the HTTP handler of the change stream's paths. It authenticates its requests.
+type Server struct {
+	node      Node
+	options   Options
+	responses *semaphore.Weighted
+}
+
+// New returns the server of node.
+func New(node Node, options Options) *Server {
+	return &Server{node: node, options: options, responses: semaphore.NewWeighted(maxResponseWeight)}
+}
+
+// Close waits for the responses, whose connections the caller has closed, and refuses further ones.
+func (s *Server) Close() error { return s.responses.Acquire(context.Background(), maxResponseWeight) }
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if statusCode, err := s.serveRequest(writer, request); err != nil {
+		http.Error(writer, err.Error(), statusCode)
+	}
+}
+
+// serveRequest returns an error only if it has sent nothing.
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) (statusCode int, _ error) {
+	r := &response{writer: writer}
+	if s.options.Users != nil {
+		userName, password, _ := request.BasicAuth()
+		if r.user = s.options.Users.Authenticate(userName, password); r.user == nil {
+			return http.StatusUnauthorized, errors.New("the user name or password is missing or wrong")
+		}
+		if role := r.user.GetRole(); !role.HasKeys() {
+			return http.StatusForbidden, fmt.Errorf("user %q has role %s, expected read-only or read-write", userName, role)
+		}
+	}
+	cluster, err := s.node.DescribeCluster()
+	if err != nil {
+		return http.StatusServiceUnavailable, err
+	}
+	if request.URL.Path == changestream.ClusterPath {
+		if r.user != nil {
+			cluster.KeyPatterns = r.user.GetKeyPatterns()
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(cluster) // A write error means that the client has disconnected.
+		return 0, nil
+	}
+	if err := r.readRequest(request, cluster); err != nil {
+		return http.StatusBadRequest, err
+	}
+	if err := r.checkPermissions(); err != nil {
+		return http.StatusForbidden, err
+	}
+	weight, serve := int64(1), func(r *response) error { return s.serveChanges(request.Context(), r) }
+	if request.URL.Path == changestream.SnapshotPath {
+		weight, serve = snapshotWeight, s.serveSnapshots
+	}
+	if !s.responses.TryAcquire(weight) {
+		return http.StatusServiceUnavailable, errors.New("this node has too many readers of the change stream")
+	}
+	defer s.responses.Release(weight)
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	s.extendRetention(r)
+	if err := serve(r); err != nil && !r.hasFailed {
+		s.options.Logger.Warn("a response of the change stream failed", "path", request.URL.Path, "error", err)
+	}
+	return 0, nil
+}
+
+func (s *Server) extendRetention(r *response) {
+	retention := minRetention
+	if r.request.IsResumable {
+		retention = changelog.MaxRetention
+	}
+	if err := s.options.Archive.ExtendRetention(time.Now().Add(retention)); err != nil {
+		s.options.Logger.Warn("extending the retention of the change history failed", "error", err)
+	}
+}
+
+func (s *Server) serveChanges(ctx context.Context, r *response) (err error) {
+	follower := NewFollower(s.node, s.options.Log, r.request.Cursors, r.isSelected)
+	rounds, proofs, renewals := time.Tick(roundInterval), time.Tick(proofInterval), time.Tick(minRetention/2)
+	for err = r.sendRound(follower, true); err == nil; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-rounds:
+			err = r.sendRound(follower, false)
+		case <-proofs:
+			err = r.sendRound(follower, true)
+		case <-renewals:
+			s.extendRetention(r)
+		}
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"time"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/replica"
+	"leasekv/internal/storage"
+)
+
+const (
+	// snapshotFrameBytes bounds the bytes that are scanned for one frame, so a filter that matches nothing still sends frames.
+	snapshotFrameBytes  = 256 << 10
+	barrierTimeout      = 3 * time.Second
+	barrierPollInterval = 2 * time.Millisecond
+)
+
+// DescribeSnapshot adds to frame a snapshot that was opened after p held.
+func (p Proof) DescribeSnapshot(frame *changestream.Frame, opened replica.Snapshot) {
+	switch {
+	case opened.IsReplaced:
+		frame.Refusals = append(frame.Refusals, changestream.Refusal{Range: opened.Range, Cause: changestream.Replaced})
+	case opened.Cursor == nil:
+		frame.Refusals = append(frame.Refusals, changestream.Refusal{Range: opened.Range, Cause: changestream.Unavailable})
+	default:
+		frame.Snapshots = append(frame.Snapshots, changestream.OpenedSnapshot{
+			Snapshot: changestream.Snapshot{Range: opened.Range, IsIncremental: opened.IsIncremental, Time: convertTime(opened.LatestTime)},
+			Cursor:   changestream.RangeCursor{Term: opened.Term, Index: opened.Index, CompleteTime: p.completeTime},
+		})
+	}
+}
+
+// ConvertSnapshotWrite returns the record for a write of opened, without a value that the reader already has.
+func ConvertSnapshotWrite(opened replica.Snapshot, write storage.Write) changestream.Record {
+	record := changestream.ConvertWrite(write)
+	if write.Exists && write.Version <= opened.KnownIndex {
+		record.Value, record.IsUnchanged = nil, true
+	}
+	return record
+}
+
+// serveSnapshots opens all snapshots before it sends the first, so that their times are close.
+func (s *Server) serveSnapshots(r *response) error {
+	proofs := make([]Proof, len(r.request.Cursors))
+	for index, cursor := range r.request.Cursors {
+		proofs[index] = CreateProof(s.node, cursor.Range)
+	}
+	deadline := time.Now().Add(barrierTimeout)
+	for _, proof := range proofs {
+		for isValid, isStored := proof.GetState(); isValid && !isStored && time.Now().Before(deadline); isValid, isStored = proof.GetState() {
+			time.Sleep(barrierPollInterval)
+		}
+	}
+	var header changestream.Frame
+	var snapshots []replica.Snapshot
+	for index, cursor := range r.request.Cursors {
+		opened := replica.Snapshot{Range: cursor.Range}
+		if _, isStored := proofs[index].GetState(); isStored {
+			opened = s.node.OpenSnapshot(cursor.Range, cursor.GetPosition())
+		}
+		if proofs[index].DescribeSnapshot(&header, opened); opened.Cursor != nil {
+			snapshots = append(snapshots, opened)
+		}
+	}
+	err := r.sendFrame(&header, nil)
+	records := make([]byte, 0, 2*snapshotFrameBytes)
+	for _, opened := range snapshots {
+		if err == nil {
+			err = r.sendRecords(opened, records)
+		}
+		opened.Cursor.Close()
+	}
+	return err
+}
+
+func (r *response) sendRecords(opened replica.Snapshot, records []byte) error {
+	for scannedBytes := 0; ; {
+		write, isValid, err := opened.Cursor.Next()
+		if err != nil {
+			return err
+		}
+		if !isValid {
+			return r.sendFrame(&changestream.Frame{IsSnapshotEnd: true}, records)
+		}
+		if (write.Exists || opened.IsIncremental) && r.isSelected(&write) {
+			record := ConvertSnapshotWrite(opened, write)
+			records = record.AppendTo(records)
+		}
+		if scannedBytes += len(write.Key) + len(write.Value) + 16; scannedBytes >= snapshotFrameBytes {
+			if err := r.sendFrame(&changestream.Frame{}, records); err != nil {
+				return err
+			}
+			records, scannedBytes = records[:0], 0
+		}
+	}
+}

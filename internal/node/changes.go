@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/changestream"
+	"leasekv/internal/changestream/changelog"
+	changeserver "leasekv/internal/changestream/server"
+	"leasekv/internal/replica"
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/datadir"
+	"leasekv/internal/topology"
+)
+
+// changeMemoryDivisor gives the share of memory_limit for the change history.
+const changeMemoryDivisor = 32
+
+var changeStreamPaths = []string{changestream.ClusterPath, changestream.FollowPath, changestream.SnapshotPath}
+
+type changeHistory struct {
+	log     *changelog.Log
+	archive *changelog.Archive
+}
+
+func (s *server) openChangeHistory() (func() error, error) {
+	checksumSeed := s.directory.GetOwnership().Owner.DirectoryID
+	archive, err := changelog.OpenArchive(s.directory.GetPath(datadir.ChangesName), checksumSeed, s.logger)
+	if err != nil {
+		return nil, fmt.Errorf("change history: %w", err)
+	}
+	s.changes = changeHistory{changelog.NewLog(s.GetCluster().RangeCount, int(s.options.Config.MemoryLimit/changeMemoryDivisor), archive), archive}
+	return nil, nil
+}
+
+// startChangeStream precedes startCapacityChecks, whose closer ends the waits of the responses for the store.
+func (s *server) startChangeStream() (func() error, error) {
+	options := changeserver.Options{Log: s.changes.log, Archive: s.changes.archive, Logger: s.logger}
+	if s.credentials != nil {
+		options.Users = s.credentials.GetUsers()
+	}
+	handler := changeserver.New(changeSource{s.engine, s}, options)
+	for _, path := range changeStreamPaths {
+		s.adminRoutes = append(s.adminRoutes, admin.Route{Pattern: "POST " + path, Handler: handler})
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var maintainer sync.WaitGroup
+	maintainer.Go(func() { s.maintainChangeHistory(ctx) })
+	return func() error { cancel(); maintainer.Wait(); return handler.Close() }, nil
+}
+
+func (s *server) maintainChangeHistory(ctx context.Context) {
+	var nextWarningAt time.Time
+	for ticks := time.Tick(capacityCheckInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticks:
+			usage := s.capacity.lastUsage.Load()
+			if usage == nil {
+				continue
+			}
+			err := s.changes.archive.Maintain(now, s.options.Config.ChangeHistoryLimit, s.capacity.limits.GetSpareDiskBytes(*usage))
+			if err != nil && now.After(nextWarningAt) {
+				s.logger.Warn("the files of the change history are incomplete", "error", err)
+				nextWarningAt = now.Add(time.Minute)
+			}
+		}
+	}
+}
+
+// changeSource implements the Node of the change stream's server.
+type changeSource struct {
+	changeserver.Leases
+	server *server
+}
+
+func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
+	s := c.server
+	switch cluster := s.GetCluster(); {
+	case !s.IsReady() || s.isRemoved.Load():
+		return changestream.ClusterReply{}, errors.New("this node is not a member of a bootstrapped cluster")
+	case !cluster.HasClusterVersion(topology.ClusterVersion7):
+		return changestream.ClusterReply{}, errors.New("the change stream needs cluster version 7; run leasekv upgrade finish")
+	default:
+		return changestream.ClusterReply{ClusterID: s.directory.GetClusterID(), Cluster: cluster, CanServe: s.GetSlotMap().CanServe}, nil
+	}
+}
+
+func (c changeSource) OpenSnapshot(rangeID topology.RangeID, after storage.Position) replica.Snapshot {
+	s, result := c.server, make(chan replica.Snapshot, 1)
+	if !s.callEngine(func() { s.engine.OpenSnapshot(rangeID, after, func(opened replica.Snapshot) { result <- opened }) }) {
+		return replica.Snapshot{Range: rangeID}
+	}
+	return <-result
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/topology"
+)
+
+func (e *Engine) hasEntryStamps() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
+
+// stampEntry appends the timestamp and the user to the data of a command entry that has writes.
+//
+// With a bounded clock, the timestamp is not before the proposal, and the entry is not visible before the timestamp. So if one
+// write is visible before another begins, it has the lower timestamp, in any two ranges.
+func (v *voter) stampEntry(data []byte, when rangelog.Schedule, user string) []byte {
+	e, l := v.replica.engine, v.leader
+	if !e.hasEntryStamps() {
+		return data
+	}
+	stamp := rangelog.Schedule{VisibleAt: when.VisibleAt}
+	if when.VisibleAt == 0 {
+		stamp = e.chooseUnscheduledStamp()
+	}
+	// No correct clock gives a timestamp further ahead, and the log must not inherit the time of a wrong one.
+	if l.lastEntryTime < stamp.VisibleAt+int64(maxStampLeadPeriods*e.timing.Period) {
+		stamp.VisibleAt = max(stamp.VisibleAt, l.lastEntryTime)
+	}
+	if l.lastEntryTime = stamp.VisibleAt; stamp.VisibleAt == when.VisibleAt {
+		stamp = rangelog.Schedule{}
+	}
+	return rangelog.AppendStamp(data, stamp, user)
+}
+
+// maxStampLeadPeriods exceeds the longest lead, in lease periods.
+const maxStampLeadPeriods = 4
+
+// chooseUnscheduledStamp delays an entry by at most the width of the clock's interval, which overlaps its replication.
+// If that is too wide, and on a sole node, which compares its time with no other, the timestamp is in the past.
+func (e *Engine) chooseUnscheduledStamp() rangelog.Schedule {
+	truncate := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Truncate(time.Millisecond) }
+	now := e.expiryTime
+	if now.GetWidth() > e.timing.Period/4 || len(e.cluster.Nodes) == 1 {
+		return rangelog.Schedule{VisibleAt: int64(truncate(cmp.Or(now.Earliest, e.reading.SystemTime)))}
+	}
+	timestamp := int64(truncate(now.Latest) + time.Millisecond)
+	return rangelog.Schedule{VisibleAt: timestamp, MaxWait: truncate(timestamp-now.Earliest) + time.Millisecond}
+}
+
+// findLastEntryTime returns the last timestamp in the Raft log. Compacted entries are visible, so theirs have passed.
+func (v *voter) findLastEntryTime() int64 {
+	for _, entry := range slices.Backward(v.log.Entries) {
+		if len(entry.Writes) > 0 {
+			return entry.GetTime()
+		}
+	}
+	return 0
+}
