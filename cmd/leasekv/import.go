@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/redis/go-redis/v9/logging"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"leasekv/internal/bulk"
+	"leasekv/internal/changestream"
+	"leasekv/internal/importer"
+	"leasekv/internal/textfile"
+)
+
+type importCommand struct {
+	Source string `arg:"" help:"CSV or JSON Lines file, - for standard input, or redis[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to REDISCLI_AUTH."`
+	dataAccessFlags
+	Overwrites     bool   `name:"overwrite" help:"Replace keys that exist."`
+	CheckpointPath string `name:"checkpoint-file" placeholder:"FILE" help:"Record the progress here, and resume from it. A complete import deletes it."`
+	Encoding       string `placeholder:"NAME" help:"Encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)."`
+	SourceCAPath   string `name:"source-ca" placeholder:"FILE" help:"CA certificates of a rediss:// source (default: the system's)."`
+	resultFlags
+}
+
+func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
+	options, err := c.loadOptions()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	job := &importer.Job{Overwrites: c.Overwrites, ReportRejection: func(rejection importer.Rejection) {
+		fmt.Fprintln(os.Stderr, "rejected", rejection)
+	}}
+	if importer.IsRedisURL(c.Source) {
+		job.Source, err = c.openRedisSource()
+	} else {
+		job.Source, err = c.openFileSource(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if job.Checkpoint, err = c.openCheckpoint(ctx, options); err != nil {
+		return err
+	}
+	writer, err := bulk.Connect(ctx, options)
+	if err != nil {
+		return err
+	}
+	job.Writer = writer
+	err = runWithProgress(func() string { return job.GetReport().String() }, func() error { return job.Run(ctx) })
+	writer.Close()
+	report := job.GetReport()
+	if err != nil {
+		err = fmt.Errorf("the import is incomplete, and can be run again: %w", err)
+	} else if report.Rejected > 0 {
+		err = fmt.Errorf("%d of %d records were rejected", report.Rejected, report.Total)
+	}
+	return errors.Join(err, c.printResult(output, report))
+}
+
+func (c *importCommand) openCheckpoint(ctx context.Context, options changestream.Options) (*importer.Checkpoint, error) {
+	if c.CheckpointPath == "" {
+		return nil, nil
+	}
+	client, err := changestream.Connect(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return importer.OpenCheckpoint(c.CheckpointPath, client.GetClusterID(), c.Overwrites)
+}
+
+// openFileSource reads through a pipe, so that the end of ctx interrupts a read of standard input.
+func (c *importCommand) openFileSource(ctx context.Context) (_ importer.Source, err error) {
+	reader, writer := io.Pipe()
+	source, file := &importer.FileSource{Input: reader, ReportWarning: printWarning}, os.Stdin
+	if c.Encoding != "" {
+		if source.Encoding, err = htmlindex.Get(c.Encoding); err != nil {
+			return nil, fmt.Errorf("--encoding is %q, expected a name such as windows-1252", c.Encoding)
+		}
+	}
+	if c.Source != "-" {
+		if file, err = os.Open(c.Source); err != nil {
+			return nil, err
+		}
+	}
+	context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		defer file.Close()
+		_, err := io.Copy(writer, file)
+		writer.CloseWithError(err)
+	}()
+	return source, nil
+}
+
+func (c *importCommand) openRedisSource() (importer.Source, error) {
+	logging.Disable() // The client returns the errors that it would log.
+	var roots *x509.CertPool
+	if c.SourceCAPath != "" {
+		bundle, err := textfile.Read(c.SourceCAPath)
+		if err != nil {
+			return nil, fmt.Errorf("--source-ca: %w", err)
+		}
+		if roots = x509.NewCertPool(); !roots.AppendCertsFromPEM(bundle) {
+			return nil, fmt.Errorf("--source-ca %s has no PEM certificate", c.SourceCAPath)
+		}
+	}
+	return importer.NewRedisSource(c.Source, os.Getenv("REDISCLI_AUTH"), roots, printWarning)
+}

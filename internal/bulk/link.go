@@ -1,0 +1,169 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"leasekv/internal/respclient"
+)
+
+const (
+	// replyTimeout exceeds the time for which a node itself resubmits a write of a bulk pipeline.
+	replyTimeout = 20 * time.Second
+	maxSendSize  = 128 << 10
+)
+
+type linkID struct {
+	address string
+	index   int
+}
+
+// link is one pipelined connection. The mutex of the Writer guards its lists.
+type link struct {
+	writer *Writer
+	id     linkID
+	wakeup chan struct{}
+	// A write moves from queue to sorted, and from there to inFlight.
+	queue, sorted, inFlight []*pendingWrite
+}
+
+// serveQueue runs until the connection fails, and then returns the unfinished writes to the Writer.
+func (l *link) serveQueue() {
+	w := l.writer
+	err := fmt.Errorf("node %s: %w", l.id.address, l.runConnection())
+	if isLoginRefusal(err) {
+		w.cancel(err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	delete(w.links, l.id)
+	w.lastFailure, w.routes.failedAddresses[l.id.address] = err, true
+	sendSignal(w.routeRefresh)
+	for _, write := range l.inFlight {
+		w.scheduleRetry(write, true)
+	}
+	w.retries = slices.Concat(w.retries, l.sorted, l.queue)
+}
+
+func (l *link) runConnection() error {
+	dialContext, cancel := context.WithTimeout(l.writer.ctx, dialTimeout)
+	defer cancel()
+	connection, err := respclient.Dial(dialContext, l.id.address, l.writer.options.Access)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if _, err := connection.RunCommand(dialContext, "CLIENT", "PRIORITY", "LOW"); err != nil {
+		return fmt.Errorf("CLIENT PRIORITY LOW: %w", err)
+	}
+	group, ctx := errgroup.WithContext(l.writer.ctx)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	group.Go(func() error { return l.sendCommands(ctx, connection) })
+	group.Go(func() error { return l.receiveReplies(connection) })
+	return group.Wait()
+}
+
+func (l *link) sendCommands(ctx context.Context, connection *respclient.Connection) error {
+	var buffer []byte
+	for {
+		if buffer = l.encodeCommands(buffer[:0], connection); len(buffer) > 0 {
+			if _, err := connection.Write(buffer); err != nil {
+				return err
+			}
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-l.wakeup:
+		}
+	}
+}
+
+// encodeCommands puts the next writes in flight. They go in slot order, so that each range replicates several in one message.
+func (l *link) encodeCommands(buffer []byte, connection *respclient.Connection) []byte {
+	l.writer.mutex.Lock()
+	defer l.writer.mutex.Unlock()
+	if len(l.sorted) == 0 {
+		l.sorted, l.queue = l.queue, nil
+		slices.SortFunc(l.sorted, func(left, right *pendingWrite) int { return cmp.Compare(left.slot, right.slot) })
+	}
+	for len(l.sorted) > 0 && len(buffer) < maxSendSize {
+		write := popWrite(&l.sorted)
+		buffer = write.operation.AppendCommand(buffer, write.mayHaveRun)
+		l.writer.unsentSize -= write.size
+		if l.inFlight = append(l.inFlight, write); len(l.inFlight) == 1 {
+			l.resetReadDeadline(connection)
+		}
+	}
+	l.writer.changed.Broadcast()
+	return buffer
+}
+
+// resetReadDeadline requires the mutex.
+func (l *link) resetReadDeadline(connection *respclient.Connection) {
+	var deadline time.Time
+	if len(l.inFlight) > 0 {
+		deadline = time.Now().Add(replyTimeout)
+	}
+	_ = connection.SetReadDeadline(deadline) // It fails only on a closed connection, as the next read does.
+}
+
+func (l *link) receiveReplies(connection *respclient.Connection) error {
+	var reply respclient.Reply
+	for {
+		if err := connection.Reader.ReadReply(&reply); err != nil {
+			return err
+		}
+		if reply.HasErrorCode("OOM", "NOAUTH") || reply.Kind == respclient.Error && bytes.HasPrefix(reply.Data, []byte("NOPERM User ")) {
+			err := fmt.Errorf("node %s refuses the writes: %s", l.id.address, reply.Data)
+			l.writer.cancel(err)
+			return err
+		}
+		write, err := l.takeAnsweredWrite(connection)
+		if err != nil {
+			return err
+		}
+		l.handleReply(write, &reply)
+	}
+}
+
+func (l *link) takeAnsweredWrite(connection *respclient.Connection) (*pendingWrite, error) {
+	l.writer.mutex.Lock()
+	defer l.writer.mutex.Unlock()
+	if len(l.inFlight) == 0 {
+		return nil, errors.New("a reply arrived without a command")
+	}
+	write := popWrite(&l.inFlight)
+	l.resetReadDeadline(connection)
+	return write, nil
+}
+
+func (l *link) handleReply(write *pendingWrite, reply *respclient.Reply) {
+	isTransient := reply.HasErrorCode("TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNCERTAIN")
+	isFinished := !isTransient && write.operation.HandleReply(reply, write.mayHaveRun)
+	l.writer.mutex.Lock()
+	defer l.writer.mutex.Unlock()
+	if isTransient {
+		l.writer.lastFailure = respclient.ReplyError(reply.Data)
+	}
+	if isFinished {
+		l.writer.finishWrite(write)
+	} else {
+		l.writer.scheduleRetry(write, reply.HasErrorCode("UNCERTAIN"))
+	}
+}
+
+// popWrite clears the element that it removes, so that the array does not retain the value.
+func popWrite(list *[]*pendingWrite) *pendingWrite {
+	write := (*list)[0]
+	(*list)[0], *list = nil, (*list)[1:]
+	return write
+}

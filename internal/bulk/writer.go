@@ -1,0 +1,209 @@
+// Package bulk sends large numbers of idempotent writes through the client ports of a cluster, at low priority.
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/respclient"
+	"leasekv/internal/topology"
+)
+
+const (
+	// maxPendingSize bounds the memory of unfinished operations. It carries 200,000 writes of 2 KB a second at a latency of
+	// 500 ms. The nodes set the actual rate: they stop reading from a connection whose writes queue.
+	maxPendingSize = 256 << 20
+	// maxUnsentSize bounds the operations that are not in flight.
+	maxUnsentSize = 16 << 20
+	// operationOverhead estimates the memory of an operation beyond its key and value.
+	operationOverhead = 512
+	// linksPerNode multiplies the limit of 16,384 unanswered commands of a connection.
+	linksPerNode        = 2
+	retryDelay          = 100 * time.Millisecond
+	defaultStallTimeout = time.Minute
+)
+
+// Operation is a write of one key that is safe to repeat. Its methods are called one at a time, concurrently with those of
+// other operations.
+type Operation interface {
+	// AppendCommand appends the command of the next attempt. mayHaveRun is set if an earlier one has an unknown outcome.
+	AppendCommand(buffer []byte, mayHaveRun bool) []byte
+	// HandleReply receives each reply that concerns the operation itself, and not the state of the cluster or the user.
+	// Unless it returns true, another attempt follows.
+	HandleReply(reply *respclient.Reply, mayHaveRun bool) (isFinished bool)
+}
+
+type pendingWrite struct {
+	operation  Operation
+	keyHash    uint64
+	slot       topology.Slot
+	size       int
+	mayHaveRun bool
+	successor  *pendingWrite // The next write with the same keyHash.
+}
+
+// Writer runs operations concurrently, and those of one key in the order of submission. It repeats them after refusals and
+// failures, at another node or site if necessary. It is safe for concurrent use.
+type Writer struct {
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	goroutines   sync.WaitGroup
+	options      changestream.Options
+	stallTimeout time.Duration
+	routeRefresh chan struct{}
+
+	mutex                   sync.Mutex
+	changed                 sync.Cond
+	routes                  *routeTable
+	links                   map[linkID]*link
+	lastWrites              map[uint64]*pendingWrite // By keyHash.
+	retries                 []*pendingWrite
+	pendingSize, unsentSize int
+	finishedCount           int64
+	lastFailure             error
+}
+
+// Connect returns a Writer that stops when ctx ends. The caller must close it.
+func Connect(ctx context.Context, options changestream.Options) (*Writer, error) {
+	return connectWithTimeout(ctx, options, defaultStallTimeout)
+}
+
+func connectWithTimeout(ctx context.Context, options changestream.Options, stallTimeout time.Duration) (*Writer, error) {
+	if options.Site != "" && options.Config.Cluster.FindSite(options.Site) == nil {
+		return nil, fmt.Errorf("site %q is not in the configuration", options.Site)
+	}
+	routes, err := findRoutes(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if options.Site == "" {
+		options.Site = routes.Site
+	}
+	w := &Writer{
+		options: options, stallTimeout: stallTimeout, routeRefresh: make(chan struct{}, 1), routes: routes,
+		links: make(map[linkID]*link), lastWrites: make(map[uint64]*pendingWrite), lastFailure: errors.New("no reply"),
+	}
+	w.changed.L = &w.mutex
+	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	w.goroutines.Go(w.resubmitWrites)
+	w.goroutines.Go(w.maintainRoutes)
+	return w, nil
+}
+
+// Submit starts operation, which writes record. It blocks while the window is full, and fails once the Writer has stopped.
+func (w *Writer) Submit(record changestream.Record, operation Operation) error {
+	write := &pendingWrite{
+		operation: operation, keyHash: xxh3.Hash(record.Key), slot: topology.HashSlot(record.Key),
+		size: len(record.Key) + len(record.Value) + operationOverhead,
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err := w.waitUntil(func() bool { return w.pendingSize < maxPendingSize && w.unsentSize < maxUnsentSize }); err != nil {
+		return err
+	}
+	w.pendingSize += write.size
+	w.unsentSize += write.size
+	if previous := w.lastWrites[write.keyHash]; previous != nil {
+		previous.successor = write
+	} else {
+		w.dispatchWrite(write)
+	}
+	w.lastWrites[write.keyHash] = write
+	return nil
+}
+
+// Flush waits until every operation has finished.
+func (w *Writer) Flush() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.waitUntil(func() bool { return w.pendingSize == 0 })
+}
+
+// Close abandons the unfinished operations, which may yet take effect. No method of an operation is called after it returns.
+func (w *Writer) Close() {
+	w.cancel(nil)
+	w.goroutines.Wait()
+}
+
+// waitUntil requires the mutex.
+func (w *Writer) waitUntil(isReady func() bool) error {
+	for w.ctx.Err() == nil {
+		if isReady() {
+			return nil
+		}
+		w.changed.Wait()
+	}
+	return context.Cause(w.ctx)
+}
+
+// dispatchWrite requires the mutex.
+func (w *Writer) dispatchWrite(write *pendingWrite) {
+	rangeID := write.slot.GetRange(w.options.Config.Cluster.RangeCount)
+	id := linkID{w.routes.getAddress(write.slot), int(rangeID) % linksPerNode}
+	target := w.links[id]
+	if target == nil {
+		target = &link{writer: w, id: id, wakeup: make(chan struct{}, 1)}
+		w.links[id] = target
+		w.goroutines.Go(target.serveQueue)
+	}
+	target.queue = append(target.queue, write)
+	sendSignal(target.wakeup)
+}
+
+// finishWrite requires the mutex.
+func (w *Writer) finishWrite(write *pendingWrite) {
+	if write.successor != nil {
+		w.dispatchWrite(write.successor)
+	} else {
+		delete(w.lastWrites, write.keyHash)
+	}
+	if w.pendingSize >= maxPendingSize || w.pendingSize == write.size {
+		w.changed.Broadcast()
+	}
+	w.pendingSize -= write.size
+	w.finishedCount++
+}
+
+// scheduleRetry takes a write that was in flight. It requires the mutex.
+func (w *Writer) scheduleRetry(write *pendingWrite, mayHaveRun bool) {
+	write.mayHaveRun = write.mayHaveRun || mayHaveRun
+	w.unsentSize += write.size
+	w.retries = append(w.retries, write)
+}
+
+// resubmitWrites also detects a stall, and wakes the waiting callers when the Writer stops.
+func (w *Writer) resubmitWrites() {
+	progressTime, finishedCount := time.Now(), int64(0)
+	for isRunning := true; isRunning; {
+		select {
+		case <-w.ctx.Done():
+			isRunning = false
+		case <-time.After(retryDelay):
+		}
+		w.mutex.Lock()
+		if w.pendingSize == 0 || w.finishedCount != finishedCount {
+			progressTime, finishedCount = time.Now(), w.finishedCount
+		} else if time.Since(progressTime) > w.stallTimeout {
+			w.cancel(fmt.Errorf("the cluster has accepted no write for %v: %w", w.stallTimeout, w.lastFailure))
+		}
+		for _, write := range w.retries {
+			w.dispatchWrite(write)
+		}
+		w.retries = nil
+		w.changed.Broadcast()
+		w.mutex.Unlock()
+	}
+}
+
+func sendSignal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

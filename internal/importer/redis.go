@@ -1,0 +1,176 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/zeebo/xxh3"
+
+	"leasekv/internal/topology"
+)
+
+const redisTimeout = 10 * time.Second
+
+// RedisSource reads the string keys of a Redis or Valkey server, or of the cluster that it belongs to.
+type RedisSource struct {
+	options       *redis.Options
+	reportWarning func(message string)
+}
+
+// IsRedisURL reports whether source names a server instead of a file.
+func IsRedisURL(source string) bool {
+	return strings.HasPrefix(source, "redis://") || strings.HasPrefix(source, "rediss://")
+}
+
+// NewRedisSource uses defaultPassword if sourceURL has none, and the system's CAs if roots is nil.
+func NewRedisSource(sourceURL, defaultPassword string, roots *x509.CertPool, reportWarning func(message string)) (*RedisSource, error) {
+	options, err := redis.ParseURL(sourceURL)
+	if _, isMalformed := errors.AsType[*url.Error](err); isMalformed { // Its text has the password.
+		return nil, errors.New("the source is not a URL of the form redis[s]://[USER:PASSWORD@]HOST[:PORT][/DATABASE]")
+	} else if err != nil {
+		return nil, err
+	}
+	options.Password, options.Protocol = cmp.Or(options.Password, defaultPassword), 2
+	options.ReadTimeout = cmp.Or(options.ReadTimeout, redisTimeout)
+	if options.TLSConfig != nil {
+		options.TLSConfig.RootCAs = roots
+	} else if roots != nil {
+		return nil, errors.New("a CA for the source needs a rediss:// URL")
+	}
+	return &RedisSource{options, reportWarning}, nil
+}
+
+func (s *RedisSource) connectToServer(address string) *redis.Client {
+	options := *s.options
+	if options.Addr = address; options.TLSConfig != nil {
+		options.TLSConfig = options.TLSConfig.Clone()
+		options.TLSConfig.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return redis.NewClient(&options)
+}
+
+// scanPosition is the progress of the scans of all primaries.
+type scanPosition struct {
+	// LayoutHash covers what the cursors depend on: the processes of the primaries, and their slots.
+	LayoutHash uint64 `json:"layout_hash,string"`
+	// Cursors has the address of each primary whose scan is unfinished.
+	Cursors map[string]uint64 `json:"cursors"`
+}
+
+func (s *RedisSource) readBatches(ctx context.Context, resumePosition string, addBatch func(batch) error) error {
+	addresses, layoutHash, err := s.loadLayout(ctx)
+	if err != nil {
+		return err
+	}
+	position := scanPosition{layoutHash, make(map[string]uint64)}
+	if resumePosition != "" && (json.Unmarshal([]byte(resumePosition), &position) != nil || position.LayoutHash != layoutHash) {
+		return errors.New("the checkpoint file is of another source, or the source has restarted or moved slots since; delete that file to start again")
+	}
+	scanners := make(map[string]*keyScanner)
+	for _, address := range addresses {
+		client := s.connectToServer(address)
+		defer client.Close()
+		if scanners[address], err = newKeyScanner(ctx, client, s.reportWarning); err != nil {
+			return newSourceError(address, err)
+		}
+		if resumePosition == "" {
+			position.Cursors[address] = 0
+		}
+	}
+	// The primaries alternate, because each lists its keys in slot order, which would load one range at a time.
+	for len(position.Cursors) > 0 {
+		for address, cursor := range position.Cursors {
+			if position.Cursors[address], err = scanners[address].scanPage(ctx, cursor, addBatch); err != nil {
+				return newSourceError(address, err)
+			}
+			if position.Cursors[address] == 0 {
+				delete(position.Cursors, address)
+			}
+			encoded, _ := json.Marshal(position) // It has only strings and integers.
+			if err := addBatch(batch{position: string(encoded)}); err != nil {
+				return err
+			}
+		}
+	}
+	if _, finalHash, err := s.loadLayout(ctx); err != nil || finalHash == layoutHash {
+		return err
+	}
+	return errors.New("the source restarted, failed over or moved slots during the scan, which may have missed keys; start again, without the checkpoint file")
+}
+
+func newSourceError(address string, err error) error {
+	return fmt.Errorf("read the source %s: %w", address, err)
+}
+
+// loadLayout returns the addresses of the primaries, and scanPosition.LayoutHash.
+func (s *RedisSource) loadLayout(ctx context.Context) (addresses []string, layoutHash uint64, err error) {
+	slotOwners, err := s.loadSlotOwners(ctx)
+	if err != nil {
+		return nil, 0, newSourceError(s.options.Addr, err)
+	}
+	addresses = []string{s.options.Addr}
+	if slotOwners != nil {
+		addresses = slices.Compact(slices.Sorted(slices.Values(slotOwners)))
+	}
+	layout := strings.Join(slotOwners, " ")
+	for _, address := range addresses {
+		runID, err := s.loadRunID(ctx, address, slotOwners != nil)
+		if err != nil {
+			return nil, 0, newSourceError(address, err)
+		}
+		layout += fmt.Sprintln(address, s.options.DB, runID)
+	}
+	return addresses, xxh3.HashString(layout), nil
+}
+
+// loadSlotOwners returns the address of each slot's primary, or nil for a standalone server.
+func (s *RedisSource) loadSlotOwners(ctx context.Context) ([]string, error) {
+	client := s.connectToServer(s.options.Addr)
+	defer client.Close()
+	if info := client.InfoMap(ctx, "cluster"); info.Err() != nil || info.Item("Cluster", "cluster_enabled") != "1" {
+		return nil, info.Err()
+	}
+	intervals, err := client.ClusterSlots(ctx).Result()
+	if err != nil {
+		return nil, err
+	}
+	seedHost, _, _ := net.SplitHostPort(s.options.Addr)
+	owners := make([]string, topology.SlotCount)
+	for _, interval := range intervals {
+		for slot := max(interval.Start, 0); slot <= min(interval.End, len(owners)-1) && len(interval.Nodes) > 0; slot++ {
+			host, port, _ := net.SplitHostPort(interval.Nodes[0].Addr)
+			owners[slot] = net.JoinHostPort(cmp.Or(host, seedHost), port)
+		}
+	}
+	if slot := slices.Index(owners, ""); slot >= 0 {
+		return nil, fmt.Errorf("slot %d has no primary", slot)
+	}
+	return owners, nil
+}
+
+// loadRunID fails while a slot migrates, because a key can then move behind the cursors.
+func (s *RedisSource) loadRunID(ctx context.Context, address string, isCluster bool) (string, error) {
+	client := s.connectToServer(address)
+	defer client.Close()
+	if isCluster {
+		nodes, err := client.ClusterNodes(ctx).Result()
+		if err != nil {
+			return "", err
+		}
+		if strings.Contains(nodes, "->-") || strings.Contains(nodes, "-<-") {
+			return "", errors.New("a slot is migrating; import after the resharding")
+		}
+	}
+	info := client.InfoMap(ctx, "server")
+	return info.Item("Server", "run_id"), info.Err()
+}
