@@ -48,14 +48,10 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	if job.Checkpoint, err = c.openCheckpoint(ctx, options); err != nil {
 		return err
 	}
-	writer, err := bulk.Connect(ctx, options)
-	if err != nil {
+	if job.Writer, err = bulk.Connect(ctx, options); err != nil {
 		return err
 	}
-	job.Writer = writer
-	err = runWithProgress(func() string { return job.GetReport().String() }, func() error { return job.Run(ctx) })
-	writer.Close()
-	report := job.GetReport()
+	report, err := runWithProgress(job.DescribeProgress, func() (importer.Report, error) { return job.Run(ctx) })
 	if err != nil {
 		err = fmt.Errorf("the import is incomplete, and can be run again: %w", err)
 	} else if report.Rejected > 0 {

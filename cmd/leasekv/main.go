@@ -32,6 +32,8 @@ type commandLine struct {
 	Site        siteCommand        `cmd:"" help:"Add and remove sites, and move the voter role."`
 	Export      exportCommand      `cmd:"" help:"Print the keys as of one time, as JSON Lines."`
 	Changes     changesCommand     `cmd:"" help:"Print each visible write as a line of JSON, until stopped."`
+	Backup      backupCommand      `cmd:"" help:"Create, verify and prune backups."`
+	Restore     restoreCommand     `cmd:"" help:"Make keys what they were at a time that a backup covers."`
 	Import      importCommand      `cmd:"" help:"Load keys from a CSV or JSON Lines file, or from Redis or Valkey."`
 	Recover     recoverCommand     `cmd:"" help:"Report the ranges that cannot recover by themselves, and resume them from their best copies."`
 }

@@ -11,13 +11,16 @@ import (
 const progressInterval = 2 * time.Second
 
 // runWithProgress prints the result of describeProgress on standard error while run runs.
-func runWithProgress(describeProgress func() string, run func() error) error {
-	result, startTime := make(chan error), time.Now()
-	go func() { result <- run() }()
+func runWithProgress[T any](describeProgress func() string, run func() (T, error)) (result T, err error) {
+	finished, startTime := make(chan struct{}), time.Now()
+	go func() {
+		defer close(finished)
+		result, err = run()
+	}()
 	for {
 		select {
-		case err := <-result:
-			return err
+		case <-finished:
+			return result, err
 		case <-time.After(progressInterval):
 			fmt.Fprintf(os.Stderr, "%v: %s\n", time.Since(startTime).Round(time.Second), describeProgress())
 		}

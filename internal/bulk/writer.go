@@ -39,6 +39,13 @@ type Operation interface {
 	HandleReply(reply *respclient.Reply, mayHaveRun bool) (isFinished bool)
 }
 
+// Submitter is the interface of Writer.
+type Submitter interface {
+	Submit(changestream.Record, Operation) error
+	Flush() error
+	Close()
+}
+
 type pendingWrite struct {
 	operation  Operation
 	keyHash    uint64

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -43,12 +42,6 @@ type batch struct {
 type Source interface {
 	// readBatches delivers the records that follow position, or all if it is empty.
 	readBatches(ctx context.Context, position string, addBatch func(batch) error) error
-}
-
-// Writer is the part of bulk.Writer that an import uses.
-type Writer interface {
-	Submit(changestream.Record, bulk.Operation) error
-	Flush() error
 }
 
 // Counts classifies the records whose outcome is known. Total is the sum of Loaded, Skipped and Rejected.
@@ -98,7 +91,7 @@ type Report struct {
 // Job is one run of an import.
 type Job struct {
 	Source     Source
-	Writer     Writer
+	Writer     bulk.Submitter
 	Overwrites bool
 	// Checkpoint is optional.
 	Checkpoint *Checkpoint
@@ -117,15 +110,15 @@ type batchProgress struct {
 	counts    Counts
 }
 
-// GetReport may be called at any time.
-func (j *Job) GetReport() Report {
+// DescribeProgress may be called at any time.
+func (j *Job) DescribeProgress() string {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return Report{j.report.Counts, slices.Clone(j.report.Rejections)}
+	return j.report.String()
 }
 
-// Run returns nil once every record is loaded, skipped or rejected.
-func (j *Job) Run(ctx context.Context) error {
+// Run succeeds once every record is loaded, skipped or rejected. It closes the Writer, and always returns a report.
+func (j *Job) Run(ctx context.Context) (Report, error) {
 	if j.Checkpoint == nil {
 		j.Checkpoint = new(Checkpoint)
 	}
@@ -155,10 +148,10 @@ func (j *Job) Run(ctx context.Context) error {
 	if flushErr := j.Writer.Flush(); flushErr != nil {
 		err = flushErr
 	}
-	if err != nil {
-		return errors.Join(err, j.advanceCheckpoint())
+	if j.Writer.Close(); err != nil {
+		return j.report, errors.Join(err, j.advanceCheckpoint())
 	}
-	return j.Checkpoint.removeFile()
+	return j.report, j.Checkpoint.removeFile()
 }
 
 func (j *Job) advanceCheckpoint() error {

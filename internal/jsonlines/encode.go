@@ -16,18 +16,19 @@ func AppendRecord(buffer []byte, record changestream.Record) []byte {
 
 // AppendFields appends the members of a record's object, without the braces. The value of an absent key is null.
 func AppendFields(buffer []byte, record changestream.Record) []byte {
-	buffer = append(appendBytesField(buffer, "key", record.Key), ',')
+	buffer = append(AppendBytesField(buffer, "key", record.Key), ',')
 	if !record.Exists {
 		return append(buffer, `"value":null`...)
 	}
-	buffer = appendBytesField(buffer, "value", record.Value)
+	buffer = AppendBytesField(buffer, "value", record.Value)
 	if record.ExpiresAt == 0 {
 		return buffer
 	}
 	return appendExpiry(append(buffer, `,"expires_at":`...), record.ExpiresAt)
 }
 
-func appendBytesField(buffer []byte, name string, content []byte) []byte {
+// AppendBytesField appends the member name, or name_base64 if content is not UTF-8.
+func AppendBytesField(buffer []byte, name string, content []byte) []byte {
 	buffer = append(append(buffer, '"'), name...)
 	if !utf8.Valid(content) {
 		return append(base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), content), '"')

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"leasekv/internal/backup"
+	"leasekv/internal/changestream"
+	"leasekv/internal/objectstore"
+)
+
+type backupCommand struct {
+	Create backupCreateCommand `cmd:"" help:"Back up a running cluster, or add what has changed since the last run."`
+	Verify backupVerifyCommand `cmd:"" help:"Check every checksum, and print the key count and the restorable times."`
+	Prune  backupPruneCommand  `cmd:"" help:"Remove the old restorable times."`
+}
+
+type backupCreateCommand struct {
+	Location string `name:"to" required:"" placeholder:"LOCATION" help:"Directory or s3://BUCKET/PREFIX."`
+	Follows  bool   `name:"follow" help:"Keep adding changes until stopped."`
+	dataAccessFlags
+	resultFlags
+}
+
+func (c *backupCreateCommand) Run(ctx context.Context, output io.Writer) error {
+	store, err := objectstore.Open(c.Location)
+	if err != nil {
+		return err
+	}
+	options, err := c.loadOptions()
+	if err != nil {
+		return err
+	}
+	client, err := changestream.Connect(ctx, options)
+	if err != nil {
+		return err
+	}
+	job := &backup.CreateJob{Cluster: client, Store: store, Follows: c.Follows, ReportWarning: printWarning}
+	summary, err := runWithProgress(job.Progress.String, func() (backup.Summary, error) { return job.Run(ctx) })
+	if err != nil {
+		return fmt.Errorf("the backup is not up to date: %w", err)
+	}
+	return c.printResult(output, summary)
+}
+
+// backupFileFlags are the flags of the commands that need no cluster.
+type backupFileFlags struct {
+	Location   string `name:"from" required:"" placeholder:"LOCATION" help:"Directory or s3://BUCKET/PREFIX."`
+	ConfigPath string `name:"config" placeholder:"FILE" help:"Ignored: this command needs no cluster."`
+	resultFlags
+}
+
+func (f *backupFileFlags) runJob(output io.Writer, run func(objectstore.Store, *backup.Progress) (fmt.Stringer, error)) error {
+	store, err := objectstore.Open(f.Location)
+	if err != nil {
+		return err
+	}
+	var progress backup.Progress
+	result, err := runWithProgress(progress.String, func() (fmt.Stringer, error) { return run(store, &progress) })
+	if err != nil {
+		return err
+	}
+	return f.printResult(output, result)
+}
+
+type backupVerifyCommand struct{ backupFileFlags }
+
+func (c *backupVerifyCommand) Run(ctx context.Context, output io.Writer) error {
+	return c.runJob(output, func(store objectstore.Store, progress *backup.Progress) (fmt.Stringer, error) {
+		return backup.Verify(ctx, store, progress)
+	})
+}
+
+type backupPruneCommand struct {
+	backupFileFlags
+	Cutoff    time.Time     `name:"before" xor:"cutoff" required:"" placeholder:"RFC3339" help:"Remove the times before this one. The latest always stays."`
+	Retention time.Duration `name:"keep" xor:"cutoff" required:"" placeholder:"DURATION" help:"Remove the times that are older than this, such as 168h."`
+}
+
+func (c *backupPruneCommand) Run(ctx context.Context, output io.Writer) error {
+	if c.Cutoff.IsZero() {
+		c.Cutoff = time.Now().Add(-c.Retention)
+	}
+	if c.Cutoff.After(time.Now()) {
+		return fmt.Errorf("the oldest time to keep, %s, is in the future", c.Cutoff.Format(time.RFC3339))
+	}
+	return c.runJob(output, func(store objectstore.Store, progress *backup.Progress) (fmt.Stringer, error) {
+		return backup.Prune(ctx, store, c.Cutoff, progress)
+	})
+}

@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"context"
+	"sync/atomic"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/spill"
+	"leasekv/internal/topology"
+)
+
+// writeFence identifies the writes that follow the start of a restore. For an existing key, the leader compares its version with
+// the start index. It cannot do so for an absent key, because a range forgets its deletions after about a minute. So the fence
+// follows the deletions itself, and leaves to the leader only those that it has not seen yet.
+type writeFence struct {
+	start       *changestream.Cursor
+	deletedKeys *spill.KeySet
+	// followed is a cursor up to which deletedKeys is complete.
+	followed atomic.Pointer[changestream.Cursor]
+}
+
+// newWriteFence returns a fence at the present, which the caller must close.
+func newWriteFence(ctx context.Context, cluster Cluster) (f *writeFence, err error) {
+	f = new(writeFence)
+	if f.start, err = cluster.GetCurrentCursor(ctx); err != nil {
+		return nil, err
+	}
+	f.followed.Store(f.start)
+	f.deletedKeys, err = spill.NewKeySet()
+	return f, err
+}
+
+func (f *writeFence) Close() error { return f.deletedKeys.Close() }
+
+// followDeletions runs until ctx ends or an error occurs.
+func (f *writeFence) followDeletions(ctx context.Context, cluster Cluster, match string) error {
+	return cluster.Read(ctx, changestream.ReadOptions{Cursor: f.start, Match: match, IsDeletesOnly: true}, changestream.Consumer{
+		AddChanges: func(changes []changestream.Change) (err error) {
+			for index := 0; index < len(changes) && err == nil; index++ {
+				err = f.deletedKeys.AddKey(changes[index].Key)
+			}
+			return err
+		},
+		Checkpoint: func(cursor *changestream.Cursor) error {
+			f.followed.Store(cursor.Clone())
+			return nil
+		},
+	})
+}
+
+// fenceIndexes are the arguments of SETIFUNCHANGED.
+type fenceIndexes struct{ existingIndex, absentIndex uint64 }
+
+// checkKey returns the indexes with which to write key, unless it was deleted since the start.
+func (f *writeFence) checkKey(key []byte) (_ fenceIndexes, isDeleted bool, err error) {
+	rangeID := topology.HashSlot(key).GetRange(len(f.start.Ranges))
+	indexes := fenceIndexes{f.start.Ranges[rangeID].Index, f.followed.Load().Ranges[rangeID].Index}
+	isDeleted, err = f.deletedKeys.HasKey(key) // This must follow the load of the cursor.
+	return indexes, isDeleted, err
+}
