@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	commitInterval = time.Second
+	defaultCommitInterval = time.Second
 	// stopTimeout bounds the wait for the writes that preceded a request to stop following.
 	stopTimeout = 5 * time.Second
 	// takeoverTimeout is how long a fenced follower waits for a commit of the other run.
@@ -46,12 +46,14 @@ type CreateJob struct {
 	ReportWarning func(message string)
 	Progress      Progress
 
+	commitInterval time.Duration
 	// targetTime is the changestream.Time that the backup must cover before the job ends.
 	targetTime atomic.Int64
 }
 
 // Run succeeds once the backup has every write that was acknowledged before the call or, with Follows, before ctx ended.
 func (j *CreateJob) Run(ctx context.Context) (Summary, error) {
+	j.commitInterval = cmp.Or(j.commitInterval, defaultCommitInterval)
 	if j.Follows {
 		var cancel func()
 		ctx, cancel = j.deferCancellation(ctx)
@@ -111,7 +113,7 @@ func (j *CreateJob) waitForOtherRun(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-time.After(commitInterval):
+		case <-time.After(j.commitInterval):
 		}
 		current, err := loadManifest(ctx, j.Store)
 		if err != nil {

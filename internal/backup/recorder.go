@@ -70,7 +70,7 @@ func (r *recorder) finishChanges() {
 
 func (r *recorder) startCommit(cursor *changestream.Cursor) error {
 	hasReachedTarget := int64(cursor.GetCompleteTime()) >= r.job.targetTime.Load()
-	if !hasReachedTarget && time.Since(r.commitTime) < commitInterval || r.isCommitting.Swap(true) {
+	if !hasReachedTarget && time.Since(r.commitTime) < r.job.commitInterval || r.isCommitting.Swap(true) {
 		return nil
 	}
 	r.finishChanges()

@@ -11,7 +11,6 @@ import (
 	"leasekv/internal/changestream"
 	"leasekv/internal/spill"
 	"leasekv/internal/topology"
-	"leasekv/internal/wire"
 )
 
 // recordAddress is (file index + 1) << 32 | record index. Of two records of a key, the newer has the higher address.

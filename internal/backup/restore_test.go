@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/bulk"
+	"leasekv/internal/changestream"
+)
+
+// runRestore returns the report, without its time and outcomes, and the text of the outcomes.
+func runRestore(t *testing.T, job *RestoreJob) (counts RestoreReport, outcomes []string) {
+	t.Helper()
+	job.ReportOutcome = func(outcome KeyOutcome) error {
+		outcomes = append(outcomes, outcome.String())
+		return nil
+	}
+	report, err := job.Run(t.Context())
+	require.NoError(t, err)
+	require.Len(t, report.Outcomes, len(outcomes))
+	_, err = json.Marshal(report)
+	require.NoError(t, err)
+	report.Time, report.Outcomes = counts.Time, nil
+	return *report, outcomes
+}
+
+func TestDryRunListsWhatOverwriteChanges(t *testing.T) {
+	cluster, store := newModelCluster(2), newMemoryStore()
+	cluster.setValues("c:deleted", "1", "c:changed", "1", "c:equal", "1", "c:expiring", "1", "other", "1")
+	cluster.createBackup(t, store)
+	cluster.setValues("c:deleted", "", "c:changed", "2", "c:added\n", "2", "other", "2")
+	cluster.writeRecord(changestream.Record{Key: []byte("c:expiring"), Value: []byte("1"), ExpiresAt: 1e9, Exists: true})
+
+	job := cluster.newRestoreJob(store, t.FailNow)
+	job.Match, job.Overwrites = "c:*", false
+	_, err := job.Run(t.Context())
+	require.ErrorContains(t, err, "pass --overwrite")
+
+	job.IsDryRun = true
+	counts, outcomes := runRestore(t, job)
+	require.Equal(t, RestoreReport{IsDryRun: true, Created: 1, Replaced: 2, Deleted: 1, Unchanged: 1}, counts)
+	require.ElementsMatch(t, []string{`create "c:deleted" = "1"`, `replace "c:changed" = "1"`, `replace "c:expiring" = "1"`, `delete "c:added\n"`}, outcomes)
+
+	job = cluster.newRestoreJob(store, nil)
+	job.Match = "c:*"
+	counts, _ = runRestore(t, job)
+	require.Equal(t, RestoreReport{Created: 1, Replaced: 2, Deleted: 1, Unchanged: 1}, counts)
+	cluster.requireValues(t, "c:deleted", "1", "c:changed", "1", "c:equal", "1", "c:expiring", "1", "other", "2")
+}
+
+func TestRestoreKeepsWritesMadeAfterItBegan(t *testing.T) {
+	for _, purgesTombstones := range []bool{false, true} {
+		cluster, store := newModelCluster(1), newMemoryStore()
+		cluster.setValues("untouched", "old", "rewritten", "old", "recreated", "old", "deleted", "old")
+		cluster.createBackup(t, store)
+		cluster.setValues("untouched", "", "rewritten", "bad", "recreated", "", "deleted", "bad", "added", "bad")
+		counts, outcomes := runRestore(t, cluster.newRestoreJob(store, func() {
+			cluster.setValues("rewritten", "bad", "recreated", "new", "added", "new", "deleted", "")
+			if cluster.mutex.Lock(); purgesTombstones {
+				cluster.tombstoneFloor = cluster.getLastIndex()
+			}
+			cluster.mutex.Unlock()
+		}))
+		require.Equal(t, RestoreReport{Created: 1, Skipped: 4}, counts)
+		require.Subset(t, outcomes, []string{`skip "deleted": deleted after the restore began`, `skip "added": written after the restore began`})
+		cluster.requireValues(t, "untouched", "old", "rewritten", "bad", "recreated", "new", "added", "new")
+	}
+}
+
+func TestRestoreStopsWhenItCannotFollowDeletions(t *testing.T) {
+	cluster, store := newModelCluster(1), newMemoryStore()
+	cluster.createBackup(t, store)
+	job := cluster.newRestoreJob(store, nil)
+	job.ConnectWriter = func(ctx context.Context) (bulk.Submitter, error) {
+		cluster.mutex.Lock()
+		cluster.term++
+		cluster.mutex.Unlock()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	_, err := job.Run(t.Context())
+	require.ErrorIs(t, err, changestream.ErrHistoryReplaced)
+}
+
+func TestRestoreOmitsKeysThatHaveExpiredSince(t *testing.T) {
+	source, target, store := newModelCluster(1), newModelCluster(1), newMemoryStore()
+	source.writeRecord(changestream.Record{Key: []byte("expired"), Value: []byte("1"), ExpiresAt: 1e8, Exists: true})
+	source.writeRecord(changestream.Record{Key: []byte("valid"), Value: []byte("1"), ExpiresAt: 3e8, Exists: true})
+	source.createBackup(t, store)
+	target.now = 2e8
+	counts, _ := runRestore(t, target.newRestoreJob(store, nil))
+	require.Equal(t, RestoreReport{Created: 1}, counts)
+	require.Equal(t, map[string]modelValue{"valid": {"1", 3e8}}, target.getValues(target.now, 0))
+}
+
+func TestRestoreStaysWithinKeyPatterns(t *testing.T) {
+	cluster, store := newModelCluster(1), newMemoryStore()
+	cluster.setValues("a:1", "old", "b:1", "old")
+	cluster.keyPatterns = []string{"a:*"}
+	cluster.createBackup(t, store)
+	cluster.setValues("a:1", "new", "a:2", "new", "b:1", "new")
+
+	cluster.keyPatterns = []string{"b:*"}
+	_, err := cluster.newRestoreJob(store, t.FailNow).Run(t.Context())
+	require.ErrorContains(t, err, `no permission for key "a:1"`)
+
+	cluster.keyPatterns = nil
+	runRestore(t, cluster.newRestoreJob(store, nil))
+	cluster.requireValues(t, "a:1", "old", "b:1", "new")
+}

@@ -1,0 +1,199 @@
+package bulk
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/config"
+	"leasekv/internal/respclient"
+	"leasekv/internal/security"
+	"leasekv/internal/slotmap"
+	"leasekv/internal/topology"
+)
+
+const (
+	closeConnection = "close"
+	omitReply       = ""
+)
+
+// writeHandler returns the encoded reply to a SET, closeConnection or omitReply. Its calls do not overlap.
+type writeHandler func(site, key, value string) string
+
+// startFakeSites starts the sites a and b, with one node each.
+func startFakeSites(t *testing.T, handleWrite writeHandler) (changestream.Options, map[string]net.Listener) {
+	var mutex sync.Mutex
+	var sites []topology.Site
+	var nodes []topology.Node
+	listeners := make(map[string]net.Listener)
+	for index, site := range []string{"a", "b"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = listener.Close() })
+		listeners[site], sites = listener, append(sites, topology.Site{Name: site, Region: site, IsVoter: index == 0})
+		nodes = append(nodes, topology.Node{ID: topology.NodeID(index + 1), Name: site + "-0", Site: site, ClientAddress: listener.Addr().String(),
+			PeerAddress: fmt.Sprint("127.0.0.1:", 1+index), AdminAddress: fmt.Sprint("127.0.0.1:", 3+index)})
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				go serveFakeConnection(connection, site, func(site, key, value string) string {
+					mutex.Lock()
+					defer mutex.Unlock()
+					return handleWrite(site, key, value)
+				})
+			}
+		}()
+	}
+	cluster, err := topology.NewCluster(4, 1, sites, nodes)
+	require.NoError(t, err)
+	return changestream.Options{Config: &config.Config{Cluster: cluster}, Site: "a"}, listeners
+}
+
+func serveFakeConnection(connection net.Conn, site string, handleWrite writeHandler) {
+	defer connection.Close()
+	reader, isLowPriority := respclient.Reader{Source: connection}, false
+	for request := new(respclient.Reply); reader.ReadReply(request) == nil; {
+		reply := "-ERR unexpected command\r\n"
+		switch name := string(request.Elements[0].Data); {
+		case name == "AUTH":
+			reply = "-WRONGPASS invalid username-password pair\r\n"
+		case name == "CLUSTER":
+			routes, _ := json.Marshal(slotmap.Routes{Site: site, CanServe: true, Intervals: []slotmap.RouteInterval{{Addresses: []string{connection.LocalAddr().String()}}}})
+			reply = string(respclient.AppendBulk(nil, routes))
+		case name == "CLIENT":
+			reply, isLowPriority = "+OK\r\n", string(request.Elements[2].Data) == "LOW"
+		case isLowPriority:
+			reply = handleWrite(site, string(request.Elements[1].Data), string(request.Elements[2].Data))
+		}
+		if reply == closeConnection {
+			return
+		}
+		_, _ = connection.Write([]byte(reply))
+	}
+}
+
+type testOperation struct {
+	key, value string
+	reply      string
+	mayHaveRun bool
+}
+
+func (o *testOperation) AppendCommand(buffer []byte, _ bool) []byte {
+	return respclient.AppendCommand(buffer, "SET", o.key, o.value)
+}
+
+func (o *testOperation) HandleReply(reply *respclient.Reply, mayHaveRun bool) bool {
+	o.reply, o.mayHaveRun = o.reply+string(reply.Data), mayHaveRun
+	return true
+}
+
+func runOperations(t *testing.T, options changestream.Options, stallTimeout time.Duration, operations ...*testOperation) error {
+	writer, err := connectWithTimeout(t.Context(), options, stallTimeout)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	for _, operation := range operations {
+		if err := writer.Submit(changestream.Record{Key: []byte(operation.key)}, operation); err != nil {
+			return err
+		}
+	}
+	return writer.Flush()
+}
+
+func TestWritesOfOneKeyKeepTheirOrderThroughRetries(t *testing.T) {
+	random, versions := rand.New(rand.NewPCG(1, 1)), make(map[string]int)
+	options, _ := startFakeSites(t, func(_, key, value string) string {
+		version, _ := strconv.Atoi(value)
+		assert.Contains(t, []int{versions[key], versions[key] + 1}, version, key)
+		replies := []string{"-TRYAGAIN x\r\n", "-CLUSTERDOWN x\r\n", "-LOADING x\r\n", "-UNCERTAIN x\r\n", "+OK\r\n"}
+		index := min(random.IntN(20), len(replies)-1)
+		if index >= 3 {
+			versions[key] = version
+		}
+		return replies[index]
+	})
+	var operations []*testOperation
+	for index := range 500 {
+		operations = append(operations, &testOperation{key: fmt.Sprint(index / 5), value: fmt.Sprint(index%5 + 1)})
+	}
+	require.NoError(t, runOperations(t, options, time.Minute, operations...))
+	for _, operation := range operations {
+		require.Equal(t, "OK", operation.reply)
+	}
+}
+
+func TestOperationLearnsOfUnknownOutcome(t *testing.T) {
+	for firstReply, expected := range map[string]bool{"-TRYAGAIN x\r\n": false, "-UNCERTAIN x\r\n": true, closeConnection: true} {
+		replies := []string{firstReply, "-TRYAGAIN x\r\n", "+OK\r\n"}
+		options, _ := startFakeSites(t, func(_, _, _ string) (reply string) {
+			reply, replies = replies[0], replies[1:]
+			return reply
+		})
+		operation := &testOperation{key: "k"}
+		require.NoError(t, runOperations(t, options, time.Minute, operation))
+		require.Equal(t, expected, operation.mayHaveRun, firstReply)
+	}
+}
+
+func TestWriterFailsOverToAnotherSite(t *testing.T) {
+	failingListener := make(chan net.Listener, 1)
+	options, listeners := startFakeSites(t, func(site, _, _ string) string {
+		if site == "a" {
+			assert.NoError(t, (<-failingListener).Close())
+			return closeConnection
+		}
+		return "+b\r\n"
+	})
+	failingListener <- listeners["a"]
+	operation := &testOperation{key: "k"}
+	require.NoError(t, runOperations(t, options, time.Minute, operation))
+	require.Equal(t, &testOperation{key: "k", reply: "b", mayHaveRun: true}, operation)
+}
+
+func TestWriterStopsWithCause(t *testing.T) {
+	for reply, stallTimeout := range map[string]time.Duration{
+		"OOM the disks are full": time.Hour, "NOAUTH x": time.Hour, "NOPERM User reader has no permissions": time.Hour, "CLUSTERDOWN x": 2 * time.Second,
+	} {
+		options, _ := startFakeSites(t, func(_, _, _ string) string { return "-" + reply + "\r\n" })
+		require.ErrorContains(t, runOperations(t, options, stallTimeout, &testOperation{key: "k"}), reply)
+	}
+}
+
+func TestConnectNamesCause(t *testing.T) {
+	options, listeners := startFakeSites(t, nil)
+	options.Access = security.ClientAccess{UserName: "app"}
+	require.NoError(t, listeners["a"].Close())
+	require.ErrorContains(t, runOperations(t, options, time.Minute), `log in as user "app": WRONGPASS`)
+	require.NoError(t, listeners["b"].Close())
+	require.ErrorContains(t, runOperations(t, options, time.Minute), "no node of the cluster answers")
+	options.Site = "c"
+	require.ErrorContains(t, runOperations(t, options, time.Minute), `site "c"`)
+}
+
+func TestSubmitBlocksWhenWindowIsFull(t *testing.T) {
+	const valueSize = 1 << 20
+	var receivedCount atomic.Int64
+	options, _ := startFakeSites(t, func(_, _, _ string) string {
+		receivedCount.Add(1)
+		return omitReply
+	})
+	writer, err := connectWithTimeout(t.Context(), options, 300*time.Millisecond)
+	require.NoError(t, err)
+	defer writer.Close()
+	value := make([]byte, valueSize)
+	for index := 0; index <= maxPendingSize/valueSize && err == nil; index++ {
+		err = writer.Submit(changestream.Record{Key: fmt.Append(nil, index), Value: value}, new(testOperation))
+	}
+	require.ErrorContains(t, err, "accepted no write")
+	require.LessOrEqual(t, receivedCount.Load(), int64(maxPendingSize/valueSize))
+}
