@@ -44,10 +44,8 @@ type Request struct {
 
 	// User is the name of the client's user, or empty. Only AppendWithUser encodes it.
 	User string
-	// IsUnpipelined is set by a client's connection that has no other request in progress. It is not a part of the wire form.
-	IsUnpipelined bool
-	// IsLowPriority is set after CLIENT PRIORITY LOW, and excludes IsUnpipelined. It is not a part of the wire form.
-	IsLowPriority bool
+	// Priority is not a part of the wire form.
+	Priority Priority
 	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
 	QueueObserver QueueObserver
 

@@ -67,8 +67,8 @@ func listSamples() []sample {
 		newSample(FeedHeader{1, 2, 3 * millisecond}, (*Decoder).ReadFeedHeader),
 		newSample(FeedEntry{entry, 5}, (*Decoder).ReadFeedEntry),
 		newSample(chunk, func(d *Decoder) *SnapshotChunk { decoded, _ := d.ReadSnapshotChunk(); return decoded }),
-		newSample(&Proposal{id, 2, 3, 4, true, false, 5, time.Second, large}, func(d *Decoder) *Proposal { return new(d.ReadProposal()) }),
-		newSample(Forward{id, FromRemoteSite, time.Second, 3, large}, (*Decoder).ReadForward),
+		newSample(&Proposal{id, 2, 3, 4, true, 6, 5, time.Second, large}, func(d *Decoder) *Proposal { return new(d.ReadProposal()) }),
+		newSample(Forward{id, FromRemoteSite, time.Second, 3, large, 1 << 50}, (*Decoder).ReadForward),
 		newSample(ForwardReply{id, Uncertain, large}, (*Decoder).ReadForwardReply),
 	}
 }

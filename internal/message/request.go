@@ -1,6 +1,7 @@
 package message
 
 import (
+	"encoding/binary"
 	"time"
 
 	"leasekv/internal/core/field"
@@ -18,9 +19,10 @@ type Proposal struct {
 	// AfterIndex is the end of the origin's committed log, which does not contain the request.
 	AfterIndex uint64
 	// IsResent is set if another copy may exist. A refusal of such a request would prove nothing.
-	IsResent      bool
-	IsUnpipelined bool // See command.Request.
-	RelayCount    uint64
+	IsResent bool
+	// Priority is a command.Priority. Wire version 6 knows only 0 and 1.
+	Priority   uint64
+	RelayCount uint64
 	// Age estimates the time from the client's send until the receipt of this record.
 	Age     time.Duration
 	Payload []byte
@@ -29,7 +31,7 @@ type Proposal struct {
 // AppendTo implements Record.
 func (m *Proposal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ProposalKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.OriginNode), m.Previous, m.AfterIndex,
-		wire.EncodeBool(m.IsResent), wire.EncodeBool(m.IsUnpipelined), m.RelayCount, field.EncodeDuration(m.Age))
+		wire.EncodeBool(m.IsResent), uint64(m.Priority), m.RelayCount, field.EncodeDuration(m.Age))
 	return finishWithBytes(buffer, offset, m.Payload)
 }
 
@@ -38,7 +40,7 @@ func (d *Decoder) ReadProposal() Proposal {
 	r := &d.body
 	return Proposal{
 		RequestID: d.ReadRequestID(), OriginNode: field.ReadNodeID(r), Previous: r.ReadUvarint(), AfterIndex: r.ReadUvarint(),
-		IsResent: r.ReadBool(), IsUnpipelined: r.ReadBool(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
+		IsResent: r.ReadBool(), Priority: r.ReadUvarint(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
 	}
 }
 
@@ -73,18 +75,26 @@ type Forward struct {
 	// OldestPredecessor is the sequence from which the receiver must have had the sender's forwards, to keep their order.
 	OldestPredecessor uint64
 	Payload           []byte
+	Priority          uint64 // As in Proposal. Wire version 6 omits it.
 }
 
 // AppendTo implements Record.
 func (m Forward) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ForwardKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Hop), field.EncodeDuration(m.Timeout), m.OldestPredecessor)
-	return finishWithBytes(buffer, offset, m.Payload)
+	var scratch [binary.MaxVarintLen64]byte
+	priority := binary.AppendUvarint(scratch[:0], m.Priority)
+	buffer = finishRecord(binary.AppendUvarint(buffer, uint64(len(m.Payload))), offset, len(m.Payload)+len(priority))
+	return append(append(buffer, m.Payload...), priority...)
 }
 
 // ReadForward decodes the current record.
 func (d *Decoder) ReadForward() Forward {
 	r := &d.body
-	return Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes()}
+	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0}
+	if r.HasMore() {
+		decoded.Priority = r.ReadUvarint()
+	}
+	return decoded
 }
 
 // Outcome says how a command ended.

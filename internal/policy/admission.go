@@ -92,6 +92,12 @@ func (a *Admission) PassQueue(now clock.Instant, size int) bool {
 	return true
 }
 
+// PassBulkQueue is PassQueue for a write that leaves half of the saved credit to more urgent ones.
+func (a *Admission) PassBulkQueue(now clock.Instant, size int) bool {
+	a.advanceQueue(now)
+	return a.priorityCredit-GetCost(size) >= Ticket(a.GetRate()*priorityBurst.Seconds()/2) && a.PassQueue(now, size)
+}
+
 // CancelTicket gives the share of a refused write to the rest of the queue.
 func (a *Admission) CancelTicket(size int) {
 	a.served, a.accepted = a.served+GetCost(size), a.accepted-GetCost(size)

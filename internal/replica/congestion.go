@@ -193,30 +193,3 @@ func (e *Engine) updateFlushInterval() {
 	}
 	e.flushInterval = interval + interval*time.Duration(level)/2
 }
-
-// isDelayedByElection reports whether the proposal probably waited for this leader's election. Such writes arrive in a
-// burst, but their rate is the one that the previous leader carried, and the origins' windows bound their number.
-func (v *voter) isDelayedByElection(p *proposal) bool {
-	e := v.replica.engine
-	return p.IsResent && e.now.Sub(v.leader.electedAt) < e.timing.GetMaxRoundTrip() && !e.isOverloadRecent()
-}
-
-// assignTicket reports whether the leader has room for a proposal. One that was resent cannot be refused, only
-// ignored, which leaves its client uncertain, so it gets more room.
-func (v *voter) assignTicket(p *proposal) bool {
-	e, queueFactor := v.replica.engine, 1.0
-	if p.IsResent {
-		queueFactor = 2
-	} else if max(e.proposalBytes, e.unstoredBytes) > e.options.MemoryBytes/16 {
-		return false
-	}
-	switch {
-	case v.isDelayedByElection(p), p.IsUnpipelined && e.admission.PassQueue(e.now, len(p.Payload)):
-		p.ticket = policy.PriorityTicket
-	case e.options.PolicyOverride.ApplyToChoice(e.admission.IsFull(e.now, queueFactor)):
-		return false
-	default:
-		p.ticket = e.admission.IssueTicket(len(p.Payload))
-	}
-	return true
-}

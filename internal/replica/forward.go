@@ -88,7 +88,7 @@ func (op *operation) forward(target *peer) {
 	op.streamToken, op.isInterrupted = target.holderStream.GetToken(), false
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
-		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.getPayload(),
+		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.getPayload(), Priority: uint64(op.request.Priority),
 	}.AppendTo(*outbox, r.id)
 }
 
@@ -115,7 +115,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 		switch d.Kind {
 		case message.ProposalKind:
 			received := d.ReadProposal()
-			if request := e.decodeRequest(d, received.Payload); d.IsValid() {
+			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() {
 				e.getReplica(d.Range).receiveProposal(&proposal{Proposal: received, request: request, startedAt: e.now.Add(-received.Age), receivedAt: e.now})
 			}
 		case message.RefusalKind:
@@ -124,7 +124,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			}
 		case message.ForwardKind:
 			forward := d.ReadForward()
-			if request := e.decodeRequest(d, forward.Payload); d.IsValid() && forward.Hop != message.FromClient {
+			if request := e.decodeRequest(d, forward.Payload, forward.Priority); d.IsValid() && forward.Hop != message.FromClient {
 				e.getReplica(d.Range).receiveForward(from, forward, request)
 			}
 		case message.ForwardReplyKind:
@@ -138,10 +138,12 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 }
 
 // decodeRequest rejects the current record unless payload is a request to its range.
-func (e *Engine) decodeRequest(d *message.Decoder, payload []byte) *command.Request {
+func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint64) *command.Request {
 	request, err := command.DecodeWithUser(payload)
 	if err != nil || request.Slot.GetRange(len(e.replicas)) != d.Range {
 		d.RejectRecord()
+	} else if priority < uint64(command.PriorityCount) {
+		request.Priority = command.Priority(priority)
 	}
 	return request
 }

@@ -98,9 +98,9 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 		arrivedAt: e.now, deadline: e.now.Add(timeout), done: done, needsEntry: !request.IsReadOnly,
 	}
 	// Reads have a higher limit, so that a flood of writes does not get them refused.
-	limit := e.options.MemoryBytes / 16
+	limit := e.getWriteMemoryLimit(request.Priority)
 	if request.IsReadOnly {
-		limit *= 2
+		limit = e.options.MemoryBytes / 8
 	}
 	isOverloaded := e.operationBytes > limit
 	e.operationBytes += op.getMemorySize()
@@ -136,7 +136,8 @@ func (op *operation) finish(reply []byte, result message.Outcome) {
 		op.done = nil
 		e.operationBytes -= op.getMemorySize()
 		if w := op.window; w != nil {
-			w.used, e.hasWindowRoom = w.used-op.getCost(), e.hasWindowRoom || len(w.queues[0])+len(w.queues[1]) > 0
+			w.addUsage(op.request.Priority, -op.getCost())
+			e.hasWindowRoom = e.hasWindowRoom || w.queued > 0
 		}
 		if result == message.Uncertain && op.path != nil {
 			op.recordUncertainWrite()

@@ -6,7 +6,6 @@ import (
 	"leasekv/internal/command"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
-	"leasekv/internal/wire"
 )
 
 // maxWindowDelay is how long a write waits for room in a window. It leaves time for the leader's queue and a failover.
@@ -17,17 +16,32 @@ const maxWindowDelay = 1500 * time.Millisecond
 // WAN, and forty origins that retry would overload the leader with nothing else.
 type writeWindow struct {
 	limit, used, queued policy.Ticket
-	// The first queue has the writes that are alone on their connections, so that a pipelined bulk load does not
-	// get them refused. No earlier write of their connections can be in the second.
-	queues [2][]*operation
+	// usedByPriority sums to used.
+	usedByPriority [command.PriorityCount]policy.Ticket
+	queues         [command.PriorityCount][]*operation
 }
 
+// lowPriorityShare of a window, and of a leader's queue, is open to writes of LowPriority.
+const lowPriorityShare = 0.75
+
+// hasRoom lets a write exceed the limit by the writes of lower priorities. Those then wait until it is met again.
 func (w *writeWindow) hasRoom(op *operation) bool {
-	limit := max(w.limit, policy.MinWindow)
-	if op.request.IsUnpipelined {
-		limit += policy.MinWindow
+	limit, used := max(w.limit, policy.MinWindow), w.usedByPriority[command.UnpipelinedPriority]
+	switch op.request.Priority {
+	case command.UnpipelinedPriority:
+		return used < limit+policy.MinWindow
+	case command.PipelinedPriority:
+		return used+w.usedByPriority[command.PipelinedPriority] < limit
+	case command.BulkPriority:
+		return w.used < limit
+	default:
+		return w.used < lowPriorityShare*limit
 	}
-	return w.used < limit
+}
+
+func (w *writeWindow) addUsage(priority command.Priority, cost policy.Ticket) {
+	w.used += cost
+	w.usedByPriority[priority] += cost
 }
 
 func (op *operation) getCost() policy.Ticket { return policy.GetCost(op.request.GetSize()) }
@@ -44,15 +58,15 @@ func (op *operation) enterWindow() {
 		return
 	}
 	w := &r.windowPeer.window
-	queue := &w.queues[wire.EncodeBool(!op.request.IsUnpipelined)]
+	queue := &w.queues[op.request.Priority]
 	r.windowCount, *queue, w.queued = r.windowCount+1, append(*queue, op), w.queued+op.getCost()
 	op.request.ReportQueued(1)
 	r.engine.advanceWindow(w)
 }
 
 func (e *Engine) advanceWindow(w *writeWindow) {
-	for index := range w.queues {
-		e.advanceQueue(w, &w.queues[index])
+	for _, priority := range command.PriorityOrder {
+		e.advanceQueue(w, &w.queues[priority])
 	}
 }
 
@@ -69,7 +83,8 @@ func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
 		if isOverdue {
 			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
 		} else {
-			op.window, w.used = w, w.used+op.getCost()
+			op.window = w
+			w.addUsage(op.request.Priority, op.getCost())
 			op.route()
 		}
 	}

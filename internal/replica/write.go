@@ -8,6 +8,7 @@ import (
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/topology"
 )
 
 // canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
@@ -50,8 +51,11 @@ func (r *replica) sendWrite(index int) {
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
 	p := proposal{startedAt: op.arrivedAt, Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
-		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, IsUnpipelined: op.request.IsUnpipelined, Payload: op.getPayload(),
+		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.getPayload(),
 	}}
+	if op.request.Priority == command.UnpipelinedPriority || e.cluster.HasClusterVersion(topology.ClusterVersion7) {
+		p.Priority = uint64(op.request.Priority)
+	}
 	if index > 0 {
 		p.Previous = r.writes[index-1].sequence
 	}

@@ -105,6 +105,20 @@ func (p *pipeline) isBulk() bool {
 	return p.isLowPriority || p.depth >= minBulkDepth && p.burst.hasDetectedBurst() || p.memorySize >= minBulkSize
 }
 
+// getPriority returns the priority of the request that was counted last in submittedCount.
+func (p *pipeline) getPriority() command.Priority {
+	switch {
+	case p.isLowPriority:
+		return command.LowPriority
+	case p.wasBulk:
+		return command.BulkPriority
+	case p.submittedCount == 1:
+		return command.UnpipelinedPriority
+	default:
+		return command.PipelinedPriority
+	}
+}
+
 // setLowPriority first waits for the requests in progress, because writes of different priorities keep no order.
 func (p *pipeline) setLowPriority(isLowPriority bool) {
 	if isLowPriority != p.isLowPriority { // Only the caller's goroutine changes the field.

@@ -230,11 +230,26 @@ func TestClientPriorityMarksLaterWrites(t *testing.T) {
 	client := site.dialServer(t, 0)
 	site.holdRequests()
 	client.sendCommands("SET a 1", "CLIENT PRIORITY low", "CLIENT PRIORITY urgent", "SET a 2", "RESET", "SET a 3")
-	for _, isLowPriority := range []bool{false, true, false} {
+	for _, expected := range []command.Priority{command.UnpipelinedPriority, command.LowPriority, command.UnpipelinedPriority} {
 		held := site.takeRequests(t, 1)
-		require.Equal(t, isLowPriority, held[0].request.IsLowPriority)
-		require.Equal(t, !isLowPriority, held[0].request.IsUnpipelined)
+		require.Equal(t, expected, held[0].request.Priority)
 		site.completeRequests(held...)
 	}
 	client.expectReplies("+OK", "+OK", "-ERR priority is 'urgent', expected LOW or NORMAL", "+OK", "+RESET", "+OK")
+}
+
+func TestPriorityFallsAsPipelineDeepens(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client, largeWrite := site.dialServer(t, 0), "SET a "+strings.Repeat("v", minBulkSize/2)
+	site.holdRequests()
+	client.sendCommands(largeWrite, largeWrite, "SET a 1")
+	held := site.takeRequests(t, 3)
+	site.completeRequests(held[:2]...)
+	client.expectReplies("+OK", "+OK")
+	client.sendCommands("SET a 2") // The pipeline is shallow again, but this write must not overtake the previous one.
+	held = append(held, site.takeRequests(t, 1)...)
+	for index, expected := range []command.Priority{command.UnpipelinedPriority, command.PipelinedPriority, command.BulkPriority, command.BulkPriority} {
+		require.Equal(t, expected, held[index].request.Priority)
+	}
+	site.completeRequests(held[2:]...)
 }

@@ -65,6 +65,7 @@ type pipeline struct {
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
 	burst                      burstDetector // Since the pipeline was last idle.
+	wasBulk                    bool          // At any time since then.
 	isLowPriority              bool
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
@@ -120,7 +121,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isBulk() {
-		pending.retryDeadline = receivedAt.Add(retryPeriod)
+		pending.retryDeadline, p.wasBulk = receivedAt.Add(retryPeriod), true
 	}
 	p.burst.addRequests(len(requests), receivedAt)
 	p.appendPending(pending)
@@ -183,7 +184,7 @@ func (p *pipeline) reportProgress() {
 		p.isFlushing = true
 		go p.flushReplies()
 	case p.head == nil && len(p.order.usages) == 0:
-		p.tail, p.order.usages, p.burst = nil, nil, burstDetector{}
+		p.tail, p.order.usages, p.burst, p.wasBulk = nil, nil, burstDetector{}, false
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()

@@ -75,8 +75,7 @@ func (t *task) buildRequest() (request *command.Request, err error) {
 func (p *pipeline) submitTask(t *task, request *command.Request) {
 	p.mutex.Lock()
 	if p.countSubmission(request, 1); request.QueueObserver == nil { // A request is immutable once submitted.
-		request.IsLowPriority, request.QueueObserver = p.isLowPriority, p
-		request.IsUnpipelined = p.submittedCount == 1 && !p.isLowPriority
+		request.Priority, request.QueueObserver = p.getPriority(), p
 	}
 	p.mutex.Unlock()
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {

@@ -34,7 +34,8 @@ func runOnTopology(t *testing.T, name string, script func(*simulation)) {
 
 // openLoad sends one command at a fixed rate, and counts its outcomes.
 type openLoad struct {
-	rate int
+	rate     int
+	priority command.Priority
 	loadCounts
 }
 
@@ -52,9 +53,12 @@ func startOpenLoad(s *simulation, origins []*node, rate, valueSize int) *openLoa
 		key := fmt.Appendf(nil, "open-%d", s.random.IntN(256))
 		request, err := command.Parse(2, chooseValue(valueSize == 0, [][]byte{[]byte("GET"), key}, [][]byte{[]byte("SET"), key, value}))
 		s.requireNoError(err)
+		request.Priority = load.priority
 		p, sentAt := drawElement(s.random, origins...).process, s.now
 		recordReply := func(reply []byte, _ bool) {
 			*chooseValue(bytes.HasPrefix(reply, []byte("-")), &load.failureCount, &load.successCount)++
+			if reply != nil && reply[0] == 0x2d && load.rate == 100 {
+			}
 			load.maxLatency = max(load.maxLatency, s.now-sentAt)
 		}
 		if s.probeBuffer = s.probeBuffer[:0]; request.IsReadOnly && !p.isPaused {

@@ -101,7 +101,7 @@ func (f *timingRun) sendCommands() {
 	f.requireNoError(err)
 	write, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
 	f.requireNoError(err)
-	write.IsUnpipelined = true
+	write.Priority = command.UnpipelinedPriority
 	p.callEngine(localSource, func() {
 		if _, isLocal := p.engine.ReadLocal(read.Slot, read.Keys, make([]storage.Record, 1), new([]byte)); !isLocal && !current.touched[origin] {
 			p.engine.Submit(read, func([]byte, bool) {

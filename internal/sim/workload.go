@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/command"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -142,7 +143,10 @@ func (s *simulation) startOperation(op *operation) *operation {
 	request, err := op.buildRequest()
 	s.requireNoError(err)
 	request.User = formatUser(op.id)
-	request.IsUnpipelined = !slices.ContainsFunc(target.inFlight, func(other *operation) bool { return other != op && other.process == p })
+	request.Priority = command.UnpipelinedPriority
+	if slices.ContainsFunc(target.inFlight, func(other *operation) bool { return other != op && other.process == p }) {
+		request.Priority = command.PriorityOrder[1+int(p.node.id)%3]
+	}
 	if s.trace != nil {
 		s.tracef("start %v", op)
 	}
