@@ -146,6 +146,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The nodes trust {{ $value }} different sets of CA certificates."
+      - alert: LeasekvSettingsMismatch
+        expr: count(count by (settings_digest) (leasekv_info{settings_digest!=""})) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes have {{ $value }} different sets of settings and users."
+      - alert: LeasekvUpgradeUnfinished
+        expr: max(leasekv_problem{kind="upgrade_unfinished"}) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes run a release whose features are not turned on."
+      - alert: LeasekvLeasePeriodUnconfirmed
+        expr: max(leasekv_problem{kind="lease_period_unconfirmed"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A raised lease_period has not reached every node."
       - alert: LeasekvLogLinesDropped
         expr: increase(leasekv_dropped_log_lines_total[10m]) > 0
         labels: {severity: warning}

@@ -32,7 +32,7 @@ func (c *bootstrapCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	_, err = fmt.Fprintf(output, "created cluster %016x with %d ranges\n", clusterID, configuration.Cluster.RangeCount)
 	// The other kinds of problem are normal until the nodes have connected.
-	lastingKinds := []status.ProblemKind{status.NoClockSource, status.SlowDisk, status.VersionMismatch, status.CertificateMismatch}
+	lastingKinds := []status.ProblemKind{status.NoClockSource, status.SlowDisk, status.VersionMismatch, status.CertificateMismatch, status.SettingsMismatch}
 	findings := admin.CollectReport(ctx, configuration.Cluster, admin.NewToolConnector(configuration), 2*time.Second).Findings
 	findings = slices.DeleteFunc(findings, func(finding admin.Finding) bool { return !slices.Contains(lastingKinds, finding.Kind) })
 	fmt.Fprint(os.Stderr, formatFindings(findings, true))

@@ -95,7 +95,7 @@ func (c *initCommand) buildFile() (*config.File, error) {
 	file.Visibility.Postpone = true
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
 	file.SeparatesCopyHosts = true
-	file.IdentifyNewCluster()
+	file.DeploymentID = config.GenerateDeploymentID()
 	file.RangeCount, file.Clock.Source = c.RangeCount, c.ClockSource
 	if !c.IsInsecure {
 		file.CredentialsDirectory = "."

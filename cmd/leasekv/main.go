@@ -26,6 +26,8 @@ type commandLine struct {
 	Proxy       proxyCommand       `cmd:"" help:"Give an application one standalone Redis address for a site."`
 	Certificate certificateCommand `cmd:"" name:"cert" help:"List, issue and renew certificates."`
 	User        userCommand        `cmd:"" help:"List, add, change and remove users."`
+	Config      configCommand      `cmd:"" help:"Show and change the cluster-wide settings."`
+	Upgrade     upgradeCommand     `cmd:"" help:"Finish a rolling upgrade."`
 	Bench       benchCommand       `cmd:"" help:"Run the purchase workload, check every reply and report latencies."`
 	Status      statusCommand      `cmd:"" help:"Show the state of every site."`
 	Node        nodeCommand        `cmd:"" help:"List, add, drain, remove and replace nodes."`

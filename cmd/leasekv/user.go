@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"leasekv/internal/security"
+	"leasekv/internal/settings"
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
 )
 
 type userArgument struct {
@@ -22,6 +26,7 @@ type keyPatternsFlag struct {
 
 type userCommand struct {
 	secureConfigFlag
+	settingsChangeFlags
 
 	List struct {
 		IsJSON bool `name:"json" help:"Print JSON."`
@@ -41,55 +46,89 @@ type userCommand struct {
 	Remove          userArgument `cmd:"" help:"Remove a user."`
 }
 
-func (c *userCommand) Run(command *kong.Context, output io.Writer) error {
+func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.Writer) error {
 	configuration, err := c.loadConfig()
 	if err != nil {
 		return err
 	}
-	directory, action := configuration.CredentialsDirectory, command.Selected().Name
-	if action == "list" {
-		return c.printUsers(directory, output)
+	directory, action := configuration.CredentialsDirectory, security.UserAction(command.Selected().Name)
+	if action == security.ChangeUser && c.Change.Role == "" && len(c.Change.KeyPatterns)+len(c.Change.WriteKeyPatterns) == 0 {
+		return errors.New("expected --role, --keys or --write-keys")
 	}
-	var passwordOwner string
+	client := connectToSettings(ctx, configuration)
+	if action == "list" {
+		return c.printUsers(ctx, client, directory, output)
+	}
+	change := security.UserChange{Action: action, UserEntry: map[security.UserAction]security.UserEntry{
+		security.AddUser:         {Name: c.Add.Name, Role: c.Add.Role, KeyPatterns: c.Add.KeyPatterns, WriteKeyPatterns: c.Add.WriteKeyPatterns},
+		security.ChangeUser:      {Name: c.Change.Name, Role: c.Change.Role, KeyPatterns: c.Change.KeyPatterns, WriteKeyPatterns: c.Change.WriteKeyPatterns},
+		security.RotatePassword:  {Name: c.RotatePassword.Name},
+		security.RetirePasswords: {Name: c.RetirePasswords.Name},
+		security.RemoveUser:      {Name: c.Remove.Name},
+	}[action]}
+	var result settings.Result
+	var message string
 	if err := security.EditUsers(directory, func(file *security.UsersFile) error {
-		switch action {
-		case "add":
-			passwordOwner = c.Add.Name
-			return file.AddUser(c.Add.Name, c.Add.Role, c.Add.KeyPatterns, c.Add.WriteKeyPatterns)
-		case "change":
-			if c.Change.Role == "" && len(c.Change.KeyPatterns)+len(c.Change.WriteKeyPatterns) == 0 {
-				return errors.New("expected --role, --keys or --write-keys")
-			}
-			return file.ChangeUser(c.Change.Name, c.Change.Role, c.Change.KeyPatterns, c.Change.WriteKeyPatterns)
-		case "rotate-password":
-			passwordOwner = c.RotatePassword.Name
-			return file.RotatePassword(c.RotatePassword.Name)
-		case "retire-passwords":
-			return file.RetirePasswords(c.RetirePasswords.Name)
-		case "remove":
-			return file.RemoveUser(c.Remove.Name)
-		default:
-			return fmt.Errorf("unknown action %q", action)
+		if client.usesUsersFiles(file) {
+			message = fmt.Sprintf("wrote %s, because no member with cluster version 7 answers\nCopy it to every node, which loads it without a restart.\n", security.GetUsersPath(directory))
+			return file.ApplyChange(change, file.ApplyLocally)
 		}
+		file.IsReplicated = true
+		return file.ApplyChange(change, func(change *security.UserChange) (_ []security.UserEntry, err error) {
+			if result, err = client.applyChange(ctx, c.settingsChangeFlags, settings.Change{User: change}); err == nil {
+				message = client.describeResult(settings.Change{User: change}, result) + client.describeReplacedUsers(file)
+			}
+			return result.Users, err
+		})
 	}); err != nil {
 		return err
 	}
-	message := fmt.Sprintf("wrote %s\nCopy it to every node, which loads it without a restart.\n", security.GetUsersPath(directory))
-	if passwordOwner != "" {
-		message += fmt.Sprintf("The password is in %s\n", security.GetPasswordPath(directory, passwordOwner))
+	if action.AddsPassword() {
+		message += fmt.Sprintf("The password is in %s\n", security.GetPasswordPath(directory, change.Name))
 	}
 	_, err = io.WriteString(output, message)
-	return err
+	return errors.Join(err, checkReached(result))
 }
 
-func (c *userCommand) printUsers(directory string, output io.Writer) error {
-	file, err := security.ReadUsersFile(directory)
-	if err != nil {
+// usesUsersFiles reports whether each node takes the users from its own file, as before bootstrap or during an upgrade.
+func (c *settingsClient) usesUsersFiles(file *security.UsersFile) bool {
+	return file.Entries != nil && !file.IsReplicated && !c.areCredentialsRefused && c.getClusterVersion() < topology.ClusterVersion7
+}
+
+// describeReplacedUsers names the nodes, and the local file, whose users differed from those that a change was applied to.
+func (c *settingsClient) describeReplacedUsers(file *security.UsersFile) string {
+	expected := c.members[0].SettingDigests[settings.UsersKey]
+	var names []string
+	if file.Entries != nil && security.GetUsersDigest(file.Entries) != expected {
+		names = append(names, "this machine's users.toml")
+	}
+	for _, member := range c.members {
+		if member.SettingDigests[settings.UsersKey] != expected {
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The users of %s differed from the cluster's, and are replaced. Check leasekv user list.\n", status.FormatNames(names))
+}
+
+func (c *userCommand) printUsers(ctx context.Context, client *settingsClient, directory string, output io.Writer) error {
+	var users []security.UserSummary
+	if err := security.EditUsers(directory, func(file *security.UsersFile) error {
+		if client.usesUsersFiles(file) {
+			users = security.SummarizeUsers(file.Entries)
+			return nil
+		}
+		view, err := client.getView(ctx)
+		users = view.Users
+		return err
+	}); err != nil {
 		return err
 	}
 	rows := [][]any{{"USER", "ROLE", "PASSWORDS", "KEYS", "WRITE KEYS"}}
-	for _, entry := range file.Entries {
-		rows = append(rows, []any{entry.Name, entry.Role, len(entry.PasswordHashes), strings.Join(entry.KeyPatterns, " "), strings.Join(entry.WriteKeyPatterns, " ")})
+	for _, user := range users {
+		rows = append(rows, []any{user.Name, user.Role, user.PasswordCount, strings.Join(user.KeyPatterns, " "), strings.Join(user.WriteKeyPatterns, " ")})
 	}
-	return printListing(output, c.List.IsJSON, file.Entries, rows)
+	return printListing(output, c.List.IsJSON, users, rows)
 }

@@ -35,7 +35,8 @@ func (n *fakeNode) GetStatus() status.Node {
 func (n *fakeNode) GetConfigDigest() string    { return n.digest }
 func (n *fakeNode) SetFaults(wan.Faults) error { return ErrNoEmulation }
 
-func (n *fakeNode) Bootstrap(clusterID uint64, expectedProcessID string) error {
+func (n *fakeNode) Bootstrap(request BootstrapRequest) error {
+	clusterID, expectedProcessID := request.ClusterID, request.ProcessID
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if expectedProcessID != n.state.ProcessID {

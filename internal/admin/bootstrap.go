@@ -59,9 +59,13 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 	// An interruption from here on would leave only some voters bootstrapped. requestTimeout still applies.
 	ctx = context.WithoutCancel(ctx)
 	clusterID := rand.Uint64N(math.MaxUint64) + 1
+	version := topology.LatestClusterVersion
+	if slices.ContainsFunc(participants, func(node *participant) bool { return node.hasEarlierRelease }) {
+		version = 0
+	}
 	participants = slices.DeleteFunc(participants, func(node *participant) bool { return !node.isVoter })
 	return clusterID, CallEach(participants, func(_ int, voter *participant) error {
-		if err := voter.client.Bootstrap(ctx, clusterID, voter.processID); err != nil {
+		if err := voter.client.Bootstrap(ctx, BootstrapRequest{clusterID, voter.processID, version}); err != nil {
 			return fmt.Errorf("voter %s did not confirm cluster ID %016x, which other voters may have: %w", voter.Name, clusterID, err)
 		}
 		return nil
@@ -73,6 +77,7 @@ type participant struct {
 	topology.Node
 	client              *Client
 	isVoter, isOptional bool
+	hasEarlierRelease   bool
 	processID           string // Of the process that answered.
 }
 
@@ -90,7 +95,7 @@ func queryParticipants(ctx context.Context, participants []*participant, expecte
 			if err != nil {
 				return err
 			}
-			node.processID = answer.ProcessID
+			node.processID, node.hasEarlierRelease = answer.ProcessID, answer.MaxWireVersion < int(topology.LatestClusterVersion)
 			if err := node.checkAnswer(answer, expectedDigest); err != nil {
 				cancelQueries(refusalError{err})
 			}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,9 @@ const (
 
 // userVariable names the environment variable that selects the user of NewClusterClient.
 const userVariable = "LEASEKV_ADMIN_USER"
+
+// nodeUserPrefix and a node's name stand for the holder of that node's certificate.
+const nodeUserPrefix = "node:"
 
 // Client calls the admin port of one node.
 type Client struct {
@@ -56,7 +60,12 @@ func NewClient(address string) *Client { return &Client{address: address} }
 // NewClusterClient returns a client for a tool. With TLS it needs the CA bundle and the password file of the user
 // that LEASEKV_ADMIN_USER names, by default admin. A node has no password file, and uses NewNodeClient.
 func NewClusterClient(configuration *config.Config, address string) (*Client, error) {
-	access, err := security.LoadClientAccess(configuration.CredentialsDirectory, cmp.Or(os.Getenv(userVariable), security.AdminUserName))
+	loadAccess := security.LoadClientAccess
+	name, isNode := strings.CutPrefix(cmp.Or(os.Getenv(userVariable), security.AdminUserName), nodeUserPrefix)
+	if isNode {
+		loadAccess = security.LoadNodeAccess
+	}
+	access, err := loadAccess(configuration.CredentialsDirectory, name)
 	if err != nil {
 		return nil, err
 	}
@@ -98,8 +107,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 }
 
 // Bootstrap calls Node.Bootstrap.
-func (c *Client) Bootstrap(ctx context.Context, clusterID uint64, expectedProcessID string) error {
-	return c.Call(ctx, http.MethodPost, "/bootstrap", bootstrapRequest{ClusterID: clusterID, ProcessID: expectedProcessID}, nil)
+func (c *Client) Bootstrap(ctx context.Context, request BootstrapRequest) error {
+	return c.Call(ctx, http.MethodPost, "/bootstrap", request, nil)
 }
 
 // SetFaults calls Node.SetFaults.

@@ -64,11 +64,29 @@ func ListFindings(cluster *topology.Cluster, nodes []NodeReport) []Finding {
 			delete(set, kind)
 		}
 	}
+	set.addSettingMismatches(nodes)
 	if outage := describeOutage(cluster, nodesByName); outage != "" {
 		set.addItem(status.ClusterDown, outage)
 		delete(set, status.MajorityLost)
 	}
 	return set.listFindings()
+}
+
+func (s findingSet) addSettingMismatches(nodes []NodeReport) {
+	firstDigests, isMismatched := map[string]string{}, map[string]bool{}
+	for _, node := range nodes {
+		for key, digest := range node.SettingDigests {
+			firstDigests[key] = cmp.Or(firstDigests[key], digest)
+			isMismatched[key] = isMismatched[key] || firstDigests[key] != digest
+		}
+	}
+	for _, node := range nodes {
+		for key, digest := range node.SettingDigests {
+			if isMismatched[key] {
+				s.addItem(status.SettingsMismatch, key+" = "+digest, node.Name)
+			}
+		}
+	}
 }
 
 // isConsequence reports whether another problem, of node or of the peer, explains problem.

@@ -100,7 +100,7 @@ func TestFindingsNameOnlyTheCause(t *testing.T) {
 		"step of a stated clock": {func(c diagnosedCluster) { c["d-0"].HasClockSource, c["d-0"].ClockSource = false, "stated" }, []string{"clock_stepped [{[d-0] }]"}},
 		"release without wire versions": {
 			func(c diagnosedCluster) { c["d-0"] = &status.Node{Version: "v1", ClusterID: "1"} },
-			[]string{"version_mismatch [{[a-0 b-0 c-0] release v2, wire versions 6 to 7} {[d-0] release v1, whose wire version is too old for a rolling upgrade}]"},
+			[]string{"version_mismatch [{[a-0 b-0 c-0] release v2, with wire version 7} {[d-0] release v1, whose wire version is too old for a rolling upgrade}]"},
 		},
 		"another CA": {
 			func(c diagnosedCluster) { c["a-0"].AuthorityDigest, c["b-0"].AuthorityDigest = "01", "02" },

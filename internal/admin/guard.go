@@ -15,14 +15,15 @@ import (
 
 // Guard decides which requests reach the handler of the admin port.
 type Guard struct {
-	// Users is nil for a cluster without TLS, where nobody authenticates.
+	// Users is nil for a cluster without TLS, where nobody authenticateRequests.
 	Users *security.Users
 	// IsMember reports whether a node is in the cluster. The certificate of a removed node grants nothing.
 	IsMember func(nodeName string) bool
 	// IsLoopback says that the port listens on a loopback address.
 	IsLoopback bool
-	// DataPaths take POST requests of users with keys. Their handlers authenticate them.
+	// DataPaths take POST requests of users with keys. Their handlers authorize them.
 	DataPaths []string
+	Auditor   *Auditor
 }
 
 // WrapHandler returns handler behind the guard. Only /healthz and /readyz are open. Other reads need the
@@ -32,24 +33,61 @@ func (g Guard) WrapHandler(handler http.Handler) http.Handler {
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("X-Frame-Options", "DENY")
-		statusCode, err := g.checkRequest(request)
-		if err == nil {
+		userName, role := g.authenticateRequest(request)
+		statusCode, err := g.checkRequest(request, userName, role)
+		switch {
+		case err != nil:
+			g.Auditor.recordRefusal(request, userName, statusCode)
+			if statusCode == http.StatusUnauthorized {
+				writer.Header().Set("WWW-Authenticate", `Basic realm="leasekv"`)
+			}
+			writeResult(writer, err, statusCode)
+		case g.isDataRequest(request):
+			g.Auditor.recordDataRequest(request, userName)
 			handler.ServeHTTP(writer, request)
-			return
+		case isAction(request):
+			g.Auditor.serveAction(handler, writer, request, userName)
+		default:
+			handler.ServeHTTP(writer, request)
 		}
-		if statusCode == http.StatusUnauthorized {
-			writer.Header().Set("WWW-Authenticate", `Basic realm="leasekv"`)
-		}
-		writeResult(writer, err, statusCode)
 	}))
 }
 
-func (g Guard) checkRequest(request *http.Request) (statusCode int, err error) {
-	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-	if isRead && (request.URL.Path == "/healthz" || request.URL.Path == "/readyz") {
+func (g Guard) isDataRequest(request *http.Request) bool {
+	return request.Method == http.MethodPost && slices.Contains(g.DataPaths, request.URL.EscapedPath())
+}
+
+func isRead(request *http.Request) bool {
+	return request.Method == http.MethodGet || request.Method == http.MethodHead
+}
+
+// isAction reports whether the request needs the admin role, and is audited.
+func isAction(request *http.Request) bool {
+	return !isRead(request) || strings.HasPrefix(path.Clean(request.URL.Path)+"/", "/debug/")
+}
+
+// authenticateRequest returns a name that may be logged, and an empty role unless the credentials are valid.
+func (g Guard) authenticateRequest(request *http.Request) (userName string, _ security.Role) {
+	if g.Users == nil {
+		return "", ""
+	}
+	if request.TLS != nil {
+		if nodeName := security.GetPeerName(*request.TLS); nodeName != "" && g.IsMember(nodeName) {
+			return nodeUserPrefix + nodeName, security.RoleAdmin
+		}
+	}
+	userName, password, _ := request.BasicAuth()
+	if user := g.Users.Authenticate(userName, password); user != nil {
+		return userName, user.GetRole()
+	}
+	return g.Users.RedactUnknownName(userName), ""
+}
+
+func (g Guard) checkRequest(request *http.Request, userName string, role security.Role) (statusCode int, err error) {
+	if isRead(request) && (request.URL.Path == "/healthz" || request.URL.Path == "/readyz") {
 		return 0, nil
 	}
-	needsAdmin := !isRead || strings.HasPrefix(path.Clean(request.URL.Path)+"/", "/debug/")
+	needsAdmin := isAction(request)
 	// CrossOriginProtection allows every GET, but a GET can start a profile.
 	if site := request.Header.Get("Sec-Fetch-Site"); needsAdmin && (site == "cross-site" || site == "same-site") {
 		return http.StatusForbidden, fmt.Errorf("header Sec-Fetch-Site is %q, expected a request from the same origin", site)
@@ -62,24 +100,17 @@ func (g Guard) checkRequest(request *http.Request) (statusCode int, err error) {
 		}
 		return 0, nil
 	}
-	if request.Method == http.MethodPost && slices.Contains(g.DataPaths, request.URL.EscapedPath()) {
-		return 0, nil
-	}
-	if request.TLS != nil {
-		if nodeName := security.GetPeerName(*request.TLS); nodeName != "" && g.IsMember(nodeName) {
-			return 0, nil
-		}
-	}
-	userName, password, _ := request.BasicAuth()
-	user := g.Users.Authenticate(userName, password)
-	if user == nil {
+	if role == "" {
 		return http.StatusUnauthorized, errors.New("the user name or password is missing or wrong")
+	}
+	if g.isDataRequest(request) {
+		return 0, nil
 	}
 	expectedRoles := "admin"
 	if !needsAdmin {
 		expectedRoles = "monitor or admin"
 	}
-	if role := user.GetRole(); role != security.RoleAdmin && (needsAdmin || role != security.RoleMonitor) {
+	if role != security.RoleAdmin && (needsAdmin || role != security.RoleMonitor) {
 		return http.StatusForbidden, fmt.Errorf("user %q has role %s, expected %s", userName, role, expectedRoles)
 	}
 	return 0, nil

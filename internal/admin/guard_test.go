@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -16,6 +18,7 @@ import (
 
 // getGuardResult returns the status code of a request such as "GET /status" to a handler that accepts all.
 func getGuardResult(guard Guard, requestLine string, prepare func(*http.Request)) int {
+	guard.Auditor = cmp.Or(guard.Auditor, &Auditor{Logger: slog.New(slog.DiscardHandler)})
 	method, path, _ := strings.Cut(requestLine, " ")
 	request, recorder := httptest.NewRequest(method, "http://127.0.0.1:8000"+path, nil), httptest.NewRecorder()
 	prepare(request)

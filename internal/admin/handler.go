@@ -9,6 +9,7 @@ import (
 	"net/http/pprof"
 
 	"leasekv/internal/status"
+	"leasekv/internal/topology"
 	"leasekv/internal/wan"
 )
 
@@ -18,21 +19,27 @@ const maxBodyBytes = 4 << 20
 // ErrNoEmulation is what Node.SetFaults returns on a node that runs without WAN emulation.
 var ErrNoEmulation = errors.New("fault controls require serve --emulate-wan")
 
+// ErrUnavailable marks the error of a JSON route whose request can be repeated, also at another node.
+var ErrUnavailable = errors.New("unavailable")
+
 // Node is the server behind the handler. Its methods are called concurrently, also before bootstrap.
 type Node interface {
 	GetStatus() status.Node
 	// GetConfigDigest returns config.Config.GetDigest of the file that the node was started with.
 	GetConfigDigest() string
-	// Bootstrap durably creates the node's ranges. It succeeds only if expectedProcessID is the ProcessID of
-	// this process, and the node has no cluster ID or has just adopted clusterID from a peer.
-	Bootstrap(clusterID uint64, expectedProcessID string) error
+	// Bootstrap durably creates the node's ranges. It succeeds only if the request has the ProcessID of
+	// this process, and the node has no cluster ID or has just adopted the request's from a peer.
+	Bootstrap(request BootstrapRequest) error
 	// SetFaults replaces the emulated faults, and returns once they are in force.
 	SetFaults(faults wan.Faults) error
 }
 
-type bootstrapRequest struct {
+// BootstrapRequest is the body of POST /bootstrap.
+type BootstrapRequest struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	ProcessID string `json:"process_id"`
+	// ClusterVersion is zero if a node has an earlier release, which refuses the field.
+	ClusterVersion topology.ClusterVersion `json:"cluster_version,omitempty"`
 }
 
 // Status is the document at /status.
@@ -65,11 +72,11 @@ func NewHandler(node Node, routes ...Route) http.Handler {
 		// A write error means that the client has disconnected.
 		_ = json.NewEncoder(writer).Encode(Status{Node: state, ConfigDigest: node.GetConfigDigest(), Problems: append([]status.Problem{}, state.Diagnose()...)})
 	})
-	mux.Handle("POST /bootstrap", newUpdateHandler(func(request bootstrapRequest) error {
+	mux.Handle("POST /bootstrap", newUpdateHandler(func(request BootstrapRequest) error {
 		if request.ClusterID == 0 {
 			return errors.New("cluster_id is 0, expected a random positive integer")
 		}
-		return node.Bootstrap(request.ClusterID, request.ProcessID)
+		return node.Bootstrap(request)
 	}))
 	mux.Handle("PUT /faults", newUpdateHandler(node.SetFaults))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"net/http"
 	"reflect"
 	"strings"
@@ -102,7 +104,8 @@ func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	node := c.node.GetStatus()
-	output <- prometheus.MustNewConstMetric(c.info, prometheus.GaugeValue, 1, node.Name, node.Site, node.Version, node.ClusterID, node.AuthorityDigest)
+	output <- prometheus.MustNewConstMetric(c.info, prometheus.GaugeValue, 1, node.Name, node.Site, node.Version, node.ClusterID, node.AuthorityDigest,
+		fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Append(nil, node.SettingDigests))))
 	c.collectProblems(output, node.Diagnose())
 	collectFields(output, c.nodeMetrics, node)
 	output <- buildHistogram(c.latency, node.ReadLatency, "read")
@@ -133,7 +136,7 @@ func newMetricsHandler(node Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), &statusCollector{
 		node:    node,
-		info:    prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id", "ca_digest"}, nil),
+		info:    prometheus.NewDesc("leasekv_info", "The identity of the node.", []string{"node", "site", "version", "cluster_id", "ca_digest", "settings_digest"}, nil),
 		problem: prometheus.NewDesc("leasekv_problem", "1 while the node has this problem.", []string{"kind", "peer"}, nil),
 		latency: prometheus.NewDesc("leasekv_command_duration_seconds",
 			"The time of a command inside the node. Reads that do not wait are sampled.", []string{"kind"}, nil),

@@ -26,13 +26,14 @@ const writeDelayMarginMs = 100
 
 // Report is the state of a cluster as its nodes describe it.
 type Report struct {
-	ConfigVersion      uint64       `json:"config_version"`
-	ReachableNodeCount int          `json:"reachable_node_count"`
-	ReadyNodeCount     int          `json:"ready_node_count"`
-	WriteDelays        []WriteDelay `json:"write_delays"` // At most one per site, the longest first.
-	Findings           []Finding    `json:"findings"`
-	Sites              []SiteReport `json:"sites"`
-	Nodes              []NodeReport `json:"nodes"`
+	Cluster            *topology.Cluster `json:"-"` // The newest.
+	ConfigVersion      uint64            `json:"config_version"`
+	ReachableNodeCount int               `json:"reachable_node_count"`
+	ReadyNodeCount     int               `json:"ready_node_count"`
+	WriteDelays        []WriteDelay      `json:"write_delays"` // At most one per site, the longest first.
+	Findings           []Finding         `json:"findings"`
+	Sites              []SiteReport      `json:"sites"`
+	Nodes              []NodeReport      `json:"nodes"`
 }
 
 // WriteDelay says that a write at Voter is waiting for Node of Site.
@@ -67,17 +68,19 @@ type SiteReport struct {
 
 // NodeReport is the answer of one node.
 type NodeReport struct {
-	Name    string  `json:"name"`
-	Site    string  `json:"site"`
-	Problem string  `json:"problem,omitempty"` // Why the node is not ready.
-	Status  *Status `json:"status"`            // Nil if the node did not answer.
+	Name      string  `json:"name"`
+	Site      string  `json:"site"`
+	Problem   string  `json:"problem,omitempty"` // Why the node is not ready.
+	Status    *Status `json:"status"`            // Nil if the node did not answer.
+	CallError error   `json:"-"`
 
 	// The input of ListFindings.
-	IsReachable     bool             `json:"is_reachable"`
-	IsRefusing      bool             `json:"is_refusing"` // It refuses the commands of some of its ranges.
-	Release         string           `json:"release,omitempty"`
-	AuthorityDigest string           `json:"ca_digest,omitempty"`
-	Problems        []status.Problem `json:"problems,omitempty"`
+	IsReachable     bool              `json:"is_reachable"`
+	IsRefusing      bool              `json:"is_refusing"` // It refuses the commands of some of its ranges.
+	Release         string            `json:"release,omitempty"`
+	AuthorityDigest string            `json:"ca_digest,omitempty"`
+	SettingDigests  map[string]string `json:"setting_digests,omitempty"`
+	Problems        []status.Problem  `json:"problems,omitempty"`
 }
 
 // Connector returns a client for the admin port of a node.
@@ -120,7 +123,7 @@ func CollectReport(ctx context.Context, cluster *topology.Cluster, connector Con
 		cluster, nodes = newer, QueryNodes(ctx, newer.Nodes, connector, timeout)
 	}
 	markConfigurationConflicts(nodes)
-	report := Report{ConfigVersion: cluster.Version, Nodes: nodes, WriteDelays: FindWriteDelays(nodes), Findings: ListFindings(cluster, nodes)}
+	report := Report{Cluster: cluster, ConfigVersion: cluster.Version, Nodes: nodes, WriteDelays: FindWriteDelays(nodes), Findings: ListFindings(cluster, nodes)}
 	for _, site := range cluster.Sites {
 		summary := SummarizeSite(cluster, site, nodes)
 		report.ReachableNodeCount += summary.ReachableNodeCount
@@ -184,7 +187,7 @@ func queryNode(ctx context.Context, node *topology.Node, connector Connector, ti
 	err := connector.CallNode(ctx, node, timeout, http.MethodGet, "/status", nil, &answer)
 	switch {
 	case err != nil:
-		result.Problem = DescribeCallError(err)
+		result.Problem, result.CallError = DescribeCallError(err), err
 	case answer.Name != node.Name:
 		result.Problem = fmt.Sprintf("%s is node %q", node.AdminAddress, answer.Name)
 	default:
@@ -196,6 +199,7 @@ func queryNode(ctx context.Context, node *topology.Node, connector Connector, ti
 func (n *NodeReport) setStatus(answer *Status) {
 	n.Status, n.IsReachable, n.IsRefusing = answer, true, answer.CheckServing() != nil
 	n.Release, n.AuthorityDigest, n.Problems = describeRelease(&answer.Node), answer.AuthorityDigest, answer.Problems
+	n.SettingDigests = answer.SettingDigests
 	if answer.Problems == nil {
 		n.Problems = answer.Diagnose()
 	}
@@ -208,7 +212,7 @@ func describeRelease(node *status.Node) string {
 	if node.MaxWireVersion == 0 {
 		return fmt.Sprintf("release %s, whose wire version is too old for a rolling upgrade", node.Version)
 	}
-	return fmt.Sprintf("release %s, wire versions %d to %d", node.Version, node.MinWireVersion, node.MaxWireVersion)
+	return fmt.Sprintf("release %s, with wire version %d", node.Version, node.MaxWireVersion)
 }
 
 // DescribeCallError explains why a node did not answer. The common causes omit the address, so that nodes share them.

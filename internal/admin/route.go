@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 )
@@ -18,7 +19,10 @@ func NewJSONRoute[Body, Reply any](pattern string, handle func(context.Context, 
 			}
 		}
 		reply, err := handle(request.Context(), body)
-		if err != nil {
+		if errors.Is(err, ErrUnavailable) {
+			writeResult(writer, err, http.StatusServiceUnavailable)
+			return
+		} else if err != nil {
 			writeResult(writer, err, http.StatusConflict)
 			return
 		}

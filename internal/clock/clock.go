@@ -29,9 +29,8 @@ type Options struct {
 	// Offset emulates a wall clock that is wrong by this much from the start.
 	Offset time.Duration
 	// DisruptionMarker, if not nil, changes whenever a hypervisor has disrupted the clocks. That counts as a suspend of
-	// unknown length, so the elapsed time gains at least MaxLeaseDuration.
+	// unknown length, so the elapsed time gains at least the duration of SetMaxLeaseDuration.
 	DisruptionMarker *atomic.Uint64
-	MaxLeaseDuration time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -47,7 +46,7 @@ type Clock struct {
 	stepCount atomic.Uint64
 
 	disruptionMarker *atomic.Uint64
-	disruptionMargin int64
+	disruptionMargin atomic.Int64
 
 	mutex            sync.Mutex // Serializes refreshes, and guards the fields below.
 	trustedSkew      skewRange  // Without the time in suspend.
@@ -82,7 +81,7 @@ func New(options Options) *Clock {
 func newClock(options Options, system systemClocks) *Clock {
 	c := &Clock{system: system, bound: options.Bound, logger: cmp.Or(options.Logger, slog.Default())}
 	c.disruptionMarker = cmp.Or(options.DisruptionMarker, new(atomic.Uint64))
-	c.disruptionMargin = int64(max(options.MaxLeaseDuration, maxSuspendError))
+	c.SetMaxLeaseDuration(0)
 	c.SetOffset(options.Offset)
 	c.initialSuspended = system.readSuspended()
 	_, _, c.trustedSkew = c.measureSkew()
@@ -131,7 +130,7 @@ func (c *Clock) ReadFast() Reading {
 	}
 	wall := anchor.extrapolateWall(monotonicAge, wallAge)
 	if c.disruptionMarker.Load() != anchor.disruptionMarker {
-		maxAge, wall = maxAge+c.disruptionMargin, Unbounded
+		maxAge, wall = maxAge+c.disruptionMargin.Load(), Unbounded
 	}
 	minAge := max(monotonicAge-anchor.readDuration, 0) / 100 * (100 - slewPercent)
 	return Reading{
@@ -201,12 +200,17 @@ func (c *Clock) refreshAnchor() Reading {
 	return next.reading
 }
 
+// SetMaxLeaseDuration sets the time that a disruption must outlast.
+func (c *Clock) SetMaxLeaseDuration(duration time.Duration) {
+	c.disruptionMargin.Store(int64(max(duration, maxSuspendError)))
+}
+
 // checkDisruption adds disruptionMargin to the elapsed time if marker differs from that of the anchor.
 func (c *Clock) checkDisruption(marker uint64) (isDisrupted bool) {
 	if previous := c.anchor.Load(); previous == nil || previous.disruptionMarker == marker {
 		return false
 	}
-	c.suspendMargin += c.disruptionMargin
+	c.suspendMargin += c.disruptionMargin.Load()
 	c.logger.Warn("the hypervisor has disrupted the clocks, as in a live migration; all leases of this node have ended")
 	return true
 }

@@ -31,8 +31,9 @@ func TestChangedDisruptionMarkerCountsAsSuspend(t *testing.T) {
 	marker, err := MapDisruptionMarker(device.Name())
 	require.NoError(t, err)
 	clock := newClock(Options{
-		Bound: StatedBound(testBound), DisruptionMarker: marker, MaxLeaseDuration: maxLeaseDuration, Logger: slog.New(slog.DiscardHandler),
+		Bound: StatedBound(testBound), DisruptionMarker: marker, Logger: slog.New(slog.DiscardHandler),
 	}, system)
+	clock.SetMaxLeaseDuration(maxLeaseDuration)
 	for value := range byte(2) {
 		before := clock.Read()
 		_, err = device.WriteAt([]byte{value + 1}, markerOffset) // No clock advances during the pause.

@@ -19,12 +19,18 @@ import (
 // MinMemoryLimit is the smallest accepted memory_limit, in bytes.
 const MinMemoryLimit = 64 << 20
 
+// The limits of lease_period.
+const (
+	MinLeasePeriod = 100 * time.Millisecond
+	MaxLeasePeriod = time.Minute
+)
+
 // Build validates the file. The error names every invalid setting.
 func (f *File) Build() (*Config, error) {
 	var check validator
 	built := &Config{
 		DeploymentID:   check.parseID("deployment_id", f.DeploymentID),
-		LeasePeriod:    check.parseDuration("lease_period", f.LeasePeriod, 100*time.Millisecond, time.Minute),
+		LeasePeriod:    check.parseSharedSettings(f),
 		MemoryLimit:    check.parseByteSize("memory_limit", f.MemoryLimit, MinMemoryLimit),
 		LeaseTransport: checkChoice(&check, "lease_transport", f.LeaseTransport, LeaseTransportAuto, LeaseTransportTCP),
 		Clock: Clock{
@@ -39,7 +45,6 @@ func (f *File) Build() (*Config, error) {
 		file:                    *f,
 	}
 	built.ChangeHistoryLimit = check.parseByteSize("change_history_limit", cmp.Or(f.ChangeHistoryLimit, "8GiB"), 0)
-	checkChoice(&check, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
 	if f.Clock.Source == ClockSourceStated {
 		built.Clock.Bound = check.parseDuration("clock.bound", f.Clock.Bound, time.Microsecond, time.Second)
 	}
@@ -59,6 +64,21 @@ func (f *File) BuildAt(path string) (*Config, error) {
 		built.CredentialsDirectory, err = filepath.Abs(filepath.Join(filepath.Dir(path), built.CredentialsDirectory))
 	}
 	return built, err
+}
+
+// ApplySharedSetting returns period and visibility after an assignment to one of their keys.
+func ApplySharedSetting(assignment string, period time.Duration, visibility Visibility) (time.Duration, Visibility, error) {
+	visibility.UnscheduledKeys = slices.Clone(visibility.UnscheduledKeys) // The decoder reuses the array.
+	file := File{LeasePeriod: period.String(), Visibility: visibility}
+	check := validator{errors: []error{file.ApplySettings([]string{assignment})}}
+	period = check.parseSharedSettings(&file)
+	return period, file.Visibility, errors.Join(check.errors...)
+}
+
+// parseSharedSettings checks the settings that can change online, and returns the lease period.
+func (v *validator) parseSharedSettings(f *File) time.Duration {
+	checkChoice(v, "visibility.mode", f.Visibility.Mode, VisibilityAll, VisibilityRecent, VisibilityNone)
+	return v.parseDuration("lease_period", f.LeasePeriod, MinLeasePeriod, MaxLeasePeriod)
 }
 
 // validator collects errors, so that each setting takes one line in Build.

@@ -18,22 +18,21 @@ import (
 
 // File is cluster.toml as written, before validation.
 type File struct {
-	DeploymentID            string                  `toml:"deployment_id,omitempty" comment:"Random. Nodes and commands with different values refuse each other. Do not edit it or copy it to another cluster."`
-	ClusterVersion          topology.ClusterVersion `toml:"cluster_version,omitempty" comment:"The version with which the cluster is created. Do not edit it: leasekv upgrade finish raises it."`
-	RangeCount              int                     `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
-	CopiesPerSite           int                     `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
-	SeparatesCopyHosts      bool                    `toml:"separate_copy_hosts,omitempty" comment:"The copies of a range in a site start on different hosts. Fixed when the cluster is created."`
-	LeasePeriod             string                  `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
-	MemoryLimit             string                  `toml:"memory_limit" comment:"Memory per node."`
-	ChangeHistoryLimit      string                  `toml:"change_history_limit,omitempty"`
-	LeaseTransport          string                  `toml:"lease_transport"`
-	ClusterClientPortOffset int                     `toml:"cluster_client_port_offset" comment:"The slot map sends cluster clients to each client port plus this. 0 turns that port off."`
-	CredentialsDirectory    string                  `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
-	Clock                   ClockSection            `toml:"clock"`
-	Visibility              Visibility              `toml:"visibility"`
-	Sites                   []SiteEntry             `toml:"sites"`
-	Nodes                   []NodeEntry             `toml:"nodes"`
-	Membership              *MembershipSection      `toml:"membership,omitempty" comment:"Written by the node and site commands. Do not edit."`
+	DeploymentID            string             `toml:"deployment_id,omitempty" comment:"Random. Nodes and commands with different values refuse each other. Do not edit it or copy it to another cluster."`
+	RangeCount              int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
+	CopiesPerSite           int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
+	SeparatesCopyHosts      bool               `toml:"separate_copy_hosts,omitempty" comment:"The copies of a range in a site start on different hosts. Fixed when the cluster is created."`
+	LeasePeriod             string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`
+	MemoryLimit             string             `toml:"memory_limit" comment:"Memory per node."`
+	ChangeHistoryLimit      string             `toml:"change_history_limit,omitempty"`
+	LeaseTransport          string             `toml:"lease_transport"`
+	ClusterClientPortOffset int                `toml:"cluster_client_port_offset" comment:"The slot map sends cluster clients to each client port plus this. 0 turns that port off."`
+	CredentialsDirectory    string             `toml:"credentials_dir" comment:"Directory of the certificates and users, relative to this file. Empty turns TLS and authentication off."`
+	Clock                   ClockSection       `toml:"clock"`
+	Visibility              Visibility         `toml:"visibility"`
+	Sites                   []SiteEntry        `toml:"sites"`
+	Nodes                   []NodeEntry        `toml:"nodes"`
+	Membership              *MembershipSection `toml:"membership,omitempty" comment:"Written by the node and site commands. Do not edit."`
 }
 
 // ClockSection is the [clock] table.
@@ -96,10 +95,8 @@ func NewFile() *File {
 	}
 }
 
-// IdentifyNewCluster sets the deployment_id and the cluster_version of a new cluster.
-func (f *File) IdentifyNewCluster() {
-	f.DeploymentID, f.ClusterVersion = topology.FormatID(max(rand.Uint64(), 1)), topology.LatestClusterVersion
-}
+// GenerateDeploymentID returns the deployment_id of a new cluster.
+func GenerateDeploymentID() string { return topology.FormatID(max(rand.Uint64(), 1)) }
 
 // ReadFile parses the file at path over the defaults. It refuses unknown keys; Build checks the values.
 func ReadFile(path string) (*File, error) {

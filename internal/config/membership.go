@@ -74,7 +74,7 @@ func (f *File) buildCluster() (*topology.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster = cluster.WithSettings(topology.Settings{ClusterVersion: f.ClusterVersion})
+	cluster = cluster.WithClusterVersion(0) // The file may be that of an earlier release.
 	if !f.SeparatesCopyHosts {
 		return cluster, nil
 	}
@@ -145,5 +145,5 @@ func (c *Config) SelectCluster(stored *topology.Cluster) (selected *topology.Clu
 	if c.Cluster.IsNewerThan(stored) {
 		return c.Cluster, false, nil
 	}
-	return stored, c.Cluster.Version == stored.Version && !bytes.Equal(c.Cluster.Encode(), stored.Encode()), nil
+	return stored, c.Cluster.Version == stored.Version && !bytes.Equal(c.Cluster.WithClusterVersion(stored.ClusterVersion).Encode(), stored.Encode()), nil
 }

@@ -41,7 +41,8 @@ func (n *fakeNode) GetStatus() status.Node {
 
 func (n *fakeNode) GetConfigDigest() string { return n.digest }
 
-func (n *fakeNode) Bootstrap(clusterID uint64, _ string) error {
+func (n *fakeNode) Bootstrap(request admin.BootstrapRequest) error {
+	clusterID := request.ClusterID
 	return os.WriteFile(n.clusterIDPath, fmt.Append(nil, clusterID), 0o600)
 }
 

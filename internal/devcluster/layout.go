@@ -79,7 +79,7 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	file := config.NewFile()
 	file.Visibility.Postpone = true
 	file.ClusterClientPortOffset = getClusterClientPortOffset(nodeCount)
-	file.IdentifyNewCluster()
+	file.DeploymentID = config.GenerateDeploymentID()
 	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)
 	file.MemoryLimit = fmt.Sprintf("%dMiB", min(max(memoryLimit, config.MinMemoryLimit), maxMemoryLimit)>>20)
 	file.Clock = config.ClockSection{Source: config.ClockSourceStated, Bound: "1ms"}

@@ -291,6 +291,7 @@ func (p *Plan) buildResumption() Resumption {
 	order := Resumption{Range: p.Range, Ballot: p.GetBallot(), From: p.Best.Resumable, Acceptors: p.listAcceptors()}
 	for _, next := range p.Copies {
 		order.MinIndex, order.Generation = max(order.MinIndex, next.Known.Index+indexMargin), max(order.Generation, next.Generation+1)
+		order.MaxLeasePeriod = max(order.MaxLeasePeriod, next.MaxLeasePeriod)
 	}
 	return order
 }

@@ -4,6 +4,7 @@ package disaster
 
 import (
 	"fmt"
+	"time"
 
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/field"
@@ -60,6 +61,8 @@ type Copy struct {
 	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsServing is set while the node is a running voter, has a lease and knows the leader.
 	IsServing bool `json:"is_serving,omitempty"`
+	// MaxLeasePeriod is the longest lease period that the node knows of (rule R10).
+	MaxLeasePeriod time.Duration `json:"max_lease_period,omitempty"`
 }
 
 // Fence tells a node to be no voter of Range in any epoch below Epoch, which will begin with Voters.
@@ -100,6 +103,8 @@ type Resumption struct {
 	// Acceptors are the voters that have accepted the fence, and Generation is the one that they take.
 	Acceptors  []topology.NodeID   `json:"acceptors"`
 	Generation recovery.Generation `json:"generation"`
+	// MaxLeasePeriod is the longest lease period that any copy reports.
+	MaxLeasePeriod time.Duration `json:"max_lease_period,omitempty"`
 }
 
 // Validate checks a resumption that a node has received.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -187,7 +188,7 @@ func TestSecureDeployment(t *testing.T) {
 			checkErrorText(anonymous.Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil), "401"),
 			monitor.Call(ctx, http.MethodGet, "/metrics", nil, nil),
 			checkErrorText(monitor.Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil), "403"),
-			checkErrorText(monitor.Bootstrap(ctx, 1, ""), "403"),
+			checkErrorText(monitor.Bootstrap(ctx, admin.BootstrapRequest{ClusterID: 1}), "403"),
 			admin.NewUserClient(d.loadAccess(t, security.AdminUserName), london.AdminAddress).Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil),
 			admin.NewNodeClient(credentials, d.deploymentID, london).Call(ctx, http.MethodGet, "/debug/pprof/heap", nil, nil),
 		))
@@ -235,10 +236,13 @@ func TestSecureDeployment(t *testing.T) {
 		listener, err := net.Listen("tcp", d.cluster.FindNode("tokyo-0").PeerAddress)
 		require.NoError(t, err)
 		defer listener.Close()
-		connection, err := listener.Accept()
-		require.NoError(t, err)
-		defer connection.Close()
-		require.NoError(t, checkErrorText(tls.Server(connection, credentials.GetPeerServerConfig()).Handshake(), "bad certificate"))
+		for err = io.EOF; errors.Is(err, io.EOF); { // A connection that measures the segment size sends nothing.
+			connection, acceptErr := listener.Accept()
+			require.NoError(t, acceptErr)
+			err = tls.Server(connection, credentials.GetPeerServerConfig()).Handshake()
+			require.NoError(t, connection.Close())
+		}
+		require.NoError(t, checkErrorText(err, "bad certificate"))
 	})
 
 	t.Run("a node rejoins under the new CA", func(t *testing.T) {

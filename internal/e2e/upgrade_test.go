@@ -24,7 +24,7 @@ func buildNextRelease(t *testing.T) string {
 	for _, edit := range []struct{ file, oldText, newText string }{
 		{"transport/version.go", "maxWireVersion = ", "maxWireVersion = 1 + "},
 		{"transport/handshake_encoding.go", "if len(body) >", "body = append(body, `later field`...)\nif len(body) >"},
-		{"node/transport.go", `"lease_period":`, `"later_setting": "1", "lease_period":`},
+		{"node/transport.go", `transport.LeasePeriodSetting:`, `"later_setting": "1", transport.LeasePeriodSetting:`},
 	} {
 		sourcePath, err := filepath.Abs(filepath.Join("..", edit.file))
 		require.NoError(t, err)

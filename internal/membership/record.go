@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"leasekv/internal/settings"
 	"leasekv/internal/topology"
 )
 
@@ -37,6 +38,14 @@ type Record struct {
 	PreviousDigest uint64 `json:"previous_digest,omitempty,string"`
 	// ClusterID is set by the node that reads the record.
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Settings is nil until their first change, which does not count in Revision. Only nodes see them, since they have password hashes.
+	Settings *settings.Settings `json:"-"`
+}
+
+// storedRecord is the JSON document of Encode.
+type storedRecord struct {
+	*Record
+	EncodedSettings json.RawMessage `json:"settings,omitempty"`
 }
 
 // Change is a membership change in progress.
@@ -55,7 +64,11 @@ type Change struct {
 func (r *Record) Encode() ([]byte, error) {
 	buffer := bytes.NewBuffer([]byte{formatVersion})
 	writer := gzip.NewWriter(buffer)
-	if err := errors.Join(json.NewEncoder(writer).Encode(r), writer.Close()); err != nil {
+	stored := storedRecord{Record: r}
+	if r.Settings != nil {
+		stored.EncodedSettings = r.Settings.Encode()
+	}
+	if err := errors.Join(json.NewEncoder(writer).Encode(stored), writer.Close()); err != nil {
 		return nil, fmt.Errorf("encode membership revision %d: %w", r.Revision, err)
 	}
 	return buffer.Bytes(), nil
@@ -68,9 +81,13 @@ func Decode(data []byte) (*Record, error) {
 		return nil, fmt.Errorf("the membership record does not have format version %d", formatVersion)
 	}
 	record := new(Record)
+	stored := storedRecord{Record: record}
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	if err == nil {
-		err = json.NewDecoder(io.LimitReader(reader, maxDocumentSize)).Decode(record)
+		err = json.NewDecoder(io.LimitReader(reader, maxDocumentSize)).Decode(&stored)
+	}
+	if err == nil && stored.EncodedSettings != nil {
+		record.Settings, err = settings.Decode(stored.EncodedSettings)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode the membership record: %w", err)

@@ -62,7 +62,7 @@ func listSamples() []sample {
 		newSample(&RecoveryAnswer{1, recovery.Answer{
 			From: 2, State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, Witnessed: storage.Position{Term: 6, Index: 7},
 			CommittedVoters: []topology.NodeID{8}, LatestVoters: []topology.NodeID{9}, Generations: recovery.Generations{10: 11}, ConfigurationRank: 12,
-			Base: storage.LogBase{Voters: []topology.NodeID{13}}, Entries: []*rangelog.Entry{entry},
+			Base: storage.LogBase{Voters: []topology.NodeID{13}}, Entries: []*rangelog.Entry{entry}, LongestCandidacy: time.Second,
 		}}, func(d *Decoder) *RecoveryAnswer { return d.ReadRecoveryAnswer(2) }),
 		newSample(FeedHeader{1, 2, 3 * millisecond}, (*Decoder).ReadFeedHeader),
 		newSample(FeedEntry{entry, 5}, (*Decoder).ReadFeedEntry),

@@ -42,6 +42,7 @@ const (
 	ExhaustionKind
 	PromiseTimeKind
 	SealIntentKind
+	SettingsTimestampKind
 )
 
 // The Raft channel.
@@ -60,6 +61,7 @@ const (
 	FeedEntryKind
 	SnapshotChunkKind
 	ConfigurationKind
+	SettingsKind
 )
 
 // The request channel.

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/lease"
@@ -106,6 +108,9 @@ func (m *RecoveryAnswer) AppendTo(buffer []byte, rangeID topology.RangeID) []byt
 	for _, next := range m.Entries {
 		buffer = wire.AppendBytes(wire.AppendUvarints(buffer, next.Term, next.Index), next.Data)
 	}
+	if m.LongestCandidacy != 0 {
+		buffer = wire.AppendUvarints(buffer, uint64(m.LongestCandidacy))
+	}
 	return finishRecord(buffer, offset, 0)
 }
 
@@ -124,6 +129,9 @@ func (d *Decoder) ReadRecoveryAnswer(from topology.NodeID) *RecoveryAnswer {
 	}
 	for count := r.ReadCount(); len(m.Entries) < count && d.IsValid(); {
 		m.Entries = append(m.Entries, d.readEntry())
+	}
+	if r.HasMore() {
+		m.LongestCandidacy = time.Duration(r.ReadUvarint())
 	}
 	return m
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/settings"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 	"leasekv/internal/wan"
@@ -38,6 +39,7 @@ func (s *server) buildStatus(getProtocol func() status.Protocol) status.Node {
 		result.AuthorityDigest = s.credentials.GetAuthorityDigest()
 	}
 	s.callEngine(func() { result.Protocol = getProtocol() })
+	result.Settings, result.AdminCounts = s.describeSettings(), s.auditor.GetCounts()
 	s.addHealthToStatus(&result)
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount
@@ -64,15 +66,21 @@ func getResidentSize() int {
 func (s *server) GetConfigDigest() string { return s.options.Config.GetDigest() }
 
 // Bootstrap implements admin.Node.
-func (s *server) Bootstrap(clusterID uint64, expectedProcessID string) error {
-	if processID := topology.FormatID(uint64(s.engine.GetProcessID())); processID != expectedProcessID {
-		return fmt.Errorf("node %s has restarted: its process ID is %s, not %s", s.self.Name, processID, expectedProcessID)
+func (s *server) Bootstrap(request admin.BootstrapRequest) error {
+	if processID := topology.FormatID(uint64(s.engine.GetProcessID())); processID != request.ProcessID {
+		return fmt.Errorf("node %s has restarted: its process ID is %s, not %s", s.self.Name, processID, request.ProcessID)
 	}
 	if s.hadClusterID {
 		return admin.ErrAlreadyBootstrapped
 	}
-	if err := s.directory.SetClusterID(clusterID); err != nil {
+	if request.ClusterVersion != 0 && request.ClusterVersion != topology.LatestClusterVersion {
+		return fmt.Errorf("cluster_version is %d, expected %d", request.ClusterVersion, topology.LatestClusterVersion)
+	}
+	if err := s.directory.SetClusterID(request.ClusterID); err != nil {
 		return err
+	}
+	if request.ClusterVersion != 0 {
+		s.adoptSettings(&settings.Settings{Timestamp: 1, ClusterVersion: request.ClusterVersion})
 	}
 	isDurable := make(chan struct{})
 	s.callEngine(func() { s.engine.Bootstrap(func() { close(isDurable) }) })

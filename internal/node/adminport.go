@@ -24,7 +24,9 @@ func (s *server) serveAdmin() (func() error, error) {
 	if err != nil {
 		return nil, fmt.Errorf("admin port: %w", err)
 	}
+	s.auditor.Logger = s.logger
 	guard := admin.Guard{
+		Auditor:    &s.auditor,
 		IsMember:   func(nodeName string) bool { return s.GetCluster().FindNode(nodeName) != nil },
 		IsLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		DataPaths:  changeStreamPaths,

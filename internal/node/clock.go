@@ -8,13 +8,11 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/config"
-	"leasekv/internal/policy"
 	"leasekv/internal/wan"
 )
 
 func (s *server) openClock() (func() error, error) {
 	options := clock.Options{Offset: s.getClockOffset(s.options.Faults), Logger: s.logger}
-	options.MaxLeaseDuration = policy.Timing{Period: s.options.Config.LeasePeriod}.GetMaxGrantDuration()
 	var err error
 	if options.DisruptionMarker, err = clock.MapDisruptionMarker(clock.VMClockPath); err == nil {
 		s.logger.Info("the hypervisor reports live migrations", "device", clock.VMClockPath)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"leasekv/internal/admin"
@@ -61,8 +62,11 @@ func (s *server) watchMembership(ctx context.Context) {
 			}
 			adoptedVersion, isChanging = stored.Version, err == nil && record.Change != nil
 		}
-		if stored.Exists && isChanging {
-			if err := s.resumeChange(ctx, resumer); err != nil && ctx.Err() == nil {
+		if err := s.resumeLeasePeriodChange(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot confirm the lease period yet", "error", err)
+		}
+		if stored.Exists && isChanging && s.isFirstReadyVoter(ctx) {
+			if err := resumer.Advance(ctx, time.Now()); err != nil && ctx.Err() == nil {
 				s.logger.Warn("cannot continue the membership change yet", "error", err)
 			}
 		}
@@ -81,6 +85,9 @@ func (s *server) adoptMembership(encoded []byte) (*membership.Record, error) {
 	record, err := membership.Decode(encoded)
 	if err == nil {
 		s.callEngine(func() { s.engine.SetCluster(record.Cluster) })
+	}
+	if err == nil && record.Settings != nil {
+		s.adoptSettings(record.Settings)
 	}
 	return record, err
 }
@@ -113,6 +120,19 @@ func (s *server) writeMembership(ctx context.Context, next *membership.Record) e
 	if err := current.CheckSuccessor(next); err != nil {
 		return err
 	}
+	if next.Change != nil {
+		admin.AddAuditAttributes(ctx, "command", strings.Join(next.Change.Commands, "; "), "step", next.Change.Step)
+	}
+	next.Settings = current.Settings
+	if err := s.replaceMembership(ctx, previous, next); err != nil {
+		return err
+	}
+	s.logger.Info("wrote the membership", "revision", next.Revision, "version", next.Cluster.Version, "is_complete", next.Change == nil)
+	return nil
+}
+
+// replaceMembership is a compare-and-set of the stored value previous.
+func (s *server) replaceMembership(ctx context.Context, previous []byte, next *membership.Record) error {
 	encoded, err := next.Encode()
 	if err != nil {
 		return err
@@ -126,7 +146,6 @@ func (s *server) writeMembership(ctx context.Context, next *membership.Record) e
 	} else if reply == nil {
 		return fmt.Errorf("another command has written membership revision %d", next.Revision)
 	}
-	s.logger.Info("wrote the membership", "revision", next.Revision, "version", next.Cluster.Version, "is_complete", next.Change == nil)
 	_, err = s.adoptMembership(encoded)
 	return err
 }

@@ -74,6 +74,8 @@ type server struct {
 	keyspace    resp.Keyspace
 	adminRoutes []admin.Route
 	health      healthMonitor
+	settings    settingsState
+	auditor     admin.Auditor
 	latencies   latencyRecorders
 	delayer     readDelayer
 
@@ -111,8 +113,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
-		s.startChangeStream, s.startCapacityChecks,
+		s.openCredentials, s.openDirectory, s.loadSettings, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
+		s.startChangeStream, s.startCapacityChecks, s.startSettingsRoutes,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
@@ -143,6 +145,9 @@ func (s *server) Fail(err error) { s.fail(fmt.Errorf("node %s stops: %w", s.self
 // SaveCluster implements replica.Host.
 func (s *server) SaveCluster(cluster *topology.Cluster) {
 	s.logger.Info("adopted a configuration", "version", cluster.Version)
+	s.settings.mutex.Lock()
+	defer s.settings.mutex.Unlock()
+	cluster = cluster.RaiseClusterVersion(s.GetCluster().ClusterVersion)
 	s.cluster.Store(cluster)
 	s.transport.SetCluster(cluster)
 	s.Run(replica.SyncQueue, func() {
@@ -229,12 +234,13 @@ func (s *server) openLog() (_ func() error, err error) {
 }
 
 func (s *server) startEngine() (func() error, error) {
+	s.applyLeasePeriods()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	cluster, settings := s.GetCluster(), s.options.Config
 	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
 	err := s.start(replica.Options{
-		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: buildVisibilityPolicy(settings.Visibility),
+		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.getSettings(),
 		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries,
 		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Host: s, Logger: s.logger,

@@ -3,26 +3,25 @@ package node
 import (
 	"context"
 	"slices"
-	"time"
 
 	"leasekv/internal/membership"
 	"leasekv/internal/topology"
 )
 
-// resumeChange lets the first ready voter of the record's range continue a change, so that one node polls the others.
-func (s *server) resumeChange(ctx context.Context, resumer *membership.Resumer) error {
+// isFirstReadyVoter selects the voter of the record's range that continues a change, so that one node polls the others.
+func (s *server) isFirstReadyVoter(ctx context.Context) bool {
 	cluster := s.GetCluster()
 	voters := cluster.GetVoters(membershipSlot.GetRange(cluster.RangeCount))
 	ownIndex := slices.Index(voters, s.self.ID)
 	if ownIndex < 0 {
-		return nil
+		return false
 	}
 	for _, id := range voters[:ownIndex] {
 		if state := membership.QueryStatuses(ctx, []topology.Node{*cluster.GetNode(id)}, s.getConnector())[id]; state != nil && state.CheckReady() == nil {
-			return nil
+			return false
 		}
 	}
-	return resumer.Advance(ctx, time.Now())
+	return true
 }
 
 // localMembership implements membership.Nodes inside a node.

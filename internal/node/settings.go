@@ -1,25 +1,112 @@
 package node
 
 import (
-	"slices"
+	"fmt"
+	"sync"
+	"sync/atomic"
 
-	"leasekv/internal/config"
-	"leasekv/internal/glob"
+	"leasekv/internal/policy"
 	"leasekv/internal/replica"
+	"leasekv/internal/security"
+	"leasekv/internal/settings"
+	"leasekv/internal/status"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 )
 
-func buildVisibilityPolicy(settings config.Visibility) replica.VisibilityPolicy {
-	policy := replica.VisibilityPolicy{
-		IsPostponed:      settings.Postpone,
-		LeadCoversExpiry: settings.LeadCoversExpiry,
-		Mode: map[config.VisibilityMode]replica.VisibilityMode{
-			config.VisibilityAll: replica.ScheduleAll, config.VisibilityRecent: replica.ScheduleRecent, config.VisibilityNone: replica.ScheduleNone,
-		}[settings.Mode],
+// settingsState holds the node's copy of the cluster-wide settings.
+type settingsState struct {
+	// mutex serializes the changes of current and of server.cluster.
+	mutex           sync.Mutex
+	current         atomic.Pointer[settings.Settings]
+	storedTimestamp atomic.Uint64
+}
+
+func (s *server) getSettings() *settings.Settings { return s.settings.current.Load() }
+
+func (s *server) loadSettings() (func() error, error) {
+	encoded, err := s.directory.LoadSettings()
+	if err != nil {
+		return nil, err
 	}
-	if len(settings.UnscheduledKeys) > 0 {
-		policy.IsUnscheduledKey = func(key []byte) bool {
-			return slices.ContainsFunc(settings.UnscheduledKeys, func(pattern string) bool { return glob.Match([]byte(pattern), key) })
+	stored, err := settings.Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: settings in %s: %w", storage.ErrCorrupt, s.options.DataDirectory, err)
+	}
+	s.settings.storedTimestamp.Store(stored.Timestamp)
+	return nil, s.publishSettings(stored)
+}
+
+func (s *server) publishSettings(next *settings.Settings) error {
+	s.cluster.Store(s.GetCluster().RaiseClusterVersion(next.ClusterVersion))
+	s.settings.current.Store(next)
+	if s.credentials == nil || next.Users == nil {
+		return nil
+	}
+	return s.credentials.SetReplicatedUsers(next.Users)
+}
+
+// applyLeasePeriods gives the clock and the transport the lease periods that the engine will use.
+func (s *server) applyLeasePeriods() {
+	current := s.getSettings()
+	s.clock.SetMaxLeaseDuration(policy.Timing{Period: current.GetLeasePeriods(s.options.Config.LeasePeriod).Max}.GetMaxGrantDuration())
+	s.transport.SetLeasePeriod(current.LeasePeriods.Current)
+}
+
+// SaveSettings implements replica.Host.
+func (s *server) SaveSettings(next *settings.Settings) {
+	s.settings.mutex.Lock()
+	defer s.settings.mutex.Unlock()
+	if next = s.getSettings().Merge(next); next == s.getSettings() {
+		return
+	}
+	s.logger.Info("adopted the cluster's settings", "timestamp", next.Timestamp)
+	if err := s.publishSettings(next); err != nil {
+		s.Fail(err)
+	}
+	s.applyLeasePeriods()
+	s.transport.SetCluster(s.GetCluster())
+	s.Run(replica.SyncQueue, func() {
+		if err := s.storeSettings(next); err != nil {
+			s.Fail(err)
 		}
+	}, func() {})
+}
+
+func (s *server) storeSettings(next *settings.Settings) error {
+	if err := s.directory.ForbidDowngrade(); err != nil { // Only a cluster of version 7 has settings.
+		return err
 	}
-	return policy
+	if err := s.directory.SaveSettings(next.Encode()); err != nil {
+		return err
+	}
+	s.settings.storedTimestamp.Store(next.Timestamp)
+	return nil
+}
+
+func (s *server) adoptSettings(next *settings.Settings) {
+	s.callEngine(func() { s.engine.SetSettings(next) })
+}
+
+func (s *server) getDefaultSettings() settings.Defaults {
+	defaults := settings.Defaults{LeasePeriod: s.options.Config.LeasePeriod, Visibility: s.options.Config.Visibility}
+	if s.credentials != nil {
+		defaults.Users = s.credentials.GetUsers().GetEntries()
+	}
+	return defaults
+}
+
+func (s *server) describeSettings() status.Settings {
+	current, defaults := s.getSettings(), s.getDefaultSettings()
+	result := status.Settings{
+		ClusterVersion: int(max(s.GetCluster().ClusterVersion, topology.ClusterVersion7-1)), StoredSettingsTimestamp: int64(s.settings.storedTimestamp.Load()),
+		IsLeasePeriodUnconfirmed: !current.LeasePeriods.IsConfirmed(), SettingDigests: map[string]string{},
+	}
+	for key, value := range current.GetValues(defaults) {
+		result.SettingDigests[key] = settings.FormatValue(value)
+	}
+	if defaults.Users != nil {
+		result.SettingDigests[settings.UsersKey] = security.GetUsersDigest(defaults.Users)
+	}
+	return result
 }

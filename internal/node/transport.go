@@ -13,7 +13,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 	options := transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.listenAddresses.Peer, LeasePeriod: s.options.Config.LeasePeriod, Resolver: s.resolver,
 		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
-		SharedSettings: map[string]string{"lease_period": s.options.Config.LeasePeriod.String()}, Logger: s.logger,
+		SharedSettings: map[string]string{transport.LeasePeriodSetting: s.options.Config.LeasePeriod.String()}, Logger: s.logger,
 		MaxPendingHandshakes: s.getMaxUntrustedConnections(),
 		ReportRemoval:        s.stopAfterRemoval,
 		MemoryBytes:          s.options.Config.MemoryLimit / 4,

@@ -3,6 +3,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -11,6 +12,13 @@ import (
 type Timing struct {
 	// Period bounds the time for which a failure may stall writes.
 	Period time.Duration
+	// ConfirmedPeriod, unless it is zero, limits the durations that other nodes must be able to wait out (rule R10).
+	ConfirmedPeriod time.Duration
+}
+
+// GetLimitedPeriod returns the period from which those durations derive.
+func (t Timing) GetLimitedPeriod() time.Duration {
+	return min(t.Period, cmp.Or(t.ConfirmedPeriod, t.Period))
 }
 
 // GetRenewalInterval returns the time between two lease requests of a holder.
@@ -26,13 +34,15 @@ func (t Timing) GetSilenceTimeout() time.Duration { return t.Period / 10 }
 func (t Timing) GetMaxRoundTrip() time.Duration { return t.Period / 4 }
 
 // GetMaxGrantDuration leaves half of the period for an election and the write's own round trips.
-func (t Timing) GetMaxGrantDuration() time.Duration { return t.Period / 2 }
+func (t Timing) GetMaxGrantDuration() time.Duration { return t.GetLimitedPeriod() / 2 }
 
 // GetMaxCandidacy returns the time after which a candidate discards votes (rule R6).
-func (t Timing) GetMaxCandidacy() time.Duration { return t.Period / 2 }
+func (t Timing) GetMaxCandidacy() time.Duration {
+	return t.GetLimitedPeriod() / 2
+}
 
 // GetMaxLead bounds the time by which a write is scheduled ahead.
-func (t Timing) GetMaxLead() time.Duration { return t.Period / 2 }
+func (t Timing) GetMaxLead() time.Duration { return t.GetLimitedPeriod() / 2 }
 
 // GetFailoverBudget returns the latency at which a write that has waited for an election should become visible.
 // The rest of the period is for a second fault.

@@ -19,6 +19,7 @@ import (
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
+	"leasekv/internal/settings"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
@@ -64,6 +65,7 @@ type testNode struct {
 
 func (n *testNode) Run(_ Queue, work, done func())                      { n.tasks = append(n.tasks, work, done) }
 func (*testNode) SaveCluster(*topology.Cluster)                         {}
+func (*testNode) SaveSettings(*settings.Settings)                       {}
 func (*testNode) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }
 func (n *testNode) ReadFast() clock.Reading                             { return n.Read() }
 func (n *testNode) getReplica() *replica                                { return n.engine.getReplica(0) }

@@ -17,8 +17,8 @@ func (e *Engine) SetCluster(cluster *topology.Cluster) {
 	if cluster.Version <= e.cluster.Version {
 		e.options.Logger.Warn("replacing a configuration that a rollback of the membership lost", "lost_version", e.cluster.Version, "version", cluster.Version)
 	}
-	e.cluster = cluster
-	e.options.Host.SaveCluster(cluster)
+	e.cluster = cluster.RaiseClusterVersion(e.cluster.ClusterVersion)
+	e.options.Host.SaveCluster(e.cluster)
 	e.applyPlacement()
 }
 

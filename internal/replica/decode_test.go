@@ -14,6 +14,7 @@ import (
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/settings"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
@@ -108,3 +109,5 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func (*isolatedHost) SaveSettings(*settings.Settings) {}

@@ -20,6 +20,7 @@ import (
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
+	"leasekv/internal/settings"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -61,6 +62,8 @@ type Host interface {
 	Run(queue Queue, work, done func())
 	// SaveCluster is told of each newer configuration that the engine adopts.
 	SaveCluster(cluster *topology.Cluster)
+	// SaveSettings is told of each newer version of the cluster-wide settings, before the engine uses it.
+	SaveSettings(next *settings.Settings)
 	// Fail reports an error after which the node must stop. It is safe for concurrent use.
 	Fail(err error)
 }
@@ -71,6 +74,8 @@ type Options struct {
 	Cluster     *topology.Cluster
 	LeasePeriod time.Duration
 	Visibility  VisibilityPolicy
+	// Settings are the stored ones, or nil. They take precedence over LeasePeriod and Visibility.
+	Settings *settings.Settings
 	// MemoryBytes is the budget from which the bounds of logs and queues are derived.
 	MemoryBytes int64
 	// MaxBatchBytes is the size at which a Raft append or a batch of records is split. Zero selects maxBatchBytes.
@@ -105,6 +110,10 @@ type Engine struct {
 	cluster   *topology.Cluster
 	site      string
 	logger    *slog.Logger
+
+	settings *settings.Settings
+	// maxTiming has the longest lease period that any node may have used (rule R10).
+	maxTiming policy.Timing
 
 	clockState
 	startedAt clock.Instant
@@ -181,7 +190,6 @@ func NewEngine(options Options) (*Engine, error) {
 	options.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, maxBatchBytes)
 	e := &Engine{
 		options:    options,
-		timing:     policy.Timing{Period: options.LeasePeriod},
 		processID:  rangelog.ProcessID(options.Random.Uint64() | 1),
 		cluster:    options.Cluster,
 		site:       node.Site,
@@ -192,13 +200,14 @@ func NewEngine(options Options) (*Engine, error) {
 		holder:     lease.NewHolder(),
 		nextWakeAt: clock.Never,
 	}
+	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
 	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
 	e.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
 	e.witness.Store(&clock.Estimate{})
 	e.readClock()
 	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
 	e.nextDigestAt = e.now.Add(options.DigestInterval)
-	e.grantor = lease.NewGrantor(e.startedAt, e.timing.Period)
+	e.grantor = lease.NewGrantor(e.startedAt, e.maxTiming.Period)
 	e.self = e.getPeer(options.NodeID)
 	if err := e.loadRanges(); err != nil {
 		return nil, err
@@ -404,7 +413,7 @@ func (e *Engine) sweepReplicas() {
 func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
 	r := e.replicas[rangeID].Load()
 	if r == nil {
-		r = &replica{engine: e, id: rangeID, promiser: lease.NewPromiser(e.startedAt, lease.GetHorizon(e.timing.Period))}
+		r = &replica{engine: e, id: rangeID, promiser: lease.NewPromiser(e.startedAt, lease.GetHorizon(e.maxTiming.Period))}
 		r.view.Store(&lease.View{})
 		e.replicas[rangeID].Store(r)
 		e.replicaList = append(e.replicaList, r)

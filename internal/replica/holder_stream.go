@@ -17,6 +17,8 @@ import (
 type holderStream struct {
 	lease.Stream
 	rankEncoding
+	sentSettingsTimestamp message.SettingsTimestamp
+
 	deadline      sendDeadline
 	needsRenewal  bool
 	voterSentAt   clock.Instant // Echoed, so that the voter knows that the holder keeps up.
@@ -90,6 +92,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	}
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
+		payload = e.appendSettingsTimestamp(payload, s)
 		payload = message.Utilization(e.getUtilizationPercent()).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Exhaustion(e.exhaustedResource).AppendTo(payload)
 	}

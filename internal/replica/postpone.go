@@ -148,7 +148,7 @@ func (e *Engine) postponeOverdueEntries() {
 
 // postponeEntries promises a time that the next promise reaches the farthest holder before.
 func (r *replica) postponeEntries() {
-	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.Period)
+	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.GetLimitedPeriod())
 	duration := e.options.PolicyOverride.ApplyToDuration(e.maxHolderRoundTrip/2+e.timing.GetRenewalInterval()*3/2, 4*horizon)
 	r.postponedAt = e.now
 	if r.promiser.Postpone(&r.Copy, e.self.id, e.processID, e.wall.Latest+int64(duration), horizon, &e.reading, e.wall) {

@@ -98,6 +98,7 @@ func (v *voter) startRoundIfDue() {
 		}
 		r.hasDurableIndex(r.StoredIndex)
 	}
+	state.SetTimeouts(e.timing.GetMaxCandidacy(), e.getLongestCandidacy())
 	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.reading) {
 		return
 	}

@@ -21,7 +21,7 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	e := r.engine
 	answer := &message.RecoveryAnswer{Nonce: nonce, Answer: recovery.Answer{
 		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
-		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank,
+		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
 	}}
 	switch v := r.voter; {
 	case r.isFenced():
@@ -46,7 +46,7 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 	if v := r.voter; r.isVoting() {
 		// The channel's order guarantees that no acknowledgement of the querier's earlier state is still in flight.
 		v.DiscardAcks(from.id)
-	} else if !recovery.HasVoteTimeoutElapsed(e.reading, e.startedAt, e.timing.GetMaxCandidacy()) {
+	} else if !recovery.HasVoteTimeoutElapsed(e.reading, e.startedAt, e.maxTiming.GetMaxCandidacy()) {
 		return
 	}
 	// A later proposal of this node may not be durable when it answers, and after a crash would prove its own log old.

@@ -10,6 +10,7 @@ import (
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/disaster"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -39,7 +40,7 @@ func (r *replica) describeCopy() disaster.Copy {
 		Range: r.id, Node: e.self.id, ConfigurationRank: e.cluster.GetID().Rank, Epoch: r.Epoch, MinEpoch: r.minEpoch, AcceptedBallot: r.getAcceptedBallot(),
 		Known: r.getWitnessedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage,
 		Generation:  recovery.Generation(max(e.reading.SystemTime, 0) / int64(time.Millisecond)),
-		Generations: maps.Clone(r.generations), Proposals: r.proposals,
+		Generations: maps.Clone(r.generations), Proposals: r.proposals, MaxLeasePeriod: e.maxTiming.Period,
 		IsCutOff:  e.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
 		IsServing: r.isVoting() && r.lease.IsValid(e.now) && r.getWriteTarget() != nil,
 	}
@@ -141,7 +142,8 @@ func (e *Engine) ResumeRanges(resumptions []disaster.Resumption) {
 func (r *replica) resumeIfDue() (isPending bool) {
 	e, order := r.engine, r.resumption
 	// By then every lease of the stopped voters has expired, and every scheduled entry is past its visibility time.
-	delay := clock.AddDriftMargin(max(e.timing.GetMaxGrantDuration(), e.timing.GetMaxLead(), rangelog.SealLimit) + e.timing.GetSlack())
+	timing := policy.Timing{Period: max(e.maxTiming.Period, order.MaxLeasePeriod)}
+	delay := clock.AddDriftMargin(max(timing.GetMaxGrantDuration(), timing.GetMaxLead(), rangelog.SealLimit) + timing.GetSlack())
 	if e.reading.GetMinAge(order.receivedAt) < delay || r.install != nil {
 		return true
 	}

@@ -19,6 +19,7 @@ import (
 type voterStream struct {
 	lease.GrantStream
 	rankEncoding
+	settingsExchange
 	peer              *peer
 	deadline          sendDeadline
 	needsReport       bool
@@ -177,6 +178,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			if report := d.ReadHolderReport(); d.IsValid() {
 				e.receiveHolderReport(s, report)
 			}
+		case message.SettingsTimestampKind:
+			s.holderTimestamp = d.ReadSettingsTimestamp()
 		case message.ExhaustionKind:
 			e.receiveExhaustion(s, d.ReadExhaustion())
 		case message.UtilizationKind:
@@ -206,6 +209,7 @@ func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport
 	s.needsReport = true
 	e.requestFlush()
 	e.offerConfiguration(s.peer, s.decodeRank(report.RankIncrease))
+	e.offerSettings(s)
 	e.recordSnapshotProgress(s, report.SnapshotBytes)
 	e.resumeFeeds(s, report.FeedOffset)
 	if grantDuration := min(report.GrantDuration, e.timing.GetMaxGrantDuration()); grantDuration != s.grantDuration {

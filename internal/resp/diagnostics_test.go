@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/audit"
 	"leasekv/internal/security"
 )
 
@@ -87,13 +88,13 @@ func TestAuditRecordsOmitSecrets(t *testing.T) {
 }
 
 func TestRecordLimiterReportsOmittedRecords(t *testing.T) {
-	var limiter recordLimiter
+	var limiter audit.Limiter
 	now := time.Now()
-	for index := range maxRecordRate + 7 {
-		_, isAdmitted := limiter.admitRecord(now)
-		require.Equal(t, index < maxRecordRate, isAdmitted)
+	for index := range audit.MaxRecordRate + 7 {
+		_, isAdmitted := limiter.AdmitRecord(now)
+		require.Equal(t, index < audit.MaxRecordRate, isAdmitted)
 	}
-	omittedCount, isAdmitted := limiter.admitRecord(now.Add(time.Second))
+	omittedCount, isAdmitted := limiter.AdmitRecord(now.Add(time.Second))
 	require.True(t, isAdmitted)
 	require.Equal(t, 7, omittedCount)
 }

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"leasekv/internal/audit"
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 )
@@ -105,10 +106,9 @@ type Server struct {
 	getTime    func() time.Time
 	handshakes *handshakeLimiter
 	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
-	rejections    errgroup.Group
-	slowLog       slowLog
-	eventCounts   [auditEventCount]atomic.Uint64
-	auditLimiters [auditEventCount]recordLimiter
+	rejections     errgroup.Group
+	slowLog        slowLog
+	auditRecorders [auditEventCount]audit.Recorder
 	// These count the connections that have queued writes, and waiting reads.
 	writerCount, readerCount atomic.Int32
 	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"leasekv/internal/audit"
 	"leasekv/internal/command"
 	"leasekv/internal/security"
 )
@@ -29,7 +30,7 @@ type slowEntry struct {
 
 // slowLog holds the latest slow commands, oldest first.
 type slowLog struct {
-	limiter recordLimiter
+	limiter audit.Limiter
 	mutex   sync.Mutex
 	entries []*slowEntry
 	nextID  int64
@@ -38,7 +39,7 @@ type slowLog struct {
 // recordSlowCommand calls describe only if the log takes the command.
 func (p *pipeline) recordSlowCommand(duration time.Duration, describe func() (name, cause string, keys [][]byte)) {
 	log, now := &p.server.slowLog, time.Now()
-	if _, isAdmitted := log.limiter.admitRecord(now); !isAdmitted {
+	if _, isAdmitted := log.limiter.AdmitRecord(now); !isAdmitted {
 		return
 	}
 	name, cause, keys := describe()

@@ -8,9 +8,9 @@ func (s *Server) GetStatistics() status.Clients {
 	defer s.mutex.Unlock()
 	result := status.Clients{
 		ClientConnections: len(s.connections), MaxClientConnections: s.options.MaxConnections, ClientMemoryBytes: s.memory.used.Load(),
-		AcceptedConnectionCount: uint64(s.lastConnectionID), RejectedConnectionCount: s.eventCounts[rejectedConnectionEvent].Load(),
-		LoginCount: s.eventCounts[loginEvent].Load(), FailedLoginCount: s.eventCounts[failedLoginEvent].Load(),
-		ClientCommandCount: s.closedCommandCount, DeniedCommandCount: s.eventCounts[deniedCommandEvent].Load(),
+		AcceptedConnectionCount: uint64(s.lastConnectionID), RejectedConnectionCount: s.auditRecorders[rejectedConnectionEvent].GetEventCount(),
+		LoginCount: s.auditRecorders[loginEvent].GetEventCount(), FailedLoginCount: s.auditRecorders[failedLoginEvent].GetEventCount(),
+		ClientCommandCount: s.closedCommandCount, DeniedCommandCount: s.auditRecorders[deniedCommandEvent].GetEventCount(),
 	}
 	for client := range s.connections {
 		if result.ClientCommandCount += client.commandCount.Load(); client.pipeline.isBusy.Load() {

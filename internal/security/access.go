@@ -34,6 +34,18 @@ func LoadClientAccess(directory, userName string) (ClientAccess, error) {
 	return ClientAccess{TLSConfig: tlsConfig, UserName: userName, Password: password}, nil
 }
 
+// LoadNodeAccess returns the access that a node's certificate gives to the admin ports.
+func LoadNodeAccess(directory, nodeName string) (ClientAccess, error) {
+	tlsConfig, err := LoadClientTLSConfig(directory)
+	if err != nil {
+		return ClientAccess{}, err
+	}
+	path := GetNodeCertificatePath(directory, nodeName)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	tlsConfig.Certificates = []tls.Certificate{certificate}
+	return ClientAccess{TLSConfig: tlsConfig}, err
+}
+
 // LoadClientTLSConfig returns a configuration that trusts the CA bundle of a credentials directory.
 func LoadClientTLSConfig(directory string) (*tls.Config, error) {
 	bundle, err := textfile.Read(GetBundlePath(directory))

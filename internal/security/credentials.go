@@ -33,6 +33,9 @@ type Credentials struct {
 
 	reloadMutex  sync.Mutex
 	usersContent []byte
+	// usersMutex serializes the changes of users. It is not held during a read of a file.
+	usersMutex         sync.Mutex
+	areUsersReplicated bool
 }
 
 // identity is an immutable certificate with the CAs that it has been verified against.
@@ -103,11 +106,27 @@ func (c *Credentials) reloadUsers() (isChanged bool, err error) {
 		return false, err
 	}
 	c.usersContent = content
+	c.usersMutex.Lock()
+	defer c.usersMutex.Unlock()
 	if c.users == nil {
 		c.users, err = NewUsers(file.Entries)
 		return true, err
 	}
-	return true, c.users.Replace(file.Entries)
+	if !c.areUsersReplicated {
+		return true, c.users.Replace(file.Entries)
+	}
+	if GetUsersDigest(file.Entries) != GetUsersDigest(c.users.GetEntries()) {
+		return false, fmt.Errorf("%s has changed, but the cluster stores the users: change them with leasekv user", GetUsersPath(c.directory))
+	}
+	return false, nil
+}
+
+// SetReplicatedUsers replaces the users, and ends the reloads of the users file.
+func (c *Credentials) SetReplicatedUsers(entries []UserEntry) error {
+	c.usersMutex.Lock()
+	defer c.usersMutex.Unlock()
+	c.areUsersReplicated = true
+	return c.users.Replace(entries)
 }
 
 // parseBundle is strict, unlike CertPool.AppendCertsFromPEM: a truncated bundle must not drop a CA silently.

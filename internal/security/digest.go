@@ -3,7 +3,10 @@ package security
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"encoding/pem"
+	"slices"
+	"strings"
 )
 
 // GetAuthorityDigest returns a short hash of the trusted CA certificates, without the text around them.
@@ -13,4 +16,12 @@ func (c *Credentials) GetAuthorityDigest() string {
 		digest.Write(block.Bytes)
 	}
 	return hex.EncodeToString(digest.Sum(nil)[:4])
+}
+
+// GetUsersDigest returns a short hash of the users, which does not depend on their order.
+func GetUsersDigest(entries []UserEntry) string {
+	sorted := slices.SortedFunc(slices.Values(entries), func(left, right UserEntry) int { return strings.Compare(left.Name, right.Name) })
+	document, _ := json.Marshal(sorted) // Every field is encodable.
+	digest := sha256.Sum256(document)
+	return hex.EncodeToString(digest[:4])
 }

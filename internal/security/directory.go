@@ -93,7 +93,7 @@ func populateDirectory(directory string, nodes []topology.Node) error {
 		{Name: ApplicationUserName, Role: RoleReadWrite},
 		{Name: ReaderUserName, Role: RoleReadOnly},
 	} {
-		if err := file.AddUser(entry.Name, entry.Role, nil, nil); err != nil {
+		if err := file.ApplyChange(UserChange{AddUser, entry}, file.ApplyLocally); err != nil {
 			return err
 		}
 	}

@@ -53,6 +53,6 @@ func TestEveryChangeSyncsItsDirectory(t *testing.T) {
 	requireSynced(RotateAuthority(directory))
 	requireSynced(IssueNodeCertificates(directory, testNodes, CertificateOptions{}))
 	requireSynced(RetireAuthorities(directory, testNodes))
-	requireSynced(EditUsers(directory, func(file *UsersFile) error { return file.RotatePassword(ApplicationUserName) }))
-	requireSynced(EditUsers(directory, func(file *UsersFile) error { return file.RemoveUser(ApplicationUserName) }))
+	requireSynced(EditUsers(directory, newEdit(RotatePassword, ApplicationUserName, "")))
+	requireSynced(EditUsers(directory, newEdit(RemoveUser, ApplicationUserName, "")))
 }

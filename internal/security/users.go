@@ -29,6 +29,7 @@ func (r Role) HasKeys() bool { return r == RoleReadOnly || r == RoleReadWrite }
 // Users authenticates users. It is safe for concurrent use, and follows reloads.
 type Users struct {
 	usersByName atomic.Pointer[map[string][]*User] // One User per password.
+	entries     atomic.Pointer[[]UserEntry]
 }
 
 // User is a user that has authenticated with one password. It follows reloads, so an open connection gets the
@@ -58,7 +59,7 @@ func NewUsers(entries []UserEntry) (*Users, error) {
 
 // Replace changes the users, or nothing if an entry is invalid. It must not be called concurrently with itself.
 func (u *Users) Replace(entries []UserEntry) error {
-	if err := validateEntries(entries); err != nil {
+	if err := ValidateUsers(entries); err != nil {
 		return err
 	}
 	previous, next := *u.usersByName.Load(), make(map[string][]*User, len(entries))
@@ -77,6 +78,7 @@ func (u *Users) Replace(entries []UserEntry) error {
 		}
 	}
 	u.usersByName.Store(&next)
+	u.entries.Store(&entries)
 	for name, users := range previous {
 		for _, user := range users {
 			if !slices.Contains(next[name], user) {
@@ -86,6 +88,9 @@ func (u *Users) Replace(entries []UserEntry) error {
 	}
 	return nil
 }
+
+// GetEntries returns the argument of the last successful Replace.
+func (u *Users) GetEntries() []UserEntry { return *u.entries.Load() }
 
 // Authenticate returns the user, or nil if the name or the password is wrong.
 func (u *Users) Authenticate(name, password string) *User {

@@ -45,24 +45,24 @@ func TestAuthenticatedUsersFollowReloads(t *testing.T) {
 	requirePermissions(authenticateUser(AdminUserName), "false false false false")
 
 	applyEdit(func(file *UsersFile) error {
-		return file.AddUser("fraud", RoleReadWrite, []string{"x", "card:*"}, []string{"card:*"})
+		return file.ApplyChange(UserChange{AddUser, UserEntry{Name: "fraud", Role: RoleReadWrite, KeyPatterns: []string{"x", "card:*"}, WriteKeyPatterns: []string{"card:*"}}}, file.ApplyLocally)
 	})
 	first := authenticateUser("fraud")
 	requirePermissions(first, "true true false false")
 	if first.HasAllKeys() || !authenticateUser(ReaderUserName).HasAllKeys() {
 		t.Error("HasAllKeys is wrong")
 	}
-	require.ErrorContains(t, EditUsers(directory, func(file *UsersFile) error { return file.AddUser("fraud", RoleAdmin, nil, nil) }), "already exists")
-	applyEdit(func(file *UsersFile) error { return file.ChangeUser("fraud", RoleReadOnly, nil, nil) })
+	require.ErrorContains(t, EditUsers(directory, newEdit(AddUser, "fraud", RoleAdmin)), "already exists")
+	applyEdit(newEdit(ChangeUser, "fraud", RoleReadOnly))
 	requirePermissions(first, "true false false false")
 
-	applyEdit(func(file *UsersFile) error { return file.RotatePassword("fraud") })
+	applyEdit(newEdit(RotatePassword, "fraud", ""))
 	second := authenticateUser("fraud")
 	requirePermissions(first, "true false false false")
-	applyEdit(func(file *UsersFile) error { return file.RetirePasswords("fraud") })
+	applyEdit(newEdit(RetirePasswords, "fraud", ""))
 	requirePermissions(first, "false false false false")
 	requirePermissions(second, "true false false false")
-	applyEdit(func(file *UsersFile) error { return file.RemoveUser("fraud") })
+	applyEdit(newEdit(RemoveUser, "fraud", ""))
 	requirePermissions(second, "false false false false")
 }
 
@@ -71,7 +71,7 @@ func TestConcurrentEditsAreAllKept(t *testing.T) {
 	var group sync.WaitGroup
 	for index := range 8 {
 		group.Go(func() {
-			if err := EditUsers(directory, func(file *UsersFile) error { return file.AddUser(fmt.Sprint("user", index), RoleMonitor, nil, nil) }); err != nil {
+			if err := EditUsers(directory, newEdit(AddUser, fmt.Sprint("user", index), RoleMonitor)); err != nil {
 				t.Error(err)
 			}
 		})
@@ -123,4 +123,10 @@ func FuzzUsersFile(f *testing.F) {
 			}
 		}
 	})
+}
+
+func newEdit(action UserAction, name string, role Role) func(*UsersFile) error {
+	return func(file *UsersFile) error {
+		return file.ApplyChange(UserChange{action, UserEntry{Name: name, Role: role}}, file.ApplyLocally)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -49,12 +50,13 @@ type UserEntry struct {
 	// WriteKeyPatterns, unless it is empty, limits the writes of a read-write user to those of its keys that match one.
 	WriteKeyPatterns []string `toml:"write_keys,omitempty" json:"write_keys,omitempty"`
 	// PasswordHashes has more than one element during a rotation. The newest is last.
-	PasswordHashes []PasswordHash `toml:"password_sha256" json:"-"`
+	PasswordHashes []PasswordHash `toml:"password_sha256" json:"password_sha256,omitempty"`
 }
 
 // UsersFile is users.toml. Each method that changes it also writes it.
 type UsersFile struct {
 	FormatVersion int         `toml:"format_version"`
+	IsReplicated  bool        `toml:"replicated,omitempty" comment:"The cluster stores the users, and this file is a copy. Change them with leasekv user."`
 	Entries       []UserEntry `toml:"users"`
 
 	directory string
@@ -69,7 +71,8 @@ func ReadUsersFile(directory string) (*UsersFile, error) {
 	return parseUsersFile(directory, content)
 }
 
-// EditUsers calls edit with the users file. It locks directory, so that a concurrent edit cannot undo a removal.
+// EditUsers calls edit with the users file, which has no entries if it is missing.
+// It locks directory, so that a concurrent edit cannot undo a removal.
 func EditUsers(directory string, edit func(*UsersFile) error) error {
 	lock, err := os.Open(directory)
 	if err != nil {
@@ -80,7 +83,9 @@ func EditUsers(directory string, edit func(*UsersFile) error) error {
 		return fmt.Errorf("lock %s: %w", directory, err)
 	}
 	file, err := ReadUsersFile(directory)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		file = &UsersFile{directory: directory}
+	} else if err != nil {
 		return err
 	}
 	return edit(file)
@@ -99,7 +104,7 @@ func parseUsersFile(directory string, content []byte) (*UsersFile, error) {
 	} else if err == nil && file.FormatVersion != usersFormatVersion {
 		err = fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, usersFormatVersion)
 	} else if err == nil {
-		err = validateEntries(file.Entries)
+		err = ValidateUsers(file.Entries)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", GetUsersPath(directory), err)
@@ -107,7 +112,8 @@ func parseUsersFile(directory string, content []byte) (*UsersFile, error) {
 	return file, nil
 }
 
-func validateEntries(entries []UserEntry) error {
+// ValidateUsers returns the first error of a complete list of users.
+func ValidateUsers(entries []UserEntry) error {
 	if len(entries) == 0 {
 		return errors.New("there are no users, expected at least 1")
 	}
@@ -137,76 +143,34 @@ func validateEntries(entries []UserEntry) error {
 	return nil
 }
 
-// AddUser adds a user with a random password, which it stores at GetPasswordPath. No keyPatterns means all keys.
-func (f *UsersFile) AddUser(name string, role Role, keyPatterns, writeKeyPatterns []string) error {
-	f.Entries = append(f.Entries, UserEntry{Name: name})
-	entry := &f.Entries[len(f.Entries)-1]
-	entry.setPermissions(role, keyPatterns, writeKeyPatterns)
-	return f.addPassword(entry)
+// ApplyFunc returns the users after a change.
+type ApplyFunc func(*UserChange) ([]UserEntry, error)
+
+// ApplyLocally is the ApplyFunc of users that are not replicated.
+func (f *UsersFile) ApplyLocally(change *UserChange) ([]UserEntry, error) {
+	return change.ApplyTo(f.Entries)
 }
 
-// ChangeUser sets the role unless it is empty, and each list of patterns unless it is empty.
-func (f *UsersFile) ChangeUser(name string, role Role, keyPatterns, writeKeyPatterns []string) error {
-	return f.updateEntry(name, func(entry *UserEntry) error {
-		entry.setPermissions(role, keyPatterns, writeKeyPatterns)
-		return f.writeFile()
-	})
-}
-
-// RotatePassword adds a random password. The earlier ones stay valid until RetirePasswords.
-func (f *UsersFile) RotatePassword(name string) error { return f.updateEntry(name, f.addPassword) }
-
-// RetirePasswords removes all passwords of a user but the newest.
-func (f *UsersFile) RetirePasswords(name string) error {
-	return f.updateEntry(name, func(entry *UserEntry) error {
-		entry.PasswordHashes = entry.PasswordHashes[len(entry.PasswordHashes)-1:]
-		return f.writeFile()
-	})
-}
-
-// RemoveUser removes a user and its password file.
-func (f *UsersFile) RemoveUser(name string) error {
-	return f.updateEntry(name, func(*UserEntry) error {
-		f.Entries = slices.DeleteFunc(f.Entries, func(entry UserEntry) bool { return entry.Name == name })
-		if err := f.writeFile(); err != nil {
-			return err
-		}
-		return disk.RemoveFile(fileSystem, GetPasswordPath(f.directory, name))
-	})
-}
-
-func (e *UserEntry) setPermissions(role Role, keyPatterns, writeKeyPatterns []string) {
-	if role != "" {
-		e.Role = role
+// ApplyChange generates a password if the action needs one, and keeps the file at GetPasswordPath current.
+func (f *UsersFile) ApplyChange(change UserChange, apply ApplyFunc) (err error) {
+	var password string
+	if change.Action.AddsPassword() {
+		password = rand.Text()
+		change.PasswordHashes = []PasswordHash{HashPassword(password)}
 	}
-	if slices.Contains(writeKeyPatterns, allKeysPattern) || len(writeKeyPatterns) == 0 && e.Role != RoleReadWrite {
-		e.WriteKeyPatterns = nil
-	} else if len(writeKeyPatterns) > 0 {
-		e.WriteKeyPatterns = writeKeyPatterns
-	}
-	if len(keyPatterns) > 0 || !e.Role.HasKeys() {
-		e.KeyPatterns = keyPatterns
-	} else if len(e.KeyPatterns) == 0 {
-		e.KeyPatterns = []string{allKeysPattern}
-	}
-}
-
-func (f *UsersFile) updateEntry(name string, update func(*UserEntry) error) error {
-	index := slices.IndexFunc(f.Entries, func(entry UserEntry) bool { return entry.Name == name })
-	if index < 0 {
-		return fmt.Errorf("user %q is not in %s", name, GetUsersPath(f.directory))
-	}
-	return update(&f.Entries[index])
-}
-
-func (f *UsersFile) addPassword(entry *UserEntry) error {
-	password := rand.Text()
-	entry.PasswordHashes = append(entry.PasswordHashes, HashPassword(password))
-	// The users file is first, so that a refused change does not overwrite a valid password.
-	if err := f.writeFile(); err != nil {
+	// The password file is last, so that a refused change does not overwrite a valid password.
+	if f.Entries, err = apply(&change); err != nil {
 		return err
 	}
-	path := GetPasswordPath(f.directory, entry.Name)
+	path := GetPasswordPath(f.directory, change.Name)
+	switch err := f.writeFile(); {
+	case err != nil:
+		return err
+	case change.Action == RemoveUser:
+		return disk.RemoveFile(fileSystem, path)
+	case password == "":
+		return nil
+	}
 	if err := disk.CreateDirectory(fileSystem, filepath.Dir(path), privateDirectoryMode); err != nil {
 		return err
 	}
@@ -214,7 +178,7 @@ func (f *UsersFile) addPassword(entry *UserEntry) error {
 }
 
 func (f *UsersFile) writeFile() error {
-	if err := validateEntries(f.Entries); err != nil {
+	if err := ValidateUsers(f.Entries); err != nil {
 		return err
 	}
 	f.FormatVersion = usersFormatVersion

@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	clustersettings "leasekv/internal/settings"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
@@ -13,9 +14,10 @@ import (
 
 // disk is the data directory of a node.
 type disk struct {
-	store   *memory.Store
-	log     *memory.Log
-	cluster *topology.Cluster
+	store    *memory.Store
+	log      *memory.Log
+	cluster  *topology.Cluster
+	settings *clustersettings.Settings // Nil until the first change.
 	// isRolledBack is set if the runtime directory contradicts the log at the next start.
 	isRolledBack bool
 }

@@ -14,6 +14,7 @@ type faultState struct {
 	corruptedProcess *process
 	lossState
 	operatorState
+	leasePeriodState
 }
 
 // faultKind injects a fault at a target node that is running. The fault ends by itself after duration.
@@ -114,6 +115,7 @@ var faultKinds = []faultKind{
 		}
 	}},
 	{"random policy", (*simulation).randomizePolicies},
+	{"lease period change", (*simulation).changeLeasePeriod},
 	{"membership change", func(s *simulation, _ *node, _ time.Duration) { s.changeMembership() }},
 }
 

@@ -52,7 +52,7 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 	next, err := topology.NewCluster(s.rangeCount, s.copiesPerSite, sites, nodes)
 	s.requireNoError(err)
 	if s.cluster != nil {
-		next = next.WithSettings(s.cluster.Settings)
+		next = next.WithClusterVersion(s.cluster.ClusterVersion)
 		next.Version, next.LastNodeID = s.cluster.Version+1, s.cluster.GetNextNodeID()-1
 	}
 	s.adoptCluster(next)

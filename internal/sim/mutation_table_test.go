@@ -181,7 +181,7 @@ var mutations = []mutation{
 	{"r7-divergence-not-repaired", "replica/digest.go", "if other != own {", "if other != own && false {"},
 
 	{"r9-cover-without-promise", "replica/cover.go", "r.writePromise(s, base, ", "r.writeVoterRecord(s, "},
-	{"r9-no-wait-after-restart", "replica/engine.go", "lease.GetHorizon(e.timing.Period)", "0"},
+	{"r9-no-wait-after-restart", "replica/engine.go", "lease.GetHorizon(e.maxTiming.Period)", "0"},
 	{"r9-waiting-read-not-repeated", "replica/replica.go", "r.repeatWaitingReads()", ""},
 	{"r9-no-show-rule", "core/lease/promise_table.go", "return released.VisibleAt == 0 ||", "return true ||"},
 	{"r9-skip-on-minority", "core/lease/promise_table.go", "sorted[rangelog.GetMajority(len(voters))-1]", "sorted[max(len(voters)/2-1, 0)]"},

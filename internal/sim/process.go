@@ -116,7 +116,7 @@ func (s *simulation) startNode(n *node) {
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, SiteAsymmetries: s.statedAsymmetries,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
 		Network: p, Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
-		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p}, IsLogRolledBack: n.disk.isRolledBack,
+		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p}, IsLogRolledBack: n.disk.isRolledBack, Settings: n.disk.settings,
 	})
 	n.disk.isRolledBack = false
 	s.requireNoError(err)

@@ -14,7 +14,7 @@ const unknownKind = 255
 func extendRecords(payload []byte) (extended []byte) {
 	for reader := wire.NewReader(payload); reader.HasMore(); {
 		kind, rangeID := reader.ReadUint8(), reader.ReadUvarint()
-		body := append(slices.Clip(reader.ReadBytes()), 0xff, 0x01)
+		body := append(slices.Clip(reader.ReadBytes()), 0, 0xff, 0x01) // The zero stands for an omitted last field.
 		extended = wire.AppendBytes(wire.AppendUvarints(append(extended, kind), rangeID), body)
 		extended = wire.AppendBytes(wire.AppendUvarints(append(extended, unknownKind), rangeID), []byte{1, 2, 3})
 	}

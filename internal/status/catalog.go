@@ -25,6 +25,9 @@ const (
 	ClockDisputed    ProblemKind = "clock_disputed"
 	NoClockSource    ProblemKind = "no_clock_source"
 	ClockStepped     ProblemKind = "clock_stepped"
+
+	UpgradeUnfinished      ProblemKind = "upgrade_unfinished"
+	LeasePeriodUnconfirmed ProblemKind = "lease_period_unconfirmed"
 )
 
 // The conditions that only a comparison of nodes shows.
@@ -33,10 +36,11 @@ const (
 	NodeUnreachable     ProblemKind = "node_unreachable"
 	VersionMismatch     ProblemKind = "version_mismatch"
 	CertificateMismatch ProblemKind = "certificate_mismatch"
+	SettingsMismatch    ProblemKind = "settings_mismatch"
 )
 
 // ClusterKinds lists the kinds that no single node reports.
-var ClusterKinds = []ProblemKind{ClusterDown, NodeUnreachable, VersionMismatch, CertificateMismatch}
+var ClusterKinds = []ProblemKind{ClusterDown, NodeUnreachable, VersionMismatch, CertificateMismatch, SettingsMismatch}
 
 // Description explains a kind of problem to an operator.
 type Description struct {
@@ -68,7 +72,7 @@ var Descriptions = map[ProblemKind]Description{
 	NodeUnreachable: {Warning, "LeasekvNodeDown", "Nodes that do not answer on the admin port",
 		"Start them or repair the network. If a machine is gone, run leasekv node replace."},
 	RoundTripTooLong: {Warning, "LeasekvRoundTripTooLong", "Round trips above a quarter of lease_period",
-		"Those voters grant no leases to these nodes. Repair the path, or raise lease_period to four times the longest round trip."},
+		"Those voters grant no leases to these nodes. Repair the path, or run leasekv config set lease_period=VALUE with over four times the longest round trip."},
 	SlowLink: {Warning, "LeasekvSlowLink", "Slow links that delay writes",
 		"Check the route of these sites. A write waits for the slowest site that has a lease."},
 	SlowDisk: {Warning, "LeasekvSlowDisk", "Slow or stalled disks",
@@ -91,6 +95,12 @@ var Descriptions = map[ProblemKind]Description{
 		"Finish the upgrade. Releases without a common wire version refuse each other."},
 	CertificateMismatch: {Warning, "LeasekvCertificateMismatch", "Nodes trust different CA certificates",
 		"Copy the current ca.crt to every node before any node gets a certificate of a new CA."},
+	SettingsMismatch: {Warning, "LeasekvSettingsMismatch", "Nodes have different settings or users",
+		"Set the value with leasekv config set, or make any change with leasekv user: either replaces what the nodes' own files say."},
+	UpgradeUnfinished: {Warning, "LeasekvUpgradeUnfinished", "The upgrade is unfinished",
+		"Once every node runs this release, leasekv upgrade finish turns on its features. A downgrade is possible only until then."},
+	LeasePeriodUnconfirmed: {Warning, "LeasekvLeasePeriodUnconfirmed", "A raised lease_period has not reached every node",
+		"Leases keep their earlier maximum length until it has. Start, replace or remove the nodes that are down."},
 	PeerRefused: {Warning, "LeasekvPeerRefused", "Nodes that refuse each other",
 		"Correct the release, setting or certificate that the reason names."},
 	DuplicateNode: {Critical, "LeasekvDuplicateNode", "Duplicate nodes",

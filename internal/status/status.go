@@ -39,6 +39,8 @@ type Node struct {
 	Resources
 	Storage
 	Clients
+	Settings
+	AdminCounts
 }
 
 // Protocol is the state of replication and leases at one node.

@@ -54,7 +54,8 @@ type Cluster struct {
 	LastNodeID NodeID `json:"last_node_id,omitempty"`
 	// Timestamp is a hybrid logical time, in Unix microseconds, of the step that made this version. See StampAfter.
 	Timestamp uint64 `json:"timestamp,omitempty"`
-	Settings
+	// ClusterVersion is a copy of that in the cluster-wide settings. It never decreases at a node.
+	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
 
 	digest        uint64
 	sitesByName   map[string]*Site

@@ -11,7 +11,7 @@ import (
 type ConfigurationID struct {
 	// Rank orders configurations: a node replaces its own by any of a higher rank.
 	Rank uint64 `json:"rank"`
-	// Digest covers the members and the placement, but not Version and Timestamp.
+	// Digest covers the members and the placement, but not Version, Timestamp and ClusterVersion.
 	Digest uint64 `json:"digest,string"`
 }
 
@@ -25,14 +25,19 @@ func (c *Cluster) IsNewerThan(other *Cluster) bool { return c.GetID().Rank > oth
 
 // StampAfter returns a copy of c that is newer than previous, and than every configuration stamped before now.
 func (c *Cluster) StampAfter(previous *Cluster, now time.Time) *Cluster {
-	// If the clock is behind, the random part keeps two successors of previous from having one rank.
-	const maxIncrement = 1 << 20
 	stamped := *c
-	stamped.Timestamp = uint64(max(now.UnixMicro(), 0))
-	if minRank := previous.GetID().Rank; stamped.Timestamp < minRank {
-		stamped.Timestamp = minRank + rand.Uint64N(maxIncrement)
-	}
+	stamped.Timestamp = NewTimestamp(previous.GetID().Rank, now)
 	return &stamped
+}
+
+// NewTimestamp returns now in Unix microseconds, but at least minTimestamp.
+func NewTimestamp(minTimestamp uint64, now time.Time) uint64 {
+	// If the clock is behind, the random part keeps two successors of one version from being equal.
+	const maxIncrement = 1 << 20
+	if timestamp := uint64(max(now.UnixMicro(), 0)); timestamp >= minTimestamp {
+		return timestamp
+	}
+	return minTimestamp + rand.Uint64N(maxIncrement)
 }
 
 // Supersede returns the placement of c, with a version and a next node ID that neither c nor other has used.
@@ -48,6 +53,6 @@ func (c *Cluster) Supersede(other *Cluster, now time.Time) *Cluster {
 
 func (c *Cluster) computeDigest() uint64 {
 	placement := *c
-	placement.Version, placement.Timestamp = 0, 0
+	placement.Version, placement.Timestamp, placement.ClusterVersion = 0, 0, 0
 	return xxh3.Hash(placement.Encode())
 }

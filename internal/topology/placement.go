@@ -13,7 +13,7 @@ import (
 func NewCluster(rangeCount, copiesPerSite int, sites []Site, nodes []Node) (*Cluster, error) {
 	cluster := &Cluster{
 		Version:         1,
-		Settings:        Settings{ClusterVersion: LatestClusterVersion},
+		ClusterVersion:  LatestClusterVersion,
 		RangeCount:      rangeCount,
 		CopiesPerSite:   copiesPerSite,
 		Sites:           slices.Clone(sites),

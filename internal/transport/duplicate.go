@@ -37,7 +37,7 @@ func (p *peer) checkDuplicate(request handshake, source net.Addr) error {
 	}
 	p.testConnections()
 	// Polls are counted, not timed, so that a pause of this process does not end the wait.
-	for range min(t.timeouts.receipt, t.timeouts.handshake/2) / duplicatePollInterval {
+	for range min(t.getReceiptTimeout(), t.timeouts.handshake/2) / duplicatePollInterval {
 		time.Sleep(duplicatePollInterval)
 		if listener.incarnation.Load() != incarnation || !p.hasInboundConnection(incarnation) {
 			break

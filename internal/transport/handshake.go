@@ -45,7 +45,7 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 			Channel:        channel,
 		},
 		versions:           t.getVersions(),
-		settings:           t.options.SharedSettings,
+		settings:           t.getSharedSettings(),
 		handshakeExtension: handshakeExtension{rank: members.rank},
 	}
 }
@@ -87,7 +87,7 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	case message.RangeCount != members.rangeCount:
 		return fmt.Errorf("peer's range count is %d, expected %d", message.RangeCount, members.rangeCount)
 	}
-	if err := checkSharedSettings(t.options.SharedSettings, message.settings); err != nil {
+	if err := checkSharedSettings(t.getSharedSettings(), message.settings); err != nil {
 		return err
 	}
 	if err := socket.checkCertificate(t.options.TLS, route); err != nil {

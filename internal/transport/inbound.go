@@ -125,7 +125,7 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 		peer.reportReplacement(request.Channel)
 	}
 	if socket.version >= extensionVersion {
-		socket.receiptDelay = t.timeouts.receipt / 3
+		socket.receiptDelay = t.getReceiptTimeout() / 3
 	}
 
 	t.connections.addConnections(socket.version, 1)

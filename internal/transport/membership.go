@@ -61,7 +61,7 @@ func (m *membership) getRoute(id topology.NodeID) *route {
 }
 
 // SetCluster sets the nodes with which the Transport communicates; it refuses all others. It closes the
-// connections of nodes that were removed or whose address changed, and does not affect the rest.
+// connections of nodes that were removed or whose address changed, and all of them if one is below the cluster version.
 func (t *Transport) SetCluster(cluster *topology.Cluster) {
 	t.membershipMutex.Lock()
 	defer t.membershipMutex.Unlock()
@@ -74,6 +74,8 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 			next.peers[node.ID] = t.newPeer(node.ID)
 		}
 	}
+	_, lowestVersion := t.connections.getSummary()
+	hasOutdatedConnection := lowestVersion != 0 && lowestVersion < next.minVersion
 	for id, peer := range next.peers {
 		node, isMember := nodes[id]
 		if !isMember {
@@ -84,7 +86,7 @@ func (t *Transport) SetCluster(cluster *topology.Cluster) {
 		if node.Site == nodes[t.options.NodeID].Site {
 			location.counters, location.isLocalSite = &t.siteBytes, true
 		}
-		if current := peer.route.Load(); current == nil || current.endpoint != location {
+		if current := peer.route.Load(); current == nil || current.endpoint != location || hasOutdatedConnection {
 			routeContext, cancel := context.WithCancel(t.context)
 			peer.replaceRoute(&route{endpoint: location, context: routeContext, cancel: cancel})
 		}

@@ -56,7 +56,7 @@ func (l *link) replaceIfHalfOpen(route *route, current *outboundConnection) *out
 		}
 		// The acceptor closes current before it replies, so a closed connection proves nothing. A restart or a
 		// partition explains the stall.
-		maxDialDuration := max(l.transport.timeouts.receipt, l.transport.timeouts.handshake/4)
+		maxDialDuration := max(l.transport.getReceiptTimeout(), l.transport.timeouts.handshake/4)
 		wasReachable := startedAt.Sub(failedAt) > 2*l.getReceiptTimeout() && replacement.dialledAt.Sub(startedAt) < maxDialDuration
 		if !current.isClosed() || wasReachable && replacement.reply.Incarnation == current.reply.Incarnation {
 			l.peer.reportProblem(status.HalfOpenConnection, "replaced a connection that had stopped delivering without an error", nil)
@@ -75,7 +75,7 @@ func (p *peer) reportReplacement(channel Channel) {
 }
 
 func (l *link) getReceiptTimeout() time.Duration {
-	return l.transport.timeouts.receipt << l.receiptBackoff.getExponent()
+	return l.transport.getReceiptTimeout() << l.receiptBackoff.getExponent()
 }
 
 // waitForMissingReceipt returns true when a write has had no receipt for the timeout, and false once s is closed.

@@ -98,6 +98,7 @@ type Transport struct {
 	options      Options
 	timeouts     timeouts
 	versions     VersionRange
+	leasePeriod  atomic.Int64 // Zero until SetLeasePeriod.
 	listener     *net.TCPListener
 	packetSocket *peersocket.UDP
 	network      peersocket.Network
@@ -163,7 +164,7 @@ func Listen(options Options) (*Transport, error) {
 		incarnation:  rand.Uint64(),
 	}
 	t.timeouts.probe, t.timeouts.fallback = 4*time.Second, 300*time.Millisecond
-	t.timeouts.receipt = options.LeasePeriod * 3 / 8
+	t.timeouts.receipt = computeReceiptTimeout(options.LeasePeriod)
 	t.sendMemory.limitBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	t.receiveMemory.limitBytes = t.sendMemory.limitBytes
 	if options.WrapNetwork != nil {

@@ -54,7 +54,7 @@ func TestClusterVersion7RefusesVersion6InBothDirections(t *testing.T) {
 	current, old := newTestNode(t, Options{NodeID: 1}, testClusterID), newTestNode(t, Options{NodeID: 2}, testClusterID)
 	old.versions = VersionRange{6, 6}
 	linkNodes(current, old)
-	current.SetCluster(newTestCluster(current.GetAddress(), old.GetAddress()).WithSettings(topology.Settings{ClusterVersion: 7}))
+	current.SetCluster(newTestCluster(current.GetAddress(), old.GetAddress()).WithClusterVersion(topology.ClusterVersion7))
 	current.Start(current.recordMessage)
 	old.Start(old.recordMessage)
 	current.Send(2, LeaseChannel, buildPayload(1, 1))

@@ -35,6 +35,13 @@ func NewGrantor(startedAt clock.Instant, maxAge time.Duration) Grantor {
 	return Grantor{startedAt: startedAt, maxAge: maxAge}
 }
 
+// RaiseMaxAge allows for the processes that PruneGrantees has forgotten, whose ages may be as low as the previous maxAge.
+func (g *Grantor) RaiseMaxAge(now clock.Instant, maxAge time.Duration) {
+	if maxAge > g.maxAge {
+		g.startedAt, g.maxAge = max(g.startedAt, now.Add(-g.maxAge)), maxAge
+	}
+}
+
 // TrackGrantee includes a process in ListGrantAges from now on.
 func (g *Grantor) TrackGrantee(node topology.NodeID, process rangelog.ProcessID, now clock.Instant) *Grantee {
 	for _, known := range g.grantees {

@@ -31,6 +31,13 @@ func NewPromiser(startedAt clock.Instant, horizon time.Duration) Promiser {
 	return Promiser{last: rangelog.Schedule{MaxWait: horizon}, lastAt: startedAt}
 }
 
+// RaiseStartHorizon allows for an earlier process with a longer horizon than NewPromiser was given (rule R10).
+func (p *Promiser) RaiseStartHorizon(startedAt clock.Instant, horizon time.Duration, now *clock.Reading, wall clock.Interval) {
+	if initial := NewPromiser(startedAt, horizon); getRemainingWait(initial.last, startedAt, now, wall) > getRemainingWait(p.last, p.lastAt, now, wall) {
+		p.last, p.lastAt = initial.last, startedAt
+	}
+}
+
 // getRemainingWait returns an upper bound of the time until a schedule that was seen at seenAt has passed, or zero.
 func getRemainingWait(s rangelog.Schedule, seenAt clock.Instant, now *clock.Reading, wall clock.Interval) time.Duration {
 	if s.MaxWait == 0 {

@@ -35,10 +35,11 @@ type Machine struct {
 	phase        Phase
 
 	// The current round.
-	proposal  proposal
-	nonce     uint64
-	queriedAt clock.Instant
-	answers   []*Answer
+	longestCandidacy time.Duration
+	proposal         proposal
+	nonce            uint64
+	queriedAt        clock.Instant
+	answers          []*Answer
 	// isInputChanged is set if the input differs from that of the last evaluation, of which hasWaited is a part.
 	isInputChanged, hasWaited bool
 }
@@ -76,9 +77,15 @@ func (m *Machine) MarkInputChanged() { m.isInputChanged = true }
 // MarkLogLost lowers an Unproven log to Lost. An Intact voter needs a new Machine, since its rounds propose no generation.
 func (m *Machine) MarkLogLost() { m.logState, m.isInputChanged = Lost, true }
 
+// SetTimeouts applies to the next round of an Idle machine. That round begins only after longestCandidacy,
+// and counts only the answers with the same LongestCandidacy (rule R10).
+func (m *Machine) SetTimeouts(maxCandidacy, longestCandidacy time.Duration) {
+	m.maxCandidacy, m.longestCandidacy = maxCandidacy, longestCandidacy
+}
+
 // IsRoundDue reports whether ProposeGeneration may be called.
 func (m *Machine) IsRoundDue(now clock.Reading) bool {
-	return m.phase == Idle && (m.logState == Intact || HasVoteTimeoutElapsed(now, m.startedAt, m.maxCandidacy))
+	return m.phase == Idle && (m.logState == Intact || HasVoteTimeoutElapsed(now, m.startedAt, max(m.maxCandidacy, m.longestCandidacy)))
 }
 
 // ProposeGeneration returns the generation of the next round, which is above current and at least minGeneration. The caller
@@ -115,7 +122,7 @@ func (m *Machine) AddAnswer(answer *Answer) (isLogSuperseded bool) {
 	known := answer.Generations[m.self]
 	if m.proposal.isRejectedBy(known) {
 		m.phase, m.answers = Idle, nil
-	} else {
+	} else if answer.LongestCandidacy == m.longestCandidacy {
 		m.answers, m.isInputChanged = append(m.answers, answer), true
 	}
 	return m.proposal.isLogSupersededBy(known)

@@ -7,6 +7,7 @@ package recovery
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
@@ -47,6 +48,8 @@ type Answer struct {
 	Witnessed         storage.Position
 	Generations       Generations
 	ConfigurationRank uint64 // The Rank of its topology.ConfigurationID.
+	// LongestCandidacy is that of the longest lease period that the node knows of, or zero if it knows of no change (rule R10).
+	LongestCandidacy time.Duration
 	// Entries are those that a querier with a proposal lacks. They follow Base, which is the end of its log or a
 	// committed position near its store's.
 	Base    storage.LogBase

@@ -27,9 +27,10 @@ const (
 	ChangesName           = "changes"
 	lockFileName          = "lock"
 	configurationFileName = "configuration"
+	settingsFileName      = "settings"
 )
 
-// The configuration file is configurationMagic, the owner and the content. Format 1 has only the content.
+// The configuration and settings files have configurationMagic, the owner and the content. Format 1 has only the content.
 const configurationMagic = "leasekvC"
 
 // Options names the node that opens a data directory.
@@ -92,8 +93,10 @@ func (d *Directory) acquireLock() error {
 
 // checkFiles verifies the owner of every file. It leaves damage to the caller, which opens the log and the store.
 func (d *Directory) checkFiles() error {
-	if _, err := d.LoadConfiguration(); err != nil {
-		return err
+	for _, name := range []string{configurationFileName, settingsFileName} {
+		if _, err := d.loadOwnedFile(name); err != nil {
+			return err
+		}
 	}
 	fileSystem, ownership := d.options.FileSystem, d.GetOwnership()
 	err := logstore.CheckOwner(d.GetPath(StoreName), logstore.Options{FileSystem: fileSystem, Ownership: ownership})
@@ -105,7 +108,14 @@ func (d *Directory) checkFiles() error {
 
 // LoadConfiguration returns the last saved configuration, or nil if there is none.
 func (d *Directory) LoadConfiguration() ([]byte, error) {
-	path, ownership := d.GetPath(configurationFileName), d.GetOwnership()
+	return d.loadOwnedFile(configurationFileName)
+}
+
+// LoadSettings returns the last saved cluster-wide settings, or nil if there are none.
+func (d *Directory) LoadSettings() ([]byte, error) { return d.loadOwnedFile(settingsFileName) }
+
+func (d *Directory) loadOwnedFile(name string) ([]byte, error) {
+	path, ownership := d.GetPath(name), d.GetOwnership()
 	content, err := disk.ReadFile(d.options.FileSystem, path)
 	content, hasOwner := bytes.CutPrefix(content, []byte(configurationMagic))
 	switch {
@@ -125,7 +135,16 @@ func (d *Directory) LoadConfiguration() ([]byte, error) {
 
 // SaveConfiguration replaces the configuration atomically and durably.
 func (d *Directory) SaveConfiguration(content []byte) error {
-	return d.replaceFile(configurationFileName, append(d.GetOwnership().Owner.AppendTo([]byte(configurationMagic)), content...))
+	return d.saveOwnedFile(configurationFileName, content)
+}
+
+// SaveSettings replaces the cluster-wide settings atomically and durably.
+func (d *Directory) SaveSettings(content []byte) error {
+	return d.saveOwnedFile(settingsFileName, content)
+}
+
+func (d *Directory) saveOwnedFile(name string, content []byte) error {
+	return d.replaceFile(name, append(d.GetOwnership().Owner.AppendTo([]byte(configurationMagic)), content...))
 }
 
 func (d *Directory) replaceFile(name string, content []byte) error {

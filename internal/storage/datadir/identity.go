@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	formatVersion    = 2
-	identityFileName = "identity.json"
+	formatVersion = 2
+	// upgradedFormatVersion has the same files, which may hold the forms of cluster version 7.
+	upgradedFormatVersion = 3
+	identityFileName      = "identity.json"
 )
 
 type identity struct {
@@ -45,7 +47,7 @@ func (d *Directory) loadIdentity() error {
 		return err
 	}
 	d.identity = identity{
-		FormatVersion: formatVersion, NodeID: d.options.NodeID, NodeName: d.options.NodeName, ClusterID: stored.ClusterID,
+		FormatVersion: max(formatVersion, stored.FormatVersion), NodeID: d.options.NodeID, NodeName: d.options.NodeName, ClusterID: stored.ClusterID,
 		DeploymentID: cmp.Or(d.options.DeploymentID, stored.ClusterID), DirectoryID: cmp.Or(stored.DirectoryID, rand.Uint64()),
 		IsMigrating: stored.IsMigrating || stored.FormatVersion == 1,
 	}
@@ -74,8 +76,8 @@ func (d *Directory) readIdentity() (stored identity, _ error) {
 	}
 	err = json.Unmarshal(content, &stored)
 	switch {
-	case stored.FormatVersion > formatVersion: // Checked first: a newer format may have changed the field types.
-		err = fmt.Errorf("format version is %d, but this program supports at most %d", stored.FormatVersion, formatVersion)
+	case stored.FormatVersion > upgradedFormatVersion: // Checked first: a newer format may have changed the field types.
+		err = fmt.Errorf("format version is %d, but this program supports at most %d", stored.FormatVersion, upgradedFormatVersion)
 	case err != nil:
 		err = fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, identityFileName, err)
 	case stored.FormatVersion < 1:
@@ -142,5 +144,16 @@ func (d *Directory) FinishMigration() error {
 	defer d.mutex.Unlock()
 	next := d.identity
 	next.IsMigrating = false
+	return d.saveIdentity(next)
+}
+
+// ForbidDowngrade durably makes the releases before cluster version 7 refuse the directory.
+func (d *Directory) ForbidDowngrade() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	next := d.identity
+	if next.FormatVersion = upgradedFormatVersion; next == d.identity {
+		return nil
+	}
 	return d.saveIdentity(next)
 }

@@ -12,18 +12,20 @@ const (
 	LatestClusterVersion = ClusterVersion7
 )
 
-// Settings is the part of a configuration that a membership change leaves as it is.
-type Settings struct {
-	ClusterVersion ClusterVersion `json:"cluster_version,omitempty"`
+// HasClusterVersion reports whether nodes may produce the forms of version.
+func (c *Cluster) HasClusterVersion(version ClusterVersion) bool { return c.ClusterVersion >= version }
+
+// WithClusterVersion returns c with another cluster version, and the same ID.
+func (c *Cluster) WithClusterVersion(version ClusterVersion) *Cluster {
+	next := *c
+	next.ClusterVersion = version
+	return &next
 }
 
-// HasClusterVersion reports whether nodes may produce the forms of version.
-func (s *Settings) HasClusterVersion(version ClusterVersion) bool { return s.ClusterVersion >= version }
-
-// WithSettings returns c with other settings, and the same rank.
-func (c *Cluster) WithSettings(settings Settings) *Cluster {
-	next := *c
-	next.Settings = settings
-	next.digest = next.computeDigest()
-	return &next
+// RaiseClusterVersion returns c itself if it has version.
+func (c *Cluster) RaiseClusterVersion(version ClusterVersion) *Cluster {
+	if c.HasClusterVersion(version) {
+		return c
+	}
+	return c.WithClusterVersion(version)
 }

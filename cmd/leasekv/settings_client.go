@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/config"
+	"leasekv/internal/settings"
+	"leasekv/internal/topology"
+)
+
+const (
+	settingsQueryTimeout = 2 * time.Second
+	// settingsCallTimeout covers a node's checks, its two updates of the record, and its wait for the other nodes.
+	settingsCallTimeout = 25 * time.Second
+)
+
+// settingsChangeFlags are the flags of every command that changes the cluster-wide settings.
+type settingsChangeFlags struct {
+	Timeout     time.Duration `default:"15s" help:"How long to repeat a change that finds no majority of the voters."`
+	SkipsQuorum bool          `name:"without-quorum" help:"Make the change even if the cluster accepts no writes. It can undo a concurrent change."`
+}
+
+// settingsClient reads and changes the cluster-wide settings.
+type settingsClient struct {
+	connector admin.Connector
+	cluster   *topology.Cluster
+	// members have answered and have joined the cluster. The first has the newest settings, and the most common files.
+	members []admin.NodeReport
+	// failure says why members is empty.
+	failure error
+	// areCredentialsRefused is set if a node runs, but does not accept the password or has an unknown certificate.
+	areCredentialsRefused bool
+}
+
+func connectToSettings(ctx context.Context, configuration *config.Config) *settingsClient {
+	connector := admin.NewToolConnector(configuration)
+	report := admin.CollectReport(ctx, configuration.Cluster, connector, settingsQueryTimeout)
+	c := &settingsClient{connector: connector, cluster: report.Cluster}
+	holderCounts := map[string]int{}
+	for _, node := range report.Nodes {
+		c.areCredentialsRefused = c.areCredentialsRefused || admin.IsCredentialError(node.CallError)
+		if node.Status != nil && node.Status.ClusterID != "" && !node.Status.IsRemoved {
+			c.members = append(c.members, node)
+			holderCounts[fmt.Sprint(node.SettingDigests)]++
+		}
+	}
+	if len(c.members) == 0 {
+		c.failure = fmt.Errorf("no member of the cluster answers (%s: %s)", report.Nodes[0].Name, report.Nodes[0].Problem)
+	}
+	slices.SortStableFunc(c.members, func(left, right admin.NodeReport) int {
+		return cmp.Or(cmp.Compare(right.Status.StoredSettingsTimestamp, left.Status.StoredSettingsTimestamp),
+			holderCounts[fmt.Sprint(right.SettingDigests)]-holderCounts[fmt.Sprint(left.SettingDigests)], cmp.Compare(left.Problem, right.Problem))
+	})
+	return c
+}
+
+func (c *settingsClient) getClusterVersion() (version topology.ClusterVersion) {
+	for _, member := range c.members {
+		version = max(version, topology.ClusterVersion(member.Status.ClusterVersion))
+	}
+	return version
+}
+
+func (c *settingsClient) getView(ctx context.Context) (view settings.View, err error) {
+	err = c.failure
+	for _, member := range c.members {
+		if err = c.connector.CallNode(ctx, c.cluster.FindNode(member.Name), settingsQueryTimeout, http.MethodGet, settings.Path, nil, &view); err == nil {
+			break
+		}
+	}
+	return view, err
+}
+
+// applyChange tries one member after another, until one stores or refuses the change.
+func (c *settingsClient) applyChange(ctx context.Context, flags settingsChangeFlags, change settings.Change) (result settings.Result, err error) {
+	if c.failure != nil {
+		return result, c.failure
+	}
+	members := slices.DeleteFunc(slices.Clone(c.members), func(member admin.NodeReport) bool { return member.Status.ClusterVersion == 0 })
+	if len(members) == 0 {
+		return result, errors.New("the nodes run an earlier release: upgrade every node, and run leasekv upgrade finish")
+	}
+	change.RequestID, change.SkipsQuorum = rand.Text(), flags.SkipsQuorum
+	for attempt, deadline := 0, time.Now().Add(flags.Timeout); ; attempt++ {
+		name := members[attempt%len(members)].Name
+		err = c.connector.CallNode(ctx, c.cluster.FindNode(name), settingsCallTimeout, http.MethodPost, settings.Path, change, &result)
+		if response, isResponse := errors.AsType[*admin.ResponseError](err); isResponse {
+			if err = errors.New(response.Message); response.StatusCode != http.StatusServiceUnavailable {
+				return result, err
+			}
+		}
+		if err == nil {
+			return result, nil
+		}
+		if time.Now().After(deadline) || ctx.Err() != nil {
+			return result, fmt.Errorf("the change is not confirmed (%s: %w); see leasekv status, and if the cluster accepts no writes, add --without-quorum", name, err)
+		}
+		fmt.Fprintf(os.Stderr, "%s: %v; trying again\n", name, err)
+		time.Sleep(changePollInterval)
+	}
+}
+
+func (c *settingsClient) describeResult(change settings.Change, result settings.Result) string {
+	nodeCount := len(c.cluster.Nodes)
+	return fmt.Sprintf("%s: in force at %d of %d nodes\n", change.Describe(), nodeCount-len(result.UnreachedNodes), nodeCount)
+}
+
+// checkReached returns an error that names the nodes that a stored change has not reached, if there are any.
+func checkReached(result settings.Result) error {
+	if len(result.UnreachedNodes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the change is stored, but has not reached %s; a node adopts it as soon as it reaches a voter", strings.Join(result.UnreachedNodes, ", "))
+}

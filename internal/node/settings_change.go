@@ -1,0 +1,179 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/membership"
+	"leasekv/internal/policy"
+	"leasekv/internal/settings"
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+)
+
+// settingsSpreadTimeout is how long a change waits for every node to store it.
+const settingsSpreadTimeout = 5 * time.Second
+
+func (s *server) startSettingsRoutes() (func() error, error) {
+	s.adminRoutes = append(s.adminRoutes,
+		admin.NewJSONRoute("GET "+settings.Path, func(context.Context, struct{}) (settings.View, error) {
+			return s.getSettings().BuildView(s.getDefaultSettings()), nil
+		}),
+		admin.NewJSONRoute("POST "+settings.Path, s.changeSettings),
+		admin.NewJSONRoute("POST "+settings.UpgradePath, func(context.Context, struct{}) (struct{}, error) {
+			return struct{}{}, s.directory.ForbidDowngrade()
+		}))
+	return nil, nil
+}
+
+func (s *server) changeSettings(ctx context.Context, change settings.Change) (result settings.Result, err error) {
+	admin.AddAuditAttributes(ctx, "command", change.Describe())
+	applyChange := func(current *settings.Settings) (*settings.Settings, error) {
+		return current.ApplyChange(change, s.getDefaultSettings(), time.Now())
+	}
+	if err := s.prepareChange(ctx, change); err != nil {
+		return result, err
+	}
+	next, err := s.updateSettings(ctx, change.SkipsQuorum, applyChange)
+	if err != nil {
+		return result, err
+	}
+	if change.User != nil {
+		result.Users = next.Users
+	}
+	if result.UnreachedNodes = s.waitForSettings(ctx, next); len(result.UnreachedNodes) > 0 {
+		return result, nil
+	}
+	return result, s.confirmLeasePeriod(ctx, next, change.SkipsQuorum)
+}
+
+// prepareChange returns an error if the state of the cluster does not permit the change.
+func (s *server) prepareChange(ctx context.Context, change settings.Change) error {
+	switch {
+	case s.directory.GetClusterID() == 0:
+		return errors.New("the cluster is not bootstrapped; until then, edit cluster.toml")
+	case change.User != nil && s.credentials == nil:
+		return errors.New("the cluster has no users, because credentials_dir is empty")
+	case !s.GetCluster().HasClusterVersion(change.ClusterVersion):
+		return s.prepareUpgrade(ctx, change.ClusterVersion)
+	case !s.GetCluster().HasClusterVersion(topology.ClusterVersion7):
+		return errors.New("online changes need cluster version 7: upgrade every node, and run leasekv upgrade finish")
+	}
+	current := s.getSettings()
+	next, err := current.ApplyChange(settings.Change{Assignments: change.Assignments}, s.getDefaultSettings(), time.Now())
+	if err != nil || next.LeasePeriods.Current == current.LeasePeriods.Current ||
+		next.LeasePeriods.Current >= current.GetLeasePeriods(s.options.Config.LeasePeriod).Current {
+		return err
+	}
+	return checkRoundTrips(membership.QueryStatuses(ctx, s.GetCluster().Nodes, s.getConnector()), next.LeasePeriods.Current)
+}
+
+// checkRoundTrips refuses a lease period with which a node would get no leases.
+func checkRoundTrips(statuses membership.Statuses, period time.Duration) error {
+	var farthest status.Peer
+	var nodeName string
+	for _, state := range statuses {
+		for _, peer := range state.Peers {
+			if peer.IsVoter && peer.IsLive && peer.RoundTripMs > farthest.RoundTripMs {
+				farthest, nodeName = peer, state.Name
+			}
+		}
+	}
+	if allowed := (policy.Timing{Period: period}).GetMaxRoundTrip(); farthest.RoundTripMs > allowed.Seconds()*1000 {
+		return fmt.Errorf("lease_period %v allows round trips of up to %v, but that from %s to %s takes %.0f ms", period, allowed, nodeName, farthest.Name, farthest.RoundTripMs)
+	}
+	return nil
+}
+
+// prepareUpgrade returns nil once every member supports version, and can no longer be downgraded.
+func (s *server) prepareUpgrade(ctx context.Context, version topology.ClusterVersion) error {
+	if version != topology.LatestClusterVersion {
+		return fmt.Errorf("the command has cluster version %d, but node %s has %d; run the same release everywhere", version, s.self.Name, topology.LatestClusterVersion)
+	}
+	nodes := s.GetCluster().Nodes
+	statuses := membership.QueryStatuses(ctx, nodes, s.getConnector())
+	var problems []error
+	for _, node := range nodes {
+		if state := statuses[node.ID]; state == nil {
+			problems = append(problems, fmt.Errorf("node %s does not answer: start, replace or remove it first", node.Name))
+		} else if state.MaxWireVersion < int(version) {
+			problems = append(problems, fmt.Errorf("node %s runs release %s, with wire version %d: upgrade it first", node.Name, state.Version, state.MaxWireVersion))
+		}
+	}
+	if len(problems) > 0 {
+		return errors.Join(problems...)
+	}
+	return admin.CallEach(nodes, func(_ int, node topology.Node) error {
+		return s.getConnector().CallNode(ctx, &node, settingsSpreadTimeout, http.MethodPost, settings.UpgradePath, struct{}{}, nil)
+	})
+}
+
+// updateSettings stores the result of update in the membership record, with a compare-and-set, and adopts it.
+func (s *server) updateSettings(ctx context.Context, skipsQuorum bool, update func(*settings.Settings) (*settings.Settings, error)) (*settings.Settings, error) {
+	var record *membership.Record
+	var previous []byte
+	var err error
+	if !skipsQuorum {
+		if record, previous, err = s.readMembership(ctx); err != nil { // This adopts the record's settings.
+			return nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+		}
+	}
+	next, err := update(s.getSettings())
+	if err != nil {
+		return nil, err
+	}
+	if !skipsQuorum {
+		record.Settings = next
+		if err := s.replaceMembership(ctx, previous, record); err != nil {
+			return nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+		}
+	}
+	s.adoptSettings(next)
+	return next, nil
+}
+
+// waitForSettings returns the names of the members that have not stored expected within settingsSpreadTimeout.
+func (s *server) waitForSettings(ctx context.Context, expected *settings.Settings) []string {
+	ctx, cancel := context.WithTimeout(ctx, settingsSpreadTimeout)
+	defer cancel()
+	pending, names := slices.Clone(s.GetCluster().Nodes), []string{}
+	_ = admin.WaitUntil(ctx, func() error { // The result is in pending.
+		statuses := membership.QueryStatuses(ctx, pending, s.getConnector())
+		pending = slices.DeleteFunc(pending, func(node topology.Node) bool {
+			return statuses[node.ID] != nil && uint64(statuses[node.ID].StoredSettingsTimestamp) >= expected.Timestamp
+		})
+		if len(pending) > 0 {
+			return admin.ErrUnavailable
+		}
+		return nil
+	})
+	for _, node := range pending {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+// confirmLeasePeriod is the second step of rule R10. Every member has stored the settings stored.
+func (s *server) confirmLeasePeriod(ctx context.Context, stored *settings.Settings, skipsQuorum bool) error {
+	if stored.LeasePeriods.IsConfirmed() {
+		return nil
+	}
+	_, err := s.updateSettings(ctx, skipsQuorum, func(current *settings.Settings) (*settings.Settings, error) {
+		return current.ConfirmLeasePeriod(stored.LeasePeriods.Max, time.Now()), nil
+	})
+	return err
+}
+
+// resumeLeasePeriodChange finishes a change of lease_period whose command did not reach every member.
+func (s *server) resumeLeasePeriodChange(ctx context.Context) error {
+	current := s.getSettings()
+	if current.LeasePeriods.IsConfirmed() || !s.isFirstReadyVoter(ctx) || len(s.waitForSettings(ctx, current)) > 0 {
+		return nil
+	}
+	return s.confirmLeasePeriod(ctx, current, false)
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/config"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/glob"
+	"leasekv/internal/message"
+	"leasekv/internal/policy"
+	"leasekv/internal/settings"
+	"leasekv/internal/transport"
+)
+
+// settingsExchange is a voter's knowledge of one holder's settings.
+type settingsExchange struct {
+	holderTimestamp, offeredTimestamp message.SettingsTimestamp
+	settingsOfferedAt                 clock.Instant
+}
+
+// SetSettings adopts cluster-wide settings if they are newer. They then spread along the lease streams.
+func (e *Engine) SetSettings(received *settings.Settings) {
+	merged := e.settings.Merge(received)
+	if merged == e.settings {
+		return
+	}
+	e.options.Host.SaveSettings(merged)
+	e.readClock()
+	e.applySettings(merged)
+	e.grantor.RaiseMaxAge(e.now, e.maxTiming.Period)
+	for _, r := range e.replicaList {
+		r.promiser.RaiseStartHorizon(e.startedAt, lease.GetHorizon(e.maxTiming.Period), &e.reading, e.wall)
+	}
+}
+
+func (e *Engine) applySettings(next *settings.Settings) {
+	periods := next.GetLeasePeriods(e.options.LeasePeriod)
+	e.settings, e.cluster = next, e.cluster.RaiseClusterVersion(next.ClusterVersion)
+	e.timing, e.maxTiming = policy.Timing{Period: periods.Current, ConfirmedPeriod: periods.Confirmed}, policy.Timing{Period: periods.Max}
+	if next.Visibility != nil {
+		e.options.Visibility = NewVisibilityPolicy(*next.Visibility)
+	}
+}
+
+// getLongestCandidacy returns zero unless the node knows of a change, so that an edited file does not pass for that knowledge.
+func (e *Engine) getLongestCandidacy() time.Duration {
+	return policy.Timing{Period: e.settings.LeasePeriods.Max}.GetMaxCandidacy()
+}
+
+// NewVisibilityPolicy returns the policy that a [visibility] table describes.
+func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
+	result := VisibilityPolicy{
+		IsPostponed:      table.Postpone,
+		LeadCoversExpiry: table.LeadCoversExpiry,
+		Mode: map[config.VisibilityMode]VisibilityMode{
+			config.VisibilityAll: ScheduleAll, config.VisibilityRecent: ScheduleRecent, config.VisibilityNone: ScheduleNone,
+		}[table.Mode],
+	}
+	if len(table.UnscheduledKeys) > 0 {
+		result.IsUnscheduledKey = func(key []byte) bool {
+			return slices.ContainsFunc(table.UnscheduledKeys, func(pattern string) bool { return glob.Match([]byte(pattern), key) })
+		}
+	}
+	return result
+}
+
+// appendSettingsTimestamp appends nothing while the settings are unchanged, because a stream has no gaps.
+func (e *Engine) appendSettingsTimestamp(payload []byte, s *holderStream) []byte {
+	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
+	if timestamp == s.sentSettingsTimestamp {
+		return payload
+	}
+	s.sentSettingsTimestamp = timestamp
+	return timestamp.AppendTo(payload)
+}
+
+// offerSettings sends the settings to a holder that has others, and repeats that once a second.
+func (e *Engine) offerSettings(s *voterStream) {
+	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
+	if s.holderTimestamp != timestamp && (s.offeredTimestamp != timestamp || s.settingsOfferedAt == 0 || e.now.Sub(s.settingsOfferedAt) > time.Second) {
+		s.offeredTimestamp, s.settingsOfferedAt = timestamp, e.now
+		e.sendSettings(s.peer)
+	}
+}
+
+func (e *Engine) sendSettings(p *peer) {
+	if p != e.self {
+		e.options.Network.Send(p.id, transport.SnapshotChannel, message.Settings(e.settings.Encode()).AppendTo(nil))
+	}
+}
+
+// receiveSettings answers older settings with this node's own.
+func (e *Engine) receiveSettings(from *peer, d *message.Decoder) {
+	received, err := settings.Decode(d.ReadSettings())
+	if err != nil || !d.IsValid() {
+		d.RejectRecord()
+		return
+	}
+	if e.SetSettings(received); received.Timestamp < e.settings.Timestamp {
+		e.sendSettings(from)
+	}
+}

@@ -1,0 +1,119 @@
+package settings
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"leasekv/internal/config"
+	"leasekv/internal/security"
+	"leasekv/internal/topology"
+)
+
+const (
+	// Path is the admin route that reads the Values (GET) and takes a Change (POST).
+	Path = "/settings"
+	// UpgradePath is the admin route that makes a node's data directory refuse the previous release.
+	UpgradePath = "/upgrade"
+
+	maxRequestIDCount = 16
+	// maxEncodedBytes leaves room for the membership in the value that holds both.
+	maxEncodedBytes = 512 << 10
+)
+
+// Change is a request to change the settings.
+type Change struct {
+	RequestID string `json:"request_id"`
+	// Assignments have the form KEY=VALUE.
+	Assignments []string             `json:"assignments,omitempty"`
+	User        *security.UserChange `json:"user,omitempty"`
+	// ClusterVersion, unless it is zero, finishes an upgrade.
+	ClusterVersion topology.ClusterVersion `json:"cluster_version,omitempty"`
+	// SkipsQuorum omits the compare-and-set, so it can undo a concurrent change.
+	SkipsQuorum bool `json:"skips_quorum,omitempty"`
+}
+
+// Result is the answer to a Change that has been stored.
+type Result struct {
+	// UnreachedNodes have not confirmed the change. They adopt it when they next reach a voter.
+	UnreachedNodes []string `json:"unreached_nodes"`
+	// Users is set if the Change had a User.
+	Users []security.UserEntry `json:"users,omitempty"`
+}
+
+// Describe returns the command that makes the change. It has no password hash.
+func (c Change) Describe() string {
+	var commands []string
+	if c.ClusterVersion != 0 {
+		commands = append(commands, "upgrade finish")
+	}
+	if len(c.Assignments) > 0 {
+		commands = append(commands, "config set "+strings.Join(c.Assignments, " "))
+	}
+	if c.User != nil {
+		commands = append(commands, c.User.Describe())
+	}
+	if c.SkipsQuorum {
+		return strings.Join(commands, "; ") + " --without-quorum"
+	}
+	return strings.Join(commands, "; ")
+}
+
+// newSuccessor returns a copy of s that is newer than s, and than every version made before now.
+func (s *Settings) newSuccessor(now time.Time) *Settings {
+	next := *s
+	next.Timestamp = topology.NewTimestamp(s.Timestamp+1, now)
+	return &next
+}
+
+// ConfirmLeasePeriod returns the successor of s once every member has stored settings with the Max maxPeriod (rule R10).
+func (s *Settings) ConfirmLeasePeriod(maxPeriod time.Duration, now time.Time) *Settings {
+	next := s.newSuccessor(now)
+	next.LeasePeriods.Confirmed = max(next.LeasePeriods.Confirmed, maxPeriod)
+	return next
+}
+
+// ApplyChange returns the successor of s, or s itself if it already has the change.
+func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) (_ *Settings, err error) {
+	if change.RequestID != "" && slices.Contains(s.RequestIDs, change.RequestID) {
+		return s, nil
+	}
+	next := s.newSuccessor(now)
+	next.RequestIDs = append([]string{change.RequestID}, s.RequestIDs[:min(len(s.RequestIDs), maxRequestIDCount-1)]...)
+	next.ClusterVersion = max(s.ClusterVersion, change.ClusterVersion)
+	for _, assignment := range change.Assignments {
+		if err := next.applyAssignment(assignment, defaults); err != nil {
+			return nil, err
+		}
+	}
+	if change.User != nil {
+		if next.Users == nil {
+			next.Users = defaults.Users
+		}
+		if next.Users, err = change.User.ApplyTo(next.Users); err != nil {
+			return nil, err
+		}
+	}
+	if size := len(next.Encode()); size > maxEncodedBytes {
+		return nil, fmt.Errorf("the settings and users would take %d bytes, expected at most %d", size, maxEncodedBytes)
+	}
+	return next, nil
+}
+
+func (s *Settings) applyAssignment(assignment string, defaults Defaults) error {
+	key, _, _ := strings.Cut(assignment, "=")
+	keys := slices.Sorted(maps.Keys(s.GetValues(defaults)))
+	if key = strings.TrimSpace(key); !slices.Contains(keys, key) {
+		return fmt.Errorf("%.80q is not a cluster-wide setting, expected one of %s; for any other, edit cluster.toml and restart the node", key, strings.Join(keys, ", "))
+	}
+	periods := s.GetLeasePeriods(defaults.LeasePeriod)
+	period, visibility, err := config.ApplySharedSetting(assignment, periods.Current, s.getVisibility(defaults))
+	if key == leasePeriodKey {
+		s.LeasePeriods = LeasePeriods{Current: period, Max: max(periods.Max, period), Confirmed: periods.Confirmed}
+	} else {
+		s.Visibility = &visibility
+	}
+	return err
+}
