@@ -56,6 +56,9 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 		err = fmt.Errorf("the import is incomplete, and can be run again: %w", err)
 	} else if report.Rejected > 0 {
 		err = fmt.Errorf("%d of %d records were rejected", report.Rejected, report.Total)
+		if len(report.Rejections) > 0 {
+			err = fmt.Errorf("%w, such as %v", err, report.Rejections[0])
+		}
 	}
 	return errors.Join(err, c.printResult(output, report))
 }

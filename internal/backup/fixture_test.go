@@ -213,8 +213,8 @@ func (c *modelCluster) sendSnapshot(snapshot changestream.Snapshot, startIndex u
 	var records []changestream.Record
 	isListed := make(map[string]bool)
 	for _, change := range slices.Backward(changes) {
-		switch key := string(change.Key); {
-		case isListed[key]:
+		switch {
+		case isListed[string(change.Key)]:
 		case change.Index > startIndex && (change.Exists || snapshot.IsIncremental):
 			records = append(records, change.Record)
 			c.snapshotValueCount++

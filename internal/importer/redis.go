@@ -140,7 +140,7 @@ func (s *RedisSource) loadSlotOwners(ctx context.Context) ([]string, error) {
 	if info := client.InfoMap(ctx, "cluster"); info.Err() != nil || info.Item("Cluster", "cluster_enabled") != "1" {
 		return nil, info.Err()
 	}
-	intervals, err := client.ClusterSlots(ctx).Result()
+	intervals, err := client.ClusterSlots(ctx).Result() //nolint:staticcheck // Redis 6 has no CLUSTER SHARDS.
 	if err != nil {
 		return nil, err
 	}
