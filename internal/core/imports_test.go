@@ -12,7 +12,7 @@ import (
 )
 
 // valuePackages define plain types and interfaces, which every layer may use.
-var valuePackages = []string{"clock", "storage", "topology", "wire"}
+var valuePackages = []string{"clock", "cpucache", "storage", "topology", "wire"}
 
 // allowedImports orders the layers. The core cannot reach the engine or a policy, and a policy cannot reach the core.
 var allowedImports = map[string][]string{

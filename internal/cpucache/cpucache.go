@@ -13,3 +13,13 @@ func PrefetchSlice[T any](values []T) {
 		prefetchMemory(unsafe.Pointer(&values[0]), uintptr(len(values))*unsafe.Sizeof(values[0]))
 	}
 }
+
+// PrefetchTail covers up to count elements at the end of values, and the one that append would write next.
+func PrefetchTail[T any](values []T, count int) {
+	PrefetchSlice(values[max(len(values)-count, 0):min(len(values)+1, cap(values))])
+}
+
+// PrefetchBetween covers the fields of one struct from *first up to *end, which it excludes.
+func PrefetchBetween[First, End any](first *First, end *End) {
+	prefetchMemory(unsafe.Pointer(first), uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(first)))
+}

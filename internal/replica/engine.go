@@ -264,6 +264,7 @@ func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payloa
 
 func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload []byte) {
 	d := message.NewDecoder(payload, len(e.replicas))
+	e.prefetchMessage(from, d)
 	switch channel {
 	case transport.LeaseChannel:
 		e.receiveLeaseMessage(from, &d)
@@ -317,7 +318,8 @@ func (e *Engine) flush() {
 	e.openBatch()
 	voters := e.dirtyVoters
 	e.dirtyVoters = nil
-	for _, v := range voters {
+	for index, v := range voters {
+		prefetchVotersAhead(voters, index)
 		v.isDirty = false
 		v.step()
 	}
@@ -364,7 +366,8 @@ func (e *Engine) runTick() {
 
 	replicas := e.activeReplicas
 	e.activeReplicas = make([]*replica, 0, len(replicas))
-	for _, r := range replicas {
+	for index, r := range replicas {
+		prefetchAhead(replicas, index)
 		r.isActive = false
 		if r.runTick() {
 			r.scheduleTick()
@@ -382,6 +385,7 @@ func (e *Engine) runTick() {
 
 func (e *Engine) publishChanges() {
 	for index := 0; index < len(e.changedReplicas); index++ {
+		prefetchAhead(e.changedReplicas, index)
 		r := e.changedReplicas[index]
 		r.isChanged = false
 		r.publishChanges()
