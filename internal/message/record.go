@@ -121,26 +121,34 @@ type Decoder struct {
 	Kind  Kind
 	Range topology.RangeID
 
-	rest, body wire.Reader
+	payload    []byte
+	nextOffset int
+	body       wire.Reader
 	rangeCount int
 }
 
 // NewDecoder returns a decoder that is before the first record of payload.
 func NewDecoder(payload []byte, rangeCount int) Decoder {
-	return Decoder{rest: wire.NewReader(payload), rangeCount: rangeCount}
+	return Decoder{payload: payload, rangeCount: rangeCount}
 }
 
 // ReadNext advances to the next record. It reports false at the end, and after a malformed record.
 func (d *Decoder) ReadNext() bool {
-	if !d.rest.HasMore() || !d.IsValid() {
+	rest := d.payload[d.nextOffset:]
+	if len(rest) == 0 || !d.IsValid() {
 		return false
 	}
-	kind, rangeID := d.rest.ReadUint8(), d.rest.ReadUvarint()
-	d.Kind, d.Range, d.body = Kind(kind), topology.RangeID(rangeID), wire.NewReader(d.rest.ReadBytes())
-	if d.rest.GetError() != nil || rangeID >= uint64(d.rangeCount) {
+	d.Kind = Kind(rest[0])
+	rangeID, rangeLength := binary.Uvarint(rest[1:])
+	size, sizeLength := binary.Uvarint(rest[1+max(rangeLength, 0):])
+	bodyOffset := 1 + rangeLength + sizeLength
+	if rangeLength <= 0 || sizeLength <= 0 || rangeID >= uint64(d.rangeCount) || size > uint64(len(rest)-bodyOffset) {
 		d.RejectRecord()
+		return false
 	}
-	return d.IsValid()
+	d.Range, d.body = topology.RangeID(rangeID), wire.NewReader(rest[bodyOffset:][:size])
+	d.nextOffset += bodyOffset + int(size)
+	return true
 }
 
 // RejectRecord marks the current record as malformed.

@@ -33,32 +33,39 @@ func EncodeBool(value bool) uint64 {
 // Reader decodes fields. After the first error it has no more input, and every method returns a zero value.
 type Reader struct {
 	data []byte
-	err  error
+	// offset advances, and data does not: storing a pointer costs a write barrier while the garbage collector runs.
+	offset    int
+	hasFailed bool
 }
 
 // NewReader returns a reader of data. The byte slices that it returns alias data.
 func NewReader(data []byte) Reader { return Reader{data: data} }
 
 // GetError returns ErrMalformed if any read failed.
-func (r *Reader) GetError() error { return r.err }
+func (r *Reader) GetError() error {
+	if r.hasFailed {
+		return ErrMalformed
+	}
+	return nil
+}
 
 // HasMore reports whether input remains.
-func (r *Reader) HasMore() bool { return len(r.data) > 0 }
+func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
 
 // GetRemainingSize returns the number of unread bytes.
-func (r *Reader) GetRemainingSize() int { return len(r.data) }
+func (r *Reader) GetRemainingSize() int { return len(r.data) - r.offset }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.data, r.err = nil, ErrMalformed }
+func (r *Reader) Fail() { r.offset, r.hasFailed = len(r.data), true }
 
 // ReadUvarint reads an unsigned varint.
 func (r *Reader) ReadUvarint() uint64 {
-	value, size := binary.Uvarint(r.data)
+	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.data = r.data[size:]
+	r.offset += size
 	return value
 }
 
@@ -68,7 +75,7 @@ func (r *Reader) ReadBool() bool { return r.ReadUvarint() != 0 }
 // ReadCount reads the length of a list whose elements take at least one byte each.
 func (r *Reader) ReadCount() int {
 	count := r.ReadUvarint()
-	if count > uint64(len(r.data)) {
+	if count > uint64(r.GetRemainingSize()) {
 		r.Fail()
 		return 0
 	}
@@ -103,11 +110,11 @@ func (r *Reader) ReadUint64() uint64 {
 }
 
 func (r *Reader) readSlice(size int) []byte {
-	if size > len(r.data) {
+	if size > r.GetRemainingSize() {
 		r.Fail()
 		return nil
 	}
-	field := r.data[:size:size]
-	r.data = r.data[size:]
+	field := r.data[r.offset:][:size:size]
+	r.offset += size
 	return field
 }

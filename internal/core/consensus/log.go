@@ -42,7 +42,7 @@ func (l *VoterLog) AppendEntry(next *rangelog.Entry) {
 		l.Entries = l.Entries[:next.Index-1-l.Base.Index]
 		l.LatestVoters = l.GetVoters(next.Index - 1)
 	}
-	l.Entries = append(l.Entries, next)
+	l.Log.AppendEntry(next)
 	if next.Kind == rangelog.VoterEntry {
 		l.LatestVoters = next.Change.Voters
 	}

@@ -35,6 +35,9 @@ func (c *Copy) GetMembership(index uint64) *Membership {
 	if index == c.Log.Base.Index {
 		return c.BaseMembership
 	}
+	if c.Log.lastRun.hasIndex(index) {
+		return c.Log.lastRun.membership
+	}
 	return c.Log.GetEntry(index).Membership
 }
 
@@ -67,5 +70,5 @@ func (c *Copy) ExtendLog(next *Entry, now clock.Instant) {
 	if last := c.Log.GetLast(); next.Term != last.Term {
 		c.Lineage = c.Lineage.AddTermEnd(last)
 	}
-	c.Log.Entries = append(c.Log.Entries, next)
+	c.Log.AppendEntry(next)
 }

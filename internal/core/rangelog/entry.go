@@ -122,7 +122,13 @@ func EncodeVoterChange(changedVoter topology.NodeID, voters []topology.NodeID) [
 }
 
 func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
-	e := &Entry{Position: position, Data: data}
+	// Most entries have one write, which shares their allocation.
+	block := &struct {
+		entry  Entry
+		writes [1]storage.Write
+	}{}
+	e := &block.entry
+	e.Position, e.Data = position, data
 	if len(data) == 0 {
 		return e, nil
 	}
@@ -132,7 +138,8 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 	case CommandEntry:
 		e.Request = RequestID{Origin: ProcessID(reader.ReadUint64()), Sequence: reader.ReadUvarint()}
 		e.Schedule, e.Reply = ReadSchedule(&reader), reader.ReadBytes()
-		e.Writes = make([]storage.Write, reader.ReadCount())
+		writeCount := reader.ReadCount()
+		e.Writes = slices.Grow(block.writes[:0], writeCount)[:writeCount]
 		for index := range e.Writes {
 			e.Writes[index] = field.ReadWrite(&reader, position.Index)
 			e.Keys.addHash(HashKey(e.Writes[index].Key))
