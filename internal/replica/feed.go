@@ -4,6 +4,7 @@ import (
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/cpucache"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/transport"
@@ -110,8 +111,16 @@ func (s *subscriber) stopFeed() {
 // pushFeeds sends the committed entries that followers lack.
 func (r *replica) pushFeeds() {
 	r.fedIndex = r.Log.GetLastIndex()
+	var buffer [16]*subscriber
+	followers := buffer[:0]
 	for index := range r.subscribers {
-		r.pushFeed(&r.subscribers[index])
+		if holder := &r.subscribers[index]; holder.stream.followCount > 0 {
+			cpucache.Prefetch(holder.subscriberCopy)
+			followers = append(followers, holder)
+		}
+	}
+	for _, holder := range followers {
+		r.pushFeed(holder)
 	}
 }
 

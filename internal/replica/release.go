@@ -24,10 +24,14 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 	}
 }
 
+// recordDurableAck requests a step only if ack may commit an entry, or hasten the expiry of a holder.
 func (v *voter) recordDurableAck(ack lease.DurableAck) {
-	if ack.Index > v.replica.ReleasedIndex || ack.Index > v.replica.Log.GetLastIndex() {
+	r := v.replica
+	if ack.Index > r.ReleasedIndex || ack.Index > r.Log.GetLastIndex() {
 		v.AddAck(ack)
-		v.requestStep()
+		if len(ack.GrantAges) > 0 || ack.Index > r.Log.GetLastIndex() && v.MayCommit(&r.Copy, ack.Term) {
+			v.requestStep()
+		}
 	}
 }
 

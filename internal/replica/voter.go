@@ -116,7 +116,11 @@ func (v *voter) step() {
 	if len(v.proposals) > 0 {
 		v.processProposals()
 	}
+	// advanceRelease is the step that each committed entry requests.
+	wasDirty := v.isDirty
+	v.isDirty = true
 	v.advanceCommit()
+	v.isDirty = wasDirty
 	v.advanceRelease()
 	if v.replica.hasUncheckedCopy {
 		v.replica.markChanged() // The Raft log may have reached a reported position.

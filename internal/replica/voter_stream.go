@@ -43,17 +43,23 @@ type voterStream struct {
 	snapshotSender
 }
 
-// subscriber is a holder's subscription to one range at this voter.
+// subscriber is a holder's subscription to one range at this voter. It has the size of a cache line, because each
+// write visits every subscriber of its range several times.
 type subscriber struct {
-	node         topology.NodeID
-	stream       *voterStream
-	acknowledged lease.Acknowledgements
-	flags        message.SubscriptionFlags
-	isFeedHeld   bool // The range is in the stream's heldFeeds.
+	node       topology.NodeID
+	flags      message.SubscriptionFlags
+	isFeedHeld bool // The range is in the stream's heldFeeds.
 	// isVouchedFor is set once this voter's log has had a reported position, and isCopyChecked once report needs no further check.
 	isVouchedFor, isCopyChecked bool
-	feed                        feedCursor
-	report                      message.CopyReport
+	stream                      *voterStream
+	acknowledged                lease.Acknowledgements
+	*subscriberCopy
+}
+
+// subscriberCopy is what a voter knows of a subscriber's copy of the range.
+type subscriberCopy struct {
+	feed   feedCursor
+	report message.CopyReport
 }
 
 func (r *replica) searchSubscribers(node topology.NodeID) (index int, isFound bool) {
@@ -87,7 +93,9 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 		if r.subscribers == nil && r.voter != nil {
 			r.subscribers = make([]subscriber, 0, len(r.engine.cluster.Sites))
 		}
-		r.subscribers = slices.Insert(r.subscribers, s.subscriberIndex, subscriber{node: s.peer.id, stream: s, acknowledged: lease.Acknowledgements{Process: s.Grantee.Process}})
+		r.subscribers = slices.Insert(r.subscribers, s.subscriberIndex, subscriber{
+			node: s.peer.id, stream: s, acknowledged: lease.Acknowledgements{Process: s.Grantee.Process}, subscriberCopy: &subscriberCopy{},
+		})
 		s.subscriptionCount++
 	}
 	holder := &r.subscribers[s.subscriberIndex]
@@ -229,7 +237,7 @@ func (r *replica) receiveHolderStreamRecord(s *voterStream, d *message.Decoder) 
 		r.writeVoterRecord(s, message.UncoverKind)
 	case message.AcknowledgeKind:
 		isNew := holder != nil && holder.acknowledged.AddPosition(d.ReadPosition())
-		if isNew && r.isVoting() && r.voter.Blocker == holder.node {
+		if isNew && r.isVoting() && r.voter.Blocker == holder.node && r.ReleasedIndex < r.Log.GetLastIndex() {
 			r.voter.requestStep()
 		}
 	case message.FollowKind:

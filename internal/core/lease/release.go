@@ -103,6 +103,11 @@ func (t *ReleaseTracker) findMajorityIndex(voters []topology.NodeID, term uint64
 	return indexes[len(voters)-rangelog.GetMajority(len(voters))]
 }
 
+// MayCommit reports whether a majority has acknowledged an entry beyond the committed log in term.
+func (t *ReleaseTracker) MayCommit(c *rangelog.Copy, term uint64) bool {
+	return c.IsLoaded && t.findMajorityIndex(c.GetCommittedMembership().Voters, term, func(*DurableAck) bool { return true }) > c.Log.GetLastIndex()
+}
+
 // FindCommitIndex returns the index up to which the acknowledgements prove raftLog committed. raftLog contains the end
 // of the committed log of c. The result does not pass a change of the voter set.
 func (t *ReleaseTracker) FindCommitIndex(c *rangelog.Copy, raftLog *rangelog.Log) uint64 {
