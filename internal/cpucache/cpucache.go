@@ -19,7 +19,8 @@ func PrefetchTail[T any](values []T, count int) {
 	PrefetchSlice(values[max(len(values)-count, 0):min(len(values)+1, cap(values))])
 }
 
-// PrefetchBetween covers the fields of one struct from *first up to *end, which it excludes.
-func PrefetchBetween[First, End any](first *First, end *End) {
-	prefetchMemory(unsafe.Pointer(first), uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(first)))
-}
+// PrefetchPrefix covers the first size bytes of *value.
+func PrefetchPrefix[T any](value *T, size uintptr) { prefetchMemory(unsafe.Pointer(value), size) }
+
+// PrefetchStart covers the cache line in which *value starts.
+func PrefetchStart[T any](value *T) { PrefetchPrefix(value, 1) }

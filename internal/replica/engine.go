@@ -136,6 +136,7 @@ type Engine struct {
 	timedReplicas   []*replica // Have a client waiting for a visibility time.
 
 	unsweptCount, sweepCursor int
+	prefetchedReplicas        []*replica // The reused array of prefetchMessage.
 
 	nextTickAt, nextWakeAt clock.Instant
 	// A flush runs at flushDueAt, but not before nextFlushAt.
@@ -264,7 +265,7 @@ func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payloa
 
 func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload []byte) {
 	d := message.NewDecoder(payload, len(e.replicas))
-	e.prefetchMessage(from, d)
+	e.prefetchMessage(from, channel, d)
 	switch channel {
 	case transport.LeaseChannel:
 		e.receiveLeaseMessage(from, &d)

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"unsafe"
+
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/cpucache"
 	"leasekv/internal/message"
+	"leasekv/internal/transport"
 )
 
 // A write visits its range about ten times, and each visit follows a dozen pointers to memory that the other ranges and
@@ -13,9 +16,7 @@ import (
 const (
 	// These bound a batch to a part of the second-level cache.
 	prefetchBatchLength     = 32
-	maxPrefetchedPerMessage = 256
-	// prefetchedEntryCount bounds the work for a range with many pending entries.
-	prefetchedEntryCount = 2
+	maxPrefetchedPerMessage = 1024
 )
 
 // prefetchAhead is called for each index of a loop over replicas.
@@ -31,69 +32,68 @@ func prefetchVotersAhead(voters []*voter, index int) {
 		return
 	}
 	voters = voters[index:min(index+prefetchBatchLength, len(voters))]
-	var replicas [prefetchBatchLength]*replica
-	for index, v := range voters {
-		replicas[index] = v.replica
+	var buffer [prefetchBatchLength]*replica
+	replicas := buffer[:0]
+	for _, v := range voters {
+		replicas = append(replicas, v.replica)
 	}
-	prefetchReplicas(replicas[:len(voters)])
-	for _, r := range replicas[:len(voters)] {
+	prefetchReplicas(replicas)
+	for _, v := range voters {
+		cpucache.PrefetchTail(v.log.Entries, 8)
+		v.PrefetchAcks()
+		if v.raft != nil && (v.isRaftDirty || len(v.proposals) > 0) {
+			cpucache.Prefetch(v.raft)
+			cpucache.Prefetch(v.leader)
+			cpucache.PrefetchSlice(v.proposals[:min(len(v.proposals), 1)])
+		}
+	}
+	for _, v := range voters {
+		r := v.replica
+		prefetchEntry(&v.log.Log, r.Log.GetLastIndex()+1)
+		prefetchEntry(&r.Log, r.ReleasedIndex+1)
 		cpucache.PrefetchSlice(r.subscribers)
 	}
 }
 
+// prefetchReplicas covers what publishChanges reads.
 func prefetchReplicas(replicas []*replica) {
 	for _, r := range replicas {
 		cpucache.Prefetch(r)
 	}
 	for _, r := range replicas {
-		cpucache.PrefetchSlice(r.links)
 		r.promises.PrefetchPromises()
-		cpucache.PrefetchTail(r.Log.Entries, 16)
-		cpucache.PrefetchTail(r.Intents, 8)
+		cpucache.PrefetchTail(r.Log.Entries, 8)
+		cpucache.PrefetchSlice(r.Intents[:min(len(r.Intents), 1)])
 		cpucache.PrefetchSlice(r.waiters[:min(len(r.waiters), 1)])
-		if r.IsLoaded {
-			cpucache.Prefetch(&r.BaseMembership.Voters)
-		}
+		cpucache.PrefetchStart(r.BaseMembership)
 		if v := r.voter; v != nil {
-			cpucache.PrefetchBetween(v, &v.recovery)
+			cpucache.PrefetchPrefix(v, unsafe.Offsetof(v.recovery))
 		}
 	}
 	for _, r := range replicas {
-		if !r.IsLoaded {
-			continue
+		if r.IsLoaded {
+			cpucache.PrefetchSlice(r.GetCommittedMembership().Voters)
 		}
-		cpucache.PrefetchSlice(r.BaseMembership.Voters)
-		prefetchEntries(&r.Log, r.Visible.Index)
-		prefetchEntries(&r.Log, r.ReleasedIndex)
-		prefetchEntries(&r.Log, r.Log.GetLastIndex())
+		if r.Visible.Index < r.ReleasedIndex {
+			prefetchEntry(&r.Log, r.Visible.Index+1)
+			prefetchEntry(&r.Log, r.ReleasedIndex)
+		}
 		if len(r.waiters) > 0 {
 			cpucache.Prefetch(r.waiters[0])
-		}
-		if v := r.voter; v != nil {
-			cpucache.PrefetchTail(v.log.Entries, 8)
-			v.PrefetchAcks()
-		}
-	}
-	for _, r := range replicas {
-		if v := r.voter; v != nil {
-			prefetchEntries(&v.log.Log, r.Log.GetLastIndex()+1)
-			prefetchEntries(&v.log.Log, v.log.GetLastIndex())
 		}
 	}
 }
 
-func prefetchEntries(log *rangelog.Log, firstIndex uint64) {
-	entries := log.GetEntriesAfter(max(firstIndex, log.Base.Index+1) - 1)
-	for _, next := range entries[:min(len(entries), prefetchedEntryCount)] {
-		cpucache.Prefetch(next)
+func prefetchEntry(log *rangelog.Log, index uint64) {
+	if index > log.Base.Index && index <= log.GetLastIndex() {
+		cpucache.Prefetch(log.GetEntry(index))
 	}
 }
 
 // prefetchMessage prefetches for the frequent records of a message. It reads its own copy of the decoder.
-func (e *Engine) prefetchMessage(from *peer, d message.Decoder) {
-	var buffer [maxPrefetchedPerMessage]*replica
-	replicas, hasAcknowledgements := buffer[:0], false
-	for len(replicas) < len(buffer) && d.ReadNext() {
+func (e *Engine) prefetchMessage(from *peer, channel transport.Channel, d message.Decoder) {
+	replicas, hasAcknowledgements := e.prefetchedReplicas[:0], false
+	for len(replicas) < maxPrefetchedPerMessage && d.ReadNext() {
 		isNeeded := false
 		switch d.Kind {
 		case message.AcknowledgeKind:
@@ -106,14 +106,44 @@ func (e *Engine) prefetchMessage(from *peer, d message.Decoder) {
 			isNeeded = true
 		default:
 		}
-		if r := e.replicas[d.Range].Load(); isNeeded && r != nil && (len(replicas) == 0 || r != replicas[len(replicas)-1]) {
+		if !isNeeded {
+			continue
+		}
+		if r := e.replicas[d.Range].Load(); r != nil && (len(replicas) == 0 || r != replicas[len(replicas)-1]) {
 			replicas = append(replicas, r)
 		}
 	}
+	e.prefetchedReplicas = replicas
 	if !hasAcknowledgements {
-		prefetchReplicas(replicas)
+		prefetchRecipients(replicas, channel)
 	} else if from.voterStream != nil {
 		prefetchSubscriber(replicas, from.voterStream.subscriberIndex)
+	}
+}
+
+func prefetchRecipients(replicas []*replica, channel transport.Channel) {
+	for _, r := range replicas {
+		cpucache.Prefetch(r)
+	}
+	for _, r := range replicas {
+		if v := r.voter; channel == transport.LeaseChannel {
+			cpucache.PrefetchSlice(r.links)
+			cpucache.PrefetchTail(r.Intents, 1)
+			r.promises.PrefetchPromises()
+		} else if channel == transport.FeedChannel {
+			cpucache.PrefetchTail(r.Log.Entries, 0)
+			cpucache.PrefetchSlice(r.Intents[:min(len(r.Intents), 2)])
+		} else if v != nil {
+			cpucache.PrefetchPrefix(v, unsafe.Offsetof(v.recovery))
+			cpucache.PrefetchStart(r.BaseMembership)
+		}
+	}
+	for _, r := range replicas {
+		if v := r.voter; channel == transport.RaftChannel && r.isVoting() {
+			v.PrefetchAcks()
+			cpucache.Prefetch(v.raft)
+			cpucache.PrefetchStart(v.leader)
+		}
 	}
 }
 
@@ -121,8 +151,8 @@ func (e *Engine) prefetchMessage(from *peer, d message.Decoder) {
 func prefetchSubscriber(replicas []*replica, subscriberIndex int) {
 	for _, r := range replicas {
 		if subscriberIndex < len(r.subscribers) && r.voter != nil {
-			cpucache.Prefetch(&r.subscribers[subscriberIndex].acknowledged)
-			cpucache.PrefetchBetween(&r.voter.raft, &r.voter.blockerExpiresAt)
+			cpucache.PrefetchStart(&r.subscribers[subscriberIndex])
+			cpucache.PrefetchStart(r.voter)
 		}
 	}
 }

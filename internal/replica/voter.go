@@ -20,10 +20,13 @@ import (
 // voter is the Raft member of one range. Raft is never ticked: elections and retransmissions are driven by the
 // liveness of node pairs, so an idle range costs nothing.
 type voter struct {
+	// A holder's acknowledgement reads only the first two fields.
+	raft *consensus.Node // Nil while recovering (rule R6), and after removal.
+	lease.ReleaseTracker
+
 	replica     *replica
 	epoch       lineage.Epoch
 	log         consensus.VoterLog
-	raft        *consensus.Node // Nil while recovering (rule R6), and after removal.
 	isDirty     bool
 	isPaced     bool // It is in the engine's pacedVoters.
 	isBatched   bool // It is in the engine's batchedVoters.
@@ -34,7 +37,6 @@ type voter struct {
 	appliedIndex  uint64
 	appliedVoters []topology.NodeID
 
-	lease.ReleaseTracker
 	blockerExpiresAt clock.Instant // No later than the blocker's expiry, by what is known so far.
 	proposals        []*proposal
 	leader           *leader
