@@ -92,7 +92,6 @@ func (c *initCommand) buildFile() (*config.File, error) {
 		}
 	}
 	file := config.NewFile()
-	file.Visibility.Postpone = true
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
 	file.SeparatesCopyHosts = true
 	file.DeploymentID = config.GenerateDeploymentID()

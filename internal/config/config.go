@@ -81,7 +81,6 @@ type Clock struct {
 type Visibility struct {
 	Mode             VisibilityMode `json:"mode" toml:"mode" comment:"Which writes become visible at a scheduled time: all, recent or none."`
 	UnscheduledKeys  []string       `json:"unscheduled_keys" toml:"unscheduled_keys" comment:"Glob patterns of keys that are never scheduled."`
-	Postpone         bool           `toml:"postpone,omitempty" comment:"Postpone late writes instead of delaying reads. Every node must have wire version 7."`
 	LeadCoversExpiry bool           `json:"lead_covers_expiry" toml:"lead_covers_expiry" comment:"Schedule far enough ahead to cover the expiry of a failed holder's lease."`
 }
 

@@ -44,15 +44,6 @@ func TestLoadAppliesDefaultsAndAcceptsBOMAndCRLF(t *testing.T) {
 	}
 }
 
-// The file of a cluster that may still have nodes of wire version 6 lacks the key.
-func TestPostponeIsOffUnlessSet(t *testing.T) {
-	for suffix, expected := range map[string]bool{"": false, "[visibility]\nmode = 'all'\n": false, "[visibility]\npostpone = true\n": true} {
-		loaded, err := loadText(t, minimalFile+suffix)
-		require.NoError(t, err)
-		require.Equal(t, expected, loaded.Visibility.Postpone, suffix)
-	}
-}
-
 func TestListenAddressOverridesAdvertisedAddress(t *testing.T) {
 	loaded, err := loadText(t, minimalFile+`client_listen_addr = ":7001"`)
 	require.NoError(t, err)

@@ -77,7 +77,6 @@ func (m *Manifest) createLayout(options Options) (*config.File, error) {
 	memoryLimit := memorySize / 2 / uint64(nodeCount)
 
 	file := config.NewFile()
-	file.Visibility.Postpone = true
 	file.ClusterClientPortOffset = getClusterClientPortOffset(nodeCount)
 	file.DeploymentID = config.GenerateDeploymentID()
 	file.RangeCount = cmp.Or(options.RangeCount, DefaultRangeCount)

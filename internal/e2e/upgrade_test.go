@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/devcluster"
-	"leasekv/internal/message"
+	"leasekv/internal/topology"
 )
 
 // buildNextRelease returns a binary with one more wire version, handshake field and shared setting.
@@ -90,7 +90,7 @@ func TestRollingUpgrade(t *testing.T) {
 	state, err := cluster.GetNodeStatus(ctx, &cluster.Nodes[0])
 	require.NoError(t, err)
 	oldVersion := state.MaxWireVersion
-	require.GreaterOrEqual(t, state.MinWireVersion, message.PromiseWireVersion, "a new cluster has visibility.postpone")
+	require.GreaterOrEqual(t, state.MinWireVersion, int(topology.ClusterVersion7), "a new cluster has version 7")
 
 	var writeCount atomic.Int64
 	replaceBinary := func(node devcluster.Node, path string, expectedVersion int) {

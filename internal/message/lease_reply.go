@@ -44,7 +44,7 @@ func (m StreamReset) AppendTo(buffer []byte) []byte {
 	return appendRecord(buffer, StreamResetKind, 0, uint64(m))
 }
 
-// ReadNumber decodes a StreamReset or a Release.
+// ReadNumber decodes a StreamReset, a Release or a ReleasedTerm.
 func (d *Decoder) ReadNumber() uint64 { return d.body.ReadUvarint() }
 
 // VoterReport answers a HolderReport.
@@ -143,9 +143,6 @@ type Release uint64
 func (m Release) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	return appendRecord(buffer, ReleaseKind, rangeID, uint64(m))
 }
-
-// PromiseWireVersion is the first wire version with PromiseTime.
-const PromiseWireVersion = 7
 
 // PromiseTime precedes a Cover or a Release whose promise has not passed (rule R9).
 type PromiseTime rangelog.Schedule

@@ -142,18 +142,23 @@ type Follow struct {
 	Committed      storage.Position
 	StoredIndex    uint64
 	AcceptedBallot lineage.Ballot // Of the last fence that the holder has accepted (rule R8).
+	// UncommittedCount is the number of entries after Committed, and of its term, that the holder has already.
+	UncommittedCount uint64
 }
 
 // AppendTo implements Record.
 func (m Follow) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, FollowKind, rangeID, m.Committed.Term, m.Committed.Index, m.StoredIndex, 0, uint64(m.AcceptedBallot))
+	return appendRecord(buffer, FollowKind, rangeID, m.Committed.Term, m.Committed.Index, m.StoredIndex, 0, uint64(m.AcceptedBallot), m.UncommittedCount)
 }
 
 // ReadFollow decodes the current record.
 func (d *Decoder) ReadFollow() Follow {
 	position, storedIndex := d.ReadPosition(), d.ReadNumber()
 	d.ReadNumber() // Only wire version 6 uses this timestamp.
-	return Follow{position, storedIndex, d.readBallot()}
+	if !d.body.HasMore() {
+		return Follow{Committed: position, StoredIndex: storedIndex}
+	}
+	return Follow{position, storedIndex, d.readBallot(), d.ReadNumber()}
 }
 
 // readBallot returns zero at the end of a record of wire version 6.

@@ -43,6 +43,7 @@ const (
 	PromiseTimeKind
 	SealIntentKind
 	SettingsTimestampKind
+	ReleasedTermKind
 )
 
 // The Raft channel.
@@ -62,6 +63,7 @@ const (
 	SnapshotChunkKind
 	ConfigurationKind
 	SettingsKind
+	UncommittedEntryKind
 )
 
 // The request channel.

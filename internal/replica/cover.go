@@ -32,6 +32,14 @@ func (v *voter) getReleasedIndex() uint64 {
 	return max(min(r.ReleasedIndex, r.Log.GetLastIndex()), v.log.Base.Index)
 }
 
+// getReleasedTerm returns the term of the entry at getReleasedIndex.
+func (v *voter) getReleasedTerm() uint64 {
+	if index := v.getReleasedIndex(); index != v.log.Base.Index {
+		return v.replica.Log.GetPosition(index).Term
+	}
+	return v.log.Base.Term
+}
+
 func (v *voter) coverSubscribers() {
 	for index := range v.replica.subscribers {
 		v.coverSubscriber(&v.replica.subscribers[index])
@@ -41,6 +49,9 @@ func (v *voter) coverSubscribers() {
 // announceEntry sends the intent of a scheduled entry at once only from the leader, whose copy arrives first.
 func (v *voter) announceEntry(announced *rangelog.Entry) {
 	r := v.replica
+	if announced.VisibleAt != 0 {
+		r.fedIndex = 0
+	}
 	isUrgent := v.role != consensus.Follower || announced.MayBeVisible(r.engine.wall)
 	if announced.Kind != rangelog.RosterEntry {
 		var scratch [64]byte

@@ -14,11 +14,11 @@ import (
 // shares of that. Shares of the lead would feed back into it, since the holders measure it.
 const (
 	// acknowledgementShare is when an acknowledgement must reach a voter, which has the release to send yet.
-	acknowledgementShare = 0.8
+	acknowledgementShare = 0.88
 	// deliveryShare is when the entry must reach a holder.
 	deliveryShare = 1.0
 	// releaseShare is when a watermark must. Those of a majority reach the farthest holder no sooner.
-	releaseShare = 1.2
+	releaseShare = 1.3
 )
 
 // getArrivalDeadline returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.

@@ -165,6 +165,7 @@ type Engine struct {
 	lastFollowSequence uint64
 	openTransfers      []*snapshotTransfer
 	counters           status.Counters
+	slowestRead        slowRead
 
 	nextRejectionLogAt  clock.Instant
 	unknownNode         unknownNode
@@ -334,6 +335,7 @@ func (e *Engine) flush() {
 	if len(e.batchedVoters) > 0 {
 		e.flushDueAt = min(e.flushDueAt, e.nextBatchAt)
 	}
+	e.isAcknowledgementDue = e.takeDeadline(&e.acknowledgementDeadline, e.now == e.lastTickAt)
 	for _, p := range e.peerList {
 		e.flushPeer(p)
 	}
@@ -363,6 +365,7 @@ func (e *Engine) runTick() {
 	e.updateFeedRatesIfDue()
 	e.sweepReplicas()
 	e.expireOperations()
+	e.logSlowReadsIfDue()
 	e.nearlyOverdue, e.nextPostponeAt = e.nearlyOverdue[:0], clock.Never
 
 	replicas := e.activeReplicas

@@ -7,11 +7,15 @@ import (
 	"leasekv/internal/cpucache"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
+	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 )
 
 // maxFlowWindow is below the size at which the transport drops a channel's queue.
 const maxFlowWindow = 60 << 20
+
+// minEagerFeedBytes is the size from which a longer wait would save little of a feed message's cost.
+const minEagerFeedBytes = 32 << 10
 
 // feedSender sends the committed entries of all ranges that one holder follows.
 type feedSender struct {
@@ -77,6 +81,8 @@ type feedCursor struct {
 	index          uint64 // The last entry that the holder has or was sent.
 	storedIndex    uint64 // The holder's store has every write up to this index.
 	acceptedBallot lineage.Ballot
+	// uncommitted is the last entry that the holder got before its commit. It has the earlier ones of that term too.
+	uncommitted storage.Position
 }
 
 type feedState uint8
@@ -93,6 +99,7 @@ func (r *replica) startFeed(holder *subscriber, follow message.Follow) {
 		holder.stream.followCount++
 	}
 	holder.feed = feedCursor{state: feedRequested, term: follow.Committed.Term, index: follow.Committed.Index, storedIndex: follow.StoredIndex, acceptedBallot: follow.AcceptedBallot}
+	holder.feed.uncommitted = storage.Position{Term: follow.Committed.Term, Index: follow.Committed.Index + follow.UncommittedCount}
 	if r.voter == nil || !r.IsLoaded {
 		r.fedIndex = 0
 	}
@@ -125,14 +132,14 @@ func (r *replica) pushFeeds() {
 }
 
 func (r *replica) pushFeed(holder *subscriber) {
-	e, s, cursor := r.engine, holder.stream, &holder.feed
+	cursor := &holder.feed
 	if cursor.state == feedStopped || holder.isFeedHeld {
 		return
 	}
 	if !r.IsLoaded || !r.IsCopyInEpoch() || cursor.state == feedRequested && !r.verifyFollower(holder) {
 		return
 	}
-	if cursor.state == feedAwaitingSnapshot || cursor.index >= r.Log.GetLastIndex() {
+	if cursor.state == feedAwaitingSnapshot || cursor.index > r.Log.GetLastIndex() {
 		return
 	}
 	if cursor.index < r.Log.Base.Index {
@@ -144,15 +151,29 @@ func (r *replica) pushFeed(holder *subscriber) {
 		}
 		return
 	}
-	cursor.state = feedStreaming
 	for _, next := range r.Log.GetEntriesAfter(cursor.index) {
-		if !e.hasFeedRoom(s) {
-			holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
-			return
+		cursor.state = feedStreaming
+		if next.Term != cursor.uncommitted.Term || next.Index > cursor.uncommitted.Index {
+			outbox := r.reserveFeed(holder, next)
+			if outbox == nil {
+				return
+			}
+			*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
 		}
-		e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
-		outbox := e.getFeedOutbox(s)
-		*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
-		cursor.index, s.feedWindow.SentBytes = cursor.index+1, s.feedWindow.SentBytes+getFeedCost(next)
+		cursor.index++
 	}
+	r.pushUncommitted(holder)
+}
+
+// reserveFeed returns the buffer to which the caller appends next. Without room in the window, it holds the feed and returns nil.
+func (r *replica) reserveFeed(holder *subscriber, next *rangelog.Entry) *[]byte {
+	e, s := r.engine, holder.stream
+	if !e.hasFeedRoom(s) {
+		holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
+		return nil
+	}
+	e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
+	outbox := e.getFeedOutbox(s)
+	s.feedWindow.SentBytes += getFeedCost(next)
+	return outbox
 }

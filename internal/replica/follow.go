@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
@@ -24,6 +25,9 @@ const (
 type feedFollower struct {
 	source       *peer // This node itself while its own Raft log is the source.
 	backupSource *peer // Also sends the entries, or is nil.
+	tail         lease.UncommittedTail
+	// releasedPosition is the latest watermark, for the uncommitted entries that arrive after it.
+	releasedPosition storage.Position
 	// avoidsUntil is when no voter is avoided any longer for having stalled this range, or zero.
 	avoidsUntil clock.Instant
 	// improveAt is when the range may leave a working source for a better one, or zero.
@@ -48,12 +52,18 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 	from.lastFeedAt = e.now
 	e.recordArrival(from)
 	for d.ReadNext() {
-		if d.Kind != message.FeedEntryKind {
-			continue
-		}
-		if next := d.ReadFeedEntry(); d.IsValid() {
-			header.Offset += getFeedCost(next.Entry)
-			e.getReplica(d.Range).receiveFeedEntry(from, next.Entry, next.PrecedingTerm)
+		switch d.Kind {
+		case message.FeedEntryKind:
+			if next := d.ReadFeedEntry(); d.IsValid() {
+				header.Offset += getFeedCost(next.Entry)
+				e.getReplica(d.Range).receiveFeedEntry(from, next.Entry, next.PrecedingTerm)
+			}
+		case message.UncommittedEntryKind:
+			if next := d.ReadUncommittedEntry(); d.IsValid() {
+				header.Offset += getFeedCost(next.Entry)
+				e.getReplica(d.Range).receiveUncommitted(from, next.Entry)
+			}
+		default:
 		}
 	}
 	// The entries of an earlier stream are as good as any, but its offsets and times have no meaning.
@@ -62,9 +72,16 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 	}
 }
 
+func (r *replica) acceptsFeedEntry(next *rangelog.Entry) bool {
+	return r.canExtendLog() && r.IsCopyInEpoch() && lineage.GetEpoch(next.Term) == r.Epoch
+}
+
 func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTerm uint64) {
 	e := r.engine
-	if !r.canExtendLog() || !r.IsCopyInEpoch() || lineage.GetEpoch(next.Term) != r.Epoch || next.Term < precedingTerm {
+	if next.Term < precedingTerm || next.Index == 0 {
+		return
+	}
+	if r.commitTail(storage.Position{Index: next.Index - 1, Term: precedingTerm}); !r.acceptsFeedEntry(next) {
 		return
 	}
 	// As in Raft, an entry extends only the log that ends at its predecessor.
@@ -73,7 +90,14 @@ func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTe
 		r.appendCommitted(next)
 	case next.Index <= last.Index:
 		e.counters.DuplicateEntryCount++
-	case from == r.source && from.holderStream.feedCompleteAt > r.followedAt:
+	default:
+		r.handleFeedGap(from)
+	}
+}
+
+// handleFeedGap asks again, unless the source had not received the last request.
+func (r *replica) handleFeedGap(from *peer) {
+	if from == r.source && from.holderStream.feedCompleteAt > r.followedAt {
 		r.followSource()
 	}
 }
@@ -93,7 +117,11 @@ func (r *replica) requestFeed() {
 }
 
 func (r *replica) writeFollow(source *peer) {
-	r.writeHolderRecord(source, message.Follow{Committed: r.Log.GetLast(), StoredIndex: r.Visible.Index, AcceptedBallot: r.getAcceptedBallot()})
+	committed := r.Log.GetLast()
+	r.writeHolderRecord(source, message.Follow{
+		Committed: committed, StoredIndex: r.Visible.Index, AcceptedBallot: r.getAcceptedBallot(),
+		UncommittedCount: r.tail.GetLast(committed).Index - committed.Index,
+	})
 }
 
 func (r *replica) forgetSource(p *peer) {
@@ -285,6 +313,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 		r.chooseSource()
 	} else if r.isSourceStalled() {
 		e.counters.FeedStallCount++
+		r.discardTail()
 		r.avoidsUntil = e.now.Add(5 * e.timing.Period)
 		r.findLink(previous).avoidedUntil = r.avoidsUntil
 		r.chooseSource()

@@ -9,7 +9,6 @@ import (
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
-	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 )
 
@@ -47,10 +46,8 @@ type holderState struct {
 	lastPeerChangeAt                   clock.Instant
 	linkedVoterCount, timelyVoterCount int
 	stalledVoterCount                  int // Of the timely ones, without this node.
-	// unacknowledged is the range of the last intents in the current message, the earliest of which has unacknowledgedSchedule.
-	unacknowledged         *replica
-	unacknowledgedSchedule rangelog.Schedule
-	leaseScratch           []byte
+	acknowledger
+	leaseScratch []byte
 }
 
 // openHolderStream starts to request leases from p. The peer counts as live until it had time to answer.
@@ -201,7 +198,8 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		if index := d.ReadNumber(); index > filter.releasedIndex || p.holderStream.promiseTime.VisibleAt != 0 {
 			e.getReplica(d.Range).recordWatermark(p, index)
 		}
-	case message.CoverKind, message.UncoverKind, message.EpochKind, message.BlockageKind, message.LeaderKind, message.SnapshotPendingKind, message.DigestKind:
+	case message.CoverKind, message.UncoverKind, message.EpochKind, message.BlockageKind, message.LeaderKind, message.SnapshotPendingKind, message.DigestKind,
+		message.ReleasedTermKind:
 		e.getReplica(d.Range).receiveVoterStreamRecord(p, d)
 	default:
 	}
@@ -209,7 +207,7 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 
 func (r *replica) recordWatermark(p *peer, index uint64) {
 	if l := r.findLink(p); l != nil && l.IsCovering {
-		r.recordPromise(p, index)
+		r.recordPromise(l, index)
 	}
 }
 
@@ -220,7 +218,7 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		if l := r.findLink(p); l != nil && d.IsValid() && r.isCurrentEpoch(cover.Epoch, cover.Ballot) {
 			l.IsVouchedFor = cover.IsVouchedFor
 			r.setCover(p, true, cover.Base)
-			r.recordPromise(p, cover.Base)
+			r.recordPromise(l, cover.Base)
 			if !cover.IsVouchedFor {
 				r.writeSubscription(l) // The last report may be older than the voter's lineage.
 			}
@@ -232,6 +230,10 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	case message.BlockageKind:
 		if blockage, l := d.ReadBlockage(), r.findLink(p); l != nil {
 			l.blockage = blockage
+		}
+	case message.ReleasedTermKind:
+		if term, l := d.ReadNumber(), r.findLink(p); l != nil {
+			l.releasedTerm = term
 		}
 	case message.UncoverKind:
 		r.setCover(p, false, 0)
@@ -253,35 +255,5 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 			r.recordDigest(p.id, digest.Position, digest.Hash)
 		}
 	default:
-	}
-}
-
-// acknowledgePosition notes that this holder knows of position and of every earlier entry in its log.
-func (r *replica) acknowledgePosition(position storage.Position, when rangelog.Schedule) {
-	if e := r.engine; r.Acknowledged.IsBefore(position) {
-		if e.unacknowledged != r {
-			e.writeAcknowledgement()
-			e.unacknowledged, e.unacknowledgedSchedule = r, when
-		} else if when.VisibleAt < e.unacknowledgedSchedule.VisibleAt {
-			e.unacknowledgedSchedule = when
-		}
-		r.Acknowledged = position
-	}
-}
-
-// writeAcknowledgement tells the voters once of consecutive intents of a range.
-func (e *Engine) writeAcknowledgement() {
-	r := e.unacknowledged
-	if r == nil {
-		return
-	}
-	e.unacknowledged = nil
-	var scratch [32]byte
-	record := message.Acknowledge(r.Acknowledged).AppendTo(scratch[:0], r.id)
-	for index := range r.links {
-		p := r.links[index].peer
-		p.holderStream.Records = append(p.holderStream.Records, record...)
-		arrivalAt := e.getArrivalDeadline(e.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
-		e.requireArrival(&p.holderStream.deadline, arrivalAt, p.roundTrip.GetEstimate())
 	}
 }

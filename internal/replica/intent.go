@@ -36,8 +36,9 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	if l := r.findLink(from); l == nil || !l.IsCovering {
 		return
 	}
-	r.engine.filters[r.id].addIntent(announced.Position)
-	r.acknowledgePosition(announced.Position, announced.Schedule)
+	if r.acknowledgeIntent(from, &announced) {
+		r.engine.filters[r.id].addIntent(announced.Position)
+	}
 	announced.SeenAt = r.engine.now
 	if !r.InsertIntent(announced) {
 		return
@@ -59,6 +60,7 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 
 // resolveIntents removes the intents that the committed log has resolved.
 func (r *replica) resolveIntents() {
+	r.tail.PruneEntries(r.Log.GetLast())
 	// Without a full lease, reaching a base or the required position can complete it.
 	r.needsLeaseUpdate = r.RemoveResolvedIntents() || r.needsLeaseUpdate || r.isAwaitingLog
 }

@@ -12,6 +12,7 @@ import (
 type link struct {
 	peer *peer
 	lease.Cover
+	releasedTerm uint64                    // Of the entries that the voter's watermarks name, or zero.
 	flags        message.SubscriptionFlags // As last sent.
 	blockage     recovery.Blockage
 	avoidedUntil clock.Instant // As a feed source, because it stalled.

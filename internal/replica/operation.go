@@ -38,6 +38,7 @@ type operation struct {
 	target    storage.Position
 	reply     []byte
 	startedAt lease.ReadTime // When rule R4 chose the target of a read.
+	waitCause waitCause
 
 	waiterIndex, timeoutIndex heapIndex
 
@@ -141,6 +142,9 @@ func (op *operation) finish(reply []byte, result message.Outcome) {
 		}
 		if result == message.Uncertain && op.path != nil {
 			op.recordUncertainWrite()
+		}
+		if op.request.IsReadOnly {
+			e.recordReadTime(op)
 		}
 		done(reply, result)
 	}

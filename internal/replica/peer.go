@@ -143,7 +143,7 @@ func (e *Engine) keepConnected(p *peer, sequence uint64, channels ...transport.C
 }
 
 func (e *Engine) flushPeer(p *peer) {
-	if s := p.holderStream; s != nil && e.takeDeadline(&s.deadline, s.needsRenewal || p == e.self) {
+	if s := p.holderStream; s != nil && e.takeDeadline(&s.deadline, s.needsRenewal || e.isAcknowledgementDue || p == e.self) {
 		e.sendLeaseRequest(p)
 	}
 	e.sendOutbox(p, transport.RaftChannel)
@@ -155,7 +155,7 @@ func (e *Engine) flushPeer(p *peer) {
 	if e.takeDeadline(&s.deadline, isRenewal || p == e.self) {
 		e.sendLeaseReply(p)
 	}
-	if e.takeDeadline(&s.feedDeadline, isRenewal) {
+	if e.takeDeadline(&s.feedDeadline, isRenewal || len(p.outbox[transport.FeedChannel]) >= minEagerFeedBytes) {
 		e.sendOutbox(p, transport.FeedChannel)
 	}
 }

@@ -155,7 +155,7 @@ func (r *replica) resubscribe(p *peer) {
 		r.setCover(p, false, 0)
 	}
 	r.forgetSource(p)
-	l.blockage = recovery.Blockage{}
+	l.blockage, l.releasedTerm = recovery.Blockage{}, 0
 	if r.forgetUnbackedRelease() {
 		r.reportCopy()
 	} else {

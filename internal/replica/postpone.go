@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 )
 
 // overdueMargin is by how much a release may exceed its usual delay before the voter postpones the entry.
@@ -22,6 +25,13 @@ type postponeState struct {
 	failoverStartedAt clock.Instant
 }
 
+func (e *Engine) getFailoverAge() time.Duration {
+	if e.failoverStartedAt == 0 {
+		return math.MaxInt64
+	}
+	return e.now.Sub(e.failoverStartedAt)
+}
+
 // appendPromiseTime appends what precedes a Cover or a Release of releasedIndex.
 func (r *replica) appendPromiseTime(buffer []byte, releasedIndex uint64) []byte {
 	if promise := r.promiser.MakePromise(releasedIndex, &r.engine.reading, r.engine.wall); promise.MaxWait != 0 {
@@ -32,20 +42,29 @@ func (r *replica) appendPromiseTime(buffer []byte, releasedIndex uint64) []byte 
 
 // writePromise sends one holder record, a Cover or a Release of releasedIndex.
 func (r *replica) writePromise(s *voterStream, releasedIndex uint64, record message.Record) {
-	s.Records = r.appendPromiseTime(s.Records, releasedIndex)
+	r.announcedTerm = 0
+	s.Records = r.appendPromiseTime(message.ReleasedTerm(r.voter.getReleasedTerm()).AppendTo(s.Records, r.id), releasedIndex)
 	r.writeVoterRecord(s, record)
 }
 
 func (r *replica) broadcastRelease(isUrgent bool) {
 	var scratch [64]byte
-	index := r.voter.getReleasedIndex()
-	r.broadcastBytes(message.Release(index).AppendTo(r.appendPromiseTime(scratch[:0], index), r.id), isUrgent)
+	records, index := scratch[:0], r.voter.getReleasedIndex()
+	if term := r.voter.getReleasedTerm(); term != r.announcedTerm {
+		records, r.announcedTerm = message.ReleasedTerm(term).AppendTo(records, r.id), term
+	}
+	r.broadcastBytes(message.Release(index).AppendTo(r.appendPromiseTime(records, index), r.id), isUrgent)
 }
 
+// canPostpone reports whether every node obeys promises, and accepts uncommitted entries.
+func (e *Engine) canPostpone() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
+
 // recordPromise takes the index of a Cover or a Release from a covering voter.
-func (r *replica) recordPromise(p *peer, index uint64) {
-	when := p.holderStream.promiseTime
-	r.promises.AddPromise(p.id, lease.Promise{Index: index, Schedule: when}, r.engine.now)
+func (r *replica) recordPromise(l *link, index uint64) {
+	when, released := l.peer.holderStream.promiseTime, storage.Position{Term: l.releasedTerm, Index: index}
+	r.releasedPosition = storage.GetLaterPosition(r.releasedPosition, released)
+	r.commitTail(released)
+	r.promises.AddPromise(l.peer.id, lease.Promise{Index: index, Schedule: when}, r.engine.now)
 	r.hasNewPostponement = r.hasNewPostponement || when.VisibleAt != 0
 	r.raiseReleasedIndex(index)
 	r.markChanged()
@@ -96,27 +115,44 @@ func (r *replica) findFirstUnreleased() rangelog.Schedule {
 // getPostponeTime returns when the voter next postpones the range's unreleased entries, or Never. A promise that
 // leaves when the release usually does reaches the holders in time, since the lead allows for that release.
 func (r *replica) getPostponeTime() clock.Instant {
-	e, first := r.engine, r.findFirstUnreleased()
-	if first.VisibleAt == 0 || !e.wall.IsBounded() || !r.isVoting() {
+	e := r.engine
+	// The last postponement outlasts the stall. The bound on a write's stall has no room for that after a second fault.
+	failoverAge := e.getFailoverAge()
+	isFailover := failoverAge < e.timing.Period
+	if !e.wall.IsBounded() || !r.isVoting() || isFailover && failoverAge > e.timing.Period/2 {
 		return clock.Never
 	}
-	// The last postponement outlasts the stall. The bound on a write's stall has no room for that after a second fault.
-	failoverAge := e.now.Sub(e.failoverStartedAt)
-	if time.Duration(e.wall.Latest-first.VisibleAt) > e.timing.Period*3/8 ||
-		e.failoverStartedAt != 0 && failoverAge > e.timing.Period/2 && failoverAge < e.timing.Period {
+	first, repeatAt := r.findFirstUnreleased(), r.postponedAt.Add(e.timing.GetRenewalInterval())
+	if isFailover && r.voter.hasOrphanedIntent() {
+		return repeatAt
+	}
+	if first.VisibleAt == 0 || time.Duration(e.wall.Latest-first.VisibleAt) > e.timing.Period*3/8 {
 		return clock.Never
 	}
 	delay := first.MaxWait - e.maxHolderRoundTrip/2
 	if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
 		delay = min(max(delay, r.leaderHint.releaseDelay.GetEstimate()+overdueMargin), first.MaxWait)
 	}
-	return max(e.now.Add(time.Duration(first.GetProposalTime()-e.wall.Latest)+delay), r.postponedAt.Add(e.timing.GetRenewalInterval()))
+	return max(e.now.Add(time.Duration(first.GetProposalTime()-e.wall.Latest)+delay), repeatAt)
+}
+
+// hasOrphanedIntent reports whether a holder has acknowledged an intent of a failed leader whose entry this voter lacks.
+// Only the next leader's first entry resolves it, so the holder's reads would wait for the election.
+func (v *voter) hasOrphanedIntent() bool {
+	r, isLeaderLost := v.replica, v.isCutOffFromLeader()
+	if !isLeaderLost && r.Log.GetLast().Term == v.getTerm() {
+		return false
+	}
+	return slices.ContainsFunc(r.subscribers, func(holder subscriber) bool {
+		known := holder.acknowledged.GetLatest()
+		return (isLeaderLost || known.Term < v.getTerm()) && !r.IsResolved(known) && !v.log.HasPosition(known)
+	})
 }
 
 // checkPostponement reports whether the range has an entry that may become overdue.
 func (r *replica) checkPostponement() (isActive bool) {
 	e := r.engine
-	if !e.options.Visibility.IsPostponed {
+	if !e.canPostpone() {
 		return false
 	}
 	if e.options.PolicyOverride.ApplyToChoice(false) {

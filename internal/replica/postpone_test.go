@@ -49,7 +49,7 @@ func TestPromisesBelongToOneEpoch(t *testing.T) {
 
 	// The promises of the new epoch precede its snapshot, and a new stream voids those beyond the log.
 	for index := range r.links {
-		r.recordPromise(r.links[index].peer, lastIndex+5)
+		r.recordPromise(&r.links[index], lastIndex+5)
 	}
 	r.resetState(storage.Position{Term: r.Epoch.GetFirstTerm(), Index: lastIndex}, rangelog.Metadata{Membership: r.GetCommittedMembership()})
 	require.Equal(t, lastIndex+5, getShowableIndex())

@@ -61,14 +61,16 @@ func (r *replica) notifyWaiters() {
 		if op.needsEntry {
 			op.finish(op.reply, message.AnsweredRemotely)
 		} else {
+			op.waitCause = r.waitCause
 			r.loadRead(op)
 		}
 	}
+	r.waitCause = r.findWaitCause()
 }
 
 // awaitConfirmation makes a read without a lease wait for one, or for fresh replies of a majority.
 func (r *replica) awaitConfirmation(op *operation) {
-	r.unconfirmed = append(r.unconfirmed, op)
+	r.unconfirmed, op.waitCause = append(r.unconfirmed, op), missingLease
 	r.engine.timeouts.addOperation(op)
 	r.scheduleTick()
 }

@@ -94,8 +94,11 @@ func (v *voter) announceRelease() {
 	}
 	arrivalAt := e.getArrivalDeadline(first, releaseShare, e.maxHolderRoundTrip)
 	for index := range r.subscribers {
-		s := r.subscribers[index].stream
-		e.requireArrival(&s.deadline, arrivalAt, s.roundTrip)
+		if holder := &r.subscribers[index]; holder.flags&message.IsVoterFlag != 0 {
+			e.requireArrival(&holder.stream.deadline, 0, 0) // One that lacks an acknowledgement postpones until it has this.
+		} else {
+			e.requireArrival(&holder.stream.deadline, arrivalAt, holder.stream.roundTrip)
+		}
 	}
 }
 

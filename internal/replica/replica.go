@@ -35,9 +35,10 @@ type replica struct {
 	links []link
 	lease *lease.Group
 	// isAwaitingLog is set while a longer committed log may improve the lease.
-	isAwaitingLog      bool
-	promises           lease.PromiseTable
-	hasNewPostponement bool // Since the waiting reads were last evaluated.
+	isAwaitingLog         bool
+	promises              lease.PromiseTable
+	hasNewPostponement    bool // Since the waiting reads were last evaluated.
+	acknowledgementHeldAt clock.Instant
 	feedFollower
 
 	// Clients.
@@ -46,6 +47,7 @@ type replica struct {
 	writeTarget     *peer                      // Where the writes were last sent; nil for every voter.
 	writes          []*operation               // Sent from this node and not yet in the committed log, in sequence order.
 	waiters         operationHeap[targetOrder] // Wait for the visible prefix to reach their target.
+	waitCause       waitCause                  // Of the waiters, as of the last change.
 	heldWrites      []*operation               // Wait for the writes on the previous path to end, which keeps their order.
 	unconfirmed     []*operation               // Reads without a lease that wait for fresh replies of a majority.
 	forwardedWrites []*operation               // Sent to forwardPeer, from the oldest that is unanswered on.
@@ -68,6 +70,7 @@ type replica struct {
 	promiser             lease.Promiser
 	postponedAt          clock.Instant
 	announcedRelease     uint64
+	announcedTerm        uint64 // The last ReleasedTerm of every subscriber, or zero if they may differ.
 	isCheckpointRequired bool
 	compactableIndex     uint64 // The durable index of the previous checkpoint.
 	digests              *digestRound
@@ -150,6 +153,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 
 // discardState removes the copy. Rule R7: what this holder has acknowledged is no longer known to it.
 func (r *replica) discardState() {
+	r.discardTail()
 	r.abortInstall()
 	r.Required = storage.GetLaterPosition(r.Required, r.Log.GetLast())
 	r.IsLoaded, r.Log, r.BaseMembership, r.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
@@ -299,6 +303,7 @@ func (r *replica) runTick() (isActive bool) {
 	}
 	isActive = r.checkFeedProgress() || isActive
 	isActive = r.improveSourceIfDue() || isActive
+	isActive = r.releaseAcknowledgementIfDue() || isActive
 	r.checkMissingCopy()
 	isActive = r.advanceOperations() || isActive
 	isActive = r.resumption != nil && r.resumeIfDue() || isActive

@@ -28,9 +28,6 @@ type VisibilityPolicy struct {
 	Mode VisibilityMode
 	// IsUnscheduledKey, if not nil, exempts the writes to a key.
 	IsUnscheduledKey func(key []byte) bool
-	// IsPostponed lets this voter postpone late entries (rule R9), so that reads do not wait for them. A new cluster has it
-	// on. An upgraded one turns it on once no node has wire version 6; see journal/postponed-visibility.md.
-	IsPostponed bool
 	// LeadCoversExpiry schedules far enough ahead that reads do not wait even when a holder fails. It is off by
 	// default because it about doubles the latency of every write; see journal/scheduled-visibility.md.
 	LeadCoversExpiry bool
@@ -58,7 +55,9 @@ type scheduler struct {
 // updateLead sets the lead to the highest that a holder has measured. Until most have, and just after a voter has failed,
 // it is at least that of a release by this node alone.
 func (e *Engine) updateLead() {
-	var lead time.Duration
+	// If the voters disagree on a postponement, reads need the last promise too. That is this node's, which arrives up to
+	// one and a half round trips after the proposal. The minimum keeps that wait to a sixth of a round trip.
+	lead := e.maxHolderRoundTrip * 4 / 3
 	var holderCount, measuredCount int
 	for _, p := range e.peerList {
 		s := p.voterStream

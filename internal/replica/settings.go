@@ -52,7 +52,6 @@ func (e *Engine) getLongestCandidacy() time.Duration {
 // NewVisibilityPolicy returns the policy that a [visibility] table describes.
 func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
 	result := VisibilityPolicy{
-		IsPostponed:      table.Postpone,
 		LeadCoversExpiry: table.LeadCoversExpiry,
 		Mode: map[config.VisibilityMode]VisibilityMode{
 			config.VisibilityAll: ScheduleAll, config.VisibilityRecent: ScheduleRecent, config.VisibilityNone: ScheduleNone,

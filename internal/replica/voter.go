@@ -124,6 +124,9 @@ func (v *voter) step() {
 	v.advanceCommit()
 	v.isDirty = wasDirty
 	v.advanceRelease()
+	if r := v.replica; r.fedIndex == 0 {
+		r.pushFeeds()
+	}
 	if v.replica.hasUncheckedCopy {
 		v.replica.markChanged() // The Raft log may have reached a reported position.
 	}

@@ -55,7 +55,6 @@ func (s *simulation) requireReply(op *operation, expected string) {
 
 func usePostponedWrites(chosen *settings) {
 	useScheduledWrites(chosen)
-	chosen.visibility.IsPostponed = true
 }
 
 // expiryScenarios have three voters, the origin 4 and the reader 5 (rule R10).

@@ -52,8 +52,9 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 	next, err := topology.NewCluster(s.rangeCount, s.copiesPerSite, sites, nodes)
 	s.requireNoError(err)
 	if s.cluster != nil {
-		next = next.WithClusterVersion(s.cluster.ClusterVersion)
 		next.Version, next.LastNodeID = s.cluster.Version+1, s.cluster.GetNextNodeID()-1
+	} else if s.startsAtVersion6 {
+		next = next.WithClusterVersion(0)
 	}
 	s.adoptCluster(next)
 }

@@ -104,6 +104,9 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	}
 	payload, sentAt := bytes.Clone(payload), s.now
 	s.schedule(deliveryAt-s.now, func() {
+		if sentAt < from.messagesLostUntil {
+			return
+		}
 		if receiver := to.process; receiver != nil && receiver.cluster.GetNode(from.id) != nil {
 			receiver.callEngine(1+int(from.id)*int(transport.ChannelCount)+int(channel), func() {
 				if channel == transport.LeaseChannel {

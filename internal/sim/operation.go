@@ -181,7 +181,7 @@ func (o *operation) buildRequest() (*command.Request, error) {
 
 // classifyReply leaves the check of any other reply to the model.
 func classifyReply(reply string) outcome {
-	for _, prefix := range []string{"-TRYAGAIN", "-CLUSTERDOWN", "-LOADING", "*-1", "-ERR the command needs the current time"} {
+	for _, prefix := range []string{"-TRYAGAIN", "-CLUSTERDOWN", "-LOADING", "*-1", "-ERR the command needs "} {
 		if strings.HasPrefix(reply, prefix) {
 			return refused
 		}

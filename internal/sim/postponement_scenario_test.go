@@ -14,7 +14,7 @@ const lateReleaseDelay = 1800 * time.Millisecond
 // useLongPostponements makes node 6 so distant that each promise is about 550 ms ahead.
 func useLongPostponements(chosen *settings) {
 	useLongGrants(chosen)
-	chosen.visibility = replica.VisibilityPolicy{Mode: replica.ScheduleAll, IsPostponed: true}
+	chosen.visibility = replica.VisibilityPolicy{Mode: replica.ScheduleAll}
 	chosen.getLatency = func(from, to int) time.Duration {
 		return chooseValue(max(from, to) == 5, 500*time.Millisecond, 10*time.Microsecond)
 	}

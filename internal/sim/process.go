@@ -31,11 +31,13 @@ type node struct {
 	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.
 	backups, formerHosts []archivedDisk
 
-	drift            float64 // Zero or clock.MaxDrift.
-	wallOffset       time.Duration
-	sourceError      sourceError
-	unboundedUntil   time.Duration
-	diskStalledUntil [replica.QueueCount]time.Duration
+	drift          float64 // Zero or clock.MaxDrift.
+	wallOffset     time.Duration
+	sourceError    sourceError
+	unboundedUntil time.Duration
+	// messagesLostUntil drops the messages in flight that the node has sent before that time.
+	messagesLostUntil time.Duration
+	diskStalledUntil  [replica.QueueCount]time.Duration
 
 	// hasLostData and isRecovering are set from the fault until the node reports that it has recovered.
 	hasLostData, isRecovering              bool

@@ -50,6 +50,8 @@ type settings struct {
 	hasMixedVersions bool
 	// hasSealedKeys makes the clients of the first slot call startSealedKey.
 	hasSealedKeys bool
+	// startsAtVersion6 turns postponement and the early feed off until the first change of the configuration.
+	startsAtVersion6 bool
 	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.
 	hasEqualNonces bool
 	// exceedsAssumptions lets any number of disks lose data. The checks of reads and writes then start again on new keys.
@@ -69,7 +71,6 @@ func drawSettings(seed uint64) settings {
 		leasePeriod:    period,
 		visibility: replica.VisibilityPolicy{
 			Mode:             drawElement(random, replica.ScheduleNone, replica.ScheduleRecent, replica.ScheduleAll, replica.ScheduleAll),
-			IsPostponed:      seed%5 != 0,
 			LeadCoversExpiry: random.IntN(5) == 0,
 		},
 		memoryBytes:        drawElement[int64](random, 1<<30, 1<<30, 1<<30, 1<<30, 128<<10, 32<<10),
@@ -110,8 +111,8 @@ func drawSettings(seed uint64) settings {
 	if chosen.hasWrongClocks {
 		chosen.faultNames = append(chosen.faultNames, "clock step")
 	}
-	chosen.hasMixedVersions = seed%4 == 0
 	chosen.hasSealedKeys = chosen.slotCount > 1 && seed%3 != 0
+	chosen.hasMixedVersions, chosen.startsAtVersion6 = seed%4 == 0, seed%5 == 0
 	chosen.exceedsAssumptions = random.IntN(5) == 0
 	if chosen.exceedsAssumptions {
 		chosen.faultNames = append(chosen.faultNames, drawElement(random, "many restored disks", "many restored disks", "host change"))

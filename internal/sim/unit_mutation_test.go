@@ -25,6 +25,14 @@ var unitMutations = map[string][]mutation{
 		{"r3-commit-past-voter-change", "core/lease/release.go", "pending = pending[:changeIndex]", ""},
 		{"r3-commit-of-earlier-term", "core/lease/release.go", " || pending[len(pending)-1].Term != term", ""},
 	},
+	"TestTailIsConsecutiveAndOfOneTerm": {
+		{"r3-tail-of-two-terms", "core/lease/tail.go", "Term: previous.Term,", "Term: next.Term,"},
+		{"r3-tail-survives-its-base", "core/lease/tail.go", " || !isSuccessor(t.entries[0].Position, committed)", ""},
+	},
+	"TestTailIsCommittedOnlyByItsOwnTerm": {
+		{"r3-tail-committed-by-later-term", "core/lease/tail.go", "proof.Term != committed.Term", "proof.Term < committed.Term"},
+		{"r3-tail-committed-beyond-proof", "core/lease/tail.go", " || proof.Index <= committed.Index", ""},
+	},
 	"TestPromiseTimeNeverDecreases": {
 		{"r9-time-lowered", "core/lease/promise.go", "until <= max(previous, wall.Latest)", "until <= wall.Latest"},
 		{"r9-lower-index-keeps-time", "core/lease/promise.go", "if releasedIndex < p.index {", "if false {"},

@@ -97,6 +97,7 @@ type Counters struct {
 	SiteReadCount       uint64 `json:"site_read_count"`   // Answered by another node of this site.
 	RemoteReadCount     uint64 `json:"remote_read_count"` // Answered by another site, or through the log.
 	RefusedReadCount    uint64 `json:"refused_read_count"`
+	SlowReadCount       uint64 `json:"slow_read_count"`    // Took over 20 ms. The log has the causes.
 	PostponementCount   uint64 `json:"postponement_count"` // Promises that postponed the late writes of a range.
 	FeedStallCount      uint64 `json:"feed_stall_count"`   // Ranges that left a source because it withheld released entries.
 	WriteCount          uint64 `json:"write_count"`

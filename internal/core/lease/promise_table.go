@@ -93,6 +93,16 @@ func (t *PromiseTable) GetReleasedIndex() (index uint64) {
 	return index
 }
 
+// CountReleases returns the number of voters with a promise at or above index, passed or not.
+func (t *PromiseTable) CountReleases(index uint64) (count int) {
+	for _, v := range t.voters {
+		if v.passedIndex >= index || slices.ContainsFunc(v.pending, func(p receivedPromise) bool { return p.Index >= index }) {
+			count++
+		}
+	}
+	return count
+}
+
 // removePassedPromises returns the time until the next promise passes, or zero if all have.
 func (t *PromiseTable) removePassedPromises(now *clock.Reading, wall clock.Interval) (nextWait time.Duration) {
 	for index := range t.voters {

@@ -60,6 +60,8 @@ func (a *Acknowledgements) AddPosition(position storage.Position) bool {
 	return true
 }
 
+func (a *Acknowledgements) GetLatest() storage.Position { return a.latest }
+
 // getKnownIndex returns an index up to which process knows of every entry of the committed log.
 func (a Acknowledgements) getKnownIndex(log *rangelog.Log, process rangelog.ProcessID) uint64 {
 	if a.Process != process {
