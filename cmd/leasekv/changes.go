@@ -26,8 +26,9 @@ const (
 // keyOutputFlags are the flags of the commands that print keys, and therefore report on standard error.
 type keyOutputFlags struct {
 	dataAccessFlags
-	Match  string `placeholder:"GLOB" help:"Only the keys that match this Redis pattern."`
-	IsJSON bool   `name:"json" help:"Report progress on standard error as JSON."`
+	Match   string        `placeholder:"GLOB" help:"Only the keys that match this Redis pattern."`
+	Timeout time.Duration `default:"1m" help:"Fail when no node has served one of the ranges for this long."`
+	IsJSON  bool          `name:"json" help:"Report progress on standard error as JSON."`
 }
 
 func (f *keyOutputFlags) connect(ctx context.Context) (*changestream.Client, *slog.Logger, error) {
@@ -35,10 +36,14 @@ func (f *keyOutputFlags) connect(ctx context.Context) (*changestream.Client, *sl
 	if f.IsJSON {
 		handler = slog.NewJSONHandler(os.Stderr, nil)
 	}
+	if f.Timeout <= 0 {
+		return nil, nil, fmt.Errorf("--timeout is %v, expected a positive duration", f.Timeout)
+	}
 	options, err := f.loadOptions()
 	if err != nil {
 		return nil, nil, err
 	}
+	options.UnavailableTimeout = f.Timeout
 	client, err := changestream.Connect(ctx, options)
 	return client, slog.New(handler), err
 }

@@ -73,7 +73,7 @@ func (c *Client) findFirstNode(ctx context.Context) (best probeResult) {
 		ids := cluster.GetSiteNodes(site.Name)
 		for _, id := range ids[:min(len(ids), maxContactCount)] {
 			probeCount++
-			go func() { results <- c.probeNode(ctx, cluster.GetNode(id)) }()
+			go func() { results <- c.probeNode(ctx, cluster.GetNode(id), Request{}) }()
 		}
 	}
 	for range probeCount {
@@ -92,11 +92,11 @@ func (c *Client) newNodeClient(node *topology.Node) *admin.Client {
 	return admin.NewDataClient(c.options.Access, c.options.Config.DeploymentID, node)
 }
 
-func (c *Client) probeNode(ctx context.Context, node *topology.Node) probeResult {
+func (c *Client) probeNode(ctx context.Context, node *topology.Node, request Request) probeResult {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	result := probeResult{node: node}
-	if result.err = c.newNodeClient(node).Call(ctx, http.MethodPost, ClusterPath, nil, &result.reply); result.err == nil && result.reply.Cluster == nil {
+	if result.err = c.newNodeClient(node).Call(ctx, http.MethodPost, ClusterPath, request, &result.reply); result.err == nil && result.reply.Cluster == nil {
 		result.err = fmt.Errorf("the reply to %s has no cluster", ClusterPath)
 	}
 	return result

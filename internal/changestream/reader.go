@@ -14,6 +14,9 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// probeInterval applies to failed nodes, and to the configuration.
 	probeInterval = 2 * time.Second
+	// The nodes of retainingSiteCount sites retain the history, because a node that catches up from a snapshot lacks a part.
+	retainingSiteCount = 2
+	retentionInterval  = time.Minute
 	// minFollowDuration bounds how often a follow request is replaced in order to add ranges.
 	minFollowDuration = time.Second
 	// A snapshot request has as many ranges as a node sends in about targetSnapshotDuration.
@@ -64,6 +67,7 @@ type reader struct {
 
 	requests           map[requestKey]*nodeRequest
 	snapshotRangeCount int
+	retainedAt         time.Time
 	events             chan func() error
 	goroutines         sync.WaitGroup
 }
@@ -85,6 +89,7 @@ func (r *reader) run(ctx context.Context) (err error) {
 	defer r.goroutines.Wait()
 	defer cancel()
 	ticks, probes := time.Tick(tickInterval), time.Tick(probeInterval)
+	r.probeNodes(ctx)
 	for r.assignRanges(ctx); err == nil; {
 		select {
 		case <-ctx.Done():
@@ -139,16 +144,25 @@ func (r *reader) isSnapshotQueued(rangeID topology.RangeID) bool {
 	return request != nil && len(request.snapshots) > 0
 }
 
-// probeNodes asks each failed node whether it serves again, and one other node for the configuration.
+// probeNodes asks each failed node whether it serves again, and one other node for the configuration. It also renews the retention.
 func (r *reader) probeNodes(ctx context.Context) {
 	nodes := []*topology.Node{r.selectNode(0, r.ranges[0].refused, time.Now())}
 	for id := range r.failedNodes {
 		nodes = append(nodes, r.cluster.GetNode(id))
 	}
+	request := Request{IsResumable: !r.options.isTransient && time.Since(r.retainedAt) > retentionInterval}
+	if request.IsResumable {
+		nodes, r.retainedAt = nil, time.Now()
+		for _, site := range r.sites[:min(len(r.sites), retainingSiteCount)] {
+			for _, id := range r.cluster.GetSiteNodes(site.Name) {
+				nodes = append(nodes, r.cluster.GetNode(id))
+			}
+		}
+	}
 	for _, node := range nodes {
 		if node != nil {
 			r.goroutines.Go(func() {
-				if result := r.client.probeNode(ctx, node); result.err == nil {
+				if result := r.client.probeNode(ctx, node, request); result.err == nil {
 					r.postEvent(ctx, func() error { return r.receiveProbeResult(result) })
 				}
 			})
@@ -162,6 +176,7 @@ func (r *reader) receiveProbeResult(result probeResult) error {
 	}
 	if result.reply.Cluster.GetID().Rank > r.cluster.GetID().Rank {
 		r.setCluster(result.reply.Cluster)
+		r.retainedAt = time.Time{}
 	}
 	if result.reply.CanServe {
 		delete(r.failedNodes, result.node.ID)

@@ -16,6 +16,14 @@ var mutations = []mutation{
 	{"r1-cover-survives-new-stream", "replica/placement.go", "if l.IsCovering {\n", "if false {\n"},
 	{"r1-intent-without-cover", "replica/intent.go", "l == nil || !l.IsCovering {", "l == nil {"},
 
+	{"stream-gap-ignored", "changestream/server/follower.go", "followed.GetPosition() == record.GetPrevious()", "followed.Index < record.Index"},
+	{"stream-cut-without-proof", "changestream/server/follower.go", "isLeased; isIdle {", "isLeased; true {"},
+	{"stream-cut-before-barrier", "changestream/server/follower.go", "isLeased; isIdle {", "isLeased; isLeased {"},
+	{"stream-late-entry-keeps-time", "changestream/server/follower.go", "Time: followed.CompleteTime + 1", "Time: convertTime(entry.GetTime())"},
+	{"stream-replaced-history-ignored", "replica/changes.go", "relation := r.LocatePosition(after)", "relation := lineage.Contained"},
+	{"stream-stamp-in-past", "replica/stamp.go", "truncate(now.Latest)", "truncate(now.Earliest)"},
+	{"stream-visible-before-stamp", "core/lease/visibility.go", "getRemainingWait(next.Stamp, next.SeenAt, now, wall)", "0"},
+
 	{"clock-no-witness", "clock/witness.go", "Times{Visibility: combined,", "Times{Visibility: reading.Wall,"},
 	{"clock-no-source", "clock/witness.go", "Times{Visibility: combined,", "Times{Visibility: symmetric,"},
 	{"clock-expiry-by-source", "clock/witness.go", "return times", "return Times{Visibility: times.Visibility, Expiry: reading.Wall}"},

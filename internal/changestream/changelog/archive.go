@@ -85,6 +85,9 @@ func (a *Archive) getBlockPath(start blockStart) string {
 
 // ExtendRetention makes the archive store new records until at least deadline, also after a restart.
 func (a *Archive) ExtendRetention(deadline time.Time) error {
+	if err := os.MkdirAll(a.path, disk.PrivateDirectoryMode); err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	isLater := deadline.After(a.retainUntil)
 	if isLater {
@@ -95,7 +98,7 @@ func (a *Archive) ExtendRetention(deadline time.Time) error {
 		return nil
 	}
 	path := filepath.Join(a.path, deadlineName)
-	return errors.Join(os.MkdirAll(a.path, disk.PrivateDirectoryMode), os.WriteFile(path, nil, disk.PrivateFileMode), os.Chtimes(path, deadline, deadline))
+	return errors.Join(os.WriteFile(path, nil, disk.PrivateFileMode), os.Chtimes(path, deadline, deadline))
 }
 
 // writeBlocks stores the records of blocks that it has not seen. A file starts at the start of its block.
@@ -200,9 +203,9 @@ func (a *Archive) findOffset(time int64) int64 {
 	return 0
 }
 
-// readBlock returns the first block that has valid records after offset, or an empty one.
-func (a *Archive) readBlock(offset int64) block {
-	for file, isFound := a.findFile(offset, -1); isFound; file, isFound = a.findFile(offset, file.offset) {
+// readBlock returns the first block that has valid records between the offsets, or an empty one at endOffset.
+func (a *Archive) readBlock(offset, endOffset int64) block {
+	for file, isFound := a.findFile(offset, -1); isFound && file.offset < endOffset; file, isFound = a.findFile(offset, file.offset) {
 		path := a.getBlockPath(file.blockStart)
 		records, err := a.readFile(path)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -212,7 +215,7 @@ func (a *Archive) readBlock(offset int64) block {
 			return found
 		}
 	}
-	return block{}
+	return block{blockStart: blockStart{offset: endOffset}}
 }
 
 // findFile returns the first file that starts after previousOffset and may have records after offset.

@@ -127,9 +127,7 @@ func (l *Log) FindOffset(time int64) (offset int64) {
 func (l *Log) ReadRecords(buffer []byte, offset, endOffset int64) (records []byte, nextOffset int64) {
 	found := l.copyBlock(buffer, offset)
 	if found.offset > offset && l.archive != nil {
-		if archived := l.archive.readBlock(offset); len(archived.records) > 0 && archived.offset < found.offset {
-			found = archived
-		}
+		found = l.archive.readBlock(offset, found.offset)
 	}
 	nextOffset = min(found.getEndOffset(), endOffset)
 	if nextOffset <= found.offset {

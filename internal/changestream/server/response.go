@@ -27,14 +27,16 @@ type response struct {
 	hasFailed bool // The client has disconnected, or has lost its role.
 }
 
-func (r *response) readRequest(request *http.Request, cluster changestream.ClusterReply) error {
+func (r *response) readRequest(request *http.Request) error {
 	body, err := io.ReadAll(http.MaxBytesReader(r.writer, request.Body, maxRequestBytes))
-	if err == nil {
-		err = json.Unmarshal(body, &r.request)
+	if err != nil {
+		return err
 	}
+	return json.Unmarshal(body, &r.request)
+}
+
+func (r *response) checkRequest(cluster changestream.ClusterReply) error {
 	switch rangeCount := cluster.Cluster.RangeCount; {
-	case err != nil:
-		return fmt.Errorf("invalid request body: %w", err)
 	case r.request.ClusterID != cluster.ClusterID:
 		return fmt.Errorf("cluster_id is %d, expected %d", r.request.ClusterID, cluster.ClusterID)
 	case len(r.request.Match) > command.MaxKeySize:

@@ -89,7 +89,13 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return http.StatusServiceUnavailable, err
 	}
+	if err := r.readRequest(request); err != nil {
+		return http.StatusBadRequest, fmt.Errorf("invalid request body: %w", err)
+	}
 	if request.URL.Path == changestream.ClusterPath {
+		if r.request.IsResumable {
+			s.extendRetention(r)
+		}
 		if r.user != nil {
 			cluster.KeyPatterns = r.user.GetKeyPatterns()
 		}
@@ -97,7 +103,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		_ = json.NewEncoder(writer).Encode(cluster) // A write error means that the client has disconnected.
 		return 0, nil
 	}
-	if err := r.readRequest(request, cluster); err != nil {
+	if err := r.checkRequest(cluster); err != nil {
 		return http.StatusBadRequest, err
 	}
 	if err := r.checkPermissions(); err != nil {

@@ -1,0 +1,29 @@
+package rangelog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/storage"
+)
+
+func TestStampEncoding(t *testing.T) {
+	when := Schedule{VisibleAt: 1.8e18, MaxWait: 3 * time.Millisecond}
+	for _, test := range []struct {
+		schedule, stamp Schedule
+		user            string
+		expectedSize    int
+	}{{schedule: when}, {schedule: when, user: "app", expectedSize: 5}, {stamp: when, expectedSize: 8}, {stamp: when, user: "app", expectedSize: 12}} {
+		data := EncodeCommand(RequestID{}, test.schedule, nil, []storage.Write{{Key: []byte("key")}})
+		entry, err := DecodeEntry(storage.Position{}, AppendStamp(data, test.stamp, test.user))
+		require.NoError(t, err)
+		require.Equal(t, []any{when.VisibleAt, test.stamp, test.user}, []any{entry.GetTime(), entry.Stamp, string(entry.GetUser())})
+		require.Len(t, entry.Data, len(data)+test.expectedSize)
+		for size := len(data) + 1; size < len(entry.Data); size++ {
+			_, err := DecodeEntry(storage.Position{}, entry.Data[:size])
+			require.Error(t, err)
+		}
+	}
+}
