@@ -139,8 +139,8 @@ type ReadOptions struct {
 	// forgotten a deleted key.
 	AcceptsSnapshots bool
 
-	// startsAtPresent makes a zero cursor start without a snapshot. isTransient means that no later read continues this one.
-	startsAtPresent, isTransient bool
+	// isCursorOnly ends each range at its first proof. isTransient means that no later read continues this one.
+	isCursorOnly, isTransient bool
 }
 
 // Read delivers snapshots and changes until ctx ends or an error occurs. It continues at other nodes after a failure.
@@ -159,7 +159,7 @@ func (c *Client) Read(ctx context.Context, options ReadOptions, consumer Consume
 // GetCurrentCursor returns a cursor that follows every write that was visible before the call, and precedes every write
 // that begins after it returns.
 func (c *Client) GetCurrentCursor(ctx context.Context) (current *Cursor, _ error) {
-	options := ReadOptions{IsDeletesOnly: true, startsAtPresent: true, isTransient: true}
+	options := ReadOptions{IsDeletesOnly: true, isCursorOnly: true, isTransient: true}
 	err := c.Read(ctx, options, Consumer{Checkpoint: func(cursor *Cursor) error {
 		if cursor.GetCompleteTime() == 0 {
 			return nil

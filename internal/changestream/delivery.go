@@ -62,7 +62,9 @@ func (r *reader) receiveFrame(request *nodeRequest, frame *Frame) (err error) {
 func (r *reader) advanceCursor(rangeID topology.RangeID, cursor RangeCursor) {
 	r.cursor.Ranges[rangeID].Advance(cursor)
 	state := &r.ranges[rangeID]
-	*state = rangeState{owner: state.owner, refused: state.refused}
+	if *state = (rangeState{owner: state.owner, refused: state.refused}); r.options.isCursorOnly {
+		state.owner, state.isFinished = nil, true
+	}
 }
 
 func (r *reader) deliverChanges(request *nodeRequest, frame *Frame) error {
@@ -87,8 +89,6 @@ func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
 	switch {
 	case refusal.Cause == Replaced:
 		return state.lastErr
-	case refusal.Cause == Gone && r.options.startsAtPresent:
-		r.cursor.Ranges[refusal.Range] = RangeCursor{}
 	case refusal.Cause == Gone:
 		state.gapCount, state.hasHomeGap = state.gapCount+1, state.hasHomeGap || node.Site == r.homeSite
 		if state.gapCount >= maxGapCount {

@@ -27,9 +27,9 @@ const (
 // rangeState is what a reader knows of one range besides its cursor.
 type rangeState struct {
 	// owner is the only request whose frames count for the range. It may be nil.
-	owner         *nodeRequest
-	needsSnapshot bool
-	refused       refusals
+	owner                     *nodeRequest
+	needsSnapshot, isFinished bool
+	refused                   refusals
 	// gapCount counts the refusals with the cause Gone since the last progress. hasHomeGap says that one was in the reader's site.
 	gapCount   int
 	hasHomeGap bool
@@ -79,7 +79,7 @@ func newReader(client *Client, options ReadOptions, cursor *Cursor, consumer Con
 		snapshotRangeCount: initialSnapshotRangeCount, events: make(chan func() error),
 	}
 	for index := range r.ranges {
-		r.ranges[index].needsSnapshot = cursor.Ranges[index].Index == 0 && !options.startsAtPresent
+		r.ranges[index].needsSnapshot = cursor.Ranges[index].Index == 0 && !options.isCursorOnly
 	}
 	return r
 }
@@ -190,7 +190,7 @@ func (r *reader) assignRanges(ctx context.Context) {
 	for index := range r.ranges {
 		rangeID, state := topology.RangeID(index), &r.ranges[index]
 		// A node of the reader's site keeps a range that has moved away until it has sent the history that it has.
-		if state.owner != nil && (state.owner.isSnapshot || state.owner.node.Site == r.homeSite) {
+		if state.isFinished || state.owner != nil && (state.owner.isSnapshot || state.owner.node.Site == r.homeSite) {
 			continue
 		}
 		if node := r.selectNode(rangeID, state.refused, now); node == nil {

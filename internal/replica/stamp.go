@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ func (v *voter) stampEntry(data []byte, when rangelog.Schedule, user string) []b
 		stamp = e.chooseUnscheduledStamp()
 	}
 	// No correct clock gives a timestamp further ahead, and the log must not inherit the time of a wrong one.
-	if l.lastEntryTime < stamp.VisibleAt+int64(maxStampLeadPeriods*e.timing.Period) {
+	if l.lastEntryTime-int64(maxStampLeadPeriods*e.maxTiming.Period) < e.expiryTime.Latest {
 		stamp.VisibleAt = max(stamp.VisibleAt, l.lastEntryTime)
 	}
 	if l.lastEntryTime = stamp.VisibleAt; stamp.VisibleAt == when.VisibleAt {
@@ -43,7 +42,7 @@ func (e *Engine) chooseUnscheduledStamp() rangelog.Schedule {
 	truncate := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Truncate(time.Millisecond) }
 	now := e.expiryTime
 	if now.GetWidth() > e.timing.Period/4 || len(e.cluster.Nodes) == 1 {
-		return rangelog.Schedule{VisibleAt: int64(truncate(cmp.Or(now.Earliest, e.reading.SystemTime)))}
+		return rangelog.Schedule{VisibleAt: int64(truncate(now.Earliest))}
 	}
 	timestamp := int64(truncate(now.Latest) + time.Millisecond)
 	return rangelog.Schedule{VisibleAt: timestamp, MaxWait: truncate(timestamp-now.Earliest) + time.Millisecond}

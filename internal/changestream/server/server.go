@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"leasekv/internal/changestream"
 	"leasekv/internal/changestream/changelog"
+	"leasekv/internal/command"
 	"leasekv/internal/replica"
 	"leasekv/internal/security"
 	"leasekv/internal/storage"
@@ -53,14 +55,18 @@ type Options struct {
 
 // Server is the HTTP handler of the change stream's paths. It authenticates its requests.
 type Server struct {
-	node      Node
-	options   Options
-	responses *semaphore.Weighted
+	node         Node
+	options      Options
+	responses    *semaphore.Weighted
+	snapshotRate *rate.Limiter
 }
 
 // New returns the server of node.
 func New(node Node, options Options) *Server {
-	return &Server{node: node, options: options, responses: semaphore.NewWeighted(maxResponseWeight)}
+	return &Server{
+		node: node, options: options, responses: semaphore.NewWeighted(maxResponseWeight),
+		snapshotRate: rate.NewLimiter(snapshotBytesPerSecond, snapshotFrameBytes+command.MaxValueSize),
+	}
 }
 
 // Close waits for the responses, whose connections the caller has closed, and refuses further ones.

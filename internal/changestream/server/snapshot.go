@@ -10,9 +10,11 @@ import (
 
 const (
 	// snapshotFrameBytes bounds the bytes that are scanned for one frame, so a filter that matches nothing still sends frames.
-	snapshotFrameBytes  = 256 << 10
-	barrierTimeout      = 3 * time.Second
-	barrierPollInterval = 2 * time.Millisecond
+	snapshotFrameBytes = 256 << 10
+	// snapshotBytesPerSecond bounds what a node scans for all readers, which leaves its processors and its disk to clients.
+	snapshotBytesPerSecond = 200e6
+	barrierTimeout         = 3 * time.Second
+	barrierPollInterval    = 2 * time.Millisecond
 )
 
 // DescribeSnapshot adds to frame a snapshot that was opened after p held.
@@ -66,14 +68,14 @@ func (s *Server) serveSnapshots(r *response) error {
 	records := make([]byte, 0, 2*snapshotFrameBytes)
 	for _, opened := range snapshots {
 		if err == nil {
-			err = r.sendRecords(opened, records)
+			err = s.sendRecords(r, opened, records)
 		}
 		opened.Cursor.Close()
 	}
 	return err
 }
 
-func (r *response) sendRecords(opened replica.Snapshot, records []byte) error {
+func (s *Server) sendRecords(r *response, opened replica.Snapshot, records []byte) error {
 	for scannedBytes := 0; ; {
 		write, isValid, err := opened.Cursor.Next()
 		if err != nil {
@@ -90,6 +92,7 @@ func (r *response) sendRecords(opened replica.Snapshot, records []byte) error {
 			if err := r.sendFrame(&changestream.Frame{}, records); err != nil {
 				return err
 			}
+			time.Sleep(s.snapshotRate.ReserveN(time.Now(), min(scannedBytes, s.snapshotRate.Burst())).Delay())
 			records, scannedBytes = records[:0], 0
 		}
 	}

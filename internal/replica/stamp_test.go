@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
+)
+
+func TestTimestampsOfALeader(t *testing.T) {
+	const start, millisecond, day = int64(1.9e18), int64(time.Millisecond), int64(24 * time.Hour)
+	leader := newTestCluster(t).findNode(consensus.Leader)
+	e, data := leader.engine, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, nil)
+	e.reading.SystemTime = start + 9*day
+	for _, step := range []struct {
+		description  string
+		now          clock.Interval
+		expectedTime int64
+	}{
+		{"follows the latest time", clock.Interval{Earliest: start, Latest: start + 8*millisecond}, start + 9*millisecond},
+		{"does not fall when the interval narrows", clock.Interval{Earliest: start, Latest: start + millisecond}, start + 9*millisecond},
+		{"ignores an unchecked system time", clock.Unbounded, start + 9*millisecond},
+		{"is past if the interval is wide", clock.Interval{Earliest: start + day, Latest: start + 2*day}, start + day},
+		{"does not inherit a wrong time", clock.Interval{Earliest: start, Latest: start}, start + millisecond},
+	} {
+		e.expiryTime = step.now
+		entry, err := rangelog.DecodeEntry(storage.Position{}, leader.getVoter().stampEntry(data, rangelog.Schedule{}, "app"))
+		require.NoError(t, err)
+		require.Equal(t, step.expectedTime, entry.GetTime(), "the timestamp "+step.description)
+	}
+	e.cluster = e.cluster.WithClusterVersion(0)
+	require.Equal(t, data, leader.getVoter().stampEntry(data, rangelog.Schedule{}, "app"))
+}
