@@ -44,6 +44,7 @@ const (
 	SealIntentKind
 	SettingsTimestampKind
 	ReleasedTermKind
+	PausesKind
 )
 
 // The Raft channel.

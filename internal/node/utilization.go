@@ -21,6 +21,9 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// GetCPUTime implements replica.Host.
+func (*server) GetCPUTime() time.Duration { return getCPUTime() }
+
 // getUtilization returns a moving average of the last few windows.
 func (m *utilizationMeter) getUtilization(now time.Duration) float64 {
 	if window := now - m.windowStart; window >= utilizationWindow {

@@ -86,24 +86,3 @@ func (l *Lead) AddSample(proposedAt int64, delay time.Duration) {
 
 // GetEstimate returns the delay, or zero if there are too few samples.
 func (l *Lead) GetEstimate() time.Duration { return l.estimate }
-
-// Backoff withholds grants from a holder whose lease lapses repeatedly, because each lapse stalls writes.
-type Backoff struct {
-	lastLapseAt clock.Instant
-	delay       time.Duration
-}
-
-// RecordLapse notes that the holder stopped renewing. The first lapse in thirty periods costs nothing.
-func (b *Backoff) RecordLapse(now clock.Instant, timing Timing) {
-	if b.lastLapseAt == 0 || now.Sub(b.lastLapseAt) > 30*timing.Period {
-		b.delay = 0
-	} else {
-		b.delay = min(max(2*b.delay, 2*timing.Period), 8*timing.Period)
-	}
-	b.lastLapseAt = now
-}
-
-// IsWithheld reports whether a holder that has kept up since responsiveSince must wait longer for a grant.
-func (b *Backoff) IsWithheld(now, responsiveSince clock.Instant) bool {
-	return now.Sub(responsiveSince) < b.delay
-}

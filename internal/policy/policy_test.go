@@ -50,19 +50,6 @@ func TestLeadIgnoresOneStallAndFollowsLastingDelay(t *testing.T) {
 	}
 }
 
-func TestBackoffGrowsWithRepeatedLapsesAndResets(t *testing.T) {
-	var backoff Backoff
-	now := clock.Instant(1)
-	for _, step := range []struct{ gap, expectedDelay time.Duration }{{0, 0}, {5, 4}, {10, 8}, {20, 16}, {20, 16}, {61, 0}} {
-		now = now.Add(step.gap * time.Second)
-		backoff.RecordLapse(now, defaultTiming)
-		end := now.Add(step.expectedDelay * time.Second)
-		if backoff.IsWithheld(end, now) || step.expectedDelay > 0 && !backoff.IsWithheld(end-1, now) {
-			t.Fatalf("after a gap of %d s the delay is %v, expected %d s", step.gap, backoff.delay, step.expectedDelay)
-		}
-	}
-}
-
 // The model cluster reports congestion one feedback delay after the proposal rate exceeds its capacity.
 func TestAdmissionConvergesBelowCapacityAndRefusesTheExcess(t *testing.T) {
 	const capacity, tick, feedbackTickCount = 8000, 50 * time.Millisecond, 6

@@ -27,7 +27,7 @@ func (t Timing) GetRenewalInterval() time.Duration { return min(t.Period/40, 50*
 // GetSlack returns the extra delay that a lease tolerates.
 func (t Timing) GetSlack() time.Duration { return t.Period / 10 }
 
-// GetSilenceTimeout returns the time without a reply after which a peer counts as failed.
+// GetSilenceTimeout returns the shortest time without a reply after which a peer counts as failed.
 func (t Timing) GetSilenceTimeout() time.Duration { return t.Period / 10 }
 
 // GetMaxRoundTrip returns the longest round trip over which a voter grants leases.

@@ -20,27 +20,6 @@ func createFollower(t *testing.T) (_ *voter, first, second *peer) {
 	return v, follower.engine.getPeer(others[0]), follower.engine.getPeer(others[1])
 }
 
-func TestReportOfFlappingVoterDoesNotStartCandidacy(t *testing.T) {
-	v, flapping, other := createFollower(t)
-	last, now := v.log.GetLast(), v.replica.engine.now
-	v.reports = []leaderlessReport{{from: flapping, term: v.getTerm(), last: last}}
-	require.True(t, v.canWin(last, false))
-	flapping.lastFalsePositiveAt = now
-	require.False(t, v.canWin(last, false))
-	other.lastFalsePositiveAt = now
-	require.True(t, v.canWin(last, false), "without a stable majority, every report counts")
-}
-
-func TestRejectedCandidateDoesNotWaitForFlappingVoter(t *testing.T) {
-	v, flapping, rejecter := createFollower(t)
-	v.campaign(false)
-	v.receiveRejection(rejecter)
-	require.False(t, v.isCandidacyPassedOn)
-	flapping.lastFalsePositiveAt = v.replica.engine.now
-	v.passCandidacyIfRejected()
-	require.True(t, v.isCandidacyPassedOn)
-}
-
 func TestProcessNeverCampaignsTwiceForOneTerm(t *testing.T) {
 	v, _, _ := createFollower(t)
 	initialLog, terms := v.log, map[uint64]bool{}

@@ -64,6 +64,7 @@ type testNode struct {
 }
 
 func (n *testNode) Run(_ Queue, work, done func())                      { n.tasks = append(n.tasks, work, done) }
+func (*testNode) GetCPUTime() time.Duration                             { return 0 }
 func (*testNode) SaveCluster(*topology.Cluster)                         {}
 func (*testNode) SaveSettings(*settings.Settings)                       {}
 func (*testNode) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }

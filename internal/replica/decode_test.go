@@ -64,6 +64,7 @@ func FuzzDecodeMetadata(f *testing.F) {
 type isolatedHost struct{ failure error }
 
 func (*isolatedHost) Run(Queue, func(), func())                             {}
+func (*isolatedHost) GetCPUTime() time.Duration                             { return 0 }
 func (*isolatedHost) SaveCluster(*topology.Cluster)                         {}
 func (h *isolatedHost) Fail(err error)                                      { h.failure = err }
 func (*isolatedHost) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }

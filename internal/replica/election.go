@@ -8,37 +8,59 @@ import (
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
-// election replaces Raft's timeouts and PreVote. A voter without a working leader tells all voters its last
-// position. Each then derives the same successor, which campaigns once a majority has reported: one message
-// delay after the failure is detected, and never by a voter that is cut off.
+// election connects policy.Election, which decides when a voter reports and campaigns, with Raft and the other voters.
 type election struct {
+	machine  policy.Election
 	roleTerm uint64 // The term when updateRole last ran.
-	// uninformedUntil is a round trip after this voter last lacked a usable majority.
-	uninformedUntil clock.Instant
-	// electableSince is since when a majority has reported logs that this voter's is not behind.
-	electableSince      clock.Instant
-	lastReportAt        clock.Instant
-	candidacyStartedAt  clock.Instant
-	candidacyReports    []leaderlessReport // Those on which this voter last campaigned.
-	rejectionCount      int
-	rejecter            *peer // The last usable voter that rejected this candidacy.
-	isCandidacyPassedOn bool
-	failedElectionCount int // Since this voter last knew a leader.
-	// undecidedUntil gives candidate, if it is known, the time to win before this voter reports again.
-	undecidedUntil  clock.Instant
+	reports  []leaderlessReport
+	isQueued bool // It is in the engine's queuedElections.
+	// candidate is the other voter that has requested a vote in this term, at voteRequestedAt.
 	candidate       *peer
 	voteRequestedAt clock.Instant
-	// ignoredRequest is a vote request that arrived during an election from a voter that seemed to have failed.
-	ignoredRequest *consensus.Message
-	reports        []leaderlessReport
+	candidacy
 	// deferredAppends come from a leader that this voter has reported, and wait until deferralEndsAt. They would make
 	// the log longer than the report says, and the successor would lose the vote that it counts on.
 	deferredAppends                   []*consensus.Message
 	deferralStartedAt, deferralEndsAt clock.Instant
+}
+
+// electionQueue bounds the elections that a node has in progress.
+type electionQueue struct {
+	electionWindow  policy.ElectionWindow
+	queuedElections []*voter
+	// openElectionCount is that of the last tick. It omits those that have lasted for long, which may lack a majority.
+	openElectionCount int
+	electorateScratch []policy.Voter
+}
+
+// startQueuedElections runs in a tick, ahead of the ranges.
+func (e *Engine) startQueuedElections() {
+	e.tickBudget.elections = max(e.electionWindow.UpdateSize(e.isLate() || e.isOverloadRecent())-e.openElectionCount, 0)
+	startedCount := min(e.tickBudget.elections, len(e.queuedElections))
+	for _, v := range e.queuedElections[:startedCount] {
+		v.isQueued = false
+		v.replica.scheduleTick()
+	}
+	e.queuedElections, e.openElectionCount = slices.Delete(e.queuedElections, 0, startedCount), 0
+}
+
+// enterElection reports whether the election starts now, and otherwise queues it. It never waits if another voter has
+// started it, or if a write needs its result.
+func (v *voter) enterElection() bool {
+	e := v.replica.engine
+	if len(v.reports)+len(v.proposals) > 0 || e.tickBudget.elections > 0 && !v.isQueued {
+		e.tickBudget.elections--
+		return true
+	}
+	if !v.isQueued {
+		v.isQueued, e.queuedElections = true, append(e.queuedElections, v)
+	}
+	return false
 }
 
 type leaderlessReport struct {
@@ -63,22 +85,19 @@ func (v *voter) updateRole() {
 		return
 	}
 	if isNewTerm {
-		if v.leaderPeer == nil && e.now >= v.undecidedUntil {
-			v.failedElectionCount++
-		}
-		v.undecidedUntil = e.now.Add(v.getElectionTimeout())
+		v.awaitCandidate()
 		v.candidate, v.deferredAppends, v.deferralEndsAt = nil, nil, 0
 	} else if v.role == consensus.Candidate {
-		v.undecidedUntil = 0 // It has won or lost.
+		v.machine.AbandonCandidacy(e.now) // It has won or lost.
 	}
 	if leaderPeer != nil {
-		v.undecidedUntil, v.failedElectionCount, v.ignoredRequest = 0, 0, nil
+		v.machine.ObserveLeader()
 		if leaderPeer != v.leaderPeer {
 			v.reports = nil // They do not concern this leader.
 		}
 		r.broadcastRecord(message.Leader{Term: status.Term, Node: leaderPeer.id})
 	}
-	v.roleTerm, v.role, v.leaderPeer, v.electableSince, v.lastReportAt = status.Term, status.Role, leaderPeer, 0, 0
+	v.roleTerm, v.role, v.leaderPeer = status.Term, status.Role, leaderPeer
 	e.logger.Debug("role changed", "range", r.id, "term", v.roleTerm, "role", v.role, "leader", status.Leader)
 	v.stopLeading()
 	if v.role == consensus.Leader {
@@ -125,9 +144,7 @@ func (v *voter) observeTerm(term uint64) {
 }
 
 func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
-	if v.ignoredRequest != nil && v.ignoredRequest.From == report.from.id {
-		v.ignoredRequest = nil // That candidate has given up.
-	}
+	report.receivedAt = v.replica.engine.now
 	v.processReady()
 	if report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from) {
 		return
@@ -142,75 +159,81 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 	}
 	if report.term > v.getTerm() && (v.leader != nil || !v.hasWorkingLeader()) {
 		v.observeTerm(report.term)
-		v.undecidedUntil = 0
+		v.machine.AbandonCandidacy(report.receivedAt)
 	}
 	if report.term == v.getTerm() && report.from == v.candidate {
-		v.undecidedUntil = 0 // The candidate has given up.
+		v.machine.AbandonCandidacy(report.receivedAt) // The candidate has given up.
 	}
 	if !slices.Contains(v.appliedVoters, report.from.id) {
 		return
 	}
-	report.receivedAt = v.replica.engine.now
 	v.reports = append(slices.DeleteFunc(v.reports, func(old leaderlessReport) bool { return old.from == report.from }), report)
 	if v.advanceElection() {
 		v.replica.scheduleTick()
 	}
 }
 
-func (v *voter) advanceElection() (isLeaderless bool) {
-	r, e := v.replica, v.replica.engine
-	if request := v.ignoredRequest; request != nil {
-		v.ignoredRequest = nil
-		v.receiveVoteRequest(request)
+func (v *voter) awaitCandidate() {
+	e := v.replica.engine
+	v.machine.ObserveCandidacy(e.now, e.maxRoundTrip, e.options.Random.Float64(), e.timing)
+}
+
+func (v *voter) runElectionTick() (isActive bool) {
+	e := v.replica.engine
+	isActive = v.advanceElection()
+	if v.machine.GetState() != policy.Following && v.machine.GetAge(e.now) < 2*e.timing.Period {
+		e.openElectionCount++
 	}
-	v.passCandidacyIfRejected()
-	last, interval := v.log.GetLast(), v.getReportInterval()
+	return isActive
+}
+
+func (v *voter) advanceElection() (isActive bool) {
+	e := v.replica.engine
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
-		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*interval
+		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*v.getReportInterval()
 	})
 	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
-		v.electableSince, v.lastReportAt = 0, 0
+		v.machine.ObserveLeader()
 		return len(v.reports)+len(v.deferredAppends) > 0
 	}
-	if !v.isElectable() {
-		v.uninformedUntil = e.now.Add(e.maxRoundTrip + e.timing.GetRenewalInterval())
+	if v.machine.GetState() == policy.Following && !v.enterElection() {
+		return len(v.deferredAppends) > 0
 	}
-	if e.now < v.undecidedUntil && !v.hasCandidateFailed() {
-		return true
+	if v.abandonCandidacyIfLost(); v.hasCandidateFailed() {
+		v.machine.AbandonCandidacy(e.now)
 	}
-	if !slices.Contains(v.appliedVoters, e.self.id) || !v.canWin(last, false) {
-		v.electableSince = 0
-	} else if v.electableSince == 0 {
-		v.electableSince = e.now
+	shouldCampaign := v.machine.Advance(e.now, v.buildElectorate(), e.timing)
+	if v.machine.GetState() != policy.Voting && e.options.PolicyOverride.ApplyToChoice(shouldCampaign) {
+		v.campaign(false) // A report ahead of the vote requests would make a deferring voter campaign too.
 	}
-	if e.tickBudget.campaigns > 0 && e.options.PolicyOverride.ApplyToChoice(v.electableSince != 0 && e.now.Sub(v.electableSince) >= v.getCampaignDelay()) {
-		term := v.getTerm()
-		v.campaign(false)
-		if v.getTerm() != term {
-			return true // A report ahead of the vote requests would make a waiting voter campaign too.
-		}
-	}
-	if v.lastReportAt == 0 || e.now.Sub(v.lastReportAt) >= interval {
-		v.lastReportAt = e.now
-		v.startDeferral()
-		last = storage.GetLaterPosition(last, v.requiredPosition) // No shorter log may count on this vote.
-		for index := range r.links {
-			if p := r.links[index].peer; p != e.self && p.isLive {
-				r.sendVoterRecord(p, message.Leaderless{Term: v.getTerm(), Last: last, Health: uint8(v.getCandidateHealth()), ReachesLeader: v.reachesLeader()})
-			}
-		}
+	if v.machine.TakeReport(e.now, v.getReportInterval()) {
+		v.sendReports()
 	}
 	return true
 }
 
-// getReportInterval returns the time between two reports in one term, each of which counts for twice as long. When thousands
-// of ranges have no leader, the repetitions alone can saturate the voters, and delay every vote beyond its candidacy.
+// getReportInterval returns the time between two reports in one term, each of which counts for twice as long. The
+// repetitions alone can keep overloaded voters saturated, and delay every vote beyond its candidacy.
 func (v *voter) getReportInterval() time.Duration {
 	e := v.replica.engine
 	if v.leaderPeer == nil && e.isOverloadRecent() {
 		return e.timing.GetMaxCandidacy()
 	}
 	return e.timing.GetSilenceTimeout()
+}
+
+func (v *voter) sendReports() {
+	r := v.replica
+	v.startDeferral()
+	report := message.Leaderless{
+		Term: v.getTerm(), Health: uint8(v.getCandidateHealth()), ReachesLeader: v.reachesLeader(),
+		Last: storage.GetLaterPosition(v.log.GetLast(), v.requiredPosition), // No shorter log may count on this vote.
+	}
+	for index := range r.links {
+		if p := r.links[index].peer; p != r.engine.self && p.isLive {
+			r.sendVoterRecord(p, report)
+		}
+	}
 }
 
 func (v *voter) findReport(id topology.NodeID) *leaderlessReport {

@@ -64,6 +64,8 @@ type Host interface {
 	SaveCluster(cluster *topology.Cluster)
 	// SaveSettings is told of each newer version of the cluster-wide settings, before the engine uses it.
 	SaveSettings(next *settings.Settings)
+	// GetCPUTime returns the CPU time that the process has used.
+	GetCPUTime() time.Duration
 	// Fail reports an error after which the node must stop. It is safe for concurrent use.
 	Fail(err error)
 }
@@ -150,11 +152,13 @@ type Engine struct {
 	holderState
 	grantorState
 	leaderState
+	electionQueue
 	originState
 	logWriter
 	stateWriter
 	maintenanceState
 	healthState
+	slowNodeState
 	congestionState
 	capacityState
 	scheduler
@@ -181,7 +185,7 @@ const (
 )
 
 // tickBudget spreads work that concerns thousands of ranges over several ticks.
-type tickBudget struct{ rosterChanges, seals, transfers, recoveries, campaigns, optionalForwards int }
+type tickBudget struct{ rosterChanges, seals, transfers, recoveries, elections, optionalForwards int }
 
 // NewEngine loads the stored ranges and joins the protocol.
 func NewEngine(options Options) (*Engine, error) {
@@ -345,23 +349,25 @@ func (e *Engine) flush() {
 func (e *Engine) runTick() {
 	interval := e.timing.GetRenewalInterval()
 	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
+	e.measurePause(e.now.Sub(e.lastTickAt))
 	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
 	e.flushDueAt, e.nextFlushAt = e.now, e.now
 	if stall > e.timing.GetSilenceTimeout() {
 		e.lastBehindAt, e.lastOutageAt = e.now, e.now
 	}
 	if stall > 0 {
-		e.lastStallAt = e.now
+		e.recordStall(stall)
 	}
 	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
-	e.tickBudget = tickBudget{rosterChanges: entryCount, seals: entryCount, transfers: entryCount / 4, recoveries: 512, campaigns: len(e.replicas), optionalForwards: optionalForwardsPerTick}
+	e.tickBudget = tickBudget{rosterChanges: entryCount, seals: entryCount, transfers: entryCount / 4, recoveries: 512, optionalForwards: optionalForwardsPerTick}
 	e.checkClock()
 	e.renewLeases(stall)
 	e.detectLapsedHolders(stall)
 	e.updateHealth()
 	if e.isOverloadRecent() {
-		e.tickBudget.transfers, e.tickBudget.rosterChanges, e.tickBudget.campaigns = min(entryCount/4, 4), min(entryCount, 32), 48
+		e.tickBudget.transfers, e.tickBudget.rosterChanges = min(entryCount/4, 4), min(entryCount, 32)
 	}
+	e.startQueuedElections()
 	e.updateFeedRatesIfDue()
 	e.sweepReplicas()
 	e.expireOperations()

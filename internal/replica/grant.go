@@ -26,16 +26,18 @@ type grantorState struct {
 func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
 	maxDelay := min(s.roundTrip+e.timing.GetSlack(), e.timing.GetMaxRoundTrip()) + 2*e.timing.GetRenewalInterval()
 	if e.options.PolicyOverride.ApplyToChoice(confirmedAt == 0 || e.getRunningTime().Sub(confirmedAt) > maxDelay || s.grantDuration == 0) {
-		s.responsiveSince = 0
+		s.peer.backoff.RecordSilence()
 		return false
 	}
-	if s.responsiveSince == 0 {
-		s.responsiveSince = e.now
+	s.peer.backoff.RecordResponse(e.now)
+	if s.isExcluded {
+		s.isGranted = false
+		return false
 	}
 	if !s.isGranted {
 		// A holder that a majority grants to delays writes anyway. Withholding would only make its lease depend on
 		// every one of those voters.
-		if e.options.PolicyOverride.ApplyToChoice(!s.hasLease && s.peer.backoff.IsWithheld(e.now, s.responsiveSince)) {
+		if e.options.PolicyOverride.ApplyToChoice(!s.hasLease && s.peer.backoff.IsWithheld(e.now)) {
 			return false
 		}
 		s.isGranted, e.needsMembershipCheck, e.lastPeerChangeAt = true, true, e.now
@@ -60,7 +62,7 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		}
 		e.probeSnapshotChannel(s)
 		if e.now.Sub(s.lastRequestAt) > e.timing.GetSilenceTimeout() {
-			s.responsiveSince = 0
+			p.backoff.RecordSilence()
 		}
 		if s.followCount > 0 {
 			e.followerCount++
@@ -85,12 +87,13 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		e.lastGeneralFaultAt = e.now
 	}
 	for _, s := range lapsed {
-		s.isGranted, s.responsiveSince, e.lastPeerChangeAt = false, 0, e.now
+		s.isGranted, e.lastPeerChangeAt = false, e.now
 		if e.now.Sub(e.lastGeneralFaultAt) > e.timing.GetMaxRoundTrip() && s.grantDuration != 0 {
-			s.peer.backoff.RecordLapse(e.now, e.timing)
+			s.peer.backoff.RecordLapse(e.timing)
 			e.logger.Info("a holder's grants lapsed", "holder", e.getNodeName(s.peer.id))
 		}
 	}
+	e.excludePausingHolders()
 	e.updateLead()
 	e.grantor.PruneGrantees(&e.reading, 30*e.timing.Period, e.isSuperseded) // The rosters have dropped them by then.
 	if e.needsMembershipCheck || e.hasPostponedRosterChange && e.now.Sub(e.lastGeneralFaultAt) > e.timing.Period {

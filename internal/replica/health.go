@@ -40,6 +40,7 @@ type healthState struct {
 	health         health
 	lastImpairedAt clock.Instant
 	isolatedSince  clock.Instant // Zero unless the node is isolated.
+	lastIsolatedAt clock.Instant
 	lastBehindAt   clock.Instant // When this node was last paused or isolated, or lacked entries of a range of which it is a voter.
 	// lastStallAt is the end of the last pause of this process.
 	lastStallAt clock.Instant
@@ -60,6 +61,7 @@ func (e *Engine) updateHealth() {
 	if e.isLagging || e.feedLag > e.getMaxFeedLag() {
 		e.lastOutageAt = e.now
 	}
+	e.updateSlowVoter()
 	if reason := e.findImpairment(); reason != "" {
 		e.lastImpairedAt = e.now
 		if e.health < impaired && e.leaderCount > 0 {
@@ -68,7 +70,7 @@ func (e *Engine) updateHealth() {
 	}
 	if 2*(e.timelyVoterCount-e.stalledVoterCount) >= e.linkedVoterCount {
 		e.isolatedSince = 0
-	} else if e.lastBehindAt = e.now; e.isolatedSince == 0 {
+	} else if e.lastBehindAt, e.lastIsolatedAt = e.now, e.now; e.isolatedSince == 0 {
 		e.isolatedSince = e.now
 	}
 	previous, isImpaired := e.health, e.lastImpairedAt != 0 && e.now.Sub(e.lastImpairedAt) < e.timing.Period
@@ -100,10 +102,20 @@ func (e *Engine) findImpairment() string {
 		return "the disk is slow to sync the log"
 	case e.unstoredBytes > e.options.MemoryBytes/12:
 		return "the disk is slow to store writes"
+	case e.isSlowVoter:
+		return "the process is paused or starved of CPU time repeatedly"
 	case e.recoveringCount > 0:
 		return "ranges are recovering"
 	default:
 		return ""
+	}
+}
+
+// recordStall notes that this process has not run for stall, which is no evidence against its disk.
+func (e *Engine) recordStall(stall time.Duration) {
+	e.lastStallAt, e.lastLogWriteDuration = e.now, max(e.lastLogWriteDuration-stall, 0)
+	if e.logWriteStartedAt != 0 {
+		e.logWriteStartedAt = min(e.logWriteStartedAt.Add(stall), e.now)
 	}
 }
 

@@ -91,6 +91,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	if s.needsRenewal {
 		payload = e.appendSettingsTimestamp(payload, s)
 		payload = message.Utilization(e.getUtilizationPercent()).AppendTo(e.buildHolderReport(p).AppendTo(payload))
+		payload = message.Pauses{Level: uint8(e.pauses.Level), Total: e.pauses.Total}.AppendTo(payload)
 		payload = message.Exhaustion(e.exhaustedResource).AppendTo(payload)
 	}
 	payload = append(payload, records...)

@@ -219,7 +219,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	v.visitFollowers(func(p *peer, progress consensus.Progress) {
 		candidateHealth := getHealth(p.id, p.health)
 		if !r.isCoveredBy(p) || candidateHealth >= impaired && (ownHealth != leaving || candidateHealth > impaired) ||
-			v.compareLeaders(p.id, candidateHealth, e.self.id, ownHealth) >= 0 {
+			!v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(e.self.id, ownHealth)) {
 			return
 		}
 		isPending = true
@@ -227,14 +227,14 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
 		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
 		if isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0 &&
-			v.compareLeaders(p.id, candidateHealth, best.id, bestHealth) < 0 {
+			v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(best.id, bestHealth)) {
 			best, bestHealth = p, candidateHealth
 		}
 	})
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
 	// When the whole cluster is congested, an impaired leader is little worse than others, and elections add load.
-	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isOverloadRecent() && !e.load.IsSaturated()
+	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isSlowVoter && !e.isOverloadRecent() && !e.load.IsSaturated()
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--

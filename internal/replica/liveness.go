@@ -4,21 +4,17 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/policy"
 )
 
 func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	p.roundTrip.AddSample(e.now, e.now.Sub(echoAt))
 	p.queueDelay = e.now.Sub(echoAt) - p.roundTrip.GetEstimate()
-	p.isSlowed = p.queueDelay > e.timing.GetSilenceTimeout()*2/3
 	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
 	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
 	isUsable := e.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
-	if silence := e.now.Sub(p.lastReplyAt); !p.isLive && isUsable && p.EchoAt != 0 {
-		if e.isOverloadRecent() && silence < 2*e.timing.Period {
-			p.lastFalsePositiveAt, p.overloadTimeout = e.now, min(2*silence, 2*e.timing.Period)
-		} else if silence < e.timing.GetMaxRoundTrip() {
-			p.lastFalsePositiveAt, p.overloadTimeout = e.now, 0
-		}
+	if silence := e.now.Sub(max(p.lastReplyAt, p.gapEndsAt)); p.EchoAt != 0 {
+		p.detector.RecordSilence(e.now, silence, e.getTimeoutBounds(p), e.timing)
 	}
 	if !p.isResponsive() && (isUsable || p.isLive) {
 		e.setLiveness(p, true)
@@ -75,20 +71,21 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 	}
 }
 
-// getSilenceTimeout is longer while delay is a likelier cause of silence than failure, because needless
-// elections add to the load that caused the delay.
 func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
-	hadFalsePositive := p.lastFalsePositiveAt != 0 && e.now.Sub(p.lastFalsePositiveAt) < 5*e.timing.Period
-	switch {
-	case hadFalsePositive && e.isOverloadRecent():
-		return max(p.overloadTimeout, e.timing.GetMaxRoundTrip())
-	case e.isNeededForElections(p):
-		return e.timing.GetMaxRoundTrip()
-	case hadFalsePositive || e.isLate() || e.isOverloadRecent():
-		return 2 * e.timing.GetSilenceTimeout()
-	default:
-		return e.timing.GetSilenceTimeout()
+	return p.detector.GetTimeout(e.now, e.getTimeoutBounds(p))
+}
+
+// getTimeoutBounds keeps a failover within the lease period. The bounds are higher while load is a likelier cause of
+// silence than failure, because needless elections add to that load.
+func (e *Engine) getTimeoutBounds(p *peer) policy.TimeoutBounds {
+	bounds := policy.TimeoutBounds{Min: e.timing.GetSilenceTimeout(), Max: e.timing.GetMaxRoundTrip()}
+	if e.isLate() || e.isOverloadRecent() || e.isNeededForElections(p) {
+		bounds.Min = bounds.Max
 	}
+	if e.isOverloadRecent() {
+		bounds.Max = 2 * e.timing.Period
+	}
+	return bounds
 }
 
 // isNeededForElections reports whether p has replied since the recent failure of another voter, and the live voters are

@@ -33,7 +33,7 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
 			return // Rule R6: the voter may have lost its disk since, and voted again.
 		}
-		if v.isCandidacyPassedOn {
+		if v.isCandidacyAbandoned {
 			return // A winner's log would be longer than that of the next candidate, which would unseat it and lose.
 		}
 		if m.IsRejected && m.Term == v.getTerm() {

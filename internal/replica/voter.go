@@ -275,7 +275,7 @@ func (v *voter) runTick() (isActive bool) {
 		return v.runLeaderTick() || isActive
 	}
 	v.learnVoterChange()
-	return v.advanceElection() || isActive
+	return v.runElectionTick() || isActive
 }
 
 // learnVoterChange tells Raft of a committed voter change that only the feed has reported. Otherwise voters

@@ -28,15 +28,16 @@ type voterStream struct {
 
 	lastRequestAt     clock.Instant
 	clockRequest      clockRequest  // Of the latest renewal.
-	responsiveSince   clock.Instant // Zero while the holder does not keep up.
 	lastUnsaturatedAt clock.Instant // When the holder was last not congested by its own work.
 	isGranted         bool
+	isExcluded        bool // From the grants, because it pauses.
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead   time.Duration
 	demand                           policy.Ticket // Its writes in progress or waiting for this leader.
 	isLagging, isCongested, hasLease bool
 	utilization                      float64
+	pauses                           policy.PauseReport
 
 	holderCapacity
 	feedSender
@@ -188,6 +189,9 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			}
 		case message.SettingsTimestampKind:
 			s.holderTimestamp = d.ReadSettingsTimestamp()
+		case message.PausesKind:
+			pauses := d.ReadPauses()
+			s.pauses = policy.PauseReport{Level: policy.PauseLevel(pauses.Level), Total: pauses.Total}
 		case message.ExhaustionKind:
 			e.receiveExhaustion(s, d.ReadExhaustion())
 		case message.UtilizationKind:
@@ -210,7 +214,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 }
 
 func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
-	s.holderCapacity = holderCapacity{}
+	s.holderCapacity, s.pauses = holderCapacity{}, policy.PauseReport{}
 	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
 	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
 	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Ticket(report.Demand)

@@ -55,6 +55,7 @@ func (p *process) runNextCall() {
 		p.advanceEngine()
 	}
 	cost := p.uncharged + p.node.cpuCosts.perCall
+	cost = p.consumeCPU(cost)
 	p.uncharged, p.busyTime = 0, p.busyTime+cost
 	s.schedule(cost, func() { p.runWhenResumed(localSource, p.runNextCall) })
 }

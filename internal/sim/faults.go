@@ -62,6 +62,13 @@ var faultKinds = []faultKind{
 	{"reboot during election", (*simulation).rebootDuringElection},
 	{"pause", func(s *simulation, target *node, duration time.Duration) { s.pauseProcess(target.process, duration) }},
 	{"slow CPU", (*simulation).slowCPU},
+	{"repeated pauses", func(s *simulation, target *node, duration time.Duration) {
+		s.repeatPauses(target, s.drawLogDuration(s.leasePeriod/40, s.leasePeriod/3), s.drawLogDuration(s.leasePeriod/100, s.leasePeriod), duration)
+	}},
+	{"CPU starvation", func(s *simulation, target *node, duration time.Duration) {
+		s.slowCPU(target, duration)
+		s.limitCPU(target.process, 0.1+s.random.Float64()/2, duration)
+	}},
 	{"crash", func(s *simulation, target *node, duration time.Duration) { s.restartNode(target, duration) }},
 	{"quick restart", func(s *simulation, target *node, _ time.Duration) { s.restartNode(target, time.Millisecond) }},
 	{"drain", (*simulation).drainNode},

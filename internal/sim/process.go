@@ -71,6 +71,7 @@ type process struct {
 	pathState
 	clockPauseState
 	cpuState
+	cpuQuota
 }
 
 type task struct {

@@ -25,8 +25,11 @@ type episode struct {
 	failureCount   int
 	writeLatencies []time.Duration
 	// blockedTime is for how long reads of a key that is written all the time waited for more than 10 ms.
-	blockedTime time.Duration
-	slowestRead time.Duration
+	blockedTime     time.Duration
+	slowestRead     time.Duration
+	readsPerNode    float64
+	failedReadCount int
+	lateReadOrigins []*node // Of each read that waited for more than 10 ms.
 	// unleasedTime is for how long keys without writes could not be read locally, summed over the untouched nodes.
 	unleasedTime        time.Duration
 	firstUnleasedDetail string
@@ -101,15 +104,18 @@ func (f *timingRun) sendCommands() {
 	write, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
 	f.requireNoError(err)
 	write.Priority = command.UnpipelinedPriority
+	current.readsPerNode += 1 / float64(len(f.nodes))
 	p.callEngine(localSource, func() {
 		if _, isLocal := p.engine.ReadLocal(read.Slot, read.Keys, make([]storage.Record, 1), new([]byte)); !isLocal && !current.touched[origin] {
-			p.engine.Submit(read, func([]byte, bool) {
+			p.engine.Submit(read, func(reply []byte, _ bool) {
+				current.failedReadCount += chooseValue(bytes.HasPrefix(reply, []byte("-")), 1, 0)
 				if wait := f.now - startedAt; wait > current.slowestRead && !f.current.touched[origin] {
 					f.tracef("a read of node %d in range %d has waited %v", origin.id, rangeID, wait)
 					current.slowestRead = wait
 				}
 				if f.now-startedAt > 10*time.Millisecond {
 					current.blockedTime += f.writeInterval
+					current.lateReadOrigins = append(current.lateReadOrigins, origin)
 				}
 			})
 		}

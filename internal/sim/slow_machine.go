@@ -1,0 +1,48 @@
+package sim
+
+import "time"
+
+// repeatPauses pauses the node for pauseDuration after each meanInterval, which varies by half, until duration has passed.
+func (s *simulation) repeatPauses(target *node, pauseDuration, meanInterval, duration time.Duration) {
+	for start := s.drawDuration(0, meanInterval); start+pauseDuration <= duration; start += pauseDuration + s.drawDuration(meanInterval/2, meanInterval*3/2) {
+		s.schedule(start, func() {
+			if target.process != nil {
+				s.pauseProcess(target.process, pauseDuration)
+			}
+		})
+	}
+}
+
+// quotaPeriod is that of a Linux control group.
+const quotaPeriod = 100 * time.Millisecond
+
+// cpuQuota throttles a process until the end of a quotaPeriod in which it has used quota, unless that is zero.
+type cpuQuota struct {
+	quota, usedQuota, periodEndsAt time.Duration
+	cpuTime                        time.Duration
+}
+
+// GetCPUTime implements replica.Host.
+func (p *process) GetCPUTime() time.Duration { return p.cpuTime }
+
+// limitCPU gives the process cpuShare of a CPU for duration.
+func (s *simulation) limitCPU(p *process, cpuShare float64, duration time.Duration) {
+	p.quota = time.Duration(cpuShare * float64(quotaPeriod))
+	s.schedule(duration, func() { p.quota = 0 })
+}
+
+// consumeCPU returns the time after which the process has got cost of CPU time, and may run again.
+func (p *process) consumeCPU(cost time.Duration) time.Duration {
+	now := p.simulation.now
+	if p.cpuTime += cost; p.quota == 0 {
+		return cost
+	}
+	if now >= p.periodEndsAt {
+		p.usedQuota, p.periodEndsAt = 0, now+quotaPeriod
+	}
+	resumesAt := now + cost
+	for p.usedQuota += cost; p.usedQuota >= p.quota; p.usedQuota -= p.quota {
+		resumesAt, p.periodEndsAt = max(resumesAt, p.periodEndsAt), p.periodEndsAt+quotaPeriod
+	}
+	return resumesAt - now
+}
