@@ -11,6 +11,7 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/replica"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -70,7 +71,10 @@ var expiryScenarios = []scenario{
 		}
 		s.runFor(2 * s.leasePeriod)
 		deadline := s.setExpiringKey()
-		s.runFor(deadline - s.now + 2*s.maxLatency) // The voters' time is a round trip wide.
+		s.runFor(deadline - s.now)
+		// A node without a source waits for any pending write of a key, so the leader's scan must not delete it yet.
+		s.getNode(1).diskStalledUntil[replica.ReadQueue] = deadline + s.leasePeriod/10
+		s.runFor(2 * s.maxLatency) // The voters' time is a round trip wide.
 		s.requireFastReads(s.now+5*time.Millisecond, time.Millisecond)
 	}},
 	{"write-behind-uncommitted-seal", 3, 2, usePostponedWrites, func(s *simulation) {
