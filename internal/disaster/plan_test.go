@@ -3,6 +3,7 @@ package disaster
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +107,10 @@ func TestPartitionedVoterStopsNoRangeThatServes(t *testing.T) {
 	require.Equal(t, recovery.StoppedByOperator, s.findBlockage().Cause)
 	s.copies[2].IsCutOff = true
 	require.Zero(t, s.findBlockage())
+}
+
+func TestResumptionHasLongestLeasePeriodOfAnyCopy(t *testing.T) {
+	s := newSurvey(t, newCopy(1, recovery.Unproven, 2, 9, 9), newCopy(2, recovery.Unproven, 2, 7, 7), Copy{Node: 4, MaxLeasePeriod: time.Minute})
+	plan := s.buildPlan(s.findBlockage())
+	require.Equal(t, time.Minute, plan.buildResumption().MaxLeasePeriod)
 }

@@ -61,7 +61,7 @@ type Copy struct {
 	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// IsServing is set while the node is a running voter, has a lease and knows the leader.
 	IsServing bool `json:"is_serving,omitempty"`
-	// MaxLeasePeriod is the longest lease period that the node knows of (rule R10).
+	// MaxLeasePeriod is the longest lease period that the node knows of (rule R11).
 	MaxLeasePeriod time.Duration `json:"max_lease_period,omitempty"`
 }
 

@@ -158,7 +158,7 @@ func (s *server) waitForSettings(ctx context.Context, expected *settings.Setting
 	return names
 }
 
-// confirmLeasePeriod is the second step of rule R10. Every member has stored the settings stored.
+// confirmLeasePeriod is the second step of rule R11. Every member has stored the settings stored.
 func (s *server) confirmLeasePeriod(ctx context.Context, stored *settings.Settings, skipsQuorum bool) error {
 	if stored.LeasePeriods.IsConfirmed() {
 		return nil

@@ -12,7 +12,7 @@ import (
 type Timing struct {
 	// Period bounds the time for which a failure may stall writes.
 	Period time.Duration
-	// ConfirmedPeriod, unless it is zero, limits the durations that other nodes must be able to wait out (rule R10).
+	// ConfirmedPeriod, unless it is zero, limits the durations that other nodes must be able to wait out (rule R11).
 	ConfirmedPeriod time.Duration
 }
 

@@ -114,7 +114,7 @@ type Engine struct {
 	logger    *slog.Logger
 
 	settings *settings.Settings
-	// maxTiming has the longest lease period that any node may have used (rule R10).
+	// maxTiming has the longest lease period that any node may have used (rule R11).
 	maxTiming policy.Timing
 
 	clockState

@@ -68,7 +68,7 @@ func (s *Settings) newSuccessor(now time.Time) *Settings {
 	return &next
 }
 
-// ConfirmLeasePeriod returns the successor of s once every member has stored settings with the Max maxPeriod (rule R10).
+// ConfirmLeasePeriod returns the successor of s once every member has stored settings with the Max maxPeriod (rule R11).
 func (s *Settings) ConfirmLeasePeriod(maxPeriod time.Duration, now time.Time) *Settings {
 	next := s.newSuccessor(now)
 	next.LeasePeriods.Confirmed = max(next.LeasePeriods.Confirmed, maxPeriod)

@@ -27,7 +27,7 @@ type Settings struct {
 	RequestIDs []string `json:"request_ids,omitempty"`
 }
 
-// LeasePeriods is the state of rule R10. Max and Confirmed never decrease.
+// LeasePeriods is the state of rule R11. Max and Confirmed never decrease.
 type LeasePeriods struct {
 	Current time.Duration `json:"current"`
 	// Max is the longest period that the cluster has had. The waits of rules R6, R8 and R9 derive from it.

@@ -177,14 +177,7 @@ var disasterScenarios = []scenario{
 	{"resumption-waits-for-old-leases", 1, 1, func(chosen *settings) {
 		chosen.leasePeriod, chosen.minLatency, chosen.maxLatency = 8*time.Second, 700*time.Millisecond, 700*time.Millisecond
 	}, func(s *simulation) {
-		s.isolateNode(2)
-		s.crashNodes(1)
-		s.startNodes(1)
-		s.beginEpochAt(1, 1)
-		for range 60 {
-			s.runFor(100 * time.Millisecond)
-			s.startWrite(1, 0)
-		}
+		s.resumeDuringLease(1)
 	}},
 	{"stopped-voters-restart", 3, 1, nil, func(s *simulation) {
 		// Neither the old voters nor node 4 alone may take a write, which the other side would lose.
@@ -335,5 +328,8 @@ func (s *simulation) beginEpochAt(id topology.NodeID, fenced ...topology.NodeID)
 	}
 	s.runUntil(func() bool { return pendingCount == 0 })
 	p, order := s.getNode(id).process, disaster.Resumption{Ballot: fence.GetBallot(), Acceptors: fence.Voters, Generation: 1 << 50}
+	for _, fencedID := range fenced {
+		order.MaxLeasePeriod = max(order.MaxLeasePeriod, s.getNode(fencedID).process.engine.ListCopies()[0].MaxLeasePeriod)
+	}
 	p.callEngine(localSource, func() { p.engine.ResumeRanges([]disaster.Resumption{order}) })
 }

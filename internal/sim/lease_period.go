@@ -13,6 +13,8 @@ import (
 type leasePeriodState struct {
 	// recordedSettings stands for the membership record.
 	recordedSettings clustersettings.Settings
+	// editedLeasePeriod, unless it is zero, is in the file of the nodes that start from now on.
+	editedLeasePeriod time.Duration
 }
 
 // SaveSettings implements replica.Host.
@@ -30,7 +32,7 @@ func (s *simulation) changeLeasePeriod(target *node, duration time.Duration) {
 	s.schedule(duration, func() { s.setLeasePeriod(target, s.leasePeriod) })
 }
 
-// setLeasePeriod takes both steps of rule R10, as the node origin would.
+// setLeasePeriod takes both steps of rule R11, as the node origin would.
 func (s *simulation) setLeasePeriod(origin *node, period time.Duration) {
 	change := clustersettings.Change{Assignments: []string{"lease_period=" + period.String()}}
 	defaults := clustersettings.Defaults{LeasePeriod: s.leasePeriod, Visibility: config.Visibility{Mode: config.VisibilityAll}}

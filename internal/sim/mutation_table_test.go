@@ -194,5 +194,11 @@ var mutations = []mutation{
 	{"r9-no-show-rule", "core/lease/promise_table.go", "return released.VisibleAt == 0 ||", "return true ||"},
 	{"r9-skip-on-minority", "core/lease/promise_table.go", "sorted[rangelog.GetMajority(len(voters))-1]", "sorted[max(len(voters)/2-1, 0)]"},
 
+	{"r11-unconfirmed-period-used", "replica/settings.go", ", ConfirmedPeriod: periods.Confirmed", ""},
+	{"r11-waits-by-current-period", "replica/settings.go", "policy.Timing{Period: periods.Max}", "policy.Timing{Period: periods.Current}"},
+	{"r11-answer-of-other-period-counts", "core/recovery/machine.go", "answer.LongestCandidacy == m.longestCandidacy", "true"},
+	{"r11-resumption-by-own-period", "replica/resumption.go", "max(e.maxTiming.Period, order.MaxLeasePeriod)", "e.maxTiming.Period"},
+	{"r11-start-horizon-not-raised", "core/lease/promise.go", "p.last, p.lastAt = initial.last, startedAt", ""},
+
 	{"failed-transfer-repeated-at-once", "replica/leader.go", "&& canRetry &&", "&& (canRetry || true) &&"},
 }

@@ -49,18 +49,7 @@ var postponementScenarios = []scenario{
 		s.healLinks()
 		s.readAfterWrite(write)
 	}},
-	{"restart-during-postponement", 3, 3, useLongPostponements, func(s *simulation) {
-		// Node 5 keeps the promises of the old processes, while node 4 gets those of the new ones.
-		write := s.startLateWrite(1, 2, 3)
-		s.runFor(lateReleaseDelay - 380*time.Millisecond)
-		s.isolateNode(5)
-		for _, n := range s.nodes[1:3] {
-			s.crashNode(n)
-			s.startNode(n)
-			s.runUntilVoting(n.id)
-		}
-		s.readAfterWrite(write)
-	}},
+	{"restart-during-postponement", 3, 3, useLongPostponements, restartDuringPostponement},
 	{"minority-postpones", 3, 3, useLongPostponements, func(s *simulation) {
 		// Node 5 has the promises of node 1. Both lack the watermarks of the other two voters.
 		write := s.startLateWrite(1)
@@ -84,4 +73,17 @@ var postponementScenarios = []scenario{
 		}
 		s.readAfterWrite(write)
 	}},
+}
+
+func restartDuringPostponement(s *simulation) {
+	// Node 5 keeps the promises of the old processes, while node 4 gets those of the new ones.
+	write := s.startLateWrite(1, 2, 3)
+	s.runFor(lateReleaseDelay - 380*time.Millisecond)
+	s.isolateNode(5)
+	for _, n := range s.nodes[1:3] {
+		s.crashNode(n)
+		s.startNode(n)
+		s.runUntilVoting(n.id)
+	}
+	s.readAfterWrite(write)
 }

@@ -324,7 +324,8 @@ var recoveryScenarios = []scenario{
 }
 
 // delayLostVote delivers a vote, after delay, that its voter has forgotten and then helped the old leader to commit.
-func delayLostVote(s *simulation, delay time.Duration) {
+// That voter gets nothing on droppedChannels.
+func delayLostVote(s *simulation, delay time.Duration, droppedChannels ...transport.Channel) {
 	cutOff := nodeIDs{3, 4, 5}
 	backups, electionCounts := map[topology.NodeID]disk{}, map[topology.NodeID]uint64{}
 	for _, id := range cutOff {
@@ -355,6 +356,9 @@ func delayLostVote(s *simulation, delay time.Duration) {
 		return from.id == candidate && (to.id != others[1] || channel == transport.RaftChannel) ||
 			from.id == 1 && to.id == others[1] || channel == transport.RaftChannel && from.id == others[1] && to.id == 2
 	}})
+	for _, channel := range droppedChannels {
+		s.dropMessages(others[:1], allNodes, channel)
+	}
 	s.restoreDisk(others[0], backups[others[0]])
 	s.runFor(delay / 4)
 	s.startWrite(1, 0)

@@ -21,6 +21,12 @@ var unitMutations = map[string][]mutation{
 		{"r10-unbounded-clock-ignores-intents", "core/lease/expiry.go", "v.Intents[index].SealedUntil", "0*v.Intents[index].SealedUntil"},
 		{"r10-unbounded-clock-ignores-entries", "core/lease/expiry.go", "pending.SealedUntil", "0*pending.SealedUntil"},
 	},
+	"TestRoundWaitsForLongestCandidacy": {
+		{"r11-vote-wait-not-extended", "core/recovery/machine.go", "m.maxCandidacy, m.longestCandidacy))", "m.maxCandidacy, 0))"},
+	},
+	"TestRaisedMaxAgeDoesNotOverstateAgeOfPrunedGrantee": {
+		{"r11-pruned-grantee-ignored", "core/lease/grantor.go", "max(g.startedAt, now.Add(-g.maxAge))", "g.startedAt"},
+	},
 	"TestFindCommitIndex": {
 		{"r3-commit-past-voter-change", "core/lease/release.go", "pending = pending[:changeIndex]", ""},
 		{"r3-commit-of-earlier-term", "core/lease/release.go", " || pending[len(pending)-1].Term != term", ""},

@@ -6,7 +6,7 @@ type Settings struct {
 	ClusterVersion int `json:"cluster_version"`
 	// StoredSettingsTimestamp identifies the version that is durable at the node, which uses that or a later one.
 	StoredSettingsTimestamp int64 `json:"stored_settings_timestamp"`
-	// IsLeasePeriodUnconfirmed is set while a raised lease_period does not lengthen leases yet (rule R10).
+	// IsLeasePeriodUnconfirmed is set while a raised lease_period does not lengthen leases yet (rule R11).
 	IsLeasePeriodUnconfirmed bool `json:"is_lease_period_unconfirmed"`
 	// SettingDigests has, by name, the value or a hash of each setting that should be equal at all nodes.
 	SettingDigests map[string]string `json:"setting_digests,omitempty"`

@@ -31,7 +31,7 @@ func NewPromiser(startedAt clock.Instant, horizon time.Duration) Promiser {
 	return Promiser{last: rangelog.Schedule{MaxWait: horizon}, lastAt: startedAt}
 }
 
-// RaiseStartHorizon allows for an earlier process with a longer horizon than NewPromiser was given (rule R10).
+// RaiseStartHorizon allows for an earlier process with a longer horizon than NewPromiser was given (rule R11).
 func (p *Promiser) RaiseStartHorizon(startedAt clock.Instant, horizon time.Duration, now *clock.Reading, wall clock.Interval) {
 	if initial := NewPromiser(startedAt, horizon); getRemainingWait(initial.last, startedAt, now, wall) > getRemainingWait(p.last, p.lastAt, now, wall) {
 		p.last, p.lastAt = initial.last, startedAt

@@ -78,7 +78,7 @@ func (m *Machine) MarkInputChanged() { m.isInputChanged = true }
 func (m *Machine) MarkLogLost() { m.logState, m.isInputChanged = Lost, true }
 
 // SetTimeouts applies to the next round of an Idle machine. That round begins only after longestCandidacy,
-// and counts only the answers with the same LongestCandidacy (rule R10).
+// and counts only the answers with the same LongestCandidacy (rule R11).
 func (m *Machine) SetTimeouts(maxCandidacy, longestCandidacy time.Duration) {
 	m.maxCandidacy, m.longestCandidacy = maxCandidacy, longestCandidacy
 }

@@ -48,7 +48,7 @@ type Answer struct {
 	Witnessed         storage.Position
 	Generations       Generations
 	ConfigurationRank uint64 // The Rank of its topology.ConfigurationID.
-	// LongestCandidacy is that of the longest lease period that the node knows of, or zero if it knows of no change (rule R10).
+	// LongestCandidacy is that of the longest lease period that the node knows of, or zero if it knows of no change (rule R11).
 	LongestCandidacy time.Duration
 	// Entries are those that a querier with a proposal lacks. They follow Base, which is the end of its log or a
 	// committed position near its store's.

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"time"
+
+	"leasekv/internal/config"
+	"leasekv/internal/replica"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// leasePeriodScenarios make a node wait out something that began under a longer lease period than it has (rule R11).
+var leasePeriodScenarios = []scenario{
+	{"lost-vote-of-raised-period", 5, 0, func(chosen *settings) { chosen.leasePeriod /= 4 }, func(s *simulation) {
+		s.applyLeasePeriod(4 * s.leasePeriod)
+		s.discardStoredSettings(3, 4, 5)
+		delayLostVote(s, 900*time.Millisecond, transport.SnapshotChannel) // That channel carries the settings.
+	}},
+	{"restart-during-postponement-with-short-period-in-file", 3, 3, useLongPostponements, func(s *simulation) {
+		s.applyLeasePeriod(s.leasePeriod)
+		s.discardStoredSettings(2, 3)
+		s.editedLeasePeriod = s.leasePeriod / 16
+		restartDuringPostponement(s)
+	}},
+	{"resumption-after-lowered-period", 1, 1, nil, func(s *simulation) {
+		s.applyLeasePeriod(config.MaxLeasePeriod)
+		s.isolateNode(2)
+		s.setLeasePeriod(s.getNode(1), s.leasePeriod)
+		s.runFor(10 * time.Millisecond)
+		s.resumeDuringLease(1)
+	}},
+	{"resumption-by-voter-that-forgot-raised-period", 1, 2, nil, func(s *simulation) {
+		s.applyLeasePeriod(config.MaxLeasePeriod)
+		s.discardStoredSettings(1)
+		s.isolateNode(3)
+		s.resumeDuringLease(1, 3)
+	}},
+	{"resumption-before-raised-period-is-stored", 1, 1, nil, func(s *simulation) {
+		voter := s.getNode(1)
+		voter.diskStalledUntil[replica.SyncQueue] = s.now + time.Hour
+		s.setLeasePeriod(voter, config.MaxLeasePeriod)
+		s.refitGrantDuration(2)
+		s.crashNode(voter)
+		voter.diskStalledUntil[replica.SyncQueue] = 0
+		s.recordedSettings.Timestamp++ // The command has ended.
+		s.resumeDuringLease(1)
+	}},
+}
+
+// applyLeasePeriod returns once every node has stored the confirmed period.
+func (s *simulation) applyLeasePeriod(period time.Duration) {
+	s.setLeasePeriod(s.getNode(1), period)
+	s.runUntil(func() bool {
+		return len(s.selectNodes(func(n *node) bool { return n.disk.settings == nil || !n.disk.settings.LeasePeriods.IsConfirmed() })) == 0
+	})
+	if s.voterSiteCount == 1 {
+		s.refitGrantDuration(2)
+	} else {
+		s.runFor(3 * period)
+	}
+}
+
+// refitGrantDuration restarts a holder, which would otherwise keep its grant duration for two periods.
+func (s *simulation) refitGrantDuration(id topology.NodeID) {
+	s.runFor(time.Second)
+	s.restartNode(s.getNode(id), 0)
+	s.runFor(10 * time.Second)
+}
+
+// discardStoredSettings makes the nodes start as if their disks were from before every change of the settings.
+func (s *simulation) discardStoredSettings(ids ...topology.NodeID) {
+	for _, id := range ids {
+		s.getNode(id).disk.settings = nil
+	}
+}
+
+// resumeDuringLease begins an epoch at the only voter, and writes while node 2 may still have its lease.
+func (s *simulation) resumeDuringLease(answering ...topology.NodeID) {
+	s.isolateNode(2)
+	s.crashNodes(1)
+	s.startNodes(1)
+	s.beginEpochAt(1, answering...)
+	for range 60 {
+		s.runFor(100 * time.Millisecond)
+		s.startWrite(1, 0)
+	}
+}
