@@ -23,7 +23,9 @@ type Guard struct {
 	IsLoopback bool
 	// DataPaths take POST requests of users with keys. Their handlers authorize them.
 	DataPaths []string
-	Auditor   *Auditor
+	// ForwardedPaths take the parts of clients' commands from other nodes. They need the admin role, but are not audited.
+	ForwardedPaths []string
+	Auditor        *Auditor
 }
 
 // WrapHandler returns handler behind the guard. Only /healthz and /readyz are open. Other reads need the
@@ -45,7 +47,7 @@ func (g Guard) WrapHandler(handler http.Handler) http.Handler {
 		case g.isDataRequest(request):
 			g.Auditor.recordDataRequest(request, userName)
 			handler.ServeHTTP(writer, request)
-		case isAction(request):
+		case isAction(request) && !g.isForwarded(request, userName):
 			g.Auditor.serveAction(handler, writer, request, userName)
 		default:
 			handler.ServeHTTP(writer, request)
@@ -55,6 +57,10 @@ func (g Guard) WrapHandler(handler http.Handler) http.Handler {
 
 func (g Guard) isDataRequest(request *http.Request) bool {
 	return request.Method == http.MethodPost && slices.Contains(g.DataPaths, request.URL.EscapedPath())
+}
+
+func (g Guard) isForwarded(request *http.Request, userName string) bool {
+	return slices.Contains(g.ForwardedPaths, request.URL.EscapedPath()) && (g.Users == nil || strings.HasPrefix(userName, nodeUserPrefix))
 }
 
 func isRead(request *http.Request) bool {

@@ -34,6 +34,7 @@ var valueTypes = map[string]prometheus.ValueType{
 // irregularPlurals has the metric names of the STEM_count fields for which STEM and an "s" is not the plural.
 var irregularPlurals = map[string]string{
 	"applied_entry":    "applied_entries",
+	"cache_miss":       "cache_misses",
 	"recovery":         "recoveries",
 	"transport_switch": "transport_switches",
 	"datagram_sent":    "sent_datagrams",
@@ -93,9 +94,9 @@ func buildHistogram(description *prometheus.Desc, histogram status.Histogram, la
 
 // statusCollector exports one status snapshot per scrape.
 type statusCollector struct {
-	node                     Node
-	info, latency, problem   *prometheus.Desc
-	nodeMetrics, peerMetrics []fieldMetric
+	node                               Node
+	info, latency, logLatency, problem *prometheus.Desc
+	nodeMetrics, peerMetrics           []fieldMetric
 }
 
 // Describe sends nothing, which makes the collector unchecked: the set of peers changes.
@@ -110,6 +111,7 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	collectFields(output, c.nodeMetrics, node)
 	output <- buildHistogram(c.latency, node.ReadLatency, "read")
 	output <- buildHistogram(c.latency, node.WriteLatency, "write")
+	output <- buildHistogram(c.logLatency, node.LogAppendLatency)
 	for _, peer := range node.Peers {
 		collectFields(output, c.peerMetrics, peer, peer.Name, peer.Site)
 	}
@@ -140,6 +142,7 @@ func newMetricsHandler(node Node) http.Handler {
 		problem: prometheus.NewDesc("leasekv_problem", "1 while the node has this problem.", []string{"kind", "peer"}, nil),
 		latency: prometheus.NewDesc("leasekv_command_duration_seconds",
 			"The time of a command inside the node. Reads that do not wait are sampled.", []string{"kind"}, nil),
+		logLatency:  prometheus.NewDesc("leasekv_log_append_duration_seconds", "The time of an append to the Raft log, with its fsync.", nil, nil),
 		nodeMetrics: newFieldMetrics(reflect.TypeFor[status.Node](), "leasekv_"),
 		peerMetrics: newFieldMetrics(reflect.TypeFor[status.Peer](), "leasekv_peer_", "peer", "peer_site"),
 	})

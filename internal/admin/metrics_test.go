@@ -42,13 +42,15 @@ func TestCountFieldsHavePluralMetricNames(t *testing.T) {
 	}
 }
 
-func TestAlertRulesUseExportedMetrics(t *testing.T) {
+func TestAlertRulesAndGrafanaUseExportedMetrics(t *testing.T) {
+	dashboard, err := os.ReadFile("../../deploy/grafana.json")
+	require.NoError(t, err)
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
 	metrics := scrapeMetrics(status.Node{Protocol: status.Protocol{Peers: []status.Peer{{Name: "a-0"}}}})
-	for _, name := range regexp.MustCompile(`leasekv_\w+`).FindAllString(string(rules), -1) {
+	for _, name := range regexp.MustCompile(`leasekv_\w+`).FindAllString(string(rules)+string(dashboard), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[{ ]`).MatchString(metrics) {
-			t.Errorf("the rules use %s, which is not exported", name)
+			t.Errorf("a query uses %s, which is not exported", name)
 		}
 	}
 }

@@ -83,6 +83,9 @@ type Usage struct {
 	StoreBytes, ProjectedStoreBytes int64
 	AvailableDiskBytes              int64
 	FileCount                       int64 // Without client connections.
+	// CacheBytes and CacheMissCount describe the record cache, which is not rated.
+	CacheBytes     int64
+	CacheMissCount uint64
 }
 
 // Rating is the state of a node's resources.

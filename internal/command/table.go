@@ -106,6 +106,7 @@ var specs = []*Spec{
 	{Name: "info", Arity: -1},
 	{Name: "config", Arity: -2},
 	{Name: "slowlog", Arity: -2},
+	{Name: "hotkeys", Arity: -2},
 	{Name: "cluster", Arity: -2},
 	{Name: "readonly", Arity: 1},
 	{Name: "readwrite", Arity: 1},

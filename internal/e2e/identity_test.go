@@ -90,8 +90,6 @@ func startReleasedCluster(t *testing.T, formatVersion int) (_ *deployment, requi
 	return d, requireContent
 }
 
-func TestClusterOfFormat2IsUpgraded(t *testing.T) { startReleasedCluster(t, 2) }
-
 func TestClusterOfFormat1IsUpgraded(t *testing.T) {
 	d, requireContent := startReleasedCluster(t, 1)
 

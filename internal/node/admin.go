@@ -47,6 +47,9 @@ func (s *server) buildStatus(getProtocol func() status.Protocol) status.Node {
 	result.Clients = s.clients.GetStatistics()
 	result.DroppedLogLineCount = s.options.GetDroppedLogLineCount()
 	s.capacity.addToStatus(&result)
+	for rangeID := range topology.RangeID(cluster.RangeCount) {
+		result.StoredKeyCount += s.store.CountKeys(rangeID)
+	}
 	result.CPUSeconds = getCPUTime().Seconds()
 	result.ResidentBytes = uint64(getResidentSize())
 	return result

@@ -26,10 +26,11 @@ func (s *server) serveAdmin() (func() error, error) {
 	}
 	s.auditor.Logger = s.logger
 	guard := admin.Guard{
-		Auditor:    &s.auditor,
-		IsMember:   func(nodeName string) bool { return s.GetCluster().FindNode(nodeName) != nil },
-		IsLoopback: listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
-		DataPaths:  changeStreamPaths,
+		ForwardedPaths: []string{countPath, scanPath},
+		Auditor:        &s.auditor,
+		IsMember:       func(nodeName string) bool { return s.GetCluster().FindNode(nodeName) != nil },
+		IsLoopback:     listener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		DataPaths:      changeStreamPaths,
 	}
 	if s.credentials != nil {
 		guard.Users = s.credentials.GetUsers()

@@ -31,9 +31,10 @@ type capacityMonitor struct {
 	getStoreUsage       func() capacity.Usage
 	peerConnectionCount atomic.Int64
 	// pendingLogBytes is the size of the current Append, which after a wait has everything that arrived meanwhile.
-	pendingLogBytes atomic.Int64
-	lastUsage       atomic.Pointer[capacity.Usage]
-	stopped         chan struct{}
+	pendingLogBytes  atomic.Int64
+	lastUsage        atomic.Pointer[capacity.Usage]
+	logAppendLatency status.LatencyRecorder
+	stopped          chan struct{}
 }
 
 // readLimits lowers memory_limit to the limit of the process's cgroup.
@@ -103,7 +104,10 @@ func (l *limitedLog) Append(updates []storage.LogUpdate) error {
 		l.monitor.pendingLogBytes.Store(0)
 		l.measuredAt = time.Now()
 	}
-	return l.Log.Append(updates)
+	startedAt := time.Now()
+	err := l.Log.Append(updates)
+	l.monitor.logAppendLatency.Record(time.Since(startedAt), 1)
+	return err
 }
 
 // startCapacityChecks follows startEngine, so that its closer ends the waits before the engine stops.
@@ -155,6 +159,7 @@ func (m *capacityMonitor) addToStatus(result *status.Node) {
 	result.Storage = status.Storage{
 		DiskUsageRatio: rating.DiskRatio, IndexUsageRatio: rating.IndexRatio, FileUsageRatio: rating.FileRatio, MemoryLimitBytes: m.limits.MemoryBytes,
 		IndexBytes: usage.IndexBytes, StoreBytes: usage.StoreBytes, DiskAvailableBytes: usage.AvailableDiskBytes,
+		CacheBytes: usage.CacheBytes, CacheMissCount: usage.CacheMissCount, LogAppendLatency: m.logAppendLatency.GetHistogram(),
 	}
 	if rating.Level > capacity.Sufficient {
 		result.Shortage = new(describeShortage(rating))

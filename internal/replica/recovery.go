@@ -75,6 +75,7 @@ func (v *voter) advanceRecovery() {
 	if state.GetLogState() != recovery.Intact || r.blockage.Cause != recovery.NotBlocked {
 		e.nextRecovering++
 	}
+	state.SetTimeouts(e.timing.GetMaxCandidacy(), e.getLongestCandidacy())
 	switch state.GetPhase() {
 	case recovery.Idle:
 		v.startRoundIfDue()
@@ -98,7 +99,6 @@ func (v *voter) startRoundIfDue() {
 		}
 		r.hasDurableIndex(r.StoredIndex)
 	}
-	state.SetTimeouts(e.timing.GetMaxCandidacy(), e.getLongestCandidacy())
 	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.reading) {
 		return
 	}

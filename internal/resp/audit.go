@@ -13,6 +13,7 @@ const (
 	deniedCommandEvent
 	rejectedConnectionEvent
 	killedConnectionEvent
+	slowLogResetEvent
 	auditEventCount
 )
 
@@ -22,6 +23,7 @@ var auditMessages = [auditEventCount]string{
 	deniedCommandEvent:      "audit: command denied",
 	rejectedConnectionEvent: "audit: client refused at the connection limit, which grows with memory_limit",
 	killedConnectionEvent:   "audit: connection killed",
+	slowLogResetEvent:       "audit: slow log reset",
 }
 
 // recordEvent counts and logs an event. attributes contains no key, value or password.

@@ -59,6 +59,8 @@ type connection struct {
 	isClosing  bool
 	id         int64
 	openedAt   time.Time
+	// skippedKeyCount is the number of key accesses until the next sample.
+	skippedKeyCount int
 	// commandCount is updated once for each input, and may be read by any goroutine.
 	commandCount atomic.Uint64
 	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
@@ -70,7 +72,7 @@ type connection struct {
 }
 
 func newConnection(server *Server, transport net.Conn, id int64) *connection {
-	c := &connection{server: server, id: id, session: session{protocol: 2}}
+	c := &connection{skippedKeyCount: drawSkipCount(), server: server, id: id, session: session{protocol: 2}}
 	c.socket.setTransport(transport, &server.options)
 	c.pipeline.server, c.pipeline.socket = server, &c.socket
 	c.routing.mapTime = server.getTime()

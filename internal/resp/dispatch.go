@@ -41,6 +41,7 @@ var handlers = map[string]handler{
 	"config":    configSubcommands.dispatch,
 	"cluster":   clusterSubcommands.dispatch,
 	"slowlog":   slowLogSubcommands.dispatch,
+	"hotkeys":   hotKeysSubcommands.dispatch,
 	"readonly":  (*connection).acknowledgeCommand,
 	"readwrite": (*connection).acknowledgeCommand,
 }
@@ -71,6 +72,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		err = c.authorizeCommand(spec, arguments)
 	}
 	if err == nil {
+		c.sampleKeys(spec, arguments)
 		err = c.redirectCommand(spec, arguments)
 	}
 	switch {

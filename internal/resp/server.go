@@ -108,6 +108,7 @@ type Server struct {
 	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
 	rejections     errgroup.Group
 	slowLog        slowLog
+	keySampler     keySampler
 	auditRecorders [auditEventCount]audit.Recorder
 	// These count the connections that have queued writes, and waiting reads.
 	writerCount, readerCount atomic.Int32

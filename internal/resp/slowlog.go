@@ -14,7 +14,7 @@ import (
 
 const (
 	maxSlowLogLength     = 128
-	defaultSlowLogCount  = 10
+	defaultEntryCount    = 10
 	maxSlowEntryKeyCount = 8
 )
 
@@ -116,17 +116,33 @@ func (c *connection) listSlowEntries() []*slowEntry {
 	})
 }
 
-func (c *connection) handleSlowLogGet(arguments [][]byte) (err error) {
-	entries, count := c.listSlowEntries(), int64(defaultSlowLogCount)
+// limitEntries applies the optional count of the subcommand name, where -1 means all.
+func limitEntries[Entry any](name string, arguments [][]byte, entries []Entry) (_ []Entry, err error) {
+	count := int64(defaultEntryCount)
 	if len(arguments) > 3 {
-		return command.NewArityError("slowlog|get")
+		return nil, command.NewArityError(name)
 	} else if len(arguments) == 3 {
 		if count, err = command.ParseInteger(arguments[2]); err != nil || count < -1 {
-			return command.Error("ERR count should be greater than or equal to -1")
+			return nil, command.Error("ERR count should be greater than or equal to -1")
 		}
 	}
 	if count >= 0 {
 		entries = entries[:min(count, int64(len(entries)))]
+	}
+	return entries, nil
+}
+
+func (c *connection) appendKeyOrRedaction(key []byte) {
+	if c.isKeyHidden(key) {
+		key = []byte("(redacted)")
+	}
+	c.output = command.AppendBulk(c.output, key)
+}
+
+func (c *connection) handleSlowLogGet(arguments [][]byte) error {
+	entries, err := limitEntries("slowlog|get", arguments, c.listSlowEntries())
+	if err != nil {
+		return err
 	}
 	c.appendArrayHeader(len(entries))
 	for _, entry := range entries {
@@ -138,10 +154,7 @@ func (c *connection) handleSlowLogGet(arguments [][]byte) (err error) {
 		c.appendArrayHeader(len(entry.keys) + 2)
 		c.appendBulks(entry.name)
 		for _, key := range entry.keys {
-			if c.isKeyHidden(key) {
-				key = []byte("(redacted)")
-			}
-			c.output = command.AppendBulk(c.output, key)
+			c.appendKeyOrRedaction(key)
 		}
 		c.appendBulks("(waited for "+entry.cause+")", entry.clientAddress, entry.clientName)
 	}
@@ -161,5 +174,6 @@ func (c *connection) handleSlowLogReset(arguments [][]byte) error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.entries = nil
+	c.recordEvent(slowLogResetEvent, c.getUserName())
 	return c.acknowledgeCommand(arguments)
 }

@@ -77,10 +77,12 @@ func (m *Machine) MarkInputChanged() { m.isInputChanged = true }
 // MarkLogLost lowers an Unproven log to Lost. An Intact voter needs a new Machine, since its rounds propose no generation.
 func (m *Machine) MarkLogLost() { m.logState, m.isInputChanged = Lost, true }
 
-// SetTimeouts applies to the next round of an Idle machine. That round begins only after longestCandidacy,
-// and counts only the answers with the same LongestCandidacy (rule R11).
+// SetTimeouts applies to the next round. That round begins only after longestCandidacy, and counts only the answers with
+// the same LongestCandidacy (rule R11), so a change ends the current one.
 func (m *Machine) SetTimeouts(maxCandidacy, longestCandidacy time.Duration) {
-	m.maxCandidacy, m.longestCandidacy = maxCandidacy, longestCandidacy
+	if m.phase == Idle || m.phase == Collecting && longestCandidacy != m.longestCandidacy {
+		m.phase, m.answers, m.maxCandidacy, m.longestCandidacy = Idle, nil, maxCandidacy, longestCandidacy
+	}
 }
 
 // IsRoundDue reports whether ProposeGeneration may be called.

@@ -42,6 +42,8 @@ type recordCache struct {
 	head  atomic.Uint64
 	_     [64]byte
 	mutex sync.Mutex // Guards the changes of ring.
+
+	missCount atomic.Uint64
 }
 
 func newRecordCache(capacityBytes int64) (*recordCache, error) {

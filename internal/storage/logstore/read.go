@@ -69,6 +69,7 @@ func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Recor
 	}
 	buffer, version, expiresAt, isHit := s.cache.appendCached(buffer, keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
 	if !isHit {
+		s.cache.missCount.Add(1)
 		var write storage.Write
 		encoded, address, err := s.readCurrent(rangeID, keyFingerprint, &buffer, &write)
 		if err != nil || encoded == nil {

@@ -21,7 +21,7 @@ func (s *Store) GetUsage() capacity.Usage {
 		}
 		s.writeMutex.Unlock()
 	}
-	s.usage.AvailableDiskBytes = availableBytes
+	s.usage.AvailableDiskBytes, s.usage.CacheBytes, s.usage.CacheMissCount = availableBytes, int64(s.cache.usableBytes.Load()), s.cache.missCount.Load()
 	return s.usage
 }
 
