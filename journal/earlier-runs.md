@@ -189,3 +189,57 @@ uniform reads/s and 2,400 writes/s a node, and no WAN delay:
 | Peak resident memory, of a limit of 2 GiB | 1.5 GiB | 1.4 GiB |
 | Restart with a cold page cache | 2.3 s | 12 s |
 | Rebuild of an empty node | 310 s; p99 1.8 and 7.9 at the other two | |
+
+## Data larger than memory
+
+With data ten times the memory ([commands](../docs/bench.md#data-larger-than-memory)), check p99 was 1.2 to 3.7 ms on machines with at most 4% CPU steal,
+and up to 6.3 ms with 9%, at commit `17cfd94`.
+
+## Fault runs before postponement
+
+The runs of the fault suite have emulated delay, 30,000 reads and 600 writes a second, 15,000 keys, and non-voter data on tmpfs. Times are the
+slowest write at the untouched sites, from its start. The tables predate postponement, which adds about 150 ms for a
+non-voter's fault; [benchmarks.md](../docs/benchmarks.md#faults) has runs with it.
+
+**One fault at a time,** on world40, one run of each scenario. No request failed at an untouched site.
+
+| Fault | Non-voter site (target 1,200 ms) | Voter site (1,500 ms) |
+|---|---|---|
+| Crash; pause | 839; 835 | 1,271; 1,260 |
+| Partition; cut outbound; cut inbound | 889; 896; 905 | 1,258; 1,069; 1,281 |
+| Cut from two voters; from three | 959; 830 | 858; 1,283 |
+| 200 ms slower; 800 ms slower; flapping | 755; 846; 834 | 953; 1,270; 1,148 |
+| Return with an empty disk; with an old one | 838; 845 | 1,171; 1,183 |
+| Full disk; slow, stalled or hung disk | 865; 564 to 677 | 1,204; 779 to 950 |
+
+**Thirty minutes of random, overlapping faults** on each topology. world40 had 20 CPUs and world8 had 6. Each history has
+18 million checks and 1.1 million writes. There was no violation, no failed check at an untouched site, no unexpected exit and
+no failure to recover. The slowest answer took 3.9 s.
+
+| Topology | Voter sites faulted | Episodes | Median, maximum | Target | Episodes over it | Failed writes |
+|---|---|---|---|---|---|---|
+| world40 | 0 | 41 | 862 ms, 1,147 ms | 1,200 ms | 0 | 0 |
+| world40 | 1 | 47 | 1,160 ms, 1,546 ms | 1,500 ms | 1 | 0 |
+| world40 | 2 | 54 | 1,286 ms, 2,058 ms | 2,001 ms | 1, with over 15% CPU steal | 0 |
+| world8 | 0 | 47 | 884 ms, 2,023 ms | 1,200 ms | 3 | 4 |
+| world8 | 1 | 37 | 1,173 ms, 1,561 ms | 1,500 ms | 2 | 0 |
+| world8 | 2 | 42 | 1,292 ms, 1,947 ms | 2,001 ms | 0 | 5 |
+
+[The journal](fault-testing.md) has each kind of fault, and what is known of each miss.
+
+**A second checker,** written independently from the promises, recorded 7.8 million operations, a third of them final read-backs, through 154 episodes on
+world8, with and without TLS. It found no wrong answer and no lost write. The slowest single write took 1,753 ms, or 2,431 ms
+when two voters failed one after the other during a bulk load. Twenty writes were refused during bulk loads. It ran before the
+[fixes](fault-testing.md#reads-of-keys-without-writes) for its other findings: five writes refused with two failed voters, and reads of unwritten keys of up to 456 ms.
+
+**A third checker,** also independent, aims at restored disks, `recover`, postponement, membership changes and wrong clocks.
+[The journal](promise-check.md) has its runs and the defects that it found, all fixed.
+
+**The simulator** can charge nothing for CPU, and then shows the protocol's own time. At commit `eb381bc`:
+
+| world8, 300 seeds from 10,001 on | 0 voter sites | 1 | 2 | 2, the second during the election |
+|---|---|---|---|---|
+| Episodes, none with a failed write | 290 | 294 | 316 | 900 |
+| Median, maximum | 836 ms, 1,072 ms | 1,105 ms, 1,495 ms | 1,226 ms, 2,124 ms | 1,236 ms, 2,002 ms |
+
+One episode in each of the last two columns exceeds 2,001 ms from the write's start. None does from the last fault that began during the write.

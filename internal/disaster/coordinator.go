@@ -51,7 +51,7 @@ type Coordinator struct {
 	Nodes Nodes
 	// Cluster is the newest configuration, without the nodes that the operator has declared destroyed.
 	Cluster     *topology.Cluster
-	LeasePeriod time.Duration
+	LeasePeriod time.Duration // It rises to the longest that a copy reports.
 	Mode        Mode
 	// KeptNodes have the history to resume where histories conflict. The first that has one of them decides.
 	KeptNodes []topology.NodeID
@@ -158,6 +158,7 @@ func (c *Coordinator) buildSurveys(copies map[topology.NodeID][]Copy) []survey {
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
 		isAnswered[id] = true
 		for _, next := range copies[id] {
+			c.LeasePeriod = max(c.LeasePeriod, next.MaxLeasePeriod)
 			if int(next.Range) < len(surveys) {
 				surveys[next.Range].copies = append(surveys[next.Range].copies, next)
 			}

@@ -1,7 +1,7 @@
 // Package replica implements the replication and lease protocol of one node, for all of its ranges.
 //
 // The engine is a deterministic state machine: time, randomness, the network and the disk are passed in, and it
-// starts no goroutine. docs/protocol.md states the rules R1 to R9 that the comments cite.
+// starts no goroutine. docs/protocol.md states the rules R1 to R11 that the comments cite.
 package replica
 
 import (
@@ -121,6 +121,7 @@ type Engine struct {
 	startedAt clock.Instant
 
 	// Readers access these fields without the caller's lock.
+	visibility        atomic.Pointer[VisibilityPolicy]
 	repeatedReadCount atomic.Uint64
 	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
 

@@ -29,7 +29,7 @@ func (e *Engine) finishRecords(v *lease.View, visibleIndex uint64, startedAt lea
 			record.Version = visibleIndex // WATCH compares it with the leader's tombstone.
 		} else if record.ExpiresAt != 0 {
 			state := v.EvaluateDeadline(record, visibleIndex, startedAt, e.readExpiryTime)
-			if state == lease.AfterDeadline && e.options.Visibility.dependsOnWallTime(key) {
+			if state == lease.AfterDeadline && e.visibility.Load().dependsOnWallTime(key) {
 				*record = storage.Record{Version: visibleIndex, ExpiresAt: record.ExpiresAt}
 			} else if state != lease.BeforeDeadline {
 				return record, state

@@ -80,7 +80,7 @@ func (e *Engine) runExpiry() {
 	if e.pendingDeletionCount == 0 || e.supportsSeals() && e.pendingDeletionCount < maxPendingDeletionCount {
 		scan.remainingCount = maxScanDeletionCount
 	}
-	if e.supportsSeals() && e.options.Visibility.Mode != ScheduleNone && e.expiryTime.IsBounded() {
+	if e.supportsSeals() && e.visibility.Load().Mode != ScheduleNone && e.expiryTime.IsBounded() {
 		// The store indexes deadlines by whole seconds.
 		scan.sampledUntil = (earliest + rangelog.SealLimit + 2*expiryScanInterval + time.Second).Truncate(time.Second).Milliseconds() - 1
 	}

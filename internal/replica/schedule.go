@@ -67,14 +67,14 @@ func (e *Engine) updateLead() {
 		if holderCount++; s.lead != 0 {
 			lead, measuredCount = max(lead, s.lead), measuredCount+1
 		}
-		if e.options.Visibility.LeadCoversExpiry {
+		if e.visibility.Load().LeadCoversExpiry {
 			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+e.getBatchingDelay())
 		}
 	}
 	if 4*measuredCount <= 3*holderCount || e.lastVoterFailureAt != 0 && e.now.Sub(e.lastVoterFailureAt) < e.timing.Period {
 		lead = max(lead, e.maxHolderRoundTrip*3/2+e.getBatchingDelay())
 	}
-	if !e.options.Visibility.LeadCoversExpiry {
+	if !e.visibility.Load().LeadCoversExpiry {
 		lead = min(lead, e.timing.GetMaxLead())
 	}
 	// A batch is proposed half a flush interval before its lead begins.
@@ -88,7 +88,7 @@ func (e *Engine) updateLead() {
 func (e *Engine) getBatchingDelay() time.Duration { return 3 * e.flushInterval }
 
 func (e *Engine) maySchedule(request *command.Request) bool {
-	policy := &e.options.Visibility
+	policy := e.visibility.Load()
 	return policy.Mode != ScheduleNone && !request.IsReadOnly && e.wall.IsBounded() && len(e.cluster.Nodes) > 1 &&
 		(policy.IsUnscheduledKey == nil || !slices.ContainsFunc(request.Keys, policy.IsUnscheduledKey))
 }
@@ -121,7 +121,7 @@ func (e *Engine) openBatch() {
 // awaitBatch reports whether the proposals wait for a later flush.
 func (v *voter) awaitBatch() bool {
 	e := v.replica.engine
-	if e.isBatchOpen || e.options.Visibility.Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
+	if e.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
 		return false
 	}
 	if !v.isBatched {
@@ -146,7 +146,7 @@ func (v *voter) getBatchLead() time.Duration {
 // scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
 // before that of an earlier entry, which would only make reads wait.
 func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) rangelog.Schedule {
-	if !e.maySchedule(request) || e.options.Visibility.Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) {
+	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) {
 		return rangelog.Schedule{}
 	}
 	visibleAt := e.getNextVisibleAt(lead)

@@ -39,8 +39,10 @@ func (e *Engine) applySettings(next *settings.Settings) {
 	periods := next.GetLeasePeriods(e.options.LeasePeriod)
 	e.settings, e.cluster = next, e.cluster.RaiseClusterVersion(next.ClusterVersion)
 	e.timing, e.maxTiming = policy.Timing{Period: periods.Current, ConfirmedPeriod: periods.Confirmed}, policy.Timing{Period: periods.Max}
-	if next.Visibility != nil {
-		e.options.Visibility = NewVisibilityPolicy(*next.Visibility)
+	if next.Visibility == nil {
+		e.visibility.Store(&e.options.Visibility)
+	} else {
+		e.visibility.Store(new(NewVisibilityPolicy(*next.Visibility)))
 	}
 }
 

@@ -37,7 +37,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	result.MaxRoundTripMs = convertToMilliseconds(e.timing.GetMaxRoundTrip())
 	result.CopyProgress = e.getCopyProgress()
 	e.addClockToStatus(&result)
-	if e.leaderCount > 0 && e.options.Visibility.Mode != ScheduleNone {
+	if e.leaderCount > 0 && e.visibility.Load().Mode != ScheduleNone {
 		result.LeadMs = convertToMilliseconds(e.lead)
 	}
 	result.WaitedReadCount += e.repeatedReadCount.Load()

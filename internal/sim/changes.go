@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -195,7 +196,7 @@ func (r *changeReader) checkStamp(change changestream.Change, preceding, write a
 	}
 	// A sole node, and a leader whose interval is wider than a quarter of the period, take the earliest possible time.
 	tolerance := r.clockUncertainties.getMaximum(op.calledAt, visibleAt) + time.Millisecond
-	if mayBeSoleNode := slices.ContainsFunc(r.siteLists, func(sites []topology.Site) bool { return len(sites) == 1 }); tolerance < r.leasePeriod/8 && !mayBeSoleNode {
+	if mayBeSoleNode := slices.ContainsFunc(r.siteLists, func(sites []topology.Site) bool { return len(sites) == 1 }); tolerance < cmp.Or(r.minLeasePeriod, r.leasePeriod)/8 && !mayBeSoleNode {
 		tolerance = 0
 	}
 	if !r.hasWrongClocks && (stampedAt > visibleAt || stampedAt < op.calledAt-tolerance) {
