@@ -20,3 +20,6 @@ const (
 
 // PriorityOrder lists the priorities from the highest.
 var PriorityOrder = [PriorityCount]Priority{UnpipelinedPriority, PipelinedPriority, BulkPriority, LowPriority}
+
+// IsBulk reports whether the write's connection gets backpressure instead of refusals.
+func (p Priority) IsBulk() bool { return p == BulkPriority || p == LowPriority }

@@ -69,16 +69,24 @@ func (d *Decoder) ReadHolderReport() HolderReport {
 	}
 }
 
-// Utilization follows a HolderReport from wire version 7 on. It is the percentage of its CPU capacity that the holder uses.
-type Utilization uint64
-
-// AppendTo appends the record.
-func (m Utilization) AppendTo(buffer []byte) []byte {
-	return appendRecord(buffer, UtilizationKind, 0, uint64(m))
+// LoadReport follows a HolderReport from wire version 7 on.
+type LoadReport struct {
+	// UtilizationPercent is the share of its CPU capacity that the holder uses.
+	UtilizationPercent uint64
+	// TransitDelay is the time for which the entries that the voter proposes queue on their way to the holder.
+	TransitDelay time.Duration
 }
 
-// ReadUtilization decodes the current record.
-func (d *Decoder) ReadUtilization() Utilization { return Utilization(d.ReadNumber()) }
+// AppendTo appends the record.
+func (m LoadReport) AppendTo(buffer []byte) []byte {
+	return appendRecord(buffer, LoadReportKind, 0, m.UtilizationPercent, field.EncodeDuration(m.TransitDelay))
+}
+
+// ReadLoadReport decodes the current record.
+func (d *Decoder) ReadLoadReport() LoadReport {
+	r := &d.body
+	return LoadReport{UtilizationPercent: r.ReadUvarint(), TransitDelay: field.ReadDuration(r)}
+}
 
 // SubscriptionFlags describes a holder's role in a range.
 type SubscriptionFlags uint8

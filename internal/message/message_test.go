@@ -46,7 +46,7 @@ func listSamples() []sample {
 		newSample(HolderReport{1, 2 * time.Second, 3 * time.Second, 4 * time.Second, true, false, true, 5, 6, 7, 8}, (*Decoder).ReadHolderReport),
 		newSample(PromiseTime{VisibleAt: 9e6, MaxWait: 2e6}, func(d *Decoder) PromiseTime { return PromiseTime(d.ReadPromiseTime()) }),
 		newSample(Pauses{Level: 2, Total: 400 * time.Millisecond}, (*Decoder).ReadPauses),
-		newSample(Utilization(65), (*Decoder).ReadUtilization),
+		newSample(LoadReport{65, time.Second}, (*Decoder).ReadLoadReport),
 		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3, lineage.Ancestry{1 << 50}}}, (*Decoder).ReadSubscribe),
 		newSample(ReleasedTerm(1<<50), func(d *Decoder) ReleasedTerm { return ReleasedTerm(d.ReadNumber()) }),
 		newSample(Follow{position, 5, 1 << 50, 3}, (*Decoder).ReadFollow),

@@ -38,7 +38,7 @@ const (
 	DigestKind
 	EpochKind
 	BlockageKind
-	UtilizationKind
+	LoadReportKind
 	ExhaustionKind
 	PromiseTimeKind
 	SealIntentKind

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -13,106 +12,141 @@ const (
 	MaxQueueDelay = time.Second
 	// burstDuration is the unused rate that accumulates.
 	burstDuration = 50 * time.Millisecond
-	// priorityShare of the rate, with priorityBurst of it saved up, may pass the queue.
-	priorityShare = 0.8
-	priorityBurst = 250 * time.Millisecond
+	// QueueCount is the number of queues. A lower index goes first, except that the second queue has one turn in
+	// secondQueuePeriod: both have ordinary clients, so neither may starve.
+	QueueCount, secondQueuePeriod = 4, 5
 )
 
 // MinWindow is the writes that an origin may always have in progress at a leader.
-const MinWindow Ticket = 24
+const MinWindow Cost = 24
 
-// PriorityTicket is always due.
-const PriorityTicket = Ticket(-math.MaxFloat64)
+// Cost is an amount of writes. One of 2 KiB costs one unit.
+type Cost float64
 
-// Ticket is a write's position in the admission queue, or a length of that queue.
-type Ticket float64
+// GetCost returns the cost of a write of the given size.
+func GetCost(size int) Cost { return 0.5 + Cost(size)/4096 }
 
-// GetCost returns the share of the rate that a write of the given size takes. A write of 2 KiB costs one unit.
-func GetCost(size int) Ticket { return 0.5 + Ticket(size)/4096 }
+// Ticket is the entry of a write in a queue. The zero value does not wait.
+type Ticket[Write any] struct {
+	write      Write
+	cost       Cost // Zero unless the write waits.
+	queueIndex int
+}
+
+// IsWaiting reports whether the write may not be proposed yet.
+func (t *Ticket[Write]) IsWaiting() bool { return t.cost > 0 }
+
+type ticketQueue[Write any] struct {
+	tickets []*Ticket[Write] // The first one waits; later ones may not.
+	cost    Cost
+}
 
 // Admission paces the writes of one leader node. Holders that lag do not slow a write down, so without it
 // a bulk load would saturate every site, delay its reads and make its leases lapse.
-type Admission struct {
+type Admission[Write any] struct {
 	rateController
-	issued, served Ticket
-	servedAt       clock.Instant
-	priorityCredit Ticket
-	accepted       Ticket // All writes that were queued or passed the queue, and were not refused later.
+	queues       [QueueCount]ticketQueue[Write]
+	turnCount    int
+	credit       Cost // Negative after a write that exceeded it.
+	creditedAt   clock.Instant
+	admittedCost Cost
 }
 
-func (a *Admission) advanceQueue(now clock.Instant) {
-	rate, seconds := a.GetRate(), now.Sub(a.servedAt).Seconds()
-	a.served = min(a.served+Ticket(rate*seconds), a.issued+Ticket(rate*burstDuration.Seconds()))
-	a.priorityCredit = min(a.priorityCredit+Ticket(priorityShare*rate*seconds), Ticket(rate*priorityBurst.Seconds()))
-	a.servedAt = now
+func (a *Admission[Write]) hasCredit(now clock.Instant) bool {
+	if now != a.creditedAt {
+		rate := a.GetRate()
+		a.credit, a.creditedAt = min(a.credit+Cost(rate*now.Sub(a.creditedAt).Seconds()), Cost(rate*burstDuration.Seconds())), now
+	}
+	return a.credit > 0
 }
 
-// getMaxQueueLength returns the writes that can be expected to pass within MaxQueueDelay.
-func (a *Admission) getMaxQueueLength() Ticket {
-	return Ticket(a.getExpectedRate() * MaxQueueDelay.Seconds())
+// getQueuedCost returns the writes in the queues up to lastIndex.
+func (a *Admission[Write]) getQueuedCost(lastIndex int) (cost Cost) {
+	for index := range lastIndex + 1 {
+		cost += a.queues[index].cost
+	}
+	return cost
+}
+
+// getMaxQueuedCost returns the writes that can be expected to pass within MaxQueueDelay.
+func (a *Admission[Write]) getMaxQueuedCost() Cost {
+	return Cost(a.getExpectedRate() * MaxQueueDelay.Seconds())
 }
 
 // GetWindow returns the writes that each origin may have in progress: the max-min fair share of the queue,
 // given the origins' demands. It sorts demands.
-func (a *Admission) GetWindow(demands []Ticket) Ticket {
+func (a *Admission[Write]) GetWindow(demands []Cost) Cost {
 	slices.Sort(demands)
-	remaining := a.getMaxQueueLength()
-	for len(demands) > 1 && demands[0] < remaining/Ticket(len(demands)) {
+	remaining := a.getMaxQueuedCost()
+	for len(demands) > 1 && demands[0] < remaining/Cost(len(demands)) {
 		remaining, demands = remaining-demands[0], demands[1:]
 	}
-	return remaining / Ticket(max(len(demands), 1))
+	return remaining / Cost(max(len(demands), 1))
 }
 
-// IsFull reports whether the queue is longer than factor times its limit.
-func (a *Admission) IsFull(now clock.Instant, factor float64) bool {
-	a.advanceQueue(now)
-	return a.issued-a.served > Ticket(factor)*a.getMaxQueueLength()
-}
-
-// HasQueue reports whether a new write would wait for longer than a burst lasts.
-func (a *Admission) HasQueue(now clock.Instant) bool {
-	a.advanceQueue(now)
-	return float64(a.issued-a.served) > a.GetRate()*burstDuration.Seconds()
-}
-
-// IssueTicket queues a write of the given size.
-func (a *Admission) IssueTicket(size int) Ticket {
-	ticket := a.issued
-	a.issued, a.accepted = a.issued+GetCost(size), a.accepted+GetCost(size)
-	return ticket
-}
-
-// PassQueue reports whether a write of the given size may be proposed ahead of a queue, which it then delays.
-func (a *Admission) PassQueue(now clock.Instant, size int) bool {
-	cost := GetCost(size)
-	if !a.HasQueue(now) || a.priorityCredit < cost {
-		return false
+// IsFull reports whether the writes ahead of a new one in queueIndex exceed factor times their limit.
+func (a *Admission[Write]) IsFull(queueIndex int, factor float64) bool {
+	costAhead := a.getQueuedCost(queueIndex)
+	if queueIndex == 1 {
+		costAhead = min(costAhead, secondQueuePeriod*a.queues[1].cost)
 	}
-	a.priorityCredit, a.served, a.accepted = a.priorityCredit-cost, a.served-cost, a.accepted+cost
-	return true
+	return costAhead > Cost(factor)*a.getMaxQueuedCost()
 }
 
-// PassBulkQueue is PassQueue for a write that leaves half of the saved credit to more urgent ones.
-func (a *Admission) PassBulkQueue(now clock.Instant, size int) bool {
-	a.advanceQueue(now)
-	return a.priorityCredit-GetCost(size) >= Ticket(a.GetRate()*priorityBurst.Seconds()/2) && a.PassQueue(now, size)
+// HasQueue reports whether a write would wait for longer than a burst lasts.
+func (a *Admission[Write]) HasQueue() bool {
+	return float64(a.getQueuedCost(QueueCount-1)) > a.GetRate()*burstDuration.Seconds()
 }
 
-// CancelTicket gives the share of a refused write to the rest of the queue.
-func (a *Admission) CancelTicket(size int) {
-	a.served, a.accepted = a.served+GetCost(size), a.accepted-GetCost(size)
-}
-
-// IsDue reports whether the write may be proposed.
-func (a *Admission) IsDue(now clock.Instant, ticket Ticket) bool {
-	if now != a.servedAt {
-		a.advanceQueue(now)
+// IssueTicket admits a write of the given size at once, or makes ticket wait.
+func (a *Admission[Write]) IssueTicket(now clock.Instant, ticket *Ticket[Write], write Write, queueIndex, size int) {
+	a.CancelTicket(ticket)
+	cost, queue := GetCost(size), &a.queues[queueIndex]
+	if a.getQueuedCost(QueueCount-1) == 0 && a.hasCredit(now) {
+		a.chargeCost(cost)
+		return
 	}
-	return ticket <= a.served
+	*ticket = Ticket[Write]{write: write, cost: cost, queueIndex: queueIndex}
+	queue.tickets, queue.cost = append(queue.tickets, ticket), queue.cost+cost
 }
+
+func (a *Admission[Write]) chargeCost(cost Cost) {
+	a.credit, a.admittedCost = a.credit-cost, a.admittedCost+cost
+}
+
+// CancelTicket removes a write from its queue, if it waits.
+func (a *Admission[Write]) CancelTicket(ticket *Ticket[Write]) {
+	queue := &a.queues[ticket.queueIndex]
+	queue.cost, ticket.cost = queue.cost-ticket.cost, 0 // Costs are multiples of 1/4096, so their sum is exact.
+	for len(queue.tickets) > 0 && !queue.tickets[0].IsWaiting() {
+		queue.tickets[0], queue.tickets = nil, queue.tickets[1:]
+	}
+}
+
+// AdmitTicket ends the wait of a write, even before its turn. The later writes then wait longer.
+func (a *Admission[Write]) AdmitTicket(ticket *Ticket[Write]) {
+	a.chargeCost(ticket.cost)
+	a.CancelTicket(ticket)
+}
+
+// AdmitNextWrite ends the wait of the next write, if the rate allows that.
+func (a *Admission[Write]) AdmitNextWrite(now clock.Instant) (write Write, isAdmitted bool) {
+	index := slices.IndexFunc(a.queues[:], func(queue ticketQueue[Write]) bool { return len(queue.tickets) > 0 })
+	if index < 0 || !a.hasCredit(now) {
+		return write, false
+	}
+	if a.turnCount++; a.turnCount%secondQueuePeriod == 0 && len(a.queues[1].tickets) > 0 {
+		index = 1
+	}
+	ticket := a.queues[index].tickets[0]
+	a.AdmitTicket(ticket)
+	return ticket.write, true
+}
+
+// HasWaitingWrite reports whether AdmitNextWrite must be called again.
+func (a *Admission[Write]) HasWaitingWrite() bool { return a.getQueuedCost(QueueCount-1) > 0 }
 
 // Update adapts the rate.
-func (a *Admission) Update(now clock.Instant, feedback Feedback) {
-	a.advanceQueue(now)
-	a.updateRate(now, feedback, float64(a.accepted-max(a.issued-a.served, 0)), a.HasQueue(now))
+func (a *Admission[Write]) Update(now clock.Instant, feedback Feedback) {
+	a.updateRate(now, feedback, float64(a.admittedCost), a.HasQueue())
 }

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"math"
 	"time"
 
 	"leasekv/internal/clock"
@@ -21,13 +20,14 @@ const (
 
 // Feedback is what the nodes that a leader's writes load have reported.
 type Feedback struct {
-	Congestion Congestion
+	// Congestion is that of the nodes' own resources, and TransitCongestion that of the paths of this leader's entries.
+	Congestion, TransitCongestion Congestion
 	// Utilization is the mean of the voters or of the holders. It sets only the step by which the rate grows.
 	Utilization float64
 	// AppendedCost is the total of all leaders' writes that this node has appended, which have caused that utilization.
-	AppendedCost Ticket
-	// QueueingLeaderCount counts the other leaders that compete for the idle capacity.
-	QueueingLeaderCount int
+	AppendedCost Cost
+	// LeaderCount counts those leaders, and QueueingLeaderCount the other ones that compete for the idle capacity.
+	LeaderCount, QueueingLeaderCount int
 	// Delay is the time until the effect of a change is reported, and the length of a round.
 	Delay time.Duration
 }
@@ -41,13 +41,16 @@ const (
 	decreaseFactor = 0.8
 	// Without congestion the rate is between minHeadroom and maxHeadroom times the usage.
 	minHeadroom, maxHeadroom = 1.05, 16
-	// The rate is at least steadyHeadroom times the steady usage.
-	steadyHeadroom = 1.3
-	// For avoidancePeriod after the usage caused congestion, the rate grows by avoidanceGrowth a second while the demand lasts.
-	avoidancePeriod = 20 * time.Second
-	avoidanceGrowth = 0.03
+	// The rate is at least steadyHeadroom times the steady usage, or congestedHeadroom times during and just after congestion.
+	steadyHeadroom, congestedHeadroom = 1.3, 1.1
+	// After congestion the rate takes plateauRoundCount rounds to reach plateauShare of the measured capacity. It takes half
+	// as many after the first episode in confirmationPeriod, whose cause may be a stall or a path in slow start.
+	plateauRoundCount, plateauShare = 6, 0.95
+	confirmationPeriod              = 15 * time.Second
 	// steadyPeriod is the time constant of steadyUsage, and of the decay of an unused rate.
 	steadyPeriod = 5 * time.Second
+	// riseWeight is the share of a higher usage that steadyUsage adopts in a round without congestion.
+	riseWeight = 0.25
 )
 
 // usageMeter has the rates of the last two rounds.
@@ -60,6 +63,15 @@ func (m *usageMeter) finishRound(total float64, duration time.Duration) {
 // getSustainedUsage returns the usage that has lasted long enough to show in the utilization.
 func (m *usageMeter) getSustainedUsage() float64 { return min(m.last, m.previous) }
 
+// congestionEpisode is a sequence of congested rounds. The bottleneck is busy throughout, and its queue is as long at
+// the end as at the start, so the mean usage is this leader's share of the capacity.
+type congestionEpisode struct {
+	usageSum                        float64
+	decreaseCount                   int
+	lastDecreaseAt, lastCongestedAt clock.Instant
+	plateauDelay                    time.Duration
+}
+
 // rateController finds the rate just below the one at which queues form.
 type rateController struct {
 	rate     float64
@@ -67,83 +79,129 @@ type rateController struct {
 
 	roundStartedAt clock.Instant
 	own, all       usageMeter // Of this leader, and of all leaders of its ranges.
-	// steadyUsage follows usage without congestion, and decays while general congestion lasts.
-	steadyUsage float64
-
-	lastDecreaseAt, avoidanceEndsAt clock.Instant
-	// recoveryRate is the result of a congestion's first decrease. The later ones only drain the queues.
-	recoveryRate float64
+	hadQueue       bool       // At roundStartedAt.
+	// steadyUsage follows the usage while nothing queues, and decays while general congestion outlasts the decreases.
+	steadyUsage                 float64
+	generalRoundCount           int // Consecutive rounds with general congestion.
+	surgeStartedAt, surgeEndsAt clock.Instant
+	usageBeforeSurge            float64
+	lastUncongestedAt           clock.Instant
+	episode                     congestionEpisode
 }
 
 // GetRate returns the current limit, in writes of 2 KiB per second.
 func (c *rateController) GetRate() float64 { return max(c.rate, minRate) }
 
+// IsSurging reports whether the rate is probing for the capacity, which it finds only by exceeding it for a round or two.
+func (c *rateController) IsSurging(now clock.Instant) bool { return now < c.surgeEndsAt }
+
 // getExpectedRate returns the mean rate of the next second if the demand were unlimited.
 func (c *rateController) getExpectedRate() float64 { return c.GetRate() * max(c.headroom, 1) }
+
+// getFloor returns the lowest rate. A load that the nodes have carried so far is not the cause of a new congestion.
+func (c *rateController) getFloor(headroom float64) float64 {
+	return max(headroom*c.steadyUsage, minRate)
+}
 
 // updateRate takes the total cost that was admitted so far.
 func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total float64, hasQueue bool) {
 	if feedback.Congestion == GeneralCongestion && feedback.Utilization < minCongestiveUtilization {
 		feedback.Congestion = NoCongestion
 	}
-	elapsed := now.Sub(c.roundStartedAt)
-	isRoundComplete := elapsed >= feedback.Delay
-	weight := min(elapsed.Seconds()/steadyPeriod.Seconds(), 1)
-	if isRoundComplete {
+	congestion := max(feedback.Congestion, feedback.TransitCongestion)
+	c.updateSurge(now, feedback.Delay, hasQueue)
+	if elapsed := now.Sub(c.roundStartedAt); elapsed >= feedback.Delay {
 		c.own.finishRound(total, elapsed)
 		c.all.finishRound(float64(feedback.AppendedCost), elapsed)
-		c.roundStartedAt = now
-		if feedback.Congestion == GeneralCongestion {
-			c.steadyUsage -= c.steadyUsage * weight
-		} else if feedback.Congestion == NoCongestion && hasQueue {
-			// This usage may be the capacity, so the floor stays below it.
-			c.steadyUsage += max(c.own.last*decreaseFactor/steadyHeadroom-c.steadyUsage, 0) * weight
-		} else if feedback.Congestion == NoCongestion {
-			c.steadyUsage += (c.own.last - c.steadyUsage) * weight
+		weight, hasLastingQueue := min(elapsed.Seconds()/steadyPeriod.Seconds(), 1), hasQueue && c.hadQueue
+		c.roundStartedAt, c.hadQueue = now, hasQueue
+		c.updateSteadyUsage(congestion, hasQueue || c.IsSurging(now), weight)
+		if congestion == NoCongestion {
+			target := c.chooseTarget(now, feedback, hasLastingQueue)
+			c.rate = max(target, c.rate+(target-c.rate)*weight)
 		}
 	}
-	// A load that the nodes have carried so far is not the cause of a new congestion.
-	floor := max(steadyHeadroom*c.steadyUsage, minRate)
-	c.headroom = 0
-	if feedback.Congestion != NoCongestion {
-		c.decreaseRate(now, floor, feedback.Delay)
-		return
-	}
-	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
-	idleShare := 1 - feedback.Utilization
-	headroom := min(max(1+idleShare*idleShare*idleShare/3/feedback.Utilization, minHeadroom), maxHeadroom)
-	usage := c.own.getSustainedUsage()
-	share := usage
-	if hasQueue { // The leader of a hot range may take what the others leave.
-		share = max(share, c.all.getSustainedUsage()/float64(feedback.QueueingLeaderCount+1))
-	}
-	target := max(usage+share*(headroom-1), floor)
-	if c.own.last < c.rate/2 {
-		c.avoidanceEndsAt = 0
-	}
-	if now < c.avoidanceEndsAt {
-		target = max(min(target, c.GetRate()*math.Exp(avoidanceGrowth*elapsed.Seconds())), min(c.rate/decreaseFactor, c.recoveryRate))
-	} else {
-		c.headroom = headroom
-	}
-	if isRoundComplete {
-		c.rate = max(target, c.rate+(target-c.rate)*weight)
+	switch {
+	case congestion == NoCongestion:
+		c.lastUncongestedAt = now
+	case congestion == GeneralCongestion || !c.isInSlowStart(now) || now.Sub(c.lastUncongestedAt) > 2*feedback.Delay:
+		c.decreaseRate(now, feedback)
 	}
 }
 
-func (c *rateController) decreaseRate(now clock.Instant, floor float64, interval time.Duration) {
-	if now.Sub(c.lastDecreaseAt) < interval {
+func (c *rateController) hasRecentEpisode(now clock.Instant) bool {
+	return c.episode.decreaseCount > 0 && now.Sub(c.episode.lastCongestedAt) <= confirmationPeriod
+}
+
+// isInSlowStart reports whether the usage is rising from a much lower one. The windows of all paths must then grow too,
+// so a short queue only stops the growth.
+func (c *rateController) isInSlowStart(now clock.Instant) bool {
+	return c.own.last > 2*c.usageBeforeSurge && !c.hasRecentEpisode(now)
+}
+
+// updateSurge ignores the queue that a short stall leaves, and lets a surge outlast its queue by up to three rounds.
+func (c *rateController) updateSurge(now clock.Instant, roundDuration time.Duration, hasQueue bool) {
+	if duration := now.Sub(c.surgeStartedAt); hasQueue && duration > roundDuration/4 {
+		c.surgeEndsAt = now.Add(min(duration, 3*roundDuration))
+	} else if !hasQueue && !c.IsSurging(now) {
+		c.surgeStartedAt, c.usageBeforeSurge = now, c.steadyUsage
+	}
+}
+
+func (c *rateController) updateSteadyUsage(congestion Congestion, hasQueue bool, weight float64) {
+	if c.generalRoundCount++; congestion != GeneralCongestion {
+		c.generalRoundCount = 0
+	}
+	switch {
+	case c.generalRoundCount > 3:
+		c.steadyUsage -= c.steadyUsage * weight
+	case congestion == NoCongestion && !hasQueue && c.own.getSustainedUsage() > c.steadyUsage:
+		c.steadyUsage += (c.own.getSustainedUsage() - c.steadyUsage) * riseWeight
+	case congestion != GeneralCongestion && !hasQueue:
+		c.steadyUsage += (c.own.last - c.steadyUsage) * weight
+	case congestion == NoCongestion: // This usage may be the capacity, so the floor stays below it.
+		c.steadyUsage += max(c.own.last*decreaseFactor/steadyHeadroom-c.steadyUsage, 0) * riseWeight
+	}
+}
+
+// chooseTarget returns the rate for a round without congestion, and sets headroom.
+func (c *rateController) chooseTarget(now clock.Instant, feedback Feedback, hasLastingQueue bool) float64 {
+	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
+	idleShare := 1 - feedback.Utilization
+	c.headroom = min(max(1+idleShare*idleShare*idleShare/3/feedback.Utilization, minHeadroom), maxHeadroom)
+	usage := c.own.getSustainedUsage()
+	share := usage
+	if hasLastingQueue { // The leader of a hot range may take what the others leave.
+		share = max(share, c.all.getSustainedUsage()/float64(feedback.QueueingLeaderCount+1))
+	}
+	target := max(usage+share*(c.headroom-1), c.getFloor(steadyHeadroom))
+	if c.episode.decreaseCount == 0 {
+		return target
+	}
+	// As in CUBIC, the rate grows most slowly near the capacity, and soon leaves an estimate that was too low.
+	plateau := plateauShare * c.episode.usageSum / float64(c.episode.decreaseCount)
+	phase := float64(now.Sub(c.episode.lastCongestedAt))/float64(c.episode.plateauDelay) - 1
+	// A leader that lost more than the others halves the difference in each round, so that the rates converge.
+	fairRate := plateauShare * (usage + c.all.getSustainedUsage()/float64(max(feedback.LeaderCount, 1))) / 2
+	if limit := max(plateau*(1+(1-decreaseFactor)*phase*phase*phase), fairRate, c.getFloor(congestedHeadroom)); limit < target {
+		target, c.headroom = limit, 0
+	}
+	return target
+}
+
+func (c *rateController) decreaseRate(now clock.Instant, feedback Feedback) {
+	episode := &c.episode
+	if isFirst := !c.hasRecentEpisode(now); isFirst || now.Sub(episode.lastCongestedAt) > feedback.Delay {
+		if *episode = (congestionEpisode{plateauDelay: plateauRoundCount * feedback.Delay}); isFirst {
+			episode.plateauDelay /= 2
+		}
+	}
+	episode.lastCongestedAt, c.headroom = now, 0
+	if now.Sub(episode.lastDecreaseAt) < feedback.Delay {
 		return
 	}
-	usage := min(max(c.own.last, c.own.previous), c.rate)
-	// A stalled peer or a path in slow start causes congestion for one round, which says nothing about the capacity.
-	isFirstDecrease := now.Sub(c.lastDecreaseAt) >= 2*interval
-	if usage > floor && (!isFirstDecrease || now < c.avoidanceEndsAt) {
-		c.avoidanceEndsAt = now.Add(avoidancePeriod)
-	}
+	floor := c.getFloor(congestedHeadroom)
+	usage := max(min(max(c.own.last, c.own.previous), c.rate), floor)
+	episode.usageSum, episode.decreaseCount, episode.lastDecreaseAt = episode.usageSum+usage, episode.decreaseCount+1, now
 	c.rate = max(usage*decreaseFactor, floor)
-	if isFirstDecrease {
-		c.recoveryRate = c.rate
-	}
-	c.lastDecreaseAt = now
 }

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/wire"
 )
@@ -22,13 +24,14 @@ type congestionState struct {
 	lastOverloadAt, lastUncongestedAt   clock.Instant
 	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
 	batchingChangedAt                   clock.Instant
-	saturatedShare                      float64       // Of the last second or so.
-	appendedCost                        policy.Ticket // Of all commands that have entered the Raft logs.
-	originWindow                        policy.Ticket // The writes that each origin may have in progress here.
-	isCongested                         bool          // This node, as it reports to the voters.
-	isUplinkFull                        bool          // Most followers wait for their windows, or every voter's replies are late.
+	saturatedShare                      float64     // Of the last second or so.
+	appendedCost                        policy.Cost // Of all commands that have entered the Raft logs.
+	originWindow                        policy.Cost // The writes that each origin may have in progress here.
+	isCongested                         bool        // This node, as it reports to the voters.
+	isUplinkFull                        bool
 	lastUnqueuedAt, nextCongestionLogAt clock.Instant
 	congestion                          policy.Congestion // The nodes that this node's proposals load.
+	transitDelay                        time.Duration     // Of those proposals, at many holders.
 }
 
 // RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
@@ -40,6 +43,32 @@ func (e *Engine) getUtilizationPercent() uint64 {
 		return 100
 	}
 	return uint64(100 * e.load.Last.Utilization)
+}
+
+// holderLoad is what a voter knows of a holder's load.
+type holderLoad struct {
+	utilization       float64
+	transitDelay      time.Duration // Of this voter's proposals.
+	lastUnsaturatedAt clock.Instant // When the holder last kept up with its own work and with those proposals.
+}
+
+func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {
+	return message.LoadReport{UtilizationPercent: e.getUtilizationPercent(), TransitDelay: e.getTransitDelay(voter)}
+}
+
+func (e *Engine) receiveLoadReport(s *voterStream, report message.LoadReport) {
+	s.utilization, s.transitDelay = float64(report.UtilizationPercent)/100, report.TransitDelay
+}
+
+// getMaxTransitDelay returns the queueing delay that no batching explains.
+func (e *Engine) getMaxTransitDelay() time.Duration { return e.timing.GetRenewalInterval() }
+
+// getSurgeMargin returns the addition to the lead that hides from reads the queues with which the rate finds its limit.
+func (e *Engine) getSurgeMargin() time.Duration {
+	if !e.admission.IsSurging(e.now) || e.isFailoverRecent() {
+		return 0
+	}
+	return e.maxHolderRoundTrip
 }
 
 // congestionCounts counts the nodes of one role by what they last reported.
@@ -65,10 +94,11 @@ type loadSummary struct {
 	holders, voters congestionCounts
 	// hasOverloadedNode omits the nodes that are catching up, which must not slow the others.
 	hasOverloadedNode   bool
-	demands             []policy.Ticket
+	demands             []policy.Cost
 	queueingLeaderCount int
 	lateVoterCount      int
-	backlogCount        int // Holders whose feed waits for its window.
+	backlogCount        int             // Holders whose feed waits for its window.
+	transitDelays       []time.Duration // Of the holders with grants, in ascending order.
 }
 
 func (e *Engine) summarizeLoad() (load loadSummary) {
@@ -77,7 +107,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
-		if !s.isCongested || s.utilization <= ownLoadUtilization {
+		if (!s.isCongested || s.utilization <= ownLoadUtilization) && s.transitDelay <= e.getMaxTransitDelay()*3/2 {
 			s.lastUnsaturatedAt = e.now
 		}
 		load.holders.addNode(s)
@@ -91,7 +121,8 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			}
 		}
 		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/2
+			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/8
+			load.transitDelays = append(load.transitDelays, s.transitDelay)
 		}
 		if s.demand > 0 {
 			load.demands = append(load.demands, s.demand)
@@ -100,19 +131,49 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			load.backlogCount++
 		}
 	}
+	slices.Sort(load.transitDelays)
 	return load
+}
+
+// getSlowHolderCount returns how many holders may be congested for reasons of their own.
+func (load *loadSummary) getSlowHolderCount() int {
+	return max(int(slowHolderShare*float64(load.holders.count)), 2)
+}
+
+// getCommonTransitDelay returns the longest delay that more than the slow holders have.
+func (load *loadSummary) getCommonTransitDelay() time.Duration {
+	if index := len(load.transitDelays) - 1 - load.getSlowHolderCount(); index >= 0 {
+		return load.transitDelays[index]
+	}
+	return 0
+}
+
+func (e *Engine) getTransitCongestion() policy.Congestion {
+	switch limit := e.getMaxTransitDelay(); {
+	case e.transitDelay > 5*limit:
+		return policy.GeneralCongestion
+	case e.transitDelay > limit:
+		return policy.PartialCongestion
+	default:
+		return policy.NoCongestion
+	}
 }
 
 func (load *loadSummary) getCongestion() policy.Congestion {
 	switch {
-	case 2*load.voters.congestedCount > load.voters.count,
-		float64(load.holders.congestedCount) > max(slowHolderShare*float64(load.holders.count), 2):
+	case 2*load.voters.congestedCount > load.voters.count, load.holders.congestedCount > load.getSlowHolderCount():
 		return policy.GeneralCongestion
 	case load.hasOverloadedNode:
 		return policy.PartialCongestion
 	default:
 		return policy.NoCongestion
 	}
+}
+
+// isUplinkFull reports whether most followers wait for their windows, or the replies of every other voter are late.
+func (load *loadSummary) isUplinkFull(followerCount int) bool {
+	return load.backlogCount > 1 && 2*load.backlogCount > followerCount ||
+		followerCount > 1 && load.lateVoterCount > 1 && load.lateVoterCount >= load.voters.count-1
 }
 
 func (e *Engine) hasDiskQueue() bool {
@@ -128,7 +189,7 @@ func (e *Engine) findQueue() string {
 		return "disk"
 	case e.isUplinkFull:
 		return "network"
-	case e.isLagging || e.feedLag > e.getMaxFeedLag():
+	case e.isLagging || e.feedLag > e.timing.GetSilenceTimeout():
 		return "feed"
 	default:
 		return ""
@@ -145,15 +206,14 @@ func (e *Engine) updateOwnCongestion(isUplinkFull bool) {
 	e.isCongested = e.now.Sub(e.lastUnqueuedAt) > e.timing.GetSilenceTimeout()
 	if e.isCongested && !wasCongested && e.now >= e.nextCongestionLogAt {
 		e.nextCongestionLogAt = e.now.Add(e.timing.Period)
-		e.logger.Info("work is queueing", "resource", resource, "queue_delay", e.load.Last.QueueDelay, "utilization_percent", e.getUtilizationPercent())
+		e.logger.Info("work is queueing", "resource", resource, "engine_delay", e.load.Last.QueueDelay, "feed_lag", e.feedLag, "utilization_percent", e.getUtilizationPercent())
 	}
 }
 
 func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
-	e.updateOwnCongestion(load.backlogCount > 1 && 2*load.backlogCount > e.followerCount ||
-		e.followerCount > 1 && load.lateVoterCount > 1 && load.lateVoterCount >= load.voters.count-1)
-	e.congestion = load.getCongestion()
+	e.updateOwnCongestion(load.isUplinkFull(e.followerCount))
+	e.congestion, e.transitDelay = load.getCongestion(), load.getCommonTransitDelay()
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
 	if e.congestion != policy.GeneralCongestion {
 		e.lastUncongestedAt = e.now
@@ -161,8 +221,9 @@ func (e *Engine) updateCongestion() {
 		e.lastOverloadAt = e.now
 	}
 	e.admission.Update(e.now, policy.Feedback{
-		Congestion: e.congestion, Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()),
-		AppendedCost: e.appendedCost, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+		Congestion: e.congestion, TransitCongestion: e.getTransitCongestion(),
+		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.appendedCost,
+		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.originWindow = e.admission.GetWindow(load.demands)
 	e.updateFlushInterval()

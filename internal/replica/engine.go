@@ -321,7 +321,7 @@ func (e *Engine) Advance() time.Duration {
 // so the number of system calls and fsyncs does not grow with the load.
 func (e *Engine) flush() {
 	e.nextFlushAt = e.now.Add(e.flushInterval)
-	e.wakePacedVoters()
+	e.admitDueWrites()
 	e.openBatch()
 	voters := e.dirtyVoters
 	e.dirtyVoters = nil
@@ -334,7 +334,7 @@ func (e *Engine) flush() {
 	e.postponeOverdueEntries()
 	e.startLogWrite()
 	e.flushDueAt = e.nextPostponeAt
-	if len(e.dirtyVoters)+len(e.pacedVoters) > 0 {
+	if len(e.dirtyVoters) > 0 || e.admission.HasWaitingWrite() {
 		e.requestFlush()
 	}
 	if len(e.batchedVoters) > 0 {

@@ -56,11 +56,13 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		case message.FeedEntryKind:
 			if next := d.ReadFeedEntry(); d.IsValid() {
 				header.Offset += getFeedCost(next.Entry)
+				e.getReplica(d.Range).sampleTransit(from, next.Entry)
 				e.getReplica(d.Range).receiveFeedEntry(from, next.Entry, next.PrecedingTerm)
 			}
 		case message.UncommittedEntryKind:
 			if next := d.ReadUncommittedEntry(); d.IsValid() {
 				header.Offset += getFeedCost(next.Entry)
+				e.getReplica(d.Range).sampleTransit(from, next.Entry)
 				e.getReplica(d.Range).receiveUncommitted(from, next.Entry)
 			}
 		default:

@@ -90,7 +90,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
 		payload = e.appendSettingsTimestamp(payload, s)
-		payload = message.Utilization(e.getUtilizationPercent()).AppendTo(e.buildHolderReport(p).AppendTo(payload))
+		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Pauses{Level: uint8(e.pauses.Level), Total: e.pauses.Total}.AppendTo(payload)
 		payload = message.Exhaustion(e.exhaustedResource).AppendTo(payload)
 	}
@@ -171,7 +171,7 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 	if p.followerCount != int(report.FollowerCount) {
 		e.unsweptCount = len(e.replicaList)
 	}
-	p.followerCount, p.window.limit, p.batchingLevel = int(report.FollowerCount), policy.Ticket(report.Window), min(report.BatchingLevel, maxBatchingLevel)
+	p.followerCount, p.window.limit, p.batchingLevel = int(report.FollowerCount), policy.Cost(report.Window), min(report.BatchingLevel, maxBatchingLevel)
 	isCatchingUp := report.IsCatchingUp || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
 	if p.isCatchingUp != isCatchingUp {
 		p.isCatchingUp, e.unsweptCount = isCatchingUp, len(e.replicaList)

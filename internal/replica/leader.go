@@ -44,12 +44,10 @@ type proposedBatch struct {
 
 // leaderState is the node-level state of the leader role.
 type leaderState struct {
-	leaderCount        int
-	pacedVoters        []pacedVoter
-	admission          policy.Admission
-	proposalBytes      int64 // Of queued proposals, and of proposed entries that are not released.
-	lastTransferAt     clock.Instant
-	lastBulkProposalAt clock.Instant
+	leaderCount    int
+	admission      policy.Admission[pacedWrite]
+	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
+	lastTransferAt clock.Instant
 }
 
 func (v *voter) startLeading() {

@@ -48,6 +48,7 @@ type peer struct {
 	lead          policy.Lead // Of the entries that the peer proposes.
 	followerCount int         // The number of nodes that the peer feeds, as it last reported.
 	feedPath
+	transitPaths              []*transitPath // Of the entries that the peer proposes.
 	maxHolderRoundTrip        time.Duration
 	hasQueuedWrites           bool
 	batchingLevel             uint8

@@ -1,8 +1,9 @@
 package replica
 
 import (
+	"slices"
+
 	"leasekv/internal/command"
-	"leasekv/internal/policy"
 )
 
 // getWriteMemoryLimit returns the bytes of writes in progress above which one of priority is refused.
@@ -19,10 +20,10 @@ func (v *voter) isDelayedByElection(p *proposal) bool {
 	return p.IsResent && e.now.Sub(v.leader.electedAt) < e.timing.GetMaxRoundTrip() && !e.isOverloadRecent()
 }
 
-// passQueue reports whether the proposal goes ahead of the leader's queue.
-func (e *Engine) passQueue(p *proposal) bool {
-	return p.request.Priority == command.UnpipelinedPriority && e.admission.PassQueue(e.now, len(p.Payload)) ||
-		p.request.Priority == command.PipelinedPriority && e.now.Sub(e.lastBulkProposalAt) < policy.MaxQueueDelay && e.admission.PassBulkQueue(e.now, len(p.Payload))
+// pacedWrite is a proposal in the admission queues.
+type pacedWrite struct {
+	voter    *voter
+	proposal *proposal
 }
 
 // assignTicket reports whether the leader has room for a proposal. One that was resent cannot be refused, only
@@ -30,6 +31,9 @@ func (e *Engine) passQueue(p *proposal) bool {
 func (v *voter) assignTicket(p *proposal) bool {
 	e, queueFactor := v.replica.engine, 1.0
 	switch {
+	case v.isDelayedByElection(p):
+		e.admission.CancelTicket(&p.ticket) // That of an earlier term.
+		return true
 	case p.IsResent:
 		queueFactor = 2
 	case max(e.proposalBytes, e.unstoredBytes) > e.getWriteMemoryLimit(p.request.Priority):
@@ -37,30 +41,26 @@ func (v *voter) assignTicket(p *proposal) bool {
 	case p.request.Priority == command.LowPriority:
 		queueFactor = lowPriorityShare
 	}
-	if p.request.Priority == command.BulkPriority || p.request.Priority == command.LowPriority {
-		e.lastBulkProposalAt = e.now
-	}
-	switch {
-	case v.isDelayedByElection(p), e.passQueue(p):
-		p.ticket = policy.PriorityTicket
-		v.promoteProposals()
-	case e.options.PolicyOverride.ApplyToChoice(e.admission.IsFull(e.now, queueFactor)):
+	queueIndex := slices.Index(command.PriorityOrder[:], p.request.Priority)
+	if e.options.PolicyOverride.ApplyToChoice(e.admission.IsFull(queueIndex, queueFactor)) {
 		return false
-	default:
-		p.ticket = e.admission.IssueTicket(len(p.Payload))
 	}
+	e.admission.IssueTicket(e.now, &p.ticket, pacedWrite{v, p}, queueIndex, len(p.Payload))
 	return true
 }
 
-// maxPromotionCount bounds the burst of a range with many queued proposals.
-const maxPromotionCount = 64
-
-// promoteProposals makes the queued proposals due, because a range proposes in the order of arrival. Their tickets stay
-// in the leader's queue, so its mean rate does not rise.
-func (v *voter) promoteProposals() {
-	if len(v.proposals) <= maxPromotionCount {
-		for _, earlier := range v.proposals {
-			earlier.ticket = policy.PriorityTicket
+// admitDueWrites admits with each write the earlier ones of its origin and range, which it must follow in the log.
+func (e *Engine) admitDueWrites() {
+	for {
+		due, isAdmitted := e.admission.AdmitNextWrite(e.now)
+		if !isAdmitted {
+			return
 		}
+		for _, earlier := range due.voter.proposals[:slices.Index(due.voter.proposals, due.proposal)] {
+			if earlier.Origin == due.proposal.Origin {
+				e.admission.AdmitTicket(&earlier.ticket)
+			}
+		}
+		due.voter.requestStep()
 	}
 }

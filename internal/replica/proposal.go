@@ -25,7 +25,7 @@ type proposal struct {
 	startedAt clock.Instant
 
 	receivedAt clock.Instant
-	ticket     policy.Ticket
+	ticket     policy.Ticket[pacedWrite]
 	request    *command.Request
 	// records are the request's keys as of loadedIndex, and nil until they are loaded.
 	records     []storage.Record
@@ -78,6 +78,7 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 			return false
 		}
 		v.replica.engine.proposalBytes -= p.getMemorySize()
+		v.replica.engine.admission.CancelTicket(&p.ticket)
 		return true
 	})
 }
@@ -117,16 +118,19 @@ func (v *voter) processProposals() {
 	}
 	e := v.replica.engine
 	var batch []*rangelog.Entry
-	isBlocked, lead := false, v.getBatchLead()
+	var blockedOrigins []rangelog.ProcessID // Only the writes of one origin keep their order.
+	lead := v.getBatchLead()
 	v.dropProposals(func(p *proposal) bool {
-		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && !e.admission.IsDue(e.now, p.ticket) {
+		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
 			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
-			e.admission.CancelTicket(len(p.Payload))
 			v.replica.sendRefusal(p)
 			return true
 		}
-		isBlocked = isBlocked || !e.admission.IsDue(e.now, p.ticket) || !v.loadRecords(p)
-		if isBlocked {
+		if slices.Contains(blockedOrigins, p.Origin) {
+			return false
+		}
+		if p.ticket.IsWaiting() || !v.loadRecords(p) {
+			blockedOrigins = append(blockedOrigins, p.Origin)
 			return false
 		}
 		next, err := v.evaluateProposal(p, batch, lead)
@@ -140,9 +144,6 @@ func (v *voter) processProposals() {
 	if len(batch) > 0 {
 		v.proposeEntries(batch...)
 	}
-	if len(v.proposals) > 0 && !v.isPaced && !e.admission.IsDue(e.now, v.proposals[0].ticket) {
-		v.isPaced, e.pacedVoters = true, append(e.pacedVoters, pacedVoter{v, v.proposals[0].ticket})
-	}
 }
 
 // copyProposals sends the candidate the proposals that only this voter has, so that they are there when it wins.
@@ -153,23 +154,6 @@ func (v *voter) copyProposals(candidate *peer) {
 			v.replica.sendProposal(candidate, p)
 		}
 	}
-}
-
-// pacedVoter is a leader whose first proposal waits for its ticket.
-type pacedVoter struct {
-	voter  *voter
-	ticket policy.Ticket
-}
-
-func (e *Engine) wakePacedVoters() {
-	e.pacedVoters = slices.DeleteFunc(e.pacedVoters, func(paced pacedVoter) bool {
-		if !e.admission.IsDue(e.now, paced.ticket) {
-			return false
-		}
-		paced.voter.isPaced = false
-		paced.voter.requestStep()
-		return true
-	})
 }
 
 // evaluateProposal returns the entry that follows the whole log and batch.

@@ -71,11 +71,11 @@ func (e *Engine) updateLead() {
 			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+e.getBatchingDelay())
 		}
 	}
-	if 4*measuredCount <= 3*holderCount || e.lastVoterFailureAt != 0 && e.now.Sub(e.lastVoterFailureAt) < e.timing.Period {
+	if 4*measuredCount <= 3*holderCount || e.isFailoverRecent() {
 		lead = max(lead, e.maxHolderRoundTrip*3/2+e.getBatchingDelay())
 	}
 	if !e.visibility.Load().LeadCoversExpiry {
-		lead = min(lead, e.timing.GetMaxLead())
+		lead = min(lead+e.getSurgeMargin(), e.timing.GetMaxLead())
 	}
 	// A batch is proposed half a flush interval before its lead begins.
 	e.lead = max(lead-e.flushInterval/2, 0) + time.Millisecond

@@ -34,6 +34,9 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		IsDraining: e.drainStartedAt != 0, LeaderRangeCount: e.leaderCount, Counters: e.counters,
 		GrantDurationMs: convertToMilliseconds(e.grantDuration), FeedLagMs: convertToMilliseconds(e.feedLag),
 	}
+	for _, p := range e.peerList {
+		result.TransitDelayMs = max(result.TransitDelayMs, convertToMilliseconds(e.getTransitDelay(p)))
+	}
 	result.MaxRoundTripMs = convertToMilliseconds(e.timing.GetMaxRoundTrip())
 	result.CopyProgress = e.getCopyProgress()
 	e.addClockToStatus(&result)

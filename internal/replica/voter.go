@@ -28,7 +28,6 @@ type voter struct {
 	epoch       lineage.Epoch
 	log         consensus.VoterLog
 	isDirty     bool
-	isPaced     bool // It is in the engine's pacedVoters.
 	isBatched   bool // It is in the engine's batchedVoters.
 	isRaftDirty bool // Raft may have output.
 
@@ -163,6 +162,7 @@ func (v *voter) recordReady(ready *consensus.Ready) {
 		v.announceEntry(next)
 		if next.Kind == rangelog.CommandEntry {
 			v.replica.engine.appendedCost += policy.GetCost(len(next.Data))
+			v.replica.sampleTransit(v.replica.engine.self, next)
 		}
 	}
 	if ready.AppliedVoters != nil {

@@ -26,19 +26,18 @@ type voterStream struct {
 	subscriptionCount int
 	subscriberIndex   int // The holder's index among the subscribers of the last range.
 
-	lastRequestAt     clock.Instant
-	clockRequest      clockRequest  // Of the latest renewal.
-	lastUnsaturatedAt clock.Instant // When the holder was last not congested by its own work.
-	isGranted         bool
-	isExcluded        bool // From the grants, because it pauses.
+	lastRequestAt clock.Instant
+	clockRequest  clockRequest // Of the latest renewal.
+	isGranted     bool
+	isExcluded    bool // From the grants, because it pauses.
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead   time.Duration
-	demand                           policy.Ticket // Its writes in progress or waiting for this leader.
+	demand                           policy.Cost // Its writes in progress or waiting for this leader.
 	isLagging, isCongested, hasLease bool
-	utilization                      float64
 	pauses                           policy.PauseReport
 
+	holderLoad
 	holderCapacity
 	feedSender
 	snapshotSender
@@ -194,8 +193,8 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 			s.pauses = policy.PauseReport{Level: policy.PauseLevel(pauses.Level), Total: pauses.Total}
 		case message.ExhaustionKind:
 			e.receiveExhaustion(s, d.ReadExhaustion())
-		case message.UtilizationKind:
-			s.utilization = float64(d.ReadUtilization()) / 100
+		case message.LoadReportKind:
+			e.receiveLoadReport(s, d.ReadLoadReport())
 		case message.SubscribeKind, message.UnsubscribeKind, message.AcknowledgeKind, message.FollowKind, message.UnfollowKind:
 			e.getReplica(d.Range).receiveHolderStreamRecord(s, d)
 		default:
@@ -217,7 +216,7 @@ func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport
 	s.holderCapacity, s.pauses = holderCapacity{}, policy.PauseReport{}
 	s.clockRequest = clockRequest{sentAt: report.ClockSentAt, atArrival: e.options.Clock.Read()}
 	s.roundTrip, s.lead, s.isLagging = report.RoundTrip, report.Lead, report.IsLagging
-	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Ticket(report.Demand)
+	s.hasLease, s.isCongested, s.demand = report.HasLease, report.IsCongested, policy.Cost(report.Demand)
 	s.needsReport = true
 	e.requestFlush()
 	e.offerConfiguration(s.peer, s.decodeRank(report.RankIncrease))
@@ -270,7 +269,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
 			Window: uint64(e.originWindow), UtilizationPercent: e.getUtilizationPercent(),
-			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue(e.now),
+			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue(),
 			MaxHolderRoundTrip: e.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
 		}.AppendTo(payload)
 	}

@@ -3,22 +3,29 @@ package replica
 import (
 	"time"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
 )
 
-// maxWindowDelay is how long a write waits for room in a window. It leaves time for the leader's queue and a failover.
-const maxWindowDelay = 1500 * time.Millisecond
+const (
+	// maxWindowDelay is how long a write waits for room in a window. It leaves time for the leader's queue and a failover.
+	maxWindowDelay = 1500 * time.Millisecond
+	// sheddingWindowDelay replaces it in a queue that has just refused a write. A long wait absorbs only bursts: in a
+	// lasting overload it admits no more writes, and leaves a backlog that takes many seconds to drain.
+	sheddingWindowDelay = 250 * time.Millisecond
+)
 
 // writeWindow bounds this node's writes in progress at one leader, by the share of its rate that the leader has
 // assigned. The excess waits, or is refused, here: a refusal by the leader would first send the value over the
 // WAN, and forty origins that retry would overload the leader with nothing else.
 type writeWindow struct {
-	limit, used, queued policy.Ticket
+	limit, used, queued policy.Cost
 	// usedByPriority sums to used.
-	usedByPriority [command.PriorityCount]policy.Ticket
+	usedByPriority [command.PriorityCount]policy.Cost
 	queues         [command.PriorityCount][]*operation
+	shedsUntil     [command.PriorityCount]clock.Instant
 }
 
 // lowPriorityShare of a window, and of a leader's queue, is open to writes of LowPriority.
@@ -39,12 +46,12 @@ func (w *writeWindow) hasRoom(op *operation) bool {
 	}
 }
 
-func (w *writeWindow) addUsage(priority command.Priority, cost policy.Ticket) {
+func (w *writeWindow) addUsage(priority command.Priority, cost policy.Cost) {
 	w.used += cost
 	w.usedByPriority[priority] += cost
 }
 
-func (op *operation) getCost() policy.Ticket { return policy.GetCost(op.request.GetSize()) }
+func (op *operation) getCost() policy.Cost { return policy.GetCost(op.request.GetSize()) }
 
 // enterWindow routes a write when its leader's window has room. The writes to a range share a window while any
 // of them waits, which keeps their order.
@@ -66,14 +73,18 @@ func (op *operation) enterWindow() {
 
 func (e *Engine) advanceWindow(w *writeWindow) {
 	for _, priority := range command.PriorityOrder {
-		e.advanceQueue(w, &w.queues[priority])
+		e.advanceQueue(w, priority)
 	}
 }
 
-func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
+func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
+	queue, maxDelay := &w.queues[priority], maxWindowDelay
+	if e.now < w.shedsUntil[priority] {
+		maxDelay = sheddingWindowDelay
+	}
 	for len(*queue) > 0 {
 		op := (*queue)[0]
-		isOverdue := e.now.Sub(op.arrivedAt) > maxWindowDelay || e.now > op.deadline
+		isOverdue := e.now.Sub(op.arrivedAt) > maxDelay || e.now > op.deadline
 		if !isOverdue && !w.hasRoom(op) {
 			return
 		}
@@ -81,6 +92,9 @@ func (e *Engine) advanceQueue(w *writeWindow, queue *[]*operation) {
 		op.replica.windowCount--
 		op.request.ReportQueued(-1)
 		if isOverdue {
+			if !priority.IsBulk() && e.now.Sub(op.arrivedAt) > maxDelay { // The server submits a bulk load's refused writes again.
+				w.shedsUntil[priority] = e.now.Add(sheddingWindowDelay)
+			}
 			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
 		} else {
 			op.window = w

@@ -20,6 +20,21 @@ type link struct {
 	lastDeliveryAt [transport.ChannelCount]time.Duration
 }
 
+// bottleneck is a node's connection to the network in one direction. With the zero value it has no limit.
+type bottleneck struct {
+	bytesPerSecond int
+	busyUntil      time.Duration
+}
+
+// addBytes returns the time until they have passed.
+func (b *bottleneck) addBytes(now time.Duration, size int) time.Duration {
+	if b.bytesPerSecond == 0 {
+		return 0
+	}
+	b.busyUntil = max(b.busyUntil, now) + time.Duration(size)*time.Second/time.Duration(b.bytesPerSecond)
+	return b.busyUntil - now
+}
+
 // linkFault affects the messages that isAffected selects and that are sent before endsAt.
 type linkFault struct {
 	isAffected func(from, to *node, channel transport.Channel) bool
@@ -81,6 +96,9 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	l := s.getLink(from, to)
 	l.sentBytes += len(payload)
 	deliveryAt := s.now + l.latency + s.drawDuration(0, min(s.jitter, l.latency))
+	if queueDelay := max(from.uplink.addBytes(s.now, len(payload)), to.downlink.addBytes(s.now, len(payload))); channel != transport.LeaseChannel {
+		deliveryAt += queueDelay // The real streams keep their backlog at the sender, where lease messages pass it.
+	}
 	for index := range s.linkFaults {
 		fault := &s.linkFaults[index]
 		if fault.endsAt > s.now && fault.isLost != nil && fault.isLost(from, to, channel, payload) {
@@ -121,7 +139,7 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 	})
 }
 
-// GetQueuedBytes implements transport.Network. The simulated links have no limit of bandwidth.
+// GetQueuedBytes implements transport.Network. The simulated network accepts everything at once.
 func (*process) GetQueuedBytes(topology.NodeID, transport.Channel) int { return 0 }
 
 // fileUpdateDelay is how long a node refuses its peers before the operator gives it the current cluster.toml.

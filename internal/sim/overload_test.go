@@ -166,6 +166,46 @@ func TestOnlyExcessWritesAreShed(t *testing.T) {
 	})
 }
 
+// TestNetworkOverloadDelaysNoRead doubles a load that takes about two thirds of a link, on CPUs that stay mostly idle.
+func TestNetworkOverloadDelaysNoRead(t *testing.T) {
+	t.Parallel()
+	for name, limitLinks := range map[string]func(*simulation){
+		"every voter": func(s *simulation) {
+			for _, n := range s.nodes[:s.voterSiteCount] {
+				n.uplink.bytesPerSecond = 32e6
+			}
+		},
+		"one holder": func(s *simulation) { s.nodes[s.voterSiteCount].downlink.bytesPerSecond = 18.5e6 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnTopology(t, "world8", func(s *simulation) {
+				const steadyRate = 750
+				for _, n := range s.nodes {
+					n.cpuCosts = cpuCosts{perCall: 40 * time.Microsecond, perKiB: 7 * time.Microsecond}
+				}
+				limitLinks(s)
+				writes, reads := startOpenLoad(s, s.nodes, steadyRate, 16<<10), startOpenLoad(s, s.nodes, 1000, 0)
+				s.runFor(10 * time.Second)
+				measureLoads(s, 15*time.Second, writes, reads)
+				t.Logf("before: writes %+v, reads %+v", writes.loadCounts, reads.loadCounts)
+				require.Zero(t, writes.failureCount)
+				writes.rate *= 2
+				measureLoads(s, 12*time.Second, writes, reads)
+				t.Logf("in overload: writes %+v, reads %+v", writes.loadCounts, reads.loadCounts)
+				require.Greater(t, writes.successCount, 12*steadyRate*11/10)
+				require.Positive(t, writes.failureCount)
+				writes.rate = steadyRate
+				s.runFor(4 * time.Second)
+				measureLoads(s, 4*time.Second, writes)
+				require.Zero(t, writes.failureCount)
+				require.Zero(t, reads.failureCount)
+				require.Less(t, reads.maxLatency, 60*time.Millisecond)
+			})
+		})
+	}
+}
+
 func TestTenfoldBurstIsAccepted(t *testing.T) {
 	t.Parallel()
 	runOnTopology(t, "world8", func(s *simulation) {

@@ -21,12 +21,13 @@ const wallEpoch = 1_800_000_000 * int64(time.Second)
 
 // node is a machine: what outlives a process.
 type node struct {
-	id          topology.NodeID
-	site        string
-	process     *process // Nil while the node is down.
-	disk        disk
-	policyFault policyFault
-	cpuCosts    cpuCosts
+	id               topology.NodeID
+	site             string
+	process          *process // Nil while the node is down.
+	disk             disk
+	policyFault      policyFault
+	cpuCosts         cpuCosts
+	uplink, downlink bottleneck
 	// schedulingDelay is only reported to the engine.
 	schedulingDelay time.Duration
 	// backups are copies of the disk, and formerHosts the disks that the node has left when it moved.

@@ -78,7 +78,9 @@ type Protocol struct {
 	GrantDurationMs float64 `json:"grant_duration_ms"`
 	LeadMs          float64 `json:"lead_ms"`
 	FeedLagMs       float64 `json:"feed_lag_ms"`
-	ClockBoundMs    float64 `json:"clock_bound_ms"` // Negative if the clock is unbounded.
+	// TransitDelayMs is the longest time for which a leader's entries queue on their way to this node.
+	TransitDelayMs float64 `json:"transit_delay_ms"`
+	ClockBoundMs   float64 `json:"clock_bound_ms"` // Negative if the clock is unbounded.
 	// ClockOffsetMs is by how much the node's own time is ahead of the voters', or zero if that is unknown.
 	ClockOffsetMs float64 `json:"clock_offset_ms"`
 	// IsClockDisputed is set while the error bounds do not explain ClockOffsetMs.
