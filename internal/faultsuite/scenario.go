@@ -38,6 +38,8 @@ var faultKinds = []faultKind{
 	{"mtu-icmp", buildFilter(wan.Filter{MTU: 1400, SendsICMP: true})},
 	{"half-open", buildHalfOpen},
 	{"flap", buildFlap},
+	{"stutter", buildStutter},
+	{"starve", buildStarvation},
 	{"stop", buildGracefulRestart},
 	{"pause-cut", buildPauseAndPartition},
 	{"clock-fwd", buildClockSteps(1)},
@@ -98,7 +100,7 @@ func getScenarios() []scenario {
 			}
 		}
 	}
-	addGroup("n", 0, 1, "crash", "pause", "partition", "cut-out", "cut-in", "half", "most", "slow200", "slow800", "flap",
+	addGroup("n", 0, 1, "crash", "pause", "partition", "cut-out", "cut-in", "half", "most", "slow200", "slow800", "flap", "stutter", "starve",
 		"no-udp", "no-tcp", "mtu", "mtu-icmp", "half-open",
 		"pause-cut", "clock-fwd", "clock-back", "clock-cut", "wipe", "rollback", "bad-store",
 		"full-disk", "bad-sync", "slow-disk", "stalled-disk", "hung-disk")
@@ -108,6 +110,7 @@ func getScenarios() []scenario {
 	addGroup("majority", 3, 0, "crash", "pause")
 	addGroup("all", allSites, allSites, "crash", "reboot", "clock-back", "full-disk")
 	addGroup("voters", allSites, 0, "bad-sync") // Without voters, a non-voter has nothing to sync.
+	addGroup("voters", allSites, 0, "stutter", "starve")
 	scenarios = append(scenarios,
 		scenario{faultKind{"rolling", buildRollingRestart}, allSites, allSites},
 		scenario{faultKind: faultKind{"loss1", buildLoss(1)}},
@@ -176,6 +179,8 @@ func (r *runner) buildEpisode(s scenario, rotation int) episode {
 	switch {
 	case s.name == "rolling":
 		result.writeLimit = rollingWriteLimit
+	case s.name == "voters-stutter":
+		result.writeLimit = r.getWriteLimit(len(sites))
 	case s.name == "none" || len(sites) > 0 && s.voterCount != allSites && s.voterCount <= 2:
 		result.writeLimit = r.getWriteLimit(s.voterCount)
 	}

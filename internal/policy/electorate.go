@@ -74,13 +74,13 @@ func (e Electorate) canWin() bool {
 	})
 }
 
-// mayWin reports whether the reports so far leave candidate a majority.
+// mayWin reports whether the reports so far leave candidate a majority. It may not reach a voter that is not electable.
 func (e Electorate) mayWin(candidate *Voter) bool {
 	if !candidate.HasReported {
 		return candidate.IsUsable && !candidate.IsOldLeader
 	}
 	return candidate.IsUsable && e.hasMajority(func(v *Voter) bool {
-		return v.IsUsable && (v.HasReported && !candidate.Last.IsBefore(v.Last) || !v.HasReported && v.IsElectable && !v.IsOldLeader)
+		return v.IsElectable && (v.HasReported && !candidate.Last.IsBefore(v.Last) || !v.HasReported && !v.IsOldLeader)
 	})
 }
 

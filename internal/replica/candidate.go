@@ -7,6 +7,7 @@ import (
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/policy"
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
@@ -29,7 +30,9 @@ func (v *voter) getHealth() health {
 }
 
 func (v *voter) getCandidateHealth() health {
-	return v.getHealth().penalize(v.replica.engine.isCatchingUp())
+	e := v.replica.engine
+	promptCount := e.countVoters(v.appliedVoters, func(p *peer) bool { return p != nil && p.isLive && !e.isDelayed(p) })
+	return v.getHealth().penalize(e.isCatchingUp() || promptCount < rangelog.GetMajority(len(v.appliedVoters)))
 }
 
 func (v *voter) getPrecedence(id topology.NodeID, reported health) policy.Precedence {
@@ -69,7 +72,7 @@ func (v *voter) buildElectorate() policy.Electorate {
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
 		known := policy.Voter{RoundTrip: p.roundTrip.GetEstimate() + min(p.queueDelay, e.timing.GetSilenceTimeout()), IsOldLeader: p == v.leaderPeer, HasRejected: slices.Contains(v.rejecters, p)}
-		reported := p.health.penalize(p.isCatchingUp)
+		reported := p.health.penalize(p.isCatchingUp || e.isDelayed(p))
 		if report := v.findReport(id); p == e.self {
 			known.HasReported, known.Last, reported = true, v.log.GetLast(), v.getCandidateHealth()
 		} else if report != nil {
@@ -111,16 +114,27 @@ func (v *voter) campaign(hasLongerLog bool) {
 	}
 }
 
-// isDisruptive reports whether a higher term of p must be ignored: it is slow or half connected, so it cannot lead,
-// and the leader works or the other voters can elect one. The term takes effect once p is live again.
-func (v *voter) isDisruptive(p *peer) bool {
-	return !p.isLive && p.linkCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
+// isDisruptive reports whether a higher term of p, whose log ends at last, must be ignored for now. If p is slow or half
+// connected it cannot lead, and the leader works or the other voters can elect one. If p has reconnected during an
+// election, its term would unseat the winner before the waiting writes are committed.
+func (v *voter) isDisruptive(p *peer, last storage.Position) bool {
+	r, e := v.replica, v.replica.engine
+	if !p.isLive {
+		return p.linkCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
+	}
+	if p.returnedAt <= v.termStartedAt || e.now.Sub(v.termStartedAt) > e.timing.GetMaxCandidacy() || v.log.GetLast().IsBefore(last) {
+		return false
+	}
+	hasCandidate := v.machine.GetState() == policy.Voting && v.candidate != p && !v.hasCandidateFailed()
+	isOtherVoter := func(other *peer) bool { return other != p && r.isUsableVoter(other) }
+	return (hasCandidate || v.hasWorkingLeader() && v.leaderPeer != p) &&
+		e.countVoters(v.appliedVoters, isOtherVoter) >= rangelog.GetMajority(len(v.appliedVoters))
 }
 
 func (v *voter) receiveVoteRequest(m *consensus.Message) {
 	e := v.replica.engine
 	from := e.getPeer(m.From)
-	if v.isDisruptive(from) {
+	if v.isDisruptive(from, m.Position) {
 		return
 	}
 	v.stepRaft(m)

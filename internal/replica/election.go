@@ -15,10 +15,11 @@ import (
 
 // election connects policy.Election, which decides when a voter reports and campaigns, with Raft and the other voters.
 type election struct {
-	machine  policy.Election
-	roleTerm uint64 // The term when updateRole last ran.
-	reports  []leaderlessReport
-	isQueued bool // It is in the engine's queuedElections.
+	machine       policy.Election
+	roleTerm      uint64 // The term when updateRole last ran.
+	termStartedAt clock.Instant
+	reports       []leaderlessReport
+	isQueued      bool // It is in the engine's queuedElections.
 	// candidate is the other voter that has requested a vote in this term, at voteRequestedAt.
 	candidate       *peer
 	voteRequestedAt clock.Instant
@@ -41,6 +42,9 @@ type electionQueue struct {
 // startQueuedElections runs in a tick, ahead of the ranges.
 func (e *Engine) startQueuedElections() {
 	e.tickBudget.elections = max(e.electionWindow.UpdateSize(e.isLate() || e.isOverloadRecent())-e.openElectionCount, 0)
+	if e.hasBacklog() {
+		e.tickBudget.elections = 0
+	}
 	startedCount := min(e.tickBudget.elections, len(e.queuedElections))
 	for _, v := range e.queuedElections[:startedCount] {
 		v.isQueued = false
@@ -86,7 +90,7 @@ func (v *voter) updateRole() {
 	}
 	if isNewTerm {
 		v.awaitCandidate()
-		v.candidate, v.deferredAppends, v.deferralEndsAt = nil, nil, 0
+		v.candidate, v.deferredAppends, v.deferralEndsAt, v.termStartedAt = nil, nil, 0, e.now
 	} else if v.role == consensus.Candidate {
 		v.machine.AbandonCandidacy(e.now) // It has won or lost.
 	}
@@ -146,7 +150,7 @@ func (v *voter) observeTerm(term uint64) {
 func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 	report.receivedAt = v.replica.engine.now
 	v.processReady()
-	if report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from) {
+	if report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from, report.last) {
 		return
 	}
 	if v.leader != nil && report.term <= v.getTerm() {

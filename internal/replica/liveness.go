@@ -22,6 +22,9 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	p.EchoAt, p.lastReplyAt = max(echoAt, 1), e.now
 }
 
+// isDelayed reports whether the peer's last reply took much longer than its usual round trip.
+func (e *Engine) isDelayed(p *peer) bool { return p.queueDelay > e.timing.GetSilenceTimeout()*2/3 }
+
 // isTimely reports whether the peer's replies take little longer than the longest round trip that leases allow.
 func (e *Engine) isTimely(p *peer) bool {
 	return p.isLive && p.EchoAt == 0 || e.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
@@ -57,6 +60,9 @@ func (e *Engine) detectLateVoters() {
 func (e *Engine) setLiveness(p *peer, isLive bool) {
 	if p.isLive != isLive {
 		e.logger.Info("peer liveness changed", "peer", e.getNodeName(p.id), "is_live", isLive)
+	}
+	if isLive && !p.isLive {
+		p.returnedAt = e.now
 	}
 	p.isLive, p.stableSince = isLive, e.now
 	if p.linkCount > 0 {

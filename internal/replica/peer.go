@@ -32,6 +32,7 @@ type peer struct {
 	lease.ReplyTimes
 	EchoAt      clock.Instant // Of the latest reply, for liveness. Zero while there is no stream.
 	detector    policy.FailureDetector
+	returnedAt  clock.Instant // When it last answered after a timeout.
 	lastReplyAt clock.Instant
 	replyDueAt  clock.Instant // The latest echo plus the longest round trip that leases allow.
 	gapEndsAt   clock.Instant // When the reply to the first request after this node's last pause is due.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,8 +27,13 @@ func (e *Engine) measurePause(interval time.Duration) {
 	if e.hasBacklog() { // It was runnable all the time, and half of a CPU is a fair share.
 		runnableTime = max(runnableTime, interval/2)
 	}
+	previousLevel := e.pauses.Level
 	e.pauses.AddInterval(interval, runnableTime-(cpuTime-e.lastCPUTime))
 	e.lastCPUTime = cpuTime
+	if previousLevel == policy.RarePauses && e.pauses.Level != previousLevel {
+		e.logger.Warn("the process is paused or starved of CPU time repeatedly; check the machine's CPU steal, quota and other processes",
+			"recent_pause_total", e.pauses.Total.Truncate(time.Millisecond))
+	}
 }
 
 // getMedianPauseTotal returns the upper median of the holders that isCounted accepts, and their number.
@@ -65,7 +71,7 @@ func (e *Engine) excludePausingHolders() {
 	if len(pausing) == 0 {
 		return
 	}
-	slices.SortFunc(pausing, func(a, b *voterStream) int { return int(a.peer.id) - int(b.peer.id) })
+	slices.SortFunc(pausing, func(a, b *voterStream) int { return cmp.Compare(a.peer.id, b.peer.id) })
 	median, holderCount := e.getMedianPauseTotal(func(p *peer) bool { return p.voterStream.subscriptionCount > 0 })
 	var excludedSites []string
 	for _, s := range pausing {

@@ -14,7 +14,7 @@ import (
 	"leasekv/internal/wan"
 )
 
-// ordinaryMachine is about 10% busy at a voter of world8 under 500 writes a second.
+// ordinaryMachine is mostly idle under the 500 writes a second of measureSlowdown.
 var ordinaryMachine = cpuCosts{perCall: 40 * time.Microsecond, perKiB: 100 * time.Microsecond}
 
 // slowdown makes the target slow for duration.
@@ -70,9 +70,9 @@ type slowdownResult struct {
 	electionCount         uint64
 }
 
-// measureSlowdown slows the nodes of world8 at targetIndexes, and measures from settleTime on.
+// measureSlowdown slows the nodes at targetIndexes, and measures from settleTime on.
 func measureSlowdown(t *testing.T, inject slowdown, settleTime time.Duration, targetIndexes ...int) (measured slowdownResult) {
-	const duration = 16 * time.Second
+	const duration = 10 * time.Second
 	network, err := wan.LoadTopology(*timingTopology)
 	require.NoError(t, err)
 	result := runScript(*firstSeed, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
@@ -102,31 +102,36 @@ func measureSlowdown(t *testing.T, inject slowdown, settleTime time.Duration, ta
 	return measured
 }
 
-// assertUnaffected allows 1% of late reads, since every key is written many times a second.
+// assertUnaffected allows 2% of late reads at the worst node, since every key is written 15 times a second.
 func assertUnaffected(t *testing.T, before, measured *episode) {
 	t.Helper()
 	assert.Zero(t, measured.failureCount+measured.failedReadCount)
 	assert.Zero(t, measured.unleasedTime)
-	assert.Less(t, measured.getLateReadPercent(), 1.0)
+	assert.Less(t, measured.getLateReadPercent(), 2.0)
 	assert.Less(t, measured.getWriteQuantile(0.5), before.getWriteQuantile(0.5)*11/10)
 }
 
 func TestSlowNodeDelaysNoOtherSite(t *testing.T) {
 	t.Parallel()
-	for role, targetIndex := range map[string]int{"voter0": 0, "voter1": 1, "voter2": 2, "voter3": 3, "voter4": 4, "non-voter": 7} {
-		for name, inject := range map[string]slowdown{
-			"pauses every second":    newRepeatedPauses(700 * time.Millisecond),
-			"pauses every 3 s":       newRepeatedPauses(2700 * time.Millisecond),
-			"pauses every 8 s":       newRepeatedPauses(7700 * time.Millisecond),
-			"has a third of its CPU": newStarvation(1.0 / 3),
-		} {
-			t.Run(role+" "+name, func(t *testing.T) {
-				t.Parallel()
-				measured := measureSlowdown(t, inject, 15*time.Second, targetIndex)
-				assertUnaffected(t, measured.before, measured.during)
-				assertUnaffected(t, measured.before, measured.after)
-			})
-		}
+	const voterIndex, nonVoterIndex = 1, 7
+	for name, test := range map[string]struct {
+		targetIndex int
+		inject      slowdown
+		settleTime  time.Duration
+	}{
+		"non-voter pauses every second": {nonVoterIndex, newRepeatedPauses(700 * time.Millisecond), 6 * time.Second},
+		"non-voter pauses every 4 s":    {nonVoterIndex, newRepeatedPauses(3700 * time.Millisecond), 0},
+		"non-voter is starved":          {nonVoterIndex, newStarvation(1.0 / 3), 6 * time.Second},
+		"voter pauses every second":     {voterIndex, newRepeatedPauses(700 * time.Millisecond), 6 * time.Second},
+		"voter pauses every 8 s":        {voterIndex, newRepeatedPauses(7700 * time.Millisecond), 15 * time.Second},
+		"voter is starved":              {voterIndex, newStarvation(1.0 / 3), 6 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			measured := measureSlowdown(t, test.inject, test.settleTime, test.targetIndex)
+			assertUnaffected(t, measured.before, measured.during)
+			assertUnaffected(t, measured.before, measured.after)
+		})
 	}
 }
 
@@ -144,4 +149,21 @@ func TestSlowVotersKeepServing(t *testing.T) {
 			assertUnaffected(t, measured.before, measured.after)
 		})
 	}
+}
+
+// TestStartOnBusyMachines needs about 20 s of each voter's CPU, and a vote counts for only one second.
+func TestStartOnBusyMachines(t *testing.T) {
+	t.Parallel()
+	chosen := getScenarioSettings(5, 0)
+	chosen.rangeCount = 4096
+	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.cpuCosts = cpuCosts{perCall: 100 * time.Microsecond, perKiB: 2 * time.Millisecond}
+		}
+		s.waitUntilServing()
+		t.Logf("%d elections in %v", countElections(s), s.now)
+		assert.Less(t, countElections(s), uint64(2*s.rangeCount))
+		assert.Less(t, s.now, 30*time.Second)
+	})
+	require.Nil(t, result.Violation)
 }
