@@ -48,6 +48,9 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		Cluster: client, Store: store, Time: c.Time, Match: c.Match, Overwrites: c.Overwrites, IsDryRun: c.IsDryRun,
 		NodeCount:     len(options.Config.Cluster.GetSiteNodes(client.GetSite())),
 		ConnectWriter: func(ctx context.Context) (bulk.Submitter, error) { return bulk.Connect(ctx, options) },
+		ReportStart: func() {
+			fmt.Fprintln(os.Stderr, "the restore has begun: keys that are written from now on keep their values")
+		},
 		ReportOutcome: func(outcome backup.KeyOutcome) error {
 			_, err := fmt.Fprintln(outcomeOutput, outcome)
 			return err

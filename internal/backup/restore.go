@@ -34,6 +34,8 @@ type RestoreJob struct {
 	IsDryRun bool
 	// NodeCount is the number of nodes of a site, each of which needs several files in progress.
 	NodeCount int
+	// ReportStart is called when the job has begun: it replaces no write that follows the call.
+	ReportStart func()
 	// ReportOutcome is called, one at a time, for each key that is skipped or rejected, or that a dry run would change.
 	ReportOutcome func(KeyOutcome) error
 	Progress      Progress
@@ -52,6 +54,9 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 		return nil, err
 	}
 	defer j.fence.Close()
+	if !j.IsDryRun {
+		j.ReportStart()
+	}
 	var follower sync.WaitGroup
 	defer follower.Wait()
 	ctx, j.cancel = context.WithCancelCause(ctx)

@@ -106,6 +106,9 @@ func (s *FileSource) openReader() (itemReader, error) {
 		skippedSize += len(line)
 	}
 	if len(bytes.TrimSpace(prefix)) == 0 {
+		if err != nil {
+			s.ReportWarning("the input is empty")
+		}
 		return (&jsonLinesReader{text: text}).readItems, nil
 	}
 	return nil, fmt.Errorf("the input starts with %.60q, expected a JSON object on each line, or CSV with a header that has the columns key and value", prefix)

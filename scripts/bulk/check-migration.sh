@@ -4,37 +4,11 @@
 # memory of each step, and fails unless the three checksums are equal. Needs GNU time.
 # With one argument, it starts valkey-server and two clusters under TMPDIR, which takes 8 KB of disk and 3 KB of memory a key.
 # Otherwise it uses an empty Valkey and two empty clusters, which may be on other machines.
-# LEASEKV names the binary, and KEYSET one of scripts/keyset, which by default is built with Go.
-source "$(dirname "$0")/cluster/common.sh"
+source "$(dirname "$0")/common.sh"
 require_arguments $(($# > 1 ? 5 : 1)) "$@"
 
-directory=$(mktemp -d)
-key_count=$1 valkey_address=${2:-127.0.0.1:${VALKEY_PORT:-16379}} location=${5:-$directory/backup}
+key_count=$1 valkey_address=${2:-$local_valkey_address} location=${5:-$directory/backup}
 first_config=${3:-$directory/first/cluster.toml} second_config=${4:-$directory/second/cluster.toml} is_local=$(($# == 1))
-
-stop_servers() {
-  jobs -p | xargs --no-run-if-empty kill || true
-  wait
-}
-trap 'stop_servers; rm -rf "$directory"' EXIT
-
-# start_server READY_PATTERN COMMAND...
-start_server() {
-  local log_file
-  log_file=$(mktemp -p "$directory")
-  "${@:2}" &>"$log_file" &
-  until grep -q "$1" "$log_file"; do
-    kill -0 $! || { cat "$log_file" >&2; exit 1; }
-    sleep 0.1
-  done
-}
-
-# start_cluster NAME [DEV_FLAG...]
-start_cluster() {
-  echo '{"sites": [{"name": "a", "region": "a", "voter": true}, {"name": "b", "region": "b", "voter": true},
-    {"name": "c", "region": "c", "voter": true}], "rtt_ms": [[0, 2, 2], [2, 0, 2], [2, 2, 0]]}' >"$directory/topology.json"
-  start_server ^ready "$LEASEKV" dev --topology "$directory/topology.json" --base-port 0 --data-dir "$directory/$1" "${@:2}"
-}
 
 # run_step NAME COMMAND... leaves the output in the file NAME.txt.
 run_step() {
@@ -45,12 +19,8 @@ run_step() {
   printf '%s\n' "$(head -n 1 "$directory/$1.txt")"
 }
 
-if [[ -z ${KEYSET:-} ]]; then
-  KEYSET=$directory/keyset
-  go build -C "$(dirname "$0")" -o "$KEYSET" ./keyset
-fi
 if ((is_local)); then
-  start_server 'Ready to accept' valkey-server --bind 127.0.0.1 --port "${valkey_address##*:}" --save '' --dir "$directory"
+  start_valkey
   start_cluster first
 fi
 run_step fill "$KEYSET" fill "$valkey_address" "$key_count"
