@@ -44,7 +44,10 @@ func (l *link) serveQueue() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.links, l.id)
-	w.lastFailure, w.routes.failedAddresses[l.id.address] = err, true
+	w.lastFailure = err
+	for _, table := range w.routes {
+		table.failedAddresses[l.id.address] = true
+	}
 	sendSignal(w.routeRefresh)
 	for _, write := range l.inFlight {
 		w.scheduleRetry(write, true)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -18,11 +19,16 @@ import (
 )
 
 const (
-	dialTimeout = 5 * time.Second
+	backlogLength = 64
+	dialTimeout   = 5 * time.Second
 	// The routes are loaded again after a failure, and otherwise every maxRouteAge.
 	minRouteAge         = 500 * time.Millisecond
 	maxRouteAge         = 10 * time.Second
 	queriedNodesPerSite = 3
+	// The writes go to several sites, because the memory of each node limits those that it has in flight.
+	maxSiteCount = 8
+	// maxAnswerSpread is how long after the first site's answer another is still used.
+	maxAnswerSpread = time.Second
 )
 
 // routeTable is the slot map of one site, as the node at sourceAddress reported it.
@@ -42,6 +48,19 @@ func (t *routeTable) getAddress(slot topology.Slot) string {
 		}
 	}
 	return t.sourceAddress
+}
+
+// selectLink keeps the writes of a range together at one site, unless that site has a backlog and another has none.
+// It requires the mutex.
+func (w *Writer) selectLink(slot topology.Slot) (id linkID) {
+	rangeIndex := int(slot.GetRange(w.options.Config.Cluster.RangeCount))
+	for offset := range len(w.routes) + 1 {
+		id = linkID{w.routes[(rangeIndex/linksPerNode+offset)%len(w.routes)].getAddress(slot), rangeIndex % linksPerNode}
+		if candidate := w.links[id]; candidate == nil || len(candidate.queue)+len(candidate.sorted) < backlogLength {
+			break
+		}
+	}
+	return id
 }
 
 func (w *Writer) maintainRoutes() {
@@ -65,47 +84,60 @@ func (w *Writer) maintainRoutes() {
 	}
 }
 
-// findRoutes returns the routes of options.Site if it serves, and otherwise those of the site that answers first.
-func findRoutes(ctx context.Context, options changestream.Options) (*routeTable, error) {
+// findRoutes returns the routes of options.Site if it serves, and otherwise those of the sites that answer first.
+func findRoutes(ctx context.Context, options changestream.Options) ([]*routeTable, error) {
 	if site := options.Config.Cluster.FindSite(options.Site); site != nil {
-		if routes, err := querySites(ctx, options, *site); err == nil && routes.CanServe {
-			return routes, nil
+		if tables, err := querySites(ctx, options, *site); err == nil && tables[0].CanServe {
+			return tables, nil
 		}
 	}
 	return querySites(ctx, options, options.Config.Cluster.Sites...)
 }
 
-// querySites returns the first answer of a node that serves, or else that of any node.
-func querySites(ctx context.Context, options changestream.Options, sites ...topology.Site) (*routeTable, error) {
+type queryResult struct {
+	table *routeTable
+	err   error
+}
+
+// querySites returns a table for each of the first maxSiteCount sites that serve, or else that of any node.
+func querySites(ctx context.Context, options changestream.Options, sites ...topology.Site) (tables []*routeTable, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	type queryResult struct {
-		routes *routeTable
-		err    error
-	}
-	cluster, results, queryCount := options.Config.Cluster, make(chan queryResult, len(sites)*queriedNodesPerSite), 0
+	var addresses []string
 	for _, site := range sites {
-		nodes := cluster.GetSiteNodes(site.Name)
+		nodes := options.Config.Cluster.GetSiteNodes(site.Name)
 		for _, index := range rand.Perm(len(nodes))[:min(len(nodes), queriedNodesPerSite)] {
-			queryCount++
-			go func() {
-				routes, err := queryRoutes(ctx, cluster.GetNode(nodes[index]).ClientAddress, options.Access)
-				results <- queryResult{routes, err}
-			}()
+			addresses = append(addresses, options.Config.Cluster.GetNode(nodes[index]).ClientAddress)
 		}
 	}
-	var best queryResult
-	for range queryCount {
+	results := make(chan queryResult, len(addresses))
+	for _, address := range addresses {
+		go func() {
+			table, err := queryRoutes(ctx, address, options.Access)
+			results <- queryResult{table, err}
+		}()
+	}
+	var fallback queryResult
+	for index := 0; index < len(addresses) && len(tables) < min(len(sites), maxSiteCount); index++ {
 		switch result := <-results; {
-		case result.err == nil && result.routes.CanServe:
-			return result.routes, nil
-		case result.err == nil, best.routes == nil && isLoginRefusal(result.err):
-			best = result
-		case best == queryResult{}:
-			best.err = fmt.Errorf("no node of the cluster answers: %w", result.err)
+		case result.err == nil && result.table.CanServe:
+			if len(tables) == 0 {
+				time.AfterFunc(maxAnswerSpread, cancel)
+			}
+			if !slices.ContainsFunc(tables, func(table *routeTable) bool { return table.Site == result.table.Site }) {
+				tables = append(tables, result.table)
+			}
+		case result.err == nil, fallback.table == nil && isLoginRefusal(result.err):
+			fallback = result
+		case fallback == queryResult{}:
+			fallback.err = fmt.Errorf("no node of the cluster answers: %w", result.err)
 		}
 	}
-	return best.routes, best.err
+	if len(tables) == 0 {
+		return []*routeTable{fallback.table}, fallback.err
+	}
+	slices.SortFunc(tables, func(left, right *routeTable) int { return strings.Compare(left.Site, right.Site) })
+	return tables, nil
 }
 
 func queryRoutes(ctx context.Context, address string, access security.ClientAccess) (*routeTable, error) {

@@ -67,7 +67,7 @@ type Writer struct {
 
 	mutex                   sync.Mutex
 	changed                 sync.Cond
-	routes                  *routeTable
+	routes                  []*routeTable
 	links                   map[linkID]*link
 	lastWrites              map[uint64]*pendingWrite // By keyHash.
 	retries                 []*pendingWrite
@@ -88,9 +88,6 @@ func connectWithTimeout(ctx context.Context, options changestream.Options, stall
 	routes, err := findRoutes(ctx, options)
 	if err != nil {
 		return nil, err
-	}
-	if options.Site == "" {
-		options.Site = routes.Site
 	}
 	w := &Writer{
 		options: options, stallTimeout: stallTimeout, routeRefresh: make(chan struct{}, 1), routes: routes,
@@ -151,8 +148,7 @@ func (w *Writer) waitUntil(isReady func() bool) error {
 
 // dispatchWrite requires the mutex.
 func (w *Writer) dispatchWrite(write *pendingWrite) {
-	rangeID := write.slot.GetRange(w.options.Config.Cluster.RangeCount)
-	id := linkID{w.routes.getAddress(write.slot), int(rangeID) % linksPerNode}
+	id := w.selectLink(write.slot)
 	target := w.links[id]
 	if target == nil {
 		target = &link{writer: w, id: id, wakeup: make(chan struct{}, 1)}

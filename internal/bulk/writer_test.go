@@ -160,6 +160,23 @@ func TestWriterFailsOverToAnotherSite(t *testing.T) {
 	require.Equal(t, &testOperation{key: "k", reply: "b", mayHaveRun: true}, operation)
 }
 
+func TestWriterUsesSeveralSitesUnlessOneIsNamed(t *testing.T) {
+	options, _ := startFakeSites(t, func(site, _, _ string) string { return "+" + site + "\r\n" })
+	for site, expected := range map[string]map[string]bool{"": {"a": true, "b": true}, "b": {"b": true}} {
+		var operations []*testOperation
+		for index := range 50 {
+			operations = append(operations, &testOperation{key: fmt.Sprint(index)})
+		}
+		options.Site = site
+		require.NoError(t, runOperations(t, options, time.Minute, operations...))
+		isUsed := make(map[string]bool)
+		for _, operation := range operations {
+			isUsed[operation.reply] = true
+		}
+		require.Equal(t, expected, isUsed)
+	}
+}
+
 func TestWriterStopsWithCause(t *testing.T) {
 	for reply, stallTimeout := range map[string]time.Duration{
 		"OOM the disks are full": time.Hour, "NOAUTH x": time.Hour, "NOPERM User reader has no permissions": time.Hour, "CLUSTERDOWN x": 2 * time.Second,

@@ -1,5 +1,5 @@
-// Package respclient encodes commands and parses replies for the load generator, the fault suite and tests. The
-// proxy uses its encoding.
+// Package respclient encodes commands and parses replies for the bulk writer, the load generator, the fault suite and
+// tests. The proxy uses its encoding.
 // Unlike a client library, it never resends a command. It shares no code with the server that those callers verify.
 package respclient
 

@@ -54,7 +54,7 @@ create_backups() {
 start_valkey
 "$KEYSET" fill "$local_valkey_address" "$key_count"
 if ((read_rate == 0)); then
-  for write_rate in 1000 60000; do # It sets the number of writes in flight.
+  for write_rate in ${WRITE_RATES-1000 100000}; do # bench has the writes of 450 ms in flight, and at least 4,096.
     replace_cluster
     run_job bench --load-only --keys "$key_count" --writes "$write_rate"
   done
