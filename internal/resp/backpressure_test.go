@@ -42,8 +42,10 @@ func TestClientsThatDoNotReadLeaveMemoryForOthers(t *testing.T) {
 	site.waitUntilPaused(t, slowCount)
 	require.Less(t, site.servers[0].memory.used.Load(), int64(memoryLimit*3/4))
 
-	site.update(func() { site.hasNoLease = true })
-	client.runScript("GET a => " + value)
+	// A slow client may resume when its socket buffer grows, so its key stays local.
+	client.runScript("SET c " + value + " => +OK")
+	site.update(func() { site.blockedKey = "c" })
+	client.runScript("GET c => " + value)
 	site.holdRequests()
 	client.sendCommands(slices.Repeat([]string{"SET b 1"}, 100)...)
 	site.completeRequests(site.takeRequests(t, 100)...)

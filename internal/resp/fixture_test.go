@@ -52,6 +52,7 @@ type fakeBackend struct {
 	isHolding  bool
 	isQueueing bool // Held requests wait for admission.
 	hasNoLease bool
+	blockedKey string // A read that starts with it is not local.
 	held       []submission
 }
 
@@ -66,7 +67,7 @@ func (b *fakeBackend) ReadLocal(slot topology.Slot, keys [][]byte, records []sto
 		}
 		records[index] = b.records[string(key)]
 	}
-	return testTime, !b.hasNoLease
+	return testTime, !b.hasNoLease && (b.blockedKey == "" || string(keys[0]) != b.blockedKey)
 }
 
 func (b *fakeBackend) Submit(request *command.Request, done func([]byte, bool)) {
