@@ -218,3 +218,19 @@ func FuzzReadReply(f *testing.F) {
 		}
 	})
 }
+
+func TestLowPriorityStaysWithItsClient(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	bulk := c.connectClient("CLIENT PRIORITY LOW")
+	// The first command configures the new link, and the second is the client's.
+	lowLink := c.nodes[1].expectCommands("CLIENT PRIORITY LOW", "CLIENT PRIORITY LOW")
+	lowLink.sendReplies("+OK", "+OK")
+	bulk.expectReplies("+OK")
+	for _, client := range []*testClient{c.connectClient(), bulk} {
+		client.sendCommands("SET foo 1")
+		write := c.nodes[1].expectCommands("SET foo 1")
+		require.Equal(t, client == bulk, write.connection == lowLink.connection)
+		write.sendReplies("+OK")
+		client.expectReplies("+OK")
+	}
+}

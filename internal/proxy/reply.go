@@ -41,7 +41,9 @@ func readReply(reader *bufio.Reader) (reply []byte, err error) {
 		case line[0] == '$' || line[0] == '=':
 			contentSize = length + len("\r\n")
 		}
-		reply = append(slices.Grow(reply, len(line)+contentSize), line...)
+		// Elements of similar sizes then need one allocation.
+		expectedSize := max(contentSize, min(remainingCount*(len(line)+contentSize)-len(line), reader.Buffered()))
+		reply = append(slices.Grow(reply, len(line)+expectedSize), line...)
 		reply = reply[:len(reply)+contentSize]
 		if _, err := io.ReadFull(reader, reply[len(reply)-contentSize:]); err != nil {
 			return nil, err

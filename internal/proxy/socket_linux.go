@@ -3,6 +3,7 @@ package proxy
 import (
 	"io"
 	"net"
+	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,7 @@ func (s rawSocket) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
+	runtime.Gosched() // The caller has just queued bytes for a sender, and this read probably finds nothing.
 	size, err := s.transferBytes(unix.SYS_RECVFROM, buffer)
 	if size == 0 && err == nil {
 		return 0, io.EOF
