@@ -72,8 +72,8 @@ func (c *initCommand) Run(output io.Writer) error {
 	if err := file.Write(c.ConfigPath); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(output, "wrote %[1]s: sites %[3]d, nodes %[4]d\n"+instructions,
-		c.ConfigPath, file.Nodes[0].Name, len(file.Sites), len(file.Nodes))
+	_, err = fmt.Fprintf(output, "wrote %[1]s: sites %[3]d, nodes %[4]d, copies_per_site %[5]d\n"+instructions,
+		c.ConfigPath, file.Nodes[0].Name, len(file.Sites), len(file.Nodes), file.CopiesPerSite)
 	return err
 }
 
@@ -93,7 +93,7 @@ func (c *initCommand) buildFile() (*config.File, error) {
 	}
 	file := config.NewFile()
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
-	file.SeparatesCopyHosts = true
+	file.CopiesPerSite, file.SeparatesCopyHosts = layout.chooseCopyCount(), true
 	file.DeploymentID = config.GenerateDeploymentID()
 	file.RangeCount, file.Clock.Source = c.RangeCount, c.ClockSource
 	if !c.IsInsecure {
@@ -106,6 +106,20 @@ func (c *initCommand) buildFile() (*config.File, error) {
 		file.AddSite(site, layout.hostsBySite[site.Name], config.NewPorts(c.BasePort))
 	}
 	return file, file.ApplySettings(c.Settings)
+}
+
+// chooseCopyCount prefers two copies, which keep a slow node out of its site's read tail. In a site of two nodes each
+// would then store all data and apply every write, which the operator must ask for; see journal/proxy.md.
+func (l *siteLayout) chooseCopyCount() int {
+	copyCount := 1
+	for _, hosts := range l.hostsBySite {
+		if len(hosts) == 2 {
+			return 1
+		} else if len(hosts) > 2 {
+			copyCount = 2
+		}
+	}
+	return copyCount
 }
 
 func (c *initCommand) buildLayout() (*siteLayout, error) {

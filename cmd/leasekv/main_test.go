@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/config"
 )
 
@@ -62,5 +64,18 @@ func TestFaultClockAcceptsANegativeOffset(t *testing.T) {
 		if offset := parsed.Selected().Positional[1].Target.Float(); offset != -2.5 {
 			t.Errorf("%s: offset is %v", arguments, offset)
 		}
+	}
+}
+
+func TestInitChoosesCopiesBySiteSize(t *testing.T) {
+	for arguments, expected := range map[string]int{
+		"--nodes-per-site 1": 1, "--nodes-per-site 3": 2, "--nodes-per-site 3 --set copies_per_site=1": 1,
+		"--site a:a:h1,h2,h3 --site b:b:h4": 2, "--site a:a:h1,h2,h3 --site b:b:h4,h5": 1,
+	} {
+		path := filepath.Join(t.TempDir(), "cluster.toml")
+		require.NoError(t, runArguments(t, append([]string{"init", "--insecure", "--config", path}, strings.Fields(arguments)...)...))
+		loaded, err := config.Load(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, loaded.Cluster.CopiesPerSite, arguments)
 	}
 }
