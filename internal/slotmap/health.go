@@ -37,7 +37,8 @@ const (
 	leaseCheckCount  = 128
 	leaseSampleCount = 9
 
-	// A node is Slow for pauseWindow after its pauses within pauseWindow add up to maxPauseTotal. One pause never suffices.
+	// A node is Slow from when its pauses within pauseWindow add up to maxPauseTotal, until they are under half of that.
+	// One pause never makes it Slow, but one long pause keeps it so.
 	pauseWindow      = 20 * time.Second
 	minPauseDuration = 25 * time.Millisecond
 	maxPauseWeight   = 250 * time.Millisecond
@@ -59,7 +60,7 @@ type HealthMonitor struct {
 	// leasedSince is zero while the node is Unleased, and leaseLostAt unless the last check failed.
 	leasedSince, leaseLostAt time.Time
 	pauses                   []pause
-	slowUntil                time.Time
+	isSlow                   bool
 }
 
 // SetRanges sets the ranges on which the node needs leases.
@@ -67,18 +68,18 @@ func (m *HealthMonitor) SetRanges(ranges []topology.RangeID) { m.ranges, m.nextI
 
 // RecordPause records that a timer fired late by duration.
 func (m *HealthMonitor) RecordPause(now time.Time, duration time.Duration) {
-	if duration < minPauseDuration {
-		return
+	if duration >= minPauseDuration {
+		m.pauses = append(m.pauses, pause{now, min(duration, maxPauseWeight)})
 	}
-	m.pauses = slices.DeleteFunc(m.pauses, func(p pause) bool { return now.Sub(p.endedAt) > pauseWindow })
-	m.pauses = append(m.pauses, pause{now, min(duration, maxPauseWeight)})
+}
+
+func (m *HealthMonitor) evaluatePauses(now time.Time) {
+	m.pauses = slices.DeleteFunc(m.pauses, func(p pause) bool { return now.Sub(p.endedAt) >= pauseWindow })
 	var total time.Duration
 	for _, p := range m.pauses {
 		total += p.weight
 	}
-	if total >= maxPauseTotal {
-		m.slowUntil = now.Add(pauseWindow)
-	}
+	m.isSlow = total >= maxPauseTotal || m.isSlow && total >= maxPauseTotal/2
 }
 
 // UpdateHealth checks the next leases, and returns the node's health.
@@ -93,10 +94,11 @@ func (m *HealthMonitor) UpdateHealth(now time.Time) Health {
 	case now.Sub(m.leaseLostAt) >= leaseLossTimeout:
 		m.leasedSince = time.Time{}
 	}
+	m.evaluatePauses(now)
 	switch {
 	case m.leasedSince.IsZero():
 		return Unleased
-	case now.Before(m.slowUntil):
+	case m.isSlow:
 		return Slow
 	case now.Sub(m.leasedSince) < recoveryPeriod:
 		return Recovered

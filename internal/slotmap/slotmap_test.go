@@ -111,3 +111,17 @@ func TestHealthFollowsTheLeases(t *testing.T) {
 	require.Equal(t, Unleased, advanceTime(leaseLossTimeout))
 	require.True(t, monitor.HasMostLeases())
 }
+
+func TestShortPausesDoNotProlongSlowness(t *testing.T) {
+	monitor, startedAt := HealthMonitor{}, time.Unix(1, 0)
+	for second := range 45 {
+		now, duration := startedAt.Add(time.Duration(second)*time.Second), time.Duration(0)
+		if second <= 24 && second%8 == 0 {
+			duration = 300 * time.Millisecond
+		} else if second%5 == 0 {
+			duration = minPauseDuration
+		}
+		monitor.RecordPause(now, duration)
+		require.Equal(t, second >= 8 && second < 44, monitor.UpdateHealth(now) == Slow, "after %d s", second)
+	}
+}
