@@ -364,6 +364,7 @@ func (e *Engine) runTick() {
 	e.checkClock()
 	e.renewLeases(stall)
 	e.detectLapsedHolders(stall)
+	e.detectStalledHolders()
 	e.updateHealth()
 	if e.isOverloadRecent() {
 		e.tickBudget.transfers, e.tickBudget.rosterChanges = min(entryCount/4, 4), min(entryCount, 32)

@@ -23,6 +23,8 @@ type postponeState struct {
 	nextPostponeAt clock.Instant
 	// failoverStartedAt is the first failure of a voter in the last lease period, or an earlier one.
 	failoverStartedAt clock.Instant
+	// stallEndsAt is the latest of any holder's stream.
+	stallEndsAt clock.Instant
 }
 
 func (e *Engine) getFailoverAge() time.Duration {
@@ -129,11 +131,33 @@ func (r *replica) getPostponeTime() clock.Instant {
 	if first.VisibleAt == 0 || time.Duration(e.wall.Latest-first.VisibleAt) > e.timing.Period*3/8 {
 		return clock.Never
 	}
-	delay := first.MaxWait - e.maxHolderRoundTrip/2
-	if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
+	proposedAt, delay := e.now.Add(time.Duration(first.GetProposalTime()-e.wall.Latest)), first.MaxWait-e.maxHolderRoundTrip/2
+	if proposedAt.Add(delay) < e.stallEndsAt {
+		delay -= e.getBatchingDelay()
+	} else if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
 		delay = min(max(delay, r.leaderHint.releaseDelay.GetEstimate()+overdueMargin), first.MaxWait)
 	}
-	return max(e.now.Add(time.Duration(first.GetProposalTime()-e.wall.Latest)+delay), repeatAt)
+	return max(proposedAt.Add(delay), repeatAt)
+}
+
+// detectStalledHolders finds the holders that will delay releases until they expire. Meanwhile the voter postpones each
+// entry before its usual release. Otherwise the voters that learn of the expiry first would release an entry on time
+// that the others postpone.
+func (e *Engine) detectStalledHolders() {
+	e.stallEndsAt = 0
+	for _, p := range e.peerList {
+		if s := p.voterStream; s != nil && s.grantDuration != 0 {
+			if grantedAt := s.Grantee.GetLastGrantTime(); e.now.Sub(grantedAt) > 2*e.timing.GetRenewalInterval() {
+				s.stallEndsAt = e.getLastArrivalTime(s, grantedAt.Add(s.grantDuration))
+			}
+			e.stallEndsAt = max(e.stallEndsAt, s.stallEndsAt)
+		}
+	}
+}
+
+// getLastArrivalTime returns when every voter has a request that arrives here at arrivedAt. All compute about the same time.
+func (e *Engine) getLastArrivalTime(s *voterStream, arrivedAt clock.Instant) clock.Instant {
+	return arrivedAt.Add((e.maxHolderRoundTrip - s.roundTrip) / 2)
 }
 
 // hasOrphanedIntent reports whether a holder has acknowledged an intent of a failed leader whose entry this voter lacks.

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
+	"leasekv/internal/transport"
 )
 
 // Without a lease the view may lack intents, so an empty result of rule R4 proves nothing.
@@ -55,4 +57,23 @@ func TestPromisesBelongToOneEpoch(t *testing.T) {
 	require.Equal(t, lastIndex+5, getShowableIndex())
 	r.resubscribe(r.links[0].peer)
 	require.Equal(t, lastIndex, getShowableIndex())
+}
+
+func TestStallLastsUntilHolderExpires(t *testing.T) {
+	c := newFiveVoterCluster(t)
+	voters, holder := c.nodes[:5], c.nodes[5]
+	requireStall := func(expected bool, description string) {
+		for _, n := range voters {
+			require.Equal(t, expected, n.engine.stallEndsAt > c.now, "voter %d %s", n.id, description)
+		}
+	}
+	requireStall(false, "before the silence")
+	c.setLinks(linkDelayed, transport.LeaseChannel, listNodes(holder), voters)
+	c.runFor(160 * time.Millisecond)
+	requireStall(true, "during the silence")
+	c.runFor(holder.engine.grantDuration)
+	requireStall(false, "after the expiry")
+	c.setLinks(linkOpen, transport.LeaseChannel, listNodes(holder), voters)
+	c.runFor(100 * time.Millisecond)
+	requireStall(false, "after the return")
 }

@@ -27,7 +27,8 @@ type voterStream struct {
 	subscriberIndex   int // The holder's index among the subscribers of the last range.
 
 	lastRequestAt clock.Instant
-	clockRequest  clockRequest // Of the latest renewal.
+	stallEndsAt   clock.Instant // When its last silence no longer delays a release at any voter.
+	clockRequest  clockRequest  // Of the latest renewal.
 	isGranted     bool
 	isExcluded    bool // From the grants, because it pauses.
 
@@ -204,7 +205,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		e.resetVoterStream(p, request.Token)
 		return
 	}
-	s.lastRequestAt = e.now
+	s.lastRequestAt, s.stallEndsAt = e.now, min(s.stallEndsAt, e.getLastArrivalTime(s, e.now))
 	// This request may have passed Raft messages that were queued before it.
 	if len(s.heldFeeds) == 0 && !e.hasBacklog() {
 		s.feedCompleteAt = request.SentAt
