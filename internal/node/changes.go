@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"leasekv/internal/admin"
 	"leasekv/internal/changestream"
 	"leasekv/internal/changestream/changelog"
@@ -33,8 +35,13 @@ func (s *server) openChangeHistory() (func() error, error) {
 	if err != nil {
 		return nil, fmt.Errorf("change history: %w", err)
 	}
-	s.changes = changeHistory{changelog.NewLog(s.GetCluster().RangeCount, int(s.options.Config.MemoryLimit/changeMemoryDivisor), archive), archive}
-	return nil, nil
+	// In the heap, these bytes would count several times toward the garbage collector's target.
+	memory, err := unix.Mmap(-1, 0, int(s.options.Config.MemoryLimit/changeMemoryDivisor), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return nil, fmt.Errorf("allocate the change history: %w", err)
+	}
+	s.changes = changeHistory{changelog.NewLog(s.GetCluster().RangeCount, memory, archive), archive}
+	return func() error { return unix.Munmap(memory) }, nil
 }
 
 // startChangeStream precedes startCapacityChecks, whose closer ends the waits of the responses for the store.

@@ -129,7 +129,7 @@ func (n *testNode) startEngine() error {
 	engine, err := NewEngine(Options{
 		NodeID: n.id, Cluster: c.configuration, LeasePeriod: 2 * time.Second, MemoryBytes: 1 << 30, CheckpointInterval: 2 * time.Second,
 		DigestInterval: 5 * time.Second, Clock: n, Random: rand.New(rand.NewPCG(uint64(n.id), uint64(c.now))), Network: n,
-		Store: n.store, Log: n.log, Changes: changelog.NewLog(c.configuration.RangeCount, 1<<16, nil), Host: n, Logger: slog.New(slog.NewTextHandler(&c.logOutput, nil)),
+		Store: n.store, Log: n.log, Changes: changelog.NewLog(c.configuration.RangeCount, make([]byte, 1<<12), nil), Host: n, Logger: slog.New(slog.NewTextHandler(&c.logOutput, nil)),
 	})
 	n.isStopped = err != nil
 	if err == nil {

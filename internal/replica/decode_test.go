@@ -95,7 +95,7 @@ func FuzzReceive(f *testing.F) {
 		host := &isolatedHost{}
 		engine, err := NewEngine(Options{
 			NodeID: 2, Cluster: cluster, LeasePeriod: 2 * time.Second, MemoryBytes: 1 << 30, Clock: host, Random: rand.New(rand.NewPCG(1, 2)),
-			Network: host, Store: memory.NewStore(), Log: memory.NewLog(), Changes: changelog.NewLog(cluster.RangeCount, 1<<16, nil), Host: host, Logger: slog.New(slog.DiscardHandler),
+			Network: host, Store: memory.NewStore(), Log: memory.NewLog(), Changes: changelog.NewLog(cluster.RangeCount, make([]byte, 1<<12), nil), Host: host, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err != nil {
 			t.Fatal(err)

@@ -196,7 +196,8 @@ func (r *changeReader) checkStamp(change changestream.Change, preceding, write a
 	}
 	// A sole node, and a leader whose interval is wider than a quarter of the period, take the earliest possible time.
 	tolerance := r.clockUncertainties.getMaximum(op.calledAt, visibleAt) + time.Millisecond
-	if mayBeSoleNode := slices.ContainsFunc(r.siteLists, func(sites []topology.Site) bool { return len(sites) == 1 }); tolerance < cmp.Or(r.minLeasePeriod, r.leasePeriod)/8 && !mayBeSoleNode {
+	mayBeSoleNode := slices.ContainsFunc(r.siteLists, func(sites []topology.Site) bool { return len(sites) == 1 })
+	if tolerance < cmp.Or(r.minLeasePeriod, r.leasePeriod)/8 && r.lastUnboundedAt < op.calledAt && !mayBeSoleNode {
 		tolerance = 0
 	}
 	if !r.hasWrongClocks && (stampedAt > visibleAt || stampedAt < op.calledAt-tolerance) {

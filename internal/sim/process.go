@@ -108,7 +108,7 @@ func (s *simulation) startNode(n *node) {
 	s.tracef("node %d starts with configuration %d", n.id, n.disk.cluster.Version)
 	p := &process{
 		simulation: s, node: n, cluster: n.disk.cluster, startedAt: s.now, keptLogShare: 1,
-		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour), changes: changelog.NewLog(s.rangeCount, changeHistoryBytes, nil),
+		clockOrigin: s.drawLogDuration(time.Millisecond, time.Hour), changes: changelog.NewLog(s.rangeCount, make([]byte, changeHistoryBytes), nil),
 	}
 	handler := slog.DiscardHandler
 	if s.trace != nil {

@@ -211,7 +211,7 @@ func (a *Archive) readBlock(offset, endOffset int64) block {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.logger.Warn("skipping the unreadable part of a file of the change history", "path", path, "error", err)
 		}
-		if found := (block{file.blockStart, records}); len(records) > 0 && found.getEndOffset() > offset {
+		if found := (block{blockStart: file.blockStart, records: records}); len(records) > 0 && found.getEndOffset() > offset {
 			return found
 		}
 	}

@@ -11,7 +11,11 @@ import (
 	"leasekv/internal/topology"
 )
 
-const maxBlockBytes = 1 << 20
+const (
+	maxBlockBytes = 1 << 20
+	// batchBlockCount blocks are free at the start of an append.
+	batchBlockCount = 2
+)
 
 // blockStart identifies a block, which is a sequence of whole records.
 type blockStart struct {
@@ -22,7 +26,8 @@ type blockStart struct {
 
 type block struct {
 	blockStart
-	records []byte
+	records  []byte
+	isReused bool // records is a part of the log's memory.
 }
 
 func (b *block) getEndOffset() int64 { return b.offset + int64(len(b.records)) }
@@ -42,9 +47,13 @@ type Log struct {
 	heads []storage.Position
 }
 
-// NewLog returns a log that keeps about maxMemoryBytes in memory. archive may be nil.
-func NewLog(rangeCount, maxMemoryBytes int, archive *Archive) *Log {
-	l := &Log{maxMemoryBytes: maxMemoryBytes, blockBytes: min(maxMemoryBytes/8, maxBlockBytes), archive: archive, heads: make([]storage.Position, rangeCount)}
+// NewLog returns a log that keeps about as many bytes as memory has, most of them in it. archive may be nil.
+func NewLog(rangeCount int, memory []byte, archive *Archive) *Log {
+	l := &Log{blockBytes: min(len(memory)/16, maxBlockBytes), archive: archive, heads: make([]storage.Position, rangeCount)}
+	for ; len(memory) >= l.blockBytes; memory = memory[l.blockBytes:] {
+		l.spareRecords = append(l.spareRecords, memory[:0:l.blockBytes])
+	}
+	l.maxMemoryBytes = (len(l.spareRecords) - batchBlockCount) * l.blockBytes
 	if archive != nil {
 		l.endOffset = archive.writtenOffset
 	}
@@ -80,7 +89,7 @@ func (l *Log) Append(records []Record, readTime func() clock.Interval) {
 func (l *Log) evictBlocks() {
 	for ; l.memoryBytes > l.maxMemoryBytes && len(l.blocks) > 1; l.blocks[0], l.blocks = (block{}), l.blocks[1:] {
 		records := l.blocks[0].records
-		if l.memoryBytes -= cap(records); cap(records) == l.blockBytes && len(l.spareRecords) < 4 {
+		if l.memoryBytes -= cap(records); l.blocks[0].isReused {
 			l.spareRecords = append(l.spareRecords, records[:0])
 		}
 	}
@@ -91,7 +100,7 @@ func (l *Log) reserveBytes(size int, readTime func() clock.Interval) *block {
 	if count := len(l.blocks); count == 0 || cap(l.blocks[count-1].records)-len(l.blocks[count-1].records) < size {
 		next := block{blockStart: blockStart{l.endOffset, readTime().Latest}}
 		if spareCount := len(l.spareRecords); spareCount > 0 && size <= l.blockBytes {
-			next.records, l.spareRecords = l.spareRecords[spareCount-1], l.spareRecords[:spareCount-1]
+			next.records, next.isReused, l.spareRecords = l.spareRecords[spareCount-1], true, l.spareRecords[:spareCount-1]
 		} else {
 			next.records = make([]byte, 0, max(size, l.blockBytes))
 		}
@@ -147,6 +156,6 @@ func (l *Log) copyBlock(buffer []byte, offset int64) block {
 	case l.blocks[index].offset > offset:
 		return block{blockStart: l.blocks[index].blockStart}
 	default:
-		return block{blockStart{offset: offset}, append(buffer[:0], l.blocks[index].records[offset-l.blocks[index].offset:]...)}
+		return block{blockStart: blockStart{offset: offset}, records: append(buffer[:0], l.blocks[index].records[offset-l.blocks[index].offset:]...)}
 	}
 }

@@ -28,7 +28,7 @@ type testLog struct {
 func openTestLog(t *testing.T, path string, checksumSeed uint64) testLog {
 	archive, err := OpenArchive(path, checksumSeed, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	return testLog{NewLog(1, testMemoryBytes, archive), t}
+	return testLog{NewLog(1, make([]byte, testMemoryBytes), archive), t}
 }
 
 func createArchivedLog(t *testing.T) testLog {
@@ -178,7 +178,7 @@ func BenchmarkAppend(b *testing.B) {
 			archive, err := OpenArchive(b.TempDir(), 1, slog.Default())
 			require.NoError(b, err)
 			require.NoError(b, archive.ExtendRetention(time.Now().Add(retention)))
-			l, batch := NewLog(1, 64<<20, archive), make([]Record, 100)
+			l, batch := NewLog(1, make([]byte, 64<<20), archive), make([]Record, 100)
 			for index := range batch {
 				batch[index].Data = make([]byte, 2100)
 			}
