@@ -147,6 +147,8 @@ type Engine struct {
 	lastTickAt              clock.Instant
 	flushInterval           time.Duration
 	lastVoterFailureAt      clock.Instant
+	hasProposalOutput       bool
+	proposalsSentAt         clock.Instant
 	hasRequestOutput        bool
 	tickBudget              tickBudget
 
@@ -305,16 +307,17 @@ func (e *Engine) Advance() time.Duration {
 	if e.hasWindowRoom {
 		e.advanceWindows()
 	}
-	e.flushRequests()
-	if e.now >= max(e.flushDueAt, e.nextFlushAt) {
+	isFlushDue := e.now >= max(e.flushDueAt, e.nextFlushAt)
+	e.flushRequests(isFlushDue)
+	if isFlushDue {
 		e.flush()
-		e.flushRequests()
+		e.flushRequests(true)
 		e.readClock() // The delay counts from now.
 	}
 	if e.hasWindowRoom {
 		return 0
 	}
-	return max(min(e.nextTickAt, e.nextWakeAt, max(e.flushDueAt, e.nextFlushAt)).Sub(e.now), 0)
+	return max(min(e.nextTickAt, e.nextWakeAt, e.getProposalDeadline(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.now), 0)
 }
 
 // flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,

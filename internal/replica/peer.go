@@ -18,6 +18,8 @@ const (
 	// maxFlushInterval bounds the latency that batching adds to each hop of a write.
 	maxFlushInterval = 10 * time.Millisecond
 	minFlushInterval = 250 * time.Microsecond
+	// maxProposalInterval bounds the time between two batches of an origin's proposals.
+	maxProposalInterval = 4 * time.Millisecond
 )
 
 // peer is what this node knows of another node, or of itself: a voter is its own holder through the same streams.
@@ -111,6 +113,22 @@ func (e *Engine) getOutbox(p *peer, channel transport.Channel) *[]byte {
 	return &p.outbox[channel]
 }
 
+// getProposalOutbox is getOutbox for a proposal. That waits if others have just left, since a packet costs both nodes
+// more than a write does, and the leader proposes only in a flush.
+func (e *Engine) getProposalOutbox(p *peer) *[]byte {
+	hadRequestOutput := e.hasRequestOutput
+	outbox := e.getOutbox(p, transport.RequestChannel)
+	e.hasRequestOutput, e.hasProposalOutput = hadRequestOutput, true
+	return outbox
+}
+
+func (e *Engine) getProposalDeadline() clock.Instant {
+	if e.hasProposalOutput {
+		return e.proposalsSentAt.Add(min(e.flushInterval, maxProposalInterval))
+	}
+	return clock.Never
+}
+
 func (e *Engine) sendOutbox(p *peer, channel transport.Channel) {
 	payload := p.outbox[channel]
 	if len(payload) == 0 {
@@ -160,8 +178,11 @@ func (e *Engine) flushPeer(p *peer) {
 	}
 }
 
-// flushRequests sends commands and their replies without batching delay.
-func (e *Engine) flushRequests() {
+// flushRequests sends commands and their replies without batching delay, and the proposals that are due.
+func (e *Engine) flushRequests(isFlushDue bool) {
+	if e.hasProposalOutput && isFlushDue || e.now >= e.getProposalDeadline() {
+		e.hasRequestOutput, e.hasProposalOutput, e.proposalsSentAt = true, false, e.now
+	}
 	for e.hasRequestOutput {
 		e.hasRequestOutput = false
 		for _, p := range e.peerList {

@@ -37,7 +37,7 @@ type proposal struct {
 func (p *proposal) getMemorySize() int64 { return int64(len(p.Payload)) + rangelog.EntryOverhead }
 
 func (r *replica) sendProposal(target *peer, p *proposal) {
-	outbox := r.engine.getOutbox(target, transport.RequestChannel)
+	outbox := r.engine.getProposalOutbox(target)
 	p.Age = r.engine.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
 	*outbox = p.AppendTo(*outbox, r.id)
 }
