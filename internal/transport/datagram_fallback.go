@@ -96,7 +96,7 @@ func (s *datagramSession) readSegment(reader *bufio.Reader) error {
 		return net.ErrClosed
 	}
 	err = s.receiver.ReceiveSegment(s.peer.transport.scheduler.GetTime(), binary.LittleEndian.Uint32(frame[frameHeaderSize:]), frame[segmentHeaderSize:])
-	sendSignal(s.hasFrames)
+	sendSignal(s.reader.hasFrames)
 	_, _ = reader.Discard(len(frame)) // These bytes are buffered.
 	return cmp.Or(err, s.frames.err)
 }

@@ -27,8 +27,7 @@ type datagramSession struct {
 	peer   *peer
 	route  *route
 	socket *stream
-	// hasFrames wakes the goroutine that calls the Handler. It is nil at the dialler.
-	hasFrames chan struct{}
+	reader *inboundReader // Nil at the dialler.
 
 	// The peer's mutex guards the rest.
 	receiver *datagram.Receiver
@@ -86,7 +85,7 @@ func (t *Transport) registerSession(session *datagramSession, request, reply han
 		IsExtended: session.socket.version >= extensionVersion,
 		Output:     func(packet []byte) { session.peer.addPacket(session, packet) },
 	}
-	if session.hasFrames != nil {
+	if session.reader != nil {
 		options.LocalID, options.RemoteID = options.RemoteID, options.LocalID
 	}
 	if session.socket.tls != nil {
@@ -147,12 +146,16 @@ func (t *Transport) readPackets() {
 
 func (t *Transport) receiveBatch(batch peersocket.PacketBatch) {
 	for session, packets := t.findSession(batch.Packets, batch.PacketSize); session != nil; {
-		session, packets = t.findSession(session.receivePackets(batch.Address, packets, batch.PacketSize), batch.PacketSize)
+		otherPackets, hasMessages := session.receivePackets(batch.Address, packets, batch.PacketSize)
+		if hasMessages {
+			session.reader.deliverNewMessages()
+		}
+		session, packets = t.findSession(otherPackets, batch.PacketSize)
 	}
 }
 
 // receivePackets processes the leading packets that belong to this session, and returns the others.
-func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, packetSize int) []byte {
+func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, packetSize int) (_ []byte, hasMessages bool) {
 	p := s.peer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -168,7 +171,7 @@ func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, 
 			continue // The sender's window fills, which stops it.
 		}
 		isAuthentic, err := p.streams.ReceivePacket(now, packet)
-		if isAuthentic && s.hasFrames != nil {
+		if isAuthentic && s.reader != nil {
 			s.address = source
 		}
 		if err = cmp.Or(err, s.frames.err); err != nil {
@@ -178,11 +181,5 @@ func (s *datagramSession) receivePackets(source netip.AddrPort, packets []byte, 
 		}
 	}
 	p.sendPackets(now)
-	if len(s.frames.payloads) > 0 {
-		select {
-		case s.hasFrames <- struct{}{}:
-		default:
-		}
-	}
-	return packets
+	return packets, len(s.frames.payloads) > 0
 }

@@ -104,13 +104,17 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	}
 	reply := t.newHandshake(peer.id, request.Channel)
 	reply.IsAccepted = 1
-	reader := newInboundReader(socket, func(payload []byte) {
+	reader := newInboundReader(socket, func(payload []byte, mayWait bool) bool {
 		peer.listener.recordActivity(request.Incarnation)
+		if !mayWait {
+			return t.options.TryHandler != nil && t.options.TryHandler(peer.id, request.Channel, payload)
+		}
 		handler(peer.id, request.Channel, payload)
+		return true
 	})
 	if request.Session != 0 {
 		reply.Session = t.newSessionID(peer.id, request.Channel)
-		reader.session = &datagramSession{peer: peer, route: route, socket: socket, hasFrames: make(chan struct{}, 1)}
+		reader.session = &datagramSession{peer: peer, route: route, socket: socket, reader: reader}
 		if err := t.openReceiver(reader.session, request, reply); err != nil {
 			t.logRefusal(&peer.refusalLog, route.name, err)
 			return

@@ -25,6 +25,9 @@ type Options struct {
 	ListenAddress string
 	// DeploymentID is the deployment_id of the configuration, or zero if it has none.
 	DeploymentID uint64
+	// TryHandler, if not nil, is offered a datagram stream's message in place of the Handler, with the same order. It runs on a
+	// goroutine that serves other peers too, so it reports false instead of waiting. The Handler then gets the message.
+	TryHandler func(peer topology.NodeID, channel Channel, payload []byte) bool
 	// GetClusterID returns the local cluster ID, or zero if the node has not joined. Calls are concurrent.
 	GetClusterID func() uint64
 	// AdoptClusterID durably stores a peer's cluster ID, which GetClusterID must return afterwards.
