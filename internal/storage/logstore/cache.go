@@ -44,6 +44,10 @@ type recordCache struct {
 	mutex sync.Mutex // Guards the changes of ring.
 
 	missCount atomic.Uint64
+
+	// growthSignal wakes the worker that maps huge pages, to which populatedBytes belongs.
+	growthSignal   signal
+	populatedBytes uint64
 }
 
 func newRecordCache(capacityBytes int64) (*recordCache, error) {
@@ -53,7 +57,7 @@ func newRecordCache(capacityBytes int64) (*recordCache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("allocate a cache of %d bytes: %w", ringBytes, err)
 	}
-	cache := &recordCache{ring: ring, buckets: make([]cacheBucket, bucketCount)}
+	cache := &recordCache{ring: ring, buckets: make([]cacheBucket, bucketCount), growthSignal: make(signal, 1)}
 	cache.head.Store(uint64(ringBytes))
 	cache.usableBytes.Store(uint64(ringBytes))
 	// Not released by Close, which a reader may still race with. Munmap fails only on an invalid argument.
@@ -168,6 +172,9 @@ func (c *recordCache) insertItem(word *atomic.Uint64, key fingerprint, address l
 	}
 	c.head.Swap(position + itemBytes) // Unlike Store, Swap also orders the later stores after it.
 	c.writeItem(position, address, inserted)
+	if position < 2*ringBytes && position%hugePageBytes+itemBytes >= hugePageBytes {
+		c.growthSignal.notify()
+	}
 	word.Store(key.hash<<48 | position/itemAlignment&positionMask)
 }
 

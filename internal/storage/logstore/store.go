@@ -170,6 +170,7 @@ func Open(directory string, options Options) (*Store, error) {
 		s.startWorker("write hints", s.hintSignal, s.writeHintsIfDue)
 		s.startWorker("checkpoint", s.checkpointSignal, s.writeCheckpointIfDue)
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
+		s.startWorker("populate cache", s.cache.growthSignal, s.populateCache)
 		s.startWorker("purge tombstones", nil, func() error { return s.purgeOldTombstones(time.Now()) })
 	}
 	return s, nil
