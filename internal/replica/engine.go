@@ -127,6 +127,7 @@ type Engine struct {
 
 	replicaList []*replica
 	filters     []duplicateFilter // Indexed by range.
+	memberships rangelog.MembershipPool
 	self        *peer
 	peers       map[topology.NodeID]*peer
 	peerList    []*peer
@@ -327,7 +328,7 @@ func (e *Engine) flush() {
 	e.admitDueWrites()
 	e.openBatch()
 	voters := e.dirtyVoters
-	e.dirtyVoters = nil
+	e.dirtyVoters = make([]*voter, 0, len(voters))
 	for index, v := range voters {
 		prefetchVotersAhead(voters, index)
 		v.isDirty = false

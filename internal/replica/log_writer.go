@@ -48,7 +48,7 @@ func (e *Engine) startLogWrite() {
 	if e.logWriteStartedAt != 0 || len(updates)+len(completions) == 0 {
 		return
 	}
-	e.logUpdates, e.logCompletions, e.logWriteStartedAt = nil, nil, e.now
+	e.logUpdates, e.logCompletions, e.logWriteStartedAt = make([]storage.LogUpdate, 0, len(updates)), make([]func(), 0, len(completions)), e.now
 	e.queuedLogBytes, e.writingLogBytes = 0, e.queuedLogBytes
 	e.run(LogQueue, func() error {
 		if len(updates) == 0 {

@@ -52,6 +52,9 @@ func prefetchVotersAhead(voters []*voter, index int) {
 		prefetchEntry(&v.log.Log, r.Log.GetLastIndex()+1)
 		prefetchEntry(&r.Log, r.ReleasedIndex+1)
 		cpucache.PrefetchSlice(r.subscribers)
+		if v.raft != nil && (v.isRaftDirty || len(v.proposals) > 0) {
+			v.raft.PrefetchState()
+		}
 	}
 }
 
@@ -71,9 +74,6 @@ func prefetchReplicas(replicas []*replica) {
 		}
 	}
 	for _, r := range replicas {
-		if r.IsLoaded {
-			cpucache.PrefetchSlice(r.GetCommittedMembership().Voters)
-		}
 		if r.Visible.Index < r.ReleasedIndex {
 			prefetchEntry(&r.Log, r.Visible.Index+1)
 			prefetchEntry(&r.Log, r.ReleasedIndex)
@@ -102,7 +102,7 @@ func (e *Engine) prefetchMessage(from *peer, channel transport.Channel, d messag
 			isNeeded = !e.filters[d.Range].hasIntent(d.ReadPosition())
 		case message.ReleaseKind:
 			isNeeded = d.ReadNumber() > e.filters[d.Range].releasedIndex
-		case message.RaftKind, message.DurableKind, message.FeedEntryKind, message.ProposalKind:
+		case message.RaftKind, message.DurableKind, message.FeedEntryKind, message.UncommittedEntryKind, message.ProposalKind:
 			isNeeded = true
 		default:
 		}
@@ -115,17 +115,18 @@ func (e *Engine) prefetchMessage(from *peer, channel transport.Channel, d messag
 	}
 	e.prefetchedReplicas = replicas
 	if !hasAcknowledgements {
-		prefetchRecipients(replicas, channel)
+		prefetchRecipients(replicas, from, channel)
 	} else if from.voterStream != nil {
 		prefetchSubscriber(replicas, from.voterStream.subscriberIndex)
 	}
 }
 
-func prefetchRecipients(replicas []*replica, channel transport.Channel) {
+func prefetchRecipients(replicas []*replica, from *peer, channel transport.Channel) {
 	for _, r := range replicas {
 		cpucache.Prefetch(r)
 	}
 	for _, r := range replicas {
+		r.tail.PrefetchSlots()
 		if v := r.voter; channel == transport.LeaseChannel {
 			cpucache.PrefetchSlice(r.links)
 			cpucache.PrefetchTail(r.Intents, 1)
@@ -139,16 +140,26 @@ func prefetchRecipients(replicas []*replica, channel transport.Channel) {
 		}
 	}
 	for _, r := range replicas {
+		r.tail.PrefetchEntries()
 		if v := r.voter; channel == transport.RaftChannel && r.isVoting() {
 			v.PrefetchAcks()
 			cpucache.Prefetch(v.raft)
 			cpucache.PrefetchStart(v.leader)
 		}
 	}
+	for _, r := range replicas {
+		if channel == transport.RaftChannel && r.isVoting() && r.voter.leaderPeer == from {
+			r.voter.raft.PrefetchState()
+		}
+	}
 }
 
 // prefetchSubscriber covers what an acknowledgement needs, of which a voter receives one from each site.
 func prefetchSubscriber(replicas []*replica, subscriberIndex int) {
+	for _, r := range replicas {
+		cpucache.PrefetchStart(&r.subscribers)
+		cpucache.PrefetchStart(&r.voter)
+	}
 	for _, r := range replicas {
 		if subscriberIndex < len(r.subscribers) && r.voter != nil {
 			cpucache.PrefetchStart(&r.subscribers[subscriberIndex])

@@ -184,6 +184,7 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 	r.lastProgressAt = now
 	r.resolveIntents()
 	if next.Change != nil {
+		r.engine.memberships.ShareSlices(next.Membership)
 		r.invalidateLease()
 		if next.Kind == rangelog.VoterEntry || preceding.RemovedVoter != 0 || !r.isPlaced {
 			r.requestReconciliation()

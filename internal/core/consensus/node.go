@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/cpucache"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -170,4 +171,13 @@ func (n *Node) RewindProbe(p Progress, index uint64) {
 func (n *Node) BuildAppend(previous storage.Position) Message {
 	entries := limitAppendSize(n.log.GetEntriesAfter(previous.Index), uint64(n.maxAppendBytes))
 	return Message{Type: Append, Position: previous, Entries: entries, CommitIndex: n.log.HardState.Commit}
+}
+
+// PrefetchState loads the first level of what a step or a Ready reads into the processor's cache.
+func (n *Node) PrefetchState() {
+	cpucache.Prefetch(n.rawNode)
+	cpucache.PrefetchSlice(n.stepped[:min(cap(n.stepped), 1)])
+	if n.stableResponse != nil {
+		cpucache.Prefetch(n.stableResponse)
+	}
 }

@@ -108,3 +108,28 @@ func readMembers(reader *wire.Reader) []Member {
 	}
 	return members
 }
+
+// MembershipPool lets ranges share equal voter sets and rosters, which then stay in the processor's cache.
+type MembershipPool struct {
+	voterSets recentSlices[topology.NodeID]
+	rosters   recentSlices[Member]
+}
+
+// ShareSlices replaces the slices of m, which no other goroutine has yet, with equal ones.
+func (p *MembershipPool) ShareSlices(m *Membership) {
+	m.Voters, m.Roster = p.voterSets.findOrAddSlice(m.Voters), p.rosters.findOrAddSlice(m.Roster)
+}
+
+// recentSlices has the latest distinct slices, the newest first.
+type recentSlices[Element comparable] [8][]Element
+
+func (r *recentSlices[Element]) findOrAddSlice(elements []Element) []Element {
+	for _, known := range r {
+		if slices.Equal(known, elements) {
+			return known
+		}
+	}
+	copy(r[1:], r[:])
+	r[0] = elements
+	return elements
+}
