@@ -34,7 +34,7 @@ type settingsChangeFlags struct {
 type settingsClient struct {
 	connector admin.Connector
 	cluster   *topology.Cluster
-	// members have answered and have joined the cluster. The first has the newest settings, and the most common files.
+	// members have answered, have joined the cluster and know cluster versions. The first has the newest settings, and the most common files.
 	members []admin.NodeReport
 	// failure says why members is empty.
 	failure error
@@ -49,13 +49,13 @@ func connectToSettings(ctx context.Context, configuration *config.Config) *setti
 	holderCounts := map[string]int{}
 	for _, node := range report.Nodes {
 		c.areCredentialsRefused = c.areCredentialsRefused || admin.IsCredentialError(node.CallError)
-		if node.Status != nil && node.Status.ClusterID != "" && !node.Status.IsRemoved {
+		if node.Status != nil && node.Status.ClusterID != "" && node.Status.ClusterVersion != 0 && !node.Status.IsRemoved {
 			c.members = append(c.members, node)
 			holderCounts[fmt.Sprint(node.SettingDigests)]++
 		}
 	}
 	if len(c.members) == 0 {
-		c.failure = fmt.Errorf("no member of the cluster answers (%s: %s)", report.Nodes[0].Name, report.Nodes[0].Problem)
+		c.failure = fmt.Errorf("no member of the cluster answers with this release (%s: %s)", report.Nodes[0].Name, cmp.Or(report.Nodes[0].Problem, report.Nodes[0].Release))
 	}
 	slices.SortStableFunc(c.members, func(left, right admin.NodeReport) int {
 		return cmp.Or(cmp.Compare(right.Status.StoredSettingsTimestamp, left.Status.StoredSettingsTimestamp),
@@ -86,13 +86,9 @@ func (c *settingsClient) applyChange(ctx context.Context, flags settingsChangeFl
 	if c.failure != nil {
 		return result, c.failure
 	}
-	members := slices.DeleteFunc(slices.Clone(c.members), func(member admin.NodeReport) bool { return member.Status.ClusterVersion == 0 })
-	if len(members) == 0 {
-		return result, errors.New("the nodes run an earlier release: upgrade every node, and run leasekv upgrade finish")
-	}
 	change.RequestID, change.SkipsQuorum = rand.Text(), flags.SkipsQuorum
 	for attempt, deadline := 0, time.Now().Add(flags.Timeout); ; attempt++ {
-		name := members[attempt%len(members)].Name
+		name := c.members[attempt%len(c.members)].Name
 		err = c.connector.CallNode(ctx, c.cluster.FindNode(name), settingsCallTimeout, http.MethodPost, settings.Path, change, &result)
 		if response, isResponse := errors.AsType[*admin.ResponseError](err); isResponse {
 			if err = errors.New(response.Message); response.StatusCode != http.StatusServiceUnavailable {

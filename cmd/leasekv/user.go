@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -27,11 +29,10 @@ type keyPatternsFlag struct {
 type userCommand struct {
 	secureConfigFlag
 	settingsChangeFlags
+	IsJSON bool `name:"json" help:"Print JSON."`
 
-	List struct {
-		IsJSON bool `name:"json" help:"Print JSON."`
-	} `cmd:"" help:"Show the users."`
-	Add struct {
+	List struct{} `cmd:"" help:"Show the users."`
+	Add  struct {
 		userArgument
 		keyPatternsFlag
 		Role security.Role `default:"read-only" help:"read-only, read-write, monitor or admin."`
@@ -66,7 +67,7 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 		security.RetirePasswords: {Name: c.RetirePasswords.Name},
 		security.RemoveUser:      {Name: c.Remove.Name},
 	}[action]}
-	var result settings.Result
+	result := settings.Result{UnreachedNodes: []string{}}
 	var message string
 	if err := security.EditUsers(directory, func(file *security.UsersFile) error {
 		if client.usesUsersFiles(file) {
@@ -86,7 +87,12 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 	if action.AddsPassword() {
 		message += fmt.Sprintf("The password is in %s\n", security.GetPasswordPath(directory, change.Name))
 	}
-	_, err = io.WriteString(output, message)
+	if c.IsJSON {
+		fmt.Fprint(os.Stderr, message)
+		err = json.NewEncoder(output).Encode(settings.Result{UnreachedNodes: result.UnreachedNodes})
+	} else {
+		_, err = io.WriteString(output, message)
+	}
 	return errors.Join(err, checkReached(result))
 }
 
@@ -130,5 +136,5 @@ func (c *userCommand) printUsers(ctx context.Context, client *settingsClient, di
 	for _, user := range users {
 		rows = append(rows, []any{user.Name, user.Role, user.PasswordCount, strings.Join(user.KeyPatterns, " "), strings.Join(user.WriteKeyPatterns, " ")})
 	}
-	return printListing(output, c.List.IsJSON, users, rows)
+	return printListing(output, c.IsJSON, users, rows)
 }

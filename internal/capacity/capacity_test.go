@@ -35,3 +35,12 @@ func TestLevels(t *testing.T) {
 		require.Equal(t, test.level, rating.Level, name)
 	}
 }
+
+func TestSmallNodeHoldsFullIndexAndFullClientQueues(t *testing.T) {
+	const mebibyte, fixedBytes = 1 << 20, 40 << 20 // The executable, the runtime and the buffers of a fixed size.
+	for _, memoryBytes := range []int64{128 * mebibyte, 256 * mebibyte, 2048 * mebibyte} {
+		limits := Limits{MemoryBytes: memoryBytes}
+		// Fragmentation adds a quarter to the heap.
+		require.Less(t, (limits.GetIndexBytes()+2*limits.GetClientMemoryBytes())*5/4+fixedBytes, memoryBytes)
+	}
+}

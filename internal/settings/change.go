@@ -23,6 +23,11 @@ const (
 	maxEncodedBytes = 512 << 10
 )
 
+// exampleValues has each key that Change.Assignments can name.
+var exampleValues = map[string]string{
+	leasePeriodKey: "3s", "visibility.mode": "recent", "visibility.unscheduled_keys": `["*:freeze"]`, "visibility.lead_covers_expiry": "true",
+}
+
 // Change is a request to change the settings.
 type Change struct {
 	RequestID string `json:"request_id"`
@@ -104,16 +109,19 @@ func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) 
 
 func (s *Settings) applyAssignment(assignment string, defaults Defaults) error {
 	key, _, _ := strings.Cut(assignment, "=")
-	keys := slices.Sorted(maps.Keys(s.GetValues(defaults)))
+	keys := slices.Sorted(maps.Keys(exampleValues))
 	if key = strings.TrimSpace(key); !slices.Contains(keys, key) {
 		return fmt.Errorf("%.80q is not a cluster-wide setting, expected one of %s; for any other, edit cluster.toml and restart the node", key, strings.Join(keys, ", "))
 	}
 	periods := s.GetLeasePeriods(defaults.LeasePeriod)
 	period, visibility, err := config.ApplySharedSetting(assignment, periods.Current, s.getVisibility(defaults))
+	if err != nil {
+		return fmt.Errorf("%w\nan example is '%s=%s'", err, key, exampleValues[key])
+	}
 	if key == leasePeriodKey {
 		s.LeasePeriods = LeasePeriods{Current: period, Max: max(periods.Max, period), Confirmed: periods.Confirmed}
 	} else {
 		s.Visibility = &visibility
 	}
-	return err
+	return nil
 }
