@@ -7,7 +7,7 @@ import { Cluster, Redis } from "ioredis";
 import nodeRedis from "redis";
 import nodeRedis4 from "redis4"; // Version 4 converts cursors to numbers.
 
-const { addresses, caFile, username, password, isCluster, prefix } = JSON.parse(process.argv[3]);
+const { addresses, caFile, username, password, isCluster, prefix, readTimeoutSeconds } = JSON.parse(process.argv[3]);
 const seeds = addresses.map((address) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) }));
 const ca = caFile ? fs.readFileSync(caFile) : undefined;
 const ignoreError = () => {}; // The calls that fail report the error too.
@@ -15,7 +15,7 @@ const ignoreError = () => {}; // The calls that fail report the error too.
 async function connectIORedis(isReader) {
   const options = {
     username, password, tls: ca && { ca },
-    commandTimeout: isReader ? 1000 : 5000, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
+    commandTimeout: isReader ? 1000 * readTimeoutSeconds : 5000, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
   };
   const client = isCluster
     ? new Cluster(seeds, {
@@ -39,7 +39,7 @@ async function connectIORedis(isReader) {
 async function connectNodeRedis({ createClient, createCluster }, isReader) {
   const options = {
     username, password, disableOfflineQueue: true, pingInterval: 300,
-    socket: { tls: Boolean(ca), ca, socketTimeout: isReader ? 1000 : 5000, reconnectStrategy: 100 },
+    socket: { tls: Boolean(ca), ca, socketTimeout: isReader ? 1000 * readTimeoutSeconds : 5000, reconnectStrategy: 100 },
   };
   const rootNodes = addresses.map((address) => ({ url: `${ca ? "rediss" : "redis"}://${address}` }));
   const client = isCluster
@@ -111,11 +111,13 @@ async function checkScan() {
 
 async function runRounds() {
   const [reader, writer] = [await connect(true), await connect(false)];
+  let storedValue;
   const runRound = async (value, ...keys) => {
     for (const key of keys) {
-      await writer.client.set(key, value);
+      if (value !== storedValue) await writer.client.set(key, value);
       assert.equal(await reader.client.get(key), value);
     }
+    storedValue = value;
     return `${reader.countNodes()} ${writer.countNodes()}`;
   };
   for await (const line of readline.createInterface({ input: process.stdin })) {

@@ -13,7 +13,8 @@ prefix = endpoint["prefix"]
 def connect_client(is_reader):
     options = dict(
         username=endpoint["username"] or None, password=endpoint["password"] or None, decode_responses=True,
-        socket_connect_timeout=1, socket_timeout=1 if is_reader else 5, retry=Retry(NoBackoff(), 3 if is_reader else 0),
+        socket_connect_timeout=1, socket_timeout=endpoint["readTimeoutSeconds"] if is_reader else 5,
+        retry=Retry(NoBackoff(), 3 if is_reader else 0),
     )
     if endpoint["caFile"]:
         options.update(ssl=True, ssl_ca_certs=endpoint["caFile"])
@@ -65,12 +66,15 @@ def check_scan():
 
 
 def run_rounds():
+    stored_value = None
     for line in sys.stdin:
         value, *keys = line.split()
         try:
             for key in keys:
-                writer.set(key, value)
+                if value != stored_value:
+                    writer.set(key, value)
                 assert reader.get(key) == value
+            stored_value = value
             print(len(reader.get_primaries()), len(writer.get_primaries()), flush=True)
         except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
             print(repr(error), flush=True)

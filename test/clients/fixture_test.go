@@ -32,6 +32,8 @@ type endpoint struct {
 	Username  string   `json:"username"`
 	Password  string   `json:"password"`
 	IsCluster bool     `json:"isCluster"`
+	// ReadTimeoutSeconds applies to readers.
+	ReadTimeoutSeconds int `json:"readTimeoutSeconds"`
 	// Prefix makes the keys of a test unique.
 	Prefix string `json:"prefix"`
 
@@ -104,7 +106,7 @@ func startCluster(t *testing.T, executable string, layout siteLayout) endpoint {
 		}
 	}
 	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, "cluster.json")), &manifest))
-	target := endpoint{CAFile: manifest.TLS.CAFile, directory: directory}
+	target := endpoint{CAFile: manifest.TLS.CAFile, directory: directory, ReadTimeoutSeconds: 1}
 	for _, node := range manifest.Nodes {
 		if node.Site == "london" {
 			target.Addresses = append(target.Addresses, node.Address)

@@ -18,7 +18,7 @@ func connectGoRedis(target endpoint, isReader bool) redis.UniversalClient {
 	}
 	timeout, retryCount := 5*time.Second, -1
 	if isReader {
-		timeout, retryCount = time.Second, 3
+		timeout, retryCount = time.Duration(target.ReadTimeoutSeconds)*time.Second, 3
 	}
 	if target.IsCluster {
 		return redis.NewClusterClient(&redis.ClusterOptions{
