@@ -73,6 +73,7 @@ const (
 	RefusalKind
 	ForwardKind
 	ForwardReplyKind
+	ForwardAdmissionKind
 )
 
 // Record is a record about one range.

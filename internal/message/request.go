@@ -52,7 +52,7 @@ func (m Refusal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	return appendRecord(buffer, RefusalKind, rangeID, uint64(m.Origin), m.Sequence)
 }
 
-// ReadRequestID decodes a Refusal.
+// ReadRequestID decodes a Refusal or a ForwardAdmission.
 func (d *Decoder) ReadRequestID() rangelog.RequestID {
 	return rangelog.RequestID{Origin: rangelog.ProcessID(d.ReadNumber()), Sequence: d.ReadNumber()}
 }
@@ -95,6 +95,14 @@ func (d *Decoder) ReadForward() Forward {
 		decoded.Priority = r.ReadUvarint()
 	}
 	return decoded
+}
+
+// ForwardAdmission says that the Forward with this ID no longer waits for admission at its receiver.
+type ForwardAdmission rangelog.RequestID
+
+// AppendTo implements Record.
+func (m ForwardAdmission) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	return appendRecord(buffer, ForwardAdmissionKind, rangeID, uint64(m.Origin), m.Sequence)
 }
 
 // Outcome says how a command ended.

@@ -41,7 +41,14 @@ func (s *server) queueCommand(request *command.Request, done func(reply []byte, 
 	queuedAt, size := s.getTime(), request.GetSize()+rangelog.EntryOverhead
 	if !s.hasRoomForCommand() {
 		done(command.EncodeTryAgain("too many commands are queued at this node"), false)
-	} else if !s.postCall(callqueue.ClientPriority, size, func() { s.engine.SubmitQueued(request, s.getTime()-queuedAt, done) }) {
+		return
+	}
+	request.ReportQueued(1)
+	if !s.postCall(callqueue.ClientPriority, size, func() {
+		s.engine.SubmitQueued(request, s.getTime()-queuedAt, done)
+		request.ReportQueued(-1)
+	}) {
+		request.ReportQueued(-1)
 		done(command.EncodeTryAgain("this node is stopping"), false)
 	}
 }

@@ -79,6 +79,7 @@ func (op *operation) forward(target *peer) {
 		e.forwardList = append(e.forwardList, op)
 	}
 	e.forwards[op.sequence] = op
+	op.awaitRemoteAdmission()
 	if op.needsEntry {
 		r.forwardedWrites, r.forwardPeer = append(r.forwardedWrites, op), target
 	} else if next == message.FromRemoteSite {
@@ -95,6 +96,7 @@ func (op *operation) forward(target *peer) {
 func (op *operation) endForward() {
 	delete(op.replica.engine.forwards, op.sequence)
 	op.forwardedTo = nil
+	op.endRemoteQueueing()
 	for r := op.replica; len(r.forwardedWrites) > 0 && r.forwardedWrites[0].forwardedTo == nil; {
 		r.forwardedWrites[0], r.forwardedWrites = nil, r.forwardedWrites[1:]
 	}
@@ -132,6 +134,10 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			if op := e.forwards[reply.Sequence]; d.IsValid() && reply.Origin == e.processID && op != nil {
 				op.receiveForwardReply(from, reply.Outcome, reply.Reply)
 			}
+		case message.ForwardAdmissionKind:
+			if id := d.ReadRequestID(); id.Origin == e.processID && e.forwards[id.Sequence] != nil {
+				e.forwards[id.Sequence].endRemoteQueueing()
+			}
 		default:
 		}
 	}
@@ -160,6 +166,9 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 		}
 		outbox := e.getOutbox(from, transport.RequestChannel)
 		*outbox = message.ForwardReply{RequestID: forward.RequestID, Outcome: result, Reply: reply}.AppendTo(*outbox, r.id)
+	}
+	if request.Priority.IsBulk() {
+		request.QueueObserver = &forwardObserver{r, from, forward.RequestID}
 	}
 	if from.hasReceivedPredecessor(forward.Origin, forward.Sequence, forward.OldestPredecessor) {
 		e.startOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)

@@ -47,12 +47,13 @@ type operation struct {
 	isResent bool
 	window   *writeWindow // In which the write is counted.
 
-	path          *peer // The last node that it was sent to, or this one for a proposal.
-	isPinned      bool  // path was pinned when the operation entered it.
-	forwardedTo   *peer
-	streamToken   uint64 // Of the lease stream to forwardedTo, when the operation was sent.
-	isInterrupted bool   // A request connection with forwardedTo was replaced since then.
-	triedPeers    []*peer
+	path             *peer // The last node that it was sent to, or this one for a proposal.
+	isPinned         bool  // path was pinned when the operation entered it.
+	forwardedTo      *peer
+	streamToken      uint64 // Of the lease stream to forwardedTo, when the operation was sent.
+	isInterrupted    bool   // A request connection with forwardedTo was replaced since then.
+	isQueuedRemotely bool   // forwardedTo has not admitted it yet.
+	triedPeers       []*peer
 }
 
 // originState is the node-level state of client operations.

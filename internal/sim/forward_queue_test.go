@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+)
+
+type queuedWriteCounter int
+
+func (c *queuedWriteCounter) AddQueuedWrites(delta, _ int) { *c += queuedWriteCounter(delta) }
+
+// Node 3 has no copy of the range, and forwards to node 2.
+func TestForwardedWritesKeepPriorityAndBackpressure(t *testing.T) {
+	const bulkCount = 400
+	chosen := getScenarioSettings(1, 1)
+	chosen.rangeCount, chosen.siteNodeCounts = 2, []int{1, 2}
+	chosen.getLatency = func(from, to int) time.Duration {
+		return chooseValue(min(from, to) == 0, 50*time.Millisecond, 100*time.Microsecond)
+	}
+	result := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.isHistoryIgnored = true
+		s.waitUntilServing()
+		var queuedCount queuedWriteCounter
+		var answered []command.Priority
+		p := s.getNode(3).process
+		submitWrite := func(priority command.Priority) {
+			request, err := command.Parse(2, [][]byte{[]byte("SET"), s.slots[0].keys[0].name, make([]byte, 128<<10)})
+			s.requireNoError(err)
+			request.Priority, request.QueueObserver = priority, &queuedCount
+			p.callEngine(localSource, func() { p.engine.Submit(request, func([]byte, bool) { answered = append(answered, priority) }) })
+		}
+		for range bulkCount {
+			submitWrite(command.LowPriority)
+		}
+		submitWrite(command.UnpipelinedPriority)
+		s.runFor(90 * time.Millisecond)
+		refusedCount, waitingCount := len(answered), int(queuedCount)
+		require.Positive(t, waitingCount)
+		require.Less(t, waitingCount, bulkCount-refusedCount, "the admitted writes still count as queued")
+		s.runUntil(func() bool { return len(answered) > bulkCount })
+		require.Zero(t, queuedCount)
+		require.NotContains(t, answered[len(answered)-waitingCount:], command.UnpipelinedPriority)
+		require.NotContains(t, answered[:refusedCount], command.UnpipelinedPriority)
+	})
+	require.Nil(t, result.Violation)
+}
