@@ -28,6 +28,8 @@ type IntervalReport struct {
 	CheckFailureCount uint64       `json:"check_failure_count"`
 	WriteFailureCount uint64       `json:"write_failure_count"`
 	SlowestWrite      Milliseconds `json:"slowest_write_ms"`
+	SlowestCheck      Milliseconds `json:"slowest_check_ms"`
+	SlowestCheckSite  string       `json:"slowest_check_site"`
 }
 
 // AddFault appends the figures of an interval to Faults.
@@ -47,8 +49,12 @@ func (r *Report) AddFault(fault Fault) error {
 			group = &report.Affected
 		}
 		total := site.Statistics.mergeBuckets(fault.Start, fault.End, r.Profile.BucketWidth)
-		if checks := total.Checks.summarizeLatency(); checks.P99 > group.Checks.P99 {
+		checks := total.Checks.summarizeLatency()
+		if checks.P99 > group.Checks.P99 {
 			group.WorstSite, group.Checks = site.Name, checks
+		}
+		if checks.Max > group.SlowestCheck {
+			group.SlowestCheckSite, group.SlowestCheck = site.Name, checks.Max
 		}
 		group.CheckFailureCount += total.Checks.FailureCount
 		group.WriteFailureCount += total.WriteFailureCount
@@ -67,6 +73,6 @@ func (i *IntervalReport) formatText(label string) string {
 	if i.WorstSite == "" {
 		return ""
 	}
-	return fmt.Sprintf("  %s: slowest write %v ms, %d writes and %d checks failed; checks at %s %s\n",
-		label, i.SlowestWrite, i.WriteFailureCount, i.CheckFailureCount, i.WorstSite, i.Checks.formatQuantiles())
+	return fmt.Sprintf("  %s: slowest write %v ms, slowest check %v ms at %s, %d writes and %d checks failed; checks at %s %s\n",
+		label, i.SlowestWrite, i.SlowestCheck, i.SlowestCheckSite, i.WriteFailureCount, i.CheckFailureCount, i.WorstSite, i.Checks.formatQuantiles())
 }

@@ -4,6 +4,8 @@
 # by its own clock. A line is START END ACTION TARGET, in seconds of the measurement, without overlaps:
 #   pause NODE      stops the node and its load generator from START to END
 #   crash NODE      kills both at START
+#   restart NODE    kills the node at START, and starts it at END; run this in the directory where start-node.sh ran
+#   stutter NODE    stops the node for 300 ms in each second from START to END
 #   partition SITE  cuts the site off from START to END; needs --emulate-wan
 #   power-loss NODE does nothing: cut the power yourself. merge-results.sh reports the interval.
 source "$(dirname "$0")/common.sh"
@@ -38,6 +40,23 @@ while read -r start end action target && [[ $start ]]; do
         signal_processes CONT
       fi
       ;;
+    restart)
+      [[ $target == "$node_name" ]] || continue
+      sleep_until "$start"
+      kill -KILL "$(<"$state/node.pid")"
+      sleep_until "$end"
+      mapfile -d '' node_arguments <"$state/node.arguments"
+      "$(dirname "$0")/start-node.sh" "${node_arguments[@]}"
+      ;;
+    stutter)
+      [[ $target == "$node_name" ]] || continue
+      for ((second = start; second < end; second++)); do
+        sleep_until "$second"
+        kill -STOP "$(<"$state/node.pid")"
+        sleep 0.3
+        kill -CONT "$(<"$state/node.pid")"
+      done
+      ;;
     partition)
       cuts=$(awk -v site="$target" '$3 != site && !seen[$3]++ {
         printf "%s{\"from\":\"%s\",\"to\":\"%s\"},{\"from\":\"%s\",\"to\":\"%s\"}", separator, site, $3, $3, site; separator = ","
@@ -49,7 +68,7 @@ while read -r start end action target && [[ $start ]]; do
       ;;
     power-loss) ;;
     *)
-      echo "action '$action' in $5 is not pause, crash, partition or power-loss" >&2
+      echo "action '$action' in $5 is not pause, crash, restart, stutter, partition or power-loss" >&2
       exit 2
       ;;
   esac

@@ -8,6 +8,7 @@ directory=$1 data=$3 state=$4
 find_node "$directory" "$2"
 
 mkdir -p "$state"
+printf '%s\0' "$@" >"$state/node.arguments"
 nohup "$LEASEKV" serve --config "$directory/cluster.toml" --node "$node_name" --data-dir "$data" "${@:5}" \
   </dev/null >>"$state/node.log" 2>&1 &
 echo $! >"$state/node.pid"
