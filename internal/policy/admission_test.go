@@ -201,3 +201,11 @@ func TestShortQueueOnlyPausesSlowStart(t *testing.T) {
 	runRounds(&c, 1, PartialCongestion)
 	require.Less(t, c.GetRate(), 0.85*previousRate)
 }
+
+func TestLastingPartialCongestionDoesNotLimitRateForEver(t *testing.T) {
+	var c rateController
+	runRounds(&c, maxFloorRoundCount, PartialCongestion)
+	require.InDelta(t, minRate, c.GetRate(), 1)
+	runRounds(&c, 45, PartialCongestion)
+	require.Greater(t, c.GetRate(), 2.0*minRate)
+}

@@ -51,6 +51,9 @@ const (
 	steadyPeriod = 5 * time.Second
 	// riseWeight is the share of a higher usage that steadyUsage adopts in a round without congestion.
 	riseWeight = 0.25
+	// After maxFloorRoundCount rounds at the floor, a queue that the writes caused has drained or has become general.
+	// Any other cause must not limit the cluster for ever, so the floor then rises.
+	maxFloorRoundCount = 15
 )
 
 // usageMeter has the rates of the last two rounds.
@@ -83,6 +86,7 @@ type rateController struct {
 	// steadyUsage follows the usage while nothing queues, and decays while general congestion outlasts the decreases.
 	steadyUsage                 float64
 	generalRoundCount           int // Consecutive rounds with general congestion.
+	floorRoundCount             int // Consecutive rounds in which writes queued at the lowest rate.
 	surgeStartedAt, surgeEndsAt clock.Instant
 	usageBeforeSurge            float64
 	lastUncongestedAt           clock.Instant
@@ -152,9 +156,14 @@ func (c *rateController) updateSteadyUsage(congestion Congestion, hasQueue bool,
 	if c.generalRoundCount++; congestion != GeneralCongestion {
 		c.generalRoundCount = 0
 	}
+	if c.floorRoundCount++; !hasQueue || c.rate > minHeadroom*c.getFloor(congestedHeadroom) {
+		c.floorRoundCount = 0
+	}
 	switch {
 	case c.generalRoundCount > 3:
 		c.steadyUsage -= c.steadyUsage * weight
+	case congestion != GeneralCongestion && c.floorRoundCount > maxFloorRoundCount:
+		c.steadyUsage += max(c.own.last-c.steadyUsage, 0) * riseWeight
 	case congestion == NoCongestion && !hasQueue && c.own.getSustainedUsage() > c.steadyUsage:
 		c.steadyUsage += (c.own.getSustainedUsage() - c.steadyUsage) * riseWeight
 	case congestion != GeneralCongestion && !hasQueue:

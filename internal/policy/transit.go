@@ -9,6 +9,9 @@ import (
 const (
 	// Batching alone spreads the delay over 80 ms, so the recent and the usual delay are means of this many batches.
 	recentBatchCount, usualBatchCount = 4, 16
+	minBatchInterval                  = 5 * time.Millisecond
+	// A proposal time that precedes the last one by more than maxReordering follows a step of the leader's clock.
+	maxReordering = 10 * time.Second
 	// transitLifetime is how long a delay counts after the path's last entry.
 	transitLifetime = 200 * time.Millisecond
 )
@@ -24,8 +27,10 @@ type Transit struct {
 
 // AddSample records the proposal and the arrival of an entry, in Unix nanoseconds. A constant clock offset cancels out.
 func (t *Transit) AddSample(now clock.Instant, proposedAt, arrivedAt int64) {
-	if t.lastSampleAt = now; time.Duration(proposedAt-t.lastProposedAt).Abs() < 5*time.Millisecond {
-		return // The same batch.
+	// Only the first entry of a batch counts. Those of other ranges may have waited for a commit, which is no queue.
+	t.lastSampleAt = now
+	if interval := time.Duration(proposedAt - t.lastProposedAt); interval < minBatchInterval && interval > -maxReordering {
+		return
 	}
 	t.batchCount, t.lastProposedAt = t.batchCount+1, proposedAt
 	delay := time.Duration(arrivedAt - proposedAt)

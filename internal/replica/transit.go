@@ -18,11 +18,15 @@ type transitPath struct {
 // sampleTransit records the arrival of an entry from a feed, or from Raft if source is this node.
 func (r *replica) sampleTransit(source *peer, arrived *rangelog.Entry) {
 	e, leader := r.engine, r.leaderHint
-	if arrived.VisibleAt == 0 || arrived.Term != r.leaderTerm || leader == nil || !e.wall.IsBounded() {
+	if arrived.VisibleAt == 0 {
+		r.lastUnscheduledAt = e.now
 		return
 	}
-	// A new source first sends the entries that are missing, which have not queued.
-	if source != e.self && e.now.Sub(r.followedAt) < e.timing.GetMaxRoundTrip() {
+	if arrived.Term != r.leaderTerm || leader == nil || !e.wall.IsBounded() {
+		return
+	}
+	// A new source first sends the entries that are missing, and those after an unscheduled one wait for its commit.
+	if source != e.self && e.now.Sub(max(r.followedAt, r.lastUnscheduledAt)) < e.timing.GetMaxRoundTrip() {
 		return
 	}
 	index := slices.IndexFunc(leader.transitPaths, func(path *transitPath) bool { return path.source == source })

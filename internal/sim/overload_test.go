@@ -206,6 +206,26 @@ func TestNetworkOverloadDelaysNoRead(t *testing.T) {
 	}
 }
 
+// TestWaitForCommitIsNoQueue adds failed comparisons. They are unscheduled, so their ranges are fed only after the commit.
+func TestWaitForCommitIsNoQueue(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		startOpenLoad(s, s.nodes, 1500, 64)
+		s.runFor(5 * time.Second)
+		for range 100 {
+			for _, p := range s.listProcesses()[:2] {
+				request, err := command.Parse(2, [][]byte{[]byte("SET"), fmt.Appendf(nil, "open-%d", s.random.IntN(256)), nil, []byte("NX")})
+				require.NoError(t, err)
+				p.callEngine(localSource, func() { p.engine.Submit(request, func([]byte, bool) {}) })
+			}
+			s.runFor(50 * time.Millisecond)
+			for _, p := range s.listProcesses() {
+				require.Less(t, p.engine.GetStatus().TransitDelayMs, 50.0, "node %d", p.node.id)
+			}
+		}
+	})
+}
+
 func TestTenfoldBurstIsAccepted(t *testing.T) {
 	t.Parallel()
 	runOnTopology(t, "world8", func(s *simulation) {
