@@ -86,10 +86,10 @@ func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
 		state.refused = refusals{}
 	}
 	state.owner, state.lastErr, state.refused[node.ID] = nil, newRefusalError(node, refusal), time.Now()
-	switch {
-	case refusal.Cause == Replaced:
+	switch refusal.Cause {
+	case Replaced:
 		return state.lastErr
-	case refusal.Cause == Gone:
+	case Gone:
 		state.gapCount, state.hasHomeGap = state.gapCount+1, state.hasHomeGap || node.Site == r.homeSite
 		if state.gapCount >= maxGapCount {
 			state.needsSnapshot, state.refused = true, nil

@@ -79,7 +79,7 @@ func requireDataCommandError(t *testing.T, cluster *devcluster.Cluster, expected
 func TestChangesAndExportCommands(t *testing.T) {
 	topologyPath := filepath.Join(t.TempDir(), "topology.json")
 	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"a","voter":true}],"rtt_ms":[[0]]}`), 0o600))
-	cluster := startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 8, UsesTLS: true, Settings: []string{"lease_period=1s"}})
+	cluster := startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 8, UsesTLS: true, Settings: []string{"lease_period=1s", "memory_limit=128MiB"}})
 	access, err := cluster.LoadClientAccess(security.ApplicationUserName)
 	require.NoError(t, err)
 	node, ctx, cursorPath := cluster.Nodes[0], t.Context(), filepath.Join(t.TempDir(), "cursor.json")
@@ -160,5 +160,16 @@ func TestChangesAndExportCommands(t *testing.T) {
 	}, time.Minute, 20*time.Millisecond)
 	setValue(t, client, "{card:4}:limit", "5")
 	changes.requireChange(`{"key":"{card:4}:limit","value":"5","user":"app"}`)
+
+	// Nothing reads the output while these writes exceed the sockets' buffers and the history in memory.
+	const writeCount = 800
+	padding := strings.Repeat("x", 40_000)
+	for index := range writeCount {
+		require.NoError(t, client.Set(ctx, fmt.Sprint("{card:4}:", index), padding, 0).Err())
+	}
+	for index := range writeCount {
+		require.True(t, changes.lines.Scan())
+		require.True(t, strings.HasPrefix(changes.lines.Text(), fmt.Sprintf(`{"key":"{card:4}:%d","value":"%s"`, index, padding)), "line %d", index)
+	}
 	changes.stopProcess()
 }
