@@ -54,7 +54,7 @@ func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
 		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log),
-		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastEntryTime: v.findLastEntryTime(),
+		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastVisibleAt: v.findLastVisibleAt(), lastEntryTime: v.findLastEntryTime(),
 	}
 	e.leaderCount++
 	v.replica.isLeader.Store(true)

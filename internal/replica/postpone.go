@@ -23,8 +23,8 @@ type postponeState struct {
 	nextPostponeAt clock.Instant
 	// failoverStartedAt is the first failure of a voter in the last lease period, or an earlier one.
 	failoverStartedAt clock.Instant
-	// stallEndsAt is the latest of any holder's stream.
-	stallEndsAt clock.Instant
+	// stalledHolders have a stallEndsAt that may concern an unreleased entry.
+	stalledHolders []*voterStream
 }
 
 func (e *Engine) getFailoverAge() time.Duration {
@@ -99,19 +99,19 @@ func (r *replica) repeatWaitingReads() {
 	}
 }
 
-// findFirstUnreleased returns the schedule of the first scheduled entry or intent that this voter has not released.
-func (r *replica) findFirstUnreleased() rangelog.Schedule {
+// findFirstUnreleased returns the first scheduled entry or intent that this voter has not released.
+func (r *replica) findFirstUnreleased() (rangelog.Schedule, storage.Position) {
 	for _, next := range r.Log.GetEntriesAfter(max(r.ReleasedIndex, r.Log.Base.Index)) {
 		if next.VisibleAt != 0 {
-			return next.Schedule
+			return next.Schedule, next.Position
 		}
 	}
 	for index := range r.Intents {
 		if next := &r.Intents[index]; next.VisibleAt != 0 {
-			return next.Schedule
+			return next.Schedule, next.Position
 		}
 	}
-	return rangelog.Schedule{}
+	return rangelog.Schedule{}, storage.Position{}
 }
 
 // getPostponeTime returns when the voter next postpones the range's unreleased entries, or Never. A promise that
@@ -124,7 +124,8 @@ func (r *replica) getPostponeTime() clock.Instant {
 	if !e.wall.IsBounded() || !r.isVoting() || isFailover && failoverAge > e.timing.Period/2 {
 		return clock.Never
 	}
-	first, repeatAt := r.findFirstUnreleased(), r.postponedAt.Add(e.timing.GetRenewalInterval())
+	first, position := r.findFirstUnreleased()
+	repeatAt := r.postponedAt.Add(e.timing.GetRenewalInterval())
 	if isFailover && r.voter.hasOrphanedIntent() {
 		return repeatAt
 	}
@@ -132,10 +133,13 @@ func (r *replica) getPostponeTime() clock.Instant {
 		return clock.Never
 	}
 	proposedAt, delay := e.now.Add(time.Duration(first.GetProposalTime()-e.wall.Latest)), first.MaxWait-e.maxHolderRoundTrip/2
-	if proposedAt.Add(delay) < e.stallEndsAt {
+	if r.awaitsStalledHolder(position, proposedAt.Add(delay)) {
 		delay -= e.getBatchingDelay()
 	} else if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
 		delay = min(max(delay, r.leaderHint.releaseDelay.GetEstimate()+overdueMargin), first.MaxWait)
+		if !isFailover { // The estimate may date from the leader's last failure.
+			delay = min(delay, first.MaxWait-e.maxHolderRoundTrip/4)
+		}
 	}
 	return max(proposedAt.Add(delay), repeatAt)
 }
@@ -144,15 +148,24 @@ func (r *replica) getPostponeTime() clock.Instant {
 // entry before its usual release. Otherwise the voters that learn of the expiry first would release an entry on time
 // that the others postpone.
 func (e *Engine) detectStalledHolders() {
-	e.stallEndsAt = 0
+	e.stalledHolders = nil
 	for _, p := range e.peerList {
 		if s := p.voterStream; s != nil && s.grantDuration != 0 {
 			if grantedAt := s.Grantee.GetLastGrantTime(); e.now.Sub(grantedAt) > 2*e.timing.GetRenewalInterval() {
 				s.stallEndsAt = e.getLastArrivalTime(s, grantedAt.Add(s.grantDuration))
 			}
-			e.stallEndsAt = max(e.stallEndsAt, s.stallEndsAt)
+			if s.stallEndsAt != 0 && e.now.Sub(s.stallEndsAt) < e.timing.GetMaxRoundTrip() {
+				e.stalledHolders = append(e.stalledHolders, s)
+			}
 		}
 	}
+}
+
+func (r *replica) awaitsStalledHolder(position storage.Position, at clock.Instant) bool {
+	return slices.ContainsFunc(r.engine.stalledHolders, func(s *voterStream) bool {
+		holder := r.findSubscriberNear(s.peer.id, &s.subscriberIndex)
+		return at < s.stallEndsAt && holder != nil && holder.acknowledged.GetLatest().IsBefore(position)
+	})
 }
 
 // getLastArrivalTime returns when every voter has a request that arrives here at arrivedAt. All compute about the same time.
@@ -208,9 +221,27 @@ func (e *Engine) postponeOverdueEntries() {
 
 // postponeEntries promises a time that the next promise reaches the farthest holder before.
 func (r *replica) postponeEntries() {
-	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.GetLimitedPeriod())
-	duration := e.options.PolicyOverride.ApplyToDuration(e.maxHolderRoundTrip/2+e.timing.GetRenewalInterval()*3/2, 4*horizon)
+	e := r.engine
 	r.postponedAt = e.now
+	r.raisePromiseTime(e.maxHolderRoundTrip/2 + e.timing.GetRenewalInterval()*3/2)
+}
+
+// prepareFirstRelease precedes a release that this voter has not heard of. With one voter down, two promises that allow
+// an entry and two that do not make reads wait. The others postpone until they hear of this release, so its time matches theirs.
+func (r *replica) prepareFirstRelease() {
+	e := r.engine
+	if r.postponedAt == 0 || e.now.Sub(r.postponedAt) > 2*e.timing.GetRenewalInterval() || e.getFailoverAge() > e.timing.Period/2 {
+		return
+	}
+	// Other voters may not have postponed an entry that has only just become overdue.
+	if first, _ := r.findFirstUnreleased(); first.VisibleAt != 0 && time.Duration(first.VisibleAt-e.wall.Latest) < e.maxHolderRoundTrip/4 {
+		r.raisePromiseTime(e.maxHolderRoundTrip + e.timing.GetRenewalInterval())
+	}
+}
+
+func (r *replica) raisePromiseTime(duration time.Duration) {
+	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.GetLimitedPeriod())
+	duration = e.options.PolicyOverride.ApplyToDuration(duration, 4*horizon)
 	if r.promiser.Postpone(&r.Copy, e.self.id, e.processID, e.wall.Latest+int64(duration), horizon, &e.reading, e.wall) {
 		e.counters.PostponementCount++
 		r.broadcastRelease(true)

@@ -62,9 +62,14 @@ func TestPromisesBelongToOneEpoch(t *testing.T) {
 func TestStallLastsUntilHolderExpires(t *testing.T) {
 	c := newFiveVoterCluster(t)
 	voters, holder := c.nodes[:5], c.nodes[5]
+	holder.submitSet(nil)
+	c.runFor(time.Second)
 	requireStall := func(expected bool, description string) {
 		for _, n := range voters {
-			require.Equal(t, expected, n.engine.stallEndsAt > c.now, "voter %d %s", n.id, description)
+			r := n.getReplica()
+			last := r.Log.GetLast()
+			require.False(t, r.awaitsStalledHolder(last, c.now), "an acknowledged entry at voter %d %s", n.id, description)
+			require.Equal(t, expected, r.awaitsStalledHolder(storage.Position{Term: last.Term, Index: last.Index + 1}, c.now), "voter %d %s", n.id, description)
 		}
 	}
 	requireStall(false, "before the silence")

@@ -57,6 +57,9 @@ func (v *voter) commitThrough(index uint64) {
 func (v *voter) advanceRelease() {
 	r, e := v.replica, v.replica.engine
 	releasedIndex, blockerExpiresAt := v.FindReleasedIndex(&r.Copy, e.reading, r.getAcknowledgements)
+	if releasedIndex > r.ReleasedIndex {
+		r.prepareFirstRelease()
+	}
 	r.raiseReleasedIndex(releasedIndex)
 	if releasedIndex < r.Log.GetLastIndex() {
 		// The wait may end without a message.

@@ -143,6 +143,17 @@ func (v *voter) getBatchLead() time.Duration {
 	return e.options.PolicyOverride.ApplyToDuration(lead, e.timing.GetMaxLead())
 }
 
+// findLastVisibleAt returns the latest time that earlier leaders, whose lead may be longer, have scheduled.
+func (v *voter) findLastVisibleAt() (visibleAt int64) {
+	for _, pending := range slices.Backward(v.log.Entries) {
+		if pending.Index <= v.replica.Visible.Index {
+			break
+		}
+		visibleAt = max(visibleAt, pending.VisibleAt)
+	}
+	return visibleAt
+}
+
 // scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
 // before that of an earlier entry, which would only make reads wait.
 func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) rangelog.Schedule {

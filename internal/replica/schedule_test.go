@@ -9,6 +9,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
@@ -33,4 +34,17 @@ func TestRequestWithoutWritesKeepsItsScheduleIfTheTimeMatters(t *testing.T) {
 		require.Empty(t, outcome.Writes, lines)
 		require.Equal(t, expected, actual, lines)
 	}
+}
+
+// An earlier time would make reads wait until the entry of the previous leader is visible.
+func TestNewLeaderSchedulesAfterPendingEntries(t *testing.T) {
+	v := newTestCluster(t).findNode(consensus.Leader).getVoter()
+	when := rangelog.Schedule{VisibleAt: int64(time.Hour), MaxWait: time.Second}
+	position := storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + 1}
+	entry, err := rangelog.DecodeEntry(position, rangelog.EncodeCommand(rangelog.RequestID{}, when, nil, nil))
+	require.NoError(t, err)
+	v.proposeEntries(entry)
+	v.stopLeading()
+	v.startLeading()
+	require.Equal(t, when.VisibleAt, v.leader.lastVisibleAt)
 }

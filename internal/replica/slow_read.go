@@ -71,6 +71,8 @@ func (e *Engine) recordReadTime(op *operation) {
 		slowest.cause = engineQueue
 	case op.path != nil:
 		slowest.cause = forwardedRead
+	case op.waitCause == "" && op.target.Index != 0: // It has timed out.
+		slowest.cause = op.replica.findWaitCause()
 	case op.waitCause == "":
 		slowest.cause = storeRead
 	}

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ type PromiseTable struct {
 	// Postponement is the result of the last Evaluate.
 	Postponement
 	isChanged bool
+	// No pending promise passes before one of these times, so most evaluations need not visit any.
+	nextPassAt   clock.Instant // Zero if none is pending.
+	nextPassTime int64
 }
 
 type voterPromises struct {
@@ -69,7 +73,15 @@ func (t *PromiseTable) AddPromise(voter topology.NodeID, promise Promise, now cl
 		v.passedIndex = max(v.passedIndex, promise.Index)
 	} else {
 		v.pending, t.isChanged = append(v.pending, receivedPromise{promise, now}), true
+		t.notePassTime(promise.VisibleAt, now.Add(promise.MaxWait))
 	}
+}
+
+func (t *PromiseTable) notePassTime(wallTime int64, passAt clock.Instant) {
+	if t.nextPassAt == 0 {
+		t.nextPassAt, t.nextPassTime = clock.Never, math.MaxInt64
+	}
+	t.nextPassAt, t.nextPassTime = min(t.nextPassAt, passAt), min(t.nextPassTime, cmp.Or(wallTime, math.MaxInt64))
 }
 
 // ForgetPromisesAfter is for watermarks above index, which may name other entries from now on (rule R8).
@@ -103,8 +115,19 @@ func (t *PromiseTable) CountReleases(index uint64) (count int) {
 	return count
 }
 
-// removePassedPromises returns the time until the next promise passes, or zero if all have.
+// removePassedPromises returns a lower bound of the time until the next promise passes, or zero if all have.
 func (t *PromiseTable) removePassedPromises(now *clock.Reading, wall clock.Interval) (nextWait time.Duration) {
+	if t.nextPassAt == 0 {
+		return 0
+	}
+	minWait := t.nextPassAt.Sub(now.Elapsed)
+	if wall.IsBounded() {
+		minWait = min(minWait, time.Duration(t.nextPassTime-wall.Earliest))
+	}
+	if minWait > 0 {
+		return minWait
+	}
+	t.nextPassAt = 0
 	for index := range t.voters {
 		v := &t.voters[index]
 		if len(v.pending) == 0 {
@@ -114,8 +137,9 @@ func (t *PromiseTable) removePassedPromises(now *clock.Reading, wall clock.Inter
 			wait := getRemainingWait(p.Schedule, p.receivedAt, now, wall)
 			if wait == 0 {
 				v.passedIndex = max(v.passedIndex, p.Index)
-			} else if nextWait == 0 || wait < nextWait {
-				nextWait = wait
+			} else {
+				nextWait = min(cmp.Or(nextWait, wait), wait)
+				t.notePassTime(p.VisibleAt, now.Elapsed.Add(wait))
 			}
 			return wait == 0
 		})
