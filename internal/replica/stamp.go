@@ -20,8 +20,9 @@ func (v *voter) stampEntry(data []byte, when rangelog.Schedule, user string) []b
 		return data
 	}
 	stamp := rangelog.Schedule{VisibleAt: when.VisibleAt}
-	if when.VisibleAt == 0 {
-		stamp = e.chooseUnscheduledStamp()
+	if when.VisibleAt <= e.expiryTime.Latest { // Zero, or a sealed deadline that may have passed.
+		stamp = e.chooseStamp()
+		stamp.VisibleAt = max(stamp.VisibleAt, when.VisibleAt)
 	}
 	// No correct clock gives a timestamp further ahead, and the log must not inherit the time of a wrong one.
 	if l.lastEntryTime-int64(maxStampLeadPeriods*e.maxTiming.Period) < e.expiryTime.Latest {
@@ -36,9 +37,9 @@ func (v *voter) stampEntry(data []byte, when rangelog.Schedule, user string) []b
 // maxStampLeadPeriods exceeds the longest lead, in lease periods.
 const maxStampLeadPeriods = 4
 
-// chooseUnscheduledStamp delays an entry by at most the width of the clock's interval, which overlaps its replication.
+// chooseStamp delays an entry by at most the width of the clock's interval, which overlaps its replication.
 // If that is too wide, and on a sole node, which compares its time with no other, the timestamp is in the past.
-func (e *Engine) chooseUnscheduledStamp() rangelog.Schedule {
+func (e *Engine) chooseStamp() rangelog.Schedule {
 	truncate := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Truncate(time.Millisecond) }
 	now := e.expiryTime
 	if now.GetWidth() > e.timing.Period/4 || len(e.cluster.Nodes) == 1 {

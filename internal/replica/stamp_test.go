@@ -33,6 +33,12 @@ func TestTimestampsOfALeader(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, step.expectedTime, entry.GetTime(), "the timestamp "+step.description)
 	}
+	// A write that follows a seal is scheduled at its key's deadline, which may have passed.
+	e.expiryTime = clock.Interval{Earliest: start + day, Latest: start + day}
+	entry, err := rangelog.DecodeEntry(storage.Position{}, leader.getVoter().stampEntry(data, rangelog.Schedule{VisibleAt: start}, ""))
+	require.NoError(t, err)
+	require.Equal(t, start+day+millisecond, entry.GetTime())
+
 	e.cluster = e.cluster.WithClusterVersion(0)
 	require.Equal(t, data, leader.getVoter().stampEntry(data, rangelog.Schedule{}, "app"))
 }
