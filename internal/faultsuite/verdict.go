@@ -6,12 +6,14 @@ const (
 	// latencyMargin is the time in milliseconds by which a request must exceed its target to fail the run. A stall of
 	// a shared machine stays below it; a further lease expiry and election do not.
 	latencyMargin = 1000
+	// A check's margin is minCheckMargin plus stallFactor times the slowest read of idle keys, which measures the machine's
+	// stalls. On a quiet machine that is less than the wait for a lease expiry.
+	minCheckMargin, stallFactor = 100, 10
 	// maxDelayedIdlePercent is the percentage of one node's idle reads that may take delayThreshold or longer.
 	maxDelayedIdlePercent = 50
 )
 
-// listFailures returns the reasons for which the episode fails the run. Unlike Misses, they do not depend on the
-// speed of the machine.
+// listFailures returns the reasons for which the episode fails the run. Unlike Misses, they allow for a slow machine.
 func (row *Row) listFailures() (failures []string) {
 	requireAtMost := func(name string, value, limit float64) {
 		if value > limit {
@@ -32,7 +34,7 @@ func (row *Row) listFailures() (failures []string) {
 	// A read may wait for a write of its key that is in flight.
 	requireAtMost("slowest_read_ms", float64(row.SlowestRead), float64(row.WriteLimit+latencyMargin))
 	if row.CheckLimit > 0 {
-		requireAtMost("slowest_check_ms", float64(row.SlowestCheck), float64(row.CheckLimit+latencyMargin))
+		requireAtMost("slowest_check_ms", float64(row.SlowestCheck), float64(row.CheckLimit+min(minCheckMargin+stallFactor*row.SlowestIdleRead, latencyMargin)))
 	}
 	requireAtMost("delayed_idle_read_percent", row.DelayedIdlePercent, maxDelayedIdlePercent)
 	return failures

@@ -92,7 +92,7 @@ func TestSlowestCheckOfOneFault(t *testing.T) {
 	}{
 		{"n-crash", remoteNode, 60, nil, ""},
 		{"n-crash", remoteNode, 61, []string{"check"}, ""},
-		{"n-crash", remoteNode, 1061, []string{"check"}, "slowest_check_ms is 1061"},
+		{"n-crash", remoteNode, 161, []string{"check"}, "slowest_check_ms is 161"},
 		{"v-partition", remoteNode, 150, nil, ""},
 		{"node-v-pause", remoteNode, 151, []string{"check"}, ""},
 		{"node-v-pause", neighborNode, 1500, nil, ""},
@@ -108,6 +108,15 @@ func TestSlowestCheckOfOneFault(t *testing.T) {
 		}
 		samples.addSample(test.node, purchaseReadSample, samples.origin, convertMilliseconds(test.milliseconds), false)
 		require.Equal(t, test.expectedMisses, requireVerdict(t, samples, test.expectedFailure, faults).Misses, "%+v", test)
+	}
+}
+
+func TestCheckMarginGrowsWithStallsOfTheMachine(t *testing.T) {
+	for slowestIdleRead, limit := range map[workload.Milliseconds]workload.Milliseconds{0: 160, 10: 260, 500: 1060} {
+		row := Row{WriteLimit: 1200, WriteCount: 1, CheckCount: 1, CheckLimit: 60, SlowestIdleRead: slowestIdleRead, SlowestCheck: limit}
+		require.Empty(t, row.listFailures())
+		row.SlowestCheck++
+		require.Len(t, row.listFailures(), 1)
 	}
 }
 

@@ -7,11 +7,12 @@ import (
 	"leasekv/internal/storage"
 )
 
-// A source sends a scheduled entry as it enters the Raft log, and the holder commits it on the watermark of any voter.
+// A source sends an entry as it enters the Raft log, and the holder commits it on the watermark of any voter.
 // If it sent the entry at the commit, it could fail after it has acknowledged the entry. The other voters would then
 // release the entry on time, and the reads of its followers would wait for it.
 
-// pushUncommitted sends the entries of the Raft log to a follower that has the whole committed log.
+// pushUncommitted sends the entries of the Raft log to a follower that has the whole committed log. It stops at a
+// membership change, whose release can depend on holders that know of its commit.
 func (r *replica) pushUncommitted(holder *subscriber) {
 	cursor, committed := &holder.feed, r.Log.GetLast()
 	if !r.isVoting() || !r.engine.canPostpone() || !r.voter.log.HasPosition(committed) {
@@ -22,7 +23,7 @@ func (r *replica) pushUncommitted(holder *subscriber) {
 		sent.Index = min(max(committed.Index, cursor.uncommitted.Index), r.voter.log.GetLastIndex())
 	}
 	for _, next := range r.voter.log.GetEntriesAfter(sent.Index) {
-		if next.Term != committed.Term || next.VisibleAt == 0 {
+		if next.Term != committed.Term || next.Change != nil {
 			return
 		}
 		outbox := r.reserveFeed(holder, next)

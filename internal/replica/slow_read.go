@@ -14,7 +14,7 @@ const (
 	slowReadLogInterval = time.Second
 )
 
-// waitCause is what a read has waited for. docs/operations.md lists the values.
+// waitCause is what a read has waited for. docs/policy.md lists the values.
 type waitCause string
 
 const (
@@ -40,7 +40,7 @@ type slowRead struct {
 // findWaitCause returns why the entry after the visible prefix is not visible.
 func (r *replica) findWaitCause() waitCause {
 	switch next := r.Visible.Index + 1; {
-	case next > r.Log.GetLastIndex():
+	case next > r.Log.GetLastIndex() && next <= r.ReleasedIndex:
 		return missingEntry
 	case next <= r.ReleasedIndex && r.promises.IsShowable(r.Log.GetEntry(next)):
 		return uncertainTime
