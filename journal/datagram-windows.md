@@ -70,5 +70,29 @@ got about 13 for 10 to 30 s. In `TestBacklogDrainsAtCapacityOfBottleneck` at 200
 | Rejected: two draining rounds, and fewer probes in a long backlog | CUBIC got 0.7 and 2.8 Mbit/s instead of 0.3, but the slowest drains took 6.3 s instead of 5.6, and 1.1 s instead of 0.6 |
 | Yield 15% once a backlog is 30 s old | CUBIC gets 1.9, 3.7 and 9.9 Mbit/s with queues of 25, 100 and 400 ms, instead of 0.3, 0.3 and 2.9 |
 
-With real packets and `tbf` at 30 MB/s with 1.5 MB, a backlog drained at 29 MB/s. **Not solved:** several streams with lasting backlogs leave CUBIC 2 to 7% of a link,
-and a backlog loses up to 20% of its packets while the capacity varies. One controller for all streams to a site was not tried.
+With real packets and `tbf` at 30 MB/s with 1.5 MB, a backlog drained at 29 MB/s. **Not solved:** a backlog loses up to 20% of its packets while the capacity varies.
+
+## Several overloaded streams
+Each stream took what another had just yielded, so together they still starved TCP. `TestNeitherStreamsNorCubicStarve` reproduces that with a model of CUBIC.
+The cells are its share of the link in percent, from 50 to 80 s, with queues of 25, 100 and 400 ms.
+
+| Change, cumulative | One stream | Four | Eight |
+|---|---|---|---|
+| Yield 15% for 4 s | 19, 30, 72 | 1, 1, 17 | 0, 0, 9 |
+| Reduce to 70% at each loss with a queue, down to half, and grow 4% a second | 39, 51, 56 | 29, 10, 48 | 0, 4, 40 |
+| Down to 30%, give up only there, and pace after a single loss | 44, 59, 71 | 33, 37, 61 | 0, 22, 53 |
+| That minimum from the backlog's mean rate, since a late stream has taken the others' share | 44, 59, 72 | 33, 37, 64 | 0, 33, 55 |
+| Rejected: down to 15% | 44, 60, 76 | 33, 38, 75 | 0, 38, 55 |
+| **6% loss counts without a queue**, since a queue that is always full enters the minimum round trip | 44, 59, 72 | 34, 47, 44 | 35, 33, 56 |
+
+Beside a flow that sends 80% of the link whatever the loss, one stream gets 18% instead of 24%. The same link was then run in real time, with the kernel's TCP attached
+through a TUN device. Mbit/s of the streams and of TCP, one run each:
+
+| | Before | After |
+|---|---|---|
+| One stream, CUBIC | 29, 7.8; 28, 11; 13, 26 | 23, 14; 19, 20; 17, 22 |
+| Four streams, CUBIC | 39, 0.1; 38, 0.9; 33, 7.4 | 24, 14; 23, 15; 16, 23 |
+| One stream, BBR | 25, 11; 30, 8.6; 18, 20 | 14, 13; 9.0, 20; 17, 22 |
+| Four streams, BBR | 39, 0.3; 39, 0.5; 39, 1.3 | 16, 18; 22, 8.6; 21, 18 |
+
+Beside BBR, up to a third of the link is now unused. The first 30 s of a backlog are unchanged.

@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -16,11 +15,9 @@ const (
 	repeatedProbeGain = 1.5
 	minDrainGain      = 0.75
 	overflowLossRate  = 0.1
-	// A stream with a backlog older than overloadAge is not catching up. After a loss, it keeps to yieldGain times
-	// its delivery rate for yieldDuration.
-	overloadAge   = 30 * time.Second
-	yieldGain     = 0.85
-	yieldDuration = 4 * time.Second
+	// A stream with a backlog older than overloadAge is not catching up. See overloadYield.
+	overloadAge      = 30 * time.Second
+	overloadLossRate = 0.06
 	// minPacingRate is in bytes a second.
 	minPacingRate = 64 << 10
 )
@@ -29,10 +26,17 @@ const (
 type roundSample struct {
 	duration, queueDelay     time.Duration
 	rate, lossRate           float64 // rate is the cost delivered in a second.
+	backlogRate              float64 // The cost sent in a second, since the backlog began.
 	hasBacklog, isOverloaded bool
+	rawLossRate              float64 // Also of losses that are too few to be significant.
 }
 
+// hasCongestiveLoss is stricter for an overloaded stream. Each of many streams sees few of a link's losses, and a queue
+// that they keep full becomes a part of the minimum round trip.
 func (s roundSample) hasCongestiveLoss() bool {
+	if s.isOverloaded {
+		return s.rawLossRate > overloadLossRate || s.rawLossRate > 0 && s.queueDelay > 0
+	}
 	return s.lossRate > congestiveLossRate || s.lossRate > 0 && s.queueDelay > 0 && s.hasBacklog
 }
 
@@ -69,7 +73,7 @@ func (b *bandwidthEstimate) addSample(sample roundSample, isPaced bool) {
 	switch {
 	case !isPaced: // A short burst may have caused the loss, so the first probe is early.
 		b.phase, b.cleanRoundCount = 1, cycleLength/2
-	case b.cleanRoundCount >= cycleLength && (!sample.isOverloaded || b.yield.remaining < -yieldDuration):
+	case b.cleanRoundCount >= cycleLength:
 		b.phase, gain = 1, repeatedProbeGain
 	case b.phase == 0 && sample.queueDelay == 0:
 		gain = probeGain / (1 - min(sample.lossRate, congestiveLossRate)) // Random loss must not cancel the probe.
@@ -78,26 +82,8 @@ func (b *bandwidthEstimate) addSample(sample roundSample, isPaced bool) {
 	case b.phase == drainPhase:
 		gain = max(1-sample.queueDelay.Seconds()/sample.duration.Seconds(), minDrainGain)
 	}
-	b.pacingRate = max(min(gain*slices.Max(b.rates[:]), b.yield.updateLimit(sample)), minPacingRate)
-}
-
-// overloadYield leaves part of a link to loss-based TCP, which gets nothing at the loss rate that probes cause.
-type overloadYield struct {
-	remaining  time.Duration
-	roundCount int
-	rateLimit  float64
-}
-
-// updateLimit returns the highest pacing rate for the next round.
-func (y *overloadYield) updateLimit(sample roundSample) float64 {
-	y.remaining, y.roundCount = y.remaining-sample.duration, y.roundCount+1
-	switch {
-	case y.remaining <= 0 && sample.isOverloaded && sample.hasCongestiveLoss():
-		*y = overloadYield{remaining: yieldDuration, rateLimit: yieldGain * sample.rate}
-	case y.remaining <= 0, y.roundCount > 2 && sample.lossRate > 0: // The other traffic ignores loss.
-		y.rateLimit = math.Inf(1)
-	}
-	return y.rateLimit
+	bandwidth := slices.Max(b.rates[:])
+	b.pacingRate = max(min(gain*bandwidth, b.yield.updateLimit(sample, bandwidth)), minPacingRate)
 }
 
 // stopProbing returns to the estimate before the next sample.

@@ -10,10 +10,10 @@ const (
 	// minRoundTripLifetime is the time after which a longer route replaces the minimum round trip.
 	minRoundTripLifetime = 10 * time.Second
 
-	// Windows are sums of getCost. A stream that has been quiet may send restingBurst, which holds the largest value,
-	// and restingRate bytes a second, at a pacing rate of burstRate bytes a second.
-	restingBurst = 1152 << 10
-	restingRate  = 4 << 20
+	// Windows are sums of getCost. A stream that has been quiet may send initialBurst, which holds the largest value,
+	// and initialRate bytes a second, at a pacing rate of burstRate bytes a second.
+	initialBurst = 1152 << 10
+	initialRate  = 4 << 20
 	burstRate    = 64 << 20
 	// For bottleneckLifetime after a sign of congestion and the backlog that follows, it may have only bottleneckWindow in flight.
 	bottleneckLifetime = 5 * time.Second
@@ -99,7 +99,7 @@ type congestionControl struct {
 func newCongestionControl(now time.Duration, streamRate *StreamRate) congestionControl {
 	return congestionControl{
 		roundTrip: initialRoundTrip, roundTripDeviation: initialRoundTrip / 8,
-		window: getRestingWindow(initialRoundTrip), ceiling: MaxWindow, roundStartAt: now, delayedSince: Never, drainStartAt: Never,
+		window: getInitialWindow(initialRoundTrip), ceiling: MaxWindow, roundStartAt: now, delayedSince: Never, drainStartAt: Never,
 		streamRate: streamRate,
 	}
 }
@@ -128,7 +128,7 @@ func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBac
 	c.sampledAt, c.lastSample = now, sample
 	sample = max(sample, time.Millisecond)
 	if c.minRoundTrip == 0 {
-		c.roundTrip, c.roundTripDeviation, c.window = sample, sample/8, getRestingWindow(sample)
+		c.roundTrip, c.roundTripDeviation, c.window = sample, sample/8, getInitialWindow(sample)
 	}
 	if sample < c.minRoundTrip*3/4 || now-c.minRoundTripAt > minRoundTripLifetime {
 		c.routeChangeCount = 0
@@ -145,7 +145,7 @@ func (c *congestionControl) addRoundTripSample(now, sample time.Duration, hadBac
 	case !hadBacklog && c.routeChangeCount < maxRouteChangeCount && now >= c.bottleneckUntil:
 		c.routeChangeCount++
 		c.minRoundTrip, c.minRoundTripAt, c.delayedSince = sample, now, Never
-		c.window = min(max(c.window, getRestingWindow(sample)), c.ceiling)
+		c.window = min(max(c.window, getInitialWindow(sample)), c.ceiling)
 	case now-2*sample > c.drainStartAt: // The segment was sent a round trip after the drain began.
 		c.minRoundTrip, c.minRoundTripAt, c.delayedSince, c.drainStartAt = sample, now, Never, Never
 		c.ceiling = max(c.ceiling, c.ceilingBeforeDrain)
@@ -211,7 +211,9 @@ func (c *congestionControl) updateCeiling(now time.Duration) {
 
 func (c *congestionControl) updateBandwidth(now time.Duration) {
 	sample := roundSample{duration: now - c.roundStartAt, lossRate: c.round.getLossRate(), hasBacklog: c.hasLastingBacklog(now)}
+	sample.rawLossRate = float64(c.round.lostCount) / float64(max(c.round.deliveredCount+c.round.lostCount, 1))
 	sample.isOverloaded = sample.hasBacklog && now-c.backlogSince > overloadAge
+	sample.backlogRate = float64(c.backlogCost) / max(now-c.backlogSince, minRoundDuration).Seconds()
 	sample.rate = float64(c.roundCost) / sample.duration.Seconds()
 	if queueDelay := c.lastSample - c.minRoundTrip; queueDelay >= minQueueDelay {
 		sample.queueDelay = queueDelay
@@ -237,7 +239,7 @@ func (c *congestionControl) finishRound(now time.Duration, isUnconstrained bool)
 	}
 	floor := bottleneckWindow
 	if now >= c.bottleneckUntil {
-		floor = max(getRestingWindow(c.minRoundTrip), bandwidthDelayProduct+restingBurst)
+		floor = max(getInitialWindow(c.minRoundTrip), bandwidthDelayProduct+initialBurst)
 	}
 	decay := 1.0 / 8
 	if isUnconstrained {
@@ -254,7 +256,7 @@ func (c *congestionControl) getPacingInterval(cost int) time.Duration {
 		return time.Duration(float64(cost) / c.bandwidth.pacingRate * float64(time.Second))
 	}
 	interval := min(c.roundTrip, c.getRoundTripLimit()) * time.Duration(cost) / time.Duration(c.window)
-	if c.backlogCost > restingBurst {
+	if c.backlogCost > initialBurst {
 		return interval
 	}
 	return min(interval, time.Second*time.Duration(cost)/burstRate)
@@ -270,8 +272,8 @@ func (c *congestionControl) getSendTimes() (packetAt, batchAt time.Duration) {
 	return c.pacedUntil - lead, c.pacedUntil - lead*3/4
 }
 
-func getRestingWindow(roundTrip time.Duration) int {
-	return max(restingBurst, int(restingRate*roundTrip.Seconds()))
+func getInitialWindow(roundTrip time.Duration) int {
+	return max(initialBurst, int(initialRate*roundTrip.Seconds()))
 }
 
 func (c *congestionControl) recordPacket(now time.Duration, cost int) {

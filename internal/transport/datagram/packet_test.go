@@ -13,16 +13,16 @@ func sealPlaintext(s *session, plaintext []byte) []byte {
 
 func TestSessionRejectsChangedAndReplayedPackets(t *testing.T) {
 	options := SessionOptions{Secret: [32]byte{1}}
-	sender, receiver, stranger := newSession(options, 0), newSession(options, 1), newSession(SessionOptions{}, 1)
+	sender, receiver, wrongKeySession := newSession(options, 0), newSession(options, 1), newSession(SessionOptions{}, 1)
 	plaintext := []byte("confidential")
 	// The packets cross both a key change and the overflow of the transmitted packet number.
 	sender.sentCount, receiver.receivedLimit = 1<<32-2, 1<<32-2
-	stranger.receivedLimit = receiver.receivedLimit
+	wrongKeySession.receivedLimit = receiver.receivedLimit
 	var packets [][]byte
 	for range replayWindow + 2 {
 		packets = append(packets, sealPlaintext(&sender, plaintext))
 	}
-	if bytes.Contains(packets[0], plaintext) || stranger.openPacket(bytes.Clone(packets[0])) != nil {
+	if bytes.Contains(packets[0], plaintext) || wrongKeySession.openPacket(bytes.Clone(packets[0])) != nil {
 		t.Fatal("the packet is readable without the secret")
 	}
 	for index := range packets[0] {
