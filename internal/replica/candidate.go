@@ -20,13 +20,17 @@ type candidacy struct {
 	isCandidacyAbandoned bool
 }
 
+func (v *voter) hasCurrentCopy() bool {
+	r := v.replica
+	return r.IsLoaded && r.install == nil && r.Log.GetLastIndex() >= v.log.Base.Index
+}
+
 // getHealth returns this node's fitness to lead the range.
 func (v *voter) getHealth() health {
-	r := v.replica
-	if !r.IsLoaded || r.install != nil || r.Log.GetLastIndex() < v.log.Base.Index {
-		return max(r.engine.health, impaired)
+	if !v.hasCurrentCopy() {
+		return max(v.replica.engine.health, impaired)
 	}
-	return r.engine.health
+	return v.replica.engine.health
 }
 
 func (v *voter) getCandidateHealth() health {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/policy"
 )
 
 // health is a node's fitness to lead and to feed, as it reports it. Lower is better.
@@ -77,7 +78,7 @@ func (e *Engine) updateHealth() {
 	switch {
 	case e.drainStartedAt != 0:
 		e.health = leaving
-	case isImpaired && max(e.getLogWriteDelay(), e.lastLogWriteDuration) > e.timing.GetSilenceTimeout():
+	case isImpaired && max(e.getLogWriteDelay(), e.lastLogWriteDuration) > e.getSyncTimeout():
 		e.health = stalled
 	case e.isolatedSince != 0:
 		e.health = isolated
@@ -96,7 +97,7 @@ func (e *Engine) updateHealth() {
 
 // findImpairment returns the reason why this node should not lead, or the empty string.
 func (e *Engine) findImpairment() string {
-	delay, timeout := e.getLogWriteDelay(), e.timing.GetSilenceTimeout()
+	delay, timeout := e.getLogWriteDelay(), e.getSyncTimeout()
 	switch {
 	case delay > timeout*3/2 || min(delay, e.lastLogWriteDuration) > timeout:
 		return "the disk is slow to sync the log"
@@ -109,6 +110,14 @@ func (e *Engine) findImpairment() string {
 	default:
 		return ""
 	}
+}
+
+// getSyncTimeout returns the duration of a log write beyond which the disk is slow. On a starved node it includes waits for a CPU.
+func (e *Engine) getSyncTimeout() time.Duration {
+	if e.pauses.Level == policy.FrequentPauses {
+		return e.timing.Period / 2
+	}
+	return e.timing.GetSilenceTimeout()
 }
 
 // recordStall notes that this process has not run for stall, which is no evidence against its disk.

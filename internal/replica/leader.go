@@ -213,6 +213,9 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		return reported
 	}
 	ownHealth := getHealth(e.self.id, v.getHealth())
+	if ownHealth > healthy && ownHealth <= impaired && v.hasCurrentCopy() && e.isSlownessCommon() {
+		return true // The successor would be as slow, and elections add load.
+	}
 	best, bestHealth := e.self, ownHealth
 	v.visitFollowers(func(p *peer, progress consensus.Progress) {
 		candidateHealth := getHealth(p.id, p.health)
@@ -231,7 +234,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	})
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
-	// When the whole cluster is congested, an impaired leader is little worse than others, and elections add load.
+	// A node that is short of CPU paces even these transfers.
 	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isSlowVoter && !e.isOverloadRecent() && !e.load.IsSaturated()
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.

@@ -59,6 +59,11 @@ func (e *Engine) updateSlowVoter() {
 	}
 }
 
+// isSlownessCommon reports whether most voters are short of CPU too, or of whatever this node lacks.
+func (e *Engine) isSlownessCommon() bool {
+	return !e.isSlowVoter && (e.isOverloadRecent() || e.pauses.Level >= policy.RepeatedPauses)
+}
+
 // excludePausingHolders chooses the holders that get no grants because they pause frequently: few at once, and at most
 // one of a site. All voters have the same reports, and so choose alike.
 func (e *Engine) excludePausingHolders() {
