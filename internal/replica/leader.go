@@ -38,8 +38,9 @@ type leader struct {
 
 // proposedBatch counts entries against the node's limit until they are released.
 type proposedBatch struct {
-	lastIndex uint64
-	size      int64
+	lastIndex  uint64
+	size       int64
+	proposedAt clock.Instant
 }
 
 // leaderState is the node-level state of the leader role.
@@ -104,7 +105,7 @@ func (v *voter) canPropose() bool {
 // proposeEntries appends entries to the log, in the caller's step (rule R5).
 func (v *voter) proposeEntries(entries ...*rangelog.Entry) {
 	e, l, previous := v.replica.engine, v.leader, v.log.GetLast()
-	batch := proposedBatch{lastIndex: previous.Index + uint64(len(entries))}
+	batch := proposedBatch{lastIndex: previous.Index + uint64(len(entries)), proposedAt: e.now}
 	for _, proposed := range entries {
 		batch.size += int64(len(proposed.Data)) + rangelog.EntryOverhead
 	}
@@ -173,6 +174,9 @@ func (v *voter) sendDirectMessage(p *peer, m *consensus.Message) {
 func (v *voter) runLeaderTick() (isActive bool) {
 	r, e, l := v.replica, v.replica.engine, v.leader
 	v.releaseProposedBytes(r.ReleasedIndex)
+	if len(l.unreleased) > 0 && e.now.Sub(l.unreleased[0].proposedAt) > e.timing.Period*3/8 {
+		e.lastLateReleaseAt = e.now
+	}
 	if e.now >= l.nextCheckAt {
 		checkedIndex, lastIndex := l.checkedIndex, v.log.GetLastIndex()
 		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.now.Add(e.maxRoundTrip+e.timing.GetSilenceTimeout()), false
@@ -213,7 +217,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		return reported
 	}
 	ownHealth := getHealth(e.self.id, v.getHealth())
-	if ownHealth > healthy && ownHealth <= impaired && v.hasCurrentCopy() && e.isSlownessCommon() {
+	if ownHealth == e.health && v.hasCurrentCopy() && e.isImpairmentCommon() {
 		return true // The successor would be as slow, and elections add load.
 	}
 	best, bestHealth := e.self, ownHealth

@@ -34,6 +34,8 @@ func (v *voter) assignTicket(p *proposal) bool {
 	case v.isDelayedByElection(p):
 		e.admission.CancelTicket(&p.ticket) // That of an earlier term.
 		return true
+	case e.isSheddingWrites():
+		return false
 	case p.IsResent:
 		queueFactor = 2
 	case max(e.proposalBytes, e.unstoredBytes) > e.getWriteMemoryLimit(p.request.Priority):

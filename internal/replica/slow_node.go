@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/policy"
 )
 
@@ -17,6 +18,8 @@ type slowNodeState struct {
 	lastCPUTime time.Duration
 	// isSlowVoter is set while this node pauses repeatedly, and most voters do not.
 	isSlowVoter bool
+	// lastLateReleaseAt is when an entry of this leader last waited for longer than a holder's failure explains.
+	lastLateReleaseAt clock.Instant
 }
 
 // measurePause takes the time since the last tick. The CPU time that the process has used meanwhile is no pause, so a
@@ -59,9 +62,16 @@ func (e *Engine) updateSlowVoter() {
 	}
 }
 
-// isSlownessCommon reports whether most voters are short of CPU too, or of whatever this node lacks.
-func (e *Engine) isSlownessCommon() bool {
-	return !e.isSlowVoter && (e.isOverloadRecent() || e.pauses.Level >= policy.RepeatedPauses)
+// isImpairmentCommon reports whether this node's health only shows a starvation or a load that most voters share.
+func (e *Engine) isImpairmentCommon() bool {
+	isStarved := e.pauses.Level == policy.FrequentPauses
+	return !e.isSlowVoter && (e.health == impaired && (isStarved || e.isOverloadRecent()) || e.health == unboundedClock && isStarved)
+}
+
+// isSheddingWrites reports whether this leader refuses writes to keep its CPU time for the leases. A starved machine may
+// not even carry the lowest rate of admission.
+func (e *Engine) isSheddingWrites() bool {
+	return e.pauses.Level == policy.FrequentPauses && e.load.IsSaturated() && e.lastLateReleaseAt >= e.lastTickAt
 }
 
 // excludePausingHolders chooses the holders that get no grants because they pause frequently: few at once, and at most

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"leasekv/internal/replica"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -63,6 +64,32 @@ var slowNodeScenarios = []scenario{
 		chosen.copiesPerSite = 2
 	}, func(s *simulation) {
 		s.requireExclusionCount(1, 16, 17)
+	}},
+	{"starved-voters-keep-their-leader", 3, 0, nil, func(s *simulation) {
+		s.requireExclusionCount(0, 1, 2, 3)
+		term := s.getStoredTerm(1)
+		s.getNode(1).diskStalledUntil[replica.LogQueue] = s.now + 400*time.Millisecond
+		s.getNode(1).unboundedUntil = s.now + 400*time.Millisecond
+		s.requireSuccess(s.startWrite(2, 0))
+		s.runFor(s.leasePeriod / 2)
+		if s.getStoredTerm(1) != term {
+			s.failf("availability", "node 1 has handed over its leadership to a voter that is as slow")
+		}
+	}},
+	{"starved-leader-sheds-writes", 3, 0, nil, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.schedulingDelay = 10 * time.Millisecond
+		}
+		s.requireExclusionCount(0, 1, 2, 3)
+		s.stallMessages(s.leasePeriod/2, nodeIDs{1}, allNodes, transport.RaftChannel)
+		late := s.startWrite(2, 0)
+		s.runFor(s.leasePeriod * 9 / 20)
+		excess := s.startWrite(3, 0)
+		if s.requireSuccess(late); excess.outcome != refused {
+			s.failf("availability", "the outcome of the second write is %d, expected a refusal", excess.outcome)
+		}
+		s.runFor(s.leasePeriod / 10)
+		s.requireSuccess(s.startWrite(3, 0))
 	}},
 	{"saturated-holder-keeps-grants", 3, 1, nil, func(s *simulation) {
 		p := s.getNode(4).process
