@@ -141,11 +141,15 @@ func (p *changePrinter) saveCursor() error {
 	if err := syncOutput(p.output); err != nil {
 		return err
 	}
-	content, err := json.Marshal(p.cursor)
+	return writeCursorFile(p.cursorPath, p.cursor)
+}
+
+func writeCursorFile(path string, cursor *changestream.Cursor) error {
+	content, err := json.Marshal(cursor)
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFile(disk.OS{}, p.cursorPath, content, disk.PrivateFileMode)
+	return disk.ReplaceFile(disk.OS{}, path, content, disk.PrivateFileMode)
 }
 
 // syncOutput makes output durable if it is a regular file.

@@ -17,9 +17,15 @@ import (
 	"leasekv/internal/textfile"
 )
 
+// bulkWriteFlags are the flags of import and restore.
+type bulkWriteFlags struct {
+	dataAccessFlags
+	MaxRate uint `placeholder:"N" help:"Write at most N keys a second (default: as many as the nodes admit)."`
+}
+
 type importCommand struct {
 	Source string `arg:"" help:"CSV or JSON Lines file, - for standard input, or redis[s]://[USER[:PASSWORD]@]HOST[:PORT][/DATABASE]. The password defaults to REDISCLI_AUTH."`
-	dataAccessFlags
+	bulkWriteFlags
 	Overwrites     bool   `name:"overwrite" help:"Replace keys that exist."`
 	CheckpointPath string `name:"checkpoint-file" placeholder:"FILE" help:"Record the progress here, and resume from it. A complete import deletes it."`
 	Encoding       string `placeholder:"NAME" help:"Encoding of a file without a byte order mark, such as windows-1252 (default: UTF-8)."`
@@ -48,7 +54,7 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	if job.Checkpoint, err = c.openCheckpoint(ctx, options); err != nil {
 		return err
 	}
-	if job.Writer, err = bulk.Connect(ctx, options); err != nil {
+	if job.Writer, err = bulk.Connect(ctx, options, c.MaxRate); err != nil {
 		return err
 	}
 	report, err := runWithProgress(job.DescribeProgress, func() (importer.Report, error) { return job.Run(ctx) })

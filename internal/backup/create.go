@@ -95,15 +95,17 @@ func (j *CreateJob) deferCancellation(parent context.Context) (context.Context, 
 
 func (j *CreateJob) setTargetToPresent(ctx context.Context) error {
 	cursor, err := j.Cluster.GetCurrentCursor(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		j.targetTime.Store(int64(getLatestTime(cursor)))
 	}
-	var latestTime changestream.Time
+	return err
+}
+
+func getLatestTime(cursor *changestream.Cursor) (latestTime changestream.Time) {
 	for _, next := range cursor.Ranges {
 		latestTime = max(latestTime, next.CompleteTime)
 	}
-	j.targetTime.Store(int64(latestTime))
-	return nil
+	return latestTime
 }
 
 func (j *CreateJob) waitForOtherRun(ctx context.Context) error {

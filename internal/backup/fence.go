@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"leasekv/internal/changestream"
 	"leasekv/internal/spill"
@@ -19,15 +20,20 @@ type writeFence struct {
 	followed atomic.Pointer[changestream.Cursor]
 }
 
-// newWriteFence returns a fence at the present, which the caller must close.
-func newWriteFence(ctx context.Context, cluster Cluster) (f *writeFence, err error) {
-	f = new(writeFence)
-	if f.start, err = cluster.GetCurrentCursor(ctx); err != nil {
-		return nil, err
-	}
+// newWriteFence returns a fence that the caller must close.
+func newWriteFence(start *changestream.Cursor) (f *writeFence, err error) {
+	f = &writeFence{start: start}
 	f.followed.Store(f.start)
 	f.deletedKeys, err = spill.NewKeySet()
 	return f, err
+}
+
+// waitUntilVerified returns once every range has been followed beyond the start, whose indexes are therefore of this history.
+func (f *writeFence) waitUntilVerified(ctx context.Context) error {
+	for ctx.Err() == nil && f.followed.Load().GetCompleteTime() <= getLatestTime(f.start) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return context.Cause(ctx)
 }
 
 func (f *writeFence) Close() error { return f.deletedKeys.Close() }

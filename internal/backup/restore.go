@@ -34,8 +34,10 @@ type RestoreJob struct {
 	IsDryRun bool
 	// NodeCount is the number of nodes of a site, each of which needs several files in progress.
 	NodeCount int
+	// Start is nil, or what ReportStart received in the run that this one continues.
+	Start *changestream.Cursor
 	// ReportStart is called when the job has begun: it replaces no write that follows the call.
-	ReportStart func()
+	ReportStart func(*changestream.Cursor) error
 	// ReportOutcome is called, one at a time, for each key that is skipped or rejected, or that a dry run would change.
 	ReportOutcome func(KeyOutcome) error
 	Progress      Progress
@@ -50,13 +52,19 @@ type RestoreJob struct {
 // The report is nil if it failed before the first write.
 func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	j.Progress.beginStep("reading the cluster's position", 0)
-	if j.fence, err = newWriteFence(ctx, j.Cluster); err != nil {
+	start := j.Start
+	if start == nil {
+		if start, err = j.Cluster.GetCurrentCursor(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := j.ReportStart(start); err != nil {
+		return nil, err
+	}
+	if j.fence, err = newWriteFence(start); err != nil {
 		return nil, err
 	}
 	defer j.fence.Close()
-	if !j.IsDryRun {
-		j.ReportStart()
-	}
 	var follower sync.WaitGroup
 	defer follower.Wait()
 	ctx, j.cancel = context.WithCancelCause(ctx)
@@ -96,6 +104,9 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 		}
 		return plan.addKey(key, found)
 	}); err != nil {
+		return err
+	}
+	if err := j.fence.waitUntilVerified(ctx); err != nil {
 		return err
 	}
 	return j.applyPlan(ctx, plan)

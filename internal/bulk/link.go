@@ -157,6 +157,9 @@ func (l *link) handleReply(write *pendingWrite, reply *respclient.Reply) {
 	if isTransient {
 		l.writer.lastFailure = respclient.ReplyError(reply.Data)
 	}
+	if reply.HasErrorCode("CLUSTERDOWN", "LOADING") {
+		sendSignal(l.writer.routeRefresh)
+	}
 	if isFinished {
 		l.writer.finishWrite(write)
 	} else {

@@ -2,6 +2,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
 	"leasekv/internal/changestream"
 	"leasekv/internal/respclient"
@@ -16,9 +18,9 @@ import (
 )
 
 const (
-	// maxPendingSize bounds the memory of unfinished operations. It carries 200,000 writes of 2 KB a second at a latency of
+	// maxPendingSize bounds the memory of unfinished operations. It carries 100,000 writes of 2 KB a second at a latency of
 	// 500 ms. The nodes set the actual rate: they stop reading from a connection whose writes queue.
-	maxPendingSize = 256 << 20
+	maxPendingSize = 128 << 20
 	// maxUnsentSize bounds the operations that are not in flight.
 	maxUnsentSize = 16 << 20
 	// operationOverhead estimates the memory of an operation beyond its key and value.
@@ -62,7 +64,7 @@ type Writer struct {
 	cancel       context.CancelCauseFunc
 	goroutines   sync.WaitGroup
 	options      changestream.Options
-	stallTimeout time.Duration
+	limiter      *rate.Limiter
 	routeRefresh chan struct{}
 
 	mutex                   sync.Mutex
@@ -76,12 +78,10 @@ type Writer struct {
 	lastFailure             error
 }
 
-// Connect returns a Writer that stops when ctx ends. The caller must close it.
-func Connect(ctx context.Context, options changestream.Options) (*Writer, error) {
-	return connectWithTimeout(ctx, options, defaultStallTimeout)
-}
-
-func connectWithTimeout(ctx context.Context, options changestream.Options, stallTimeout time.Duration) (*Writer, error) {
+// Connect returns a Writer that stops when ctx ends, or when no operation has finished for options.UnavailableTimeout.
+// maxRate limits the operations per second, unless it is zero. The caller must close the Writer.
+func Connect(ctx context.Context, options changestream.Options, maxRate uint) (*Writer, error) {
+	options.UnavailableTimeout = cmp.Or(options.UnavailableTimeout, defaultStallTimeout)
 	if options.Site != "" && options.Config.Cluster.FindSite(options.Site) == nil {
 		return nil, fmt.Errorf("site %q is not in the configuration", options.Site)
 	}
@@ -90,7 +90,7 @@ func connectWithTimeout(ctx context.Context, options changestream.Options, stall
 		return nil, err
 	}
 	w := &Writer{
-		options: options, stallTimeout: stallTimeout, routeRefresh: make(chan struct{}, 1), routes: routes,
+		options: options, limiter: rate.NewLimiter(cmp.Or(rate.Limit(maxRate), rate.Inf), int(1+maxRate/100)), routeRefresh: make(chan struct{}, 1), routes: routes,
 		links: make(map[linkID]*link), lastWrites: make(map[uint64]*pendingWrite), lastFailure: errors.New("no reply"),
 	}
 	w.changed.L = &w.mutex
@@ -102,6 +102,9 @@ func connectWithTimeout(ctx context.Context, options changestream.Options, stall
 
 // Submit starts operation, which writes record. It blocks while the window is full, and fails once the Writer has stopped.
 func (w *Writer) Submit(record changestream.Record, operation Operation) error {
+	if err := w.limiter.Wait(w.ctx); err != nil {
+		return cmp.Or(context.Cause(w.ctx), err)
+	}
 	write := &pendingWrite{
 		operation: operation, keyHash: xxh3.Hash(record.Key), slot: topology.HashSlot(record.Key),
 		size: len(record.Key) + len(record.Value) + operationOverhead,
@@ -192,8 +195,8 @@ func (w *Writer) resubmitWrites() {
 		w.mutex.Lock()
 		if w.pendingSize == 0 || w.finishedCount != finishedCount {
 			progressTime, finishedCount = time.Now(), w.finishedCount
-		} else if time.Since(progressTime) > w.stallTimeout {
-			w.cancel(fmt.Errorf("the cluster has accepted no write for %v: %w", w.stallTimeout, w.lastFailure))
+		} else if time.Since(progressTime) > w.options.UnavailableTimeout {
+			w.cancel(fmt.Errorf("the cluster has accepted no write for %v: %w", w.options.UnavailableTimeout, w.lastFailure))
 		}
 		for _, write := range w.retries {
 			w.dispatchWrite(write)

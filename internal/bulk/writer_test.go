@@ -97,7 +97,8 @@ func (o *testOperation) HandleReply(reply *respclient.Reply, mayHaveRun bool) bo
 }
 
 func runOperations(t *testing.T, options changestream.Options, stallTimeout time.Duration, operations ...*testOperation) error {
-	writer, err := connectWithTimeout(t.Context(), options, stallTimeout)
+	options.UnavailableTimeout = stallTimeout
+	writer, err := Connect(t.Context(), options, 0)
 	if err != nil {
 		return err
 	}
@@ -197,6 +198,18 @@ func TestConnectNamesCause(t *testing.T) {
 	require.ErrorContains(t, runOperations(t, options, time.Minute), `site "c"`)
 }
 
+func TestMaxRateDelaysSubmissions(t *testing.T) {
+	options, _ := startFakeSites(t, func(_, _, _ string) string { return omitReply })
+	writer, err := Connect(t.Context(), options, 50)
+	require.NoError(t, err)
+	defer writer.Close()
+	startTime := time.Now()
+	for range 12 {
+		require.NoError(t, writer.Submit(changestream.Record{}, new(testOperation)))
+	}
+	require.Greater(t, time.Since(startTime), 200*time.Millisecond)
+}
+
 func TestSubmitBlocksWhenWindowIsFull(t *testing.T) {
 	const valueSize = 1 << 20
 	var receivedCount atomic.Int64
@@ -204,7 +217,8 @@ func TestSubmitBlocksWhenWindowIsFull(t *testing.T) {
 		receivedCount.Add(1)
 		return omitReply
 	})
-	writer, err := connectWithTimeout(t.Context(), options, 300*time.Millisecond)
+	options.UnavailableTimeout = 300 * time.Millisecond
+	writer, err := Connect(t.Context(), options, 0)
 	require.NoError(t, err)
 	defer writer.Close()
 	value := make([]byte, valueSize)

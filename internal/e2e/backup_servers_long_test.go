@@ -107,6 +107,14 @@ func TestImportFromValkeyWithTLS(t *testing.T) {
 		`rejected key "profile": the type is "hash"`, `rejected key "oversized": the value has 1048577 bytes`, `database "db3"`)
 	require.Equal(t, "3002 records: 3000 loaded, 0 skipped (0 existing, 0 expired), 2 rejected\n", output)
 	requireExport(t, target, lines...)
+
+	// Redis 6 has only relative expiry times.
+	require.NoError(t, errors.Join(client.FlushAll(ctx).Err(), client.Do(ctx, "ACL", "SETUSER", "default", "-pexpiretime").Err()))
+	loadRedisLines(t, client, []string{formatRecordLine("relative", "1", distantExpiry)})
+	runDataCommand(t, target, "import", "redis://"+client.Options().Addr)
+	record, err := jsonlines.ParseRecord([]byte(runDataCommand(t, target, "export", "--match", "relative")))
+	require.NoError(t, err)
+	require.InDelta(t, distantExpiry+5000, int64(record.ExpiresAt), 5000)
 }
 
 func startValkeyCluster(t *testing.T) (primaries []*redis.Client) {
@@ -164,7 +172,7 @@ func interruptImport(t *testing.T, target *devcluster.Cluster, sourceURL, checkp
 	options := changestream.Options{Config: configuration}
 	client, err := changestream.Connect(t.Context(), options)
 	require.NoError(t, err)
-	writer, writerErr := bulk.Connect(t.Context(), options)
+	writer, writerErr := bulk.Connect(t.Context(), options, 0)
 	source, sourceErr := importer.NewRedisSource(sourceURL, "", nil, nil)
 	checkpoint, checkpointErr := importer.OpenCheckpoint(checkpointPath, client.GetClusterID(), false)
 	require.NoError(t, errors.Join(writerErr, sourceErr, checkpointErr))

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -48,7 +49,7 @@ func TestBackupInDirectory(t *testing.T) {
 	startDataCommand(t, target, "key,value\na,1\n", "import", "-", "--user", "edge-reader").requireFailure(t, "NOPERM")
 }
 
-func TestRestoreSkipsWritesMadeAfterItBegan(t *testing.T) {
+func TestRestoreSkipsWritesMadeAfterItsFirstRunBegan(t *testing.T) {
 	cluster, location := startFourSites(t), t.TempDir()
 	client := connectToNode(t, cluster, "d-0")
 	importLines(t, cluster, "key,value\nuntouched,old\nrewritten,old\nrecreated,old\ndeleted,old\n")
@@ -61,7 +62,9 @@ func TestRestoreSkipsWritesMadeAfterItBegan(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(manifestPath))
 	require.NoError(t, syscall.Mkfifo(manifestPath, 0o600))
-	restore := startDataCommand(t, cluster, "", "restore", "--from", location, "--overwrite")
+	checkpointPath := filepath.Join(t.TempDir(), "checkpoint")
+	arguments := []string{"restore", "--from", location, "--overwrite", "--checkpoint-file", checkpointPath}
+	restore := startDataCommand(t, cluster, "", arguments...)
 	var pipe *os.File
 	waitUntil(t, func() (err error) {
 		pipe, err = os.OpenFile(manifestPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
@@ -71,11 +74,17 @@ func TestRestoreSkipsWritesMadeAfterItBegan(t *testing.T) {
 		setValue(t, client, key, "new")
 	}
 	waitUntil(t, func() error { return client.Del(t.Context(), "deleted").Err() })
+	checkpoint, err := os.ReadFile(checkpointPath)
+	require.NoError(t, err)
 	_, err = pipe.Write(manifest)
 	require.NoError(t, err)
 	require.NoError(t, pipe.Close())
 
 	require.Contains(t, restore.requireSuccess(t), "1 created, 0 replaced, 0 deleted, 0 unchanged, 4 skipped")
+	require.NoFileExists(t, checkpointPath)
+
+	require.NoError(t, errors.Join(os.Remove(manifestPath), os.WriteFile(manifestPath, manifest, 0o600), os.WriteFile(checkpointPath, checkpoint, 0o600)))
+	require.Contains(t, runDataCommand(t, cluster, arguments...), "0 created, 0 replaced, 0 deleted, 1 unchanged, 4 skipped")
 	requireExport(t, cluster, formatRecordLine("untouched", "old", 0), formatRecordLine("rewritten", "new", 0),
 		formatRecordLine("recreated", "new", 0), formatRecordLine("added", "new", 0))
 }

@@ -3,10 +3,13 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -96,6 +99,24 @@ func injectRandomFaults(stopContext context.Context, t *testing.T, cluster *devc
 	return err
 }
 
+// startPurchases returns once the workload runs, because its setup needs every node. The result fails the test after a wrong reply.
+func startPurchases(t *testing.T, cluster *devcluster.Cluster) (finishPurchases func()) {
+	bench := buildDataCommand(t, cluster, "bench", "--keys=3000", "--reads=3000", "--writes=100", "--warm-up=0s", "--duration=15s", "--min-success=0.1")
+	pipe, err := bench.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, bench.Start())
+	progress := bufio.NewReader(pipe)
+	for text := ""; !strings.Contains(text, "warm-up"); {
+		line, err := progress.ReadString('\n')
+		require.NoError(t, err, text)
+		text += line
+	}
+	return func() {
+		text, _ := io.ReadAll(progress)
+		require.NoError(t, bench.Wait(), "%s", text)
+	}
+}
+
 func TestMassDeleteIsUndoneUnderLoadAndFaults(t *testing.T) {
 	cluster, location := startFourSites(t), t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
@@ -126,11 +147,10 @@ func TestMassDeleteIsUndoneUnderLoadAndFaults(t *testing.T) {
 	}
 	addWrite := func(history *accountHistory) error { return history.addRandomWrite(ctx, clients) }
 	runForAccounts(300*time.Millisecond, addWrite)
-	runDataCommand(t, cluster, "bench", "--keys=3000", "--load-only")
 	runDataCommand(t, cluster, "backup", "create", "--to", location)
 
 	follower := startDataCommand(t, cluster, "", "backup", "create", "--to", location, "--follow")
-	purchases := startDataCommand(t, cluster, "", "bench", "--keys=3000", "--no-load", "--reads=3000", "--writes=100", "--warm-up=0s", "--duration=15s", "--min-success=0.1")
+	finishPurchases := startPurchases(t, cluster)
 	faultContext, stopFaults := context.WithCancel(ctx)
 	var faults errgroup.Group
 	faults.Go(func() error { return injectRandomFaults(faultContext, t, cluster) })
@@ -164,7 +184,7 @@ func TestMassDeleteIsUndoneUnderLoadAndFaults(t *testing.T) {
 		})
 		require.Contains(t, history.listStatesAt(cutTime), values, "keys %v at %v", history.keys, cutTime)
 	}
-	purchases.requireSuccess(t)
+	finishPurchases()
 	stopFaults()
 	require.NoError(t, faults.Wait())
 	require.NoError(t, follower.Process.Signal(syscall.SIGTERM))

@@ -101,6 +101,9 @@ func (s *FileSource) openReader() (itemReader, error) {
 			return newCSVReader(text, header, int64(index+1)).readItems, err
 		}
 		if jsonObjectPattern.Match(line) {
+			for _, name := range listUnknownMembers(line) {
+				s.ReportWarning(fmt.Sprintf("line %d: member %.64q is ignored", index+1, name))
+			}
 			return (&jsonLinesReader{text: text}).readItems, nil
 		}
 		skippedSize += len(line)

@@ -143,7 +143,13 @@ func TestUnusableFileIsAnError(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.Empty(t, target.records)
 	}
-	new(testTarget).requireImport(t, "", Counts{})
+}
+
+func TestIgnoredInputCausesWarning(t *testing.T) {
+	var target testTarget
+	target.requireImport(t, "", Counts{})
+	target.requireImport(t, `{"key":"a","Value":"1","ttl":60}`, Counts{Total: 1, Loaded: 1})
+	require.Equal(t, []string{"the input is empty", `line 1: member "ttl" is ignored`}, target.warnings)
 }
 
 func TestOnlyOverwriteReplacesKeys(t *testing.T) {

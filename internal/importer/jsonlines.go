@@ -3,9 +3,13 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
 
 	"leasekv/internal/jsonlines"
@@ -16,6 +20,12 @@ const parserCount = 4
 
 // jsonObjectPattern does not match a key with a hash tag.
 var jsonObjectPattern = regexp.MustCompile(`^\s*\{\s*"`)
+
+func listUnknownMembers(line []byte) []string {
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal(line, &members) // An invalid line is rejected later.
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(members)), func(name string) bool { return slices.Contains(columnNames, strings.ToLower(name)) })
+}
 
 type jsonLinesReader struct {
 	text       *bufio.Reader

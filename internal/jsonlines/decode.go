@@ -58,12 +58,22 @@ func getText(field json.RawMessage) []byte {
 	return []byte(text)
 }
 
+func countReplacementCharacters(text []byte) int {
+	count := bytes.Count(text, []byte("\ufffd"))
+	if bytes.Contains(text, []byte(`\u`)) {
+		count += bytes.Count(bytes.ToLower(text), []byte(`\ufffd`))
+	}
+	return count
+}
+
 func parseBytesField(name string, plain, encoded json.RawMessage) (content []byte, err error) {
 	switch {
 	case isAbsent(plain) && isAbsent(encoded):
 		return nil, fmt.Errorf("%s is missing or null", name)
 	case isAbsent(encoded):
-		return getText(plain), nil
+		if content = getText(plain); countReplacementCharacters(content) > countReplacementCharacters(plain) {
+			return nil, fmt.Errorf("%[1]s has an unpaired surrogate; put bytes that are not UTF-8 in %[1]s_base64", name)
+		}
 	case !isAbsent(plain):
 		return nil, fmt.Errorf("the record has both %[1]s and %[1]s_base64", name)
 	case encoded[0] != '"' || json.Unmarshal(encoded, &content) != nil:

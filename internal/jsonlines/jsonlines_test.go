@@ -28,6 +28,7 @@ func TestParseRecordKeepsSourceTextOfOtherTypes(t *testing.T) {
 
 func TestParseRecordNamesCause(t *testing.T) {
 	for line, expected := range map[string]string{
+		`{"key":"a\udc80","value":1}`:          "unpaired surrogate",
 		`[1]`:                                  "not a JSON object",
 		`{"key":"a","value":"b"} x`:            "invalid JSON",
 		`{"value":"b"}`:                        "key is missing",
