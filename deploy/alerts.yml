@@ -154,7 +154,7 @@ groups:
           summary: "The nodes have {{ $value }} different sets of settings and users."
       - alert: LeasekvUpgradeUnfinished
         expr: max(leasekv_problem{kind="upgrade_unfinished"}) == 1
-        for: 24h
+        for: 6h
         labels: {severity: warning}
         annotations:
           summary: "Nodes run a release whose features are not turned on."

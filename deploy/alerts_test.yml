@@ -72,8 +72,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="leasekv", instance="c"}', values: 0x400}
-      - {series: 'leasekv_info{instance="a", node="a-0", site="a", version="1", ca_digest="1"}', values: 1x400}
-      - {series: 'leasekv_info{instance="b", node="b-0", site="b", version="2", ca_digest="2"}', values: 1x400}
+      - {series: 'leasekv_info{instance="a", node="a-0", site="a", version="1", ca_digest="1", settings_digest="1"}', values: 1x400}
+      - {series: 'leasekv_info{instance="b", node="b-0", site="b", version="2", ca_digest="2", settings_digest="2"}', values: 1x400}
       - {series: 'leasekv_local_reads_total{instance="a"}', values: 0+1x400}
       - {series: 'leasekv_waited_reads_total{instance="a"}', values: 0+1x400}
       - {series: 'leasekv_site_reads_total{instance="a"}', values: 0+1x400}
@@ -128,7 +128,9 @@ tests:
       - {series: 'leasekv_problem{instance="a", kind="capacity_low"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="capacity_exhausted"}', values: 1x400}
       - {series: 'leasekv_problem{instance="a", kind="storage_paused"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="upgrade_unfinished"}', values: 1x400}
+      - {series: 'leasekv_problem{instance="a", kind="lease_period_unconfirmed"}', values: 1x400}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 390m
-        exp_samples: [{value: 46}]
+        exp_samples: [{value: 49}]

@@ -36,13 +36,12 @@ func (n *fakeNode) GetConfigDigest() string    { return n.digest }
 func (n *fakeNode) SetFaults(wan.Faults) error { return ErrNoEmulation }
 
 func (n *fakeNode) Bootstrap(request BootstrapRequest) error {
-	clusterID, expectedProcessID := request.ClusterID, request.ProcessID
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if expectedProcessID != n.state.ProcessID {
+	if request.ProcessID != n.state.ProcessID {
 		return errors.New("wrong process")
 	}
-	n.state.ClusterID = fmt.Sprint(clusterID)
+	n.state.ClusterID, n.state.ClusterVersion = fmt.Sprint(request.ClusterID), int(request.ClusterVersion)
 	return nil
 }
 
@@ -217,5 +216,18 @@ func TestSiteReportCountsMovingRangesOnlyAfterBootstrap(t *testing.T) {
 		if site.MovingRangeCount != expected {
 			t.Errorf("with cluster ID %q, MovingRangeCount is %d, expected %d", clusterID, site.MovingRangeCount, expected)
 		}
+	}
+}
+
+func TestBootstrapSetsClusterVersionOnlyIfEveryNodeSupportsIt(t *testing.T) {
+	for nonVoterVersion, expected := range map[int]int{6: 0, 7: 7} {
+		configuration, nodes := newFakeCluster(t)
+		for index, version := range []int{7, 7, 7, nonVoterVersion} {
+			nodes[index].state.MaxWireVersion = version
+		}
+		startServers(nodes)
+		_, err := BootstrapCluster(t.Context(), configuration)
+		require.NoError(t, err)
+		require.Equal(t, expected, nodes[0].GetStatus().ClusterVersion)
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/diskfault"
 	"leasekv/internal/security"
 )
 
@@ -101,10 +102,7 @@ func TestDashboardInChromium(t *testing.T) {
 	page.waitForText(`(?s)2 of 3 sites are ready.*One more voter failure.*c-0: unreachable.*1/2\s+8/16`)
 	d.stopNode("c-1", syscall.SIGKILL)
 	d.stopNode("b-0", syscall.SIGKILL)
-	page.callMethod("Emulation.setDeviceMetricsOverride", map[string]any{"width": 390, "height": 700, "deviceScaleFactor": 1, "mobile": true})
-	page.waitForText(`(?s)Cluster down: 0 of 3 sites.*voters are unreachable at b, c.*process is probably not running`)
-	require.Equal(t, "true", page.evaluateScript(
-		`document.documentElement.scrollWidth <= 390 && document.querySelector("article").getBoundingClientRect().bottom < 700`))
+	page.requirePhoneLayout(`(?s)Cluster down: 0 of 3 sites.*voters are unreachable at b, c.*process is probably not running`)
 	client := d.connectToNode("a-0")
 	waitUntil(t, func() error {
 		require.Error(t, client.Set(t.Context(), "key", "value", 0).Err())
@@ -113,4 +111,40 @@ func TestDashboardInChromium(t *testing.T) {
 	})
 	d.stopNode("a-0", syscall.SIGKILL)
 	page.waitForText(`This node does not answer`)
+}
+
+func TestDashboardNamesFaultsOfNodesThatRun(t *testing.T) {
+	cluster, ctx := startFourSites(t), t.Context()
+	page := openPage(t, "http://"+cluster.Nodes[0].AdminAddress)
+	page.waitForText(`4 of 4 sites are ready`)
+	require.NoError(t, errors.Join(cluster.SetClockOffset(ctx, "b-0", 500), cluster.SetDiskFault(ctx, "c-0", diskfault.Stalled), cluster.SlowSite(ctx, "d", 400)))
+	page.waitForText(`(?s)b-0: [\d.]+ms ahead.*c-0: a sync of the disk takes.*d-0: the round trip to every voter is \d+ ms longer`)
+	require.NoError(t, errors.Join(cluster.SetDiskFault(ctx, "c-0", diskfault.None), cluster.PauseNode(ctx, "d-0")))
+	page.waitForText(`d-0: unreachable: no answer in time`)
+	require.NoError(t, cluster.ResumeNode(ctx, "d-0"))
+}
+
+// Only one of the sites has a process.
+func TestDashboardOf40SitesFitsPhoneWidth(t *testing.T) {
+	d, basePort := newDeployment(t), findFreePorts(t, 40)
+	d.runTool("init", "--topology=world40", "--host=127.0.0.1", "--voters=london", "--ranges=4", "--insecure", "--clock=none", fmt.Sprint("--base-port=", basePort))
+	cluster, arguments := d.loadConfig().Cluster, []string{"bootstrap"}
+	for _, site := range cluster.Sites {
+		if !site.IsVoter {
+			arguments = append(arguments, "--not-installed="+site.Name)
+		}
+	}
+	d.startNode("london-0")
+	d.runTool(arguments...)
+	page := openPage(t, "http://"+cluster.FindNode("london-0").AdminAddress)
+	page.requirePhoneLayout(`(?s)1 of 40 sites are ready.*and 34 more: unreachable`)
+}
+
+// requirePhoneLayout waits for pattern at a width of 390 px, and requires the first finding on the screen.
+func (b *browser) requirePhoneLayout(pattern string) {
+	b.t.Helper()
+	b.callMethod("Emulation.setDeviceMetricsOverride", map[string]any{"width": 390, "height": 700, "deviceScaleFactor": 1, "mobile": true})
+	b.waitForText(pattern)
+	require.Equal(b.t, "true", b.evaluateScript(
+		`document.documentElement.scrollWidth <= 390 && document.querySelector("article").getBoundingClientRect().bottom < 700`))
 }

@@ -66,6 +66,8 @@ func listSamples() []sample {
 			CommittedVoters: []topology.NodeID{8}, LatestVoters: []topology.NodeID{9}, Generations: recovery.Generations{10: 11}, ConfigurationRank: 12,
 			Base: storage.LogBase{Voters: []topology.NodeID{13}}, Entries: []*rangelog.Entry{entry}, LongestCandidacy: time.Second,
 		}}, func(d *Decoder) *RecoveryAnswer { return d.ReadRecoveryAnswer(2) }),
+		newSample(SettingsTimestamp(1<<50), (*Decoder).ReadSettingsTimestamp),
+		newSample(Settings(large), (*Decoder).ReadSettings),
 		newSample(FeedHeader{1, 2, 3 * millisecond}, (*Decoder).ReadFeedHeader),
 		newSample(FeedEntry{entry, 5}, (*Decoder).ReadFeedEntry),
 		newSample(UncommittedEntry{entry}, (*Decoder).ReadUncommittedEntry),

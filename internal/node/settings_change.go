@@ -96,7 +96,15 @@ func (s *server) prepareUpgrade(ctx context.Context, version topology.ClusterVer
 		return fmt.Errorf("the command has cluster version %d, but node %s has %d; run the same release everywhere", version, s.self.Name, topology.LatestClusterVersion)
 	}
 	nodes := s.GetCluster().Nodes
-	statuses := membership.QueryStatuses(ctx, nodes, s.getConnector())
+	if err := checkWireVersions(nodes, membership.QueryStatuses(ctx, nodes, s.getConnector()), version); err != nil {
+		return err
+	}
+	return admin.CallEach(nodes, func(_ int, node topology.Node) error {
+		return s.getConnector().CallNode(ctx, &node, settingsSpreadTimeout, http.MethodPost, settings.UpgradePath, struct{}{}, nil)
+	})
+}
+
+func checkWireVersions(nodes []topology.Node, statuses membership.Statuses, version topology.ClusterVersion) error {
 	var problems []error
 	for _, node := range nodes {
 		if state := statuses[node.ID]; state == nil {
@@ -105,12 +113,7 @@ func (s *server) prepareUpgrade(ctx context.Context, version topology.ClusterVer
 			problems = append(problems, fmt.Errorf("node %s runs release %s, with wire version %d: upgrade it first", node.Name, state.Version, state.MaxWireVersion))
 		}
 	}
-	if len(problems) > 0 {
-		return errors.Join(problems...)
-	}
-	return admin.CallEach(nodes, func(_ int, node topology.Node) error {
-		return s.getConnector().CallNode(ctx, &node, settingsSpreadTimeout, http.MethodPost, settings.UpgradePath, struct{}{}, nil)
-	})
+	return errors.Join(problems...)
 }
 
 // updateSettings stores the result of update in the membership record, with a compare-and-set, and adopts it.
@@ -158,7 +161,7 @@ func (s *server) waitForSettings(ctx context.Context, expected *settings.Setting
 	return names
 }
 
-// confirmLeasePeriod is the second step of rule R11. Every member has stored the settings stored.
+// confirmLeasePeriod is the second step of rule R11. The argument stored is durable at every member.
 func (s *server) confirmLeasePeriod(ctx context.Context, stored *settings.Settings, skipsQuorum bool) error {
 	if stored.LeasePeriods.IsConfirmed() {
 		return nil

@@ -124,3 +124,11 @@ func TestUnknownReportIsIgnored(t *testing.T) {
 		require.Equal(t, report == overloadReport, peer.prefersTCP())
 	}
 }
+
+func TestRaisedClusterVersionClosesOlderConnection(t *testing.T) {
+	t.Parallel()
+	sender, receiver := connectVersions(t, testMode{}, VersionRange{6, 6}, VersionRange{6, 7})
+	receiver.requireSequences(t, 1)
+	receiver.SetCluster(newTestCluster(sender.GetAddress(), receiver.GetAddress()).WithClusterVersion(topology.ClusterVersion7))
+	waitUntil(t, "the receiver has no connection", func() bool { return receiver.GetStatistics().LowestVersionInUse == 0 })
+}

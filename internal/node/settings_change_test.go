@@ -1,0 +1,16 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/membership"
+	"leasekv/internal/topology"
+)
+
+func TestUpgradeIsRefusedWhileOneNodeHasEarlierWireVersion(t *testing.T) {
+	nodes, statuses := []topology.Node{{ID: 1, Name: "a-0"}, {ID: 2, Name: "b-0"}}, membership.Statuses{1: {MaxWireVersion: 7}, 2: {Version: "v1", MaxWireVersion: 6}}
+	require.EqualError(t, checkWireVersions(nodes, statuses, topology.ClusterVersion7), "node b-0 runs release v1, with wire version 6: upgrade it first")
+	require.NoError(t, checkWireVersions(nodes[:1], statuses, topology.ClusterVersion7))
+}
