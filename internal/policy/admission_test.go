@@ -209,3 +209,22 @@ func TestLastingPartialCongestionDoesNotLimitRateForEver(t *testing.T) {
 	runRounds(&c, 45, PartialCongestion)
 	require.Greater(t, c.GetRate(), 2.0*minRate)
 }
+
+func TestRateFollowsAdoptedRangesDespiteCongestion(t *testing.T) {
+	const totalRate = 10000
+	var c rateController
+	runShare := func(share float64, congestion Congestion) {
+		cost := totalRate * roundDuration.Seconds()
+		c.updateRate(c.roundStartedAt.Add(roundDuration), Feedback{
+			Congestion: congestion, Utilization: 0.5, Delay: roundDuration, RangeShare: share, AppendedCost: Cost(c.all.total + cost),
+		}, c.own.total+share*cost, false)
+	}
+	for range 40 {
+		runShare(0.2, NoCongestion)
+	}
+	require.Less(t, c.GetRate(), 0.3*totalRate)
+	for range 3 {
+		runShare(0.35, PartialCongestion)
+		require.Greater(t, c.GetRate(), 0.35*totalRate)
+	}
+}

@@ -28,6 +28,8 @@ type Feedback struct {
 	AppendedCost Cost
 	// LeaderCount counts those leaders, and QueueingLeaderCount the other ones that compete for the idle capacity.
 	LeaderCount, QueueingLeaderCount int
+	// RangeShare is the share of those ranges that this node leads.
+	RangeShare float64
 	// Delay is the time until the effect of a change is reported, and the length of a round.
 	Delay time.Duration
 }
@@ -80,6 +82,7 @@ type rateController struct {
 	rate     float64
 	headroom float64 // The factor by which the usage may grow at once; zero during congestion and its avoidance.
 
+	rangeShare     float64
 	roundStartedAt clock.Instant
 	own, all       usageMeter // Of this leader, and of all leaders of its ranges.
 	hadQueue       bool       // At roundStartedAt.
@@ -113,6 +116,7 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 		feedback.Congestion = NoCongestion
 	}
 	congestion := max(feedback.Congestion, feedback.TransitCongestion)
+	c.adoptRanges(feedback.RangeShare)
 	c.updateSurge(now, feedback.Delay, hasQueue)
 	if elapsed := now.Sub(c.roundStartedAt); elapsed >= feedback.Delay {
 		c.own.finishRound(total, elapsed)
@@ -131,6 +135,12 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 	case congestion == GeneralCongestion || !c.isInSlowStart(now) || now.Sub(c.lastUncongestedAt) > 2*feedback.Delay:
 		c.decreaseRate(now, feedback)
 	}
+}
+
+// adoptRanges adds the usage of the ranges that other leaders have given up, which the cluster has carried too.
+func (c *rateController) adoptRanges(rangeShare float64) {
+	addedUsage := max(rangeShare-c.rangeShare, 0) * max(c.all.last, c.all.previous)
+	c.rangeShare, c.steadyUsage, c.rate = rangeShare, c.steadyUsage+addedUsage, c.rate+steadyHeadroom*addedUsage
 }
 
 func (c *rateController) hasRecentEpisode(now clock.Instant) bool {
