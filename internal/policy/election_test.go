@@ -92,9 +92,9 @@ func TestEqualReportsGiveOneCandidate(t *testing.T) {
 
 func TestElectionStates(t *testing.T) {
 	var election Election
-	requireStep := func(elapsedMs time.Duration, electorate Electorate, expectsReport bool, expectedState ElectionState) {
+	requireStep := func(elapsedMs int, electorate Electorate, expectsReport bool, expectedState ElectionState) {
 		t.Helper()
-		now := electionStartTime.Add(elapsedMs * time.Millisecond)
+		now := electionStartTime.Add(time.Duration(elapsedMs) * time.Millisecond)
 		require.False(t, election.Advance(now, electorate, defaultTiming))
 		require.Equal(t, expectsReport, election.TakeReport(now, 200*time.Millisecond))
 		require.Equal(t, expectedState, election.GetState())

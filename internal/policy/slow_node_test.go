@@ -21,13 +21,13 @@ func runPauses(meter *PauseMeter, count int, pauseDuration, interval time.Durati
 
 func TestPauseLevels(t *testing.T) {
 	for _, test := range []struct {
-		pauseMs, intervalMs time.Duration
+		pauseMs, intervalMs int
 		expected            PauseLevel
 	}{
 		{300, 1000, FrequentPauses}, {300, 2000, FrequentPauses}, {30, 100, FrequentPauses}, {300, 4000, RepeatedPauses}, {300, 12000, RepeatedPauses},
 		{300, 30000, RarePauses}, {20, 2000, RarePauses}, {4, 50, RarePauses},
 	} {
-		require.Equal(t, test.expected, runPauses(&PauseMeter{}, 100, test.pauseMs*time.Millisecond, test.intervalMs*time.Millisecond), "%+v", test)
+		require.Equal(t, test.expected, runPauses(&PauseMeter{}, 100, time.Duration(test.pauseMs)*time.Millisecond, time.Duration(test.intervalMs)*time.Millisecond), "%+v", test)
 	}
 }
 
@@ -57,9 +57,9 @@ func TestOutlierHasHysteresis(t *testing.T) {
 func TestBackoffFollowsIntervalBetweenLapses(t *testing.T) {
 	var backoff Backoff
 	now := clock.Instant(time.Hour)
-	for _, step := range []struct{ responsiveMs, expectedDelayMs time.Duration }{{100, 0}, {100, 1000}, {1200, 2400}, {2900, 3000}, {3000, 0}, {600, 1200}} {
+	for _, step := range []struct{ responsiveMs, expectedDelayMs int }{{100, 0}, {100, 1000}, {1200, 2400}, {2900, 3000}, {3000, 0}, {600, 1200}} {
 		backoff.RecordResponse(now)
-		now = now.Add(step.responsiveMs * time.Millisecond)
+		now = now.Add(time.Duration(step.responsiveMs) * time.Millisecond)
 		backoff.RecordResponse(now)
 		backoff.RecordLapse(defaultTiming)
 		now = now.Add(time.Minute)
@@ -67,7 +67,7 @@ func TestBackoffFollowsIntervalBetweenLapses(t *testing.T) {
 		backoff.RecordSilence() // The delay starts again.
 		now = now.Add(time.Minute)
 		backoff.RecordResponse(now)
-		end := now.Add(step.expectedDelayMs * time.Millisecond)
+		end := now.Add(time.Duration(step.expectedDelayMs) * time.Millisecond)
 		require.True(t, backoff.IsWithheld(end-1), "%+v", step)
 		require.False(t, backoff.IsWithheld(end), "%+v", step)
 	}
