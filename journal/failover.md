@@ -104,3 +104,35 @@ bounds a vote's effect by the candidate's clock, which has not started by then.
 
 In one of 600 simulated episodes a write took 2,210 ms: a voter with a shorter log campaigned on the report of a flapping one, and waited for its doubled
 silence timeout. Passing the candidacy on without that wait gave 2,102 ms in the same episode, and also ignoring that report gave 1,892 ms.
+
+## One state machine
+
+**Problem.** Seven places assigned the election's deadline, and four rules read the overload flag. With 16,384 ranges and eight nodes on 3 or 4 shared CPUs,
+no range had a leader after 40,000 to 52,000 elections. Over half of the engine's time went to evaluating reports, so every vote arrived after its candidacy.
+
+| Change | Elections for each range | Ready after |
+|---|---|---|
+| A window of 256 elections on a busy node, and otherwise 2,048; one pass over the voters for each evaluation | 2.4 | 23 s on 4 CPUs |
+| The window grows gradually; idle ranges defer four times as long; the first election ignores health | 1.2 | 26 s on 3 CPUs |
+
+In the simulator, with 4,096 ranges, starting none during a backlog then took the elections from 2.3 to 1.8 a range, and the start from over 30 s to 20.
+Three saturated voters had no election in the last 10 s of any of three runs of the write benchmark.
+
+**The tail.** Each row draws episodes of two voter faults within 900 ms on world8, from a new cluster. The promise counts from the last fault.
+
+| Version | Episodes | Slowest write: p50; p99; maximum | From the last fault: p99; maximum |
+|---|---|---|---|
+| Before | 1,500 | 1,267; 1,797; 2,918 | 1,601; 2,835 |
+| The machine, without the rules for kept vote requests and for reconnected, delayed and flapping voters | 1,305 | 1,268; 1,845; 2,209 | 1,626; 2,061 |
+| A reconnected voter defers again; an overdue vote counts as lost; a failed winner ends the wait | 1,261 | 1,272; 1,862; 2,151 | 1,626; 2,084 |
+| The higher term of any voter that returned in the last second is ignored | 1,017 | 1,267; 1,819; 2,490 | 1,640; 2,065 |
+| Only of one that returned during the term; a delayed voter ranks last again; no deferral to a voter that needs an isolated one | 1,500 | 1,268; 1,825; 2,118 | 1,615; 1,918 |
+
+The percentiles did not move; each change removed the episode that it was made for. In the one of 2,835 ms, the same voter lost three candidacies in a row, probably because it passed
+each to the isolated old leader. Deleting the rules for reconnected and delayed voters was wrong, and both now have tests. The kept vote request and
+the memory of false alarms stay deleted. Ignoring terms broadly failed: it also ignored legitimate transfers, and the voters split between two terms.
+
+With one voter fault and no other, the slowest write of 186 episodes took 1,452 ms. With further faults at non-voters, 13 of 414 exceeded 1.5 s, up to 1,694 ms; before, 5 of 288 did.
+
+**What is left.** In the slowest episodes a half-connected voter's acknowledgements reach only the new leader. The other voters learn of each release from its watermark,
+so the first release takes 580 ms instead of 300. Relaying those acknowledgements would change rule R3, and was not tried.

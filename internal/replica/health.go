@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/policy"
 )
 
 // health is a node's fitness to lead and to feed, as it reports it. Lower is better.
@@ -114,7 +113,7 @@ func (e *Engine) findImpairment() string {
 
 // getSyncTimeout returns the duration of a log write beyond which the disk is slow. On a starved node it includes waits for a CPU.
 func (e *Engine) getSyncTimeout() time.Duration {
-	if e.pauses.Level == policy.FrequentPauses {
+	if e.isStarved() {
 		return e.timing.Period / 2
 	}
 	return e.timing.GetSilenceTimeout()

@@ -39,6 +39,8 @@ func (e *Engine) measurePause(interval time.Duration) {
 	}
 }
 
+func (e *Engine) isStarved() bool { return e.pauses.Level == policy.FrequentPauses }
+
 // getMedianPauseTotal returns the upper median of the holders that isCounted accepts, and their number.
 func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) (median time.Duration, count int) {
 	var totals []time.Duration
@@ -64,14 +66,13 @@ func (e *Engine) updateSlowVoter() {
 
 // isImpairmentCommon reports whether this node's health only shows a starvation or a load that most voters share.
 func (e *Engine) isImpairmentCommon() bool {
-	isStarved := e.pauses.Level == policy.FrequentPauses
-	return !e.isSlowVoter && (e.health == impaired && (isStarved || e.isOverloadRecent()) || e.health == unboundedClock && isStarved)
+	return !e.isSlowVoter && (e.health == impaired && (e.isStarved() || e.isOverloadRecent()) || e.health == unboundedClock && e.isStarved())
 }
 
 // isSheddingWrites reports whether this leader refuses writes to keep its CPU time for the leases. A starved machine may
 // not even carry the lowest rate of admission.
 func (e *Engine) isSheddingWrites() bool {
-	return e.pauses.Level == policy.FrequentPauses && e.load.IsSaturated() && e.lastLateReleaseAt >= e.lastTickAt
+	return e.isStarved() && e.load.IsSaturated() && e.lastLateReleaseAt >= e.lastTickAt
 }
 
 // excludePausingHolders chooses the holders that get no grants because they pause frequently: few at once, and at most

@@ -44,6 +44,7 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		result.LeadMs = convertToMilliseconds(e.lead)
 	}
 	result.WaitedReadCount += e.repeatedReadCount.Load()
+	result.IsPausing = e.isSlowVoter || e.isStarved()
 	result.IsCongested, result.QueueingLevel, result.Utilization = e.isCongested, e.load.Level, e.load.Last.Utilization
 	if e.leaderCount > 0 {
 		result.WriteRateLimit = e.admission.GetRate()

@@ -143,6 +143,8 @@ func (n *Node) diagnoseResources() (problems []Problem) {
 	}
 	if n.DiskProbeMs > SlowSyncMs {
 		problems = append(problems, Problem{Kind: SlowDisk, Detail: fmt.Sprintf("a sync of the disk takes at least %.1f s", n.DiskProbeMs/1000)})
+	} else if n.IsPausing {
+		problems = append(problems, Problem{Kind: Overloaded, Detail: "the machine repeatedly pauses the process or starves it of CPU time"})
 	} else if n.IsCongested && n.UnavailableRangeCount == 0 { // The feed of a node that is cut off lags too.
 		detail := "writes queue for the disk or the network"
 		if n.QueueingLevel >= 1 {

@@ -50,6 +50,8 @@ type Protocol struct {
 	IsDraining bool `json:"is_draining"`
 	// IsCongested is set while work queues for the node's CPUs, disk or network, which makes the leaders pace writes.
 	IsCongested bool `json:"is_congested"`
+	// IsPausing is set while the machine pauses or starves the process so often that it may lose its leaderships or leases.
+	IsPausing bool `json:"is_pausing"`
 	// QueueingLevel is the recent wait for a CPU or the engine, as a multiple of the wait that counts as congestion.
 	QueueingLevel float64 `json:"queueing_level"`
 	// Utilization is the share of its CPUs that the process uses, or of the time that the engine runs, if that is higher.
