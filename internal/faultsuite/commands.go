@@ -132,13 +132,20 @@ func (w *worker) useCounter(ctx context.Context, kind string) {
 	w.recordOperation(h, o)
 }
 
-func (w *worker) useExpiry(ctx context.Context) {
-	h, isNew := w.selectHistory(expiryKeys)
+func (w *worker) useExpiry(ctx context.Context) { w.useExpiringKey(ctx, expiryKeys, 0) }
+
+// useSealedExpiry writes keys that live long enough for a seal (rule R10).
+func (w *worker) useSealedExpiry(ctx context.Context) {
+	w.useExpiringKey(ctx, sealedKeys, 2*time.Second)
+}
+
+func (w *worker) useExpiringKey(ctx context.Context, kind string, extraTimeToLive time.Duration) {
+	h, isNew := w.selectHistory(kind)
 	if !isNew && w.random.Float64() >= expiryWriteShare {
 		w.readKey(ctx, h)
 		return
 	}
-	timeToLive := (minTimeToLive + time.Duration(w.random.Int64N(int64(maxTimeToLive-minTimeToLive)))).Truncate(time.Millisecond)
+	timeToLive := (extraTimeToLive + minTimeToLive + time.Duration(w.random.Int64N(int64(maxTimeToLive-minTimeToLive)))).Truncate(time.Millisecond)
 	o := operation{kind: writeOperation, value: w.lastValue.Add(1), start: w.samples.getTime()}
 	o.minExpiryTime = o.start + timeToLive
 	w.writeKey(ctx, h, o, fmt.Sprintf("SET %s %d PX %d", h.key, o.value, timeToLive.Milliseconds()))

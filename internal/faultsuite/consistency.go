@@ -28,6 +28,7 @@ const (
 	limitKeys    = "limit"    // INCREX.
 	onceKeys     = "once"     // INCREX under ONCE, repeated at other sites.
 	expiryKeys   = "expiry"   // SET PX.
+	sealedKeys   = "sealed"   // The same with a longer time to live.
 	pipelineKeys = "pipeline" // The order of one connection's commands.
 )
 
@@ -101,6 +102,7 @@ func (p *consistencyClients) startWorkers(ctx context.Context) (stopWorkers func
 			startWorker(siteIndex, commandInterval, (*worker).useLimit)
 			startWorker(siteIndex, commandInterval, (*worker).useOnce)
 			startWorker(siteIndex, commandInterval, (*worker).useExpiry)
+			startWorker(siteIndex, 3*commandInterval, (*worker).useSealedExpiry) // A history must outlast its key.
 			startWorker(siteIndex, 4*commandInterval, (*worker).usePipeline)
 		}
 	}

@@ -25,7 +25,7 @@ func (p *consistencyClients) verifyHistories(ctx context.Context, report *Report
 	for _, h := range p.histories {
 		report.ConsistencyCounts[h.kind] += h.answeredCount
 	}
-	for _, kind := range []string{pairKeys, limitKeys, onceKeys, expiryKeys, pipelineKeys} {
+	for _, kind := range []string{pairKeys, limitKeys, onceKeys, expiryKeys, sealedKeys, pipelineKeys} {
 		if report.ConsistencyCounts[kind] == 0 {
 			report.Problems = append(report.Problems, fmt.Sprintf("no command on %s keys succeeded", kind))
 		}
@@ -57,7 +57,7 @@ func (w *worker) verifyHistory(ctx context.Context, h *keyHistory, outputDirecto
 	if err := admin.WaitUntil(ctx, func() error {
 		var isSuccess bool
 		value, isSuccess = w.readKey(ctx, h)
-		if !isSuccess || h.kind == expiryKeys && value != 0 {
+		if !isSuccess || (h.kind == expiryKeys || h.kind == sealedKeys) && value != 0 {
 			return fmt.Errorf("read-back of %s at %s failed or found the unexpired value %d", h.key, w.address, value)
 		}
 		return nil

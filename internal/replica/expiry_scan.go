@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,10 +18,12 @@ const (
 	expiryScanInterval = 250 * time.Millisecond
 	// deletionInterval lets the keys of a range that expire one by one share an entry.
 	deletionInterval = time.Second
-	// maxDeletionCount and maxDeletionBytes bound the keys of one entry and their values, which the leader loads.
-	maxDeletionCount = 256
-	maxDeletionBytes = maxConcurrentLoadSize
-	// maxScanDeletionCount ends a scan, and the next one starts at the next tick. That paces a mass expiry.
+	// maxDeletionLength and maxDeletionBytes bound the keys of one entry and their values, which the leader loads.
+	maxDeletionLength = 256
+	maxDeletionBytes  = maxConcurrentLoadSize
+	// maxRangeDeletionCount bounds the entries of a range in one scan, and so the large values that it reads.
+	maxRangeDeletionCount = 8
+	// maxScanDeletionCount keys end a scan, and the next one starts at the next tick. That paces a mass expiry.
 	maxScanDeletionCount = 1024
 	// maxPendingDeletionCount bounds the keys of all deletions in progress.
 	maxPendingDeletionCount = 16 * maxScanDeletionCount
@@ -57,14 +58,15 @@ type expiryScan struct {
 	// Keys are deleted up to expiredUntil, and deadlines sampled up to sampledUntil, which is zero without seals.
 	expiredUntil, sampledUntil int64
 	remainingCount             int // Of keys to delete.
+	deletionLength             int // The most keys of one request.
 	cursor                     int
 	results                    []expiryResult
 }
 
 type expiryResult struct {
-	replica     *replica
-	deadlines   []int64
-	expiredKeys [][]byte
+	replica   *replica
+	deadlines []int64
+	deletions []*command.Request
 }
 
 // runExpiry proposes the seals and deletions that are due.
@@ -76,7 +78,10 @@ func (e *Engine) runExpiry() {
 		return
 	}
 	earliest, replicas := time.Duration(e.expiryTime.Earliest), e.replicaList
-	scan := &expiryScan{store: e.options.Store, startedAt: e.now, expiredUntil: earliest.Milliseconds(), cursor: e.expiryCursor}
+	scan := &expiryScan{store: e.options.Store, startedAt: e.now, expiredUntil: earliest.Milliseconds(), cursor: e.expiryCursor, deletionLength: 1}
+	if e.supportsSeals() {
+		scan.deletionLength = maxDeletionLength
+	}
 	if e.pendingDeletionCount == 0 || e.supportsSeals() && e.pendingDeletionCount < maxPendingDeletionCount {
 		scan.remainingCount = maxScanDeletionCount
 	}
@@ -105,13 +110,13 @@ func (s *expiryScan) scanRanges(replicas []*replica) (err error) {
 			result.deadlines, err = s.sampleDeadlines(r)
 		}
 		if err == nil && s.remainingCount > 0 && s.startedAt >= r.nextDeletionAt && !r.isDeleting.Load() {
-			result.expiredKeys, err = s.listExpiredKeys(r)
-			s.remainingCount, s.cursor = s.remainingCount-len(result.expiredKeys), index+1
+			result.deletions, err = s.buildDeletions(r)
+			s.cursor = index + 1
 		}
 		if err != nil {
 			return fmt.Errorf("find the expiring keys of range %d: %w", r.id, err)
 		}
-		if len(result.deadlines)+len(result.expiredKeys) > 0 {
+		if len(result.deadlines)+len(result.deletions) > 0 {
 			s.results = append(s.results, result)
 		}
 	}
@@ -143,17 +148,22 @@ func (s *expiryScan) sampleDeadlines(r *replica) (deadlines []int64, err error) 
 	return deadlines, err
 }
 
-func (s *expiryScan) listExpiredKeys(r *replica) (keys [][]byte, err error) {
-	valueBytes, hasRoom := 0, true
+// buildDeletions returns requests for the range's expired keys, and subtracts them from remainingCount.
+func (s *expiryScan) buildDeletions(r *replica) (deletions []*command.Request, err error) {
+	var keys [][]byte
+	keyCount, valueBytes := 0, 0
 	err = s.store.VisitExpiringKeys(r.id, 0, s.expiredUntil, func(write *storage.Write) bool {
-		keys, valueBytes = append(keys, bytes.Clone(write.Key)), valueBytes+len(write.Value)
-		hasRoom = len(keys) < maxDeletionCount && valueBytes < maxDeletionBytes
-		return hasRoom
+		keys, keyCount, valueBytes = append(keys, bytes.Clone(write.Key)), keyCount+1, valueBytes+len(write.Value)
+		if len(keys) == s.deletionLength || valueBytes >= maxDeletionBytes {
+			deletions, keys, valueBytes = append(deletions, command.NewExpiryRequest(keys...)), nil, 0
+		}
+		return keyCount < maxScanDeletionCount && (s.deletionLength == 1 || len(deletions) < maxRangeDeletionCount)
 	})
-	if hasRoom && len(keys) > 0 {
-		r.nextDeletionAt = s.startedAt.Add(deletionInterval)
+	if len(keys) > 0 {
+		deletions, r.nextDeletionAt = append(deletions, command.NewExpiryRequest(keys...)), s.startedAt.Add(deletionInterval)
 	}
-	return keys, err
+	s.remainingCount -= keyCount
+	return deletions, err
 }
 
 func (e *Engine) finishExpiryScan(scan *expiryScan) {
@@ -163,21 +173,18 @@ func (e *Engine) finishExpiryScan(scan *expiryScan) {
 	}
 	for _, result := range scan.results {
 		result.replica.queueDeadlines(result.deadlines)
-		result.replica.deleteExpiredKeys(result.expiredKeys)
+		result.replica.submitDeletions(result.deletions)
 	}
 }
 
-// deleteExpiredKeys submits ordinary writes, so admission paces them, and a key that was written meanwhile stays.
-func (r *replica) deleteExpiredKeys(keys [][]byte) {
-	e, batchLength, remainingCount := r.engine, 1, len(keys)
-	if e.supportsSeals() {
-		batchLength = maxDeletionCount
-	}
-	for batch := range slices.Chunk(keys, batchLength) {
+// submitDeletions submits ordinary writes, so admission paces them, and a key that was written meanwhile stays.
+func (r *replica) submitDeletions(deletions []*command.Request) {
+	e, remainingCount := r.engine, len(deletions)
+	for _, deletion := range deletions {
 		r.isDeleting.Store(true)
-		e.pendingDeletionCount += len(batch)
-		e.startOperation(command.NewExpiryRequest(batch...), message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) {
-			e.pendingDeletionCount, remainingCount = e.pendingDeletionCount-len(batch), remainingCount-len(batch)
+		e.pendingDeletionCount += len(deletion.Keys)
+		e.startOperation(deletion, message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) {
+			e.pendingDeletionCount, remainingCount = e.pendingDeletionCount-len(deletion.Keys), remainingCount-1
 			r.isDeleting.Store(remainingCount > 0)
 		})
 	}
