@@ -21,12 +21,14 @@ const (
 	// maxDeletionLength and maxDeletionBytes bound the keys of one entry and their values, which the leader loads.
 	maxDeletionLength = 256
 	maxDeletionBytes  = maxConcurrentLoadSize
-	// maxRangeDeletionCount bounds the entries of a range in one scan, and so the large values that it reads.
-	maxRangeDeletionCount = 8
-	// maxScanDeletionCount keys end a scan, and the next one starts at the next tick. That paces a mass expiry.
-	maxScanDeletionCount = 1024
+	// maxRangeKeyCount and maxRangeValueBytes bound what one scan deletes in a range.
+	maxRangeKeyCount   = 4 * maxDeletionLength
+	maxRangeValueBytes = 8 * maxDeletionBytes
+	// After scanKeyCount keys a scan deletes in no further range, and the next scan follows after deletionPace for each key.
+	scanKeyCount = 512
+	deletionPace = 100 * time.Microsecond
 	// maxPendingDeletionCount bounds the keys of all deletions in progress.
-	maxPendingDeletionCount = 16 * maxScanDeletionCount
+	maxPendingDeletionCount = 16 * maxRangeKeyCount
 	// deadlineSampleSize bounds the records that a scan reads to find the deadlines of one second in a range.
 	deadlineSampleSize = 32
 )
@@ -57,7 +59,7 @@ type expiryScan struct {
 	startedAt clock.Instant
 	// Keys are deleted up to expiredUntil, and deadlines sampled up to sampledUntil, which is zero without seals.
 	expiredUntil, sampledUntil int64
-	remainingCount             int // Of keys to delete.
+	keyCount, maxKeyCount      int // Of keys to delete.
 	deletionLength             int // The most keys of one request.
 	cursor                     int
 	results                    []expiryResult
@@ -83,7 +85,7 @@ func (e *Engine) runExpiry() {
 		scan.deletionLength = maxDeletionLength
 	}
 	if e.pendingDeletionCount == 0 || e.supportsSeals() && e.pendingDeletionCount < maxPendingDeletionCount {
-		scan.remainingCount = maxScanDeletionCount
+		scan.maxKeyCount = scanKeyCount
 	}
 	if e.supportsSeals() && e.visibility.Load().Mode != ScheduleNone && e.expiryTime.IsBounded() {
 		// The store indexes deadlines by whole seconds.
@@ -109,7 +111,7 @@ func (s *expiryScan) scanRanges(replicas []*replica) (err error) {
 		if s.sampledUntil != 0 && s.sampledUntil != r.sampledUntil {
 			result.deadlines, err = s.sampleDeadlines(r)
 		}
-		if err == nil && s.remainingCount > 0 && s.startedAt >= r.nextDeletionAt && !r.isDeleting.Load() {
+		if err == nil && s.keyCount < s.maxKeyCount && s.startedAt >= r.nextDeletionAt && !r.isDeleting.Load() {
 			result.deletions, err = s.buildDeletions(r)
 			s.cursor = index + 1
 		}
@@ -148,28 +150,30 @@ func (s *expiryScan) sampleDeadlines(r *replica) (deadlines []int64, err error) 
 	return deadlines, err
 }
 
-// buildDeletions returns requests for the range's expired keys, and subtracts them from remainingCount.
+// buildDeletions returns requests for the range's expired keys, and adds them to s.keyCount.
 func (s *expiryScan) buildDeletions(r *replica) (deletions []*command.Request, err error) {
 	var keys [][]byte
-	keyCount, valueBytes := 0, 0
+	var keyCount, valueBytes, batchedBytes int
 	err = s.store.VisitExpiringKeys(r.id, 0, s.expiredUntil, func(write *storage.Write) bool {
 		keys, keyCount, valueBytes = append(keys, bytes.Clone(write.Key)), keyCount+1, valueBytes+len(write.Value)
-		if len(keys) == s.deletionLength || valueBytes >= maxDeletionBytes {
-			deletions, keys, valueBytes = append(deletions, command.NewExpiryRequest(keys...)), nil, 0
+		if len(keys) == s.deletionLength || valueBytes-batchedBytes >= maxDeletionBytes {
+			deletions, keys, batchedBytes = append(deletions, command.NewExpiryRequest(keys...)), nil, valueBytes
 		}
-		return keyCount < maxScanDeletionCount && (s.deletionLength == 1 || len(deletions) < maxRangeDeletionCount)
+		return keyCount < maxRangeKeyCount && valueBytes < maxRangeValueBytes
 	})
 	if len(keys) > 0 {
-		deletions, r.nextDeletionAt = append(deletions, command.NewExpiryRequest(keys...)), s.startedAt.Add(deletionInterval)
+		deletions = append(deletions, command.NewExpiryRequest(keys...))
 	}
-	s.remainingCount -= keyCount
+	if s.keyCount += keyCount; keyCount > 0 && keyCount < maxDeletionLength && valueBytes < maxDeletionBytes {
+		r.nextDeletionAt = s.startedAt.Add(deletionInterval)
+	}
 	return deletions, err
 }
 
 func (e *Engine) finishExpiryScan(scan *expiryScan) {
 	e.isScanningExpiry, e.expiryCursor = false, scan.cursor
-	if scan.remainingCount <= 0 {
-		e.nextExpiryScanAt = e.now
+	if scan.keyCount >= scanKeyCount {
+		e.nextExpiryScanAt = scan.startedAt.Add(time.Duration(scan.keyCount) * deletionPace)
 	}
 	for _, result := range scan.results {
 		result.replica.queueDeadlines(result.deadlines)
