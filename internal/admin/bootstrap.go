@@ -64,8 +64,13 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 		version = 0
 	}
 	participants = slices.DeleteFunc(participants, func(node *participant) bool { return !node.isVoter })
+	shardCount := 0
+	if version != 0 {
+		smallest := slices.MinFunc(participants, func(a, b *participant) int { return a.cpuCount - b.cpuCount })
+		shardCount = configuration.ChooseShardCount(smallest.cpuCount)
+	}
 	return clusterID, CallEach(participants, func(_ int, voter *participant) error {
-		if err := voter.client.Bootstrap(ctx, BootstrapRequest{clusterID, voter.processID, version}); err != nil {
+		if err := voter.client.Bootstrap(ctx, BootstrapRequest{clusterID, voter.processID, version, shardCount}); err != nil {
 			return fmt.Errorf("voter %s did not confirm cluster ID %016x, which other voters may have: %w", voter.Name, clusterID, err)
 		}
 		return nil
@@ -78,6 +83,7 @@ type participant struct {
 	client              *Client
 	isVoter, isOptional bool
 	hasEarlierRelease   bool
+	cpuCount            int
 	processID           string // Of the process that answered.
 }
 
@@ -96,6 +102,7 @@ func queryParticipants(ctx context.Context, participants []*participant, expecte
 				return err
 			}
 			node.processID, node.hasEarlierRelease = answer.ProcessID, answer.MaxWireVersion < int(topology.LatestClusterVersion)
+			node.cpuCount = answer.CPUCount
 			if err := node.checkAnswer(answer, expectedDigest); err != nil {
 				cancelQueries(refusalError{err})
 			}

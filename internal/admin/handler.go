@@ -40,6 +40,8 @@ type BootstrapRequest struct {
 	ProcessID string `json:"process_id"`
 	// ClusterVersion is zero if a node has an earlier release, which refuses the field.
 	ClusterVersion topology.ClusterVersion `json:"cluster_version,omitempty"`
+	// ShardCount is zero, which means one, in the same case.
+	ShardCount int `json:"shard_count,omitempty"`
 }
 
 // Status is the document at /status.
@@ -75,6 +77,9 @@ func NewHandler(node Node, routes ...Route) http.Handler {
 	mux.Handle("POST /bootstrap", newUpdateHandler(func(request BootstrapRequest) error {
 		if request.ClusterID == 0 {
 			return errors.New("cluster_id is 0, expected a random positive integer")
+		}
+		if request.ShardCount < 0 || request.ShardCount > topology.MaxShardCount {
+			return fmt.Errorf("shard_count is %d, expected at most %d", request.ShardCount, topology.MaxShardCount)
 		}
 		return node.Bootstrap(request)
 	}))

@@ -39,12 +39,16 @@ func (f *File) Build() (*Config, error) {
 			ChronyAllowLocal: f.Clock.ChronyAllowLocal,
 			SiteAsymmetries:  check.parseAsymmetries(f),
 		},
+		ShardCount:              f.ShardCount,
 		Visibility:              f.Visibility,
 		ClusterClientPortOffset: f.ClusterClientPortOffset,
 		CredentialsDirectory:    f.CredentialsDirectory,
 		file:                    *f,
 	}
 	built.ChangeHistoryLimit = check.parseByteSize("change_history_limit", cmp.Or(f.ChangeHistoryLimit, "8GiB"), 0)
+	if f.ShardCount < 0 || f.ShardCount > topology.MaxShardCount {
+		check.rejectValue("shard_count", strconv.Itoa(f.ShardCount), fmt.Sprintf("1 to %d, or 0 for the default", topology.MaxShardCount))
+	}
 	if f.Clock.Source == ClockSourceStated {
 		built.Clock.Bound = check.parseDuration("clock.bound", f.Clock.Bound, time.Microsecond, time.Second)
 	}

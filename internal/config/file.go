@@ -20,6 +20,7 @@ import (
 type File struct {
 	DeploymentID            string             `toml:"deployment_id,omitempty" comment:"Random. Nodes and commands with different values refuse each other. Do not edit it or copy it to another cluster."`
 	RangeCount              int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
+	ShardCount              int                `toml:"shard_count,omitempty" comment:"Engines per node, each of which can use one CPU. Equal on all nodes. By default, bootstrap chooses it."`
 	CopiesPerSite           int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`
 	SeparatesCopyHosts      bool               `toml:"separate_copy_hosts,omitempty" comment:"The copies of a range in a site start on different hosts. Fixed when the cluster is created."`
 	LeasePeriod             string             `toml:"lease_period" comment:"After a failure, writes resume within this period plus the clock bound."`

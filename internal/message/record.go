@@ -76,6 +76,19 @@ const (
 	ForwardAdmissionKind
 )
 
+// isAboutRange is false for a kind that is about the whole node, or unknown.
+func (k Kind) isAboutRange() bool {
+	switch k {
+	case SubscribeKind, UnsubscribeKind, AcknowledgeKind, FollowKind, UnfollowKind, CoverKind, UncoverKind, KeyIntentKind,
+		RosterIntentKind, VoterIntentKind, SealIntentKind, ReleaseKind, LeaderKind, SnapshotPendingKind, DigestKind, EpochKind, BlockageKind,
+		RaftKind, DurableKind, LeaderlessKind, RecoveryQueryKind, RecoveryAnswerKind, FeedEntryKind, SnapshotChunkKind,
+		ProposalKind, RefusalKind, ForwardKind, ForwardReplyKind, ForwardAdmissionKind, UncommittedEntryKind, ReleasedTermKind:
+		return true
+	default:
+		return false
+	}
+}
+
 // Record is a record about one range.
 type Record interface {
 	AppendTo(buffer []byte, rangeID topology.RangeID) []byte
@@ -124,6 +137,8 @@ type Decoder struct {
 	// Kind and Range describe the current record. Range is zero in a record about the whole node.
 	Kind  Kind
 	Range topology.RangeID
+	// Shard makes a record about a range of another shard malformed.
+	Shard topology.Shard
 
 	payload    []byte
 	nextOffset int
@@ -152,6 +167,10 @@ func (d *Decoder) ReadNext() bool {
 	}
 	d.Range, d.body = topology.RangeID(rangeID), wire.NewReader(rest[bodyOffset:][:size])
 	d.nextOffset += bodyOffset + int(size)
+	if !d.Shard.HasRange(d.Range) && (d.Range != 0 || d.Kind.isAboutRange()) {
+		d.RejectRecord()
+		return false
+	}
 	return true
 }
 

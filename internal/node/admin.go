@@ -1,14 +1,17 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/replica"
 	"leasekv/internal/settings"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
@@ -16,14 +19,14 @@ import (
 )
 
 // GetStatus implements admin.Node.
-func (s *server) GetStatus() status.Node { return s.buildStatus(s.engine.GetStatus) }
+func (s *server) GetStatus() status.Node { return s.buildStatus((*replica.Engine).GetStatus) }
 
-// buildStatus calls getProtocol in the engine.
-func (s *server) buildStatus(getProtocol func() status.Protocol) status.Node {
+// buildStatus calls getProtocol in each engine.
+func (s *server) buildStatus(getProtocol func(*replica.Engine) status.Protocol) status.Node {
 	traffic, cluster := s.transport.GetStatistics(), s.GetCluster()
 	result := status.Node{
 		Name: s.self.Name, Site: s.self.Site, Version: s.options.Version, Build: s.options.Build, ConfigVersion: cluster.Version, ConfigurationID: cluster.GetID(),
-		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: topology.FormatID(uint64(s.engine.GetProcessID())),
+		ClusterID: topology.FormatID(s.directory.GetClusterID()), ProcessID: s.processID, ShardCount: s.directory.GetShardCount(), CPUCount: runtime.GOMAXPROCS(0),
 		ClockStepCount: s.clock.GetStepCount(), ReadLatency: s.latencies.reads.GetHistogram(), WriteLatency: s.latencies.writes.GetHistogram(),
 		MinWireVersion: int(traffic.SupportedVersions.Min), MaxWireVersion: int(traffic.SupportedVersions.Max),
 		LowestPeerWireVersion: int(traffic.LowestVersionInUse), IsFaultInjectionEnabled: s.emulator != nil, IsRemoved: s.isRemoved.Load(),
@@ -38,8 +41,11 @@ func (s *server) buildStatus(getProtocol func() status.Protocol) status.Node {
 		result.CertificateExpirySeconds = s.credentials.GetExpiry().Unix()
 		result.AuthorityDigest = s.credentials.GetAuthorityDigest()
 	}
-	s.callEngine(func() { result.Protocol = getProtocol() })
 	result.Settings, result.AdminCounts = s.describeSettings(), s.auditor.GetCounts()
+	// These calls follow notifyShards, so every engine uses the configuration and the settings that result reports.
+	var shards []status.Protocol
+	s.callShards(func(engine *replica.Engine) { shards = append(shards, getProtocol(engine)) })
+	result.Protocol = status.MergeShards(shards)
 	s.addHealthToStatus(&result)
 	// The client server counts every read that this site answered.
 	submittedCount := result.WaitedReadCount + result.SiteReadCount
@@ -70,8 +76,8 @@ func (s *server) GetConfigDigest() string { return s.options.Config.GetDigest() 
 
 // Bootstrap implements admin.Node.
 func (s *server) Bootstrap(request admin.BootstrapRequest) error {
-	if processID := topology.FormatID(uint64(s.engine.GetProcessID())); processID != request.ProcessID {
-		return fmt.Errorf("node %s has restarted: its process ID is %s, not %s", s.self.Name, processID, request.ProcessID)
+	if s.processID != request.ProcessID {
+		return fmt.Errorf("node %s has restarted: its process ID is %s, not %s", s.self.Name, s.processID, request.ProcessID)
 	}
 	if s.hadClusterID {
 		return admin.ErrAlreadyBootstrapped
@@ -79,20 +85,15 @@ func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if request.ClusterVersion != 0 && request.ClusterVersion != topology.LatestClusterVersion {
 		return fmt.Errorf("cluster_version is %d, expected %d", request.ClusterVersion, topology.LatestClusterVersion)
 	}
-	if err := s.directory.SetClusterID(request.ClusterID); err != nil {
+	if err := s.joinCluster(request.ClusterID, max(request.ShardCount, 1)); err != nil {
 		return err
 	}
 	if request.ClusterVersion != 0 {
 		s.adoptSettings(&settings.Settings{Timestamp: 1, ClusterVersion: request.ClusterVersion})
 	}
-	isDurable := make(chan struct{})
-	s.callEngine(func() { s.engine.Bootstrap(func() { close(isDurable) }) })
-	select {
-	case <-isDurable:
-		return nil
-	case <-time.After(time.Minute):
-		return errors.New("timeout while writing the initial ranges")
-	}
+	ctx, cancel := context.WithTimeoutCause(context.Background(), time.Minute, errors.New("timeout while writing the initial ranges"))
+	defer cancel()
+	return s.awaitShards(ctx, (*replica.Engine).Bootstrap)
 }
 
 // SetFaults implements admin.Node.

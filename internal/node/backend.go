@@ -14,38 +14,40 @@ func (s *server) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	if s.isRemoved.Load() {
 		return clock.Interval{}, false
 	}
-	return s.engine.ReadLocal(slot, keys, records, buffer)
+	return s.getEngines().ReadLocal(slot, keys, records, buffer)
 }
 
 // Submit implements resp.Backend.
 func (s *server) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
 	done = s.latencies.timeRequest(request, done)
+	shards := s.shards.Load()
+	d := shards.drivers[shards.engines.GetShardIndex(request.Slot)]
 	if s.isRemoved.Load() {
 		done(command.EncodeClusterDown("this node has been removed from the cluster"), false)
 	} else if !s.IsReady() {
 		done(command.EncodeLoading("this node has not joined a cluster; run leasekv bootstrap for a new one"), false)
-	} else if delay, isBrief := s.engine.GetClockWait(request); isBrief {
-		s.delayer.delayRead(s.getTime(), delay, func() {
-			if reply := s.engine.RepeatLocalRead(request); reply != nil {
+	} else if delay, isBrief := d.engine.GetClockWait(request); isBrief {
+		s.delayer.delayRead(getTime(), delay, func() {
+			if reply := d.engine.RepeatLocalRead(request); reply != nil {
 				done(reply, true)
 			} else {
-				s.queueCommand(request, done)
+				d.queueCommand(request, done)
 			}
 		})
 	} else {
-		s.queueCommand(request, done)
+		d.queueCommand(request, done)
 	}
 }
 
-func (s *server) queueCommand(request *command.Request, done func(reply []byte, isLocal bool)) {
-	queuedAt, size := s.getTime(), request.GetSize()+rangelog.EntryOverhead
-	if !s.hasRoomForCommand() {
+func (d *driver) queueCommand(request *command.Request, done func(reply []byte, isLocal bool)) {
+	queuedAt, size := getTime(), request.GetSize()+rangelog.EntryOverhead
+	if !d.hasRoomForCommand() {
 		done(command.EncodeTryAgain("too many commands are queued at this node"), false)
 		return
 	}
 	request.ReportQueued(1)
-	if !s.postCall(callqueue.ClientPriority, size, func() {
-		s.engine.SubmitQueued(request, s.getTime()-queuedAt, done)
+	if !d.postCall(callqueue.ClientPriority, size, func() {
+		d.engine.SubmitQueued(request, getTime()-queuedAt, done)
 		request.ReportQueued(-1)
 	}) {
 		request.ReportQueued(-1)

@@ -12,6 +12,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"leasekv/internal/capacity"
+	"leasekv/internal/replica"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
 )
@@ -110,7 +111,7 @@ func (l *limitedLog) Append(updates []storage.LogUpdate) error {
 	return err
 }
 
-// startCapacityChecks follows startEngine, so that its closer ends the waits before the engine stops.
+// startCapacityChecks follows openShards, so that its closer ends the waits before the engine stops.
 func (s *server) startCapacityChecks() (func() error, error) {
 	m := &s.capacity
 	var previous capacity.Rating
@@ -119,7 +120,8 @@ func (s *server) startCapacityChecks() (func() error, error) {
 		usage := m.measureUsage()
 		m.lastUsage.Store(&usage)
 		rating := m.limits.RateUsage(usage)
-		s.callEngine(func() { s.engine.SetCapacity(rating.GetExhaustedResource(), usage.AvailableDiskBytes) })
+		diskShareBytes := usage.AvailableDiskBytes / int64(len(s.getEngines()))
+		s.callShards(func(engine *replica.Engine) { engine.SetCapacity(rating.GetExhaustedResource(), diskShareBytes) })
 		if rating.Level > previous.Level {
 			s.logger.Warn("capacity shortage", "detail", describeShortage(rating).Detail)
 		} else if rating.Level < previous.Level && rating.Level < capacity.Exhausted {

@@ -13,6 +13,7 @@ import (
 	"leasekv/internal/changestream"
 	"leasekv/internal/changestream/changelog"
 	changeserver "leasekv/internal/changestream/server"
+	"leasekv/internal/clock"
 	"leasekv/internal/replica"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/datadir"
@@ -50,7 +51,7 @@ func (s *server) startChangeStream() (func() error, error) {
 	if s.credentials != nil {
 		options.Users = s.credentials.GetUsers()
 	}
-	handler := changeserver.New(changeSource{s.engine, s}, options)
+	handler := changeserver.New(changeSource{s}, options)
 	for _, path := range changeStreamPaths {
 		s.adminRoutes = append(s.adminRoutes, admin.Route{Pattern: "POST " + path, Handler: handler})
 	}
@@ -81,10 +82,13 @@ func (s *server) maintainChangeHistory(ctx context.Context) {
 }
 
 // changeSource implements the Node of the change stream's server.
-type changeSource struct {
-	changeserver.Leases
-	server *server
+type changeSource struct{ server *server }
+
+func (c changeSource) CreateStoreBarrier(rangeID topology.RangeID) replica.StoreBarrier {
+	return c.server.getEngines().CreateStoreBarrier(rangeID)
 }
+
+func (c changeSource) ReadWallTime() clock.Interval { return c.server.getEngines().ReadWallTime() }
 
 func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
 	s := c.server
@@ -100,7 +104,9 @@ func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
 
 func (c changeSource) OpenSnapshot(rangeID topology.RangeID, after storage.Position) replica.Snapshot {
 	s, result := c.server, make(chan replica.Snapshot, 1)
-	if !s.callEngine(func() { s.engine.OpenSnapshot(rangeID, after, func(opened replica.Snapshot) { result <- opened }) }) {
+	if !s.callShard(rangeID, func(engine *replica.Engine) {
+		engine.OpenSnapshot(rangeID, after, func(opened replica.Snapshot) { result <- opened })
+	}) {
 		return replica.Snapshot{Range: rangeID}
 	}
 	return <-result

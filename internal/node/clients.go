@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/replica"
 	"leasekv/internal/resp"
 	"leasekv/internal/storage/logstore"
 	"leasekv/internal/topology"
@@ -63,7 +64,7 @@ func (s *server) prefetchKeys(store *logstore.Store, slots []topology.Slot, keys
 	for _, slot := range slots {
 		rangeIDs = append(rangeIDs, slot.GetRange(rangeCount))
 	}
-	s.engine.PrefetchViews(rangeIDs)
+	s.getEngines().PrefetchViews(rangeIDs)
 	store.PrefetchKeys(rangeIDs, keys, values)
 }
 
@@ -107,7 +108,8 @@ func (s *server) drain() error {
 	}
 	isDrained := false
 	for deadline := time.Now().Add(drainTimeout); !isDrained && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		s.callEngine(func() { isDrained = s.engine.Drain() })
+		isDrained = true
+		s.callShards(func(engine *replica.Engine) { isDrained = engine.Drain() && isDrained })
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"leasekv/internal/callqueue"
@@ -12,23 +13,25 @@ import (
 	"leasekv/internal/transport"
 )
 
-// driver serializes the calls into the engine, and runs its timer and its blocking work. A caller enters an idle
-// engine on its own goroutine, which saves a hand-off. Other calls are queued, and their callers do not wait.
+// driver serializes the calls into one engine, and runs its timer. Calls into a busy engine are queued, and their
+// callers do not wait.
 type driver struct {
 	engine         *replica.Engine
 	timer          *timer.Timer
-	startTime      time.Time
 	maxQueuedBytes int // Of each priority.
-	workers        sync.WaitGroup
+	// isOnlyShard lets every caller enter an idle engine on its own goroutine, which saves a hand-off. With several
+	// shards, that would delay the caller's work for the others.
+	isOnlyShard bool
+	tasks       sync.WaitGroup // The engine's blocking work.
 
 	// These fields belong to the goroutine that has set isBusy.
 	wakeAt      time.Duration // Zero while the timer is not set.
 	utilization utilizationMeter
 
-	mutex             sync.Mutex
-	isBusy, isStopped bool
-	calls             callqueue.Queue
-	workQueues        [replica.QueueCount]workQueue
+	mutex     sync.Mutex
+	isBusy    bool
+	isStopped atomic.Bool
+	calls     callqueue.Queue
 	// hasProgress is signalled when the queue shrinks or the engine becomes idle.
 	hasProgress sync.Cond
 	// handOff passes a busy engine to runQueuedCalls.
@@ -36,49 +39,62 @@ type driver struct {
 	halted  chan struct{}
 }
 
-// start creates the engine, which may already queue work.
-func (d *driver) start(options replica.Options) (err error) {
-	d.startTime, d.maxQueuedBytes, d.hasProgress.L = time.Now(), int(options.MemoryBytes/64), &d.mutex
-	d.isBusy, d.handOff, d.halted = true, make(chan struct{}, 1), make(chan struct{})
-	if d.engine, err = replica.NewEngine(options); err == nil {
-		d.timer, err = timer.New()
+// newDriver returns a driver that queues its calls until start, since a new engine may already queue work.
+func newDriver(options *replica.Options) *driver {
+	d := &driver{
+		maxQueuedBytes: int(options.MemoryBytes / 64), isOnlyShard: options.Shard.Count == 1,
+		isBusy: true, handOff: make(chan struct{}, 1), halted: make(chan struct{}),
 	}
-	if err != nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.isBusy, d.isStopped = false, true
-		close(d.halted)
-		return err
-	}
-	go d.timer.RunUntilStopped(d.handleTimer)
-	go d.runQueuedCalls()
-	d.finishCall(0)
-	return nil
+	d.hasProgress.L = &d.mutex
+	return d
 }
 
-func (d *driver) getTime() time.Duration { return time.Since(d.startTime) }
+func (d *driver) attachEngine(engine *replica.Engine) (err error) {
+	d.engine = engine
+	d.timer, err = timer.New()
+	return err
+}
+
+func (d *driver) start() {
+	go d.timer.RunUntilStopped(d.handleTimer)
+	go d.runQueuedCalls()
+	d.finishCall(getTime())
+}
+
+// abortStart replaces start and stop after an error.
+func (d *driver) abortStart() {
+	d.isStopped.Store(true)
+	d.tasks.Wait()
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+}
+
+var processStartTime = time.Now()
+
+func getTime() time.Duration { return time.Since(processStartTime) }
 
 func (d *driver) handleTimer() {
-	expiredAt := d.getTime()
-	d.postCall(callqueue.LeasePriority, 0, func() {
+	expiredAt := getTime()
+	d.submitCall(callqueue.Call{Priority: callqueue.LeasePriority, Run: func() {
 		if d.wakeAt == 0 || expiredAt < d.wakeAt {
 			d.wakeAt = 0
 			return
 		}
-		now := d.getTime()
+		now := getTime()
 		d.mutex.Lock()
 		queueDelay := max(d.calls.GetDelay(now), now-expiredAt)
 		d.mutex.Unlock()
 		d.engine.RecordLoad(policy.LoadSample{SchedulingDelay: expiredAt - d.wakeAt, QueueDelay: queueDelay, Utilization: d.utilization.getUtilization(now)})
 		d.wakeAt = 0
-	})
+	}}, true)
 }
 
 // receiveMessage implements transport.Handler. It waits only while the queue is full.
 func (d *driver) receiveMessage(from topology.NodeID, channel transport.Channel, payload []byte) {
 	priority := callqueue.GetChannelPriority(channel)
 	d.mutex.Lock()
-	for d.calls.GetSize(priority) > d.maxQueuedBytes && !d.isStopped {
+	for d.calls.GetSize(priority) > d.maxQueuedBytes && !d.isStopped.Load() {
 		d.hasProgress.Wait()
 	}
 	d.mutex.Unlock()
@@ -94,32 +110,43 @@ func (d *driver) hasRoomForCommand() bool {
 
 // postCall runs call with exclusive access to the engine, now or later. It reports false after halt.
 func (d *driver) postCall(priority callqueue.Priority, size int, call func()) bool {
-	now := d.getTime()
+	return d.submitCall(callqueue.Call{Run: call, Priority: priority, Size: size}, d.isOnlyShard)
+}
+
+// submitCall enters an idle engine on the caller's goroutine if allowsInline is set.
+func (d *driver) submitCall(call callqueue.Call, allowsInline bool) bool {
+	call.QueuedAt = getTime()
 	d.mutex.Lock()
-	isStopped, isIdle := d.isStopped, !d.isBusy && !d.isStopped
-	if isIdle {
-		d.isBusy = true
-	} else if !isStopped {
-		d.calls.PushCall(callqueue.Call{Run: call, Priority: priority, Size: size, QueuedAt: now})
+	if d.isStopped.Load() {
+		d.mutex.Unlock()
+		return false
+	}
+	wasIdle := !d.isBusy
+	if d.isBusy = true; !wasIdle || !allowsInline {
+		d.calls.PushCall(call)
 	}
 	d.mutex.Unlock()
-	if isIdle {
-		call()
-		d.finishCall(now)
+	if wasIdle && allowsInline {
+		call.Run()
+		d.finishCall(call.QueuedAt)
+	} else if wasIdle {
+		d.handOff <- struct{}{}
 	}
-	return !isStopped
+	return true
 }
 
 // callEngine runs call with exclusive access to the engine. It reports false, without running it, after halt.
-func (d *driver) callEngine(call func()) bool { return d.awaitCall(callqueue.LeasePriority, call) }
+func (d *driver) callEngine(call func(*replica.Engine)) bool {
+	return d.awaitCall(callqueue.LeasePriority, func() { call(d.engine) })
+}
 
 func (d *driver) awaitCall(priority callqueue.Priority, call func()) bool {
 	var completion sync.WaitGroup
 	completion.Add(1)
-	isPosted := d.postCall(priority, 0, func() {
+	isPosted := d.submitCall(callqueue.Call{Priority: priority, Run: func() {
 		call()
 		completion.Done()
-	})
+	}}, true)
 	if isPosted {
 		completion.Wait()
 	}
@@ -132,7 +159,7 @@ func (d *driver) finishCall(startedAt time.Duration) {
 	isLast := d.calls.IsEmpty()
 	d.mutex.Unlock()
 	if !isLast {
-		d.utilization.engineTime += d.getTime() - startedAt
+		d.utilization.engineTime += getTime() - startedAt
 	}
 	if !isLast || !d.advanceEngine(startedAt) {
 		d.handOff <- struct{}{}
@@ -152,14 +179,14 @@ func (d *driver) runQueuedCalls() {
 }
 
 func (d *driver) runBatch() (startedAt time.Duration) {
-	startedAt = d.getTime()
+	startedAt = getTime()
 	d.mutex.Lock()
 	for now := startedAt; !d.calls.IsBatchComplete(now - startedAt); d.mutex.Lock() {
 		next := d.calls.PopCall()
 		d.mutex.Unlock()
 		d.hasProgress.Broadcast()
 		next.Run()
-		now = d.getTime()
+		now = getTime()
 	}
 	d.mutex.Unlock()
 	return startedAt
@@ -168,7 +195,7 @@ func (d *driver) runBatch() (startedAt time.Duration) {
 // advanceEngine ends a batch of calls, and releases the engine unless more are queued.
 func (d *driver) advanceEngine(startedAt time.Duration) (isReleased bool) {
 	delay := d.engine.Advance()
-	now := d.getTime()
+	now := getTime()
 	d.utilization.engineTime += now - startedAt
 	if wakeAt := now + delay; d.wakeAt == 0 || d.wakeAt-wakeAt > 100*time.Microsecond {
 		d.wakeAt = wakeAt
@@ -185,8 +212,8 @@ func (d *driver) advanceEngine(startedAt time.Duration) (isReleased bool) {
 func (d *driver) halt() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	wasStopped := d.isStopped
-	for d.isStopped = true; d.isBusy; {
+	wasStopped := d.isStopped.Swap(true)
+	for d.isBusy {
 		d.hasProgress.Wait()
 	}
 	if !wasStopped {
@@ -194,12 +221,9 @@ func (d *driver) halt() {
 	}
 }
 
-// stop halts the engine and waits for the work that is running.
+// stop waits for the work that a halted engine has started.
 func (d *driver) stop() {
-	d.halt()
-	d.workers.Wait()
-	if d.timer != nil {
-		d.timer.Stop()
-		d.engine.Close()
-	}
+	d.tasks.Wait()
+	d.timer.Stop()
+	d.engine.Close()
 }

@@ -12,6 +12,7 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/diskfault"
+	"leasekv/internal/replica"
 	"leasekv/internal/slotmap"
 	"leasekv/internal/status"
 )
@@ -104,8 +105,8 @@ func runPeriodically(ctx context.Context, interval time.Duration, action func())
 
 // getProtocolForDiagnosis visits the ranges, which occupies the engine for milliseconds, only if one may be blocked,
 // unavailable or at risk.
-func (s *server) getProtocolForDiagnosis() status.Protocol {
-	result, failedVoterCount := s.engine.GetStatusWithoutRanges(), 0
+func (s *server) getProtocolForDiagnosis(engine *replica.Engine) status.Protocol {
+	result, failedVoterCount := engine.GetStatusWithoutRanges(), 0
 	for _, peer := range result.Peers {
 		if peer.IsVoter && !peer.IsLive {
 			failedVoterCount++
@@ -113,7 +114,7 @@ func (s *server) getProtocolForDiagnosis() status.Protocol {
 	}
 	toleratedCount := (len(s.GetCluster().GetVoters(0)) - 1) / 2
 	if failedVoterCount >= max(toleratedCount, 1) || s.slotMap.heartbeat.Load().Health >= slotmap.Unleased {
-		return s.engine.GetStatus()
+		return engine.GetStatus()
 	}
 	return result
 }

@@ -39,7 +39,7 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 	}
 	barrier, isCreated := r.barriers[rangeID]
 	if !isCreated {
-		barrier = r.engine.CreateStoreBarrier(rangeID)
+		barrier = r.getEngines().CreateStoreBarrier(rangeID)
 	}
 	isValid, isStored := barrier.GetState()
 	for ; isValid && !isStored && ctx.Err() == nil; isValid, isStored = barrier.GetState() {
@@ -65,7 +65,7 @@ func (r *copyReader) createBarriers(start topology.RangeID) {
 	if r.barriers == nil {
 		r.barriers = make(map[topology.RangeID]replica.StoreBarrier, r.end-start)
 		for rangeID := start; rangeID < r.end; rangeID++ {
-			r.barriers[rangeID] = r.engine.CreateStoreBarrier(rangeID)
+			r.barriers[rangeID] = r.getEngines().CreateStoreBarrier(rangeID)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"leasekv/internal/admin"
 	"leasekv/internal/command"
 	"leasekv/internal/membership"
+	"leasekv/internal/replica"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -75,7 +76,7 @@ func (s *server) watchMembership(ctx context.Context) {
 
 func (s *server) readLocalMembership() (_ storage.Record, isServed bool) {
 	records := make([]storage.Record, 1)
-	if _, isServed := s.engine.ReadLocal(membershipSlot, [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed {
+	if _, isServed := s.getEngines().ReadLocal(membershipSlot, [][]byte{[]byte(command.MembershipKey)}, records, new([]byte)); !isServed {
 		return storage.Record{}, false
 	}
 	return records[0], true
@@ -84,7 +85,7 @@ func (s *server) readLocalMembership() (_ storage.Record, isServed bool) {
 func (s *server) adoptMembership(encoded []byte) (*membership.Record, error) {
 	record, err := membership.Decode(encoded)
 	if err == nil {
-		s.callEngine(func() { s.engine.SetCluster(record.Cluster) })
+		s.callShards(func(engine *replica.Engine) { engine.SetCluster(record.Cluster) })
 	}
 	if err == nil && record.Settings != nil {
 		s.adoptSettings(record.Settings)

@@ -3,11 +3,11 @@ package node
 
 import (
 	"context"
-	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,14 +51,18 @@ type Options struct {
 	ClockOffset time.Duration
 }
 
-// server is a running node. It implements replica.Host, resp.Backend and admin.Node.
+// server is a running node. It implements resp.Backend and admin.Node.
 type server struct {
-	driver
-	options Options
-	self    topology.Node
-	logger  *slog.Logger
-	cluster atomic.Pointer[topology.Cluster]
-	fail    context.CancelCauseFunc
+	options   Options
+	self      topology.Node
+	logger    *slog.Logger
+	cluster   atomic.Pointer[topology.Cluster]
+	fail      context.CancelCauseFunc
+	processID string
+
+	shards    atomic.Pointer[shardSet]
+	joinMutex sync.Mutex // Guards the replacement of shards and log.
+	work      workQueues
 
 	credentials *security.Credentials // nil without TLS.
 	directory   *datadir.Directory
@@ -96,7 +100,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	failure, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail}
+	s := &server{options: options, self: *configured, logger: slog.Default(), fail: fail, processID: topology.FormatID(rand.Uint64() | 1)}
+	s.work.fail = s.Fail
 	if options.Emulation != nil {
 		s.logger.Warn("fault injection is enabled: --emulate-wan delays peer traffic, and the admin port accepts network, disk and clock faults")
 		s.diskFaults = disk.NewFaultInjector(options.DataDirectory)
@@ -113,7 +118,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.loadSettings, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.startEngine,
+		s.openCredentials, s.openDirectory, s.loadSettings, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks, s.startSettingsRoutes,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.serveClients,
 	} {
@@ -128,13 +133,13 @@ func Run(ctx context.Context, options Options) (err error) {
 			closers = append(closers, closer)
 		}
 	}
-	s.logger.Info("serving", "version", options.Version, "tls", s.credentials != nil, "disk", s.log.GetVerdict().String())
+	s.logger.Info("serving", "version", options.Version, "tls", s.credentials != nil, "disk", s.getLogVerdict().String())
 	select {
 	case <-ctx.Done():
 		s.logger.Info("stopping")
 		return nil
 	case <-failure.Done():
-		s.halt()
+		s.haltShards()
 		return context.Cause(failure)
 	}
 }
@@ -144,17 +149,17 @@ func (s *server) Fail(err error) { s.fail(fmt.Errorf("node %s stops: %w", s.self
 
 // SaveCluster implements replica.Host.
 func (s *server) SaveCluster(cluster *topology.Cluster) {
-	s.logger.Info("adopted a configuration", "version", cluster.Version)
 	s.settings.mutex.Lock()
 	defer s.settings.mutex.Unlock()
+	if !cluster.IsNewerThan(s.GetCluster()) {
+		return // Another shard has adopted it first.
+	}
+	s.logger.Info("adopted a configuration", "version", cluster.Version)
+	s.notifyShards(func(engine *replica.Engine) { engine.SetCluster(cluster) })
 	cluster = cluster.RaiseClusterVersion(s.GetCluster().ClusterVersion)
 	s.cluster.Store(cluster)
 	s.transport.SetCluster(cluster)
-	s.Run(replica.SyncQueue, func() {
-		if err := s.directory.SaveConfiguration(cluster.Encode()); err != nil {
-			s.Fail(err)
-		}
-	}, func() {})
+	s.work.queueSync(func() error { return s.directory.SaveConfiguration(cluster.Encode()) })
 }
 
 func (s *server) openCredentials() (_ func() error, err error) {
@@ -230,27 +235,11 @@ func (s *server) openLog() (_ func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.log.Close, nil
+	return func() error { return s.log.Close() }, nil // joinCluster may reopen the log.
 }
 
-func (s *server) startEngine() (func() error, error) {
-	s.applyLeasePeriods()
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	cluster, settings := s.GetCluster(), s.options.Config
-	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
-	err := s.start(replica.Options{
-		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.getSettings(),
-		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
-		SiteAsymmetries: settings.Clock.SiteAsymmetries,
-		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Network: s.transport, Host: s, Logger: s.logger,
-		Store: limitedStore{s.store, &s.capacity}, Log: &limitedLog{Log: s.log, monitor: &s.capacity},
-		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
-	})
-	if err != nil {
-		s.stop()
-		return nil, err
-	}
-	s.transport.Start(s.receiveMessage)
-	return func() error { s.stop(); return nil }, nil
+func (s *server) getLogVerdict() wal.Verdict {
+	s.joinMutex.Lock()
+	defer s.joinMutex.Unlock()
+	return s.log.GetVerdict()
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"leasekv/internal/admin"
@@ -23,23 +22,9 @@ func (s *server) startRecoveryRoutes() (func() error, error) {
 	return nil, nil
 }
 
-// awaitEngine runs call in the engine, and waits until done is called.
-func (s *server) awaitEngine(ctx context.Context, call func(done func())) error {
-	isDone := make(chan struct{})
-	if !s.callEngine(func() { call(func() { close(isDone) }) }) {
-		return errors.New("the node is stopping")
-	}
-	select {
-	case <-isDone:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 func (s *server) listCopies(ctx context.Context) (admin.EncodedCopies, error) {
 	var copies []disaster.Copy
-	err := s.awaitEngine(ctx, func(done func()) { copies = s.engine.ListCopies(); done() })
+	err := s.awaitShards(ctx, func(engine *replica.Engine, done func()) { copies = append(copies, engine.ListCopies()...); done() })
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +37,7 @@ func (s *server) stopVoters(ctx context.Context, fences []disaster.Fence) (admin
 			return nil, err
 		}
 	}
-	err := s.awaitEngine(ctx, func(done func()) { s.engine.StopVoters(fences, done) })
+	err := s.awaitShards(ctx, func(engine *replica.Engine, done func()) { engine.StopVoters(fences, done) })
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +50,7 @@ func (s *server) resumeRanges(ctx context.Context, resumptions []disaster.Resump
 			return struct{}{}, err
 		}
 	}
-	return struct{}{}, s.awaitEngine(ctx, func(done func()) { s.engine.ResumeRanges(resumptions); done() })
+	return struct{}{}, s.awaitShards(ctx, func(engine *replica.Engine, done func()) { engine.ResumeRanges(resumptions); done() })
 }
 
 // storeCluster returns once the node durably has cluster, or a configuration of at least that rank.
@@ -73,8 +58,8 @@ func (s *server) storeCluster(ctx context.Context, cluster *topology.Cluster) er
 	if rangeCount := s.GetCluster().RangeCount; cluster == nil || cluster.RangeCount != rangeCount || cluster.GetNode(s.self.ID) == nil {
 		return fmt.Errorf("expected a configuration with range_count %d and node ID %d", rangeCount, s.self.ID)
 	}
-	return s.awaitEngine(ctx, func(done func()) {
-		s.engine.SetCluster(cluster)
-		s.Run(replica.SyncQueue, func() {}, done) // The queue is serial, so this follows the write of SaveCluster.
+	return s.awaitShards(ctx, func(engine *replica.Engine, done func()) {
+		engine.SetCluster(cluster)
+		s.work.queueSync(func() error { done(); return nil }) // The queue is serial, so this follows the write of SaveCluster.
 	})
 }

@@ -61,16 +61,13 @@ func (s *server) SaveSettings(next *settings.Settings) {
 		return
 	}
 	s.logger.Info("adopted the cluster's settings", "timestamp", next.Timestamp)
+	s.notifyShards(func(engine *replica.Engine) { engine.SetSettings(next) })
 	if err := s.publishSettings(next); err != nil {
 		s.Fail(err)
 	}
 	s.applyLeasePeriods()
 	s.transport.SetCluster(s.GetCluster())
-	s.Run(replica.SyncQueue, func() {
-		if err := s.storeSettings(next); err != nil {
-			s.Fail(err)
-		}
-	}, func() {})
+	s.work.queueSync(func() error { return s.storeSettings(next) })
 }
 
 func (s *server) storeSettings(next *settings.Settings) error {
@@ -85,7 +82,7 @@ func (s *server) storeSettings(next *settings.Settings) error {
 }
 
 func (s *server) adoptSettings(next *settings.Settings) {
-	s.callEngine(func() { s.engine.SetSettings(next) })
+	s.callShards(func(engine *replica.Engine) { engine.SetSettings(next) })
 }
 
 func (s *server) getDefaultSettings() settings.Defaults {

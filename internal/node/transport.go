@@ -3,6 +3,7 @@ package node
 import (
 	"leasekv/internal/config"
 	"leasekv/internal/message"
+	"leasekv/internal/replica"
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -12,21 +13,21 @@ import (
 func (s *server) openTransport() (_ func() error, err error) {
 	options := transport.Options{
 		NodeID: s.self.ID, ListenAddress: s.listenAddresses.Peer, LeasePeriod: s.options.Config.LeasePeriod, Resolver: s.resolver,
-		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, AdoptClusterID: s.directory.SetClusterID,
+		DeploymentID: s.options.Config.DeploymentID, GetClusterID: s.directory.GetClusterID, GetShardCount: s.directory.GetShardCount, JoinCluster: s.joinCluster,
 		SharedSettings: map[string]string{transport.LeasePeriodSetting: s.options.Config.LeasePeriod.String()}, Logger: s.logger,
 		MaxPendingHandshakes: s.getMaxUntrustedConnections(),
 		ReportRemoval:        s.stopAfterRemoval,
 		MemoryBytes:          s.options.Config.MemoryLimit / 4,
 		// The engine offers its configuration only after an exchange, which fails while the peer has this node's old address.
 		ReportOutdatedPeer: func(id topology.NodeID) {
-			s.transport.Send(id, transport.SnapshotChannel, message.AppendConfiguration(nil, s.GetCluster()))
+			s.transport.GetShardNetwork(topology.Shard{Count: s.directory.GetShardCount()}).Send(id, transport.SnapshotChannel, message.AppendConfiguration(nil, s.GetCluster()))
 		},
 		ReportReplacement: func(id topology.NodeID, channel transport.Channel) {
 			if channel == transport.RequestChannel {
-				s.callEngine(func() { s.engine.ObserveReplacement(id) })
+				s.callShards(func(engine *replica.Engine) { engine.ObserveReplacement(id) })
 			}
 		},
-		ReportUnknownNode: func(id topology.NodeID) { s.callEngine(func() { s.engine.ObserveUnknownNode(id) }) },
+		ReportUnknownNode: func(id topology.NodeID) { s.callShards(func(engine *replica.Engine) { engine.ObserveUnknownNode(id) }) },
 	}
 	if s.options.Emulation != nil {
 		s.emulator, err = wan.NewEmulator(s.options.Emulation, s.self.Site)

@@ -1,46 +1,89 @@
 package node
 
 import (
-	"leasekv/internal/callqueue"
+	"sync"
+
 	"leasekv/internal/replica"
+	"leasekv/internal/storage"
 )
 
-// maxConcurrentReads bounds the goroutines that wait for the store on behalf of the engine.
+// maxConcurrentReads bounds the goroutines that wait for the store on behalf of the engines.
 const maxConcurrentReads = 32
 
-// workQueue is guarded by driver.mutex. The engine bounds what it queues.
+// workQueues runs the blocking work of all shards, so a serial queue is serial in the whole node.
+type workQueues struct {
+	// log is committed after each batch of LogQueue. It changes only while that queue is idle.
+	log     *storage.GroupLog
+	fail    func(error)
+	workers sync.WaitGroup
+	queues  [replica.QueueCount]workQueue
+}
+
+// workQueue has no limit: the engines bound what they queue.
 type workQueue struct {
+	mutex       sync.Mutex
 	tasks       []task
 	workerCount int
 }
 
-type task struct{ work, done func() }
+// task is blocking work. finish follows on the same goroutine, with isDone false if the log has failed.
+type task struct {
+	work   func()
+	finish func(isDone bool)
+}
 
-// Run implements replica.Host.
-func (d *driver) Run(queue replica.Queue, work, done func()) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	q := &d.workQueues[queue]
-	q.tasks = append(q.tasks, task{work, done})
+func (w *workQueues) queueTask(queue replica.Queue, next task) {
+	q := &w.queues[queue]
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.tasks = append(q.tasks, next)
 	if q.workerCount == 0 || queue == replica.ReadQueue && q.workerCount < maxConcurrentReads {
 		q.workerCount++
-		d.workers.Go(func() { d.runTasks(queue) })
+		w.workers.Go(func() { w.runTasks(queue) })
 	}
 }
 
-func (d *driver) runTasks(queue replica.Queue) {
-	q := &d.workQueues[queue]
-	for d.mutex.Lock(); len(q.tasks) > 0 && !d.isStopped; d.mutex.Lock() {
-		next := q.tasks[0]
-		q.tasks[0], q.tasks = task{}, q.tasks[1:]
-		d.mutex.Unlock()
-		next.work()
-		if priority := queue.GetPriority(); priority == callqueue.ClientPriority {
-			d.awaitCall(priority, next.done) // The wait bounds the values that are loaded.
-		} else {
-			d.postCall(priority, 0, next.done)
+// queueSync runs work, which belongs to no shard, on SyncQueue.
+func (w *workQueues) queueSync(work func() error) {
+	w.queueTask(replica.SyncQueue, task{finish: func(bool) {}, work: func() {
+		if err := work(); err != nil {
+			w.fail(err)
 		}
+	}})
+}
+
+// takeTasks moves the next task, or all of them, to batch. The worker must end if there is none.
+func (q *workQueue) takeTasks(batch []task, takesAll bool) []task {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := len(q.tasks)
+	if count == 0 {
+		q.workerCount--
+	} else if !takesAll {
+		count = 1
 	}
-	q.workerCount--
-	d.mutex.Unlock()
+	batch = append(batch, q.tasks[:count]...)
+	clear(q.tasks[:count])
+	q.tasks = q.tasks[count:]
+	return batch
+}
+
+func (w *workQueues) runTasks(queue replica.Queue) {
+	q, isLog := &w.queues[queue], queue == replica.LogQueue
+	for batch := q.takeTasks(nil, isLog); len(batch) > 0; batch = q.takeTasks(batch[:0], isLog) {
+		for _, next := range batch {
+			next.work()
+		}
+		var err error
+		if isLog {
+			err = w.log.Commit()
+		}
+		if err != nil {
+			w.fail(err)
+		}
+		for _, next := range batch {
+			next.finish(err == nil)
+		}
+		clear(batch)
+	}
 }

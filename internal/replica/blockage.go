@@ -79,8 +79,6 @@ func (e *Engine) listBlockages() []status.Blockage {
 	for blockage, rangeCount := range rangeCounts {
 		blockages = append(blockages, status.Blockage{Cause: e.describeBlockage(blockage), RangeCount: rangeCount})
 	}
-	slices.SortFunc(blockages, func(a, b status.Blockage) int {
-		return cmp.Or(cmp.Compare(b.RangeCount, a.RangeCount), cmp.Compare(a.Cause, b.Cause))
-	})
+	status.SortBlockages(blockages)
 	return blockages
 }

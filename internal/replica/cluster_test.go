@@ -126,14 +126,14 @@ func (n *testNode) startEngine() error {
 	c := n.cluster
 	n.tasks = nil
 	n.log.Reopen(true)
-	engine, err := NewEngine(Options{
+	engines, err := NewEngineSet(Options{
 		NodeID: n.id, Cluster: c.configuration, LeasePeriod: 2 * time.Second, MemoryBytes: 1 << 30, CheckpointInterval: 2 * time.Second,
 		DigestInterval: 5 * time.Second, Clock: n, Random: rand.New(rand.NewPCG(uint64(n.id), uint64(c.now))), Network: n,
 		Store: n.store, Log: n.log, Changes: changelog.NewLog(c.configuration.RangeCount, make([]byte, 1<<12), nil), Host: n, Logger: slog.New(slog.NewTextHandler(&c.logOutput, nil)),
-	})
+	}, 1, func(*Options) {})
 	n.isStopped = err != nil
 	if err == nil {
-		n.engine = engine
+		n.engine = engines[0]
 	}
 	return err
 }

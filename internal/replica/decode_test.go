@@ -93,10 +93,10 @@ func FuzzReceive(f *testing.F) {
 	f.Add(uint8(transport.RequestChannel), message.Forward{Hop: message.FromSite, Timeout: time.Second}.AppendTo(nil, 0))
 	f.Fuzz(func(t *testing.T, channel uint8, payload []byte) {
 		host := &isolatedHost{}
-		engine, err := NewEngine(Options{
+		engine, err := newEngine(Options{
 			NodeID: 2, Cluster: cluster, LeasePeriod: 2 * time.Second, MemoryBytes: 1 << 30, Clock: host, Random: rand.New(rand.NewPCG(1, 2)),
 			Network: host, Store: memory.NewStore(), Log: memory.NewLog(), Changes: changelog.NewLog(cluster.RangeCount, make([]byte, 1<<12), nil), Host: host, Logger: slog.New(slog.DiscardHandler),
-		})
+		}, storedRanges{})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -78,6 +78,8 @@ type Options struct {
 	Visibility  VisibilityPolicy
 	// Settings are the stored ones, or nil. They take precedence over LeasePeriod and Visibility.
 	Settings *settings.Settings
+	// Shard is set by NewEngineSet.
+	Shard topology.Shard
 	// MemoryBytes is the budget from which the bounds of logs and queues are derived.
 	MemoryBytes int64
 	// MaxBatchBytes is the size at which a Raft append or a batch of records is split. Zero selects maxBatchBytes.
@@ -103,7 +105,7 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
-// Engine is the protocol state of one node. Calls must not overlap, except where a method says otherwise.
+// Engine is the protocol state of one shard of a node. Calls must not overlap, except where a method says otherwise.
 // After any call or batch of calls, and after the delay that it last returned, the caller calls Advance.
 type Engine struct {
 	options   Options
@@ -191,8 +193,7 @@ const (
 // tickBudget spreads work that concerns thousands of ranges over several ticks.
 type tickBudget struct{ rosterChanges, seals, transfers, recoveries, elections, optionalForwards int }
 
-// NewEngine loads the stored ranges and joins the protocol.
-func NewEngine(options Options) (*Engine, error) {
+func newEngine(options Options, stored storedRanges) (*Engine, error) {
 	node := options.Cluster.GetNode(options.NodeID)
 	if node == nil {
 		return nil, fmt.Errorf("node ID %d is not in configuration version %d", options.NodeID, options.Cluster.Version)
@@ -219,38 +220,30 @@ func NewEngine(options Options) (*Engine, error) {
 	e.nextDigestAt = e.now.Add(options.DigestInterval)
 	e.grantor = lease.NewGrantor(e.startedAt, e.maxTiming.Period)
 	e.self = e.getPeer(options.NodeID)
-	if err := e.loadRanges(); err != nil {
+	if err := e.loadRanges(stored); err != nil {
 		return nil, err
 	}
 	e.applyPlacement()
 	return e, nil
 }
 
-func (e *Engine) loadRanges() error {
-	states, err := e.options.Store.LoadRanges()
-	if err != nil {
-		return fmt.Errorf("load range states: %w", err)
-	}
-	logs, err := e.options.Log.LoadRanges()
-	if err != nil {
-		return fmt.Errorf("load Raft logs: %w", err)
-	}
+func (e *Engine) loadRanges(stored storedRanges) error {
 	for index := range e.replicas {
 		rangeID := topology.RangeID(index)
-		if state := states[rangeID]; state.Applied.Index != 0 {
+		if !e.options.Shard.HasRange(rangeID) {
+			continue
+		}
+		if state := stored.states[rangeID]; state.Applied.Index != 0 {
 			if err := e.getReplica(rangeID).loadState(state); err != nil {
 				return fmt.Errorf("load state of range %d: %w", rangeID, err)
 			}
 		}
-		if log := logs[rangeID]; log != nil {
+		if log := stored.logs[rangeID]; log != nil {
 			e.getReplica(rangeID).loadVoter(log)
 		}
 	}
 	return nil
 }
-
-// GetProcessID returns the incarnation of this node. It is safe for concurrent use.
-func (e *Engine) GetProcessID() rangelog.ProcessID { return e.processID }
 
 // run executes work on queue. If it fails the node stops, and done is not called.
 func (e *Engine) run(queue Queue, work func() error, done func()) {
@@ -274,6 +267,7 @@ func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payloa
 
 func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload []byte) {
 	d := message.NewDecoder(payload, len(e.replicas))
+	d.Shard = e.options.Shard
 	e.prefetchMessage(from, channel, d)
 	switch channel {
 	case transport.LeaseChannel:
@@ -433,6 +427,9 @@ func (e *Engine) sweepReplicas() {
 func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
 	r := e.replicas[rangeID].Load()
 	if r == nil {
+		if !e.options.Shard.HasRange(rangeID) { // Two engines would write the range's log.
+			(&replica{engine: e, id: rangeID}).failInvariant("the range is not in shard %d", e.options.Shard.Index)
+		}
 		r = &replica{engine: e, id: rangeID, promiser: lease.NewPromiser(e.startedAt, lease.GetHorizon(e.maxTiming.Period))}
 		r.view.Store(&lease.View{})
 		e.replicas[rangeID].Store(r)

@@ -30,7 +30,7 @@ func (e *Engine) receiveBulkRecords(from *peer, d *message.Decoder) {
 func (e *Engine) applyPlacement() {
 	for index := range e.replicas {
 		rangeID := topology.RangeID(index)
-		if isPlaced := e.isPlaced(e.self.id, rangeID); isPlaced || e.replicas[index].Load() != nil {
+		if isPlaced := e.options.Shard.HasRange(rangeID) && e.isPlaced(e.self.id, rangeID); isPlaced || e.replicas[index].Load() != nil {
 			r := e.getReplica(rangeID)
 			r.isPlaced = isPlaced
 			r.requestMembershipCheck()

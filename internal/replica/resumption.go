@@ -130,7 +130,7 @@ func (e *Engine) StopVoters(fences []disaster.Fence, done func()) {
 func (e *Engine) ResumeRanges(resumptions []disaster.Resumption) {
 	e.readClock()
 	for _, order := range resumptions {
-		if int(order.Range) < len(e.replicas) {
+		if int(order.Range) < len(e.replicas) && e.options.Shard.HasRange(order.Range) {
 			r := e.getReplica(order.Range)
 			r.resumption = &resumption{order, e.now}
 			r.scheduleTick()

@@ -168,7 +168,7 @@ func (e *Engine) probeSnapshotChannel(s *voterStream) {
 	probe := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
 	s.snapshotWindow.SentBytes += probe.GetCost()
 	s.lastProbeAt = e.now
-	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, 0))
+	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, e.options.Shard.GetFirstRange()))
 }
 
 // isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs.

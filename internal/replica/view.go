@@ -85,9 +85,9 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 
 // PrefetchViews loads the views that ReadLocal will read into the processor's cache, so that the misses overlap.
 // It is safe for concurrent use.
-func (e *Engine) PrefetchViews(rangeIDs []topology.RangeID) {
+func (s EngineSet) PrefetchViews(rangeIDs []topology.RangeID) {
 	for _, id := range rangeIDs {
-		if r := e.replicas[id].Load(); r != nil {
+		if r := s.GetEngine(id).replicas[id].Load(); r != nil {
 			cpucache.Prefetch(r.view.Load())
 		}
 	}

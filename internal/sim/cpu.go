@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/callqueue"
 	"leasekv/internal/policy"
+	"leasekv/internal/replica"
 )
 
 // cpuCosts are the times that a node's engine needs for its work. With the zero value it needs none, and no call waits.
@@ -67,7 +68,8 @@ func (p *process) recordLoad() {
 		p.utilization = (p.utilization + min(float64(p.busyTime)/float64(window), 1)) / 2
 		p.windowStartedAt, p.busyTime = now, 0
 	}
-	p.engine.RecordLoad(policy.LoadSample{SchedulingDelay: p.node.schedulingDelay, QueueDelay: p.calls.GetDelay(now), Utilization: p.utilization})
+	sample := policy.LoadSample{SchedulingDelay: p.node.schedulingDelay, QueueDelay: p.calls.GetDelay(now), Utilization: p.utilization}
+	p.engine.callShards(func(engine *replica.Engine) { engine.RecordLoad(sample) })
 }
 
 // slowCPU makes the calls of a node queue, and so run in batches and by priority.

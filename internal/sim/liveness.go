@@ -120,13 +120,15 @@ func (s *simulation) waitForCommands() {
 // returned their memory budgets.
 func (s *simulation) findActivity() string {
 	for _, n := range s.selectNodes(func(n *node) bool { return n.process != nil }) {
-		engine := reflect.ValueOf(n.process.engine).Elem()
-		if count := engine.FieldByName("activeReplicas").Len(); count > 0 {
-			return fmt.Sprintf("node %d has %d active ranges", n.id, count)
-		}
-		for _, name := range []string{"operationBytes", "proposalBytes", "unstoredBytes"} {
-			if size := engine.FieldByName(name).Int(); size != 0 {
-				return fmt.Sprintf("node %d has %s = %d, expected 0", n.id, name, size)
+		for _, shard := range n.process.engine.EngineSet {
+			engine := reflect.ValueOf(shard).Elem()
+			if count := engine.FieldByName("activeReplicas").Len(); count > 0 {
+				return fmt.Sprintf("node %d has %d active ranges", n.id, count)
+			}
+			for _, name := range []string{"operationBytes", "proposalBytes", "unstoredBytes"} {
+				if size := engine.FieldByName(name).Int(); size != 0 {
+					return fmt.Sprintf("node %d has %s = %d, expected 0", n.id, name, size)
+				}
 			}
 		}
 	}

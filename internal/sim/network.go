@@ -79,8 +79,8 @@ func (s *simulation) addLinkFault(duration time.Duration, fault linkFault) {
 	s.linkFaults = append(slices.DeleteFunc(s.linkFaults, func(old linkFault) bool { return old.endsAt <= s.now }), fault)
 }
 
-// Send implements transport.Network. Like the real transport, each end refuses nodes outside its configuration.
-func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload []byte) {
+// sendToShard is like the real transport: each end refuses nodes outside its configuration.
+func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel transport.Channel, payload []byte) {
 	s := p.simulation
 	if p.cluster.GetNode(peer) == nil {
 		return
@@ -131,7 +131,7 @@ func (p *process) Send(peer topology.NodeID, channel transport.Channel, payload 
 					s.recordLeaseMessage(p, receiver, payload, s.now-sentAt)
 				}
 				receiver.chargeBytes(len(payload))
-				receiver.engine.Receive(from.id, channel, payload)
+				receiver.engine.EngineSet[shardIndex].Receive(from.id, channel, payload)
 			})
 		} else if receiver != nil {
 			receiver.refuseUnknownNode(p)

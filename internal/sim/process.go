@@ -12,6 +12,7 @@ import (
 	"leasekv/internal/changestream/changelog"
 	"leasekv/internal/clock"
 	"leasekv/internal/replica"
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -47,7 +48,7 @@ type node struct {
 	sentMessageCount, receivedMessageCount int
 }
 
-// process is one run of an engine. It implements replica.Host, clock.Source and transport.Network.
+// process is one run of a node's engines. It implements replica.Host and clock.Source.
 type process struct {
 	// refusingSince is when the process first refused an unknown node under refusingCluster.
 	refusingCluster *topology.Cluster
@@ -55,7 +56,8 @@ type process struct {
 
 	simulation *simulation
 	node       *node
-	engine     *replica.Engine
+	engine     *engineSet
+	log        storage.GroupLog
 	cluster    *topology.Cluster
 	changes    *changelog.Log
 
@@ -115,15 +117,15 @@ func (s *simulation) startNode(n *node) {
 		handler = slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: dropTimeAttribute})
 	}
 	n.process = p
-	var err error
-	p.engine, err = replica.NewEngine(replica.Options{
+	p.log.Log = interruptibleLog{n.disk.log, p}
+	engines, err := replica.NewEngineSet(replica.Options{
 		NodeID: n.id, Cluster: p.cluster, LeasePeriod: cmp.Or(s.editedLeasePeriod, s.leasePeriod), Visibility: s.visibility, MemoryBytes: s.memoryBytes, MaxBatchBytes: s.maxBatchBytes,
 		CheckpointInterval: s.checkpointInterval, DigestInterval: s.digestInterval, SiteAsymmetries: s.statedAsymmetries,
 		Clock: p, Random: rand.New(&processRandom{rand.NewPCG(s.random.Uint64(), 0), s.hasEqualNonces}),
-		Network: p, Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
-		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: interruptibleLog{n.disk.log, p}, IsLogRolledBack: n.disk.isRolledBack, Settings: n.disk.settings,
-	})
-	n.disk.isRolledBack = false
+		Host: p, PolicyOverride: p.overridePolicy, Logger: slog.New(probingHandler{handler, p}),
+		Changes: p.changes, Store: observedStore{n.disk.store, p}, Log: &p.log, IsLogRolledBack: n.disk.isRolledBack, Settings: n.disk.settings,
+	}, max(s.shardCount, 1), func(options *replica.Options) { options.Network = shardNetwork{p, options.Shard.Index} })
+	p.engine, n.disk.isRolledBack = &engineSet{engines}, false
 	s.requireNoError(err)
 	p.setTimer(s.drawDuration(0, time.Millisecond))
 }
@@ -165,7 +167,7 @@ func (s *simulation) crashNode(n *node) {
 	p.collectCounters()
 	if tasks := p.queues[replica.LogQueue]; len(tasks) > 0 && !tasks[0].isStarted {
 		p.keptLogShare = s.random.Float64()
-		tasks[0].work()
+		p.startTasks(replica.LogQueue)
 	}
 	n.process = nil
 	unsyncedCount := n.disk.store.GetUnsyncedCount()
@@ -283,14 +285,26 @@ func (p *process) Run(queue replica.Queue, work, done func()) {
 	}
 }
 
+// startTasks runs the work of the first task. The log takes the tasks of all shards, and commits them together.
+func (p *process) startTasks(queue replica.Queue) (taskCount int) {
+	taskCount = chooseValue(queue == replica.LogQueue, len(p.queues[queue]), 1)
+	p.queues[queue][0].isStarted = true
+	for _, next := range p.queues[queue][:taskCount] {
+		next.work()
+	}
+	if queue == replica.LogQueue {
+		p.simulation.requireNoError(p.log.Commit())
+	}
+	return taskCount
+}
+
 func (p *process) runFirstTask(queue replica.Queue) {
-	first := p.queues[queue][0]
-	p.runTask(queue, func() {
-		p.queues[queue][0].isStarted = true
-		first.work()
-	}, func() {
-		first.done()
-		if p.queues[queue] = p.queues[queue][1:]; len(p.queues[queue]) > 0 {
+	var taskCount int
+	p.runTask(queue, func() { taskCount = p.startTasks(queue) }, func() {
+		for _, finished := range p.queues[queue][:taskCount] {
+			finished.done()
+		}
+		if p.queues[queue] = p.queues[queue][taskCount:]; len(p.queues[queue]) > 0 {
 			p.runFirstTask(queue)
 		}
 	})
@@ -310,6 +324,10 @@ func (p *process) runTask(queue replica.Queue, work, done func()) {
 
 // SaveCluster implements replica.Host.
 func (p *process) SaveCluster(cluster *topology.Cluster) {
+	if !cluster.IsNewerThan(p.cluster) {
+		return
+	}
+	p.notifyShards(func() { p.engine.SetCluster(cluster) })
 	p.simulation.tracef("node %d adopts configuration %d", p.node.id, cluster.Version)
 	p.cluster = cluster
 	if cluster.GetNode(p.node.id) != nil {

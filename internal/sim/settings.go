@@ -15,6 +15,7 @@ type settings struct {
 	siteNodeCounts []int // The voter sites come first.
 	copiesPerSite  int
 	rangeCount     int
+	shardCount     int // Zero means one.
 	slotCount      int // The number of slots that the clients use.
 
 	leasePeriod        time.Duration
@@ -111,6 +112,7 @@ func drawSettings(seed uint64) settings {
 	if chosen.hasWrongClocks {
 		chosen.faultNames = append(chosen.faultNames, "clock step")
 	}
+	chosen.shardCount = max(1, int(seed%7)-3) // Two or three for two seeds in seven.
 	chosen.hasSealedKeys = chosen.slotCount > 1 && seed%3 != 0
 	chosen.hasMixedVersions, chosen.startsAtVersion6 = seed%4 == 0, seed%5 == 0
 	chosen.exceedsAssumptions = random.IntN(5) == 0

@@ -126,7 +126,7 @@ func TestReadNearVisibilityTimeNeedsNoEngineCall(t *testing.T) {
 	result := runScript(1, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
 		run := startTimingRun(s, 2*time.Millisecond)
 		run.runFor(2 * run.leasePeriod)
-		engine := s.nodes[s.voterSiteCount].process.engine
+		engine := s.nodes[s.voterSiteCount].process.engine.GetEngine(0)
 		for index := range 10_000 {
 			s.runFor(300 * time.Microsecond)
 			read, err := command.Parse(2, [][]byte{[]byte("GET"), run.rangeKeys[index%run.rangeCount]})

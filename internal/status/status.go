@@ -11,6 +11,8 @@ type Node struct {
 	ClusterID     string `json:"cluster_id"` // Empty until the node is bootstrapped or has joined.
 	ProcessID     string `json:"process_id"` // Random, new at every start.
 	ConfigVersion uint64 `json:"config_version"`
+	ShardCount    int    `json:"shard_count"`
+	CPUCount      int    `json:"cpu_count"` // GOMAXPROCS.
 	// ConfigurationID is equal at two nodes only if they have the same configuration.
 	ConfigurationID topology.ConfigurationID `json:"config_id"`
 	// MinWireVersion and MaxWireVersion bound the wire versions that the node supports.

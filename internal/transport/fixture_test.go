@@ -53,8 +53,11 @@ func newTestNode(t testing.TB, options Options, clusterID uint64) *testNode {
 	options.ListenAddress = "127.0.0.1:0"
 	options.Logger = slog.New(slog.NewTextHandler(node, nil))
 	options.GetClusterID = node.clusterID.Load
-	if options.AdoptClusterID == nil {
-		options.AdoptClusterID = func(id uint64) error {
+	if options.GetShardCount == nil {
+		options.GetShardCount = func() int { return 1 }
+	}
+	if options.JoinCluster == nil {
+		options.JoinCluster = func(id uint64, _ int) error {
 			node.clusterID.Store(id)
 			return nil
 		}
@@ -167,7 +170,7 @@ func requireAccepted(t testing.TB, connection net.Conn) {
 func writeSequences(t testing.TB, connection net.Conn, sequences ...uint64) {
 	var frames []byte
 	for _, sequence := range sequences {
-		frames = append(frames, encodeFrame(buildPayload(sequence, 1)).Bytes...)
+		frames = append(frames, encodeFrame(nil, buildPayload(sequence, 1)).Bytes...)
 	}
 	_, err := connection.Write(frames)
 	require.NoError(t, err)

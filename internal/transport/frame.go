@@ -34,10 +34,12 @@ var (
 	probeFrame  = binary.LittleEndian.AppendUint32(nil, probeMarker)
 )
 
-func encodeFrame(payload []byte) *bufferpool.Buffer {
-	frame := bufferpool.AllocateBuffer(frameHeaderSize + len(payload))
-	binary.LittleEndian.PutUint32(frame.Bytes, uint32(len(payload)))
-	copy(frame.Bytes[frameHeaderSize:], payload)
+func encodeFrame(prefix, payload []byte) *bufferpool.Buffer {
+	size := len(prefix) + len(payload)
+	frame := bufferpool.AllocateBuffer(frameHeaderSize + size)
+	binary.LittleEndian.PutUint32(frame.Bytes, uint32(size))
+	copy(frame.Bytes[frameHeaderSize:], prefix)
+	copy(frame.Bytes[frameHeaderSize+len(prefix):], payload)
 	return frame
 }
 

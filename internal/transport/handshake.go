@@ -46,7 +46,7 @@ func (t *Transport) newHandshake(receiver topology.NodeID, channel Channel) hand
 		},
 		versions:           t.getVersions(),
 		settings:           t.getSharedSettings(),
-		handshakeExtension: handshakeExtension{rank: members.rank},
+		handshakeExtension: handshakeExtension{rank: members.rank, lastShardIndex: uint64(t.options.GetShardCount() - 1)},
 	}
 }
 
@@ -124,10 +124,16 @@ func (t *Transport) reconcileClusterID(message handshake) error {
 		if localClusterID != peerClusterID {
 			return fmt.Errorf("peer's cluster ID is %016x, expected %016x", peerClusterID, localClusterID)
 		}
+		if localCount := t.options.GetShardCount(); message.getShardCount() != localCount {
+			return fmt.Errorf("peer's shard_count is %d, expected %d", message.getShardCount(), localCount)
+		}
 		return nil
 	}
 	if localClusterID == peerClusterID {
 		return errNotReady
+	}
+	if peerClusterID == 0 && message.versions.Max < extensionVersion && t.options.GetShardCount() > 1 {
+		return fmt.Errorf("peer has wire version %d, which cannot adopt shard_count %d", message.versions.Max, t.options.GetShardCount())
 	}
 	// An adopter without a deployment ID has only the names and addresses to recognize its cluster by.
 	isAdopterUnidentified := localClusterID == 0 && t.options.DeploymentID == 0 || peerClusterID == 0 && message.DeploymentID == 0
@@ -136,7 +142,7 @@ func (t *Transport) reconcileClusterID(message handshake) error {
 			"if it does not, set deployment_id to %q", message.Sender, message.Receiver, topology.FormatID(cmp.Or(localClusterID, peerClusterID)))
 	}
 	if localClusterID == 0 {
-		if err := t.options.AdoptClusterID(peerClusterID); err != nil {
+		if err := t.options.JoinCluster(peerClusterID, message.getShardCount()); err != nil {
 			return fmt.Errorf("adopt cluster ID %016x: %w", peerClusterID, err)
 		}
 	}

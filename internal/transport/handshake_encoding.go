@@ -59,7 +59,11 @@ type handshakeExtension struct {
 	// stalledSequence, unless zero, is the Sequence of a connection to which the dialler has written stalledByteCount
 	// bytes. The request replaces that connection only if it no longer delivers.
 	stalledSequence, stalledByteCount uint64
+	// lastShardIndex is final once the sender has a cluster ID.
+	lastShardIndex uint64
 }
+
+func (e handshakeExtension) getShardCount() int { return int(e.lastShardIndex) + 1 }
 
 func writeHandshake(writer io.Writer, message handshake) error {
 	body, err := binary.Append(nil, binary.LittleEndian, message.handshakeHeader)
@@ -72,7 +76,7 @@ func writeHandshake(writer io.Writer, message handshake) error {
 	}
 	if message.versions.Max >= extensionVersion {
 		body = wire.AppendUvarints(body, message.rank, message.stalledSequence, message.stalledByteCount, uint64(message.refusal.code))
-		body = wire.AppendBytes(body, []byte(message.refusal.reason))
+		body = wire.AppendUvarints(wire.AppendBytes(body, []byte(message.refusal.reason)), message.lastShardIndex)
 	}
 	if len(body) > maxHandshakeBodySize {
 		return fmt.Errorf("handshake body has %d bytes, expected at most %d", len(body), maxHandshakeBodySize)
@@ -147,6 +151,9 @@ func (h *handshake) decodeBody(body []byte) error {
 	if h.versions.Max >= extensionVersion {
 		h.rank, h.stalledSequence, h.stalledByteCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 		h.refusal = refusal{refusalCode(reader.ReadUvarint()), string(reader.ReadBytes())}
+		if h.lastShardIndex = reader.ReadUvarint(); h.lastShardIndex >= topology.MaxShardCount {
+			return fmt.Errorf("last shard index is %d, expected less than %d", h.lastShardIndex, topology.MaxShardCount)
+		}
 	}
 	return reader.GetError()
 }

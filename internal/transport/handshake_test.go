@@ -55,7 +55,7 @@ func TestIncompatiblePeersAreRefused(t *testing.T) {
 		"membership":     {Options{NodeID: 2}, 0, 7, 16, true, "node 1 is not in"},
 		"settings":       {Options{NodeID: 2, SharedSettings: map[string]string{"lease_period": "1s"}}, 0, 7, 16, false, `lease_period is \"2s\", expected \"1s\"`},
 		"failed adoption": {
-			Options{NodeID: 2, AdoptClusterID: func(uint64) error { return errors.New("disk is full") }},
+			Options{NodeID: 2, JoinCluster: func(uint64, int) error { return errors.New("disk is full") }},
 			7, 0, 16, false, "disk is full",
 		},
 	} {
@@ -156,10 +156,10 @@ func FuzzReadHandshake(f *testing.F) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(append(encodeFrame(nil).Bytes, encodeFrame([]byte("payload")).Bytes...))
+	f.Add(append(encodeFrame(nil, nil).Bytes, encodeFrame(nil, []byte("payload")).Bytes...))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	probeFrame := binary.LittleEndian.AppendUint32(nil, probeMarker)
-	f.Add(slices.Concat(switchFrame, encodeFrame([]byte("a")).Bytes, probeFrame, encodeFrame(nil).Bytes))
+	f.Add(slices.Concat(switchFrame, encodeFrame(nil, []byte("a")).Bytes, probeFrame, encodeFrame(nil, nil).Bytes))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var assembler frameAssembler
 		for piece := range slices.Chunk(input, 3) {
@@ -179,7 +179,7 @@ func FuzzReadFrame(f *testing.F) {
 			}
 			frame := switchFrame
 			if payload != nil {
-				frame = encodeFrame(payload).Bytes
+				frame = encodeFrame(nil, payload).Bytes
 			}
 			remainder, isPrefix := bytes.CutPrefix(input, frame)
 			if !isPrefix {

@@ -70,7 +70,7 @@ func (l *link) usesDatagrams(route *route) bool {
 	return !route.isLocalSite && slices.Contains(l.transport.options.DatagramChannels, l.channel)
 }
 
-func (l *link) sendMessage(payload []byte) {
+func (l *link) sendMessage(prefix, payload []byte) {
 	if l.peer.route.Load() == nil {
 		return
 	}
@@ -78,8 +78,8 @@ func (l *link) sendMessage(payload []byte) {
 		l.transport.droppedMessageCount.Add(1)
 		return
 	}
-	message := queuedMessage{frame: encodeFrame(payload), queuedAt: l.transport.scheduler.GetTime()}
-	l.addUsage(1, len(payload))
+	message := queuedMessage{frame: encodeFrame(prefix, payload), queuedAt: l.transport.scheduler.GetTime()}
+	l.addUsage(1, len(prefix)+len(payload))
 	isInline := l.transport.inlineLimiter.admitMessage(message.queuedAt) && l.payloadBytes.Load() <= maxInlineBytes
 	switch {
 	case !l.handoff.tryPushMessage(message):

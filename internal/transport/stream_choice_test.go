@@ -154,7 +154,7 @@ func TestSendLeavesManyDatagramsToWriter(t *testing.T) {
 	peer.mutex.Lock()
 	countBefore := peer.streams.GetStatistics().SentCount
 	peer.links[FeedChannel].addUsage(1, len(payload))
-	peer.links[FeedChannel].queue.pushMessage(queuedMessage{frame: encodeFrame(payload)})
+	peer.links[FeedChannel].queue.pushMessage(queuedMessage{frame: encodeFrame(nil, payload)})
 	peer.links[FeedChannel].flushWithoutBlocking()
 	countAfter := peer.streams.GetStatistics().SentCount
 	peer.mutex.Unlock()

@@ -30,9 +30,11 @@ type Options struct {
 	TryHandler func(peer topology.NodeID, channel Channel, payload []byte) bool
 	// GetClusterID returns the local cluster ID, or zero if the node has not joined. Calls are concurrent.
 	GetClusterID func() uint64
-	// AdoptClusterID durably stores a peer's cluster ID, which GetClusterID must return afterwards.
+	// GetShardCount returns the number of this node's shards, which every peer must have too. Calls are concurrent.
+	GetShardCount func() int
+	// JoinCluster durably stores a peer's cluster ID and shard count, which the two functions above must return afterwards.
 	// Calls are sequential, and precede every message to or from that peer.
-	AdoptClusterID func(clusterID uint64) error
+	JoinCluster func(clusterID uint64, shardCount int) error
 	// ReportUnknownNode is optionally called for each refused node that has this cluster's ID and is not a member.
 	ReportUnknownNode func(id topology.NodeID)
 	// ReportOutdatedPeer is optionally called when a peer with an older configuration accepts a LeaseChannel connection.
@@ -139,8 +141,8 @@ func Listen(options Options) (*Transport, error) {
 		return nil, errors.New("transport option NodeID is 0, expected at least 1")
 	case options.ListenAddress == "":
 		return nil, errors.New("transport option ListenAddress is empty")
-	case options.GetClusterID == nil || options.AdoptClusterID == nil:
-		return nil, errors.New("transport options GetClusterID and AdoptClusterID are required")
+	case options.GetClusterID == nil || options.GetShardCount == nil || options.JoinCluster == nil:
+		return nil, errors.New("transport options GetClusterID, GetShardCount and JoinCluster are required")
 	}
 	if err := writeHandshake(io.Discard, handshake{settings: options.SharedSettings}); err != nil {
 		return nil, fmt.Errorf("transport option SharedSettings: %w", err)
@@ -192,13 +194,18 @@ func (t *Transport) GetAddress() string { return t.listener.Addr().String() }
 
 // Send implements Network. It drops a message to a node that is not in the cluster.
 func (t *Transport) Send(peer topology.NodeID, channel Channel, payload []byte) {
-	if len(payload) > MaxMessageSize {
+	t.sendParts(peer, channel, nil, payload)
+}
+
+// sendParts sends the concatenation of prefix and payload.
+func (t *Transport) sendParts(peer topology.NodeID, channel Channel, prefix, payload []byte) {
+	if len(prefix)+len(payload) > MaxMessageSize {
 		t.logRateLimited(&t.sendLog, "dropped a message above the size limit",
 			"peer", peer, "channel", channel, "size", len(payload), "limit", MaxMessageSize)
 		return
 	}
 	if state := t.membership.Load().peers[peer]; state != nil {
-		state.links[channel].sendMessage(payload)
+		state.links[channel].sendMessage(prefix, payload)
 	}
 }
 

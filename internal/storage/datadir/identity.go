@@ -30,6 +30,8 @@ type identity struct {
 	DirectoryID  uint64 `json:"directory_id,string"`
 	// IsMigrating is set while files of format 1 may not be bound to DirectoryID yet.
 	IsMigrating bool `json:"is_migrating,omitempty"`
+	// ShardCount is zero, which means one, until it is set. No other file depends on it.
+	ShardCount int `json:"shard_count,omitempty"`
 }
 
 func (i identity) getOwnership() storage.Ownership {
@@ -50,6 +52,9 @@ func (d *Directory) loadIdentity() error {
 		FormatVersion: max(formatVersion, stored.FormatVersion), NodeID: d.options.NodeID, NodeName: d.options.NodeName, ClusterID: stored.ClusterID,
 		DeploymentID: cmp.Or(d.options.DeploymentID, stored.ClusterID), DirectoryID: cmp.Or(stored.DirectoryID, rand.Uint64()),
 		IsMigrating: stored.IsMigrating || stored.FormatVersion == 1,
+	}
+	if stored.ClusterID != 0 {
+		d.identity.ShardCount = stored.ShardCount
 	}
 	// A directory without a cluster ID has no data, so its deployment may change.
 	if storedID := cmp.Or(stored.DeploymentID, stored.ClusterID); stored.ClusterID != 0 && storedID != d.identity.DeploymentID {
@@ -82,6 +87,8 @@ func (d *Directory) readIdentity() (stored identity, _ error) {
 		err = fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, identityFileName, err)
 	case stored.FormatVersion < 1:
 		err = fmt.Errorf("%w: %s has format version %d", storage.ErrCorrupt, identityFileName, stored.FormatVersion)
+	case stored.ShardCount < 0 || stored.ShardCount > topology.MaxShardCount:
+		err = fmt.Errorf("%w: %s has shard_count %d", storage.ErrCorrupt, identityFileName, stored.ShardCount)
 	case stored.NodeID != d.options.NodeID || stored.NodeName != d.options.NodeName:
 		err = fmt.Errorf("%w: %s belongs to node %q (ID %d), not to node %q (ID %d)",
 			storage.ErrForeign, d.GetPath(identityFileName), stored.NodeName, stored.NodeID, d.options.NodeName, d.options.NodeID)
@@ -153,6 +160,24 @@ func (d *Directory) ForbidDowngrade() error {
 	defer d.mutex.Unlock()
 	next := d.identity
 	if next.FormatVersion = upgradedFormatVersion; next == d.identity {
+		return nil
+	}
+	return d.saveIdentity(next)
+}
+
+// GetShardCount returns the number of the node's engines.
+func (d *Directory) GetShardCount() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return max(d.identity.ShardCount, 1)
+}
+
+// SetShardCount durably stores shardCount. The next Open discards it unless the directory has a cluster ID.
+func (d *Directory) SetShardCount(shardCount int) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	next := d.identity
+	if next.ShardCount = shardCount; next == d.identity {
 		return nil
 	}
 	return d.saveIdentity(next)

@@ -1,0 +1,206 @@
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"leasekv/internal/callqueue"
+	"leasekv/internal/replica"
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/wal"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
+)
+
+// shardSet has an engine and its driver for each shard.
+type shardSet struct {
+	engines replica.EngineSet
+	drivers []*driver
+}
+
+// shardHost implements replica.Host for one shard.
+type shardHost struct {
+	*server
+	driver *driver
+}
+
+// Run implements replica.Host. It skips the work of a halted engine.
+func (h shardHost) Run(queue replica.Queue, work, done func()) {
+	d := h.driver
+	d.tasks.Add(1)
+	h.work.queueTask(queue, task{
+		work: func() {
+			if !d.isStopped.Load() {
+				work()
+			}
+		},
+		finish: func(isDone bool) {
+			defer d.tasks.Done()
+			switch priority := queue.GetPriority(); {
+			case !isDone:
+			case priority == callqueue.ClientPriority:
+				d.awaitCall(priority, done) // The wait bounds the values that are loaded.
+			default:
+				d.postCall(priority, 0, done)
+			}
+		},
+	})
+}
+
+// openShards applies a shard_count of the configuration file. Without one the node keeps the count that it last had.
+func (s *server) openShards() (func() error, error) {
+	if count := s.options.Config.ShardCount; count != 0 {
+		if err := s.directory.SetShardCount(count); err != nil {
+			return nil, err
+		}
+	}
+	s.applyLeasePeriods()
+	if err := s.startShards(); err != nil {
+		return nil, err
+	}
+	s.transport.Start(s.receiveMessage)
+	return func() error {
+		s.joinMutex.Lock()
+		defer s.joinMutex.Unlock()
+		s.stopShards()
+		s.work.workers.Wait()
+		return nil
+	}, nil
+}
+
+func (s *server) startShards() (err error) {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	cluster, settings := s.GetCluster(), s.options.Config
+	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
+	s.work.log = &storage.GroupLog{Log: &limitedLog{Log: s.log, monitor: &s.capacity}}
+	shards := new(shardSet)
+	shards.engines, err = replica.NewEngineSet(replica.Options{
+		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.getSettings(),
+		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
+		SiteAsymmetries: settings.Clock.SiteAsymmetries,
+		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
+		Store: limitedStore{s.store, &s.capacity}, Log: s.work.log,
+		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
+	}, s.directory.GetShardCount(), func(options *replica.Options) {
+		d := newDriver(options)
+		shards.drivers = append(shards.drivers, d)
+		options.Network, options.Host = s.transport.GetShardNetwork(options.Shard), shardHost{s, d}
+	})
+	for index, d := range shards.drivers {
+		if err == nil {
+			err = d.attachEngine(shards.engines[index])
+		}
+	}
+	if err != nil {
+		for _, d := range shards.drivers {
+			d.abortStart()
+		}
+		return err
+	}
+	s.shards.Store(shards)
+	for _, d := range shards.drivers {
+		d.start()
+	}
+	return nil
+}
+
+func (s *server) haltShards() {
+	for _, d := range s.shards.Load().drivers {
+		d.halt()
+	}
+}
+
+func (s *server) stopShards() {
+	s.haltShards()
+	for _, d := range s.shards.Load().drivers {
+		d.stop()
+	}
+}
+
+// joinCluster durably adopts a cluster's ID and shard count. No message passes before that, so a change of the count
+// is to the other nodes like a restart of the process.
+func (s *server) joinCluster(clusterID uint64, shardCount int) error {
+	s.joinMutex.Lock()
+	defer s.joinMutex.Unlock()
+	if ownCount := s.directory.GetShardCount(); shardCount != ownCount {
+		if s.options.Config.ShardCount != 0 || s.IsReady() || ownCount > 1 {
+			return fmt.Errorf("the cluster's shard_count is %d, but that of node %s is %d", shardCount, s.self.Name, ownCount)
+		}
+		if s.shards.Load().drivers[0].isStopped.Load() {
+			return errStopping
+		}
+		if err := s.restartShards(shardCount); err != nil {
+			s.Fail(err)
+			return err
+		}
+	}
+	return s.directory.SetClusterID(clusterID)
+}
+
+func (s *server) restartShards(shardCount int) error {
+	s.stopShards()
+	if err := errors.Join(s.directory.SetShardCount(shardCount), s.log.Close()); err != nil {
+		return err
+	}
+	if _, err := s.openLog(); err != nil { // The log may have a fence of leasekv recover.
+		return err
+	}
+	return s.startShards()
+}
+
+// receiveMessage implements transport.Handler.
+func (s *server) receiveMessage(from topology.NodeID, channel transport.Channel, payload []byte) {
+	drivers := s.shards.Load().drivers
+	if index, payload, isTagged := transport.RemoveShardTag(payload, len(drivers)); isTagged {
+		drivers[index].receiveMessage(from, channel, payload)
+	}
+}
+
+// getEngines is for the methods that are safe for concurrent use.
+func (s *server) getEngines() replica.EngineSet { return s.shards.Load().engines }
+
+// callShard runs call with exclusive access to the range's engine. It reports false, without running it, after a halt.
+func (s *server) callShard(rangeID topology.RangeID, call func(*replica.Engine)) bool {
+	drivers := s.shards.Load().drivers
+	return drivers[rangeID.GetShardIndex(len(drivers))].callEngine(call)
+}
+
+// callShards is callShard for each engine in turn.
+func (s *server) callShards(call func(*replica.Engine)) bool {
+	for _, d := range s.shards.Load().drivers {
+		if !d.callEngine(call) {
+			return false
+		}
+	}
+	return true
+}
+
+// notifyShards queues call for each engine, ahead of every later message and call. An engine may be the caller.
+func (s *server) notifyShards(call func(*replica.Engine)) {
+	for _, d := range s.shards.Load().drivers {
+		d.submitCall(callqueue.Call{Run: func() { call(d.engine) }, Priority: callqueue.LeasePriority}, false)
+	}
+}
+
+var errStopping = errors.New("the node is stopping")
+
+// awaitShards runs call in each engine, and waits until each has called done.
+func (s *server) awaitShards(ctx context.Context, call func(engine *replica.Engine, done func())) error {
+	completions, callCount := make(chan struct{}, topology.MaxShardCount), 0
+	if !s.callShards(func(engine *replica.Engine) { callCount++; call(engine, func() { completions <- struct{}{} }) }) {
+		return errStopping
+	}
+	for range callCount {
+		select {
+		case <-completions:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
