@@ -24,16 +24,20 @@ type backupCreateCommand struct {
 	resultFlags
 }
 
+func (f *dataAccessFlags) openBackupAndCluster(ctx context.Context, location string) (
+	store objectstore.Store, options changestream.Options, client *changestream.Client, err error,
+) {
+	if store, err = objectstore.Open(location); err == nil {
+		options, err = f.loadOptions()
+	}
+	if err == nil {
+		client, err = changestream.Connect(ctx, options)
+	}
+	return store, options, client, err
+}
+
 func (c *backupCreateCommand) Run(ctx context.Context, output io.Writer) error {
-	store, err := objectstore.Open(c.Location)
-	if err != nil {
-		return err
-	}
-	options, err := c.loadOptions()
-	if err != nil {
-		return err
-	}
-	client, err := changestream.Connect(ctx, options)
+	store, _, client, err := c.openBackupAndCluster(ctx, c.Location)
 	if err != nil {
 		return err
 	}

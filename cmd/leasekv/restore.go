@@ -11,7 +11,6 @@ import (
 	"leasekv/internal/backup"
 	"leasekv/internal/bulk"
 	"leasekv/internal/changestream"
-	"leasekv/internal/objectstore"
 )
 
 type restoreCommand struct {
@@ -29,15 +28,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if c.Match == "" { // As from an unset variable of a script.
 		return errors.New("--match is empty; omit it to restore all keys")
 	}
-	store, err := objectstore.Open(c.Location)
-	if err != nil {
-		return err
-	}
-	options, err := c.loadOptions()
-	if err != nil {
-		return err
-	}
-	client, err := changestream.Connect(ctx, options)
+	store, options, client, err := c.openBackupAndCluster(ctx, c.Location)
 	if err != nil {
 		return err
 	}

@@ -85,6 +85,16 @@ func TestRestoreStopsWhenItCannotFollowDeletions(t *testing.T) {
 	require.ErrorIs(t, err, changestream.ErrHistoryReplaced)
 }
 
+func TestRestoreRefusesStartOfReplacedHistory(t *testing.T) {
+	cluster, store := newModelCluster(1), newMemoryStore()
+	cluster.createBackup(t, store)
+	job := cluster.newRestoreJob(store, t.FailNow)
+	job.Start, _ = cluster.GetCurrentCursor(t.Context())
+	cluster.term++
+	_, err := job.Run(t.Context())
+	require.ErrorIs(t, err, changestream.ErrHistoryReplaced)
+}
+
 func TestRestoreOmitsKeysThatHaveExpiredSince(t *testing.T) {
 	source, target, store := newModelCluster(1), newModelCluster(1), newMemoryStore()
 	source.writeRecord(changestream.Record{Key: []byte("expired"), Value: []byte("1"), ExpiresAt: 1e8, Exists: true})

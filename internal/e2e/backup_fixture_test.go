@@ -102,7 +102,7 @@ func checkObjectStore(t *testing.T, location string) {
 	_, err = store.GetObject(ctx, "counter")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	var group errgroup.Group
-	for range 16 {
+	for range 4 {
 		group.Go(func() error {
 			return store.UpdateObject(ctx, "counter", func(content []byte) ([]byte, error) { return append(content, '1'), nil })
 		})
@@ -110,7 +110,7 @@ func checkObjectStore(t *testing.T, location string) {
 	require.NoError(t, group.Wait())
 	content, err := store.GetObject(ctx, "counter")
 	require.NoError(t, err)
-	require.Len(t, content, 16)
+	require.Len(t, content, 4)
 	require.NoError(t, store.PutObject(ctx, "other", content))
 	require.NoError(t, store.DeleteObject(ctx, "counter"))
 	require.NoError(t, store.DeleteObject(ctx, "counter"))

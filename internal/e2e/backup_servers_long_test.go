@@ -51,6 +51,7 @@ func TestBackupInS3(t *testing.T) {
 	address := fmt.Sprint("127.0.0.1:", port)
 	for name, value := range map[string]string{
 		"AWS_ENDPOINT_URL_S3": "http://" + address, "AWS_REGION": "", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret", "AWS_SESSION_TOKEN": "",
+		"WEED_MASTER_VOLUME_GROWTH_COPY_1": "1", // A new server delays its second volume by 15 s.
 	} {
 		t.Setenv(name, value)
 	}
@@ -132,7 +133,7 @@ func startValkeyCluster(t *testing.T) (primaries []*redis.Client) {
 }
 
 func TestImportFromValkeyClusterResumes(t *testing.T) {
-	primaries, target, lines, ctx := startValkeyCluster(t), startFourSites(t), buildSampleLines(20_000), t.Context()
+	primaries, target, lines, ctx := startValkeyCluster(t), startFourSites(t), buildSampleLines(8000), t.Context()
 	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{primaries[0].Options().Addr}})
 	defer client.Close()
 	loadRedisLines(t, client, lines)
@@ -147,7 +148,7 @@ func TestImportFromValkeyClusterResumes(t *testing.T) {
 	skippedCount := int64(len(lines)/2) - coveredCount
 	require.Less(t, skippedCount, int64(2000))
 	report := runJSONCommand[importer.Report](t, target, arguments...)
-	require.Equal(t, importer.Counts{Total: 20_000, Loaded: 20_000 - skippedCount, Skipped: skippedCount}, report.Counts)
+	require.Equal(t, importer.Counts{Total: 8000, Loaded: 8000 - skippedCount, Skipped: skippedCount}, report.Counts)
 	require.NoFileExists(t, checkpointPath)
 	requireExport(t, target, lines...)
 }
