@@ -157,6 +157,9 @@ func TestPromisePasses(t *testing.T) {
 		"wait without a time elapsed": {when: waitOnly, milliseconds: 1003, isPassed: true},
 	} {
 		h := newTestHolder(1)
+		if !test.isResumed {
+			h.addPromises(10, 1, 1) // It has passed, so Evaluate visits every promise.
+		}
 		h.AddPromise(1, Promise{11, test.when}, second)
 		now, wall := readClocks(test.milliseconds)
 		if test.isUnbounded {
