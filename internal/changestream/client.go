@@ -159,7 +159,7 @@ func (c *Client) Read(ctx context.Context, options ReadOptions, consumer Consume
 // GetCurrentCursor returns a cursor that follows every write that was visible before the call, and precedes every write
 // that begins after it returns.
 func (c *Client) GetCurrentCursor(ctx context.Context) (current *Cursor, _ error) {
-	options := ReadOptions{IsDeletesOnly: true, isCursorOnly: true, isTransient: true}
+	options := ReadOptions{IsDeletesOnly: true, isCursorOnly: true}
 	err := c.Read(ctx, options, Consumer{Checkpoint: func(cursor *Cursor) error {
 		if cursor.GetCompleteTime() == 0 {
 			return nil

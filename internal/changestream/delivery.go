@@ -8,9 +8,6 @@ import (
 	"leasekv/internal/topology"
 )
 
-// maxGapCount is the number of nodes that are asked for a history before it counts as gone.
-const maxGapCount = 3
-
 func (r *reader) isCurrent(request *nodeRequest) bool { return r.requests[request.getKey()] == request }
 
 // endRequest gives err to the ranges that request still has.
@@ -91,7 +88,7 @@ func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
 		return state.lastErr
 	case Gone:
 		state.gapCount, state.hasHomeGap = state.gapCount+1, state.hasHomeGap || node.Site == r.homeSite
-		if state.gapCount >= maxGapCount {
+		if state.gapCount >= retainingSiteCount*r.cluster.CopiesPerSite {
 			state.needsSnapshot, state.refused = true, nil
 		}
 	}

@@ -14,8 +14,8 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// probeInterval applies to failed nodes, and to the configuration.
 	probeInterval = 2 * time.Second
-	// The nodes of retainingSiteCount sites retain the history, because a node that catches up from a snapshot lacks a part.
-	retainingSiteCount = 2
+	// The nodes of retainingSiteCount sites retain the history, because a node can fail, or skip entries with a snapshot.
+	retainingSiteCount = 3
 	retentionInterval  = time.Minute
 	// minFollowDuration bounds how often a follow request is replaced in order to add ranges.
 	minFollowDuration = time.Second

@@ -18,7 +18,7 @@ const refusalLifetime = 10 * time.Second
 // router selects the node that serves a range.
 type router struct {
 	cluster *topology.Cluster
-	// sites has the reader's site first, then those of its region, and voters last, because they are the busiest.
+	// sites has the reader's site first. Other regions follow, which fail independently, and there the less busy non-voters.
 	sites    []topology.Site
 	homeSite string
 	// failedNodes has the error of each node that has not answered a probe since.
@@ -37,7 +37,8 @@ func newRouter(cluster *topology.Cluster, homeSite string) *router {
 func (r *router) setCluster(cluster *topology.Cluster) {
 	home := cmp.Or(cluster.FindSite(r.homeSite), &topology.Site{})
 	getRank := func(site topology.Site) int {
-		return slices.Index([]bool{site.Name == home.Name, site.Region == home.Region, !site.IsVoter, true}, true)
+		isRemote := site.Region != home.Region
+		return slices.Index([]bool{site.Name == home.Name, isRemote && !site.IsVoter, isRemote, !site.IsVoter, true}, true)
 	}
 	r.cluster = cluster
 	r.sites = slices.SortedStableFunc(slices.Values(cluster.Sites), func(a, b topology.Site) int { return getRank(a) - getRank(b) })

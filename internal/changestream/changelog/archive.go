@@ -83,22 +83,26 @@ func (a *Archive) getBlockPath(start blockStart) string {
 	return filepath.Join(a.path, fmt.Sprintf(blockNameFormat, start.offset, start.time))
 }
 
-// ExtendRetention makes the archive store new records until at least deadline, also after a restart.
+// ExtendRetention makes the log and the archive store new records until at least deadline, also after a restart.
 func (a *Archive) ExtendRetention(deadline time.Time) error {
-	if err := os.MkdirAll(a.path, disk.PrivateDirectoryMode); err != nil {
-		return err
-	}
+	err := os.MkdirAll(a.path, disk.PrivateDirectoryMode) // After an error the log still retains records in memory.
 	a.mutex.Lock()
 	isLater := deadline.After(a.retainUntil)
 	if isLater {
 		a.retainUntil, a.isActive = deadline, true
 	}
 	a.mutex.Unlock()
-	if !isLater {
-		return nil
+	if err != nil || !isLater {
+		return err
 	}
 	path := filepath.Join(a.path, deadlineName)
 	return errors.Join(os.WriteFile(path, nil, disk.PrivateFileMode), os.Chtimes(path, deadline, deadline))
+}
+
+func (a *Archive) isRetaining() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.isActive
 }
 
 // writeBlocks stores the records of blocks that it has not seen. A file starts at the start of its block.

@@ -1,4 +1,4 @@
-// Package changelog keeps a node's recent visible entries for the change stream: always in memory, and in files while
+// Package changelog keeps a node's recent visible entries for the change stream, in memory and in files, while
 // the node has readers. It may lack any entry. Each record names its predecessor, so a reader cannot skip one unnoticed.
 package changelog
 
@@ -47,7 +47,8 @@ type Log struct {
 	heads []storage.Position
 }
 
-// NewLog returns a log that keeps about as many bytes as memory has, most of them in it. archive may be nil.
+// NewLog returns a log that keeps about as many bytes as memory has, most of them in it. Without an
+// archive, which knows whether there are readers, it always does.
 func NewLog(rangeCount int, memory []byte, archive *Archive) *Log {
 	l := &Log{blockBytes: min(len(memory)/16, maxBlockBytes), archive: archive, heads: make([]storage.Position, rangeCount)}
 	for ; len(memory) >= l.blockBytes; memory = memory[l.blockBytes:] {
@@ -73,11 +74,15 @@ func (l *Log) Append(records []Record, readTime func() clock.Interval) {
 	defer l.appendMutex.Unlock()
 	l.mutex.Lock()
 	l.evictBlocks()
+	isRetaining := l.archive == nil || l.archive.isRetaining() // Under the mutex, so that it holds after a new reader's CopyHeads.
 	for index := range records {
 		record := &records[index]
+		if l.heads[record.Range] = record.Position; !isRetaining {
+			continue
+		}
 		last := l.reserveBytes(maxHeaderBytes+len(record.Data), readTime)
 		last.records = record.appendTo(last.records)
-		l.endOffset, l.heads[record.Range] = last.getEndOffset(), record.Position
+		l.endOffset = last.getEndOffset()
 	}
 	l.mutex.Unlock()
 	if l.archive != nil {

@@ -85,12 +85,20 @@ func (l testLog) listFiles() []string {
 	return paths
 }
 
-func TestLogWithoutReaderIsBoundedAndWritesNoFile(t *testing.T) {
+func TestLogRetainsOnlyForReadersAndWithinItsMemory(t *testing.T) {
 	l := openTestLog(t, filepath.Join(t.TempDir(), "changes"), 1)
-	l.appendEntries(1, 1010)
+	l.appendEntries(1, 10)
+	heads, endOffset := l.CopyHeads(nil)
+	require.Equal(t, []storage.Position{{Term: 1, Index: 10}}, heads)
+	require.Zero(t, endOffset)
+	require.NoDirExists(t, l.archive.path)
+
+	require.NoError(t, l.archive.ExtendRetention(time.Now().Add(time.Hour)))
+	require.NoError(t, l.archive.Maintain(time.Now(), 0, 1<<30))
+	l.appendEntries(11, 1010)
 	require.InDelta(t, 40, l.countSuffix(0, 1010), 20)
 	require.Less(t, l.memoryBytes, 2*testMemoryBytes)
-	require.NoDirExists(t, l.archive.path)
+	require.Empty(t, l.listFiles())
 }
 
 func TestArchiveOutlastsMemoryAndRestart(t *testing.T) {
