@@ -1,0 +1,68 @@
+# The change stream
+
+Backup, point-in-time restore, export and the audit of writes need three things: a time for each write, a history, and a proof that a cut is complete.
+None may cost much when nobody reads. All figures are from a shared 32-core machine with a load average near 30, on 12 reserved CPUs:
+three voters and one non-voter, 40 ms apart, 512 ranges, tmpfs.
+
+## Proving a cut complete
+
+An entry with a timestamp before T can stay in a minority's log for any time, and commit later. So no holder can know that all such entries have arrived.
+
+| Option | Cost | Result |
+|---|---|---|
+| A marker entry in each range for each cut | At 4,096 ranges and five cuts a second, 20,000 entries a second to 40 sites | Not built |
+| A closed timestamp in the lease stream | A new rule for every election | Not built |
+| The lease alone, and a later time for a late entry | No message | Chosen |
+
+The lease proves that an unknown entry was not visible before T. Any time between a command's start and its first visibility is a valid linearization point,
+so the reader gives such an entry T + 1 ms. Two readers may therefore see different times for one late write. With a reader, an idle node used 4.5% of a core instead of 2.8%.
+
+## Timestamps
+
+A scheduled entry already has a suitable time. An unscheduled one waits for its timestamp before it is visible. Delaying only the reply would let a client read
+one write and then make another with a lower time.
+
+The simulator requires that each change's time lies within its command. It found three mistakes:
+
+- A leader whose visibility interval was unbounded used `earliest`. Asymmetric paths are enough to cause that. The expiry interval stays bounded without any clock source, so leaders use it.
+- A leader without a witness used its system time. A wrong one moved a cursor 77 hours ahead. It now repeats the previous timestamp.
+- A write that follows a seal is scheduled at its key's deadline, which can precede the command. It now gets a timestamp of its own.
+
+It also found that a cursor from an abandoned epoch with a higher number counted as "ahead" for ever. With a lease, a position that is neither committed nor announced is in another history.
+
+The store has no time for each key, which would take 8 bytes a record and a new disk format. The log index that each record already has serves
+`SETIFUNCHANGED` and incremental snapshots.
+
+## History
+
+The Raft logs last 10 to 20 s and exist only at voters. The value log has no times or users, and is collected within seconds under overwrites. So the history is a separate log.
+
+The first version copied every entry into memory on every node, so that any node could take over a reader. A microbenchmark gave 0.3 µs for 2 KB, and 2.4 µs with files.
+That guess was too low. CPU per write of the non-voter at 10,000 writes/s, in alternating runs:
+
+| History | Without it, µs | With it, µs |
+|---|---|---|
+| Always, in the Go heap (against the commit before the stream) | 87.5, 83.8, 91.5 | 91.0, 89.7, 99.8 |
+| The same with a reader and files | | 98.7, 100.5, 103.0 |
+| Always, outside the heap (against the same commit without the hook) | 75.7, 72.0, 74.3, 72.8 | 80.2, 76.0, 75.7, 74.3 |
+| Only for readers, with none present (likewise) | 59.5, 62.7, 68.3, 66.7 | 62.0, 65.7, 68.3, 66.7 |
+
+The mean cost fell from 5.9 µs to 2.9 and then to 1.4, which is below the drift between runs. A reader now asks three sites to retain. If all three lack an entry, it gets an error.
+
+Files are written before the store's batch, on the same queue. A background writer would lose its last interval whenever the process is killed, while the store keeps those entries.
+
+## Snapshots
+
+Each site ran 2,000 checks a second with TLS, while a reader took snapshots of 300 MB repeatedly. Another site is the control, because the machine's noise exceeds the effect.
+
+| Processors | Pacing | MB/s | Check p99 at the reader's site, ms | At the control site | At the reader's site without the reader |
+|---|---|---|---|---|---|
+| 2 | None | 300 | 5.4 | 4.5 | 3.4 |
+| 4 | 200 MB/s | 201 | 3.0 | 2.7 | 2.9 |
+| 2 | 200 MB/s | 206 | 8.8 | 6.7 | 3.9 |
+| 1 | 200 MB/s | 55 | 10.4 | 10.2 | 5.8 |
+
+These are single runs. In the last two, the generator's own p99 lateness was over 4 ms, so they do not show what pacing gains. It stays as a bound on what readers take from a disk.
+
+An export could spool snapshots and changes to disk and merge them, which needs space for all data. Opening all snapshots first leaves only the changes of that moment
+to keep in memory. The price is that an export cannot continue at another node.
