@@ -13,6 +13,12 @@ import (
 	"leasekv/internal/transport"
 )
 
+const (
+	// Above minBatchingUtilization, the batches of a shard are up to its utilization times maxBatchingDelay apart.
+	minBatchingUtilization = 0.15
+	maxBatchingDelay       = 4 * time.Millisecond
+)
+
 // driver serializes the calls into one engine, and runs its timer. Calls into a busy engine are queued, and their
 // callers do not wait.
 type driver struct {
@@ -26,6 +32,7 @@ type driver struct {
 
 	// These fields belong to the goroutine that has set isBusy.
 	wakeAt      time.Duration // Zero while the timer is not set.
+	drainedAt   time.Duration // When a batch last emptied the queue.
 	utilization utilizationMeter
 
 	mutex     sync.Mutex
@@ -170,11 +177,21 @@ func (d *driver) runQueuedCalls() {
 	for {
 		select {
 		case <-d.handOff:
-			for !d.advanceEngine(d.runBatch()) {
+			for isReleased := false; !isReleased; {
+				d.waitForBatch()
+				isReleased = d.advanceEngine(d.runBatch())
 			}
 		case <-d.halted:
 			return
 		}
+	}
+}
+
+// waitForBatch lets calls accumulate in a loaded shard whose queue has just been empty. Each of several shards would
+// otherwise send as many packets, and wake as often, as a whole node.
+func (d *driver) waitForBatch() {
+	if utilization := d.utilization.utilization; !d.isOnlyShard && utilization > minBatchingUtilization {
+		time.Sleep(d.drainedAt + time.Duration(utilization*float64(maxBatchingDelay)) - getTime())
 	}
 }
 
@@ -187,6 +204,9 @@ func (d *driver) runBatch() (startedAt time.Duration) {
 		d.hasProgress.Broadcast()
 		next.Run()
 		now = getTime()
+	}
+	if d.calls.IsEmpty() {
+		d.drainedAt = getTime()
 	}
 	d.mutex.Unlock()
 	return startedAt
