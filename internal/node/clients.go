@@ -64,8 +64,10 @@ func (s *server) prefetchKeys(store *logstore.Store, slots []topology.Slot, keys
 	for _, slot := range slots {
 		rangeIDs = append(rangeIDs, slot.GetRange(rangeCount))
 	}
-	s.getEngines().PrefetchViews(rangeIDs)
+	engines := s.getEngines()
+	engines.PrefetchViewPointers(rangeIDs)
 	store.PrefetchKeys(rangeIDs, keys, values)
+	engines.PrefetchViews(rangeIDs)
 }
 
 func (s *server) serveClients() (func() error, error) {

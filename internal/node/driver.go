@@ -28,7 +28,9 @@ type driver struct {
 	// isOnlyShard lets every caller enter an idle engine on its own goroutine, which saves a hand-off. With several
 	// shards, that would delay the caller's work for the others.
 	isOnlyShard bool
-	tasks       sync.WaitGroup // The engine's blocking work.
+	// isMostlyIdle means that a call and the flush after it are short.
+	isMostlyIdle atomic.Bool
+	tasks        sync.WaitGroup // The engine's blocking work.
 
 	// These fields belong to the goroutine that has set isBusy.
 	wakeAt      time.Duration // Zero while the timer is not set.
@@ -92,20 +94,34 @@ func (d *driver) handleTimer() {
 		d.mutex.Lock()
 		queueDelay := max(d.calls.GetDelay(now), now-expiredAt)
 		d.mutex.Unlock()
-		d.engine.RecordLoad(policy.LoadSample{SchedulingDelay: expiredAt - d.wakeAt, QueueDelay: queueDelay, Utilization: d.utilization.getUtilization(now)})
+		utilization := d.utilization.getUtilization(now)
+		d.isMostlyIdle.Store(utilization < maxIdleUtilization)
+		d.engine.RecordLoad(policy.LoadSample{SchedulingDelay: expiredAt - d.wakeAt, QueueDelay: queueDelay, Utilization: utilization})
 		d.wakeAt = 0
 	}}, true)
 }
 
-// receiveMessage implements transport.Handler. It waits only while the queue is full.
-func (d *driver) receiveMessage(from topology.NodeID, channel transport.Channel, payload []byte) {
+// Within these bounds a message costs less than a hand-off does.
+const (
+	maxIdleUtilization    = 0.1
+	maxInlineMessageBytes = 4 << 10
+)
+
+// receiveMessage waits while the queue is full, or reports false if mayWait is clear. The caller then serves other peers too.
+func (d *driver) receiveMessage(from topology.NodeID, channel transport.Channel, payload []byte, mayWait bool) bool {
 	priority := callqueue.GetChannelPriority(channel)
 	d.mutex.Lock()
 	for d.calls.GetSize(priority) > d.maxQueuedBytes && !d.isStopped.Load() {
+		if !mayWait {
+			d.mutex.Unlock()
+			return false
+		}
 		d.hasProgress.Wait()
 	}
 	d.mutex.Unlock()
-	d.postCall(priority, len(payload), func() { d.engine.Receive(from, channel, payload) })
+	call := callqueue.Call{Priority: priority, Size: len(payload), Run: func() { d.engine.Receive(from, channel, payload) }}
+	d.submitCall(call, mayWait && d.isOnlyShard || len(payload) <= maxInlineMessageBytes && d.isMostlyIdle.Load())
+	return true
 }
 
 // hasRoomForCommand leaves commands more room than messages, which wait instead of being refused.

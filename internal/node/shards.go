@@ -155,10 +155,18 @@ func (s *server) restartShards(shardCount int) error {
 
 // receiveMessage implements transport.Handler.
 func (s *server) receiveMessage(from topology.NodeID, channel transport.Channel, payload []byte) {
+	s.routeMessage(from, channel, payload, true)
+}
+
+// tryReceiveMessage implements transport.Options.TryHandler.
+func (s *server) tryReceiveMessage(from topology.NodeID, channel transport.Channel, payload []byte) bool {
+	return s.routeMessage(from, channel, payload, false)
+}
+
+func (s *server) routeMessage(from topology.NodeID, channel transport.Channel, payload []byte, mayWait bool) (isTaken bool) {
 	drivers := s.shards.Load().drivers
-	if index, payload, isTagged := transport.RemoveShardTag(payload, len(drivers)); isTagged {
-		drivers[index].receiveMessage(from, channel, payload)
-	}
+	index, payload, isTagged := transport.RemoveShardTag(payload, len(drivers))
+	return !isTagged || drivers[index].receiveMessage(from, channel, payload, mayWait)
 }
 
 // getEngines is for the methods that are safe for concurrent use.

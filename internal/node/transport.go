@@ -27,6 +27,7 @@ func (s *server) openTransport() (_ func() error, err error) {
 				s.callShards(func(engine *replica.Engine) { engine.ObserveReplacement(id) })
 			}
 		},
+		TryHandler:        s.tryReceiveMessage,
 		ReportUnknownNode: func(id topology.NodeID) { s.callShards(func(engine *replica.Engine) { engine.ObserveUnknownNode(id) }) },
 	}
 	if s.options.Emulation != nil {

@@ -83,6 +83,13 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	return now, undecided == nil
 }
 
+// PrefetchViewPointers loads what PrefetchViews reads into the processor's cache. It is safe for concurrent use.
+func (s EngineSet) PrefetchViewPointers(rangeIDs []topology.RangeID) {
+	for _, id := range rangeIDs {
+		cpucache.PrefetchStart(s.GetEngine(id).replicas[id].Load())
+	}
+}
+
 // PrefetchViews loads the views that ReadLocal will read into the processor's cache, so that the misses overlap.
 // It is safe for concurrent use.
 func (s EngineSet) PrefetchViews(rangeIDs []topology.RangeID) {
