@@ -32,6 +32,7 @@ func (s *server) createClientServer() (func() error, error) {
 		options.PrefetchKeys = func(slots []topology.Slot, keys, values [][]byte) { s.prefetchKeys(store, slots, keys, values) }
 	}
 	s.clients = resp.NewServer(s, options)
+	s.readDelay.clients.Store(s.clients)
 	return s.startSlotMap(), nil
 }
 

@@ -75,6 +75,7 @@ type server struct {
 	diskFaults  *disk.FaultInjector // nil without emulation.
 	transport   *transport.Transport
 	clients     *resp.Server
+	readDelay   readDelayProbe
 	keyspace    resp.Keyspace
 	adminRoutes []admin.Route
 	health      healthMonitor

@@ -82,8 +82,8 @@ func (s *server) startShards() (err error) {
 	shards.engines, err = replica.NewEngineSet(replica.Options{
 		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.getSettings(),
 		MemoryBytes: settings.MemoryLimit, CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
-		SiteAsymmetries: settings.Clock.SiteAsymmetries,
-		Clock:           s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
+		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
+		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
 		Store: limitedStore{s.store, &s.capacity}, Log: s.work.log,
 		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
 	}, s.directory.GetShardCount(), func(options *replica.Options) {

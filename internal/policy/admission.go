@@ -15,6 +15,8 @@ const (
 	// QueueCount is the number of queues. A lower index goes first, except that the second queue has one turn in
 	// secondQueuePeriod: both have ordinary clients, so neither may starve.
 	QueueCount, secondQueuePeriod = 4, 5
+	// firstBulkQueue and the later ones have bulk writes.
+	firstBulkQueue = 2
 )
 
 // MinWindow is the writes that an origin may always have in progress at a leader.
@@ -103,14 +105,17 @@ func (a *Admission[Write]) IssueTicket(now clock.Instant, ticket *Ticket[Write],
 	a.CancelTicket(ticket)
 	cost, queue := GetCost(size), &a.queues[queueIndex]
 	if a.getQueuedCost(QueueCount-1) == 0 && a.hasCredit(now) {
-		a.chargeCost(cost)
+		a.chargeCost(cost, queueIndex)
 		return
 	}
 	*ticket = Ticket[Write]{write: write, cost: cost, queueIndex: queueIndex}
 	queue.tickets, queue.cost = append(queue.tickets, ticket), queue.cost+cost
 }
 
-func (a *Admission[Write]) chargeCost(cost Cost) {
+func (a *Admission[Write]) chargeCost(cost Cost, queueIndex int) {
+	if queueIndex >= firstBulkQueue {
+		a.bulk.admittedCost += cost
+	}
 	a.credit, a.admittedCost = a.credit-cost, a.admittedCost+cost
 }
 
@@ -125,7 +130,7 @@ func (a *Admission[Write]) CancelTicket(ticket *Ticket[Write]) {
 
 // AdmitTicket ends the wait of a write, even before its turn. The later writes then wait longer.
 func (a *Admission[Write]) AdmitTicket(ticket *Ticket[Write]) {
-	a.chargeCost(ticket.cost)
+	a.chargeCost(ticket.cost, ticket.queueIndex)
 	a.CancelTicket(ticket)
 }
 

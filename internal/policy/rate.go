@@ -30,6 +30,8 @@ type Feedback struct {
 	LeaderCount, QueueingLeaderCount int
 	// RangeShare is the share of those ranges that this node leads.
 	RangeShare float64
+	// HasDelayedReads, if not nil, reports whether this node's clients wait for a CPU. It is called only during bulk writes.
+	HasDelayedReads func() bool
 	// Delay is the time until the effect of a change is reported, and the length of a round.
 	Delay time.Duration
 }
@@ -94,16 +96,23 @@ type rateController struct {
 	usageBeforeSurge            float64
 	lastUncongestedAt           clock.Instant
 	episode                     congestionEpisode
+	bulk                        bulkLimiter
 }
 
 // GetRate returns the current limit, in writes of 2 KiB per second.
-func (c *rateController) GetRate() float64 { return max(c.rate, minRate) }
+func (c *rateController) GetRate() float64 {
+	return min(max(c.rate, minRate), c.bulk.getCeiling(c.own.last))
+}
 
 // IsSurging reports whether the rate is probing for the capacity, which it finds only by exceeding it for a round or two.
-func (c *rateController) IsSurging(now clock.Instant) bool { return now < c.surgeEndsAt }
+func (c *rateController) IsSurging(now clock.Instant) bool {
+	return now < c.surgeEndsAt && c.rate < c.bulk.getCeiling(c.own.last)
+}
 
 // getExpectedRate returns the mean rate of the next second if the demand were unlimited.
-func (c *rateController) getExpectedRate() float64 { return c.GetRate() * max(c.headroom, 1) }
+func (c *rateController) getExpectedRate() float64 {
+	return min(c.GetRate()*max(c.headroom, 1), c.bulk.getCeiling(c.own.last))
+}
 
 // getFloor returns the lowest rate. A load that the nodes have carried so far is not the cause of a new congestion.
 func (c *rateController) getFloor(headroom float64) float64 {
@@ -120,6 +129,7 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 	c.updateSurge(now, feedback.Delay, hasQueue)
 	if elapsed := now.Sub(c.roundStartedAt); elapsed >= feedback.Delay {
 		c.own.finishRound(total, elapsed)
+		c.bulk.finishRound(elapsed, feedback)
 		c.all.finishRound(float64(feedback.AppendedCost), elapsed)
 		weight, hasLastingQueue := min(elapsed.Seconds()/steadyPeriod.Seconds(), 1), hasQueue && c.hadQueue
 		c.roundStartedAt, c.hadQueue = now, hasQueue

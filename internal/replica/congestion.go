@@ -221,7 +221,7 @@ func (e *Engine) updateCongestion() {
 		e.lastOverloadAt = e.now
 	}
 	e.admission.Update(e.now, policy.Feedback{
-		Congestion: e.congestion, TransitCongestion: e.getTransitCongestion(),
+		Congestion: e.congestion, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.appendedCost,
 		RangeShare:  float64(e.leaderCount) / float64(max(e.self.linkCount, e.leaderCount, 1)),
 		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),

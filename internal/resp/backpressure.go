@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/topology"
 )
 
 const (
@@ -31,6 +32,9 @@ const (
 	minBulkDepth = 64
 	minBulkSize  = 2 << 20
 	burstPeriod  = 100 * time.Millisecond
+	// A connection has BulkPriority at minBulkSize, and for batchMemory after it sent minBulkDepth requests in one batchPeriod.
+	batchPeriod = 5 * time.Millisecond
+	batchMemory = time.Second
 	// retryPeriod bounds the time for which a bulk load's write is submitted again.
 	retryPeriod = 10 * time.Second
 	// retryDelay is the pause before a refused write is submitted again, and between two checks of the memory budget.
@@ -105,18 +109,38 @@ func (p *pipeline) isBulk() bool {
 	return p.isLowPriority || p.depth >= minBulkDepth && p.burst.hasDetectedBurst() || p.memorySize >= minBulkSize
 }
 
-// getPriority returns the priority of the request that was counted last in submittedCount.
-func (p *pipeline) getPriority() command.Priority {
+// getPriority returns the priority of the next request to slot.
+func (p *pipeline) getPriority(slot topology.Slot) command.Priority {
 	switch {
 	case p.isLowPriority:
 		return command.LowPriority
-	case p.wasBulk:
+	case p.batches.isActive() || p.memorySize >= minBulkSize || p.bulkRequestCounts[slot] > 0:
 		return command.BulkPriority
-	case p.submittedCount == 1:
+	case p.submittedCount == 0:
 		return command.UnpipelinedPriority
 	default:
 		return command.PipelinedPriority
 	}
+}
+
+// batchDetector distinguishes a client that sends prepared batches from one that multiplexes many callers, whose
+// requests arrive one by one however deep its pipeline is.
+type batchDetector struct {
+	periodStartedAt, lastBatchAt time.Time
+	requestCount                 int
+}
+
+func (d *batchDetector) addRequests(count int, receivedAt time.Time) {
+	if receivedAt.Sub(d.periodStartedAt) > batchPeriod {
+		d.periodStartedAt, d.requestCount = receivedAt, 0
+	}
+	if d.requestCount += count; d.requestCount >= minBulkDepth {
+		d.lastBatchAt = receivedAt
+	}
+}
+
+func (d *batchDetector) isActive() bool {
+	return !d.lastBatchAt.IsZero() && d.periodStartedAt.Sub(d.lastBatchAt) < batchMemory
 }
 
 // setLowPriority first waits for the requests in progress, because writes of different priorities keep no order.

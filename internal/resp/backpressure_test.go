@@ -248,10 +248,29 @@ func TestPriorityFallsAsPipelineDeepens(t *testing.T) {
 	held := site.takeRequests(t, 3)
 	site.completeRequests(held[:2]...)
 	client.expectReplies("+OK", "+OK")
-	client.sendCommands("SET a 2") // The pipeline is shallow again, but this write must not overtake the previous one.
-	held = append(held, site.takeRequests(t, 1)...)
-	for index, expected := range []command.Priority{command.UnpipelinedPriority, command.PipelinedPriority, command.BulkPriority, command.BulkPriority} {
+	waitUntil(t, func() bool { return site.servers[0].memory.used.Load() < minBulkSize/2 })
+	client.sendCommands("SET a 2", "SET b 1") // The pipeline is shallow again, but a write must not overtake one of its slot.
+	held = append(held, site.takeRequests(t, 2)...)
+	for index, expected := range []command.Priority{command.UnpipelinedPriority, command.BulkPriority, command.BulkPriority, command.BulkPriority, command.PipelinedPriority} {
 		require.Equal(t, expected, held[index].request.Priority)
 	}
 	site.completeRequests(held[2:]...)
+}
+
+func TestOnlyBatchesGetBulkPriority(t *testing.T) {
+	var detector batchDetector
+	now := time.Unix(1, 0)
+	sendEvenly := func(count int) {
+		for range count {
+			now = now.Add(500 * time.Microsecond)
+			detector.addRequests(1, now)
+		}
+	}
+	sendEvenly(4000)
+	require.False(t, detector.isActive())
+	detector.addRequests(minBulkDepth, now)
+	sendEvenly(1000)
+	require.True(t, detector.isActive())
+	sendEvenly(1100)
+	require.False(t, detector.isActive())
 }

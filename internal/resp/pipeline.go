@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/topology"
 )
 
 const (
@@ -65,8 +66,10 @@ type pipeline struct {
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
 	burst                      burstDetector // Since the pipeline was last idle.
-	wasBulk                    bool          // At any time since then.
-	isLowPriority              bool
+	batches                    batchDetector
+	// bulkRequestCounts has the submitted requests of BulkPriority, which later writes to their slots must not overtake.
+	bulkRequestCounts map[topology.Slot]int
+	isLowPriority     bool
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
@@ -121,9 +124,10 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isBulk() {
-		pending.retryDeadline, p.wasBulk = receivedAt.Add(retryPeriod), true
+		pending.retryDeadline = receivedAt.Add(retryPeriod)
 	}
 	p.burst.addRequests(len(requests), receivedAt)
+	p.batches.addRequests(len(requests), receivedAt)
 	p.appendPending(pending)
 	p.scheduleTimeout(pending)
 	// A timeout may answer the command while the mutex is released.
@@ -184,7 +188,7 @@ func (p *pipeline) reportProgress() {
 		p.isFlushing = true
 		go p.flushReplies()
 	case p.head == nil && len(p.order.usages) == 0:
-		p.tail, p.order.usages, p.burst, p.wasBulk = nil, nil, burstDetector{}, false
+		p.tail, p.order.usages, p.burst, p.bulkRequestCounts = nil, nil, burstDetector{}, nil
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()

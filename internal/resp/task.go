@@ -6,6 +6,7 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 )
 
 // timeoutResolution bounds how often a pipeline looks for overdue commands.
@@ -74,9 +75,10 @@ func (t *task) buildRequest() (request *command.Request, err error) {
 
 func (p *pipeline) submitTask(t *task, request *command.Request) {
 	p.mutex.Lock()
-	if p.countSubmission(request, 1); request.QueueObserver == nil { // A request is immutable once submitted.
-		request.Priority, request.QueueObserver = p.getPriority(), p
+	if request.QueueObserver == nil { // A request is immutable once submitted.
+		request.Priority, request.QueueObserver = p.getPriority(request.Slot), p
 	}
+	p.countSubmission(request, 1)
 	p.mutex.Unlock()
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {
 		// This runs under the Backend's locks, so it leaves I/O and submission to other goroutines.
@@ -91,6 +93,13 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 func (p *pipeline) countSubmission(request *command.Request, delta int) {
 	if p.submittedCount += delta; request.IsReadOnly {
 		p.waitingReads.addSize(delta)
+	} else if request.Priority == command.BulkPriority {
+		if p.bulkRequestCounts == nil {
+			p.bulkRequestCounts = make(map[topology.Slot]int)
+		}
+		if p.bulkRequestCounts[request.Slot] += delta; p.bulkRequestCounts[request.Slot] == 0 {
+			delete(p.bulkRequestCounts, request.Slot)
+		}
 	}
 }
 
