@@ -150,12 +150,24 @@ func (d *driver) submitCall(call callqueue.Call, allowsInline bool) bool {
 	}
 	d.mutex.Unlock()
 	if wasIdle && allowsInline {
+		d.wakePoller()
 		call.Run()
 		d.finishCall(call.QueuedAt)
 	} else if wasIdle {
 		d.handOff <- struct{}{}
 	}
 	return true
+}
+
+// minPollerUtilization is the utilization from which a call is long enough to be worth a thread's wake-up.
+const minPollerUtilization = 0.1
+
+// wakePoller makes an idle thread poll the network. The thread that returns from a blocking poll with one goroutine
+// wakes no other, so clients' reads would go unnoticed until this call ends.
+func (d *driver) wakePoller() {
+	if d.utilization.utilization > minPollerUtilization {
+		go func() {}()
+	}
 }
 
 // callEngine runs call with exclusive access to the engine. It reports false, without running it, after halt.
