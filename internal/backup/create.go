@@ -175,7 +175,7 @@ func (j *CreateJob) recordStream(ctx context.Context, usesCursor bool) error {
 	if usesCursor {
 		options.Cursor = m.Cursor
 	}
-	r := &recorder{job: j, uploader: newUploader(ctx, objects), snapshots: make(map[topology.RangeID]*segmentBuilder), commitTime: time.Now()}
+	r := newRecorder(j, newUploader(ctx, objects))
 	err = j.Cluster.Read(r.uploader.ctx, options, changestream.Consumer{
 		BeginSnapshot: r.beginSnapshot, AddRecords: r.addRecords, EndSnapshot: r.endSnapshot, AddChanges: r.addChanges, Checkpoint: r.startCommit,
 	})

@@ -22,6 +22,10 @@ type recorder struct {
 	isCommitting atomic.Bool
 }
 
+func newRecorder(job *CreateJob, uploader *uploader) *recorder {
+	return &recorder{job: job, uploader: uploader, snapshots: make(map[topology.RangeID]*segmentBuilder), commitTime: time.Now()}
+}
+
 func (r *recorder) beginSnapshot(snapshot changestream.Snapshot) error {
 	kind := kindSnapshot
 	if snapshot.IsIncremental {

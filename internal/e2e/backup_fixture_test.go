@@ -70,7 +70,11 @@ func importLines(t *testing.T, cluster *devcluster.Cluster, lines ...string) {
 
 func requireExport(t *testing.T, cluster *devcluster.Cluster, expectedLines ...string) {
 	t.Helper()
-	require.Equal(t, slices.Sorted(slices.Values(expectedLines)), slices.Sorted(strings.Lines(runDataCommand(t, cluster, "export"))))
+	expected, actual := slices.Sorted(slices.Values(expectedLines)), slices.Sorted(strings.Lines(runDataCommand(t, cluster, "export")))
+	for index := range min(len(expected), len(actual)) {
+		require.True(t, expected[index] == actual[index], "line %d of %d is %.200s, expected %.200s", index, len(actual), actual[index], expected[index])
+	}
+	require.Equal(t, len(expected), len(actual))
 }
 
 func formatRecordLine(key, value string, expiresAt changestream.Time) string {

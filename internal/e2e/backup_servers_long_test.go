@@ -79,9 +79,11 @@ func loadRedisLines(t *testing.T, client redis.Cmdable, lines []string) {
 		for _, line := range lines {
 			record, err := jsonlines.ParseRecord([]byte(line))
 			require.NoError(t, err)
-			if pipeline.Set(t.Context(), string(record.Key), record.Value, 0); record.ExpiresAt != 0 {
-				pipeline.Do(t.Context(), "PEXPIREAT", string(record.Key), int64(record.ExpiresAt))
+			arguments := []any{"set", string(record.Key), record.Value} // One command, because a cluster client reorders those that it resends.
+			if record.ExpiresAt != 0 {
+				arguments = append(arguments, "PXAT", int64(record.ExpiresAt))
 			}
+			pipeline.Do(t.Context(), arguments...)
 		}
 		_, err := pipeline.Exec(t.Context())
 		return err
