@@ -82,15 +82,15 @@ func (d *Decoder) ReadVoterReport() VoterReport {
 
 // Cover makes a voter's grants count for a range, once the holder's committed log has reached Base. The intents above Base follow it.
 type Cover struct {
-	Base         uint64
-	Epoch        lineage.Epoch
-	IsVouchedFor bool
-	Ballot       lineage.Ballot // Of Epoch, or zero if it is unknown.
+	Base             uint64
+	Epoch            lineage.Epoch
+	IsPrefixVerified bool
+	Ballot           lineage.Ballot // Of Epoch, or zero if it is unknown.
 }
 
 // AppendTo implements Record.
 func (m Cover) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, CoverKind, rangeID, m.Base, uint64(m.Epoch), wire.EncodeBool(m.IsVouchedFor), uint64(m.Ballot))
+	return appendRecord(buffer, CoverKind, rangeID, m.Base, uint64(m.Epoch), wire.EncodeBool(m.IsPrefixVerified), uint64(m.Ballot))
 }
 
 // ReadCover decodes the current record.

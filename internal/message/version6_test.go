@@ -52,7 +52,7 @@ func encodeVersion6Records(t *testing.T) map[string][]byte {
 			IsCongested: true, HasQueuedWrites: true, MaxHolderRoundTrip: time.Second,
 			Clock: clock.Exchange{SentAt: 7, HoldTime: 8, LatestAtRequest: 9, EarliestAtReply: 10, HasSource: true},
 		}.AppendTo(nil),
-		"Cover":           Cover{Base: 2, Epoch: 3, IsVouchedFor: true}.AppendTo(nil, rangeID),
+		"Cover":           Cover{Base: 2, Epoch: 3, IsPrefixVerified: true}.AppendTo(nil, rangeID),
 		"Uncover":         UncoverKind.AppendTo(nil, rangeID),
 		"KeyIntent":       AppendIntent(nil, rangeID, entry, 1, 2),
 		"RosterIntent":    AppendIntent(nil, rangeID, rosterEntry, 1, 2),

@@ -166,5 +166,5 @@ func (e *Engine) startCheckpointIfDue() {
 }
 
 func (r *replica) encodeMetadata() []byte {
-	return rangelog.Metadata{Membership: r.GetMembership(r.Visible.Index), ExactFrom: r.ExactFrom, Lineage: r.Lineage.GetPrefix(r.Visible)}.Encode()
+	return rangelog.Metadata{Membership: r.GetMembership(r.Visible.Index), ConsistentFrom: r.ConsistentFrom, Lineage: r.Lineage.GetPrefix(r.Visible)}.Encode()
 }

@@ -43,7 +43,7 @@ type Snapshot struct {
 func (e *Engine) OpenSnapshot(rangeID topology.RangeID, after storage.Position, done func(Snapshot)) {
 	e.readClock()
 	r := e.replicas[rangeID].Load()
-	if r == nil || r.getLeasedView() == nil || r.Visible.Index < r.ExactFrom.Index || !e.expiryTime.IsBounded() {
+	if r == nil || r.getLeasedView() == nil || r.Visible.Index < r.ConsistentFrom.Index || !e.expiryTime.IsBounded() {
 		done(Snapshot{Range: rangeID})
 		return
 	}

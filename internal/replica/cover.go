@@ -11,11 +11,11 @@ import (
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
 	base := v.getReleasedIndex()
-	holder.isVouchedFor = holder.isVouchedFor || v.canVouchFor(holder.report.Position)
-	if !holder.isVouchedFor {
+	holder.isPrefixVerified = holder.isPrefixVerified || v.canVouchFor(holder.report.Position)
+	if !holder.isPrefixVerified {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}
-	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsVouchedFor: holder.isVouchedFor, Ballot: r.ancestry.GetBallot()})
+	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsPrefixVerified: holder.isPrefixVerified, Ballot: r.ancestry.GetBallot()})
 	for _, announced := range v.log.GetEntriesAfter(base) {
 		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
 	}

@@ -50,7 +50,7 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func FuzzDecodeMetadata(f *testing.F) {
-	f.Add(rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{1, 2}, Roster: sampleMembers}, ExactFrom: storage.Position{Term: 2, Index: 4}, Lineage: lineage.Lineage{}.AddTermEnd(initialPosition)}.Encode())
+	f.Add(rangelog.Metadata{Membership: &rangelog.Membership{Voters: []topology.NodeID{1, 2}, Roster: sampleMembers}, ConsistentFrom: storage.Position{Term: 2, Index: 4}, Lineage: lineage.Lineage{}.AddTermEnd(initialPosition)}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := rangelog.DecodeMetadata(data); err == nil {
 			if again, err := rangelog.DecodeMetadata(decoded.Encode()); err != nil || !reflect.DeepEqual(again, decoded) {
@@ -84,7 +84,7 @@ func FuzzReceive(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	f.Add(uint8(transport.LeaseChannel), message.Cover{Base: 1, IsVouchedFor: true}.AppendTo(message.LeaseReply{Sequence: 1, EchoAt: 1e6}.AppendTo(nil), 0))
+	f.Add(uint8(transport.LeaseChannel), message.Cover{Base: 1, IsPrefixVerified: true}.AppendTo(message.LeaseReply{Sequence: 1, EchoAt: 1e6}.AppendTo(nil), 0))
 	f.Add(uint8(transport.LeaseChannel), message.Subscribe{}.AppendTo(message.LeaseRequest{Sequence: 1, Process: 7}.AppendTo(nil), 0))
 	f.Add(uint8(transport.SnapshotChannel), (&message.SnapshotChunk{Sequence: 1, Position: storage.Position{Term: 1, Index: 5}}).AppendTo(nil, 0))
 	f.Add(uint8(transport.RaftChannel), message.RecoveryQuery{Nonce: 1, Generation: 1, Last: initialPosition}.AppendTo(nil, 0))

@@ -36,7 +36,7 @@ type digestRound struct {
 // computeDigest hashes the stored keys as of the visible index.
 func (r *replica) computeDigest() {
 	e, position, generation := r.engine, r.Visible, r.generation
-	if position.Index < r.ExactFrom.Index || e.digestCount >= maxConcurrentDigests {
+	if position.Index < r.ConsistentFrom.Index || e.digestCount >= maxConcurrentDigests {
 		return
 	}
 	e.digestCount++

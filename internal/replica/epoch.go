@@ -93,7 +93,7 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 	r.ReleasedIndex, r.announcedRelease, r.sampledIndex = r.Visible.Index, 0, r.Visible.Index
 	r.promises = lease.PromiseTable{}
 	r.promiser.EnterEpoch()
-	r.Intents, r.digests, r.Required = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
+	r.Intents, r.digests, r.MinLeasePosition = nil, nil, storage.Position{Term: epoch.GetFirstTerm()}
 	r.abandonWrites()
 	for len(r.waiters) > 0 {
 		r.waiters[0].fail("the key's range entered a new epoch")

@@ -217,10 +217,10 @@ func (r *replica) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 	case message.CoverKind:
 		cover := d.ReadCover()
 		if l := r.findLink(p); l != nil && d.IsValid() && r.isCurrentEpoch(cover.Epoch, cover.Ballot) {
-			l.IsVouchedFor = cover.IsVouchedFor
+			l.IsPrefixVerified = cover.IsPrefixVerified
 			r.setCover(p, true, cover.Base)
 			r.recordPromise(l, cover.Base)
-			if !cover.IsVouchedFor {
+			if !cover.IsPrefixVerified {
 				r.writeSubscription(l) // The last report may be older than the voter's lineage.
 			}
 		}

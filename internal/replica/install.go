@@ -75,8 +75,8 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	if afterIndex == 0 {
 		r.discardState()
 	} else {
-		received.ExactFrom = storage.GetLaterPosition(received.ExactFrom, r.ExactFrom)
-		r.ExactFrom = storage.GetLaterPosition(received.ExactFrom, position)
+		received.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, r.ConsistentFrom)
+		r.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, position)
 		r.engine.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
 	}
 	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true

@@ -67,6 +67,6 @@ func (r *replica) resolveIntents() {
 
 // discardIntents gives up the lease until the committed log has resolved every intent that this holder knew.
 func (r *replica) discardIntents() {
-	r.Required, r.Intents = storage.GetLaterPosition(r.Required, r.Acknowledged), nil
+	r.MinLeasePosition, r.Intents = storage.GetLaterPosition(r.MinLeasePosition, r.Acknowledged), nil
 	r.invalidateLease()
 }

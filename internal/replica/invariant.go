@@ -35,8 +35,8 @@ func (r *replica) checkInvariants() {
 		r.failInvariant("durableIndex %d exceeds storedIndex %d", r.DurableIndex, r.StoredIndex)
 	case len(r.Intents) > 0 && r.IsResolved(r.Intents[0].Position):
 		r.failInvariant("the intent at %+v is resolved by the committed position %+v", r.Intents[0].Position, last)
-	case r.lease != nil && (last.IsBefore(r.Required) || !r.IsCopyInEpoch()):
-		r.failInvariant("there is a lease at the committed position %+v, before %+v or epoch %d", last, r.Required, r.Epoch)
+	case r.lease != nil && (last.IsBefore(r.MinLeasePosition) || !r.IsCopyInEpoch()):
+		r.failInvariant("there is a lease at the committed position %+v, before %+v or epoch %d", last, r.MinLeasePosition, r.Epoch)
 	}
 }
 

@@ -53,7 +53,7 @@ func (r *replica) buildQuorum() (q lease.Quorum) {
 	e := r.engine
 	r.isAwaitingLog = true
 	if r.install == nil {
-		q, r.isAwaitingLog = lease.SelectQuorum(&r.Copy, e.self.id, e.processID, func(id topology.NodeID) *lease.Cover {
+		q, r.isAwaitingLog = lease.SelectQuorum(&r.ReplicaState, e.self.id, e.processID, func(id topology.NodeID) *lease.Cover {
 			if l := r.findLink(e.peers[id]); l != nil {
 				return &l.Cover
 			}

@@ -156,7 +156,7 @@ func (r *replica) resubscribe(p *peer) {
 	}
 	r.forgetSource(p)
 	l.blockage, l.releasedTerm = recovery.Blockage{}, 0
-	if r.forgetUnbackedRelease() {
+	if r.clampReleasedIndex() {
 		r.reportCopy()
 	} else {
 		r.writeSubscription(l)

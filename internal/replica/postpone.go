@@ -74,7 +74,7 @@ func (r *replica) recordPromise(l *link, index uint64) {
 
 func (r *replica) evaluatePromises() {
 	e := r.engine
-	if wait := r.promises.Evaluate(&r.Copy, &e.reading, e.wall); wait > 0 && r.ReleasedIndex > r.promises.ShowableIndex {
+	if wait := r.promises.Evaluate(&r.ReplicaState, &e.reading, e.wall); wait > 0 && r.ReleasedIndex > r.promises.ShowableIndex {
 		r.scheduleWake(e.now.Add(wait))
 	}
 	// Beyond the log the voter set is unknown, so any voter's watermark may be needed.
@@ -242,7 +242,7 @@ func (r *replica) prepareFirstRelease() {
 func (r *replica) raisePromiseTime(duration time.Duration) {
 	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.GetLimitedPeriod())
 	duration = e.options.PolicyOverride.ApplyToDuration(duration, 4*horizon)
-	if r.promiser.Postpone(&r.Copy, e.self.id, e.processID, e.wall.Latest+int64(duration), horizon, &e.reading, e.wall) {
+	if r.promiser.Postpone(&r.ReplicaState, e.self.id, e.processID, e.wall.Latest+int64(duration), horizon, &e.reading, e.wall) {
 		e.counters.PostponementCount++
 		r.broadcastRelease(true)
 	}

@@ -29,7 +29,7 @@ func (v *voter) recordDurableAck(ack lease.DurableAck) {
 	r := v.replica
 	if ack.Index > r.ReleasedIndex || ack.Index > r.Log.GetLastIndex() {
 		v.AddAck(ack)
-		if len(ack.GrantAges) > 0 || ack.Index > r.Log.GetLastIndex() && v.MayCommit(&r.Copy, ack.Term) {
+		if len(ack.GrantAges) > 0 || ack.Index > r.Log.GetLastIndex() && v.MayCommit(&r.ReplicaState, ack.Term) {
 			v.requestStep()
 		}
 	}
@@ -43,7 +43,7 @@ func (v *voter) advanceCommit() {
 		return
 	}
 	v.commitThrough(v.log.HardState.Commit)
-	v.commitThrough(v.FindCommitIndex(&r.Copy, &v.log.Log))
+	v.commitThrough(v.FindCommitIndex(&r.ReplicaState, &v.log.Log))
 }
 
 func (v *voter) commitThrough(index uint64) {
@@ -56,7 +56,7 @@ func (v *voter) commitThrough(index uint64) {
 // advanceRelease implements rule R3.
 func (v *voter) advanceRelease() {
 	r, e := v.replica, v.replica.engine
-	releasedIndex, blockerExpiresAt := v.FindReleasedIndex(&r.Copy, e.reading, r.getAcknowledgements)
+	releasedIndex, blockerExpiresAt := v.FindReleasedIndex(&r.ReplicaState, e.reading, r.getAcknowledgements)
 	if releasedIndex > r.ReleasedIndex {
 		r.prepareFirstRelease()
 	}

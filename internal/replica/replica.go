@@ -26,7 +26,7 @@ type replica struct {
 	needsReconciliation, needsReroute, needsLeaseUpdate bool
 	isPlaced                                            bool // The configuration assigns the range to this node.
 
-	rangelog.Copy
+	rangelog.ReplicaState
 	// generation changes whenever the stored keys are replaced other than by applying the log.
 	generation   uint64
 	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
@@ -121,7 +121,7 @@ func (r *replica) loadState(state storage.RangeState) error {
 	err = cmp.Or(err, consensus.ValidateCopy(state.Applied, stored))
 	if err == nil {
 		r.resetState(state.Applied, stored)
-		r.observeEpoch(lineage.GetEpoch(stored.ExactFrom.Term), nil) // A delta from a later epoch may have been interrupted.
+		r.observeEpoch(lineage.GetEpoch(stored.ConsistentFrom.Term), nil) // A delta from a later epoch may have been interrupted.
 	}
 	return err
 }
@@ -134,11 +134,11 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	}
 	r.promises.ForgetMajority()
 	r.Lineage = stored.Lineage
-	r.IsLoaded, r.Log, r.BaseMembership, r.ExactFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ExactFrom
+	r.IsLoaded, r.Log, r.BaseMembership, r.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
 	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
 	r.engine.options.Changes.SetHead(r.id, position)
-	// forgetUnbackedRelease finds the promises beyond the log through ReleasedIndex.
+	// clampReleasedIndex finds the promises beyond the log through ReleasedIndex.
 	r.raiseReleasedIndex(max(position.Index, r.promises.GetReleasedIndex()))
 	r.resolveIntents()
 	r.abandonWrites()
@@ -155,9 +155,9 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 func (r *replica) discardState() {
 	r.discardTail()
 	r.abortInstall()
-	r.Required = storage.GetLaterPosition(r.Required, r.Log.GetLast())
+	r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.Log.GetLast())
 	r.IsLoaded, r.Log, r.BaseMembership, r.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
-	r.Visible, r.StoredIndex, r.DurableIndex, r.ExactFrom = storage.Position{}, 0, 0, storage.Position{}
+	r.Visible, r.StoredIndex, r.DurableIndex, r.ConsistentFrom = storage.Position{}, 0, 0, storage.Position{}
 	r.generation++
 	r.abandonWrites()
 	r.publishView()
@@ -252,7 +252,7 @@ func (r *replica) advanceVisibility() {
 	if r.install != nil {
 		return
 	}
-	if wait := r.promises.AdvanceVisibility(&r.Copy, r.getRaftBase(), &e.reading, e.wall, r.storeEntry); wait > 0 {
+	if wait := r.promises.AdvanceVisibility(&r.ReplicaState, r.getRaftBase(), &e.reading, e.wall, r.storeEntry); wait > 0 {
 		r.scheduleTick()
 		if len(r.waiters) > 0 {
 			r.scheduleWake(e.now.Add(wait))
@@ -296,7 +296,7 @@ func (r *replica) runTick() (isActive bool) {
 		r.needsReroute = false
 		r.updateRoutes()
 	}
-	if next, wait := r.promises.FindNextVisible(&r.Copy, r.getRaftBase(), &r.engine.reading, r.engine.wall); next != nil && r.install == nil {
+	if next, wait := r.promises.FindNextVisible(&r.ReplicaState, r.getRaftBase(), &r.engine.reading, r.engine.wall); next != nil && r.install == nil {
 		isActive = wait > 0
 		if !isActive {
 			r.markChanged()

@@ -80,7 +80,7 @@ func (r *replica) buildHistory() (disaster.History, []*rangelog.Entry) {
 			history.Resumable, entries = next.Position, append(entries, next)
 		}
 	}
-	if last := history.Resumable; last.Index < r.ExactFrom.Index || last.Term < r.ExactFrom.Term {
+	if last := history.Resumable; last.Index < r.ConsistentFrom.Index || last.Term < r.ConsistentFrom.Term {
 		return disaster.History{}, nil
 	}
 	return history, entries
@@ -172,7 +172,7 @@ func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History
 	if last.Index == 0 {
 		r.discardState()
 	} else {
-		initial.Lineage, r.ExactFrom = history.Lineage.AddTermEnd(last), last
+		initial.Lineage, r.ConsistentFrom = history.Lineage.AddTermEnd(last), last
 		e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
 		membership.Seals = r.GetMembership(r.Visible.Index).Seals.AddEntries(entries...)
 		for _, next := range entries {

@@ -19,7 +19,7 @@ func (r *replica) publishView() {
 		}
 		return
 	}
-	r.view.Store(lease.BuildView(&r.Copy, r.lease, r.promises.Postponement, r.generation))
+	r.view.Store(lease.BuildView(&r.ReplicaState, r.lease, r.promises.Postponement, r.generation))
 }
 
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if

@@ -235,7 +235,7 @@ func (v *voter) runTick() (isActive bool) {
 	if v.isStopped() {
 		return false
 	}
-	if r := v.replica; r.IsLoaded && r.GetCommittedMembership().IsForming && lineage.GetEpoch(r.Visible.Term) == v.epoch {
+	if r := v.replica; r.IsLoaded && r.GetCommittedMembership().IsAwaitingQuorum && lineage.GetEpoch(r.Visible.Term) == v.epoch {
 		r.raiseFence(v.epoch+1, recovery.Blockage{Cause: recovery.StoppedByOperator})
 		return false
 	}

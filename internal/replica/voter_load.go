@@ -25,7 +25,7 @@ func (r *replica) loadVoter(stored *storage.RangeLog) {
 		term = max(term, stored.HardState.Term)
 	}
 	r.observeEpoch(lineage.GetEpoch(term), nil)
-	r.Required = storage.GetLaterPosition(r.Required, r.removedAt)
+	r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.removedAt)
 	r.stopObsoleteVoter()
 	if err != nil {
 		e.counters.InvalidLogCount++
@@ -47,7 +47,7 @@ func (r *replica) loadVoter(stored *storage.RangeLog) {
 	v := r.createVoter(lineage.GetEpoch(stored.Base.Term), logState)
 	if r.IsLoaded && !r.IsCopyInEpoch() && v.epoch == r.Epoch {
 		r.discardState() // Only the store was restored, from before the epoch of the log.
-		r.forgetUnbackedRelease()
+		r.clampReleasedIndex()
 	}
 	v.log = log
 	if !r.IsLoaded && stored.Base.Position == initialPosition {

@@ -50,10 +50,10 @@ type subscriber struct {
 	node       topology.NodeID
 	flags      message.SubscriptionFlags
 	isFeedHeld bool // The range is in the stream's heldFeeds.
-	// isVouchedFor is set once this voter's log has had a reported position, and isCopyChecked once report needs no further check.
-	isVouchedFor, isCopyChecked bool
-	stream                      *voterStream
-	acknowledged                lease.Acknowledgements
+	// isPrefixVerified is set once this voter's log has had a reported position, and isCopyChecked once report needs no further check.
+	isPrefixVerified, isCopyChecked bool
+	stream                          *voterStream
+	acknowledged                    lease.Acknowledgements
 	*subscriberCopy
 }
 

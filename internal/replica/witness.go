@@ -12,12 +12,12 @@ import (
 )
 
 func (r *replica) getWitnessedPosition() storage.Position {
-	return storage.GetLaterPosition(storage.GetLaterPosition(r.Log.GetLast(), r.ExactFrom), r.removedAt)
+	return storage.GetLaterPosition(storage.GetLaterPosition(r.Log.GetLast(), r.ConsistentFrom), r.removedAt)
 }
 
 func (r *replica) writeSubscription(l *link) {
 	position := r.getWitnessedPosition()
-	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.Required.Term)
+	term := max(position.Term, r.Acknowledged.Term, r.leaderTerm, r.MinLeasePosition.Term)
 	flags := l.flags
 	if r.isFenced() {
 		flags |= message.IsFencedFlag
@@ -36,15 +36,15 @@ func (r *replica) reportCopy() {
 // log, because a copy that was older than their lineage may have caught up without a snapshot.
 func (r *replica) requestVouching() {
 	for index := range r.links {
-		if l := &r.links[index]; l.IsCovering && !l.IsVouchedFor {
+		if l := &r.links[index]; l.IsCovering && !l.IsPrefixVerified {
 			r.writeSubscription(l)
 		}
 	}
 }
 
-// forgetUnbackedRelease lowers releasedIndex to the end of the log, and reports whether it has changed. A watermark
+// clampReleasedIndex lowers releasedIndex to the end of the log, and reports whether it has changed. A watermark
 // names only an index, and voters that have restarted from older disks may give that index to another entry.
-func (r *replica) forgetUnbackedRelease() bool {
+func (r *replica) clampReleasedIndex() bool {
 	lastIndex := r.Log.GetLastIndex()
 	if r.ReleasedIndex <= lastIndex {
 		return false
@@ -129,11 +129,11 @@ func (v *voter) checkCopy(holder *subscriber) {
 	if v.raft == nil {
 		return
 	}
-	if !holder.isVouchedFor && v.canVouchFor(position) {
+	if !holder.isPrefixVerified && v.canVouchFor(position) {
 		v.coverSubscriber(holder)
 	}
 	// A copy that is not contained is reported again once it has caught up.
-	holder.isCopyChecked = relation != lineage.Ahead && (holder.isVouchedFor || relation != lineage.Contained)
+	holder.isCopyChecked = relation != lineage.Ahead && (holder.isPrefixVerified || relation != lineage.Contained)
 	// After a rollback, only a leader of a higher term commits an entry that contains or contradicts what the holder knows.
 	if holder.report.Term > v.getTerm() {
 		v.processReady()

@@ -152,7 +152,7 @@ var operatorScenarios = []scenario{
 		s.requireNoError(err)
 		metadata, err := rangelog.DecodeMetadata(states[0].Metadata)
 		s.requireNoError(err)
-		metadata.ExactFrom = s.getNode(1).process.engine.ListCopies()[0].Committed
+		metadata.ConsistentFrom = s.getNode(1).process.engine.ListCopies()[0].Committed
 		s.requireNoError(interrupted.store.Apply([]storage.Update{{Metadata: metadata.Encode()}}))
 		s.restoreDisk(4, interrupted)
 	}},
@@ -201,7 +201,7 @@ var operatorScenarios = []scenario{
 	{"epoch-of-wire-version-6-has-one-voter", 3, 1, nil, func(s *simulation) {
 		// The disk of node 1 is as that release leaves it directly after it has begun an epoch.
 		forming, position := s.backUpDisk(1), storage.Position{Term: uint64(lineage.NewBallot(1, 0)), Index: 1 << 24}
-		metadata := rangelog.Metadata{Membership: &rangelog.Membership{Voters: nodeIDs{1}, IsForming: true}, Lineage: lineage.Unrelated}
+		metadata := rangelog.Metadata{Membership: &rangelog.Membership{Voters: nodeIDs{1}, IsAwaitingQuorum: true}, Lineage: lineage.Unrelated}
 		s.requireNoError(errors.Join(
 			forming.store.Apply([]storage.Update{{Applied: position, Metadata: metadata.Encode()}}), forming.store.Sync(),
 			forming.log.Append([]storage.LogUpdate{{

@@ -21,10 +21,10 @@ type ReplyTimes struct {
 
 // Cover says whether the grants of one voter node count for one range.
 type Cover struct {
-	Voter        *ReplyTimes
-	IsCovering   bool
-	IsVouchedFor bool   // The voter's history has the holder's copy (rule R8).
-	base         uint64 // The grants count once the committed log has reached this index.
+	Voter            *ReplyTimes
+	IsCovering       bool
+	IsPrefixVerified bool   // The voter's history has the holder's copy (rule R8).
+	base             uint64 // The grants count once the committed log has reached this index.
 
 	// Until then, the grants of the cover that this one replaced still count: those up to previousGrantAt, if it is not zero.
 	previousBase    uint64
@@ -97,9 +97,9 @@ func (q *Quorum) GetConfirmationTime() clock.Instant {
 
 // SelectQuorum implements rule R2 for one holder process, except for the time. A zero grantDuration means that the process
 // is not in the roster, or may be removed from it. isAwaitingLog is set if a longer committed log may improve the result.
-func SelectQuorum(c *rangelog.Copy, node topology.NodeID, process rangelog.ProcessID, findCover func(topology.NodeID) *Cover) (_ Quorum, isAwaitingLog bool) {
+func SelectQuorum(c *rangelog.ReplicaState, node topology.NodeID, process rangelog.ProcessID, findCover func(topology.NodeID) *Cover) (_ Quorum, isAwaitingLog bool) {
 	committed := c.Log.GetLast()
-	if !c.IsLoaded || committed.IsBefore(c.Required) {
+	if !c.IsLoaded || committed.IsBefore(c.MinLeasePosition) {
 		return Quorum{}, true
 	}
 	current := c.GetCommittedMembership()
@@ -122,7 +122,7 @@ func SelectQuorum(c *rangelog.Copy, node topology.NodeID, process rangelog.Proce
 		}
 	}
 	for _, id := range voters {
-		if l := findCover(id); l != nil && l.IsCovering && l.IsVouchedFor {
+		if l := findCover(id); l != nil && l.IsCovering && l.IsPrefixVerified {
 			if l.base > committed.Index {
 				isAwaitingLog = true
 				if l.previousGrantAt == 0 || l.previousBase > committed.Index {

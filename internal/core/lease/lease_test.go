@@ -21,34 +21,36 @@ const (
 var holder = rangelog.Member{Node: holderNode, Process: process, GrantDuration: time.Second}
 
 // newCopy returns a copy with three voters and one holder, released up to index 10.
-func newCopy() *rangelog.Copy {
-	return &rangelog.Copy{
+func newCopy() *rangelog.ReplicaState {
+	return &rangelog.ReplicaState{
 		IsLoaded: true, Log: rangelog.Log{Base: storage.Position{Term: 2, Index: 10}}, ReleasedIndex: 10,
 		BaseMembership: &rangelog.Membership{Voters: []topology.NodeID{1, 2, 3}, Roster: []rangelog.Member{holder}},
 	}
 }
 
 func TestLeaseExpiry(t *testing.T) {
-	restrict := func(restriction rangelog.Restriction) func(*rangelog.Copy, []Cover) {
-		return func(c *rangelog.Copy, _ []Cover) { c.Intents = []rangelog.Intent{{Restriction: &restriction}} }
+	restrict := func(restriction rangelog.Restriction) func(*rangelog.ReplicaState, []Cover) {
+		return func(c *rangelog.ReplicaState, _ []Cover) { c.Intents = []rangelog.Intent{{Restriction: &restriction}} }
 	}
 	for name, test := range map[string]struct {
-		adjust    func(*rangelog.Copy, []Cover)
+		adjust    func(*rangelog.ReplicaState, []Cover)
 		expiresAt clock.Instant
 	}{
-		"second latest grant":  {func(*rangelog.Copy, []Cover) {}, 21 * second},
-		"base not reached":     {func(_ *rangelog.Copy, covers []Cover) { covers[2].base = 11 }, 11 * second},
-		"copy not vouched for": {func(_ *rangelog.Copy, covers []Cover) { covers[2].IsVouchedFor = false }, 11 * second},
-		"minority covers":      {func(_ *rangelog.Copy, covers []Cover) { covers[0].IsCovering, covers[1].IsCovering = false, false }, 0},
-		"earlier process":      {func(c *rangelog.Copy, _ []Cover) { c.BaseMembership.Roster[0].Process++ }, 0},
-		"discarded intents":    {func(c *rangelog.Copy, _ []Cover) { c.Required = storage.Position{Term: 2, Index: 11} }, 0},
+		"second latest grant":  {func(*rangelog.ReplicaState, []Cover) {}, 21 * second},
+		"base not reached":     {func(_ *rangelog.ReplicaState, covers []Cover) { covers[2].base = 11 }, 11 * second},
+		"copy not vouched for": {func(_ *rangelog.ReplicaState, covers []Cover) { covers[2].IsPrefixVerified = false }, 11 * second},
+		"minority covers": {func(_ *rangelog.ReplicaState, covers []Cover) {
+			covers[0].IsCovering, covers[1].IsCovering = false, false
+		}, 0},
+		"earlier process":      {func(c *rangelog.ReplicaState, _ []Cover) { c.BaseMembership.Roster[0].Process++ }, 0},
+		"discarded intents":    {func(c *rangelog.ReplicaState, _ []Cover) { c.MinLeasePosition = storage.Position{Term: 2, Index: 11} }, 0},
 		"pending removal":      {restrict(rangelog.Restriction{}), 0},
 		"pending shortening":   {restrict(rangelog.Restriction{GrantDuration: time.Second / 2}), 41 * second / 2},
 		"pending fourth voter": {restrict(rangelog.Restriction{Voters: []topology.NodeID{1, 2, 3, 4}}), 11 * second},
 	} {
 		c, covers := newCopy(), make([]Cover, 3)
 		for index := range covers {
-			covers[index] = Cover{Voter: &ReplyTimes{grantAt: clock.Instant(index+1) * 10 * second}, IsCovering: true, IsVouchedFor: true}
+			covers[index] = Cover{Voter: &ReplyTimes{grantAt: clock.Instant(index+1) * 10 * second}, IsCovering: true, IsPrefixVerified: true}
 		}
 		test.adjust(c, covers)
 		q, _ := SelectQuorum(c, holderNode, process, func(id topology.NodeID) *Cover { return &covers[id-1] })
@@ -74,7 +76,7 @@ func TestGrantsFromBeforeRaisedBase(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, leases := newCopy(), NewHolder()
 			c.BaseMembership.Voters = []topology.NodeID{1}
-			cover := Cover{Voter: &ReplyTimes{grantAt: 10 * second}, IsCovering: true, IsVouchedFor: true, base: 10}
+			cover := Cover{Voter: &ReplyTimes{grantAt: 10 * second}, IsCovering: true, IsPrefixVerified: true, base: 10}
 			var group *Group
 			updateLease := func() {
 				q, _ := SelectQuorum(c, holderNode, process, func(topology.NodeID) *Cover { return &cover })

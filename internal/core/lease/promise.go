@@ -70,7 +70,7 @@ func (p *Promiser) MakePromise(releasedIndex uint64, now *clock.Reading, wall cl
 }
 
 // Postpone raises the time of later promises towards until, and reports whether it has risen.
-func (p *Promiser) Postpone(c *rangelog.Copy, self topology.NodeID, process rangelog.ProcessID, until int64, horizon time.Duration, now *clock.Reading, wall clock.Interval) bool {
+func (p *Promiser) Postpone(c *rangelog.ReplicaState, self topology.NodeID, process rangelog.ProcessID, until int64, horizon time.Duration, now *clock.Reading, wall clock.Interval) bool {
 	// An earlier process has promised no entry after the roster entry of this one.
 	isInRoster := c.IsLoaded && c.IsCopyInEpoch() && p.index >= c.Log.Base.Index && p.index <= c.Log.GetLastIndex() &&
 		c.GetMembership(p.index).FindMember(self).Process == process

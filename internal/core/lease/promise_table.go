@@ -148,7 +148,7 @@ func (t *PromiseTable) removePassedPromises(now *clock.Reading, wall clock.Inter
 }
 
 // Evaluate updates Postponement. It returns the time after which the result may change without a message, or zero.
-func (t *PromiseTable) Evaluate(c *rangelog.Copy, now *clock.Reading, wall clock.Interval) time.Duration {
+func (t *PromiseTable) Evaluate(c *rangelog.ReplicaState, now *clock.Reading, wall clock.Interval) time.Duration {
 	nextWait := t.removePassedPromises(now, wall)
 	if !c.IsLoaded {
 		return 0
@@ -171,7 +171,7 @@ func (t *PromiseTable) Evaluate(c *rangelog.Copy, now *clock.Reading, wall clock
 }
 
 // findLastVoterChange returns the last change of the voter set after the visible prefix and up to limit, or zero.
-func findLastVoterChange(c *rangelog.Copy, limit uint64) uint64 {
+func findLastVoterChange(c *rangelog.ReplicaState, limit uint64) uint64 {
 	for index := limit; index > c.Visible.Index && c.GetMembership(index) != c.GetMembership(c.Visible.Index); index-- {
 		if c.Log.GetEntry(index).Kind == rangelog.VoterEntry {
 			return index
@@ -180,7 +180,7 @@ func findLastVoterChange(c *rangelog.Copy, limit uint64) uint64 {
 	return 0
 }
 
-func hasPendingVoterChange(c *rangelog.Copy) bool {
+func hasPendingVoterChange(c *rangelog.ReplicaState) bool {
 	return findLastVoterChange(c, c.Log.GetLastIndex()) != 0 ||
 		slices.ContainsFunc(c.Intents, func(i rangelog.Intent) bool { return i.Restriction != nil && i.Restriction.Voters != nil })
 }

@@ -33,7 +33,7 @@ func newSchedule(milliseconds int) rangelog.Schedule {
 	return rangelog.Schedule{VisibleAt: getWallTime(milliseconds), MaxWait: time.Duration(milliseconds) * time.Millisecond}
 }
 
-func appendEntry(t *testing.T, c *rangelog.Copy, data []byte) *rangelog.Entry {
+func appendEntry(t *testing.T, c *rangelog.ReplicaState, data []byte) *rangelog.Entry {
 	t.Helper()
 	next, err := rangelog.DecodeEntry(storage.Position{Term: 2, Index: c.Log.GetLastIndex() + 1}, data)
 	require.NoError(t, err)
@@ -48,7 +48,7 @@ func encodeWrite(when rangelog.Schedule) []byte {
 // testPromiser takes times in milliseconds since its start.
 type testPromiser struct {
 	Promiser
-	copy *rangelog.Copy
+	copy *rangelog.ReplicaState
 }
 
 func newTestPromiser() *testPromiser { return &testPromiser{NewPromiser(second, horizon), newCopy()} }
@@ -112,11 +112,11 @@ func TestPromisesAfterRestart(t *testing.T) {
 // testHolder takes times in milliseconds since the start of a test, when it receives all promises.
 type testHolder struct {
 	PromiseTable
-	*rangelog.Copy
+	*rangelog.ReplicaState
 }
 
 func newTestHolder(voterCount int) *testHolder {
-	h := &testHolder{Copy: newCopy()}
+	h := &testHolder{ReplicaState: newCopy()}
 	h.Visible, h.StoredIndex = h.Log.Base, h.Log.Base.Index
 	h.BaseMembership.Voters = []topology.NodeID{1, 2, 3, 4, 5}[:voterCount]
 	return h
@@ -130,13 +130,13 @@ func (h *testHolder) addPromises(index uint64, until int, voters ...topology.Nod
 
 func (h *testHolder) getShowableIndex(milliseconds int) int {
 	now, wall := readClocks(milliseconds)
-	h.Evaluate(h.Copy, now, wall)
+	h.Evaluate(h.ReplicaState, now, wall)
 	return int(h.ShowableIndex)
 }
 
 func (h *testHolder) findBlockerIndex(milliseconds int) int {
 	now, wall := readClocks(milliseconds)
-	h.Evaluate(h.Copy, now, wall)
+	h.Evaluate(h.ReplicaState, now, wall)
 	v := View{Intents: h.Intents, Entries: h.Log.Entries, StoredIndex: 10, VisibleIndex: 10, ReleasedIndex: h.ReleasedIndex, Postponement: h.Postponement}
 	return int(v.FindBlocker([]rangelog.KeyHash{rangelog.HashKey([]byte("a"))}, v.GetVisibleIndex(wall), wall).Index)
 }
@@ -168,13 +168,13 @@ func TestPromisePasses(t *testing.T) {
 		if test.isResumed {
 			now.ResumedAt = now.Elapsed
 		}
-		require.Equal(t, test.isPassed, h.Evaluate(h.Copy, now, wall) == 0, name)
+		require.Equal(t, test.isPassed, h.Evaluate(h.ReplicaState, now, wall) == 0, name)
 		require.Equal(t, test.isPassed, h.ShowableIndex == 11, name)
 	}
 }
 
 func TestPassedPromisesDoNotAccumulateWithoutCopy(t *testing.T) {
-	h := &testHolder{Copy: &rangelog.Copy{}}
+	h := &testHolder{ReplicaState: &rangelog.ReplicaState{}}
 	h.addPromises(11, 100, 1)
 	require.Zero(t, h.getShowableIndex(200))
 	require.Equal(t, []voterPromises{{voter: 1, passedIndex: 11, pending: []receivedPromise{}}}, h.voters)
@@ -199,8 +199,8 @@ func TestShowableIndex(t *testing.T) {
 	})
 	t.Run("change of the voter set", func(t *testing.T) {
 		h := newTestHolder(3)
-		appendEntry(t, h.Copy, encodeWrite(newSchedule(10)))
-		appendEntry(t, h.Copy, rangelog.EncodeVoterChange(3, []topology.NodeID{1, 2}))
+		appendEntry(t, h.ReplicaState, encodeWrite(newSchedule(10)))
+		appendEntry(t, h.ReplicaState, rangelog.EncodeVoterChange(3, []topology.NodeID{1, 2}))
 		h.ReleasedIndex = 11
 		h.addPromises(11, 0, 1)
 		require.Zero(t, h.getShowableIndex(50))
@@ -237,7 +237,7 @@ func TestReadSkipsPostponedWrites(t *testing.T) {
 		}, 13},
 		"committed change of the voter set": {func(h *testHolder) {
 			postponeAll(h)
-			appendEntry(t, h.Copy, rangelog.EncodeVoterChange(4, []topology.NodeID{1, 2, 3}))
+			appendEntry(t, h.ReplicaState, rangelog.EncodeVoterChange(4, []topology.NodeID{1, 2, 3}))
 			h.RemoveResolvedIntents()
 		}, 12},
 		"snapshot with other voters": {func(h *testHolder) {
@@ -248,8 +248,8 @@ func TestReadSkipsPostponedWrites(t *testing.T) {
 		}, 13},
 	} {
 		h := newTestHolder(4)
-		first := appendEntry(t, h.Copy, encodeWrite(newSchedule(10)))
-		appendEntry(t, h.Copy, first.Data)
+		first := appendEntry(t, h.ReplicaState, encodeWrite(newSchedule(10)))
+		appendEntry(t, h.ReplicaState, first.Data)
 		h.Intents = []rangelog.Intent{{Position: storage.Position{Term: 2, Index: 13}, Schedule: first.Schedule, Keys: first.Keys}}
 		test.adjust(h)
 		require.Equal(t, test.expectedIndex, h.findBlockerIndex(100), name)
@@ -272,12 +272,12 @@ func TestAdvanceVisibility(t *testing.T) {
 		"base of a conflicting log": {12, 10, storage.Position{Term: 3, Index: 11}, 300, 10},
 	} {
 		h := newTestHolder(1)
-		appendEntry(t, h.Copy, encodeWrite(newSchedule(100)))
-		appendEntry(t, h.Copy, encodeWrite(newSchedule(200)))
+		appendEntry(t, h.ReplicaState, encodeWrite(newSchedule(100)))
+		appendEntry(t, h.ReplicaState, encodeWrite(newSchedule(200)))
 		h.ReleasedIndex, h.ShowableIndex = test.releasedIndex, test.promisedIndex
 		now, wall := readClocks(test.milliseconds)
 		stored := h.Visible
-		h.AdvanceVisibility(h.Copy, test.raftBase, now, wall, func(next *rangelog.Entry, previous storage.Position) {
+		h.AdvanceVisibility(h.ReplicaState, test.raftBase, now, wall, func(next *rangelog.Entry, previous storage.Position) {
 			require.Equal(t, stored, previous, name)
 			stored = next.Position
 		})

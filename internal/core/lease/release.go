@@ -106,13 +106,13 @@ func (t *ReleaseTracker) findMajorityIndex(voters []topology.NodeID, term uint64
 }
 
 // MayCommit reports whether a majority has acknowledged an entry beyond the committed log in term.
-func (t *ReleaseTracker) MayCommit(c *rangelog.Copy, term uint64) bool {
+func (t *ReleaseTracker) MayCommit(c *rangelog.ReplicaState, term uint64) bool {
 	return c.IsLoaded && t.findMajorityIndex(c.GetCommittedMembership().Voters, term, func(*DurableAck) bool { return true }) > c.Log.GetLastIndex()
 }
 
 // FindCommitIndex returns the index up to which the acknowledgements prove raftLog committed. raftLog contains the end
 // of the committed log of c. The result does not pass a change of the voter set.
-func (t *ReleaseTracker) FindCommitIndex(c *rangelog.Copy, raftLog *rangelog.Log) uint64 {
+func (t *ReleaseTracker) FindCommitIndex(c *rangelog.ReplicaState, raftLog *rangelog.Log) uint64 {
 	committedIndex, term := c.Log.GetLastIndex(), raftLog.GetLast().Term
 	index := min(raftLog.GetLastIndex(), t.findMajorityIndex(c.GetCommittedMembership().Voters, term, func(*DurableAck) bool { return true }))
 	pending := raftLog.GetEntriesAfter(committedIndex)[:max(index, committedIndex)-committedIndex]
@@ -128,7 +128,7 @@ func (t *ReleaseTracker) FindCommitIndex(c *rangelog.Copy, raftLog *rangelog.Log
 // FindReleasedIndex returns the index up to which every member of the preceding roster has acknowledged or expired. If that
 // is not the end of the committed log, blockerExpiresAt is no later than the expiry of the member that the next entry waits for.
 func (t *ReleaseTracker) FindReleasedIndex(
-	c *rangelog.Copy, now clock.Reading, getAcknowledgements func(holder rangelog.Member, rosterIndex int) Acknowledgements,
+	c *rangelog.ReplicaState, now clock.Reading, getAcknowledgements func(holder rangelog.Member, rosterIndex int) Acknowledgements,
 ) (releasedIndex uint64, blockerExpiresAt clock.Instant) {
 	releasedIndex = c.ReleasedIndex
 	for releasedIndex < c.Log.GetLastIndex() {

@@ -23,7 +23,7 @@ type View struct {
 }
 
 // BuildView returns the view of a loaded copy.
-func BuildView(c *rangelog.Copy, group *Group, promised Postponement, generation uint64) *View {
+func BuildView(c *rangelog.ReplicaState, group *Group, promised Postponement, generation uint64) *View {
 	return &View{
 		Lease: group, Intents: c.Intents, Entries: c.Log.GetEntriesAfter(c.StoredIndex), Postponement: promised,
 		StoredIndex: c.StoredIndex, VisibleIndex: c.Visible.Index, ReleasedIndex: c.ReleasedIndex, Generation: generation,

@@ -13,7 +13,7 @@ import (
 //
 // raftBase is the base of this node's Raft log, or zero. Some node has stored, and so shown, the entries up to it. They
 // need no promises, of which too few arrive while a majority of the voters waits to store its base (rule R6).
-func (p *Postponement) FindNextVisible(c *rangelog.Copy, raftBase storage.Position, now *clock.Reading, wall clock.Interval) (next *rangelog.Entry, wait time.Duration) {
+func (p *Postponement) FindNextVisible(c *rangelog.ReplicaState, raftBase storage.Position, now *clock.Reading, wall clock.Interval) (next *rangelog.Entry, wait time.Duration) {
 	if c.Visible.Index >= min(c.ReleasedIndex, c.Log.GetLastIndex()) {
 		return nil, 0
 	}
@@ -27,7 +27,7 @@ func (p *Postponement) FindNextVisible(c *rangelog.Copy, raftBase storage.Positi
 // AdvanceVisibility extends the visible prefix as far as possible, and calls storeEntry after each entry. It returns
 // the time until the next entry's visibility time, or zero if that entry waits for something else.
 func (p *Postponement) AdvanceVisibility(
-	c *rangelog.Copy, raftBase storage.Position, now *clock.Reading, wall clock.Interval,
+	c *rangelog.ReplicaState, raftBase storage.Position, now *clock.Reading, wall clock.Interval,
 	storeEntry func(next *rangelog.Entry, previous storage.Position),
 ) time.Duration {
 	for {

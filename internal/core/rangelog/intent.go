@@ -27,7 +27,7 @@ type Restriction struct {
 }
 
 // IsResolved reports whether the committed log shows that position is in it, or never will be.
-func (c *Copy) IsResolved(position storage.Position) bool {
+func (c *ReplicaState) IsResolved(position storage.Position) bool {
 	committed := c.Log.GetLast()
 	return position.Index <= committed.Index || position.Term < committed.Term
 }
@@ -44,8 +44,8 @@ func compareIntent(known Intent, position storage.Position) int {
 }
 
 // InsertIntent reports whether announced is new and unresolved, and records it if so.
-func (c *Copy) InsertIntent(announced Intent) bool {
-	if c.IsResolved(announced.Position) || !c.Required.IsBefore(announced.Position) {
+func (c *ReplicaState) InsertIntent(announced Intent) bool {
+	if c.IsResolved(announced.Position) || !c.MinLeasePosition.IsBefore(announced.Position) {
 		return false
 	}
 	index := len(c.Intents)
@@ -62,7 +62,7 @@ func (c *Copy) InsertIntent(announced Intent) bool {
 }
 
 // RemoveResolvedIntents reports whether it may have removed a restriction of the lease.
-func (c *Copy) RemoveResolvedIntents() (mayAffectLease bool) {
+func (c *ReplicaState) RemoveResolvedIntents() (mayAffectLease bool) {
 	for len(c.Intents) > 0 && c.IsResolved(c.Intents[0].Position) {
 		mayAffectLease = mayAffectLease || c.Intents[0].Restriction != nil
 		c.Intents = c.Intents[1:]

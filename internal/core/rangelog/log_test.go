@@ -13,7 +13,7 @@ import (
 
 func TestQueriesMatchEntriesAfterAnyChange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	c, term := Copy{IsLoaded: true, BaseMembership: &Membership{}}, uint64(1)
+	c, term := ReplicaState{IsLoaded: true, BaseMembership: &Membership{}}, uint64(1)
 	for range 5000 {
 		log, keptCount := &c.Log, random.IntN(len(c.Log.Entries)+1)
 		switch random.IntN(12) {

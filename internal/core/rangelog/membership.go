@@ -30,10 +30,10 @@ type Membership struct {
 	// others may forget, in a crash, that the removal is committed, and would then need its vote.
 	RemovedVoter topology.NodeID
 	Origin       EpochOrigin
-	// IsForming is set in an epoch that a node of wire version 6 began as its only voter, until the first holder is admitted.
+	// IsAwaitingQuorum is set in an epoch that a node of wire version 6 began as its only voter, until the first holder is admitted.
 	// No voter runs in such an epoch.
-	IsForming bool
-	Seals     Seals
+	IsAwaitingQuorum bool
+	Seals            Seals
 }
 
 // EpochOrigin describes the recovery that began an epoch (rule R8). It is zero if Ancestry is unknown.
@@ -64,7 +64,7 @@ func (m *Membership) FindMember(node topology.NodeID) Member {
 func (m *Membership) applyEntry(next *Entry) *Membership {
 	switch next.Kind {
 	case VoterEntry:
-		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, Origin: m.Origin, IsForming: m.IsForming, Seals: m.Seals}
+		changed := &Membership{Voters: next.Change.Voters, Roster: m.Roster, Origin: m.Origin, IsAwaitingQuorum: m.IsAwaitingQuorum, Seals: m.Seals}
 		if !slices.Contains(changed.Voters, next.Change.ChangedVoter) {
 			changed.RemovedVoter = next.Change.ChangedVoter
 		}
@@ -80,7 +80,7 @@ func (m *Membership) applyEntry(next *Entry) *Membership {
 				roster = slices.Insert(roster, index, change)
 			}
 		}
-		return &Membership{Voters: m.Voters, Roster: roster, Origin: m.Origin, IsForming: m.IsForming && len(roster) == 0, Seals: m.Seals}
+		return &Membership{Voters: m.Voters, Roster: roster, Origin: m.Origin, IsAwaitingQuorum: m.IsAwaitingQuorum && len(roster) == 0, Seals: m.Seals}
 	case SealEntry:
 		changed := *m
 		changed.Seals = m.Seals.AddEntries(next)

@@ -7,22 +7,22 @@ import (
 	"leasekv/internal/wire"
 )
 
-// metadataVersion 1 has no term of ExactFrom, no IsForming and no Lineage. In version 2, Origin and Seals are optional.
+// metadataVersion 1 has no term of ConsistentFrom, no IsAwaitingQuorum and no Lineage. In version 2, Origin and Seals are optional.
 const metadataVersion = 2
 
 // Metadata is stored with the keys of a range, and sent with its snapshots.
 type Metadata struct {
 	Membership *Membership
-	// ExactFrom is the position of the last snapshot that was being installed. Until the applied position reaches it,
+	// ConsistentFrom is the position of the last snapshot that was being installed. Until the applied position reaches it,
 	// some keys may be ahead of the applied position. Replaying the log corrects that.
-	ExactFrom storage.Position
-	Lineage   lineage.Lineage
+	ConsistentFrom storage.Position
+	Lineage        lineage.Lineage
 }
 
 func (m Metadata) Encode() []byte {
-	buffer := wire.AppendUvarints(nil, metadataVersion, m.ExactFrom.Index, uint64(m.Membership.RemovedVoter))
+	buffer := wire.AppendUvarints(nil, metadataVersion, m.ConsistentFrom.Index, uint64(m.Membership.RemovedVoter))
 	buffer = appendMembers(field.AppendVoters(buffer, m.Membership.Voters), m.Membership.Roster)
-	buffer = m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ExactFrom.Term, wire.EncodeBool(m.Membership.IsForming), 0))
+	buffer = m.Lineage.AppendTo(wire.AppendUvarints(buffer, m.ConsistentFrom.Term, wire.EncodeBool(m.Membership.IsAwaitingQuorum), 0))
 	origin, seals := m.Membership.Origin, m.Membership.Seals
 	if len(origin.Ancestry)+len(seals) > 0 {
 		buffer = origin.Ancestry.AppendTo(buffer)
@@ -39,10 +39,10 @@ func (m Metadata) Encode() []byte {
 func DecodeMetadata(data []byte) (Metadata, error) {
 	reader := wire.NewReader(data)
 	version := reader.ReadUvarint()
-	decoded := Metadata{ExactFrom: storage.Position{Index: reader.ReadUvarint()}}
+	decoded := Metadata{ConsistentFrom: storage.Position{Index: reader.ReadUvarint()}}
 	decoded.Membership = &Membership{RemovedVoter: field.ReadNodeID(&reader), Voters: field.ReadVoters(&reader), Roster: readMembers(&reader)}
 	if version >= 2 {
-		decoded.ExactFrom.Term, decoded.Membership.IsForming = reader.ReadUvarint(), reader.ReadBool()
+		decoded.ConsistentFrom.Term, decoded.Membership.IsAwaitingQuorum = reader.ReadUvarint(), reader.ReadBool()
 		reader.ReadUvarint() // Only wire version 6 uses this timestamp.
 		decoded.Lineage = lineage.Read(&reader)
 		if ancestry := lineage.ReadAncestry(&reader); len(ancestry) > 0 {

@@ -8,10 +8,10 @@ import (
 	"leasekv/internal/storage"
 )
 
-// Copy is a node's committed log of one range, and what it knows of later entries. While it is loaded,
+// ReplicaState is a node's committed log of one range, and what it knows of later entries. While it is loaded,
 //
 //	Log.Base.Index <= StoredIndex <= Visible.Index <= min(ReleasedIndex, Log.GetLastIndex()).
-type Copy struct {
+type ReplicaState struct {
 	Epoch          lineage.Epoch   // The highest seen.
 	Lineage        lineage.Lineage // Of the whole committed log.
 	IsLoaded       bool
@@ -19,19 +19,19 @@ type Copy struct {
 	BaseMembership *Membership
 	ReleasedIndex  uint64 // May be ahead of the log.
 	// Visible is the end of the longest prefix whose entries are all released and past their visibility time.
-	Visible      storage.Position
-	StoredIndex  uint64
-	DurableIndex uint64           // Maintained at voters only.
-	ExactFrom    storage.Position // See metadata.
+	Visible        storage.Position
+	StoredIndex    uint64
+	DurableIndex   uint64           // Maintained at voters only.
+	ConsistentFrom storage.Position // See metadata.
 
 	Intents      []Intent // Unresolved, and sorted by position.
 	Acknowledged storage.Position
-	// Required stands for entries and intents that were discarded: there is no lease until the log reaches it.
-	Required storage.Position
+	// MinLeasePosition stands for entries and intents that were discarded: there is no lease until the log reaches it.
+	MinLeasePosition storage.Position
 }
 
 // GetMembership returns the membership after the committed entry at index.
-func (c *Copy) GetMembership(index uint64) *Membership {
+func (c *ReplicaState) GetMembership(index uint64) *Membership {
 	if index == c.Log.Base.Index {
 		return c.BaseMembership
 	}
@@ -41,12 +41,12 @@ func (c *Copy) GetMembership(index uint64) *Membership {
 	return c.Log.GetEntry(index).Membership
 }
 
-func (c *Copy) GetCommittedMembership() *Membership {
+func (c *ReplicaState) GetCommittedMembership() *Membership {
 	return c.GetMembership(c.Log.GetLastIndex())
 }
 
 // GetOrigin returns the origin of the epoch of the committed log, which is zero without a copy.
-func (c *Copy) GetOrigin() EpochOrigin {
+func (c *ReplicaState) GetOrigin() EpochOrigin {
 	if !c.IsLoaded {
 		return EpochOrigin{}
 	}
@@ -55,14 +55,14 @@ func (c *Copy) GetOrigin() EpochOrigin {
 
 // IsCopyInEpoch reports whether the committed log ends in the latest epoch. Until then it may have entries that the epoch
 // has lost, so it has no lease and is sent to nobody.
-func (c *Copy) IsCopyInEpoch() bool { return lineage.GetEpoch(c.Log.GetLast().Term) == c.Epoch }
+func (c *ReplicaState) IsCopyInEpoch() bool { return lineage.GetEpoch(c.Log.GetLast().Term) == c.Epoch }
 
-func (c *Copy) LocatePosition(position storage.Position) lineage.Relation {
+func (c *ReplicaState) LocatePosition(position storage.Position) lineage.Relation {
 	return c.Lineage.LocatePosition(position, c.Log.GetLast())
 }
 
 // ExtendLog appends next, the following committed entry, at the local time now.
-func (c *Copy) ExtendLog(next *Entry, now clock.Instant) {
+func (c *ReplicaState) ExtendLog(next *Entry, now clock.Instant) {
 	next.Membership, next.SeenAt, next.CommittedAt = c.GetCommittedMembership().applyEntry(next), now, now
 	if len(c.Intents) > 0 && c.Intents[0].Position == next.Position {
 		next.SeenAt = c.Intents[0].SeenAt
