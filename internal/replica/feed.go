@@ -17,6 +17,9 @@ const maxFlowWindow = 60 << 20
 // minEagerFeedBytes is the size from which a longer wait would save little of a feed message's cost.
 const minEagerFeedBytes = 32 << 10
 
+// maxFeedMessageBytes keeps a holder's outbox in the processor's cache, and from growing when its backlog is sent.
+const maxFeedMessageBytes = 96 << 10
+
 // feedSender sends the committed entries of all ranges that one holder follows.
 type feedSender struct {
 	followCount int
@@ -49,6 +52,9 @@ func (e *Engine) confirmBytes(s *voterStream, window *policy.FlowWindow, total u
 
 // getFeedOutbox returns the buffer of the next feed message to a holder, after its header.
 func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
+	if len(s.peer.outbox[transport.FeedChannel]) >= maxFeedMessageBytes && s.peer != e.self {
+		e.sendOutbox(s.peer, transport.FeedChannel)
+	}
 	outbox := e.getOutbox(s.peer, transport.FeedChannel)
 	if len(*outbox) == 0 {
 		*outbox = message.FeedHeader{Token: s.GetToken(), Offset: s.feedWindow.SentBytes, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
