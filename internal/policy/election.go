@@ -96,17 +96,22 @@ func (e *Election) TakeReport(now clock.Instant, interval time.Duration) bool {
 	return true
 }
 
-const minElectionWindow, maxElectionWindow, electionWindowStep = 256, 2048, 32
+const (
+	minElectionWindow, maxElectionWindow = 256, 2048
+	// The window grows by electionWindowStep a tick, after electionWindowDelay ticks without a backlog.
+	electionWindowStep, electionWindowDelay = 32, 20
+)
 
 // ElectionWindow is the number of elections at which a node starts no more by itself. Thousands at once, as at the start
 // of a cluster, would delay every vote of a busy node beyond its candidacy.
-type ElectionWindow struct{ size int }
+type ElectionWindow struct{ idleTickCount int }
 
 // UpdateSize is called at each tick, and returns the new size.
-func (w *ElectionWindow) UpdateSize(isBusy bool) int {
-	if isBusy {
-		w.size /= 2
+func (w *ElectionWindow) UpdateSize(hasBacklog bool) int {
+	if hasBacklog {
+		w.idleTickCount = 0
+		return 0
 	}
-	w.size = min(max(w.size+electionWindowStep, minElectionWindow), maxElectionWindow)
-	return w.size
+	w.idleTickCount++
+	return min(minElectionWindow+electionWindowStep*max(w.idleTickCount-electionWindowDelay, 0), maxElectionWindow)
 }

@@ -160,13 +160,14 @@ func TestRanksSpreadLeadersAndSuccessors(t *testing.T) {
 
 func TestElectionWindowGrowsSlowlyAndShrinksQuickly(t *testing.T) {
 	var window ElectionWindow
-	runTicks := func(tickCount int, isBusy bool) (size int) {
+	runTicks := func(tickCount int, hasBacklog bool) (size int) {
 		for range tickCount {
-			size = window.UpdateSize(isBusy)
+			size = window.UpdateSize(hasBacklog)
 		}
 		return size
 	}
-	require.Less(t, runTicks(20, false), maxElectionWindow/2)
+	require.Less(t, runTicks(30, false), maxElectionWindow/2)
 	require.Equal(t, maxElectionWindow, runTicks(100, false))
-	require.Equal(t, minElectionWindow, runTicks(4, true))
+	require.Zero(t, runTicks(1, true))
+	require.Equal(t, minElectionWindow, runTicks(electionWindowDelay, false))
 }

@@ -41,10 +41,7 @@ type electionQueue struct {
 
 // startQueuedElections runs in a tick, ahead of the ranges.
 func (e *Engine) startQueuedElections() {
-	e.tickBudget.elections = max(e.electionWindow.UpdateSize(e.isLate() || e.isOverloadRecent())-e.openElectionCount, 0)
-	if e.hasBacklog() {
-		e.tickBudget.elections = 0
-	}
+	e.tickBudget.elections = max(e.electionWindow.UpdateSize(e.hasBacklog())-e.openElectionCount, 0)
 	startedCount := min(e.tickBudget.elections, len(e.queuedElections))
 	for _, v := range e.queuedElections[:startedCount] {
 		v.isQueued = false
