@@ -116,6 +116,8 @@ no range had a leader after 40,000 to 52,000 elections. Over half of the engine'
 | The window grows gradually; idle ranges defer four times as long; the first election ignores health | 1.2 | 26 s on 3 CPUs |
 
 In the simulator, with 4,096 ranges, starting none during a backlog then took the elections from 2.3 to 1.8 a range, and the start from over 30 s to 20.
+The window first also shrank while other processes kept the CPUs busy: 4,096 ranges then took 4 to 12 s, against 5 s with the old storm. Now only the node's own backlog closes it.
+Letting it grow again at once gave 3.0 elections a range in the simulator, and waiting a second 1.5. Real processes then needed 1.1, and 24 s for 16,384 ranges on 3 CPUs.
 Three saturated voters had no election in the last 10 s of any of three runs of the write benchmark.
 
 **The tail.** Each row draws episodes of two voter faults within 900 ms on world8, from a new cluster. The promise counts from the last fault.

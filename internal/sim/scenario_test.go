@@ -344,14 +344,18 @@ func delayLostVote(s *simulation, delay time.Duration, droppedChannels ...transp
 	s.dropMessages(nodeIDs{1, 2}, cutOff)
 	s.dropMessages(nodeIDs{1}, nodeIDs{2}, transport.RaftChannel) // Node 1 must not hand over the range.
 	s.dropMessages(nodeIDs{3}, nodeIDs{4}, transport.RaftChannel) // Only node 5 gets a majority of reports.
-	s.addLinkFault(time.Hour, linkFault{isStalled: true, isAffected: func(from, to *node, _ transport.Channel) bool {
-		return candidate != 0 && (to.id == candidate || from.id == candidate && to.id != others[0])
+	s.addLinkFault(time.Hour, linkFault{isStalled: true, isAffected: func(from, to *node, channel transport.Channel) bool {
+		// others[1] would ignore the request of a candidate that has timed out.
+		if candidate == 0 || channel == transport.LeaseChannel && (from.id == others[1] || to.id == others[1]) {
+			return false
+		}
+		return to.id == candidate || from.id == candidate && to.id != others[0]
 	}})
 	s.runUntil(func() bool { return candidate != 0 })
 	voteArrivesAt := s.now + delay
 	s.runFor(100 * time.Millisecond)
 	s.linkFaults = s.linkFaults[len(s.linkFaults)-1:]
-	// The candidate's later Raft messages are lost too, since a report would withdraw the request that is on its way to others[1].
+	// The candidate's later Raft messages are lost too, so that only its request reaches others[1].
 	s.addLinkFault(delay, linkFault{lossChance: 1, isAffected: func(from, to *node, channel transport.Channel) bool {
 		return from.id == candidate && (to.id != others[1] || channel == transport.RaftChannel) ||
 			from.id == 1 && to.id == others[1] || channel == transport.RaftChannel && from.id == others[1] && to.id == 2
