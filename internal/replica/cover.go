@@ -2,6 +2,7 @@ package replica
 
 import (
 	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 )
@@ -10,13 +11,13 @@ import (
 // The holder counts the grants only if this voter vouches that its history has the holder's copy (rule R8).
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
-	base := v.getReleasedIndex()
+	base, entries := lease.BuildCover(&r.ReplicaState, &v.log.Log)
 	holder.isPrefixVerified = holder.isPrefixVerified || v.canVouchFor(holder.report.Position)
 	if !holder.isPrefixVerified {
 		holder.isCopyChecked, r.hasUncheckedCopy = false, true
 	}
 	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsPrefixVerified: holder.isPrefixVerified, Ballot: r.ancestry.GetBallot()})
-	for _, announced := range v.log.GetEntriesAfter(base) {
+	for _, announced := range entries {
 		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
 	}
 	if v.leaderPeer != nil {
@@ -24,20 +25,12 @@ func (v *voter) coverSubscriber(holder *subscriber) {
 	}
 }
 
-// getReleasedIndex returns the watermark that this voter announces. It omits what the voter has only heard of, which
-// could otherwise circulate for ever after a rollback (rule R8). It includes the base of the Raft log, which a voter
-// that has lost its store knows of nowhere else.
 func (v *voter) getReleasedIndex() uint64 {
-	r := v.replica
-	return max(min(r.ReleasedIndex, r.Log.GetLastIndex()), v.log.Base.Index)
+	return lease.GetWatermark(&v.replica.ReplicaState, &v.log.Log)
 }
 
-// getReleasedTerm returns the term of the entry at getReleasedIndex.
 func (v *voter) getReleasedTerm() uint64 {
-	if index := v.getReleasedIndex(); index != v.log.Base.Index {
-		return v.replica.Log.GetPosition(index).Term
-	}
-	return v.log.Base.Term
+	return lease.GetWatermarkTerm(&v.replica.ReplicaState, &v.log.Log)
 }
 
 func (v *voter) coverSubscribers() {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
@@ -65,8 +66,7 @@ func (r *replica) resolveIntents() {
 	r.needsLeaseUpdate = r.RemoveResolvedIntents() || r.needsLeaseUpdate || r.isAwaitingLog
 }
 
-// discardIntents gives up the lease until the committed log has resolved every intent that this holder knew.
 func (r *replica) discardIntents() {
-	r.MinLeasePosition, r.Intents = storage.GetLaterPosition(r.MinLeasePosition, r.Acknowledged), nil
+	lease.DiscardIntents(&r.ReplicaState)
 	r.invalidateLease()
 }

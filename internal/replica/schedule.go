@@ -7,6 +7,7 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
@@ -164,7 +165,7 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Du
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}
-	return rangelog.Schedule{VisibleAt: visibleAt, MaxWait: time.Duration(visibleAt-e.wall.Earliest).Truncate(time.Millisecond) + time.Millisecond}
+	return lease.NewSchedule(visibleAt, e.wall)
 }
 
 // evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes

@@ -8,8 +8,9 @@ type mutation struct{ name, file, oldText, newText string }
 // mutations break one rule each. TestMutations requires that a scenario or a seed detects each of them.
 var mutations = []mutation{
 	{"r1-no-base", "core/lease/holder.go", "if l.base > committed.Index {", "if false {"},
-	{"r1-no-intents-at-cover", "replica/cover.go", "range v.log.GetEntriesAfter(base) {", "range v.log.Entries[:0] {"},
-	{"r1-base-above-released", "replica/cover.go", "base := v.getReleasedIndex()", "base := max(r.ReleasedIndex, v.log.HardState.Commit)"},
+	{"r1-no-intents-at-cover", "core/lease/intent.go", "raftLog.GetEntriesAfter(base)", "nil"},
+	{"r1-base-above-released", "replica/cover.go", "base, entries := lease.BuildCover(&r.Copy, &v.log.Log)",
+		"base := max(r.ReleasedIndex, v.log.HardState.Commit)\nentries := v.log.GetEntriesAfter(base)"},
 	{"r1-no-intent-for-replaced-entry", "replica/voter.go", "v.announceEntry(next)",
 		"if !slices.ContainsFunc(v.replica.Intents, func(known rangelog.Intent) bool { return known.Index == next.Index }) {\nv.announceEntry(next)\n}"},
 	{"r1-stream-gap-ignored", "core/lease/stream.go", "!s.acceptSequence(reply.Sequence)", "!s.acceptSequence(s.receiveSequence+1)"},
@@ -80,7 +81,7 @@ var mutations = []mutation{
 	{"r4-store-ahead-of-view", "replica/view.go", "if records[index].Version > visibleIndex {", "if false {"},
 	{"r4-generation-not-checked", "replica/view.go", "return r.view.Load().Generation == v.Generation", "return true"},
 	{"r4-confirmed-by-old-replies", "replica/read.go", "confirmedAt <= op.arrivedAt &&", "confirmedAt <= 0 &&"},
-	{"r4-max-wait-too-short", "replica/schedule.go", "time.Duration(visibleAt-e.wall.Earliest)", "time.Duration(visibleAt-e.wall.Latest)"},
+	{"r4-max-wait-too-short", "core/lease/intent.go", "visibleAt - wall.Earliest", "visibleAt - wall.Latest"},
 
 	{"r5-answer-before-visible", "replica/write.go", "r.addWaiter(op)", "op.finish(op.reply, message.AnsweredRemotely)"},
 	{"r5-evaluate-committed", "replica/proposal.go", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex), key, hash)", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.HardState.Commit, p.loadedIndex)-p.loadedIndex], key, hash)"},
@@ -142,7 +143,7 @@ var mutations = []mutation{
 	{"r8-conflict-ignored", "replica/witness.go", "if relation == lineage.Conflicting &&", "if false &&"},
 	{"r8-own-conflict-ignored", "replica/voter.go", "if v.hasConflictingCopy() {", "if false {"},
 	{"r8-watermark-kept", "replica/witness.go", "if r.ReleasedIndex <= lastIndex {", "if true {"},
-	{"r8-watermark-relayed", "replica/cover.go", "min(r.ReleasedIndex, r.Log.GetLastIndex())", "r.ReleasedIndex"},
+	{"r8-watermark-relayed", "core/lease/intent.go", "min(c.ReleasedIndex, c.Log.GetLastIndex())", "c.ReleasedIndex"},
 	{"r8-holder-term-ignored", "replica/witness.go", "holder.report.Term > v.getTerm() {", "false {"},
 	{"r8-released-index-survives-epoch", "replica/replica.go", "r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0", "r.engine.filters[r.id].releasedIndex = r.ReleasedIndex, 0, 0, 0"},
 	{"r8-short-logs-count-as-healthy", "disaster/plan.go", "return next.IsLogBehind", "return false"},
@@ -179,7 +180,7 @@ var mutations = []mutation{
 	{"r7-snapshot-before-addition-starts-recovery", "replica/raft_message.go", "r.raiseReleasedIndex(m.Snapshot.Index)",
 		"if !slices.Contains(m.Snapshot.Voters, e.self.id) {\nv.markLogLost()\nreturn\n}\nr.raiseReleasedIndex(m.Snapshot.Index)"},
 	{"r7-added-voter-not-told", "replica/placement.go", "flags |= message.IsRequiredFlag", ""},
-	{"r7-discarded-intents-not-required", "replica/intent.go", "r.MinLeasePosition, r.Intents = storage.GetLaterPosition(r.MinLeasePosition, r.Acknowledged), nil", "r.Intents = nil"},
+	{"r7-discarded-intents-not-required", "core/lease/intent.go", "c.Acknowledged", "c.MinLeasePosition"},
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.Log.GetLast())", ""},
 	{"r7-snapshot-at-commit", "replica/snapshot.go", "position: r.Visible,", "position: r.Log.GetLast(),"},
 	{"r7-delta-without-deletions", "replica/changes.go", "cursor.GetTombstoneFloor() > knownIndex {", "false {"},

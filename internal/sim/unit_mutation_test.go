@@ -47,7 +47,7 @@ var unitMutations = map[string][]mutation{
 	"TestPostponeConditions": {
 		{"r9-no-horizon", "core/lease/promise.go", "min(until, wall.Earliest+int64(horizon))", "until"},
 		{"r9-horizon-from-latest", "core/lease/promise.go", "wall.Earliest+int64(horizon)", "wall.Latest+int64(horizon)"},
-		{"r9-wait-from-latest", "core/lease/promise.go", "until - wall.Earliest", "until - wall.Latest"},
+		{"r9-wait-from-latest", "core/lease/intent.go", "visibleAt - wall.Earliest", "visibleAt - wall.Latest"},
 		{"r9-postponed-before-roster-entry", "core/lease/promise.go", ".Process == process", ".Process != 0"},
 		{"r9-roster-entry-not-promised", "core/lease/promise.go", "c.GetMembership(p.index)", "c.GetCommittedMembership()"},
 		{"r9-postponed-in-earlier-epoch", "core/lease/promise.go", " && c.IsCopyInEpoch()", ""},

@@ -85,7 +85,7 @@ func (p *Promiser) Postpone(c *rangelog.ReplicaState, self topology.NodeID, proc
 	if until <= max(previous, wall.Latest) {
 		return false
 	}
-	p.last, p.lastAt = rangelog.Schedule{VisibleAt: until, MaxWait: roundUpWait(time.Duration(until - wall.Earliest))}, now.Elapsed
+	p.last, p.lastAt = NewSchedule(until, wall), now.Elapsed
 	return true
 }
 
