@@ -189,7 +189,7 @@ func (v *voter) hasOrphanedIntent() bool {
 // checkPostponement reports whether the range has an entry that may become overdue.
 func (r *replica) checkPostponement() (isActive bool) {
 	e := r.engine
-	if !e.canPostpone() {
+	if !e.canPostpone() || variant == "0" {
 		return false
 	}
 	if e.options.PolicyOverride.ApplyToChoice(false) {
