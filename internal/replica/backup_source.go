@@ -59,7 +59,7 @@ func (e *Engine) setSilence(p *peer, isSilent bool) {
 }
 
 func (r *replica) updateBackupSource() {
-	e, isNeeded := r.engine, r.source != nil && (r.source.isSilent || variant == "two-sources" && r.voter == nil)
+	e, isNeeded := r.engine, r.source != nil && r.source.isSilent
 	if r.backupSource != nil && !isNeeded {
 		r.writeHolderRecord(r.backupSource, message.UnfollowKind)
 		r.backupSource = nil
@@ -69,7 +69,7 @@ func (r *replica) updateBackupSource() {
 	}
 	getCost := func(p *peer) time.Duration { return p.roundTrip.GetEstimate() + p.getFeedRateCost(0)/4 }
 	for index := range r.links {
-		if p := r.links[index].peer; p != e.self && p != r.source && r.isCoveredBy(p) && !p.isSilent && (r.backupSource == nil || getCost(p) < getCost(r.backupSource)) {
+		if p := r.links[index].peer; p != e.self && r.isCoveredBy(p) && !p.isSilent && (r.backupSource == nil || getCost(p) < getCost(r.backupSource)) {
 			r.backupSource = p
 		}
 	}

@@ -12,7 +12,7 @@ import (
 //
 // No write is released everywhere sooner than the longest round trip from its leader to a holder, so deadlines are
 // shares of that. Shares of the lead would feed back into it, since the holders measure it.
-var (
+const (
 	// acknowledgementShare is when an acknowledgement must reach a voter, which has the release to send yet.
 	acknowledgementShare = 0.88
 	// deliveryShare is when the entry must reach a holder.

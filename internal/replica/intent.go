@@ -53,7 +53,7 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	}
 	if r.voter != nil {
 		r.scheduleTick()
-	} else if r.source != nil && r.source.isSilent || variant == "two-sources" {
+	} else if r.source != nil && r.source.isSilent {
 		r.updateBackupSource()
 	}
 	r.markChanged()

@@ -189,7 +189,7 @@ func (v *voter) hasOrphanedIntent() bool {
 // checkPostponement reports whether the range has an entry that may become overdue.
 func (r *replica) checkPostponement() (isActive bool) {
 	e := r.engine
-	if !e.canPostpone() || variant == "0" {
+	if !e.canPostpone() {
 		return false
 	}
 	if e.options.PolicyOverride.ApplyToChoice(false) {

@@ -59,9 +59,6 @@ func (e *Engine) updateLead() {
 	// If the voters disagree on a postponement, reads need the last promise too. That is this node's, which arrives up to
 	// one and a half round trips after the proposal. The minimum keeps that wait to a sixth of a round trip.
 	lead := e.maxHolderRoundTrip * 4 / 3
-	if hasSmallShowQuorum {
-		lead = 0
-	}
 	var holderCount, measuredCount int
 	for _, p := range e.peerList {
 		s := p.voterStream

@@ -12,9 +12,6 @@ import (
 	"leasekv/internal/topology"
 )
 
-// ShowQuorum, unless it is zero, is the number of promises that replaces half of the voters.
-var ShowQuorum int
-
 // PromiseTable has the promises that a holder has received about one range (rule R9).
 type PromiseTable struct {
 	voters []voterPromises
@@ -165,9 +162,6 @@ func (t *PromiseTable) Evaluate(c *rangelog.ReplicaState, now *clock.Reading, wa
 	}
 	slices.Sort(indexes[:len(voters)])
 	t.ShowableIndex = max(indexes[len(voters)/2], findLastVoterChange(c, releasedIndex))
-	if ShowQuorum != 0 {
-		t.ShowableIndex = max(t.ShowableIndex, indexes[max(len(voters)-ShowQuorum, 0)])
-	}
 	if nextWait == 0 || hasPendingVoterChange(c) {
 		t.majorityPromises = nil
 	} else if t.isChanged {
@@ -208,9 +202,6 @@ func (t *PromiseTable) listMajorityPromises(voters []topology.NodeID) (joint []P
 		sorted := latest
 		slices.SortFunc(sorted[:len(voters)], func(a, b rangelog.Schedule) int { return cmp.Compare(b.VisibleAt, a.VisibleAt) })
 		until := sorted[rangelog.GetMajority(len(voters))-1]
-		if ShowQuorum != 0 {
-			until = sorted[max(len(voters)-ShowQuorum, len(voters)/2)]
-		}
 		if until.VisibleAt != 0 && (len(joint) == 0 || until.VisibleAt > joint[len(joint)-1].VisibleAt) {
 			joint = append(joint, Promise{index, until})
 		}
