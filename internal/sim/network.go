@@ -90,7 +90,8 @@ func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel tran
 	p.chargeBytes(len(payload))
 	to.receivedMessageCount++
 	s.addToFingerprint(payload)
-	if channel != transport.LeaseChannel && len(payload) > 0 {
+	// The real transport tells a removed node to stop. A simulated one keeps running, and may keep asking for votes or logs.
+	if channel != transport.LeaseChannel && len(payload) > 0 && !from.isRetired {
 		s.lastRangeTrafficAt = s.now
 	}
 	l := s.getLink(from, to)
