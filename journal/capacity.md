@@ -22,9 +22,10 @@ file descriptors that the store needs for a new segment.
 - With the index bounded, a node with a `memory_limit` of 128 MiB still reached 166 MiB under `MSET`s of 50 small keys. The decoded writes of the Raft log took 75 MB, and were not
   counted. With 96 bytes for each, it reached 98 MiB in a run that loaded 650,000 keys instead of 900,000.
 - With the index full and the record cache filled by writes, that node reached 134 MiB. The cache now leaves 16 MiB to the executable, and the peak is 123 MiB.
-- With a larger executable and the change history, it reached 139 MiB again, and refused 13% of 2,400 overwrites a second. The full index took 50 MB and queued writes 20 MB,
-  twice their count, so the heap stayed above its limit and the collector took 43% of the CPU time. The index and the clients' queues now leave room for the fixed costs:
-  114 MiB and no refusal, in one run that also had a faster admission.
+- With a larger executable and the change history, it reached 139 MiB again, and refused 13% of 2,400 overwrites a second. Queued writes, in three copies each, kept the heap above
+  its limit. The collector then took 43% of the CPU time, which lowered the write rate and kept the queue. Smaller shares for the index and the clients alone gave 114 MiB after
+  15 s of refused loading, but 132 MiB and a median write of 1.4 s after 80 s. With one copy fewer, and 64 MiB left out of the base of all queues, that run has 103 MiB and 3.7 ms.
+  Each figure is one run on a shared machine.
 - One `statfs` per Append took 2.5% of a small node's CPU. Small Appends now reuse a measurement for 10 ms.
 
 Another process that fills the disk between a measurement and a write still stops the node.

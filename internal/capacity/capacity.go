@@ -64,9 +64,11 @@ type Limits struct {
 // GetIndexBytes returns the share of the memory for the index: a third of what the executable leaves.
 func (l Limits) GetIndexBytes() int64 { return (l.MemoryBytes - min(l.MemoryBytes/8, 16<<20)) / 3 }
 
-// GetClientMemoryBytes returns the share for clients' commands and replies. A queued write takes twice its size, and
-// the buffers of a fixed size would leave a small node no room for that beside a full index.
-func (l Limits) GetClientMemoryBytes() int64 { return max(l.MemoryBytes-64<<20, 64<<20) / 8 }
+// GetScalableMemoryBytes returns the memory of which the queues take their shares. It leaves out what does not grow with
+// the limit, so that a small node has room for full queues beside a full index.
+func (l Limits) GetScalableMemoryBytes() int64 {
+	return max(l.MemoryBytes-64<<20, min(l.MemoryBytes, 64<<20))
+}
 
 // GetDiskReserveBytes returns the space that data must leave for the Raft log and for garbage collection.
 func (l Limits) GetDiskReserveBytes() int64 {

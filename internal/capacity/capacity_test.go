@@ -40,7 +40,7 @@ func TestSmallNodeHoldsFullIndexAndFullClientQueues(t *testing.T) {
 	const mebibyte, fixedBytes = 1 << 20, 40 << 20 // The executable, the runtime and the buffers of a fixed size.
 	for _, memoryBytes := range []int64{128 * mebibyte, 256 * mebibyte, 2048 * mebibyte} {
 		limits := Limits{MemoryBytes: memoryBytes}
-		// Fragmentation adds a quarter to the heap.
-		require.Less(t, (limits.GetIndexBytes()+2*limits.GetClientMemoryBytes())*5/4+fixedBytes, memoryBytes)
+		// The clients' queues, the proposals and the logs take an eighth each. Fragmentation adds a quarter to the heap.
+		require.Less(t, (limits.GetIndexBytes()+limits.GetScalableMemoryBytes()*3/8)*5/4+fixedBytes, memoryBytes)
 	}
 }

@@ -37,7 +37,7 @@ func (s *server) openChangeHistory() (func() error, error) {
 		return nil, fmt.Errorf("change history: %w", err)
 	}
 	// In the heap, these bytes would count several times toward the garbage collector's target.
-	memory, err := unix.Mmap(-1, 0, int(s.options.Config.MemoryLimit/changeMemoryDivisor), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	memory, err := unix.Mmap(-1, 0, int(s.capacity.limits.GetScalableMemoryBytes()/changeMemoryDivisor), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return nil, fmt.Errorf("allocate the change history: %w", err)
 	}

@@ -89,7 +89,7 @@ func (op *operation) forward(target *peer) {
 	op.streamToken, op.isInterrupted = target.holderStream.GetToken(), false
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
-		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.getPayload(), Priority: uint64(op.request.Priority),
+		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.request.Priority),
 	}.AppendTo(*outbox, r.id)
 }
 

@@ -32,7 +32,6 @@ type operation struct {
 
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
-	payload    []byte // The encoded request, once it was sent anywhere.
 
 	// The operation is answered when the visible prefix reaches target, with reply if it has an entry.
 	target    storage.Position
@@ -121,13 +120,13 @@ func (op *operation) getMemorySize() int64 {
 	return 2*int64(op.request.GetSize()) + rangelog.EntryOverhead
 }
 
-func (op *operation) getPayload() []byte {
-	if op.payload == nil && op.needsEntry && op.replica.engine.hasEntryStamps() {
-		op.payload = op.request.AppendWithUser(make([]byte, 0, op.request.GetSize()+len(op.request.User)+32))
-	} else if op.payload == nil {
-		op.payload = op.request.Append(make([]byte, 0, op.request.GetSize()+32))
+// encodePayload keeps no copy, which would add half to the memory of a queued write.
+func (op *operation) encodePayload() []byte {
+	buffer := make([]byte, 0, op.request.GetSize()+len(op.request.User)+32)
+	if op.needsEntry && op.replica.engine.hasEntryStamps() {
+		return op.request.AppendWithUser(buffer)
 	}
-	return op.payload
+	return op.request.Append(buffer)
 }
 
 func (op *operation) finish(reply []byte, result message.Outcome) {

@@ -51,7 +51,7 @@ func (r *replica) sendWrite(index int) {
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
 	p := proposal{startedAt: op.arrivedAt, Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
-		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.getPayload(),
+		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(),
 	}}
 	if op.request.Priority == command.UnpipelinedPriority || e.cluster.HasClusterVersion(topology.ClusterVersion7) {
 		p.Priority = uint64(op.request.Priority)
