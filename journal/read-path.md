@@ -153,6 +153,22 @@ Valkey's: 16.6 and 14.5 without a pipeline, 2.70 and 2.23 with one; over TLS, 18
 At 8,000 checks a second on four cores, a check cost 60 µs against Valkey's 55, in alternating rounds before this change. The send was 25%
 of it, Go's scheduler and monitor thread 23%, TLS without system calls 12% (AES-GCM under 5%), and copies under 2%.
 
+## Huge pages ahead of the cache
+
+A worker now maps the record cache's huge pages before any insertion reaches them, so no read pays for a first touch. The prefetch of a range's view also has two stages.
+The servers took turns on one core in random order, with 50,000 keys. The cells are reads per CPU-second over Valkey's, as medians of 11 to 25 rounds, in up to three runs:
+
+| | No pipeline | Pipeline of 16 |
+|---|---|---|
+| Before | 0.99, 0.88, 0.91 | 0.91 |
+| Huge pages | 0.98, 0.89, 0.91 | 0.95 |
+| Rejected: and a yield before each send, so that replies leave in bursts | 1.01, 0.92 | 0.99 |
+| A later run: `21712ce` | 0.83 | 0.87 |
+| **The same run: huge pages and two stages** | 0.82 | 0.96 |
+
+Two builds with the same pipelined path differed by 0.14 in the first run, whose order was fixed. Without a pipeline, about 45% of the gap is user code, mostly cache misses that have
+nothing to overlap with; 40% is waking the loopback client; and 15% is `recvmsg` in place of `read`.
+
 ## Not solved
 
 - **Twice Valkey on 8 cores without a pipeline.** We are level. A GET costs at least 16 µs, three quarters of it in the kernel's
