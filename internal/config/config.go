@@ -122,7 +122,11 @@ func (c *Config) GetListenAddresses(nodeName string) Addresses { return c.listen
 
 // GetDigest returns a hash of the settings that all nodes must share when the cluster is created.
 func (c *Config) GetDigest() string {
-	digest := sha256.Sum256(fmt.Appendf(c.Cluster.Encode(), "%d %s %q %t",
-		c.LeasePeriod, c.Visibility.Mode, c.Visibility.UnscheduledKeys, c.Visibility.LeadCoversExpiry))
+	encoded := fmt.Appendf(c.Cluster.Encode(), "%d %s %q %t",
+		c.LeasePeriod, c.Visibility.Mode, c.Visibility.UnscheduledKeys, c.Visibility.LeadCoversExpiry)
+	if c.ShardCount != 0 { // An earlier release has no such key, and must compute the same digest.
+		encoded = fmt.Append(encoded, c.ShardCount)
+	}
+	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:8])
 }
