@@ -57,8 +57,6 @@ func startOpenLoad(s *simulation, origins []*node, rate, valueSize int) *openLoa
 		p, sentAt := drawElement(s.random, origins...).process, s.now
 		recordReply := func(reply []byte, _ bool) {
 			*chooseValue(bytes.HasPrefix(reply, []byte("-")), &load.failureCount, &load.successCount)++
-			if reply != nil && reply[0] == 0x2d && load.rate == 100 {
-			}
 			load.maxLatency = max(load.maxLatency, s.now-sentAt)
 		}
 		if s.probeBuffer = s.probeBuffer[:0]; request.IsReadOnly && !p.isPaused {
