@@ -4,6 +4,7 @@ package command
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -46,6 +47,8 @@ type Request struct {
 	User string
 	// Priority is not a part of the wire form.
 	Priority Priority
+	// ExtraTimeout prolongs the time for which this node resends a write that it originates. It is not a part of the wire form.
+	ExtraTimeout time.Duration
 	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
 	QueueObserver QueueObserver
 

@@ -37,7 +37,7 @@ func (r *replica) startWrite(op *operation) {
 	}
 	r.resendWritesIfDue()
 	r.engine.lastSequence++
-	op.sequence = r.engine.lastSequence
+	op.sequence, op.deadline = r.engine.lastSequence, op.deadline.Add(op.request.ExtraTimeout)
 	r.writes = append(r.writes, op)
 	r.engine.timeouts.addOperation(op)
 	r.sendWrite(len(r.writes) - 1)

@@ -14,7 +14,7 @@ type Backend interface {
 	// The keys belong to slot. Values are appended to *buffer or alias immutable memory. An expired record does not exist,
 	// but keeps its ExpiresAt.
 	ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (now clock.Interval, isServed bool)
-	// Submit executes request, which it retains, and calls done exactly once, within 4 s, with the encoded reply,
+	// Submit executes request, which it retains, and calls done exactly once, within 4 s and its ExtraTimeout, with the encoded reply,
 	// which may be an error. done must not block or call the Backend. Writes to one slot that one goroutine submits
 	// take effect in that order. isLocal reports that a read was answered inside this site.
 	Submit(request *command.Request, done func(reply []byte, isLocal bool))

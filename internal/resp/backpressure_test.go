@@ -274,3 +274,17 @@ func TestOnlyBatchesGetBulkPriority(t *testing.T) {
 	sendEvenly(1100)
 	require.False(t, detector.isActive())
 }
+
+func TestBulkWriteOutlastsTheAnswerTimeout(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: 50 * time.Millisecond})
+	bulk, ordinary := site.dialServer(t, 0), site.dialServer(t, 0)
+	bulk.runScript("CLIENT PRIORITY LOW => +OK")
+	site.holdRequests()
+	bulk.sendCommands("SET a 1")
+	held := site.takeRequests(t, 1)
+	ordinary.runScript("SET b 1 => -UNCERTAIN...")
+	held = append(held, site.takeRequests(t, 1)...)
+	site.completeRequests(held...)
+	bulk.expectReplies("+OK")
+	require.Equal(t, []time.Duration{retryPeriod, 0}, []time.Duration{held[0].request.ExtraTimeout, held[1].request.ExtraTimeout})
+}

@@ -77,6 +77,9 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 	p.mutex.Lock()
 	if request.QueueObserver == nil { // A request is immutable once submitted.
 		request.Priority, request.QueueObserver = p.getPriority(request.Slot), p
+		if request.Priority.IsBulk() && !t.parts[0].pending.retryDeadline.IsZero() {
+			request.ExtraTimeout = retryPeriod // Unlike a refusal, UNCERTAIN allows no second attempt.
+		}
 	}
 	p.countSubmission(request, 1)
 	p.mutex.Unlock()
@@ -208,7 +211,9 @@ func (p *pipeline) answerOverdueCommands() {
 			switch overdue := &pending.parts[index]; {
 			case overdue.reply != nil:
 			case overdue.task != nil && overdue.task.isStarted && !overdue.task.isReadOnly():
-				p.answerPart(overdue, replyWriteTimeout, false)
+				if overdue.request.ExtraTimeout == 0 {
+					p.answerPart(overdue, replyWriteTimeout, false)
+				}
 			default:
 				p.answerPart(overdue, replyTimeout, false)
 			}

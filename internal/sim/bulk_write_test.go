@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/transport"
 )
 
 type queuedWriteCounter int
@@ -45,6 +46,25 @@ func TestForwardedWritesKeepPriorityAndBackpressure(t *testing.T) {
 		require.Zero(t, queuedCount)
 		require.NotContains(t, answered[len(answered)-waitingCount:], command.UnpipelinedPriority)
 		require.NotContains(t, answered[:refusedCount], command.UnpipelinedPriority)
+	})
+	require.Nil(t, result.Violation)
+}
+
+func TestExtraTimeoutOutlastsLostProposals(t *testing.T) {
+	result := runScript(1, getTraceOutput(), getScenarioSettings(3, 1), func(s *simulation) {
+		s.isHistoryIgnored = true
+		s.waitUntilServing()
+		request, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("count")})
+		s.requireNoError(err)
+		request.ExtraTimeout = 10 * time.Second
+		s.dropMessages(nodeIDs{4}, allNodes, transport.RequestChannel)
+		var reply string
+		p := s.getNode(4).process
+		p.callEngine(localSource, func() { p.engine.Submit(request, func(encoded []byte, _ bool) { reply = string(encoded) }) })
+		s.runFor(2 * answerTimeout)
+		s.healLinks()
+		s.runUntil(func() bool { return reply != "" })
+		require.Equal(t, formatInteger(1), reply)
 	})
 	require.Nil(t, result.Violation)
 }
