@@ -68,3 +68,45 @@ I/O, and rests for as long as it was used. Handshakes in progress go first, and 
 | Before | 111 ms | 1,047 ms | 39 | 3.2 to 3.5 s |
 | After, two runs | 3.8 and 4.0 ms | 15 and 17 ms | 0 | 6.2 to 8.3 s |
 | Another node, in those runs | 2.1 ms | 8 and 12 ms | | |
+
+## Priorities
+
+There were two classes of write, alone on the connection or not, and a forwarded write lost its class. There are now four. A first version made
+any deep pipeline a bulk load until it was idle. That includes a multiplexing client with 640 writes a second, for ever. The test is now
+64 commands within 5 ms, and the class ends a second later, for each slot once its bulk writes are answered.
+
+Backpressure also ended at the first node. Bulk writes for the site's other node filled the request channel and both engines' queues. The holder now
+reports each admission. Four sites of two nodes, all clients at one node, at load averages of 25 to 50:
+
+| Beside 3,000 reads and 100 freezes a second | | Read p99 | Freezes failed |
+|---|---|---|---|
+| Four bulk pipelines | Before | 353 ms | 0 |
+| | Admission reports | 118 ms | 0 |
+| | And the engine's queue counted | 167 ms | 0 |
+| 50,000 writes a second on 200 connections | Before | 2,885 ms | 0.9% |
+| | Both | 262 ms | 0 |
+
+A forwarded read still waits in a saturated engine; cluster clients and the proxy forward nothing. In the second load, 10% of freezes on a pipelined connection
+still failed, because nothing distinguishes that connection from the other 200.
+
+At a load average of 100, 627 of 250,000 piped writes ended as `UNCERTAIN` and were missing. A bulk write's origin now resends it for 10 s longer.
+
+## The read tail beside bulk writes
+
+world8 on 12 CPUs, 5,000 checks a second, beside `redis-cli --pipe` of 100-byte values (`scripts/isolation.sh pipe`). Without the pipe the check p99 was 2 to 2.8 ms.
+The nodes used half of the CPUs on average, but all at once, at each step of the visibility grid. Each row is one pair of runs.
+
+| Change | A voter's check p99 in ms, before | After |
+|---|---|---|
+| Eight threads for each node instead of three | 10.0 | 9.2 |
+| Congestion at a mean timer lateness of 0.5 ms instead of 2. The rate hardly changed: the mean does not show the tail | 10.0 | 8.3 |
+| A kernel time slice of 0.1 ms | 9.9 | 10.2 |
+| Bulk writes proposed at every flush, not once for each step | 6.0 | 7.6 |
+| **Wake a second thread before a call into the engine**, compared between nodes of one run | 6.5 | 5.4 |
+| **Limit bulk writes by the share of late timers** | 7.9 | 5.1 |
+
+Go leaves no thread in the network poller when the poller's thread takes a single goroutine, so reads were unnoticed for a whole flush.
+
+The limit took the pipe from 14,600 to 5,900 keys a second, and the other writes' median from 770 to 512 ms. It is off where nobody reads. It does not apply to ordinary writes: on hosts
+whose timers are late for other reasons it would refuse a load that the cluster can carry. So four times the capacity in ordinary writes still gave a check p99 of 10 ms here,
+half of it the generator's own lateness.

@@ -60,3 +60,26 @@ The tail of 200 ms appears at every site and disappears with the writes, so it i
 | 2 | 1.24 MB/s | 0.46 to 0.59 core | 260 ms |
 
 Only both together remove the pauses from the tail. Feeding the second copy from the first would save the WAN traffic, and is not built.
+
+## With postponed visibility
+
+`scripts/isolation.sh`: five sites of three nodes with TLS on 12 CPUs of the shared machine, and 1,000 checks a second at each. One run of 25 to 60 s for each row. No check failed.
+
+| Fault at one node | Copies | p99; p99.9 in ms through the proxy | At an untouched site without it |
+|---|---|---|---|
+| None | 2 | 2.9; 5.5 | 2.1; 3.9 |
+| Crash for 20 s | 2 | 2.4; 4.6 | 1.7; 3.5 |
+| Pause of 20 s | 2 | 2.9; 5.1 | 2.3; 4.3 |
+| 300 ms every 1 to 8 s | 2 | 3.0; 6.6 | 2.4; 4.7 |
+| The same | 1 | 397; 532 | 2.7; 5.6 |
+
+The proxy sent 1.2% more reads without a fault. It added 0.22 to 0.30 ms at p50, which misses 0.2 ms. In one run with all three, a relay in C that only copies bytes
+added 0.16 ms, the proxy 0.30, and 0.27 once it sent before its next read and allocated a reply once. Half of its CPU time is in the kernel, and the rest has no peak.
+
+The second copy took a non-voter site from 0.79 to 1.56 MB/s of WAN input and from 0.36 to 0.50 core, and a voter site from 0.55 to 0.78 core.
+By the read tail, `init` should always choose two. But in a site of two nodes each would then carry all data and writes, and at the peak such a layout is already limited by the voters'
+output. So it chooses two only if a site has three nodes or more and none has two.
+
+Stock readers with a timeout of 2 s left a crashed node within 1.2 s and a stuttering one within 0.7 s of its second pause. The slot map dropped a paused node after 1.5 s, and in three runs the five
+libraries followed within 2.0 to 4.3 s, except go-redis once at 9.1 s. The slots of a node that had stuttered first took over 30 s to return, because
+any delay of 25 ms restarted its 20 s. They now return after 20 s.
