@@ -75,6 +75,10 @@ func (e *Engine) writeAcknowledgement() {
 		p := r.links[index].peer
 		p.holderStream.Records = append(p.holderStream.Records, record...)
 		arrivalAt := e.getArrivalDeadline(e.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
+		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.
+		if e.unacknowledgedSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
+			e.nextFlushAt = min(e.nextFlushAt, e.now)
+		}
 		e.requireArrival(&e.acknowledgementDeadline, arrivalAt, p.roundTrip.GetEstimate())
 	}
 }

@@ -14,7 +14,7 @@ import (
 // shares of that. Shares of the lead would feed back into it, since the holders measure it.
 const (
 	// acknowledgementShare is when an acknowledgement must reach a voter, which has the release to send yet.
-	acknowledgementShare = 0.88
+	acknowledgementShare = 0.83
 	// deliveryShare is when the entry must reach a holder.
 	deliveryShare = 1.0
 	// releaseShare is when a watermark must. Those of a majority reach the farthest holder no sooner.

@@ -36,8 +36,8 @@ type VisibilityPolicy struct {
 
 const (
 	// maxVisibilityGrid is the step to which visibility times are rounded up. A read waits only within the clock
-	// bound of a step.
-	maxVisibilityGrid = 32 * time.Millisecond
+	// bound of a step, so a longer one delays fewer reads. It adds half of its length to each write.
+	maxVisibilityGrid = 48 * time.Millisecond
 	recentKeyWindow   = time.Minute
 )
 
@@ -81,7 +81,7 @@ func (e *Engine) updateLead() {
 	// A batch is proposed half a flush interval before its lead begins.
 	e.lead = max(lead-e.flushInterval/2, 0) + time.Millisecond
 	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
-		e.grid /= 2
+		e.grid = (e.grid / 2).Truncate(time.Millisecond)
 	}
 }
 
