@@ -25,7 +25,8 @@ file descriptors that the store needs for a new segment.
 - With a larger executable and the change history, it reached 139 MiB again, and refused 13% of 2,400 overwrites a second. Queued writes, in three copies each, kept the heap above
   its limit. The collector then took 43% of the CPU time, which lowered the write rate and kept the queue. Smaller shares for the index and the clients alone gave 114 MiB after
   15 s of refused loading, but 132 MiB and a median write of 1.4 s after 80 s. With one copy fewer, and 64 MiB left out of the base of all queues, that run has 103 MiB and 3.7 ms.
-  Each figure is one run on a shared machine.
+  Each figure is one run on a shared machine. After 300 s of refused loading, with a load average of over twice the cores, the peak was 112 MiB, but 11% and 43% of the overwrites
+  got `TRYAGAIN`, with 45 collections a second. A heap limit that was 8 MiB higher showed no gain on a still busier machine, and was not kept.
 - One `statfs` per Append took 2.5% of a small node's CPU. Small Appends now reuse a measurement for 10 ms.
 
 Another process that fills the disk between a measurement and a write still stops the node.
