@@ -117,7 +117,7 @@ func matchesPatterns(patterns []string, key []byte) bool {
 	return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Match([]byte(pattern), key) })
 }
 
-// indexLiveKeys needs no consistent cut: whatever differs between its snapshots and the fence is a write that the restore skips.
+// indexLiveKeys needs no consistent cut. Each snapshot has the writes before the start, and the restore skips the later ones.
 func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, isMatch func([]byte) bool) error {
 	j.Progress.beginStep("reading the cluster", 0)
 	isRead := make(map[topology.RangeID]bool)

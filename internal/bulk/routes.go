@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	// A link with backlogLength unsent writes has a backlog.
 	backlogLength = 64
 	dialTimeout   = 5 * time.Second
 	// The routes are loaded again after a failure, and otherwise every maxRouteAge.
