@@ -35,3 +35,8 @@ has a longer duration, and was not built.
 A recovering voter first kept its round open after it had learned the new period, although no answer of that round could count. It now starts the round again.
 
 The simulator's check of change times assumed one period for the whole run, and failed 7 of the first 4,000 seeds. It now uses the run's shortest period.
+
+## A node that starts
+
+A node that had missed a removal accepted the user's command at its start, and ran it after it had adopted the new users. A check at the reply would come too late for a write.
+Commands on keys now wait, before their permission check, for one linearizable read of the membership record.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,7 +11,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
@@ -22,6 +25,11 @@ import (
 
 func TestUserCommandsChangeEveryNodeWithoutFiles(t *testing.T) {
 	d, ctx := newSecureDeployment(t), t.Context()
+	requireToolError := func(t *testing.T, expected string, arguments ...string) {
+		output, err := exec.CommandContext(ctx, executable, append(arguments, "--config", filepath.Join(d.operatorDirectory, "cluster.toml"))...).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
+	}
 	require.Contains(t, d.runTool(t, "user add fraud --role read-write"), "Copy it to every node")
 	d.distributeFiles(t)
 	d.runTool(t, "user add former")
@@ -74,15 +82,37 @@ func TestUserCommandsChangeEveryNodeWithoutFiles(t *testing.T) {
 		require.Positive(t, state.AdminActionCount)
 	})
 
+	t.Run("a node that missed a removal runs no command of that user after its start", func(t *testing.T) {
+		d.runTool(t, "user add absent --role read-write")
+		access := d.loadAccess(t, "absent")
+		require.NoError(t, processes["tokyo-0"].Process.Kill())
+		_ = processes["tokyo-0"].Wait() // It reports the signal.
+		requireToolError(t, "has not reached tokyo-0", "user", "remove", "absent")
+		signalVoters := func(signal syscall.Signal) {
+			require.NoError(t, errors.Join(processes["london-0"].Process.Signal(signal), processes["sydney-0"].Process.Signal(signal)))
+		}
+		signalVoters(syscall.SIGSTOP)
+		delete(processes, "tokyo-0")
+		d.startNode(t, "tokyo-0")
+		var client *redis.Client
+		waitUntil(t, func() error {
+			client = d.connectWithAccess(t, "tokyo-0", access)
+			return client.Echo(ctx, "authenticated").Err()
+		})
+		outcome := make(chan error)
+		go func() { outcome <- client.Set(ctx, "key", "changed", 0).Err() }()
+		time.Sleep(100 * time.Millisecond) // The command should arrive first, but must fail in either order.
+		signalVoters(syscall.SIGCONT)
+		require.Error(t, <-outcome)
+		requireValue(t, d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, security.ReaderUserName)), "key", "value")
+	})
+
 	t.Run("a node that restarts alone, with the old users.toml, refuses the user", func(t *testing.T) {
 		for _, process := range processes {
 			require.NoError(t, process.Process.Kill())
 			_ = process.Wait() // It reports the signal.
 		}
-		remove := exec.CommandContext(ctx, executable, "user", "remove", "app", "--config", filepath.Join(d.operatorDirectory, "cluster.toml"))
-		output, err := remove.CombinedOutput()
-		require.Error(t, err)
-		require.Contains(t, string(output), "no member of the cluster answers")
+		requireToolError(t, "no member of the cluster answers", "user", "remove", "app")
 		d.startNode(t, "tokyo-0")
 		waitUntil(t, func() error { return checkErrorText(openConnection.Get(ctx, "key").Err(), "WRONGPASS") })
 	})

@@ -27,6 +27,7 @@ func (s *server) createClientServer() (func() error, error) {
 	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
 	if s.credentials != nil {
 		options.TLSConfig, options.Users = s.credentials.GetClientListenerConfig(), s.credentials.GetUsers()
+		options.CheckUsersConfirmed = s.checkUsersConfirmed
 	}
 	if store, isLog := s.store.(*logstore.Store); isLog {
 		options.PrefetchKeys = func(slots []topology.Slot, keys, values [][]byte) { s.prefetchKeys(store, slots, keys, values) }

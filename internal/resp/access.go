@@ -89,6 +89,11 @@ func (c *connection) newCommandPermissionError(name string) error {
 
 // authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
 func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
+	if check := c.server.options.CheckUsersConfirmed; check != nil && c.user != nil && (spec.FirstKey != 0 || spec.Name == "scan" || spec.Name == "dbsize") {
+		if err := check(); err != nil {
+			return err
+		}
+	}
 	if err := c.checkPermissions(spec, arguments); err != nil {
 		return c.denyCommand(spec.Name, err)
 	}
