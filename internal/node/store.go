@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 
+	"leasekv/internal/heapfault"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/datadir"
 	"leasekv/internal/storage/logstore"
@@ -19,6 +20,7 @@ const garbagePercent = 400
 func limitMemory(memoryLimit int64) {
 	debug.SetGCPercent(garbagePercent)
 	debug.SetMemoryLimit(logstore.GetHeapLimit(memoryLimit))
+	heapfault.PopulateAfterEachCollection()
 }
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.

@@ -197,7 +197,11 @@ func (c *rateController) updateSteadyUsage(congestion Congestion, hasQueue bool,
 func (c *rateController) chooseTarget(now clock.Instant, feedback Feedback, hasLastingQueue bool) float64 {
 	// The steps shrink well before the CPUs are full, since the kernel and the network may be the narrower limit.
 	idleShare := 1 - feedback.Utilization
-	c.headroom = min(max(1+idleShare*idleShare*idleShare/3/feedback.Utilization, minHeadroom), maxHeadroom)
+	growth := idleShare * idleShare / 3 / feedback.Utilization
+	if !c.isInSlowStart(now) { // At a low rate, most of the utilization is the cost of batches, which does not grow.
+		growth *= idleShare
+	}
+	c.headroom = min(max(1+growth, minHeadroom), maxHeadroom)
 	usage := c.own.getSustainedUsage()
 	share := usage
 	if hasLastingQueue { // The leader of a hot range may take what the others leave.

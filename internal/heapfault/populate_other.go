@@ -1,0 +1,5 @@
+//go:build !linux
+
+package heapfault
+
+func populatePages(_, _ uintptr) {}
