@@ -41,11 +41,16 @@ func getMissingBytes() int64 {
 	return missingBytes
 }
 
+// populateHeap tries twice, since the first block may take free memory that is resident already.
 func populateHeap() {
-	size := getMissingBytes()
-	if size < minGrowth {
-		return
+	for range 2 {
+		if size := getMissingBytes(); size >= minGrowth {
+			populateBlock(size)
+		}
 	}
+}
+
+func populateBlock(size int64) {
 	// The block is garbage at once, since a live one would raise the next goal. Populating a page changes no content,
 	// and the runtime never unmaps its heap, so the pages may be reused meanwhile.
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, size))))

@@ -206,7 +206,9 @@ func TestLastingPartialCongestionDoesNotLimitRateForEver(t *testing.T) {
 	var c rateController
 	runRounds(&c, maxFloorRoundCount, PartialCongestion)
 	require.InDelta(t, minRate, c.GetRate(), 1)
-	runRounds(&c, 45, PartialCongestion)
+	runRounds(&c, maxFloorRoundCount, PartialCongestion)
+	require.InDelta(t, congestedHeadroom*minRate, c.GetRate(), 1, "a faster rise would overload the slow node")
+	runRounds(&c, 8*maxFloorRoundCount, PartialCongestion)
 	require.Greater(t, c.GetRate(), 2.0*minRate)
 }
 

@@ -55,9 +55,8 @@ const (
 	steadyPeriod = 5 * time.Second
 	// riseWeight is the share of a higher usage that steadyUsage adopts in a round without congestion.
 	riseWeight = 0.25
-	// After maxFloorRoundCount rounds at the floor, a queue that the writes caused has drained or has become general.
-	// Any other cause must not limit the cluster for ever, so the floor then rises.
-	maxFloorRoundCount = 15
+	// One slow node must not limit the cluster for ever, so the floor rises by one step after so many rounds at it.
+	maxFloorRoundCount = 30
 )
 
 // usageMeter has the rates of the last two rounds.
@@ -183,7 +182,7 @@ func (c *rateController) updateSteadyUsage(congestion Congestion, hasQueue bool,
 	case c.generalRoundCount > 3:
 		c.steadyUsage -= c.steadyUsage * weight
 	case congestion != GeneralCongestion && c.floorRoundCount > maxFloorRoundCount:
-		c.steadyUsage += max(c.own.last-c.steadyUsage, 0) * riseWeight
+		c.steadyUsage, c.floorRoundCount = max(c.own.last, c.steadyUsage), 0
 	case congestion == NoCongestion && !hasQueue && c.own.getSustainedUsage() > c.steadyUsage:
 		c.steadyUsage += (c.own.getSustainedUsage() - c.steadyUsage) * riseWeight
 	case congestion != GeneralCongestion && !hasQueue:

@@ -8,7 +8,7 @@ import (
 
 const (
 	// Batching alone spreads the delay over 80 ms, so the recent and the usual delay are means of this many batches.
-	recentBatchCount, usualBatchCount = 4, 16
+	recentBatchCount, usualBatchCount = 3, 16
 	minBatchInterval                  = 5 * time.Millisecond
 	// A proposal time that precedes the last one by more than maxReordering follows a step of the leader's clock.
 	maxReordering = 10 * time.Second

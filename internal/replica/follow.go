@@ -271,9 +271,19 @@ func (r *replica) isSourceStalled() bool {
 		return e.now.Sub(since) > e.timing.Period
 	case source == e.self:
 		return e.now.Sub(since) > timeout
+	case min(r.getFeedLag(), e.now.Sub(r.followedAt)) > e.timing.Period/2 && !e.isLate() && r.hasTimelySource():
+		return true // The path still delivers, but too slowly.
 	}
 	deadline := since.Add(timeout / 2)
 	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.EchoAt > deadline
+}
+
+// hasTimelySource reports whether another voter's feed keeps up, which shows that this node's own link has room.
+func (r *replica) hasTimelySource() bool {
+	e := r.engine
+	return slices.ContainsFunc(r.links, func(l link) bool {
+		return l.peer != r.source && l.peer.feedRate > 0 && e.now.Sub(l.peer.lastSlowFeedAt) > e.timing.Period/2
+	})
 }
 
 // checkFeedProgress changes the source of a log that is behind and does not advance.
@@ -308,7 +318,8 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	}
 	if r.IsLoaded {
 		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
-		if r.getFeedLag() > e.getMaxFeedLag() {
+		// A range that has just moved brings its lag from the previous source.
+		if r.getFeedLag() > e.getMaxFeedLag() && e.now.Sub(r.followedAt) > e.timing.GetMaxRoundTrip() {
 			e.recordSlowFeed(r.source)
 		}
 	}
