@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,6 +31,14 @@ func runOnTopology(t *testing.T, name string, script func(*simulation)) {
 		script(s)
 	})
 	require.Nil(t, result.Violation)
+}
+
+var largeHeapMutex sync.Mutex
+
+// reserveLargeHeap serializes the tests whose nodes together retain gigabytes of log entries.
+func reserveLargeHeap(t *testing.T) {
+	largeHeapMutex.Lock()
+	t.Cleanup(largeHeapMutex.Unlock)
 }
 
 // openLoad sends one command at a fixed rate, and counts its outcomes.
@@ -119,6 +128,7 @@ func TestPausedHolderCatchesUpUnderLoad(t *testing.T) {
 
 func TestFeedWindowFollowsPath(t *testing.T) {
 	t.Parallel()
+	reserveLargeHeap(t)
 	runOnTopology(t, "world8", func(s *simulation) {
 		const valueSize = 256 << 10
 		farthest := slices.MaxFunc(s.nodes[s.voterSiteCount:], func(a, b *node) int { return int(getNearestVoterLatency(s, a) - getNearestVoterLatency(s, b)) })
@@ -177,6 +187,7 @@ func TestNetworkOverloadDelaysNoRead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			reserveLargeHeap(t)
 			runOnTopology(t, "world8", func(s *simulation) {
 				const steadyRate = 750
 				for _, n := range s.nodes {
@@ -241,6 +252,7 @@ func TestTenfoldBurstIsAccepted(t *testing.T) {
 
 func TestFeedIsSpreadOverVoters(t *testing.T) {
 	t.Parallel()
+	reserveLargeHeap(t)
 	runOnTopology(t, "world40", func(s *simulation) {
 		startOpenLoad(s, s.nodes, 50, 32<<10)
 		s.runFor(25 * time.Second)
@@ -265,6 +277,7 @@ func TestFeedIsSpreadOverVoters(t *testing.T) {
 
 func TestHeavyFeedUsesSeveralSources(t *testing.T) {
 	t.Parallel()
+	reserveLargeHeap(t)
 	runOnTopology(t, "world8", func(s *simulation) {
 		const valueSize = 128 << 10
 		startOpenLoad(s, s.nodes[:s.voterSiteCount], 20_000_000/valueSize, valueSize)
