@@ -172,6 +172,7 @@ func checkFailoverTime(t *testing.T, mix episodeMix) {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
 		for _, e := range completed {
+			e.releaseNodes()
 			episodes[e.voterCount] = append(episodes[e.voterCount], e)
 			description := fmt.Sprintf("seed %d,%s: %d failed writes and one of %v (%s)",
 				seed, e.name, e.failureCount, e.slowestWrite.Truncate(time.Millisecond), e.slowestDetail)

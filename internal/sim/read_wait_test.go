@@ -44,6 +44,7 @@ func TestReadsThroughOneFault(t *testing.T) {
 			if measured.slowestRead > maxWaits[voterCount] {
 				t.Errorf("seed %d, %s of node %d: a read has waited %v, expected at most %v", seed, kind.name, target.id, measured.slowestRead, maxWaits[voterCount])
 			}
+			measured.releaseNodes()
 			mutex.Lock()
 			defer mutex.Unlock()
 			episodes[voterCount] = append(episodes[voterCount], measured)

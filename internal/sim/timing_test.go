@@ -35,6 +35,9 @@ type episode struct {
 	firstUnleasedDetail string
 }
 
+// releaseNodes lets an episode outlive its run without retaining the whole simulation.
+func (e *episode) releaseNodes() { e.touched, e.lateReadOrigins = nil, nil }
+
 // timingRun measures write latency through faults, with the round trips of a real topology and default settings.
 // The simulator charges nothing for CPU, so the figures are those of the protocol alone.
 type timingRun struct {
