@@ -44,26 +44,33 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Re
 	return nil, &lease.View{}, false
 }
 
-// startLoad passes the result of loadVisibleRecords to done. Loads of several large values run one at a time,
-// which bounds their memory.
-func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v *lease.View)) {
-	var records []storage.Record
-	var v *lease.View
-	var isTooLarge bool
-	load := func(maxSize int) func() error {
-		return func() error {
-			records, v, isTooLarge = r.loadVisibleRecords(keys, maxSize)
-			return nil
-		}
-	}
-	r.engine.run(ReadQueue, load(maxConcurrentLoadSize), func() {
-		if isTooLarge {
-			r.engine.run(LargeReadQueue, load(math.MaxInt), func() { done(records, v) })
-		} else {
-			done(records, v)
-		}
-	})
+// pendingLoad reads from the store. Loads share tasks, because a task costs more than a read from memory.
+type pendingLoad interface {
+	// readStore runs outside the engine.
+	readStore(maxSize int) (size int, isTooLarge bool)
+	finishLoad()
 }
+
+// recordLoad fetches the records of a write.
+type recordLoad struct {
+	replica *replica
+	keys    [][]byte
+	done    func(records []storage.Record, v *lease.View)
+	records []storage.Record
+	view    *lease.View
+}
+
+// startLoad passes the result of loadVisibleRecords to done.
+func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v *lease.View)) {
+	r.engine.pendingLoads = append(r.engine.pendingLoads, &recordLoad{replica: r, keys: keys, done: done})
+}
+
+func (l *recordLoad) readStore(maxSize int) (size int, isTooLarge bool) {
+	l.records, l.view, isTooLarge = l.replica.loadVisibleRecords(l.keys, maxSize)
+	return command.GetValueSize(l.records), isTooLarge
+}
+
+func (l *recordLoad) finishLoad() { l.done(l.records, l.view) }
 
 // readLoad is a read that no longer waits for an entry. Its reply is built outside the engine.
 type readLoad struct {
@@ -77,53 +84,55 @@ type readLoad struct {
 // loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
 func (r *replica) loadRead(op *operation) {
 	r.engine.timeouts.addOperation(op)
-	r.engine.pendingLoads = append(r.engine.pendingLoads, readLoad{op: op, generation: r.generation})
+	r.engine.pendingLoads = append(r.engine.pendingLoads, &readLoad{op: op, generation: r.generation})
 }
 
 func (e *Engine) startPendingLoads() {
 	for loads := range slices.Chunk(e.pendingLoads, maxLoadBatchLength) {
-		e.startReadLoads(ReadQueue, loads)
+		e.startLoads(ReadQueue, loads)
 	}
 	e.pendingLoads = nil
 }
 
-// startReadLoads answers the reads in order, and continues in another task after a large value.
-func (e *Engine) startReadLoads(queue Queue, loads []readLoad) {
+// startLoads runs the loads in order, and continues in another task after a large value. Loads of several large values
+// run one at a time, which bounds their memory.
+func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 	loadedCount, nextQueue, maxSize := 0, ReadQueue, maxConcurrentLoadSize
 	if queue == LargeReadQueue {
 		maxSize = math.MaxInt
 	}
 	e.run(queue, func() error {
 		for size := 0; loadedCount < len(loads) && size <= maxConcurrentLoadSize; loadedCount++ {
-			if isTooLarge := loads[loadedCount].buildReply(maxSize); isTooLarge {
+			loadedSize, isTooLarge := loads[loadedCount].readStore(maxSize)
+			if isTooLarge {
 				nextQueue = LargeReadQueue
 				break
 			}
-			size += len(loads[loadedCount].reply)
+			size += loadedSize
 		}
 		return nil
 	}, func() {
 		for index := range loadedCount {
-			loads[index].finishRead()
+			loads[index].finishLoad()
+			loads[index] = nil // Later loads share the array.
 		}
 		if loadedCount < len(loads) {
-			e.startReadLoads(nextQueue, loads[loadedCount:])
+			e.startLoads(nextQueue, loads[loadedCount:])
 		}
 	})
 }
 
-// buildReply runs outside the engine, and uses only the fields of the operation that no load changes.
-func (l *readLoad) buildReply(maxSize int) (isTooLarge bool) {
+// readStore uses only the fields of the operation that no load changes.
+func (l *readLoad) readStore(maxSize int) (size int, isTooLarge bool) {
 	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize)
 	if records != nil {
 		l.reply, l.expiryWait = l.op.evaluateRead(v, records)
 	}
-	return isTooLarge
+	return len(l.reply), isTooLarge
 }
 
-func (l *readLoad) finishRead() {
+func (l *readLoad) finishLoad() {
 	op, reply := l.op, l.reply
-	l.reply = nil // Later loads share the array.
 	op.replica.engine.timeouts.removeOperation(op)
 	switch {
 	case op.done == nil:

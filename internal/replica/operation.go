@@ -63,7 +63,7 @@ type originState struct {
 	// timeouts has the operations that wait for this node's log or store.
 	timeouts operationHeap[deadlineOrder]
 	// pendingLoads start at the end of the current call.
-	pendingLoads    []readLoad
+	pendingLoads    []pendingLoad
 	forwards        map[uint64]*operation
 	forwardList     []*operation
 	uncertainWrites map[rangelog.KeyHash]uncertainWrite
