@@ -37,6 +37,19 @@ at each of four voters and four non-voters. A lossy fault is a partition that al
 
 On 45 machines at 6,000 writes a second, a voter's pause, partition and crash then gave 63, 94 and 40 ms, after 151, 229 and 196 with only 1 to 5.
 
+On one otherwise idle 32-core virtual machine, world40 ran for 62 s at 30,000 reads and 600 writes a second, with five faults of 4 s. The three runs faulted sydney and
+london, johannesburg and singapore, and frankfurt and ashburn. No request failed at the other sites. Steal was 1, 22 and 54 s, over these and the preceding runs without a fault.
+
+| | Slowest check | Slowest write |
+|---|---|---|
+| Non-voter crash | 16, 5, 23 | 1,052; 1,014; 935 |
+| Non-voter pause | 23, 10, 6 | 1,086; 1,036; 947 |
+| Voter crash | 61, 111, **195** | 1,292; 1,162; 1,175 |
+| Voter pause | 77, 79, 20 | 1,195; 1,161; 1,131 |
+| Voter partition, 10 s after it resumed | 65, 97, 26 | **1,549; 1,548**; 1,317 |
+
+The bold figures miss their goals, and their causes were not traced. Over all five faults, the worst site's check p99 was 2.0, 2.7 and 2.1 ms, and its p99.9 11.1, 14.5 and 4.5 ms.
+
 ## What remains
 
 A voter that loses its packets in flight can still split the other four two to two: 46 to 167 ms in 14 simulated faults, two of them above 150. A non-voter's gives up to 74 ms.

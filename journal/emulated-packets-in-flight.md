@@ -7,8 +7,8 @@ The emulation held each packet in its sender for the one-way delay. A crash or p
 sites, and almost none to near ones. The simulator reproduces the effect when it drops the messages in flight of a crashed or paused sender:
 the slowest read of `TestReadsThroughOneFault` for a voter goes from a median of 35 ms and a maximum of 66 ms to 193 and 387 ms.
 
-The receiver of a datagram now applies the topology's delay. The policy is unchanged, so a fault that does lose packets in flight,
-such as a crash with a long send queue, can still delay checks that much. A policy for that case was not tried.
+The receiver of a datagram now applies the topology's delay. [disagreeing-voters.md](disagreeing-voters.md) treats the faults that do lose
+packets in flight, such as a crash with a long send queue.
 
 The slowest check at any other site in ms, on world40 with 30,000 reads and 600 writes a second, from the start of a 4 s fault until the next fault.
 The first two columns ran at once on a shared machine with a load average of up to 129, where the generator was up to 228 ms late.
