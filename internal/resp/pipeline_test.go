@@ -169,7 +169,7 @@ func TestWaitingReadsShareOneRequest(t *testing.T) {
 func TestPipelinedReadsAreMonotonic(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	keys := []string{"a", "{a}1", "{a}2", "b"}
-	site := startSite(t, Options{})
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
 	site.holdRequests()
 	version := 0
 	incrementKeys := func() {
