@@ -90,6 +90,7 @@ A forwarded read still waits in a saturated engine; cluster clients and the prox
 still failed, because nothing distinguishes that connection from the other 200.
 
 At a load average of 100, 627 of 250,000 piped writes ended as `UNCERTAIN` and were missing. A bulk write's origin now resends it for 10 s longer.
+The same run then lost none. At load averages of 100 to 450, 538 of a million still failed, each with an error reply; on reserved CPUs all were stored in 68 s.
 
 ## The read tail beside bulk writes
 

@@ -68,12 +68,13 @@ Only both together remove the pauses from the tail. Feeding the second copy from
 | Fault at one node | Copies | p99; p99.9 in ms through the proxy | At an untouched site without it |
 |---|---|---|---|
 | None | 2 | 2.9; 5.5 | 2.1; 3.9 |
+| None, at a load average of about 100 | 2 | 5.6; 11.1 | 4.0; 7.5 |
 | Crash for 20 s | 2 | 2.4; 4.6 | 1.7; 3.5 |
 | Pause of 20 s | 2 | 2.9; 5.1 | 2.3; 4.3 |
 | 300 ms every 1 to 8 s | 2 | 3.0; 6.6 | 2.4; 4.7 |
 | The same | 1 | 397; 532 | 2.7; 5.6 |
 
-The proxy sent 1.2% more reads without a fault. It added 0.22 to 0.30 ms at p50, which misses 0.2 ms. In one run with all three, a relay in C that only copies bytes
+The proxy sent 1.2 to 2.5% more reads without a fault. It added 0.22 to 0.30 ms at p50, which misses 0.2 ms. In one run with all three, a relay in C that only copies bytes
 added 0.16 ms, the proxy 0.30, and 0.27 once it sent before its next read and allocated a reply once. Half of its CPU time is in the kernel, and the rest has no peak.
 
 The second copy took a non-voter site from 0.79 to 1.56 MB/s of WAN input and from 0.36 to 0.50 core, and a voter site from 0.55 to 0.78 core.
