@@ -9,7 +9,7 @@ type mutation struct{ name, file, oldText, newText string }
 var mutations = []mutation{
 	{"r1-no-base", "core/lease/holder.go", "if l.base > committed.Index {", "if false {"},
 	{"r1-no-intents-at-cover", "core/lease/intent.go", "raftLog.GetEntriesAfter(base)", "nil"},
-	{"r1-base-above-released", "replica/cover.go", "base, entries := lease.BuildCover(&r.Copy, &v.log.Log)",
+	{"r1-base-above-released", "replica/cover.go", "base, entries := lease.BuildCover(&r.ReplicaState, &v.log.Log)",
 		"base := max(r.ReleasedIndex, v.log.HardState.Commit)\nentries := v.log.GetEntriesAfter(base)"},
 	{"r1-no-intent-for-replaced-entry", "replica/voter.go", "v.announceEntry(next)",
 		"if !slices.ContainsFunc(v.replica.Intents, func(known rangelog.Intent) bool { return known.Index == next.Index }) {\nv.announceEntry(next)\n}"},
