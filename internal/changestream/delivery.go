@@ -87,10 +87,7 @@ func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
 	case Replaced:
 		return state.lastErr
 	case Gone:
-		state.gapCount, state.hasHomeGap = state.gapCount+1, state.hasHomeGap || node.Site == r.homeSite
-		if state.gapCount >= retainingSiteCount*r.cluster.CopiesPerSite {
-			state.needsSnapshot, state.refused = true, nil
-		}
+		state.gapNodes, state.gapTickCount, state.hasHomeGap = append(state.gapNodes, node.ID), 0, state.hasHomeGap || node.Site == r.homeSite
 	}
 	return nil
 }

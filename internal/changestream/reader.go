@@ -3,6 +3,7 @@ package changestream
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,10 +14,8 @@ const (
 	// tickInterval separates two checkpoints, and two assignments of ranges to nodes.
 	tickInterval = 100 * time.Millisecond
 	// probeInterval applies to failed nodes, and to the configuration.
-	probeInterval = 2 * time.Second
-	// The nodes of retainingSiteCount sites retain the history, because a node can fail, or skip entries with a snapshot.
-	retainingSiteCount = 3
-	retentionInterval  = time.Minute
+	probeInterval     = 2 * time.Second
+	retentionInterval = time.Minute
 	// minFollowDuration bounds how often a follow request is replaced in order to add ranges.
 	minFollowDuration = time.Second
 	// A snapshot request has as many ranges as a node sends in about targetSnapshotDuration.
@@ -30,9 +29,11 @@ type rangeState struct {
 	owner                     *nodeRequest
 	needsSnapshot, isFinished bool
 	refused                   refusals
-	// gapCount counts the refusals with the cause Gone since the last progress. hasHomeGap says that one was in the reader's site.
-	gapCount   int
-	hasHomeGap bool
+	// gapNodes have refused with the cause Gone since the last progress, the latest gapTickCount ticks ago. hasHomeGap says that
+	// one is in the reader's site.
+	gapNodes     []topology.NodeID
+	gapTickCount int
+	hasHomeGap   bool
 	// failedTickCount counts the ticks since the first failure after the last progress, and lastErr is the latest of those.
 	failedTickCount int
 	lastErr         error
@@ -153,7 +154,7 @@ func (r *reader) probeNodes(ctx context.Context) {
 	request := Request{IsResumable: !r.options.isTransient && time.Since(r.retainedAt) > retentionInterval}
 	if request.IsResumable {
 		nodes, r.retainedAt = nil, time.Now()
-		for _, site := range r.sites[:min(len(r.sites), retainingSiteCount)] {
+		for _, site := range r.retainingSites {
 			for _, id := range r.cluster.GetSiteNodes(site.Name) {
 				nodes = append(nodes, r.cluster.GetNode(id))
 			}
@@ -193,8 +194,8 @@ func (r *reader) assignRanges(ctx context.Context) {
 		if state.isFinished || state.owner != nil && (state.owner.isSnapshot || state.owner.node.Site == r.homeSite) {
 			continue
 		}
-		if node := r.selectNode(rangeID, state.refused, now); node == nil {
-			state.refused, state.needsSnapshot = nil, state.needsSnapshot || state.gapCount > 0 && state.owner == nil
+		if node := r.selectSource(rangeID, now); node == nil {
+			state.refused = nil
 		} else if state.owner == nil || state.owner.node.ID != node.ID {
 			key := requestKey{node.ID, state.needsSnapshot}
 			added[key] = append(added[key], rangeID)
@@ -208,6 +209,25 @@ func (r *reader) assignRanges(ctx context.Context) {
 			r.startRequest(ctx, key, rangeIDs)
 		}
 	}
+}
+
+// selectSource is selectNode for one tick. After a gap it searches the retaining nodes, because after a crash a single one
+// may have the next entry. It settles for a snapshot once all lack it, or the others have stayed unavailable.
+func (r *reader) selectSource(rangeID topology.RangeID, now time.Time) *topology.Node {
+	state := &r.ranges[rangeID]
+	if len(state.gapNodes) > 0 && !state.needsSnapshot {
+		var remaining []topology.NodeID
+		for _, site := range r.retainingSites {
+			remaining = append(remaining, r.cluster.GetHolders(site.Name, rangeID)...)
+		}
+		remaining = slices.DeleteFunc(remaining, func(id topology.NodeID) bool { return slices.Contains(state.gapNodes, id) })
+		state.gapTickCount++
+		if state.owner != nil || len(remaining) > 0 && time.Duration(state.gapTickCount)*tickInterval < r.client.options.UnavailableTimeout/4 {
+			return r.selectUsableNode(remaining, state.refused, now)
+		}
+		state.needsSnapshot, state.refused = true, nil
+	}
+	return r.selectNode(rangeID, state.refused, now)
 }
 
 // startRequest replaces the request of key, if any, by one for its ranges and addedRanges.

@@ -15,12 +15,17 @@ import (
 // refusalLifetime is the time for which a node that has refused a range is used only if no other node is left.
 const refusalLifetime = 10 * time.Second
 
+// The first preferredSiteCount sites retain the history, because a node can fail, or skip entries with a snapshot. So do the
+// voter sites, which are the sources of such snapshots.
+const preferredSiteCount = 3
+
 // router selects the node that serves a range.
 type router struct {
 	cluster *topology.Cluster
 	// sites has the reader's site first. Other regions follow, which fail independently, and there the less busy non-voters.
-	sites    []topology.Site
-	homeSite string
+	sites          []topology.Site
+	retainingSites []topology.Site
+	homeSite       string
 	// failedNodes has the error of each node that has not answered a probe since.
 	failedNodes map[topology.NodeID]error
 }
@@ -42,15 +47,28 @@ func (r *router) setCluster(cluster *topology.Cluster) {
 	}
 	r.cluster = cluster
 	r.sites = slices.SortedStableFunc(slices.Values(cluster.Sites), func(a, b topology.Site) int { return getRank(a) - getRank(b) })
+	r.retainingSites = nil
+	for index, site := range r.sites {
+		if index < preferredSiteCount || site.IsVoter {
+			r.retainingSites = append(r.retainingSites, site)
+		}
+	}
 }
 
 // selectNode returns the nearest holder that has neither failed nor recently refused the range, or nil.
 func (r *router) selectNode(rangeID topology.RangeID, refused refusals, now time.Time) *topology.Node {
 	for _, site := range r.sites {
-		for _, id := range r.cluster.GetHolders(site.Name, rangeID) {
-			if r.failedNodes[id] == nil && now.Sub(refused[id]) > refusalLifetime {
-				return r.cluster.GetNode(id)
-			}
+		if node := r.selectUsableNode(r.cluster.GetHolders(site.Name, rangeID), refused, now); node != nil {
+			return node
+		}
+	}
+	return nil
+}
+
+func (r *router) selectUsableNode(ids []topology.NodeID, refused refusals, now time.Time) *topology.Node {
+	for _, id := range ids {
+		if r.failedNodes[id] == nil && now.Sub(refused[id]) > refusalLifetime {
+			return r.cluster.GetNode(id)
 		}
 	}
 	return nil

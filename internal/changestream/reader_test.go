@@ -1,0 +1,66 @@
+package changestream
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/config"
+	"leasekv/internal/topology"
+)
+
+// searchHistory runs the ticks of a reader of one range, to which every site answers Gone except for the last voter. That
+// answers Unavailable for unavailableTickCount ticks. It returns the first request that is not refused.
+func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool) (_ *nodeRequest, tickCount int) {
+	var sites []topology.Site
+	var nodes []topology.Node
+	for index := range 12 {
+		name, address := fmt.Sprintf("site-%02d", index), fmt.Sprint("127.0.0.1:", index+1)
+		sites = append(sites, topology.Site{Name: name, Region: name, IsVoter: index >= 7})
+		nodes = append(nodes, topology.Node{ID: topology.NodeID(index + 1), Name: name + "-0", Site: name,
+			PeerAddress: address + "1", ClientAddress: address + "2", AdminAddress: address + "3"})
+	}
+	cluster, err := topology.NewCluster(1, 1, sites, nodes)
+	require.NoError(t, err)
+	client := &Client{options: Options{Config: &config.Config{Cluster: cluster}, UnavailableTimeout: time.Minute}, initial: ClusterReply{Cluster: cluster}}
+	r := newReader(client, ReadOptions{}, &Cursor{Site: sites[0].Name, Ranges: []RangeCursor{{Term: 1, Index: 1}}}, Consumer{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // No request is sent.
+	defer r.goroutines.Wait()
+	for ; ; tickCount++ {
+		r.assignRanges(ctx)
+		require.NoError(t, r.checkAvailability())
+		request, cause := r.ranges[0].owner, Gone
+		switch {
+		case request == nil:
+			continue
+		case request.isSnapshot:
+			return request, tickCount
+		case request.node.Site == "site-11" && tickCount < unavailableTickCount:
+			cause = Unavailable
+		case request.node.Site == "site-11" && hasHistory:
+			return request, tickCount
+		}
+		require.NoError(t, r.receiveFrame(request, &Frame{Refusals: []Refusal{{Cause: cause}}}))
+	}
+}
+
+func TestReaderFindsEntryThatOnlyOneRestartingVoterHas(t *testing.T) {
+	request, _ := searchHistory(t, 100, true)
+	require.False(t, request.isSnapshot)
+	require.Equal(t, "site-11", request.node.Site)
+}
+
+func TestReaderRequestsSnapshotOnceEveryRetainingNodeLacksHistory(t *testing.T) {
+	request, tickCount := searchHistory(t, 0, false)
+	require.True(t, request.isSnapshot)
+	require.Equal(t, 8, tickCount, "three sites and five voters")
+}
+
+func TestUnavailableNodeOnlyDelaysSnapshot(t *testing.T) {
+	request, _ := searchHistory(t, 1e6, true)
+	require.True(t, request.isSnapshot)
+}
