@@ -48,7 +48,11 @@ london, johannesburg and singapore, and frankfurt and ashburn. No request failed
 | Voter pause | 77, 79, 20 | 1,195; 1,161; 1,131 |
 | Voter partition, 10 s after it resumed | 65, 97, 26 | **1,549; 1,548**; 1,317 |
 
-The bold figures miss their goals, and their causes were not traced. Over all five faults, the worst site's check p99 was 2.0, 2.7 and 2.1 ms, and its p99.9 11.1, 14.5 and 4.5 ms.
+The bold figures miss their goals. The 195 ms was not traced. The slow writes came from the failure detector: a voter that resumes answers old requests and then reconnects, and
+that second silence raised its timeout from 200 to 500 ms for 14 s. It now counts as part of the outage. On a shared machine, the last voter then detected the partition 56 ms after
+the first instead of 275, and the slowest write was 1,155 ms for london, after 1,328, and 1,222 for singapore. The runs of the table were not repeated.
+
+Over all five faults, the worst site's check p99 was 2.0, 2.7 and 2.1 ms, and its p99.9 11.1, 14.5 and 4.5 ms.
 
 ## What remains
 

@@ -13,13 +13,14 @@ func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
 	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
 	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
 	isUsable := e.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
-	if silence := e.now.Sub(max(p.lastReplyAt, p.gapEndsAt)); p.EchoAt != 0 {
+	// A peer that resumes answers old requests and then reconnects. That second silence is part of its outage.
+	if silence := e.now.Sub(max(p.lastReplyAt, p.gapEndsAt)); p.EchoAt != 0 && p.wasLiveAtLastReply {
 		p.detector.RecordSilence(e.now, silence, e.getTimeoutBounds(p), e.timing)
 	}
 	if !p.isResponsive() && (isUsable || p.isLive) {
 		e.setLiveness(p, true)
 	}
-	p.EchoAt, p.lastReplyAt = max(echoAt, 1), e.now
+	p.EchoAt, p.lastReplyAt, p.wasLiveAtLastReply = max(echoAt, 1), e.now, p.isLive
 }
 
 // isDelayed reports whether the peer's last reply took much longer than its usual round trip.

@@ -32,16 +32,17 @@ type peer struct {
 	linkCount    int           // The number of ranges to which this node subscribes there.
 	neededUntil  clock.Instant // Keeps the stream open, for liveness, without a link.
 	lease.ReplyTimes
-	EchoAt      clock.Instant // Of the latest reply, for liveness. Zero while there is no stream.
-	detector    policy.FailureDetector
-	returnedAt  clock.Instant // When it last answered after a timeout.
-	lastReplyAt clock.Instant
-	replyDueAt  clock.Instant // The latest echo plus the longest round trip that leases allow.
-	gapEndsAt   clock.Instant // When the reply to the first request after this node's last pause is due.
-	lastFeedAt  clock.Instant
-	lastChunkAt clock.Instant // When a snapshot chunk of the peer was last received or stored.
-	isLive      bool
-	queueDelay  time.Duration // By how much its last reply exceeded the round trip estimate.
+	EchoAt             clock.Instant // Of the latest reply, for liveness. Zero while there is no stream.
+	detector           policy.FailureDetector
+	returnedAt         clock.Instant // When it last answered after a timeout.
+	lastReplyAt        clock.Instant
+	replyDueAt         clock.Instant // The latest echo plus the longest round trip that leases allow.
+	gapEndsAt          clock.Instant // When the reply to the first request after this node's last pause is due.
+	lastFeedAt         clock.Instant
+	lastChunkAt        clock.Instant // When a snapshot chunk of the peer was last received or stored.
+	isLive             bool
+	wasLiveAtLastReply bool
+	queueDelay         time.Duration // By how much its last reply exceeded the round trip estimate.
 	silenceDetector
 	// releaseDelay is the time from the peer's proposals until this voter releases them.
 	releaseDelay  policy.Lead
