@@ -56,7 +56,7 @@ start_valkey
 if ((read_rate == 0)); then
   for write_rate in ${WRITE_RATES-1000 100000}; do # bench has the writes of 450 ms in flight, and at least 4,096.
     replace_cluster
-    run_job bench --load-only --keys "$key_count" --writes "$write_rate"
+    run_job bench --load-only --keys $((key_count * 30 / 29)) --writes "$write_rate" # It leaves one key in 30 absent.
   done
 else
   replace_cluster
