@@ -5,7 +5,7 @@ used 0.14-0.18 core at 600 writes/s and 750 reads/s.
 
 **Design.** One lock for the protocol state of all ranges, entered on the caller's goroutine; readers use immutable
 views. Sharding the engine was rejected: the lease streams carry all ranges of a node pair in one order, and a site
-scales by adding nodes.
+scales by adding nodes. [shards.md](shards.md) later reversed that.
 
 | Change | What the profile showed | Gain |
 |---|---|---|
