@@ -40,7 +40,7 @@ func (w *writeWindow) hasRoom(op *operation) bool {
 	case command.PipelinedPriority:
 		return used+w.usedByPriority[command.PipelinedPriority] < limit
 	case command.BulkPriority:
-		return w.used < limit
+		return w.used-w.usedByPriority[command.LowPriority] < limit
 	default:
 		return w.used < lowPriorityShare*limit
 	}
