@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"leasekv/internal/clock"
@@ -134,6 +135,10 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		}
 	}
 	e.detectLateVoters()
+	// The round trip to itself does not show which grant duration a voter needs.
+	if len(roundTrips) == 1 && e.self.linkCount > 0 && slices.ContainsFunc(e.peerList, func(p *peer) bool { return p != e.self && p.linkCount > 0 }) {
+		isMeasuring = true
+	}
 	if len(roundTrips) > 0 && !isMeasuring {
 		// A change costs an entry in every range, so it must be needed for a while.
 		needed := e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)

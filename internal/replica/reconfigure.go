@@ -48,7 +48,8 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 		holder := &r.subscribers[index]
 		admitted := rangelog.Member{Node: holder.node, Process: holder.stream.Grantee.Process, GrantDuration: holder.stream.grantDuration}
 		existing := current.FindMember(holder.node)
-		if existing.Process == admitted.Process && e.isOverloadRecent() {
+		needsLongerGrant := !holder.stream.hasLease && admitted.GrantDuration > existing.GrantDuration
+		if existing.Process == admitted.Process && e.isOverloadRecent() && !needsLongerGrant {
 			e.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
 			continue
 		}
