@@ -47,7 +47,7 @@ That guess was too low. CPU per write of the non-voter at 10,000 writes/s, in al
 | Always, outside the heap (against the same commit without the hook) | 75.7, 72.0, 74.3, 72.8 | 80.2, 76.0, 75.7, 74.3 |
 | Only for readers, with none present (likewise) | 59.5, 62.7, 68.3, 66.7 | 62.0, 65.7, 68.3, 66.7 |
 
-The mean cost fell from 5.9 µs to 2.9 and then to 1.4, which is below the drift between runs. A reader now asks three sites to retain. If all three lack an entry, it gets an error.
+The mean cost fell from 5.9 µs to 2.9 and then to 1.4, which is below the drift between runs. A reader now asks three sites to retain, and [also the voters](backup.md#a-gap-after-a-crash-of-all-nodes). If all of them lack an entry, it gets an error.
 
 Files are written before the store's batch, on the same queue. A background writer would lose its last interval whenever the process is killed, while the store keeps those entries.
 

@@ -51,7 +51,6 @@ func TestBackupInS3(t *testing.T) {
 	address := fmt.Sprint("127.0.0.1:", port)
 	for name, value := range map[string]string{
 		"AWS_ENDPOINT_URL_S3": "http://" + address, "AWS_REGION": "", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test-secret", "AWS_SESSION_TOKEN": "",
-		"WEED_MASTER_VOLUME_GROWTH_COPY_1": "1", // A new server delays its second volume by 15 s.
 	} {
 		t.Setenv(name, value)
 	}
