@@ -69,15 +69,19 @@ func (s *simulation) loseDisk(n *node, replacement disk) {
 
 // drawPartition replaces all link faults. It returns a side with the largest minority of the voters, or with no node.
 func (s *simulation) drawPartition(wasInMinority map[*node]bool) (isInMinority map[*node]bool) {
-	isInMinority, s.linkFaults = map[*node]bool{}, nil
 	if s.drawChance(0.3) {
-		return isInMinority
+		s.linkFaults = nil
+		return nil
 	}
-	voters := slices.Clone(s.nodes[:s.voterSiteCount])
+	// Consecutive majorities usually share as few voters as possible.
+	return s.cutOffMinority(chooseValue(s.drawChance(0.7), wasInMinority, nil))
+}
+
+// cutOffMinority replaces all link faults with a partition. Its minority has no voter in isExcluded.
+func (s *simulation) cutOffMinority(isExcluded map[*node]bool) (isInMinority map[*node]bool) {
+	isInMinority, s.linkFaults = map[*node]bool{}, nil
+	voters := slices.DeleteFunc(slices.Clone(s.nodes[:s.voterSiteCount]), func(n *node) bool { return isExcluded[n] })
 	s.random.Shuffle(len(voters), reflect.Swapper(voters))
-	if s.drawChance(0.7) { // Consecutive majorities then share as few voters as possible.
-		voters = slices.DeleteFunc(voters, func(n *node) bool { return wasInMinority[n] })
-	}
 	for index, n := range s.nodes {
 		if slices.Contains(voters[:(s.voterSiteCount-1)/2], n) || index >= s.voterSiteCount && s.drawChance(0.5) {
 			s.tracef("the partition includes node %d", n.id)
@@ -106,6 +110,12 @@ func (s *simulation) runCompetingRecoveries() {
 		for range 1 + s.random.IntN(2) {
 			operators = append(operators, s.startRandomOperator(drawElement(s.random, nil, isInMinority, isInMinority)))
 		}
+		// A partition just after the order of an epoch lets another majority begin a competing one.
+		if len(isInMinority) > 0 && s.drawChance(0.5) && s.runUntilResumption(8*s.leasePeriod) {
+			isInMinority = s.cutOffMinority(isInMinority)
+			operators = append(operators, s.startRandomOperator(isInMinority))
+			s.runFor(5 * s.leasePeriod)
+		}
 		s.runFor(s.drawDuration(3*s.leasePeriod, 8*s.leasePeriod))
 		if target := drawElement(s.random, s.nodes...); s.drawChance(0.3) {
 			s.restartNode(target, s.drawLogDuration(time.Millisecond, 8*s.leasePeriod))
@@ -123,6 +133,17 @@ func (s *simulation) runCompetingRecoveries() {
 	for _, o := range operators {
 		o.isInterrupted = true
 	}
+}
+
+// runUntilResumption reports whether an operator has ordered an epoch before the timeout.
+func (s *simulation) runUntilResumption(timeout time.Duration) bool {
+	resumedCount := s.result.Counts["resumed range"]
+	for deadline := s.now + timeout; s.now < deadline; {
+		if s.runFor(s.leasePeriod / 20); s.result.Counts["resumed range"] > resumedCount {
+			return true
+		}
+	}
+	return false
 }
 
 // abandonEpoch recovers from backups while one node is absent, which then returns with its epoch. That must stop nothing,
