@@ -71,7 +71,7 @@ func startDeployment(t *testing.T, nodeSites []string, serveArguments ...string)
 		fmt.Fprintf(&hosts, "%s <b>%[1]s</b> 127.0.0.1\n", site) // A region is free text.
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(d.directory, "hosts"), []byte(hosts.String()), 0o600))
-	d.runTool("init", "--hosts=hosts", "--ranges=16", fmt.Sprint("--base-port=", basePort), "--clock=stated", "--set=clock.bound=1ms", "--set=memory_limit=512MiB")
+	d.runTool("init", "--hosts=hosts", "--ranges=16", fmt.Sprint("--base-port=", basePort), "--clock=stated", "--set=clock.bound=1ms", "--set=memory_limit=512MiB", "--set="+shardCountSetting)
 	for _, node := range d.loadConfig().Cluster.Nodes {
 		d.startNode(node.Name)
 	}

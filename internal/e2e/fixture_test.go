@@ -38,10 +38,16 @@ func TestMain(m *testing.M) {
 	os.Exit(exitCode)
 }
 
+// testShardCount applies to the clusters of startCluster and startDeployment. The others have the default, which is one.
+const testShardCount = 2
+
+var shardCountSetting = fmt.Sprint("shard_count=", testShardCount)
+
 // startCluster starts a dev cluster on free ports, and removes it when the test ends.
 func startCluster(t *testing.T, options devcluster.Options) *devcluster.Cluster {
 	t.Helper()
 	options.Executable, options.Directory = executable, filepath.Join(t.TempDir(), "cluster")
+	options.Settings = append([]string{shardCountSetting}, options.Settings...)
 	cluster, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Remove()) })

@@ -44,7 +44,7 @@ func TestScenarios(t *testing.T) {
 
 func TestDiskAndMembershipScenarios(t *testing.T) {
 	runSuite(t, Options{
-		Cluster:   devcluster.Options{NodesPerSite: 2, UsesTLS: true},
+		Cluster:   devcluster.Options{NodesPerSite: 2, UsesTLS: true, Settings: []string{"shard_count=2"}},
 		Scenarios: []string{"v-stalled-disk", "v-bad-sync", "node-n-full-disk", "node-v-crash", "node-drain-crash", "change-replace"},
 	})
 }
