@@ -33,3 +33,8 @@ goroutine. That gain is about as large as the variation between runs. Write p99 
 | The same, and releases skip the flush interval too | 506.1 | 811 |
 
 The clock witness is unchanged. Narrowing the interval to the source's 2 ms would remove its protection.
+
+## Idle cost
+
+In three alternating runs of `scripts/measure.sh '--topology world40' ''`, a non-voter used 2.06, 2.02 and 2.00% of a core at 5c2bd14, after 2.27, 2.34 and 2.24% at 21712ce.
+A voter used 10.5 to 11.1%, after 12.0 to 12.6%. Those commits differ in much else.
