@@ -176,6 +176,9 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 	now := r.engine.now
 	preceding := r.GetCommittedMembership()
 	isNewTerm := next.Term != r.Log.GetLast().Term
+	if r.Log.GetLast().IsBefore(r.removedAt) {
+		r.requestReconciliation() // After a crash, updateVoterRole waits until the log reaches removedAt again.
+	}
 	r.ExtendLog(next, now)
 	if isNewTerm {
 		r.requestVouching()

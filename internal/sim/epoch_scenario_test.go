@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"bytes"
 	"time"
 
 	"leasekv/internal/replica"
+	"leasekv/internal/transport"
 )
 
 // epochScenarios let a voter of an earlier epoch learn of a later one (rule R8).
@@ -23,6 +25,30 @@ var epochScenarios = []scenario{
 		s.healLinks()
 		s.isOperatorOnCall = false
 		s.checkConvergence()
+	}},
+	{"voter-restarts-before-removal-position", 3, 1, nil, func(s *simulation) {
+		s.isolateNode(3)
+		s.restoreDisks(s.backUpDisks(1, 2, 3))
+		s.restoreDisk(2, newDisk(s.cluster))
+		s.resumeRanges(3)
+		s.isOperatorOnCall = false
+		// Node 3 removes its voter of the earlier epoch after the next sync, at a position later than its store in backup.
+		s.getNode(3).diskStalledUntil[replica.SyncQueue] = s.now + 3*s.leasePeriod
+		s.healLinks()
+		s.runFor(s.leasePeriod)
+		backup := s.backUpDisk(3)
+		s.repeatWrites(1, time.Second)
+		oldMetadata := s.getStoredLog(3).Metadata
+		s.runUntil(func() bool {
+			stored := s.getStoredLog(3)
+			return stored.Base.Index == 0 && !bytes.Equal(stored.Metadata, oldMetadata)
+		})
+		// It restarts without a Raft log, and the feed reaches that position only after all subscriptions are complete.
+		backup.log = s.getNode(3).disk.copyDisk().log
+		s.stallMessages(s.leasePeriod/10, allNodes, nodeIDs{3}, transport.FeedChannel)
+		s.restoreDisk(3, backup)
+		s.checkConvergence()
+		s.runUntilVoting(3)
 	}},
 	{"only-a-holder-has-later-epoch", 1, 3, nil, func(s *simulation) {
 		// A single voter receives no Raft message, so only the copy report of node 4 names the later epoch.
