@@ -20,7 +20,7 @@ scales by adding nodes. [shards.md](shards.md) later reversed that.
 
 With five voters and a 10 ms flush interval, a non-voter sent 500 messages a second and received 600, whatever the number of writes.
 A longer interval would add to every hop of a write. But a scheduled write is as slow as its slowest path, and most pairs of a holder
-and a voter are not on it. So the leader proposes once per 32 ms step of the grid, and each acknowledgement, release and feed entry
+and a voter are not on it. So the leader proposes once per step of the grid (32 ms in these runs, [later 48](visibility-grid.md)), and each acknowledgement, release and feed entry
 waits for the next renewal or for a deadline. `TestSteadyState` on world40, at 1,200 writes/s:
 
 | Deadline of acknowledgements; of delivery | Messages a second: median holder, voter | Write p50 |

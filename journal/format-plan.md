@@ -9,5 +9,5 @@ The upgrade from disk format 1 and wire version 5 needs a full stop, so everythi
 | Unique histories | Nonce and epoch in the term; lineage in range metadata 2 | Terms of format 1 are just small terms. A change cursor is a position, so a replaced history is detectable |
 | Rolling upgrades | Records with lengths, and a negotiated version | Wire version 6 is the first that negotiates |
 | Timestamps and users of writes | A new entry kind | An entry's first byte is its kind, so old entries stay readable |
-| Users and settings | Reserved keys, and node metadata in the log | Ordinary entries |
+| Users and settings | Reserved keys, and node metadata in the log | Ordinary entries. A [separate document](replicated-settings.md) was built instead |
 | Request IDs | An ordinary key with an expiry | Ordinary entries |

@@ -72,4 +72,4 @@ The read tail has priority, so it stays. It is left out for 6 s after a failure,
 
 Without a grid, a key written 500 times a second is always within the 2 ms clock uncertainty of some visibility time.
 With 32 ms, 0.7 to 1.4% of checks wait, for at most 2 ms; that is most of the p99. It adds 16 ms to the mean write. Other
-steps were not measured: 64 ms would halve the waits, and by calculation miss the 475 ms write target.
+steps were not measured then: 64 ms would halve the waits, and by calculation miss the 475 ms write target. The step [later became 48 ms](visibility-grid.md).

@@ -11,7 +11,7 @@ check may slow a local read. Set-up has to be one command, or operators will tur
 | Reload | Read three small files each second and compare the bytes | SIGHUP needs a second step on each host; modification times and inotify miss some symlink swaps |
 | Passwords | 130 random bits, SHA-256 | bcrypt: it protects only weak passwords, and lets an unauthenticated client use up CPU time |
 | Revocation | One `User` object per password, whose permissions a reload swaps atomically | Checking only at `AUTH`: pooled connections live for weeks, so a removed user would keep its access |
-| Users | A file on each node | A replicated table: a node could then not authenticate its operator while it has no quorum. The cost is that the operator copies the file |
+| Users | A file on each node | A replicated table: a node could then not authenticate its operator while it has no quorum. The cost is that the operator copies the file. [Replicated settings](replicated-settings.md) later replaced this |
 | Later membership | Encoded inside `cluster.toml` | A second file, which can be forgotten or be out of step |
 
 Only the chosen designs were built; the others were rejected by argument.
