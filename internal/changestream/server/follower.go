@@ -26,6 +26,8 @@ type followedRange struct {
 	isLeased         bool
 	hasNewPosition   bool
 	failedRoundCount int
+	// isHistoryConfirmed is set if the node had a lease at the first record. Otherwise hasSkippedRecord is set.
+	isHistoryConfirmed, hasSkippedRecord bool
 }
 
 // Follower reads the changes of some ranges from a node's history, in rounds that each end at the log's end at their start.
@@ -114,6 +116,13 @@ func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error)
 }
 
 func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) error {
+	// Without a lease, the node may have missed a forced recovery that discarded record.
+	if !followed.isHistoryConfirmed {
+		if followed.isHistoryConfirmed, _ = f.leases.CreateStoreBarrier(followed.Range).GetState(); !followed.isHistoryConfirmed {
+			followed.hasSkippedRecord = true
+			return nil
+		}
+	}
 	entry, err := rangelog.DecodeEntry(record.Position, record.Data)
 	if err != nil {
 		return err
@@ -149,6 +158,8 @@ func (f *Follower) finishProofs() {
 			progress.CompleteTime, followed.failedRoundCount = followed.provenTime, 0
 			followed.Advance(progress.RangeCursor)
 			f.frame.Progress = append(f.frame.Progress, progress)
+		case followed.hasSkippedRecord:
+			f.refuseRange(followed.Range, changestream.Unavailable)
 		// A cursor that stays ahead of a proven head may be in another history, which a snapshot request decides.
 		case position.Index != 0 && position.IsBefore(head), followed.failedRoundCount >= maxUnleasedRoundCount && followed.provenTime > 0:
 			f.refuseRange(followed.Range, changestream.Gone)
