@@ -34,6 +34,24 @@ func (s *simulation) changeLeasePeriod(target *node, duration time.Duration) {
 	s.schedule(duration, func() { s.setLeasePeriod(target, s.leasePeriod) })
 }
 
+// resetRestoredLeasePeriod ends a changeLeasePeriod fault again if restored disks have its lowered period and no disk
+// has recordedSettings. That period can be below four round trips, which needs "config set --without-quorum".
+func (s *simulation) resetRestoredLeasePeriod() {
+	var origin *node
+	for _, n := range s.selectNodes(func(n *node) bool { return n.disk.settings != nil }) {
+		if n.disk.settings.Timestamp >= s.recordedSettings.Timestamp {
+			return // The nodes must propagate these settings without the operator.
+		}
+		if n.disk.settings.GetLeasePeriods(s.leasePeriod).Current < s.leasePeriod {
+			origin = n
+		}
+	}
+	if origin != nil {
+		s.tracef("no disk has the latest settings, so the operator resets the lease period at node %d", origin.id)
+		s.setLeasePeriod(origin, s.leasePeriod)
+	}
+}
+
 // setLeasePeriod takes both steps of rule R11, as the node origin would.
 func (s *simulation) setLeasePeriod(origin *node, period time.Duration) {
 	change := clustersettings.Change{Assignments: []string{"lease_period=" + period.String()}}

@@ -45,6 +45,16 @@ var leasePeriodScenarios = []scenario{
 		s.recordedSettings.Timestamp++ // The command has ended.
 		s.resumeDuringLease(1)
 	}},
+	{"all-disks-restored-with-period-below-four-round-trips", 3, 0, func(chosen *settings) {
+		chosen.minLatency, chosen.maxLatency = 65*time.Millisecond, 70*time.Millisecond
+	}, func(s *simulation) {
+		s.applyLeasePeriod(s.leasePeriod / 8)
+		backups := s.backUpDisks(1, 2, 3)
+		s.applyLeasePeriod(s.leasePeriod)
+		s.suspendChecks()
+		s.restoreDisks(backups)
+		s.checkConvergence()
+	}},
 }
 
 // applyLeasePeriod returns once every node has stored the confirmed period.

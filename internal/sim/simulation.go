@@ -152,6 +152,7 @@ func (s *simulation) waitUntil(kind string, timeout time.Duration, getProblem fu
 	startedAt, operatorRunCount := s.now, 0
 	for problem := getProblem(); problem != ""; problem = getProblem() {
 		if s.isOperatorOnCall && operatorRunCount < maxOperatorRunCount && s.now > startedAt+4*s.leasePeriod {
+			s.resetRestoredLeasePeriod()
 			s.recoverRanges()
 			startedAt, operatorRunCount = s.now, operatorRunCount+1
 		} else if s.now > startedAt+timeout {
