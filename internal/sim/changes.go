@@ -42,6 +42,7 @@ func (s *simulation) startChangeReaders() {
 
 // waitForChangeReaders requires that every reader completes a cut at the present.
 func (s *simulation) waitForChangeReaders() {
+	s.restoreClockMajority()
 	targetTime := s.now
 	s.waitUntil("stalled-stream", s.getConvergenceTimeout(), func() string {
 		for _, r := range s.changeReaders {

@@ -111,6 +111,26 @@ func (s *simulation) injectWrongSource(target *node, duration time.Duration) {
 	}
 }
 
+// restoreClockMajority corrects the wrong sources if they, together with the voters that are down, leave a node without a
+// bounded time. Such a node cannot determine which source is wrong, so it must not complete a cut at the present.
+func (s *simulation) restoreClockMajority() {
+	isFaulty := func(id topology.NodeID) bool {
+		return s.getNode(id).isRetired || s.getNode(id).sourceError != sourceError{}
+	}
+	hasMajority := true
+	for rangeID := range topology.RangeID(s.rangeCount) {
+		voters := s.cluster.GetVoters(rangeID)
+		hasMajority = hasMajority && 2*len(slices.DeleteFunc(slices.Clone(voters), isFaulty)) > len(voters)
+	}
+	if hasMajority || !slices.ContainsFunc(s.listProcesses(), func(p *process) bool { return !p.engine.ReadWallTime().IsBounded() }) {
+		return
+	}
+	for _, p := range s.listProcesses() {
+		s.tracef("node %d has the interval %+v, and gets a correct source", p.node.id, p.engine.ReadWallTime())
+		p.node.sourceError = sourceError{}
+	}
+}
+
 // clockPauseState is the part of a process that tracks the pauses of its machine.
 type clockPauseState struct {
 	clockPauseCount uint64

@@ -54,6 +54,21 @@ func (s *simulation) delayMessagesFrom(id topology.NodeID, delay, duration time.
 }
 
 var clockScenarios = []scenario{
+	{"cut-without-majority-of-clocks", 3, 0, useScheduledWrites, func(s *simulation) {
+		s.retireNode(3)
+		s.restartWithSourceError(1, 0)
+		s.restartWithSourceError(2, -time.Hour)
+		s.checkWrites()
+		for _, p := range s.listProcesses() {
+			if wall := p.engine.ReadWallTime(); wall.IsBounded() || wall.Earliest > wallEpoch {
+				s.failf("clock-status", "node %d has the interval %+v, expected one that contains both sources", p.node.id, wall)
+			}
+		}
+		s.startChangeReaders()
+		s.runFor(s.leasePeriod)
+		s.waitForChangeReaders()
+		s.getNode(3).isRetired = false
+	}},
 	{"voter-sets-disagree-on-time", 3, 1, func(chosen *settings) { chosen.siteNodeCounts[0], chosen.rangeCount = 2, 4 }, func(s *simulation) {
 		// Nodes 1 and 2 share a site, so the wrong clocks are a majority of only one of the two voter sets.
 		s.getNode(2).wallOffset, s.getNode(3).wallOffset = 3*time.Second, 3*time.Second
