@@ -109,6 +109,9 @@ func (r *replica) startFeed(holder *subscriber, follow message.Follow) {
 	if r.voter == nil || !r.IsLoaded {
 		r.fedIndex = 0
 	}
+	if r.isVoting() && follow.Committed.IsBefore(holder.report.Position) && !r.isDivergent(holder) {
+		r.voter.commitReportedPosition(holder.report.Position)
+	}
 	if r.voter != nil {
 		r.pushFeed(holder)
 	}

@@ -46,6 +46,14 @@ func (v *voter) advanceCommit() {
 	v.commitThrough(v.FindCommitIndex(&r.ReplicaState, &v.log.Log))
 }
 
+// commitReportedPosition extends the committed log to the position of a follower's interrupted snapshot, which is committed.
+// verifyFollower waits for that position, and Raft cannot commit it again if the majority needs that follower.
+func (v *voter) commitReportedPosition(position storage.Position) {
+	if v.log.HasPosition(position) && v.log.HasPosition(v.replica.Log.GetLast()) {
+		v.commitThrough(position.Index)
+	}
+}
+
 func (v *voter) commitThrough(index uint64) {
 	r := v.replica
 	for r.Log.GetLastIndex() < index && r.canExtendLog() {

@@ -379,6 +379,35 @@ func useSnapshots(chosen *settings) {
 }
 
 var snapshotScenarios = []scenario{
+	{"interrupted-delta-ahead-of-next-leader", 3, 0, func(chosen *settings) {
+		useSnapshots(chosen)
+		chosen.diskLatency = 40 * time.Millisecond
+	}, func(s *simulation) {
+		getKnownIndex := func(id topology.NodeID) uint64 { return s.getNode(id).process.engine.ListCopies()[0].Known.Index }
+		s.isolateNode(3)
+		s.startWrite(1, 0)
+		s.startWrite(1, 1)
+		s.runFor(3 * s.leasePeriod)
+		// Node 2 acknowledges the entry at lastIndex, and does not learn of its commit.
+		lastIndex := getKnownIndex(1) + 1
+		write := s.startWrite(1, 0)
+		s.runUntil(func() bool { return getKnownIndex(2) == lastIndex })
+		s.healLinks()
+		s.dropMessages(nodeIDs{2}, nodeIDs{3})
+		chunkCount := 0
+		s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(_, to *node, channel transport.Channel) bool {
+			if to.id == 3 && channel == transport.SnapshotChannel {
+				chunkCount++
+				return chunkCount > 1
+			}
+			return to.id == 2 || to.id == 3 && write.outcome == pending
+		}})
+		s.runUntil(func() bool { return getKnownIndex(3) == lastIndex })
+		s.retireNode(1)
+		s.healLinks()
+		s.checkWrites()
+		s.getNode(1).isRetired = false
+	}},
 	{"lost-chunk", 1, 1, useSnapshots, func(s *simulation) {
 		s.isolateNode(2)
 		s.startWrite(1, 0)
