@@ -132,3 +132,82 @@ Every changed or deleted test, simulator check and mutation from `5fa2a26` to `0
 | `stopped-voters-restart` ends with an operator | Less strict about availability, as the two phases require. Its check of the refusals remains |
 | `read-during-grant-with-intent` is deleted | Unit tests now have its mutation. The original still passes |
 | The simulator counts a source's uncommitted entries from its epoch's first entry, and takes a `WATCH` without a digest as absent after a loss | A read of such an entry, or of a key that exists, still fails the check |
+
+## The check after shards, local expiry and the change stream
+
+The same harness, extended, checked the commits from `c1feaa8` to `68ba7e3`. It adds these promises:
+
+- An entry that is fed before its commit and then replaced is never read or streamed.
+- No key expires early, an acknowledged renewal holds, and an expired key never returns (R10).
+- A change of `lease_period` or `[visibility]` during faults gives no stale read (R11).
+- One connection's commands keep their order per key in overload, also when its priority changes.
+- `changes` prints every write in order for its key, with a time within its command, and not before it is visible.
+- An export or a restore is a consistent cut at its time. A restore keeps the writes that follow its start.
+- A revoked user reads at no node.
+
+Of 176 runs, 111 set `shard_count` to 2 or 4. Only the runs with users had TLS. The load average of the shared machine was about 70 to 700 on 32 cores.
+As before, the only time bound was readiness within 60 s, and no fault dropped unsynced writes.
+
+| Planted violation | Result |
+|---|---|
+| The leader ignores seals | 25 rejected keys of 10,000 |
+| The stream's times are 700 ms early | 5,170 reports, including both restores |
+
+| Faults | Runs | Episodes | Operations | Failed runs | Findings |
+|---|---|---|---|---|---|
+| Leaders isolated with their holders; late holders; changes of `[visibility]`; hot keys | 17 | 99 | 1,246,284 | 0 | None |
+| 2,000 keys with one deadline, with renewals, crashes and wrong clocks | 10 | 35 | 1,279,413 | 0 | None |
+| `lease_period` from 1.6 to 10 s, with partitions and old or empty disks | 7 | 26 | 599,771 | 0 | None |
+| Overload with mixed priorities; pauses under bulk pipelines | 10 | 32 | 1,554,911 | 1 | None |
+| Elections, stutters, crashes of all nodes, lost disks and changed CPU counts | 21 | 67 | 534,716 | 2 | None |
+| `changes` and `export` through those faults | 37 | 224 | 1,156,140 | 15 | 3, 4 |
+| `backup create --follow`, `prune` and `restore --time` | 7 | 25 | 181,202 | 2 | None |
+| Revoked users, with absent and restored nodes | 7 | 18 | 322,304 | 3 | 2, 4 |
+| Upgrades from `35cd99b` and `5fa2a26`, also during expiry and before a backup; return to `5fa2a26` | 15 | 15 | 1,027,666 | 0 | None |
+| `MOVED`, cluster scans and the proxy | 11 | 27 | 824,211 | 2 | 4 |
+| Forced recovery and removed voters | 34 | 35 | 998,254 | 2 | 1 |
+
+The 9,724,872 operations were compared with 336,875 lines of `changes`, 131 exports and 16 restores. Five of the failed runs are errors of the harness.
+Five more missed the readiness bound while the load average was near 700 and syncs took up to 1.7 s, and a further run timed out without a result.
+Those six scenarios passed at `68ba7e3`, with another seed. The last pass there had 36 scenarios, of which one failed, with finding 1.
+
+### Findings
+
+| | Commit | Wrong result | Fix |
+|---|---|---|---|
+| 1 | `68ba7e3` | A voter accepted one forced recovery, was restored from a backup, and accepted a second on the other side of a partition. It then returned to the first side with an empty disk. After the partition, two of eight ranges replaced the later epoch by the earlier one, without an operator. Acknowledged writes of 12 keys were lost | None at that commit, where 5 of 6 runs failed; at `21712ce` none of 6 did. Both epochs had number 1, and `mayShareEpoch` accepted a recovery answer before its sender's ballot was known. With such answers dropped, none of 6 runs failed |
+| 2 | `4fd7ac1` | A node that restarted with outdated users accepted a revoked password, and answered the waiting read 1.7 s after it had adopted the change | `379f497` confirms the users after a start. A node that was paused during the change still answered such reads 0.3 s after its resume; the harness now allows 3 s there |
+| 3 | `4fd7ac1` | After SIGKILL of all nodes, `changes` ended with `no longer retained` in 11 runs. The three sites that it asked had skipped one entry with a snapshot, which other voters still had | `095a852` searches the voters' histories. Two runs with 60 such crashes then passed |
+| 4 | `db58ea7` | A voter that reached its peers late chose its grant duration from the round trip to itself. Congestion postponed the correction, so it had no lease after 60 s | `263c752`, confirmed with the simulator's reproduction |
+
+### Review of changed tests
+
+This covers the changed and deleted tests, simulator checks and mutations from `21712ce` to `68ba7e3`, and `8901523` and `0731eee`. No check of a value that a client reads became less strict.
+
+| Change | Assessment |
+|---|---|
+| `TestGrowthResumesSoonAfterOneStall` replaces two tests of the rate controller | Less strict: 1.1 times the rate after 5 s instead of 1.3 after 2 s, and no upper limit. It follows the new controller |
+| `TestLastingPartialCongestionDoesNotLimitRateForEver` runs more rounds | Less strict about the time to double, and adds an upper limit |
+| The simulator takes the error for cluster version 7 as a refusal | Slightly less strict, because it also does so at version 7. A refused write must still have no effect |
+| The idle check ignores the messages of a removed node | Less strict only for a node that the real transport stops. The members' answers still count |
+| The simulated operator resets a restored short `lease_period`, and corrects clocks before it requires a cut | Less strict about availability, only if no disk has the latest settings, or if no majority of the voters is up with a correct clock |
+| The clock check also samples the engine's interval | Stricter about early expiry. The tolerance grows only to the interval that the engine uses |
+| `delayLostVote` keeps one lease link of the candidate | As strict: the scenarios still detect the three mutations of lost votes |
+| Two tests of flapping voters, and the test of the backoff | They follow the new state machine, with exact delays. A holder's longest backoff is now 3 s instead of 16 |
+| The fault suite's margin for a check | Stricter: 100 ms plus ten times the slowest idle read, up to the former 1 s |
+| The tests of `visibility.postpone` and `TestClusterOfFormat2IsUpgraded` are deleted | The setting is gone, and an upgrade test opens the same fixture |
+| Three admission tests have moved; two RESP tests and a TLS test have changed fixtures | As strict |
+
+The timestamp check of the simulator has two exceptions, which [the documents](../docs/changes.md#guarantees) state. Each allows only a time that is too early,
+by the measured uncertainty. Their use in 500 seeds, for changes with a known writer:
+
+| Case | Changes | Needed the tolerance |
+|---|---|---|
+| No tolerance | 17,093 | |
+| The cluster may have been a sole node | 306 | 225 |
+| Some holder's interval was wide | 7,228 | 60 |
+| Unchecked: no user, in a run that starts at version 6 | 6,299 | |
+| Unchecked: any number of wrong clocks | 2,566 | |
+
+Both exceptions are broader than the rule. The first applies to the whole run of a cluster that ever had one site, and the second takes the interval of any holder instead of the leader's.
+Seeds 2 and 4 still detect the two mutations of the timestamp.
