@@ -243,3 +243,26 @@ when two voters failed one after the other during a bulk load. Twenty writes wer
 | Median, maximum | 836 ms, 1,072 ms | 1,105 ms, 1,495 ms | 1,226 ms, 2,124 ms | 1,236 ms, 2,002 ms |
 
 One episode in each of the last two columns exceeds 2,001 ms from the write's start. None does from the last fault that began during the write.
+
+## Real packets, at 5fa2a26 or earlier
+
+world8 with 2 nodes a site, TLS, 1,024 ranges and 30,000 keys, at 60,000 reads/s on 20 CPUs. Each site is a network namespace behind a
+forwarder that delays and drops IP packets, with an MTU of 1,500. The generator was 0.2-0.7 ms late, and no request failed.
+
+| Path | Check p99 | p99.9 | Write p50 | Write p99 | WAN bytes per write |
+|---|---|---|---|---|---|
+| No loss | **1.5-1.8** | 2.7-3.0 | 442 | 524 | 19,200 |
+| The first 12 s of 1% loss | 1.9-2.0 | 45-104 | 451-475 | 541-623 | 23,700 |
+| 1% loss afterwards | **1.7-1.9** | 2.9-3.7 | 455 | 541-549 | 25,300 |
+| 5% loss | 1.7-1.9 | 3.2-81 | 479-487 | 582-639 | 27,700 |
+| 1% loss and 0-50 ms added to each packet, one run on 12 CPUs | 3.6 | 16 | 582 | 713 | |
+| No loss, TCP, on 12 CPUs | 2.9-516 | 97-975 | 565-582 | 860-1,163 | |
+
+| 40 machines, real round trip of 120 ms, MTU 1,500, 120,000 reads/s | Failed checks | Check p99 | Write p50 / p99 |
+|---|---|---|---|
+| No loss, two clusters | 0 | 7.2; 9.5 | 360 / 406; 397 / 557 |
+| The onset of 1% loss, one run | 0 | 10 | 471 / 549 |
+| No loss, TCP, one run | 0 | 18 | 705 / 778 |
+
+These voters had four cores and the non-voters two, with TLS and a stated clock bound of 2 ms. With eight busy loops on every voter,
+36 to 49% of the checks failed, with either transport.

@@ -20,7 +20,7 @@ differs, and most include several changes. None had a wrong answer. "Half" is 55
 | 11 | 110 machines | c3c38b2: the rate returns to the first decrease; slow growth above a steady load | Worse: 105,000 writes failed over 41 s. Paths in slow start caused one congested round, and so 20 s of slow growth |
 | 13 | 110 machines | 53275ac: slow growth needs two congested rounds | No failure without a fault. Median site 3.7 ms, worst 7.0 |
 
-Run 13 is the only run of the final controller. Runs 9 and 11 show that the step from idle to the peak is its weak point.
+Run 13 had a write p50 of 532 ms, and is the only run of that controller; [admission.md](admission.md) has the next one. Runs 9 and 11 show that the step from idle to the peak is its weak point.
 
 ## Twice the writes
 
@@ -41,11 +41,10 @@ a second then took seconds is not known.
 Slow growth above a steady load was meant to shrink the overshoot. It did not: run 12 reached the same rate later and stayed above the
 capacity for longer. 53275ac removes it.
 
-What remains: the network is the limit, and its only signal is a holder's lag, which reads of those keys notice too. Also, all leaders
+What remained: the network is the limit, and its only signal is a holder's lag, which reads of those keys notice too. Also, all leaders
 grow by the same factor, so their rates do not converge. In run 14 one ended at 586 writes/s against a median of 2,250.
 With one machine a site and 10,000 writes/s offered, ten American sites
 kept reporting a queue in their feed, and two of the five leaders fell to 696 and 1,028 writes/s while the others kept over 2,100.
-An additive increase would be the next design to try.
 
 ## A node that was paused
 

@@ -1,5 +1,5 @@
 // Package heapfault takes the page faults of a growing heap on a goroutine of its own. In a virtual machine whose
-// host provides memory on demand, they would take a third of an engine's time while the load rises (journal/peak.md).
+// host provides memory on demand, they would take a third of an engine's time while the load rises (journal/admission.md).
 package heapfault
 
 import (
