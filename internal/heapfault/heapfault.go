@@ -15,7 +15,7 @@ const (
 	chunkSize = 256 << 10
 )
 
-// PopulateAfterEachCollection makes the heap resident up to each new goal of the garbage collector.
+// PopulateAfterEachCollection makes the heap resident towards each new goal of the garbage collector.
 func PopulateAfterEachCollection() {
 	runtime.AddCleanup(new(*int), func(struct{}) {
 		go func() {
@@ -25,8 +25,9 @@ func PopulateAfterEachCollection() {
 	}, struct{}{})
 }
 
-// getMissingBytes returns by how much the heap's goal exceeds the memory that the runtime holds for it.
-func getMissingBytes() int64 {
+// getBlockSize returns by how much the heap's goal exceeds the memory that the runtime holds for it. It leaves half of the
+// way to the goal: a collection that starts at the goal stops every goroutine that allocates.
+func getBlockSize() int64 {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"},
@@ -34,23 +35,16 @@ func getMissingBytes() int64 {
 		{Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
-	missingBytes := int64(samples[0].Value.Uint64())
-	for _, sample := range samples[1:] {
-		missingBytes -= int64(sample.Value.Uint64())
-	}
-	return missingBytes
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	allocatableBytes := getBytes(0) - getBytes(1) - getBytes(2)
+	return min(allocatableBytes-getBytes(3), allocatableBytes/2)
 }
 
-// populateHeap tries twice, since the first block may take free memory that is resident already.
 func populateHeap() {
-	for range 2 {
-		if size := getMissingBytes(); size >= minGrowth {
-			populateBlock(size)
-		}
+	size := getBlockSize()
+	if size < minGrowth {
+		return
 	}
-}
-
-func populateBlock(size int64) {
 	// The block is garbage at once, since a live one would raise the next goal. Populating a page changes no content,
 	// and the runtime never unmaps its heap, so the pages may be reused meanwhile.
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, size))))

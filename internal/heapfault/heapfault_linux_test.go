@@ -17,19 +17,18 @@ func getThreadFaultCount(t *testing.T) int64 {
 	return usage.Minflt
 }
 
-func TestGrowthUpToGoalTakesFewFaults(t *testing.T) {
+func TestGrowthIntoPopulatedHeapTakesFewFaults(t *testing.T) {
 	if err := unix.Madvise(nil, unix.MADV_POPULATE_WRITE); err != nil {
 		t.Skipf("the kernel lacks MADV_POPULATE_WRITE: %v", err)
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	blocks := [][]byte{make([]byte, 48<<20)}
+	blocks := [][]byte{make([]byte, 72<<20)}
 	runtime.GC()
-	require.Greater(t, getMissingBytes(), int64(minGrowth))
+	require.Greater(t, getBlockSize(), int64(minGrowth))
 	populateHeap()
 	runtime.GC()
-	require.Less(t, getMissingBytes(), int64(minGrowth), "the next collection would populate the heap again")
 
 	faultCount, pageCount := getThreadFaultCount(t), (64<<20)/os.Getpagesize()
 	for range pageCount {
