@@ -38,4 +38,6 @@ Ignoring arrivals before an entry's deadline, a wrong guess at run 4, raised it 
 - In the overload the median leader's floor rose to 2,250 writes/s, against a usual load of 1,500, so the rate no longer fell for three slow machines. The likely cause is that a usage counts
   as steady after about a second without a queue. A slower rise caused the refusals of run 3. Remembering the load of the last minute as well would be the next design to try.
 
+Populating the whole way to the heap's goal coincided with checks of up to 81 ms in run 9, probably because the next collection then began at the goal. It now covers half of the way; its gain was not measured again.
+
 The unit test of growth after one congested round is looser than its predecessor: 1.1 times after 5 s, instead of 1.3 times after 2 s. That is the cubic curve's price.

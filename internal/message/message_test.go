@@ -65,7 +65,7 @@ func listSamples() []sample {
 			From: 2, State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, Witnessed: storage.Position{Term: 6, Index: 7},
 			CommittedVoters: []topology.NodeID{8}, LatestVoters: []topology.NodeID{9}, Generations: recovery.Generations{10: 11}, ConfigurationRank: 12,
 			Base: storage.LogBase{Voters: []topology.NodeID{13}}, Entries: []*rangelog.Entry{entry}, LongestCandidacy: time.Second,
-		}}, func(d *Decoder) *RecoveryAnswer { return d.ReadRecoveryAnswer(2) }),
+		}, lineage.Ancestry{1 << 50}}, func(d *Decoder) *RecoveryAnswer { return d.ReadRecoveryAnswer(2) }),
 		newSample(SettingsTimestamp(1<<50), (*Decoder).ReadSettingsTimestamp),
 		newSample(Settings(large), (*Decoder).ReadSettings),
 		newSample(FeedHeader{1, 2, 3 * millisecond}, (*Decoder).ReadFeedHeader),

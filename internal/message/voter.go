@@ -96,6 +96,8 @@ func (d *Decoder) ReadRecoveryQuery() RecoveryQuery {
 type RecoveryAnswer struct {
 	Nonce uint64
 	recovery.Answer
+	// Ancestry distinguishes epochs of one number. Wire version 6 lacks it.
+	Ancestry lineage.Ancestry
 }
 
 // AppendTo implements Record.
@@ -108,8 +110,8 @@ func (m *RecoveryAnswer) AppendTo(buffer []byte, rangeID topology.RangeID) []byt
 	for _, next := range m.Entries {
 		buffer = wire.AppendBytes(wire.AppendUvarints(buffer, next.Term, next.Index), next.Data)
 	}
-	if m.LongestCandidacy != 0 {
-		buffer = wire.AppendUvarints(buffer, uint64(m.LongestCandidacy))
+	if m.LongestCandidacy != 0 || len(m.Ancestry) > 0 {
+		buffer = m.Ancestry.AppendTo(wire.AppendUvarints(buffer, uint64(m.LongestCandidacy)))
 	}
 	return finishRecord(buffer, offset, 0)
 }
@@ -131,7 +133,7 @@ func (d *Decoder) ReadRecoveryAnswer(from topology.NodeID) *RecoveryAnswer {
 		m.Entries = append(m.Entries, d.readEntry())
 	}
 	if r.HasMore() {
-		m.LongestCandidacy = time.Duration(r.ReadUvarint())
+		m.LongestCandidacy, m.Ancestry = time.Duration(r.ReadUvarint()), lineage.ReadAncestry(r)
 	}
 	return m
 }

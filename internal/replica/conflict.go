@@ -50,7 +50,7 @@ func (r *replica) isDivergent(holder *subscriber) bool {
 }
 
 // mayShareEpoch reports whether a record of the Raft channel is processed. Such a record has only an epoch's number, so
-// the sender's subscription must supply the ballot. A recovery need not wait for that: it commits no entry.
+// the sender's subscription must supply the ballot. A recovery need not wait for that: its answers have their own.
 func (r *replica) mayShareEpoch(from *peer, kind message.Kind) bool {
 	if len(r.ancestry) == 0 {
 		return true

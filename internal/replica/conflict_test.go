@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -10,6 +11,7 @@ import (
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
+	"leasekv/internal/transport"
 )
 
 func TestRaftMessageNeedsASubscriptionOfTheSameEpoch(t *testing.T) {
@@ -59,4 +61,23 @@ func TestEntryAtTheRaftBaseNeedsNoPromise(t *testing.T) {
 	require.Equal(t, next.Position, r.Visible)
 	r.compactLog(next.Index)
 	require.NotPanics(t, r.sampleLead)
+}
+
+// A voter that counted such answers would give its own epoch a majority again, which would then replace the later one.
+func TestRecoveryIgnoresAnswersOfADivergentEpoch(t *testing.T) {
+	for ballot, isRecovered := range map[lineage.Ballot]bool{1: true, 2: false} {
+		c := newTestCluster(t)
+		n := c.findNode(consensus.Follower)
+		c.setLinks(linkDropping, transport.LeaseChannel, c.nodes, listNodes(n))
+		c.setLinks(linkDropping, transport.LeaseChannel, listNodes(n), c.nodes)
+		n.log.Reopen(false)
+		c.requireNoError(n.startEngine())
+		for _, other := range c.nodes {
+			other.getReplica().ancestry = lineage.Ancestry{ballot}
+		}
+		n.getReplica().ancestry = lineage.Ancestry{1}
+		require.False(t, n.getReplica().isVoting())
+		c.runFor(10 * time.Second)
+		require.Equal(t, isRecovered, n.getReplica().isVoting(), "ballot %d", ballot)
+	}
 }

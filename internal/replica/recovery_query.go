@@ -19,7 +19,7 @@ func (r *replica) getLogState() recovery.State {
 
 func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	e := r.engine
-	answer := &message.RecoveryAnswer{Nonce: nonce, Answer: recovery.Answer{
+	answer := &message.RecoveryAnswer{Nonce: nonce, Ancestry: r.ancestry, Answer: recovery.Answer{
 		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
 		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
 	}}
