@@ -32,8 +32,8 @@ Ignoring arrivals before an entry's deadline, a wrong guess at run 4, raised it 
 
 ## What run 9 missed
 
-- One leader stayed at its floor of 1,291 writes/s for ten seconds after the start, just below its demand, while a holder of its group had 17% steal. A leader that queues alone now
-  keeps the mean usage of its group. That change has only a unit test.
+- One leader stayed at its floor of 1,291 writes/s for ten seconds after the start, just below its demand, while a holder of its group had 17% steal. Letting a leader that queues alone
+  keep the mean usage of its group (ecf065f) made the simulated overload of one holder's link delay reads, and was reverted.
 - Two sites had a p99 of 25 ms without a fault, each on a machine with 16% steal and no second copy.
 - In the overload the median leader's floor rose to 2,250 writes/s, against a usual load of 1,500, so the rate no longer fell for three slow machines. The likely cause is that a usage counts
   as steady after about a second without a queue. A slower rise caused the refusals of run 3. Remembering the load of the last minute as well would be the next design to try.
