@@ -6,7 +6,9 @@ import (
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lease"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
 
@@ -16,7 +18,9 @@ type StoreBarrier struct {
 	replica    *replica
 	generation uint64
 	// index is that of the last write that any node may have shown when the barrier was created (rule R4).
-	index uint64
+	index     uint64
+	lineage   lineage.Lineage
+	committed storage.Position
 }
 
 // CreateStoreBarrier returns an invalid barrier unless this node has a lease on the range. It takes no lock.
@@ -30,7 +34,7 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 		return StoreBarrier{}
 	}
 	now := e.readVisibilityTime()
-	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex}
+	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex, lineage: v.Lineage, committed: v.Committed}
 	for _, pending := range v.Entries {
 		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
 			barrier.index = max(barrier.index, pending.Index)
@@ -56,6 +60,11 @@ func (b StoreBarrier) GetState() (isValid, isStored bool) {
 	}
 	hasEntry := len(v.Entries) > 0 && v.StoredIndex < b.index
 	return true, !hasEntry && !slices.ContainsFunc(v.Intents, func(pending rangelog.Intent) bool { return pending.Index <= b.index })
+}
+
+// IsDiscarded reports whether a forced recovery has removed position from the range's history.
+func (b StoreBarrier) IsDiscarded(position storage.Position) bool {
+	return b.lineage.LocatePosition(position, b.committed) == lineage.Conflicting
 }
 
 // GetPassedSeal returns a seal that covers the stored records which reads take as expired (rule R10).

@@ -7,6 +7,7 @@ import (
 	"leasekv/internal/changestream"
 	"leasekv/internal/changestream/changelog"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/replica"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -28,6 +29,7 @@ type followedRange struct {
 	failedRoundCount int
 	// isHistoryConfirmed is set if the node had a lease at the first record. Otherwise hasSkippedRecord is set.
 	isHistoryConfirmed, hasSkippedRecord bool
+	history                              replica.StoreBarrier // Of that lease.
 }
 
 // Follower reads the changes of some ranges from a node's history, in rounds that each end at the log's end at their start.
@@ -118,10 +120,14 @@ func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error)
 func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) error {
 	// Without a lease, the node may have missed a forced recovery that discarded record.
 	if !followed.isHistoryConfirmed {
-		if followed.isHistoryConfirmed, _ = f.leases.CreateStoreBarrier(followed.Range).GetState(); !followed.isHistoryConfirmed {
+		followed.history = f.leases.CreateStoreBarrier(followed.Range)
+		if followed.isHistoryConfirmed, _ = followed.history.GetState(); !followed.isHistoryConfirmed {
 			followed.hasSkippedRecord = true
 			return nil
 		}
+	}
+	if followed.history.IsDiscarded(record.Position) { // The log outlives a replaced copy.
+		return nil
 	}
 	entry, err := rangelog.DecodeEntry(record.Position, record.Data)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
@@ -20,6 +21,9 @@ type View struct {
 	Postponement
 	Seals      rangelog.Seals // Up to VisibleIndex.
 	Generation uint64         // Zero while there is no readable copy.
+	// Lineage is that of the history that ends at Committed.
+	Lineage   lineage.Lineage
+	Committed storage.Position
 }
 
 // BuildView returns the view of a loaded copy.
@@ -27,7 +31,7 @@ func BuildView(c *rangelog.ReplicaState, group *Group, promised Postponement, ge
 	return &View{
 		Lease: group, Intents: c.Intents, Entries: c.Log.GetEntriesAfter(c.StoredIndex), Postponement: promised,
 		StoredIndex: c.StoredIndex, VisibleIndex: c.Visible.Index, ReleasedIndex: c.ReleasedIndex, Generation: generation,
-		Seals: c.GetMembership(c.Visible.Index).Seals,
+		Seals: c.GetMembership(c.Visible.Index).Seals, Lineage: c.Lineage, Committed: c.Log.GetLast(),
 	}
 }
 
