@@ -20,7 +20,7 @@ var allowedImports = map[string][]string{
 	"core/lineage":   {"core/field"},
 	"core/recovery":  {"core/consensus", "core/field", "core/lineage", "core/rangelog"},
 	"core/rangelog":  {"core/field", "core/lineage"},
-	"core/lease":     {"core/field", "core/rangelog"},
+	"core/lease":     {"core/field", "core/lineage", "core/rangelog"},
 	"core/consensus": {"core/field", "core/lineage", "core/rangelog"},
 	"message":        {"core/consensus", "core/field", "core/lease", "core/lineage", "core/rangelog", "core/recovery"},
 	"policy":         nil,
