@@ -32,8 +32,8 @@ Ignoring arrivals before an entry's deadline, a wrong guess at run 4, raised it 
 
 ## What run 9 missed
 
-- One leader stayed at its floor of 1,291 writes/s for ten seconds after the start, just below its demand, while a holder of its group had 17% steal. Letting a leader that queues alone
-  keep the mean usage of its group (ecf065f) made the simulated overload of one holder's link delay reads, and was reverted.
+- One leader stayed at its floor of 1,291 writes/s for ten seconds after the start, just below its demand, while a holder of its group had 17% steal. A leader that queues alone now
+  keeps the mean usage of its group. That change has only a unit test.
 - Two sites had a p99 of 25 ms without a fault, each on a machine with 16% steal and no second copy.
 - In the overload the median leader's floor rose to 2,250 writes/s, against a usual load of 1,500, so the rate no longer fell for three slow machines. The likely cause is that a usage counts
   as steady after about a second without a queue. A slower rise caused the refusals of run 3. Remembering the load of the last minute as well would be the next design to try.
@@ -41,3 +41,6 @@ Ignoring arrivals before an entry's deadline, a wrong guess at run 4, raised it 
 Populating the whole way to the heap's goal coincided with checks of up to 81 ms in run 9, probably because the next collection then began at the goal. It now covers half of the way; its gain was not measured again.
 
 The unit test of growth after one congested round is looser than its predecessor: 1.1 times after 5 s, instead of 1.3 times after 2 s. That is the cubic curve's price.
+
+With the grid of 48 ms, the simulated overload of one holder's link delayed a read by 111 ms, with or without the floor at the mean usage. During a surge one node now counts
+after 50 ms instead of 250, and six seeds gave at most 15 ms. No run at the peak has that change.

@@ -230,3 +230,14 @@ func TestRateFollowsAdoptedRangesDespiteCongestion(t *testing.T) {
 		require.Greater(t, c.GetRate(), 0.35*totalRate)
 	}
 }
+
+func TestSoleQueueingLeaderKeepsMeanUsage(t *testing.T) {
+	const meanUsage = 1500
+	var c rateController
+	feedback := Feedback{TransitCongestion: PartialCongestion, LeaderCount: 5}
+	for range 10 {
+		feedback.AppendedCost += Cost(5 * meanUsage * roundDuration.Seconds())
+		runRound(&c, feedback)
+	}
+	require.InDelta(t, meanUsage, c.GetRate(), 1)
+}

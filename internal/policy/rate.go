@@ -118,6 +118,10 @@ func (c *rateController) getFloor(headroom float64) float64 {
 	return max(headroom*c.steadyUsage, minRate)
 }
 
+func (c *rateController) getMeanUsage(feedback Feedback) float64 {
+	return c.all.getSustainedUsage() / float64(max(feedback.LeaderCount, 1))
+}
+
 // updateRate takes the total cost that was admitted so far.
 func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total float64, hasQueue bool) {
 	if feedback.Congestion == GeneralCongestion && feedback.Utilization < minCongestiveUtilization {
@@ -142,7 +146,7 @@ func (c *rateController) updateRate(now clock.Instant, feedback Feedback, total 
 	case congestion == NoCongestion:
 		c.lastUncongestedAt = now
 	case congestion == GeneralCongestion || !c.isInSlowStart(now) || now.Sub(c.lastUncongestedAt) > 2*feedback.Delay:
-		c.decreaseRate(now, feedback)
+		c.decreaseRate(now, feedback, congestion)
 	}
 }
 
@@ -214,14 +218,14 @@ func (c *rateController) chooseTarget(now clock.Instant, feedback Feedback, hasL
 	plateau := plateauShare * c.episode.usageSum / float64(c.episode.decreaseCount)
 	phase := float64(now.Sub(c.episode.lastCongestedAt))/float64(c.episode.plateauDelay) - 1
 	// A leader that lost more than the others halves the difference in each round, so that the rates converge.
-	fairRate := plateauShare * (usage + c.all.getSustainedUsage()/float64(max(feedback.LeaderCount, 1))) / 2
+	fairRate := plateauShare * (usage + c.getMeanUsage(feedback)) / 2
 	if limit := max(plateau*(1+(1-decreaseFactor)*phase*phase*phase), fairRate, c.getFloor(congestedHeadroom)); limit < target {
 		target, c.headroom = limit, 0
 	}
 	return target
 }
 
-func (c *rateController) decreaseRate(now clock.Instant, feedback Feedback) {
+func (c *rateController) decreaseRate(now clock.Instant, feedback Feedback, congestion Congestion) {
 	episode := &c.episode
 	if isFirst := !c.hasRecentEpisode(now); isFirst || now.Sub(episode.lastCongestedAt) > feedback.Delay {
 		if *episode = (congestionEpisode{plateauDelay: plateauRoundCount * feedback.Delay}); isFirst {
@@ -233,6 +237,9 @@ func (c *rateController) decreaseRate(now clock.Instant, feedback Feedback) {
 		return
 	}
 	floor := c.getFloor(congestedHeadroom)
+	if congestion == PartialCongestion && feedback.LeaderCount > 1 && feedback.QueueingLeaderCount == 0 {
+		floor = max(floor, c.getMeanUsage(feedback)) // No leader alone sheds what the others carry.
+	}
 	usage := max(min(max(c.own.last, c.own.previous), c.rate), floor)
 	episode.usageSum, episode.decreaseCount, episode.lastDecreaseAt = episode.usageSum+usage, episode.decreaseCount+1, now
 	c.rate = max(usage*decreaseFactor, floor)

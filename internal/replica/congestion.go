@@ -102,6 +102,10 @@ type loadSummary struct {
 }
 
 func (e *Engine) summarizeLoad() (load loadSummary) {
+	overloadTimeout := e.timing.Period / 8
+	if e.admission.IsSurging(e.now) { // The surge is then a likelier cause than a stall.
+		overloadTimeout = e.timing.GetRenewalInterval()
+	}
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
@@ -121,7 +125,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			}
 		}
 		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > e.timing.Period/8
+			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > overloadTimeout
 			load.transitDelays = append(load.transitDelays, s.transitDelay)
 		}
 		if s.demand > 0 {
