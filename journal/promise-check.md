@@ -175,7 +175,7 @@ Those six scenarios passed at `68ba7e3`, with another seed. The last pass there 
 
 | | Commit | Wrong result | Fix |
 |---|---|---|---|
-| 1 | `68ba7e3` | A voter accepted one forced recovery, was restored from a backup, and accepted a second on the other side of a partition. It then returned to the first side with an empty disk. After the partition, two of eight ranges replaced the later epoch by the earlier one, without an operator. Acknowledged writes of 12 keys were lost | None at that commit, where 5 of 6 runs failed; at `21712ce` none of 6 did. Both epochs had number 1, and `mayShareEpoch` accepted a recovery answer before its sender's ballot was known. With such answers dropped, none of 6 runs failed |
+| 1 | `68ba7e3` | A voter accepted one forced recovery, was restored from a backup, and accepted a second on the other side of a partition. It then returned to the first side with an empty disk. After the partition, two of eight ranges replaced the later epoch by the earlier one, without an operator. Acknowledged writes of 12 keys were lost | `fe79567`, with which 18 of 18 runs passed. Before it 7 of 9 failed; at `21712ce` none of 6 did. Both epochs had number 1, and `mayShareEpoch` accepted a recovery answer before its sender's ballot was known. With such answers dropped, none of 6 runs failed |
 | 2 | `4fd7ac1` | A node that restarted with outdated users accepted a revoked password, and answered the waiting read 1.7 s after it had adopted the change | `379f497` confirms the users after a start. A node that was paused during the change still answered such reads 0.3 s after its resume; the harness now allows 3 s there |
 | 3 | `4fd7ac1` | After SIGKILL of all nodes, `changes` ended with `no longer retained` in 11 runs. The three sites that it asked had skipped one entry with a snapshot, which other voters still had | `095a852` searches the voters' histories. Two runs with 60 such crashes then passed |
 | 4 | `db58ea7` | A voter that reached its peers late chose its grant duration from the round trip to itself. Congestion postponed the correction, so it had no lease after 60 s | `263c752`, confirmed with the simulator's reproduction |

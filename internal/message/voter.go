@@ -110,9 +110,7 @@ func (m *RecoveryAnswer) AppendTo(buffer []byte, rangeID topology.RangeID) []byt
 	for _, next := range m.Entries {
 		buffer = wire.AppendBytes(wire.AppendUvarints(buffer, next.Term, next.Index), next.Data)
 	}
-	if m.LongestCandidacy != 0 || len(m.Ancestry) > 0 {
-		buffer = m.Ancestry.AppendTo(wire.AppendUvarints(buffer, uint64(m.LongestCandidacy)))
-	}
+	buffer = m.Ancestry.AppendTo(wire.AppendUvarints(buffer, uint64(m.LongestCandidacy)))
 	return finishRecord(buffer, offset, 0)
 }
 
