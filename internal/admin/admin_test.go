@@ -220,9 +220,9 @@ func TestSiteReportCountsMovingRangesOnlyAfterBootstrap(t *testing.T) {
 }
 
 func TestBootstrapSetsClusterVersionOnlyIfEveryNodeSupportsIt(t *testing.T) {
-	for nonVoterVersion, expected := range map[int]int{6: 0, 7: 7} {
+	for nonVoterVersion, expected := range map[int]int{6: 0, 7: 7, 8: 8, 9: 8} {
 		configuration, nodes := newFakeCluster(t)
-		for index, version := range []int{7, 7, 7, nonVoterVersion} {
+		for index, version := range []int{8, 8, 8, nonVoterVersion} {
 			nodes[index].state.MaxWireVersion = version
 		}
 		startServers(nodes)

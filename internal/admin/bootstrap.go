@@ -60,7 +60,12 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 	ctx = context.WithoutCancel(ctx)
 	clusterID := rand.Uint64N(math.MaxUint64) + 1
 	version := topology.LatestClusterVersion
-	if slices.ContainsFunc(participants, func(node *participant) bool { return node.hasEarlierRelease }) {
+	for _, node := range participants {
+		if node.hasAnswered {
+			version = min(version, node.maxVersion)
+		}
+	}
+	if version < topology.ClusterVersion7 {
 		version = 0
 	}
 	participants = slices.DeleteFunc(participants, func(node *participant) bool { return !node.isVoter })
@@ -82,7 +87,8 @@ type participant struct {
 	topology.Node
 	client              *Client
 	isVoter, isOptional bool
-	hasEarlierRelease   bool
+	hasAnswered         bool
+	maxVersion          topology.ClusterVersion
 	cpuCount            int
 	processID           string // Of the process that answered.
 }
@@ -101,7 +107,7 @@ func queryParticipants(ctx context.Context, participants []*participant, expecte
 			if err != nil {
 				return err
 			}
-			node.processID, node.hasEarlierRelease = answer.ProcessID, answer.MaxWireVersion < int(topology.LatestClusterVersion)
+			node.processID, node.hasAnswered, node.maxVersion = answer.ProcessID, true, topology.ClusterVersion(answer.MaxWireVersion)
 			node.cpuCount = answer.CPUCount
 			if err := node.checkAnswer(answer, expectedDigest); err != nil {
 				cancelQueries(refusalError{err})

@@ -38,7 +38,7 @@ type Node interface {
 type BootstrapRequest struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	ProcessID string `json:"process_id"`
-	// ClusterVersion is zero if a node has an earlier release, which refuses the field.
+	// ClusterVersion is zero if a node has wire version 6, which refuses the field.
 	ClusterVersion topology.ClusterVersion `json:"cluster_version,omitempty"`
 	// ShardCount is zero, which means one, in the same case.
 	ShardCount int `json:"shard_count,omitempty"`

@@ -82,8 +82,8 @@ func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if s.hadClusterID {
 		return admin.ErrAlreadyBootstrapped
 	}
-	if request.ClusterVersion != 0 && request.ClusterVersion != topology.LatestClusterVersion {
-		return fmt.Errorf("cluster_version is %d, expected %d", request.ClusterVersion, topology.LatestClusterVersion)
+	if request.ClusterVersion != 0 && (request.ClusterVersion < topology.ClusterVersion7 || request.ClusterVersion > topology.LatestClusterVersion) {
+		return fmt.Errorf("cluster_version is %d, expected %d to %d", request.ClusterVersion, topology.ClusterVersion7, topology.LatestClusterVersion)
 	}
 	if err := s.joinCluster(request.ClusterID, max(request.ShardCount, 1)); err != nil {
 		return err

@@ -71,7 +71,7 @@ func (s *server) SaveSettings(next *settings.Settings) {
 }
 
 func (s *server) storeSettings(next *settings.Settings) error {
-	if err := s.directory.ForbidDowngrade(); err != nil { // Only a cluster of version 7 has settings.
+	if err := s.directory.ForbidDowngrade(next.ClusterVersion); err != nil { // Settings exist from version 7.
 		return err
 	}
 	if err := s.directory.SaveSettings(next.Encode()); err != nil {

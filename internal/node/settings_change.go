@@ -19,14 +19,19 @@ import (
 // settingsSpreadTimeout is how long a change waits for every node to store it.
 const settingsSpreadTimeout = 5 * time.Second
 
+// upgradeRequest is the body of settings.UpgradePath. Release 15a9483 sends no version.
+type upgradeRequest struct {
+	ClusterVersion topology.ClusterVersion `json:"cluster_version"`
+}
+
 func (s *server) startSettingsRoutes() (func() error, error) {
 	s.adminRoutes = append(s.adminRoutes,
 		admin.NewJSONRoute("GET "+settings.Path, func(context.Context, struct{}) (settings.View, error) {
 			return s.getSettings().BuildView(s.getDefaultSettings()), nil
 		}),
 		admin.NewJSONRoute("POST "+settings.Path, s.changeSettings),
-		admin.NewJSONRoute("POST "+settings.UpgradePath, func(context.Context, struct{}) (struct{}, error) {
-			return struct{}{}, s.directory.ForbidDowngrade()
+		admin.NewJSONRoute("POST "+settings.UpgradePath, func(_ context.Context, request upgradeRequest) (struct{}, error) {
+			return struct{}{}, s.directory.ForbidDowngrade(request.ClusterVersion)
 		}))
 	return nil, nil
 }
@@ -100,7 +105,7 @@ func (s *server) prepareUpgrade(ctx context.Context, version topology.ClusterVer
 		return err
 	}
 	return admin.CallEach(nodes, func(_ int, node topology.Node) error {
-		return s.getConnector().CallNode(ctx, &node, settingsSpreadTimeout, http.MethodPost, settings.UpgradePath, struct{}{}, nil)
+		return s.getConnector().CallNode(ctx, &node, settingsSpreadTimeout, http.MethodPost, settings.UpgradePath, upgradeRequest{version}, nil)
 	})
 }
 

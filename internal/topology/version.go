@@ -8,8 +8,10 @@ type ClusterVersion uint16
 const (
 	// ClusterVersion7 is the first version that a configuration states.
 	ClusterVersion7 ClusterVersion = 7
+	// ClusterVersion8 follows the version of release 15a9483. docs/network.md lists its forms.
+	ClusterVersion8 ClusterVersion = 8
 	// LatestClusterVersion is the version of a new cluster.
-	LatestClusterVersion = ClusterVersion7
+	LatestClusterVersion = ClusterVersion8
 )
 
 // HasClusterVersion reports whether nodes may produce the forms of version.

@@ -17,7 +17,9 @@ const (
 	formatVersion = 2
 	// upgradedFormatVersion has the same files, which may hold the forms of cluster version 7.
 	upgradedFormatVersion = 3
-	identityFileName      = "identity.json"
+	// latestFormatVersion adds those of cluster version 8.
+	latestFormatVersion = 4
+	identityFileName    = "identity.json"
 )
 
 type identity struct {
@@ -81,8 +83,8 @@ func (d *Directory) readIdentity() (stored identity, _ error) {
 	}
 	err = json.Unmarshal(content, &stored)
 	switch {
-	case stored.FormatVersion > upgradedFormatVersion: // Checked first: a newer format may have changed the field types.
-		err = fmt.Errorf("format version is %d, but this program supports at most %d", stored.FormatVersion, upgradedFormatVersion)
+	case stored.FormatVersion > latestFormatVersion: // Checked first: a newer format may have changed the field types.
+		err = fmt.Errorf("format version is %d, but this program supports at most %d", stored.FormatVersion, latestFormatVersion)
 	case err != nil:
 		err = fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, identityFileName, err)
 	case stored.FormatVersion < 1:
@@ -154,12 +156,16 @@ func (d *Directory) FinishMigration() error {
 	return d.saveIdentity(next)
 }
 
-// ForbidDowngrade durably makes the releases before cluster version 7 refuse the directory.
-func (d *Directory) ForbidDowngrade() error {
+// ForbidDowngrade durably makes the releases before version refuse the directory. A version below 7 counts as 7.
+func (d *Directory) ForbidDowngrade(version topology.ClusterVersion) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	next := d.identity
-	if next.FormatVersion = upgradedFormatVersion; next == d.identity {
+	next.FormatVersion = max(next.FormatVersion, upgradedFormatVersion)
+	if version >= topology.ClusterVersion8 {
+		next.FormatVersion = latestFormatVersion
+	}
+	if next == d.identity {
 		return nil
 	}
 	return d.saveIdentity(next)
