@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
 )
@@ -49,6 +50,8 @@ type Request struct {
 	Priority Priority
 	// ExtraTimeout prolongs the time for which this node resends a write that it originates. It is not a part of the wire form.
 	ExtraTimeout time.Duration
+	// Deadline, unless it is zero, is the node's elapsed time from which no leader accepts the write. It is not a part of the wire form.
+	Deadline clock.Instant
 	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
 	QueueObserver QueueObserver
 

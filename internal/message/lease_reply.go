@@ -1,6 +1,7 @@
 package message
 
 import (
+	"encoding/binary"
 	"time"
 
 	"leasekv/internal/clock"
@@ -19,13 +20,18 @@ type LeaseReply struct {
 	SentAt          clock.Instant // The voter's elapsed time, without its suspends.
 	// EchoAt and GrantAt are the SentAt of the latest request received, and of the latest granted.
 	EchoAt, GrantAt clock.Instant
+	// Process is set in the first message of a stream, from wire version 8.
+	Process rangelog.ProcessID
 }
 
 // AppendTo appends the record.
 func (m LeaseReply) AppendTo(buffer []byte) []byte {
 	buffer, offset := beginRecord(buffer, LeaseReplyKind, 0, m.Sequence, field.EncodeInstant(m.SentAt), field.EncodeInstant(m.EchoAt),
 		field.EncodeDuration(m.EchoAt.Sub(m.GrantAt)))
-	return finishWithID(buffer, offset, m.Token)
+	if m.Process == 0 {
+		return finishWithID(buffer, offset, m.Token)
+	}
+	return finishRecord(binary.AppendUvarint(binary.LittleEndian.AppendUint64(buffer, m.Token), uint64(m.Process)), offset, 0)
 }
 
 // ReadLeaseReply decodes the current record.
@@ -33,6 +39,9 @@ func (d *Decoder) ReadLeaseReply() LeaseReply {
 	r := &d.body
 	m := LeaseReply{Sequence: r.ReadUvarint(), SentAt: field.ReadInstant(r), EchoAt: field.ReadInstant(r)}
 	m.GrantAt, m.Token = m.EchoAt.Add(-field.ReadDuration(r)), r.ReadUint64()
+	if r.HasMore() {
+		m.Process = rangelog.ProcessID(r.ReadUvarint())
+	}
 	return m
 }
 

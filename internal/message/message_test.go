@@ -50,7 +50,7 @@ func listSamples() []sample {
 		newSample(Subscribe{IsVoterFlag, CopyReport{position, 1 << 41, 3, lineage.Ancestry{1 << 50}}}, (*Decoder).ReadSubscribe),
 		newSample(ReleasedTerm(1<<50), func(d *Decoder) ReleasedTerm { return ReleasedTerm(d.ReadNumber()) }),
 		newSample(Follow{position, 5, 1 << 50, 3}, (*Decoder).ReadFollow),
-		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond}, (*Decoder).ReadLeaseReply),
+		newSample(LeaseReply{1, 2, 3 * millisecond, 9 * millisecond, 5 * millisecond, 1 << 50}, (*Decoder).ReadLeaseReply),
 		newSample(VoterReport{1, 2, 3, 4, 5, 6, true, false, true, time.Second, clock.Exchange{
 			SentAt: 7, HoldTime: 8, LatestAtRequest: 9, EarliestAtReply: -10, HasSource: true,
 		}}, (*Decoder).ReadVoterReport),
@@ -72,8 +72,9 @@ func listSamples() []sample {
 		newSample(FeedEntry{entry, 5}, (*Decoder).ReadFeedEntry),
 		newSample(UncommittedEntry{entry}, (*Decoder).ReadUncommittedEntry),
 		newSample(chunk, func(d *Decoder) *SnapshotChunk { decoded, _ := d.ReadSnapshotChunk(); return decoded }),
-		newSample(&Proposal{id, 2, 3, 4, true, 6, 5, time.Second, large}, func(d *Decoder) *Proposal { return new(d.ReadProposal()) }),
-		newSample(Forward{id, FromRemoteSite, time.Second, 3, large, 1 << 50}, (*Decoder).ReadForward),
+		newSample(&Proposal{id, 2, 3, 4, true, 6, 5, time.Second, large, Deadline{millisecond, time.Second, 1 << 50}}, func(d *Decoder) *Proposal { return new(d.ReadProposal()) }),
+		newSample(Forward{id, FromRemoteSite, time.Second, 3, large, 1 << 50, Deadline{millisecond, time.Second, 1 << 50}}, (*Decoder).ReadForward),
+		newSample(ForwardRenewal{id, Deadline{millisecond, time.Second, 1 << 50}}, (*Decoder).ReadForwardRenewal),
 		newSample(ForwardReply{id, Uncertain, large}, (*Decoder).ReadForwardReply),
 	}
 }

@@ -74,6 +74,7 @@ const (
 	ForwardKind
 	ForwardReplyKind
 	ForwardAdmissionKind
+	ForwardRenewalKind
 )
 
 // isAboutRange is false for a kind that is about the whole node, or unknown.
@@ -82,7 +83,7 @@ func (k Kind) isAboutRange() bool {
 	case SubscribeKind, UnsubscribeKind, AcknowledgeKind, FollowKind, UnfollowKind, CoverKind, UncoverKind, KeyIntentKind,
 		RosterIntentKind, VoterIntentKind, SealIntentKind, ReleaseKind, LeaderKind, SnapshotPendingKind, DigestKind, EpochKind, BlockageKind,
 		RaftKind, DurableKind, LeaderlessKind, RecoveryQueryKind, RecoveryAnswerKind, FeedEntryKind, SnapshotChunkKind,
-		ProposalKind, RefusalKind, ForwardKind, ForwardReplyKind, ForwardAdmissionKind, UncommittedEntryKind, ReleasedTermKind:
+		ProposalKind, RefusalKind, ForwardKind, ForwardReplyKind, ForwardAdmissionKind, ForwardRenewalKind, UncommittedEntryKind, ReleasedTermKind:
 		return true
 	default:
 		return false

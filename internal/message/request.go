@@ -4,11 +4,46 @@ import (
 	"encoding/binary"
 	"time"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
 )
+
+// Deadline is the time from which no leader accepts a write (rule R5). It is in the receiver's clock, so a delay of
+// the message does not move it. The zero value sets none, and is the only one before cluster version 8.
+type Deadline struct {
+	// The deadline is Duration after Process sent the LeaseReply whose SentAt is ReferenceAt. For any other process it has passed.
+	ReferenceAt clock.Instant
+	Duration    time.Duration
+	Process     rangelog.ProcessID
+}
+
+const maxDeadlineSize = 3 * binary.MaxVarintLen64
+
+func (m Deadline) appendTo(buffer []byte) []byte {
+	if m.ReferenceAt == 0 {
+		return buffer
+	}
+	return wire.AppendUvarints(buffer, field.EncodeInstant(m.ReferenceAt), field.EncodeDuration(m.Duration), uint64(m.Process))
+}
+
+func readDeadline(r *wire.Reader) (decoded Deadline) {
+	if r.HasMore() {
+		decoded.ReferenceAt = field.ReadInstant(r)
+	}
+	if decoded.ReferenceAt != 0 {
+		decoded.Duration, decoded.Process = field.ReadDuration(r), rangelog.ProcessID(r.ReadUvarint())
+	}
+	return decoded
+}
+
+// finishWithTrailer is finishWithBytes for a byte string that encoded fields follow.
+func finishWithTrailer(buffer []byte, bodyOffset int, data, trailer []byte) []byte {
+	buffer = finishRecord(binary.AppendUvarint(buffer, uint64(len(data))), bodyOffset, len(data)+len(trailer))
+	return append(append(buffer, data...), trailer...)
+}
 
 // Proposal is a client write on its way from its origin into the log (rule R5).
 type Proposal struct {
@@ -24,15 +59,17 @@ type Proposal struct {
 	Priority   uint64
 	RelayCount uint64
 	// Age estimates the time from the client's send until the receipt of this record.
-	Age     time.Duration
-	Payload []byte
+	Age      time.Duration
+	Payload  []byte
+	Deadline Deadline
 }
 
 // AppendTo implements Record.
 func (m *Proposal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ProposalKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.OriginNode), m.Previous, m.AfterIndex,
 		wire.EncodeBool(m.IsResent), uint64(m.Priority), m.RelayCount, field.EncodeDuration(m.Age))
-	return finishWithBytes(buffer, offset, m.Payload)
+	var scratch [maxDeadlineSize]byte
+	return finishWithTrailer(buffer, offset, m.Payload, m.Deadline.appendTo(scratch[:0]))
 }
 
 // ReadProposal decodes the current record.
@@ -41,6 +78,7 @@ func (d *Decoder) ReadProposal() Proposal {
 	return Proposal{
 		RequestID: d.ReadRequestID(), OriginNode: field.ReadNodeID(r), Previous: r.ReadUvarint(), AfterIndex: r.ReadUvarint(),
 		IsResent: r.ReadBool(), Priority: r.ReadUvarint(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
+		Deadline: readDeadline(r),
 	}
 }
 
@@ -76,25 +114,41 @@ type Forward struct {
 	OldestPredecessor uint64
 	Payload           []byte
 	Priority          uint64 // As in Proposal. Wire version 6 omits it.
+	Deadline          Deadline
 }
 
 // AppendTo implements Record.
 func (m Forward) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ForwardKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Hop), field.EncodeDuration(m.Timeout), m.OldestPredecessor)
-	var scratch [binary.MaxVarintLen64]byte
-	priority := binary.AppendUvarint(scratch[:0], m.Priority)
-	buffer = finishRecord(binary.AppendUvarint(buffer, uint64(len(m.Payload))), offset, len(m.Payload)+len(priority))
-	return append(append(buffer, m.Payload...), priority...)
+	var scratch [binary.MaxVarintLen64 + maxDeadlineSize]byte
+	return finishWithTrailer(buffer, offset, m.Payload, m.Deadline.appendTo(binary.AppendUvarint(scratch[:0], m.Priority)))
 }
 
 // ReadForward decodes the current record.
 func (d *Decoder) ReadForward() Forward {
 	r := &d.body
-	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0}
+	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0, Deadline{}}
 	if r.HasMore() {
-		decoded.Priority = r.ReadUvarint()
+		decoded.Priority, decoded.Deadline = r.ReadUvarint(), readDeadline(r)
 	}
 	return decoded
+}
+
+// ForwardRenewal gives the Forward with this ID a later deadline.
+type ForwardRenewal struct {
+	rangelog.RequestID
+	Deadline Deadline
+}
+
+// AppendTo implements Record.
+func (m ForwardRenewal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ForwardRenewalKind, rangeID, uint64(m.Origin), m.Sequence)
+	return finishRecord(m.Deadline.appendTo(buffer), offset, 0)
+}
+
+// ReadForwardRenewal decodes the current record.
+func (d *Decoder) ReadForwardRenewal() ForwardRenewal {
+	return ForwardRenewal{d.ReadRequestID(), readDeadline(&d.body)}
 }
 
 // ForwardAdmission says that the Forward with this ID no longer waits for admission at its receiver.

@@ -265,7 +265,14 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	}
 	reply, records := s.TakeReply()
 	e.keepConnected(p, reply.Sequence, transport.RequestChannel, transport.FeedChannel)
-	payload := message.LeaseReply{Token: reply.Token, Sequence: reply.Sequence, SentAt: e.getRunningTime(), EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}.AppendTo(e.getLeaseBuffer(p))
+	if p.linkCount > 0 { // Both nodes are voters.
+		e.keepConnected(p, reply.Sequence, transport.RaftChannel)
+	}
+	header := message.LeaseReply{Token: reply.Token, Sequence: reply.Sequence, SentAt: e.getRunningTime(), EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}
+	if reply.Sequence == 1 {
+		header.Process = e.processID
+	}
+	payload := header.AppendTo(e.getLeaseBuffer(p))
 	if s.needsReport {
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
