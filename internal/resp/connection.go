@@ -59,6 +59,8 @@ type connection struct {
 	isClosing  bool
 	id         int64
 	openedAt   time.Time
+	// isLastCommandWrite is set only if mayResend holds.
+	isLastCommandWrite bool
 	// skippedKeyCount is the number of key accesses until the next sample.
 	skippedKeyCount int
 	// commandCount is updated once for each input, and may be read by any goroutine.
@@ -118,6 +120,7 @@ func (c *connection) handleInput() (isFinished bool) {
 			runtime.Gosched() // A bulk client must not hold the processor for a whole time slice.
 		}
 	}
+	c.reportInput(len(c.input) > 0)
 	c.releaseWorkspace()
 	return c.shouldStop()
 }
@@ -156,6 +159,7 @@ func (c *connection) consumeInput(size int) {
 	var commandCount uint64
 	var err error
 	for len(unparsed) > 0 && !c.isClosing {
+		c.reportInput(true)
 		if size, err = c.parseCommand(unparsed); size == 0 {
 			break
 		}

@@ -50,12 +50,21 @@ var handlers = map[string]handler{
 func (c *connection) executeCommand(arguments [][]byte) {
 	c.replyOffset = len(c.output)
 	if err := c.dispatchCommand(arguments); err != nil {
-		c.output = command.AppendError(c.output, err)
+		c.replyWithError(arguments[0], err)
 	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
 		// Only commands without effect have large immediate replies.
 		if err := c.server.memory.checkRoom(size, 0); err != nil {
 			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
 		}
+	}
+}
+
+func (c *connection) replyWithError(commandName []byte, err error) {
+	reply, spec := command.AppendError(nil, err), command.FindSpec(commandName)
+	if c.mayResend() && getRefusalCodeEnd(reply) > 0 && spec != nil && (spec.FirstKey != 0 || spec.Name == "exec") {
+		c.enqueueRefusal(reply, spec.Flags&command.FlagWrite != 0 || spec.Name == "exec")
+	} else {
+		c.output = append(c.output, reply...)
 	}
 }
 
@@ -170,5 +179,6 @@ func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*co
 	for _, request := range requests {
 		request.User = c.getUserName()
 	}
-	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime())
+	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
+	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime(), c.mayResend())
 }

@@ -28,6 +28,8 @@ type pendingReply struct {
 	// merge combines the parts. If it is nil, the only part is the reply.
 	merge       func(parts [][]byte) []byte
 	isLocalRead bool
+	// These belong to resendGuard.
+	isGuarded, forbidsResend bool
 	// retryDeadline is zero unless the command is a part of a bulk load.
 	retryDeadline time.Time
 	memorySize    int
@@ -57,6 +59,7 @@ type pipeline struct {
 	memorySize int
 	isFlushing bool
 	order      keyOrder
+	resends    resendGuard
 	// isSubmitting is set while a goroutine drains the queues of order.
 	isSubmitting bool
 	isTimerSet   bool
@@ -114,7 +117,7 @@ func (p *pipeline) enqueueReply(reply []byte, memorySize int) {
 }
 
 // enqueueRequests queues the reply to a command that consists of requests, and submits those that need not wait.
-func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time) *pendingReply {
+func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time, mayResend bool) *pendingReply {
 	pending := &pendingReply{
 		parts: make([]part, len(requests)), receivedAt: receivedAt, unfinishedCount: len(requests), merge: merge, isLocalRead: true,
 	}
@@ -125,6 +128,9 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	defer p.mutex.Unlock()
 	if p.isBulk() {
 		pending.retryDeadline = receivedAt.Add(retryPeriod)
+	}
+	if mayResend {
+		p.resends.addReply(pending, !requests[0].IsReadOnly)
 	}
 	p.burst.addRequests(len(requests), receivedAt)
 	p.batches.addRequests(len(requests), receivedAt)
@@ -166,7 +172,9 @@ func (p *pipeline) chargeMemory(pending *pendingReply, size int) {
 	p.server.memory.addUsage(size)
 }
 
-func (p *pipeline) isHeadFinished() bool { return p.head != nil && p.head.unfinishedCount == 0 }
+func (p *pipeline) isHeadFinished() bool {
+	return p.head != nil && p.head.unfinishedCount == 0 && !p.resends.isDelaying(p.head)
+}
 
 // applyChange calls change under the mutex, and then continues whatever it has made possible.
 func (p *pipeline) applyChange(change func()) {
@@ -204,6 +212,7 @@ func (p *pipeline) flushReplies() {
 		for batch = batch[:0]; p.isHeadFinished() && memorySize < maxRetainedSize; {
 			// keyOrder may keep a finished task, which must not keep every later reply.
 			first := p.head
+			p.resends.removeReply(first)
 			p.head, first.next, batch = first.next, nil, append(batch, first)
 			depth, memorySize = depth+len(first.parts), memorySize+first.memorySize
 		}
@@ -231,6 +240,9 @@ func (p *pipeline) writeReplies(batch []*pendingReply) {
 				partReplies[partIndex] = pending.parts[partIndex].reply
 			}
 			replies[index] = pending.merge(partReplies)
+		}
+		if pending.forbidsResend {
+			replies[index] = forbidResend(replies[index])
 		}
 	}
 	if p.socket.sendAll(replies) != nil {

@@ -1,5 +1,6 @@
-// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|scan|rounds. fixture_test.go runs it.
+// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|burst|scan|rounds. fixture_test.go runs it.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
 import readline from "node:readline";
@@ -20,7 +21,7 @@ async function connectIORedis(isReader) {
   const client = isCluster
     ? new Cluster(seeds, {
       redisOptions: options, retryDelayOnFailover: 0, slotsRefreshInterval: 1000, dnsLookup: (name, callback) => callback(null, name),
-      lazyConnect: true, scaleReads: isReader ? "all" : "master",
+      maxRedirections: isReader ? 16 : 0, lazyConnect: true, scaleReads: isReader ? "all" : "master",
     })
     : new Redis({ ...seeds[0], ...options, lazyConnect: true });
   await client.on("error", ignoreError).connect();
@@ -33,6 +34,9 @@ async function connectIORedis(isReader) {
     readValues: (keys) => client.mget(keys),
     sendCommand: (name, ...rest) => client.call(name, ...rest),
     incrementInTransaction: async (key) => (await client.multi().incr(key).exec())[0][1],
+    incrementInPipeline: async (key) => {
+      for (const [error] of await client.pipeline().incr(key).get(key).exec()) if (error) throw error;
+    },
   };
 }
 
@@ -55,17 +59,20 @@ async function connectNodeRedis({ createClient, createCluster }, isReader) {
     readValues: (keys) => client.mGet(keys),
     sendCommand: (...command) => (isCluster ? client.sendCommand(command[1], false, command) : client.sendCommand(command)),
     incrementInTransaction: async (key) => (await client.multi().incr(key).exec())[0],
+    incrementInPipeline: (key) => client.multi().incr(key).get(key).execAsPipeline(),
   };
 }
 
-// dropAfterIncrement closes the next connection that sends an INCR, in place of delivering the reply.
-function dropAfterIncrement() {
+// interceptIncrementReply passes the next connection that sends an INCR to handleReply, in place of delivering the reply.
+function interceptIncrementReply(handleReply) {
   const write = net.Socket.prototype.write;
   net.Socket.prototype.write = function (data, ...rest) {
     if (/\r\nincr\r\n/i.test(data)) {
       net.Socket.prototype.write = write;
       this.emit = function (event, ...values) {
-        return event === "data" ? this.destroy() : net.Socket.prototype.emit.call(this, event, ...values);
+        if (event !== "data") return net.Socket.prototype.emit.call(this, event, ...values);
+        delete this.emit;
+        return handleReply(this);
       };
     }
     return write.call(this, data, ...rest);
@@ -92,9 +99,36 @@ async function checkCommands() {
   assert.deepEqual(await Promise.all(values.map((value) => reader.client.get(prefix + value))), values);
   assert.equal(await writer.incrementInTransaction(spent), 71);
 
-  dropAfterIncrement();
+  interceptIncrementReply((socket) => socket.destroy());
   await assert.rejects(writer.client.incr(spent), "INCR was resent after a connection loss");
   assert.equal(await reader.client.get(spent), "72");
+
+  const [pipelineWriter, refusedWriter] = [await connect(false), await connect(false)];
+  await Promise.all([pipelineWriter.client.get(spent), refusedWriter.client.get(spent)]); // This completes the handshakes.
+  interceptIncrementReply((socket) => socket.destroy());
+  await assert.rejects(pipelineWriter.incrementInPipeline(spent), "a pipeline was resent after a connection loss");
+  assert.equal(await reader.client.get(spent), "73");
+
+  // The application may send a later write of the key before the library's resend.
+  interceptIncrementReply((socket) => socket.emit("data", Buffer.from("-TRYAGAIN injected\r\n")));
+  await assert.rejects(refusedWriter.client.incr(spent), /TRYAGAIN/, "INCR was resent after a refusal");
+  if (process.argv[2] === "ioredis" && !isCluster) await checkWatchConnection(reader.client, spent);
+}
+
+async function checkWatchConnection(client, key) {
+  const watcher = client.duplicate({ retryStrategy: null }).on("error", ignoreError);
+  await watcher.watch(key);
+  await once(watcher.stream.destroy(), "close");
+  await assert.rejects(watcher.multi().incr(key).exec(), "EXEC ran on a new connection, without its WATCH");
+}
+
+async function checkBurst() {
+  const [reader, writer, frozenKeys] = [await connect(true), await connect(false), []];
+  await Promise.allSettled(Array.from({ length: 4000 }, (_, index) => prefix + index).flatMap((key) => [
+    writer.client.set(key, "unfrozen".padEnd(2048)), writer.client.set(key, "frozen".padEnd(2048)).then(() => frozenKeys.push(key)),
+  ]));
+  assert.notEqual(frozenKeys.length, 0);
+  for (const key of frozenKeys) assert.equal((await reader.client.get(key)).trim(), "frozen");
 }
 
 async function checkScan() {
@@ -128,5 +162,5 @@ async function runRounds() {
   }
 }
 
-await { commands: checkCommands, scan: checkScan, rounds: runRounds }[process.argv[4]]();
+await { commands: checkCommands, burst: checkBurst, scan: checkScan, rounds: runRounds }[process.argv[4]]();
 process.exit(0);

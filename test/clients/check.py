@@ -1,4 +1,4 @@
-"""Usage: python check.py ENDPOINT_JSON commands|scan|rounds. fixture_test.go runs it."""
+"""Usage: python check.py ENDPOINT_JSON commands|burst|scan|rounds. fixture_test.go runs it."""
 import json
 import sys
 
@@ -8,6 +8,7 @@ from redis.retry import Retry
 
 endpoint = json.loads(sys.argv[1])
 prefix = endpoint["prefix"]
+redis.cluster.ClusterPipeline.ERRORS_ALLOW_RETRY = (redis.exceptions.MovedError,)
 
 
 def connect_client(is_reader):
@@ -49,14 +50,23 @@ def check_commands():
     assert pipeline.execute()[1::2] == [str(index) for index in range(100)]
     assert writer.pipeline(transaction=True).incr(spent).execute() == [71]
 
-    assert writer.get(spent) == "71"  # The next reply is then not that of a handshake.
-    drop_next_reply()
-    try:
-        writer.incr(spent)
-    except redis.ConnectionError:
-        assert reader.get(spent) == "72"
-    else:
-        raise AssertionError("INCR was resent after a connection loss")
+    for increment in (lambda: writer.incr(spent), lambda: writer.pipeline(transaction=False).incr(spent).execute()):
+        previous_count = int(writer.get(spent))  # The next reply is then not that of a handshake.
+        drop_next_reply()
+        try:
+            increment()
+        except redis.ConnectionError:
+            assert int(reader.get(spent)) == previous_count + 1
+        else:
+            raise AssertionError("INCR was resent after a connection loss")
+
+
+def check_burst():
+    pipeline, keys = writer.pipeline(transaction=False), [f"{prefix}{index}" for index in range(4000)]
+    for key in keys:
+        pipeline.set(key, "unfrozen".ljust(2048)).set(key, "frozen".ljust(2048))
+    frozen_keys = [key for key, reply in zip(keys, pipeline.execute(raise_on_error=False)[1::2]) if reply is True]
+    assert {reader.get(key).strip() for key in frozen_keys} == {"frozen"}
 
 
 def check_scan():
@@ -81,4 +91,4 @@ def run_rounds():
 
 
 reader, writer = connect_client(is_reader=True), connect_client(is_reader=False)
-{"commands": check_commands, "scan": check_scan, "rounds": run_rounds}[sys.argv[2]]()
+{"commands": check_commands, "burst": check_burst, "scan": check_scan, "rounds": run_rounds}[sys.argv[2]]()

@@ -194,6 +194,16 @@ func TestClients(t *testing.T) {
 	}
 }
 
+// The burst overloads the node, which refuses some writes and applies their successors.
+func TestBurstOfClusterClientKeepsOrderOfWrites(t *testing.T) {
+	target := startCluster(t, buildExecutable(t), siteLayout{nodeCount: 1, copyCount: 1, rangeCount: 16}).selectClientKind(true)
+	target.ReadTimeoutSeconds = 5
+	for _, library := range []string{"redis-py", "ioredis", "node-redis"} {
+		target.Prefix = library
+		t.Run(library, func(t *testing.T) { newScriptCheck(library, "burst")(t, target) })
+	}
+}
+
 // newScriptCommand needs node on the PATH, npm ci in this directory, and redis-py in the interpreter $PYTHON or python3.
 func newScriptCommand(t *testing.T, library, checkName string, target endpoint) *exec.Cmd {
 	encoded, err := json.Marshal(target)

@@ -65,4 +65,9 @@ func checkGoRedis(t *testing.T, target endpoint) {
 	if count, err := writer.Incr(ctx, spent).Result(); err == nil {
 		t.Fatalf("INCR was resent after a connection loss, and returned %d", count)
 	}
+	target.isDropArmed.Store(true)
+	pipeline.Incr(ctx, spent)
+	pipeline.Incr(ctx, spent)
+	_, err = pipeline.Exec(ctx)
+	require.Error(t, err, "a pipeline was resent after a connection loss")
 }

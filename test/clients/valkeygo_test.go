@@ -66,4 +66,7 @@ func checkValkeyGo(t *testing.T, target endpoint) {
 	if count, err := writer.Do(ctx, builder.Incr().Key(spent).Build()).AsInt64(); err == nil {
 		t.Fatalf("INCR was resent after a connection loss, and returned %d", count)
 	}
+	target.isDropArmed.Store(true)
+	results = writer.DoMulti(ctx, builder.Incr().Key(spent).Build(), builder.Get().Key(spent).Build())
+	require.Error(t, results[0].Error(), "a pipeline was resent after a connection loss")
 }

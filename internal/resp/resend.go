@@ -1,0 +1,89 @@
+package resp
+
+import (
+	"bytes"
+	"slices"
+)
+
+// pipelinedSuffix extends the code of a refusal to one that no client library knows.
+const pipelinedSuffix = "_PIPELINED"
+
+// resendGuard decides which refusals a client library may resend. A library resends a refused command after its
+// successors have run, or repeats the whole pipeline with its applied writes. So once a connection has pipelined a
+// write, its refusals get pipelinedSuffix. That state is permanent, because a successor may be in the network.
+type resendGuard struct {
+	hasPipelinedWrite bool
+	unsentCount       int // Of replies with isGuarded.
+	// soleWrite is the unsent reply to a write that no input has followed.
+	soleWrite *pendingReply
+	// isInputUnchecked delays that reply until the connection has read its available input.
+	isInputUnchecked bool
+}
+
+func (g *resendGuard) addReply(pending *pendingReply, isWrite bool) {
+	if g.hasPipelinedWrite = g.hasPipelinedWrite || isWrite && g.unsentCount > 0; isWrite && !g.hasPipelinedWrite {
+		g.soleWrite, g.isInputUnchecked = pending, true
+	}
+	pending.isGuarded = true
+	g.unsentCount++
+}
+
+func (g *resendGuard) isDelaying(pending *pendingReply) bool {
+	return g.isInputUnchecked && pending == g.soleWrite
+}
+
+// removeReply precedes the sending of pending.
+func (g *resendGuard) removeReply(pending *pendingReply) {
+	if pending.isGuarded {
+		pending.forbidsResend = g.hasPipelinedWrite
+		g.unsentCount--
+	}
+	if pending == g.soleWrite {
+		g.soleWrite = nil
+	}
+}
+
+// mayResend reports whether the client is a library. The proxy and the tools order their own resends.
+func (c *connection) mayResend() bool { return c.clientKind == ClusterClient || c.libraryName != "" }
+
+// reportInput tells the resendGuard whether input follows the commands that have been executed.
+func (c *connection) reportInput(hasInput bool) {
+	if !c.isLastCommandWrite {
+		return
+	}
+	c.isLastCommandWrite = !hasInput
+	c.pipeline.applyChange(func() {
+		g := &c.pipeline.resends
+		g.hasPipelinedWrite, g.isInputUnchecked = g.hasPipelinedWrite || hasInput && g.soleWrite != nil, false
+	})
+}
+
+// enqueueRefusal answers a command on keys that is refused before it becomes a request.
+func (c *connection) enqueueRefusal(reply []byte, isWrite bool) {
+	c.sendOutput()
+	c.isLastCommandWrite = isWrite
+	p, pending := &c.pipeline, &pendingReply{parts: []part{{reply: reply}}}
+	p.applyChange(func() {
+		p.resends.addReply(pending, isWrite)
+		p.appendPending(pending)
+		p.chargeMemory(pending, len(reply))
+	})
+}
+
+// getRefusalCodeEnd returns the offset after the error code of reply, or zero unless libraries resend after that code.
+func getRefusalCodeEnd(reply []byte) int {
+	for _, prefix := range []string{"-TRYAGAIN ", "-CLUSTERDOWN ", "-LOADING "} {
+		if bytes.HasPrefix(reply, []byte(prefix)) {
+			return len(prefix) - 1
+		}
+	}
+	return 0
+}
+
+// forbidResend returns any reply but a refusal unchanged.
+func forbidResend(reply []byte) []byte {
+	if end := getRefusalCodeEnd(reply); end > 0 {
+		return slices.Concat(reply[:end], []byte(pipelinedSuffix), reply[end:])
+	}
+	return reply
+}

@@ -1,0 +1,86 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+)
+
+func (s *testSite) refuseRequests(t *testing.T, count int, reply []byte) {
+	t.Helper()
+	for _, held := range s.takeRequests(t, count) {
+		held.done(reply, false)
+	}
+}
+
+func TestRefusalInPipelineWithWriteHasCodeThatNoLibraryResends(t *testing.T) {
+	for _, start := range siteStarters {
+		site := start(t, Options{})
+		site.holdRequests()
+		for _, encode := range []func(string) []byte{command.EncodeTryAgain, command.EncodeClusterDown, command.EncodeLoading} {
+			refusal := encode("cause")
+			code, _, _ := strings.Cut(string(refusal), " ")
+			resendable, final := code+" cause", code+"_PIPELINED cause"
+			client := site.dialClusterPort(t, 0)
+
+			for range 20 {
+				client.sendCommands("MULTI", "SET card alone", "EXEC")
+				site.refuseRequests(t, 1, refusal)
+				client.expectReplies("+OK", "+QUEUED", resendable)
+			}
+
+			client.sendCommands("SET card unfrozen")
+			first := site.takeRequests(t, 1)[0]
+			client.sendCommands("SET card frozen")
+			site.completeRequests(site.takeRequests(t, 1)...)
+			first.done(refusal, false)
+			client.expectReplies(final, "+OK")
+
+			// The successor of this write may be in the network.
+			client.sendCommands("SET card unfrozen")
+			site.refuseRequests(t, 1, refusal)
+			client.expectReplies(final)
+
+			client = site.dialServer(t, 0)
+			client.sendText(encodeCommand("CLIENT", "SETINFO", "LIB-NAME", "library") + encodeCommand("SET", "card", "unfrozen") + "*3\r\n$3\r\nSE")
+			site.refuseRequests(t, 1, refusal)
+			client.expectReplies("+OK", final)
+
+			proxy := site.dialServer(t, 0)
+			proxy.sendCommands("SET card unfrozen", "SET card frozen")
+			site.refuseRequests(t, 2, refusal)
+			proxy.expectReplies(resendable, resendable)
+		}
+	}
+}
+
+func TestRefusalsOfPipelinedReadsStayResendable(t *testing.T) {
+	site := startSite(t, Options{})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	client := site.dialClusterPort(t, 0)
+	client.sendCommands("GET first", "GET second")
+	site.refuseRequests(t, 2, command.EncodeTryAgain("cause"))
+	client.expectReplies("-TRYAGAIN cause", "-TRYAGAIN cause")
+}
+
+func TestDefaultGoRedisDoesNotRepeatPipelineAfterRefusal(t *testing.T) {
+	site := startSite(t, Options{})
+	client := redis.NewClient(&redis.Options{Addr: site.addresses[0], ReadTimeout: testTimeout})
+	defer func() { require.NoError(t, client.Close()) }()
+	site.holdRequests()
+	pipeline, result := client.Pipeline(), make(chan error)
+	pipeline.IncrBy(t.Context(), "refused", 70)
+	pipeline.IncrBy(t.Context(), "spent", 70)
+	go func() { _, err := pipeline.Exec(t.Context()); result <- err }()
+	held := site.takeRequests(t, 2)
+	site.releaseRequests()
+	held[0].done(command.EncodeTryAgain("overload"), false)
+	site.completeRequests(held[1])
+	err := <-result
+	requireResult(t, client.Get(t.Context(), "spent"), "70")
+	require.ErrorContains(t, err, "TRYAGAIN_PIPELINED")
+}
