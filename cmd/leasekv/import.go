@@ -77,7 +77,7 @@ func (c *importCommand) openCheckpoint(ctx context.Context, options changestream
 	if err != nil {
 		return nil, err
 	}
-	return importer.OpenCheckpoint(c.CheckpointPath, client.GetClusterID(), c.Overwrites)
+	return importer.OpenCheckpoint(ctx, c.CheckpointPath, client, c.Overwrites)
 }
 
 // openFileSource reads through a pipe, so that the end of ctx interrupts a read of standard input.

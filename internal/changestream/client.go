@@ -158,8 +158,13 @@ func (c *Client) Read(ctx context.Context, options ReadOptions, consumer Consume
 
 // GetCurrentCursor returns a cursor that follows every write that was visible before the call, and precedes every write
 // that begins after it returns.
-func (c *Client) GetCurrentCursor(ctx context.Context) (current *Cursor, _ error) {
-	options := ReadOptions{IsDeletesOnly: true, isCursorOnly: true}
+func (c *Client) GetCurrentCursor(ctx context.Context) (*Cursor, error) {
+	return c.readCursor(ctx, ReadOptions{})
+}
+
+// readCursor reads each range up to its first proof.
+func (c *Client) readCursor(ctx context.Context, options ReadOptions) (current *Cursor, _ error) {
+	options.IsDeletesOnly, options.isCursorOnly = true, true
 	err := c.Read(ctx, options, Consumer{Checkpoint: func(cursor *Cursor) error {
 		if cursor.GetCompleteTime() == 0 {
 			return nil

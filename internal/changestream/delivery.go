@@ -93,6 +93,9 @@ func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
 }
 
 func (r *reader) deliverSnapshots(request *nodeRequest, frame *Frame) error {
+	if r.options.isCursorOnly {
+		return r.verifySnapshots(frame.Snapshots)
+	}
 	if len(request.snapshots) == 0 {
 		request.snapshots = frame.Snapshots
 		return r.beginSnapshot(request)

@@ -80,7 +80,7 @@ func newReader(client *Client, options ReadOptions, cursor *Cursor, consumer Con
 		snapshotRangeCount: initialSnapshotRangeCount, events: make(chan func() error),
 	}
 	for index := range r.ranges {
-		r.ranges[index].needsSnapshot = cursor.Ranges[index].Index == 0 && !options.isCursorOnly
+		r.ranges[index].needsSnapshot = (cursor.Ranges[index].Index == 0) != options.isCursorOnly // See verifySnapshots.
 	}
 	return r
 }

@@ -176,7 +176,7 @@ func interruptImport(t *testing.T, target *devcluster.Cluster, sourceURL, checkp
 	require.NoError(t, err)
 	writer, writerErr := bulk.Connect(t.Context(), options, 0)
 	source, sourceErr := importer.NewRedisSource(sourceURL, "", nil, nil)
-	checkpoint, checkpointErr := importer.OpenCheckpoint(checkpointPath, client.GetClusterID(), false)
+	checkpoint, checkpointErr := importer.OpenCheckpoint(t.Context(), checkpointPath, client, false)
 	require.NoError(t, errors.Join(writerErr, sourceErr, checkpointErr))
 	_, err = (&importer.Job{Source: source, Writer: &limitedWriter{writer, writeCount}, Checkpoint: checkpoint}).Run(t.Context())
 	require.ErrorIs(t, err, os.ErrClosed)

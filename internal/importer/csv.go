@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/csv"
@@ -21,7 +20,7 @@ var (
 	columnNames   = []string{"key", "key_base64", "value", "value_base64", "expires_at"}
 	titleReplacer = strings.NewReplacer(" ", "_", "-", "_")
 	// roundedNumberPattern matches what a spreadsheet makes of a card number.
-	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
+	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d{2,3}$`)
 )
 
 type csvHeader struct {
@@ -41,17 +40,28 @@ func newFieldReader(text io.Reader, delimiter rune, isPadded bool) *csv.Reader {
 	return reader
 }
 
+func normalizeTitle(title string) string {
+	return titleReplacer.Replace(strings.ToLower(strings.TrimSpace(title)))
+}
+
+func isKeyTitle(field string) bool {
+	field = strings.TrimSpace(field)
+	return len(field) <= len("key_base64") && strings.TrimSuffix(normalizeTitle(field), "_base64") == "key"
+}
+
 // parseHeader returns nil unless line names a key column and a value column.
-func parseHeader(line []byte) *csvHeader {
+func parseHeader(line string) *csvHeader {
 	for _, delimiter := range ",;\t|" {
-		titles, err := newFieldReader(bytes.NewReader(line), delimiter, true).Read()
+		titles, err := newFieldReader(strings.NewReader(line), delimiter, true).Read()
 		if err != nil {
 			continue
 		}
 		header := &csvHeader{delimiter: delimiter, titles: titles, columnIndexes: make(map[string]int)}
-		header.isPadded = bytes.Contains(line, []byte(string(delimiter)+" "))
+		for index, part := range strings.Split(line, `"`) { // The even parts are outside quotes.
+			header.isPadded = header.isPadded || index%2 == 0 && delimiter != '\t' && strings.Contains(part, string(delimiter)+" ")
+		}
 		for index, title := range titles {
-			name := titleReplacer.Replace(strings.ToLower(strings.TrimSpace(title)))
+			name := normalizeTitle(title)
 			if _, isRepeated := header.columnIndexes[name]; isRepeated {
 				header.err = fmt.Errorf("the header has two columns named %s", name)
 			} else if slices.Contains(columnNames, name) {
@@ -134,45 +144,86 @@ func (h *csvHeader) parseRow(fields []string) (record changestream.Record, err e
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 
 type csvReader struct {
-	header           *csvHeader
+	header *csvHeader
+	// headerLineNumber is that of the first header, after which lines and fields count from 1.
 	headerLineNumber int64
-	// text ends a record that an unclosed quote would extend over the rest of the file.
-	text   *io.LimitedReader
-	fields *csv.Reader
+	lines            *lineReader
+	fields           *csv.Reader
+	reportWarning    func(message string)
 }
 
-func newCSVReader(text io.Reader, header *csvHeader, headerLineNumber int64) *csvReader {
-	limited := &io.LimitedReader{R: text}
-	return &csvReader{header, headerLineNumber, limited, newFieldReader(limited, header.delimiter, header.isPadded)}
+func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
+	if header.err != nil {
+		return fmt.Errorf("line %d: %w", lineNumber, header.err)
+	}
+	if r.header != nil && !slices.Equal(header.titles, r.header.titles) {
+		r.reportWarning(fmt.Sprintf("line %d is read as the header of the following rows", lineNumber))
+	}
+	for _, title := range header.ignoredTitles {
+		r.reportWarning(fmt.Sprintf("line %d: column %.64q is ignored", lineNumber, title))
+	}
+	if header.isPadded {
+		r.reportWarning(fmt.Sprintf("line %d: the header has a space after %q, so the spaces that start an unquoted field are ignored", lineNumber, header.delimiter))
+	}
+	r.header, r.fields.Comma, r.fields.TrimLeadingSpace = header, header.delimiter, header.isPadded
+	return nil
 }
 
 func (r *csvReader) readItems() (items []item, err error) {
-	if r.header.err != nil {
-		return nil, fmt.Errorf("line %d: %w", r.headerLineNumber, r.header.err)
+	for startOffset := r.fields.InputOffset(); err == nil && r.fields.InputOffset()-startOffset < maxBatchSize && len(items) < maxBatchLength; {
+		items, err = r.appendRow(items)
 	}
-	for startOffset := r.fields.InputOffset(); r.fields.InputOffset()-startOffset < maxBatchSize && len(items) < maxBatchLength; {
-		r.text.N = maxRecordTextSize
-		fields, err := r.fields.Read()
-		var next item
-		if invalid, isInvalid := errors.AsType[*csv.ParseError](err); isInvalid {
-			next = item{line: r.headerLineNumber + int64(invalid.StartLine), err: invalid.Err}
-			if invalid.Line > invalid.StartLine {
-				next.err = fmt.Errorf("%w, which extends to line %d", invalid.Err, r.headerLineNumber+int64(invalid.Line))
+	return items, err
+}
+
+func (r *csvReader) appendRow(items []item) ([]item, error) {
+	r.lines.releaseLines()
+	fields, err := r.fields.Read()
+	var next item
+	var line int
+	switch invalid, isInvalid := errors.AsType[*csv.ParseError](err); {
+	case errors.Is(r.lines.scanner.Err(), errRecordTooLong):
+		return items, fmt.Errorf("line %d: %w; check its quotes", r.headerLineNumber+int64(r.lines.releasedCount+1), errRecordTooLong)
+	case isInvalid && invalid.Line > invalid.StartLine:
+		return r.appendInvalidLines(items, invalid), nil
+	case isInvalid:
+		line, next.err = invalid.StartLine, invalid.Err
+	case err != nil || !slices.ContainsFunc(fields, func(field string) bool { return !isBlank(field) }):
+		return items, err
+	default:
+		line, _ = r.fields.FieldPos(0)
+		r.restoreLineEndings(fields)
+		next.Record, next.err = r.header.parseRow(fields)
+	}
+	next.line = r.headerLineNumber + int64(line)
+	if next.err != nil || slices.ContainsFunc(fields, isKeyTitle) { // Each concatenated file has a header.
+		if header := parseHeader(r.lines.getLine(line).content); header != nil {
+			return items, r.setHeader(header, next.line)
+		}
+	}
+	return append(items, next), nil
+}
+
+// appendInvalidLines rejects every line of an invalid record, because each may be a row or a part of a quoted value.
+func (r *csvReader) appendInvalidLines(items []item, invalid *csv.ParseError) []item {
+	err := fmt.Errorf("%w, which extends from line %d to line %d", invalid.Err, r.headerLineNumber+int64(invalid.StartLine), r.headerLineNumber+int64(invalid.Line))
+	for line := invalid.StartLine; line <= invalid.Line; line++ {
+		if !isBlank(r.lines.getLine(line).content) {
+			items = append(items, item{line: r.headerLineNumber + int64(line), err: err})
+		}
+	}
+	return items
+}
+
+func (r *csvReader) restoreLineEndings(fields []string) {
+	for index, field := range fields {
+		if strings.Contains(field, "\n") {
+			firstLine, _ := r.fields.FieldPos(index)
+			parts := strings.Split(field, "\n")
+			for offset := range len(parts) - 1 {
+				parts[offset] += r.lines.getLine(firstLine + offset).ending
 			}
-		} else if err != nil {
-			return items, err
-		} else {
-			line, _ := r.fields.FieldPos(0)
-			next.line = r.headerLineNumber + int64(line)
-			next.Record, next.err = r.header.parseRow(fields)
-		}
-		if r.text.N == 0 {
-			return items, fmt.Errorf("line %d: %w; check its quotes", next.line, errRecordTooLong)
-		}
-		hasData := slices.ContainsFunc(fields, func(field string) bool { return !isBlank(field) })
-		if err != nil || hasData && !slices.Equal(fields, r.header.titles) { // Concatenated files repeat the header.
-			items = append(items, next)
+			fields[index] = strings.Join(parts, "")
 		}
 	}
-	return items, nil
 }

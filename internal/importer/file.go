@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding"
@@ -22,7 +24,11 @@ const (
 	readBufferSize    = 64 << 10
 )
 
-var errRecordTooLong = fmt.Errorf("the record is longer than %d bytes", maxRecordTextSize)
+var (
+	errRecordTooLong = fmt.Errorf("the record is longer than %d bytes", maxRecordTextSize)
+	errChangedInput  = errors.New("the input differs from that of the checkpoint file; " + restartAdvice)
+	errUndecodable   = errors.New("the text is invalid in the file's encoding, or has the replacement character U+FFFD; save the file as UTF-8")
+)
 
 // FileSource reads CSV or JSON Lines text.
 type FileSource struct {
@@ -35,9 +41,12 @@ type FileSource struct {
 // itemReader returns the next batch of a file. The last one comes with an error, which is io.EOF at the end of the file.
 type itemReader func() ([]item, error)
 
-// A position is the count and the hash of the records before it, so a resumed run detects any change of those.
-func (s *FileSource) readBatches(ctx context.Context, resumePosition string, addBatch func(batch) error) error {
-	readItems, err := s.openReader()
+// A position is the count and the hash of the records before it, so a resumed run detects any change of those. It
+// compares each batch that an earlier run started, before it writes a record of that batch.
+func (s *FileSource) readBatches(ctx context.Context, checkpoint *Checkpoint, addBatch func(batch) error) error {
+	resumePosition, startedPositions := checkpoint.getPositions()
+	text, isDecoded := s.decodeInput()
+	readItems, err := s.openReader(text)
 	var hash xxh3.Hasher
 	var itemCount int
 	var encoded []byte
@@ -46,65 +55,90 @@ func (s *FileSource) readBatches(ctx context.Context, resumePosition string, add
 			return context.Cause(ctx)
 		}
 		var items []item
-		items, err = readItems()
-		for _, next := range items {
+		// The next run would not end a batch where this one failed.
+		if items, err = readItems(); len(items) == 0 || err != nil && !errors.Is(err, io.EOF) {
+			break
+		}
+		for index, next := range items {
+			if isDecoded && (hasReplacementCharacter(next.Key) || hasReplacementCharacter(next.Value)) {
+				items[index].err = errUndecodable
+			}
 			encoded = wire.AppendUvarints(wire.AppendBytes(wire.AppendBytes(encoded[:0], next.Key), next.Value), uint64(next.ExpiresAt))
 			_, _ = hash.Write(encoded) // A Hasher never fails.
 		}
 		itemCount += len(items)
-		var position string
-		if err == nil || errors.Is(err, io.EOF) { // The next run would not end a batch where this one failed.
-			position = fmt.Sprintf("%d:%016x", itemCount, hash.Sum64())
-		}
-		if resumePosition == "" {
-			if err := addBatch(batch{items, position}); err != nil {
+		position := fmt.Sprintf("%d:%016x", itemCount, hash.Sum64())
+		switch {
+		case resumePosition != "":
+			if position == resumePosition {
+				resumePosition = ""
+			}
+			continue
+		case len(startedPositions) == 0:
+			if err := checkpoint.addStartedPosition(position); err != nil {
 				return err
 			}
-		} else if position == resumePosition {
-			resumePosition = ""
+		case position != startedPositions[0]:
+			return errChangedInput
+		default:
+			startedPositions = startedPositions[1:]
+		}
+		if err := addBatch(batch{items, position}); err != nil {
+			return err
 		}
 	}
 	if !errors.Is(err, io.EOF) {
 		return err
 	}
-	if resumePosition != "" {
-		return errors.New("the input differs from that of the checkpoint file; delete that file to start again")
+	if resumePosition != "" || len(startedPositions) > 0 {
+		return errChangedInput
 	}
 	return nil
 }
 
-// openReader selects the format by the first line that is a JSON object or a CSV header.
-func (s *FileSource) openReader() (itemReader, error) {
+func hasReplacementCharacter(content []byte) bool {
+	return bytes.Contains(content, []byte(string(utf8.RuneError))) && utf8.Valid(content) // Other content was Base64.
+}
+
+// decodeInput also reports whether a decoder applies, which turns invalid input into U+FFFD.
+func (s *FileSource) decodeInput() (_ *bufio.Reader, isDecoded bool) {
 	var decoder transform.Transformer = transform.Nop
-	if s.Encoding != nil && s.Encoding != unicode.UTF8 { // Its decoder would replace invalid bytes.
+	if isDecoded = s.Encoding != nil && s.Encoding != unicode.UTF8; isDecoded {
 		decoder = s.Encoding.NewDecoder()
 	}
-	text := bufio.NewReaderSize(transform.NewReader(s.Input, unicode.BOMOverride(decoder)), readBufferSize)
+	input := bufio.NewReader(s.Input)
+	mark, _ := input.Peek(2) // The next read fails again.
+	text := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(decoder)), readBufferSize)
+	return text, isDecoded || string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+}
+
+// openReader selects the format by the first line that is a JSON object or a CSV header.
+func (s *FileSource) openReader(text *bufio.Reader) (itemReader, error) {
 	prefix, err := text.Peek(readBufferSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	lineEnding := []byte("\n")
+	terminators := "\n"
 	if index := bytes.IndexAny(prefix, "\r\n"); index >= 0 && isBareCarriageReturn(prefix[index:]) {
-		lineEnding, text = []byte("\r"), bufio.NewReaderSize(carriageReturnReader{text}, readBufferSize)
+		terminators = "\r\n"
 	}
+	jsonReader := &jsonLinesReader{text: text, reportWarning: s.ReportWarning, ignoredNames: map[string]bool{}}
 	var skippedSize int
-	for index, line := range bytes.SplitAfter(prefix, lineEnding) {
-		if header := parseHeader(line); header != nil {
-			for _, title := range header.ignoredTitles {
-				s.ReportWarning(fmt.Sprintf("line %d: column %.64q is ignored", index+1, title))
+	for index, line := range strings.SplitAfter(string(prefix), terminators[:1]) {
+		if header := parseHeader(strings.TrimRight(line, "\r\n")); header != nil {
+			lines := newLineReader(text, terminators)
+			reader := &csvReader{headerLineNumber: int64(index + 1), lines: lines, fields: newFieldReader(lines, header.delimiter, false), reportWarning: s.ReportWarning}
+			if err := reader.setHeader(header, reader.headerLineNumber); err != nil {
+				return nil, err
 			}
 			if index > 0 {
 				s.ReportWarning(fmt.Sprintf("the text above the header in line %d is ignored", index+1))
 			}
 			_, err := text.Discard(skippedSize + len(line))
-			return newCSVReader(text, header, int64(index+1)).readItems, err
+			return reader.readItems, err
 		}
-		if jsonObjectPattern.Match(line) {
-			for _, name := range listUnknownMembers(line) {
-				s.ReportWarning(fmt.Sprintf("line %d: member %.64q is ignored", index+1, name))
-			}
-			return (&jsonLinesReader{text: text}).readItems, nil
+		if jsonObjectPattern.MatchString(line) {
+			return jsonReader.readItems, nil
 		}
 		skippedSize += len(line)
 	}
@@ -112,7 +146,7 @@ func (s *FileSource) openReader() (itemReader, error) {
 		if err != nil {
 			s.ReportWarning("the input is empty")
 		}
-		return (&jsonLinesReader{text: text}).readItems, nil
+		return jsonReader.readItems, nil
 	}
 	return nil, fmt.Errorf("the input starts with %.60q, expected a JSON object on each line, or CSV with a header that has the columns key and value", prefix)
 }
@@ -120,12 +154,4 @@ func (s *FileSource) openReader() (itemReader, error) {
 func isBareCarriageReturn(text []byte) bool {
 	rest := bytes.TrimLeft(text, "\r")
 	return len(rest) > 0 && rest[0] != '\n'
-}
-
-// carriageReturnReader converts the line endings of Excel's "CSV (Macintosh)".
-type carriageReturnReader struct{ source io.Reader }
-
-func (r carriageReturnReader) Read(buffer []byte) (int, error) {
-	count, err := r.source.Read(buffer)
-	return copy(buffer, bytes.ReplaceAll(buffer[:count], []byte("\r"), []byte("\n"))), err
 }

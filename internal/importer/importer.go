@@ -23,6 +23,8 @@ const (
 
 	maxListedRejectionCount = 1000
 	checkpointInterval      = time.Second
+	// finalCheckpointTimeout bounds the wait of an interrupted run for the target's cursor.
+	finalCheckpointTimeout = 5 * time.Second
 )
 
 // item is one record of a source. One that does not exist was deleted while the source was read.
@@ -30,6 +32,8 @@ type item struct {
 	changestream.Record
 	line int64 // Zero unless the source is a file.
 	err  error // The cause of its rejection.
+	// ttlMilliseconds replaces ExpiresAt if the source has only relative times, so that the local clock has no effect.
+	ttlMilliseconds int64
 }
 
 // batch is a part of a source. position, if not empty, resumes the source after it.
@@ -40,8 +44,8 @@ type batch struct {
 
 // Source is the input of an import.
 type Source interface {
-	// readBatches delivers the records that follow position, or all if it is empty.
-	readBatches(ctx context.Context, position string, addBatch func(batch) error) error
+	// readBatches delivers the records that follow the checkpoint's position, or all if that is empty.
+	readBatches(ctx context.Context, checkpoint *Checkpoint, addBatch func(batch) error) error
 }
 
 // Counts classifies the records whose outcome is known. Total is the sum of Loaded, Skipped and Rejected.
@@ -125,54 +129,84 @@ func (j *Job) Run(ctx context.Context) (Report, error) {
 	j.mutex.Lock()
 	j.report.Counts = j.Checkpoint.Counts
 	j.mutex.Unlock()
+	ctx, cancel := context.WithCancelCause(ctx)
+	var saver sync.WaitGroup
+	saver.Go(func() {
+		for ticks := time.Tick(checkpointInterval); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-ticks:
+				if err := j.advanceCheckpoint(ctx); err != nil {
+					cancel(err)
+				}
+			}
+		}
+	})
 	var progress *batchProgress
-	saveTime := time.Now()
-	err := j.Source.readBatches(ctx, j.Checkpoint.Position, func(next batch) error {
+	err := j.Source.readBatches(ctx, j.Checkpoint, func(next batch) error {
+		j.mutex.Lock()
 		if progress == nil || progress.position != "" {
 			progress = new(batchProgress)
 			j.batches = append(j.batches, progress)
 		}
 		progress.itemCount, progress.position = progress.itemCount+int64(len(next.items)), next.position
+		j.mutex.Unlock()
 		for _, nextItem := range next.items {
 			if err := j.submitItem(nextItem, progress); err != nil {
 				return err
 			}
 		}
-		if time.Since(saveTime) < checkpointInterval {
-			return nil
-		}
-		saveTime = time.Now()
-		return j.advanceCheckpoint()
+		return nil
 	})
 	// Even after a failure of the source, the outcome of the submitted records is counted.
 	if flushErr := j.Writer.Flush(); flushErr != nil {
 		err = flushErr
 	}
+	cancel(nil)
+	saver.Wait()
 	if j.Writer.Close(); err != nil {
-		return j.report, errors.Join(err, j.advanceCheckpoint())
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCheckpointTimeout)
+		defer cancel()
+		return j.report, errors.Join(err, j.advanceCheckpoint(ctx))
 	}
 	return j.report, j.Checkpoint.removeFile()
 }
 
-func (j *Job) advanceCheckpoint() error {
+// advanceCheckpoint leaves the checkpoint as it is if the target gives no cursor. Its calls do not overlap.
+func (j *Job) advanceCheckpoint(ctx context.Context) error {
+	var finished []*batchProgress
 	j.mutex.Lock()
-	for ; len(j.batches) > 0 && j.batches[0].position != "" && j.batches[0].counts.Total == j.batches[0].itemCount; j.batches = j.batches[1:] {
-		j.Checkpoint.Position = j.batches[0].position
-		j.Checkpoint.Counts.addCounts(j.batches[0].counts)
+	for _, next := range j.batches {
+		if next.position == "" || next.counts.Total != next.itemCount {
+			break
+		}
+		finished = append(finished, next)
 	}
 	j.mutex.Unlock()
-	return j.Checkpoint.saveFile()
+	if len(finished) > 0 && j.Checkpoint.path != "" {
+		cursor, err := j.Checkpoint.history.GetTransientCursor(ctx)
+		if err != nil {
+			return nil
+		}
+		if err := j.Checkpoint.addFinishedBatches(finished, cursor); err != nil {
+			return err
+		}
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.batches = j.batches[len(finished):]
+	return nil
 }
 
 func (j *Job) submitItem(next item, progress *batchProgress) error {
-	switch operation := (&setOperation{next, j, progress}); {
+	switch operation := (&setOperation{item: next, job: j, progress: progress}); {
 	case next.err != nil:
 		operation.rejectItem(next.err)
 	case len(next.Key) > command.MaxKeySize:
 		operation.rejectItem(newSizeError("key", len(next.Key), command.MaxKeySize))
 	case len(next.Value) > command.MaxValueSize:
 		operation.rejectItem(newSizeError("value", len(next.Value), command.MaxValueSize))
-	case !next.Exists || next.ExpiresAt != 0 && int64(next.ExpiresAt) <= time.Now().UnixMilli():
+	case !next.Exists:
 		operation.countOutcome(Counts{Skipped: 1, Expired: 1})
 	default:
 		return j.Writer.Submit(next.Record, operation)
@@ -189,12 +223,19 @@ type setOperation struct {
 	item
 	job      *Job
 	progress *batchProgress
+	// isCheckingExpiry is set after the write of a record that has expired by the local clock. The cluster's clock decides.
+	isCheckingExpiry bool
 }
 
 func (o *setOperation) AppendCommand(buffer []byte, mayHaveRun bool) []byte {
+	if o.isCheckingExpiry {
+		return respclient.AppendBulk(respclient.AppendBulk(respclient.AppendHeader(buffer, respclient.Array, 2), "EXISTS"), o.Key)
+	}
 	options := make([]string, 0, 4)
 	if o.ExpiresAt != 0 {
 		options = append(options, "PXAT", strconv.FormatInt(int64(o.ExpiresAt), 10))
+	} else if o.ttlMilliseconds != 0 {
+		options = append(options, "PX", strconv.FormatInt(o.ttlMilliseconds, 10))
 	}
 	if !o.job.Overwrites {
 		if options = append(options, "NX"); mayHaveRun { // The old value shows whether the earlier attempt created the key.
@@ -213,7 +254,14 @@ func (o *setOperation) HandleReply(reply *respclient.Reply, mayHaveRun bool) boo
 	switch {
 	case reply.Kind == respclient.Error:
 		o.rejectItem(respclient.ReplyError(reply.Data))
+	case o.isCheckingExpiry && reply.Integer == 0:
+		o.countOutcome(Counts{Skipped: 1, Expired: 1})
+	case o.isCheckingExpiry:
+		o.countOutcome(Counts{Loaded: 1})
 	case reply.Kind == respclient.Status, mayHaveRun && (reply.Kind == respclient.Null || bytes.Equal(reply.Data, o.Value)):
+		if o.isCheckingExpiry = o.ExpiresAt != 0 && int64(o.ExpiresAt) <= time.Now().UnixMilli(); o.isCheckingExpiry {
+			return false
+		}
 		o.countOutcome(Counts{Loaded: 1})
 	default:
 		o.countOutcome(Counts{Skipped: 1})

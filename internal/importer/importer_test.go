@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/charmap"
@@ -26,6 +27,8 @@ type testTarget struct {
 	records                       map[string]storage.Record
 	writeCount, failingWriteCount int
 	overwrites, losesReplies      bool
+	history                       testHistory
+	clockOffset                   time.Duration
 	checkpoint                    *Checkpoint
 	rejections, warnings          []string
 }
@@ -34,7 +37,8 @@ func (c *testTarget) executeRequest(request *command.Request) ([]byte, error) {
 	if c.writeCount++; c.writeCount == c.failingWriteCount {
 		return nil, errInjected
 	}
-	outcome := request.Evaluate([]storage.Record{c.records[string(request.Keys[0])]}, clock.Interval{Earliest: 1, Latest: 1})
+	now := time.Now().Add(c.clockOffset).UnixNano()
+	outcome := request.Evaluate([]storage.Record{c.records[string(request.Keys[0])]}, clock.Interval{Earliest: now, Latest: now})
 	for _, write := range outcome.Writes {
 		c.records[string(write.Key)] = write.Record
 	}
@@ -73,13 +77,14 @@ func newRecord(value string, expiresAt int64) storage.Record {
 
 func TestFileFormsGiveEqualKeys(t *testing.T) {
 	const clean = "key,value,expires_at\n{c:1}:a,007,\nb,\"Zoë, \"\"Z\"\"\nx\",2100-01-01T00:00:00Z\n"
+	replaceRowEndings := func(ending string) string { return strings.NewReplacer("\nx", "\nx", "\n", ending).Replace(clean) }
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(
 		"key\tvalue\texpires_at\r\n{c:1}:a\t007\t\r\nb\t\"Zoë, \"\"Z\"\"\nx\"\t4102444800\r\n")
 	require.NoError(t, err)
 	for name, text := range map[string]string{
 		"clean":             clean,
-		"CSV UTF-8":         "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
-		"Macintosh":         strings.ReplaceAll(clean, "\n", "\r"),
+		"CSV UTF-8":         "\ufeff" + replaceRowEndings("\r\n"),
+		"Macintosh":         replaceRowEndings("\r"),
 		"Unicode text":      utf16Text,
 		"no final newline":  strings.TrimSpace(clean),
 		"title, semicolons": "sep=;\nCards;;;\n;;;\n;Expires At;VALUE;Key;Note;\n;;007;{c:1}:a;n;\n;;;\n;4102444800000;\"Zoë, \"\"Z\"\"\nx\";b;;\n",
@@ -114,10 +119,10 @@ func TestCSVRejectionsNameLineAndCause(t *testing.T) {
 	var target testTarget
 	target.requireImport(t, strings.Join([]string{"title", "key,value,expires_at,ttl", "a,\"1", "2\"", ",1", "b", "c,1,,,5", "d,1,03/04/2030", "4.11111E+15,1",
 		"e ,1", "f,\xe9", `g,1"2`, command.MembershipKey + ",1", "h,1,2020-01-01T00:00:00Z", "i,", `j,"1`, "k,1"}, "\n"),
-		Counts{Total: 13, Loaded: 2, Skipped: 1, Expired: 1, Rejected: 10})
+		Counts{Total: 14, Loaded: 2, Skipped: 1, Expired: 1, Rejected: 11})
 	requirePrefixes(t, target.rejections, "line 5: key is empty", "line 6: the row has 1 fields", "line 7: field 5 has no column",
 		`line 8: expires_at is "03/04/2030"`, `line 9: key "4.11111E+15" is a number`, `line 10: key "e " starts or ends`, "line 11: value is not UTF-8",
-		`line 12: bare "`, "line 13: ERR the key is reserved", `line 16: extraneous or missing " in quoted-field, which extends to line 17`)
+		`line 12: bare "`, "line 13: ERR the key is reserved", `line 16: extraneous or missing " in quoted-field, which extends from line 16 to line 17`, "line 17: extraneous")
 	requirePrefixes(t, target.warnings, `line 2: column "ttl" is ignored`, "the text above the header")
 }
 
@@ -165,18 +170,9 @@ func TestOnlyOverwriteReplacesKeys(t *testing.T) {
 }
 
 func TestCheckpointResumesFile(t *testing.T) {
-	var rows strings.Builder
-	for index := range 3499 {
-		fmt.Fprintf(&rows, "k%d,v\n", index)
-	}
-	text, path := "key,value\n,rejected\n"+rows.String(), filepath.Join(t.TempDir(), "checkpoint")
+	text, path := "key,value\n,rejected\n"+formatRows(0, 3499, "v"), filepath.Join(t.TempDir(), "checkpoint")
 	var target testTarget
-	resumeImport := func(input io.Reader) (_ Counts, err error) {
-		target.checkpoint, err = OpenCheckpoint(path, 1, false)
-		require.NoError(t, err)
-		target.writeCount = 0
-		return target.importSource(t, &FileSource{Input: input})
-	}
+	resumeImport := func(input io.Reader) (Counts, error) { return target.resumeImport(t, path, input) }
 	target.failingWriteCount = 2500
 	_, err := resumeImport(strings.NewReader(text))
 	require.ErrorIs(t, err, errInjected)
@@ -186,7 +182,7 @@ func TestCheckpointResumesFile(t *testing.T) {
 	_, err = resumeImport(strings.NewReader(strings.Replace(text, "k7,v", "k7,w", 1)))
 	require.ErrorContains(t, err, "the input differs")
 	require.Zero(t, target.writeCount)
-	_, err = OpenCheckpoint(path, 2, false)
+	_, err = OpenCheckpoint(t.Context(), path, &testHistory{clusterID: 2}, false)
 	require.ErrorContains(t, err, "another cluster")
 
 	counts, err := resumeImport(strings.NewReader(text))

@@ -3,13 +3,10 @@ package importer
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
-	"maps"
 	"regexp"
-	"slices"
-	"strings"
 	"sync"
 
 	"leasekv/internal/jsonlines"
@@ -21,15 +18,14 @@ const parserCount = 4
 // jsonObjectPattern does not match a key with a hash tag.
 var jsonObjectPattern = regexp.MustCompile(`^\s*\{\s*"`)
 
-func listUnknownMembers(line []byte) []string {
-	var members map[string]json.RawMessage
-	_ = json.Unmarshal(line, &members) // An invalid line is rejected later.
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(members)), func(name string) bool { return slices.Contains(columnNames, strings.ToLower(name)) })
-}
+// maxIgnoredNameCount bounds the warnings about unknown members.
+const maxIgnoredNameCount = 1000
 
 type jsonLinesReader struct {
-	text       *bufio.Reader
-	lineNumber int64
+	text          *bufio.Reader
+	lineNumber    int64
+	reportWarning func(message string)
+	ignoredNames  map[string]bool
 }
 
 func (r *jsonLinesReader) readItems() (items []item, err error) {
@@ -39,10 +35,11 @@ func (r *jsonLinesReader) readItems() (items []item, err error) {
 		if line, err = r.readLine(); err != nil && !errors.Is(err, io.EOF) {
 			break
 		}
-		if len(bytes.TrimSpace(line)) > 0 {
+		if line = bytes.TrimPrefix(line, []byte(byteOrderMark)); len(bytes.TrimSpace(line)) > 0 {
 			items, lines, size = append(items, item{line: r.lineNumber}), append(lines, line), size+len(line)
 		}
 	}
+	unknownNames := make([][]string, len(items))
 	var parsers sync.WaitGroup
 	for firstIndex := range parserCount {
 		parsers.Go(func() {
@@ -50,12 +47,20 @@ func (r *jsonLinesReader) readItems() (items []item, err error) {
 				if len(lines[index]) > maxRecordTextSize {
 					items[index].err = errRecordTooLong
 				} else {
-					items[index].Record, items[index].err = jsonlines.ParseRecord(lines[index])
+					items[index].Record, unknownNames[index], items[index].err = jsonlines.ParseObject(lines[index])
 				}
 			}
 		})
 	}
 	parsers.Wait()
+	for index, names := range unknownNames {
+		for _, name := range names {
+			if name = fmt.Sprintf("%.64q", name); !r.ignoredNames[name] && len(r.ignoredNames) < maxIgnoredNameCount {
+				r.ignoredNames[name] = true
+				r.reportWarning(fmt.Sprintf("line %d: member %s is ignored", items[index].line, name))
+			}
+		}
+	}
 	return items, err
 }
 

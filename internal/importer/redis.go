@@ -61,20 +61,31 @@ func (s *RedisSource) connectToServer(address string) *redis.Client {
 
 // scanPosition is the progress of the scans of all primaries.
 type scanPosition struct {
-	// LayoutHash covers what the cursors depend on: the processes of the primaries, and their slots.
+	// LayoutHash covers what the cursors depend on: the processes of the primaries, their slots, and their past moves of slots.
 	LayoutHash uint64 `json:"layout_hash,string"`
 	// Cursors has the address of each primary whose scan is unfinished.
 	Cursors map[string]uint64 `json:"cursors"`
+	// DataVersions has, by address, the result of loadDataVersion before the primary's latest page.
+	DataVersions map[string]string `json:"data_versions"`
 }
 
-func (s *RedisSource) readBatches(ctx context.Context, resumePosition string, addBatch func(batch) error) error {
+func (p scanPosition) String() string {
+	encoded, _ := json.Marshal(p) // It has only strings and integers.
+	return string(encoded)
+}
+
+func (s *RedisSource) readBatches(ctx context.Context, checkpoint *Checkpoint, addBatch func(batch) error) error {
+	resumePosition, startedPositions := checkpoint.getPositions()
+	if resumePosition == "" && len(startedPositions) > 0 {
+		resumePosition = startedPositions[0]
+	}
 	addresses, layoutHash, err := s.loadLayout(ctx)
 	if err != nil {
 		return err
 	}
-	position := scanPosition{layoutHash, make(map[string]uint64)}
+	position := scanPosition{layoutHash, make(map[string]uint64), make(map[string]string)}
 	if resumePosition != "" && (json.Unmarshal([]byte(resumePosition), &position) != nil || position.LayoutHash != layoutHash) {
-		return errors.New("the checkpoint file is of another source, or the source has restarted or moved slots since; delete that file to start again")
+		return errors.New("the checkpoint file is of another source, or the source has restarted or moved slots since; " + restartAdvice)
 	}
 	scanners := make(map[string]*keyScanner)
 	for _, address := range addresses {
@@ -83,21 +94,35 @@ func (s *RedisSource) readBatches(ctx context.Context, resumePosition string, ad
 		if scanners[address], err = newKeyScanner(ctx, client, s.reportWarning); err != nil {
 			return newSourceError(address, err)
 		}
-		if resumePosition == "" {
-			position.Cursors[address] = 0
+		switch version, err := scanners[address].loadDataVersion(ctx); {
+		case err != nil:
+			return newSourceError(address, err)
+		case resumePosition == "":
+			position.Cursors[address], position.DataVersions[address] = 0, version
+		case version == "":
+			return fmt.Errorf("the source %s may have changed since the checkpoint file: its INFO has no rdb_changes_since_last_save; %s", address, restartAdvice)
+		case version != position.DataVersions[address]:
+			return fmt.Errorf("the source %s has been written or saved since the checkpoint file; %s", address, restartAdvice)
+		}
+	}
+	if resumePosition == "" {
+		if err := checkpoint.addStartedPosition(position.String()); err != nil {
+			return err
 		}
 	}
 	// The primaries alternate, because each lists its keys in slot order, which would load one range at a time.
 	for len(position.Cursors) > 0 {
 		for address, cursor := range position.Cursors {
+			if position.DataVersions[address], err = scanners[address].loadDataVersion(ctx); err != nil {
+				return newSourceError(address, err)
+			}
 			if position.Cursors[address], err = scanners[address].scanPage(ctx, cursor, addBatch); err != nil {
 				return newSourceError(address, err)
 			}
 			if position.Cursors[address] == 0 {
 				delete(position.Cursors, address)
 			}
-			encoded, _ := json.Marshal(position) // It has only strings and integers.
-			if err := addBatch(batch{position: string(encoded)}); err != nil {
+			if err := addBatch(batch{position: position.String()}); err != nil {
 				return err
 			}
 		}
@@ -124,11 +149,11 @@ func (s *RedisSource) loadLayout(ctx context.Context) (addresses []string, layou
 	}
 	layout := strings.Join(slotOwners, " ")
 	for _, address := range addresses {
-		runID, err := s.loadRunID(ctx, address, slotOwners != nil)
+		identity, err := s.loadIdentity(ctx, address, slotOwners != nil)
 		if err != nil {
 			return nil, 0, newSourceError(address, err)
 		}
-		layout += fmt.Sprintln(address, s.options.DB, runID)
+		layout += fmt.Sprintln(address, s.options.DB, identity)
 	}
 	return addresses, xxh3.HashString(layout), nil
 }
@@ -158,19 +183,28 @@ func (s *RedisSource) loadSlotOwners(ctx context.Context) ([]string, error) {
 	return owners, nil
 }
 
-// loadRunID fails while a slot migrates, because a key can then move behind the cursors.
-func (s *RedisSource) loadRunID(ctx context.Context, address string, isCluster bool) (string, error) {
+// loadIdentity returns a text that changes when the primary restarts, gains a slot or moves a key, so also if a slot moves
+// away and back. It fails while a slot migrates, because a key can then move behind the cursors.
+func (s *RedisSource) loadIdentity(ctx context.Context, address string, isCluster bool) (identity string, _ error) {
 	client := s.connectToServer(address)
 	defer client.Close()
 	if isCluster {
 		nodes, err := client.ClusterNodes(ctx).Result()
-		if err != nil {
+		statistics := client.InfoMap(ctx, "commandstats")
+		if err := cmp.Or(err, statistics.Err()); err != nil {
 			return "", err
 		}
 		if strings.Contains(nodes, "->-") || strings.Contains(nodes, "-<-") {
 			return "", errors.New("a slot is migrating; import after the resharding")
 		}
+		identity = statistics.Item("Commandstats", "cmdstat_migrate")
+		for line := range strings.Lines(nodes) {
+			const flagsIndex, epochIndex = 2, 6
+			if fields := strings.Fields(line); len(fields) > epochIndex && strings.Contains(fields[flagsIndex], "myself") {
+				identity += " epoch " + fields[epochIndex]
+			}
+		}
 	}
 	info := client.InfoMap(ctx, "server")
-	return info.Item("Server", "run_id"), info.Err()
+	return info.Item("Server", "run_id") + identity, info.Err()
 }

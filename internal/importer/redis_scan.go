@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -38,6 +37,17 @@ func newKeyScanner(ctx context.Context, client *redis.Client, reportWarning func
 	}
 	err = client.PExpireTime(ctx, "").Err()
 	return &keyScanner{client, err == nil || redis.HasErrorPrefix(err, "MOVED")}, nil
+}
+
+// loadDataVersion returns a text that every write changes, or the empty string if the server has no such counter. A
+// save resets the counter, and therefore changes the text too.
+func (s *keyScanner) loadDataVersion(ctx context.Context) (string, error) {
+	info, err := s.client.InfoMap(ctx, "persistence").Result()
+	fields := info["Persistence"]
+	if fields["rdb_changes_since_last_save"] == "" {
+		return "", err
+	}
+	return fields["rdb_last_save_time"] + ":" + fields["rdb_saves"] + ":" + fields["rdb_changes_since_last_save"], nil
 }
 
 // scanPage passes the keys of one SCAN call to addBatch. It reads the sizes of the values first, to bound its memory.
@@ -97,10 +107,6 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 	if err := executePipeline(ctx, pipeline); err != nil {
 		return nil, err
 	}
-	var expiryBase int64
-	if !s.hasAbsoluteExpiry {
-		expiryBase = time.Now().UnixMilli()
-	}
 	for index, reply := range replies {
 		if next := &items[index]; reply.dataType != nil {
 			next.err = fmt.Errorf("the type is %q, and only strings can be imported", reply.dataType.Val())
@@ -108,8 +114,10 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 			value, valueErr := reply.value.Bytes()
 			expiry, expiryErr := reply.expiry.Int64()
 			next.Value, next.Exists, next.err = value, expiry != replyNoKey, cmp.Or(valueErr, expiryErr)
-			if expiry != replyNoExpiry {
-				next.ExpiresAt = changestream.Time(expiryBase + expiry)
+			if expiry >= 0 && s.hasAbsoluteExpiry {
+				next.ExpiresAt = changestream.Time(expiry)
+			} else if expiry >= 0 {
+				next.ttlMilliseconds = max(expiry, 1)
 			}
 		}
 	}

@@ -5,40 +5,58 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"leasekv/internal/changestream"
 )
 
-type recordFields struct {
-	Key         json.RawMessage `json:"key"`
-	KeyBase64   json.RawMessage `json:"key_base64"`
-	Value       json.RawMessage `json:"value"`
-	ValueBase64 json.RawMessage `json:"value_base64"`
-	ExpiresAt   json.RawMessage `json:"expires_at"`
-}
+var memberNames = []string{"key", "key_base64", "value", "value_base64", "expires_at"}
 
 // ParseRecord parses one line, which must describe an existing key. It ignores unknown members. The result does not alias line.
-func ParseRecord(line []byte) (record changestream.Record, err error) {
+func ParseRecord(line []byte) (changestream.Record, error) {
+	record, _, err := ParseObject(line)
+	return record, err
+}
+
+// ParseObject is ParseRecord with the sorted names of the unknown members. Names are case-insensitive.
+func ParseObject(line []byte) (record changestream.Record, unknownNames []string, err error) {
 	if !utf8.Valid(line) { // The JSON decoder would replace the invalid bytes.
-		return record, errors.New("the text is not UTF-8; put other bytes in key_base64 or value_base64")
+		return record, nil, errors.New("the text is not UTF-8; put other bytes in key_base64 or value_base64")
 	}
 	if !bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) {
-		return record, errors.New("the line is not a JSON object")
+		return record, nil, errors.New("the line is not a JSON object")
 	}
-	var fields recordFields
-	if err := json.Unmarshal(line, &fields); err != nil {
-		return record, fmt.Errorf("invalid JSON: %w", err)
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(line, &members); err != nil {
+		return record, nil, fmt.Errorf("invalid JSON: %w", err)
 	}
-	if record.Key, err = parseBytesField("key", fields.Key, fields.KeyBase64); err != nil {
+	fields := map[string]json.RawMessage{}
+	for name, content := range members {
+		if lowerName := strings.ToLower(name); !slices.Contains(memberNames, lowerName) {
+			unknownNames = append(unknownNames, name)
+		} else if fields[lowerName] != nil {
+			return record, nil, fmt.Errorf("the record has two members named %s", lowerName)
+		} else {
+			fields[lowerName] = content
+		}
+	}
+	slices.Sort(unknownNames)
+	record, err = parseFields(fields)
+	return record, unknownNames, err
+}
+
+func parseFields(fields map[string]json.RawMessage) (record changestream.Record, err error) {
+	if record.Key, err = parseBytesField("key", fields["key"], fields["key_base64"]); err != nil {
 		return record, err
 	}
-	if record.Value, err = parseBytesField("value", fields.Value, fields.ValueBase64); err != nil {
+	if record.Value, err = parseBytesField("value", fields["value"], fields["value_base64"]); err != nil {
 		return record, err
 	}
 	record.Exists = true
-	if !isAbsent(fields.ExpiresAt) {
-		record.ExpiresAt, err = ParseExpiry(string(getText(fields.ExpiresAt)))
+	if !isAbsent(fields["expires_at"]) {
+		record.ExpiresAt, err = ParseExpiry(string(getText(fields["expires_at"])))
 	}
 	return record, err
 }

@@ -61,6 +61,7 @@ func FuzzRecordRoundTrip(f *testing.F) {
 	f.Add([]byte(`{"key":"a\u00e9","value_base64":"/w==","expires_at":1900000000}`), []byte("\xff\x00"), int64(0))
 	f.Add([]byte(""), []byte("\ufffd\u2028<\"\\"), int64(math.MaxInt64))
 	f.Add([]byte("\xed\xa0\x80"), []byte("null"), int64(1))
+	f.Add([]byte("a"), []byte("b"), int64(1_900_000_000_000_000))
 	f.Fuzz(func(t *testing.T, key, value []byte, expiresAt int64) {
 		_, _ = ParseRecord(key)
 		expected := changestream.Record{Key: key, Value: value, ExpiresAt: changestream.Time(max(expiresAt, 0)), Exists: true}
