@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
@@ -13,6 +14,7 @@ type Outcome struct {
 	Reply []byte
 	// Writes holds the final record of each changed key, with Version zero. It aliases the request and the records.
 	Writes []storage.Write
+	rangelog.DeadlineEffects
 }
 
 // UnloadedRecord stands for a record that was not loaded because those before it exceed MaxReplySize. A request
@@ -35,6 +37,8 @@ func GetValueSize(records []storage.Record) (size int) {
 type keyState struct {
 	storage.Record
 	isChanged bool
+	// expiredAt is the deadline of the record if its expiry is the only change, and otherwise zero.
+	expiredAt int64
 }
 
 type evaluation struct {
@@ -64,17 +68,17 @@ func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, en
 		for keyIndex := range e.states {
 			e.states[keyIndex].Record = records[keyIndex]
 			if records[keyIndex].Exists && e.hasExpired(records[keyIndex].ExpiresAt) {
-				e.deleteKey(keyIndex)
+				e.states[keyIndex] = keyState{isChanged: true, expiredAt: records[keyIndex].ExpiresAt}
 			}
 		}
 	}
 	// Even a failed request deletes the keys that it found expired, so that no later read returns them.
-	expiryWrites, _ := e.collectWrites(r.Keys)
+	expiries, _ := e.collectWrites(r.Keys)
 	switch {
 	case r.kind == kindExpiry:
-		return Outcome{Reply: AppendInteger(nil, int64(len(expiryWrites))), Writes: expiryWrites}
+		return expiries.replaceReply(AppendInteger(nil, int64(len(expiries.Writes))))
 	case e.isAnyModified(r.watches):
-		return Outcome{Reply: AppendNullArray(nil, r.protocol), Writes: expiryWrites}
+		return expiries.replaceReply(AppendNullArray(nil, r.protocol))
 	case r.kind == kindTransaction:
 		e.reply = AppendArrayHeader(nil, len(r.operations))
 	}
@@ -83,14 +87,23 @@ func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, en
 			e.reply = AppendError(e.reply, err)
 		}
 		if len(e.reply) > MaxReplySize {
-			return Outcome{Reply: AppendError(nil, NewLimitError("reply size", len(e.reply), MaxReplySize)), Writes: expiryWrites}
+			return expiries.replaceReply(AppendError(nil, NewLimitError("reply size", len(e.reply), MaxReplySize)))
 		}
 	}
-	writes, size := e.collectWrites(r.Keys)
+	outcome, size := e.collectWrites(r.Keys)
 	if size > MaxRequestSize {
-		return Outcome{Reply: AppendError(nil, NewLimitError("size of written records", size, MaxRequestSize)), Writes: expiryWrites}
+		return expiries.replaceReply(AppendError(nil, NewLimitError("size of written records", size, MaxRequestSize)))
 	}
-	return Outcome{Reply: e.reply, Writes: writes}
+	if !r.IsBlind {
+		outcome.RenewedDeadline = e.findRenewedDeadline(records)
+	}
+	outcome.HasRelativeDeadline = e.hasRelativeDeadline(r, records)
+	return outcome.replaceReply(e.reply)
+}
+
+func (o Outcome) replaceReply(reply []byte) Outcome {
+	o.Reply = reply
+	return o
 }
 
 func (e *evaluation) execute(o *operation) error {
@@ -114,14 +127,15 @@ func (e *evaluation) execute(o *operation) error {
 	return nil
 }
 
-func (e *evaluation) collectWrites(keys [][]byte) (writes []storage.Write, size int) {
+func (e *evaluation) collectWrites(keys [][]byte) (outcome Outcome, size int) {
 	for keyIndex, state := range e.states {
 		if state.isChanged {
-			writes = append(writes, storage.Write{Key: keys[keyIndex], Record: state.Record})
+			outcome.Writes = append(outcome.Writes, storage.Write{Key: keys[keyIndex], Record: state.Record})
 			size += len(keys[keyIndex]) + len(state.Value)
 		}
 	}
-	return writes, size
+	outcome.ExpiredDeadlines = e.listExpiredDeadlines()
+	return outcome, size
 }
 
 // getRecord returns the record of the operation's first key.
@@ -133,7 +147,7 @@ func (e *evaluation) setValue(keyIndex int, value []byte, expiresAt int64) {
 		e.deleteKey(keyIndex)
 		return
 	}
-	e.states[keyIndex] = keyState{storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true}, true}
+	e.states[keyIndex] = keyState{Record: storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true}, isChanged: true}
 }
 
 func (e *evaluation) deleteKey(keyIndex int) { e.states[keyIndex] = keyState{isChanged: true} }

@@ -9,6 +9,7 @@ import (
 // an index of its range's log: index if it exists, and otherwise absent-index. Without a value, the state is that key does not exist.
 const (
 	// UnchangedMaybeDeleted means that the key was deleted after absent-index, or that the range has forgotten a later deletion.
+	// The command itself deletes a key that has expired.
 	UnchangedMaybeDeleted = -1
 	// UnchangedOverwritten means that the key exists and was written after index.
 	UnchangedOverwritten = 0
@@ -46,6 +47,9 @@ func parseSetIfUnchanged(o *operation) error {
 func evaluateSetIfUnchanged(e *evaluation, o *operation) error {
 	parsed, _ := parseUnchangedArguments(o) // parseSetIfUnchanged has checked them.
 	record, exists := e.getRecord(o), len(o.arguments) > unchangedValueIndex && !e.hasExpired(parsed.expiresAt)
+	if e.states[o.keyIndexes[0]].isChanged { // By its expiry, or by an earlier command of the transaction.
+		record.Version = e.entryIndex
+	}
 	result := int64(UnchangedApplied)
 	switch {
 	case record.Exists == exists && (!exists || record.ExpiresAt == parsed.expiresAt && bytes.Equal(record.Value, o.arguments[unchangedValueIndex])):

@@ -43,3 +43,17 @@ func TestSetIfUnchanged(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestSetIfUnchangedSeesChangesOfItsOwnEntry(t *testing.T) {
+	expired := storage.Record{Value: []byte("newer"), Version: 5, ExpiresAt: 1000, Exists: true}
+	outcome := evaluateAtIndex10(t, "SETIFUNCHANGED key 4 9 0 older", expired)
+	require.Equal(t, "*1\r\n:-1\r\n", string(outcome.Reply))
+	require.Equal(t, []storage.Write{{Key: []byte("key")}}, outcome.Writes)
+
+	for lines, expectedReply := range map[string]string{
+		"SET key newer; SETIFUNCHANGED key 9 9 0 older": "*2\r\n+OK\r\n:0\r\n",
+		"DEL key; SETIFUNCHANGED key 9 9 0 older":       "*2\r\n:1\r\n:-1\r\n",
+	} {
+		require.Equal(t, expectedReply, string(evaluateAtIndex10(t, lines, storage.Record{Version: 5, Exists: true}).Reply), lines)
+	}
+}

@@ -126,7 +126,11 @@ func AppendIntent(buffer []byte, rangeID topology.RangeID, announced *rangelog.E
 	default:
 	}
 	buffer, offset := beginRecord(buffer, KeyIntentKind, rangeID, announced.Term, announced.Index)
-	return finishRecord(rangelog.AppendKeySet(rangelog.AppendSchedule(buffer, announced.Schedule), &announced.Keys), offset, 0)
+	buffer = rangelog.AppendKeySet(rangelog.AppendSchedule(buffer, announced.Schedule), &announced.Keys)
+	if announced.HasRelativeDeadline {
+		buffer = append(buffer, 1)
+	}
+	return finishRecord(buffer, offset, 0)
 }
 
 // ReadIntent decodes a record of any of the intent kinds.
@@ -141,6 +145,7 @@ func (d *Decoder) ReadIntent() rangelog.Intent {
 		decoded.Restriction = &rangelog.Restriction{GrantDuration: field.ReadDuration(r)}
 	default:
 		decoded.Schedule, decoded.Keys = rangelog.ReadSchedule(r), rangelog.ReadKeySet(r)
+		decoded.HasRelativeDeadline = r.HasMore() && r.ReadBool()
 	}
 	return decoded
 }

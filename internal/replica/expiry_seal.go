@@ -62,15 +62,17 @@ func (e *Engine) proposeSeals() {
 	e.unsealedReplicas = append(e.unsealedReplicas, continued...)
 }
 
-// proposeSeal seals the queued deadlines up to maxUntil, of which there is at least one.
+// proposeSeal seals the queued deadlines up to maxUntil, as far as the waiting writes allow.
 func (r *replica) proposeSeal(maxUntil int64) {
 	v := r.voter
 	if v == nil || v.leader == nil {
 		r.unsealedDeadlines = nil
 		return
 	}
-	if v.processReady(); v.canPropose() {
-		count, _ := slices.BinarySearch(r.unsealedDeadlines, maxUntil+1)
+	if v.processReady(); !v.canPropose() {
+		return
+	}
+	if count, _ := slices.BinarySearch(r.unsealedDeadlines, v.limitSealTime(maxUntil)+1); count > 0 {
 		v.proposeData(rangelog.EncodeSeal(r.unsealedDeadlines[count-1]))
 		r.unsealedDeadlines = r.unsealedDeadlines[count:]
 	}

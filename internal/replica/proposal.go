@@ -177,10 +177,9 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
 	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	v.limitGrowth(request, records, &outcome, &when)
-	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
-	data := rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
-	if len(outcome.Writes) > 0 {
-		data = v.stampEntry(data, when, request.User)
+	if v.hasExpiredInQueue(p, records, now) {
+		outcome, when = command.Outcome{Reply: replyExpiredInQueue}, rangelog.Schedule{}
 	}
-	return rangelog.DecodeEntry(position, data)
+	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
+	return rangelog.DecodeEntry(position, v.encodeEntry(p, when, outcome))
 }

@@ -89,9 +89,11 @@ func (e *Engine) updateLead() {
 func (e *Engine) getBatchingDelay() time.Duration { return 3 * e.flushInterval }
 
 func (e *Engine) maySchedule(request *command.Request) bool {
-	policy := e.visibility.Load()
-	return policy.Mode != ScheduleNone && !request.IsReadOnly && e.wall.IsBounded() && len(e.cluster.Nodes) > 1 &&
-		(policy.IsUnscheduledKey == nil || !slices.ContainsFunc(request.Keys, policy.IsUnscheduledKey))
+	return !request.IsReadOnly && e.wall.IsBounded() && len(e.cluster.Nodes) > 1 && !e.visibility.Load().hasUnscheduledKey(request.Keys)
+}
+
+func (p *VisibilityPolicy) hasUnscheduledKey(keys [][]byte) bool {
+	return p.Mode == ScheduleNone || p.IsUnscheduledKey != nil && slices.ContainsFunc(keys, p.IsUnscheduledKey)
 }
 
 // getNextVisibleAt returns the first step of the grid that is a lead ahead.

@@ -4,21 +4,39 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/topology"
 )
 
 func (e *Engine) hasEntryStamps() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
 
-// stampEntry appends the timestamp and the user to the data of a command entry that has writes.
+// encodeEntry returns the data of a command entry that is not visible before when.
+func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command.Outcome) []byte {
+	e := v.replica.engine
+	if len(outcome.Writes) == 0 || !e.hasEntryStamps() {
+		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
+	}
+	stamp := v.assignStamp(when)
+	if when.VisibleAt != 0 && e.visibility.Load().hasUnscheduledKey(p.request.Keys) {
+		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed deadline.
+		stamp.MaxWait, when = max(stamp.MaxWait, when.MaxWait), rangelog.Schedule{}
+	}
+	if stamp.VisibleAt == when.VisibleAt {
+		stamp = rangelog.Schedule{}
+	}
+	if !e.cluster.HasClusterVersion(topology.ClusterVersion8) {
+		outcome.DeadlineEffects = rangelog.DeadlineEffects{}
+	}
+	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, p.request.User, outcome.DeadlineEffects)
+}
+
+// assignStamp returns the timestamp of the next entry that has writes.
 //
 // With a bounded clock, the timestamp is not before the proposal, and the entry is not visible before the timestamp. So if one
 // write is visible before another begins, it has the lower timestamp, in any two ranges.
-func (v *voter) stampEntry(data []byte, when rangelog.Schedule, user string) []byte {
+func (v *voter) assignStamp(when rangelog.Schedule) rangelog.Schedule {
 	e, l := v.replica.engine, v.leader
-	if !e.hasEntryStamps() {
-		return data
-	}
 	stamp := rangelog.Schedule{VisibleAt: when.VisibleAt}
 	if when.VisibleAt <= e.expiryTime.Latest { // Zero, or a sealed deadline that may have passed.
 		stamp = e.chooseStamp()
@@ -28,10 +46,8 @@ func (v *voter) stampEntry(data []byte, when rangelog.Schedule, user string) []b
 	if l.lastEntryTime-int64(maxStampLeadPeriods*e.maxTiming.Period) < e.expiryTime.Latest {
 		stamp.VisibleAt = max(stamp.VisibleAt, l.lastEntryTime)
 	}
-	if l.lastEntryTime = stamp.VisibleAt; stamp.VisibleAt == when.VisibleAt {
-		stamp = rangelog.Schedule{}
-	}
-	return rangelog.AppendStamp(data, stamp, user)
+	l.lastEntryTime = stamp.VisibleAt
+	return stamp
 }
 
 // maxStampLeadPeriods exceeds the longest lead, in lease periods.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/clock"
+	"leasekv/internal/command"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
@@ -15,7 +16,10 @@ import (
 func TestTimestampsOfALeader(t *testing.T) {
 	const start, millisecond, day = int64(1.9e18), int64(time.Millisecond), int64(24 * time.Hour)
 	leader := newTestCluster(t).findNode(consensus.Leader)
-	e, data := leader.engine, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, nil)
+	e, outcome := leader.engine, command.Outcome{Writes: []storage.Write{{Key: []byte("key")}}}
+	encodeEntry := func(when rangelog.Schedule) []byte {
+		return leader.getVoter().encodeEntry(&proposal{request: &command.Request{User: "app"}}, when, outcome)
+	}
 	e.reading.SystemTime = start + 9*day
 	for _, step := range []struct {
 		description  string
@@ -29,16 +33,16 @@ func TestTimestampsOfALeader(t *testing.T) {
 		{"does not inherit a wrong time", clock.Interval{Earliest: start, Latest: start}, start + millisecond},
 	} {
 		e.expiryTime = step.now
-		entry, err := rangelog.DecodeEntry(storage.Position{}, leader.getVoter().stampEntry(data, rangelog.Schedule{}, "app"))
+		entry, err := rangelog.DecodeEntry(storage.Position{}, encodeEntry(rangelog.Schedule{}))
 		require.NoError(t, err)
 		require.Equal(t, step.expectedTime, entry.GetTime(), "the timestamp "+step.description)
 	}
 	// A write that follows a seal is scheduled at its key's deadline, which may have passed.
 	e.expiryTime = clock.Interval{Earliest: start + day, Latest: start + day}
-	entry, err := rangelog.DecodeEntry(storage.Position{}, leader.getVoter().stampEntry(data, rangelog.Schedule{VisibleAt: start}, ""))
+	entry, err := rangelog.DecodeEntry(storage.Position{}, encodeEntry(rangelog.Schedule{VisibleAt: start}))
 	require.NoError(t, err)
 	require.Equal(t, start+day+millisecond, entry.GetTime())
 
 	e.cluster = e.cluster.WithClusterVersion(0)
-	require.Equal(t, data, leader.getVoter().stampEntry(data, rangelog.Schedule{}, "app"))
+	require.Equal(t, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, outcome.Writes), encodeEntry(rangelog.Schedule{}))
 }

@@ -130,15 +130,62 @@ var expiryScenarios = []scenario{
 			s.failf("wrong-reply", "the deletion of a key that expired before WATCH aborts the transaction")
 		}
 	}},
-	{"unscheduled-key-ignores-seal", 3, 2, func(chosen *settings) {
-		usePostponedWrites(chosen)
-		chosen.visibility.IsUnscheduledKey = func([]byte) bool { return true }
-	}, func(s *simulation) {
+	{"unscheduled-key-ignores-seal", 3, 2, useUnscheduledKeys, func(s *simulation) {
 		s.runFor(s.setExpiringKey() - s.now + 20*time.Millisecond)
 		if op := s.startTemplate(5, "GET key"); op.outcome != pending {
 			s.failf("clock-dependent-read", "%v is answered by the clock", op)
 		}
 	}},
+	{"write-of-sealed-unscheduled-key", 3, 2, useUnscheduledKeys, func(s *simulation) {
+		// A read that skipped the write until the deadline would be stale if its clock were slow.
+		deadline := s.setExpiringKey()
+		s.runUntilSealed()
+		write := s.startTemplate(1, "SET key id GET")
+		s.runFor(deadline - s.now - 10*time.Millisecond)
+		if read := s.startTemplate(5, "GET key"); read.outcome != pending {
+			s.failf("clock-dependent-read", "%v is answered by the clock", read)
+		}
+		if s.requireReply(write, nullReply); s.now < deadline {
+			s.failf("early-expiry", "%v is visible before the deadline %v", write, deadline)
+		}
+	}},
+	{"postponed-write-keeps-its-ttl", 3, 3, usePostponedWrites, func(s *simulation) {
+		s.runTemplate(1, "DEL key")
+		write := s.startTemplate(1, "SET key id EX seconds")
+		s.stallMessages(500*time.Millisecond, nodeIDs{6}, allNodes, transport.LeaseChannel)
+		var missedAt time.Duration
+		for read := s.runTemplate(5, "GET key"); read.reply == nullReply; read = s.runTemplate(5, "GET key") {
+			missedAt = read.calledAt
+			s.runFor(5 * time.Millisecond)
+		}
+		s.runFor(s.leasePeriod / 10)
+		writes := s.slots[0].keys[0].listWrites()
+		if lifetime := getDeadline(writes[len(writes)-1]) - missedAt; lifetime < time.Second {
+			s.failf("early-expiry", "%v expires %v after a read that missed it", write, lifetime)
+		}
+	}},
+	{"seal-waits-for-earlier-renewal", 3, 2, usePostponedWrites, func(s *simulation) {
+		s.requireReply(s.startQueuedRenewal(-50*time.Millisecond), formatInteger(1))
+	}},
+	{"renewal-queued-past-deadline-is-refused", 3, 2, usePostponedWrites, func(s *simulation) {
+		renewal := s.startQueuedRenewal(50 * time.Millisecond)
+		if s.runUntil(func() bool { return renewal.outcome != pending }); renewal.outcome != refused {
+			s.failf("early-expiry", "%v is not refused", renewal)
+		}
+	}},
+}
+
+// startQueuedRenewal sends PERSIST 1.2 s before a deadline. The leader cannot evaluate it until releaseOffset after the deadline.
+func (s *simulation) startQueuedRenewal(releaseOffset time.Duration) *operation {
+	deadline := s.setExpiringKey()
+	s.runFor(deadline - s.now - 1200*time.Millisecond)
+	s.getNode(1).diskStalledUntil[replica.ReadQueue] = deadline + releaseOffset
+	return s.startTemplate(4, "PERSIST key")
+}
+
+func useUnscheduledKeys(chosen *settings) {
+	usePostponedWrites(chosen)
+	chosen.visibility.IsUnscheduledKey = func([]byte) bool { return true }
 }
 
 // TestMassExpiry gives the keys of many ranges one deadline, which is not on the visibility grid.

@@ -73,7 +73,8 @@ type Entry struct {
 	Stamp       Schedule
 	Keys        KeySet
 	SealedUntil int64 // Seal.Until of a SealEntry, and otherwise zero.
-	Writes      []storage.Write
+	DeadlineEffects
+	Writes []storage.Write
 
 	Kind       EntryKind
 	userOffset uint32 // In Data, or zero.

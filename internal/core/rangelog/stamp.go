@@ -10,6 +10,9 @@ import (
 const (
 	hasStampFlag = 1 << iota
 	hasUserFlag
+	hasRelativeDeadlineFlag // It names no field.
+	hasRenewedDeadlineFlag
+	hasExpiredDeadlinesFlag
 )
 
 // typicalStampSize is the room that EncodeCommand leaves for AppendStamp, beyond what its own estimate leaves.
@@ -17,8 +20,8 @@ const typicalStampSize = 16
 
 // AppendStamp completes the data of a command entry. stamp is zero if the entry's timestamp is its visibility time, so a
 // scheduled entry without a user does not grow.
-func AppendStamp(data []byte, stamp Schedule, user string) []byte {
-	flags := hasStampFlag*wire.EncodeBool(stamp != Schedule{}) | hasUserFlag*wire.EncodeBool(user != "")
+func AppendStamp(data []byte, stamp Schedule, user string, effects DeadlineEffects) []byte {
+	flags := hasStampFlag*wire.EncodeBool(stamp != Schedule{}) | hasUserFlag*wire.EncodeBool(user != "") | effects.getFlags()
 	if flags != 0 {
 		data = binary.AppendUvarint(data, flags)
 	}
@@ -28,7 +31,7 @@ func AppendStamp(data []byte, stamp Schedule, user string) []byte {
 	if flags&hasUserFlag != 0 {
 		data = wire.AppendBytes(data, []byte(user))
 	}
-	return data
+	return effects.appendFields(data)
 }
 
 func (e *Entry) readStamp(reader *wire.Reader) {
@@ -43,6 +46,7 @@ func (e *Entry) readStamp(reader *wire.Reader) {
 		e.userOffset = uint32(len(e.Data) - reader.GetRemainingSize())
 		reader.ReadBytes()
 	}
+	e.DeadlineEffects = readDeadlineEffects(reader, flags, len(e.Writes))
 }
 
 // GetTime returns the leader's timestamp in Unix nanoseconds. It is zero for an entry without writes, and for an

@@ -14,12 +14,18 @@ func TestStampEncoding(t *testing.T) {
 	for _, test := range []struct {
 		schedule, stamp Schedule
 		user            string
+		effects         DeadlineEffects
 		expectedSize    int
-	}{{schedule: when}, {schedule: when, user: "app", expectedSize: 5}, {stamp: when, expectedSize: 8}, {stamp: when, user: "app", expectedSize: 12}} {
+	}{
+		{schedule: when}, {schedule: when, user: "app", expectedSize: 5}, {stamp: when, expectedSize: 8}, {stamp: when, user: "app", expectedSize: 12},
+		{schedule: when, effects: DeadlineEffects{HasRelativeDeadline: true}, expectedSize: 1},
+		{stamp: when, user: "app", effects: DeadlineEffects{true, 1.8e12, []int64{1.7e12}}, expectedSize: 24},
+	} {
 		data := EncodeCommand(RequestID{}, test.schedule, nil, []storage.Write{{Key: []byte("key")}})
-		entry, err := DecodeEntry(storage.Position{}, AppendStamp(data, test.stamp, test.user))
+		entry, err := DecodeEntry(storage.Position{}, AppendStamp(data, test.stamp, test.user, test.effects))
 		require.NoError(t, err)
 		require.Equal(t, []any{when.VisibleAt, test.stamp, test.user}, []any{entry.GetTime(), entry.Stamp, string(entry.GetUser())})
+		require.Equal(t, test.effects, entry.DeadlineEffects)
 		require.Len(t, entry.Data, len(data)+test.expectedSize)
 		for size := len(data) + 1; size < len(entry.Data); size++ {
 			_, err := DecodeEntry(storage.Position{}, entry.Data[:size])

@@ -1,0 +1,44 @@
+package command
+
+import (
+	"cmp"
+	"slices"
+
+	"leasekv/internal/storage"
+)
+
+// These functions compute the fields of rangelog.DeadlineEffects from the final states.
+
+func (e *evaluation) listExpiredDeadlines() (deadlines []int64) {
+	if !slices.ContainsFunc(e.states, func(state keyState) bool { return state.expiredAt != 0 }) {
+		return nil
+	}
+	for _, state := range e.states {
+		if state.isChanged {
+			deadlines = append(deadlines, state.expiredAt)
+		}
+	}
+	return deadlines
+}
+
+func (e *evaluation) findRenewedDeadline(records []storage.Record) (earliest int64) {
+	for keyIndex, state := range e.states {
+		previous := records[keyIndex].ExpiresAt
+		if previous != 0 && !e.hasExpired(previous) && state.Exists && (state.ExpiresAt == 0 || state.ExpiresAt > previous) {
+			earliest = min(cmp.Or(earliest, previous), previous)
+		}
+	}
+	return earliest
+}
+
+func (e *evaluation) hasRelativeDeadline(r *Request, records []storage.Record) bool {
+	for index := range r.operations {
+		if o := &r.operations[index]; o.expiry.kind == expiryRelative {
+			keyIndex := o.keyIndexes[0]
+			if deadline := e.states[keyIndex].ExpiresAt; deadline != 0 && (r.IsBlind || deadline != records[keyIndex].ExpiresAt) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
+)
+
+// Rule R10: a write that reaches the leader more than SealLimit before a deadline never finds that deadline expired,
+// however long it waits for admission. Seals wait for it, and it is refused if the deadline itself passes.
+
+var replyExpiredInQueue = command.EncodeTryAgain("a key expired while the command waited at the overloaded leader of its range")
+
+// getArrivalTime returns when p reached this leader. The wait in the window of the leader's own node counts.
+func (v *voter) getArrivalTime(p *proposal) clock.Instant {
+	if p.OriginNode == v.replica.engine.self.id {
+		return max(p.startedAt, v.leader.electedAt)
+	}
+	return max(p.receivedAt, v.leader.electedAt)
+}
+
+func isConditionalWrite(request *command.Request) bool {
+	return !request.IsBlind && !request.IsReadOnly
+}
+
+// hasExpiredInQueue reports whether one of records has expired by evaluatedAt, with a deadline over SealLimit after p's arrival.
+func (v *voter) hasExpiredInQueue(p *proposal, records []storage.Record, evaluatedAt clock.Interval) bool {
+	e := v.replica.engine
+	if !isConditionalWrite(p.request) || !e.expiryTime.IsBounded() {
+		return false
+	}
+	limit := e.getSealLimit(v.getArrivalTime(p)) + e.expiryTime.GetWidth().Milliseconds() + 1
+	return slices.ContainsFunc(records, func(record storage.Record) bool {
+		return limit < record.ExpiresAt && record.ExpiresAt <= time.Duration(evaluatedAt.Earliest).Milliseconds()
+	})
+}
+
+// getSealLimit returns the latest deadline that a seal could have covered at an earlier instant, in Unix milliseconds.
+func (e *Engine) getSealLimit(at clock.Instant) int64 {
+	return (time.Duration(e.expiryTime.Earliest) - e.now.Sub(at) + rangelog.SealLimit).Milliseconds()
+}
+
+// limitSealTime lowers until, so that a seal overtakes no waiting write that must find a deadline unexpired.
+func (v *voter) limitSealTime(until int64) int64 {
+	r, e := v.replica, v.replica.engine
+	for _, p := range v.proposals {
+		limit := e.getSealLimit(v.getArrivalTime(p))
+		isAffected := func(record storage.Record) bool { return limit < record.ExpiresAt && record.ExpiresAt <= until }
+		if limit < until && isConditionalWrite(p.request) && (p.records == nil || slices.ContainsFunc(p.records, isAffected)) {
+			until = limit
+		}
+	}
+	if r.windowCount == 0 {
+		return until
+	}
+	// The records of these writes are unknown. Bulk writes always wait, and would delay every seal.
+	for _, priority := range [...]command.Priority{command.UnpipelinedPriority, command.PipelinedPriority} {
+		for _, op := range r.windowPeer.window.queues[priority] {
+			limit := e.getSealLimit(op.arrivedAt)
+			if limit >= until {
+				break
+			}
+			if op.replica == r && isConditionalWrite(op.request) {
+				until = limit
+			}
+		}
+	}
+	return until
+}
