@@ -54,10 +54,11 @@ type changesCommand struct {
 }
 
 func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
-	cursor, err := loadCursor(c.CursorPath)
+	recorded, err := loadCursorFile(c.CursorPath)
 	if err != nil {
 		return fmt.Errorf("--cursor-file %s: %w", c.CursorPath, err)
 	}
+	cursor := recorded.Cursor
 	client, logger, err := c.connect(ctx)
 	if err == nil && cursor == nil {
 		cursor, err = client.GetCurrentCursor(ctx)
@@ -66,8 +67,17 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	printer := &changePrinter{output: output, logger: logger, cursorPath: c.CursorPath, cursor: cursor, reportedAt: time.Now()}
+	printer.keyPatterns = fmt.Sprintf("%+q", client.GetKeyPatterns())
+	if err := terminateLastLine(output); err != nil {
+		return err
+	}
 	if err := printer.saveCursor(); err != nil {
 		return err
+	}
+	// The cursor file has the new patterns now, so each change of them fails one run.
+	if recorded.KeyPatterns != "" && recorded.KeyPatterns != printer.keyPatterns {
+		return fmt.Errorf("%s%q have changed from %s to %s since the cursor was saved; run the command again, and load the keys that the user has gained with leasekv export",
+			changestream.ChangedPatternsPrefix, client.GetUserName(), recorded.KeyPatterns, printer.keyPatterns)
 	}
 	logger.Info("ready", "complete_up_to", cursor.GetCompleteTime().String())
 	err = client.Read(ctx, changestream.ReadOptions{Cursor: cursor, Match: c.Match},
@@ -76,26 +86,36 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 		err = nil
 	} else if errors.Is(err, changestream.ErrHistoryGone) || errors.Is(err, changestream.ErrHistoryReplaced) {
 		err = fmt.Errorf("%w; start again without the cursor, and then reload the keys with leasekv export", err)
+	} else if changestream.IsChangedPatternsError(err) {
+		printer.keyPatterns = "" // This run reports the change.
 	}
 	return errors.Join(err, printer.saveCursor())
 }
 
-// loadCursor returns nil if there is no file at path.
-func loadCursor(path string) (*changestream.Cursor, error) {
+// cursorFile is the content of --cursor-file and of a restore's --checkpoint-file.
+type cursorFile struct {
+	*changestream.Cursor
+	// KeyPatterns is the quoted list of the patterns of the user of changes, or empty if they are unknown.
+	KeyPatterns string            `json:"key_patterns,omitempty"`
+	Restore     *restoreSelection `json:"restore,omitempty"`
+}
+
+// loadCursorFile returns a nil Cursor if there is no file at path.
+func loadCursorFile(path string) (file cursorFile, _ error) {
 	content, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return file, nil
 	} else if err != nil {
-		return nil, err
+		return file, err
 	}
-	cursor := new(changestream.Cursor)
-	if err := textfile.DecodeJSON(content, cursor); err != nil {
-		return nil, err
+	file.Cursor = new(changestream.Cursor)
+	if err := textfile.DecodeJSON(content, &file); err != nil {
+		return file, err
 	}
-	if len(cursor.Ranges) == 0 || slices.ContainsFunc(cursor.Ranges, func(c changestream.RangeCursor) bool { return c.Index == 0 }) {
-		return nil, errors.New("expected a cursor with an index for every range")
+	if len(file.Ranges) == 0 || slices.ContainsFunc(file.Ranges, func(c changestream.RangeCursor) bool { return c.Index == 0 }) {
+		return file, errors.New("expected a cursor with an index for every range")
 	}
-	return cursor, nil
+	return file, nil
 }
 
 // changePrinter saves a cursor only after the output has every change before it.
@@ -104,6 +124,7 @@ type changePrinter struct {
 	logger              *slog.Logger
 	cursorPath          string // May be empty.
 	cursor              *changestream.Cursor
+	keyPatterns         string // As in cursorFile.
 	lines               []byte
 	changeCount         int
 	savedAt, reportedAt time.Time
@@ -141,11 +162,15 @@ func (p *changePrinter) saveCursor() error {
 	if err := syncOutput(p.output); err != nil {
 		return err
 	}
-	return writeCursorFile(p.cursorPath, p.cursor)
+	return cursorFile{Cursor: p.cursor, KeyPatterns: p.keyPatterns}.saveContent(p.cursorPath)
 }
 
-func writeCursorFile(path string, cursor *changestream.Cursor) error {
-	content, err := json.Marshal(cursor)
+// saveContent does nothing if path is empty.
+func (f cursorFile) saveContent(path string) error {
+	if path == "" {
+		return nil
+	}
+	content, err := json.Marshal(f)
 	if err != nil {
 		return err
 	}
@@ -162,4 +187,26 @@ func syncOutput(output io.Writer) error {
 		return err
 	}
 	return file.Sync()
+}
+
+// terminateLastLine adds a newline to a regular file that an earlier run has left without one, so that this run's first line is whole.
+func terminateLastLine(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	information, err := file.Stat()
+	if err != nil || !information.Mode().IsRegular() || information.Size() == 0 {
+		return err
+	}
+	// A shell opens the output for writing only. If it cannot be read, an empty line is better than a lost one.
+	var lastByte [1]byte
+	if reader, err := os.Open(fmt.Sprint("/dev/fd/", file.Fd())); err == nil {
+		defer reader.Close()
+		if _, err := reader.ReadAt(lastByte[:], information.Size()-1); err == nil && lastByte[0] == '\n' {
+			return nil
+		}
+	}
+	_, err = file.WriteString("\n")
+	return err
 }

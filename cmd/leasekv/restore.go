@@ -19,7 +19,7 @@ type restoreCommand struct {
 	Match          string    `default:"*" placeholder:"GLOB" help:"Restore only the keys that match this pattern."`
 	Overwrites     bool      `name:"overwrite" help:"Replace the matching keys that differ, and delete those that did not exist at that time."`
 	IsDryRun       bool      `name:"dry-run" help:"List what --overwrite would change, and write nothing."`
-	CheckpointPath string    `name:"checkpoint-file" placeholder:"FILE" help:"Record the start here, so that a second run keeps the writes made since the first began. A complete restore deletes it."`
+	CheckpointPath string    `name:"checkpoint-file" placeholder:"FILE" help:"Record the start here, so that a second run keeps the writes made since the first began. A complete restore deletes it (default: a file in the user's cache directory)."`
 	bulkWriteFlags
 	resultFlags
 }
@@ -32,6 +32,10 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	checkpoint, err := c.openCheckpoint(client.GetClusterID())
+	if err != nil {
+		return fmt.Errorf("nothing was written: %w", err)
+	}
 	outcomeOutput := output
 	if c.IsJSON {
 		outcomeOutput = os.Stderr
@@ -40,40 +44,38 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		Cluster: client, Store: store, Time: c.Time, Match: c.Match, Overwrites: c.Overwrites, IsDryRun: c.IsDryRun,
 		NodeCount:     len(options.Config.Cluster.GetSiteNodes(client.GetSite())),
 		ConnectWriter: func(ctx context.Context) (bulk.Submitter, error) { return bulk.Connect(ctx, options, c.MaxRate) },
-		ReportStart:   c.reportStart,
+		Start:         checkpoint.Cursor, ReportStart: checkpoint.recordStart, ReportSource: checkpoint.recordSource,
 		ReportOutcome: func(outcome backup.KeyOutcome) error {
 			_, err := fmt.Fprintln(outcomeOutput, outcome)
 			return err
 		},
 	}
-	if c.CheckpointPath != "" {
-		if job.Start, err = loadCursor(c.CheckpointPath); err != nil {
-			return fmt.Errorf("--checkpoint-file %s: %w", c.CheckpointPath, err)
+	if c.IsDryRun {
+		job.ReportStart, job.ReportSource = func(*changestream.Cursor) error { return nil }, nil
+	}
+	if checkpoint.isResumed {
+		printWarning(fmt.Sprintf("continuing the unfinished restore that began at %v, which skips the keys written since; to restore those too, delete %s",
+			checkpoint.GetCompleteTime(), checkpoint.path))
+		if checkpoint.Restore.Time != 0 {
+			job.Time = checkpoint.Restore.Time.ConvertToTime()
 		}
 	}
 	report, err := runWithProgress(job.Progress.String, func() (*backup.RestoreReport, error) { return job.Run(ctx) })
 	switch {
 	case report == nil || err != nil && c.IsDryRun:
-		return fmt.Errorf("nothing was written: %w", err)
+		report, err = nil, fmt.Errorf("nothing was written: %w", err)
 	case err != nil:
 		err = fmt.Errorf("the restore is incomplete; to finish it, run it again with --overwrite --time %s: %w", report.Time.Format(time.RFC3339Nano), err)
 	case report.Rejected > 0:
 		err = fmt.Errorf("the cluster rejected %d keys", report.Rejected)
-	case c.CheckpointPath != "" && !c.IsDryRun:
-		err = os.Remove(c.CheckpointPath)
+	}
+	// The start of a refused run would make a later restore skip everything that was written in between.
+	isRefused := !checkpoint.isResumed && ctx.Err() == nil && (report == nil || report.Created+report.Replaced+report.Deleted+report.Skipped == 0)
+	if !c.IsDryRun && (err == nil || isRefused) {
+		err = errors.Join(err, checkpoint.removeFile())
+	}
+	if report == nil {
+		return err
 	}
 	return errors.Join(err, c.printResult(output, report))
-}
-
-func (c *restoreCommand) reportStart(start *changestream.Cursor) error {
-	if c.IsDryRun {
-		return nil
-	}
-	if c.CheckpointPath != "" {
-		if err := writeCursorFile(c.CheckpointPath, start); err != nil {
-			return err
-		}
-	}
-	fmt.Fprintf(os.Stderr, "the restore began at %v: keys that are written later keep their values\n", start.GetCompleteTime())
-	return nil
 }

@@ -31,7 +31,7 @@ type segment struct {
 	Sequence uint64           `json:"sequence"`
 	Kind     segmentKind      `json:"kind"`
 	Range    topology.RangeID `json:"range,omitempty"`
-	// FirstTime and LastTime bound the times of changes. LastTime is also the time of a snapshot or an increment.
+	// FirstTime and LastTime bound the cut times and the times of changes. LastTime is also the time of a snapshot or an increment.
 	FirstTime changestream.Time `json:"first_time_ms,omitempty"`
 	LastTime  changestream.Time `json:"last_time_ms,omitempty"`
 	Files     []*dataFile       `json:"files"`

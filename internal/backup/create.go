@@ -17,8 +17,8 @@ import (
 
 const (
 	defaultCommitInterval = time.Second
-	// stopTimeout bounds the wait for the writes that preceded a request to stop following.
-	stopTimeout = 5 * time.Second
+	// stopTimeout bounds the wait for the writes that preceded a request to stop following. Each silent node on the way takes 3 s.
+	stopTimeout = 25 * time.Second
 	// takeoverTimeout is how long a fenced follower waits for a commit of the other run.
 	takeoverTimeout = 10 * time.Second
 )
@@ -171,7 +171,7 @@ func (j *CreateJob) recordStream(ctx context.Context, usesCursor bool) error {
 	if err != nil {
 		return err
 	}
-	options := changestream.ReadOptions{AcceptsSnapshots: true}
+	options := changestream.ReadOptions{AcceptsSnapshots: true, IncludesDeadlines: true}
 	if usesCursor {
 		options.Cursor = m.Cursor
 	}

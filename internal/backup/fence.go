@@ -38,12 +38,15 @@ func (f *writeFence) waitUntilVerified(ctx context.Context) error {
 
 func (f *writeFence) Close() error { return f.deletedKeys.Close() }
 
-// followDeletions runs until ctx ends or an error occurs.
+// followDeletions runs until ctx ends or an error occurs. An expiry is a write at its deadline, whenever its deletion follows.
 func (f *writeFence) followDeletions(ctx context.Context, cluster Cluster, match string) error {
-	return cluster.Read(ctx, changestream.ReadOptions{Cursor: f.start, Match: match, IsDeletesOnly: true}, changestream.Consumer{
+	startTime := f.start.GetCompleteTime()
+	return cluster.Read(ctx, changestream.ReadOptions{Cursor: f.start, Match: match, IsDeletesOnly: true, IncludesDeadlines: true}, changestream.Consumer{
 		AddChanges: func(changes []changestream.Change) (err error) {
 			for index := 0; index < len(changes) && err == nil; index++ {
-				err = f.deletedKeys.AddKey(changes[index].Key)
+				if expiredAt := changes[index].ExpiredAt; expiredAt == 0 || expiredAt > startTime {
+					err = f.deletedKeys.AddKey(changes[index].Key)
+				}
 			}
 			return err
 		},

@@ -117,10 +117,16 @@ func (c *modelCluster) GetKeyPatterns() []string { return c.keyPatterns }
 func (c *modelCluster) getLastIndex() uint64     { return uint64(len(c.log) - 1) }
 
 func (c *modelCluster) writeRecord(record changestream.Record) changestream.Time {
+	return c.appendChange(changestream.Change{Record: record})
+}
+
+// appendChange sets the range, the index and the time of change.
+func (c *modelCluster) appendChange(change changestream.Change) changestream.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.now++
-	c.log = append(c.log, changestream.Change{Record: record, Range: topology.HashSlot(record.Key).GetRange(c.rangeCount), Index: uint64(len(c.log)), Time: c.now})
+	change.Range, change.Index, change.Time = topology.HashSlot(change.Key).GetRange(c.rangeCount), uint64(len(c.log)), c.now
+	c.log = append(c.log, change)
 	return c.now
 }
 
@@ -130,6 +136,16 @@ func (c *modelCluster) setValues(pairs ...string) (writeTime changestream.Time) 
 		writeTime = c.writeRecord(changestream.Record{Key: []byte(pair[0]), Value: []byte(pair[1]), Exists: pair[1] != ""})
 	}
 	return writeTime
+}
+
+func (c *modelCluster) setTime(now changestream.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.now = now
+}
+
+func newExpiringRecord(key, value string, expiresAt changestream.Time) changestream.Record {
+	return changestream.Record{Key: []byte(key), Value: []byte(value), ExpiresAt: expiresAt, Exists: true}
 }
 
 // getValues returns the keys at cutTime that have not expired at expiryTime.
@@ -245,10 +261,15 @@ func (c *modelCluster) executeRequest(request *command.Request) ([]byte, error) 
 			}
 		}
 	}
+	entryIndex := c.getLastIndex() + 1
 	c.mutex.Unlock()
-	outcome := request.Evaluate([]storage.Record{record}, clock.Interval{Earliest: now, Latest: now})
-	for _, write := range outcome.Writes {
-		c.writeRecord(changestream.Record{Key: write.Key, Value: write.Value, ExpiresAt: changestream.Time(write.ExpiresAt), Exists: write.Exists})
+	outcome := request.EvaluateEntry([]storage.Record{record}, clock.Interval{Earliest: now, Latest: now}, entryIndex)
+	for index, write := range outcome.Writes {
+		change := changestream.Change{Record: changestream.ConvertWrite(write)}
+		if outcome.ExpiredDeadlines != nil {
+			change.ExpiredAt = changestream.Time(outcome.ExpiredDeadlines[index])
+		}
+		c.appendChange(change)
 	}
 	return outcome.Reply, nil
 }

@@ -127,7 +127,7 @@ func (m *manifest) appendSegments(segments []segment, cursor *changestream.Curso
 		}
 	}
 	m.Cursor = cursor
-	start, end := m.SnapshotTime, cursor.GetCompleteTime()
+	start, end := m.SnapshotTime, cursor.GetSettledTime()
 	if len(m.Windows) > 0 {
 		last := &m.Windows[len(m.Windows)-1]
 		if start = max(start, convertTime(last.To)+1); m.SnapshotTime == 0 && end >= start {

@@ -77,7 +77,7 @@ func (m *manifest) findOldestKeptPoint(cutoff time.Time) (restorePoint, error) {
 }
 
 func writeBase(ctx context.Context, objects *objectWriter, old *catalog, point restorePoint, progress *Progress) (segment, error) {
-	state, err := newStateReader(old, point, progress)
+	state, err := newStateReader(ctx, old, point, progress)
 	if err != nil {
 		return segment{}, err
 	}

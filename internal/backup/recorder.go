@@ -59,8 +59,11 @@ func (r *recorder) addChanges(changes []changestream.Change) error {
 		if r.changes == nil {
 			r.changes = &segmentBuilder{segment: segment{Kind: kindChanges, FirstTime: change.Time}, uploader: r.uploader}
 		}
-		r.changes.FirstTime, r.changes.LastTime = min(r.changes.FirstTime, change.Time), max(r.changes.LastTime, change.Time)
+		r.changes.FirstTime, r.changes.LastTime = min(r.changes.FirstTime, change.GetCutTime()), max(r.changes.LastTime, change.Time)
 		r.changes.addRecord(storedRecord{change.Record, change.Time})
+		if change.GetCutTime() < change.Time {
+			r.changes.addRecord(newRenewalMarker(change))
+		}
 	}
 	r.job.Progress.addRecords(len(changes))
 	return nil
@@ -73,7 +76,7 @@ func (r *recorder) finishChanges() {
 }
 
 func (r *recorder) startCommit(cursor *changestream.Cursor) error {
-	hasReachedTarget := int64(cursor.GetCompleteTime()) >= r.job.targetTime.Load()
+	hasReachedTarget := int64(cursor.GetSettledTime()) >= r.job.targetTime.Load()
 	if !hasReachedTarget && time.Since(r.commitTime) < r.job.commitInterval || r.isCommitting.Swap(true) {
 		return nil
 	}

@@ -38,6 +38,8 @@ type RestoreJob struct {
 	Start *changestream.Cursor
 	// ReportStart is called when the job has begun: it replaces no write that follows the call.
 	ReportStart func(*changestream.Cursor) error
+	// ReportSource, if not nil, is called before the first write with the backup's cluster ID and the time that the job restores.
+	ReportSource func(clusterID uint64, restoredTime changestream.Time) error
 	// ReportOutcome is called, one at a time, for each key that is skipped or rejected, or that a dry run would change.
 	ReportOutcome func(KeyOutcome) error
 	Progress      Progress
@@ -82,6 +84,11 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 		return err
 	}
 	defer state.Close()
+	if j.ReportSource != nil {
+		if err := j.ReportSource(state.catalog.ClusterID, state.point.time); err != nil {
+			return err
+		}
+	}
 	state.expiryTime = max(state.expiryTime, j.fence.start.GetCompleteTime())
 	isMatch := func(key []byte) bool {
 		return (j.Match == "" || glob.Match([]byte(j.Match), key)) && matchesPatterns(state.catalog.KeyPatterns, key)

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -120,4 +121,40 @@ func TestRestoreStaysWithinKeyPatterns(t *testing.T) {
 	cluster.keyPatterns = nil
 	runRestore(t, cluster.newRestoreJob(store, nil))
 	cluster.requireValues(t, "a:1", "old", "b:1", "new")
+}
+
+func TestRestoreTakesExpiryAsWriteAtItsDeadline(t *testing.T) {
+	cluster, store := newModelCluster(1), newMemoryStore()
+	cluster.setValues("early-stored", "old", "early-deleted", "old", "late", "old", "rewritten", "old")
+	cluster.createBackup(t, store)
+	for key, expiresAt := range map[string]changestream.Time{"early-stored": 1e8, "early-deleted": 1e8, "late": 3e8} {
+		cluster.writeRecord(newExpiringRecord(key, "old", expiresAt))
+	}
+	cluster.setValues("rewritten", "wrong")
+	cluster.setTime(2e8)
+	counts, _ := runRestore(t, cluster.newRestoreJob(store, func() {
+		cluster.appendChange(changestream.Change{Record: changestream.Record{Key: []byte("early-deleted")}, ChangeDeadlines: changestream.ChangeDeadlines{ExpiredAt: 1e8}})
+		cluster.writeRecord(newExpiringRecord("rewritten", "new", 3e8))
+		cluster.setTime(4e8)
+	}))
+	require.Equal(t, RestoreReport{Created: 2, Skipped: 2}, counts)
+	cluster.requireValues(t, "early-stored", "old", "early-deleted", "old")
+}
+
+// For a value of 16 bytes, XXH3 adds its seed to a constant that it XORs into the input.
+func TestRestoreDistinguishesChangeOfValueAndDeadline(t *testing.T) {
+	const keyCount, bitCount = 256, 4
+	cluster, store := newModelCluster(1), newMemoryStore()
+	for index := range keyCount {
+		cluster.writeRecord(newExpiringRecord(fmt.Sprint(index), string(make([]byte, 16)), changestream.Time(1e9+index/(bitCount*bitCount))))
+	}
+	cluster.createBackup(t, store)
+	for index := range keyCount {
+		value := make([]byte, 16)
+		value[8] = 1<<(1+index%bitCount) - 1
+		value[0] = value[8] ^ (1<<(1+index/bitCount%bitCount) - 1)
+		cluster.writeRecord(newExpiringRecord(fmt.Sprint(index), string(value), changestream.Time(1e9+1+index/(bitCount*bitCount))))
+	}
+	counts, _ := runRestore(t, cluster.newRestoreJob(store, nil))
+	require.Equal(t, RestoreReport{Replaced: keyCount}, counts)
 }

@@ -76,39 +76,55 @@ type stateReader struct {
 	files []stateFile
 	// snapshotAddresses has the start of each range's latest whole snapshot. A key with only earlier records does not exist.
 	snapshotAddresses map[topology.RangeID]recordAddress
-	table             *spill.Table
-	digestSeed        uint64
-	selectedCount     int64
+	// renewalAddresses has the last renewal marker of each range that extends the cut beyond the point's time.
+	renewalAddresses map[topology.RangeID]recordAddress
+	table            *spill.Table
+	digestSeed       uint64
+	selectedCount    int64
 }
 
-func newStateReader(c *catalog, point restorePoint, progress *Progress) (_ *stateReader, err error) {
+func newStateReader(ctx context.Context, c *catalog, point restorePoint, progress *Progress) (_ *stateReader, err error) {
 	r := &stateReader{
 		catalog: c, point: point, progress: progress, expiryTime: point.time,
-		snapshotAddresses: make(map[topology.RangeID]recordAddress), digestSeed: rand.Uint64(),
+		snapshotAddresses: make(map[topology.RangeID]recordAddress), renewalAddresses: make(map[topology.RangeID]recordAddress), digestSeed: rand.Uint64(),
 	}
-	for _, next := range c.segments {
-		if !point.needsSegment(next) {
-			continue
-		}
+	var spanningFileIndexes []int
+	for _, next := range c.segments[:c.countNeededSegments(point)] {
 		if next.Kind == kindSnapshot {
 			r.snapshotAddresses[next.Range] = newRecordAddress(len(r.files), 0)
 		}
 		for _, file := range next.Files {
+			if next.Kind == kindChanges && next.FirstTime <= point.time && point.time < next.LastTime {
+				spanningFileIndexes = append(spanningFileIndexes, len(r.files))
+			}
 			r.files = append(r.files, stateFile{dataFile: file})
 		}
+	}
+	if err := r.findRenewals(ctx, spanningFileIndexes); err != nil {
+		return nil, err
 	}
 	r.table, err = spill.NewTable()
 	return r, err
 }
 
-func (p restorePoint) needsSegment(s segment) bool {
-	return s.Sequence <= p.lastSequence && s.FirstTime <= p.time
+// countNeededSegments returns the length of the shortest prefix of the catalog that has every record of point.
+func (c *catalog) countNeededSegments(point restorePoint) (count int) {
+	for index, next := range c.segments {
+		if next.Sequence <= point.lastSequence && next.FirstTime <= point.time {
+			count = index + 1
+		}
+	}
+	return count
 }
 
 func (r *stateReader) Close() error { return r.table.Close() }
 
 func (r *stateReader) isBeforeSnapshot(key []byte, address recordAddress) bool {
-	return address < r.snapshotAddresses[topology.HashSlot(key).GetRange(r.catalog.RangeCount)]
+	return address < r.snapshotAddresses[r.getRange(key)]
+}
+
+func (r *stateReader) getRange(key []byte) topology.RangeID {
+	return topology.HashSlot(key).GetRange(r.catalog.RangeCount)
 }
 
 func (r *stateReader) hasExpired(record changestream.Record) bool {
@@ -116,7 +132,8 @@ func (r *stateReader) hasExpired(record changestream.Record) bool {
 }
 
 func (r *stateReader) addRecord(address recordAddress, record changestream.Record) error {
-	kind, digest := getRecordKind(record), xxh3.Hash128Seed(record.Value, r.digestSeed+uint64(record.ExpiresAt))
+	kind, digest := getRecordKind(record), xxh3.Hash128Seed(record.Value, r.digestSeed)
+	digest.Lo += uint64(record.ExpiresAt) // In the seed, it could cancel a change of a short value.
 	if r.hasExpired(record) {
 		kind = recordDeleted
 	}
@@ -139,7 +156,7 @@ func (r *stateReader) indexRecords(ctx context.Context, isMatch func(key []byte)
 		return r.files[fileIndex].visitRecords(ctx, r.catalog.store, func(recordIndex int, record storedRecord) error {
 			address := newRecordAddress(fileIndex, recordIndex)
 			isInBase := record.time != 0 && record.time <= r.catalog.BaseTime
-			if record.time > r.point.time || isInBase || record.IsUnchanged && r.isBeforeSnapshot(record.Key, address) || !isMatch(record.Key) {
+			if !r.isInCut(record, address) || isInBase || record.IsUnchanged && r.isBeforeSnapshot(record.Key, address) || !isMatch(record.Key) {
 				return nil
 			}
 			return r.addRecord(address, record.Record)

@@ -69,7 +69,7 @@ func openState(ctx context.Context, store objectstore.Store, target time.Time, p
 	if err != nil {
 		return nil, err
 	}
-	return newStateReader(c, point, progress)
+	return newStateReader(ctx, c, point, progress)
 }
 
 // Verify reads every file of a backup.
@@ -83,10 +83,8 @@ func Verify(ctx context.Context, store objectstore.Store, progress *Progress) (r
 		return result, err
 	}
 	var laterFiles []*dataFile
-	for _, next := range state.catalog.segments {
-		if !state.point.needsSegment(next) {
-			laterFiles = append(laterFiles, next.Files...)
-		}
+	for _, next := range state.catalog.segments[state.catalog.countNeededSegments(state.point):] {
+		laterFiles = append(laterFiles, next.Files...)
 	}
 	if err := runConcurrently(ctx, len(laterFiles), transferCount, func(ctx context.Context, index int) error {
 		return laterFiles[index].visitRecords(ctx, store, func(int, storedRecord) error { return nil })

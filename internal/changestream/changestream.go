@@ -3,6 +3,7 @@
 package changestream
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -44,7 +45,21 @@ type Change struct {
 	Time Time
 	// User is empty for an expiry, and in a cluster without users.
 	User string
+	ChangeDeadlines
 }
+
+// ChangeDeadlines relate a change to earlier deadlines. They are zero without ReadOptions.IncludesDeadlines, and if the
+// leader or the serving node has a wire version before 8.
+type ChangeDeadlines struct {
+	// ExpiredAt is the deadline of the key if the change is its expiry.
+	ExpiredAt Time
+	// RenewedDeadline is the earliest deadline that the change's entry found unexpired, and removed or extended. The entry
+	// and all before it in its range began before that deadline, so every cut from then on includes them, whatever their Time.
+	RenewedDeadline Time
+}
+
+// GetCutTime returns the time from which a cut includes the change, and with it all earlier changes of its range.
+func (c *Change) GetCutTime() Time { return min(c.Time, cmp.Or(c.RenewedDeadline, c.Time)) }
 
 // Snapshot describes the state of one range at one log position.
 type Snapshot struct {

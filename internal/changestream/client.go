@@ -111,6 +111,9 @@ func (c *Client) GetRangeCount() int { return c.initial.Cluster.RangeCount }
 // GetSite returns the site that the client reads from, unless a cursor names another.
 func (c *Client) GetSite() string { return c.site }
 
+// GetUserName returns the name of the user who reads.
+func (c *Client) GetUserName() string { return c.options.Access.UserName }
+
 // GetKeyPatterns returns the patterns of the keys that the user may read, or nil for all keys. Reads fail if they change.
 func (c *Client) GetKeyPatterns() (patterns []string) {
 	for _, pattern := range c.initial.KeyPatterns {
@@ -138,6 +141,8 @@ type ReadOptions struct {
 	// AcceptsSnapshots replaces ErrHistoryGone by a snapshot of that range, which is incremental unless the range has
 	// forgotten a deleted key.
 	AcceptsSnapshots bool
+	// IncludesDeadlines sets ChangeDeadlines. Without IsDeletesOnly, it also makes Cursor.GetSettledTime valid at each checkpoint.
+	IncludesDeadlines bool
 
 	// isCursorOnly ends each range at its first proof. isTransient means that no later read continues this one.
 	isCursorOnly, isTransient bool
@@ -157,7 +162,7 @@ func (c *Client) Read(ctx context.Context, options ReadOptions, consumer Consume
 }
 
 // GetCurrentCursor returns a cursor that follows every write that was visible before the call, and precedes every write
-// that begins after it returns.
+// that begins after it returns. Its complete time lies within the call.
 func (c *Client) GetCurrentCursor(ctx context.Context) (*Cursor, error) {
 	return c.readCursor(ctx, ReadOptions{})
 }

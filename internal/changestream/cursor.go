@@ -28,6 +28,8 @@ type Cursor struct {
 	Site string `json:"site"`
 	// Ranges is indexed by range.
 	Ranges []RangeCursor `json:"ranges"`
+	// SettlingLag is the complete time minus the settled time.
+	SettlingLag Time `json:"-"`
 }
 
 // GetCompleteTime returns the latest time up to which the changes of all ranges have been read. The writes up to any one
@@ -36,9 +38,15 @@ func (c *Cursor) GetCompleteTime() Time {
 	return slices.MinFunc(c.Ranges, func(a, b RangeCursor) int { return cmp.Compare(a.CompleteTime, b.CompleteTime) }).CompleteTime
 }
 
+// GetSettledTime returns the latest complete time for which every change with a RenewedDeadline up to it has been read too.
+// Only then is it known which keys had expired at that time.
+func (c *Cursor) GetSettledTime() Time { return c.GetCompleteTime() - c.SettlingLag }
+
 // Clone returns a copy that shares no memory with c.
 func (c *Cursor) Clone() *Cursor {
-	return &Cursor{ClusterID: c.ClusterID, Site: c.Site, Ranges: slices.Clone(c.Ranges)}
+	clone := *c
+	clone.Ranges = slices.Clone(c.Ranges)
+	return &clone
 }
 
 // Advance applies the cursor of a Progress or an OpenedSnapshot.

@@ -68,7 +68,9 @@ func (r *reader) deliverChanges(request *nodeRequest, frame *Frame) error {
 	changes := slices.DeleteFunc(frame.Changes, func(change Change) bool { return r.ranges[change.Range].owner != request })
 	for _, progress := range frame.Progress {
 		if r.ranges[progress.Range].owner == request {
-			r.advanceCursor(progress.Range, progress.RangeCursor)
+			if r.advanceCursor(progress.Range, progress.RangeCursor); progress.Index == 0 {
+				r.provenTimes[progress.Range] = max(r.provenTimes[progress.Range], progress.CompleteTime)
+			}
 		}
 	}
 	if len(changes) == 0 {

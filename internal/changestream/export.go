@@ -34,13 +34,20 @@ type exporter struct {
 	time    Time
 	// overlay has the state at time of each key that was written after its snapshot.
 	overlay map[string]Record
+	// laterRecords has each range's changes after time, which a renewal can still add to the cut.
+	laterRecords map[topology.RangeID][]Record
+	changeBytes  int
+}
+
+func newExporter(client *Client, match string, cursor *Cursor) *exporter {
+	return &exporter{client: client, match: match, cursor: cursor, overlay: map[string]Record{}, laterRecords: map[topology.RangeID][]Record{}}
 }
 
 // Export passes each key that matches and existed at one time to addRecords, once. It returns that time, which is
 // after the start of the call. It fails if a node does after the first record.
 func (c *Client) Export(ctx context.Context, match string, addRecords func([]Record) error) (Time, error) {
 	group, ctx := errgroup.WithContext(ctx)
-	e := &exporter{client: c, match: match, cursor: c.newCursor(), overlay: map[string]Record{}}
+	e := newExporter(c, match, c.newCursor())
 	defer func() {
 		for _, source := range e.sources {
 			source.response.closeBody()
@@ -131,24 +138,29 @@ func (e *exporter) requestSnapshots(ctx context.Context, routes *router, refused
 	return sources
 }
 
+func (e *exporter) addChanges(changes []Change) error {
+	for _, change := range changes {
+		change.Key, change.Value = slices.Clone(change.Key), slices.Clone(change.Value)
+		e.laterRecords[change.Range] = append(e.laterRecords[change.Range], change.Record)
+		e.changeBytes += 2*len(change.Key) + len(change.Value) + 128
+		if change.GetCutTime() <= e.time {
+			for _, record := range e.laterRecords[change.Range] {
+				e.overlay[string(record.Key)] = record
+			}
+			delete(e.laterRecords, change.Range)
+		}
+	}
+	if e.changeBytes > maxOverlayBytes {
+		return fmt.Errorf("over %d bytes were written while the snapshots were opened; repeat the export", maxOverlayBytes)
+	}
+	return nil
+}
+
 func (e *exporter) readOverlay(ctx context.Context) error {
-	overlayBytes := 0
-	return e.client.Read(ctx, ReadOptions{Cursor: e.cursor, Match: e.match, isTransient: true}, Consumer{
-		AddChanges: func(changes []Change) error {
-			for _, change := range changes {
-				if change.Time <= e.time {
-					change.Key, change.Value = slices.Clone(change.Key), slices.Clone(change.Value)
-					e.overlay[string(change.Key)] = change.Record
-					overlayBytes += 2*len(change.Key) + len(change.Value) + 128
-				}
-			}
-			if overlayBytes > maxOverlayBytes {
-				return fmt.Errorf("over %d bytes were written while the snapshots were opened; repeat the export", maxOverlayBytes)
-			}
-			return nil
-		},
+	return e.client.Read(ctx, ReadOptions{Cursor: e.cursor, Match: e.match, IncludesDeadlines: true, isTransient: true}, Consumer{
+		AddChanges: e.addChanges,
 		Checkpoint: func(cursor *Cursor) error {
-			if cursor.GetCompleteTime() >= e.time {
+			if cursor.GetSettledTime() >= e.time {
 				return errFinished
 			}
 			return nil

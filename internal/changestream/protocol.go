@@ -2,6 +2,7 @@ package changestream
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"leasekv/internal/core/field"
 	"leasekv/internal/storage"
@@ -30,6 +31,8 @@ type Request struct {
 	KeyPatterns [][]byte `json:"key_patterns"`
 	// IsResumable asks the node to retain its history for a later request.
 	IsResumable bool `json:"resumable"`
+	// IncludesDeadlines asks for ChangeDeadlines. Without IsDeletesOnly, it also limits each proof to a settled time.
+	IncludesDeadlines bool `json:"deadlines,omitempty"`
 }
 
 // ClusterReply is a node's view of its cluster.
@@ -42,7 +45,7 @@ type ClusterReply struct {
 	KeyPatterns [][]byte `json:"key_patterns"`
 }
 
-// Progress is the cursor of one range. In a frame, a zero position means that it is unchanged.
+// Progress is the cursor of one range. In a frame, a zero position marks a proof, which leaves the position unchanged.
 type Progress struct {
 	Range topology.RangeID `json:"range"`
 	RangeCursor
@@ -82,6 +85,13 @@ type Frame struct {
 	Records       []Record
 }
 
+// The flags of a frame precede its records. After deadlinesFlag, the ChangeDeadlines of each change follow.
+const (
+	snapshotEndFlag uint64 = 1 << iota
+	deadlinesFlag
+	frameFlagLimit
+)
+
 // ConvertWrite returns a record that aliases write.
 func ConvertWrite(write storage.Write) Record {
 	return Record{Key: write.Key, Value: write.Value, ExpiresAt: Time(write.ExpiresAt), Exists: write.Exists}
@@ -115,7 +125,11 @@ func (f *Frame) AppendTo(buffer []byte) []byte {
 	for _, refusal := range f.Refusals {
 		buffer = wire.AppendUvarints(buffer, uint64(refusal.Range), uint64(refusal.Cause))
 	}
-	buffer = binary.AppendUvarint(buffer, wire.EncodeBool(f.IsSnapshotEnd))
+	hasDeadlines := slices.ContainsFunc(f.Changes, func(change Change) bool { return change.ChangeDeadlines != ChangeDeadlines{} })
+	buffer = binary.AppendUvarint(buffer, snapshotEndFlag*wire.EncodeBool(f.IsSnapshotEnd)|deadlinesFlag*wire.EncodeBool(hasDeadlines))
+	for index := 0; hasDeadlines && index < len(f.Changes); index++ {
+		buffer = wire.AppendUvarints(buffer, uint64(f.Changes[index].ExpiredAt), uint64(f.Changes[index].RenewedDeadline))
+	}
 	for index := range f.Records {
 		buffer = f.Records[index].AppendTo(buffer)
 	}
@@ -153,7 +167,7 @@ func readList[Element any](d *frameDecoder, readElement func() Element) (element
 func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
 	d, f := &frameDecoder{wire.NewReader(data), rangeCount}, new(Frame)
 	f.Changes = readList(d, func() Change {
-		return Change{d.readRecord(), d.readRange(), d.ReadUvarint(), Time(d.ReadUvarint()), string(d.ReadBytes())}
+		return Change{d.readRecord(), d.readRange(), d.ReadUvarint(), Time(d.ReadUvarint()), string(d.ReadBytes()), ChangeDeadlines{}}
 	})
 	var last Progress
 	f.Progress = readList(d, func() Progress {
@@ -164,7 +178,14 @@ func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
 		return OpenedSnapshot{Snapshot{d.readRange(), d.ReadBool(), Time(d.ReadUvarint())}, d.readCursor(0)}
 	})
 	f.Refusals = readList(d, func() Refusal { return Refusal{d.readRange(), field.ReadEnum(&d.Reader, Replaced+1)} })
-	for f.IsSnapshotEnd = d.ReadBool(); d.HasMore(); {
+	flags := d.ReadUvarint()
+	if flags >= frameFlagLimit {
+		d.Fail()
+	}
+	for index := 0; flags&deadlinesFlag != 0 && index < len(f.Changes); index++ {
+		f.Changes[index].ChangeDeadlines = ChangeDeadlines{Time(d.ReadUvarint()), Time(d.ReadUvarint())}
+	}
+	for f.IsSnapshotEnd = flags&snapshotEndFlag != 0; d.HasMore(); {
 		f.Records = append(f.Records, d.readRecord())
 	}
 	return f, d.GetError()

@@ -21,6 +21,9 @@ const (
 	// A snapshot request has as many ranges as a node sends in about targetSnapshotDuration.
 	targetSnapshotDuration    = 2 * time.Second
 	initialSnapshotRangeCount = 16
+	// maxSettlingLag exceeds the time by which an entry's timestamp can follow its evaluation: a lead and the width of the leader's
+	// interval. It lets a reader settle times while it catches up, which it does without proofs.
+	maxSettlingLag Time = 15_000
 )
 
 // rangeState is what a reader knows of one range besides its cursor.
@@ -65,6 +68,8 @@ type reader struct {
 	consumer Consumer
 	cursor   *Cursor
 	ranges   []rangeState
+	// provenTimes has the latest proof of each range.
+	provenTimes []Time
 
 	requests           map[requestKey]*nodeRequest
 	snapshotRangeCount int
@@ -77,7 +82,7 @@ func newReader(client *Client, options ReadOptions, cursor *Cursor, consumer Con
 	r := &reader{
 		router: newRouter(client.initial.Cluster, cursor.Site), client: client, options: options, consumer: consumer, cursor: cursor,
 		ranges: make([]rangeState, len(cursor.Ranges)), requests: map[requestKey]*nodeRequest{},
-		snapshotRangeCount: initialSnapshotRangeCount, events: make(chan func() error),
+		snapshotRangeCount: initialSnapshotRangeCount, events: make(chan func() error), provenTimes: make([]Time, len(cursor.Ranges)),
 	}
 	for index := range r.ranges {
 		r.ranges[index].needsSnapshot = (cursor.Ranges[index].Index == 0) != options.isCursorOnly // See verifySnapshots.
@@ -101,12 +106,17 @@ func (r *reader) run(ctx context.Context) (err error) {
 			r.probeNodes(ctx)
 		case <-ticks:
 			r.assignRanges(ctx)
+			r.updateSettlingLag()
 			if err = callConsumer(r.consumer.Checkpoint, r.cursor); err == nil {
 				err = r.checkAvailability()
 			}
 		}
 	}
 	return err
+}
+
+func (r *reader) updateSettlingLag() {
+	r.cursor.SettlingLag = min(r.cursor.GetCompleteTime()-slices.Min(r.provenTimes), maxSettlingLag)
 }
 
 func callConsumer[Argument any](consume func(Argument) error, argument Argument) error {
@@ -241,6 +251,7 @@ func (r *reader) startRequest(ctx context.Context, key requestKey, addedRanges [
 		r.ranges[rangeID].owner = started
 	}
 	path, body := FollowPath, r.client.newRequest(r.options.Match)
+	body.IncludesDeadlines = r.options.IncludesDeadlines
 	if body.IsResumable, body.IsDeletesOnly = !r.options.isTransient, r.options.IsDeletesOnly; key.isSnapshot {
 		path = SnapshotPath
 	}

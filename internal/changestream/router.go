@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"leasekv/internal/admin"
@@ -80,6 +81,15 @@ func (r *router) recordFailure(node *topology.Node, err error) (isPermanent bool
 	r.failedNodes[node.ID] = err
 	response, isResponse := errors.AsType[*admin.ResponseError](err)
 	return isResponse && slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}, response.StatusCode), err
+}
+
+// ChangedPatternsPrefix starts the message of a node at which the user's key patterns are not those of the request.
+const ChangedPatternsPrefix = "the key patterns of user "
+
+// IsChangedPatternsError reports whether err is such a node's response.
+func IsChangedPatternsError(err error) bool {
+	response, isResponse := errors.AsType[*admin.ResponseError](err)
+	return isResponse && strings.HasPrefix(response.Message, ChangedPatternsPrefix)
 }
 
 func newRefusalError(node *topology.Node, refusal Refusal) error {

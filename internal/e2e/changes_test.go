@@ -115,7 +115,8 @@ func TestChangesAndExportCommands(t *testing.T) {
 	changes = startChanges(t, cluster, "--cursor-file", cursorPath, "--match", "*:2")
 	changes.requireChange(`{"key":"card:2","value":"frozen","user":"app"}`)
 	changes.requireChange(`{"key":"card:2","value":"active","user":"app"}`)
-	limited := startChanges(t, cluster, "--user", "fraud")
+	limitedArguments := []string{"changes", "--user", "fraud", "--cursor-file", cursorPath + ".fraud"}
+	limited := startChanges(t, cluster, limitedArguments[1:]...)
 	require.NoError(t, client.MSet(ctx, "secret:{3}", "1", "card:{3}", "").Err())
 	limited.requireChange(`{"key":"card:{3}","value":"","user":"app"}`)
 	limited.stopProcess()
@@ -133,6 +134,11 @@ func TestChangesAndExportCommands(t *testing.T) {
 	}, cards...), exportLines())
 	require.Equal(t, cards, exportLines("--user", "fraud"))
 	require.Equal(t, cards[:1], exportLines("--match", "*:2"))
+
+	// A change of the patterns between two runs fails one run.
+	runDataCommand(t, cluster, "user", "change", "fraud", "--role=read-only", "--keys=token:*")
+	requireDataCommandError(t, cluster, `the key patterns of user "fraud" have changed from ["card:*"] to ["token:*"]`, limitedArguments...)
+	startChanges(t, cluster, limitedArguments[1:]...).stopProcess()
 
 	requireDataCommandError(t, cluster, `user "admin" has role admin, expected read-only or read-write`, "export", "--user", "admin")
 	requireDataCommandError(t, cluster, `site "b" is not in the cluster`, "changes", "--site", "b")

@@ -21,6 +21,7 @@ type StoreBarrier struct {
 	index     uint64
 	lineage   lineage.Lineage
 	committed storage.Position
+	seals     rangelog.Seals // Those that were visible.
 }
 
 // CreateStoreBarrier returns an invalid barrier unless this node has a lease on the range. It takes no lock.
@@ -34,7 +35,7 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 		return StoreBarrier{}
 	}
 	now := e.readVisibilityTime()
-	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex, lineage: v.Lineage, committed: v.Committed}
+	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex, lineage: v.Lineage, committed: v.Committed, seals: v.Seals}
 	for _, pending := range v.Entries {
 		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
 			barrier.index = max(barrier.index, pending.Index)

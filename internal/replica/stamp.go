@@ -25,9 +25,6 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 	if stamp.VisibleAt == when.VisibleAt {
 		stamp = rangelog.Schedule{}
 	}
-	if !e.cluster.HasClusterVersion(topology.ClusterVersion8) {
-		outcome.DeadlineEffects = rangelog.DeadlineEffects{}
-	}
 	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, p.request.User, outcome.DeadlineEffects)
 }
 

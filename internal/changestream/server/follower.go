@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -23,7 +24,8 @@ type followedRange struct {
 	changestream.Progress
 	proof Proof
 	// provenTime is that of the latest proof whose entries the current round includes, or zero.
-	provenTime       changestream.Time
+	provenTime changestream.Time
+	settler
 	isLeased         bool
 	hasNewPosition   bool
 	failedRoundCount int
@@ -35,6 +37,9 @@ type followedRange struct {
 // Follower reads the changes of some ranges from a node's history, in rounds that each end at the log's end at their start.
 // It is deterministic, and never calls into the engine.
 type Follower struct {
+	// IncludesDeadlines sets the ChangeDeadlines of the changes. SettlesProofs limits each proof to a settled time.
+	IncludesDeadlines, SettlesProofs bool
+
 	leases     Leases
 	log        *changelog.Log
 	isSelected func(*storage.Write) bool
@@ -43,14 +48,18 @@ type Follower struct {
 	offset, endOffset int64
 	heads             []storage.Position // At endOffset.
 	isProving         bool
+	// startTime is not before the creation of the follower, or is zero while the node's time has no upper bound.
+	startTime changestream.Time
 
 	records []byte
 	frame   changestream.Frame
 }
 
-// NewFollower returns a follower of the writes that isSelected accepts. A zero cursor starts at the range's first proof.
+// NewFollower returns a follower of the writes that isSelected accepts. A zero cursor starts at the range's first proof
+// of a time that has certainly followed the call.
 func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progress, isSelected func(*storage.Write) bool) *Follower {
 	f := &Follower{leases: leases, log: log, isSelected: isSelected}
+	f.startTime = readLatestTime(leases)
 	f.heads, f.endOffset = log.CopyHeads(nil)
 	f.ranges = make([]*followedRange, len(f.heads))
 	startTime := int64(math.MaxInt64)
@@ -70,6 +79,7 @@ func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progr
 func (f *Follower) StartRound(isProving bool) {
 	if f.isProving = isProving; isProving {
 		completeTime := readCompleteTime(f.leases)
+		f.startTime = cmp.Or(f.startTime, readLatestTime(f.leases))
 		for _, followed := range f.ranges {
 			if followed == nil {
 				continue
@@ -79,9 +89,9 @@ func (f *Follower) StartRound(isProving bool) {
 			isPending, isProven := followed.proof.GetState()
 			isLeased, isIdle := current.GetState()
 			if followed.provenTime, followed.isLeased = 0, isLeased; isIdle {
-				followed.provenTime = completeTime
+				followed.provenTime = f.getProvenTime(followed, current)
 			} else if isProven {
-				followed.provenTime = followed.proof.completeTime
+				followed.provenTime = f.getProvenTime(followed, followed.proof)
 			}
 			if isIdle || isProven || !isPending {
 				followed.proof = current
@@ -89,6 +99,17 @@ func (f *Follower) StartRound(isProving bool) {
 		}
 	}
 	f.heads, f.endOffset = f.log.CopyHeads(f.heads) // The log has every stored entry.
+}
+
+func (f *Follower) getProvenTime(followed *followedRange, proof Proof) changestream.Time {
+	switch {
+	case followed.Index == 0 && (f.startTime == 0 || proof.completeTime < f.startTime):
+		return 0
+	case f.SettlesProofs && proof.completeTime > 0:
+		return followed.limitProvenTime(proof)
+	default:
+		return proof.completeTime
+	}
 }
 
 // ReadFrame returns the next part of the round, which is valid until the next call.
@@ -139,6 +160,7 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 		if f.isSelected(&entry.Writes[index]) {
 			f.frame.Changes = append(f.frame.Changes, changestream.Change{
 				Record: changestream.ConvertWrite(write), Range: record.Range, Index: record.Index, Time: followed.CompleteTime + 1, User: string(entry.GetUser()),
+				ChangeDeadlines: f.getDeadlines(entry, index),
 			})
 		}
 	}
@@ -146,6 +168,16 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 		followed.hasNewPosition, f.frame.Progress = true, append(f.frame.Progress, followed.Progress)
 	}
 	return nil
+}
+
+func (f *Follower) getDeadlines(entry *rangelog.Entry, writeIndex int) (deadlines changestream.ChangeDeadlines) {
+	if !f.IncludesDeadlines {
+		return deadlines
+	}
+	if deadlines.RenewedDeadline = changestream.Time(entry.RenewedDeadline); entry.ExpiredDeadlines != nil {
+		deadlines.ExpiredAt = changestream.Time(entry.ExpiredDeadlines[writeIndex])
+	}
+	return deadlines
 }
 
 func (f *Follower) finishProofs() {

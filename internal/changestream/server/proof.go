@@ -34,6 +34,14 @@ func readCompleteTime(leases Leases) changestream.Time {
 	return convertTime(leases.ReadWallTime().Earliest) - 1
 }
 
+// readLatestTime returns a millisecond that is not before the present, or zero without an upper bound.
+func readLatestTime(leases Leases) changestream.Time {
+	if now := leases.ReadWallTime(); now.IsBounded() {
+		return convertTime(now.Latest)
+	}
+	return 0
+}
+
 func convertTime(nanoseconds int64) changestream.Time {
 	return changestream.Time(nanoseconds / int64(time.Millisecond))
 }

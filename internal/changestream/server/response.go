@@ -54,7 +54,7 @@ func (r *response) checkRequest(cluster changestream.ClusterReply) error {
 // checkPermissions keeps a reader's cursor from passing changes that a reload of the users has hidden from it.
 func (r *response) checkPermissions() error {
 	if r.user != nil && (!slices.EqualFunc(r.user.GetKeyPatterns(), r.request.KeyPatterns, bytes.Equal) || !r.user.GetRole().HasKeys()) {
-		return fmt.Errorf("the key patterns of user %q have changed during the read", r.user.GetName())
+		return fmt.Errorf("%s%q have changed during the read", changestream.ChangedPatternsPrefix, r.user.GetName())
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 )
 
 // DeadlineEffects is what a command did to deadlines, as far as its writes do not show it. Times are in Unix milliseconds.
+// Every node of wire version 7 keeps the fields in the entry's data, even if it does not decode them.
 type DeadlineEffects struct {
 	// HasRelativeDeadline is set if the deadline of a key, other than an id-key of ONCE, counts from the entry's
 	// visibility time. No read may then skip the entry after that time (rule R9).

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
+)
+
+// restoreSelection is what a restore writes. A run that continues another one must have the same, because it takes the
+// earlier run's writes for those of clients, and skips them.
+type restoreSelection struct {
+	Match    []byte `json:"match_base64"`
+	IsLatest bool   `json:"latest"`
+	// Until a run has opened the backup, BackupClusterID is zero, and with IsLatest so is Time.
+	Time            changestream.Time `json:"time_ms"`
+	BackupClusterID uint64            `json:"backup_cluster_id,string"`
+}
+
+// restoreCheckpoint records the start and the selection of an unfinished restore.
+type restoreCheckpoint struct {
+	cursorFile
+	// path is empty if nothing is recorded. isDefault means that --checkpoint-file did not name it.
+	path                 string
+	isDefault, isResumed bool
+}
+
+// openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
+func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, error) {
+	requested := &restoreSelection{Match: []byte(c.Match), IsLatest: c.Time.IsZero()}
+	if !requested.IsLatest {
+		requested.Time = changestream.Time(c.Time.UnixMilli())
+	}
+	checkpoint := &restoreCheckpoint{cursorFile: cursorFile{Restore: requested}, path: c.CheckpointPath, isDefault: c.CheckpointPath == ""}
+	if checkpoint.isDefault {
+		var err error
+		if checkpoint.path, err = createDefaultCheckpointPath(clusterID, c.Match); err != nil {
+			printWarning(fmt.Sprintf("without --checkpoint-file, a repeated run will undo the writes that this one skips: %v", err))
+			return checkpoint, nil
+		}
+	}
+	recorded, err := loadCursorFile(checkpoint.path)
+	if err == nil && recorded.Cursor != nil {
+		switch err = requested.checkContinuation(recorded.Restore); {
+		case err == nil:
+			checkpoint.Cursor, checkpoint.isResumed = recorded.Cursor, true
+			if recorded.Restore != nil && recorded.Restore.Time != 0 {
+				checkpoint.Restore = recorded.Restore
+			}
+		case checkpoint.isDefault:
+			printWarning(fmt.Sprintf("this restore has a start of its own: %v", err))
+			err = nil
+		default:
+			err = fmt.Errorf("%w; delete the file to begin another restore", err)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--checkpoint-file %s: %w", checkpoint.path, err)
+	}
+	return checkpoint, nil
+}
+
+// createDefaultCheckpointPath creates only the directory. After an error, the path is empty.
+func createDefaultCheckpointPath(clusterID uint64, match string) (string, error) {
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	directory, matchHash := filepath.Join(cacheDirectory, "leasekv"), sha256.Sum256([]byte(match))
+	if err := os.MkdirAll(directory, disk.PrivateDirectoryMode); err != nil {
+		return "", err
+	}
+	return filepath.Join(directory, fmt.Sprintf("restore-%s-%x.json", topology.FormatID(clusterID), matchHash[:8])), nil
+}
+
+// checkContinuation returns an error unless s selects what an unfinished run does. recorded is nil in a file that has only a cursor.
+func (s *restoreSelection) checkContinuation(recorded *restoreSelection) error {
+	switch {
+	case recorded == nil && s.IsLatest:
+		return errors.New("the file does not record the time of the unfinished restore, so --time must name it")
+	case recorded == nil:
+		return nil
+	case string(recorded.Match) != string(s.Match):
+		return fmt.Errorf("the unfinished restore has --match %q, not %q", recorded.Match, s.Match)
+	case s.IsLatest && !recorded.IsLatest, !s.IsLatest && recorded.Time != 0 && s.Time != recorded.Time:
+		return fmt.Errorf("the unfinished restore has another --time, %v", recorded.Time)
+	default:
+		return nil
+	}
+}
+
+func (c *restoreCheckpoint) recordStart(start *changestream.Cursor) error {
+	c.Cursor = start
+	if err := c.saveContent(c.path); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "the restore began at %v: keys that are written later keep their values\n", start.GetCompleteTime())
+	return nil
+}
+
+func (c *restoreCheckpoint) recordSource(backupClusterID uint64, restoredTime changestream.Time) error {
+	if expected := c.Restore.BackupClusterID; expected != 0 && backupClusterID != expected {
+		return fmt.Errorf("the backup is of cluster %s, and that of the unfinished restore is of %s", topology.FormatID(backupClusterID), topology.FormatID(expected))
+	}
+	c.Restore.BackupClusterID, c.Restore.Time = backupClusterID, restoredTime
+	return c.saveContent(c.path)
+}
+
+func (c *restoreCheckpoint) removeFile() error {
+	if err := os.Remove(c.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

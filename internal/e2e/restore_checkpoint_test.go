@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/backup"
+)
+
+func TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection(t *testing.T) {
+	const keyCount = 200
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	cluster, location, checkpointPath := startOneSite(t, false), t.TempDir(), filepath.Join(t.TempDir(), "checkpoint")
+	client := connectToNode(t, cluster, "a-0")
+	setAllKeys := func(value string) (lines []string) {
+		for index := range keyCount {
+			lines = append(lines, formatRecordLine(fmt.Sprint("card:", index), value, 0))
+		}
+		importLines(t, cluster, lines...)
+		return lines
+	}
+	startRestore := func(arguments ...string) *dataCommand {
+		return startDataCommand(t, cluster, "", append([]string{"restore", "--from", location}, arguments...)...)
+	}
+	frozenLines := setAllKeys("frozen")
+	runDataCommand(t, cluster, "backup", "create", "--to", location)
+
+	startRestore("--checkpoint-file", checkpointPath).requireFailure(t, "nothing was written", "--overwrite")
+	require.NoFileExists(t, checkpointPath)
+
+	for _, arguments := range [][]string{{"--overwrite"}, {"--overwrite", "--checkpoint-file", checkpointPath}} {
+		setAllKeys("active")
+		interrupted := startRestore(append(arguments, "--max-rate", "2")...)
+		waitUntil(t, func() error {
+			for index := range keyCount {
+				if client.Get(t.Context(), fmt.Sprint("card:", index)).Val() == "frozen" {
+					return nil
+				}
+			}
+			return fmt.Errorf("none of %d keys is restored", keyCount)
+		})
+		require.NoError(t, interrupted.Process.Kill())
+		interrupted.requireFailure(t)
+		setValue(t, client, "added", "1")
+		if len(arguments) > 1 {
+			laterTime := runJSONCommand[backup.Summary](t, cluster, "backup", "create", "--to", location).Intervals[0].To
+			startRestore(append(arguments, "--time", laterTime.Format(time.RFC3339Nano))...).requireFailure(t, "nothing was written", "another --time")
+			startRestore(append(arguments, "--match", "card:*")...).requireFailure(t, "nothing was written", `has --match "*"`)
+		}
+		require.Contains(t, startRestore(arguments...).requireSuccess(t), " 1 skipped")
+		requireExport(t, cluster, append(frozenLines, formatRecordLine("added", "1", 0))...)
+	}
+}

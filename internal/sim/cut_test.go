@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/changestream"
+	changeserver "leasekv/internal/changestream/server"
+	"leasekv/internal/storage"
+)
+
+// runCutScript runs script on three voters and the holders 4 and 5.
+func runCutScript(t *testing.T, script func(*simulation)) {
+	chosen := getScenarioSettings(3, 2)
+	useScheduledWrites(&chosen)
+	require.Nil(t, runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.waitUntilServing()
+		script(s)
+	}).Violation)
+}
+
+// startFollower follows range 0 at node 5 from the present.
+func (s *simulation) startFollower() *changeserver.Follower {
+	p := s.getNode(5).process
+	return changeserver.NewFollower(p.engine, p.changes, []changestream.Progress{{}}, func(*storage.Write) bool { return true })
+}
+
+// readUntilProof returns the first proven time from minTime on, and the changes before that proof.
+func (s *simulation) readUntilProof(follower *changeserver.Follower, minTime time.Duration) (provenTime time.Duration, changes []changestream.Change) {
+	s.runUntil(func() bool {
+		follower.StartRound(true)
+		for {
+			frame, isRoundEnd, err := follower.ReadFrame()
+			s.requireNoError(err)
+			if changes = append(changes, frame.Changes...); isRoundEnd && len(frame.Progress) > 0 {
+				provenTime = convertToSimulationTime(frame.Progress[0].CompleteTime)
+			}
+			if isRoundEnd {
+				s.runFor(20 * time.Millisecond)
+				return provenTime >= minTime
+			}
+		}
+	})
+	return provenTime, changes
+}
+
+func TestSettledProofFollowsRenewalOfItsDeadlines(t *testing.T) {
+	runCutScript(t, func(s *simulation) {
+		follower := s.startFollower()
+		s.readUntilProof(follower, 1)
+		follower.IncludesDeadlines, follower.SettlesProofs = true, true
+		s.runTemplate(1, "SET key id EX seconds")
+		_, changes := s.readUntilProof(follower, s.now)
+		deadline := changes[0].ExpiresAt
+		s.runFor(convertToSimulationTime(deadline) - s.now - 60*time.Millisecond)
+		renewal := s.startTemplate(1, "PERSIST key")
+		_, changes = s.readUntilProof(follower, convertToSimulationTime(deadline))
+		s.requireReply(renewal, formatInteger(1))
+		require.Len(t, changes, 1)
+		require.Greater(t, changes[0].Time, deadline)
+		require.Equal(t, deadline, changes[0].GetCutTime())
+
+		// A seal settles a deadline before its key is deleted.
+		sealedDeadline := s.setExpiringKey()
+		s.runFor(sealedDeadline - s.now)
+		_, changes = s.readUntilProof(follower, sealedDeadline)
+		require.Len(t, changes, 1)
+		_, changes = s.readUntilProof(follower, sealedDeadline+2*time.Second)
+		require.Equal(t, sealedDeadline, convertToSimulationTime(changes[0].ExpiredAt))
+	})
+}
+
+func TestFirstProofFollowsItsRequestDespiteWideInterval(t *testing.T) {
+	runCutScript(t, func(s *simulation) {
+		s.restartWithSourceError(5, -3*time.Second)
+		s.waitUntilServing()
+		requestedAt := s.now.Truncate(time.Millisecond)
+		provenTime, _ := s.readUntilProof(s.startFollower(), 1)
+		require.GreaterOrEqual(t, provenTime, requestedAt)
+	})
+}
