@@ -275,7 +275,18 @@ func (r *replica) isSourceStalled() bool {
 		return true // The path still delivers, but too slowly.
 	}
 	deadline := since.Add(timeout / 2)
-	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.EchoAt > deadline
+	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.EchoAt > deadline.Add(r.getStallBackoff())
+}
+
+// getStallBackoff grows with each live voter that has stalled the range. The likely cause is then a queue on this node's own
+// link, to which each change of source adds the missing entries again.
+func (r *replica) getStallBackoff() (backoff time.Duration) {
+	for index := range r.links {
+		if l := &r.links[index]; l.avoidedUntil > r.engine.now && l.peer.isLive {
+			backoff += r.engine.timing.Period / 2
+		}
+	}
+	return backoff
 }
 
 // hasTimelySource reports whether another voter's feed keeps up, which shows that this node's own link has room.
