@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"leasekv/internal/heapfault"
+	"leasekv/internal/replica"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/datadir"
 	"leasekv/internal/storage/logstore"
@@ -29,6 +30,10 @@ func (s *server) openStore() (func() error, error) {
 	options.FileSystem, options.Ownership = s.getFileSystem(), s.directory.GetOwnership()
 	limits := s.capacity.limits
 	options.IndexBytes, options.DiskReserveBytes, options.MaxFileCount = limits.GetIndexBytes(), limits.GetDiskReserveBytes(), limits.GetInternalFileCount()
+	options.ValidateState = func(state storage.RangeState) error {
+		_, err := replica.DecodeState(state)
+		return err
+	}
 	store, err := logstore.Open(path, options)
 	if errors.Is(err, storage.ErrCorrupt) {
 		if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {

@@ -116,9 +116,20 @@ func (r *replica) getVoters() []topology.NodeID {
 	return r.engine.cluster.GetVoters(r.id)
 }
 
-func (r *replica) loadState(state storage.RangeState) error {
+// DecodeState returns the metadata of a stored range, or an error if the engine cannot use the range.
+func DecodeState(state storage.RangeState) (rangelog.Metadata, error) {
 	stored, err := rangelog.DecodeMetadata(state.Metadata)
-	err = cmp.Or(err, consensus.ValidateCopy(state.Applied, stored))
+	return stored, cmp.Or(err, consensus.ValidateCopy(state.Applied, stored))
+}
+
+// loadState leaves the keys of a range with invalid metadata in the store until another voter sends a snapshot.
+func (r *replica) loadState(state storage.RangeState) error {
+	e := r.engine
+	stored, err := DecodeState(state)
+	if err != nil && !slices.Equal(e.cluster.GetVoters(r.id), []topology.NodeID{e.self.id}) {
+		e.logInvalidInput("the stored metadata of a range is invalid, so the range is fetched again", "range", r.id, "error", err)
+		return nil
+	}
 	if err == nil {
 		r.resetState(state.Applied, stored)
 		r.observeEpoch(lineage.GetEpoch(stored.ConsistentFrom.Term), nil) // A delta from a later epoch may have been interrupted.

@@ -19,6 +19,12 @@ import (
 // Replay repairs that: it begins before the start, and every change sets the state without depending on it.
 const checkpointName = "index"
 
+const (
+	// A checkpoint below checkpointRevision may have purged tombstones whose locations belong to other records.
+	checkpointRevision = 1
+	continuedPageDepth = 0xff
+)
+
 var errClosing = errors.New("the store is closing")
 
 // getCheckpointInterval returns the bytes of log between two checkpoints. It requires writeMutex.
@@ -105,7 +111,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	s.writeMutex.Lock()
 	endAddress := s.getEndAddress()
 	s.writeMutex.Unlock()
-	writer.buffer = appendIntegerRecord(writer.buffer, checkpointEndKind, uint64(endAddress))
+	writer.buffer = appendIntegerRecord(writer.buffer, checkpointEndKind, uint64(endAddress), checkpointRevision)
 	// The directory is synced so that no deleted segment, which the manifest omits, returns after a power loss.
 	if err := errors.Join(writer.flushBuffer(), s.Sync(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 		return err
@@ -140,11 +146,7 @@ func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error 
 	writer.buffer = header.appendTo(writer.buffer)
 	for _, current := range index.iteratePages(0) {
 		start := len(writer.buffer)
-		buffer := append(beginRecord(writer.buffer, pageKind, rangeID), current.depth)
-		for e := range current.iterateEntries() {
-			buffer = appendEntry(buffer, &e)
-		}
-		finishRecord(buffer[start:])
+		buffer := appendPage(writer.buffer, rangeID, current)
 		writer.yielder.addWork(len(buffer) - start)
 		if writer.buffer = buffer; len(buffer) < writebackBytes {
 			continue
@@ -159,8 +161,26 @@ func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error 
 	return nil
 }
 
+// appendPage appends several records if keys that share a prefix of their hash have enlarged the page beyond one.
+func appendPage(buffer []byte, rangeID topology.RangeID, source *page) []byte {
+	start := len(buffer)
+	buffer = append(beginRecord(buffer, pageKind, rangeID), continuedPageDepth)
+	for e := range source.iterateEntries() {
+		if len(buffer)-start+entryBytes > maxUpdateBytes {
+			finishRecord(buffer[start:])
+			start = len(buffer)
+			buffer = append(beginRecord(buffer, pageKind, rangeID), continuedPageDepth)
+		}
+		buffer = appendEntry(buffer, &e)
+	}
+	buffer[start+recordHeaderBytes] = source.depth
+	finishRecord(buffer[start:])
+	return buffer
+}
+
 // checkpointHeader is the content of the records before the first range.
 type checkpointHeader struct {
+	revision                     uint64 // From the end record.
 	version, firstReplayedNumber uint64
 	hashKey                      [2]uint64
 	owner                        storage.Owner
@@ -205,6 +225,9 @@ func (s *Store) loadCheckpoint() (header checkpointHeader, endAddress uint64, _ 
 	}
 	defer file.Close()
 	reader := recordReader{file: file}
+	if reader.maxRecordBytes, err = file.GetSize(); err != nil { // Earlier releases wrote a page of any size as one record.
+		return header, 0, err
+	}
 	header, err = readCheckpointHeader(&reader)
 	s.hashKey, s.firstReplayedNumber = header.hashKey, header.firstReplayedNumber
 	for err == nil {
@@ -212,6 +235,7 @@ func (s *Store) loadCheckpoint() (header checkpointHeader, endAddress uint64, _ 
 		next, err = reader.readRecord()
 		if err == nil && next.getKind() == checkpointEndKind {
 			err = next.decodeIntegers(checkpointEndKind, &endAddress)
+			_ = next.decodeIntegers(checkpointEndKind, &endAddress, &header.revision) // It is optional.
 			break
 		} else if err == nil {
 			err = s.loadRange(next, &reader)
@@ -234,32 +258,47 @@ func (s *Store) loadRange(first record, reader *recordReader) error {
 	var pages []*page
 	var depth uint8
 	for hash := uint64(0); hash != 0 || len(pages) == 0; hash = getNextPageHash(hash, pages[len(pages)-1].depth) {
-		next, err := reader.readRecord()
+		loaded, err := s.loadPage(reader, index, hash)
 		if err != nil {
 			return err
 		}
-		body := next.getBody()
-		if next.getKind() != pageKind || len(body)%entryBytes != 1 || body[0] > maxDepth || hash<<body[0] != 0 {
-			return next.newFormatError("the next page")
-		}
-		entries := s.entryBuffer[:0]
-		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[entryBytes:] {
-			e, err := decodeEntry(encoded)
-			if err != nil {
-				return err
-			}
-			s.accountRecord(index, 0, location(e.location), e.version)
-			entries = append(entries, e)
-		}
-		s.entryBuffer, pages, depth = entries, append(pages, newPage(body[0], entries)), max(depth, body[0])
-		lowerExpiry(&index.earliestExpiry, pages[len(pages)-1].earliestExpiry.Load())
+		pages, depth = append(pages, loaded), max(depth, loaded.depth)
+		lowerExpiry(&index.earliestExpiry, loaded.earliestExpiry.Load())
 	}
-	if int(depth) > bits.Len(uint(len(pages)))+maxDepthExcess {
+	if depth > getMaxDepth(len(pages)) {
 		return fmt.Errorf("%w: range %d has %d pages with a depth of %d", storage.ErrCorrupt, header.rangeID, len(pages), depth)
 	}
 	index.setPages(pages)
 	return nil
 }
 
-// maxDepthExcess keeps a malformed depth from exhausting memory. A valid directory has one slot per 32 keys at most.
-const maxDepthExcess = 14
+// loadPage reads the page that starts at hash.
+func (s *Store) loadPage(reader *recordReader, index *rangeIndex, hash uint64) (*page, error) {
+	for s.entryBuffer = s.entryBuffer[:0]; ; {
+		next, err := reader.readRecord()
+		if err != nil {
+			return nil, err
+		}
+		body := next.getBody()
+		if next.getKind() != pageKind || len(body)%entryBytes != 1 || body[0] != continuedPageDepth && (body[0] > maxDepth || hash<<body[0] != 0) {
+			return nil, next.newFormatError("the next page")
+		}
+		for encoded := body[1:]; len(encoded) > 0; encoded = encoded[entryBytes:] {
+			e, err := decodeEntry(encoded)
+			if err != nil {
+				return nil, err
+			}
+			s.accountRecord(index, 0, location(e.location), e.version)
+			s.entryBuffer = append(s.entryBuffer, e)
+		}
+		if body[0] != continuedPageDepth {
+			return newPage(body[0], s.entryBuffer), nil
+		}
+	}
+}
+
+// getMaxDepth bounds the directory of pageCount pages, which keeps a malformed depth from exhausting memory.
+func getMaxDepth(pageCount int) uint8 {
+	const maxDepthExcess = 14
+	return uint8(min(bits.Len(uint(pageCount))+maxDepthExcess, maxDepth))
+}

@@ -27,6 +27,7 @@ const (
 // locations of a page before the page changes, or else at the first call of Next.
 type cursor struct {
 	store                        *Store
+	rangeID                      topology.RangeID
 	index                        *rangeIndex // Nil once every page is copied.
 	afterVersion, tombstoneFloor uint64
 	// While index is set, Store.writeMutex guards uncopiedPages and locations.
@@ -50,7 +51,7 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	c := &cursor{store: s, index: s.getRange(rangeID), afterVersion: afterVersion, yielder: s.newYielder()}
+	c := &cursor{store: s, rangeID: rangeID, index: s.getRange(rangeID), afterVersion: afterVersion, yielder: s.newYielder()}
 	if c.index == nil {
 		return c, nil
 	}
@@ -173,7 +174,7 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 	if start := int(source.getOffset() - c.bufferStart.getOffset()); err == nil && start+source.getSize() > len(c.buffer) {
 		err = errInvalidRecord
 	} else if err == nil {
-		err = record(c.buffer[start:][:source.getSize()]).verifyWrite(&write)
+		err = record(c.buffer[start:][:source.getSize()]).verifyWrite(c.rangeID, source, &write)
 	}
 	if err != nil {
 		return storage.Write{}, false, c.store.recordFailure("read", c.segments[source.getSlot()].wrapError(source.getOffset(), err))

@@ -44,6 +44,24 @@ func getRangeContents(store *Store) (contents []rangeContent) {
 	return contents
 }
 
+// buildWrites returns writes of record to the keys from firstIndex on.
+func buildWrites(firstIndex, count int, record storage.Record) (writes []storage.Write) {
+	for index := range count {
+		writes = append(writes, storage.Write{Key: getKey(firstIndex + index), Record: record})
+	}
+	return writes
+}
+
+func TestHintLargerThanReadBufferKeepsMetadata(t *testing.T) {
+	h := newHarness(t, true)
+	writes := buildWrites(0, 2*readChunkBytes/entryBytes, storage.Record{Version: 1, Exists: true})
+	require.NoError(t, h.store.Apply([]storage.Update{{Metadata: []byte("metadata"), Writes: writes}, {}}))
+	require.NoError(t, errors.Join(h.store.Sync(), h.store.writeHints()))
+	require.Len(t, h.listHintPaths(), 1)
+	h.Restart()
+	require.Equal(t, "metadata", string(h.store.getRange(0).state.Metadata))
+}
+
 func TestHintsRestoreIndex(t *testing.T) {
 	h, w, hintCount := newHarness(t, true), newWorkload(5), 0
 	w.hasHints = true

@@ -124,12 +124,22 @@ func (r *rangeIndex) putEntry(next *entry, scratch *[]entry) (replaced location)
 	return replaced
 }
 
+func (r *rangeIndex) canDoubleDirectory() bool {
+	current, pageCount := r.directory.Load(), 0
+	if int64(len(current.pages)) >= (r.keyCount.Load()+r.tombstoneCount)/64 {
+		return false
+	}
+	for range r.iteratePages(0) {
+		pageCount++
+	}
+	return current.depth < getMaxDepth(pageCount/2) // A concurrent checkpoint misses the splits of the pages that it has written.
+}
+
 // replacePage replaces the page of hash by one or two pages with entries, which it reorders.
 func (r *rangeIndex) replacePage(hash uint64, depth uint8, entries []entry) {
 	current := r.directory.Load()
 	// Keys that were chosen to share a prefix of their hash enlarge a page instead of the directory.
-	canSplit := depth < current.depth || depth < maxDepth && int64(len(current.pages)) < (r.keyCount.Load()+r.tombstoneCount)/64
-	if len(entries) <= maxPageKeyCount || !canSplit {
+	if len(entries) <= maxPageKeyCount || depth == current.depth && !r.canDoubleDirectory() {
 		current.setPage(hash, newPage(depth, entries))
 		return
 	}

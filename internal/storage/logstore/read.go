@@ -48,12 +48,9 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 		}
 		*buffer = slices.Grow(*buffer, source.getSize())
 		encoded := record((*buffer)[len(*buffer):][:source.getSize()])
-		err := s.readWrite(holder, source, encoded, write)
+		err := s.readWrite(rangeID, holder, source, encoded, write)
 		if errors.Is(err, fs.ErrClosed) && s.slots[holder.slot].Load() != holder {
 			continue // Garbage collection has moved the record.
-		}
-		if err == nil && (encoded.getRangeID() != rangeID || !write.Exists) {
-			err = holder.wrapError(source.getOffset(), encoded.newFormatError(fmt.Sprintf("a value of range %d", rangeID)))
 		}
 		return encoded, holder.getAddress(source.getOffset()), s.recordFailure("read", err)
 	}

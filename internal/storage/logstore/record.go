@@ -26,7 +26,7 @@ const (
 	updateHeaderBytes = recordHeaderBytes + 37
 	ownerRecordBytes  = recordHeaderBytes + storage.OwnerBytes
 	maxKeyBytes       = 1<<16 - 1
-	// maxUpdateBytes bounds the records of one update, and so any record.
+	// maxUpdateBytes bounds the records of one update, and so any record but a page of an earlier release.
 	maxUpdateBytes = 32 << 20
 	readChunkBytes = 256 << 10
 )
@@ -39,8 +39,8 @@ const (
 	updateKind                                // flags[1] writeCount[4] floor[8] purgedVersion[8] term[8] index[8] metadata
 	segmentStartKind                          // The log address at which the previous segment ends[8].
 	checkpointStartKind                       // formatVersion[8] hashKey[16] firstReplayedSegment[8]
-	pageKind                                  // depth[1], then the entries
-	checkpointEndKind                         // The log address up to which the checkpoint may reflect updates[8].
+	pageKind                                  // depth[1], then the entries. Each part of a page but the last has the depth continuedPageDepth.
+	checkpointEndKind                         // The log address up to which the checkpoint may reflect updates[8], and optionally checkpointRevision[8].
 	syncMarkKind                              // A log address up to which the log is durable[8].
 	moveKind                                  // The entry of a record that garbage collection has copied.
 	ownerKind                                 // storage.Owner. Since format 2 it is the second record of a checkpoint, and the first of any other file.
@@ -127,10 +127,13 @@ func appendWrite(buffer []byte, rangeID topology.RangeID, write *storage.Write) 
 
 func (r record) isWrite() bool { return r.getKind() == valueKind || r.getKind() == tombstoneKind }
 
-// verifyWrite is decodeWrite for bytes whose checksum has not been verified.
-func (r record) verifyWrite(write *storage.Write) error {
+// verifyWrite is decodeWrite for the unverified bytes at source, a location in the index of rangeID.
+func (r record) verifyWrite(rangeID topology.RangeID, source location, write *storage.Write) error {
 	if !r.isValid() {
 		return errInvalidRecord
+	}
+	if r.getRangeID() != rangeID || (r.getKind() == tombstoneKind) != source.isTombstone() {
+		return r.newFormatError(fmt.Sprintf("the one that the index of range %d refers to", rangeID))
 	}
 	return r.decodeWrite(write)
 }
@@ -189,7 +192,7 @@ func (h *updateHeader) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// decodeUpdate returns a header whose metadata refers to the record's memory.
+// decodeUpdate returns a header that refers to none of the record's memory.
 func (r record) decodeUpdate() (updateHeader, error) {
 	if r.getKind() != updateKind || len(r) < updateHeaderBytes {
 		return updateHeader{}, r.newFormatError("an update header")
@@ -201,7 +204,7 @@ func (r record) decodeUpdate() (updateHeader, error) {
 		state: storage.RangeState{Applied: storage.Position{Term: order.Uint64(body[21:]), Index: order.Uint64(body[29:])}},
 	}
 	if body[0]&metadataFlag != 0 {
-		header.state.Metadata = r[updateHeaderBytes:]
+		header.state.Metadata = slices.Clone(r[updateHeaderBytes:])
 	}
 	return header, nil
 }
@@ -240,6 +243,8 @@ type recordReader struct {
 	buffer []byte
 	// chunkBytes is the minimum size of a read. Zero means readChunkBytes.
 	chunkBytes int
+	// maxRecordBytes is the size above which a record is invalid. Zero means maxUpdateBytes.
+	maxRecordBytes int64
 }
 
 func (r *recordReader) resetTo(file io.ReaderAt) { r.file, r.offset, r.unread = file, 0, nil }
@@ -251,7 +256,7 @@ func (r *recordReader) readRecord() (record, error) {
 		return nil, err
 	}
 	size := int(binary.LittleEndian.Uint32(r.unread[4:]))
-	if size > maxUpdateBytes {
+	if int64(size) > cmp.Or(r.maxRecordBytes, maxUpdateBytes) {
 		return nil, errInvalidRecord
 	}
 	if err := r.fillBuffer(size); err != nil {

@@ -55,20 +55,22 @@ func (s *Store) recoverState() error {
 	if err := s.openSegments(names); err != nil {
 		return err
 	}
-	if err := s.recoverLog(logAddress(max(checkpointAddress, markAddress))); err != nil {
+	if err := s.recoverLog(logAddress(max(checkpointAddress, markAddress)), header.revision); err != nil {
 		return err
 	}
 	if err := s.prepareSamples(header.manifest); err != nil {
 		return err
 	}
 	if header.version == 1 {
-		return s.migrateStore()
+		if err := s.migrateStore(); err != nil {
+			return err
+		}
 	}
-	return nil
+	return s.restoreMetadata()
 }
 
 // recoverLog replays the log, which must reach requiredAddress, and removes its torn end.
-func (s *Store) recoverLog(requiredAddress logAddress) error {
+func (s *Store) recoverLog(requiredAddress logAddress, revision uint64) error {
 	if err := s.rewriteLog(requiredAddress); err != nil {
 		return err
 	}
@@ -79,6 +81,10 @@ func (s *Store) recoverLog(requiredAddress logAddress) error {
 	if endAddress < requiredAddress {
 		return fmt.Errorf("%w: the log is valid up to %v, but was durable up to %v", storage.ErrCorrupt, endAddress, requiredAddress)
 	}
+	var purgeRecords []byte
+	if revision < checkpointRevision {
+		purgeRecords = s.purgeUpToFloors()
+	}
 	for slot, liveBytes := range &s.slotLiveBytes {
 		if liveBytes == 0 {
 			continue
@@ -87,7 +93,10 @@ func (s *Store) recoverLog(requiredAddress logAddress) error {
 			return fmt.Errorf("%w: the segment *-%05d.*, with %d live bytes, is missing or truncated", storage.ErrCorrupt, slot, liveBytes)
 		}
 	}
-	return s.truncateLog(endAddress)
+	if err = s.truncateLog(endAddress); err == nil && len(purgeRecords) > 0 {
+		_, err = s.appendRecords(purgeRecords)
+	}
+	return err
 }
 
 // createStore writes the first checkpoint, which precedes every other file.
@@ -191,6 +200,7 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 
 // replaySegment applies the valid batches that follow the start record, and returns their end.
 func (s *Store) replaySegment(replayed *segment, reader *recordReader, batch *replayedBatch) (logAddress, error) {
+	batch.slot = replayed.slot
 	if hint := s.readHint(replayed); hint != nil {
 		s.hintedNumber = replayed.number
 		return replayed.getAddress(replayed.size), s.applyHint(hint, batch)
@@ -212,20 +222,24 @@ func (s *Store) replayBatch(batch *replayedBatch) {
 	for header, entries := range batch.iterateUpdates() {
 		s.applyHeader(header)
 		for range entries {
-			s.replayEntry(batch.entries, entryIndex)
+			s.replayEntry(batch.entries, entryIndex, batch.slot)
 			entryIndex++
 		}
 	}
 }
 
 // replayEntry is called with ascending values of index.
-func (s *Store) replayEntry(entries []rangeEntry, index int) {
+func (s *Store) replayEntry(entries []rangeEntry, index, replayedSlot int) {
 	if remaining := entries[index:]; index%PrefetchKeyCount == 0 {
 		s.prefetchEntries(len(remaining), func(distance int) indexKey {
 			return indexKey{remaining[distance].rangeID, remaining[distance].getFingerprint()}
 		})
 	}
-	s.putEntry(entries[index].rangeID, entries[index].entry)
+	// Replay applies a purge at once. In memory it took many steps, between which collection could move a tombstone.
+	next := &entries[index]
+	if isMove := location(next.location).getSlot() != replayedSlot; !isMove || !s.isPurgedTombstone(next) {
+		s.putEntry(next.rangeID, next.entry)
+	}
 }
 
 // prefetchingReader replaces the readahead that is disabled on segments.
@@ -251,6 +265,7 @@ type rangeEntry struct {
 
 // replayedBatch is a sequence of updates that replay applies as a whole.
 type replayedBatch struct {
+	slot    int // Of the segment that has the updates.
 	headers []updateHeader
 	entries []rangeEntry
 }
@@ -276,7 +291,6 @@ func (s *Store) readBatch(reader *recordReader, slot int, batch *replayedBatch) 
 		if err != nil {
 			return err
 		}
-		header.state.Metadata = slices.Clone(header.state.Metadata)
 		batch.headers = append(batch.headers, header)
 		for range header.writeCount {
 			replayed, err := s.readEntry(reader, slot)

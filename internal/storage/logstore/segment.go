@@ -10,6 +10,7 @@ import (
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
 )
 
 const (
@@ -70,7 +71,7 @@ func (g *segment) releaseReference() error {
 }
 
 // readWrite reads the record at source into encoded, which has its size, and verifies it.
-func (s *Store) readWrite(holder *segment, source location, encoded record, write *storage.Write) error {
+func (s *Store) readWrite(rangeID topology.RangeID, holder *segment, source location, encoded record, write *storage.Write) error {
 	_, isMiss, err := readPolling(holder.file, encoded, source.getOffset(), s.options.ShouldYield)
 	if isMiss {
 		s.diskPrefetchCount.Store(diskPrefetchesPerMiss)
@@ -78,7 +79,7 @@ func (s *Store) readWrite(holder *segment, source location, encoded record, writ
 	if errors.Is(err, io.EOF) {
 		err = errInvalidRecord
 	} else if err == nil {
-		err = encoded.verifyWrite(write)
+		err = encoded.verifyWrite(rangeID, source, write)
 	}
 	return holder.wrapError(source.getOffset(), err)
 }

@@ -50,9 +50,12 @@ type Options struct {
 	Ownership  storage.Ownership
 	// ShouldYield makes the store pause its work often, so that a process with one processor answers reads meanwhile.
 	ShouldYield bool
+	// ValidateState, unless nil, selects the ranges whose metadata Open reads from the log again.
+	ValidateState func(storage.RangeState) error
 
 	minSegmentBytes int64
-	isManual        bool // Tests run the background work themselves.
+	isManual        bool   // Tests run the background work themselves.
+	interleaveWork  func() // Tests run other work wherever background work may pause.
 }
 
 func (o Options) getFileSystem() disk.FileSystem {

@@ -31,6 +31,10 @@ func applyWrite(store *Store, keyIndex int, record storage.Record) error {
 // finishBackgroundWork runs checkpoints and collection until neither has work.
 func finishBackgroundWork(t *testing.T, store *Store) {
 	require.NoError(t, store.writeCheckpointIfDue())
+	finishCollection(t, store)
+}
+
+func finishCollection(t *testing.T, store *Store) {
 	for hasVictim := true; hasVictim; {
 		var err error
 		hasVictim, err = store.runCollectionStep()

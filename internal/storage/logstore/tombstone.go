@@ -118,3 +118,20 @@ func (s *Store) purgePage(rangeID topology.RangeID, index *rangeIndex, hash, pur
 	}
 	return s.removeTombstones(index, hash, purgedVersion)
 }
+
+func (s *Store) isPurgedTombstone(moved *rangeEntry) bool {
+	index := s.getRange(moved.rangeID)
+	return index != nil && moved.isTombstoneUpTo(index.tombstoneFloor.Load()) && index.findEntry(moved.getFingerprint()) == nil
+}
+
+// purgeUpToFloors removes the tombstones that a floor covers, and returns the records with which replay repeats that.
+func (s *Store) purgeUpToFloors() (records []byte) {
+	for rangeID := range s.getRangeLimit() {
+		if index := s.getRange(rangeID); index != nil && index.tombstoneCount > 0 && index.tombstoneFloor.Load() > 0 {
+			header := updateHeader{rangeID: rangeID, tombstoneFloor: index.tombstoneFloor.Load(), purgedVersion: index.tombstoneFloor.Load()}
+			s.applyHeader(&header)
+			records = header.appendTo(records)
+		}
+	}
+	return records
+}

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 )
 
 // TestChangeDuringPurge requires replay to restore the index that the purge has left. An entry that only replay has
@@ -15,11 +17,7 @@ import (
 func TestChangeDuringPurge(t *testing.T) {
 	const keyCount = 40000
 	deleteKeys := func(store *Store, firstIndex, count int) error {
-		var update storage.Update
-		for index := range count {
-			update.Writes = append(update.Writes, storage.Write{Key: getKey(firstIndex + index), Record: storage.Record{Version: 1}})
-		}
-		return store.Apply([]storage.Update{update})
+		return store.Apply([]storage.Update{{Writes: buildWrites(firstIndex, count, storage.Record{Version: 1})}})
 	}
 	for name, changeStore := range map[string]func(*Store) error{
 		"old tombstones of a snapshot": func(store *Store) error { return deleteKeys(store, keyCount, 100) },
@@ -46,5 +44,64 @@ func TestChangeDuringPurge(t *testing.T) {
 			h.Restart()
 			require.LessOrEqual(t, h.store.entryCount, entryCount)
 		})
+	}
+}
+
+// addStaleTombstone stores two values of key 0, and a purged tombstone whose location is that of the first value.
+func addStaleTombstone(t *testing.T, store *Store) {
+	require.NoError(t, applyWrite(store, 0, storage.Record{Version: 2, Value: []byte("active"), Exists: true}))
+	source, _, _ := store.findRecord(0, store.getFingerprint(getKey(0)))
+	require.NoError(t, applyWrite(store, 0, storage.Record{Version: 3, Value: []byte("frozen"), Exists: true}))
+	require.NoError(t, store.Apply([]storage.Update{{TombstoneFloor: 1, Applied: storage.Position{Index: 3}}}))
+	store.putEntry(0, newEntry(store.getFingerprint(getKey(1)), &storage.Write{Record: storage.Record{Version: 1}}, source|tombstoneBit))
+}
+
+func TestCursorRefusesValueAtLocationOfTombstone(t *testing.T) {
+	h := newHarness(t, true)
+	addStaleTombstone(t, h.store)
+	_, _, err := readContent(h.store)
+	require.ErrorIs(t, err, storage.ErrCorrupt)
+}
+
+func TestOpenDropsStaleTombstonesOfEarlierRelease(t *testing.T) {
+	h := newHarness(t, true)
+	addStaleTombstone(t, h.store)
+	require.NoError(t, h.store.writeCheckpoint(h.store.getActiveSegment().number))
+	path := h.store.getPath(checkpointName)
+	checkpoint, err := disk.ReadFile(h.fileSystem, path)
+	require.NoError(t, err)
+	checkpoint = appendIntegerRecord(checkpoint[:len(checkpoint)-recordHeaderBytes-16], checkpointEndKind, uint64(h.store.getEndAddress()))
+	require.NoError(t, disk.ReplaceFile(h.fileSystem, path, checkpoint, disk.PrivateFileMode))
+	for range 2 {
+		h.Restart()
+		stored, _, err := readContent(h.store)
+		require.NoError(t, err)
+		require.Equal(t, content{"0/key:0": "3/frozen"}, stored)
+		require.NoError(t, h.store.writeCheckpoint(h.store.getActiveSegment().number))
+	}
+}
+
+// TestCollectionDuringPurge moves tombstones that the purge has logged and not yet removed, and then deletes their copies.
+func TestCollectionDuringPurge(t *testing.T) {
+	for _, hasHints := range []bool{false, true} {
+		h := newHarness(t, true)
+		require.NoError(t, h.store.Apply([]storage.Update{{Writes: append(
+			buildWrites(1, 4*maxPageKeyCount, storage.Record{Version: 1}),
+			buildWrites(0, 1, storage.Record{Version: 1, Value: make([]byte, 1<<20), Exists: true})...)}}))
+		require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 2, Value: []byte("frozen"), Exists: true}))
+		require.NoError(t, h.store.writeCheckpoint(h.store.getActiveSegment().number))
+		h.store.purgeYielder.interleaveWork = func() {
+			if h.store.getRange(0).tombstoneFloor.Load() == 1 {
+				finishCollection(t, h.store)
+			}
+		}
+		h.PurgeTombstones()
+		finishCollection(t, h.store)
+		if hasHints {
+			require.NoError(t, errors.Join(h.store.Sync(), h.store.writeHints()))
+		}
+		h.Restart()
+		require.EqualValues(t, 1, h.store.entryCount)
+		requireValue(t, h.store, 0, []byte("frozen"))
 	}
 }

@@ -44,13 +44,16 @@ func readPolling(file disk.File, buffer []byte, offset int64, shouldYield bool) 
 
 // yielder inserts pauses into one sequence of work. One goroutine uses it at a time.
 type yielder struct {
-	isEnabled     bool
-	workBytes     int // Since the last pause.
-	budget        time.Duration
-	replenishedAt time.Time
+	isEnabled      bool
+	workBytes      int // Since the last pause.
+	budget         time.Duration
+	replenishedAt  time.Time
+	interleaveWork func()
 }
 
-func (s *Store) newYielder() yielder { return yielder{isEnabled: s.options.ShouldYield} }
+func (s *Store) newYielder() yielder {
+	return yielder{isEnabled: s.options.ShouldYield, interleaveWork: s.options.interleaveWork}
+}
 
 // runWithinBudget calls wait and charges its duration, unless the budget is used up.
 func (y *yielder) runWithinBudget(wait func()) (hasRun bool) {
@@ -69,6 +72,9 @@ func (y *yielder) runWithinBudget(wait func()) (hasRun bool) {
 
 // addWork pauses after every yieldBytes.
 func (y *yielder) addWork(byteCount int) {
+	if y.interleaveWork != nil {
+		y.interleaveWork()
+	}
 	if y.workBytes += byteCount; y.workBytes >= yieldBytes {
 		y.workBytes = 0
 		y.runWithinBudget(func() { timer.Sleep(pauseDuration) })
