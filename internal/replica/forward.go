@@ -65,7 +65,7 @@ func (op *operation) forward(target *peer) {
 	if node := e.cluster.GetNode(target.id); op.hop == message.FromClient && node != nil && node.Site == e.site {
 		next = message.FromSite
 	}
-	if next == message.FromSite && op.needsEntry && target.EchoAt < op.arrivedAt {
+	if next == message.FromSite && op.needsEntry && target.EchoAt < op.arrivedAt || op.acceptDeadline != 0 && !target.hasCurrentReference() {
 		op.holdUntilEcho(target)
 		return
 	}
@@ -86,10 +86,11 @@ func (op *operation) forward(target *peer) {
 		e.tickBudget.optionalForwards--
 	}
 	outbox := e.getOutbox(e.watchPeer(target.id), transport.RequestChannel)
-	op.streamToken, op.isInterrupted = target.holderStream.GetToken(), false
+	op.streamToken, op.targetProcess, op.isInterrupted = target.holderStream.GetToken(), target.reference.process, false
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
-		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.request.Priority),
+		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.getForwardPriority()),
+		Deadline: e.encodeDeadline(target, op.issueDeadline(e.getForwardLifetime(target))),
 	}.AppendTo(*outbox, r.id)
 }
 
@@ -105,11 +106,20 @@ func (op *operation) endForward() {
 // abandonForwards ends the forwarded writes to the range, because a later write is about to overtake them.
 func (r *replica) abandonForwards() {
 	for _, op := range r.engine.forwardList {
-		if target := op.forwardedTo; op.replica == r && op.needsEntry && target != nil {
-			op.endForward()
-			op.fail("node " + r.engine.getNodeName(target.id) + " became unreachable while it had the command")
+		if op.replica == r && op.needsEntry && op.forwardedTo != nil {
+			op.abandonForward()
 		}
 	}
+}
+
+func (op *operation) abandonForward() {
+	name := op.replica.engine.getNodeName(op.forwardedTo.id)
+	op.endForward()
+	op.fail("node " + name + " became unreachable while it had the command")
+}
+
+func (op *operation) hasTargetRestarted() bool {
+	return op.forwardedTo.reference.process != op.targetProcess
 }
 
 func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
@@ -118,7 +128,9 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 		case message.ProposalKind:
 			received := d.ReadProposal()
 			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() {
-				e.getReplica(d.Range).receiveProposal(&proposal{Proposal: received, request: request, startedAt: e.now.Add(-received.Age), receivedAt: e.now})
+				e.getReplica(d.Range).receiveProposal(&proposal{
+					Proposal: received, request: request, startedAt: e.now.Add(-received.Age), receivedAt: e.now, acceptDeadline: e.decodeDeadline(received.Deadline),
+				})
 			}
 		case message.RefusalKind:
 			if id := d.ReadRequestID(); id.Origin == e.processID {
@@ -137,6 +149,10 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 		case message.ForwardAdmissionKind:
 			if id := d.ReadRequestID(); id.Origin == e.processID && e.forwards[id.Sequence] != nil {
 				e.forwards[id.Sequence].endRemoteQueueing()
+			}
+		case message.ForwardRenewalKind:
+			if renewal := d.ReadForwardRenewal(); d.IsValid() {
+				e.receiveForwardRenewal(renewal)
 			}
 		default:
 		}
@@ -160,6 +176,7 @@ const maxQueuedReplyBytes = 32 << 20
 func (r *replica) receiveForward(from *peer, forward message.Forward, request *command.Request) {
 	e := r.engine
 	sendReply := func(reply []byte, result message.Outcome) {
+		delete(e.receivedForwards, forward.RequestID)
 		if request.IsReadOnly && len(reply) > 16<<10 &&
 			int64(e.options.Network.GetQueuedBytes(from.id, transport.RequestChannel)) > min(e.options.MemoryBytes/8, maxQueuedReplyBytes) {
 			reply, result = command.EncodeTryAgain("too many large replies are queued for this node"), message.Refused
@@ -171,7 +188,14 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 		request.QueueObserver = &forwardObserver{r, from, forward.RequestID}
 	}
 	if from.hasReceivedPredecessor(forward.Origin, forward.Sequence, forward.OldestPredecessor) {
-		e.startOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
+		op := e.newOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
+		if op.acceptDeadline = e.decodeDeadline(forward.Deadline); op.acceptDeadline != 0 {
+			if e.receivedForwards == nil {
+				e.receivedForwards = map[rangelog.RequestID]*operation{}
+			}
+			e.receivedForwards[forward.RequestID] = op
+		}
+		e.admitOperation(op)
 	} else {
 		sendReply(command.EncodeTryAgain("an earlier write may still be in progress from before the restart of another node"), message.Refused)
 	}
@@ -185,7 +209,9 @@ func (op *operation) receiveForwardReply(from *peer, result message.Outcome, rep
 	switch {
 	case result == message.Refused && !op.needsEntry && !isInSite:
 		op.route()
-	case result >= message.Refused:
+	case result == message.Uncertain:
+		op.abandonWrite(reply)
+	case result == message.Refused:
 		op.finish(reply, result)
 	case isInSite:
 		op.finish(reply, max(result, message.AnsweredInSite))
@@ -225,11 +251,15 @@ func (e *Engine) expireForwards() {
 		case !target.isLive && !op.needsEntry:
 			op.endForward()
 			op.route()
+		case op.acceptDeadline != 0 && (op.hasTargetRestarted() || e.hasFailed(target) && op.getCopyLifetime() <= 0):
+			op.abandonForward()
 		case op.mayBeLost() && op.needsEntry:
 			op.deadline = min(op.deadline, e.now.Add(e.timing.GetMaxLead()))
 		case op.mayBeLost():
 			op.endForward()
 			op.forward(target)
+		case target.isLive:
+			op.renewForwardIfDue()
 		}
 	}
 	e.forwardList = slices.DeleteFunc(e.forwardList, func(op *operation) bool { return op.done == nil })

@@ -59,6 +59,7 @@ func (v *voter) startLeading() {
 	}
 	e.leaderCount++
 	v.replica.isLeader.Store(true)
+	v.mergeDeadlines()
 	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
 	v.rewindFollowers()
 }

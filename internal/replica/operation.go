@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"leasekv/internal/clock"
@@ -46,12 +47,19 @@ type operation struct {
 	isResent bool
 	window   *writeWindow // In which the write is counted.
 
+	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
+	// running time of the latest.
+	acceptDeadline, copiesExpireAt clock.Instant
+	// uncertainReply is set once the write is abandoned, and waits for copiesExpireAt.
+	uncertainReply []byte
+
 	path             *peer // The last node that it was sent to, or this one for a proposal.
 	isPinned         bool  // path was pinned when the operation entered it.
 	forwardedTo      *peer
-	streamToken      uint64 // Of the lease stream to forwardedTo, when the operation was sent.
-	isInterrupted    bool   // A request connection with forwardedTo was replaced since then.
-	isQueuedRemotely bool   // forwardedTo has not admitted it yet.
+	streamToken      uint64             // Of the lease stream to forwardedTo, when the operation was sent.
+	targetProcess    rangelog.ProcessID // Of forwardedTo at that time.
+	isInterrupted    bool               // A request connection with forwardedTo was replaced since then.
+	isQueuedRemotely bool               // forwardedTo has not admitted it yet.
 	triedPeers       []*peer
 }
 
@@ -63,10 +71,12 @@ type originState struct {
 	// timeouts has the operations that wait for this node's log or store.
 	timeouts operationHeap[deadlineOrder]
 	// pendingLoads start at the end of the current call.
-	pendingLoads    []pendingLoad
-	forwards        map[uint64]*operation
-	forwardList     []*operation
-	uncertainWrites map[rangelog.KeyHash]uncertainWrite
+	pendingLoads []pendingLoad
+	forwards     map[uint64]*operation
+	forwardList  []*operation
+	// receivedForwards has the writes in progress whose deadline their sender may renew.
+	receivedForwards map[rangelog.RequestID]*operation
+	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
 }
 
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
@@ -94,10 +104,28 @@ func (e *Engine) countOutcome(isRead bool, result message.Outcome) {
 }
 
 func (e *Engine) startOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) {
+	op := e.newOperation(request, source, timeout, done)
+	if op.needsEntry && source == message.FromClient && e.cluster.HasClusterVersion(topology.ClusterVersion8) {
+		op.acceptDeadline = clock.Never
+	}
+	e.admitOperation(op)
+}
+
+func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
 		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
-		arrivedAt: e.now, deadline: e.now.Add(timeout), done: done, needsEntry: !request.IsReadOnly,
+		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly,
 	}
+	op.setDeadline(e.now.Add(timeout))
+	return op
+}
+
+func (op *operation) setDeadline(deadline clock.Instant) {
+	op.deadline = min(deadline, cmp.Or(op.request.Deadline, clock.Never))
+}
+
+func (e *Engine) admitOperation(op *operation) {
+	request := op.request
 	// Reads have a higher limit, so that a flood of writes does not get them refused.
 	limit := e.getWriteMemoryLimit(request.Priority)
 	if request.IsReadOnly {
@@ -107,7 +135,7 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 	e.operationBytes += op.getMemorySize()
 	if isOverloaded {
 		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
-	} else if request.NeedsVersion7 && source == message.FromClient && !e.cluster.HasClusterVersion(topology.ClusterVersion7) {
+	} else if request.NeedsVersion7 && op.hop == message.FromClient && !e.cluster.HasClusterVersion(topology.ClusterVersion7) {
 		op.finish([]byte(command.ReplyNeedsVersion7), message.Refused)
 	} else if op.needsEntry {
 		op.enterWindow()
@@ -136,13 +164,7 @@ func (op *operation) finish(reply []byte, result message.Outcome) {
 	if done := op.done; done != nil {
 		op.done = nil
 		e.operationBytes -= op.getMemorySize()
-		if w := op.window; w != nil {
-			w.addUsage(op.request.Priority, -op.getCost())
-			e.hasWindowRoom = e.hasWindowRoom || w.queued > 0
-		}
-		if result == message.Uncertain && op.path != nil {
-			op.recordUncertainWrite()
-		}
+		op.leaveWindow()
 		if op.request.IsReadOnly {
 			e.recordReadTime(op)
 		}
@@ -155,7 +177,23 @@ func (op *operation) fail(reason string) {
 	if op.request.IsReadOnly {
 		op.finish(command.EncodeTryAgain(reason), message.Refused)
 	} else {
-		op.finish(command.EncodeUncertain(reason), message.Uncertain)
+		op.abandonWrite(command.EncodeUncertain(reason))
+	}
+}
+
+// abandonWrite answers with an UNCERTAIN reply once no leader accepts the write any more.
+func (op *operation) abandonWrite(reply []byte) {
+	if op.uncertainReply == nil && op.done != nil {
+		op.uncertainReply = reply
+		op.recordUncertainWrite()
+		op.leaveWindow()
+	}
+	if e, lifetime := op.replica.engine, op.getCopyLifetime(); lifetime > 0 {
+		e.timeouts.removeOperation(op)
+		op.deadline = e.now.Add(lifetime)
+		e.timeouts.addOperation(op)
+	} else {
+		op.finish(op.uncertainReply, message.Uncertain)
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"maps"
+	"slices"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
@@ -9,28 +10,57 @@ import (
 	"leasekv/internal/message"
 )
 
-// uncertainWrite is a write that was answered with UNCERTAIN and may still take effect. Only its own path keeps later
-// writes behind it, so other paths are closed to its keys for as long as a command that was pipelined behind it can
-// still be waiting.
+// uncertainWrite is an abandoned write that may still take effect. Only its own path keeps later writes behind it, so
+// other paths are closed to its keys until its deadline. Without one, they are closed for as long as a command that
+// was pipelined behind it can still be waiting.
 type uncertainWrite struct {
 	path     *peer
-	sequence uint64 // Of the first such write.
-	until    clock.Instant
+	sequence uint64           // Of the first such write.
+	priority command.Priority // The lowest of such writes.
+	until    clock.Instant    // In running time.
 }
 
 func (op *operation) recordUncertainWrite() {
-	r, e := op.replica, op.replica.engine
-	r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(clientTimeout)
+	r, e, duration := op.replica, op.replica.engine, op.getCopyLifetime()
+	if op.acceptDeadline == 0 { // The reply may wait behind others until the write's own timeout.
+		duration = max(clientTimeout-e.now.Sub(op.arrivedAt), 0) + clientTimeout
+	}
+	if op.path == nil || duration <= 0 {
+		return
+	}
+	r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(duration)
 	if op.isPinned {
 		r.uncertainPath = nil // The path has failed twice. Otherwise its timeouts would renew the pin for ever.
 	}
 	for _, key := range op.request.Keys {
-		hash, sequence := rangelog.HashKey(key), op.sequence
-		if earlier, isFound := e.uncertainWrites[hash]; isFound {
-			sequence = min(sequence, earlier.sequence)
+		added := uncertainWrite{path: op.path, sequence: op.sequence, priority: op.request.Priority, until: e.getRunningTime().Add(duration)}
+		if earlier, isFound := e.findUncertainWrite(key); isFound {
+			added.sequence, added.until = min(added.sequence, earlier.sequence), max(added.until, earlier.until)
+			added.priority = getLowerPriority(added.priority, earlier.priority)
 		}
-		e.uncertainWrites[hash] = uncertainWrite{path: op.path, sequence: sequence, until: r.uncertainUntil}
+		e.uncertainWrites[rangelog.HashKey(key)] = added
 	}
+}
+
+func (e *Engine) findUncertainWrite(key []byte) (_ uncertainWrite, isFound bool) {
+	write, isFound := e.uncertainWrites[rangelog.HashKey(key)]
+	return write, isFound && e.getRunningTime() <= write.until
+}
+
+func getLowerPriority(first, second command.Priority) command.Priority {
+	order := command.PriorityOrder[:]
+	return order[max(slices.Index(order, first), slices.Index(order, second))]
+}
+
+// getForwardPriority keeps a write behind the uncertain ones of its keys in the queues of the target.
+func (op *operation) getForwardPriority() command.Priority {
+	priority := op.request.Priority
+	for _, key := range op.request.Keys {
+		if earlier, isFound := op.replica.engine.findUncertainWrite(key); isFound && op.needsEntry {
+			priority = getLowerPriority(priority, earlier.priority)
+		}
+	}
+	return priority
 }
 
 // getPinnedPath returns the node to which an uncertain write was forwarded, while it works and other paths are closed
@@ -43,12 +73,16 @@ func (r *replica) getPinnedPath() *peer {
 }
 
 // enterPath reports whether the operation may be sent to path, which is this node for a proposal. If it is a write
-// that could overtake an uncertain one there, it is refused.
+// that could overtake an uncertain one there, or whose deadline has passed, it is refused.
 func (op *operation) enterPath(path *peer) bool {
 	e := op.replica.engine
+	if !op.request.IsReadOnly && (e.hasDeadlinePassed(op.acceptDeadline) || e.hasDeadlinePassed(op.request.Deadline)) {
+		op.finish(command.EncodeTryAgain("timeout before the command was sent to the leader"), message.Refused)
+		return false
+	}
 	if len(e.uncertainWrites) > 0 && !op.request.IsReadOnly {
 		for _, key := range op.request.Keys {
-			if earlier, isFound := e.uncertainWrites[rangelog.HashKey(key)]; isFound && earlier.path != path {
+			if earlier, isFound := e.findUncertainWrite(key); isFound && earlier.path != path {
 				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), message.Refused)
 				return false
 			}
@@ -66,7 +100,7 @@ func (op *operation) getOldestPredecessor() uint64 {
 	}
 	sequence := op.replica.forwardedWrites[0].sequence
 	for _, key := range op.request.Keys {
-		if earlier, isFound := op.replica.engine.uncertainWrites[rangelog.HashKey(key)]; isFound {
+		if earlier, isFound := op.replica.engine.findUncertainWrite(key); isFound {
 			sequence = min(sequence, earlier.sequence)
 		}
 	}
@@ -83,5 +117,5 @@ func (p *peer) hasReceivedPredecessor(process rangelog.ProcessID, sequence, olde
 }
 
 func (e *Engine) pruneUncertainWrites() {
-	maps.DeleteFunc(e.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.now > write.until })
+	maps.DeleteFunc(e.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.getRunningTime() > write.until })
 }

@@ -60,6 +60,7 @@ type peer struct {
 	clockPath                 clock.Path
 
 	window       writeWindow
+	reference    clockReference
 	echoWaiters  []*replica         // Have writes that wait for the peer's next echo.
 	firstForward rangelog.RequestID // The first command that the peer's process forwarded to this one.
 
@@ -200,7 +201,9 @@ func (e *Engine) receiveLeaseMessage(from *peer, d *message.Decoder) {
 	case message.LeaseRequestKind:
 		e.receiveLeaseRequest(from, d.ReadLeaseRequest(), d)
 	case message.LeaseReplyKind:
-		e.receiveLeaseReply(from, d.ReadLeaseReply(), d)
+		reply := d.ReadLeaseReply()
+		e.recordClockReference(from, reply)
+		e.receiveLeaseReply(from, reply, d)
 	case message.StreamResetKind:
 		if from.holderStream != nil && from.holderStream.GetToken() == d.ReadNumber() {
 			// A voter closes the stream of a silent holder, so its grants may be older than the elapsed clock shows.

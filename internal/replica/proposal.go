@@ -12,6 +12,7 @@ import (
 	"leasekv/internal/message"
 	"leasekv/internal/policy"
 	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
 
@@ -23,6 +24,9 @@ type proposal struct {
 	message.Proposal
 	// startedAt estimates when the client sent the request, in this node's time.
 	startedAt clock.Instant
+
+	// acceptDeadline is Deadline in this node's elapsed time, or zero.
+	acceptDeadline clock.Instant
 
 	receivedAt clock.Instant
 	ticket     policy.Ticket[pacedWrite]
@@ -39,6 +43,7 @@ func (p *proposal) getMemorySize() int64 { return int64(len(p.Payload)) + rangel
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getProposalOutbox(target)
 	p.Age = r.engine.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
+	p.Deadline = r.engine.encodeDeadline(target, p.acceptDeadline)
 	*outbox = p.AppendTo(*outbox, r.id)
 }
 
@@ -57,7 +62,7 @@ func (r *replica) receiveProposal(p *proposal) {
 func (v *voter) admitProposal(p *proposal) bool {
 	r := v.replica
 	decision := v.leader.requests.OrderRequest(p.RequestID, p.Previous, p.AfterIndex, func() bool {
-		return v.assignTicket(p)
+		return !r.engine.hasDeadlinePassed(p.acceptDeadline) && v.assignTicket(p)
 	})
 	if decision == rangelog.AcceptedRequest {
 		v.loadRecords(p)
@@ -100,6 +105,29 @@ func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
 	return false
 }
 
+// blockedProposals describes the accepted proposals that cannot be appended yet. A later one waits for those of its origin,
+// and for those of its slot that are past their deadline, whose clients may have had UNCERTAIN.
+type blockedProposals struct {
+	origins      []rangelog.ProcessID
+	overdueSlots map[topology.Slot]bool
+}
+
+func (b *blockedProposals) hasPredecessor(p *proposal) bool {
+	return slices.Contains(b.origins, p.Origin) || b.overdueSlots[p.request.Slot]
+}
+
+func (b *blockedProposals) addProposal(p *proposal, isOverdue bool) {
+	if !slices.Contains(b.origins, p.Origin) {
+		b.origins = append(b.origins, p.Origin)
+	}
+	if isOverdue {
+		if b.overdueSlots == nil {
+			b.overdueSlots = map[topology.Slot]bool{}
+		}
+		b.overdueSlots[p.request.Slot] = true
+	}
+}
+
 // processProposals proposes the queued requests, or passes them to the leader. During an election they wait.
 func (v *voter) processProposals() {
 	if v.leader == nil && v.hasWorkingLeader() {
@@ -118,7 +146,7 @@ func (v *voter) processProposals() {
 	}
 	e := v.replica.engine
 	var batch []*rangelog.Entry
-	var blockedOrigins []rangelog.ProcessID // Only the writes of one origin keep their order.
+	var blocked blockedProposals
 	lead := v.getBatchLead()
 	v.dropProposals(func(p *proposal) bool {
 		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
@@ -126,11 +154,8 @@ func (v *voter) processProposals() {
 			v.replica.sendRefusal(p)
 			return true
 		}
-		if slices.Contains(blockedOrigins, p.Origin) {
-			return false
-		}
-		if p.ticket.IsWaiting() || !v.loadRecords(p) {
-			blockedOrigins = append(blockedOrigins, p.Origin)
+		if blocked.hasPredecessor(p) || p.ticket.IsWaiting() || !v.loadRecords(p) {
+			blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
 			return false
 		}
 		next, err := v.evaluateProposal(p, batch, lead)

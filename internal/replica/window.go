@@ -71,6 +71,13 @@ func (op *operation) enterWindow() {
 	r.engine.advanceWindow(w)
 }
 
+func (op *operation) leaveWindow() {
+	if w, e := op.window, op.replica.engine; w != nil {
+		w.addUsage(op.request.Priority, -op.getCost())
+		op.window, e.hasWindowRoom = nil, e.hasWindowRoom || w.queued > 0
+	}
+}
+
 func (e *Engine) advanceWindow(w *writeWindow) {
 	for _, priority := range command.PriorityOrder {
 		e.advanceQueue(w, priority)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -37,7 +38,8 @@ func (r *replica) startWrite(op *operation) {
 	}
 	r.resendWritesIfDue()
 	r.engine.lastSequence++
-	op.sequence, op.deadline = r.engine.lastSequence, op.deadline.Add(op.request.ExtraTimeout)
+	op.sequence = r.engine.lastSequence
+	op.setDeadline(op.deadline.Add(op.request.ExtraTimeout))
 	r.writes = append(r.writes, op)
 	r.engine.timeouts.addOperation(op)
 	r.sendWrite(len(r.writes) - 1)
@@ -49,7 +51,7 @@ func (r *replica) startWrite(op *operation) {
 func (r *replica) sendWrite(index int) {
 	e, op := r.engine, r.writes[index]
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
-	p := proposal{startedAt: op.arrivedAt, Proposal: message.Proposal{
+	p := proposal{startedAt: op.arrivedAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
 		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(),
 	}}
@@ -69,6 +71,16 @@ func (r *replica) sendWrite(index int) {
 func (r *replica) resendWrites() {
 	r.writeTarget = r.getWriteTarget()
 	for index := range r.writes {
+		r.sendWrite(index)
+	}
+}
+
+// resendToElectorate sends a write again if it waits at the voters for an election.
+func (r *replica) resendToElectorate(op *operation) {
+	if r.writeTarget != nil {
+		return
+	}
+	if index := slices.Index(r.writes, op); index >= 0 {
 		r.sendWrite(index)
 	}
 }
@@ -110,7 +122,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 		op := r.writes[0]
 		r.writes[0], r.writes = nil, r.writes[1:]
 		if op.sequence == committed.Request.Sequence {
-			op.target, op.reply = committed.Position, committed.Reply
+			op.target, op.reply, op.copiesExpireAt = committed.Position, committed.Reply, 0
 			r.addWaiter(op)
 		} else {
 			op.finish(command.EncodeTryAgain("the leader did not accept the command"), message.Refused)

@@ -100,7 +100,8 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 			continue
 		}
 		for _, earlier := range uncertainWrites {
-			if op.outcome == succeeded && op.isPipelinedBehind(earlier) && effects[earlier.id].version > effect.version {
+			isOrdered := op.outcome == succeeded && op.isPipelinedBehind(earlier) || !s.startsAtVersion6 && op.followsReplyTo(earlier)
+			if isOrdered && effects[earlier.id].version > effect.version {
 				s.failf("reordered-writes", "%v is applied before %v", op, earlier)
 			}
 		}
@@ -127,6 +128,11 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 func (o *operation) isPipelinedBehind(earlier *operation) bool {
 	return !o.isRepeated && !earlier.isRepeated &&
 		o.process == earlier.process && o.calledAt < earlier.returnedAt && o.commands[0].keys[0] == earlier.commands[0].keys[0]
+}
+
+// followsReplyTo reports whether the operation was submitted, at any node, after earlier was answered. A crash is no answer.
+func (o *operation) followsReplyTo(earlier *operation) bool {
+	return !earlier.isRepeated && earlier.reply != "" && o.calledAt >= earlier.returnedAt
 }
 
 func getDeadline(write appliedWrite) time.Duration {
