@@ -17,7 +17,10 @@ import (
 const (
 	// replyTimeout exceeds the time for which a node itself resubmits a write of a bulk pipeline.
 	replyTimeout = 20 * time.Second
-	maxSendSize  = 128 << 10
+	// writeLifetime is the time from the sending of a write to its deadline. A link sends no more while a write has used a
+	// quarter of it, because the next ones would expire in the socket's buffers.
+	writeLifetime = replyTimeout
+	maxSendSize   = 128 << 10
 )
 
 type linkID struct {
@@ -32,6 +35,9 @@ type link struct {
 	wakeup chan struct{}
 	// A write moves from queue to sorted, and from there to inFlight.
 	queue, sorted, inFlight []*pendingWrite
+	nodeClock               respclient.NodeClock
+	// isThrottled is set while the sender waits for a reply.
+	isThrottled bool
 }
 
 // serveQueue runs until the connection fails, and then returns the unfinished writes to the Writer.
@@ -50,7 +56,7 @@ func (l *link) serveQueue() {
 	}
 	sendSignal(w.routeRefresh)
 	for _, write := range l.inFlight {
-		w.scheduleRetry(write, true)
+		l.abandonWrite(write)
 	}
 	w.retries = slices.Concat(w.retries, l.sorted, l.queue)
 }
@@ -66,6 +72,9 @@ func (l *link) runConnection() error {
 	if _, err := connection.RunCommand(dialContext, "CLIENT", "PRIORITY", "LOW"); err != nil {
 		return fmt.Errorf("CLIENT PRIORITY LOW: %w", err)
 	}
+	if err := l.readNodeClock(dialContext, connection); err != nil {
+		return fmt.Errorf("CLIENT DEADLINE: %w", err)
+	}
 	group, ctx := errgroup.WithContext(l.writer.ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	group.Go(func() error { return l.sendCommands(ctx, connection) })
@@ -73,10 +82,31 @@ func (l *link) runConnection() error {
 	return group.Wait()
 }
 
+func (l *link) readNodeClock(ctx context.Context, connection *respclient.Connection) error {
+	reply, err := connection.RunCommand(ctx, "CLIENT", "DEADLINE", "1")
+	if reply.HasErrorCode("ERR") { // The node has an earlier release.
+		return nil
+	}
+	l.nodeClock.RecordReply(&reply, time.Now())
+	return err
+}
+
+// abandonWrite takes a write whose outcome is unknown. It requires the mutex.
+func (l *link) abandonWrite(write *pendingWrite) {
+	if write.abandonedUntil = write.sentAt.Add(l.writer.writeLifetime); !write.hasDeadline {
+		l.writer.unboundedAddress, write.abandonedUntil = l.id.address, time.Time{}
+	}
+	l.writer.scheduleRetry(write, true)
+}
+
 func (l *link) sendCommands(ctx context.Context, connection *respclient.Connection) error {
 	var buffer []byte
 	for {
-		if buffer = l.encodeCommands(buffer[:0], connection); len(buffer) > 0 {
+		if l.canSendWrite() {
+			if err := l.writer.attemptLimiter.Wait(ctx); err != nil {
+				return err
+			}
+			buffer = l.encodeCommands(buffer[:0], connection)
 			if _, err := connection.Write(buffer); err != nil {
 				return err
 			}
@@ -90,7 +120,8 @@ func (l *link) sendCommands(ctx context.Context, connection *respclient.Connecti
 	}
 }
 
-// encodeCommands puts the next writes in flight. They go in slot order, so that each range replicates several in one message.
+// encodeCommands puts the next writes in flight, of which attemptLimiter has allowed the first.
+// They go in slot order, so that each range replicates several in one message.
 func (l *link) encodeCommands(buffer []byte, connection *respclient.Connection) []byte {
 	l.writer.mutex.Lock()
 	defer l.writer.mutex.Unlock()
@@ -98,8 +129,12 @@ func (l *link) encodeCommands(buffer []byte, connection *respclient.Connection) 
 		l.sorted, l.queue = l.queue, nil
 		slices.SortFunc(l.sorted, func(left, right *pendingWrite) int { return cmp.Compare(left.slot, right.slot) })
 	}
-	for len(l.sorted) > 0 && len(buffer) < maxSendSize {
+	for now := time.Now(); len(l.sorted) > 0 && len(buffer) < maxSendSize && (len(buffer) == 0 || l.writer.attemptLimiter.Allow()); {
 		write := popWrite(&l.sorted)
+		write.sentAt, write.hasDeadline, write.followsDeadline = now, l.nodeClock.IsEnforced, len(buffer) == 0
+		if write.followsDeadline {
+			buffer = l.nodeClock.AppendDeadline(buffer, now.Add(l.writer.writeLifetime))
+		}
 		buffer = write.operation.AppendCommand(buffer, write.mayHaveRun)
 		l.writer.unsentSize -= write.size
 		if l.inFlight = append(l.inFlight, write); len(l.inFlight) == 1 {
@@ -108,6 +143,13 @@ func (l *link) encodeCommands(buffer []byte, connection *respclient.Connection) 
 	}
 	l.writer.changed.Broadcast()
 	return buffer
+}
+
+func (l *link) canSendWrite() bool {
+	l.writer.mutex.Lock()
+	defer l.writer.mutex.Unlock()
+	l.isThrottled = len(l.inFlight) > 0 && time.Since(l.inFlight[0].sentAt) > l.writer.writeLifetime/4
+	return !l.isThrottled && len(l.queue)+len(l.sorted) > 0
 }
 
 // resetReadDeadline requires the mutex.
@@ -130,19 +172,30 @@ func (l *link) receiveReplies(connection *respclient.Connection) error {
 			l.writer.cancel(err)
 			return err
 		}
-		write, err := l.takeAnsweredWrite(connection)
+		write, err := l.takeAnsweredWrite(connection, &reply)
 		if err != nil {
 			return err
 		}
-		l.handleReply(write, &reply)
+		if write != nil {
+			l.handleReply(write, &reply)
+		}
 	}
 }
 
-func (l *link) takeAnsweredWrite(connection *respclient.Connection) (*pendingWrite, error) {
+// takeAnsweredWrite returns nil if reply answers CLIENT DEADLINE.
+func (l *link) takeAnsweredWrite(connection *respclient.Connection, reply *respclient.Reply) (*pendingWrite, error) {
 	l.writer.mutex.Lock()
 	defer l.writer.mutex.Unlock()
 	if len(l.inFlight) == 0 {
 		return nil, errors.New("a reply arrived without a command")
+	}
+	if l.inFlight[0].followsDeadline {
+		l.inFlight[0].followsDeadline = false
+		l.nodeClock.RecordReply(reply, time.Now())
+		return nil, nil
+	}
+	if l.isThrottled {
+		sendSignal(l.wakeup)
 	}
 	write := popWrite(&l.inFlight)
 	l.resetReadDeadline(connection)
@@ -160,10 +213,13 @@ func (l *link) handleReply(write *pendingWrite, reply *respclient.Reply) {
 	if reply.HasErrorCode("CLUSTERDOWN", "LOADING") {
 		sendSignal(l.writer.routeRefresh)
 	}
-	if isFinished {
+	switch isUncertain := reply.HasErrorCode("UNCERTAIN"); {
+	case isFinished:
 		l.writer.finishWrite(write)
-	} else {
-		l.writer.scheduleRetry(write, reply.HasErrorCode("UNCERTAIN"))
+	case isUncertain && !write.hasDeadline: // Otherwise the reply follows the deadline.
+		l.abandonWrite(write)
+	default:
+		l.writer.scheduleRetry(write, isUncertain)
 	}
 }
 

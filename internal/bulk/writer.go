@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,17 +56,24 @@ type pendingWrite struct {
 	size       int
 	mayHaveRun bool
 	successor  *pendingWrite // The next write with the same keyHash.
+	// These describe the last attempt. followsDeadline is set while the CLIENT DEADLINE ahead of it is unanswered.
+	sentAt                       time.Time
+	hasDeadline, followsDeadline bool
+	// abandonedUntil is the deadline of the last attempt that got no reply.
+	abandonedUntil time.Time
 }
 
 // Writer runs operations concurrently, and those of one key in the order of submission. It repeats them after refusals and
 // failures, at another node or site if necessary. It is safe for concurrent use.
 type Writer struct {
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	goroutines   sync.WaitGroup
-	options      changestream.Options
-	limiter      *rate.Limiter
-	routeRefresh chan struct{}
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	options    changestream.Options
+	// limiter paces the operations, and attemptLimiter their attempts, which accumulate during an outage.
+	limiter, attemptLimiter *rate.Limiter
+	routeRefresh            chan struct{}
+	writeLifetime           time.Duration
 
 	mutex                   sync.Mutex
 	changed                 sync.Cond
@@ -76,6 +84,10 @@ type Writer struct {
 	pendingSize, unsentSize int
 	finishedCount           int64
 	lastFailure             error
+	// unexpiredWrites have finished, but an abandoned attempt could still overwrite a later write of their key.
+	unexpiredWrites []*pendingWrite
+	// unboundedAddress is a node that may have an abandoned write without a deadline, or empty.
+	unboundedAddress string
 }
 
 // Connect returns a Writer that stops when ctx ends, or when no operation has finished for options.UnavailableTimeout.
@@ -89,9 +101,12 @@ func Connect(ctx context.Context, options changestream.Options, maxRate uint) (*
 	if err != nil {
 		return nil, err
 	}
+	newLimiter := func(burstsPerSecond uint) *rate.Limiter {
+		return rate.NewLimiter(cmp.Or(rate.Limit(maxRate), rate.Inf), int(1+maxRate/burstsPerSecond))
+	}
 	w := &Writer{
-		options: options, limiter: rate.NewLimiter(cmp.Or(rate.Limit(maxRate), rate.Inf), int(1+maxRate/100)), routeRefresh: make(chan struct{}, 1), routes: routes,
-		links: make(map[linkID]*link), lastWrites: make(map[uint64]*pendingWrite), lastFailure: errors.New("no reply"),
+		options: options, limiter: newLimiter(100), attemptLimiter: newLimiter(20), routeRefresh: make(chan struct{}, 1), routes: routes,
+		links: make(map[linkID]*link), lastWrites: make(map[uint64]*pendingWrite), lastFailure: errors.New("no reply"), writeLifetime: writeLifetime,
 	}
 	w.changed.L = &w.mutex
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
@@ -125,11 +140,22 @@ func (w *Writer) Submit(record changestream.Record, operation Operation) error {
 	return nil
 }
 
-// Flush waits until every operation has finished.
+// Flush waits until every operation has finished, and the deadline of every abandoned attempt has passed.
 func (w *Writer) Flush() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.waitUntil(func() bool { return w.pendingSize == 0 })
+}
+
+// CheckAbandonedWrites returns an error if an attempt without a deadline was abandoned, which Flush cannot wait out.
+func (w *Writer) CheckAbandonedWrites() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.unboundedAddress == "" {
+		return nil
+	}
+	return fmt.Errorf("node %s may still execute repeated writes, which have no deadline before cluster version 8: "+
+		"restart that node and any that is paused or cut off, before the keys are written again", w.unboundedAddress)
 }
 
 // Close abandons the unfinished operations, which may yet take effect. No method of an operation is called after it returns.
@@ -164,6 +190,26 @@ func (w *Writer) dispatchWrite(write *pendingWrite) {
 
 // finishWrite requires the mutex.
 func (w *Writer) finishWrite(write *pendingWrite) {
+	if w.finishedCount++; write.abandonedUntil.IsZero() {
+		w.releaseKey(write)
+	} else {
+		w.unexpiredWrites = append(w.unexpiredWrites, write)
+	}
+}
+
+// releaseExpiredWrites requires the mutex.
+func (w *Writer) releaseExpiredWrites(now time.Time) {
+	w.unexpiredWrites = slices.DeleteFunc(w.unexpiredWrites, func(write *pendingWrite) bool {
+		isExpired := now.After(write.abandonedUntil)
+		if isExpired {
+			w.releaseKey(write)
+		}
+		return isExpired
+	})
+}
+
+// releaseKey requires the mutex.
+func (w *Writer) releaseKey(write *pendingWrite) {
 	if write.successor != nil {
 		w.dispatchWrite(write.successor)
 	} else {
@@ -173,7 +219,6 @@ func (w *Writer) finishWrite(write *pendingWrite) {
 		w.changed.Broadcast()
 	}
 	w.pendingSize -= write.size
-	w.finishedCount++
 }
 
 // scheduleRetry takes a write that was in flight. It requires the mutex.
@@ -193,11 +238,12 @@ func (w *Writer) resubmitWrites() {
 		case <-time.After(retryDelay):
 		}
 		w.mutex.Lock()
-		if w.pendingSize == 0 || w.finishedCount != finishedCount {
+		if w.pendingSize == 0 || len(w.unexpiredWrites) > 0 || w.finishedCount != finishedCount {
 			progressTime, finishedCount = time.Now(), w.finishedCount
 		} else if time.Since(progressTime) > w.options.UnavailableTimeout {
 			w.cancel(fmt.Errorf("the cluster has accepted no write for %v: %w", w.options.UnavailableTimeout, w.lastFailure))
 		}
+		w.releaseExpiredWrites(time.Now())
 		for _, write := range w.retries {
 			w.dispatchWrite(write)
 		}

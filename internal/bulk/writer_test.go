@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,12 +26,16 @@ import (
 const (
 	closeConnection = "close"
 	omitReply       = ""
+	// A fake node replaces deadlinePlaceholder in a value by the deadline, in milliseconds since fakeClockOrigin.
+	deadlinePlaceholder = "<deadline>"
 )
+
+var fakeClockOrigin = time.Now().Add(-time.Hour)
 
 // writeHandler returns the encoded reply to a SET, closeConnection or omitReply. Its calls do not overlap.
 type writeHandler func(site, key, value string) string
 
-// startFakeSites starts the sites a and b, with one node each.
+// startFakeSites starts the sites a and b, with one node each. That of b has a release without CLIENT DEADLINE.
 func startFakeSites(t *testing.T, handleWrite writeHandler) (changestream.Options, map[string]net.Listener) {
 	var mutex sync.Mutex
 	var sites []topology.Site
@@ -61,6 +66,7 @@ func startFakeSites(t *testing.T, handleWrite writeHandler) (changestream.Option
 func serveFakeConnection(connection net.Conn, site string, handleWrite writeHandler) {
 	defer connection.Close()
 	reader, isLowPriority := respclient.Reader{Source: connection}, false
+	deadline, isSilent := int64(0), false
 	for request := new(respclient.Reply); reader.ReadReply(request) == nil; {
 		reply := "-ERR unexpected command\r\n"
 		switch name := string(request.Elements[0].Data); {
@@ -69,15 +75,23 @@ func serveFakeConnection(connection net.Conn, site string, handleWrite writeHand
 		case name == "CLUSTER":
 			routes, _ := json.Marshal(slotmap.Routes{Site: site, CanServe: true, Intervals: []slotmap.RouteInterval{{Addresses: []string{connection.LocalAddr().String()}}}})
 			reply = string(respclient.AppendBulk(nil, routes))
+		case name == "CLIENT" && string(request.Elements[1].Data) == "DEADLINE":
+			if site == "a" {
+				deadline, _ = strconv.ParseInt(string(request.Elements[2].Data), 10, 64)
+				reply = fmt.Sprintf("*2\r\n:%d\r\n:1\r\n", time.Since(fakeClockOrigin).Milliseconds())
+			}
 		case name == "CLIENT":
 			reply, isLowPriority = "+OK\r\n", string(request.Elements[2].Data) == "LOW"
 		case isLowPriority:
-			reply = handleWrite(site, string(request.Elements[1].Data), string(request.Elements[2].Data))
+			value := strings.ReplaceAll(string(request.Elements[2].Data), deadlinePlaceholder, fmt.Sprint(deadline))
+			reply = handleWrite(site, string(request.Elements[1].Data), value)
 		}
 		if reply == closeConnection {
 			return
 		}
-		_, _ = connection.Write([]byte(reply))
+		if isSilent = isSilent || reply == omitReply; !isSilent {
+			_, _ = connection.Write([]byte(reply))
+		}
 	}
 }
 
@@ -103,6 +117,7 @@ func runOperations(t *testing.T, options changestream.Options, stallTimeout time
 		return err
 	}
 	defer writer.Close()
+	writer.writeLifetime = 200 * time.Millisecond
 	for _, operation := range operations {
 		if err := writer.Submit(changestream.Record{Key: []byte(operation.key)}, operation); err != nil {
 			return err
@@ -227,4 +242,65 @@ func TestSubmitBlocksWhenWindowIsFull(t *testing.T) {
 	}
 	require.ErrorContains(t, err, "accepted no write")
 	require.LessOrEqual(t, receivedCount.Load(), int64(maxPendingSize/valueSize))
+}
+
+func TestSuccessorAndFlushFollowTheDeadlineOfAnAbandonedWrite(t *testing.T) {
+	var deadlines, arrivalTimes []time.Time
+	var mutex sync.Mutex
+	options, _ := startFakeSites(t, func(_, _, value string) string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		milliseconds, _ := strconv.Atoi(value)
+		deadlines, arrivalTimes = append(deadlines, fakeClockOrigin.Add(time.Duration(milliseconds)*time.Millisecond)), append(arrivalTimes, time.Now())
+		return []string{"+OK\r\n", closeConnection}[len(deadlines)%2]
+	})
+	writer, err := Connect(t.Context(), options, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	writer.writeLifetime = time.Second
+	startTime := time.Now()
+	for range 2 {
+		require.NoError(t, writer.Submit(changestream.Record{Key: []byte("k")}, &testOperation{key: "k", value: deadlinePlaceholder}))
+	}
+	require.NoError(t, writer.Flush())
+	require.NoError(t, writer.CheckAbandonedWrites())
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.WithinRange(t, deadlines[0], startTime.Add(-time.Minute), arrivalTimes[2])
+	require.WithinRange(t, deadlines[2], startTime.Add(-time.Minute), time.Now())
+}
+
+func TestAbandonedWriteWithoutDeadlineIsReported(t *testing.T) {
+	for _, firstReply := range []string{"-UNCERTAIN x\r\n", closeConnection} {
+		nextReply := firstReply
+		options, listeners := startFakeSites(t, func(_, _, _ string) (reply string) {
+			reply, nextReply = nextReply, "+OK\r\n"
+			return reply
+		})
+		options.Site = "b"
+		writer, err := Connect(t.Context(), options, 0)
+		require.NoError(t, err)
+		require.NoError(t, writer.Submit(changestream.Record{}, new(testOperation)))
+		require.NoError(t, writer.Flush())
+		writer.Close()
+		require.ErrorContains(t, writer.CheckAbandonedWrites(), listeners["b"].Addr().String())
+	}
+}
+
+func TestMaxRateDelaysRetries(t *testing.T) {
+	const maxRate, attemptCount = 100, 100
+	var receivedCount atomic.Int64
+	options, _ := startFakeSites(t, func(_, _, _ string) string {
+		receivedCount.Add(1)
+		return "-TRYAGAIN x\r\n"
+	})
+	startTime := time.Now()
+	writer, err := Connect(t.Context(), options, maxRate)
+	require.NoError(t, err)
+	defer writer.Close()
+	for index := range attemptCount / 2 {
+		require.NoError(t, writer.Submit(changestream.Record{Key: fmt.Append(nil, index)}, new(testOperation)))
+	}
+	require.Eventually(t, func() bool { return receivedCount.Load() >= attemptCount }, time.Minute, time.Millisecond)
+	require.Greater(t, time.Since(startTime), 900*time.Millisecond)
 }

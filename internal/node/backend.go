@@ -55,6 +55,12 @@ func (d *driver) queueCommand(request *command.Request, done func(reply []byte, 
 	}
 }
 
+// ReadElapsedTime implements resp.Backend.
+func (s *server) ReadElapsedTime() clock.Instant {
+	reading := s.clock.ReadFast()
+	return reading.Elapsed.Add(-reading.ElapsedError)
+}
+
 // GetCluster implements resp.Backend.
 func (s *server) GetCluster() *topology.Cluster { return s.cluster.Load() }
 

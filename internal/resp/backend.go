@@ -18,6 +18,8 @@ type Backend interface {
 	// which may be an error. done must not block or call the Backend. Writes to one slot that one goroutine submits
 	// take effect in that order. isLocal reports that a read was answered inside this site.
 	Submit(request *command.Request, done func(reply []byte, isLocal bool))
+	// ReadElapsedTime returns a lower bound of the clock of Request.Deadline. It does not block, so done may call it.
+	ReadElapsedTime() clock.Instant
 	// GetCluster returns the current configuration, which is immutable.
 	GetCluster() *topology.Cluster
 	// GetSlotMap returns the nodes of this site to which clients should send each range's commands. It does not block.

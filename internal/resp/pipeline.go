@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/topology"
 )
@@ -33,6 +34,8 @@ type pendingReply struct {
 	// retryDeadline is zero unless the command is a part of a bulk load.
 	retryDeadline time.Time
 	memorySize    int
+	// clientDeadline is that of the pipeline when the command was read.
+	clientDeadline clock.Instant
 	// These are set when lastPart finishes the command.
 	lastPart  *part
 	duration  time.Duration
@@ -76,6 +79,8 @@ type pipeline struct {
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
+	// clientDeadline is set by CLIENT DEADLINE, or zero. It belongs to the connection's goroutine.
+	clientDeadline clock.Instant
 }
 
 // stopInput makes the connection's goroutine stop reading.
@@ -120,6 +125,7 @@ func (p *pipeline) enqueueReply(reply []byte, memorySize int) {
 func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time, mayResend bool) *pendingReply {
 	pending := &pendingReply{
 		parts: make([]part, len(requests)), receivedAt: receivedAt, unfinishedCount: len(requests), merge: merge, isLocalRead: true,
+		clientDeadline: p.clientDeadline,
 	}
 	for index := range pending.parts {
 		pending.parts[index] = part{pending: pending, request: requests[index]}

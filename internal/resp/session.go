@@ -56,6 +56,7 @@ var clientSubcommands = subcommands{
 	"SETINFO":  {4, (*connection).handleClientSetInfo},
 	"TRACKING": {-3, (*connection).handleClientTracking},
 	"CACHING":  {3, (*connection).handleClientCaching},
+	"DEADLINE": {3, (*connection).handleClientDeadline},
 	"PRIORITY": {3, (*connection).handleClientPriority},
 	// The server evicts neither keys nor clients, so these have nothing to turn off.
 	"NO-EVICT": {3, (*connection).acknowledgeCommand},
@@ -167,6 +168,7 @@ func (c *connection) handleReset([][]byte) error {
 	c.resetSession()
 	c.resetAccess()
 	c.pipeline.setLowPriority(false)
+	c.pipeline.clientDeadline = 0
 	c.output = command.AppendStatus(c.output, "RESET")
 	return nil
 }

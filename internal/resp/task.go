@@ -81,6 +81,9 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 			request.ExtraTimeout = retryPeriod // Unlike a refusal, UNCERTAIN allows no second attempt.
 		}
 	}
+	if !request.IsReadOnly {
+		request.Deadline = p.getWriteDeadline(t.parts[len(t.parts)-1].pending, request)
+	}
 	p.countSubmission(request, 1)
 	p.mutex.Unlock()
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {

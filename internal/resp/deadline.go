@@ -1,0 +1,47 @@
+package resp
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/topology"
+	"leasekv/internal/wire"
+)
+
+const (
+	// deadlineMargin lets the Backend end a write before answerOverdueCommands does.
+	deadlineMargin = 100 * time.Millisecond
+	// maxDeadlineMilliseconds keeps a deadline within the range of clock.Instant.
+	maxDeadlineMilliseconds = 1 << 42
+)
+
+// handleClientDeadline sets the node's elapsed time from which the connection's next writes are no longer accepted, so
+// that a client can abandon them safely. It replies with the current time, and whether the leaders enforce deadlines too.
+func (c *connection) handleClientDeadline(arguments [][]byte) error {
+	milliseconds, err := command.ParseInteger(arguments[2])
+	if err != nil || milliseconds < 0 || milliseconds > maxDeadlineMilliseconds {
+		return fmt.Errorf("ERR deadline is '%.128s', expected 0 to %d milliseconds", arguments[2], maxDeadlineMilliseconds)
+	}
+	c.pipeline.clientDeadline = clock.Instant(time.Duration(milliseconds) * time.Millisecond)
+	c.appendArrayHeader(2)
+	c.output = command.AppendInteger(c.output, time.Duration(c.server.backend.ReadElapsedTime()).Milliseconds())
+	c.appendInteger(int(wire.EncodeBool(c.server.backend.GetCluster().HasClusterVersion(topology.ClusterVersion8))))
+	return nil
+}
+
+// getWriteDeadline returns the deadline of a write that is about to be submitted. It precedes any UNCERTAIN for pending.
+func (p *pipeline) getWriteDeadline(pending *pendingReply, request *command.Request) clock.Instant {
+	if request.ExtraTimeout > 0 { // Only the Backend answers it.
+		return pending.clientDeadline
+	}
+	now := p.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
+	deadline := max(now.Add(p.server.options.AnswerTimeout-deadlineMargin-time.Since(pending.receivedAt)), 1)
+	return min(deadline, cmp.Or(pending.clientDeadline, clock.Never))
+}
+
+func (p *pipeline) hasClientDeadlinePassed(pending *pendingReply) bool {
+	return pending.clientDeadline != 0 && p.server.backend.ReadElapsedTime() >= pending.clientDeadline
+}
