@@ -54,9 +54,11 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	if job.Checkpoint, err = c.openCheckpoint(ctx, options); err != nil {
 		return err
 	}
-	if job.Writer, err = bulk.Connect(ctx, options, c.MaxRate); err != nil {
+	writer, err := bulk.Connect(ctx, options, c.MaxRate)
+	if err != nil {
 		return err
 	}
+	job.Writer = writer
 	report, err := runWithProgress(job.DescribeProgress, func() (importer.Report, error) { return job.Run(ctx) })
 	if err != nil {
 		err = fmt.Errorf("the import is incomplete, and can be run again: %w", err)
@@ -66,7 +68,7 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 			err = fmt.Errorf("%w, such as %v", err, report.Rejections[0])
 		}
 	}
-	return errors.Join(err, c.printResult(output, report))
+	return errors.Join(err, writer.CheckAbandonedWrites(), c.printResult(output, report))
 }
 
 func (c *importCommand) openCheckpoint(ctx context.Context, options changestream.Options) (*importer.Checkpoint, error) {
