@@ -60,7 +60,7 @@ func listSamples() []sample {
 		newSample(Digest{position, 1 << 63}, (*Decoder).ReadDigest),
 		newSample(GrantAges{{Process: 1, Age: time.Second}}, (*Decoder).ReadGrantAges),
 		newSample(Leaderless{2, position, 3, true}, (*Decoder).ReadLeaderless),
-		newSample(RecoveryQuery{1, 2, 3, position, 4}, (*Decoder).ReadRecoveryQuery),
+		newSample(RecoveryQuery{1, 2, 3, position, 4, 500}, (*Decoder).ReadRecoveryQuery),
 		newSample(&RecoveryAnswer{1, recovery.Answer{
 			From: 2, State: recovery.Running, IsLeader: true, Term: 4, CommitIndex: 5, Last: position, Witnessed: storage.Position{Term: 6, Index: 7},
 			CommittedVoters: []topology.NodeID{8}, LatestVoters: []topology.NodeID{9}, Generations: recovery.Generations{10: 11}, ConfigurationRank: 12,

@@ -80,16 +80,26 @@ type RecoveryQuery struct {
 	Generation   recovery.Generation
 	Last         storage.Position
 	DurableIndex uint64
+	// MaxEntryBytes is the size after which the answer takes no further entry, or zero for no limit. Wire version 7 ignores it.
+	MaxEntryBytes uint64
 }
 
 // AppendTo implements Record.
 func (m RecoveryQuery) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
-	return appendRecord(buffer, RecoveryQueryKind, rangeID, m.Nonce, uint64(m.Epoch), uint64(m.Generation), m.Last.Term, m.Last.Index, m.DurableIndex)
+	buffer, offset := beginRecord(buffer, RecoveryQueryKind, rangeID, m.Nonce, uint64(m.Epoch), uint64(m.Generation), m.Last.Term, m.Last.Index, m.DurableIndex)
+	if m.MaxEntryBytes != 0 {
+		buffer = wire.AppendUvarints(buffer, m.MaxEntryBytes)
+	}
+	return finishRecord(buffer, offset, 0)
 }
 
 // ReadRecoveryQuery decodes the current record.
 func (d *Decoder) ReadRecoveryQuery() RecoveryQuery {
-	return RecoveryQuery{d.ReadNumber(), d.ReadEpoch(), recovery.Generation(d.ReadNumber()), d.ReadPosition(), d.ReadNumber()}
+	m := RecoveryQuery{Nonce: d.ReadNumber(), Epoch: d.ReadEpoch(), Generation: recovery.Generation(d.ReadNumber()), Last: d.ReadPosition(), DurableIndex: d.ReadNumber()}
+	if d.body.HasMore() {
+		m.MaxEntryBytes = d.ReadNumber()
+	}
+	return m
 }
 
 // RecoveryAnswer has the Nonce of its query.

@@ -144,7 +144,7 @@ func (g *inputGenerator) drawRaftMessage(n *testNode) *pb.Message {
 	return m
 }
 
-// sendRecoveryAnswers sends one answer in the name of every other voter, which completes a round.
+// sendRecoveryAnswers sends one answer in the name of every other voter, which completes a round, and again as the requested chunk.
 func (g *inputGenerator) sendRecoveryAnswers(n *testNode) {
 	var nonce uint64
 	if v := n.getVoter(); v != nil && v.recovery != nil {
@@ -159,7 +159,15 @@ func (g *inputGenerator) sendRecoveryAnswers(n *testNode) {
 		State: recovery.State(g.mutateNumber(uint64(recovery.Running))), IsLeader: true, Term: g.mutateNumber(term), Last: g.mutatePosition(suffix.GetLast()),
 		CommitIndex: g.mutateNumber(suffix.GetLastIndex()), CommittedVoters: g.mutateVoters(base.Voters), LatestVoters: g.mutateVoters(base.Voters),
 	}
-	for _, from := range g.nodes[:testVoterCount] {
+	n.receiveFromOtherVoters(answer)
+	if v := n.getVoter(); v != nil && v.recovery != nil {
+		answer.Nonce = v.recovery.GetChunkNonce()
+		n.receiveFromOtherVoters(answer)
+	}
+}
+
+func (n *testNode) receiveFromOtherVoters(answer *message.RecoveryAnswer) {
+	for _, from := range n.cluster.nodes[:testVoterCount] {
 		if from != n {
 			n.receiveRecord(from.id, answer.AppendTo(nil, 0))
 		}

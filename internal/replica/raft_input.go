@@ -65,14 +65,14 @@ func (v *voter) validateAppendResponse(m *consensus.Message) error {
 	return fmt.Errorf("acknowledged index %d exceeds the leader's last index %d", m.Position.Index, v.log.GetLastIndex())
 }
 
-// validateRecoveryAnswer checks that the answer describes a log, or none, and that its entries are a suffix of that log.
+// validateRecoveryAnswer checks that the answer describes a log, or none, and that its entries can be a part of that log.
 func validateRecoveryAnswer(answer *message.RecoveryAnswer) error {
 	suffix := rangelog.Log{Base: answer.Base.Position, Entries: answer.Entries}
 	hasSuffix := suffix.GetLast() != storage.Position{} || len(suffix.Entries) > 0
 	switch {
 	case answer.CommitIndex > answer.Last.Index:
 		return fmt.Errorf("commit index %d of a recovery answer exceeds its last index %d", answer.CommitIndex, answer.Last.Index)
-	case hasSuffix && suffix.GetLast() != answer.Last:
+	case hasSuffix && suffix.GetLast() != answer.Last && (suffix.GetLastIndex() >= answer.Last.Index || suffix.GetLast().Term > answer.Last.Term):
 		return fmt.Errorf("the entries of a recovery answer end at %+v, and its log at %+v", suffix.GetLast(), answer.Last)
 	case !hasSuffix && answer.Last == storage.Position{}:
 		return consensus.ValidateTerm(answer.Term)
@@ -86,13 +86,13 @@ func validateRecoveryAnswer(answer *message.RecoveryAnswer) error {
 	return errors.Join(consensus.ValidatePosition(suffix.Base, answer.Term), consensus.ValidateSequence(suffix.Base, suffix.Entries, answer.Term))
 }
 
-// validateRecoveredLog checks the log that the recovery would build from an answer of the current round.
+// validateRecoveredLog checks the log that the recovery would build from the entries of an answer.
 func (v *voter) validateRecoveredLog(answer *message.RecoveryAnswer) error {
 	switch state := v.recovery; {
-	case state == nil || !state.AcceptsAnswer(v.replica.engine.now, answer.Nonce) || answer.Base.Index == 0:
+	case state == nil || !state.AcceptsChunk(answer.Nonce) || answer.Base.Index == 0:
 		return nil
-	case answer.Base.Position == v.log.GetLast():
-		return consensus.ValidateVoterChanges(v.log.LatestVoters, answer.Entries)
+	case answer.Base.Position == state.GetFetchedLog().GetLast():
+		return consensus.ValidateVoterChanges(state.GetFetchedLog().LatestVoters, answer.Entries)
 	default:
 		return errors.Join(consensus.ValidateBase(answer.Base, answer.Term), consensus.ValidateVoterChanges(answer.Base.Voters, answer.Entries))
 	}

@@ -129,8 +129,10 @@ func TestInvalidRecoveryAnswerIsDropped(t *testing.T) {
 			from, to := c.findNode(consensus.Leader), c.findNode(consensus.Follower)
 			to.startRecoveryRound()
 			answer := from.getReplica().describeLog(to.getVoter().recovery.GetNonce())
-			answer.Base.Position = answer.Last
+			base := answer.Last
 			answer.Last.Index++
+			to.receiveFromOtherVoters(answer)
+			answer.Nonce, answer.Base.Position = to.getVoter().recovery.GetChunkNonce(), base
 			answer.Entries = []*rangelog.Entry{{Position: answer.Last}}
 			edit(answer)
 			to.receiveRecord(from.id, answer.AppendTo(nil, 0))

@@ -15,7 +15,8 @@ import (
 type recoveryState struct {
 	recovery.Machine
 	// extraVoters were named by answers, or are needed as witnesses.
-	extraVoters []topology.NodeID
+	extraVoters  []topology.NodeID
+	sourceLeader topology.NodeID // See recovery.Decision.Leader.
 }
 
 func (e *Engine) newRecoveryState(logState recovery.State) *recoveryState {
@@ -28,7 +29,9 @@ func (v *voter) restartRecovery(logState recovery.State) {
 		logState = min(logState, v.recovery.GetLogState())
 	}
 	v.stopRaft()
-	v.replica.createVoter(v.epoch, logState).log = v.log
+	next := v.replica.createVoter(v.epoch, logState)
+	next.log = v.log
+	next.recovery.MarkRepeated()
 }
 
 // markLogLost makes the voter recover as one whose log lacks something that it has acknowledged.
@@ -79,7 +82,7 @@ func (v *voter) advanceRecovery() {
 	switch state.GetPhase() {
 	case recovery.Idle:
 		v.startRoundIfDue()
-	case recovery.Collecting:
+	case recovery.Collecting, recovery.Fetching:
 		v.endExpiredRound()
 		v.evaluateRound()
 	default:
@@ -93,11 +96,14 @@ func (v *voter) advanceRecovery() {
 func (v *voter) startRoundIfDue() {
 	r, e, state := v.replica, v.replica.engine, v.recovery
 	if state.GetLogState() != recovery.Intact {
-		// The keys come first, through the feed, so that the answers need to carry only the end of the log.
+		// The keys come first, through the feed, so that only the end of the log is fetched.
 		if r.isSnapshotPending || v.log.Base.Index == 0 && (!r.IsLoaded || !r.hasDurableIndex(r.Log.Base.Index)) {
 			return
 		}
 		r.hasDurableIndex(r.StoredIndex)
+		if r.getFeedLag() > e.timing.GetMaxRoundTrip() && e.now.Sub(r.lastProgressAt) < e.timing.Period {
+			return // The entries are on their way, and would cross the link twice.
+		}
 	}
 	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.reading) {
 		return
@@ -125,7 +131,7 @@ func (v *voter) startRoundIfDue() {
 // sendRecoveryQueries starts a round. A zero generation asks only for a confirmation of this voter's own log.
 func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 	r, e := v.replica, v.replica.engine
-	query := message.RecoveryQuery{Nonce: e.options.Random.Uint64(), Epoch: r.Epoch, Generation: generation, Last: v.log.GetLast(), DurableIndex: r.DurableIndex}
+	query := message.RecoveryQuery{Nonce: e.options.Random.Uint64(), Epoch: r.Epoch, Generation: generation, Last: recovery.MaxPosition}
 	v.recovery.StartRound(e.now, query.Nonce)
 	for _, id := range r.getKnownVoters() {
 		if id != e.self.id {
@@ -137,6 +143,10 @@ func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 
 func (v *voter) receiveRecoveryAnswer(answer *message.RecoveryAnswer) {
 	e, state := v.replica.engine, v.recovery
+	if state != nil && state.AcceptsChunk(answer.Nonce) {
+		v.applyDecision(state.AddChunk(&answer.Answer))
+		return
+	}
 	if state == nil || !state.AcceptsAnswer(e.now, answer.Nonce) {
 		return
 	}
@@ -170,9 +180,32 @@ func (r *replica) getRecoveryInput() recovery.Round {
 
 // evaluateRound starts Raft, or adopts the highest log, if the round allows it.
 func (v *voter) evaluateRound() {
+	v.applyDecision(v.recovery.Decide(v.replica.engine.now, &v.log, v.replica.getRecoveryInput))
+}
+
+// maxRecoveryChunkBytes bounds the time for which one range's log occupies the Raft channel.
+const maxRecoveryChunkBytes = 256 << 10
+
+// requestChunkIfDue asks for the next entries of the log that the round has chosen.
+func (v *voter) requestChunkIfDue() {
+	r, e, state := v.replica, v.replica.engine, v.recovery
+	if state.GetPhase() != recovery.Fetching || state.GetChunkNonce() != 0 {
+		return
+	}
+	nonce := e.options.Random.Uint64()
+	source, last := state.RequestChunk(e.now, nonce)
+	r.setBlockage(recovery.Blockage{})
+	r.sendVoterRecord(e.getPeer(source), message.RecoveryQuery{
+		Nonce: nonce, Epoch: r.Epoch, Generation: state.GetProposedGeneration(), Last: last, DurableIndex: r.DurableIndex,
+		MaxEntryBytes: uint64(min(e.options.MaxBatchBytes, maxRecoveryChunkBytes)),
+	})
+}
+
+// applyDecision continues the recovery if decision is nil.
+func (v *voter) applyDecision(decision *recovery.Decision) {
 	r, e := v.replica, v.replica.engine
-	decision := v.recovery.Decide(e.now, &v.log, r.getRecoveryInput)
 	if decision == nil {
+		v.requestChunkIfDue()
 		return
 	}
 	v.log, v.requiredPosition, v.recoveredAt = decision.Log, decision.RequiredPosition, e.now
@@ -180,6 +213,7 @@ func (v *voter) evaluateRound() {
 		v.startRaft()
 		return
 	}
+	v.recovery.sourceLeader = decision.Leader
 	r.mergeGenerations(decision.Generations)
 	e.counters.RecoveryCount++
 	r.setBlockage(recovery.Blockage{})
@@ -225,7 +259,16 @@ func (v *voter) writeRecoveredLog() {
 		Range: r.id, Clear: true, Base: &base, Entries: consensus.BuildLogEntries(v.log.Entries), HardState: v.log.HardState,
 	}, func() {
 		if r.voter == v {
+			sourceLeader := v.recovery.sourceLeader
 			v.startRaft()
+			v.acknowledgeAdoptedLog(sourceLeader)
 		}
 	})
+}
+
+// acknowledgeAdoptedLog keeps the leader from resending every entry since this voter's last acknowledgement.
+func (v *voter) acknowledgeAdoptedLog(leader topology.NodeID) {
+	if leader != 0 {
+		v.sendDirectMessage(v.replica.engine.getPeer(leader), &consensus.Message{Type: consensus.AppendResponse, Position: storage.Position{Index: v.log.HardState.Commit}})
+	}
 }

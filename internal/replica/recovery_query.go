@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
+	"leasekv/internal/storage"
 )
 
 // getLogState ignores a fence.
@@ -29,6 +31,7 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 	case v != nil && v.epoch == r.Epoch && v.log.Base.Index != 0:
 		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getTerm(), v.log.HardState.Commit, v.log.GetLast(), v.leader != nil
 		answer.CommittedVoters, answer.LatestVoters = v.log.GetVoters(answer.CommitIndex), v.log.LatestVoters
+		answer.Witnessed = storage.GetLaterPosition(answer.Witnessed, v.getCommittedPosition())
 	case r.IsLoaded && r.removedAt.IsBefore(r.Log.GetLast()):
 		answer.LatestVoters = r.getVoters()
 	default:
@@ -66,8 +69,19 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 			} else {
 				answer.Base = v.log.GetBase(max(min(query.DurableIndex, answer.CommitIndex), v.log.Base.Index))
 			}
-			answer.Entries = v.log.GetEntriesAfter(answer.Base.Index)
+			answer.Entries = limitEntries(v.log.GetEntriesAfter(answer.Base.Index), query.MaxEntryBytes)
 		}
 		r.sendVoterRecord(from, answer)
 	})
+}
+
+// limitEntries returns the shortest prefix of entries that has maxBytes, or all of them if maxBytes is zero.
+func limitEntries(entries []*rangelog.Entry, maxBytes uint64) []*rangelog.Entry {
+	var byteCount uint64
+	for index, next := range entries {
+		if byteCount += uint64(len(next.Data)) + rangelog.EntryOverhead; maxBytes != 0 && byteCount >= maxBytes {
+			return entries[:index+1]
+		}
+	}
+	return entries
 }

@@ -11,8 +11,18 @@ import (
 	"leasekv/internal/transport"
 )
 
+// getWitnessedPosition returns the highest committed position that this node has had in the history of its copy. After a
+// power loss only the Raft log has the last ones, since the store is synced rarely.
 func (r *replica) getWitnessedPosition() storage.Position {
-	return storage.GetLaterPosition(storage.GetLaterPosition(r.Log.GetLast(), r.ConsistentFrom), r.removedAt)
+	committed := r.Log.GetLast()
+	if v := r.voter; v != nil && v.epoch == r.Epoch && v.log.HasPosition(committed) {
+		committed = storage.GetLaterPosition(committed, v.getCommittedPosition())
+	}
+	return storage.GetLaterPosition(storage.GetLaterPosition(committed, r.ConsistentFrom), r.removedAt)
+}
+
+func (v *voter) getCommittedPosition() storage.Position {
+	return v.log.GetPosition(v.log.HardState.Commit)
 }
 
 func (r *replica) writeSubscription(l *link) {

@@ -147,6 +147,17 @@ var restoreScenarios = []scenario{
 		}
 		s.requireBlockage(6, "has writes that the voters lack")
 	}},
+	{"restored-machine-meets-committed-log-of-rebooted-voter", 3, 0, nil, func(s *simulation) { meetRebootedVoter(s, 5, 8*s.leasePeriod) }},
+	{"restored-machine-meets-last-entry-of-rebooted-voter", 3, 0, nil, func(s *simulation) { meetRebootedVoter(s, 1, 2*s.leasePeriod) }},
+	{"rebooted-voter-returns-with-lost-writes", 3, 0, nil, func(s *simulation) {
+		snapshot := s.writeOnlyToRaftLogs(5)
+		s.suspendChecks()
+		s.restoreDisk(2, snapshot)
+		s.runFor(3 * s.leasePeriod)
+		s.startNodes(1)
+		s.requireBlockage(3, "node-1 has writes that the voters have lost")
+		s.checkConvergence()
+	}},
 	{"fenced-holder-is-no-witness", 3, 1, nil, func(s *simulation) {
 		// A recovery may have fenced node 2 on another host, and begun an epoch that node 4 has not heard of.
 		s.crashNodes(1)
@@ -229,6 +240,33 @@ var restoreScenarios = []scenario{
 		s.applyConfiguration(s.cluster.Sites[1:], s.cluster.Nodes[1:])
 		s.restoreDisk(4, backup)
 	}},
+}
+
+// writeOnlyToRaftLogs commits writes that node 3 misses, and stops nodes 1 and 2. Node 1 loses power before its store is synced.
+// It returns the earlier disk and runtime directory of node 2.
+func (s *simulation) writeOnlyToRaftLogs(writeCount int) disk {
+	s.isolateNode(3)
+	s.runFor(s.leasePeriod)
+	s.backUpDisks(1, 2)
+	snapshot := s.getNode(2).disk.copyDisk()
+	for range writeCount {
+		s.requireWriteWithin(1, s.leasePeriod)
+	}
+	synced := s.getNode(1).disk.cloneDisk()
+	s.crashNodes(1, 2)
+	s.getNode(1).disk = synced
+	s.healLinks()
+	return snapshot
+}
+
+// meetRebootedVoter restores node 2 while node 1, which alone has the writes, answers it but cannot recover for delay.
+func meetRebootedVoter(s *simulation, writeCount int, delay time.Duration) {
+	snapshot := s.writeOnlyToRaftLogs(writeCount)
+	s.dropMessages(nodeIDs{1}, nodeIDs{3}, transport.RaftChannel)
+	s.startNodes(1)
+	s.runFor(s.leasePeriod)
+	s.restoreDisk(2, snapshot)
+	s.runFor(delay)
 }
 
 // writeWithoutLastVoters commits writes that nodes 4 and 5 miss. It returns the earlier disk and runtime directory of node 3.

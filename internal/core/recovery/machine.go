@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"slices"
 	"time"
 
 	"leasekv/internal/clock"
@@ -10,7 +9,7 @@ import (
 	"leasekv/internal/topology"
 )
 
-// Phase is the state of a Machine. A round that decides nothing returns to Idle; every other transition is to the next phase.
+// Phase is the state of a Machine. A round that decides nothing returns to Idle; every other transition is to a later phase.
 type Phase uint8
 
 const (
@@ -20,6 +19,8 @@ const (
 	Proposing
 	// Collecting means that the queries are sent, and answers count.
 	Collecting
+	// Fetching means that the answers have chosen a log, whose entries the voter lacks.
+	Fetching
 	// Decided means that the voter has its log in memory. An adopted log waits until the store durably has its base.
 	Decided
 	// Storing means that the adopted log is replacing the stored one.
@@ -33,6 +34,9 @@ type Machine struct {
 	maxCandidacy time.Duration
 	startedAt    clock.Instant
 	phase        Phase
+	// isRepeated is set if this process has run rule R6 in the range before.
+	isRepeated bool
+	fetch      fetch
 
 	// The current round.
 	longestCandidacy time.Duration
@@ -51,7 +55,9 @@ type Decision struct {
 	// IsAdopted is set if Log must first replace the stored log, together with the Generations that the answers know.
 	IsAdopted   bool
 	Generations Generations
-	// RequiredPosition is committed. An Intact log may lack it because it was restored with its proof, so the voter
+	// Leader is the node from which Log was adopted, if it leads in the term of Log, and otherwise zero.
+	Leader topology.NodeID
+	// RequiredPosition is or may be committed. An Intact log may lack it because it was restored with its proof, so the voter
 	// votes for no log that ends before it, and vouches for no holder until its own log has reached it.
 	RequiredPosition storage.Position
 }
@@ -73,6 +79,9 @@ func (m *Machine) GetAnswerCount() int { return len(m.answers) }
 
 // MarkInputChanged makes the next call of Decide evaluate the round.
 func (m *Machine) MarkInputChanged() { m.isInputChanged = true }
+
+// MarkRepeated makes an Intact voter require only committed entries. A higher log has had its time to be elected.
+func (m *Machine) MarkRepeated() { m.isRepeated = true }
 
 // MarkLogLost lowers an Unproven log to Lost. An Intact voter needs a new Machine, since its rounds propose no generation.
 func (m *Machine) MarkLogLost() { m.logState, m.isInputChanged = Lost, true }
@@ -104,6 +113,9 @@ func (m *Machine) ProposeGeneration(proposals *Proposals, current, minGeneration
 	}
 	return m.proposal.proposed
 }
+
+// GetProposedGeneration returns the generation of the last round.
+func (m *Machine) GetProposedGeneration() Generation { return m.proposal.proposed }
 
 // StartRound is called when the queries with nonce are sent.
 func (m *Machine) StartRound(now clock.Instant, nonce uint64) {
@@ -142,13 +154,13 @@ func (m *Machine) Decide(now clock.Instant, ownLog *consensus.VoterLog, getInput
 	if round.FindBlockage().Cause != NotBlocked {
 		return nil
 	}
-	decision := &Decision{Log: *ownLog, IsAdopted: m.logState != Intact}
-	if !decision.IsAdopted {
-		decision.RequiredPosition = round.findCommittedPosition()
-	} else if !round.adoptHighestLog(&decision.Log) {
-		return nil
-	} else {
-		decision.Generations = round.mergeGenerations()
+	if m.logState != Intact {
+		m.startFetch(round, ownLog)
+		return m.adoptFetchedLog()
+	}
+	decision := &Decision{Log: *ownLog, RequiredPosition: round.findCommittedPosition()}
+	if !m.isRepeated {
+		decision.RequiredPosition = storage.GetLaterPosition(decision.RequiredPosition, round.findUnconfirmedLogEnd())
 	}
 	m.MarkDecided()
 	return decision
@@ -156,6 +168,9 @@ func (m *Machine) Decide(now clock.Instant, ownLog *consensus.VoterLog, getInput
 
 // EndExpiredRound returns to Idle if the answers no longer count, with the reason why they decided nothing.
 func (m *Machine) EndExpiredRound(now clock.Instant, getInput func() Round) (blockage Blockage, isEnded bool) {
+	if now.Sub(m.fetch.requestedAt) > m.maxCandidacy {
+		m.endFetch()
+	}
 	if m.phase != Collecting || m.isRoundOpen(now) {
 		return Blockage{}, false
 	}
@@ -165,7 +180,7 @@ func (m *Machine) EndExpiredRound(now clock.Instant, getInput func() Round) (blo
 }
 
 // MarkDecided ends the rounds. A voter that is given the first log of an epoch needs none.
-func (m *Machine) MarkDecided() { m.phase, m.answers = Decided, nil }
+func (m *Machine) MarkDecided() { m.phase, m.answers, m.fetch = Decided, nil, fetch{} }
 
 // MarkStoring is called when the write of the log begins.
 func (m *Machine) MarkStoring() { m.phase = Storing }
@@ -174,25 +189,4 @@ func (m *Machine) buildRound(getInput func() Round) Round {
 	round := getInput()
 	round.Answers, round.HasWaited = append(round.Answers, m.answers...), m.hasWaited
 	return round
-}
-
-// adoptHighestLog turns the voter's own log into the highest one. It reports false if that answer lacks its entries.
-func (r *Round) adoptHighestLog(log *consensus.VoterLog) bool {
-	own, highest := r.Answers[0], r.findHighest()
-	if highest != own {
-		if highest.Base.Index == 0 {
-			return false
-		}
-		if highest.Base.Position != log.GetLast() {
-			*log = consensus.NewRaftLog(highest.Base)
-		}
-		log.Entries = slices.Clip(log.Entries)
-		for _, next := range highest.Entries {
-			log.AppendEntry(next)
-		}
-	}
-	// The answers are of different times, so the commit index of another one may name entries that have replaced these.
-	commitIndex := highest.CommitIndex
-	log.HardState = storage.HardState{Term: r.getHighestTerm(), Vote: own.From, Commit: max(log.Base.Index, commitIndex)}
-	return true
 }

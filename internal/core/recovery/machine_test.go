@@ -59,7 +59,8 @@ func TestDecisionHasLogAndCommitIndexOfOneAnswer(t *testing.T) {
 	highest.Base.Position, highest.Entries = logEnd, []*rangelog.Entry{replaced}
 	latest.Term, latest.Last, latest.CommitIndex = 7, laterPosition, laterPosition.Index
 	v.addAnswers()
-	decision := v.decideAfter(0)
+	require.Nil(t, v.decideAfter(0))
+	decision := v.AddChunk(highest)
 	require.True(t, decision.IsAdopted)
 	require.Equal(t, replaced.Position, decision.Log.GetLast())
 	require.Equal(t, storage.HardState{Term: 7, Vote: 1, Commit: logEnd.Index}, decision.Log.HardState)
@@ -109,4 +110,31 @@ func TestKnownGenerationSupersedesLogOrEndsRound(t *testing.T) {
 		require.Equal(t, expected.isSuperseded, v.AddAnswer(&Answer{From: 2, Generations: Generations{1: known}}), "generation %d", known)
 		require.Equal(t, expected.phase, v.GetPhase(), "generation %d", known)
 	}
+}
+
+func TestLateChunkCountsInNextRound(t *testing.T) {
+	v := startTestVoter(Unproven, Running, Running)
+	target := storage.Position{Term: laterPosition.Term, Index: laterPosition.Index + 1}
+	v.round.Answers[2].Last = target
+	newChunk := func(base, position storage.Position) *Answer {
+		return &Answer{Base: storage.LogBase{Position: base}, Entries: []*rangelog.Entry{{Position: position}}}
+	}
+	requireRequest := func(expectedLast storage.Position) {
+		v.addAnswers()
+		require.Nil(t, v.decideAfter(0))
+		source, last := v.RequestChunk(testStart, testNonce+1)
+		require.EqualValues(t, 3, source)
+		require.Equal(t, expectedLast, last)
+	}
+	requireRequest(logEnd)
+	v.EndExpiredRound(testStart.Add(2*testCandidacy), v.getInput)
+	require.Equal(t, Idle, v.GetPhase())
+	require.True(t, v.AcceptsChunk(testNonce+1))
+	require.Nil(t, v.AddChunk(newChunk(logEnd, laterPosition)))
+	require.False(t, v.AcceptsChunk(testNonce+1))
+
+	v.StartRound(testStart, testNonce)
+	requireRequest(laterPosition)
+	require.Equal(t, target, v.AddChunk(newChunk(laterPosition, target)).Log.GetLast())
+	require.Equal(t, logEnd, v.log.GetLast())
 }

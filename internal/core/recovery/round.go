@@ -50,7 +50,7 @@ type Answer struct {
 	ConfigurationRank uint64 // The Rank of its topology.ConfigurationID.
 	// LongestCandidacy is that of the longest lease period that the node knows of, or zero if it knows of no change (rule R11).
 	LongestCandidacy time.Duration
-	// Entries are those that a querier with a proposal lacks. They follow Base, which is the end of its log or a
+	// Entries are the first of those that a querier with a proposal lacks. They follow Base, which is the end of its log or a
 	// committed position near its store's.
 	Base    storage.LogBase
 	Entries []*rangelog.Entry
@@ -244,4 +244,17 @@ func (r *Round) findCommittedPosition() (committed storage.Position) {
 		}
 	}
 	return committed
+}
+
+// findUnconfirmedLogEnd returns the end of the highest log whose voter can start without a leader, or zero if there is
+// one. A stored commit index lags, so the last entries of that log may have been committed with this voter's acknowledgement.
+func (r *Round) findUnconfirmedLogEnd() storage.Position {
+	switch highest := r.findHighest(); {
+	case r.hasLeader():
+		return storage.Position{}
+	case r.findMissingVoter(slices.Concat(highest.CommittedVoters, highest.LatestVoters)) == 0:
+		return highest.Last
+	default:
+		return r.findElectableLogEnd()
+	}
 }
