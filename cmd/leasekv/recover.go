@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"leasekv/internal/admin"
@@ -27,7 +28,7 @@ type recoverCommand struct {
 	AcceptsDataLoss  bool          `name:"accept-data-loss" xor:"mode" help:"Resume the blocked ranges from their best copies. Without it or --if-lossless, nothing changes."`
 	RequiresLossless bool          `name:"if-lossless" xor:"mode,keep,destroyed" help:"Resume the blocked ranges only if a majority of their voters has a log and no copy has more."`
 	Kept             []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
-	Destroyed        []string      `xor:"destroyed" placeholder:"NODE|SITE" help:"Remove these nodes, which will never run again. Refused while any node hears from one."`
+	Destroyed        []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
 	IsJSON           bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
 	Timeout          time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
 }
@@ -123,6 +124,10 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	var destroyed []topology.NodeID
 	for _, name := range r.Destroyed {
 		nodes := findNodes(cluster, name)
+		if id := findRemovedNode(cluster, name); len(nodes) == 0 && id != 0 {
+			destroyed = append(destroyed, id)
+			continue
+		}
 		if len(nodes) == 0 && len(findNodes(fileCluster, name)) == 0 && cluster.Version <= topology.ForcedVersionGap {
 			return fmt.Errorf("--destroyed names %q, which is neither a node nor a site", name)
 		} else if len(nodes) == 0 { // An interrupted run may have removed it.
@@ -172,6 +177,15 @@ func findNodes(cluster *topology.Cluster, name string) []topology.NodeID {
 		return []topology.NodeID{node.ID}
 	}
 	return cluster.GetSiteNodes(name)
+}
+
+// findRemovedNode returns zero unless text is the ID of a former member.
+func findRemovedNode(cluster *topology.Cluster, text string) topology.NodeID {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || id >= uint64(cluster.GetNextNodeID()) || cluster.GetNode(topology.NodeID(id)) != nil {
+		return 0
+	}
+	return topology.NodeID(id)
 }
 
 func (r *recoveryRun) printProgress(progress disaster.Progress) {

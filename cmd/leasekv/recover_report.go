@@ -189,9 +189,11 @@ func (r *recoveryReport) describeRefusal() string {
 		reason := "too few of their voters or copies answer"
 		if slices.ContainsFunc(r.Ranges, func(plan disaster.Plan) bool { return plan.NeedsEveryVoter && len(plan.MissingNodes) > 0 }) {
 			reason = "they have no non-voter site, so a voter that does not answer could later serve the old data"
+		} else if slices.ContainsFunc(r.Ranges, func(plan disaster.Plan) bool { return plan.MayLackVoterChange && len(plan.MissingNodes) > 0 }) {
+			reason += " with their logs, so the other nodes may still serve them"
 		}
 		return fmt.Sprintf("%s; start %s, with empty disks if necessary, "+
-			"or name those that will never run again with --destroyed, which needs --accept-data-loss", reason, formatShortList(r.MissingNodes))
+			"or name those that will never run again with --destroyed (a removed node by its ID), which needs --accept-data-loss", reason, formatShortList(r.MissingNodes))
 	case len(r.Conflicts) > 0:
 		return "their copies have conflicting histories, and the voters do not decide between them; name a node of the right one with --keep"
 	case len(r.PartitionedNodes) > 0:

@@ -29,6 +29,8 @@ type Plan struct {
 	MissingNodes []topology.NodeID `json:"missing_nodes,omitempty"`
 	// NeedsEveryVoter is set if the range has no non-voter site, so that MissingNodes has every silent voter.
 	NeedsEveryVoter bool `json:"needs_every_voter,omitempty"`
+	// MayLackVoterChange is set if too few voters with a log answer to show that the silent nodes are no majority of a later voter set.
+	MayLackVoterChange bool `json:"may_lack_voter_change,omitempty"`
 	// Conflict has the histories among which the operator must choose before the range can be resumed.
 	Conflict []Branch `json:"conflict,omitempty"`
 	// IsPartitioned is set if Best cannot reach the voters, and has entries that the nodes that can reach them lack.
@@ -80,9 +82,11 @@ func (s *survey) countVoters(voters []topology.NodeID, isCounted func(Copy) bool
 	return count
 }
 
-// listSilentNodes omits the nodes that the configuration has removed, since every node refuses those.
+// listSilentNodes omits the destroyed nodes. One that was only removed can still serve with the nodes that lack the configuration.
 func (s *survey) listSilentNodes(nodes []topology.NodeID) []topology.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return s.isAnswered[id] || s.cluster.GetNode(id) == nil })
+	return slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool {
+		return s.isAnswered[id] || slices.Contains(s.cluster.DestroyedNodeIDs, id)
+	})
 }
 
 // findBlockage returns the zero Blockage if the range serves, or may still recover by itself.
@@ -167,6 +171,14 @@ func (s *survey) hasWitnessQuorum() bool {
 	return siteCount > 0 && 2*answeredCount >= siteCount
 }
 
+// mayLackVoterChange reports whether a majority of the last known voters is silent or without a log. Those voters may have
+// changed the voter set, unknown to every node that answers, and the later voters may still serve.
+func (s *survey) mayLackVoterChange() bool {
+	return slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool {
+		return 2*(s.countVoters(voters, s.hasLog)+countCommonNodes(voters, s.cluster.DestroyedNodeIDs)) < len(voters)
+	})
+}
+
 // listMissingNodes returns the silent nodes that leave no majority of a voter set that could serve, that may have the only copy,
 // or whose history the operator keeps.
 func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
@@ -182,8 +194,14 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 			missing = append(missing, silent...)
 		}
 	}
+	needsEveryHolder := best.Resumable.Index == 0
+	if s.mayLackVoterChange() {
+		missing = append(missing, s.listSilentNodes(slices.Concat(voterSets...))...)
+		siteCount, answeredCount := s.countNonVoterSites()
+		needsEveryHolder = needsEveryHolder || len(missing) == 0 && !hasFencedWitnesses && siteCount-answeredCount > 1 // Two sites can be a majority.
+	}
 	for _, site := range s.cluster.Sites {
-		if best.Resumable.Index == 0 {
+		if needsEveryHolder {
 			missing = append(missing, s.listSilentNodes(s.cluster.GetHolders(site.Name, s.rangeID))...)
 		}
 	}
@@ -201,17 +219,26 @@ func (s *survey) isLogSuperseded(voter Copy) bool {
 	}
 	return slices.ContainsFunc(reports, func(other Copy) bool {
 		known := other.Generations[voter.Node]
+		if known == other.AcceptorGeneration && voter.MinEpoch >= other.Epoch {
+			return false // The disk has the fence for which voter was given that generation.
+		}
 		return known > voter.Generations[voter.Node] || voter.Proposals.LogGeneration < known && known < voter.Proposals.First
 	})
+}
+
+// hasLog reports whether nothing shows that the log of voter lacks an entry that it has acknowledged.
+func (s *survey) hasLog(voter Copy) bool {
+	return voter.State != recovery.Lost && !s.isLogSuperseded(voter)
 }
 
 // hasAllAcknowledgedWrites reports whether a majority of the voters has a log, and no copy has more than those logs.
 func (s *survey) hasAllAcknowledgedWrites() bool {
 	newest := s.findNewest()
-	hasLog := func(next Copy) bool { return next.State != recovery.Lost && !s.isLogSuperseded(next) }
 	return len(newest.VoterSets) > 0 &&
-		slices.ContainsFunc(s.copies, func(next Copy) bool { return hasLog(next) && !next.Known.IsBefore(newest.findLastEntry(newest.Known)) }) &&
-		!slices.ContainsFunc(newest.VoterSets, func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, hasLog) <= len(voters) })
+		slices.ContainsFunc(s.copies, func(next Copy) bool {
+			return s.hasLog(next) && !next.Known.IsBefore(newest.findLastEntry(newest.Known))
+		}) &&
+		!slices.ContainsFunc(newest.VoterSets, func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, s.hasLog) <= len(voters) })
 }
 
 func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
@@ -227,7 +254,7 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
 	plan.Copies, plan.MissingNodes = s.copies, s.listMissingNodes(plan.Best)
 	nonVoterSiteCount, _ := s.countNonVoterSites()
-	plan.NeedsEveryVoter = nonVoterSiteCount == 0
+	plan.NeedsEveryVoter, plan.MayLackVoterChange = nonVoterSiteCount == 0, s.mayLackVoterChange()
 	// One lost request must not turn the best copy into one that is overwritten.
 	if len(s.silentCopies) > 0 {
 		extended := *s

@@ -47,6 +47,8 @@ type Copy struct {
 	// Generations and Proposals show whether the node has run on another disk (rule R6).
 	Generations recovery.Generations `json:"-"`
 	Proposals   recovery.Proposals   `json:"-"`
+	// AcceptorGeneration is the one that the acceptors of the epoch of this copy were given.
+	AcceptorGeneration recovery.Generation `json:"-"`
 	History
 	// Known is the highest position that the node has had in any log, with or without the keys before it.
 	Known storage.Position `json:"known,omitzero"`

@@ -148,6 +148,9 @@ func (r *replica) joinEpoch() {
 		v := r.createVoter(r.Epoch, recovery.Intact)
 		v.resetLog(r.Log.Base, voters)
 		e.queueLogUpdate(&storage.LogUpdate{Range: r.id, Clear: true, Base: new(v.log.GetBase(v.log.Base.Index)), HardState: v.log.HardState}, nil)
+	case r.getDiskState() != recovery.Lost && slices.Contains(voters, e.self.id) && (r.minEpoch >= r.Epoch || !slices.Contains(origin.Acceptors, e.self.id)):
+		// Unless its disk was restored, this node has acknowledged nothing in the epoch. The stored log shows that after a restart too.
+		r.createVoter(r.Epoch, recovery.Unproven).resetLog(r.Log.Base, voters)
 	default:
 		r.voter.remove()
 	}

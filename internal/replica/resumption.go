@@ -41,8 +41,9 @@ func (r *replica) describeCopy() disaster.Copy {
 		Known: r.getWitnessedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage,
 		Generation:  recovery.Generation(max(e.reading.SystemTime, 0) / int64(time.Millisecond)),
 		Generations: maps.Clone(r.generations), Proposals: r.proposals, MaxLeasePeriod: e.maxTiming.Period,
-		IsCutOff:  e.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
-		IsServing: r.isVoting() && r.lease.IsValid(e.now) && r.getWriteTarget() != nil,
+		AcceptorGeneration: recovery.Generation(r.GetOrigin().Generation),
+		IsCutOff:           e.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
+		IsServing:          r.isVoting() && r.lease.IsValid(e.now) && r.getWriteTarget() != nil,
 	}
 	for _, generation := range r.generations {
 		described.Generation = max(described.Generation, generation)

@@ -237,7 +237,7 @@ func meetAbandonedEpoch(s *simulation, absent topology.NodeID, recoveryCount int
 	s.isolateNode(absent)
 	backups[1], backups[2] = newDisk(s.cluster), newDisk(s.cluster)
 	s.restoreDisks(backups)
-	s.resumeRanges(absent)
+	s.newOperator(absent).declareDestroyed(absent).requireResumption()
 	s.runFor(2 * s.leasePeriod)
 	s.restartChecks()
 	s.isOperatorOnCall = false

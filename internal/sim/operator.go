@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -20,6 +21,10 @@ type operator struct {
 	*simulation
 	mode      disaster.Mode
 	keptNodes []topology.NodeID
+	// destroyedNodes count as named by --destroyed. They may stay in the configuration, so that a script can bring them back.
+	destroyedNodes []topology.NodeID
+	// knownCluster, if not nil, replaces the latest configuration.
+	knownCluster *topology.Cluster
 	// unreachable has the nodes whose admin ports do not answer.
 	unreachable []topology.NodeID
 	// maxDelay bounds the delay of each request.
@@ -140,13 +145,16 @@ func (o *operator) reviewPlans(plans []disaster.Plan) {
 
 // startCommand returns at once. The command then runs as events.
 func (o *operator) startCommand() *operator {
+	cluster := cmp.Or(o.knownCluster, o.cluster)
+	declared := *cluster
+	declared.DestroyedNodeIDs = o.destroyedNodes
 	coordinator := &disaster.Coordinator{
-		Nodes: o, Cluster: o.cluster, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
+		Nodes: o, Cluster: &declared, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
 		ReportProgress: func(disaster.Progress) {}, ReportPlans: o.reviewPlans,
 	}
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		o.yield = yield
-		answers := o.collectCopies(time.Millisecond, func(p *process, reply func()) { p.engine.SetCluster(coordinator.Cluster); reply() })
+		answers := o.collectCopies(time.Millisecond, func(p *process, reply func()) { p.engine.SetCluster(cluster); reply() })
 		// Resuming every range empty stands in for a new bootstrap.
 		coordinator.ResumesEmptyCluster = len(answers) == len(o.cluster.Nodes)
 		o.outcome, o.err = coordinator.Run()
@@ -183,14 +191,30 @@ func (s *simulation) newOperator(unreachable ...topology.NodeID) *operator {
 	return &operator{simulation: s, mode: disaster.AcceptDataLoss, unreachable: unreachable}
 }
 
+// declareDestroyed adds --destroyed for the nodes.
+func (o *operator) declareDestroyed(ids ...topology.NodeID) *operator {
+	o.destroyedNodes = append(o.destroyedNodes, ids...)
+	return o
+}
+
+// declareRetiredNodes adds --destroyed for the retired nodes.
+func (o *operator) declareRetiredNodes() *operator {
+	for _, n := range o.nodes {
+		if n.isRetired {
+			o.declareDestroyed(n.id)
+		}
+	}
+	return o
+}
+
 // recoverRanges runs the command, and again with --keep if it asks for that. It keeps the history that served last, if that is known.
 func (s *simulation) recoverRanges() {
-	first := s.newOperator().startCommand().waitUntilDone()
+	first := s.newOperator().declareRetiredNodes().startCommand().waitUntilDone()
 	if !errors.Is(first.err, disaster.ErrConflict) {
 		return
 	}
 	s.result.Counts["operator's choice"]++
-	second := s.newOperator()
+	second := s.newOperator().declareRetiredNodes()
 	for _, plan := range first.outcome.Blocked {
 		for _, branch := range plan.Conflict {
 			if slices.Contains(branch.Ancestry, s.servingBallots[plan.Range]) {

@@ -24,7 +24,8 @@ var operatorScenarios = []scenario{
 		s.dropMessages(nodeIDs{1, 2, 7}, nodeIDs{3, 4, 5, 6})
 		s.suspendChecks()
 		s.restoreDisk(3, newDisk(s.cluster))
-		s.resumeRanges(1, 2, 7)
+		s.newOperator(1, 2, 7).requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator(1, 2, 7).declareDestroyed(1, 2).requireResumption()
 		s.restartChecks()
 		s.requireWriteWithin(4, 2*s.leasePeriod)
 		s.requireNoAnswer(1)
@@ -88,7 +89,7 @@ var operatorScenarios = []scenario{
 		s.crashNodes(3)
 		s.restoreDisk(1, newDisk(s.cluster))
 		s.restoreDisk(2, newDisk(s.cluster))
-		s.resumeRanges()
+		s.newOperator().declareDestroyed(3).requireResumption()
 		s.isOperatorOnCall = false
 	}},
 	{"recoveries-have-different-voters", 3, 2, nil, func(s *simulation) {
@@ -165,13 +166,39 @@ var operatorScenarios = []scenario{
 		s.crashNodes(2)
 		returnAcceptorToOldEpoch(s, s.getNode(2).disk.cloneDisk())
 	}},
-	{"removed-voter-needs-no-fence", 3, 0, nil, func(s *simulation) {
+	{"destroyed-voter-needs-no-fence", 3, 0, nil, func(s *simulation) {
 		s.retireNode(3)
 		s.rebootNodes(1, 2)
 		s.checksEveryRecovery = true
 		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
 		s.applyConfiguration(s.cluster.Sites[:2], s.cluster.Nodes[:2])
-		s.resumeRanges()
+		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
+		s.newOperator().declareDestroyed(3).requireResumption()
+		s.isOperatorOnCall = false
+	}},
+	{"replaced-voter-keeps-serving", 3, 2, nil, func(s *simulation) {
+		// Nodes 1 and 2 get neither of the configurations that replace them as voters.
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4, 5, 6})
+		sites, nodes := slices.Clone(s.cluster.Sites), slices.Clone(s.cluster.Nodes)
+		sites[0].IsVoter, sites[3].IsVoter, nodes[1] = false, true, s.createNode(nodes[1].Site)
+		s.configureCluster(sites, nodes)
+		s.newOperator(1, 2).requireRefusal(disaster.ErrMissingNodes)
+		s.requireWriteWithin(1, s.leasePeriod)
+		s.retireNode(2)
+	}},
+	{"emptied-voter-forgets-voter-move", 3, 2, nil, func(s *simulation) { forgetVoterMove(s, nodeIDs{1, 5}, nodeIDs{2, 3, 4}, 2) }},
+	{"emptied-voters-forget-voter-moves", 3, 2, nil, func(s *simulation) { forgetVoterMove(s, nodeIDs{1}, nodeIDs{3, 4, 5}, 2, 3) }},
+	{"lossless-recovery-is-repeated-after-restart-of-acceptor", 3, 1, nil, func(s *simulation) {
+		s.crashNodes(3)
+		s.rebootNodes(1, 2)
+		first := s.newOperator()
+		first.mode, first.beforeResumption = disaster.ResumeIfLossless, func() { s.restartNode(s.getNode(2), 0) }
+		first.startCommand()
+		s.runFor(10 * s.leasePeriod)
+		first.isInterrupted = true
+		second := s.newOperator()
+		second.mode = disaster.ResumeIfLossless
+		second.requireResumption()
 		s.isOperatorOnCall = false
 	}},
 	{"best-copy-misses-one-fence", 3, 1, nil, func(s *simulation) {
@@ -238,6 +265,34 @@ func partitionSource(s *simulation, unreachable ...topology.NodeID) {
 	s.requireWriteWithin(2, 2*s.leasePeriod)
 	s.requireNoAnswer(1)
 	s.isOperatorOnCall = false
+}
+
+// forgetVoterMove moves the voter roles while the nodes stale are cut off. The nodes emptied then join those without their disks.
+func forgetVoterMove(s *simulation, stale, voters nodeIDs, emptied ...topology.NodeID) {
+	separate := func(side nodeIDs) (others nodeIDs) {
+		others = slices.DeleteFunc(nodeIDs{1, 2, 3, 4, 5}, func(id topology.NodeID) bool { return slices.Contains(side, id) })
+		s.healLinks()
+		s.dropMessages(side, others)
+		return others
+	}
+	original, sites := s.cluster, slices.Clone(s.cluster.Sites)
+	for index := range sites {
+		sites[index].IsVoter = slices.Contains(voters, topology.NodeID(index+1))
+	}
+	separate(stale)
+	s.configureCluster(sites, s.cluster.Nodes)
+	s.giveConfiguration(s.getNode(3).process)
+	s.runFor(15 * s.leasePeriod)
+	s.crashNodes(emptied...)
+	serving := separate(slices.Concat(stale, emptied))
+	s.runFor(s.leasePeriod / 10)
+	for _, id := range emptied {
+		s.restoreDisk(id, newDisk(original))
+	}
+	o := s.newOperator(serving...)
+	o.knownCluster = original
+	o.requireRefusal(disaster.ErrMissingNodes)
+	s.requireWriteWithin(4, s.leasePeriod)
 }
 
 // recoverWithFormerHost returns node 2 to a disk that lacks the last writes, and keeps it from learning that from node 3.

@@ -52,6 +52,9 @@ type Cluster struct {
 	VoterIntervals []VoterInterval `json:"voter_intervals"`
 	// LastNodeID is the highest ID that any version has used. It is zero in the first version.
 	LastNodeID NodeID `json:"last_node_id,omitempty"`
+	// DestroyedNodeIDs has the nodes that the operator has declared never to run again. A node that was only removed may not
+	// know of that. An earlier release drops this field, after which leasekv recover asks again.
+	DestroyedNodeIDs []NodeID `json:"destroyed_node_ids,omitempty"`
 	// Timestamp is a hybrid logical time, in Unix microseconds, of the step that made this version. See StampAfter.
 	Timestamp uint64 `json:"timestamp,omitempty"`
 	// ClusterVersion is a copy of that in the cluster-wide settings. It never decreases at a node.

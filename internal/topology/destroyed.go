@@ -12,7 +12,7 @@ const ForcedVersionGap = 100
 
 // RemoveDestroyedNodes returns a version without the nodes destroyed, which needs no intermediate steps: every other node
 // keeps its ranges. A site without nodes is removed, and its voter role goes to another site, if possible one without
-// a node of unreachable.
+// a node of unreachable. destroyed may include nodes that an earlier version has removed.
 func (c *Cluster) RemoveDestroyedNodes(destroyed, unreachable []NodeID) (*Cluster, error) {
 	isDestroyed := func(id NodeID) bool { return slices.Contains(destroyed, id) }
 	d := c.newDraft()
@@ -43,7 +43,7 @@ func (c *Cluster) RemoveDestroyedNodes(destroyed, unreachable []NodeID) (*Cluste
 	}
 	next, err := d.buildCluster()
 	if err == nil {
-		next.Version = c.Version + ForcedVersionGap
+		next.Version, next.DestroyedNodeIDs = c.Version+ForcedVersionGap, appendMissing(slices.Clone(c.DestroyedNodeIDs), destroyed)
 	}
 	return next, err
 }

@@ -41,7 +41,7 @@ func (d *draft) buildCluster() (*Cluster, error) {
 	next := &Cluster{
 		Version: d.base.Version + 1, Timestamp: d.base.Timestamp, RangeCount: d.base.RangeCount, CopiesPerSite: d.copiesPerSite, LastNodeID: d.lastNodeID,
 		Sites: slices.Clone(d.sites), Nodes: slices.Clone(d.nodes), HolderIntervals: make(map[string][]HolderInterval, len(d.sites)),
-		ClusterVersion: d.base.ClusterVersion,
+		ClusterVersion: d.base.ClusterVersion, DestroyedNodeIDs: d.base.DestroyedNodeIDs,
 	}
 	for _, site := range d.sites {
 		var intervals []HolderInterval
