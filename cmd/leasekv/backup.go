@@ -41,6 +41,9 @@ func (c *backupCreateCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := client.RequestRetention(ctx); err != nil {
+		printWarning(err.Error())
+	}
 	job := &backup.CreateJob{Cluster: client, Store: store, Follows: c.Follows, ReportWarning: printWarning}
 	summary, err := runWithProgress(job.Progress.String, func() (backup.Summary, error) { return job.Run(ctx) })
 	if err != nil {

@@ -60,6 +60,10 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	cursor := recorded.Cursor
 	client, logger, err := c.connect(ctx)
+	var retentionErr error
+	if err == nil && c.CursorPath != "" {
+		retentionErr = client.RequestRetention(ctx)
+	}
 	if err == nil && cursor == nil {
 		cursor, err = client.GetCurrentCursor(ctx)
 	}
@@ -80,6 +84,9 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 			changestream.ChangedPatternsPrefix, client.GetUserName(), recorded.KeyPatterns, printer.keyPatterns)
 	}
 	logger.Info("ready", "complete_up_to", cursor.GetCompleteTime().String())
+	if retentionErr != nil {
+		logger.Warn("a request for retention failed", "error", retentionErr)
+	}
 	err = client.Read(ctx, changestream.ReadOptions{Cursor: cursor, Match: c.Match},
 		changestream.Consumer{AddChanges: printer.printChanges, Checkpoint: printer.recordCheckpoint})
 	if errors.Is(err, context.Cause(ctx)) {

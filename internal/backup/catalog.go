@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"leasekv/internal/changestream"
@@ -44,12 +45,24 @@ type catalog struct {
 	segments []segment
 }
 
+// openCatalog starts again if a prune replaces the pages while it reads them.
 func openCatalog(ctx context.Context, store objectstore.Store) (*catalog, error) {
-	m, err := loadManifest(ctx, store)
-	if err != nil {
-		return nil, err
+	var failedPages []objectReference
+	var pageErr error
+	for {
+		m, err := loadManifest(ctx, store)
+		if err != nil {
+			return nil, err
+		}
+		if pageErr != nil && slices.Equal(m.Pages, failedPages) {
+			return nil, pageErr
+		}
+		c, err := loadPages(ctx, store, m)
+		if !errors.Is(err, ErrDamaged) {
+			return c, err
+		}
+		failedPages, pageErr = m.Pages, err
 	}
-	return loadPages(ctx, store, m)
 }
 
 func loadPages(ctx context.Context, store objectstore.Store, m *manifest) (*catalog, error) {

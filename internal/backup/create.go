@@ -147,7 +147,7 @@ func (j *CreateJob) takeOverBackup(ctx context.Context, runID string) (*manifest
 	if err != nil {
 		return nil, err
 	}
-	current, err := loadPages(ctx, j.Store, m)
+	current, err := openCatalog(ctx, j.Store)
 	if err != nil {
 		return nil, err
 	}

@@ -2,11 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -185,5 +188,47 @@ func FuzzDecodeRecords(f *testing.F) {
 		} else {
 			require.Equal(t, max(recordCount, 0), decodedCount)
 		}
+	})
+}
+
+// interruptedStore calls beforePageRead before each read of a page.
+type interruptedStore struct {
+	objectstore.Store
+	beforePageRead func()
+}
+
+func (s interruptedStore) GetObject(ctx context.Context, name string) ([]byte, error) {
+	if strings.HasSuffix(name, ".page") {
+		s.beforePageRead()
+	}
+	return s.Store.GetObject(ctx, name)
+}
+
+func TestCreateStartsWhilePruneReplacesThePages(t *testing.T) {
+	source, store := newModelCluster(pageFileCount), newMemoryStore()
+	source.createBackup(t, store)
+	source.setValues("a", "1")
+	source.createBackup(t, store)
+	pruneErr := errors.New("no page was read")
+	source.createBackup(t, interruptedStore{store, sync.OnceFunc(func() { _, pruneErr = Prune(t.Context(), store, time.Now(), new(Progress)) })})
+	require.NoError(t, pruneErr)
+	requireKeyCount(t, store, 1)
+}
+
+// slowCluster finds the current cursor only after the timeouts of two silent nodes.
+type slowCluster struct{ *modelCluster }
+
+func (c slowCluster) GetCurrentCursor(ctx context.Context) (*changestream.Cursor, error) {
+	time.Sleep(7 * time.Second)
+	return c.modelCluster.GetCurrentCursor(ctx)
+}
+
+func TestFollowerStopsCleanlyBesideSilentNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		job := &CreateJob{Cluster: slowCluster{newModelCluster(1)}, Store: newMemoryStore(), Follows: true}
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		_, err := job.Run(ctx)
+		require.NoError(t, err)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"leasekv/internal/admin"
@@ -40,6 +42,12 @@ type Client struct {
 	options Options
 	initial ClusterReply
 	site    string
+	// laterCluster is nil until a read has found a later configuration than the initial one.
+	laterCluster atomic.Pointer[topology.Cluster]
+}
+
+func (c *Client) getCluster() *topology.Cluster {
+	return cmp.Or(c.laterCluster.Load(), c.initial.Cluster)
 }
 
 // probeResult is a node's answer at ClusterPath.
@@ -100,6 +108,23 @@ func (c *Client) probeNode(ctx context.Context, node *topology.Node, request Req
 		result.err = fmt.Errorf("the reply to %s has no cluster", ClusterPath)
 	}
 	return result
+}
+
+// RequestRetention returns once each node of the retaining sites keeps the history, or has failed. Read asks for that
+// too, but does not wait, so a short one may end before a distant node has the request.
+func (c *Client) RequestRetention(ctx context.Context) error {
+	nodes := newRouter(c.getCluster(), c.site).listRetainingNodes()
+	failures := make([]error, len(nodes))
+	var probes sync.WaitGroup
+	for index, node := range nodes {
+		probes.Go(func() {
+			if err := c.probeNode(ctx, node, Request{IsResumable: true}).err; err != nil {
+				failures[index] = fmt.Errorf("node %s may not retain the changes for the next run: %w", node.Name, err)
+			}
+		})
+	}
+	probes.Wait()
+	return errors.Join(failures...)
 }
 
 // GetClusterID returns the ID that the cluster got at its bootstrap.

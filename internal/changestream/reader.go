@@ -1,6 +1,7 @@
 package changestream
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -80,7 +81,7 @@ type reader struct {
 
 func newReader(client *Client, options ReadOptions, cursor *Cursor, consumer Consumer) *reader {
 	r := &reader{
-		router: newRouter(client.initial.Cluster, cursor.Site), client: client, options: options, consumer: consumer, cursor: cursor,
+		router: newRouter(client.getCluster(), cursor.Site), client: client, options: options, consumer: consumer, cursor: cursor,
 		ranges: make([]rangeState, len(cursor.Ranges)), requests: map[requestKey]*nodeRequest{},
 		snapshotRangeCount: initialSnapshotRangeCount, events: make(chan func() error), provenTimes: make([]Time, len(cursor.Ranges)),
 	}
@@ -163,12 +164,7 @@ func (r *reader) probeNodes(ctx context.Context) {
 	}
 	request := Request{IsResumable: !r.options.isTransient && time.Since(r.retainedAt) > retentionInterval}
 	if request.IsResumable {
-		nodes, r.retainedAt = nil, time.Now()
-		for _, site := range r.retainingSites {
-			for _, id := range r.cluster.GetSiteNodes(site.Name) {
-				nodes = append(nodes, r.cluster.GetNode(id))
-			}
-		}
+		nodes, r.retainedAt = r.listRetainingNodes(), time.Now()
 	}
 	for _, node := range nodes {
 		if node != nil {
@@ -187,9 +183,10 @@ func (r *reader) receiveProbeResult(result probeResult) error {
 	}
 	if result.reply.Cluster.GetID().Rank > r.cluster.GetID().Rank {
 		r.setCluster(result.reply.Cluster)
+		r.client.laterCluster.Store(result.reply.Cluster)
 		r.retainedAt = time.Time{}
 	}
-	if result.reply.CanServe {
+	if result.reply.CanServe && slices.EqualFunc(result.reply.KeyPatterns, r.client.initial.KeyPatterns, bytes.Equal) {
 		delete(r.failedNodes, result.node.ID)
 	}
 	return nil

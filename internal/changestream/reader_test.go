@@ -3,18 +3,19 @@ package changestream
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/admin"
 	"leasekv/internal/config"
 	"leasekv/internal/topology"
 )
 
-// searchHistory runs the ticks of a reader of one range, to which every site answers Gone except for the last voter. That
-// answers Unavailable for unavailableTickCount ticks. It returns the first request that is not refused.
-func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool) (_ *nodeRequest, tickCount int) {
+// buildTwelveSites returns a cluster of one range, whose nodes 8 to 12 are the voters.
+func buildTwelveSites(t *testing.T) *topology.Cluster {
 	var sites []topology.Site
 	var nodes []topology.Node
 	for index := range 12 {
@@ -25,8 +26,15 @@ func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool) (_ *
 	}
 	cluster, err := topology.NewCluster(1, 1, sites, nodes)
 	require.NoError(t, err)
+	return cluster
+}
+
+// searchHistory runs the ticks of a reader of one range, to which every site answers Gone except for the last voter. That
+// answers Unavailable for unavailableTickCount ticks. It returns the first request that is not refused.
+func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool) (_ *nodeRequest, tickCount int) {
+	cluster := buildTwelveSites(t)
 	client := &Client{options: Options{Config: &config.Config{Cluster: cluster}, UnavailableTimeout: time.Minute}, initial: ClusterReply{Cluster: cluster}}
-	r := newReader(client, ReadOptions{}, &Cursor{Site: sites[0].Name, Ranges: []RangeCursor{{Term: 1, Index: 1}}}, Consumer{})
+	r := newReader(client, ReadOptions{}, &Cursor{Site: "site-00", Ranges: []RangeCursor{{Term: 1, Index: 1}}}, Consumer{})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel() // No request is sent.
 	defer r.goroutines.Wait()
@@ -63,4 +71,15 @@ func TestReaderRequestsSnapshotOnceEveryRetainingNodeLacksHistory(t *testing.T) 
 func TestUnavailableNodeOnlyDelaysSnapshot(t *testing.T) {
 	request, _ := searchHistory(t, 1e6, true)
 	require.True(t, request.isSnapshot)
+}
+
+func TestOnlyMostVoterSitesRejectAUserPermanently(t *testing.T) {
+	cluster := buildTwelveSites(t)
+	for _, statusCode := range []int{http.StatusUnauthorized, http.StatusForbidden} {
+		routes := newRouter(cluster, "site-00")
+		for id := topology.NodeID(1); id <= 10; id++ {
+			isPermanent, _ := routes.recordFailure(cluster.GetNode(id), &admin.ResponseError{StatusCode: statusCode})
+			require.Equal(t, id == 10, isPermanent, "node %d", id)
+		}
+	}
 }

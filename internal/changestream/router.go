@@ -29,13 +29,15 @@ type router struct {
 	homeSite       string
 	// failedNodes has the error of each node that has not answered a probe since.
 	failedNodes map[topology.NodeID]error
+	// denyingSites have a node that has rejected the user, or its key patterns.
+	denyingSites map[string]bool
 }
 
 // refusals has the time at which each node last refused one range.
 type refusals map[topology.NodeID]time.Time
 
 func newRouter(cluster *topology.Cluster, homeSite string) *router {
-	r := &router{homeSite: homeSite, failedNodes: map[topology.NodeID]error{}}
+	r := &router{homeSite: homeSite, failedNodes: map[topology.NodeID]error{}, denyingSites: map[string]bool{}}
 	r.setCluster(cluster)
 	return r
 }
@@ -80,7 +82,34 @@ func (r *router) recordFailure(node *topology.Node, err error) (isPermanent bool
 	err = fmt.Errorf("node %s: %w", node.Name, err)
 	r.failedNodes[node.ID] = err
 	response, isResponse := errors.AsType[*admin.ResponseError](err)
-	return isResponse && slices.Contains([]int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden}, response.StatusCode), err
+	if isResponse && (response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden) {
+		r.denyingSites[node.Site] = true
+		return r.isDeniedByMajority(), err
+	}
+	return isResponse && response.StatusCode == http.StatusBadRequest, err
+}
+
+// isDeniedByMajority counts the voter sites, because any minority may be partitioned and have outdated users.
+func (r *router) isDeniedByMajority() bool {
+	balance := 0
+	for _, site := range r.sites {
+		if site.IsVoter && r.denyingSites[site.Name] {
+			balance++
+		} else if site.IsVoter {
+			balance--
+		}
+	}
+	return balance > 0
+}
+
+// listRetainingNodes returns the nodes of the retaining sites.
+func (r *router) listRetainingNodes() (nodes []*topology.Node) {
+	for _, site := range r.retainingSites {
+		for _, id := range r.cluster.GetSiteNodes(site.Name) {
+			nodes = append(nodes, r.cluster.GetNode(id))
+		}
+	}
+	return nodes
 }
 
 // ChangedPatternsPrefix starts the message of a node at which the user's key patterns are not those of the request.

@@ -55,13 +55,15 @@ func (s *server) startChangeStream() (func() error, error) {
 	for _, path := range changeStreamPaths {
 		s.adminRoutes = append(s.adminRoutes, admin.Route{Pattern: "POST " + path, Handler: handler})
 	}
+	s.adminRoutes = append(s.adminRoutes, admin.NewJSONRoute("GET "+retentionPath, s.getRetention))
 	ctx, cancel := context.WithCancel(context.Background())
 	var maintainer sync.WaitGroup
-	maintainer.Go(func() { s.maintainChangeHistory(ctx) })
+	maintainer.Go(func() { s.maintainChangeHistory(ctx, handler) })
+	maintainer.Go(func() { s.followPeerRetention(ctx) })
 	return func() error { cancel(); maintainer.Wait(); return handler.Close() }, nil
 }
 
-func (s *server) maintainChangeHistory(ctx context.Context) {
+func (s *server) maintainChangeHistory(ctx context.Context, handler *changeserver.Server) {
 	var nextWarningAt time.Time
 	for ticks := time.Tick(capacityCheckInterval); ; {
 		select {
@@ -72,6 +74,7 @@ func (s *server) maintainChangeHistory(ctx context.Context) {
 			if usage == nil {
 				continue
 			}
+			handler.LimitSnapshots(usage.AvailableDiskBytes, s.capacity.limits.GetDiskReserveBytes())
 			err := s.changes.archive.Maintain(now, s.options.Config.ChangeHistoryLimit, s.capacity.limits.GetSpareDiskBytes(*usage))
 			if err != nil && now.After(nextWarningAt) {
 				s.logger.Warn("the files of the change history are incomplete", "error", err)

@@ -8,9 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"leasekv/internal/storage/disk"
 )
+
+const lockTimeout, lockPollInterval = 30 * time.Second, 5 * time.Millisecond
 
 // directory is the path of a Store that only its owner can read. The first UpdateObject creates it.
 type directory string
@@ -34,7 +37,7 @@ func (d directory) UpdateObject(ctx context.Context, name string, update func([]
 		return err
 	}
 	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+	if err := acquireLock(ctx, lock); err != nil {
 		return fmt.Errorf("lock %s: %w", d, err)
 	}
 	content, err := d.GetObject(ctx, name)
@@ -45,6 +48,23 @@ func (d directory) UpdateObject(ctx context.Context, name string, update func([]
 		return err
 	}
 	return d.PutObject(ctx, name, content)
+}
+
+// acquireLock polls, because no signal or timeout ends a blocking flock. It cannot take the lock from a paused process,
+// which would overwrite the object when it resumes.
+func acquireLock(ctx context.Context, file *os.File) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, lockTimeout, fmt.Errorf("another process has held the lock for %v; resume or kill it", lockTimeout))
+	defer cancel()
+	for {
+		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(lockPollInterval):
+		}
+	}
 }
 
 func (d directory) DeleteObject(_ context.Context, name string) error {

@@ -2,7 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +34,8 @@ const (
 	maxPendingDeletionCount = 16 * maxRangeKeyCount
 	// deadlineSampleSize bounds the records that a scan reads to find the deadlines of one second in a range.
 	deadlineSampleSize = 32
+	// maxSampledOnceCount bounds the id-keys that it reads besides.
+	maxSampledOnceCount = maxRangeKeyCount
 )
 
 // expiryState is the node-level state of rule R10.
@@ -46,7 +51,9 @@ type expiryState struct {
 // rangeExpiry is a leader's progress through the deadlines of one range. Times are in Unix milliseconds.
 type rangeExpiry struct {
 	unsealedDeadlines []int64 // Sorted.
-	isDeleting        atomic.Bool
+	// unsampledUntil ends the last interval whose deadlines the sample does not represent.
+	unsampledUntil int64
+	isDeleting     atomic.Bool
 
 	// Only the scan uses these fields.
 	sampledUntil   int64
@@ -66,9 +73,10 @@ type expiryScan struct {
 }
 
 type expiryResult struct {
-	replica   *replica
-	deadlines []int64
-	deletions []*command.Request
+	replica        *replica
+	deadlines      []int64
+	unsampledUntil int64
+	deletions      []*command.Request
 }
 
 // runExpiry proposes the seals and deletions that are due.
@@ -109,7 +117,7 @@ func (s *expiryScan) scanRanges(replicas []*replica) (err error) {
 		}
 		result := expiryResult{replica: r}
 		if s.sampledUntil != 0 && s.sampledUntil != r.sampledUntil {
-			result.deadlines, err = s.sampleDeadlines(r)
+			err = s.sampleDeadlines(&result)
 		}
 		if err == nil && s.keyCount < s.maxKeyCount && s.startedAt >= r.nextDeletionAt && !r.isDeleting.Load() {
 			result.deletions, err = s.buildDeletions(r)
@@ -125,29 +133,40 @@ func (s *expiryScan) scanRanges(replicas []*replica) (err error) {
 	return nil
 }
 
-// sampleDeadlines returns deadlines whose seals cover the keys up to s.sampledUntil. A deadline that many keys share is
-// in any sample. The id-keys of ONCE need no seal, because only the leader reads them.
-func (s *expiryScan) sampleDeadlines(r *replica) (deadlines []int64, err error) {
-	sampleInterval := func(after, until int64) error {
-		recordCount := 0
-		return s.store.VisitExpiringKeys(r.id, after, until, func(write *storage.Write) bool {
-			if !command.IsOnceRecord(write.Value) {
-				deadlines = append(deadlines, write.ExpiresAt)
-			}
-			if recordCount++; recordCount == deadlineSampleSize && len(deadlines) > 0 {
-				deadlines = append(deadlines, until)
-			}
-			return recordCount < deadlineSampleSize
-		})
-	}
+// sampleDeadlines adds deadlines whose seals cover the keys up to s.sampledUntil.
+func (s *expiryScan) sampleDeadlines(result *expiryResult) error {
+	r := result.replica
 	after := r.sampledUntil
 	if r.sampledUntil = s.sampledUntil; after < s.expiredUntil { // No earlier leader is known to have sealed the past.
-		after, err = s.expiredUntil, sampleInterval(after, s.expiredUntil)
+		if err := s.sampleInterval(result, after, s.expiredUntil); err != nil {
+			return err
+		}
+		after = s.expiredUntil
 	}
-	if err == nil {
-		err = sampleInterval(after, s.sampledUntil)
+	return s.sampleInterval(result, after, s.sampledUntil)
+}
+
+// sampleInterval omits the id-keys of ONCE, which need no seal, because only the leader reads them. A full sample with
+// few distinct deadlines says nothing of the other keys, which may expire from the start of the interval on.
+func (s *expiryScan) sampleInterval(result *expiryResult, after, until int64) error {
+	var recordCount, onceCount int
+	deadlines := map[int64]bool{}
+	isFull := func() bool { return recordCount == deadlineSampleSize || onceCount == maxSampledOnceCount }
+	err := s.store.VisitExpiringKeys(result.replica.id, after, until, func(write *storage.Write) bool {
+		if command.IsOnceRecord(write.Value) {
+			onceCount++
+		} else {
+			recordCount, deadlines[write.ExpiresAt] = recordCount+1, true
+		}
+		return !isFull()
+	})
+	if isFull() {
+		if deadlines[until] = true; len(deadlines) <= deadlineSampleSize/4 {
+			deadlines[after+1], result.unsampledUntil = true, until
+		}
 	}
-	return deadlines, err
+	result.deadlines = slices.AppendSeq(result.deadlines, maps.Keys(deadlines)) // queueDeadlines sorts them.
+	return err
 }
 
 // buildDeletions returns requests for the range's expired keys, and adds them to s.keyCount.
@@ -176,6 +195,7 @@ func (e *Engine) finishExpiryScan(scan *expiryScan) {
 		e.nextExpiryScanAt = scan.startedAt.Add(time.Duration(scan.keyCount) * deletionPace)
 	}
 	for _, result := range scan.results {
+		result.replica.unsampledUntil = cmp.Or(result.unsampledUntil, result.replica.unsampledUntil)
 		result.replica.queueDeadlines(result.deadlines)
 		result.replica.submitDeletions(result.deletions)
 	}

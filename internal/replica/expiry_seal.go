@@ -72,6 +72,11 @@ func (r *replica) proposeSeal(maxUntil int64) {
 	if v.processReady(); !v.canPropose() {
 		return
 	}
+	if r.unsealedDeadlines[0] <= r.unsampledUntil { // Any millisecond may be a deadline, so few long seals cover them.
+		until := min(r.unsampledUntil, r.engine.getSealLimit(r.engine.now))
+		maxUntil = max(maxUntil, until)
+		r.queueDeadlines([]int64{until, min(until+1, r.unsampledUntil)})
+	}
 	if count, _ := slices.BinarySearch(r.unsealedDeadlines, v.limitSealTime(maxUntil)+1); count > 0 {
 		v.proposeData(rangelog.EncodeSeal(r.unsealedDeadlines[count-1]))
 		r.unsealedDeadlines = r.unsealedDeadlines[count:]

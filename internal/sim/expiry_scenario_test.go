@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -164,6 +165,8 @@ var expiryScenarios = []scenario{
 			s.failf("early-expiry", "%v expires %v after a read that missed it", write, lifetime)
 		}
 	}},
+	{"key-expires-locally-beside-id-keys", 3, 2, usePostponedWrites, func(s *simulation) { s.requireLocalExpiryBeside("once1:") }},
+	{"key-expires-locally-beside-shared-deadline", 3, 2, usePostponedWrites, func(s *simulation) { s.requireLocalExpiryBeside("1") }},
 	{"seal-waits-for-earlier-renewal", 3, 2, usePostponedWrites, func(s *simulation) {
 		s.requireReply(s.startQueuedRenewal(-50*time.Millisecond), formatInteger(1))
 	}},
@@ -173,6 +176,26 @@ var expiryScenarios = []scenario{
 			s.failf("early-expiry", "%v is not refused", renewal)
 		}
 	}},
+}
+
+// requireLocalExpiryBeside lets a token expire in the same second as 150 keys with otherValue, and before them.
+func (s *simulation) requireLocalExpiryBeside(otherValue string) {
+	p, deadline := s.getNode(5).process, (s.now+5*time.Second).Truncate(time.Second)+100*time.Millisecond
+	buildSet := func(key, value string, expiresAt time.Duration) [][]byte {
+		return bytes.Fields(fmt.Appendf(nil, "SET %s %s PXAT %d", key, value, (time.Duration(wallEpoch) + expiresAt).Milliseconds()))
+	}
+	var commands [][][]byte
+	for index := range 150 {
+		commands = append(commands, buildSet(fmt.Sprint("{card}", index), otherValue, deadline+800*time.Millisecond))
+	}
+	request, err := command.ParseTransaction(2, nil, append(commands, buildSet("{card}token", "1", deadline)))
+	s.requireNoError(err)
+	p.callEngine(localSource, func() { p.engine.Submit(request, func([]byte, bool) {}) })
+	s.runFor(deadline - s.now + 10*time.Millisecond)
+	records := make([]storage.Record, 1)
+	if _, isLocal := p.engine.ReadLocal(request.Slot, [][]byte{[]byte("{card}token")}, records, new([]byte)); !isLocal || records[0].Exists || records[0].ExpiresAt == 0 {
+		s.failf("slow-read", "the token is %+v, expected a local read of an expired record", records[0])
+	}
 }
 
 // startQueuedRenewal sends PERSIST 1.2 s before a deadline. The leader cannot evaluate it until releaseOffset after the deadline.

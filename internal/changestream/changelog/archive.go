@@ -99,6 +99,13 @@ func (a *Archive) ExtendRetention(deadline time.Time) error {
 	return errors.Join(os.WriteFile(path, nil, disk.PrivateFileMode), os.Chtimes(path, deadline, deadline))
 }
 
+// GetRetentionDeadline returns the latest argument of ExtendRetention, or the zero time.
+func (a *Archive) GetRetentionDeadline() time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.retainUntil
+}
+
 func (a *Archive) isRetaining() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

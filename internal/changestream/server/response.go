@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"leasekv/internal/changestream"
@@ -25,6 +26,7 @@ type response struct {
 	writer    http.ResponseWriter
 	buffer    []byte
 	hasFailed bool // The client has disconnected, or has lost its role.
+	isAborted atomic.Bool
 }
 
 func (r *response) readRequest(request *http.Request) error {
@@ -89,6 +91,9 @@ func (r *response) sendFrame(frame *changestream.Frame, encodedRecords []byte) (
 	controller := http.NewResponseController(r.writer)
 	if err := controller.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
+	}
+	if r.isAborted.Load() { // The new deadline may have replaced that of LimitSnapshots.
+		return errDiskReserve
 	}
 	if _, err := (&net.Buffers{r.buffer, encodedRecords}).WriteTo(r.writer); err != nil {
 		return err

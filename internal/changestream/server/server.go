@@ -59,6 +59,7 @@ type Server struct {
 	options      Options
 	responses    *semaphore.Weighted
 	snapshotRate *rate.Limiter
+	snapshots    snapshotResponses
 }
 
 // New returns the server of node.
@@ -66,6 +67,7 @@ func New(node Node, options Options) *Server {
 	return &Server{
 		node: node, options: options, responses: semaphore.NewWeighted(maxResponseWeight),
 		snapshotRate: rate.NewLimiter(snapshotBytesPerSecond, snapshotFrameBytes+command.MaxValueSize),
+		snapshots:    snapshotResponses{initialAvailableBytes: map[*response]int64{}},
 	}
 }
 

@@ -43,6 +43,7 @@ func ConvertSnapshotWrite(opened replica.Snapshot, write storage.Write) changest
 
 // serveSnapshots opens all snapshots before it sends the first, so that their times are close.
 func (s *Server) serveSnapshots(r *response) error {
+	defer s.snapshots.addResponse(r)()
 	proofs := make([]Proof, len(r.request.Cursors))
 	for index, cursor := range r.request.Cursors {
 		proofs[index] = CreateProof(s.node, cursor.Range)

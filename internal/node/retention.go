@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/changestream/changelog"
+	"leasekv/internal/topology"
+)
+
+// A reader asks only the nodes that run during its read to retain the change history. A node that was added, has lost its
+// disk or was down then adopts the retention of its site and, in a voter site, that of the other voter sites.
+
+const (
+	retentionPath = "/changes/v1/retention"
+	// retentionRetryInterval applies until a peer has answered, and doubles up to retentionPollInterval.
+	retentionPollInterval, retentionRetryInterval = time.Minute, 100 * time.Millisecond
+	retentionPeersPerSite                         = 2
+)
+
+type retentionReply struct {
+	Remaining time.Duration `json:"remaining_ns"`
+}
+
+func (s *server) getRetention(context.Context, struct{}) (retentionReply, error) {
+	return retentionReply{max(time.Until(s.changes.archive.GetRetentionDeadline()), 0)}, nil
+}
+
+// listRetentionPeers returns the oldest other nodes of the sites whose retention self shares.
+func listRetentionPeers(cluster *topology.Cluster, self *topology.Node) (peers []*topology.Node) {
+	for _, site := range cluster.Sites {
+		if site.Name != self.Site && (!site.IsVoter || !cluster.FindSite(self.Site).IsVoter) {
+			continue
+		}
+		ids := slices.DeleteFunc(slices.Sorted(slices.Values(cluster.GetSiteNodes(site.Name))), func(id topology.NodeID) bool { return id == self.ID })
+		for _, id := range ids[:min(len(ids), retentionPeersPerSite)] {
+			peers = append(peers, cluster.GetNode(id))
+		}
+	}
+	return peers
+}
+
+func (s *server) followPeerRetention(ctx context.Context) {
+	for interval := retentionRetryInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if reply, err := (changeSource{s}).DescribeCluster(); err == nil {
+			if interval = min(2*interval, retentionPollInterval); s.adoptPeerRetention(ctx, reply.Cluster) {
+				interval = retentionPollInterval
+			}
+		}
+	}
+}
+
+// adoptPeerRetention reports whether a peer has answered.
+func (s *server) adoptPeerRetention(ctx context.Context, cluster *topology.Cluster) bool {
+	self := cluster.GetNode(s.self.ID)
+	if self == nil {
+		return false
+	}
+	var requests sync.WaitGroup
+	var hasAnswer atomic.Bool
+	for _, peer := range listRetentionPeers(cluster, self) {
+		requests.Go(func() {
+			var reply retentionReply
+			requestedAt := time.Now() // Counting from the reply, nodes would extend each other's retention for ever.
+			if admin.NewNodeClient(s.credentials, s.options.Config.DeploymentID, peer).Call(ctx, http.MethodGet, retentionPath, nil, &reply) != nil {
+				return
+			}
+			if hasAnswer.Store(true); reply.Remaining <= retentionPollInterval { // An export's retention concerns only its own nodes.
+				return
+			}
+			if err := s.changes.archive.ExtendRetention(requestedAt.Add(min(reply.Remaining, changelog.MaxRetention))); err != nil {
+				s.logger.Warn("extending the retention of the change history failed", "error", err)
+			}
+		})
+	}
+	requests.Wait()
+	return hasAnswer.Load()
+}
