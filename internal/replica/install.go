@@ -72,6 +72,11 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 		r.followSource()
 		return nil
 	}
+	// The copy is unusable until the last chunk. That is safe only if a majority has committed position without this voter.
+	if r.commitFromOwnLog(position) {
+		r.followSource()
+		return nil
+	}
 	if afterIndex == 0 {
 		r.discardState()
 	} else {
@@ -82,6 +87,19 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true
 	r.invalidateLease()
 	return r.install
+}
+
+// commitFromOwnLog extends the committed log to a committed position if the Raft log leads there, also during rule R6.
+// It ignores the bound of canExtendLog, because the entries are in memory already.
+func (r *replica) commitFromOwnLog(position storage.Position) (isReached bool) {
+	v := r.voter
+	if v == nil || v.epoch != r.Epoch || !r.IsLoaded || r.install != nil || !v.log.HasPosition(r.Log.GetLast()) || !v.log.HasPosition(position) {
+		return false
+	}
+	for r.Log.GetLastIndex() < position.Index {
+		r.appendCommitted(v.log.GetEntry(r.Log.GetLastIndex() + 1))
+	}
+	return true
 }
 
 func (r *replica) abortInstall() {

@@ -58,8 +58,9 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		v.processReady() // The snapshot may replace entries: see receiveAppend.
 		return
 	case consensus.Append:
-		// The leader repeats a dropped append, as after a loss in the network.
-		if !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
+		// The leader repeats a dropped append, as after a loss in the network. A voter that cannot store entries could
+		// not compact them, and without a copy its acknowledgement would not preserve the earlier writes.
+		if r.canExtendLog() && !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
 			v.receiveAppend(m)
 		}
 		return
