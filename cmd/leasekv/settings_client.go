@@ -20,8 +20,8 @@ import (
 
 const (
 	settingsQueryTimeout = 2 * time.Second
-	// settingsCallTimeout covers a node's checks, its two updates of the record, and its wait for the other nodes.
-	settingsCallTimeout = 25 * time.Second
+	// settingsCallTimeout covers a node's checks and its two updates of the record.
+	settingsCallTimeout = 20 * time.Second
 )
 
 // settingsChangeFlags are the flags of every command that changes the cluster-wide settings.
@@ -38,18 +38,25 @@ type settingsClient struct {
 	members []admin.NodeReport
 	// failure says why members is empty.
 	failure error
-	// areCredentialsRefused is set if a node runs, but does not accept the password or has an unknown certificate.
+	// isClusterVersionKnown is set if a member of any release answers, or every node does.
+	isClusterVersionKnown bool
+	// areCredentialsRefused is set if they cannot be loaded, or if a node does not accept the password or has an unknown certificate.
 	areCredentialsRefused bool
 }
 
 func connectToSettings(ctx context.Context, configuration *config.Config) *settingsClient {
 	connector := admin.NewToolConnector(configuration)
 	report := admin.CollectReport(ctx, configuration.Cluster, connector, settingsQueryTimeout)
-	c := &settingsClient{connector: connector, cluster: report.Cluster}
+	c := &settingsClient{connector: connector, cluster: report.Cluster, isClusterVersionKnown: report.ReachableNodeCount == len(report.Nodes)}
+	if _, err := admin.NewClusterClient(configuration, ""); err != nil {
+		c.failure, c.areCredentialsRefused = err, true
+		return c
+	}
 	holderCounts := map[string]int{}
 	for _, node := range report.Nodes {
 		c.areCredentialsRefused = c.areCredentialsRefused || admin.IsCredentialError(node.CallError)
-		if node.Status != nil && node.Status.ClusterID != "" && node.Status.ClusterVersion != 0 && !node.Status.IsRemoved {
+		isMember := node.Status != nil && node.Status.ClusterID != "" && !node.Status.IsRemoved
+		if c.isClusterVersionKnown = c.isClusterVersionKnown || isMember; isMember && node.Status.ClusterVersion != 0 {
 			c.members = append(c.members, node)
 			holderCounts[fmt.Sprint(node.SettingDigests)]++
 		}
@@ -71,6 +78,11 @@ func (c *settingsClient) getClusterVersion() (version topology.ClusterVersion) {
 	return version
 }
 
+func (c *settingsClient) getSpreadTimeout() time.Duration {
+	period, _ := time.ParseDuration(c.members[0].SettingDigests["lease_period"]) // Zero gives the shortest timeout.
+	return settings.GetSpreadTimeout(period)
+}
+
 func (c *settingsClient) getView(ctx context.Context) (view settings.View, err error) {
 	err = c.failure
 	for _, member := range c.members {
@@ -89,7 +101,7 @@ func (c *settingsClient) applyChange(ctx context.Context, flags settingsChangeFl
 	change.RequestID, change.SkipsQuorum = rand.Text(), flags.SkipsQuorum
 	for attempt, deadline := 0, time.Now().Add(flags.Timeout); ; attempt++ {
 		name := c.members[attempt%len(c.members)].Name
-		err = c.connector.CallNode(ctx, c.cluster.FindNode(name), settingsCallTimeout, http.MethodPost, settings.Path, change, &result)
+		err = c.connector.CallNode(ctx, c.cluster.FindNode(name), settingsCallTimeout+c.getSpreadTimeout(), http.MethodPost, settings.Path, change, &result)
 		if response, isResponse := errors.AsType[*admin.ResponseError](err); isResponse {
 			if err = errors.New(response.Message); response.StatusCode != http.StatusServiceUnavailable {
 				return result, err

@@ -29,7 +29,8 @@ type keyPatternsFlag struct {
 type userCommand struct {
 	secureConfigFlag
 	settingsChangeFlags
-	IsJSON bool `name:"json" help:"Print JSON."`
+	IsJSON    bool `name:"json" help:"Print JSON."`
+	IsOffline bool `name:"offline" help:"Edit users.toml if no node answers. Nodes ignore that file once the cluster stores the users."`
 
 	List struct{} `cmd:"" help:"Show the users."`
 	Add  struct {
@@ -71,7 +72,11 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 	var message string
 	if err := security.EditUsers(directory, func(file *security.UsersFile) error {
 		if client.usesUsersFiles(file) {
-			message = fmt.Sprintf("wrote %s, because no member with cluster version 7 answers\nCopy it to every node, which loads it without a restart.\n", security.GetUsersPath(directory))
+			if !client.isClusterVersionKnown && !c.IsOffline && action != security.AddUser {
+				return fmt.Errorf("%w; if the cluster does not store the users yet, add --offline to edit users.toml", client.failure)
+			}
+			message = fmt.Sprintf("wrote %s, because no member with cluster version 7 answers\n"+
+				"Copy it to every node, which loads it without a restart, unless the cluster stores the users.\n", security.GetUsersPath(directory))
 			return file.ApplyChange(change, file.ApplyLocally)
 		}
 		file.IsReplicated = true
@@ -123,7 +128,9 @@ func (c *userCommand) printUsers(ctx context.Context, client *settingsClient, di
 	var users []security.UserSummary
 	if err := security.EditUsers(directory, func(file *security.UsersFile) error {
 		if client.usesUsersFiles(file) {
-			users = security.SummarizeUsers(file.Entries)
+			if users = security.SummarizeUsers(file.Entries); !client.isClusterVersionKnown {
+				fmt.Fprintln(os.Stderr, "No member answers. These are the users of users.toml, and the cluster may have others.")
+			}
 			return nil
 		}
 		view, err := client.getView(ctx)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -9,21 +10,24 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"leasekv/internal/security"
 )
 
 // Guard decides which requests reach the handler of the admin port.
 type Guard struct {
-	// Users is nil for a cluster without TLS, where nobody authenticateRequests.
+	// Users is nil for a cluster without TLS, where nobody authenticates.
 	Users *security.Users
+	// CheckUsersConfirmed returns an error if Users may be outdated. It may wait until deadline, and is nil without Users.
+	CheckUsersConfirmed func(deadline time.Time) error
 	// IsMember reports whether a node is in the cluster. The certificate of a removed node grants nothing.
 	IsMember func(nodeName string) bool
 	// IsLoopback says that the port listens on a loopback address.
 	IsLoopback bool
 	// DataPaths take POST requests of users with keys. Their handlers authorize them.
 	DataPaths []string
-	// ForwardedPaths take the parts of clients' commands from other nodes. They need the admin role, but are not audited.
+	// ForwardedPaths take the parts of clients' commands from other nodes. They need a member's certificate, and are not audited.
 	ForwardedPaths []string
 	Auditor        *Auditor
 }
@@ -31,12 +35,16 @@ type Guard struct {
 // WrapHandler returns handler behind the guard. Only /healthz and /readyz are open. Other reads need the
 // monitor or admin role, and actions and profiles the admin role. A node certificate counts as the admin role.
 func (g Guard) WrapHandler(handler http.Handler) http.Handler {
-	// A browser adds cached credentials to the requests of any page, so this applies with authentication too.
-	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("X-Frame-Options", "DENY")
+		if err := g.awaitCurrentUsers(request); err != nil {
+			writeResult(writer, err, http.StatusServiceUnavailable)
+			return
+		}
 		userName, role := g.authenticateRequest(request)
 		statusCode, err := g.checkRequest(request, userName, role)
+		sender := requester{g, request, isNodeUser(userName)}
 		switch {
 		case err != nil:
 			g.Auditor.recordRefusal(request, userName, statusCode)
@@ -46,21 +54,21 @@ func (g Guard) WrapHandler(handler http.Handler) http.Handler {
 			writeResult(writer, err, statusCode)
 		case g.isDataRequest(request):
 			g.Auditor.recordDataRequest(request, userName)
-			handler.ServeHTTP(writer, request)
-		case isAction(request) && !g.isForwarded(request, userName):
-			g.Auditor.serveAction(handler, writer, request, userName)
+			handler.ServeHTTP(authorizedWriter{writer, sender}, request)
+		case isAction(request) && !g.isForwarded(request):
+			g.Auditor.serveAction(handler, writer, request.WithContext(context.WithValue(request.Context(), requesterKey{}, sender)), userName)
 		default:
-			handler.ServeHTTP(writer, request)
+			handler.ServeHTTP(authorizedWriter{writer, sender}, request)
 		}
-	}))
+	})
 }
 
 func (g Guard) isDataRequest(request *http.Request) bool {
 	return request.Method == http.MethodPost && slices.Contains(g.DataPaths, request.URL.EscapedPath())
 }
 
-func (g Guard) isForwarded(request *http.Request, userName string) bool {
-	return slices.Contains(g.ForwardedPaths, request.URL.EscapedPath()) && (g.Users == nil || strings.HasPrefix(userName, nodeUserPrefix))
+func (g Guard) isForwarded(request *http.Request) bool {
+	return slices.Contains(g.ForwardedPaths, request.URL.Path)
 }
 
 func isRead(request *http.Request) bool {
@@ -93,6 +101,10 @@ func (g Guard) checkRequest(request *http.Request, userName string, role securit
 	if isRead(request) && (request.URL.Path == "/healthz" || request.URL.Path == "/readyz") {
 		return 0, nil
 	}
+	// A browser adds cached credentials to the requests of any page, so this applies with authentication too.
+	if err := http.NewCrossOriginProtection().Check(request); err != nil {
+		return http.StatusForbidden, err
+	}
 	needsAdmin := isAction(request)
 	// CrossOriginProtection allows every GET, but a GET can start a profile.
 	if site := request.Header.Get("Sec-Fetch-Site"); needsAdmin && (site == "cross-site" || site == "same-site") {
@@ -109,7 +121,12 @@ func (g Guard) checkRequest(request *http.Request, userName string, role securit
 	if role == "" {
 		return http.StatusUnauthorized, errors.New("the user name or password is missing or wrong")
 	}
-	if g.isDataRequest(request) {
+	switch {
+	case g.isForwarded(request) && !isNodeUser(userName):
+		return http.StatusForbidden, fmt.Errorf("user %q is no node, expected a member's certificate", userName)
+	case g.isDataRequest(request) && !role.HasKeys():
+		return http.StatusForbidden, fmt.Errorf("user %q has role %s, expected read-only or read-write", userName, role)
+	case g.isDataRequest(request):
 		return 0, nil
 	}
 	expectedRoles := "admin"

@@ -25,11 +25,6 @@ import (
 
 func TestUserCommandsChangeEveryNodeWithoutFiles(t *testing.T) {
 	d, ctx := newSecureDeployment(t), t.Context()
-	requireToolError := func(t *testing.T, expected string, arguments ...string) {
-		output, err := exec.CommandContext(ctx, executable, append(arguments, "--config", filepath.Join(d.operatorDirectory, "cluster.toml"))...).CombinedOutput()
-		require.Error(t, err)
-		require.Contains(t, string(output), expected)
-	}
 	require.Contains(t, d.runTool(t, "user add fraud --role read-write"), "Copy it to every node")
 	d.distributeFiles(t)
 	d.runTool(t, "user add former")
@@ -87,7 +82,7 @@ func TestUserCommandsChangeEveryNodeWithoutFiles(t *testing.T) {
 		access := d.loadAccess(t, "absent")
 		require.NoError(t, processes["tokyo-0"].Process.Kill())
 		_ = processes["tokyo-0"].Wait() // It reports the signal.
-		requireToolError(t, "has not reached tokyo-0", "user", "remove", "absent")
+		d.requireToolError(t, "has not reached tokyo-0", "user remove absent")
 		signalVoters := func(signal syscall.Signal) {
 			require.NoError(t, errors.Join(processes["london-0"].Process.Signal(signal), processes["sydney-0"].Process.Signal(signal)))
 		}
@@ -112,7 +107,7 @@ func TestUserCommandsChangeEveryNodeWithoutFiles(t *testing.T) {
 			require.NoError(t, process.Process.Kill())
 			_ = process.Wait() // It reports the signal.
 		}
-		requireToolError(t, "no member of the cluster answers", "user", "remove", "app")
+		d.requireToolError(t, "no member of the cluster answers", "user remove app")
 		d.startNode(t, "tokyo-0")
 		waitUntil(t, func() error { return checkErrorText(openConnection.Get(ctx, "key").Err(), "WRONGPASS") })
 	})

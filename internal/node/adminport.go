@@ -33,7 +33,7 @@ func (s *server) serveAdmin() (func() error, error) {
 		DataPaths:      changeStreamPaths,
 	}
 	if s.credentials != nil {
-		guard.Users = s.credentials.GetUsers()
+		guard.Users, guard.CheckUsersConfirmed = s.credentials.GetUsers(), s.checkAdminUsersConfirmed
 		listener = tls.NewListener(listener, s.credentials.GetAdminListenerConfig())
 	}
 	self := admin.Target{DeploymentID: s.options.Config.DeploymentID, NodeName: s.self.Name}

@@ -49,7 +49,7 @@ func (s *server) checkServing() error {
 	if err := s.health.servingError.Load(); err != nil && *err != nil {
 		return fmt.Errorf("CLUSTERDOWN %w", *err)
 	}
-	return nil
+	return confirmationErrors[s.getConfirmation()]
 }
 
 // addHealthToStatus completes a status that has the engine's state.
@@ -58,6 +58,8 @@ func (s *server) addHealthToStatus(result *status.Node) {
 	result.IsReady = result.IsReady && !result.IsRemoved
 	h, now := &s.health, time.Now()
 	h.servingError.Store(new(result.CheckServing()))
+	result.IsUnconfirmed, result.IsDraining = s.getConfirmation() != replica.Confirmed, result.IsDraining || s.slotMap.isStopping.Load()
+	result.IsReady = result.IsReady && !result.IsUnconfirmed
 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

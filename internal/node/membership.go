@@ -109,6 +109,9 @@ func (s *server) readMembership(ctx context.Context) (_ *membership.Record, enco
 			return nil, nil, err
 		}
 	}
+	if err := admin.CheckAuthorization(ctx); err != nil { // The record may have newer users than the guard had.
+		return nil, nil, err
+	}
 	record.ClusterID = topology.FormatID(s.directory.GetClusterID())
 	return record.CatchUp(held), encoded, nil
 }

@@ -122,7 +122,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	for _, open := range []func() (func() error, error){
 		s.openCredentials, s.openDirectory, s.loadSettings, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks, s.startSettingsRoutes,
-		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.serveAdmin, s.startUserConfirmation, s.serveClients,
+		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.startUserConfirmation, s.serveAdmin, s.serveClients,
 	} {
 		closer, err := open()
 		if errors.Is(err, storage.ErrForeign) || errors.Is(err, storage.ErrCorrupt) {

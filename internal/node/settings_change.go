@@ -11,13 +11,14 @@ import (
 	"leasekv/internal/admin"
 	"leasekv/internal/membership"
 	"leasekv/internal/policy"
+	"leasekv/internal/replica"
 	"leasekv/internal/settings"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
 
-// settingsSpreadTimeout is how long a change waits for every node to store it.
-const settingsSpreadTimeout = 5 * time.Second
+// upgradeCallTimeout bounds the call that ends the downgrades of one node.
+const upgradeCallTimeout = 5 * time.Second
 
 // upgradeRequest is the body of settings.UpgradePath. Release 15a9483 sends no version.
 type upgradeRequest struct {
@@ -64,6 +65,8 @@ func (s *server) prepareChange(ctx context.Context, change settings.Change) erro
 		return errors.New("the cluster is not bootstrapped; until then, edit cluster.toml")
 	case change.User != nil && s.credentials == nil:
 		return errors.New("the cluster has no users, because credentials_dir is empty")
+	case change.User != nil && change.SkipsQuorum && !admin.IsNodeRequest(ctx) && s.getConfirmation() != replica.Confirmed:
+		return fmt.Errorf("%w; to change them, use a node's certificate: LEASEKV_ADMIN_USER=node:%s", admin.ErrNoMajority, s.self.Name)
 	case !s.GetCluster().HasClusterVersion(change.ClusterVersion):
 		return s.prepareUpgrade(ctx, change.ClusterVersion)
 	case !s.GetCluster().HasClusterVersion(topology.ClusterVersion7):
@@ -105,7 +108,7 @@ func (s *server) prepareUpgrade(ctx context.Context, version topology.ClusterVer
 		return err
 	}
 	return admin.CallEach(nodes, func(_ int, node topology.Node) error {
-		return s.getConnector().CallNode(ctx, &node, settingsSpreadTimeout, http.MethodPost, settings.UpgradePath, upgradeRequest{version}, nil)
+		return s.getConnector().CallNode(ctx, &node, upgradeCallTimeout, http.MethodPost, settings.UpgradePath, upgradeRequest{version}, nil)
 	})
 }
 
@@ -131,6 +134,9 @@ func (s *server) updateSettings(ctx context.Context, skipsQuorum bool, update fu
 			return nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 		}
 	}
+	if err := admin.CheckAuthorization(ctx); err != nil {
+		return nil, err
+	}
 	next, err := update(s.getSettings())
 	if err != nil {
 		return nil, err
@@ -145,9 +151,9 @@ func (s *server) updateSettings(ctx context.Context, skipsQuorum bool, update fu
 	return next, nil
 }
 
-// waitForSettings returns the names of the members that have not stored expected within settingsSpreadTimeout.
+// waitForSettings returns the names of the members that have not stored expected within settings.GetSpreadTimeout.
 func (s *server) waitForSettings(ctx context.Context, expected *settings.Settings) []string {
-	ctx, cancel := context.WithTimeout(ctx, settingsSpreadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, settings.GetSpreadTimeout(expected.GetLeasePeriods(s.options.Config.LeasePeriod).Current))
 	defer cancel()
 	pending, names := slices.Clone(s.GetCluster().Nodes), []string{}
 	_ = admin.WaitUntil(ctx, func() error { // The result is in pending.

@@ -9,64 +9,105 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/command"
+	"leasekv/internal/replica"
+	"leasekv/internal/topology"
 )
 
 const (
-	// maxConfirmationWait bounds the time after the node has joined for which commands wait instead of failing.
-	maxConfirmationWait      = 2 * time.Second
-	confirmationPollInterval = 20 * time.Millisecond
+	// settingsOfferPeriod is the time in which voters of an earlier release repeat their offer of the settings.
+	settingsOfferPeriod      = 2 * time.Second
+	confirmationPollInterval = 10 * time.Millisecond
 )
 
-// userConfirmation keeps a node that has started from serving keys to a user that was removed while it was down.
-type userConfirmation struct {
-	isConfirmed atomic.Bool
-	waitEnded   chan struct{}
+// confirmationErrors has the error reply for each state.
+var confirmationErrors = [...]error{
+	replica.Unconfirmed:         command.Error("CLUSTERDOWN a majority of the voters is unreachable"),
+	replica.ConfirmationPending: command.Error("LOADING this node has not confirmed its users with the voters"),
+	replica.Confirmed:           nil,
 }
 
-// startUserConfirmation precedes serveClients.
+// userConfirmation keeps a node from serving a user whose removal it has missed.
+type userConfirmation struct {
+	hasReadRecord atomic.Bool
+	// poller is a semaphore, so that one of the waiting connections polls for all.
+	poller chan struct{}
+}
+
+// startUserConfirmation precedes serveAdmin and serveClients.
 func (s *server) startUserConfirmation() (func() error, error) {
 	if s.credentials == nil {
 		return nil, nil
 	}
+	s.users.poller = make(chan struct{}, 1)
 	ctx, cancel := context.WithCancel(context.Background())
-	s.users.waitEnded = make(chan struct{})
-	endWait := sync.OnceFunc(func() { close(s.users.waitEnded) })
 	var group sync.WaitGroup
 	group.Go(func() {
-		defer endWait()
 		for !s.IsReady() && ctx.Err() == nil {
 			time.Sleep(confirmationPollInterval)
 		}
-		defer time.AfterFunc(maxConfirmationWait, endWait).Stop()
-		s.users.isConfirmed.Store(s.waitForCurrentUsers(ctx))
+		s.users.hasReadRecord.Store(s.waitForCurrentUsers(ctx))
 	})
 	return func() error { cancel(); group.Wait(); return nil }, nil
 }
 
 // waitForCurrentUsers reports false if ctx ends first. The other ranges must not depend on that of the record, so
-// leases count too, once the voters have had the time to repeat their offer of the settings.
+// the answers of their voters count too, after settingsOfferPeriod.
 func (s *server) waitForCurrentUsers(ctx context.Context) bool {
-	unleasedAt := time.Now()
+	unconfirmedAt := time.Now()
 	return admin.WaitUntil(ctx, func() error {
 		_, _, err := s.readMembership(ctx) // This is linearizable, and adopts the record's settings.
-		if err != nil && s.GetStatus().LeasedRangeCount == 0 {
-			unleasedAt = time.Now()
-		} else if time.Since(unleasedAt) > maxConfirmationWait {
+		if err != nil && s.getEngines().GetConfirmation() != replica.Confirmed {
+			unconfirmedAt = time.Now()
+		} else if time.Since(unconfirmedAt) > settingsOfferPeriod {
 			return nil
 		}
 		return err
 	}) == nil
 }
 
-// checkUsersConfirmed returns an error reply. It blocks only just after the node has started or joined.
-func (s *server) checkUsersConfirmed() error {
-	if s.users.isConfirmed.Load() {
-		return nil
+// getConfirmation also needs a read of the record before cluster version 8, because earlier voters announce no settings.
+func (s *server) getConfirmation() replica.Confirmation {
+	state := s.getEngines().GetConfirmation()
+	if s.credentials != nil && !s.users.hasReadRecord.Load() && !s.GetCluster().HasClusterVersion(topology.ClusterVersion8) {
+		return min(state, replica.ConfirmationPending)
 	}
-	if s.IsReady() {
-		if <-s.users.waitEnded; s.users.isConfirmed.Load() {
-			return nil
+	return state
+}
+
+// awaitConfirmation returns replica.ConfirmationPending only after the deadline.
+func (s *server) awaitConfirmation(deadline time.Time) replica.Confirmation {
+	if state := s.getConfirmation(); state != replica.ConfirmationPending {
+		return state
+	} else if !s.IsReady() {
+		return replica.Unconfirmed
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	for s.getConfirmation() == replica.ConfirmationPending && ctx.Err() == nil {
+		select {
+		case s.users.poller <- struct{}{}:
+			if s.getConfirmation() == replica.ConfirmationPending {
+				time.Sleep(confirmationPollInterval)
+			}
+			<-s.users.poller
+		case <-ctx.Done():
 		}
 	}
-	return cmp.Or[error](s.checkServing(), command.Error("LOADING this node has not confirmed its users with the voters"))
+	return s.getConfirmation()
+}
+
+// checkUsersConfirmed returns an error reply.
+func (s *server) checkUsersConfirmed(deadline time.Time) error {
+	if err := confirmationErrors[s.awaitConfirmation(deadline)]; err != nil {
+		return cmp.Or(s.checkServing(), err)
+	}
+	return nil
+}
+
+// checkAdminUsersConfirmed is admin.Guard.CheckUsersConfirmed.
+func (s *server) checkAdminUsersConfirmed(deadline time.Time) error {
+	if state := s.awaitConfirmation(deadline); state != replica.Unconfirmed {
+		return confirmationErrors[state]
+	}
+	return admin.ErrNoMajority
 }

@@ -16,7 +16,11 @@ import (
 type holderStream struct {
 	lease.Stream
 	rankEncoding
-	sentSettingsTimestamp message.SettingsTimestamp
+	settingsExchange
+	confirmedAt clock.Instant // The latest echo at which the voter had no newer settings.
+	// These fields describe the reply that is being read.
+	confirmationAge    time.Duration
+	hasConfirmationAge bool
 
 	deadline      sendDeadline
 	needsRenewal  bool
@@ -47,6 +51,7 @@ type holderState struct {
 	linkedVoterCount, timelyVoterCount int
 	stalledVoterCount                  int // Of the timely ones, without this node.
 	acknowledger
+	confirmationState
 	leaseScratch []byte
 }
 
@@ -89,7 +94,9 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	}
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
-		payload = e.appendSettingsTimestamp(payload, s)
+		if payload = s.appendTimestamp(payload, e.settings); s.confirmedAt != 0 {
+			payload = s.appendChunk(payload, e.settings)
+		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
 		payload = message.Pauses{Level: uint8(e.pauses.Level), Total: e.pauses.Total}.AppendTo(payload)
 		payload = message.Exhaustion(e.exhaustedResource).AppendTo(payload)
@@ -143,6 +150,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 		e.reopenHolderStream(p)
 	case lease.ReplyAccepted:
 		s.voterSentAt = reply.SentAt
+		e.recordConfirmation(s, reply.EchoAt)
 		if reply.EchoAt > p.EchoAt || p.EchoAt == 0 {
 			e.recordEcho(p, reply.EchoAt)
 		}
@@ -193,6 +201,12 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		if announced := d.ReadIntent(); d.IsValid() && !filter.hasIntent(announced.Position) {
 			e.getReplica(d.Range).recordIntent(p, announced)
 		}
+	case message.SettingsTimestampKind:
+		p.holderStream.peerTimestamp = d.ReadSettingsTimestamp()
+	case message.SettingsChunkKind:
+		e.receiveSettingsChunk(&p.holderStream.settingsExchange, d)
+	case message.ConfirmationAgeKind:
+		p.holderStream.confirmationAge, p.holderStream.hasConfirmationAge = d.ReadConfirmationAge(), true
 	case message.PromiseTimeKind:
 		p.holderStream.promiseTime = d.ReadPromiseTime()
 	case message.ReleaseKind:

@@ -31,6 +31,7 @@ func (e *Engine) runMaintenance() {
 		e.watchPeer(e.cluster.Nodes[e.options.Random.IntN(len(e.cluster.Nodes))].ID)
 	}
 	e.contactAbsentHolders()
+	e.updateConfirmation()
 	if e.leaderCount == 0 {
 		return
 	}

@@ -14,10 +14,10 @@ import (
 	"leasekv/internal/transport"
 )
 
-// settingsExchange is a voter's knowledge of one holder's settings.
-type settingsExchange struct {
-	holderTimestamp, offeredTimestamp message.SettingsTimestamp
-	settingsOfferedAt                 clock.Instant
+// settingsOffer is a voter's last offer of its settings to one holder.
+type settingsOffer struct {
+	offeredTimestamp  message.SettingsTimestamp
+	settingsOfferedAt clock.Instant
 }
 
 // SetSettings adopts cluster-wide settings if they are newer. They then spread along the lease streams.
@@ -67,20 +67,11 @@ func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
 	return result
 }
 
-// appendSettingsTimestamp appends nothing while the settings are unchanged, because a stream has no gaps.
-func (e *Engine) appendSettingsTimestamp(payload []byte, s *holderStream) []byte {
-	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
-	if timestamp == s.sentSettingsTimestamp {
-		return payload
-	}
-	s.sentSettingsTimestamp = timestamp
-	return timestamp.AppendTo(payload)
-}
-
-// offerSettings sends the settings to a holder that has others, and repeats that once a second.
+// offerSettings sends the settings to a holder that has others, and repeats that once a second. For large settings this is
+// faster than the lease stream.
 func (e *Engine) offerSettings(s *voterStream) {
 	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
-	if s.holderTimestamp != timestamp && (s.offeredTimestamp != timestamp || s.settingsOfferedAt == 0 || e.now.Sub(s.settingsOfferedAt) > time.Second) {
+	if s.peerTimestamp != timestamp && (s.offeredTimestamp != timestamp || s.settingsOfferedAt == 0 || e.now.Sub(s.settingsOfferedAt) > time.Second) {
 		s.offeredTimestamp, s.settingsOfferedAt = timestamp, e.now
 		e.sendSettings(s.peer)
 	}
@@ -94,12 +85,18 @@ func (e *Engine) sendSettings(p *peer) {
 
 // receiveSettings answers older settings with this node's own.
 func (e *Engine) receiveSettings(from *peer, d *message.Decoder) {
-	received, err := settings.Decode(d.ReadSettings())
-	if err != nil || !d.IsValid() {
-		d.RejectRecord()
-		return
-	}
-	if e.SetSettings(received); received.Timestamp < e.settings.Timestamp {
+	if received := e.adoptEncodedSettings(d.ReadSettings(), d); received != nil && received.Timestamp < e.settings.Timestamp {
 		e.sendSettings(from)
 	}
+}
+
+// adoptEncodedSettings returns the decoded settings, or rejects the current record and returns nil.
+func (e *Engine) adoptEncodedSettings(encoded []byte, d *message.Decoder) *settings.Settings {
+	received, err := settings.Decode(encoded)
+	if err != nil || !d.IsValid() {
+		d.RejectRecord()
+		return nil
+	}
+	e.SetSettings(received)
+	return received
 }

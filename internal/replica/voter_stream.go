@@ -20,6 +20,7 @@ type voterStream struct {
 	lease.GrantStream
 	rankEncoding
 	settingsExchange
+	settingsOffer
 	peer              *peer
 	deadline          sendDeadline
 	needsReport       bool
@@ -188,7 +189,9 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 				e.receiveHolderReport(s, report)
 			}
 		case message.SettingsTimestampKind:
-			s.holderTimestamp = d.ReadSettingsTimestamp()
+			s.peerTimestamp = d.ReadSettingsTimestamp()
+		case message.SettingsChunkKind:
+			e.receiveSettingsChunk(&s.settingsExchange, d)
 		case message.PausesKind:
 			pauses := d.ReadPauses()
 			s.pauses = policy.PauseReport{Level: policy.PauseLevel(pauses.Level), Total: pauses.Total}
@@ -273,7 +276,8 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		header.Process = e.processID
 	}
 	payload := header.AppendTo(e.getLeaseBuffer(p))
-	if s.needsReport {
+	if payload = s.appendTimestamp(payload, e.settings); s.needsReport {
+		payload = e.appendConfirmationAge(s.appendChunk(payload, e.settings), p)
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
 			Window: uint64(e.originWindow), UtilizationPercent: e.getUtilizationPercent(),

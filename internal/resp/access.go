@@ -11,6 +11,9 @@ import (
 // maxUnauthenticatedCount bounds the commands, and so the replies and password attempts, before authentication.
 const maxUnauthenticatedCount = 32
 
+// maxConfirmationWait bounds the wait of a command for Options.CheckUsersConfirmed.
+const maxConfirmationWait = 2 * time.Second
+
 // These errors have the same text in Redis.
 const (
 	errNoAuth           command.Error = "NOAUTH Authentication required."
@@ -89,13 +92,22 @@ func (c *connection) newCommandPermissionError(name string) error {
 
 // authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
 func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
-	if check := c.server.options.CheckUsersConfirmed; check != nil && c.user != nil && (spec.FirstKey != 0 || spec.Name == "scan" || spec.Name == "dbsize") {
-		if err := check(); err != nil {
+	if c.user != nil && (spec.FirstKey != 0 || spec.Name == "scan" || spec.Name == "dbsize") {
+		if err := c.awaitCurrentUsers(); err != nil {
 			return err
 		}
 	}
 	if err := c.checkPermissions(spec, arguments); err != nil {
 		return c.denyCommand(spec.Name, err)
+	}
+	return nil
+}
+
+// awaitCurrentUsers counts its wait toward the command's timeout.
+func (c *connection) awaitCurrentUsers() error {
+	if check := c.server.options.CheckUsersConfirmed; check != nil && check(time.Time{}) != nil {
+		c.sendOutput()
+		return check(c.getReceiveTime().Add(maxConfirmationWait))
 	}
 	return nil
 }

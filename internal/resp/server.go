@@ -91,8 +91,8 @@ type Options struct {
 	AnswerTimeout time.Duration
 	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
 	WriteTimeout time.Duration
-	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block.
-	CheckUsersConfirmed func() error
+	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
+	CheckUsersConfirmed func(deadline time.Time) error
 	// SLOWLOG has the commands that took at least these times, which default to 5 ms and 1 s.
 	SlowReadThreshold, SlowWriteThreshold time.Duration
 }

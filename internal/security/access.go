@@ -41,7 +41,11 @@ func LoadNodeAccess(directory, nodeName string) (ClientAccess, error) {
 		return ClientAccess{}, err
 	}
 	path := GetNodeCertificatePath(directory, nodeName)
-	certificate, err := tls.LoadX509KeyPair(path, path)
+	content, err := textfile.Read(path)
+	if err != nil {
+		return ClientAccess{}, err
+	}
+	certificate, err := tls.X509KeyPair(content, content)
 	tlsConfig.Certificates = []tls.Certificate{certificate}
 	return ClientAccess{TLSConfig: tlsConfig}, err
 }

@@ -21,6 +21,8 @@ const (
 	maxRequestIDCount = 16
 	// maxEncodedBytes leaves room for the membership in the value that holds both.
 	maxEncodedBytes = 512 << 10
+	// MaxDecodedBytes bounds received settings, which a merge can make larger than a change can.
+	MaxDecodedBytes = 4 * maxEncodedBytes
 )
 
 // exampleValues has each key that Change.Assignments can name.

@@ -39,6 +39,8 @@ func (n *Node) CheckServing() error {
 	switch {
 	case n.IsRemoved:
 		return errors.New("this node has been removed from the cluster")
+	case n.IsUnconfirmed && n.UnavailableRangeCount == 0 && n.ClusterID != "":
+		return errors.New("no majority of the voters has confirmed this node's settings")
 	case n.UnavailableRangeCount == 0 || n.ClusterID == "":
 		return nil
 	case len(n.Blockages) > 0:
@@ -62,6 +64,8 @@ func (n *Node) CheckReady() error {
 		return fmt.Errorf("not ready: %d ranges are blocked: %s", n.BlockedRangeCount, n.Blockages[0].Cause)
 	case n.UncopiedRangeCount > 0:
 		return errors.New("not ready: " + n.DescribeCopy() + n.describeCause())
+	case n.IsUnconfirmed && n.LeasedRangeCount == n.RangeCount:
+		return fmt.Errorf("not ready: %w%s", n.CheckServing(), n.describeCause())
 	}
 	return fmt.Errorf("not ready: %d of %d ranges leased, %d leaderless, %d recovering%s",
 		n.LeasedRangeCount, n.RangeCount, n.LeaderlessRangeCount, n.RecoveringRangeCount, n.describeCause())

@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// maxConfirmationWait bounds the wait of a request for Guard.CheckUsersConfirmed.
+const maxConfirmationWait = 2500 * time.Millisecond
+
+// ErrNoMajority is the result of Guard.CheckUsersConfirmed at a node that no voters can confirm.
+var ErrNoMajority = errors.New("this node reaches no majority of the voters, so its users may be outdated")
+
+// requester is the sender of a request that the guard has accepted.
+type requester struct {
+	guard   Guard
+	request *http.Request
+	isNode  bool
+}
+
+type requesterKey struct{}
+
+func isNodeUser(userName string) bool { return strings.HasPrefix(userName, nodeUserPrefix) }
+
+// awaitCurrentUsers precedes the check of a password. Actions proceed without a majority, because they restore it.
+func (g Guard) awaitCurrentUsers(request *http.Request) error {
+	if _, _, hasPassword := request.BasicAuth(); !hasPassword || g.CheckUsersConfirmed == nil || !isAction(request) {
+		return nil
+	}
+	err := g.CheckUsersConfirmed(time.Now().Add(maxConfirmationWait))
+	if errors.Is(err, ErrNoMajority) && !g.isDataRequest(request) {
+		return nil
+	}
+	return err
+}
+
+func (r requester) checkAuthorization() error {
+	if r.guard.CheckUsersConfirmed != nil && r.guard.isDataRequest(r.request) {
+		if err := r.guard.CheckUsersConfirmed(time.Time{}); err != nil {
+			return err
+		}
+	}
+	userName, role := r.guard.authenticateRequest(r.request)
+	_, err := r.guard.checkRequest(r.request, userName, role)
+	return err
+}
+
+// CheckAuthorization repeats the guard's check of the request that ctx belongs to, if any, against the current users.
+func CheckAuthorization(ctx context.Context) error {
+	if r, isRequest := ctx.Value(requesterKey{}).(requester); isRequest {
+		return r.checkAuthorization()
+	}
+	return nil
+}
+
+// IsNodeRequest reports whether the request that ctx belongs to has a member's certificate.
+func IsNodeRequest(ctx context.Context) bool {
+	r, _ := ctx.Value(requesterKey{}).(requester)
+	return r.isNode
+}
+
+// authorizedWriter ends a streamed response when its user loses the permission for it.
+type authorizedWriter struct {
+	http.ResponseWriter
+	requester requester
+}
+
+func (w authorizedWriter) Write(data []byte) (int, error) {
+	if err := w.requester.checkAuthorization(); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap serves http.ResponseController.
+func (w authorizedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
