@@ -106,7 +106,7 @@ func (e *Engine) awaitsNeighbor(lifetime time.Duration) bool {
 
 // chooseConfirmingVoters finds the range whose voters have confirmed last, so that no range depends on another.
 func (e *Engine) chooseConfirmingVoters() (confirmedAt clock.Instant, isPending bool) {
-	if e.linkedVoterCount == 0 { // Without a range the engine has no stream to a voter.
+	if !slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isPlaced }) { // Without a range the engine has no stream to a voter.
 		e.confirmingVoters = e.cluster.GetVoters(topology.RangeID(int(e.self.id) % len(e.replicas)))
 		for _, id := range e.confirmingVoters {
 			e.watchPeer(id)

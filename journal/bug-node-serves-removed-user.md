@@ -1,0 +1,18 @@
+# A node that had missed a removal served the removed user
+
+**Found by** independent testers (models) of access control and of the tools.
+
+**Symptom.** A removed user deleted 1,000 of 1,000 freeze flags at a node that resumed from a pause. It also deleted keys at a node whose peer port took no new connection and at one that was copying, and got a snapshot from
+one that had just restarted. `/readyz` was 200 at nodes that refused every command: before the confirmation of their users, while stopping, and when drained and partitioned.
+
+**Cause.** A node confirmed its users once, at its start, and only for the client port. Changes came over the snapshot channel, which can fail or queue while leases continue.
+
+**Fix.** Both ends of a lease stream announce their settings' timestamp, and send newer settings on that stream, 2 KiB per renewal. An echo confirms a node's settings unless the voter has newer ones. Keys, data requests,
+`PING` and `/readyz` need confirmations from a majority of one range's voters within the last 3 s, which is less than the 5 s after which a `user` command gives up on a node. Nodes of a site relay the age of their confirmation.
+
+Refusing as soon as a voter announces a newer timestamp would stall every read at each `user` command, and sending large settings at once could delay grants. With the lifetime of 3 s, a node keeps serving
+while the settings arrive. The snapshot channel still carries them too, which is faster for hundreds of users.
+
+**Tests.** `TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService`, `TestAbsentNodeIsConfirmedOnlyWithCurrentSettings`, `TestNeighborsRelayButDoNotRenewConfirmation` and `TestNodeThatMissedRemovalsObeysNoRemovedUser`.
+
+**Cost.** Two new records on the lease stream, which older nodes skip. One more clock reading per command in a secured cluster (not measured). A node of such a cluster that reaches no majority no longer serves its change history.
