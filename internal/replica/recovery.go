@@ -101,9 +101,6 @@ func (v *voter) startRoundIfDue() {
 			return
 		}
 		r.hasDurableIndex(r.StoredIndex)
-		if r.getFeedLag() > e.timing.GetMaxRoundTrip() && e.now.Sub(r.lastProgressAt) < e.timing.Period {
-			return // The entries are on their way, and would cross the link twice.
-		}
 	}
 	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.reading) {
 		return
