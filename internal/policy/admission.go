@@ -12,6 +12,8 @@ const (
 	MaxQueueDelay = time.Second
 	// burstDuration is the unused rate that accumulates.
 	burstDuration = 50 * time.Millisecond
+	// maxChargeDuration is the longest that one write delays the following ones.
+	maxChargeDuration = MaxQueueDelay / 4
 	// QueueCount is the number of queues. A lower index goes first, except that the second queue has one turn in
 	// secondQueuePeriod: both have ordinary clients, so neither may starve.
 	QueueCount, secondQueuePeriod = 4, 5
@@ -47,19 +49,49 @@ type ticketQueue[Write any] struct {
 // a bulk load would saturate every site, delay its reads and make its leases lapse.
 type Admission[Write any] struct {
 	rateController
-	queues       [QueueCount]ticketQueue[Write]
-	turnCount    int
-	credit       Cost // Negative after a write that exceeded it.
+	queues    [QueueCount]ticketQueue[Write]
+	turnCount int
+	credit    Cost // Negative after a write that exceeded it.
+	// excessDebt is the cost that was not taken from credit. It is repaid at the same rate, and limits only the writes that add to it.
+	excessDebt   Cost
 	creditedAt   clock.Instant
 	admittedCost Cost
 }
 
-func (a *Admission[Write]) hasCredit(now clock.Instant) bool {
+func (a *Admission[Write]) updateCredit(now clock.Instant) {
 	if now != a.creditedAt {
 		rate := a.GetRate()
-		a.credit, a.creditedAt = min(a.credit+Cost(rate*now.Sub(a.creditedAt).Seconds()), Cost(rate*burstDuration.Seconds())), now
+		earned := Cost(rate * now.Sub(a.creditedAt).Seconds())
+		a.credit, a.excessDebt, a.creditedAt = min(a.credit+earned, Cost(rate*burstDuration.Seconds())), max(a.excessDebt-earned, 0), now
 	}
+}
+
+func (a *Admission[Write]) hasCredit(now clock.Instant) bool {
+	a.updateCredit(now)
 	return a.credit > 0
+}
+
+func (a *Admission[Write]) canAddDebt(now clock.Instant) bool {
+	a.updateCredit(now)
+	return a.excessDebt < a.getMaxQueuedCost()
+}
+
+func (a *Admission[Write]) getMaxCharge() Cost {
+	return Cost(a.GetRate() * maxChargeDuration.Seconds())
+}
+
+// HasRoomForSize is false for a very large write while earlier ones are not repaid.
+func (a *Admission[Write]) HasRoomForSize(now clock.Instant, size int) bool {
+	return GetCost(size) <= a.getMaxCharge() || a.canAddDebt(now)
+}
+
+// AdmitExcess reports whether the entry of an admitted write may exceed its request by size bytes, and charges them if so.
+func (a *Admission[Write]) AdmitExcess(now clock.Instant, size int) bool {
+	if !a.canAddDebt(now) {
+		return false
+	}
+	a.excessDebt, a.admittedCost = a.excessDebt+GetCost(size), a.admittedCost+GetCost(size)
+	return true
 }
 
 // getQueuedCost returns the writes in the queues up to lastIndex.
@@ -116,7 +148,8 @@ func (a *Admission[Write]) chargeCost(cost Cost, queueIndex int) {
 	if queueIndex >= firstBulkQueue {
 		a.bulk.admittedCost += cost
 	}
-	a.credit, a.admittedCost = a.credit-cost, a.admittedCost+cost
+	charge := min(cost, a.getMaxCharge())
+	a.credit, a.excessDebt, a.admittedCost = a.credit-charge, a.excessDebt+cost-charge, a.admittedCost+cost
 }
 
 // CancelTicket removes a write from its queue, if it waits.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"leasekv/internal/command"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -55,9 +54,5 @@ func (c *testCluster) runFor(duration time.Duration) {
 
 // submitSet returns the reply, which is empty until the command ends.
 func (n *testNode) submitSet(value []byte) *string {
-	request, err := command.Parse(2, [][]byte{[]byte("SET"), []byte("card"), value})
-	n.cluster.requireNoError(err)
-	reply := new(string)
-	n.engine.Submit(request, func(encoded []byte, _ bool) { *reply = string(encoded) })
-	return reply
+	return n.submitCommand([]byte("SET"), []byte("card"), value)
 }

@@ -38,13 +38,13 @@ func (v *voter) assignTicket(p *proposal) bool {
 		return false
 	case p.IsResent:
 		queueFactor = 2
-	case max(e.proposalBytes, e.unstoredBytes) > e.getWriteMemoryLimit(p.request.Priority):
+	case e.isWriteMemoryFull(p.request.Priority):
 		return false
 	case p.request.Priority == command.LowPriority:
 		queueFactor = lowPriorityShare
 	}
 	queueIndex := slices.Index(command.PriorityOrder[:], p.request.Priority)
-	if e.options.PolicyOverride.ApplyToChoice(e.admission.IsFull(queueIndex, queueFactor)) {
+	if e.options.PolicyOverride.ApplyToChoice(e.admission.IsFull(queueIndex, queueFactor)) || !e.admission.HasRoomForSize(e.now, len(p.Payload)) {
 		return false
 	}
 	e.admission.IssueTicket(e.now, &p.ticket, pacedWrite{v, p}, queueIndex, len(p.Payload))

@@ -35,10 +35,15 @@ type proposal struct {
 	records     []storage.Record
 	loadedIndex uint64
 	loadedSeals rangelog.Seals
+	recordBytes int64
 	isLoading   bool
+	// isRefused marks an accepted proposal whose records have no room, and isDropped one that has left the queue.
+	isRefused, isDropped bool
 }
 
-func (p *proposal) getMemorySize() int64 { return int64(len(p.Payload)) + rangelog.EntryOverhead }
+func (p *proposal) getMemorySize() int64 {
+	return int64(len(p.Payload)) + p.recordBytes + rangelog.EntryOverhead
+}
 
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getProposalOutbox(target)
@@ -82,6 +87,7 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 		if !isDropped(p) {
 			return false
 		}
+		p.isDropped = true
 		v.replica.engine.proposalBytes -= p.getMemorySize()
 		v.replica.engine.admission.CancelTicket(&p.ticket)
 		return true
@@ -90,13 +96,17 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 
 // loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
 func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
-	if !v.needsRecords(p.request) || p.records != nil && p.loadedIndex >= v.log.Base.Index {
+	if p.isRefused || !v.needsRecords(p.request) || p.records != nil && p.loadedIndex >= v.log.Base.Index {
 		return true
 	}
 	if !p.isLoading {
 		p.isLoading = true
 		v.replica.startLoad(p.request.Keys, func(records []storage.Record, view *lease.View) {
-			p.records, p.loadedIndex, p.loadedSeals, p.isLoading = records, view.VisibleIndex, view.Seals, false
+			if p.isDropped {
+				return
+			}
+			p.loadedIndex, p.loadedSeals, p.isLoading = view.VisibleIndex, view.Seals, false
+			v.replica.engine.retainRecords(p, records)
 			if records != nil && p.loadedIndex >= v.log.Base.Index {
 				v.markDirty()
 			}
@@ -147,23 +157,27 @@ func (v *voter) processProposals() {
 	e := v.replica.engine
 	var batch []*rangelog.Entry
 	var blocked blockedProposals
-	lead := v.getBatchLead()
+	lead, stepWork := v.getBatchLead(), 0
 	v.dropProposals(func(p *proposal) bool {
 		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
 			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
 			v.replica.sendRefusal(p)
 			return true
 		}
+		if stepWork >= maxStepWork {
+			v.requestStep()
+			return false
+		}
 		if blocked.hasPredecessor(p) || p.ticket.IsWaiting() || !v.loadRecords(p) {
 			blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
 			return false
 		}
-		next, err := v.evaluateProposal(p, batch, lead)
+		next, work, err := v.buildEntry(p, batch, lead)
 		if err != nil {
 			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
 			return true
 		}
-		batch = append(batch, next)
+		batch, stepWork = append(batch, next), stepWork+work
 		return true
 	})
 	if len(batch) > 0 {
@@ -181,16 +195,21 @@ func (v *voter) copyProposals(candidate *peer) {
 	}
 }
 
+func (v *voter) getNextPosition(batch []*rangelog.Entry) storage.Position {
+	return storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
+}
+
 // evaluateProposal returns the entry that follows the whole log and batch.
 func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
 	e, request := v.replica.engine, p.request
 	records := make([]storage.Record, len(request.Keys))
 	if v.needsRecords(request) {
+		batched, logged := rangelog.SelectEntries(batch, request.Keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), request.Keys)
 		for index, key := range request.Keys {
 			hash := rangelog.HashKey(key)
-			record := rangelog.FindRecord(batch, key, hash)
+			record := rangelog.FindRecord(batched, key, hash)
 			if record == nil {
-				record = rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex), key, hash)
+				record = rangelog.FindRecord(logged, key, hash)
 			}
 			if record == nil {
 				record = &p.records[index]
@@ -198,7 +217,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 			records[index] = *record
 		}
 	}
-	position := storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
+	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
 	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	v.limitGrowth(request, records, &outcome, &when)

@@ -102,7 +102,7 @@ func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
 			if !priority.IsBulk() && e.now.Sub(op.arrivedAt) > maxDelay { // The server submits a bulk load's refused writes again.
 				w.shedsUntil[priority] = e.now.Add(sheddingWindowDelay)
 			}
-			op.finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
+			op.finish(replyLeaderOverloaded, message.Refused)
 		} else {
 			op.window = w
 			w.addUsage(op.request.Priority, op.getCost())

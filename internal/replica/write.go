@@ -134,7 +134,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 func (r *replica) receiveRefusal(sequence uint64) {
 	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
 	if index >= 0 && !r.writes[index].isResent {
-		r.writes[index].finish(command.EncodeTryAgain("the leader of the key's range is overloaded"), message.Refused)
+		r.writes[index].finish(replyLeaderOverloaded, message.Refused)
 		r.writes = slices.Delete(r.writes, index, index+1)
 	}
 }

@@ -84,7 +84,10 @@ var mutations = []mutation{
 	{"r4-max-wait-too-short", "core/lease/intent.go", "visibleAt - wall.Earliest", "visibleAt - wall.Latest"},
 
 	{"r5-answer-before-visible", "replica/write.go", "r.addWaiter(op)", "op.finish(op.reply, message.AnsweredRemotely)"},
-	{"r5-evaluate-committed", "replica/proposal.go", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex), key, hash)", "rangelog.FindRecord(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.HardState.Commit, p.loadedIndex)-p.loadedIndex], key, hash)"},
+	{"r5-evaluate-committed", "replica/proposal.go", "rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex),", "rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex)[:max(v.log.HardState.Commit, p.loadedIndex)-p.loadedIndex],"},
+	{"r5-accept-after-deadline", "replica/proposal.go", "!r.engine.hasDeadlinePassed(p.acceptDeadline) && ", ""},
+	{"r5-uncertain-before-deadline", "replica/operation.go", "op.getCopyLifetime(); lifetime > 0 {", "op.getCopyLifetime(); false {"},
+	{"r5-deadline-ignores-suspend", "replica/write_deadline.go", " || referenceAt <= e.reading.ResumedAt", ""},
 	{"r5-no-deduplication", "core/rangelog/deduplicator.go", "id.Sequence <= progress.accepted || previous", "previous"},
 	{"r5-deduplication-within-term", "core/rangelog/deduplicator.go", "progress.accepted, progress.ordered = logged.Request.Sequence, logged.Request.Sequence", "progress.ordered = logged.Request.Sequence"},
 	{"r5-no-horizon", "core/rangelog/deduplicator.go", "afterIndex < d.horizonIndex || ", ""},

@@ -145,6 +145,7 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 			e.Writes[index] = field.ReadWrite(&reader, position.Index)
 			e.Keys.addHash(HashKey(e.Writes[index].Key))
 		}
+		e.Keys.sortHashes()
 		e.readStamp(&reader)
 	case RosterEntry:
 		e.Change = &MembershipChange{Members: readMembers(&reader)} // Wire version 6 appends a timestamp.

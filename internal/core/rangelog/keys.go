@@ -18,7 +18,7 @@ func HashKey(key []byte) KeyHash { return KeyHash(xxh3.Hash(key)) }
 type KeySet struct {
 	Count uint32
 	first KeyHash
-	rest  *[]KeyHash
+	rest  *[]KeyHash // Sorted.
 }
 
 func (s *KeySet) addHash(hash KeyHash) {
@@ -32,8 +32,59 @@ func (s *KeySet) addHash(hash KeyHash) {
 	}
 }
 
+// sortHashes follows the last addHash.
+func (s *KeySet) sortHashes() {
+	if s.rest != nil {
+		slices.Sort(*s.rest)
+	}
+}
+
 func (s *KeySet) HasHash(hash KeyHash) bool {
-	return s.first == hash && s.Count > 0 || s.rest != nil && slices.Contains(*s.rest, hash)
+	return s.first == hash && s.Count > 0 || s.rest != nil && containsHash(*s.rest, hash)
+}
+
+func containsHash(sorted []KeyHash, hash KeyHash) bool {
+	_, isFound := slices.BinarySearch(sorted, hash)
+	return isFound
+}
+
+// hasAnySortedHash takes linear time in the sizes of both sets.
+func (s *KeySet) hasAnySortedHash(sorted []KeyHash) bool {
+	if s.Count > 0 && containsHash(sorted, s.first) {
+		return true
+	}
+	if s.rest == nil {
+		return false
+	}
+	for rest := *s.rest; len(rest) > 0 && len(sorted) > 0; {
+		switch {
+		case rest[0] < sorted[0]:
+			rest = rest[1:]
+		case rest[0] > sorted[0]:
+			sorted = sorted[1:]
+		default:
+			return true
+		}
+	}
+	return false
+}
+
+// minSelectionKeyCount is the number of keys from which one pass over the entries is faster than a pass for each key.
+const minSelectionKeyCount = 16
+
+// SelectEntries returns a subsequence of entries that has every write to keys.
+func SelectEntries(entries []*Entry, keys [][]byte) (selected []*Entry) {
+	if len(keys) < minSelectionKeyCount || len(entries) == 0 {
+		return entries
+	}
+	hashes := AppendKeyHashes(nil, keys)
+	slices.Sort(hashes)
+	for _, e := range entries {
+		if e.Keys.hasAnySortedHash(hashes) {
+			selected = append(selected, e)
+		}
+	}
+	return selected
 }
 
 func (s *KeySet) HasAnyHash(hashes []KeyHash) bool {
@@ -62,6 +113,7 @@ func ReadKeySet(reader *wire.Reader) (s KeySet) {
 	for range reader.ReadCount() {
 		s.addHash(KeyHash(reader.ReadUint32()))
 	}
+	s.sortHashes()
 	return s
 }
 
