@@ -50,10 +50,7 @@ func (l *link) serveQueue() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	delete(w.links, l.id)
-	w.lastFailure = err
-	for _, table := range w.routes {
-		table.failedAddresses[l.id.address] = true
-	}
+	w.lastFailure, w.failureTimes[l.id.address] = err, time.Now()
 	sendSignal(w.routeRefresh)
 	for _, write := range l.inFlight {
 		l.abandonWrite(write)

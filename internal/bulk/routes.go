@@ -26,6 +26,8 @@ const (
 	minRouteAge         = 500 * time.Millisecond
 	maxRouteAge         = 10 * time.Second
 	queriedNodesPerSite = 3
+	// failureMemory is how long a node is avoided after its link has failed. The routes may still list it.
+	failureMemory = 30 * time.Second
 	// The writes go to several sites, because the memory of each node limits those that it has in flight.
 	maxSiteCount = 8
 	// maxAnswerSpread is how long after the first site's answer another is still used.
@@ -35,15 +37,14 @@ const (
 // routeTable is the slot map of one site, as the node at sourceAddress reported it.
 type routeTable struct {
 	slotmap.Routes
-	sourceAddress   string
-	failedAddresses map[string]bool
+	sourceAddress string
 }
 
 // getAddress returns a holder of slot that has not failed, or else a node that forwards.
-func (t *routeTable) getAddress(slot topology.Slot) string {
+func (t *routeTable) getAddress(slot topology.Slot, hasFailed func(address string) bool) string {
 	if index := sort.Search(len(t.Intervals), func(index int) bool { return t.Intervals[index].FirstSlot > slot }); index > 0 {
 		for _, address := range t.Intervals[index-1].Addresses {
-			if !t.failedAddresses[address] {
+			if !hasFailed(address) {
 				return address
 			}
 		}
@@ -51,13 +52,19 @@ func (t *routeTable) getAddress(slot topology.Slot) string {
 	return t.sourceAddress
 }
 
-// selectLink keeps the writes of a range together at one site, unless that site has a backlog and another has none.
+// hasFailed requires the mutex.
+func (w *Writer) hasFailed(address string) bool {
+	failedAt, isFound := w.failureTimes[address]
+	return isFound && time.Since(failedAt) < failureMemory
+}
+
+// selectLink keeps the writes of a range together at one site, unless that site has a backlog or a failure and another has none.
 // It requires the mutex.
 func (w *Writer) selectLink(slot topology.Slot) (id linkID) {
 	rangeIndex := int(slot.GetRange(w.options.Config.Cluster.RangeCount))
 	for offset := range len(w.routes) + 1 {
-		id = linkID{w.routes[(rangeIndex/linksPerNode+offset)%len(w.routes)].getAddress(slot), rangeIndex % linksPerNode}
-		if candidate := w.links[id]; candidate == nil || len(candidate.queue)+len(candidate.sorted) < backlogLength {
+		id = linkID{w.routes[(rangeIndex/linksPerNode+offset)%len(w.routes)].getAddress(slot, w.hasFailed), rangeIndex % linksPerNode}
+		if candidate := w.links[id]; !w.hasFailed(id.address) && (candidate == nil || len(candidate.queue)+len(candidate.sorted) < backlogLength) {
 			break
 		}
 	}
@@ -147,7 +154,7 @@ func queryRoutes(ctx context.Context, address string, access security.ClientAcce
 		return nil, err
 	}
 	defer connection.Close()
-	table := &routeTable{sourceAddress: address, failedAddresses: make(map[string]bool)}
+	table := &routeTable{sourceAddress: address}
 	reply, err := connection.RunCommand(ctx, "CLUSTER", "ROUTES")
 	if err == nil {
 		err = json.Unmarshal(reply.Data, &table.Routes)

@@ -84,6 +84,7 @@ type Writer struct {
 	pendingSize, unsentSize int
 	finishedCount           int64
 	lastFailure             error
+	failureTimes            map[string]time.Time // By address.
 	// unexpiredWrites have finished, but an abandoned attempt could still overwrite a later write of their key.
 	unexpiredWrites []*pendingWrite
 	// unboundedAddress is a node that may have an abandoned write without a deadline, or empty.
@@ -107,6 +108,7 @@ func Connect(ctx context.Context, options changestream.Options, maxRate uint) (*
 	w := &Writer{
 		options: options, limiter: newLimiter(100), attemptLimiter: newLimiter(20), routeRefresh: make(chan struct{}, 1), routes: routes,
 		links: make(map[linkID]*link), lastWrites: make(map[uint64]*pendingWrite), lastFailure: errors.New("no reply"), writeLifetime: writeLifetime,
+		failureTimes: make(map[string]time.Time),
 	}
 	w.changed.L = &w.mutex
 	w.ctx, w.cancel = context.WithCancelCause(ctx)

@@ -304,3 +304,14 @@ func TestMaxRateDelaysRetries(t *testing.T) {
 	require.Eventually(t, func() bool { return receivedCount.Load() >= attemptCount }, time.Minute, time.Millisecond)
 	require.Greater(t, time.Since(startTime), 900*time.Millisecond)
 }
+
+func TestFailedHolderIsAvoidedAfterTheRoutesAreReloaded(t *testing.T) {
+	options, listeners := startFakeSites(t, func(_, _, _ string) string { return "+OK\r\n" })
+	writer, err := Connect(t.Context(), options, 0)
+	require.NoError(t, err)
+	writer.Close()
+	holder, neighbor := listeners["b"].Addr().String(), listeners["a"].Addr().String()
+	(&link{writer: writer, id: linkID{address: holder}}).serveQueue() // It fails, because the Writer is closed.
+	writer.routes = []*routeTable{{Routes: slotmap.Routes{Intervals: []slotmap.RouteInterval{{Addresses: []string{holder}}}}, sourceAddress: neighbor}}
+	require.Equal(t, neighbor, writer.selectLink(0).address)
+}
