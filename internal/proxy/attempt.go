@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"leasekv/internal/command"
 )
@@ -14,14 +15,29 @@ const largeReplySize = 4 << 10
 type attempt struct {
 	requests []request
 	batch    *readBatch // Nil for an ordered request.
-	// replies answers the first of requests. The next request has had skippedCount replies, and firstError among them.
-	replies      [][]byte
-	replySize    int
-	skippedCount int
-	firstError   []byte
+	// replies answers the first replyCount of requests. The next request has had skippedCount replies, and firstError among them.
+	replies               [][]byte
+	replyCount, replySize int
+	skippedCount          int
+	firstError            []byte
 
 	isLinkRequired   bool
 	unreachableNodes []*node
+
+	// The remaining fields are for an ordered request. timer calls expireOrdered.
+	link               *link
+	timer              *time.Timer
+	writeDeadline      time.Time
+	isSent, isAnswered bool
+	// followsDeadline is set while the CLIENT DEADLINE ahead of a write is unanswered.
+	followsDeadline bool
+	// failure is set once the request has left its slot without a reply.
+	failure string
+}
+
+// needsReplies is false once the requests have another answer.
+func (a *attempt) needsReplies() bool {
+	return !a.isAnswered && (a.batch == nil || !a.batch.isAnswered)
 }
 
 func (l *link) sendAttempt(a *attempt) {
@@ -30,63 +46,93 @@ func (l *link) sendAttempt(a *attempt) {
 		l.isWaiting.Store(true)
 	}
 	l.attempts = append(l.attempts, a)
+	if l.unsentCount > 0 || a.requests[0].isWrite && (!l.isEstablished || l.isExpired) {
+		l.unsentCount++
+	} else {
+		l.encodeAttempt(a)
+	}
+}
+
+func (l *link) encodeAttempt(a *attempt) {
 	if a.batch != nil {
 		l.output.enqueueBytes(a.batch.payload)
-	} else {
-		l.output.enqueueBytes(a.requests[0].payload)
+		return
 	}
+	if a.isSent, a.followsDeadline = true, a.requests[0].isWrite; a.followsDeadline {
+		l.output.enqueueBytes(l.nodeClock.AppendDeadline(nil, a.writeDeadline))
+	}
+	l.output.enqueueBytes(a.requests[0].payload)
 }
 
 // handleReply takes the mutex. isRejected says that the node did not accept the identity of l.
 func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(l.attempts) == 0 {
+	if len(l.attempts) == l.unsentCount {
 		return false
 	}
 	if l.isRejected = l.isRejected || isRejected; hasErrorCode(reply, "NOAUTH") && l.identity.hasCredentials {
-		l.isRejected = true // The user or password has been removed.
+		l.isRejected, s.isClosing = true, true // The user or password has been removed.
 		s.stopInput()
+	}
+	a := l.attempts[0]
+	if a.followsDeadline {
+		a.followsDeadline = false
+		l.recordNodeClock(reply)
+		return true
+	}
+	if r := s.proxy.router; !l.isRejected && r.acceptedIdentity.Load().isRejected.Load() {
+		r.adoptIdentity(l.identity)
 	}
 	if isRefusal(reply) {
 		l.node.markLate()
 	} else if l.node.lateSince.Load() != notLate {
 		l.node.lateSince.Store(notLate)
 	}
-	a := l.attempts[0]
-	if s.addReply(a, reply); len(a.replies) < len(a.requests) {
+	if s.addReply(a, reply); a.replyCount < len(a.requests) {
 		return true
 	}
 	l.attempts[0], l.attempts = nil, l.attempts[1:]
 	s.releaseIfIdle(l)
 	if a.batch != nil {
-		s.finishAttempt(a.batch, l, a.replies)
-	} else {
+		s.finishAttempt(a.batch, l, s.releaseReplies(a))
+	} else if !a.isAnswered {
 		s.removeOrdered(a.requests[0].slot)
-		s.answerRequest(a.requests[0], a.replies[0])
+		s.answerOrdered(a, a.replies[0])
 	}
 	return true
 }
 
+// releaseReplies takes the replies of a out of the memory usage. Their count stays.
+func (s *session) releaseReplies(a *attempt) (replies [][]byte) {
+	s.addMemoryUsage(-a.replySize)
+	replies, a.replies, a.replySize = a.replies, nil, 0
+	return replies
+}
+
 func (s *session) addReply(a *attempt, reply []byte) {
-	r := a.requests[len(a.replies)]
+	r := a.requests[a.replyCount]
 	switch {
 	case a.skippedCount < r.skippedCount:
 		if a.skippedCount++; a.firstError == nil && isErrorReply(reply) {
 			a.firstError = reply
 		}
 		return
+	case !a.needsReplies():
+		reply = nil
 	case a.firstError != nil && r.isDryRun:
 		reply = a.firstError
 	case a.firstError != nil && hasErrorCode(reply, "EXECABORT"):
 		reply = append([]byte("-EXECABORT Transaction discarded because of: "), a.firstError[1:]...)
-	case len(reply) > largeReplySize && s.memorySize+a.replySize > 2*s.getMemoryLimit():
+	case len(reply) > largeReplySize && s.memorySize > 2*s.getMemoryLimit():
 		const reason = "the proxy discarded the reply, because the connection has too many unread ones"
 		if reply = command.EncodeTryAgain(reason); r.isWrite {
 			reply = command.EncodeUncertain(reason)
 		}
 	}
 	a.replies, a.replySize, a.skippedCount, a.firstError = append(a.replies, reply), a.replySize+len(reply), 0, nil
+	a.replyCount++
+	s.addMemoryUsage(len(reply))
 }
 
 func (s *session) releaseIfIdle(l *link) {
@@ -100,7 +146,7 @@ func (s *session) releaseIfIdle(l *link) {
 }
 
 // handleLinkFailure takes the mutex.
-func (s *session) handleLinkFailure(l *link, mayHaveSent bool, cause error) {
+func (s *session) handleLinkFailure(l *link, cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	attempts, isSuperseded := l.attempts, errors.Is(cause, errSuperseded)
@@ -109,15 +155,17 @@ func (s *session) handleLinkFailure(l *link, mayHaveSent bool, cause error) {
 	}
 	s.detachLink(l)
 	for _, a := range attempts {
-		if a.batch == nil {
+		s.releaseReplies(a)
+		if a.batch == nil && !a.isAnswered {
 			s.removeOrdered(a.requests[0].slot)
 		}
 	}
+	writtenArguments := collectWrittenArguments(attempts)
 	for _, a := range attempts {
 		switch {
+		case !a.needsReplies():
 		case a.batch == nil:
-			s.failOrdered(a, l, mayHaveSent, cause)
-		case a.batch.isAnswered:
+			s.failOrdered(a, writtenArguments, cause)
 		case isSuperseded:
 			replacement := s.getLink(linkKey{node: l.node})
 			a.batch.waitingLinks[slices.Index(a.batch.waitingLinks, l)] = replacement

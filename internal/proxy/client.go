@@ -37,7 +37,8 @@ func (s *session) changeIdentity(requested identity, arguments [][]byte) (isAcce
 		s.identity = previous
 		return false
 	}
-	if s.watchLink != nil && requested != previous {
+	// A transaction keeps the priority of its WATCH.
+	if previous.isLowPriority = requested.isLowPriority; s.watchLink != nil && requested != previous {
 		s.endWatch()
 		s.hasWatchFailed = true
 	}
@@ -86,6 +87,7 @@ func (s *session) handleQuit([][]byte) error {
 }
 
 func (s *session) handleReset([][]byte) error {
+	s.endTransaction()
 	s.endWatch()
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
 	hadCredentials := s.identity.hasCredentials
@@ -110,6 +112,8 @@ func (s *session) handleClient(arguments [][]byte) error {
 		requested := s.identity
 		requested.isLowPriority = command.NormalizeOption(arguments[2]) == "LOW"
 		s.changeIdentity(requested, arguments)
+	case subcommand == "KILL":
+		return command.Error("ERR CLIENT KILL is not available through the proxy: send it to the node that has the connection")
 	case len(arguments) != 2:
 		s.forwardCommand(arguments, nil)
 	case subcommand == "ID":

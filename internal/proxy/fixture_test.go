@@ -2,11 +2,12 @@ package proxy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,36 +26,89 @@ const testTimeout = time.Minute
 type receivedCommand struct {
 	text       string
 	connection net.Conn
+	// deadline is that of the connection's last CLIENT DEADLINE.
+	deadline time.Time
 }
 
 func (r receivedCommand) sendReplies(lines ...string) {
-	_, _ = io.WriteString(r.connection, strings.Join(lines, "\r\n")+"\r\n")
+	_, _ = r.connection.Write(encodeLines(lines...))
 }
 
-// fakeNode answers HELLO and CLUSTER ROUTES itself.
+func encodeLines(lines ...string) []byte { return []byte(strings.Join(lines, "\r\n") + "\r\n") }
+
+// fakeNode answers HELLO, CLIENT DEADLINE and CLUSTER ROUTES itself.
 type fakeNode struct {
 	t        *testing.T
 	listener net.Listener
 	commands chan receivedCommand
 	routes   atomic.Pointer[string]
+	// Without hasDeadlines, the node has an earlier release.
+	hasDeadlines atomic.Bool
+	removedUser  atomic.Pointer[string]
 }
 
-func (n *fakeNode) serveConnection(connection net.Conn) {
+// orderedConnection sends a fake node's own replies after the test's replies to the earlier commands.
+type orderedConnection struct {
+	net.Conn
+	mutex sync.Mutex
+	// replies has an element for each unanswered command, which is nil if the test answers it.
+	replies [][]byte
+}
+
+func (c *orderedConnection) queueReply(reply []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replies = append(c.replies, reply)
+	c.flushReplies()
+}
+
+func (c *orderedConnection) flushReplies() {
+	for ; len(c.replies) > 0 && c.replies[0] != nil; c.replies = c.replies[1:] {
+		_, _ = c.Conn.Write(c.replies[0])
+	}
+}
+
+// Write takes whole replies of the test.
+func (c *orderedConnection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reader := bufio.NewReader(bytes.NewReader(data))
+	for reply, err := readReply(reader); err == nil; reply, err = readReply(reader) {
+		c.replies[0] = reply
+		c.flushReplies()
+	}
+	return len(data), nil
+}
+
+func (n *fakeNode) serveConnection(socket net.Conn) {
+	connection := &orderedConnection{Conn: socket}
 	defer connection.Close()
 	reader, parsed := respclient.Reader{Source: connection}, respclient.Reply{}
+	clockOrigin, deadline, userName := time.Now().Add(-time.Hour), time.Time{}, ""
 	for reader.ReadReply(&parsed) == nil {
 		var words []string
 		for _, element := range parsed.Elements {
 			words = append(words, string(element.Data))
 		}
-		switch received, routes := (receivedCommand{strings.Join(words, " "), connection}), n.routes.Load(); {
+		switch received, routes := (receivedCommand{strings.Join(words, " "), connection, deadline}), n.routes.Load(); {
 		case words[0] == "HELLO":
-			received.sendReplies("*0")
+			if connection.queueReply(encodeLines("*0")); len(words) > 3 {
+				userName = words[3]
+			}
+		case strings.HasPrefix(received.text, "CLIENT DEADLINE") && n.hasDeadlines.Load():
+			duration, _ := time.ParseDuration(words[2] + "ms")
+			deadline = clockOrigin.Add(duration)
+			connection.queueReply(encodeLines("*2", fmt.Sprint(":", time.Since(clockOrigin).Milliseconds()), ":1"))
+		case strings.HasPrefix(received.text, "CLIENT DEADLINE"):
+			connection.queueReply(encodeLines("-ERR unknown subcommand"))
+		case words[0] == "CLUSTER" && n.removedUser.Load() != nil && *n.removedUser.Load() == userName:
+			connection.queueReply(encodeLines("-NOAUTH the user was removed"))
 		case words[0] == "CLUSTER" && routes == nil:
-			received.sendReplies("-ERR unknown subcommand")
+			connection.queueReply(encodeLines("-ERR unknown subcommand"))
 		case words[0] == "CLUSTER":
-			_, _ = connection.Write(command.AppendBulk(nil, *routes))
+			connection.queueReply(command.AppendBulk(nil, *routes))
 		default:
+			connection.queueReply(nil)
 			n.commands <- received
 		}
 	}
@@ -83,6 +137,7 @@ type testCluster struct {
 	nodes   []*fakeNode
 	proxy   *Proxy
 	address string
+	stop    context.CancelFunc
 }
 
 func startProxy(t *testing.T, options Options) *testCluster {
@@ -114,7 +169,7 @@ func startProxy(t *testing.T, options Options) *testCluster {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	listener, served := listen(), make(chan error)
-	c.address = listener.Addr().String()
+	c.address, c.stop = listener.Addr().String(), cancel
 	go func() { served <- c.proxy.Serve(ctx, listener) }()
 	t.Cleanup(func() {
 		if cancel(); !t.Failed() {

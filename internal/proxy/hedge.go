@@ -100,7 +100,7 @@ func (s *session) handleLateBatch(b *readBatch) {
 		return
 	}
 	now, options := time.Now(), &s.proxy.options
-	remaining := options.AnswerTimeout - now.Sub(b.startedAt)
+	remaining := s.getAnswerDeadline(b.requests[0]).Sub(now)
 	if remaining <= 0 {
 		b.lastFailure = fmt.Errorf("no reply for %v", options.AnswerTimeout)
 		s.answerBatch(b, b.refusedReplies)
@@ -145,6 +145,9 @@ func (s *session) answerBatch(b *readBatch, replies [][]byte) {
 	delete(s.slots, b.requests[0].slot)
 	for _, l := range b.waitingLinks {
 		s.detachLink(l) // Later reads must not wait behind a reply that nobody needs.
+		if len(l.attempts) > 0 && l.attempts[0].batch == b {
+			s.releaseReplies(l.attempts[0])
+		}
 	}
 	if replies == nil {
 		replies = slices.Repeat([][]byte{command.EncodeTryAgain(fmt.Sprintf("no node answered the proxy (%v)", b.lastFailure))}, len(b.requests))

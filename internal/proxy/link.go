@@ -59,14 +59,18 @@ type link struct {
 	attempts   []*attempt
 	isRejected bool
 	hasFailed  bool
+	// Until isEstablished, the last unsentCount attempts wait, from the first write on. After isExpired they are never sent.
+	isEstablished, isExpired bool
+	unsentCount              int
+	nodeClock                respclient.NodeClock
+	clockReader              respclient.Reader
 }
 
 func (l *link) recordProgress() { l.progressTime.Store(int64(time.Since(l.createdAt))) }
 
 func (l *link) runConnection(ctx context.Context, r *router) {
 	connection, err := l.dialInTurn(ctx, r)
-	mayHaveSent := err == nil
-	if mayHaveSent {
+	if err == nil {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
 		// After a failed write, the replies that have arrived are still read.
 		go l.output.sendQueuedBytes(func(data []byte) { _, _ = connection.Write(data) })
@@ -75,7 +79,7 @@ func (l *link) runConnection(ctx context.Context, r *router) {
 	l.close()
 	l.output.closeQueue()
 	if owner := l.node.pool.removeLink(l); owner != nil {
-		owner.handleLinkFailure(l, mayHaveSent, err)
+		owner.handleLinkFailure(l, err)
 	}
 	l.node.pool.offerIdleLink(l.identity)
 }
@@ -85,13 +89,18 @@ func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
 	if err == nil && l.identity.isLowPriority {
 		_, err = readReply(reader)
 	}
+	var clockReply []byte
+	if err == nil {
+		clockReply, err = readReply(reader)
+	}
 	if err != nil {
 		return err
 	}
 	// A node that rejects the identity refuses the following commands too, and those replies tell the client why.
-	if !isErrorReply(hello) && !l.identity.isLowPriority {
-		r.acceptedIdentity.Store(&l.identity)
+	if !isErrorReply(hello) {
+		r.adoptIdentity(l.identity)
 	}
+	l.owner.Load().completeHandshake(l, clockReply) // Only a reply to an attempt releases a link.
 	for {
 		reply, err := readReply(reader)
 		if err != nil {

@@ -26,12 +26,16 @@ const (
 	siteRankingInterval = time.Minute
 )
 
+var errNotAuthenticated = errors.New("the node has not accepted the user of the health check")
+
 // healthChecker is the connection on which a node is asked for its health and routes.
 type healthChecker struct {
 	// isBusy gives one goroutine the other fields.
 	isBusy     atomic.Bool
 	connection net.Conn
 	reader     *bufio.Reader
+	// identity is that of connection. rejectedIdentity is not sent again, since each failed login is an audit record.
+	identity, rejectedIdentity *checkIdentity
 }
 
 func (c *healthChecker) closeConnection() {
@@ -54,7 +58,7 @@ func (r *router) monitorNodes(ctx context.Context) {
 					checkedNodes[n] = true
 					group.Go(func() {
 						defer n.checker.isBusy.Store(false)
-						if err := r.checkNode(ctx, n); ctx.Err() == nil {
+						if err := r.checkNode(ctx, n); ctx.Err() == nil && !errors.Is(err, errNotAuthenticated) {
 							n.setFailure(err)
 						}
 					})
@@ -69,16 +73,23 @@ func (r *router) monitorNodes(ctx context.Context) {
 	}
 }
 
-// checkNode returns the reason why n cannot serve, and adopts its routes.
+// checkNode returns the reason why n cannot serve, and adopts its routes. errNotAuthenticated means that its health is unknown.
 func (r *router) checkNode(ctx context.Context, n *node) error {
 	reply, err := r.queryRoutes(ctx, n)
 	if err != nil {
 		n.checker.closeConnection()
 		return err
 	}
-	if n.lateSince.Store(notLate); isErrorReply(reply) { // No client has authenticated yet, or the node has an older version.
+	if n.lateSince.Store(notLate); isErrorReply(reply) {
 		n.checker.closeConnection()
-		return nil
+		if hasErrorCode(reply, "ERR") { // The node has an older version.
+			return nil
+		} else if isRefusal(reply) {
+			return respclient.ReplyError(bytes.TrimSpace(reply[1:]))
+		}
+		n.checker.rejectedIdentity = n.checker.identity
+		n.checker.identity.isRejected.Store(true)
+		return errNotAuthenticated
 	}
 	var routes slotmap.Routes
 	if err := json.Unmarshal(getBulkContent(reply), &routes); err != nil {
@@ -104,7 +115,9 @@ func (r *router) queryRoutes(ctx context.Context, n *node) (reply []byte, err er
 		if c.connection, err = r.options.dialNode(ctx, n.address); err != nil {
 			return nil, err
 		}
-		c.reader, commands = bufio.NewReader(c.connection), slices.Insert(commands, 0, r.acceptedIdentity.Load().encodeHello())
+		if c.reader, c.identity = bufio.NewReader(c.connection), r.acceptedIdentity.Load(); c.identity != c.rejectedIdentity {
+			commands = slices.Insert(commands, 0, c.identity.encodeHello())
+		}
 	}
 	if err = c.connection.SetDeadline(deadline); err == nil {
 		_, err = c.connection.Write(bytes.Join(commands, nil))

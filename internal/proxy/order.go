@@ -3,9 +3,11 @@ package proxy
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/resp"
 	"leasekv/internal/topology"
 )
 
@@ -28,7 +30,8 @@ type request struct {
 	skippedCount int
 	isWrite      bool
 	// isDryRun makes the first error among the skipped replies answer the request.
-	isDryRun bool
+	isDryRun   bool
+	receivedAt time.Time
 }
 
 type slotState struct {
@@ -54,6 +57,9 @@ type ordering struct {
 	uncertainCalls map[topology.Slot]uncertainCall
 	// mayHaveBacklog is set if the next input may have been waiting in the socket.
 	mayHaveBacklog bool
+	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
+	receivedAt time.Time
+	writes     writeWindow
 }
 
 type uncertainCall struct {
@@ -76,7 +82,8 @@ func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
 			delete(s.uncertainCalls, slot)
 		}
 	}
-	s.mayHaveBacklog = isBufferFull
+	// A read with TLS returns one record, however many have arrived.
+	s.mayHaveBacklog, s.receivedAt = isBufferFull || s.proxy.options.ListenerTLSConfig != nil, time.Now()
 }
 
 func (s *session) getLink(key linkKey) *link {
@@ -104,8 +111,8 @@ func (s *session) selectOrderedNode(slot topology.Slot, tried []*node) *node {
 func (s *session) submitRequest(r request, required *link) {
 	r.call.memorySize += len(r.payload) + requestOverhead
 	s.addMemoryUsage(len(r.payload) + requestOverhead)
-	isRead := !r.isWrite && required == nil
-	s.waitUntil(func() bool {
+	isRead, followsRead := !r.isWrite && required == nil, s.slots[r.slot].batch != nil
+	hasWaited := s.waitUntil(func() bool {
 		switch state := s.slots[r.slot]; {
 		case state.batch != nil:
 			return isRead && state.batch.canAddRequest()
@@ -115,10 +122,16 @@ func (s *session) submitRequest(r request, required *link) {
 			return state.link == nil || state.link == required
 		}
 	})
+	if hasWaited && followsRead {
+		s.receivedAt = time.Now()
+	}
+	if r.receivedAt = s.receivedAt; r.isWrite {
+		s.writes.addWrite(r)
+	}
 	if isRead && s.slots[r.slot].link == nil {
 		s.addToBatch(r)
 	} else {
-		s.sendOrdered(&attempt{requests: []request{r}, isLinkRequired: required != nil}, required)
+		s.sendOrdered(&attempt{requests: []request{r}, isLinkRequired: required != nil, link: required}, required)
 	}
 }
 
@@ -127,7 +140,11 @@ func (s *session) sendOrdered(a *attempt, l *link) {
 	r := a.requests[0]
 	state := s.slots[r.slot]
 	if r.isWrite && s.uncertainCalls[r.slot].call != nil {
-		s.answerRequest(r, command.EncodeTryAgain("the write could overtake an earlier one of this pipeline, whose outcome is unknown"))
+		s.refuseOrdered(a, "the write could overtake an earlier one of this pipeline, whose outcome is unknown")
+		return
+	}
+	if !s.hasTimeToStart(r) {
+		s.refuseOrdered(a, "timeout before the proxy could send the command to a node")
 		return
 	}
 	if l == nil {
@@ -138,10 +155,15 @@ func (s *session) sendOrdered(a *attempt, l *link) {
 		}
 	}
 	if l == nil || l.hasFailed {
-		s.answerRequest(r, command.EncodeTryAgain("the proxy cannot connect to a node"))
+		s.refuseOrdered(a, "the proxy cannot connect to a node")
 		return
 	}
 	s.slots[r.slot] = slotState{link: l, orderedCount: state.orderedCount + 1}
+	if a.link = l; a.timer == nil {
+		// The node's own answer at the write's deadline has the time to arrive.
+		a.writeDeadline = s.getAnswerDeadline(r).Add(-s.proxy.options.AnswerTimeout / 20)
+		a.timer = time.AfterFunc(time.Until(s.getAnswerDeadline(r)), func() { s.expireOrdered(a) })
+	}
 	l.sendAttempt(a)
 }
 
@@ -153,18 +175,48 @@ func (s *session) removeOrdered(slot topology.Slot) {
 	}
 }
 
-// failOrdered handles an ordered request that removeOrdered has removed from the failed link l.
-func (s *session) failOrdered(a *attempt, l *link, mayHaveSent bool, cause error) {
-	r, reason := a.requests[0], fmt.Sprintf("the proxy's connection to %s failed (%v)", l.node.address, cause)
+// failOrdered handles an ordered request that removeOrdered has removed from its failed link. A read goes to the next
+// node only if it needs no order with the writes that the link has sent.
+func (s *session) failOrdered(a *attempt, writtenArguments map[string]bool, cause error) {
+	r, l := a.requests[0], a.link
+	reason := fmt.Sprintf("the proxy's connection to %s failed (%v)", l.node.address, cause)
 	switch {
 	case errors.Is(cause, errSuperseded):
 		s.sendOrdered(a, nil)
-	case !mayHaveSent && !a.isLinkRequired:
-		a.unreachableNodes = append(a.unreachableNodes, l.node)
-		s.sendOrdered(a, nil)
-	case mayHaveSent && r.isWrite:
-		s.answerRequest(r, command.EncodeUncertain(reason))
+	case a.isSent && r.isWrite && l.nodeClock.IsEnforced:
+		a.failure, s.uncertainCalls[r.slot] = reason, uncertainCall{call: r.call}
+	case a.isSent && r.isWrite:
+		s.answerOrdered(a, command.EncodeUncertain(reason))
+	case a.isLinkRequired || slices.ContainsFunc(listArguments(r.payload), func(argument string) bool { return writtenArguments[argument] }):
+		s.refuseOrdered(a, reason)
 	default:
-		s.answerRequest(r, command.EncodeTryAgain(reason))
+		a.unreachableNodes, a.skippedCount, a.firstError = append(a.unreachableNodes, l.node), 0, nil
+		s.sendOrdered(a, nil)
 	}
+}
+
+// collectWrittenArguments returns a superset of the keys of the writes that were sent.
+func collectWrittenArguments(attempts []*attempt) map[string]bool {
+	written := make(map[string]bool)
+	for _, a := range attempts {
+		if a.isSent && a.requests[0].isWrite {
+			for _, argument := range listArguments(a.requests[0].payload) {
+				written[argument] = true
+			}
+		}
+	}
+	return written
+}
+
+// listArguments returns the arguments of encoded commands, without the commands' names.
+func listArguments(payload []byte) (listed []string) {
+	var parser resp.Parser
+	for size := 1; size > 0 && len(payload) > 0; payload = payload[size:] {
+		var arguments [][]byte
+		arguments, size, _ = parser.ParseCommand(payload) // The proxy has parsed these commands before.
+		for _, argument := range arguments[min(len(arguments), 1):] {
+			listed = append(listed, string(argument))
+		}
+	}
+	return listed
 }

@@ -39,7 +39,7 @@ func (n *node) acquireLink(owner *session, id identity, canBeSuperseded bool) *l
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &link{node: n, identity: id, output: newSender(), close: cancel, createdAt: time.Now()}
 	l.owner.Store(owner)
-	l.output.enqueueBytes(id.encodeHello())
+	l.output.enqueueBytes(l.nodeClock.AppendDeadline(id.encodeHello(), l.createdAt))
 	if canBeSuperseded {
 		n.pool.queued = append(n.pool.queued, l)
 	}

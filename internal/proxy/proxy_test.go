@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,7 +182,8 @@ func TestLostOrInvalidWatchFailsTheTransaction(t *testing.T) {
 	watch := c.nodes[0].expectCommands("WATCH bar", "GET bar")
 	watch.sendReplies("+OK")
 	require.NoError(t, watch.connection.Close())
-	client.expectReplies("+OK", "-TRYAGAIN")
+	c.nodes[1].expectCommands("GET bar").sendReplies("+value")
+	client.expectReplies("+OK", "+value")
 	client.sendCommands("MULTI", "INCR bar", "EXEC", "WATCH", "MULTI", "INCR bar", "EXEC", "MULTI", "INCR bar", "SCAN 0", "EXEC")
 	client.expectReplies("+OK", "+QUEUED", "*-1", "-ERR wrong number", "+OK", "+QUEUED", "*-1", "+OK", "+QUEUED", "-ERR", "-EXECABORT")
 }
@@ -233,4 +235,75 @@ func TestLowPriorityStaysWithItsClient(t *testing.T) {
 		write.sendReplies("+OK")
 		client.expectReplies("+OK")
 	}
+}
+
+func TestReadBehindAWriteOfAnotherKeyGoesToTheNextNode(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("SET bar 1", "GET bar", "GET {bar}2")
+	require.NoError(t, c.nodes[0].expectCommands("SET bar 1", "GET bar", "GET {bar}2").connection.Close())
+	c.nodes[1].expectCommands("GET {bar}2").sendReplies("+value")
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN", "+value")
+}
+
+func TestStoppingProxyAnswersTheCommandsThatItHasRead(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("GET bar", "INCR bar", "INCR bar")
+	read := c.nodes[0].expectCommands("GET bar")
+	c.stop()
+	c.expectNoCommand()
+	read.sendReplies("+0")
+	c.nodes[0].expectCommands("INCR bar", "INCR bar").sendReplies(":1", ":2")
+	client.expectReplies("+0", ":1", ":2")
+}
+
+func TestClientCommandsAffectNeitherAWatchNorOtherConnections(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("CLIENT KILL ID 1", "WATCH bar", "CLIENT PRIORITY LOW", "MULTI", "INCR bar", "EXEC")
+	c.nodes[0].expectCommands("WATCH bar").sendReplies("+OK")
+	c.nodes[1].expectCommands("CLIENT PRIORITY LOW", "CLIENT PRIORITY LOW").sendReplies("+OK", "+OK")
+	c.nodes[0].expectCommands("MULTI", "INCR bar", "EXEC", "UNWATCH").sendReplies("+OK", "+QUEUED", "*1", ":1", "+OK")
+	client.expectReplies("-ERR CLIENT KILL", "+OK", "+OK", "+OK", "+QUEUED", "*1 :1")
+}
+
+func TestHealthChecksOutliveTheirUser(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	logIn := func(name string) *testClient {
+		client := c.connectClient("AUTH " + name + " secret")
+		c.nodes[1].expectCommands("AUTH " + name + " secret").sendReplies("+OK")
+		client.expectReplies("+OK")
+		return client
+	}
+	c.nodes[0].removedUser.Store(new("support"))
+	application := logIn("app")
+	logIn("support")
+	require.Eventually(t, func() bool { return c.proxy.router.acceptedIdentity.Load().isRejected.Load() }, testTimeout, time.Millisecond)
+	c.nodes[0].routes.Store(new(`{"site":"a"}`))
+	application.sendCommands("GET foo")
+	c.nodes[1].expectCommands("GET foo").sendReplies("+value")
+	application.expectReplies("+value")
+	c.waitUntilSelected(1)
+
+	// A node that does not know the user stays unavailable.
+	c.nodes[0].removedUser.Store(new("app"))
+	time.Sleep(3 * healthCheckInterval)
+	c.waitUntilSelected(1)
+}
+
+func TestTransactionsAndPartialBatchesCountTowardsTheMemoryLimit(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	value := strings.Repeat("v", 2*minSessionMemory/3)
+	writer := c.connectClient("MULTI", "SET bar "+value)
+	writer.expectReplies("+OK", "+QUEUED")
+	c.proxy.memorySize.Add(maxTotalMemory)
+	writer.sendCommands("SET bar "+value, "EXEC")
+	writer.expectReplies("-TRYAGAIN", "-EXECABORT")
+	c.proxy.memorySize.Add(-maxTotalMemory)
+	require.Eventually(t, func() bool { return c.proxy.memorySize.Load() == 0 }, testTimeout, time.Millisecond)
+
+	reader := c.connectClient("GET bar", "GET bar")
+	batch := c.nodes[0].expectCommands("GET bar", "GET bar")
+	batch.sendReplies(fmt.Sprint("$", len(value)), value)
+	require.Eventually(t, func() bool { return c.proxy.memorySize.Load() > int64(len(value)) }, testTimeout, time.Millisecond)
+	batch.sendReplies("+last")
+	reader.expectReplies("$", "+last")
 }

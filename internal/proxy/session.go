@@ -48,7 +48,8 @@ type session struct {
 	// calls has the commands whose replies are not in output yet, oldest first.
 	calls      []*call
 	memorySize int
-	isClosing  bool
+	// isClosing ends the execution of commands. isInputStopped lets those that were read finish.
+	isClosing, isInputStopped bool
 	clientState
 	unauthenticatedCount int
 	ordering
@@ -79,6 +80,7 @@ func (s *session) serve(ctx context.Context, isAdmitted bool) {
 		_ = s.client.SetReadDeadline(time.Now().Add(authenticationTimeout)) // It bounds a TLS handshake.
 		s.answerWithError(fmt.Errorf("ERR max number of clients reached: the limit is %d", maxSessionCount))
 	}
+	s.endTransaction()
 	s.endWatch()
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
 	s.mutex.Unlock()
@@ -92,13 +94,13 @@ func (s *session) serve(ctx context.Context, isAdmitted bool) {
 }
 
 func (s *session) stopInput() {
-	s.isClosing = true
+	s.isInputStopped = true
 	s.updateReadDeadline()
 }
 
 func (s *session) updateReadDeadline() {
 	var deadline time.Time
-	if s.isClosing {
+	if s.isInputStopped {
 		deadline = time.Now()
 	} else if s.needsAuthentication() {
 		deadline = time.Now().Add(authenticationTimeout)
@@ -108,7 +110,9 @@ func (s *session) updateReadDeadline() {
 
 func (s *session) readCommands() {
 	var parser resp.Parser
-	for input := make([]byte, 0, readBufferSize); !s.isClosing; {
+	inputCharge := 0
+	defer func() { s.proxy.memorySize.Add(int64(-inputCharge)) }()
+	for input := make([]byte, 0, readBufferSize); !s.isClosing && !s.isInputStopped; {
 		s.mutex.Unlock()
 		startedAt := time.Now()
 		size, err := s.client.Read(input[len(input):cap(input)])
@@ -123,9 +127,14 @@ func (s *session) readCommands() {
 			s.answerWithError(command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize))
 			s.isClosing = true
 		case len(unparsed) == cap(input):
-			input = slices.Grow(input, len(input))
+			if err := s.proxy.reserveMemory(len(input), inputCharge); err != nil {
+				s.answerWithError(err)
+				return
+			}
+			input, inputCharge = slices.Grow(input, len(input)), inputCharge+len(input)
 		case len(unparsed) == 0 && cap(input) > maxRetainedSize:
-			input, parser = make([]byte, 0, readBufferSize), resp.Parser{}
+			s.proxy.memorySize.Add(int64(-inputCharge))
+			input, parser, inputCharge = make([]byte, 0, readBufferSize), resp.Parser{}, 0
 		case len(unparsed) < len(input):
 			input = append(input[:0], unparsed...)
 		}
@@ -143,7 +152,11 @@ func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed [
 			break
 		}
 		if input = input[size:]; len(arguments) > 0 {
-			s.waitUntil(func() bool { return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() })
+			if s.waitUntil(func() bool {
+				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.writes.hasRoom()
+			}) {
+				s.receivedAt = time.Now() // Under backpressure, commands count as unread.
+			}
 			s.executeCommand(arguments)
 		}
 	}
@@ -151,14 +164,24 @@ func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed [
 }
 
 // waitUntil stops reading commands until condition holds.
-func (s *session) waitUntil(condition func() bool) {
-	for !condition() {
+func (s *session) waitUntil(condition func() bool) (hasWaited bool) {
+	for ; !condition(); hasWaited = true {
 		if s.mayHaveBacklog = true; len(s.openBatches) > 0 {
 			s.sendOpenBatches()
 		} else {
 			s.progress.Wait()
 		}
 	}
+	return hasWaited
+}
+
+// reserveMemory adds size to a buffer of ownSize bytes that backpressure cannot empty: an incomplete command or transaction.
+func (p *Proxy) reserveMemory(size, ownSize int) error {
+	if total := p.memorySize.Load(); total > maxTotalMemory && ownSize+size > minSessionMemory {
+		return fmt.Errorf("TRYAGAIN the command was not executed (the proxy's memory %d exceeds the limit of %d)", total, maxTotalMemory)
+	}
+	p.memorySize.Add(int64(size))
+	return nil
 }
 
 func (s *session) getMemoryLimit() int {
@@ -189,6 +212,9 @@ func (s *session) answerWithError(err error) { s.answerLocally(command.AppendErr
 func (s *session) answerRequest(r request, reply []byte) {
 	if hasErrorCode(reply, "UNCERTAIN") {
 		s.uncertainCalls[r.slot] = uncertainCall{call: r.call}
+	}
+	if r.isWrite {
+		s.writes.removeWrite(r, time.Since(r.receivedAt) > s.proxy.options.AnswerTimeout/3)
 	}
 	r.call.replies[r.index] = reply
 	r.call.unansweredCount--

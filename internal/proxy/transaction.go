@@ -9,8 +9,8 @@ import (
 // transaction collects the commands from MULTI to EXEC as one request, because only their keys determine the node.
 type transaction struct {
 	request
-	argumentCount, size int
-	isAborted           bool
+	argumentCount, size, memorySize int
+	isAborted                       bool
 }
 
 func (s *session) handleMulti(arguments [][]byte) error {
@@ -37,10 +37,22 @@ func (s *session) queueCommand(spec *command.Spec, arguments [][]byte) error {
 	if t.slot == noSlot {
 		t.slot = getSlot(spec, arguments)
 	}
-	t.payload, t.isWrite = appendCommand(t.payload, arguments), t.isWrite || spec.Flags&command.FlagWrite != 0
+	encoded := appendCommand(nil, arguments)
+	if err := s.proxy.reserveMemory(len(encoded), t.memorySize); err != nil {
+		return err
+	}
+	t.payload, t.isWrite = append(t.payload, encoded...), t.isWrite || spec.Flags&command.FlagWrite != 0
+	t.memorySize += len(encoded)
 	t.skippedCount++
 	s.answerLocally(command.AppendStatus(nil, "QUEUED"))
 	return nil
+}
+
+func (s *session) endTransaction() {
+	if s.transaction != nil {
+		s.proxy.memorySize.Add(int64(-s.transaction.memorySize))
+		s.transaction = nil
+	}
 }
 
 func (s *session) handleExec(arguments [][]byte) error {
@@ -48,7 +60,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 	if t == nil {
 		return command.Error("ERR EXEC without MULTI")
 	}
-	s.transaction = nil
+	s.endTransaction()
 	defer s.endWatch()
 	switch {
 	case t.isAborted:
@@ -69,7 +81,7 @@ func (s *session) handleDiscard(arguments [][]byte) error {
 	if s.transaction == nil {
 		return command.Error("ERR DISCARD without MULTI")
 	}
-	s.transaction = nil
+	s.endTransaction()
 	return s.handleUnwatch(arguments)
 }
 

@@ -1,0 +1,105 @@
+package proxy
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"leasekv/internal/command"
+	"leasekv/internal/respclient"
+)
+
+// Each write goes to its node behind a CLIENT DEADLINE. The proxy answers UNCERTAIN only after that deadline, so the
+// write cannot follow any that a client sends after the answer.
+
+const (
+	// minWriteWindow is the size of the writes that an idle leader admits in a second. Each counts writeOverhead more.
+	minWriteWindow = 2 << 20
+	writeOverhead  = 2 << 10
+)
+
+// writeWindow limits a session's unanswered writes to what the nodes complete well before their deadlines.
+type writeWindow struct{ usedSize, extraSize int }
+
+func (w *writeWindow) hasRoom() bool { return w.usedSize < minWriteWindow+w.extraSize }
+
+func (w *writeWindow) addWrite(r request) { w.usedSize += len(r.payload) + writeOverhead }
+
+func (w *writeWindow) removeWrite(r request, isSlow bool) {
+	switch size := len(r.payload) + writeOverhead; {
+	case w.usedSize == size:
+		*w = writeWindow{}
+	case isSlow:
+		w.usedSize, w.extraSize = w.usedSize-size, max(w.extraSize-size/2, 0)
+	default:
+		w.usedSize, w.extraSize = w.usedSize-size, min(w.extraSize+size, max(w.extraSize, 2*w.usedSize))
+	}
+}
+
+// getAnswerDeadline leaves a part of AnswerTimeout for a late timer.
+func (s *session) getAnswerDeadline(r request) time.Time {
+	return r.receivedAt.Add(s.proxy.options.AnswerTimeout * 79 / 80)
+}
+
+// hasTimeToStart is false for a write that has used most of its time, because its outcome would probably be unknown.
+func (s *session) hasTimeToStart(r request) bool {
+	remaining := time.Until(s.getAnswerDeadline(r))
+	return remaining > 0 && (!r.isWrite || remaining > s.proxy.options.AnswerTimeout/4)
+}
+
+func (l *link) recordNodeClock(encoded []byte) {
+	var reply respclient.Reply
+	if l.clockReader.Source = bytes.NewReader(encoded); l.clockReader.ReadReply(&reply) == nil {
+		l.nodeClock.RecordReply(&reply, time.Now())
+	}
+}
+
+// completeHandshake takes the mutex, and sends the attempts that have waited for the node's time.
+func (s *session) completeHandshake(l *link, clockReply []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if l.isExpired {
+		return
+	}
+	l.recordNodeClock(clockReply)
+	for _, a := range l.attempts[len(l.attempts)-l.unsentCount:] {
+		l.encodeAttempt(a)
+	}
+	l.isEstablished, l.unsentCount = true, 0
+}
+
+// expireOrdered takes the mutex. The attempt stays on its link, whose reply is then discarded.
+func (s *session) expireOrdered(a *attempt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if a.isAnswered {
+		return
+	}
+	l := a.link
+	if a.failure == "" {
+		a.failure = fmt.Sprintf("the proxy has no reply from %s after %v", l.node.address, s.proxy.options.AnswerTimeout)
+		s.removeOrdered(a.requests[0].slot)
+		if !l.isEstablished || a.isLinkRequired { // The write must not be sent, and no EXEC may follow the WATCH.
+			l.isExpired = true
+			l.close()
+		}
+	}
+	if a.isSent && a.requests[0].isWrite {
+		s.answerOrdered(a, command.EncodeUncertain(a.failure))
+	} else {
+		s.refuseOrdered(a, a.failure)
+	}
+}
+
+func (s *session) answerOrdered(a *attempt, reply []byte) {
+	if a.isAnswered = true; a.timer != nil {
+		a.timer.Stop()
+	}
+	s.releaseReplies(a)
+	s.answerRequest(a.requests[0], reply)
+}
+
+func (s *session) refuseOrdered(a *attempt, reason string) {
+	s.hasWatchFailed = s.hasWatchFailed || a.isLinkRequired && a.link == s.watchLink
+	s.answerOrdered(a, command.EncodeTryAgain(reason))
+}

@@ -1,0 +1,76 @@
+package proxy
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var withShortTimeout = Options{AnswerTimeout: 3 * time.Second, HedgeDelay: testTimeout}
+
+func TestUncertainFollowsTheDeadlineOfTheWrite(t *testing.T) {
+	for name, closesConnection := range map[string]bool{"silence": false, "lost connection": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startProxy(t, withShortTimeout)
+			c.nodes[0].hasDeadlines.Store(true)
+			startTime := time.Now()
+			client := c.connectClient("SET bar 1")
+			write := c.nodes[0].expectCommands("SET bar 1")
+			if closesConnection {
+				require.NoError(t, write.connection.Close())
+			}
+			client.expectReplies("-UNCERTAIN")
+			require.WithinRange(t, write.deadline, startTime, time.Now())
+		})
+	}
+}
+
+func TestWaitBehindAWriteCountsTowardsTheTimeout(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	client := c.connectClient("INCR bar", "WATCH bar", "MULTI", "GET bar", "EXEC")
+	c.nodes[0].expectCommands("INCR bar")
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN timeout before", "+OK", "+QUEUED", "*-1")
+	c.nodes[0].expectCommands("UNWATCH")
+}
+
+func TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt(t *testing.T) {
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	clientConfig := issuer.Client().Transport.(*http.Transport).TLSClientConfig
+	clientConfig.ServerName = "127.0.0.1"
+	options := withoutHedging
+	options.ListenerTLSConfig = issuer.TLS
+	c := startProxy(t, options)
+	client := c.connectClient()
+	client.connection = tls.Client(client.connection, clientConfig)
+	client.reader = bufio.NewReader(client.connection)
+	client.sendCommands("SET bar 1")
+	lost := c.nodes[0].expectCommands("SET bar 1")
+	c.nodes[0].routes.Store(new(`{"site":"a"}`))
+	c.waitUntilSelected(1)
+	for range 4 {
+		client.sendCommands("SET bar 2")
+	}
+	c.expectNoCommand()
+	lost.sendReplies("-UNCERTAIN timeout")
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN")
+}
+
+func TestBulkLoadIsLimitedToAWindow(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	write := "SET bar " + strings.Repeat("v", minWriteWindow/2)
+	client := c.connectClient(write, write, "SET bar 3")
+	held := c.nodes[0].expectCommands(write, write)
+	c.expectNoCommand()
+	held.sendReplies("+OK")
+	c.nodes[0].expectCommands("SET bar 3").sendReplies("+OK", "+OK")
+	client.expectReplies("+OK", "+OK", "+OK")
+}
