@@ -123,7 +123,7 @@ func (s *session) addReply(a *attempt, reply []byte) {
 	case a.firstError != nil && r.isDryRun:
 		reply = a.firstError
 	case a.firstError != nil && hasErrorCode(reply, "EXECABORT"):
-		reply = append([]byte("-EXECABORT Transaction discarded because of: "), a.firstError[1:]...)
+		reply = encodeAbort(a.firstError)
 	case len(reply) > largeReplySize && s.memorySize > 2*s.getMemoryLimit():
 		const reason = "the proxy discarded the reply, because the connection has too many unread ones"
 		if reply = command.EncodeTryAgain(reason); r.isWrite {

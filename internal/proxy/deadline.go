@@ -95,6 +95,9 @@ func (s *session) answerOrdered(a *attempt, reply []byte) {
 	if a.isAnswered = true; a.timer != nil {
 		a.timer.Stop()
 	}
+	if a.isLinkRequired && a.requests[0].skippedCount > 0 && isRefusal(reply) {
+		reply = encodeAbort(reply) // A library would resend the transaction without its WATCH.
+	}
 	s.releaseReplies(a)
 	s.answerRequest(a.requests[0], reply)
 }

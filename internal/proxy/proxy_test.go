@@ -307,3 +307,11 @@ func TestTransactionsAndPartialBatchesCountTowardsTheMemoryLimit(t *testing.T) {
 	batch.sendReplies("+last")
 	reader.expectReplies("$", "+last")
 }
+
+func TestRefusedTransactionWithWatchIsAborted(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("SET bar 1", "WATCH bar", "MULTI", "INCR bar", "EXEC")
+	c.nodes[0].expectCommands("SET bar 1").sendReplies("-UNCERTAIN timeout")
+	c.nodes[0].expectCommands("WATCH bar", "UNWATCH").sendReplies("+OK", "+OK")
+	client.expectReplies("-UNCERTAIN", "+OK", "+OK", "+QUEUED", "-EXECABORT Transaction discarded because of: TRYAGAIN")
+}

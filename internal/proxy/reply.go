@@ -65,6 +65,10 @@ func isRefusal(reply []byte) bool {
 
 func isOverloadRefusal(reply []byte) bool { return hasErrorCode(reply, "TRYAGAIN") }
 
+func encodeAbort(errorReply []byte) []byte {
+	return append([]byte("-EXECABORT Transaction discarded because of: "), errorReply[1:]...)
+}
+
 // getBulkContent returns the content of a bulk or verbatim string.
 func getBulkContent(reply []byte) []byte {
 	_, content, _ := bytes.Cut(reply, []byte("\r\n"))
