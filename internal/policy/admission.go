@@ -12,8 +12,8 @@ const (
 	MaxQueueDelay = time.Second
 	// burstDuration is the unused rate that accumulates.
 	burstDuration = 50 * time.Millisecond
-	// maxChargeDuration is the longest that one write delays the following ones.
-	maxChargeDuration = MaxQueueDelay / 4
+	// maxChargeDuration is the longest that one write delays the following ones. At minRate it covers one largest value.
+	maxChargeDuration = MaxQueueDelay * 3 / 5
 	// QueueCount is the number of queues. A lower index goes first, except that the second queue has one turn in
 	// secondQueuePeriod: both have ordinary clients, so neither may starve.
 	QueueCount, secondQueuePeriod = 4, 5
