@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -19,11 +20,11 @@ func TestImportCheckpointIsRefusedAfterLossOfItsWrites(t *testing.T) {
 		run := startDataCommand(t, c.Cluster, input, "import", "-", "--checkpoint-file", path, "--max-rate", "1000")
 		waitUntil(t, func() error {
 			content, _ := os.ReadFile(path)
-			current, _, hasCursor := strings.Cut(string(content), `"cursor"`)
-			if !hasCursor || current == position {
+			var current struct{ Position string }
+			if json.Unmarshal(content, &current) != nil || current.Position == position {
 				return errors.New("the checkpoint has not advanced")
 			}
-			position = current
+			position = current.Position
 			return nil
 		})
 		require.NoError(t, run.Process.Kill())

@@ -107,9 +107,7 @@ func TestScanDoesNotOmitAKeyThatTheStoreLacks(t *testing.T) {
 	ctx, client := t.Context(), connectToNode(t, cluster, "b-0")
 	require.NoError(t, cluster.SetDiskFault(ctx, "b-0", diskfault.Hung))
 	setValue(t, connectToNode(t, cluster, "a-0"), "unstored", "value")
-	if page, _, err := client.Scan(ctx, 0, "*", 1000).Result(); !redis.IsTryAgainError(err) {
-		t.Errorf("SCAN returned %d keys and error %v, expected TRYAGAIN", len(page), err)
-	}
+	require.ElementsMatch(t, append(keys, "unstored"), finishScan(t, client, 0), "a voter answers instead")
 	require.NoError(t, cluster.SetDiskFault(ctx, "b-0", diskfault.None))
 	require.ElementsMatch(t, append(keys, "unstored"), finishScan(t, client, 0))
 }

@@ -22,7 +22,7 @@ const (
 // holderTimeout leaves time to ask a second holder.
 const holderTimeout = 1400 * time.Millisecond
 
-// keyspace implements resp.Keyspace on the nodes of this site.
+// keyspace implements resp.Keyspace on the nodes of this site, or else on the voters.
 type keyspace struct{ *server }
 
 type scanRequest struct {
@@ -68,10 +68,23 @@ func callHolder[Body, Reply any](ctx context.Context, k keyspace, cluster *topol
 // CountKeys implements resp.Keyspace.
 func (k keyspace) CountKeys(ctx context.Context, intervals []resp.RangeInterval) (int64, error) {
 	cluster := k.GetCluster()
-	var groups []resp.RangeInterval // The ranges of each group have the same holders.
+	listHolders := func(rangeID topology.RangeID) []topology.NodeID { return k.listHolders(cluster, rangeID) }
+	return sumGroups(intervals, listHolders, func(ranges resp.RangeInterval) (int64, error) {
+		if keyCount, err := callHolder(ctx, k, cluster, listHolders(ranges.Start), countPath, ranges, k.countLocalKeys); err == nil || ctx.Err() != nil {
+			return keyCount, err
+		}
+		return sumGroups([]resp.RangeInterval{ranges}, cluster.GetVoters, func(ranges resp.RangeInterval) (int64, error) {
+			return callHolder(ctx, k, cluster, cluster.GetVoters(ranges.Start), countPath, ranges, k.countLocalKeys)
+		})
+	})
+}
+
+// sumGroups calls countKeys concurrently for each run of ranges that have the same nodes.
+func sumGroups(intervals []resp.RangeInterval, listNodes func(topology.RangeID) []topology.NodeID, countKeys func(resp.RangeInterval) (int64, error)) (int64, error) {
+	var groups []resp.RangeInterval
 	for _, interval := range intervals {
 		for rangeID := interval.Start; rangeID < interval.End; rangeID++ {
-			if rangeID == interval.Start || !slices.Equal(cluster.GetHolders(k.self.Site, rangeID), cluster.GetHolders(k.self.Site, rangeID-1)) {
+			if rangeID == interval.Start || !slices.Equal(listNodes(rangeID), listNodes(rangeID-1)) {
 				groups = append(groups, resp.RangeInterval{Start: rangeID})
 			}
 			groups[len(groups)-1].End = rangeID + 1
@@ -79,7 +92,7 @@ func (k keyspace) CountKeys(ctx context.Context, intervals []resp.RangeInterval)
 	}
 	var total atomic.Int64
 	err := admin.CallEach(groups, func(_ int, ranges resp.RangeInterval) error {
-		keyCount, err := callHolder(ctx, k, cluster, k.listHolders(cluster, ranges.Start), countPath, ranges, k.countLocalKeys)
+		keyCount, err := countKeys(ranges)
 		total.Add(keyCount)
 		return err
 	})
@@ -93,12 +106,19 @@ func (k keyspace) ScanKeys(ctx context.Context, position uint64, end topology.Ra
 	}
 	cluster, request := k.GetCluster(), scanRequest{Position: position, End: end, Limit: limit}
 	page, err := callHolder(ctx, k, cluster, k.listHolders(cluster, getRange(position)), scanPath, request, k.scanLocalKeys)
+	if err != nil && ctx.Err() == nil {
+		page, err = callHolder(ctx, k, cluster, cluster.GetVoters(getRange(position)), scanPath, request, k.scanLocalKeys)
+	}
 	return page.Keys, page.Next, err
 }
 
 // listHolders returns the range's holders in this site, with those that precede the serving node, and so have failed, last.
+// It returns none if another node serves the range, because all are down.
 func (k keyspace) listHolders(cluster *topology.Cluster, rangeID topology.RangeID) []topology.NodeID {
 	holders := cluster.GetHolders(k.self.Site, rangeID)
-	index := max(slices.Index(holders, k.GetSlotMap().ServingNodes[rangeID]), 0)
+	index := slices.Index(holders, k.GetSlotMap().ServingNodes[rangeID])
+	if index < 0 {
+		return nil
+	}
 	return slices.Concat(holders[index:], holders[:index])
 }

@@ -25,13 +25,11 @@ const optionalForwardsPerTick = 24
 
 // chooseForwardTarget returns a holder in this site, or else the nearest healthy voter, or nil.
 func (op *operation) chooseForwardTarget() *peer {
-	e, rangeID := op.replica.engine, op.replica.id
+	e := op.replica.engine
 	isUsable := func(p *peer) bool { return p != e.self && p.isLive && !slices.Contains(op.triedPeers, p) }
 	if op.hop == message.FromClient {
-		for _, id := range e.cluster.GetHolders(e.site, rangeID) {
-			if p := e.watchPeer(id); isUsable(p) && p.health != leaving {
-				return p
-			}
+		if p := op.chooseHolderInSite(); p != nil {
+			return p
 		}
 	}
 	if op.hop == message.FromRemoteSite {
@@ -207,7 +205,7 @@ func (op *operation) receiveForwardReply(from *peer, result message.Outcome, rep
 	node := e.cluster.GetNode(from.id)
 	isInSite := node != nil && node.Site == e.site
 	switch {
-	case result == message.Refused && !op.needsEntry && !isInSite:
+	case result == message.Refused && !op.needsEntry && (!isInSite || e.canBypassRefusal(reply)):
 		op.route()
 	case result == message.Uncertain:
 		op.abandonWrite(reply)

@@ -112,7 +112,7 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		if p.holderStream == nil {
 			continue
 		}
-		if p.linkCount == 0 && e.now > p.neededUntil && len(p.holderStream.Records) == 0 {
+		if p.linkCount == 0 && e.now > p.neededUntil && len(p.holderStream.Records) == 0 && !e.isFailedNeighbor(p) {
 			e.reopenHolderStream(p)
 			p.holderStream, p.isLive, p.EchoAt = nil, false, 0
 			continue

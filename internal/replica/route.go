@@ -75,9 +75,9 @@ func (op *operation) refuse() {
 	if blockage := op.replica.findMajorityBlockage(); blockage.Cause != recovery.NotBlocked {
 		op.finish(command.EncodeClusterDown("the key's range is blocked: "+op.replica.engine.describeBlockage(blockage)), message.Refused)
 	} else if op.replica.hasLiveMajority() {
-		op.finish(command.EncodeLoading("no reachable node has a current copy of the key's range"), message.Refused)
+		op.finish(slices.Clone(replyNoCurrentCopy), message.Refused)
 	} else {
-		op.finish(command.EncodeClusterDown("a majority of the voters of the key's range is unreachable"), message.Refused)
+		op.finish(slices.Clone(replyUnreachableMajority), message.Refused)
 	}
 }
 
