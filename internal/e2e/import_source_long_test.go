@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -42,4 +43,20 @@ func TestImportCheckpointIsRefusedAfterChangeOfSource(t *testing.T) {
 		changeSource()
 		startDataCommand(t, target, "", "import", source, "--checkpoint-file", path).requireFailure(t, expectedCause)
 	}
+}
+
+func TestImportRefusesReplicaWithoutItsPrimary(t *testing.T) {
+	target, port := startOneSite(t, false), findFreePorts(t, 2)
+	var servers []*redis.Client
+	for index := range 2 {
+		startServer(t, "valkey-server", fmt.Sprint("--bind 127.0.0.1 --port ", port+index))
+		client := redis.NewClient(&redis.Options{Addr: fmt.Sprint("127.0.0.1:", port+index)})
+		defer client.Close()
+		loadRedisLines(t, client, buildSampleLines(10))
+		servers = append(servers, client)
+	}
+	require.NoError(t, servers[1].ConfigSet(t.Context(), "requirepass", "unknown-to-the-replica").Err())
+	require.NoError(t, servers[0].Do(t.Context(), "REPLICAOF", "127.0.0.1", port+1).Err())
+	startDataCommand(t, target, "", "import", "redis://"+servers[0].Options().Addr).requireFailure(t, "master_link_status")
+	requireExport(t, target)
 }

@@ -183,7 +183,7 @@ func (s *RedisSource) loadSlotOwners(ctx context.Context) ([]string, error) {
 	return owners, nil
 }
 
-// loadIdentity returns a text that changes when the primary restarts, gains a slot or moves a key, so also if a slot moves
+// loadIdentity returns a text that changes when the server restarts, fails over, gains a slot or moves a key, so also if a slot moves
 // away and back. It fails while a slot migrates, because a key can then move behind the cursors.
 func (s *RedisSource) loadIdentity(ctx context.Context, address string, isCluster bool) (identity string, _ error) {
 	client := s.connectToServer(address)
@@ -205,6 +205,10 @@ func (s *RedisSource) loadIdentity(ctx context.Context, address string, isCluste
 			}
 		}
 	}
-	info := client.InfoMap(ctx, "server")
-	return info.Item("Server", "run_id") + identity, info.Err()
+	info, err := client.InfoMap(ctx).Result()
+	replication := info["Replication"]
+	if linkStatus := replication["master_link_status"]; linkStatus != "" && linkStatus != "up" {
+		return "", fmt.Errorf("it is a replica with master_link_status %q, so its values may be old; import from its primary", linkStatus)
+	}
+	return fmt.Sprintln(identity, info["Server"]["run_id"], replication["master_host"], replication["master_port"], replication["master_replid2"]), err
 }
