@@ -20,7 +20,7 @@ type Owner struct {
 	DeploymentID, ClusterID uint64
 	// DirectoryID is random for each data directory, whose identity.json binds it to one cluster.
 	DirectoryID uint64
-	// InstanceID is random for each creation of a store or a Raft log, and zero in other files.
+	// InstanceID is random for each creation of a store or a Raft log, and a checksum or zero in other files.
 	InstanceID uint64
 	NodeID     topology.NodeID
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
+
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/logstore"
@@ -31,6 +33,7 @@ const (
 )
 
 // The configuration and settings files have configurationMagic, the owner and the content. Format 1 has only the content.
+// The owner's InstanceID is a checksum of the content. Earlier releases ignore it, and write zero.
 const configurationMagic = "leasekvC"
 
 // Options names the node that opens a data directory.
@@ -126,7 +129,11 @@ func (d *Directory) loadOwnedFile(name string) ([]byte, error) {
 	case len(content) < storage.OwnerBytes:
 		return nil, fmt.Errorf("%w: %s is truncated", storage.ErrCorrupt, path)
 	case hasOwner:
-		return content[storage.OwnerBytes:], ownership.CheckFile(path, storage.DecodeOwner(content))
+		owner, content := storage.DecodeOwner(content), content[storage.OwnerBytes:]
+		if owner.InstanceID != 0 && owner.InstanceID != xxh3.Hash(content) {
+			return nil, fmt.Errorf("%w: checksum mismatch in %s", storage.ErrCorrupt, path)
+		}
+		return content, ownership.CheckFile(path, owner)
 	case !ownership.AcceptsFormat1:
 		return nil, ownership.NewFormat1Error(path)
 	}
@@ -144,7 +151,22 @@ func (d *Directory) SaveSettings(content []byte) error {
 }
 
 func (d *Directory) saveOwnedFile(name string, content []byte) error {
-	return d.replaceFile(name, append(d.GetOwnership().Owner.AppendTo([]byte(configurationMagic)), content...))
+	owner := d.GetOwnership().Owner
+	owner.InstanceID = xxh3.Hash(content)
+	return d.replaceFile(name, append(owner.AppendTo([]byte(configurationMagic)), content...))
+}
+
+// addChecksum rewrites the file name if an earlier release has written it.
+func (d *Directory) addChecksum(name string) error {
+	content, err := d.loadOwnedFile(name)
+	if err != nil || content == nil {
+		return err
+	}
+	header, err := disk.ReadPrefix(d.options.FileSystem, d.GetPath(name), int64(len(configurationMagic)+storage.OwnerBytes))
+	if owner, hasOwner := bytes.CutPrefix(header, []byte(configurationMagic)); err != nil || hasOwner && storage.DecodeOwner(owner).InstanceID != 0 {
+		return err
+	}
+	return d.saveOwnedFile(name, content)
 }
 
 func (d *Directory) replaceFile(name string, content []byte) error {

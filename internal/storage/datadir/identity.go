@@ -139,14 +139,7 @@ func (d *Directory) SetClusterID(clusterID uint64) error {
 
 // FinishMigration ends the acceptance of format 1. The caller has opened the log and the store, which migrates them.
 func (d *Directory) FinishMigration() error {
-	if !d.GetOwnership().AcceptsFormat1 {
-		return nil
-	}
-	configuration, err := d.LoadConfiguration()
-	if err == nil && configuration != nil {
-		err = d.SaveConfiguration(configuration)
-	}
-	if err != nil {
+	if err := errors.Join(d.addChecksum(configurationFileName), d.addChecksum(settingsFileName)); err != nil || !d.GetOwnership().AcceptsFormat1 {
 		return err
 	}
 	d.mutex.Lock()
