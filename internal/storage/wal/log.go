@@ -1,7 +1,7 @@
 // Package wal implements storage.Log as a sequence of checksummed segment files that all ranges share.
 //
-// An Append writes one frame and calls fdatasync once. Each segment starts with a checkpoint of all hard states and
-// bases, and carries forward the live entries of the segments that it replaces, so disk usage is proportional to the
+// An Append writes one frame and calls fdatasync once, or twice at a sole voter. Each segment starts with a checkpoint
+// of all hard states and bases, and carries forward the live entries of the segments that it replaces, so disk usage is proportional to the
 // live entries. The package also keeps the intact-disk counter of rule R6.
 package wal
 
@@ -61,8 +61,11 @@ type Log struct {
 	obsoleteSegments []segment // Ascending. Their files still exist.
 	hasSpare         bool
 	counterFile      disk.File
-	buffer           []byte
-	failure          error
+	syncMarkFile     disk.File
+	// staleNumbers are the segments that Load has found obsolete.
+	staleNumbers []uint64
+	buffer       []byte
+	failure      error
 
 	openVerdict  Verdict
 	openedRanges map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
@@ -72,9 +75,21 @@ type Log struct {
 // alone, and is not on the data disk.
 //
 // A file of another owner is an error that wraps storage.ErrForeign. A log of format 1 is migrated.
-// A torn last frame is discarded. Any other damage is an error that wraps storage.ErrCorrupt. Damage to an
-// acknowledged last frame looks like a torn write, and yields a verdict other than Intact.
+// A torn last frame is discarded. Any other damage is an error that wraps storage.ErrCorrupt. Without a sync mark,
+// damage to acknowledged last frames looks like a torn write, and yields a verdict other than Intact.
 func Open(directory, runtimeDirectory string, options Options) (*Log, error) {
+	log, err := Load(directory, runtimeDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := log.Activate(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
+}
+
+// Load is the part of Open that finds damage, and changes the content of no file. Activate is the rest.
+func Load(directory, runtimeDirectory string, options Options) (*Log, error) {
 	if options.SegmentBytes < 0 {
 		return nil, fmt.Errorf("SegmentBytes is %d, expected at least 0", options.SegmentBytes)
 	}
@@ -105,6 +120,34 @@ func (l *Log) recoverState() error {
 	}
 	if err := l.replaySegments(); err != nil {
 		return err
+	}
+	return l.checkSyncMark()
+}
+
+// GetBases returns the base of each range that has one.
+func (l *Log) GetBases() map[topology.RangeID]storage.LogBase {
+	bases := map[topology.RangeID]storage.LogBase{}
+	for rangeID, state := range l.ranges {
+		if state.HasBase {
+			bases[rangeID] = state.Base
+		}
+	}
+	return bases
+}
+
+// Activate prepares a loaded log for the methods of storage.Log.
+func (l *Log) Activate() error {
+	if err := l.startWriting(); err != nil {
+		return fmt.Errorf("open Raft log %s: %w", l.directory, err)
+	}
+	return nil
+}
+
+func (l *Log) startWriting() error {
+	for _, number := range l.staleNumbers {
+		if err := l.fileSystem.Remove(l.getSegmentPath(number)); err != nil {
+			return err
+		}
 	}
 	if err := l.checkCounter(); err != nil {
 		return err
@@ -172,7 +215,10 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 			return err
 		}
 	}
-	if err := l.writeUpdates(updates); err != nil {
+	if err = l.writeUpdates(updates); err == nil && l.needsSyncMark(updates) {
+		err = l.writeSyncMark()
+	}
+	if err != nil {
 		return err
 	}
 	return l.writeCounter()
@@ -194,11 +240,11 @@ func (l *Log) findLocation(entry rangeEntry) *entryLocation {
 
 // Close implements storage.Log.
 func (l *Log) Close() (err error) {
-	for _, file := range []disk.File{l.active.file, l.counterFile} {
+	for _, file := range []disk.File{l.active.file, l.counterFile, l.syncMarkFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}
 	}
-	l.active.file, l.counterFile, l.failure = nil, nil, fs.ErrClosed
+	l.active.file, l.counterFile, l.syncMarkFile, l.failure = nil, nil, nil, fs.ErrClosed
 	return err
 }

@@ -13,7 +13,7 @@ import (
 	"leasekv/internal/storage/logstate"
 )
 
-// replaySegments rebuilds the state from the segments that the newest checkpoint needs, and removes older ones.
+// replaySegments rebuilds the state from the segments that the newest checkpoint needs.
 func (l *Log) replaySegments() error {
 	numbers, err := l.listSegments()
 	if err != nil || len(numbers) == 0 {
@@ -46,12 +46,8 @@ func (l *Log) replaySegments() error {
 	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {
 		return err
 	}
-	for _, number := range numbers {
-		if number < contents[0].number {
-			err = errors.Join(err, l.fileSystem.Remove(l.getSegmentPath(number)))
-		}
-	}
-	return err
+	l.staleNumbers = slices.DeleteFunc(numbers, func(number uint64) bool { return number >= contents[0].number })
+	return nil
 }
 
 // readNewestSegment returns only durable frames. The sync of the last frame may have failed or never have started.
