@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,43 +44,91 @@ func checkNodeLog(node devcluster.Node, expected string) error {
 	return err
 }
 
+// readDamagedValue damages the value at a running node, and reads it until the node logs expectedMessage.
+func readDamagedValue(t *testing.T, cluster *devcluster.Cluster, node devcluster.Node, expectedMessage string) {
+	client, ctx := connectToNode(t, cluster, node.Name), t.Context()
+	waitUntil(t, func() error { return overwriteStoredValue(node, "") })
+	require.NoError(t, cluster.StopNode(ctx, node.Name)) // The restart empties the record cache.
+	require.NoError(t, cluster.StartNode(ctx, node.Name))
+	waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
+	require.NoError(t, overwriteStoredValue(node, "A"))
+	waitUntil(t, func() error {
+		if value, err := client.Get(ctx, "key").Result(); err == nil && value != damagedValue {
+			t.Fatalf("%s answered %q, expected %q", node.Name, value, damagedValue)
+		}
+		return checkNodeLog(node, expectedMessage)
+	})
+}
+
+func TestDamagedRecordIsFetchedFromVoter(t *testing.T) {
+	cluster := startFourSites(t)
+	setValue(t, connectToNode(t, cluster, "b-0"), "key", damagedValue)
+	for _, node := range []devcluster.Node{cluster.Nodes[0], cluster.Nodes[3]} { // A voter and a non-voter.
+		readDamagedValue(t, cluster, node, "replaced a damaged record")
+		requireValue(t, connectToNode(t, cluster, node.Name), "key", damagedValue)
+		require.Error(t, checkNodeLog(node, node.Name+" stops"))
+	}
+}
+
+func TestDamagedRecordWithoutOtherCopyStopsNode(t *testing.T) {
+	cluster, node := startSoleVoterWithValue(t)
+	readDamagedValue(t, cluster, node, "checksum mismatch")
+	waitUntil(t, func() error { return checkNodeLog(node, node.Name+" stops") })
+}
+
 func TestCorruptStoreIsFetchedAgain(t *testing.T) {
 	cluster, ctx := startFourSites(t), t.Context()
 	setValue(t, connectToNode(t, cluster, "b-0"), "key", damagedValue)
 	for _, node := range []devcluster.Node{cluster.Nodes[0], cluster.Nodes[3]} { // A voter and a non-voter.
-		client := connectToNode(t, cluster, node.Name)
 		waitUntil(t, func() error { return overwriteStoredValue(node, "") })
-		require.NoError(t, cluster.StopNode(ctx, node.Name)) // The restart empties the record cache.
-		require.NoError(t, cluster.StartNode(ctx, node.Name))
-		waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
+		require.NoError(t, cluster.StopNode(ctx, node.Name))
 		require.NoError(t, overwriteStoredValue(node, "A"))
-		waitUntil(t, func() error {
-			if value, err := client.Get(ctx, "key").Result(); err == nil && value != damagedValue {
-				t.Fatalf("%s answered %q, expected %q", node.Name, value, damagedValue)
-			}
-			return checkNodeLog(node, "checksum mismatch")
-		})
-		waitUntil(t, func() error { return checkNodeLog(node, node.Name+" stops") })
-		waitUntil(t, func() error { return cluster.StartNode(ctx, node.Name) })
-		requireValue(t, client, "key", damagedValue)
+		require.NoError(t, cluster.StartNode(ctx, node.Name))
+		requireValue(t, connectToNode(t, cluster, node.Name), "key", damagedValue)
 		require.NoError(t, checkNodeLog(node, "the store is corrupt"))
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "store.corrupt")))
+		require.DirExists(t, filepath.Join(node.DataDirectory, "store.corrupt"))
 		waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
 	}
 }
 
-func TestCorruptStoreOfSoleVoterIsKept(t *testing.T) {
+func damageCheckpoint(t *testing.T, node devcluster.Node) {
+	require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "store", "index"), []byte("damaged"), 0o600))
+}
+
+// readStorageFiles returns the files of the store and the Raft log, by path.
+func readStorageFiles(t *testing.T, node devcluster.Node) map[string][]byte {
+	contents := map[string][]byte{}
+	for _, name := range []string{"store", "log"} {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, name, "*"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			contents[path], err = os.ReadFile(path)
+			require.NoError(t, err)
+		}
+	}
+	return contents
+}
+
+// requireRefusedStart also requires that the start changes no file of the store or the Raft log.
+func requireRefusedStart(t *testing.T, cluster *devcluster.Cluster, node devcluster.Node, expectedMessage string) {
+	expected := readStorageFiles(t, node)
+	_ = cluster.StartNode(t.Context(), node.Name) // It may notice that the process exits.
+	waitUntil(t, func() error { return checkNodeLog(node, expectedMessage) })
+	require.True(t, maps.EqualFunc(expected, readStorageFiles(t, node), bytes.Equal), "the refused start has changed a file")
+}
+
+func startSoleVoterWithValue(t *testing.T) (*devcluster.Cluster, devcluster.Node) {
 	topologyPath := filepath.Join(t.TempDir(), "topology.json")
 	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"r","voter":true}],"rtt_ms":[[0]]}`), 0o600))
 	cluster := startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 4})
 	node := cluster.Nodes[0]
 	setValue(t, connectToNode(t, cluster, node.Name), "key", damagedValue)
+	return cluster, node
+}
+
+func TestCorruptStoreOfSoleVoterIsKept(t *testing.T) {
+	cluster, node := startSoleVoterWithValue(t)
 	require.NoError(t, cluster.StopNode(t.Context(), node.Name))
-	indexPath := filepath.Join(node.DataDirectory, "store", "index")
-	require.NoError(t, os.WriteFile(indexPath, []byte("damaged"), 0o600))
-	_ = cluster.StartNode(t.Context(), node.Name) // It may notice that the process exits.
-	waitUntil(t, func() error { return checkNodeLog(node, "this node is the only voter") })
-	if content, err := os.ReadFile(indexPath); string(content) != "damaged" {
-		t.Fatalf("the index is %q with error %v, expected it to be unchanged", content, err)
-	}
+	damageCheckpoint(t, node)
+	requireRefusedStart(t, cluster, node, "this node is the only voter")
 }

@@ -26,7 +26,7 @@ func (s *server) serveAdmin() (func() error, error) {
 	}
 	s.auditor.Logger = s.logger
 	guard := admin.Guard{
-		ForwardedPaths: []string{countPath, scanPath},
+		ForwardedPaths: []string{countPath, scanPath, recordsPath},
 		Auditor:        &s.auditor,
 		IsMember:       func(nodeName string) bool { return s.GetCluster().FindNode(nodeName) != nil },
 		IsLoopback:     listener.Addr().(*net.TCPAddr).IP.IsLoopback(),

@@ -231,9 +231,10 @@ func (s *server) getFileSystem() disk.FileSystem {
 	return s.diskFaults
 }
 
+// openLog leaves the log's activation to the caller.
 func (s *server) openLog() (_ func() error, err error) {
 	options := wal.Options{FileSystem: s.getFileSystem(), Ownership: s.directory.GetOwnership()}
-	s.log, err = wal.Open(s.directory.GetPath(datadir.LogName), s.options.RuntimeDirectory, options)
+	s.log, err = wal.Load(s.directory.GetPath(datadir.LogName), s.options.RuntimeDirectory, options)
 	if err != nil {
 		return nil, err
 	}

@@ -150,6 +150,9 @@ func (s *server) restartShards(shardCount int) error {
 	if _, err := s.openLog(); err != nil { // The log may have a fence of leasekv recover.
 		return err
 	}
+	if err := s.log.Activate(); err != nil {
+		return err
+	}
 	return s.startShards()
 }
 

@@ -2,8 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
-	"os"
 	"runtime/debug"
 
 	"leasekv/internal/heapfault"
@@ -25,9 +23,10 @@ func limitMemory(memoryLimit int64) {
 }
 
 // openStore starts with an empty store if the existing one is corrupt and other voters have its data.
+// Only then does it activate the Raft log, so a refused start changes no file.
 func (s *server) openStore() (func() error, error) {
 	path, options := s.directory.GetPath(datadir.StoreName), logstore.NewOptions(s.options.Config.MemoryLimit)
-	options.FileSystem, options.Ownership = s.getFileSystem(), s.directory.GetOwnership()
+	options.FileSystem, options.Ownership, options.FetchRecords = s.getFileSystem(), s.directory.GetOwnership(), s.fetchRecords
 	limits := s.capacity.limits
 	options.IndexBytes, options.DiskReserveBytes, options.MaxFileCount = limits.GetIndexBytes(), limits.GetDiskReserveBytes(), limits.GetInternalFileCount()
 	options.ValidateState = func(state storage.RangeState) error {
@@ -36,23 +35,21 @@ func (s *server) openStore() (func() error, error) {
 	}
 	store, err := logstore.Open(path, options)
 	if errors.Is(err, storage.ErrCorrupt) {
-		if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
-			return nil, fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", err, rangeID)
-		}
-		retainedPath := path + ".corrupt"
-		s.logger.Error("the store is corrupt: starting with an empty one and fetching the data again; delete retained_path to free its space",
-			"retained_path", retainedPath, "error", err)
-		if err := errors.Join(os.RemoveAll(retainedPath), os.Rename(path, retainedPath)); err != nil {
-			return nil, fmt.Errorf("rename the corrupt store: %w", err)
+		if err := s.discardCorruptStore(path, err); err != nil {
+			return nil, err
 		}
 		store, err = logstore.Open(path, options)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := s.directory.FinishMigration(); err != nil { // The log is already open.
+	if err = s.log.Activate(); err == nil {
+		err = s.directory.FinishMigration()
+	}
+	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	s.adminRoutes = append(s.adminRoutes, newRecordsRoute(store))
 	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
 	return store.Close, nil
 }

@@ -49,8 +49,9 @@ func (s *Store) writeCheckpointIfDue() error {
 	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
 		sealedBytes += replayed.size
 	}
+	isDue := sealedBytes >= intervalBytes || s.lastDamagedNumber >= s.firstReplayedNumber
 	s.writeMutex.Unlock()
-	if err != nil || sealedBytes < intervalBytes || !s.hasSpace(checkpointBytes) {
+	if err != nil || !isDue || !s.hasSpace(checkpointBytes) {
 		return err
 	}
 	if err := s.writeCheckpoint(active.number); !errors.Is(err, errClosing) {

@@ -199,10 +199,12 @@ func (s *Store) copyLiveRecords() error {
 	for endOffset := c.reader.offset + min(stepBytes, s.options.minSegmentBytes/2); c.reader.offset < endOffset && !c.isScanned; {
 		offset := c.reader.offset
 		next, err := c.reader.readRecord()
-		if c.isScanned = errors.Is(err, errInvalidRecord); err == nil && next.isWrite() {
+		if errors.Is(err, errInvalidRecord) {
+			c.isScanned, err = !s.skipInvalidRecord(), nil
+		} else if err == nil && next.isWrite() {
 			err = s.addCandidate(next, offset)
 		}
-		if err != nil && !c.isScanned {
+		if err != nil {
 			return c.victim.wrapError(offset, err)
 		}
 		if len(c.candidates) == PrefetchKeyCount || !c.reader.hasBufferedRecord() {

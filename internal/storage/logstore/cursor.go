@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"time"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -64,7 +65,7 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 		held.referenceCount.Add(1)
 		c.segments[held.slot] = held
 	}
-	c.index.cursors = append(c.index.cursors, c)
+	c.index.cursors, s.cursorOpenTimes[c] = append(c.index.cursors, c), time.Now()
 	return c, nil
 }
 
@@ -174,7 +175,10 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 	if start := int(source.getOffset() - c.bufferStart.getOffset()); err == nil && start+source.getSize() > len(c.buffer) {
 		err = errInvalidRecord
 	} else if err == nil {
-		err = record(c.buffer[start:][:source.getSize()]).verifyWrite(c.rangeID, source, &write)
+		encoded := record(c.buffer[start:][:source.getSize()])
+		if err = encoded.verifyWrite(c.rangeID, source, &write); err != nil {
+			err = c.store.repairWrite(err, c.rangeID, c.segments[source.getSlot()], source, encoded, &write)
+		}
 	}
 	if err != nil {
 		return storage.Write{}, false, c.store.recordFailure("read", c.segments[source.getSlot()].wrapError(source.getOffset(), err))
@@ -187,11 +191,13 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 // Close does not wait: closing a collected segment frees its blocks, and the caller may hold the engine's lock.
 func (c *cursor) Close() {
 	c.store.workers.Go(func() {
+		c.store.writeMutex.Lock()
 		if c.index != nil {
-			c.store.writeMutex.Lock()
 			c.detachFromIndex()
-			c.store.writeMutex.Unlock()
 		}
+		c.store.detectSlowCursor(time.Now())
+		delete(c.store.cursorOpenTimes, c)
+		c.store.writeMutex.Unlock()
 		for slot := range c.segments {
 			c.releaseSegment(slot)
 		}

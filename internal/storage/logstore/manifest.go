@@ -113,17 +113,9 @@ func (s *Store) prepareSamples(listed manifest) error {
 // findLiveEndOffsets returns the end of the last live record of each slot. A cold segment is durable up to there.
 func (s *Store) findLiveEndOffsets() []int64 {
 	endOffsets := make([]int64, slotCount)
-	for rangeID := range s.getRangeLimit() {
-		index := s.getRange(rangeID)
-		if index == nil {
-			continue
-		}
-		for _, current := range index.iteratePages(0) {
-			for entryIndex := range current.entries { // A free entry ends at offset zero.
-				live := current.entries[entryIndex].getLocation()
-				endOffsets[live.getSlot()] = max(endOffsets[live.getSlot()], live.getOffset()+int64(live.getSize()))
-			}
-		}
+	for next := range s.iterateAllEntries() {
+		live := location(next.location)
+		endOffsets[live.getSlot()] = max(endOffsets[live.getSlot()], live.getOffset()+int64(live.getSize()))
 	}
 	return endOffsets
 }

@@ -52,6 +52,11 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 		if errors.Is(err, fs.ErrClosed) && s.slots[holder.slot].Load() != holder {
 			continue // Garbage collection has moved the record.
 		}
+		if err = s.repairWrite(err, rangeID, holder, source, encoded, write); errors.Is(err, storage.ErrCorrupt) {
+			if current, _, _ := s.findRecord(rangeID, key); current != source {
+				continue // An update has replaced the damaged record.
+			}
+		}
 		return encoded, holder.getAddress(source.getOffset()), s.recordFailure("read", err)
 	}
 }

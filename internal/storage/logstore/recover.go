@@ -102,10 +102,10 @@ func (s *Store) recoverLog(requiredAddress logAddress, revision uint64) error {
 // createStore writes the first checkpoint, which precedes every other file.
 func (s *Store) createStore(names []string) error {
 	for _, name := range names {
-		if _, isSegment := parseSegmentName(name); isSegment || name == syncMarkName {
+		if parsed, isSegment := parseSegmentName(name); isSegment || name == syncMarkName || name == parsed.getHintName() {
 			return fmt.Errorf("%w: the file %s is missing", storage.ErrCorrupt, checkpointName)
 		}
-		if !strings.HasSuffix(name, disk.TemporarySuffix) && name != "lost+found" {
+		if !strings.HasSuffix(name, disk.TemporarySuffix) && name != "lost+found" && name != retainedName {
 			return fmt.Errorf("the directory holds %s, which is not a file of this storage engine", name)
 		}
 	}

@@ -52,6 +52,8 @@ type Options struct {
 	ShouldYield bool
 	// ValidateState, unless nil, selects the ranges whose metadata Open reads from the log again.
 	ValidateState func(storage.RangeState) error
+	// FetchRecords, unless nil, returns the results of ReadRecords at other stores, to replace a damaged record.
+	FetchRecords func(RecordID) [][]byte
 
 	minSegmentBytes int64
 	isManual        bool   // Tests run the background work themselves.
@@ -79,7 +81,7 @@ func NewOptions(memoryLimit int64) Options {
 func GetHeapLimit(memoryLimit int64) int64 { return memoryLimit * 11 / 16 }
 
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
-// The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex.
+// The lock order is purgeMutex, collector.mutex, repairs.mutex, syncMutex, writeMutex.
 type Store struct {
 	options    Options
 	fileSystem disk.FileSystem
@@ -111,11 +113,15 @@ type Store struct {
 	entryCount, metadataBytes int64
 	// firstReplayedNumber is the first segment that the durable checkpoint needs. Of the log, only earlier ones are collected.
 	firstReplayedNumber uint64
-	recentWrites        decayingSum // In bytes.
-	writeBuffer         []byte
-	entryBuffer         []entry
-	batchWrites         []batchWrite
-	logYielder          yielder
+	lastDamagedNumber   uint64 // Of a log segment with a repaired record, which replay could not read.
+	// cursorOpenTimes has the open cursors. slowCursorSeenAt is when one was last known to exceed slowCursorAge.
+	cursorOpenTimes  map[*cursor]time.Time
+	slowCursorSeenAt time.Time
+	recentWrites     decayingSum // In bytes.
+	writeBuffer      []byte
+	entryBuffer      []entry
+	batchWrites      []batchWrite
+	logYielder       yielder
 
 	syncMutex     sync.Mutex
 	syncedAddress logAddress
@@ -130,6 +136,7 @@ type Store struct {
 	purgeMutex   sync.Mutex
 	purgeYielder yielder
 	collector    collector
+	repairs      repairState
 
 	writebackSignal, hintSignal, checkpointSignal, collectionSignal signal
 	closing                                                         chan struct{}
@@ -154,7 +161,7 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		options: options, fileSystem: options.getFileSystem(), directory: directory,
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
-		closing: make(chan struct{}),
+		closing: make(chan struct{}), repairs: repairState{records: map[logAddress]record{}}, cursorOpenTimes: map[*cursor]time.Time{},
 	}
 	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
 		*y = s.newYielder()

@@ -12,6 +12,9 @@ const (
 	tombstoneRetention = time.Hour
 	// minTombstoneRetention applies to a range whose tombstones would otherwise take much of the index.
 	minTombstoneRetention = 50 * time.Second
+	// A cursor that is open for slowCursorAge suspends minTombstoneRetention, unless the index is nearly full: its reader
+	// next asks for the changes since the cursor, and would otherwise get the whole range again.
+	slowCursorAge = minTombstoneRetention / 3
 )
 
 func (e entry) isTombstoneUpTo(version uint64) bool {
@@ -44,12 +47,23 @@ func (s *Store) purgeOldTombstones(now time.Time) (err error) {
 	return err
 }
 
+// detectSlowCursor requires writeMutex.
+func (s *Store) detectSlowCursor(now time.Time) {
+	for _, openedAt := range s.cursorOpenTimes {
+		if now.Sub(openedAt) >= slowCursorAge {
+			s.slowCursorSeenAt = now
+		}
+	}
+}
+
 // sampleTombstones returns the version up to which tombstones have been retained long enough, or zero.
 func (s *Store) sampleTombstones(index *rangeIndex, now time.Time) (dueVersion uint64) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	retention := tombstoneRetention
-	if index.tombstoneCount > 64+index.keyCount.Load()/4 || s.options.IndexBytes > 0 && s.entryCount*indexBytesPerKey > s.options.IndexBytes*9/10 {
+	s.detectSlowCursor(now)
+	if index.tombstoneCount > 64+index.keyCount.Load()/4 && now.Sub(s.slowCursorSeenAt) >= minTombstoneRetention ||
+		s.options.IndexBytes > 0 && s.entryCount*indexBytesPerKey > s.options.IndexBytes*9/10 {
 		retention = minTombstoneRetention
 	}
 	if index.tombstoneCount == 0 || now.Sub(index.sampledAt) < retention {

@@ -105,3 +105,23 @@ func TestCollectionDuringPurge(t *testing.T) {
 		requireValue(t, h.store, 0, []byte("frozen"))
 	}
 }
+
+func TestSlowCursorKeepsLaterTombstones(t *testing.T) {
+	h := newHarness(t, true)
+	require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 1, Exists: true}))
+	opened, err := h.store.OpenCursor(0, 0)
+	require.NoError(t, err)
+	require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(1, 100, storage.Record{Version: 2})}}))
+	getFloorAfter := func(elapsed time.Duration) uint64 {
+		h.now = h.now.Add(elapsed)
+		require.NoError(t, h.store.purgeOldTombstones(h.now))
+		return h.store.getRange(0).tombstoneFloor.Load()
+	}
+	for range 3 {
+		require.Zero(t, getFloorAfter(10*time.Minute))
+	}
+	opened.Close()
+	h.store.workers.Wait()
+	require.Zero(t, getFloorAfter(minTombstoneRetention-time.Second))
+	require.EqualValues(t, 2, getFloorAfter(time.Second))
+}

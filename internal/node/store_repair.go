@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"leasekv/internal/admin"
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/logstore"
+	"leasekv/internal/topology"
+)
+
+const (
+	// recordsPath returns values, so it is one of the guard's ForwardedPaths.
+	recordsPath = "/store/records"
+	// recordFetchTimeout bounds the wait of the read that has met a damaged record.
+	recordFetchTimeout = 3 * time.Second
+	// copyListTimeout bounds the delay of a start by a voter that does not answer.
+	copyListTimeout = 5 * time.Second
+)
+
+func newRecordsRoute(store *logstore.Store) admin.Route {
+	return admin.NewJSONRoute("POST "+recordsPath, func(_ context.Context, id logstore.RecordID) ([][]byte, error) { return store.ReadRecords(id), nil })
+}
+
+// fetchRecords implements logstore.Options.FetchRecords with the first answer of another voter that has any.
+func (s *server) fetchRecords(id logstore.RecordID) [][]byte {
+	ctx, cancel := context.WithTimeout(context.Background(), recordFetchTimeout)
+	defer cancel()
+	cluster := s.GetCluster()
+	voters := slices.DeleteFunc(slices.Clone(cluster.GetVoters(id.Range)), func(voter topology.NodeID) bool { return voter == s.self.ID })
+	answers := make([][][]byte, len(voters))
+	_ = admin.CallEach(voters, func(index int, voter topology.NodeID) error { // Without an answer, the store reports the damage.
+		return admin.WaitUntil(ctx, func() error { // The copies may be in different terms for a moment.
+			err := s.getConnector().CallNode(ctx, cluster.GetNode(voter), recordFetchTimeout, http.MethodPost, recordsPath, id, &answers[index])
+			if len(answers[index]) == 0 {
+				return errors.Join(err, os.ErrNotExist)
+			}
+			cancel()
+			return nil
+		})
+	})
+	return slices.Concat(answers...)
+}
+
+// discardCorruptStore empties the store at path, which Open has refused with cause, if other voters can replace it.
+func (s *server) discardCorruptStore(path string, cause error) error {
+	if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
+		return fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", cause, rangeID)
+	}
+	if missing := s.listIrreplaceableRanges(); len(missing) > 0 {
+		return fmt.Errorf("%w; it is left as it is, because no other voter that answers has the writes of %d ranges, such as range %d: start those voters first",
+			cause, len(missing), slices.Min(missing))
+	}
+	retainedPath, retainedBytes, err := logstore.MoveAside(path)
+	if err != nil {
+		return fmt.Errorf("rename the corrupt store: %w", err)
+	}
+	s.logger.Error("the store is corrupt: starting with an empty one and fetching the data again; delete retained_path to free its space",
+		"retained_path", retainedPath, "error", cause)
+	space, err := s.getFileSystem().GetSpace(retainedPath)
+	// The new store may reach 1.5 times its data before it collects garbage.
+	if requiredBytes := retainedBytes*3/2 + s.capacity.limits.GetDiskReserveBytes(); err == nil && space.AvailableBytes < requiredBytes {
+		s.logger.Warn("deleting the corrupt store, because the data does not fit beside it",
+			"retained_path", retainedPath, "available_bytes", space.AvailableBytes, "required_bytes", requiredBytes)
+		err = os.RemoveAll(retainedPath)
+	}
+	return err
+}
+
+// listIrreplaceableRanges returns the ranges of which the store has writes that neither the Raft log nor another voter can supply.
+func (s *server) listIrreplaceableRanges() (missing []topology.RangeID) {
+	cluster, bases, isAsked := s.GetCluster(), s.log.GetBases(), map[topology.NodeID]bool{}
+	for rangeID, base := range bases {
+		if base.Index <= 1 || int(rangeID) >= cluster.RangeCount { // The log starts at the empty range.
+			delete(bases, rangeID)
+			continue
+		}
+		for _, voter := range slices.Concat(base.Voters, cluster.GetVoters(rangeID)) {
+			isAsked[voter] = voter != s.self.ID
+		}
+	}
+	voters := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node topology.Node) bool { return !isAsked[node.ID] })
+	client := admin.RecoveryClient{Context: context.Background(), Connector: s.getConnector(), Cluster: &topology.Cluster{Nodes: voters}, Timeout: copyListTimeout}
+	latest := map[topology.RangeID]storage.Position{}
+	for _, copies := range client.ListCopies() {
+		for _, other := range copies {
+			latest[other.Range] = storage.GetLaterPosition(latest[other.Range], other.Resumable)
+		}
+	}
+	for rangeID, base := range bases {
+		if latest[rangeID].IsBefore(base.Position) {
+			missing = append(missing, rangeID)
+		}
+	}
+	return missing
+}

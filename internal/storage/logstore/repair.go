@@ -1,0 +1,190 @@
+package logstore
+
+import (
+	"errors"
+	"iter"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/topology"
+)
+
+const (
+	// maxRepairCount bounds the repairs of one process. Wider damage is fetched faster as whole ranges.
+	maxRepairCount = 256
+	// maxMatchCount bounds the records of one RecordID, of which there are several only for chosen keys.
+	maxMatchCount = 8
+)
+
+// RecordID is what the index knows of a damaged record. It identifies the same bytes in another store.
+type RecordID struct {
+	Range topology.RangeID `json:"range"`
+	// Term is that of the range's applied position. Two copies of one term have one history, so equal versions are equal writes.
+	Term         uint64 `json:"term"`
+	ScanPosition uint64 `json:"scan_position"`
+	Version      uint64 `json:"version"`
+}
+
+// repairState lets several readers, and cursors that predate a repair, meet the same damage.
+type repairState struct {
+	mutex   sync.Mutex
+	records map[logAddress]record
+}
+
+// ReadRecords returns the intact records that match id, for Options.FetchRecords of another store.
+func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
+	locations, holders := s.findMatchingRecords(id)
+	for index, source := range locations {
+		encoded := make([]byte, source.getSize())
+		if s.readWrite(id.Range, holders[index], source, encoded, new(storage.Write)) == nil {
+			records = append(records, encoded)
+		}
+	}
+	return records
+}
+
+func (s *Store) findMatchingRecords(id RecordID) (locations []location, holders []*segment) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	index := s.getRange(id.Range)
+	if index == nil || index.state.Applied.Index < id.Version || index.state.Applied.Term != id.Term {
+		return nil, nil
+	}
+	for next := range index.getPage(id.ScanPosition << 16).iterateEntries() {
+		if source := location(next.location); next.getFingerprint().getScanPosition() == id.ScanPosition && next.version == id.Version && len(locations) < maxMatchCount {
+			locations, holders = append(locations, source), append(holders, s.slots[source.getSlot()].Load())
+		}
+	}
+	return locations, holders
+}
+
+// iterateAllEntries takes no lock, like the writer of a checkpoint.
+func (s *Store) iterateAllEntries() iter.Seq[rangeEntry] {
+	return func(yield func(rangeEntry) bool) {
+		for rangeID := range s.getRangeLimit() {
+			for next := range s.iterateRangeEntries(rangeID) {
+				if !yield(next) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *Store) iterateRangeEntries(rangeID topology.RangeID) iter.Seq[rangeEntry] {
+	return func(yield func(rangeEntry) bool) {
+		index := s.getRange(rangeID)
+		if index == nil {
+			return
+		}
+		for _, current := range index.iteratePages(0) {
+			for next := range current.iterateEntries() {
+				if !yield(rangeEntry{rangeID, next}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findNextEntry returns the entry whose record is the first from offset on in holder.
+func findNextEntry(entries iter.Seq[rangeEntry], holder *segment, offset int64) (first rangeEntry, isFound bool) {
+	for next := range entries {
+		source := location(next.location)
+		if source.getSlot() == holder.slot && source.getOffset() >= offset && (!isFound || source.getOffset() < location(first.location).getOffset()) {
+			first, isFound = next, true
+		}
+	}
+	return first, isFound
+}
+
+// repairWrite replaces encoded and write, whose read from source has returned readErr, by another store's copy if the
+// record is damaged. Without one it returns readErr.
+func (s *Store) repairWrite(readErr error, rangeID topology.RangeID, holder *segment, source location, encoded record, write *storage.Write) error {
+	if !errors.Is(readErr, storage.ErrCorrupt) {
+		return readErr
+	}
+	if repaired := s.repairRecord(rangeID, holder, source); repaired != nil {
+		copy(encoded, repaired)
+		return encoded.decodeWrite(write)
+	}
+	return readErr
+}
+
+// repairRecord appends and returns another store's copy of the damaged record at source, or returns nil.
+func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source location) record {
+	s.repairs.mutex.Lock()
+	defer s.repairs.mutex.Unlock()
+	address := holder.getAddress(source.getOffset())
+	if repaired := s.repairs.records[address]; repaired != nil || s.options.FetchRecords == nil || len(s.repairs.records) >= maxRepairCount || s.getFailure() != nil {
+		return repaired
+	}
+	damaged, _ := findNextEntry(s.iterateRangeEntries(rangeID), holder, source.getOffset())
+	s.writeMutex.Lock()
+	index := s.findIndexOfRecord(&damaged, holder)
+	if index == nil || location(damaged.location) != source {
+		s.writeMutex.Unlock()
+		return nil
+	}
+	id := RecordID{Range: rangeID, Term: index.state.Applied.Term, ScanPosition: damaged.getFingerprint().getScanPosition(), Version: damaged.version}
+	s.writeMutex.Unlock()
+	for _, fetched := range s.options.FetchRecords(id) {
+		var write storage.Write
+		if len(fetched) != source.getSize() || record(fetched).verifyWrite(rangeID, source, &write) != nil ||
+			newEntry(s.getFingerprint(write.Key), &write, source) != damaged.entry || s.replaceDamagedRecord(&damaged, holder, write) != nil {
+			continue
+		}
+		slog.Error("replaced a damaged record by the copy of another node; check the disk", "path", s.getPath(holder.getName()), "offset", source.getOffset())
+		s.repairs.records[address] = slices.Clone(fetched)
+		return s.repairs.records[address]
+	}
+	return nil
+}
+
+// findIndexOfRecord returns nil unless the index still has expected, whose record is in holder. It requires writeMutex.
+func (s *Store) findIndexOfRecord(expected *rangeEntry, holder *segment) *rangeIndex {
+	found := s.findEntry(indexKey{expected.rangeID, expected.getFingerprint()})
+	if found == nil || *found != expected.entry || s.slots[holder.slot].Load() != holder {
+		return nil
+	}
+	return s.getRange(expected.rangeID)
+}
+
+// replaceDamagedRecord does nothing if an update has replaced the record meanwhile.
+func (s *Store) replaceDamagedRecord(damaged *rangeEntry, holder *segment, write storage.Write) (err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if holder == s.getActiveSegment() {
+		err = s.startSegment()
+	}
+	if err == nil && s.findIndexOfRecord(damaged, holder) != nil {
+		_, err = s.appendBatch([]storage.Update{{Range: damaged.rangeID, Writes: []storage.Write{write}}})
+	}
+	if !holder.isCold {
+		s.lastDamagedNumber = max(s.lastDamagedNumber, holder.number)
+		s.checkpointSignal.notify()
+	}
+	return s.recordFailure("repair a record", err)
+}
+
+// skipInvalidRecord continues the collector's scan at the victim's next live record, after the repair of the current one
+// if that is live. It reports false at the end of the scan.
+func (s *Store) skipInvalidRecord() (hasMore bool) {
+	c := &s.collector
+	if c.reader.offset >= c.victim.size {
+		return false
+	}
+	next, isFound := findNextEntry(s.iterateAllEntries(), c.victim, c.reader.offset)
+	source := location(next.location)
+	offset := source.getOffset()
+	if !isFound || offset == c.reader.offset && s.repairRecord(next.rangeID, c.victim, source) == nil {
+		return false
+	}
+	if offset == c.reader.offset {
+		offset += int64(source.getSize())
+	}
+	c.reader.offset, c.reader.unread = offset, nil
+	return true
+}

@@ -1,0 +1,109 @@
+package logstore
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/storage"
+)
+
+// newDamagedHarness returns a store with 100 keys, in which one live and one overwritten record are damaged, and an intact copy.
+func newDamagedHarness(t *testing.T) (damaged, intact *harness) {
+	damaged, intact = newHarness(t, true), newHarness(t, true)
+	var sources []location
+	for version, keyCount := range []int{100, 90} {
+		record := storage.Record{Version: uint64(version + 1), Value: make([]byte, 200-199*version), Exists: true}
+		for _, h := range []*harness{damaged, intact} {
+			require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(0, keyCount, record), Applied: storage.Position{Term: 1, Index: record.Version}}}))
+		}
+		source, _, _ := damaged.store.findRecord(0, damaged.store.getFingerprint(getKey(50+45*version)))
+		sources = append(sources, source)
+	}
+	damaged.Restart() // It empties the cache.
+	for _, source := range sources {
+		_, err := damaged.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset())
+		require.NoError(t, err)
+	}
+	damaged.store.options.FetchRecords = intact.store.ReadRecords
+	return damaged, intact
+}
+
+func TestDamagedRecordIsRepaired(t *testing.T) {
+	for name, meetDamage := range map[string]func(*testing.T, *Store){
+		"read": func(t *testing.T, store *Store) { requireValue(t, store, 95, make([]byte, 200)) },
+		"cursors": func(t *testing.T, store *Store) {
+			earlier, err := store.OpenCursor(0, 0)
+			require.NoError(t, err)
+			defer earlier.Close()
+			_, _, err = readContent(store)
+			for isValid := true; isValid && err == nil; {
+				_, isValid, err = earlier.Next()
+			}
+			require.NoError(t, err)
+		},
+		"collection": func(t *testing.T, store *Store) {
+			victim := store.segments[0]
+			finishBackgroundWork(t, store)
+			require.NotSame(t, victim, store.segments[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			damaged, intact := newDamagedHarness(t)
+			meetDamage(t, damaged.store)
+			damaged.store.options.minSegmentBytes = maxSegmentBytes // Only the damage makes a checkpoint due.
+			require.NoError(t, damaged.store.writeCheckpointIfDue())
+			damaged.Restart()
+			expected, _, err := readContent(intact.store)
+			require.NoError(t, err)
+			actual, _, err := readContent(damaged.store)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual)
+		})
+	}
+}
+
+func TestRepairTakesNoOtherWrite(t *testing.T) {
+	for name, update := range map[string]storage.Update{
+		"another history": {Applied: storage.Position{Term: 2, Index: 2}},
+		"another version": {Writes: buildWrites(95, 1, storage.Record{Version: 2, Value: make([]byte, 200), Exists: true})},
+	} {
+		damaged, other := newDamagedHarness(t)
+		require.NoError(t, other.store.Apply([]storage.Update{update}))
+		_, _, err := damaged.store.Get(0, getKey(95), nil)
+		require.ErrorIs(t, err, storage.ErrCorrupt, name)
+	}
+}
+
+func TestRepairKeepsConcurrentWrite(t *testing.T) {
+	for _, hasCopy := range []bool{true, false} {
+		damaged, intact := newDamagedHarness(t)
+		damaged.store.options.FetchRecords = func(id RecordID) [][]byte {
+			require.NoError(t, applyWrite(damaged.store, 95, storage.Record{Version: 3, Value: []byte("frozen"), Exists: true}))
+			if !hasCopy {
+				return nil
+			}
+			return intact.store.ReadRecords(id)
+		}
+		_, _, err := damaged.store.Get(0, getKey(95), nil)
+		require.NoError(t, err)
+		requireValue(t, damaged.store, 95, []byte("frozen"))
+	}
+}
+
+func TestMoveAsideKeepsSymbolicLink(t *testing.T) {
+	target, link := t.TempDir(), filepath.Join(t.TempDir(), "store")
+	require.NoError(t, os.Symlink(target, link))
+	for range 2 {
+		store, err := Open(link, Options{isManual: true})
+		require.NoError(t, err)
+		require.Zero(t, store.CountKeys(0))
+		require.NoError(t, applyWrite(store, 0, storage.Record{Version: 1, Exists: true}))
+		require.NoError(t, store.Close())
+		_, _, err = MoveAside(link)
+		require.NoError(t, err)
+		require.FileExists(t, filepath.Join(target, retainedName, checkpointName))
+	}
+}
