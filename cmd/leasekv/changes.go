@@ -105,6 +105,8 @@ type cursorFile struct {
 	// KeyPatterns is the quoted list of the patterns of the user of changes, or empty if they are unknown.
 	KeyPatterns string            `json:"key_patterns,omitempty"`
 	Restore     *restoreSelection `json:"restore,omitempty"`
+	// BeganAt is the time that a restore has printed as its start.
+	BeganAt changestream.Time `json:"began_at_ms,omitempty"`
 }
 
 // loadCursorFile returns a nil Cursor if there is no file at path.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,11 +52,11 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		},
 	}
 	if c.IsDryRun {
-		job.ReportStart, job.ReportSource = func(*changestream.Cursor) error { return nil }, nil
+		job.ReportStart, job.ReportSource = func(*changestream.Cursor, changestream.Time) error { return nil }, nil
 	}
 	if checkpoint.isResumed {
 		printWarning(fmt.Sprintf("continuing the unfinished restore that began at %v, which skips the keys written since; to restore those too, delete %s",
-			checkpoint.GetCompleteTime(), checkpoint.path))
+			cmp.Or(checkpoint.BeganAt, checkpoint.GetCompleteTime()), checkpoint.path))
 		if checkpoint.Restore.Time != 0 {
 			job.Time = checkpoint.Restore.Time.ConvertToTime()
 		}

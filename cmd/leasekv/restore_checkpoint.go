@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, e
 	if err == nil && recorded.Cursor != nil {
 		switch err = requested.checkContinuation(recorded.Restore); {
 		case err == nil:
-			checkpoint.Cursor, checkpoint.isResumed = recorded.Cursor, true
+			checkpoint.Cursor, checkpoint.BeganAt, checkpoint.isResumed = recorded.Cursor, recorded.BeganAt, true
 			if recorded.Restore != nil && recorded.Restore.Time != 0 {
 				checkpoint.Restore = recorded.Restore
 			}
@@ -95,12 +96,12 @@ func (s *restoreSelection) checkContinuation(recorded *restoreSelection) error {
 	}
 }
 
-func (c *restoreCheckpoint) recordStart(start *changestream.Cursor) error {
-	c.Cursor = start
+func (c *restoreCheckpoint) recordStart(start *changestream.Cursor, currentTime changestream.Time) error {
+	c.Cursor, c.BeganAt = start, cmp.Or(c.BeganAt, currentTime)
 	if err := c.saveContent(c.path); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "the restore began at %v: keys that are written later keep their values\n", start.GetCompleteTime())
+	fmt.Fprintf(os.Stderr, "the restore began at %v: keys that are written later keep their values\n", c.BeganAt)
 	return nil
 }
 

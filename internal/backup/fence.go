@@ -40,11 +40,10 @@ func (f *writeFence) Close() error { return f.deletedKeys.Close() }
 
 // followDeletions runs until ctx ends or an error occurs. An expiry is a write at its deadline, whenever its deletion follows.
 func (f *writeFence) followDeletions(ctx context.Context, cluster Cluster, match string) error {
-	startTime := f.start.GetCompleteTime()
 	return cluster.Read(ctx, changestream.ReadOptions{Cursor: f.start, Match: match, IsDeletesOnly: true, IncludesDeadlines: true}, changestream.Consumer{
 		AddChanges: func(changes []changestream.Change) (err error) {
 			for index := 0; index < len(changes) && err == nil; index++ {
-				if expiredAt := changes[index].ExpiredAt; expiredAt == 0 || expiredAt > startTime {
+				if expiredAt := changes[index].ExpiredAt; expiredAt == 0 || expiredAt > f.start.Ranges[changes[index].Range].CompleteTime {
 					err = f.deletedKeys.AddKey(changes[index].Key)
 				}
 			}

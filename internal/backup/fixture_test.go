@@ -288,7 +288,7 @@ func (c *modelCluster) createBackup(t *testing.T, store objectstore.Store) Summa
 // newRestoreJob returns a job that calls beforeWrites, if it is not nil, once it has compared the backup with the cluster.
 func (c *modelCluster) newRestoreJob(store objectstore.Store, beforeWrites func()) *RestoreJob {
 	return &RestoreJob{Cluster: c, Store: store, Overwrites: true,
-		ReportStart: func(*changestream.Cursor) error { return nil }, ReportOutcome: func(KeyOutcome) error { return nil },
+		ReportStart: func(*changestream.Cursor, changestream.Time) error { return nil }, ReportOutcome: func(KeyOutcome) error { return nil },
 		ConnectWriter: func(context.Context) (bulk.Submitter, error) {
 			if beforeWrites != nil {
 				beforeWrites()

@@ -12,6 +12,7 @@ import (
 
 	"leasekv/internal/bulk"
 	"leasekv/internal/changestream"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/glob"
 	"leasekv/internal/objectstore"
 	"leasekv/internal/spill"
@@ -36,8 +37,8 @@ type RestoreJob struct {
 	NodeCount int
 	// Start is nil, or what ReportStart received in the run that this one continues.
 	Start *changestream.Cursor
-	// ReportStart is called when the job has begun: it replaces no write that follows the call.
-	ReportStart func(*changestream.Cursor) error
+	// ReportStart is called when the job has begun: it replaces no write that follows currentTime, which precedes the call.
+	ReportStart func(start *changestream.Cursor, currentTime changestream.Time) error
 	// ReportSource, if not nil, is called before the first write with the backup's cluster ID and the time that the job restores.
 	ReportSource func(clusterID uint64, restoredTime changestream.Time) error
 	// ReportOutcome is called, one at a time, for each key that is skipped or rejected, or that a dry run would change.
@@ -45,9 +46,11 @@ type RestoreJob struct {
 	Progress      Progress
 
 	cancel context.CancelCauseFunc
-	fence  *writeFence
-	mutex  sync.Mutex
-	report *RestoreReport
+	// runStart precedes this run's reads and writes.
+	runStart *changestream.Cursor
+	fence    *writeFence
+	mutex    sync.Mutex
+	report   *RestoreReport
 }
 
 // Run writes nothing until it has verified every file that it needs. It succeeds once each key has an outcome.
@@ -60,7 +63,11 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 			return nil, err
 		}
 	}
-	if err := j.ReportStart(start); err != nil {
+	// Each range of start has its own time, which precedes the writes that it was last to include.
+	if j.runStart, err = j.Cluster.GetCurrentCursor(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.ReportStart(start, j.runStart.GetCompleteTime()); err != nil {
 		return nil, err
 	}
 	if j.fence, err = newWriteFence(start); err != nil {
@@ -200,7 +207,25 @@ func (j *RestoreJob) applyPlan(ctx context.Context, plan restorePlan) (err error
 	}, ctx.Err); err != nil || j.IsDryRun {
 		return err
 	}
-	return writer.Flush()
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	return j.checkEpochs(ctx)
+}
+
+// checkEpochs fails if a forced recovery may have discarded what this run has read or written. The fence cannot show
+// that, because it may be behind those writes.
+func (j *RestoreJob) checkEpochs(ctx context.Context) error {
+	end, err := j.Cluster.GetCurrentCursor(ctx)
+	if err != nil {
+		return err
+	}
+	for rangeID, cursor := range end.Ranges {
+		if lineage.GetEpoch(cursor.Term) != lineage.GetEpoch(j.runStart.Ranges[rangeID].Term) {
+			return fmt.Errorf("range %d has had a forced recovery, which may have discarded restored keys", rangeID)
+		}
+	}
+	return nil
 }
 
 func (j *RestoreJob) submitRecord(writer bulk.Submitter, record changestream.Record, action Action) error {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/bulk"
 	"leasekv/internal/changestream"
+	"leasekv/internal/core/lineage"
 )
 
 // runRestore returns the report, without its time and outcomes, and the text of the outcomes.
@@ -157,4 +159,54 @@ func TestRestoreDistinguishesChangeOfValueAndDeadline(t *testing.T) {
 	}
 	counts, _ := runRestore(t, cluster.newRestoreJob(store, nil))
 	require.Equal(t, RestoreReport{Replaced: keyCount}, counts)
+}
+
+// recoveredCluster has a forced recovery that its readers do not notice.
+type recoveredCluster struct {
+	*modelCluster
+	epoch lineage.Epoch
+}
+
+func (c *recoveredCluster) GetCurrentCursor(ctx context.Context) (*changestream.Cursor, error) {
+	cursor, err := c.modelCluster.GetCurrentCursor(ctx)
+	cursor.Ranges[1].Term = c.epoch.GetFirstTerm()
+	return cursor, err
+}
+
+func TestRestoreFailsAfterForcedRecovery(t *testing.T) {
+	cluster, store := &recoveredCluster{modelCluster: newModelCluster(2)}, newMemoryStore()
+	cluster.createBackup(t, store)
+	job := cluster.newRestoreJob(store, func() { cluster.epoch++ })
+	job.Cluster = cluster
+	_, err := job.Run(t.Context())
+	require.ErrorContains(t, err, "range 1 has had a forced recovery")
+}
+
+// staggeredCluster calls betweenRanges after it has taken the position of range 0, and before those of the others.
+type staggeredCluster struct {
+	*modelCluster
+	betweenRanges func()
+}
+
+func (c staggeredCluster) GetCurrentCursor(ctx context.Context) (*changestream.Cursor, error) {
+	early, _ := c.modelCluster.GetCurrentCursor(ctx)
+	c.betweenRanges()
+	cursor, err := c.modelCluster.GetCurrentCursor(ctx)
+	cursor.Ranges[0] = early.Ranges[0]
+	return cursor, err
+}
+
+func TestReportedStartFollowsEveryWriteThatRestoreUndoes(t *testing.T) {
+	cluster, store := newModelCluster(2), newMemoryStore()
+	cluster.createBackup(t, store)
+	var writeTime, reportedTime changestream.Time
+	job := cluster.newRestoreJob(store, nil)
+	job.Cluster = staggeredCluster{cluster, sync.OnceFunc(func() { writeTime = cluster.setValues("a", "1") })}
+	job.ReportStart = func(_ *changestream.Cursor, currentTime changestream.Time) error {
+		reportedTime = currentTime
+		return nil
+	}
+	runRestore(t, job)
+	cluster.requireValues(t)
+	require.GreaterOrEqual(t, reportedTime, writeTime)
 }

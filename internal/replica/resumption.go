@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/changestream/changelog"
 	"leasekv/internal/clock"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
@@ -170,16 +171,21 @@ func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History
 		membership.RemovedVoter = e.self.id // Only a node with the voter role is a feed source. It counts in no majority.
 	}
 	initial := rangelog.Metadata{Membership: membership, Lineage: lineage.Unrelated}
+	first := storage.Position{Term: uint64(order.Ballot), Index: max(last.Index+1, order.MinIndex)}
 	if last.Index == 0 {
 		r.discardState()
 	} else {
 		initial.Lineage, r.ConsistentFrom = history.Lineage.AddTermEnd(last), last
 		e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
 		membership.Seals = r.GetMembership(r.Visible.Index).Seals.AddEntries(entries...)
+		previous := r.Visible
 		for _, next := range entries {
 			e.queueUpdate(storage.Update{Range: r.id, Writes: next.Writes})
+			r.queueChange(next, previous)
+			previous = next.Position
 		}
+		e.changes = append(e.changes, changelog.NewEpochRecord(r.id, first, last))
 	}
 	e.counters.ResumedRangeCount++
-	r.installLocalState(storage.Position{Term: uint64(order.Ballot), Index: max(last.Index+1, order.MinIndex)}, initial)
+	r.installLocalState(first, initial)
 }

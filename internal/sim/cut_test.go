@@ -11,43 +11,42 @@ import (
 	"leasekv/internal/storage"
 )
 
-// runCutScript runs script on three voters and the holders 4 and 5.
-func runCutScript(t *testing.T, script func(*simulation)) {
-	chosen := getScenarioSettings(3, 2)
-	useScheduledWrites(&chosen)
-	require.Nil(t, runScript(1, getTraceOutput(), chosen, func(s *simulation) {
-		s.waitUntilServing()
-		script(s)
-	}).Violation)
-}
-
 // startFollower follows range 0 at node 5 from the present.
 func (s *simulation) startFollower() *changeserver.Follower {
 	p := s.getNode(5).process
 	return changeserver.NewFollower(p.engine, p.changes, []changestream.Progress{{}}, func(*storage.Write) bool { return true })
 }
 
+// readProvingRound returns a zero time if the round completes no proof.
+func (s *simulation) readProvingRound(follower *changeserver.Follower) (provenTime time.Duration, changes []changestream.Change) {
+	follower.StartRound(true)
+	for {
+		frame, isRoundEnd, err := follower.ReadFrame()
+		s.requireNoError(err)
+		if changes = append(changes, frame.Changes...); !isRoundEnd {
+			continue
+		}
+		if len(frame.Progress) > 0 {
+			provenTime = convertToSimulationTime(frame.Progress[0].CompleteTime)
+		}
+		return provenTime, changes
+	}
+}
+
 // readUntilProof returns the first proven time from minTime on, and the changes before that proof.
 func (s *simulation) readUntilProof(follower *changeserver.Follower, minTime time.Duration) (provenTime time.Duration, changes []changestream.Change) {
 	s.runUntil(func() bool {
-		follower.StartRound(true)
-		for {
-			frame, isRoundEnd, err := follower.ReadFrame()
-			s.requireNoError(err)
-			if changes = append(changes, frame.Changes...); isRoundEnd && len(frame.Progress) > 0 {
-				provenTime = convertToSimulationTime(frame.Progress[0].CompleteTime)
-			}
-			if isRoundEnd {
-				s.runFor(20 * time.Millisecond)
-				return provenTime >= minTime
-			}
-		}
+		var added []changestream.Change
+		provenTime, added = s.readProvingRound(follower)
+		changes = append(changes, added...)
+		s.runFor(20 * time.Millisecond)
+		return provenTime >= minTime
 	})
 	return provenTime, changes
 }
 
 func TestSettledProofFollowsRenewalOfItsDeadlines(t *testing.T) {
-	runCutScript(t, func(s *simulation) {
+	findViolation(t, "", useScheduledWrites, func(s *simulation) {
 		follower := s.startFollower()
 		s.readUntilProof(follower, 1)
 		follower.IncludesDeadlines, follower.SettlesProofs = true, true
@@ -73,11 +72,35 @@ func TestSettledProofFollowsRenewalOfItsDeadlines(t *testing.T) {
 }
 
 func TestFirstProofFollowsItsRequestDespiteWideInterval(t *testing.T) {
-	runCutScript(t, func(s *simulation) {
+	findViolation(t, "", useScheduledWrites, func(s *simulation) {
 		s.restartWithSourceError(5, -3*time.Second)
 		s.waitUntilServing()
 		requestedAt := s.now.Truncate(time.Millisecond)
 		provenTime, _ := s.readUntilProof(s.startFollower(), 1)
 		require.GreaterOrEqual(t, provenTime, requestedAt)
+	})
+}
+
+func TestCursorContinuesIntoNextEpoch(t *testing.T) {
+	findViolation(t, "", useScheduledWrites, func(s *simulation) {
+		s.runTemplate(1, "SET key id")
+		s.runFor(s.leasePeriod)
+		heads, _ := s.getNode(5).process.changes.CopyHeads(nil)
+		for _, n := range s.nodes[:3] {
+			s.restoreDisk(n.id, newDisk(s.cluster))
+		}
+		s.runFor(2 * s.leasePeriod)
+		s.resumeRanges()
+		s.waitUntilServing()
+		s.runTemplate(1, "SET key id")
+		s.runFor(s.leasePeriod)
+		changeCount := 0
+		for _, p := range s.listProcesses() {
+			cursors := []changestream.Progress{{RangeCursor: changestream.RangeCursor{Term: heads[0].Term, Index: heads[0].Index}}}
+			follower := changeserver.NewFollower(p.engine, p.changes, cursors, func(*storage.Write) bool { return true })
+			_, changes := s.readProvingRound(follower)
+			changeCount = max(changeCount, len(changes))
+		}
+		require.Equal(t, 1, changeCount)
 	})
 }

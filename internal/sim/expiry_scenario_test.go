@@ -151,19 +151,7 @@ var expiryScenarios = []scenario{
 		}
 	}},
 	{"postponed-write-keeps-its-ttl", 3, 3, usePostponedWrites, func(s *simulation) {
-		s.runTemplate(1, "DEL key")
-		write := s.startTemplate(1, "SET key id EX seconds")
-		s.stallMessages(500*time.Millisecond, nodeIDs{6}, allNodes, transport.LeaseChannel)
-		var missedAt time.Duration
-		for read := s.runTemplate(5, "GET key"); read.reply == nullReply; read = s.runTemplate(5, "GET key") {
-			missedAt = read.calledAt
-			s.runFor(5 * time.Millisecond)
-		}
-		s.runFor(s.leasePeriod / 10)
-		writes := s.slots[0].keys[0].listWrites()
-		if lifetime := getDeadline(writes[len(writes)-1]) - missedAt; lifetime < time.Second {
-			s.failf("early-expiry", "%v expires %v after a read that missed it", write, lifetime)
-		}
+		s.requireFullTimeToLive(500 * time.Millisecond)
 	}},
 	{"key-expires-locally-beside-id-keys", 3, 2, usePostponedWrites, func(s *simulation) { s.requireLocalExpiryBeside("once1:") }},
 	{"key-expires-locally-beside-shared-deadline", 3, 2, usePostponedWrites, func(s *simulation) { s.requireLocalExpiryBeside("1") }},
@@ -176,6 +164,23 @@ var expiryScenarios = []scenario{
 			s.failf("early-expiry", "%v is not refused", renewal)
 		}
 	}},
+}
+
+// requireFullTimeToLive delays the acknowledgements of node 6 by releaseDelay.
+func (s *simulation) requireFullTimeToLive(releaseDelay time.Duration) {
+	s.runTemplate(1, "DEL key")
+	write := s.startTemplate(1, "SET key id EX seconds")
+	s.stallMessages(releaseDelay, nodeIDs{6}, allNodes, transport.LeaseChannel)
+	var missedAt time.Duration
+	for read := s.runTemplate(5, "GET key"); read.reply == nullReply; read = s.runTemplate(5, "GET key") {
+		missedAt = read.calledAt
+		s.runFor(5 * time.Millisecond)
+	}
+	s.runFor(s.leasePeriod / 10)
+	writes := s.slots[0].keys[0].listWrites()
+	if lifetime := getDeadline(writes[len(writes)-1]) - missedAt; lifetime < time.Second {
+		s.failf("early-expiry", "%v expires %v after a read that missed it", write, lifetime)
+	}
 }
 
 // requireLocalExpiryBeside lets a token expire in the same second as 150 keys with otherValue, and before them.

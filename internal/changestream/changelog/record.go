@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"leasekv/internal/core/field"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/wire"
@@ -16,13 +17,34 @@ type Record struct {
 	Range topology.RangeID
 	storage.Position
 	PreviousTerm uint64
-	// Data is that of the entry, or empty if the entry writes no key.
+	// Data is that of the entry, or empty if the entry writes no key. At the start of an epoch, it has the preceding index.
 	Data []byte
 }
 
 // GetPrevious returns the position of the preceding entry of the range.
 func (r *Record) GetPrevious() storage.Position {
-	return storage.Position{Term: r.PreviousTerm, Index: r.Index - 1}
+	previous := storage.Position{Term: r.PreviousTerm, Index: r.Index - 1}
+	if r.isEpochStart() {
+		previous.Index, _ = binary.Uvarint(r.Data)
+	}
+	return previous
+}
+
+// NewEpochRecord returns the record of the position at which an epoch begins. That is no entry, and skips indexes.
+func NewEpochRecord(rangeID topology.RangeID, first, previous storage.Position) Record {
+	return Record{rangeID, first, previous.Term, binary.AppendUvarint(nil, previous.Index)}
+}
+
+func (r *Record) isEpochStart() bool {
+	return lineage.GetEpoch(r.Term) != lineage.GetEpoch(r.PreviousTerm)
+}
+
+// GetEntryData returns the data of the entry, which is empty if it writes no key.
+func (r *Record) GetEntryData() []byte {
+	if r.isEpochStart() {
+		return nil
+	}
+	return r.Data
 }
 
 func (r *Record) appendTo(buffer []byte) []byte {

@@ -150,7 +150,7 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 	if followed.history.IsDiscarded(record.Position) { // The log outlives a replaced copy.
 		return nil
 	}
-	entry, err := rangelog.DecodeEntry(record.Position, record.Data)
+	entry, err := rangelog.DecodeEntry(record.Position, record.GetEntryData())
 	if err != nil {
 		return err
 	}
