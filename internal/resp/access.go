@@ -51,6 +51,9 @@ func (c *connection) authenticate(name, password []byte) error {
 		return errNoUsers
 	}
 	user := c.server.options.Users.Authenticate(string(name), string(password))
+	if user == nil && c.awaitCurrentUsers() == nil { // The password may be newer than the users of a node that has just started.
+		user = c.server.options.Users.Authenticate(string(name), string(password))
+	}
 	if user == nil {
 		c.recordEvent(failedLoginEvent, c.server.options.Users.RedactUnknownName(string(name)))
 		return errWrongPassword
@@ -142,8 +145,14 @@ func (c *connection) checkPermissions(spec *command.Spec, arguments [][]byte) er
 	return nil
 }
 
-// authorizeTransaction repeats the checks of the queued commands, because a reload may have changed the permissions.
+// authorizeTransaction repeats the checks of the watches and the queued commands, because a reload may have changed the permissions.
 func (c *connection) authorizeTransaction() error {
+	for _, watch := range c.watchSet.watches {
+		arguments := [][]byte{[]byte("watch"), watch.Key}
+		if err := c.authorizeCommand(command.FindSpec(arguments[0]), arguments); err != nil {
+			return err
+		}
+	}
 	for _, arguments := range c.transaction.commands {
 		if err := c.authorizeCommand(command.FindSpec(arguments[0]), arguments); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"leasekv/internal/clock"
@@ -49,8 +50,9 @@ var handlers = map[string]handler{
 // executeCommand produces exactly one reply. arguments is valid only during the call.
 func (c *connection) executeCommand(arguments [][]byte) {
 	c.replyOffset = len(c.output)
+	isWatched := c.transaction != nil && (len(c.watchSet.watches) > 0 || c.watchSet.hasFailed)
 	if err := c.dispatchCommand(arguments); err != nil {
-		c.replyWithError(arguments[0], err)
+		c.replyWithError(arguments[0], err, isWatched)
 	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
 		// Only commands without effect have large immediate replies.
 		if err := c.server.memory.checkRoom(size, 0); err != nil {
@@ -59,8 +61,11 @@ func (c *connection) executeCommand(arguments [][]byte) {
 	}
 }
 
-func (c *connection) replyWithError(commandName []byte, err error) {
+func (c *connection) replyWithError(commandName []byte, err error, isInWatchedTransaction bool) {
 	reply, spec := command.AppendError(nil, err), command.FindSpec(commandName)
+	if isInWatchedTransaction {
+		reply = convertRefusalToAbort([][]byte{reply})
+	}
 	if c.mayResend() && getRefusalCodeEnd(reply) > 0 && spec != nil && (spec.FirstKey != 0 || spec.Name == "exec") {
 		c.enqueueRefusal(reply, spec.Flags&command.FlagWrite != 0 || spec.Name == "exec")
 	} else {
@@ -85,6 +90,9 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		err = c.redirectCommand(spec, arguments)
 	}
 	switch {
+	case spec == nil && c.transaction != nil && bytes.EqualFold(arguments[0], []byte("exec")):
+		c.endTransaction()
+		return command.Error(abortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
 	case err != nil:
 		c.abortTransaction()
 		c.watchSet.hasFailed = c.watchSet.hasFailed || bytes.EqualFold(arguments[0], []byte("watch"))
@@ -95,6 +103,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		defer c.abortTransaction()
 		return c.handleMulti(arguments)
 	case isCachingRequested:
+		c.watchSet.hasFailed = c.watchSet.hasFailed || spec.Name == "watch"
 		return errCaching
 	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
 		defer c.publishIdentity()

@@ -21,7 +21,7 @@ const (
 
 const errInvalidCursor command.Error = "ERR invalid cursor"
 
-// queryKeyspace blocks the connection, so it first sends the replies that are ready.
+// queryKeyspace blocks the connection, so it first sends the replies that are ready. It follows the connection's writes.
 func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) error {
 	if c.server.options.Keyspace == nil {
 		return command.Error("ERR this node does not enumerate keys")
@@ -29,6 +29,7 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 	c.sendOutput()
 	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyspaceTimeout))
 	defer cancel()
+	c.pipeline.waitUntil(func() bool { return len(c.pipeline.order.usages) == 0 })
 	if err := query(ctx, c.server.options.Keyspace); err != nil {
 		return fmt.Errorf("TRYAGAIN cannot enumerate keys: %w", err)
 	}
@@ -99,7 +100,9 @@ func (c *connection) handleScan(arguments [][]byte) error {
 	if len(pattern) > maxPatternSize {
 		return command.NewLimitError("pattern size", len(pattern), maxPatternSize)
 	}
-	return c.appendScanPage(cursor, int(min(count, maxScanCount)), func(key []byte) bool { return isTypeMatched && glob.Match(pattern, key) })
+	return c.appendScanPage(cursor, int(min(count, maxScanCount)), func(key []byte) bool {
+		return isTypeMatched && glob.Match(pattern, key) && (len(key) > 0 || len(pattern) <= 1) // The empty key matches as in Redis.
+	})
 }
 
 func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key []byte) bool) error {

@@ -43,6 +43,12 @@ func (g *resendGuard) removeReply(pending *pendingReply) {
 	}
 }
 
+func (p *pipeline) hasPipelinedWrite() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.resends.hasPipelinedWrite
+}
+
 // mayResend reports whether the client is a library. The proxy and the tools order their own resends.
 func (c *connection) mayResend() bool { return c.clientKind == ClusterClient || c.libraryName != "" }
 

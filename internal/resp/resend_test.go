@@ -84,3 +84,29 @@ func TestDefaultGoRedisDoesNotRepeatPipelineAfterRefusal(t *testing.T) {
 	requireResult(t, client.Get(t.Context(), "spent"), "70")
 	require.ErrorContains(t, err, "TRYAGAIN_PIPELINED")
 }
+
+// A library would resend MULTI to EXEC, without the WATCH.
+func TestRefusalOfWatchedTransactionAbortsIt(t *testing.T) {
+	site := startSite(t, Options{})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.runScript("WATCH card => +OK")
+	client.sendCommands("MULTI", "SET card unfrozen", "EXEC")
+	site.refuseRequests(t, 1, command.EncodeClusterDown("cause"))
+	client.expectReplies("+OK", "+QUEUED", "-EXECABORT Transaction discarded because of: CLUSTERDOWN cause")
+}
+
+// The library may learn the new slot map first, and send a later write of the key to the new node.
+func TestNoRedirectionWaitsBehindWrite(t *testing.T) {
+	site := startSite(t, Options{})
+	site.holdRequests()
+	client := site.dialClusterPort(t, 0)
+	client.sendCommands("SET slow 1")
+	slow := site.takeRequests(t, 1)
+	site.claimRanges(nodeIDs{2})
+	client.sendCommands("SET card unfrozen", "GET other")
+	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
+	site.completeRequests(slow...)
+	site.releaseRequests()
+	client.expectReplies("+OK", "+OK", "nil")
+}

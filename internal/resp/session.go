@@ -129,8 +129,9 @@ func (c *connection) handleHello(arguments [][]byte) error {
 		if err := c.authenticate(credentials[0], credentials[1]); err != nil {
 			return err
 		}
-	} else if c.needsAuthentication() {
-		return errHelloWithoutAuth
+	} else if c.needsAuthentication() || c.user != nil && c.user.GetRole() == "" {
+		c.isClosing = c.isClosing || c.user != nil
+		return c.denyCommand("hello", errHelloWithoutAuth)
 	}
 	c.protocol, c.name = int(protocol), name
 	c.appendMapHeader(7)

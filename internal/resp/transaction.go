@@ -11,6 +11,9 @@ import (
 // argumentOverhead approximates the bytes of bookkeeping for one retained argument.
 const argumentOverhead = 48
 
+// abortPrefix precedes the cause, as in Redis.
+const abortPrefix = "EXECABORT Transaction discarded because of: "
+
 // transaction holds the commands between MULTI and EXEC.
 type transaction struct {
 	commands            [][][]byte
@@ -115,11 +118,21 @@ func (c *connection) handleExec([][]byte) error {
 	default:
 		if reply := c.evaluateLocally(request); reply != nil {
 			c.output = append(c.output, reply...)
+		} else if len(c.watchSet.watches) > 0 {
+			c.submitRequests(convertRefusalToAbort, request)
 		} else {
 			c.submitRequests(nil, request)
 		}
 	}
 	return nil
+}
+
+// convertRefusalToAbort keeps a client from resending a transaction whose watches have ended with the refusal.
+func convertRefusalToAbort(parts [][]byte) []byte {
+	if getRefusalCodeEnd(parts[0]) == 0 {
+		return parts[0]
+	}
+	return append([]byte("-"+abortPrefix), parts[0][1:]...)
 }
 
 func (c *connection) handleDiscard(arguments [][]byte) error {

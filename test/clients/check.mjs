@@ -4,7 +4,7 @@ import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
 import readline from "node:readline";
-import { Cluster, Redis } from "ioredis";
+import { Cluster, Command, Redis } from "ioredis";
 import nodeRedis from "redis";
 import nodeRedis4 from "redis4"; // Version 4 converts cursors to numbers.
 
@@ -32,7 +32,11 @@ async function connectIORedis(isReader) {
     scanNode: (node) => node.scanStream(),
     countKeys: (node) => node.dbsize(),
     readValues: (keys) => client.mget(keys),
-    sendCommand: (name, ...rest) => client.call(name, ...rest),
+    sendCommand: (name, key, ...rest) => {
+      const command = new Command(name, [key, ...rest], { replyEncoding: "utf8" });
+      command.getSlot = () => new Command("get", [key]).getSlot();
+      return client.sendCommand(command);
+    },
     incrementInTransaction: async (key) => (await client.multi().incr(key).exec())[0][1],
     incrementInPipeline: async (key) => {
       for (const [error] of await client.pipeline().incr(key).get(key).exec()) if (error) throw error;
@@ -93,6 +97,11 @@ async function checkCommands() {
   assert.equal(await writer.sendCommand("SET", freeze, "yes", "IFEQ", "no"), "OK");
   assert.deepEqual(await writer.sendCommand("INCREX", spent, "BYINT", "70", "UBOUND", "100"), [70, 70]);
   assert.deepEqual(await reader.readValues([freeze, spent, `{${prefix}}:absent`]), ["yes", "70", null]);
+
+  for (let index = 0; index < 10; index++) {
+    await Promise.all(["no", "yes"].map((value) => writer.sendCommand("ONCE", `{${prefix}}:${index}:${value}`, "60", "SET", freeze, value)));
+    assert.equal(await reader.client.get(freeze), "yes");
+  }
 
   const values = Array.from({ length: 100 }, (_, index) => String(index));
   await Promise.all(values.map((value) => writer.client.set(prefix + value, value)));

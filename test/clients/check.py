@@ -60,6 +60,18 @@ def check_commands():
         else:
             raise AssertionError("INCR was resent after a connection loss")
 
+    if not endpoint["isCluster"]:
+        with writer.pipeline() as transaction:
+            transaction.watch(spent)
+            transaction.multi()
+            drop_next_reply()
+            try:
+                transaction.incr(spent).execute()
+            except redis.WatchError as error:
+                assert error.__context__ is not None, "a lost reply of EXEC looks like a conflict"
+            else:
+                raise AssertionError("EXEC was resent after a connection loss")
+
 
 def check_burst():
     pipeline, keys = writer.pipeline(transaction=False), [f"{prefix}{index}" for index in range(4000)]

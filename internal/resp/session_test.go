@@ -1,0 +1,86 @@
+package resp
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+	"leasekv/internal/respclient"
+	"leasekv/internal/security"
+)
+
+func TestExecFailsAfterWatchThatCachingRefused(t *testing.T) {
+	startSite(t, Options{}).dialServer(t, 0).runScript(`CLIENT CACHING YES => -ERR...
+		WATCH card => -ERR...
+		MULTI => +OK
+		SET card unfrozen => +QUEUED
+		EXEC => nil`)
+}
+
+func TestExecWithArgumentDiscardsTransaction(t *testing.T) {
+	startSite(t, Options{}).dialServer(t, 0).runScript(`MULTI => +OK
+		EXEC x => -EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command
+		GET card => nil`)
+}
+
+func TestOnlySingleStarMatchesEmptyKey(t *testing.T) {
+	client := startSite(t, Options{}).dialClusterPort(t, 0)
+	client.sendText(encodeCommand("SET", "", "1"))
+	client.expectReplies("+OK")
+	for pattern, expectedCount := range map[string]int{"*": 1, "**": 0} {
+		client.sendCommands("SCAN 0 MATCH " + pattern)
+		var reply respclient.Reply
+		require.NoError(t, client.reader.ReadReply(&reply))
+		require.Len(t, reply.Elements[1].Elements, expectedCount)
+	}
+}
+
+func TestPipelinedScanWaitsForEarlierWrites(t *testing.T) {
+	for query, expected := range map[string]string{"DBSIZE": ":1", "SCAN 0": "[0 [bar]]"} {
+		site := startSite(t, Options{})
+		site.holdRequests()
+		client := site.dialClusterPort(t, 0)
+		client.sendCommands("SET bar 1", query)
+		write := site.takeRequests(t, 1)
+		time.Sleep(20 * time.Millisecond) // A query that does not wait runs meanwhile.
+		site.completeRequests(write...)
+		client.expectReplies("+OK", expected)
+	}
+}
+
+func TestOpenConnectionLosesEveryPermissionWithItsUser(t *testing.T) {
+	buildEntries := func(name, pattern string) []security.UserEntry {
+		return []security.UserEntry{{
+			Name: name, Role: security.RoleReadWrite, KeyPatterns: []string{pattern}, PasswordHashes: []security.PasswordHash{security.HashPassword("secret")},
+		}}
+	}
+	users, err := security.NewUsers(buildEntries("app", "*"))
+	require.NoError(t, err)
+	var isUnconfirmed atomic.Bool
+	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(time.Time) error {
+		if isUnconfirmed.Load() {
+			return command.Error("LOADING cause")
+		}
+		return nil
+	}})
+	client := site.dialClusterPort(t, 0)
+	client.runScript("HELLO => -NOAUTH...\nAUTH app secret => +OK\nWATCH card => +OK")
+	require.EqualValues(t, 1, site.servers[0].GetStatistics().DeniedCommandCount)
+
+	isUnconfirmed.Store(true)
+	client.runScript(`SET card 1 => -LOADING_PIPELINED cause
+		MULTI => +OK
+		SET card 2 => -EXECABORT Transaction discarded because of: LOADING cause
+		EXEC => -EXECABORT...`)
+	isUnconfirmed.Store(false)
+
+	client.runScript("WATCH card => +OK")
+	require.NoError(t, users.Replace(buildEntries("app", "other")))
+	client.runScript("MULTI => +OK\nEXEC => -NOPERM...")
+	require.NoError(t, users.Replace(buildEntries("successor", "*")))
+	client.runScript("HELLO => -NOAUTH...")
+	client.expectEOF()
+}
