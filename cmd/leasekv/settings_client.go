@@ -14,6 +14,7 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
+	"leasekv/internal/security"
 	"leasekv/internal/settings"
 	"leasekv/internal/topology"
 )
@@ -99,19 +100,21 @@ func (c *settingsClient) applyChange(ctx context.Context, flags settingsChangeFl
 		return result, c.failure
 	}
 	change.RequestID, change.SkipsQuorum = rand.Text(), flags.SkipsQuorum
+	change.SeenTimestamp, change.UsersDigest = uint64(c.members[0].Status.StoredSettingsTimestamp), c.members[0].SettingDigests[settings.UsersKey]
 	for attempt, deadline := 0, time.Now().Add(flags.Timeout); ; attempt++ {
 		name := c.members[attempt%len(c.members)].Name
 		err = c.connector.CallNode(ctx, c.cluster.FindNode(name), settingsCallTimeout+c.getSpreadTimeout(), http.MethodPost, settings.Path, change, &result)
-		if response, isResponse := errors.AsType[*admin.ResponseError](err); isResponse {
-			if err = errors.New(response.Message); response.StatusCode != http.StatusServiceUnavailable {
-				return result, err
-			}
+		response, isResponse := errors.AsType[*admin.ResponseError](err)
+		if isResponse {
+			err = errors.New(response.Message)
 		}
-		if err == nil {
-			return result, nil
-		}
-		if time.Now().After(deadline) || ctx.Err() != nil {
-			return result, fmt.Errorf("the change is not confirmed (%s: %w); see leasekv status, and if the cluster accepts no writes, add --without-quorum", name, err)
+		switch isRefused := isResponse && response.StatusCode != http.StatusServiceUnavailable; {
+		case err == nil || isRefused && attempt == 0:
+			return result, err
+		case isRefused:
+			return result, fmt.Errorf("%w: %w", security.ErrUnknownOutcome, err)
+		case time.Now().After(deadline) && (isResponse || attempt > 0) || ctx.Err() != nil: // One silent node can use up the timeout.
+			return result, fmt.Errorf("%w (%s: %w); see leasekv status, and if the cluster accepts no writes, add --without-quorum", security.ErrUnknownOutcome, name, err)
 		}
 		fmt.Fprintf(os.Stderr, "%s: %v; trying again\n", name, err)
 		time.Sleep(changePollInterval)

@@ -51,6 +51,7 @@ type actionRecord struct {
 	http.ResponseWriter
 	statusCode int
 	attributes []any
+	logger     *slog.Logger
 }
 
 type actionRecordKey struct{}
@@ -65,7 +66,7 @@ func (r *actionRecord) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 // serveAction has no rate limit, because only an administrator can cause a record.
 func (a *Auditor) serveAction(handler http.Handler, writer http.ResponseWriter, request *http.Request, userName string) {
-	record := &actionRecord{writer, http.StatusOK, describeRequest(request, userName)}
+	record := &actionRecord{writer, http.StatusOK, describeRequest(request, userName), a.Logger}
 	a.actionCount.Add(1)
 	defer func() {
 		a.Logger.Warn("audit: admin action", append(record.attributes, "status", record.statusCode)...)
@@ -74,8 +75,10 @@ func (a *Auditor) serveAction(handler http.Handler, writer http.ResponseWriter, 
 }
 
 // AddAuditAttributes extends the record of the action that ctx belongs to, if any. They must contain no key, value or password.
+// It precedes the action's effect, and logs the record so far, because the node may fail before the action ends.
 func AddAuditAttributes(ctx context.Context, attributes ...any) {
 	if record, isAction := ctx.Value(actionRecordKey{}).(*actionRecord); isAction {
 		record.attributes = append(record.attributes, attributes...)
+		record.logger.Warn("audit: admin action started", record.attributes...)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -94,4 +95,36 @@ func TestGuardRefusesCrossSiteRequestsWithoutUsers(t *testing.T) {
 			t.Errorf("%+v returned %d", test, actual)
 		}
 	}
+}
+
+func TestGuardAuditsRefusalsAndEndsStreamsOfRemovedUser(t *testing.T) {
+	entries := []security.UserEntry{{Name: "admin", Role: security.RoleAdmin, PasswordHashes: []security.PasswordHash{security.HashPassword("right")}}}
+	users, err := security.NewUsers(entries)
+	require.NoError(t, err)
+	var logOutput strings.Builder
+	guard := Guard{Users: users, DataPaths: []string{"/changes"}, ForwardedPaths: []string{"/scan"}, Auditor: &Auditor{Logger: slog.New(slog.NewTextHandler(&logOutput, nil))}}
+	for requestLine, origin := range map[string]string{"POST /scan": "", "POST /%73can": "", "POST /changes": "", "POST /settings": "http://example.com"} {
+		logOutput.Reset()
+		require.Equal(t, http.StatusForbidden, getGuardResult(guard, requestLine, func(request *http.Request) {
+			request.SetBasicAuth("admin", "right")
+			request.Header.Set("Origin", origin)
+		}), requestLine)
+		require.Contains(t, logOutput.String(), "audit: admin request denied")
+	}
+
+	serveRequest := func(method string, handler http.HandlerFunc) string {
+		request, recorder := httptest.NewRequest(method, "/", nil), httptest.NewRecorder()
+		request.SetBasicAuth("admin", "right")
+		guard.WrapHandler(handler).ServeHTTP(recorder, request)
+		return recorder.Body.String()
+	}
+	require.Contains(t, serveRequest(http.MethodPost, func(writer http.ResponseWriter, request *http.Request) {
+		AddAuditAttributes(request.Context(), "command", "user add intruder")
+		fmt.Fprint(writer, logOutput.String())
+	}), "user add intruder", "the record must precede the effect")
+	require.Equal(t, "before", serveRequest(http.MethodGet, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, "before")
+		entries[0].Name = "successor"
+		fmt.Fprint(writer, "after", users.Replace(entries))
+	}))
 }

@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -81,6 +82,7 @@ func TestNodeThatMissedRemovalsObeysNoRemovedUser(t *testing.T) {
 
 	// The node starts with its old users, and requests reach it before any voter does.
 	d.signalNodes(t, syscall.SIGSTOP, "london-0", "sydney-0")
+	require.NoError(t, os.Remove(security.GetUsersPath(filepath.Join(d.hostsDirectory, "tokyo-0")))) // The node ignores it.
 	d.processes["tokyo-0"] = d.startNode(t, "tokyo-0")
 	waitUntil(t, func() error { return former.Call(ctx, http.MethodGet, "/healthz", nil, nil) })
 	backdoor := &security.UserChange{Action: security.AddUser, UserEntry: security.UserEntry{

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"leasekv/internal/admin"
@@ -37,19 +36,13 @@ func (s *server) serveAdmin() (func() error, error) {
 		listener = tls.NewListener(listener, s.credentials.GetAdminListenerConfig())
 	}
 	self := admin.Target{DeploymentID: s.options.Config.DeploymentID, NodeName: s.self.Name}
-	var connectionCount atomic.Int32
+	connections := &adminConnections{limit: s.getMaxUntrustedConnections()}
 	httpServer := &http.Server{
-		Handler:           guard.WrapHandler(self.WrapHandler(admin.NewHandler(s, s.adminRoutes...), s.directory.GetClusterID)),
+		Handler:           guard.WrapHandler(connections.wrapHandler(self.WrapHandler(admin.NewHandler(s, s.adminRoutes...), s.directory.GetClusterID))),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		// Anyone can cause a failed handshake, so it must not be able to fill the log.
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateNew && int(connectionCount.Add(1)) > s.getMaxUntrustedConnections() {
-				_ = connection.Close() // The server then reports StateClosed.
-			} else if state == http.StateClosed || state == http.StateHijacked {
-				connectionCount.Add(-1)
-			}
-		},
+		ErrorLog:    slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		ConnContext: connections.addConnection, ConnState: connections.recordState,
 	}
 	go func() {
 		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -120,7 +120,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}()
 	for _, open := range []func() (func() error, error){
-		s.openCredentials, s.openDirectory, s.loadSettings, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
+		s.openCredentials, s.openDirectory, s.loadSettings, s.watchCredentials, s.readLimits, s.openLog, s.openStore, s.openChangeHistory, s.openClock, s.resolveAddresses, s.openTransport, s.openShards,
 		s.startChangeStream, s.startCapacityChecks, s.startSettingsRoutes,
 		s.startMembership, s.startRecoveryRoutes, s.startDashboard, s.createClientServer, s.startHealthChecks, s.startUserConfirmation, s.serveAdmin, s.serveClients,
 	} {
@@ -169,7 +169,18 @@ func (s *server) openCredentials() (_ func() error, err error) {
 	if directory == "" {
 		return nil, nil
 	}
-	if s.credentials, err = security.LoadCredentials(directory, s.self.Name); err != nil {
+	if s.credentials, err = security.LoadIdentity(directory, s.self.Name); err != nil {
+		return nil, fmt.Errorf("credentials: %w", err)
+	}
+	return nil, nil
+}
+
+// watchCredentials follows loadSettings. It needs the users file only if the settings have no users.
+func (s *server) watchCredentials() (func() error, error) {
+	if s.credentials == nil {
+		return nil, nil
+	}
+	if _, err := s.credentials.Reload(); err != nil {
 		return nil, fmt.Errorf("credentials: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())

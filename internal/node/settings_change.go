@@ -46,7 +46,9 @@ func (s *server) changeSettings(ctx context.Context, change settings.Change) (re
 		return result, err
 	}
 	next, err := s.updateSettings(ctx, change.SkipsQuorum, applyChange)
-	if err != nil {
+	if errors.Is(err, settings.ErrOtherUsersFile) {
+		return result, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	} else if err != nil {
 		return result, err
 	}
 	if change.User != nil {

@@ -94,7 +94,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	}
 	payload := request.AppendTo(e.getLeaseBuffer(p))
 	if s.needsRenewal {
-		if payload = s.appendTimestamp(payload, e.settings); s.confirmedAt != 0 {
+		if payload = s.appendTimestamp(payload, e.settings); s.voterSentAt != 0 {
 			payload = s.appendChunk(payload, e.settings)
 		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))

@@ -11,6 +11,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"time"
@@ -45,16 +46,51 @@ type CertificateOptions struct {
 
 // IssueNodeCertificate issues or renews the certificate of node, at GetNodeCertificatePath, with the CA key in
 // directory. It does nothing if directory is empty, which means a cluster without TLS.
+// If another CA issues the certificates, it only checks the node's.
 func IssueNodeCertificate(directory string, node topology.Node) error {
 	if directory == "" {
 		return nil
 	}
-	return IssueNodeCertificates(directory, []topology.Node{node}, CertificateOptions{})
+	_, err := loadTrustedAuthority(directory)
+	if err == nil {
+		return IssueNodeCertificates(directory, []topology.Node{node}, CertificateOptions{})
+	}
+	if externalErr := checkNodeCertificate(directory, node); externalErr != nil {
+		return fmt.Errorf("%w; with your own CA, first write the certificate of node %q (%w)", err, node.Name, externalErr)
+	}
+	return nil
+}
+
+// checkNodeCertificate returns an error unless the stored certificate is trusted, and valid for the node's hosts.
+func checkNodeCertificate(directory string, node topology.Node) error {
+	credentials, err := LoadIdentity(directory, node.Name)
+	for _, address := range []string{node.ClientAddress, node.AdminAddress} {
+		if err == nil {
+			err = credentials.identity.Load().certificate.Leaf.VerifyHostname((&url.URL{Host: address}).Hostname())
+		}
+	}
+	return err
+}
+
+// loadTrustedAuthority refuses a CA whose certificates no node would accept.
+func loadTrustedAuthority(directory string) (*tls.Certificate, error) {
+	authority, err := loadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	trust, err := LoadClientTLSConfig(directory)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := authority.Leaf.Verify(x509.VerifyOptions{Roots: trust.RootCAs}); err != nil {
+		return nil, fmt.Errorf("verify %s against %s: %w", getAuthorityPath(directory), GetBundlePath(directory), err)
+	}
+	return authority, nil
 }
 
 // IssueNodeCertificates writes a new key and certificate for each of nodes.
 func IssueNodeCertificates(directory string, nodes []topology.Node, options CertificateOptions) error {
-	authority, err := loadAuthority(directory)
+	authority, err := loadTrustedAuthority(directory)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"leasekv/internal/topology"
 )
 
 // UserAction is the name of a subcommand of leasekv user.
@@ -47,8 +49,8 @@ func (c *UserChange) Describe() string {
 	return strings.Join(words, " ")
 }
 
-// ApplyTo returns the users after the change. It does not modify entries.
-func (c *UserChange) ApplyTo(entries []UserEntry) ([]UserEntry, error) {
+// ApplyTo returns the users after the change. It does not modify entries. Nodes of version must accept the result.
+func (c *UserChange) ApplyTo(entries []UserEntry, version topology.ClusterVersion) ([]UserEntry, error) {
 	next := slices.Clone(entries)
 	index := slices.IndexFunc(next, func(entry UserEntry) bool { return entry.Name == c.Name })
 	if c.Action == AddUser {
@@ -58,7 +60,17 @@ func (c *UserChange) ApplyTo(entries []UserEntry) ([]UserEntry, error) {
 	}
 	switch entry := &next[index]; c.Action {
 	case AddUser, ChangeUser, RotatePassword:
+		if c.Action != AddUser && !entry.Role.HasKeys() && c.Role.HasKeys() && len(c.KeyPatterns) == 0 {
+			return nil, fmt.Errorf("user %q has role %s and so no key patterns; pass --keys", c.Name, entry.Role)
+		}
 		entry.setPermissions(c.Role, c.KeyPatterns, c.WriteKeyPatterns)
+		if entry.Role == RoleReadOnly && entry.WriteKeyPatterns != nil {
+			if len(c.WriteKeyPatterns) > 0 {
+				return nil, fmt.Errorf("--write-keys is %.80q, but role %s cannot write", c.WriteKeyPatterns, entry.Role)
+			} else if version < topology.ClusterVersion8 {
+				return nil, fmt.Errorf("a read-only user keeps its write_keys %.80q only in a running cluster of version 8; pass --write-keys '*' to drop them", entry.WriteKeyPatterns)
+			}
+		}
 		entry.PasswordHashes = slices.Concat(entry.PasswordHashes, c.PasswordHashes)
 	case RetirePasswords:
 		entry.PasswordHashes = entry.PasswordHashes[len(entry.PasswordHashes)-1:]
@@ -81,7 +93,7 @@ func (e *UserEntry) setPermissions(role Role, keyPatterns, writeKeyPatterns []st
 	if role != "" {
 		e.Role = role
 	}
-	if slices.Contains(writeKeyPatterns, allKeysPattern) || len(writeKeyPatterns) == 0 && e.Role != RoleReadWrite {
+	if slices.Contains(writeKeyPatterns, allKeysPattern) || len(writeKeyPatterns) == 0 && !e.Role.HasKeys() {
 		e.WriteKeyPatterns = nil
 	} else if len(writeKeyPatterns) > 0 {
 		e.WriteKeyPatterns = writeKeyPatterns

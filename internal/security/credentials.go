@@ -48,8 +48,17 @@ type identity struct {
 
 // LoadCredentials reads the files of a node from a credentials directory.
 func LoadCredentials(directory, nodeName string) (*Credentials, error) {
-	credentials := &Credentials{directory: directory, nodeName: nodeName}
-	if _, err := credentials.Reload(); err != nil {
+	credentials, err := LoadIdentity(directory, nodeName)
+	if err == nil {
+		_, err = credentials.Reload()
+	}
+	return credentials, err
+}
+
+// LoadIdentity is LoadCredentials without the users, which the caller adds with Reload or SetReplicatedUsers.
+func LoadIdentity(directory, nodeName string) (*Credentials, error) {
+	credentials := &Credentials{directory: directory, nodeName: nodeName, users: newEmptyUsers()}
+	if _, err := credentials.reloadIdentity(); err != nil {
 		return nil, err
 	}
 	return credentials, nil
@@ -98,7 +107,13 @@ func (c *Credentials) reloadIdentity() (isChanged bool, err error) {
 
 func (c *Credentials) reloadUsers() (isChanged bool, err error) {
 	content, err := textfile.Read(GetUsersPath(c.directory))
-	if err != nil || c.users != nil && bytes.Equal(content, c.usersContent) {
+	c.usersMutex.Lock()
+	defer c.usersMutex.Unlock()
+	if c.areUsersReplicated && (err != nil || c.usersContent == nil) {
+		c.usersContent = content
+		return false, nil
+	}
+	if err != nil || c.usersContent != nil && bytes.Equal(content, c.usersContent) {
 		return false, err
 	}
 	file, err := parseUsersFile(c.directory, content)
@@ -106,12 +121,6 @@ func (c *Credentials) reloadUsers() (isChanged bool, err error) {
 		return false, err
 	}
 	c.usersContent = content
-	c.usersMutex.Lock()
-	defer c.usersMutex.Unlock()
-	if c.users == nil {
-		c.users, err = NewUsers(file.Entries)
-		return true, err
-	}
 	if !c.areUsersReplicated {
 		return true, c.users.Replace(file.Entries)
 	}

@@ -52,9 +52,14 @@ type permissions struct {
 
 // NewUsers returns the users of entries.
 func NewUsers(entries []UserEntry) (*Users, error) {
+	users := newEmptyUsers()
+	return users, users.Replace(entries)
+}
+
+func newEmptyUsers() *Users {
 	users := new(Users)
 	users.usersByName.Store(new(map[string][]*User))
-	return users, users.Replace(entries)
+	return users
 }
 
 // Replace changes the users, or nothing if an entry is invalid. It must not be called concurrently with itself.

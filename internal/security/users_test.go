@@ -53,7 +53,10 @@ func TestAuthenticatedUsersFollowReloads(t *testing.T) {
 		t.Error("HasAllKeys is wrong")
 	}
 	require.ErrorContains(t, EditUsers(directory, newEdit(AddUser, "fraud", RoleAdmin)), "already exists")
-	applyEdit(newEdit(ChangeUser, "fraud", RoleReadOnly))
+	require.ErrorContains(t, EditUsers(directory, newEdit(ChangeUser, "fraud", RoleReadOnly)), "--write-keys")
+	applyEdit(func(file *UsersFile) error {
+		return file.ApplyChange(UserChange{ChangeUser, UserEntry{Name: "fraud", Role: RoleReadOnly, WriteKeyPatterns: []string{"*"}}}, file.ApplyLocally)
+	})
 	requirePermissions(first, "true false false false")
 
 	applyEdit(newEdit(RotatePassword, "fraud", ""))

@@ -48,6 +48,7 @@ type UserEntry struct {
 	// KeyPatterns are glob patterns. The roles read-only and read-write need at least one; the others have none.
 	KeyPatterns []string `toml:"keys,omitempty" json:"keys,omitempty"`
 	// WriteKeyPatterns, unless it is empty, limits the writes of a read-write user to those of its keys that match one.
+	// A read-only user keeps it for its return to that role.
 	WriteKeyPatterns []string `toml:"write_keys,omitempty" json:"write_keys,omitempty"`
 	// PasswordHashes has more than one element during a rotation. The newest is last.
 	PasswordHashes []PasswordHash `toml:"password_sha256" json:"password_sha256,omitempty"`
@@ -120,9 +121,9 @@ func ValidateUsers(entries []UserEntry) error {
 	roles := []Role{RoleReadOnly, RoleReadWrite, RoleMonitor, RoleAdmin}
 	isNameUsed := make(map[string]bool, len(entries))
 	for _, entry := range entries {
-		switch {
-		case !userNamePattern.MatchString(entry.Name):
-			return fmt.Errorf("user name is %.80q, expected a match of %s", entry.Name, userNamePattern)
+		switch err := checkUserName(entry.Name); {
+		case err != nil:
+			return err
 		case isNameUsed[entry.Name]:
 			return fmt.Errorf("user %q already exists", entry.Name)
 		case !slices.Contains(roles, entry.Role):
@@ -131,7 +132,7 @@ func ValidateUsers(entries []UserEntry) error {
 			return fmt.Errorf("keys of user %q is %.80q, expected non-empty patterns, or %q for all keys", entry.Name, entry.KeyPatterns, allKeysPattern)
 		case !entry.Role.HasKeys() && len(entry.KeyPatterns) > 0:
 			return fmt.Errorf("keys of user %q is %.80q, but role %s has no access to keys", entry.Name, entry.KeyPatterns, entry.Role)
-		case entry.WriteKeyPatterns != nil && entry.Role != RoleReadWrite:
+		case entry.WriteKeyPatterns != nil && !entry.Role.HasKeys():
 			return fmt.Errorf("write_keys of user %q is %.80q, but role %s cannot write", entry.Name, entry.WriteKeyPatterns, entry.Role)
 		case entry.WriteKeyPatterns != nil && (len(entry.WriteKeyPatterns) == 0 || slices.Contains(entry.WriteKeyPatterns, "")):
 			return fmt.Errorf("write_keys of user %q is %.80q, expected non-empty patterns", entry.Name, entry.WriteKeyPatterns)
@@ -143,38 +144,71 @@ func ValidateUsers(entries []UserEntry) error {
 	return nil
 }
 
+// ErrUnknownOutcome marks the error of an ApplyFunc whose change may have been stored.
+var ErrUnknownOutcome = errors.New("the change is not confirmed")
+
+// pendingSuffix names the file of a password whose change is in progress, or has an unknown outcome.
+const pendingSuffix = ".pending"
+
 // ApplyFunc returns the users after a change.
 type ApplyFunc func(*UserChange) ([]UserEntry, error)
 
 // ApplyLocally is the ApplyFunc of users that are not replicated.
 func (f *UsersFile) ApplyLocally(change *UserChange) ([]UserEntry, error) {
-	return change.ApplyTo(f.Entries)
+	return change.ApplyTo(f.Entries, 0)
 }
 
 // ApplyChange generates a password if the action needs one, and keeps the file at GetPasswordPath current.
-func (f *UsersFile) ApplyChange(change UserChange, apply ApplyFunc) (err error) {
-	var password string
-	if change.Action.AddsPassword() {
-		password = rand.Text()
-		change.PasswordHashes = []PasswordHash{HashPassword(password)}
-	}
-	// The password file is last, so that a refused change does not overwrite a valid password.
-	if f.Entries, err = apply(&change); err != nil {
+func (f *UsersFile) ApplyChange(change UserChange, apply ApplyFunc) error {
+	if err := checkUserName(change.Name); err != nil {
 		return err
 	}
 	path := GetPasswordPath(f.directory, change.Name)
-	switch err := f.writeFile(); {
-	case err != nil:
+	_, err := os.Stat(path + pendingSuffix)
+	wasPending := err == nil
+	if wasPending && change.Action == RetirePasswords {
+		return fmt.Errorf("the newest password may be that of an interrupted command, in %s; run user rotate-password again first", path+pendingSuffix)
+	}
+	password := rand.Text()
+	if change.Action.AddsPassword() {
+		change.PasswordHashes = []PasswordHash{HashPassword(password)}
+		if err := writePassword(path+pendingSuffix, password); err != nil {
+			return err
+		}
+	}
+	// The password file is last, so that a refused change does not overwrite a valid password.
+	if f.Entries, err = apply(&change); err != nil && !wasPending && !errors.Is(err, ErrUnknownOutcome) {
+		return errors.Join(err, disk.RemoveFile(fileSystem, path+pendingSuffix))
+	} else if err != nil {
 		return err
+	}
+	switch err = f.writeFile(); {
+	case err != nil:
 	case change.Action == RemoveUser:
-		return disk.RemoveFile(fileSystem, path)
-	case password == "":
+		err = disk.RemoveFile(fileSystem, path)
+	case change.Action.AddsPassword():
+		err = writePassword(path, password)
+	default:
 		return nil
 	}
+	if err != nil {
+		return err
+	}
+	return disk.RemoveFile(fileSystem, path+pendingSuffix)
+}
+
+func writePassword(path, password string) error {
 	if err := disk.CreateDirectory(fileSystem, filepath.Dir(path), privateDirectoryMode); err != nil {
 		return err
 	}
 	return disk.ReplaceFile(fileSystem, path, []byte(password+"\n"), privateFileMode)
+}
+
+func checkUserName(name string) error {
+	if !userNamePattern.MatchString(name) {
+		return fmt.Errorf("user name is %.80q, expected a match of %s", name, userNamePattern)
+	}
+	return nil
 }
 
 func (f *UsersFile) writeFile() error {

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,9 @@ const (
 	MaxDecodedBytes = 4 * maxEncodedBytes
 )
 
+// ErrOtherUsersFile refuses a Change that another node can make.
+var ErrOtherUsersFile = errors.New("this node's users.toml differs from the most common one")
+
 // exampleValues has each key that Change.Assignments can name.
 var exampleValues = map[string]string{
 	leasePeriodKey: "3s", "visibility.mode": "recent", "visibility.unscheduled_keys": `["*:freeze"]`, "visibility.lead_covers_expiry": "true",
@@ -38,6 +42,10 @@ type Change struct {
 	User        *security.UserChange `json:"user,omitempty"`
 	// ClusterVersion, unless it is zero, finishes an upgrade.
 	ClusterVersion topology.ClusterVersion `json:"cluster_version,omitempty"`
+	// SeenTimestamp, unless it is zero, is the newest Settings.Timestamp at the start of the command.
+	SeenTimestamp uint64 `json:"seen_timestamp,omitempty"`
+	// UsersDigest, unless it is empty, names the users from which the first change of a User starts.
+	UsersDigest string `json:"users_digest,omitempty"`
 	// SkipsQuorum omits the compare-and-set, so it can undo a concurrent change.
 	SkipsQuorum bool `json:"skips_quorum,omitempty"`
 }
@@ -83,7 +91,7 @@ func (s *Settings) ConfirmLeasePeriod(maxPeriod time.Duration, now time.Time) *S
 }
 
 // ApplyChange returns the successor of s, or s itself if it already has the change.
-func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) (_ *Settings, err error) {
+func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) (*Settings, error) {
 	if change.RequestID != "" && slices.Contains(s.RequestIDs, change.RequestID) {
 		return s, nil
 	}
@@ -91,15 +99,12 @@ func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) 
 	next.RequestIDs = append([]string{change.RequestID}, s.RequestIDs[:min(len(s.RequestIDs), maxRequestIDCount-1)]...)
 	next.ClusterVersion = max(s.ClusterVersion, change.ClusterVersion)
 	for _, assignment := range change.Assignments {
-		if err := next.applyAssignment(assignment, defaults); err != nil {
+		if err := next.applyAssignment(assignment, change, defaults); err != nil {
 			return nil, err
 		}
 	}
 	if change.User != nil {
-		if next.Users == nil {
-			next.Users = defaults.Users
-		}
-		if next.Users, err = change.User.ApplyTo(next.Users); err != nil {
+		if err := next.applyUserChange(change, defaults); err != nil {
 			return nil, err
 		}
 	}
@@ -109,7 +114,20 @@ func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) 
 	return next, nil
 }
 
-func (s *Settings) applyAssignment(assignment string, defaults Defaults) error {
+func (s *Settings) applyUserChange(change Change, defaults Defaults) (err error) {
+	if s.Users == nil {
+		if change.UsersDigest != "" && change.UsersDigest != security.GetUsersDigest(defaults.Users) {
+			return ErrOtherUsersFile
+		}
+		s.Users = defaults.Users
+	}
+	if s.Users, err = change.User.ApplyTo(s.Users, s.ClusterVersion); err != nil {
+		return err
+	}
+	return s.recordChange(userKeyPrefix+change.User.Name, change)
+}
+
+func (s *Settings) applyAssignment(assignment string, change Change, defaults Defaults) error {
 	key, _, _ := strings.Cut(assignment, "=")
 	keys := slices.Sorted(maps.Keys(exampleValues))
 	if key = strings.TrimSpace(key); !slices.Contains(keys, key) {
@@ -123,7 +141,7 @@ func (s *Settings) applyAssignment(assignment string, defaults Defaults) error {
 	if key == leasePeriodKey {
 		s.LeasePeriods = LeasePeriods{Current: period, Max: max(periods.Max, period), Confirmed: periods.Confirmed}
 	} else {
-		s.Visibility = &visibility
+		s.Visibility, key = &visibility, visibilityKey
 	}
-	return nil
+	return s.recordChange(key, change)
 }

@@ -25,6 +25,8 @@ type Settings struct {
 	Users          []security.UserEntry    `json:"users,omitempty"`
 	// RequestIDs identifies the latest changes, so that a request whose outcome is unknown can be repeated.
 	RequestIDs []string `json:"request_ids,omitempty"`
+	// ChangedAt has the Timestamp of the last change of each user and setting, from cluster version 8.
+	ChangedAt map[string]uint64 `json:"changed_at,omitempty"`
 }
 
 // LeasePeriods is the state of rule R11. Max and Confirmed never decrease.
@@ -45,7 +47,7 @@ func (s *Settings) GetLeasePeriods(filePeriod time.Duration) LeasePeriods {
 }
 
 // Merge returns s itself unless received is newer. A rollback or a change without a quorum can make a newer version
-// that lacks something of s. The result then keeps what must not decrease, and is newer than both.
+// that lacks something of s. The result then keeps what must not decrease or was changed later, and is newer than both.
 func (s *Settings) Merge(received *Settings) *Settings {
 	if received.Timestamp <= s.Timestamp {
 		return s
@@ -58,7 +60,7 @@ func (s *Settings) Merge(received *Settings) *Settings {
 	if received.Users == nil {
 		merged.Users = s.Users
 	}
-	if merged.ClusterVersion == received.ClusterVersion && merged.LeasePeriods == received.LeasePeriods &&
+	if !merged.keepLaterChanges(s) && merged.ClusterVersion == received.ClusterVersion && merged.LeasePeriods == received.LeasePeriods &&
 		merged.Visibility == received.Visibility && len(merged.Users) == len(received.Users) {
 		return received
 	}

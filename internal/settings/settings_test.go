@@ -12,6 +12,8 @@ import (
 	"leasekv/internal/security"
 )
 
+var testTime = time.Unix(1.8e9, 0)
+
 var testDefaults = Defaults{
 	LeasePeriod: 2 * time.Second, Visibility: config.Visibility{Mode: config.VisibilityAll, UnscheduledKeys: []string{"a"}},
 	Users: []security.UserEntry{newUser("admin", security.RoleAdmin)},
@@ -27,7 +29,7 @@ func newUserChange(action security.UserAction, name string) Change {
 
 func applyChange(t *testing.T, current *Settings, change Change) *Settings {
 	t.Helper()
-	next, err := current.ApplyChange(change, testDefaults, time.Now())
+	next, err := current.ApplyChange(change, testDefaults, testTime)
 	require.NoError(t, err)
 	return next
 }

@@ -25,6 +25,7 @@ async function connectIORedis(isReader) {
     })
     : new Redis({ ...seeds[0], ...options, lazyConnect: true });
   await client.on("error", ignoreError).connect();
+  if (isCluster) assert.equal(client.nodes("master").length, new Set(client.slots.map(([name]) => name)).size);
   return {
     client,
     nodes: isCluster ? client.nodes("master") : [client],

@@ -1,0 +1,15 @@
+# Other commands undid a revocation
+
+**Found by** independent testers (models) of access control and of the tools.
+
+**Symptom.** A removed user or permission came back at every node in three ways: after `config set --without-quorum` at a partitioned node, after a first `user` command that was retried at a node with an old users.toml, and
+when an interrupted `user change` reached its node after a later one.
+
+**Cause.** One timestamp covered all users and settings, so the newest copy won whole. A change had no precondition, so it applied to whatever its node had.
+
+**Fix.** From cluster version 8 the settings record when each user and setting last changed, for 90 days, also after a removal. A merge keeps the later state of each. A change carries the newest timestamp that its command saw,
+and is refused if its user or setting has changed since. The first change names the digest of the users that it starts from.
+
+**Tests.** `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
+
+**Cost.** A new field in the stored settings. Of two concurrent commands on one user, the second must be repeated. The first and third fix start with `upgrade finish`.
