@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"os"
@@ -11,10 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/admin"
 	"leasekv/internal/changestream"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/security"
 	"leasekv/internal/settings"
 )
@@ -112,4 +116,40 @@ func TestNodeThatMissedRemovalsObeysNoRemovedUser(t *testing.T) {
 			return admin.NewUserClient(d.loadAccess(t, security.AdminUserName), address).Call(ctx, http.MethodGet, "/debug/pprof/goroutine", nil, nil)
 		})
 	})
+}
+
+func TestRemovedAdminAndRemovedNodeLoseAllAccess(t *testing.T) {
+	t.Parallel()
+	d, ctx := newSecureDeployment(t).startCluster(t), t.Context()
+	d.runTool(t, "user add former --role admin")
+	former := admin.NewUserClient(d.loadAccess(t, "former"), d.cluster.FindNode("tokyo-0").AdminAddress)
+	d.signalNodes(t, syscall.SIGKILL, "tokyo-0")
+	d.requireToolError(t, "has not reached tokyo-0", "user remove former")
+
+	// The command waits for the new node, after it has removed the old one.
+	replacement := exec.CommandContext(ctx, executable, "node", "replace", "tokyo-0", "--new-name", "tokyo-1")
+	replacement.Dir = d.operatorDirectory
+	require.NoError(t, replacement.Start())
+	t.Cleanup(func() { _ = replacement.Wait() }) // The end of t.Context has killed it.
+	waitUntil(t, func() error {
+		var members json.RawMessage
+		err := admin.NewUserClient(d.loadAccess(t, security.AdminUserName), d.cluster.Nodes[0].AdminAddress).Call(ctx, http.MethodGet, admin.ClusterPath, nil, &members)
+		if bytes.Contains(members, []byte(`"tokyo-0"`)) {
+			return errors.New("tokyo-0 is a member")
+		}
+		return err
+	})
+
+	d.signalNodes(t, syscall.SIGKILL, "london-0", "sydney-0")
+	d.startNode(t, "tokyo-0")
+	d.waitForLog(t, "tokyo-0", `"serving"`)
+	var err error
+	waitUntil(t, func() error {
+		if err = former.Call(ctx, http.MethodGet, "/debug/pprof/goroutine", nil, nil); checkErrorText(err, "503") == nil {
+			return err
+		}
+		return nil
+	})
+	assert.Error(knownissue.ExpectFailure(t, "removed-admin-at-isolated-node"), err)
+	assert.Error(knownissue.ExpectFailure(t, "no-certificate-revocation"), d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, security.ApplicationUserName)).Echo(ctx, "connected").Err())
 }

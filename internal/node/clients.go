@@ -22,7 +22,7 @@ func (s *server) createClientServer() (func() error, error) {
 	options := resp.Options{
 		NodeID: s.self.ID, Version: s.options.Version, Keyspace: s.keyspace, RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
-		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing,
+		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
 	}
 	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
 	if s.credentials != nil {

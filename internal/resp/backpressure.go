@@ -15,6 +15,8 @@ const (
 	// reserveFactor is how many times its own usage a connection must leave free. Connections that hold much memory
 	// therefore stop first, and cannot take the share of those that hold little.
 	reserveFactor = 8
+	// connectionAllowance is the memory that a connection may hold whatever the others do.
+	connectionAllowance = 16 << 10
 	// maxQueuedWriteSize is the size of the writes that may wait for admission before the connections that have more than
 	// an equal share of it pause. It keeps the Backend busy, and the wait far below the Backend's timeout.
 	maxQueuedWriteSize = 512 << 10
@@ -49,12 +51,14 @@ type memoryBudget struct {
 
 func (b *memoryBudget) addUsage(size int) { b.used.Add(int64(size)) }
 
+func (b *memoryBudget) isScarce() bool { return int(b.used.Load()) > b.limit/2 }
+
 // getReserve returns the memory that a connection must leave free if it holds ownSize bytes.
 func (b *memoryBudget) getReserve(ownSize int) int { return min(reserveFactor*ownSize, b.limit/4) }
 
 // checkRoom returns an error unless a connection that holds ownSize bytes may take size more.
 func (b *memoryBudget) checkRoom(size, ownSize int) error {
-	if total, limit := int(b.used.Load())+size, b.limit-b.getReserve(ownSize+size); total > limit {
+	if total, limit := int(b.used.Load())+size, b.limit-b.getReserve(ownSize+size); total > limit && ownSize+size > connectionAllowance {
 		return fmt.Errorf("total client memory %d exceeds the limit of %d for a connection that holds %d", total, limit, ownSize+size)
 	}
 	return nil

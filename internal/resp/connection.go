@@ -117,12 +117,25 @@ func (c *connection) handleInput() (isFinished bool) {
 		}
 		c.isClosing = c.isClosing || err != nil
 		if size > inputBufferSize/2 {
-			runtime.Gosched() // A bulk client must not hold the processor for a whole time slice.
+			c.yieldProcessor() // A bulk client must not hold the processor for a whole time slice.
 		}
 	}
 	c.reportInput(len(c.input) > 0)
 	c.releaseWorkspace()
 	return c.shouldStop()
+}
+
+// yieldProcessor counts large buffers meanwhile, or drops them, because every connection may be runnable at once.
+func (c *connection) yieldProcessor() {
+	if size := cap(c.values) + cap(c.output) + cap(c.tlsRecords); size > 2*maxRetainedSize {
+		if c.server.memory.isScarce() {
+			c.dropBuffersAbove(0)
+		} else {
+			c.server.memory.addUsage(size)
+			defer c.server.memory.addUsage(-size)
+		}
+	}
+	runtime.Gosched()
 }
 
 func (c *connection) acquireWorkspace() {
@@ -174,10 +187,11 @@ func (c *connection) consumeInput(size int) {
 			c.executeCommand(c.arguments)
 			commandCount++
 		}
-		if len(c.output) >= outputBatchSize {
+		// A client that does not read leaves a whole batch in the budget, so batches are small while that is scarce.
+		if len(c.output) >= outputBatchSize || len(c.output) >= initialOutputSize && c.server.memory.isScarce() {
 			c.sendOutput()
 			// Otherwise each connection with a backlog runs for a whole time slice before the engine renews a lease.
-			runtime.Gosched()
+			c.yieldProcessor()
 		}
 		if c.pipeline.isBusy.Load() {
 			c.dropBuffersAbove(maxRetainedSize) // The next command may wait for a client that does not read.

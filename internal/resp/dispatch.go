@@ -86,6 +86,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		err = c.authorizeCommand(spec, arguments)
 	}
 	if err == nil {
+		arguments = dropRepeatedOption(spec, arguments)
 		c.sampleKeys(spec, arguments)
 		err = c.redirectCommand(spec, arguments)
 	}
@@ -119,6 +120,21 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		c.submitRequests(nil, request)
 	}
 	return err
+}
+
+// dropRepeatedOption keeps the last repeat of the option of GETEX, as Redis does. Earlier leaders reject a repeat.
+func dropRepeatedOption(spec *command.Spec, arguments [][]byte) [][]byte {
+	if spec.Name != "getex" || len(arguments) < 4 {
+		return arguments
+	}
+	options, width := arguments[2:], 2
+	if command.NormalizeOption(options[0]) == "PERSIST" {
+		width = 1
+	}
+	for len(options) > width && bytes.EqualFold(options[0], options[width]) {
+		options = options[width:]
+	}
+	return slices.Concat(arguments[:2], options)
 }
 
 // readLocally answers a read if that needs no waiting. It does not allocate for a few keys.

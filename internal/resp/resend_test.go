@@ -1,13 +1,21 @@
 package resp
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/knownissue"
 )
 
 func (s *testSite) refuseRequests(t *testing.T, count int, reply []byte) {
@@ -109,4 +117,32 @@ func TestNoRedirectionWaitsBehindWrite(t *testing.T) {
 	site.completeRequests(slow...)
 	site.releaseRequests()
 	client.expectReplies("+OK", "+OK", "nil")
+}
+
+// closingConnection loses the reply to the first INCRBY, as a crash of the node does.
+type closingConnection struct {
+	net.Conn
+	hasClosed *atomic.Bool
+}
+
+func (c closingConnection) Write(data []byte) (int, error) {
+	size, err := c.Conn.Write(data)
+	if err == nil && bytes.Contains(data, []byte("incrby")) && !c.hasClosed.Swap(true) {
+		_, err = c.Read(make([]byte, 1))
+		err = errors.Join(err, c.Close(), io.EOF)
+	}
+	return size, err
+}
+
+func TestDefaultGoRedisDebitsOnceAfterLostReply(t *testing.T) {
+	hasClosed := new(atomic.Bool)
+	client := redis.NewClient(&redis.Options{Addr: startSite(t, Options{}).addresses[0], Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return closingConnection{connection, hasClosed}, err
+	}})
+	defer func() { require.NoError(t, client.Close()) }()
+	client.IncrBy(t.Context(), "spent", 70)
+	spent, err := client.Get(t.Context(), "spent").Result()
+	require.NoError(t, err)
+	assert.Equal(knownissue.ExpectFailure(t, "default-client-resends"), "70", spent)
 }

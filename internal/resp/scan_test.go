@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -273,4 +275,34 @@ func TestEpochChangesWithEverySlotMap(t *testing.T) {
 		epochs[getEpoch()] = true
 		require.Len(t, epochs, index+1)
 	}
+}
+
+func TestRestartedNodeListsRangesOfEarlierSlotMaps(t *testing.T) {
+	site := startSite(t, Options{IsRestarted: true})
+	site.setSlotMap(site.GetSlotMap())
+	keys := site.addKeys("key:%d", 100)
+	require.Equal(t, keys, site.dialClusterPort(t, 0).scanToEnd(0, 7))
+	site.advanceClock(2 * staleMapPeriod)
+	require.ElementsMatch(t, keys, append(site.dialClusterPort(t, 0).scanToEnd(0, 7), site.dialClusterPort(t, 1).scanToEnd(0, 7)...))
+}
+
+func TestClusterScanAfterOtherProcessOfHostHasLoadedSlotMap(t *testing.T) {
+	site := startSite(t, Options{})
+	site.setSlotMap(newSlotMap(16, nodeIDs{1}, nodeIDs{1}))
+	keys := site.addKeys("key:%d", 100)
+	site.dialClusterPort(t, 0).runScript("CLUSTER SLOTS => [[:0 :16383...")
+	site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{1, 2}))
+	site.advanceClock(time.Hour)
+	site.dialClusterPort(t, 0).runScript("CLUSTER SLOTS => [[:0 :8191...")
+	assert.Len(knownissue.ExpectFailure(t, "cluster-scan-with-old-map"), site.dialClusterPort(t, 0).scanToEnd(0, 7), len(keys))
+}
+
+func TestCursorIsInvalidAfterEveryChangeOfSlotMap(t *testing.T) {
+	slotMap := newSlotMap(16, nodeIDs{1}, nodeIDs{1})
+	tracker, tags := scopeTracker{nodeID: 1, getSlotMap: func() *SlotMap { return slotMap }}, map[uint64]bool{}
+	for id := range topology.NodeID(2000) { // The hashes of some of these maps collide.
+		slotMap = newSlotMap(16, nodeIDs{1, id + 2}, nodeIDs{1, id + 2})
+		tags[tracker.updateScopes(time.Time{}).served.tag] = true
+	}
+	require.Len(t, tags, 2000)
 }

@@ -89,6 +89,8 @@ type Options struct {
 	// AnswerTimeout bounds the time from reading a command to its answer, including the wait behind others.
 	// It defaults to 3.9 s.
 	AnswerTimeout time.Duration
+	// IsRestarted says that clients may have a slot map from before this process.
+	IsRestarted bool
 	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
 	WriteTimeout time.Duration
 	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
@@ -145,7 +147,7 @@ func NewServer(backend Backend, options Options) *Server {
 		startTime:   time.Now(),
 		memory:      &memoryBudget{limit: options.MaxTotalMemory},
 		getTime:     time.Now,
-		scopes:      scopeTracker{nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
+		scopes:      scopeTracker{isRestarted: options.IsRestarted, nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections: make(map[*connection]struct{}),
 	}
 	server.rejections.SetLimit(min(maxRejectionCount, 8+options.MaxConnections/8)) // A low limit may be that of the file descriptors.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/respclient"
 	"leasekv/internal/security"
 )
@@ -83,4 +85,27 @@ func TestOpenConnectionLosesEveryPermissionWithItsUser(t *testing.T) {
 	require.NoError(t, users.Replace(buildEntries("successor", "*")))
 	client.runScript("HELLO => -NOAUTH...")
 	client.expectEOF()
+}
+
+func TestLastRepeatOfExpiryOptionCounts(t *testing.T) {
+	startSite(t, Options{}).dialServer(t, 0).runScript(`SET key value => +OK
+		GETEX key EX 5 ex 7 => value
+		TTL key => :7
+		GETEX key EX 5 PX 7 => -ERR syntax error
+		GETEX key EX 5 EX => -ERR syntax error
+		GETEX key PERSIST PERSIST => value
+		TTL key => :-1`)
+}
+
+// redis-py returns such a connection to its pool without UNWATCH.
+func TestFailedWatchDoesNotFailLaterTransaction(t *testing.T) {
+	site := startSite(t, Options{})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	client := site.dialServer(t, 0)
+	client.sendCommands("WATCH card")
+	site.refuseRequests(t, 1, command.EncodeClusterDown("cause"))
+	client.expectReplies("-CLUSTERDOWN cause")
+	site.releaseRequests()
+	client.runScript("MULTI => +OK\nSET other 1 => +QUEUED")
+	assert.Equal(knownissue.ExpectFailure(t, "exec-reports-false-conflict"), "[+OK]", client.runCommand("EXEC"))
 }

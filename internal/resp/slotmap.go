@@ -46,13 +46,27 @@ type scope struct {
 
 // buildNodeScope returns a scope for the cluster clients of a node. The tag covers owners, the nodes of all ranges,
 // because during this node's iteration a range may move between two other nodes, to one that the client has scanned.
-func (m *SlotMap) buildNodeScope(id topology.NodeID, owners []topology.NodeID, isSelected func(rangeIndex int) bool) scope {
+func (t *scopeTracker) buildNodeScope(m *SlotMap, owners []topology.NodeID, isSelected func(rangeIndex int) bool) scope {
 	built, hasher := scope{intervals: m.SelectIntervals(isSelected)}, xxh3.New()
-	for _, field := range []any{id, owners, built.intervals} {
+	for _, field := range []any{t.nodeID, owners, built.intervals} {
 		_ = binary.Write(hasher, binary.LittleEndian, field) // Each field has a fixed size, and a hasher does not fail.
 	}
-	built.tag = 1 + hasher.Sum64()%(1<<cursorTagBitCount-1)
+	built.tag = t.assignTag(hasher.Sum64())
 	return built
+}
+
+// assignTag derives the tag from hash, so that cursors survive a restart, unless another scope has had that tag.
+func (t *scopeTracker) assignTag(hash uint64) uint64 {
+	const tagCount = 1<<cursorTagBitCount - 1
+	if t.hashesByTag == nil || len(t.hashesByTag) > tagCount/16 {
+		t.hashesByTag = map[uint64]uint64{}
+	}
+	tag := 1 + hash%tagCount
+	for t.hashesByTag[tag] != 0 && t.hashesByTag[tag] != hash {
+		tag = 1 + tag%tagCount
+	}
+	t.hashesByTag[tag] = hash
+	return tag
 }
 
 // scanScope is the scope of a client whose slot map is not from before oldestMapTime.
@@ -79,11 +93,13 @@ func (s *scopeSet) selectScanScope(mapTime time.Time) scope {
 
 // scopeTracker follows the slot map. Its methods are safe for concurrent use.
 type scopeTracker struct {
-	nodeID     topology.NodeID
-	getSlotMap func() *SlotMap
+	nodeID      topology.NodeID
+	getSlotMap  func() *SlotMap
+	isRestarted bool
 
-	mutex   sync.Mutex
-	current *scopeSet
+	mutex       sync.Mutex
+	current     *scopeSet
+	hashesByTag map[uint64]uint64
 	// movedAt has, by range, the last change of the slot map after which a client with an earlier map might get the
 	// range from no other node.
 	movedAt map[int]time.Time
@@ -97,6 +113,9 @@ func (t *scopeTracker) updateScopes(now time.Time) *scopeSet {
 	defer t.mutex.Unlock()
 	if slotMap := t.getSlotMap(); t.current == nil {
 		t.movedAt, t.mapSentAt = make(map[int]time.Time), make(map[netip.Addr]time.Time)
+		for index := 0; t.isRestarted && index < len(slotMap.Primaries); index++ {
+			t.movedAt[index] = now // The previous process may have served any range.
+		}
 		t.current = t.buildScopes(slotMap, now.UnixMilli())
 	} else if !slotMap.IsEqual(t.current.slotMap) {
 		t.recordMoves(t.current.slotMap, slotMap, now)
@@ -123,8 +142,8 @@ func (t *scopeTracker) buildScopes(m *SlotMap, epoch int64) *scopeSet {
 	built := &scopeSet{
 		slotMap: m, epoch: epoch,
 		site:       scope{intervals: m.SelectIntervals(func(int) bool { return true })},
-		configured: m.buildNodeScope(t.nodeID, m.Primaries, func(index int) bool { return m.Primaries[index] == t.nodeID }),
-		served:     m.buildNodeScope(t.nodeID, m.ServingNodes, func(index int) bool { return m.ServingNodes[index] == t.nodeID }),
+		configured: t.buildNodeScope(m, m.Primaries, func(index int) bool { return m.Primaries[index] == t.nodeID }),
+		served:     t.buildNodeScope(m, m.ServingNodes, func(index int) bool { return m.ServingNodes[index] == t.nodeID }),
 	}
 	moveTimes := []time.Time{{}}
 	for _, movedAt := range t.movedAt {
@@ -135,7 +154,7 @@ func (t *scopeTracker) buildScopes(m *SlotMap, epoch int64) *scopeSet {
 	slices.SortFunc(moveTimes, time.Time.Compare)
 	for _, mapTime := range slices.Backward(moveTimes) {
 		isListed := func(index int) bool { return t.isOwnRange(m, index) || t.movedAt[index].After(mapTime) }
-		built.scans = append(built.scans, scanScope{m.buildNodeScope(t.nodeID, m.ServingNodes, isListed), mapTime})
+		built.scans = append(built.scans, scanScope{t.buildNodeScope(m, m.ServingNodes, isListed), mapTime})
 	}
 	return built
 }
