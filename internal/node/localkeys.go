@@ -47,7 +47,11 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 		time.Sleep(barrierPollInterval)
 	}
 	if isStored {
-		if err := read(barrier.GetPassedSeal()); err != nil {
+		passed, err := r.awaitExpiry(ctx, rangeID, barrier)
+		if err == nil {
+			err = read(passed)
+		}
+		if err != nil {
 			return err
 		}
 		isValid, isStored = barrier.GetState()
@@ -59,6 +63,19 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 		return fmt.Errorf("node %s has not stored the latest writes of range %d", r.self.Name, rangeID)
 	}
 	return nil
+}
+
+// awaitExpiry returns a seal that covers every key that a read has found expired before the barrier.
+func (r *copyReader) awaitExpiry(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier) (rangelog.Seal, error) {
+	for delay := barrierPollInterval; ctx.Err() == nil; delay += barrierPollInterval {
+		passed := barrier.GetPassedSeal()
+		if isDecided, err := barrier.IsExpiryDecided(passed); isDecided || err != nil {
+			return passed, err
+		}
+		r.createBarriers(rangeID + 1)
+		time.Sleep(delay)
+	}
+	return rangelog.Seal{}, fmt.Errorf("node %s cannot decide which keys of range %d have expired", r.self.Name, rangeID)
 }
 
 func (r *copyReader) createBarriers(start topology.RangeID) {

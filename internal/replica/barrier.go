@@ -22,6 +22,8 @@ type StoreBarrier struct {
 	lineage   lineage.Lineage
 	committed storage.Position
 	seals     rangelog.Seals // Those that were visible.
+
+	expiryHorizon rangelog.Seal
 }
 
 // CreateStoreBarrier returns an invalid barrier unless this node has a lease on the range. It takes no lock.
@@ -36,6 +38,7 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 	}
 	now := e.readVisibilityTime()
 	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex, lineage: v.Lineage, committed: v.Committed, seals: v.Seals}
+	barrier.expiryHorizon = e.getExpiryHorizon(v)
 	for _, pending := range v.Entries {
 		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
 			barrier.index = max(barrier.index, pending.Index)
