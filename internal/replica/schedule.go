@@ -39,6 +39,8 @@ const (
 	// bound of a step, so a longer one delays fewer reads. It adds half of its length to each write.
 	maxVisibilityGrid = 48 * time.Millisecond
 	recentKeyWindow   = time.Minute
+	// maxAnswerableLead lets a write become visible before its timeout, however long the lease period is.
+	maxAnswerableLead = clientTimeout / 2
 )
 
 // scheduler chooses visibility times at a leader.
@@ -79,7 +81,7 @@ func (e *Engine) updateLead() {
 		lead = min(lead+e.getSurgeMargin(), e.timing.GetMaxLead())
 	}
 	// A batch is proposed half a flush interval before its lead begins.
-	e.lead = max(lead-e.flushInterval/2, 0) + time.Millisecond
+	e.lead = max(min(lead, maxAnswerableLead)-e.flushInterval/2, 0) + time.Millisecond
 	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
 		e.grid = (e.grid / 2).Truncate(time.Millisecond)
 	}

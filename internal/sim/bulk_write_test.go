@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/transport"
 )
 
@@ -62,6 +64,7 @@ func TestExtraTimeoutOutlastsLostProposals(t *testing.T) {
 		p := s.getNode(4).process
 		p.callEngine(localSource, func() { p.engine.Submit(request, func(encoded []byte, _ bool) { reply = string(encoded) }) })
 		s.runFor(2 * answerTimeout)
+		assert.NotEmpty(knownissue.ExpectFailure(t, "bulk-write-exceeds-answer-timeout"), reply)
 		s.healLinks()
 		s.runUntil(func() bool { return reply != "" })
 		require.Equal(t, formatInteger(1), reply)

@@ -1,0 +1,40 @@
+//go:build long
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"leasekv/internal/command"
+	"leasekv/internal/knownissue"
+)
+
+func TestWritesResumeWithinALeasePeriodBesideACrashedAndAStarvedVoter(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		writes := startOpenLoad(s, s.nodes[s.voterSiteCount:], 200, 100)
+		s.runFor(5 * time.Second)
+		s.crashNode(s.getNode(2))
+		s.runFor(s.leasePeriod / 5)
+		s.getNode(1).cpuCosts = cpuCosts{perCall: 1600 * time.Microsecond}
+		s.runFor(answerTimeout)
+		assert.LessOrEqual(knownissue.ExpectIntermittentFailure(t, "late-writes-after-two-voter-faults"), writes.maxLatency, promisedWriteTime)
+	})
+}
+
+func TestBulkLoadGetsNoOtherWriteRefused(t *testing.T) {
+	t.Parallel()
+	reserveLargeHeap(t)
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			n.cpuCosts = cpuCosts{perCall: 20 * time.Microsecond, perKiB: 100 * time.Microsecond}
+		}
+		writes := startOpenLoad(s, s.nodes, 200, 100)
+		writes.priority, startOpenLoad(s, s.nodes, 600, 64<<10).priority = command.PipelinedPriority, command.BulkPriority
+		s.runFor(8 * time.Second)
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "bulk-load-fails-other-writes"), writes.failureCount)
+	})
+}
