@@ -1,0 +1,25 @@
+# An uncertain write overwrote its acknowledged successor
+
+**Found by** independent testers (models) of the core, the clients, the tools and recorded histories.
+
+**Symptom.** `SET card active` got `UNCERTAIN`, a later `SET card frozen` got `OK`, and the card ended active. One paused node was enough:
+within a bulk pipeline, through a priority queue, behind a delayed reply, after a restart of the forwarding node, or through the proxy with TLS.
+
+**Cause.** A copy of an abandoned write could enter the log at any time. A guard of 3.8 s in one node's memory stood in for an order.
+
+**Fix.** Each copy has a deadline that the leader checks, and `UNCERTAIN` waits until it has passed (R5). The client server, the proxy and the bulk writer pass
+their own timeouts on. Two other designs were rejected on paper:
+
+- A deadline in wall time would stop all writes whenever the expiry interval is wide, as with one voter down and one wrong clock. The receiver's elapsed time needs no such assumption.
+- A fixed deadline of a forward is either too short for an election or too long for the key's writes to resume within `lease_period`. It is short and renewed instead.
+
+Before cluster version 8 the guard remains. It now counts from the write's timeout and caps the successor's priority, and the proxy no longer takes one TLS record for an empty socket.
+
+**Tests.** The simulator checks the order after every `UNCERTAIN`; `writeOrderScenarios` and three `r5-` mutations aim at it. In the proxy,
+`TestUncertainFollowsTheDeadlineOfTheWrite` and `TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt`. The two changes of the old guard have no test of their own.
+
+**Still open.** A write whose client got no reply at all, and clusters before version 8: `internal/sim/write_limits_test.go`.
+
+**Cost.** New wire fields and a record (version 8), and `CLIENT DEADLINE`. `UNCERTAIN` after a snapshot, or after the proxy loses a connection, now takes up to 4 s and delays
+the connection's later replies. A forward to a node that pauses for over half of `lease_period` fails instead of waiting. The proxy sends one more command for each write, waits a
+round trip before a new connection's first write, and limits a bulk load by a window. Speed is not measured.
