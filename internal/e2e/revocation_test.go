@@ -55,7 +55,8 @@ func (d runningDeployment) signalNodes(t *testing.T, signal syscall.Signal, name
 		require.NoError(t, d.processes[name].Process.Signal(signal))
 		if signal == syscall.SIGKILL {
 			_ = d.processes[name].Wait() // It reports the signal.
-		} else if signal == syscall.SIGSTOP {
+		}
+		if signal == syscall.SIGSTOP {
 			_, err := syscall.Wait4(d.processes[name].Process.Pid, nil, syscall.WUNTRACED, nil)
 			require.NoError(t, err)
 		}
