@@ -6,11 +6,12 @@
 
 **Cause.** The first write's `MOVED` waited behind the connection's other writes. Meanwhile the client loaded the new slot map and sent the second write there. Then it resent the first.
 
-**Fix.** A connection that has pipelined a write is redirected for no further slot. The node serves or forwards its commands.
+**Fix.** A connection that has pipelined a write is redirected for a further slot only while it has no other command in progress. Otherwise the node serves or forwards the command.
+A first attempt never redirected such a connection, and node-redis then did not return to a recovered node (`TestClusterClientsFollowTheSlotMap`).
 
 The same tester found four faults that are inside libraries: ioredis knows no key of `ONCE`, moves a transaction away from its `WATCH`, and omits a disconnected node from `nodes()`; redis-py reports a lost reply of `EXEC` as a
 conflict. docs/clients.md has the safe form of each, and test/clients uses them.
 
 **Test.** `TestNoRedirectionWaitsBehindWrite`.
 
-**Cost.** A pipelining writer that does not poll the slot map (redis-py, node-redis) stays at a substitute node until one of its connections is new or fails.
+**Cost.** A pipelining writer that does not poll the slot map (redis-py, node-redis) stays at a substitute node until it sends a sole command, or one of its connections is new or fails.

@@ -61,6 +61,8 @@ type connection struct {
 	openedAt   time.Time
 	// isLastCommandWrite is set only if mayResend holds.
 	isLastCommandWrite bool
+	// hasFurtherInput is set if bytes follow the current command in input.
+	hasFurtherInput bool
 	// skippedKeyCount is the number of key accesses until the next sample.
 	skippedKeyCount int
 	// commandCount is updated once for each input, and may be read by any goroutine.
@@ -177,6 +179,7 @@ func (c *connection) consumeInput(size int) {
 			break
 		}
 		unparsed = unparsed[size:]
+		c.hasFurtherInput = len(unparsed) > 0
 		if c.server.options.PrefetchKeys != nil && !c.needsAuthentication() {
 			c.prefetcher.prepareCommand(c.arguments, unparsed, &c.server.options)
 		}

@@ -29,8 +29,8 @@ type routingState struct {
 // redirectCommand returns MOVED if a cluster client should reload its slot map.
 //
 // A client resends a redirected command elsewhere, so the later commands of its pipeline for that slot must not run here.
-// A connection that pipelines writes is not redirected: while its MOVED waits behind a write, the client can send a later
-// write of the key to the other node.
+// A connection that pipelines writes is redirected only at a sole command: while a MOVED waits behind a write, the client
+// can send a later write of the key to the other node.
 func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) error {
 	if c.clientKind != ClusterClient || spec.FirstKey == 0 {
 		return nil
@@ -50,7 +50,7 @@ func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) err
 		return nil
 	}
 	now := c.server.getTime()
-	if now.Sub(c.routing.lastSlotAddedAt) < redirectInterval || c.pipeline.hasPipelinedWrite() {
+	if now.Sub(c.routing.lastSlotAddedAt) < redirectInterval || (c.hasFurtherInput || c.pipeline.isBusy.Load()) && c.pipeline.hasPipelinedWrite() {
 		return nil
 	}
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
