@@ -81,8 +81,8 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 		l.recordNodeClock(reply)
 		return true
 	}
-	if r := s.proxy.router; !l.isRejected && r.acceptedIdentity.Load().isRejected.Load() {
-		r.adoptIdentity(l.identity)
+	if identities := &s.proxy.router.identities; !l.isRejected && identities.hasRejection.Load() {
+		identities.addIdentity(l.identity)
 	}
 	if isRefusal(reply) {
 		l.node.markLate()

@@ -112,8 +112,8 @@ func (s *session) handleClient(arguments [][]byte) error {
 		requested := s.identity
 		requested.isLowPriority = command.NormalizeOption(arguments[2]) == "LOW"
 		s.changeIdentity(requested, arguments)
-	case subcommand == "KILL":
-		return command.Error("ERR CLIENT KILL is not available through the proxy: send it to the node that has the connection")
+	case subcommand == "KILL" || subcommand == "DEADLINE":
+		return fmt.Errorf("ERR CLIENT %s is not available through the proxy: send it to a node", subcommand)
 	case len(arguments) != 2:
 		s.forwardCommand(arguments, nil)
 	case subcommand == "ID":

@@ -98,7 +98,7 @@ func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
 	}
 	// A node that rejects the identity refuses the following commands too, and those replies tell the client why.
 	if !isErrorReply(hello) {
-		r.adoptIdentity(l.identity)
+		r.identities.addIdentity(l.identity)
 	}
 	l.owner.Load().completeHandshake(l, clockReply) // Only a reply to an attempt releases a link.
 	for {

@@ -34,8 +34,7 @@ type healthChecker struct {
 	isBusy     atomic.Bool
 	connection net.Conn
 	reader     *bufio.Reader
-	// identity is that of connection. rejectedIdentity is not sent again, since each failed login is an audit record.
-	identity, rejectedIdentity *checkIdentity
+	identity   identity // Of connection.
 }
 
 func (c *healthChecker) closeConnection() {
@@ -87,8 +86,7 @@ func (r *router) checkNode(ctx context.Context, n *node) error {
 		} else if isRefusal(reply) {
 			return respclient.ReplyError(bytes.TrimSpace(reply[1:]))
 		}
-		n.checker.rejectedIdentity = n.checker.identity
-		n.checker.identity.isRejected.Store(true)
+		r.identities.recordRejection(n, n.checker.identity)
 		return errNotAuthenticated
 	}
 	var routes slotmap.Routes
@@ -115,9 +113,8 @@ func (r *router) queryRoutes(ctx context.Context, n *node) (reply []byte, err er
 		if c.connection, err = r.options.dialNode(ctx, n.address); err != nil {
 			return nil, err
 		}
-		if c.reader, c.identity = bufio.NewReader(c.connection), r.acceptedIdentity.Load(); c.identity != c.rejectedIdentity {
-			commands = slices.Insert(commands, 0, c.identity.encodeHello())
-		}
+		c.reader, c.identity = bufio.NewReader(c.connection), r.identities.selectIdentity(n)
+		commands = slices.Insert(commands, 0, c.identity.encodeHello())
 	}
 	if err = c.connection.SetDeadline(deadline); err == nil {
 		_, err = c.connection.Write(bytes.Join(commands, nil))

@@ -267,20 +267,14 @@ func TestClientCommandsAffectNeitherAWatchNorOtherConnections(t *testing.T) {
 
 func TestHealthChecksOutliveTheirUser(t *testing.T) {
 	c := startProxy(t, withoutHedging)
-	logIn := func(name string) *testClient {
-		client := c.connectClient("AUTH " + name + " secret")
-		c.nodes[1].expectCommands("AUTH " + name + " secret").sendReplies("+OK")
+	for _, text := range []string{"AUTH app secret", "AUTH support secret"} {
+		client := c.connectClient(text)
+		c.nodes[1].expectCommands(text).sendReplies("+OK")
 		client.expectReplies("+OK")
-		return client
 	}
 	c.nodes[0].removedUser.Store(new("support"))
-	application := logIn("app")
-	logIn("support")
-	require.Eventually(t, func() bool { return c.proxy.router.acceptedIdentity.Load().isRejected.Load() }, testTimeout, time.Millisecond)
+	require.Eventually(t, c.proxy.router.identities.hasRejection.Load, testTimeout, time.Millisecond)
 	c.nodes[0].routes.Store(new(`{"site":"a"}`))
-	application.sendCommands("GET foo")
-	c.nodes[1].expectCommands("GET foo").sendReplies("+value")
-	application.expectReplies("+value")
 	c.waitUntilSelected(1)
 
 	// A node that does not know the user stays unavailable.

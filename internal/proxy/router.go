@@ -91,19 +91,7 @@ type router struct {
 	sitesByName   map[string]*site
 	localSite     *site
 	fallbackSites atomic.Pointer[[]*site]
-	// acceptedIdentity is the last that a node accepted. Health checks use it, because the proxy has no user of its own.
-	acceptedIdentity atomic.Pointer[checkIdentity]
-}
-
-// checkIdentity is the identity of health checks. Once a node has rejected it, the next answered command replaces it.
-type checkIdentity struct {
-	identity
-	isRejected atomic.Bool
-}
-
-func (r *router) adoptIdentity(accepted identity) {
-	accepted.isLowPriority = false
-	r.acceptedIdentity.Store(&checkIdentity{identity: accepted})
+	identities    identityList
 }
 
 func newRouter(options *Options) *router {
@@ -120,7 +108,6 @@ func newRouter(options *Options) *router {
 	}
 	r.localSite = r.sitesByName[options.Site]
 	r.fallbackSites.Store(&fallbackSites)
-	r.adoptIdentity(identity{protocol: 2})
 	return r
 }
 
