@@ -16,7 +16,7 @@ their own timeouts on. Two other designs were rejected on paper:
 Before cluster version 8 the guard remains. It now counts from the write's timeout and caps the successor's priority, and the proxy no longer takes one TLS record for an empty socket.
 
 **Tests.** The simulator checks the order after every `UNCERTAIN`; `writeOrderScenarios` and three `r5-` mutations aim at it. In the proxy,
-`TestUncertainFollowsTheDeadlineOfTheWrite` and `TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt`. The two changes of the old guard have no test of their own.
+`TestUncertainFollowsTheDeadlineOfTheWrite` and `TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt`. `internal/replica/write_deadline_test.go` covers the leader's queue and the old guard.
 
 **Still open.** A write whose client got no reply at all, and clusters before version 8: `internal/sim/write_limits_test.go`.
 

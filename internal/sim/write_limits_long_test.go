@@ -10,6 +10,7 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/knownissue"
+	"leasekv/internal/status"
 )
 
 func TestWritesResumeWithinALeasePeriodBesideACrashedAndAStarvedVoter(t *testing.T) {
@@ -36,5 +37,18 @@ func TestBulkLoadGetsNoOtherWriteRefused(t *testing.T) {
 		writes.priority, startOpenLoad(s, s.nodes, 600, 64<<10).priority = command.PipelinedPriority, command.BulkPriority
 		s.runFor(8 * time.Second)
 		assert.Zero(knownissue.ExpectIntermittentFailure(t, "bulk-load-fails-other-writes"), writes.failureCount)
+	})
+}
+
+func TestWritesBeyondASlowUplinkAreRefused(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			n.uplink.bytesPerSecond = 3e6
+		}
+		startOpenLoad(s, s.nodes, 400, 16<<10)
+		s.runFor(15 * time.Second)
+		uncertainCount := sumCounter(s, func(c status.Counters) uint64 { return c.UncertainWriteCount })
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), uncertainCount)
 	})
 }

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+	"leasekv/internal/core/consensus"
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/message"
+)
+
+// newTestProposal returns a write that loads the key card.
+func (n *testNode) newTestProposal(id rangelog.RequestID, previous uint64, lifetime time.Duration) *proposal {
+	request, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("card")})
+	n.cluster.requireNoError(err)
+	return &proposal{request: request, receivedAt: n.engine.now, acceptDeadline: n.engine.now.Add(lifetime), Proposal: message.Proposal{
+		RequestID: id, Previous: previous, AfterIndex: n.getReplica().Log.GetLastIndex(), IsResent: true, Payload: request.Append(nil),
+	}}
+}
+
+// awaitAppendedRequests returns the requests that enter the node's log within a second.
+func (n *testNode) awaitAppendedRequests() (ids []rangelog.RequestID) {
+	lastIndex := n.getVoter().log.GetLastIndex()
+	for range time.Second / stepDuration {
+		n.cluster.runStep()
+		for _, appended := range n.getVoter().log.GetEntriesAfter(lastIndex) {
+			if lastIndex = appended.Index; appended.Kind == rangelog.CommandEntry {
+				ids = append(ids, appended.Request)
+			}
+		}
+	}
+	return ids
+}
+
+func TestProposalThatIsQueuedBeyondItsDeadlineIsNotOvertaken(t *testing.T) {
+	c := newTestCluster(t)
+	leader, abandoned, successor := c.findNode(consensus.Leader), rangelog.RequestID{Origin: 2, Sequence: 1}, rangelog.RequestID{Origin: 4, Sequence: 1}
+	leader.getReplica().receiveProposal(leader.newTestProposal(abandoned, 0, stepDuration))
+	slowLoads := leader.engine.pendingLoads
+	leader.engine.pendingLoads = nil
+	c.runFor(4 * stepDuration)
+	leader.getReplica().receiveProposal(leader.newTestProposal(successor, 0, time.Second))
+	require.Empty(t, leader.awaitAppendedRequests())
+	leader.engine.pendingLoads = slowLoads
+	require.Equal(t, []rangelog.RequestID{abandoned, successor}, leader.awaitAppendedRequests())
+}
+
+func TestNewLeaderUsesTheDeadlineOfARenewedCopy(t *testing.T) {
+	leader := newTestCluster(t).findNode(consensus.Leader)
+	renewed, next := rangelog.RequestID{Origin: 2, Sequence: 1}, rangelog.RequestID{Origin: 2, Sequence: 2}
+	leader.getVoter().stopLeading()
+	leader.getReplica().receiveProposal(leader.newTestProposal(renewed, 0, 0))
+	leader.getReplica().receiveProposal(leader.newTestProposal(next, 1, time.Second))
+	leader.getReplica().receiveProposal(leader.newTestProposal(renewed, 0, time.Second))
+	leader.getVoter().startLeading()
+	require.Equal(t, []rangelog.RequestID{renewed, next}, leader.awaitAppendedRequests())
+}
+
+func TestWriteWithoutDeadlineCapsPrioritiesUntilAfterItsLatestReply(t *testing.T) {
+	c := newTestCluster(t)
+	e := c.nodes[testVoterCount].engine
+	newWrite := func(priority command.Priority) *operation {
+		request := c.nodes[0].newTestProposal(rangelog.RequestID{}, 0, 0).request
+		request.Priority = priority
+		return e.newOperation(request, message.FromClient, clientTimeout, nil)
+	}
+	abandoned := newWrite(command.BulkPriority)
+	abandoned.path = e.getPeer(1)
+	abandoned.recordUncertainWrite()
+	c.runFor(2*clientTimeout - time.Second)
+	require.Equal(t, command.BulkPriority, newWrite(command.UnpipelinedPriority).getForwardPriority())
+	c.runFor(2 * time.Second)
+	require.Equal(t, command.UnpipelinedPriority, newWrite(command.UnpipelinedPriority).getForwardPriority())
+}
