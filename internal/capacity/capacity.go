@@ -12,6 +12,10 @@ const (
 	FileDescriptors
 )
 
+// NearPauseFlag is added to an exhausted Resource whose further growth would soon be Critical. Before cluster version 8,
+// a leader takes the sum for an unknown resource.
+const NearPauseFlag Resource = 1 << 6
+
 // String returns the name for messages.
 func (r Resource) String() string {
 	switch r {
@@ -99,8 +103,9 @@ type Rating struct {
 	// A resource is exhausted at a ratio of 1.
 	DiskRatio, IndexRatio, FileRatio float64
 	// Resource has the highest Level. It is None if that is Sufficient.
-	Resource Resource
-	Level    Level
+	Resource    Resource
+	Level       Level
+	isNearPause bool
 }
 
 // RateUsage compares usage with the limits.
@@ -115,6 +120,7 @@ func (l Limits) RateUsage(usage Usage) Rating {
 	// After memory_limit was lowered, the node must still store the deletes that make the index fit.
 	rating.addResource(IndexMemory, rating.IndexRatio, rating.IndexRatio >= criticalIndexRatio && usage.IndexBytes > usage.InitialIndexBytes*21/20)
 	rating.addResource(FileDescriptors, rating.FileRatio, rating.FileRatio >= criticalFileRatio)
+	rating.isNearPause = usage.AvailableDiskBytes < reserveBytes/4 || rating.IndexRatio >= (1+criticalIndexRatio)/2 || rating.FileRatio >= (1+criticalFileRatio)/2
 	return rating
 }
 
@@ -133,10 +139,13 @@ func (r *Rating) addResource(resource Resource, ratio float64, isCritical bool) 
 	}
 }
 
-// GetExhaustedResource returns None below Exhausted.
+// GetExhaustedResource returns None below Exhausted. The result may have NearPauseFlag.
 func (r *Rating) GetExhaustedResource() Resource {
 	if r.Level < Exhausted {
 		return None
+	}
+	if r.isNearPause {
+		return r.Resource | NearPauseFlag
 	}
 	return r.Resource
 }

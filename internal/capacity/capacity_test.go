@@ -44,3 +44,17 @@ func TestSmallNodeHoldsFullIndexAndFullClientQueues(t *testing.T) {
 		require.Less(t, (limits.GetIndexBytes()+limits.GetScalableMemoryBytes()*3/8)*5/4+fixedBytes, memoryBytes)
 	}
 }
+
+func TestNearPauseFlagPrecedesPause(t *testing.T) {
+	limits := Limits{MemoryBytes: 1 << 30, DiskBytes: 1 << 40, FileCount: 1000}
+	for usage, expected := range map[Usage]Resource{
+		{AvailableDiskBytes: limits.GetDiskReserveBytes() / 2}:                             Disk,
+		{AvailableDiskBytes: limits.GetDiskReserveBytes() / 5}:                             Disk | NearPauseFlag,
+		{AvailableDiskBytes: limits.DiskBytes, IndexBytes: limits.GetIndexBytes() * 6 / 5}: IndexMemory,
+		{AvailableDiskBytes: limits.DiskBytes, IndexBytes: limits.GetIndexBytes() * 4 / 3}: IndexMemory | NearPauseFlag,
+	} {
+		rating := limits.RateUsage(usage)
+		require.Equal(t, Exhausted, rating.Level)
+		require.Equal(t, expected, rating.GetExhaustedResource())
+	}
+}

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"leasekv/internal/replica"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 )
 
 const (
@@ -36,6 +39,7 @@ type capacityMonitor struct {
 	lastUsage        atomic.Pointer[capacity.Usage]
 	logAppendLatency status.LatencyRecorder
 	stopped          chan struct{}
+	interruptions    chan struct{} // Each ends one wait of the store.
 }
 
 // readLimits lowers memory_limit to the limit of the process's cgroup.
@@ -62,18 +66,42 @@ func (m *capacityMonitor) measureUsage() capacity.Usage {
 	return usage
 }
 
+func (m *capacityMonitor) isPaused() bool {
+	return m.limits.RateUsage(m.measureUsage()).Level == capacity.Critical
+}
+
 // waitForCapacity blocks while one of the resources is critical. The engine treats that like a disk that hangs.
-func (m *capacityMonitor) waitForCapacity(resources ...capacity.Resource) {
+func (m *capacityMonitor) waitForCapacity(interruptions <-chan struct{}, resources ...capacity.Resource) (isInterrupted bool) {
 	for {
 		if rating := m.limits.RateUsage(m.measureUsage()); rating.Level < capacity.Critical || !slices.Contains(resources, rating.Resource) {
-			return
+			return false
 		}
 		select {
 		case <-m.stopped:
-			return
+			return false
+		case <-interruptions:
+			return true
 		case <-time.After(capacityCheckInterval):
 		}
 	}
+}
+
+// wrapFileSystem makes a write of the running node wait if another process has filled the disk since the last measurement.
+func (m *capacityMonitor) wrapFileSystem(fileSystem disk.FileSystem) disk.FileSystem {
+	const minAvailableBytes = 1 << 20 // For the file system's own blocks.
+	return disk.RetryingFileSystem{FileSystem: fileSystem, WaitForSpace: func(path string, byteCount int64) (hasWaited bool) {
+		for ; m.lastUsage.Load() != nil; hasWaited = true {
+			if space, err := fileSystem.GetSpace(filepath.Dir(path)); err != nil || space.AvailableBytes >= byteCount+minAvailableBytes {
+				break
+			}
+			select {
+			case <-m.stopped:
+				return false
+			case <-time.After(capacityCheckInterval):
+			}
+		}
+		return hasWaited
+	}}
 }
 
 type limitedStore struct {
@@ -82,7 +110,10 @@ type limitedStore struct {
 }
 
 func (s limitedStore) Apply(updates []storage.Update) error {
-	s.monitor.waitForCapacity(capacity.Disk, capacity.IndexMemory, capacity.FileDescriptors)
+	isOnlyClearing := len(updates) > 0 && !slices.ContainsFunc(updates, func(update storage.Update) bool { return !update.Clear || len(update.Writes) > 0 })
+	if !isOnlyClearing && s.monitor.waitForCapacity(s.monitor.interruptions, capacity.Disk, capacity.IndexMemory, capacity.FileDescriptors) {
+		return storage.ErrInterrupted
+	}
 	return s.Store.Apply(updates)
 }
 
@@ -101,7 +132,7 @@ func (l *limitedLog) Append(updates []storage.LogUpdate) error {
 	}
 	if byteCount >= smallWriteBytes || time.Since(l.measuredAt) > measurementLifetime {
 		l.monitor.pendingLogBytes.Store(int64(byteCount))
-		l.monitor.waitForCapacity(capacity.Disk)
+		l.monitor.waitForCapacity(nil, capacity.Disk)
 		l.monitor.pendingLogBytes.Store(0)
 		l.measuredAt = time.Now()
 	}
@@ -121,7 +152,10 @@ func (s *server) startCapacityChecks() (func() error, error) {
 		m.lastUsage.Store(&usage)
 		rating := m.limits.RateUsage(usage)
 		diskShareBytes := usage.AvailableDiskBytes / int64(len(s.getEngines()))
-		s.callShards(func(engine *replica.Engine) { engine.SetCapacity(rating.GetExhaustedResource(), diskShareBytes) })
+		s.callShards(func(engine *replica.Engine) {
+			engine.SetCapacity(rating.GetExhaustedResource(), diskShareBytes)
+			engine.SetStoragePaused(rating.Level == capacity.Critical)
+		})
 		if rating.Level > previous.Level {
 			s.logger.Warn("capacity shortage", "detail", describeShortage(rating).Detail)
 		} else if rating.Level < previous.Level && rating.Level < capacity.Exhausted {
@@ -140,7 +174,20 @@ func (s *server) startCapacityChecks() (func() error, error) {
 			}
 		}
 	})
-	return func() error { close(m.stopped); checker.Wait(); return nil }, nil
+	ctx, cancel := context.WithCancel(context.Background())
+	checker.Go(func() {
+		for ticks := time.Tick(deletionCheckInterval); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			if m.isPaused() {
+				s.refetchAfterDeletes(ctx)
+			}
+		}
+	})
+	return func() error { cancel(); close(m.stopped); checker.Wait(); return nil }, nil
 }
 
 func describeShortage(rating capacity.Rating) status.Problem {

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +12,9 @@ import (
 
 	"leasekv/internal/capacity"
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/memory"
+	"leasekv/internal/storage/storagetest"
 )
 
 func TestWritesWaitWhileDiskIsFull(t *testing.T) {
@@ -34,5 +38,43 @@ func TestWritesWaitWhileDiskIsFull(t *testing.T) {
 		largeBatch := []storage.LogUpdate{{Entries: []storage.LogEntry{{Position: storage.Position{Index: 1}, Data: make([]byte, 40<<20)}}}}
 		requireWait(func() error { freeSpace(); return log.Append(largeBatch) }, func() { availableBytes.Store(80 << 20) })
 		requireWait(func() error { return store.Apply(nil) }, func() { close(monitor.stopped) })
+	})
+}
+
+// fullFileSystem has no space before fullUntil.
+type fullFileSystem struct {
+	*storagetest.FileSystem
+	fullUntil time.Time
+}
+
+func (f fullFileSystem) GetSpace(path string) (disk.Space, error) {
+	if time.Now().Before(f.fullUntil) {
+		return disk.Space{}, nil
+	}
+	return f.FileSystem.GetSpace(path)
+}
+
+func TestWriteWaitsAfterAnotherProcessFillsDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor, fileSystem := &capacityMonitor{}, fullFileSystem{storagetest.NewFileSystem(), time.Now().Add(time.Minute)}
+		monitor.lastUsage.Store(&capacity.Usage{})
+		file, err := monitor.wrapFileSystem(fileSystem).OpenFile("/segment", os.O_CREATE)
+		require.NoError(t, err)
+		failsUntil := fileSystem.fullUntil
+		fileSystem.BeforeChange = func(string, string) error {
+			if time.Now().Before(failsUntil) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		_, err = file.WriteAt([]byte("frozen"), 0)
+		require.NoError(t, err)
+		content, err := disk.ReadFile(fileSystem, "/segment")
+		require.NoError(t, err)
+		require.Equal(t, "frozen", string(content))
+
+		failsUntil = failsUntil.Add(time.Hour) // The disk has space, so no wait would end this error.
+		_, err = file.WriteAt([]byte("active"), 0)
+		require.ErrorIs(t, err, syscall.ENOSPC)
 	})
 }

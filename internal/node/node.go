@@ -244,7 +244,7 @@ func (s *server) getFileSystem() disk.FileSystem {
 
 // openLog leaves the log's activation to the caller.
 func (s *server) openLog() (_ func() error, err error) {
-	options := wal.Options{FileSystem: s.getFileSystem(), Ownership: s.directory.GetOwnership()}
+	options := wal.Options{FileSystem: s.capacity.wrapFileSystem(s.getFileSystem()), Ownership: s.directory.GetOwnership()}
 	s.log, err = wal.Load(s.directory.GetPath(datadir.LogName), s.options.RuntimeDirectory, options)
 	if err != nil {
 		return nil, err

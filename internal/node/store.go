@@ -26,7 +26,7 @@ func limitMemory(memoryLimit int64) {
 // Only then does it activate the Raft log, so a refused start changes no file.
 func (s *server) openStore() (func() error, error) {
 	path, options := s.directory.GetPath(datadir.StoreName), logstore.NewOptions(s.options.Config.MemoryLimit)
-	options.FileSystem, options.Ownership, options.FetchRecords = s.getFileSystem(), s.directory.GetOwnership(), s.fetchRecords
+	options.FileSystem, options.Ownership, options.FetchRecords = s.capacity.wrapFileSystem(s.getFileSystem()), s.directory.GetOwnership(), s.fetchRecords
 	limits := s.capacity.limits
 	options.IndexBytes, options.DiskReserveBytes, options.MaxFileCount = limits.GetIndexBytes(), limits.GetDiskReserveBytes(), limits.GetInternalFileCount()
 	options.ValidateState = func(state storage.RangeState) error {
@@ -51,6 +51,7 @@ func (s *server) openStore() (func() error, error) {
 	}
 	s.adminRoutes = append(s.adminRoutes, newRecordsRoute(store))
 	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
+	s.capacity.interruptions = make(chan struct{}, 1)
 	return store.Close, nil
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"leasekv/internal/changestream/changelog"
@@ -24,7 +25,10 @@ type stateWriter struct {
 	storedMarks   []indexMark
 	changes       []changelog.Record
 	batchBytes    int64
-	unstoredBytes int64 // Of entries that are visible and not stored.
+	unstoredBytes int64  // Of entries that are visible and not stored.
+	batchNumber   uint64 // Of the last submitted batch.
+	// lastDiscardedBatchNumber is at least the discardedBatchNumber of each replica whose updates may be omitted.
+	lastDiscardedBatchNumber atomic.Uint64
 
 	checkpointReplicas           []*replica
 	bytesSinceCheckpoint         int64
@@ -70,14 +74,13 @@ func (e *Engine) submitUpdates() {
 func (e *Engine) runAfterUpdates(work func() error, done func()) {
 	updates, marks, batchBytes := e.updates, e.storedMarks, e.batchBytes
 	e.updates, e.storedMarks, e.batchBytes = make([]storage.Update, 0, len(updates)), make([]indexMark, 0, len(marks)), 0
-	changes := e.changes
+	e.batchNumber++
+	changes, batchNumber := e.changes, e.batchNumber
 	e.changes = make([]changelog.Record, 0, len(changes))
 	e.run(StateQueue, func() error {
 		e.options.Changes.Append(changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
-		if len(updates) > 0 {
-			if err := e.options.Store.Apply(updates); err != nil {
-				return fmt.Errorf("apply %d updates to the store: %w", len(updates), err)
-			}
+		if err := e.applyBatch(updates, batchNumber); err != nil {
+			return fmt.Errorf("apply %d updates to the store: %w", len(updates), err)
 		}
 		if work == nil {
 			return nil

@@ -20,16 +20,24 @@ type capacityState struct {
 	exhaustedResource capacity.Resource
 	maxLogGrowthBytes int64         // Zero if there is no limit.
 	lastExhaustionAt  clock.Instant // When a holder last reported one.
+	isStoragePaused   bool
 }
 
 // holderCapacity is what followed a holder's last report.
-type holderCapacity struct{ exhaustedResource capacity.Resource }
+type holderCapacity struct {
+	exhaustedResource capacity.Resource
+	isNearPause       bool
+}
 
 // SetCapacity tells the engine which resource is exhausted, if any, and how much of the disk is available.
 func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int64) {
 	// The log holds two checkpoint intervals, in files of up to twice their size.
 	e.exhaustedResource, e.maxLogGrowthBytes = exhausted, max(availableDiskBytes/8, 1<<20)
 }
+
+// SetStoragePaused tells the engine whether the store waits for capacity. Meanwhile its voters take no appends, whose
+// backlog would need more room than the end of the shortage provides.
+func (e *Engine) SetStoragePaused(isPaused bool) { e.isStoragePaused = isPaused }
 
 // getCheckpointBytes returns the stored bytes after which the Raft logs are compacted.
 func (e *Engine) getCheckpointBytes() int64 {
@@ -40,7 +48,23 @@ func (e *Engine) getCheckpointBytes() int64 {
 }
 
 func (e *Engine) receiveExhaustion(s *voterStream, exhausted message.Exhaustion) {
-	s.exhaustedResource, e.lastExhaustionAt = capacity.Resource(exhausted), e.now
+	reported := capacity.Resource(exhausted)
+	s.exhaustedResource, s.isNearPause, e.lastExhaustionAt = reported&^capacity.NearPauseFlag, reported&capacity.NearPauseFlag != 0, e.now
+}
+
+func (e *Engine) isExhausted(s *voterStream) bool {
+	return s.exhaustedResource != capacity.None && e.now.Sub(s.lastRequestAt) <= e.timing.Period
+}
+
+// areVotersNearPause reports whether further growth would pause over a third of the voters, and so the deletes too.
+func (r *replica) areVotersNearPause() bool {
+	voterCount := 0
+	for _, id := range r.getVoters() {
+		if holder := r.findSubscriber(id); holder != nil && holder.stream.isNearPause && r.engine.isExhausted(holder.stream) {
+			voterCount++
+		}
+	}
+	return 3*voterCount > len(r.getVoters())
 }
 
 // findExhaustedHolder returns one of the exhausted holders if they are over a third of the range's voters, or of its
@@ -54,7 +78,7 @@ func (r *replica) findExhaustedHolder() (exhausted *voterStream) {
 	voters := r.getVoters()
 	for index := range r.subscribers {
 		s := r.subscribers[index].stream
-		if s.exhaustedResource == capacity.None || e.now.Sub(s.lastRequestAt) > e.timing.Period {
+		if !e.isExhausted(s) {
 			continue
 		}
 		if holderCount++; slices.Contains(voters, s.peer.id) {
@@ -79,11 +103,15 @@ func (v *voter) needsRecords(request *command.Request) bool {
 // entry of the log, so every copy of a resent request gets it.
 func (v *voter) limitGrowth(request *command.Request, records []storage.Record, outcome *command.Outcome, when *rangelog.Schedule) {
 	e, s := v.replica.engine, v.replica.findExhaustedHolder()
-	if s == nil {
+	if s == nil || len(request.Keys) == 1 && string(request.Keys[0]) == command.MembershipKey {
 		return
 	}
+	maxGrowthBytes := maxValueGrowthBytes
+	if v.replica.areVotersNearPause() {
+		request, maxGrowthBytes = &command.Request{Keys: request.Keys}, 0 // Without its operations, the id-keys of ONCE count too.
+	}
 	keyCount, valueBytes := request.GetGrowth(records, *outcome)
-	if keyCount <= 0 && (valueBytes <= maxValueGrowthBytes || s.exhaustedResource == capacity.IndexMemory) {
+	if keyCount <= 0 && (valueBytes <= maxGrowthBytes || s.exhaustedResource == capacity.IndexMemory) {
 		return
 	}
 	name := fmt.Sprint(s.peer.id)

@@ -8,11 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/capacity"
+	"leasekv/internal/clock"
 	"leasekv/internal/command"
 )
 
+// synchronizedNodeClock has the bounded wall clock that ONCE needs.
+type synchronizedNodeClock struct{ cluster *testCluster }
+
+func (c synchronizedNodeClock) ReadFast() clock.Reading { return c.Read() }
+
+func (c synchronizedNodeClock) Read() clock.Reading {
+	now := 1e18 + int64(c.cluster.now)
+	return clock.Reading{Elapsed: c.cluster.now, SystemTime: now, Wall: clock.Interval{Earliest: now, Latest: now}}
+}
+
 func TestGrowthIsRefusedWhileHoldersAreExhausted(t *testing.T) {
 	c, largeValue := bootstrapTestCluster(t, testVoterCount, 3, stepDuration), strings.Repeat("x", 2*maxValueGrowthBytes)
+	for _, n := range c.nodes {
+		n.engine.options.Clock = synchronizedNodeClock{c}
+	}
 	c.requireConvergence()
 	setExhausted := func(resource capacity.Resource, nodeIndexes ...int) {
 		for _, n := range c.nodes {
@@ -50,6 +64,19 @@ func TestGrowthIsRefusedWhileHoldersAreExhausted(t *testing.T) {
 	setExhausted(capacity.IndexMemory, 3, 4, 5)
 	requireReply("SET {a}token 1", "-OOM the command would add data, but node site5 is out of index memory")
 	requireReply("SET {a}card "+largeValue, "+OK")
+
+	requireReply("ONCE {a}id1 60 INCR {a}limit", ":11")
+
+	setExhausted(capacity.Disk|capacity.NearPauseFlag, 2, 3, 4, 5) // The other voters are a majority.
+	requireReply("ONCE {a}id2 60 INCR {a}limit", ":12")
+
+	setExhausted(capacity.Disk|capacity.NearPauseFlag, 1, 2)
+	requireReply("ONCE {a}id3 60 INCR {a}limit", "-OOM the command would add data, but node site1 is out of disk space")
+	requireReply("ONCE {a}id2 60 INCR {a}limit", ":12")
+	requireReply("SET {a}limit 100", "-OOM ")
+	requireReply("SET {a}limit 99", "+OK")
+	requireReply("DEL {a}card", ":1")
+	requireReply("SET "+command.MembershipKey+" "+largeValue, "+OK")
 
 	setExhausted(capacity.None)
 	requireReply("SET {a}new 1", "+OK")

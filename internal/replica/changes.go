@@ -59,12 +59,19 @@ func (e *Engine) OpenSnapshot(rangeID topology.RangeID, after storage.Position, 
 	if relation == lineage.Contained {
 		opened.KnownIndex = after.Index
 	}
+	discardedBatchNumber := r.discardedBatchNumber.Load()
 	e.runAfterUpdates(func() (err error) {
 		var afterIndex uint64
 		opened.Cursor, afterIndex, err = e.openDeltaCursor(rangeID, opened.KnownIndex)
 		opened.IsIncremental = afterIndex != 0
 		return err
-	}, func() { done(opened) })
+	}, func() {
+		if r.discardedBatchNumber.Load() != discardedBatchNumber { // The cursor may lack keys.
+			opened.Cursor.Close()
+			opened = Snapshot{Range: rangeID}
+		}
+		done(opened)
+	})
 }
 
 // openDeltaCursor returns a cursor after knownIndex, or after zero if the deletions since knownIndex are no longer known.

@@ -102,6 +102,8 @@ func (e *Engine) findImpairment() string {
 		return "the disk is slow to sync the log"
 	case e.unstoredBytes > e.options.MemoryBytes/12:
 		return "the disk is slow to store writes"
+	case e.isStoragePaused:
+		return "the store is paused for lack of capacity"
 	case e.isSlowVoter:
 		return "the process is paused or starved of CPU time repeatedly"
 	case e.recoveringCount > 0:

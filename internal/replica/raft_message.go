@@ -60,7 +60,7 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 	case consensus.Append:
 		// The leader repeats a dropped append, as after a loss in the network. A voter that cannot store entries could
 		// not compact them, and without a copy its acknowledgement would not preserve the earlier writes.
-		if r.canExtendLog() && !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
+		if r.canExtendLog() && !e.isStoragePaused && !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
 			v.receiveAppend(m)
 		}
 		return

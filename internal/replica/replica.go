@@ -21,6 +21,8 @@ type replica struct {
 	id       topology.RangeID
 	view     atomic.Pointer[lease.View]
 	isLeader atomic.Bool
+	// discardedBatchNumber is the last batch of updates before DiscardOutdatedCopies discarded the copy.
+	discardedBatchNumber atomic.Uint64
 
 	isChanged, isActive, isTimed                        bool // Membership of the engine's lists.
 	needsReconciliation, needsReroute, needsLeaseUpdate bool

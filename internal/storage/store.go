@@ -10,6 +10,9 @@ import (
 // ErrCorrupt is wrapped by every error that reports damaged data.
 var ErrCorrupt = errors.New("data is corrupt")
 
+// ErrInterrupted reports that Apply has stored nothing, because its wait for capacity was interrupted. The caller repeats it.
+var ErrInterrupted = errors.New("the wait for capacity was interrupted")
+
 // Position identifies a log entry. Positions are ordered by term, then by index.
 type Position struct{ Term, Index uint64 }
 
