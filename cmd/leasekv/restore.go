@@ -57,7 +57,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	if checkpoint.isResumed {
 		printWarning(fmt.Sprintf("continuing the unfinished restore that began at %v, which skips the keys written since; to restore those too, delete %s",
 			cmp.Or(checkpoint.BeganAt, checkpoint.GetCompleteTime()), checkpoint.path))
-		if checkpoint.Restore.Time != 0 {
+		if checkpoint.Restore.Time != 0 && !checkpoint.isAmbiguous {
 			job.Time = checkpoint.Restore.Time.ConvertToTime()
 		}
 	}
@@ -69,6 +69,8 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		err = fmt.Errorf("the restore is incomplete; to finish it, run it again with --overwrite --time %s: %w", report.Time.Format(time.RFC3339Nano), err)
 	case report.Rejected > 0:
 		err = fmt.Errorf("the cluster rejected %d keys", report.Rejected)
+	case checkpoint.isAmbiguous && report.Skipped > 0:
+		err = checkpoint.newAmbiguityError(fmt.Sprintf("%d keys were skipped, because they were written after an unfinished restore began", report.Skipped))
 	}
 	// The start of a refused run would make a later restore skip everything that was written in between.
 	isRefused := !checkpoint.isResumed && ctx.Err() == nil && (report == nil || report.Created+report.Replaced+report.Deleted+report.Skipped == 0)

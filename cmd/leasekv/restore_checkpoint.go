@@ -30,6 +30,9 @@ type restoreCheckpoint struct {
 	// path is empty if nothing is recorded. isDefault means that --checkpoint-file did not name it.
 	path                 string
 	isDefault, isResumed bool
+	// isAmbiguous marks a run that resumes without --checkpoint-file or --time, and so may be meant as a new restore.
+	// It succeeds only if both meanings give the same result.
+	isAmbiguous bool
 }
 
 // openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
@@ -51,6 +54,7 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, e
 		switch err = requested.checkContinuation(recorded.Restore); {
 		case err == nil:
 			checkpoint.Cursor, checkpoint.BeganAt, checkpoint.isResumed = recorded.Cursor, recorded.BeganAt, true
+			checkpoint.isAmbiguous = checkpoint.isDefault && requested.IsLatest
 			if recorded.Restore != nil && recorded.Restore.Time != 0 {
 				checkpoint.Restore = recorded.Restore
 			}
@@ -109,8 +113,15 @@ func (c *restoreCheckpoint) recordSource(backupClusterID uint64, restoredTime ch
 	if expected := c.Restore.BackupClusterID; expected != 0 && backupClusterID != expected {
 		return fmt.Errorf("the backup is of cluster %s, and that of the unfinished restore is of %s", topology.FormatID(backupClusterID), topology.FormatID(expected))
 	}
+	if expected := c.Restore.Time; expected != 0 && restoredTime != expected {
+		return c.newAmbiguityError(fmt.Sprintf("the backup's latest time is %v, but an unfinished restore has %v", restoredTime, expected))
+	}
 	c.Restore.BackupClusterID, c.Restore.Time = backupClusterID, restoredTime
 	return c.saveContent(c.path)
+}
+
+func (c *restoreCheckpoint) newAmbiguityError(cause string) error {
+	return fmt.Errorf("%s; to finish that restore, pass --time %v, and to begin a new one, delete %s", cause, c.Restore.Time, c.path)
 }
 
 func (c *restoreCheckpoint) removeFile() error {

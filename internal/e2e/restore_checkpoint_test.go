@@ -26,13 +26,17 @@ func TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection(t *testing.T) {
 	startRestore := func(arguments ...string) *dataCommand {
 		return startDataCommand(t, cluster, "", append([]string{"restore", "--from", location}, arguments...)...)
 	}
+	createBackup := func() (latestTime string) {
+		return runJSONCommand[backup.Summary](t, cluster, "backup", "create", "--to", location).Intervals[0].To.Format(time.RFC3339Nano)
+	}
 	frozenLines := setAllKeys("frozen")
-	runDataCommand(t, cluster, "backup", "create", "--to", location)
+	createBackup()
 
 	startRestore("--checkpoint-file", checkpointPath).requireFailure(t, "nothing was written", "--overwrite")
 	require.NoFileExists(t, checkpointPath)
 
 	for _, arguments := range [][]string{{"--overwrite"}, {"--overwrite", "--checkpoint-file", checkpointPath}} {
+		frozenTime := createBackup()
 		setAllKeys("active")
 		interrupted := startRestore(append(arguments, "--max-rate", "2")...)
 		waitUntil(t, func() error {
@@ -46,12 +50,17 @@ func TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection(t *testing.T) {
 		require.NoError(t, interrupted.Process.Kill())
 		interrupted.requireFailure(t)
 		setValue(t, client, "added", "1")
-		if len(arguments) > 1 {
-			laterTime := runJSONCommand[backup.Summary](t, cluster, "backup", "create", "--to", location).Intervals[0].To
-			startRestore(append(arguments, "--time", laterTime.Format(time.RFC3339Nano))...).requireFailure(t, "nothing was written", "another --time")
+		if len(arguments) == 1 { // Without --time, the command may be meant as a new restore.
+			startRestore(arguments...).requireFailure(t, "1 keys were skipped")
+			createBackup()
+			startRestore(arguments...).requireFailure(t, "nothing was written", "to finish that restore, pass --time")
+			arguments = append(arguments, "--time", frozenTime)
+		} else {
+			startRestore(append(arguments, "--time", createBackup())...).requireFailure(t, "nothing was written", "another --time")
 			startRestore(append(arguments, "--match", "card:*")...).requireFailure(t, "nothing was written", `has --match "*"`)
 		}
 		require.Contains(t, startRestore(arguments...).requireSuccess(t), " 1 skipped")
 		requireExport(t, cluster, append(frozenLines, formatRecordLine("added", "1", 0))...)
+		waitUntil(t, func() error { return client.Del(t.Context(), "added").Err() })
 	}
 }

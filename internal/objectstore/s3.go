@@ -25,8 +25,9 @@ const (
 )
 
 type bucket struct {
-	client       *minio.Core
-	name, prefix string
+	client         *minio.Core
+	name, prefix   string
+	requestTimeout time.Duration
 }
 
 // openBucket contacts no default endpoint and no instance metadata service: the user names the region or the endpoint.
@@ -48,7 +49,7 @@ func openBucket(location string) (Store, error) {
 		return nil, fmt.Errorf("%s needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a profile in ~/.aws/credentials", location)
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Region: region, Secure: endpoint.Scheme == "https"})
-	return &bucket{client, name, prefix}, err
+	return &bucket{client, name, prefix, requestTimeout}, err
 }
 
 func getEndpoint(region string) (*url.URL, error) {
@@ -80,7 +81,7 @@ func (b *bucket) GetObject(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b *bucket) downloadObject(ctx context.Context, name string) (content []byte, entityTag string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, b.requestTimeout)
 	defer cancel()
 	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 	if err != nil {
@@ -97,7 +98,7 @@ func (b *bucket) PutObject(ctx context.Context, name string, content []byte) err
 
 // uploadObject sends an MD5 sum, so that the server refuses content that was damaged in transit.
 func (b *bucket) uploadObject(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, b.requestTimeout)
 	defer cancel()
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(content), int64(len(content)), options)
@@ -128,14 +129,22 @@ func (b *bucket) UpdateObject(ctx context.Context, name string, update func([]by
 }
 
 func (b *bucket) DeleteObject(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, b.requestTimeout)
+	defer cancel()
 	return b.wrapError("delete", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
 }
 
 func (b *bucket) ListObjects(ctx context.Context) (names []string, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// A listing takes any number of requests, so the timeout starts again with each object.
+	timer := time.AfterFunc(b.requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer timer.Stop()
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
 		if object.Err != nil {
-			return nil, b.wrapError("list", "", object.Err)
+			return nil, b.wrapError("list", "", cmp.Or(context.Cause(ctx), object.Err))
 		}
+		timer.Reset(b.requestTimeout)
 		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
 	return names, context.Cause(ctx)

@@ -1,0 +1,15 @@
+# A restore's checkpoint was missing, stale or incomplete
+
+**Found by** independent testers (models) of backups and of the tools.
+
+**Symptom.** A refused restore's file made the next one restore 0 of 1,000 keys. A repeated restore mixed two times. Without `--checkpoint-file`, a repeat undid the writes that the first run had promised to keep.
+
+**Cause.** The file was optional, had only the start cursor, and outlived a refusal.
+
+**Fix.** It records the time, the pattern and the backup's cluster, and a run with others is refused. A first run that fails without an outcome for any key deletes it, unless a signal ended it. Without the flag it is in the user's cache directory.
+
+The first version continued from the default file silently. A tester showed that a new restore after an interrupted one then wrote the old time, with status 0. A run with neither `--time` nor the flag now succeeds only if continuing and beginning anew give the same result.
+
+**Tests.** `TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection`.
+
+**Cost.** A file of an earlier release needs `--time`. The default file does not follow the operator to another machine or container.

@@ -1,0 +1,13 @@
+# A restore left out keys that had expired before it began
+
+**Found by** an independent tester (a model) of backups.
+
+**Symptom.** One second after a mass expiry, a restore skipped 66,000 to 78,000 of 100,000 keys, with status 0.
+
+**Cause.** The fence took the background deletion of an expired record for a write after the start.
+
+**Fix.** An entry names the deadline of each key that it deletes as expired, and the change stream passes that on. The fence ignores deadlines up to its start. With a leader or a reader's node of an earlier release, the key is still skipped and listed.
+
+**Tests.** `TestRestoreTakesExpiryAsWriteAtItsDeadline`, `TestDeadlineEffects`, `TestSettledProofFollowsRenewalOfItsDeadlines`.
+
+**Cost.** 6 bytes for each expired key in the log. The field follows the known ones, which `15a9483` ignores, so it needs no new cluster version. A mixed cluster with that release, and a downgrade to it, accepted such entries.
