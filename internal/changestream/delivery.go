@@ -89,7 +89,10 @@ func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
 	case Replaced:
 		return state.lastErr
 	case Gone:
-		state.gapNodes, state.gapTickCount, state.hasHomeGap = append(state.gapNodes, node.ID), 0, state.hasHomeGap || node.Site == r.homeSite
+		// The search among the possibly many former holders does not prolong the wait.
+		if state.gapNodes = append(state.gapNodes, node.ID); r.isHolder(node, refusal.Range) {
+			state.gapTickCount, state.hasHomeGap = 0, state.hasHomeGap || node.Site == r.homeSite
+		}
 	}
 	return nil
 }

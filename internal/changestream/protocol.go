@@ -33,6 +33,8 @@ type Request struct {
 	IsResumable bool `json:"resumable"`
 	// IncludesDeadlines asks for ChangeDeadlines. Without IsDeletesOnly, it also limits each proof to a settled time.
 	IncludesDeadlines bool `json:"deadlines,omitempty"`
+	// MovedRanges are ranges that the node no longer holds. It sends their history without a lease, and then refuses them.
+	MovedRanges []topology.RangeID `json:"moved_ranges,omitempty"`
 }
 
 // ClusterReply is a node's view of its cluster.

@@ -227,6 +227,7 @@ func (r *reader) selectSource(rangeID topology.RangeID, now time.Time) *topology
 		for _, site := range r.retainingSites {
 			remaining = append(remaining, r.cluster.GetHolders(site.Name, rangeID)...)
 		}
+		remaining = append(remaining, r.cluster.GetSiteNodes(r.homeSite)...) // A former holder has the history up to the move.
 		remaining = slices.DeleteFunc(remaining, func(id topology.NodeID) bool { return slices.Contains(state.gapNodes, id) })
 		state.gapTickCount++
 		if state.owner != nil || len(remaining) > 0 && time.Duration(state.gapTickCount)*tickInterval < r.client.options.UnavailableTimeout/4 {
@@ -255,6 +256,9 @@ func (r *reader) startRequest(ctx context.Context, key requestKey, addedRanges [
 	for index := range r.ranges {
 		if state := &r.ranges[index]; state.owner != nil && state.owner.getKey() == key {
 			state.owner, body.Cursors = started, append(body.Cursors, Progress{topology.RangeID(index), r.cursor.Ranges[index]})
+			if !r.isHolder(started.node, topology.RangeID(index)) {
+				body.MovedRanges = append(body.MovedRanges, topology.RangeID(index))
+			}
 		}
 	}
 	started.rangeCount = len(body.Cursors)

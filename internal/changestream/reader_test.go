@@ -14,8 +14,8 @@ import (
 	"leasekv/internal/topology"
 )
 
-// buildTwelveSites returns a cluster of one range, whose nodes 8 to 12 are the voters.
-func buildTwelveSites(t *testing.T) *topology.Cluster {
+// buildTwelveSites returns a cluster whose nodes 8 to 12 are the voters.
+func buildTwelveSites(t *testing.T, addedNodes ...topology.Node) *topology.Cluster {
 	var sites []topology.Site
 	var nodes []topology.Node
 	for index := range 12 {
@@ -24,15 +24,15 @@ func buildTwelveSites(t *testing.T) *topology.Cluster {
 		nodes = append(nodes, topology.Node{ID: topology.NodeID(index + 1), Name: name + "-0", Site: name,
 			PeerAddress: address + "1", ClientAddress: address + "2", AdminAddress: address + "3"})
 	}
-	cluster, err := topology.NewCluster(1, 1, sites, nodes)
+	cluster, err := topology.NewCluster(1+len(addedNodes), 1, sites, append(nodes, addedNodes...))
 	require.NoError(t, err)
 	return cluster
 }
 
 // searchHistory runs the ticks of a reader of one range, to which every site answers Gone except for the last voter. That
 // answers Unavailable for unavailableTickCount ticks. It returns the first request that is not refused.
-func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool) (_ *nodeRequest, tickCount int) {
-	cluster := buildTwelveSites(t)
+func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool, addedNodes ...topology.Node) (_ *nodeRequest, tickCount int) {
+	cluster := buildTwelveSites(t, addedNodes...)
 	client := &Client{options: Options{Config: &config.Config{Cluster: cluster}, UnavailableTimeout: time.Minute}, initial: ClusterReply{Cluster: cluster}}
 	r := newReader(client, ReadOptions{}, &Cursor{Site: "site-00", Ranges: []RangeCursor{{Term: 1, Index: 1}}}, Consumer{})
 	ctx, cancel := context.WithCancel(t.Context())
@@ -45,7 +45,7 @@ func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool) (_ *
 		switch {
 		case request == nil:
 			continue
-		case request.isSnapshot:
+		case request.isSnapshot, !r.isHolder(request.node, 0):
 			return request, tickCount
 		case request.node.Site == "site-11" && tickCount < unavailableTickCount:
 			cause = Unavailable
@@ -82,4 +82,12 @@ func TestOnlyMostVoterSitesRejectAUserPermanently(t *testing.T) {
 			require.Equal(t, id == 10, isPermanent, "node %d", id)
 		}
 	}
+}
+
+func TestReaderAsksFormerHolderOfItsSite(t *testing.T) {
+	request, _ := searchHistory(t, 0, false, topology.Node{
+		ID: 13, Name: "site-00-1", Site: "site-00", PeerAddress: "127.0.0.1:131", ClientAddress: "127.0.0.1:132", AdminAddress: "127.0.0.1:133",
+	})
+	require.False(t, request.isSnapshot)
+	require.Equal(t, "site-00", request.node.Site)
 }

@@ -68,6 +68,10 @@ func (r *router) selectNode(rangeID topology.RangeID, refused refusals, now time
 	return nil
 }
 
+func (r *router) isHolder(node *topology.Node, rangeID topology.RangeID) bool {
+	return slices.Contains(r.cluster.GetHolders(node.Site, rangeID), node.ID)
+}
+
 func (r *router) selectUsableNode(ids []topology.NodeID, refused refusals, now time.Time) *topology.Node {
 	for _, id := range ids {
 		if r.failedNodes[id] == nil && now.Sub(refused[id]) > refusalLifetime {

@@ -46,6 +46,7 @@ func listRetentionPeers(cluster *topology.Cluster, self *topology.Node) (peers [
 }
 
 func (s *server) followPeerRetention(ctx context.Context) {
+	s.changes.archive.SetUndecided(true)
 	for interval := retentionRetryInterval; ; {
 		select {
 		case <-ctx.Done():
@@ -55,12 +56,13 @@ func (s *server) followPeerRetention(ctx context.Context) {
 		if reply, err := (changeSource{s}).DescribeCluster(); err == nil {
 			if interval = min(2*interval, retentionPollInterval); s.adoptPeerRetention(ctx, reply.Cluster) {
 				interval = retentionPollInterval
+				s.changes.archive.SetUndecided(false)
 			}
 		}
 	}
 }
 
-// adoptPeerRetention reports whether a peer has answered.
+// adoptPeerRetention reports whether a peer has answered, or there is none.
 func (s *server) adoptPeerRetention(ctx context.Context, cluster *topology.Cluster) bool {
 	self := cluster.GetNode(s.self.ID)
 	if self == nil {
@@ -68,7 +70,8 @@ func (s *server) adoptPeerRetention(ctx context.Context, cluster *topology.Clust
 	}
 	var requests sync.WaitGroup
 	var hasAnswer atomic.Bool
-	for _, peer := range listRetentionPeers(cluster, self) {
+	peers := listRetentionPeers(cluster, self)
+	for _, peer := range peers {
 		requests.Go(func() {
 			var reply retentionReply
 			requestedAt := time.Now() // Counting from the reply, nodes would extend each other's retention for ever.
@@ -84,5 +87,5 @@ func (s *server) adoptPeerRetention(ctx context.Context, cluster *topology.Clust
 		})
 	}
 	requests.Wait()
-	return hasAnswer.Load()
+	return hasAnswer.Load() || len(peers) == 0
 }

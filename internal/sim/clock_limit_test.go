@@ -26,6 +26,10 @@ func findViolation(t *testing.T, expectedKind string, adjustSettings func(*setti
 	return violation
 }
 
+func requireNoViolation(t *testing.T, adjustSettings func(*settings), script func(*simulation)) {
+	require.Nil(t, findViolation(t, "", adjustSettings, script))
+}
+
 func TestReadRightAfterUnreportedMachinePause(t *testing.T) {
 	violation := findViolation(t, "stale-read", useScheduledWrites, func(s *simulation) {
 		s.hasWrongClocks = true // Only the read is checked, and not the interval.
@@ -50,7 +54,7 @@ func TestWrongClockBehindAsymmetricPath(t *testing.T) {
 }
 
 func TestChangeTimeAtLeaderWithWideInterval(t *testing.T) {
-	findViolation(t, "", func(chosen *settings) { chosen.clockBound, chosen.hasExactSources = 400*time.Millisecond, true }, func(s *simulation) {
+	requireNoViolation(t, func(chosen *settings) { chosen.clockBound, chosen.hasExactSources = 400*time.Millisecond, true }, func(s *simulation) {
 		follower := s.startFollower()
 		s.runFor(s.leasePeriod)
 		s.readUntilProof(follower, 1)

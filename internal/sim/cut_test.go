@@ -46,7 +46,7 @@ func (s *simulation) readUntilProof(follower *changeserver.Follower, minTime tim
 }
 
 func TestSettledProofFollowsRenewalOfItsDeadlines(t *testing.T) {
-	findViolation(t, "", useScheduledWrites, func(s *simulation) {
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
 		follower := s.startFollower()
 		s.readUntilProof(follower, 1)
 		follower.IncludesDeadlines, follower.SettlesProofs = true, true
@@ -72,7 +72,7 @@ func TestSettledProofFollowsRenewalOfItsDeadlines(t *testing.T) {
 }
 
 func TestFirstProofFollowsItsRequestDespiteWideInterval(t *testing.T) {
-	findViolation(t, "", useScheduledWrites, func(s *simulation) {
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
 		s.restartWithSourceError(5, -3*time.Second)
 		s.waitUntilServing()
 		requestedAt := s.now.Truncate(time.Millisecond)
@@ -82,7 +82,7 @@ func TestFirstProofFollowsItsRequestDespiteWideInterval(t *testing.T) {
 }
 
 func TestCursorContinuesIntoNextEpoch(t *testing.T) {
-	findViolation(t, "", useScheduledWrites, func(s *simulation) {
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
 		s.runTemplate(1, "SET key id")
 		s.runFor(s.leasePeriod)
 		heads, _ := s.getNode(5).process.changes.CopyHeads(nil)

@@ -52,6 +52,7 @@ type Archive struct {
 	files       []blockFile
 	retainUntil time.Time
 	isActive    bool
+	isUndecided bool
 	hasRoom     bool
 	writeErr    error // The last since Maintain.
 }
@@ -99,6 +100,13 @@ func (a *Archive) ExtendRetention(deadline time.Time) error {
 	return errors.Join(os.WriteFile(path, nil, disk.PrivateFileMode), os.Chtimes(path, deadline, deadline))
 }
 
+// SetUndecided makes the log keep records in memory while the node has yet to learn whether it must retain them.
+func (a *Archive) SetUndecided(isUndecided bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isUndecided = isUndecided
+}
+
 // GetRetentionDeadline returns the latest argument of ExtendRetention, or the zero time.
 func (a *Archive) GetRetentionDeadline() time.Time {
 	a.mutex.Lock()
@@ -109,11 +117,17 @@ func (a *Archive) GetRetentionDeadline() time.Time {
 func (a *Archive) isRetaining() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.isActive
+	return a.isActive || a.isUndecided
 }
 
 // writeBlocks stores the records of blocks that it has not seen. A file starts at the start of its block.
 func (a *Archive) writeBlocks(blocks []block) {
+	a.mutex.Lock()
+	isDeferred := a.isUndecided && !a.isActive
+	a.mutex.Unlock()
+	if isDeferred {
+		return
+	}
 	first := len(blocks)
 	for first > 0 && blocks[first-1].getEndOffset() > a.writtenOffset {
 		first--

@@ -26,6 +26,7 @@ type followedRange struct {
 	// provenTime is that of the latest proof whose entries the current round includes, or zero.
 	provenTime changestream.Time
 	settler
+	isMoved          bool
 	isLeased         bool
 	hasNewPosition   bool
 	failedRoundCount int
@@ -73,6 +74,15 @@ func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progr
 		f.offset = min(log.FindOffset(startTime), f.endOffset)
 	}
 	return f
+}
+
+// MarkMovedRanges applies Request.MovedRanges. If a recovery has discarded their records, a holder later refuses the reader's cursor.
+func (f *Follower) MarkMovedRanges(rangeIDs []topology.RangeID) {
+	for _, rangeID := range rangeIDs {
+		if int(rangeID) < len(f.ranges) && f.ranges[rangeID] != nil {
+			f.ranges[rangeID].isMoved = true
+		}
+	}
 }
 
 // StartRound begins a round. If isProving, it also advances the complete time of each range, or refuses the range.
@@ -140,14 +150,14 @@ func (f *Follower) ReadFrame() (_ *changestream.Frame, isRoundEnd bool, _ error)
 
 func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) error {
 	// Without a lease, the node may have missed a forced recovery that discarded record.
-	if !followed.isHistoryConfirmed {
+	if !followed.isHistoryConfirmed && !followed.isMoved {
 		followed.history = f.leases.CreateStoreBarrier(followed.Range)
 		if followed.isHistoryConfirmed, _ = followed.history.GetState(); !followed.isHistoryConfirmed {
 			followed.hasSkippedRecord = true
 			return nil
 		}
 	}
-	if followed.history.IsDiscarded(record.Position) { // The log outlives a replaced copy.
+	if followed.isHistoryConfirmed && followed.history.IsDiscarded(record.Position) { // The log outlives a replaced copy.
 		return nil
 	}
 	entry, err := rangelog.DecodeEntry(record.Position, record.GetEntryData())
@@ -196,6 +206,8 @@ func (f *Follower) finishProofs() {
 			progress.CompleteTime, followed.failedRoundCount = followed.provenTime, 0
 			followed.Advance(progress.RangeCursor)
 			f.frame.Progress = append(f.frame.Progress, progress)
+		case followed.isMoved && !followed.isLeased:
+			f.refuseRange(followed.Range, changestream.Gone)
 		case followed.hasSkippedRecord:
 			f.refuseRange(followed.Range, changestream.Unavailable)
 		// A cursor that stays ahead of a proven head may be in another history, which a snapshot request decides.

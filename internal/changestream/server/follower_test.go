@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"leasekv/internal/changestream"
 	"leasekv/internal/changestream/changelog"
 	"leasekv/internal/clock"
@@ -41,4 +43,18 @@ func TestFollowerWithoutLeaseDoesNotAdvanceCursor(t *testing.T) {
 	if expected := []changestream.Refusal{{Cause: changestream.Unavailable}}; !slices.Equal(refusals, expected) {
 		t.Fatalf("refusals are %+v, expected %+v", refusals, expected)
 	}
+}
+
+func TestFormerHolderSendsItsHistoryAndThenRefuses(t *testing.T) {
+	log := changelog.NewLog(1, make([]byte, 4<<10), nil)
+	log.Append([]changelog.Record{{Position: storage.Position{Term: 1, Index: 8}, PreviousTerm: 1}}, expiredLeases{}.ReadWallTime)
+	follower := NewFollower(expiredLeases{}, log, []changestream.Progress{{RangeCursor: changestream.RangeCursor{Term: 1, Index: 7}}}, nil)
+	follower.MarkMovedRanges([]topology.RangeID{0, 9})
+	follower.StartRound(true)
+	frame, _, err := follower.ReadFrame()
+	require.NoError(t, err)
+	require.EqualValues(t, 8, frame.Progress[0].Index)
+	frame, _, err = follower.ReadFrame()
+	require.NoError(t, err)
+	require.Equal(t, []changestream.Refusal{{Cause: changestream.Gone}}, frame.Refusals)
 }
