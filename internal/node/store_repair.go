@@ -63,6 +63,10 @@ func (s *server) discardCorruptStore(path string, cause error) error {
 	}
 	s.logger.Error("the store is corrupt: starting with an empty one and fetching the data again; delete retained_path to free its space",
 		"retained_path", retainedPath, "error", cause)
+	return s.makeRoomForStore(retainedPath, retainedBytes)
+}
+
+func (s *server) makeRoomForStore(retainedPath string, retainedBytes int64) error {
 	space, err := s.getFileSystem().GetSpace(retainedPath)
 	// The new store may reach 1.5 times its data before it collects garbage.
 	if requiredBytes := retainedBytes*3/2 + s.capacity.limits.GetDiskReserveBytes(); err == nil && space.AvailableBytes < requiredBytes {

@@ -1,0 +1,13 @@
+# A corrupt store blocked its own replacement
+
+**Found by.** An independent tester (a model) of storage.
+
+**How it showed.** On a disk of the documented size, `store.corrupt` left no room for the data. If `store` was a mount point the start failed, and if it was a symbolic link the new store was on another disk.
+
+**Cause.** The directory was always renamed and kept.
+
+**Fix.** The files of a mount point or a link move to a subdirectory. They are deleted if the data does not fit beside them, after a voter has verified that others have its writes.
+
+**Test.** `TestMoveAsideKeepsSymbolicLink` and `TestCorruptStoreIsDeletedOnlyWithoutRoom`.
+
+**Cost.** On a small disk the damaged files cannot be examined.
