@@ -14,4 +14,6 @@ Likewise `MULTI` on a new connection looks the same whether or not the previous 
 
 **Tests.** `TestClients` in test/clients now drops the reply of a pipeline of each of the five libraries, and closes ioredis's watching connection.
 
+A copy of the tester's script with the new setting passes. With the old settings the debit still repeats.
+
 **Cost.** redis-py applications need one more line of settings.

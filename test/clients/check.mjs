@@ -18,10 +18,13 @@ async function connectIORedis(isReader) {
     username, password, tls: ca && { ca },
     commandTimeout: isReader ? 1000 * readTimeoutSeconds : 5000, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
   };
+  const refreshAfterMoved = (error) => void (error.message.startsWith("MOVED") && client.refreshSlotsCache());
   const client = isCluster
     ? new Cluster(seeds, {
-      redisOptions: options, retryDelayOnFailover: 0, slotsRefreshInterval: 1000, dnsLookup: (name, callback) => callback(null, name),
-      maxRedirections: isReader ? 16 : 0, lazyConnect: true, scaleReads: isReader ? "all" : "master",
+      ...(isReader
+        ? { redisOptions: options, slotsRefreshInterval: 1000 }
+        : { redisOptions: { ...options, socketTimeout: 5000, reconnectOnError: refreshAfterMoved }, maxRedirections: 0 }),
+      retryDelayOnFailover: 0, dnsLookup: (name, callback) => callback(null, name), lazyConnect: true, scaleReads: isReader ? "all" : "master",
     })
     : new Redis({ ...seeds[0], ...options, lazyConnect: true });
   await client.on("error", ignoreError).connect();
