@@ -183,7 +183,7 @@ func (c *recoveryCluster) requireClusterDown(name string) {
 
 func checkClusterDown(replies []redis.Cmder) error {
 	for _, reply := range replies {
-		if !redis.IsClusterDownError(reply.Err()) {
+		if !redis.IsClusterDownError(reply.Err()) && !redis.HasErrorPrefix(reply.Err(), "CLUSTERDOWN_PIPELINED ") {
 			return fmt.Errorf("%v, expected CLUSTERDOWN", reply)
 		}
 	}
