@@ -6,7 +6,7 @@
 
 **Cause.** Every failed write was final. The paused voter went on queueing appends, which then needed more room than was freed.
 
-**Fix.** The store and the Raft log repeat a creation or a write that fails with `ENOSPC` while the disk is full. A failed sync still stops the node, and so does a failed write of `configuration` or `settings`.
+**Fix.** The node repeats a creation or a write that fails with `ENOSPC` while the disk is full. A failed sync still stops the node.
 A paused voter takes no appends, and hands over its leaderships.
 
 **Test.** `TestWriteWaitsAfterAnotherProcessFillsDisk` and `TestPausedVoterQueuesNoAppends`.

@@ -192,6 +192,7 @@ func (s *server) watchCredentials() (func() error, error) {
 func (s *server) openDirectory() (_ func() error, err error) {
 	s.directory, err = datadir.Open(s.options.DataDirectory, datadir.Options{
 		NodeID: s.self.ID, NodeName: s.self.Name, DeploymentID: s.options.Config.DeploymentID, RuntimeDirectory: s.options.RuntimeDirectory,
+		FileSystem: s.capacity.wrapFileSystem(disk.OS{}),
 	})
 	if err != nil {
 		return nil, err
