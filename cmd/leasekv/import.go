@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/redis/go-redis/v9/logging"
 	"golang.org/x/text/encoding/htmlindex"
@@ -16,6 +17,8 @@ import (
 	"leasekv/internal/importer"
 	"leasekv/internal/textfile"
 )
+
+const startCursorTimeout = 15 * time.Second
 
 // bulkWriteFlags are the flags of import and restore.
 type bulkWriteFlags struct {
@@ -51,7 +54,7 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if job.Checkpoint, err = c.openCheckpoint(ctx, options); err != nil {
+	if err := c.openHistory(ctx, options, job); err != nil {
 		return err
 	}
 	writer, err := bulk.Connect(ctx, options, c.MaxRate)
@@ -71,15 +74,26 @@ func (c *importCommand) Run(ctx context.Context, output io.Writer) error {
 	return errors.Join(err, writer.CheckAbandonedWrites(), c.printResult(output, report))
 }
 
-func (c *importCommand) openCheckpoint(ctx context.Context, options changestream.Options) (*importer.Checkpoint, error) {
-	if c.CheckpointPath == "" {
-		return nil, nil
+// openHistory gives job its start cursor and checkpoint. An import needs neither the admin ports nor cluster version 7,
+// as cursors do.
+func (c *importCommand) openHistory(ctx context.Context, options changestream.Options, job *importer.Job) error {
+	startContext, cancel := context.WithTimeout(ctx, startCursorTimeout)
+	defer cancel()
+	client, err := changestream.Connect(startContext, options)
+	if err == nil {
+		job.History = client
+		job.Start, err = client.GetTransientCursor(startContext)
+	} else if c.CheckpointPath != "" {
+		return err
 	}
-	client, err := changestream.Connect(ctx, options)
 	if err != nil {
-		return nil, err
+		printWarning(fmt.Sprintf("this import cannot detect a forced recovery or advance a checkpoint, because it got no cursor: %v", err))
 	}
-	return importer.OpenCheckpoint(ctx, c.CheckpointPath, client, c.Overwrites)
+	if c.CheckpointPath == "" {
+		return nil
+	}
+	job.Checkpoint, err = importer.OpenCheckpoint(ctx, c.CheckpointPath, client, c.Overwrites)
+	return err
 }
 
 // openFileSource reads through a pipe, so that the end of ctx interrupts a read of standard input.

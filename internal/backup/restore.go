@@ -12,7 +12,6 @@ import (
 
 	"leasekv/internal/bulk"
 	"leasekv/internal/changestream"
-	"leasekv/internal/core/lineage"
 	"leasekv/internal/glob"
 	"leasekv/internal/objectstore"
 	"leasekv/internal/spill"
@@ -220,12 +219,7 @@ func (j *RestoreJob) checkEpochs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for rangeID, cursor := range end.Ranges {
-		if lineage.GetEpoch(cursor.Term) != lineage.GetEpoch(j.runStart.Ranges[rangeID].Term) {
-			return fmt.Errorf("range %d has had a forced recovery, which may have discarded restored keys", rangeID)
-		}
-	}
-	return nil
+	return end.CheckEpochs(j.runStart)
 }
 
 func (j *RestoreJob) submitRecord(writer bulk.Submitter, record changestream.Record, action Action) error {

@@ -22,6 +22,16 @@ func (c *Client) VerifyCursor(ctx context.Context, cursor *Cursor) error {
 	return err
 }
 
+// CheckEpochs returns an error if a forced recovery lies between start and c.
+func (c *Cursor) CheckEpochs(start *Cursor) error {
+	for rangeID, cursor := range c.Ranges {
+		if lineage.GetEpoch(cursor.Term) != lineage.GetEpoch(start.Ranges[rangeID].Term) {
+			return fmt.Errorf("range %d has had a forced recovery, which may have discarded keys that this run wrote", rangeID)
+		}
+	}
+	return nil
+}
+
 // verifySnapshots ends the ranges of snapshots, whose cursors a node has compared with its lineage. The lineage has only
 // the latest terms, so a position that it does not confirm must at least be of the current epoch.
 func (r *reader) verifySnapshots(snapshots []OpenedSnapshot) error {

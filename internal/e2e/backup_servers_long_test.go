@@ -177,8 +177,9 @@ func interruptImport(t *testing.T, target *devcluster.Cluster, sourceURL, checkp
 	writer, writerErr := bulk.Connect(t.Context(), options, 0)
 	source, sourceErr := importer.NewRedisSource(sourceURL, "", nil, nil)
 	checkpoint, checkpointErr := importer.OpenCheckpoint(t.Context(), checkpointPath, client, false)
-	require.NoError(t, errors.Join(writerErr, sourceErr, checkpointErr))
-	_, err = (&importer.Job{Source: source, Writer: &limitedWriter{writer, writeCount}, Checkpoint: checkpoint}).Run(t.Context())
+	start, startErr := client.GetTransientCursor(t.Context())
+	require.NoError(t, errors.Join(writerErr, sourceErr, checkpointErr, startErr))
+	_, err = (&importer.Job{Source: source, Writer: &limitedWriter{writer, writeCount}, Checkpoint: checkpoint, Start: start, History: client}).Run(t.Context())
 	require.ErrorIs(t, err, os.ErrClosed)
 	return checkpoint.Counts.Total
 }

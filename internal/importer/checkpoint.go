@@ -37,14 +37,13 @@ type Checkpoint struct {
 	// the position before the first page.
 	StartedPositions []string `json:"started_positions,omitempty"`
 
-	path    string
-	history History
-	mutex   sync.Mutex
+	path  string
+	mutex sync.Mutex
 }
 
 // OpenCheckpoint loads the file at path, or creates it.
 func OpenCheckpoint(ctx context.Context, path string, history History, overwrites bool) (*Checkpoint, error) {
-	checkpoint := &Checkpoint{path: path, history: history}
+	checkpoint := &Checkpoint{path: path}
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		checkpoint.ClusterID, checkpoint.Overwrites = history.GetClusterID(), overwrites

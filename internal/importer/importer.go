@@ -97,8 +97,11 @@ type Job struct {
 	Source     Source
 	Writer     bulk.Submitter
 	Overwrites bool
-	// Checkpoint is optional.
+	// Checkpoint is optional, and needs History.
 	Checkpoint *Checkpoint
+	// Start precedes the run's writes and the check of Checkpoint. If it is nil, the target gives no cursors.
+	Start   *changestream.Cursor
+	History History
 	// ReportRejection is called for every rejection, one at a time.
 	ReportRejection func(Rejection)
 
@@ -122,14 +125,14 @@ func (j *Job) DescribeProgress() string {
 }
 
 // Run succeeds once every record is loaded, skipped or rejected. It closes the Writer, and always returns a report.
-func (j *Job) Run(ctx context.Context) (Report, error) {
+func (j *Job) Run(parent context.Context) (Report, error) {
 	if j.Checkpoint == nil {
 		j.Checkpoint = new(Checkpoint)
 	}
 	j.mutex.Lock()
 	j.report.Counts = j.Checkpoint.Counts
 	j.mutex.Unlock()
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(parent)
 	var saver sync.WaitGroup
 	saver.Go(func() {
 		for ticks := time.Tick(checkpointInterval); ctx.Err() == nil; {
@@ -164,7 +167,13 @@ func (j *Job) Run(ctx context.Context) (Report, error) {
 	}
 	cancel(nil)
 	saver.Wait()
-	if j.Writer.Close(); err != nil {
+	if j.Writer.Close(); err == nil && j.Start != nil {
+		var end *changestream.Cursor
+		if end, err = j.History.GetTransientCursor(parent); err == nil {
+			err = end.CheckEpochs(j.Start)
+		}
+	}
+	if err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCheckpointTimeout)
 		defer cancel()
 		return j.report, errors.Join(err, j.advanceCheckpoint(ctx))
@@ -183,10 +192,13 @@ func (j *Job) advanceCheckpoint(ctx context.Context) error {
 		finished = append(finished, next)
 	}
 	j.mutex.Unlock()
-	if len(finished) > 0 && j.Checkpoint.path != "" {
-		cursor, err := j.Checkpoint.history.GetTransientCursor(ctx)
+	if len(finished) > 0 && j.Checkpoint.path != "" && j.Start != nil {
+		cursor, err := j.History.GetTransientCursor(ctx)
 		if err != nil {
 			return nil
+		}
+		if err := cursor.CheckEpochs(j.Start); err != nil {
+			return err
 		}
 		if err := j.Checkpoint.addFinishedBatches(finished, cursor); err != nil {
 			return err

@@ -55,6 +55,8 @@ func (c *testTarget) importSource(t *testing.T, source Source) (Counts, error) {
 		Source: source, Writer: &bulktest.Writer{Execute: c.executeRequest, LosesFirstReply: c.losesReplies}, Overwrites: c.overwrites,
 		Checkpoint: c.checkpoint, ReportRejection: func(rejection Rejection) { c.rejections = append(c.rejections, rejection.String()) },
 	}
+	job.History = &c.history
+	job.Start, _ = c.history.GetTransientCursor(t.Context())
 	report, err := job.Run(t.Context())
 	require.Equal(t, report.Total, report.Loaded+report.Skipped+report.Rejected)
 	return report.Counts, err
