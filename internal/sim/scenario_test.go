@@ -467,22 +467,8 @@ var snapshotScenarios = []scenario{
 		s.startWrite(5-relay, 0)
 		s.runFor(time.Second)
 	}},
-	{"remote-relay-restarts-during-forward", 3, 1, nil, func(s *simulation) {
-		// The second write reaches the new process of node 2 before node 4 learns of the restart.
-		s.dropMessages(nodeIDs{4}, nodeIDs{1, 3})
-		s.startForwarding(4)
-		s.backUpDisk(2)
-		s.addLinkFault(2*time.Second, linkFault{isStalled: true, isAffected: func(_, to *node, channel transport.Channel) bool {
-			return to.id == 1 && channel == transport.RequestChannel
-		}})
-		s.startWrite(4, 0)
-		s.runFor(10 * time.Millisecond)
-		s.healLinks()
-		s.restartNode(s.getNode(2), 0)
-		s.getLink(s.getNode(2), s.getNode(1)).lastDeliveryAt[transport.RequestChannel] = 0
-		s.startWrite(4, 0)
-		s.runFor(3 * time.Second)
-	}},
+	{"remote-relay-restarts-during-forward", 3, 1, nil, (*simulation).restartRemoteRelay},
+	{"remote-relay-restarts-without-deadlines", 3, 1, func(chosen *settings) { chosen.startsAtVersion6 = true }, (*simulation).restartRemoteRelay},
 	{"raft-snapshot-without-keys", 5, 0, useSnapshots, func(s *simulation) {
 		// Nodes 4 and 5 are offered Raft's snapshot but get no keys, so they must not replace nodes 2 and 3.
 		s.dropMessages(nodeIDs{4, 5}, allNodes)
@@ -554,4 +540,21 @@ var snapshotScenarios = []scenario{
 		s.dropMessages(nodeIDs{1}, nodeIDs{4})
 		s.runFor(2 * time.Second)
 	}},
+}
+
+func (s *simulation) restartRemoteRelay() {
+	// The second write reaches the new process of node 2 before node 4 learns of the restart.
+	s.dropMessages(nodeIDs{4}, nodeIDs{1, 3})
+	s.startForwarding(4)
+	s.backUpDisk(2)
+	s.addLinkFault(2*time.Second, linkFault{isStalled: true, isAffected: func(_, to *node, channel transport.Channel) bool {
+		return to.id == 1 && channel == transport.RequestChannel
+	}})
+	s.startWrite(4, 0)
+	s.runFor(10 * time.Millisecond)
+	s.healLinks()
+	s.restartNode(s.getNode(2), 0)
+	s.getLink(s.getNode(2), s.getNode(1)).lastDeliveryAt[transport.RequestChannel] = 0
+	s.startWrite(4, 0)
+	s.runFor(3 * time.Second)
 }
