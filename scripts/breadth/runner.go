@@ -73,7 +73,7 @@ func (r *runner) executePipeline(ctx context.Context, commands [][]any) error {
 		replies, _ := pipeline.Exec(ctx) // Each reply has its own error.
 		var refused [][]any
 		for _, reply := range replies {
-			if err := reply.Err(); redis.IsTryAgainError(err) && time.Now().Before(deadline) {
+			if err := reply.Err(); redis.HasErrorPrefix(err, "TRYAGAIN") && time.Now().Before(deadline) {
 				refused = append(refused, reply.Args())
 			} else if err != nil && !errors.Is(err, redis.Nil) {
 				return err
