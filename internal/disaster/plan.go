@@ -322,3 +322,16 @@ func (p *Plan) buildResumption() Resumption {
 	}
 	return order
 }
+
+// FindRangeWithoutMajority returns a range of voter in which the running voters that have answered are no majority.
+func FindRangeWithoutMajority(cluster *topology.Cluster, copies map[topology.NodeID][]Copy, voter topology.NodeID) (_ topology.RangeID, isFound bool) {
+	isRunning := func(next Copy) bool { return next.State == recovery.Running }
+	for _, s := range (&Coordinator{Cluster: cluster}).buildSurveys(copies) {
+		voterSets := s.findNewest().VoterSets
+		lacksMajority := func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, isRunning) <= len(voters) }
+		if slices.Contains(append(slices.Concat(voterSets...), cluster.GetVoters(s.rangeID)...), voter) && (len(voterSets) == 0 || slices.ContainsFunc(voterSets, lacksMajority)) {
+			return s.rangeID, true
+		}
+	}
+	return 0, false
+}

@@ -8,6 +8,7 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/config"
+	"leasekv/internal/disaster"
 	"leasekv/internal/topology"
 )
 
@@ -68,6 +69,16 @@ func QueryCluster(ctx context.Context, node *topology.Node, connector admin.Conn
 // CollectStatuses implements Nodes.
 func (c *Client) CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses {
 	return QueryStatuses(ctx, cluster.Nodes, c.connector)
+}
+
+// ListCopies implements Nodes.
+func (c *Client) ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy {
+	return QueryCopies(ctx, cluster, c.connector)
+}
+
+// QueryCopies asks each node of cluster once.
+func QueryCopies(ctx context.Context, cluster *topology.Cluster, connector admin.Connector) map[topology.NodeID][]disaster.Copy {
+	return (&admin.RecoveryClient{Context: ctx, Connector: connector, Cluster: cluster, Timeout: statusTimeout}).ListCopies()
 }
 
 // QueryStatuses asks each of nodes once.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/disaster"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -19,6 +20,8 @@ type Nodes interface {
 	// WriteRecord stores record if it is the successor of the stored one. After an error the outcome is unknown.
 	WriteRecord(ctx context.Context, record *Record) error
 	CollectStatuses(ctx context.Context, cluster *topology.Cluster) Statuses
+	// ListCopies returns the copies of each node that answers.
+	ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy
 	// ReadCluster returns the configuration that node uses.
 	ReadCluster(ctx context.Context, node *topology.Node) (*topology.Cluster, error)
 }
@@ -111,7 +114,7 @@ func (e *execution) advance(ctx context.Context) (Progress, error) {
 		progress.IsDone = true
 		return progress, e.AdoptCluster(record.Cluster)
 	case !e.hasBegun:
-		next, err = e.beginChange(record, statuses)
+		next, err = e.beginChange(ctx, record, statuses)
 	default:
 		progress = record.MeasureProgress(statuses)
 		if len(progress.WaitingFor) == 0 {
@@ -168,10 +171,19 @@ func (e *execution) followRequest(record *Record) (isDone bool, err error) {
 	return state.IsDone, err
 }
 
-func (e *execution) beginChange(record *Record, statuses Statuses) (*Record, error) {
+func (e *execution) beginChange(ctx context.Context, record *Record, statuses Statuses) (*Record, error) {
 	next, err := e.request.begin(*record, statuses)
 	if err != nil {
 		return nil, err
+	}
+	// The configured voters are not those of Raft during a change, and a voter may answer without running.
+	for _, node := range record.Cluster.Nodes {
+		if next.Cluster.GetNode(node.ID) != nil {
+			continue
+		}
+		if rangeID, isFound := disaster.FindRangeWithoutMajority(record.Cluster, e.Nodes.ListCopies(ctx, record.Cluster), node.ID); isFound {
+			return nil, fmt.Errorf("range %d has no majority of running voters without %s; %s", rangeID, node.Name, restartAdvice)
+		}
 	}
 	next.Change.Commands = append(slices.Clip(next.Change.Commands), e.request.Command)
 	state := RequestState{ID: e.requestID, Command: e.request.Command}

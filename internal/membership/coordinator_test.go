@@ -11,18 +11,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/core/recovery"
+	"leasekv/internal/disaster"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
 
 // fakeNodes stores the encoded record. Its nodes adopt each version, and complete it, after some polls.
 type fakeNodes struct {
-	t           *testing.T
-	encoded     []byte
-	downNames   string
-	failureRate float64
-	random      *rand.Rand
-	isComplete  bool // Whether the nodes have completed the stored version.
+	t            *testing.T
+	encoded      []byte
+	downNames    string
+	blockedNames string // These nodes answer, and do not run as voters.
+	failureRate  float64
+	random       *rand.Rand
+	isComplete   bool // Whether the nodes have completed the stored version.
 	// heldClusters has, by node name, the configurations that nodes use until the record has a newer one.
 	heldClusters map[string]*topology.Cluster
 	afterWrite   func() error // If set, it runs once and supplies the reply.
@@ -116,6 +119,19 @@ func (f *fakeNodes) CollectStatuses(_ context.Context, cluster *topology.Cluster
 		statuses[cluster.FindNode("c1").ID] = &delayed[f.random.IntN(len(delayed))]
 	}
 	return statuses
+}
+
+func (f *fakeNodes) ListCopies(_ context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy {
+	copies := map[topology.NodeID][]disaster.Copy{}
+	for rangeID := range topology.RangeID(cluster.RangeCount) {
+		voters := cluster.GetVoters(rangeID)
+		for _, id := range voters {
+			if !strings.Contains(f.downNames+f.blockedNames, cluster.GetNode(id).Name) {
+				copies[id] = append(copies[id], disaster.Copy{Range: rangeID, Node: id, State: recovery.Running, VoterSets: [][]topology.NodeID{voters}})
+			}
+		}
+	}
+	return copies
 }
 
 // runRequest stops the coordinator, like a crash, after maxReportCount reports of progress.
@@ -213,6 +229,32 @@ func TestUnsafeRequestsAreRefused(t *testing.T) {
 			t.Errorf("error is %v at revision %d, expected %q at revision 0", err, nodes.getRecord().Revision, test.expected)
 		}
 	}
+}
+
+func TestReplacementNeedsAMajorityOfRunningVoters(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	nodes.downNames, nodes.blockedNames = "a0", "b0"
+	require.ErrorContains(t, nodes.runRequest(newRenaming("a0", "a2"), 100), "range 0 has no majority of running voters without a0")
+	nodes.blockedNames = "b1" // It shares no range with a0.
+	require.NoError(t, nodes.runRequest(newRenaming("a0", "a2"), 100))
+}
+
+func TestAbortThatNeedsASilentNodeIsRefused(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	nodes.downNames = "a0"
+	for change := (*Change)(nil); change == nil || change.Step != topology.StepSwitch; change = nodes.getRecord().Change {
+		nodes.afterWrite = func() error { return errors.New("lost reply") }
+		require.ErrorIs(t, nodes.runRequest(newRemoval("a0"), 1), context.Canceled)
+	}
+	require.ErrorContains(t, nodes.runRequest(NewAbort(), 100), "a0 would get its ranges or votes back but does not answer")
+	require.NoError(t, nodes.runRequest(NewResumption(), 100))
+}
+
+func TestRecordsOfEarlierReleasesAreSuccessorsOrNameTheCause(t *testing.T) {
+	current, decodedByVersion7 := newFakeNodes(t, 1).getRecord(), newFakeNodes(t, 1).getRecord()
+	current.Cluster.DestroyedNodeIDs = []topology.NodeID{9}
+	require.NoError(t, current.CheckSuccessor(decodedByVersion7.linkSuccessor(&Record{Cluster: decodedByVersion7.Cluster})))
+	require.ErrorContains(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: current.Cluster}), "older release")
 }
 
 func TestOnlyAReplacementInterruptsAChange(t *testing.T) {

@@ -107,8 +107,19 @@ func (r *Record) validate() error {
 	return nil
 }
 
+// computeDigest omits DestroyedNodeIDs, which a node or a command of wire version 7 drops.
 func (r *Record) computeDigest() uint64 {
-	document, _ := json.Marshal(r) // Every field is encodable.
+	digested := *r
+	tables := []**topology.Cluster{&digested.Cluster}
+	if r.Change != nil {
+		digested.Change = new(*r.Change)
+		tables = append(tables, &digested.Change.Origin, &digested.Change.Target)
+	}
+	for _, table := range tables {
+		*table = new(**table)
+		(*table).DestroyedNodeIDs = nil
+	}
+	document, _ := json.Marshal(digested) // Every field is encodable.
 	return xxh3.Hash(document)
 }
 
@@ -125,6 +136,9 @@ func (r *Record) CheckSuccessor(next *Record) error {
 	}
 	if next.Revision != r.Revision+1 {
 		return fmt.Errorf("the membership has revision %d, so revision %d cannot follow", r.Revision, next.Revision)
+	}
+	if next.PreviousDigest == 0 {
+		return errors.New("the command is of an older release; interrupt it, and run it with the nodes' release of leasekv")
 	}
 	if next.PreviousDigest != r.computeDigest() {
 		return fmt.Errorf("revision %d was derived from another membership than the current revision %d", next.Revision, r.Revision)

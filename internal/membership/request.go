@@ -16,6 +16,8 @@ const (
 	stepReplace topology.Step = "replace a node"
 )
 
+const restartAdvice = "restart the voters under their IDs instead, with empty disks if necessary"
+
 // Statuses has the status of each node that answered.
 type Statuses map[topology.NodeID]*status.Node
 
@@ -59,7 +61,7 @@ func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Clus
 
 // NewAbort returns a request that turns the change in progress back towards its origin. A replacement stays.
 func NewAbort() Request {
-	return Request{Command: "node abort", begin: func(record Record, _ Statuses) (*Record, error) {
+	return Request{Command: "node abort", begin: func(record Record, statuses Statuses) (*Record, error) {
 		if record.Change == nil {
 			return nil, errors.New("no membership change is in progress")
 		}
@@ -67,8 +69,13 @@ func NewAbort() Request {
 		if change.Step == topology.StepRemove {
 			return nil, errors.New("the change has removed its nodes, whose IDs cannot return; finish it with leasekv node resume")
 		}
+		required := record.Cluster.ListGainingNodes(change.Origin)
+		if index := slices.IndexFunc(required, func(id topology.NodeID) bool { return statuses[id] == nil }); index >= 0 {
+			return nil, fmt.Errorf("node %s would get its ranges or votes back but does not answer; start or replace it first, or finish the change with leasekv node resume",
+				change.Origin.GetNode(required[index]).Name)
+		}
 		record.endRequests("was aborted by leasekv node abort, which undoes everything but the replacement of a node", RequestState.isPending)
-		change.Commands, change.Target, change.RequiredNodes = nil, change.Origin, record.Cluster.ListGainingNodes(change.Origin)
+		change.Commands, change.Target, change.RequiredNodes = nil, change.Origin, required
 		record.Change = &change
 		return &record, nil
 	}}
@@ -94,7 +101,7 @@ func NewReplacement(command, name string, update func(*topology.Node)) Request {
 		}
 		// Only the old ID, restarted even with an empty disk, can complete a quorum that has been lost (rule R6).
 		if err := checkQuorums(current, old.ID, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
-			return nil, fmt.Errorf("%w; restart the voters under their IDs instead, with empty disks if necessary", err)
+			return nil, fmt.Errorf("%w; %s", err, restartAdvice)
 		}
 		replacement := *old
 		update(&replacement)

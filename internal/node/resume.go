@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"leasekv/internal/disaster"
 	"leasekv/internal/membership"
 	"leasekv/internal/topology"
 )
@@ -35,6 +36,10 @@ func (m localMembership) ReadRecord(ctx context.Context) (*membership.Record, er
 func (m localMembership) WriteRecord(ctx context.Context, next *membership.Record) error {
 	m.server.logger.Info("continuing a membership change whose command has ended", "revision", next.Revision)
 	return m.server.writeMembership(ctx, next)
+}
+
+func (m localMembership) ListCopies(ctx context.Context, cluster *topology.Cluster) map[topology.NodeID][]disaster.Copy {
+	return membership.QueryCopies(ctx, cluster, m.server.getConnector())
 }
 
 func (m localMembership) CollectStatuses(ctx context.Context, cluster *topology.Cluster) membership.Statuses {

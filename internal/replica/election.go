@@ -181,6 +181,9 @@ func (v *voter) awaitCandidate() {
 
 func (v *voter) runElectionTick() (isActive bool) {
 	e := v.replica.engine
+	if len(v.reports) == 0 && v.isAwaitingAddition() {
+		return false // No leader sends it anything.
+	}
 	isActive = v.advanceElection()
 	if v.machine.GetState() != policy.Following && v.machine.GetAge(e.now) < 2*e.timing.Period {
 		e.openElectionCount++

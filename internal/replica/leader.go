@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
@@ -20,6 +21,7 @@ type leader struct {
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex          uint64
 	needsMembershipCheck bool
+	voterChangeTimes
 	// offeredIndex is the base of the last Raft snapshot. The log after it is kept until offerExpiresAt, so that a
 	// follower that needs a while to accept it can continue from there.
 	offeredIndex   uint64
@@ -203,6 +205,9 @@ func (v *voter) runLeaderTick() (isActive bool) {
 	return isActive || l.needsMembershipCheck || !l.isBestPossible
 }
 
+// maxTransferSlack keeps the pause of a failed transfer below the timeout of a write, whatever the lease period is.
+const maxTransferSlack = 500 * time.Millisecond
+
 // transferLeadershipIfDue hands the range to a voter that is healthier, or equally healthy and of a better rank, and reports
 // whether that is pending. A voter that has just returned must be stable for a while first.
 func (v *voter) transferLeadershipIfDue() (isPending bool) {
@@ -238,14 +243,14 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		}
 	})
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
-	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > e.timing.GetMaxGrantDuration()
+	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > min(e.timing.GetMaxGrantDuration(), 4*maxTransferSlack)
 	// A node that is short of CPU paces even these transfers.
 	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isSlowVoter && !e.isOverloadRecent() && !e.load.IsSaturated()
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--
 		v.leader.transferTarget = best
-		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+e.timing.GetSilenceTimeout()), e.now
+		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+min(e.timing.GetSilenceTimeout(), maxTransferSlack)), e.now
 		v.sendDirectMessage(best, &consensus.Message{Type: consensus.TimeoutNow})
 	}
 	return isPending || ownHealth > e.health

@@ -142,7 +142,8 @@ func (e *Engine) renewLeases(stall time.Duration) {
 	if len(roundTrips) > 0 && !isMeasuring {
 		// A change costs an entry in every range, so it must be needed for a while.
 		needed := e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)
-		if needed == e.grantDuration || e.grantDuration == 0 || e.now.Sub(e.grantDurationFittedAt) > 2*e.timing.Period {
+		// After a change of the lease period the duration may not even span a renewal.
+		if needed == e.grantDuration || e.grantDuration == 0 || e.grantDuration < min(needed, e.timing.GetSlack()) || e.now.Sub(e.grantDurationFittedAt) > 2*e.timing.Period {
 			e.grantDuration, e.grantDurationFittedAt = needed, e.now
 		}
 		e.maxRoundTrip = roundTrips[len(roundTrips)-1]

@@ -166,21 +166,22 @@ func (r *replica) resubscribe(p *peer) {
 	}
 }
 
-// updateVoterRole starts the voter role when the committed log assigns it, and ends it when nothing does.
-// A new voter has no Raft log, so it begins with recovery like one that lost its disk.
+// updateVoterRole starts the voter role when the committed log or the configuration assigns it, and ends it when nothing does.
+// A new voter has no Raft log, so it begins with recovery like one that lost its disk. The leader adds it after that.
 func (r *replica) updateVoterRole() {
 	if !r.IsLoaded || !r.IsCopyInEpoch() || r.Log.GetLast().IsBefore(r.removedAt) {
 		return
 	}
 	self := r.engine.self.id
 	isMember := slices.Contains(r.GetCommittedMembership().Voters, self)
+	isConfigured := slices.Contains(r.engine.cluster.GetVoters(r.id), self)
 	switch v := r.voter; {
 	case v != nil && v.epoch < r.Epoch, v == nil && r.isAcceptor():
 		r.joinEpoch()
-	case v == nil && isMember:
+	case v == nil && (isMember || isConfigured):
 		r.createVoter(r.Epoch, recovery.Lost)
 		r.stopObsoleteVoter()
-	case v == nil || isMember || r.GetCommittedMembership().RemovedVoter == self || slices.Contains(r.engine.cluster.GetVoters(r.id), self):
+	case v == nil || isMember || r.GetCommittedMembership().RemovedVoter == self || isConfigured:
 	case slices.Contains(v.log.LatestVoters, self) && r.Log.GetLast().IsBefore(v.log.GetLast()):
 	case r.isRemovalPending():
 		r.requestReconciliation()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/rangelog"
@@ -31,7 +32,7 @@ func (v *voter) proposeMembershipChange() {
 		v.proposeData(rangelog.EncodeRosterChange(changes))
 		e.counters.RosterChangeCount++
 	case slices.Equal(current.Voters, configured):
-		l.needsMembershipCheck = false
+		l.needsMembershipCheck, l.voterChangeTimes = false, voterChangeTimes{}
 		return
 	case !v.proposeVoterChange(current.Voters, configured):
 		return
@@ -81,14 +82,43 @@ func (v *voter) listWorkingVoters() []topology.NodeID {
 	return working
 }
 
+// voterChangeTimes is a leader's record of the next change of the voter set. It is zero while there is none.
+type voterChangeTimes struct {
+	pendingSince clock.Instant
+	// departingWorkedAt is when the voter to remove was last among the working ones.
+	departingWorkedAt clock.Instant
+}
+
+// canAddVoter reports whether the node has a copy and a Raft log. Without a log it would count as a failed voter, and might
+// never get one after a further failure (rule R6).
+func (v *voter) canAddVoter(id topology.NodeID) bool {
+	r, e := v.replica, v.replica.engine
+	holder := r.findSubscriber(id)
+	if holder == nil || holder.flags&^(message.IsVoterFlag|message.IsRequiredFlag) != message.IsLoadedFlag || !holder.stream.isGranted {
+		return false
+	}
+	// A node of wire version 7 takes the voter role only after its addition.
+	isOldRelease := !e.cluster.HasClusterVersion(topology.ClusterVersion8) && holder.flags&message.IsVoterFlag == 0 && e.now.Sub(v.leader.pendingSince) > e.timing.Period
+	return r.isCoveredBy(e.peers[id]) || isOldRelease
+}
+
+// hasSuccessorInSite reports whether another of voters is at the site of the node.
+func (e *Engine) hasSuccessorInSite(id topology.NodeID, voters []topology.NodeID) bool {
+	node := e.cluster.GetNode(id)
+	return node != nil && slices.ContainsFunc(e.cluster.GetSiteNodes(node.Site), func(other topology.NodeID) bool { return other != id && slices.Contains(voters, other) })
+}
+
 // proposeVoterChange takes one step from the current voter set towards the configured one (rule R7), if the
 // voters that are up to date remain a majority.
 func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
-	r, e := v.replica, v.replica.engine
+	e, l := v.replica.engine, v.leader
+	if l.pendingSince == 0 {
+		l.voterChangeTimes = voterChangeTimes{pendingSince: e.now, departingWorkedAt: e.now}
+	}
 	working := v.listWorkingVoters()
 	var added, removed topology.NodeID
 	for _, id := range configured {
-		if holder := r.findSubscriber(id); !slices.Contains(current, id) && holder != nil && holder.flags&^(message.IsVoterFlag|message.IsRequiredFlag) == message.IsLoadedFlag && holder.stream.isGranted {
+		if !slices.Contains(current, id) && v.canAddVoter(id) {
 			added = id
 		}
 	}
@@ -97,14 +127,22 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 			removed = id
 		}
 	}
-	isRemovedWorking := slices.Contains(working, removed)
+	if removed == 0 || slices.Contains(working, removed) {
+		l.departingWorkedAt = e.now
+	}
+	remaining := slices.DeleteFunc(slices.Clone(working), func(id topology.NodeID) bool { return id == removed })
+	canRemove := removed != 0 && len(remaining) >= rangelog.GetMajority(len(current)-1)
+	// A voter that is only slow or paused would return, and delete a log that the range may need.
+	hasRemovedFailed := e.cluster.GetNode(removed) == nil || e.now.Sub(l.departingWorkedAt) > 2*e.timing.Period
+	// A swap that cannot end would leave one site with two votes.
+	canAdd := len(working) == len(current) || len(current) < len(configured) && len(working) >= rangelog.GetMajority(len(current)+1)
 	change := &rangelog.MembershipChange{}
 	switch {
-	case removed != 0 && !isRemovedWorking && (added != 0 || len(current) > len(configured)),
-		isRemovedWorking && len(current) > len(configured) && len(working) == len(current):
+	case canRemove && hasRemovedFailed && (added != 0 || len(current) > len(configured)),
+		canRemove && len(current) > len(configured) && (len(remaining) == len(current)-1 || e.hasSuccessorInSite(removed, remaining)):
 		change.ChangedVoter = removed
 		change.Voters = slices.DeleteFunc(slices.Clone(current), func(id topology.NodeID) bool { return id == removed })
-	case added != 0 && len(current) < field.MaxVoterCount && (len(working) >= rangelog.GetMajority(len(current)+1) || len(current) == 1):
+	case added != 0 && len(current) < field.MaxVoterCount && canAdd:
 		change.ChangedVoter, change.Voters = added, slices.Sorted(slices.Values(append(slices.Clone(current), added)))
 	default:
 		return false
@@ -114,4 +152,11 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	}
 	v.proposeData(rangelog.EncodeVoterChange(change.ChangedVoter, change.Voters)) // A dropped change is proposed again.
 	return true
+}
+
+// isAwaitingAddition reports whether only the configuration gives this node its voter role.
+func (v *voter) isAwaitingAddition() bool {
+	r, self := v.replica, v.replica.engine.self.id
+	return !slices.Contains(v.appliedVoters, self) && !slices.Contains(v.log.LatestVoters, self) && !slices.Contains(r.getVoters(), self) &&
+		slices.Contains(r.engine.cluster.GetVoters(r.id), self) && r.GetCommittedMembership().RemovedVoter != self
 }

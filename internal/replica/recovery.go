@@ -205,6 +205,7 @@ func (v *voter) applyDecision(decision *recovery.Decision) {
 		v.requestChunkIfDue()
 		return
 	}
+	r.commitFromOwnLog(decision.Log.Base)
 	v.log, v.requiredPosition, v.recoveredAt = decision.Log, decision.RequiredPosition, e.now
 	if !decision.IsAdopted {
 		v.startRaft()
@@ -265,7 +266,7 @@ func (v *voter) writeRecoveredLog() {
 
 // acknowledgeAdoptedLog keeps the leader from resending every entry since this voter's last acknowledgement.
 func (v *voter) acknowledgeAdoptedLog(leader topology.NodeID) {
-	if leader != 0 {
+	if leader != 0 && !v.isAwaitingAddition() {
 		v.sendDirectMessage(v.replica.engine.getPeer(leader), &consensus.Message{Type: consensus.AppendResponse, Position: storage.Position{Index: v.log.HardState.Commit}})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/clock"
+	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
@@ -21,8 +23,13 @@ func (e *Engine) GetStatus() status.Protocol {
 		result.BlockedRangeCount += blockage.RangeCount
 	}
 	result.IsReady = result.LeasedRangeCount == result.RangeCount && result.LeaderlessRangeCount == 0 &&
-		result.RecoveringRangeCount == 0 && !result.IsDraining
+		result.RecoveringRangeCount == 0 && !result.IsDraining && (result.VoterRangeCount == 0 || e.hasStartHorizonPassed())
 	return result
+}
+
+// hasStartHorizonPassed reports whether this voter's promises no longer delay writes (rule R9). A rolling restart must wait for that.
+func (e *Engine) hasStartHorizonPassed() bool {
+	return e.reading.GetMinAge(e.startedAt) >= clock.AddDriftMargin(lease.GetHorizon(e.maxTiming.Period))
 }
 
 // GetStatusWithoutRanges is GetStatus with zero in every field that needs a pass over the ranges.

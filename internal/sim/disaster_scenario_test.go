@@ -49,13 +49,16 @@ var disasterScenarios = []scenario{
 		s.requireBlockage(4, "node-5 has a copy")
 		s.resumeRanges()
 	}},
-	{"departing-voter-loses-disk", 1, 1, nil, func(s *simulation) { loseDepartingVoter(s, newDisk(s.cluster)) }},
+	{"departing-voter-loses-disk", 1, 1, nil, func(s *simulation) {
+		loseDepartingVoter(s, newDisk(s.cluster))
+		s.resumeRanges()
+	}},
 	{"departing-voter-loses-store", 1, 1, useSnapshots, func(s *simulation) {
 		backup := s.backUpDisk(1)
 		s.repeatWrites(1, time.Second)
 		mixed := s.backUpDisk(1)
 		mixed.store = backup.store
-		loseDepartingVoter(s, mixed)
+		loseDepartingVoter(s, mixed) // Node 2 sends it the keys, so no operator is needed.
 	}},
 	{"only-removed-voter-has-whole-log", 2, 0, nil, func(s *simulation) {
 		// Node 1 returns to a snapshot of its running machine, so its log looks intact, and lacks the removal of node 2.
@@ -260,7 +263,6 @@ func loseDepartingVoter(s *simulation, replacement disk) {
 	s.restoreDisk(1, replacement)
 	s.runFor(s.leasePeriod / 2)
 	s.restoreDisk(2, s.backUpDisk(2)) // A new stream makes node 1 forget its watermark.
-	s.resumeRanges()
 }
 
 // raiseTerm restarts the only voter several times.

@@ -156,11 +156,8 @@ func (s *simulation) changeMembership() {
 	default:
 		return
 	}
-	if lostCount := len(s.selectNodes(func(n *node) bool { return n.hasLostData })); lostCount > 0 {
-		if choice >= 4 && !s.mayLoseDisks(lostCount > (voterCount-1)/2) {
-			return
-		}
-		s.isOperatorOnCall = true // A new voter has no log either.
+	if lostCount := len(s.selectNodes(func(n *node) bool { return n.hasLostData })); lostCount > 0 && choice >= 4 && !s.mayLoseDisks(lostCount > (voterCount-1)/2) {
+		return
 	}
 	for _, id := range removed {
 		// Half of the removed nodes keep running, and must not answer from their old copies.

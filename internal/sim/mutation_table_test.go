@@ -106,7 +106,7 @@ var mutations = []mutation{
 	{"r5-expiry-by-latest", "command/expiry.go", "expiresAt <= e.now.Earliest/", "expiresAt <= e.now.Latest/"},
 	{"r5-write-overtakes-relay-restart", "replica/order.go", "return p.firstForward.Sequence <= oldestPredecessor", "return true"},
 
-	{"r6-no-vote-after-recovery", "core/recovery/fetch.go", "Vote: own.From, ", ""},
+	{"r6-no-vote-after-recovery", "core/recovery/fetch.go", "Vote: m.self, ", ""},
 	{"r6-no-recovery", "replica/voter.go", "newRecoveryState(logState)", "newRecoveryState(logState + logState%2)"},
 	{"r6-no-candidacy-limit", "replica/raft_message.go", "if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {", "if e.now < 0 {"},
 	{"r6-no-wait-for-candidacy", "core/recovery/machine.go", "return now.GetMinAge(since) > clock.AddDriftMargin(maxCandidacy)", "return true"},

@@ -79,8 +79,8 @@ func (s *simulation) mayLoseDisks(isExcessive bool, nodes ...*node) bool {
 		s.result.Counts["excessive disk loss"]++
 		s.suspendChecks()
 	}
-	// A voter that is gone, or that was just added and has no log, can make rule R6 wait for the operator.
-	s.isOperatorOnCall = s.isOperatorOnCall || s.isReplacingVoter || s.settledVersion != s.cluster.Version
+	// A voter that is gone can make rule R6 wait for the operator.
+	s.isOperatorOnCall = s.isOperatorOnCall || s.isReplacingVoter
 	return true
 }
 

@@ -249,9 +249,14 @@ func (s *simulation) writeOnlyToRaftLogs(writeCount int) disk {
 	s.runFor(s.leasePeriod)
 	s.backUpDisks(1, 2)
 	snapshot := s.getNode(2).disk.copyDisk()
-	for range writeCount {
+	for range writeCount - 1 {
 		s.requireWriteWithin(1, s.leasePeriod)
 	}
+	// The stored commit index does not reach the last write.
+	entryCount, last := len(s.getStoredLog(1).Entries), s.startWrite(1, 0)
+	s.runUntil(func() bool { return len(s.getStoredLog(1).Entries) > entryCount })
+	s.getNode(1).diskStalledUntil[replica.LogQueue] = s.now + s.leasePeriod/4
+	s.runUntil(func() bool { return last.outcome == succeeded })
 	synced := s.getNode(1).disk.cloneDisk()
 	s.crashNodes(1, 2)
 	s.getNode(1).disk = synced
@@ -291,13 +296,18 @@ func (s *simulation) startNodes(ids ...topology.NodeID) {
 	}
 }
 
-// moveVoterRoles makes the sites of the nodes the only voter sites, and waits for the end of the change.
-func (s *simulation) moveVoterRoles(ids ...topology.NodeID) {
+// assignVoterRoles makes the sites of the nodes the only voter sites.
+func (s *simulation) assignVoterRoles(ids ...topology.NodeID) {
 	sites := slices.Clone(s.cluster.Sites)
 	for index := range sites {
 		sites[index].IsVoter = slices.Contains(ids, topology.NodeID(index+1))
 	}
 	s.applyConfiguration(sites, s.cluster.Nodes)
+}
+
+// moveVoterRoles also waits for the end of the change.
+func (s *simulation) moveVoterRoles(ids ...topology.NodeID) {
+	s.assignVoterRoles(ids...)
 	s.waitUntil("precondition", s.getConvergenceTimeout(), s.findMembershipProblem)
 	s.runFor(s.leasePeriod)
 }

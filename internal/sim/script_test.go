@@ -29,7 +29,7 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 }
 
 func TestScenarios(t *testing.T) {
-	for _, next := range slices.Concat(clockScenarios, clockPauseScenarios, preemptionScenarios, leaseScenarios, coverScenarios, postponementScenarios, recoveryScenarios, restoreScenarios,
+	for _, next := range slices.Concat(clockScenarios, clockPauseScenarios, preemptionScenarios, leaseScenarios, coverScenarios, postponementScenarios, recoveryScenarios, restoreScenarios, voterChangeScenarios,
 		disasterScenarios, leasePeriodScenarios, epochScenarios, operatorScenarios, snapshotScenarios, availabilityScenarios, writeOrderScenarios, untouchedNodeScenarios, neighborScenarios, slowNodeScenarios, expiryScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)

@@ -79,7 +79,7 @@ func (m *Machine) endFetch() {
 // adoptFetchedLog returns nil unless the copy has the highest log, or begins at a committed position after it.
 func (m *Machine) adoptFetchedLog() *Decision {
 	r, log := &m.fetch.round, m.fetch.log
-	own, highest := r.Answers[0], r.findHighest()
+	highest := r.findHighest()
 	if log.GetLast().IsBefore(highest.Last) {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (m *Machine) adoptFetchedLog() *Decision {
 	if highest.Last.IsBefore(log.Base) {
 		commitIndex = 0
 	}
-	log.HardState = storage.HardState{Term: max(r.getHighestTerm(), log.GetLast().Term), Vote: own.From, Commit: max(log.Base.Index, commitIndex)}
+	log.HardState = storage.HardState{Term: max(r.getHighestTerm(), log.GetLast().Term), Vote: m.self, Commit: max(log.Base.Index, commitIndex)}
 	decision := &Decision{Log: log, IsAdopted: true, Generations: r.mergeGenerations()}
 	if highest.IsLeader && highest.Term == log.HardState.Term {
 		decision.Leader = highest.From

@@ -248,13 +248,16 @@ func (r *Round) findCommittedPosition() (committed storage.Position) {
 
 // findUnconfirmedLogEnd returns the end of the highest log whose voter can start without a leader, or zero if there is
 // one. A stored commit index lags, so the last entries of that log may have been committed with this voter's acknowledgement.
-func (r *Round) findUnconfirmedLogEnd() storage.Position {
-	switch highest := r.findHighest(); {
-	case r.hasLeader():
-		return storage.Position{}
-	case r.findMissingVoter(slices.Concat(highest.CommittedVoters, highest.LatestVoters)) == 0:
-		return highest.Last
-	default:
-		return r.findElectableLogEnd()
+func (r *Round) findUnconfirmedLogEnd() (last storage.Position) {
+	if r.hasLeader() {
+		return last
 	}
+	highest := r.findHighest()
+	hasEveryAnswer := r.findMissingVoter(slices.Concat(highest.CommittedVoters, highest.LatestVoters)) == 0
+	for _, answer := range r.Answers {
+		if state := r.getState(answer.From); slices.Contains(answer.LatestVoters, answer.From) && (hasEveryAnswer || state == Intact || state == Running) {
+			last = storage.GetLaterPosition(last, answer.Last)
+		}
+	}
+	return last
 }
