@@ -134,7 +134,7 @@ type nodeHost struct {
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (h *nodeHost) UnmarshalText(text []byte) error {
 	const maxClientPort = 65535 - 2*config.PortSpacing
-	*h = nodeHost{host: string(text), clientPort: defaultClientPort}
+	*h = nodeHost{host: trimIPv6Brackets(string(text)), clientPort: defaultClientPort}
 	if host, port, err := net.SplitHostPort(h.host); err == nil {
 		h.host = host
 		h.clientPort, _ = strconv.Atoi(port) // An error leaves the port out of range.
@@ -143,6 +143,14 @@ func (h *nodeHost) UnmarshalText(text []byte) error {
 		return fmt.Errorf("host is %q, expected HOST or HOST:CLIENT_PORT with a port from 1 to %d", text, maxClientPort)
 	}
 	return nil
+}
+
+// trimIPv6Brackets returns ::1 for [::1], and any other host unchanged.
+func trimIPv6Brackets(host string) string {
+	if trimmed, _, err := net.SplitHostPort(host + ":0"); err == nil && net.ParseIP(trimmed) != nil {
+		return trimmed
+	}
+	return host
 }
 
 func (h nodeHost) String() string { return h.formatAddress(h.clientPort) }

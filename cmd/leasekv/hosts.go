@@ -146,7 +146,7 @@ func (p *hostsParser) parseLine(lineNumber int, line string) error {
 	if delimiter == ' ' && strings.Contains(region, ".") && config.IsValidHost(region) && isPlainWord(host) {
 		return fmt.Errorf("region is %.100q and host is %.100q, so a field may be missing; separate the fields by commas", region, host)
 	}
-	return p.addNode(topology.Site{Name: fields[p.order[siteColumn]], Region: region}, host)
+	return p.addNode(topology.Site{Name: fields[p.order[siteColumn]], Region: region}, trimIPv6Brackets(host))
 }
 
 func (p *hostsParser) addNode(site topology.Site, host string) error {

@@ -15,6 +15,7 @@ func TestParseHostsAcceptsCommonSeparators(t *testing.T) {
 	const expected = "[{a europe false} {b asia false}] map[a:[h1 ::1] b:[h2]]"
 	for _, content := range []string{
 		"a europe h1\nb asia h2 # comment\n\na\teurope  ::1",
+		"a europe h1\nb asia h2\na europe [::1]",
 		"Site,Region,Host\n\"a\",\"europe\",\"h1\"\n,,\nb;asia;h2\na, europe, ::1\n",
 		"site,region,host,Remarks\na,europe,h1,\"rack 4, top\"\nb,asia,h2,\na,europe,::1,new",
 		"\tsite\tregion\thost\tnotes\r\n\ta\teurope\th1\track 4, top\r\n\tb\tasia\th2\t\r\n\ta\teurope\t::1\r\n",

@@ -136,7 +136,7 @@ func (c *initCommand) buildLayout() (*siteLayout, error) {
 			return nil, fmt.Errorf("--site is %q, expected NAME:REGION:HOST[,HOST...]", argument)
 		}
 		for host := range strings.SplitSeq(fields[2], ",") {
-			if err := layout.addNode(topology.Site{Name: fields[0], Region: fields[1]}, host); err != nil {
+			if err := layout.addNode(topology.Site{Name: fields[0], Region: fields[1]}, trimIPv6Brackets(host)); err != nil {
 				return nil, fmt.Errorf("--site: %w", err)
 			}
 		}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -74,12 +75,18 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 		smallest := slices.MinFunc(participants, func(a, b *participant) int { return a.cpuCount - b.cpuCount })
 		shardCount = configuration.ChooseShardCount(smallest.cpuCount)
 	}
-	return clusterID, CallEach(participants, func(_ int, voter *participant) error {
+	bootstrapVoter := func(_ int, voter *participant) error {
 		if err := voter.client.Bootstrap(ctx, BootstrapRequest{clusterID, voter.processID, version, shardCount}); err != nil {
 			return fmt.Errorf("voter %s did not confirm cluster ID %016x, which other voters may have: %w", voter.Name, clusterID, err)
 		}
 		return nil
-	})
+	}
+	// The voter with the lowest ID decides between concurrent commands.
+	slices.SortFunc(participants, func(a, b *participant) int { return cmp.Compare(a.ID, b.ID) })
+	if err := bootstrapVoter(0, participants[0]); err != nil {
+		return 0, err
+	}
+	return clusterID, CallEach(participants[1:], bootstrapVoter)
 }
 
 // participant is a node that bootstrap queries.

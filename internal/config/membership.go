@@ -92,8 +92,7 @@ func (f *File) listNodes() []topology.Node {
 	return nodes
 }
 
-// decodeCluster refuses a file with edits of its members other than their addresses, which would have no effect.
-func (f *File) decodeCluster() (*topology.Cluster, error) {
+func (f *File) decodeMembership() (*topology.Cluster, error) {
 	encoded, err := base64.StdEncoding.DecodeString(f.Membership.Encoded)
 	if err != nil {
 		return nil, fmt.Errorf("membership.encoded: %w", err)
@@ -101,6 +100,15 @@ func (f *File) decodeCluster() (*topology.Cluster, error) {
 	cluster, err := topology.Decode(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("membership.encoded: %w", err)
+	}
+	return cluster, nil
+}
+
+// decodeCluster refuses a file with edits of its members other than their addresses, which would have no effect.
+func (f *File) decodeCluster() (*topology.Cluster, error) {
+	cluster, err := f.decodeMembership()
+	if err != nil {
+		return nil, err
 	}
 	if cluster, err = cluster.AdoptAddresses(f.listNodes(), cluster.Version); err != nil {
 		return nil, err
@@ -142,8 +150,10 @@ func (c *Config) SelectCluster(stored *topology.Cluster) (selected *topology.Clu
 	if stored.RangeCount != c.Cluster.RangeCount {
 		return nil, false, fmt.Errorf("range_count is %d, but the cluster was created with %d", c.Cluster.RangeCount, stored.RangeCount)
 	}
-	if c.Cluster.IsNewerThan(stored) {
-		return c.Cluster, false, nil
+	if c.Cluster.IsNewerThan(stored) && c.file.Membership != nil {
+		// With the edited addresses, one rank would have two tables.
+		selected, err = c.file.decodeMembership()
+		return selected, false, err
 	}
 	return stored, c.Cluster.Version == stored.Version && !bytes.Equal(c.Cluster.WithClusterVersion(stored.ClusterVersion).Encode(), stored.Encode()), nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/config"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
@@ -260,8 +261,12 @@ func (c *Coordinator) resumeRanges(result *Result) error {
 		return 2*len(plan.listAcceptors()) <= len(plan.Voters) || plan.isPreempted(plan.Copies)
 	})
 	resumptions := map[topology.NodeID][]Resumption{}
+	timeout := 30 * c.LeasePeriod
 	for _, plan := range plans {
 		resumptions[plan.Best.Node] = append(resumptions[plan.Best.Node], plan.buildResumption())
+		if plan.mayLackLeasePeriod {
+			timeout = 30*c.LeasePeriod + config.MaxLeasePeriod
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(resumptions)) {
 		if err := c.Nodes.ResumeRanges(id, resumptions[id]); err != nil {
@@ -270,7 +275,7 @@ func (c *Coordinator) resumeRanges(result *Result) error {
 	}
 	var pending Plan
 	isResumed := map[topology.RangeID]bool{}
-	doneCount, err := c.pollUntilDone("resume", len(plans), 30*c.LeasePeriod, func(surveys []survey) (doneCount int) {
+	doneCount, err := c.pollUntilDone("resume", len(plans), timeout, func(surveys []survey) (doneCount int) {
 		for _, plan := range plans {
 			s := surveys[plan.Range]
 			if !isResumed[plan.Range] && s.isServing(plan.Epoch) {

@@ -3,6 +3,7 @@ package disaster
 import (
 	"slices"
 
+	"leasekv/internal/config"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/topology"
@@ -35,6 +36,8 @@ type Plan struct {
 	Conflict []Branch `json:"conflict,omitempty"`
 	// IsPartitioned is set if Best cannot reach the voters, and has entries that the nodes that can reach them lack.
 	IsPartitioned bool `json:"is_partitioned,omitempty"`
+	// mayLackLeasePeriod is set if a silent node may have a lease of a longer period than any disk that answers knows (rule R11).
+	mayLackLeasePeriod bool
 }
 
 // survey is the state of one range at the nodes that answered.
@@ -255,6 +258,9 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	plan.Copies, plan.MissingNodes = s.copies, s.listMissingNodes(plan.Best)
 	nonVoterSiteCount, _ := s.countNonVoterSites()
 	plan.NeedsEveryVoter, plan.MayLackVoterChange = nonVoterSiteCount == 0, s.mayLackVoterChange()
+	plan.mayLackLeasePeriod = !slices.ContainsFunc(s.copies, s.hasLog) && slices.ContainsFunc(s.cluster.Sites, func(site topology.Site) bool {
+		return len(s.listSilentNodes(s.cluster.GetHolders(site.Name, s.rangeID))) > 0
+	})
 	// One lost request must not turn the best copy into one that is overwritten.
 	if len(s.silentCopies) > 0 {
 		extended := *s
@@ -319,6 +325,9 @@ func (p *Plan) buildResumption() Resumption {
 	for _, next := range p.Copies {
 		order.MinIndex, order.Generation = max(order.MinIndex, next.Known.Index+indexMargin), max(order.Generation, next.Generation+1)
 		order.MaxLeasePeriod = max(order.MaxLeasePeriod, next.MaxLeasePeriod)
+	}
+	if p.mayLackLeasePeriod {
+		order.MaxLeasePeriod = config.MaxLeasePeriod
 	}
 	return order
 }

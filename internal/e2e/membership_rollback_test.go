@@ -48,13 +48,13 @@ func (d *deployment) copyAllDisks(source, destination string) {
 	d.waitUntilReady()
 }
 
-// waitForFileConfiguration waits until every node has the configuration of cluster.toml.
+// waitForFileConfiguration waits until every running node has the configuration of cluster.toml.
 func (d *deployment) waitForFileConfiguration() {
 	d.t.Helper()
 	configuration := d.loadConfig()
 	waitUntil(d.t, func() error {
 		for _, node := range admin.QueryNodes(d.t.Context(), configuration.Cluster.Nodes, admin.NewToolConnector(configuration), 10*time.Second) {
-			if node.Status == nil || node.Status.ConfigurationID != configuration.Cluster.GetID() {
+			if d.processes[node.Name] != nil && (node.Status == nil || node.Status.ConfigurationID != configuration.Cluster.GetID()) {
 				return fmt.Errorf("%s does not have configuration %+v", node.Name, configuration.Cluster.GetID())
 			}
 		}

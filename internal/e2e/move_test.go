@@ -16,7 +16,9 @@ import (
 func (d *deployment) moveNodes(names ...string) {
 	var replacements []string
 	for _, name := range names {
-		d.stopNode(name, syscall.SIGKILL)
+		if d.processes[name] != nil {
+			d.stopNode(name, syscall.SIGKILL)
+		}
 		node, ports := d.loadConfig().Cluster.FindNode(name), config.NewPorts(d.nextClientPort)
 		d.nextClientPort++
 		for address, port := range map[string]int{node.ClientAddress: ports.Client, node.AdminAddress: ports.Admin, node.PeerAddress: ports.Peer} {
@@ -40,6 +42,14 @@ func TestNodesKeepTheirDataAtNewAddresses(t *testing.T) {
 	d.requireKeys("b-0", keys)
 	d.moveNodes("c-0") // The file now has a membership table, and the other nodes keep running.
 	d.requireKeys("c-0", keys)
+}
+
+func TestNodeMovesAfterMissingAMembershipVersion(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, []string{"a", "b", "c", "d", "e"})
+	d.stopNode("e-0", syscall.SIGKILL)
+	d.moveNodes("d-0")
+	d.moveNodes("e-0")
 }
 
 func TestRenewalKeepsExtraHostsUntilTheyAreDropped(t *testing.T) {

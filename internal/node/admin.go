@@ -82,6 +82,9 @@ func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if s.hadClusterID {
 		return admin.ErrAlreadyBootstrapped
 	}
+	if err := s.transport.CheckNoClusterExists(); err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrAlreadyBootstrapped, err)
+	}
 	if request.ClusterVersion != 0 && (request.ClusterVersion < topology.ClusterVersion7 || request.ClusterVersion > topology.LatestClusterVersion) {
 		return fmt.Errorf("cluster_version is %d, expected %d to %d", request.ClusterVersion, topology.ClusterVersion7, topology.LatestClusterVersion)
 	}

@@ -111,7 +111,9 @@ func (s *server) drain() error {
 		s.logger.Warn("stopping before every client was answered", "error", err)
 	}
 	isDrained := false
-	for deadline := time.Now().Add(drainTimeout); !isDrained && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+	// The last grant lasts a tenth of the lease period, plus a round trip.
+	timeout := drainTimeout + s.getSettings().GetLeasePeriods(s.options.Config.LeasePeriod).Current/10
+	for deadline := time.Now().Add(timeout); !isDrained && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		isDrained = true
 		s.callShards(func(engine *replica.Engine) { isDrained = engine.Drain() && isDrained })
 	}

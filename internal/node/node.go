@@ -227,7 +227,7 @@ func (s *server) selectCluster() (*topology.Cluster, error) {
 	if moved, err := cluster.ApplyMove(s.options.Config.Cluster, s.self.ID); err != nil {
 		return nil, err
 	} else if moved != cluster && s.checkMembership(cluster) == nil {
-		s.logger.Warn("this node's peer_addr has changed, so it adopts every address in the configuration file", "version", moved.Version)
+		s.logger.Warn("an address of this node has changed, so it adopts every address in the configuration file", "version", moved.Version)
 		return moved, s.directory.SaveConfiguration(moved.Encode())
 	}
 	if isEdited {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/core/recovery"
 	"leasekv/internal/disaster"
 	"leasekv/internal/replica"
 	"leasekv/internal/topology"
@@ -27,6 +28,14 @@ func (s *server) listCopies(ctx context.Context) (admin.EncodedCopies, error) {
 	err := s.awaitShards(ctx, func(engine *replica.Engine, done func()) { copies = append(copies, engine.ListCopies()...); done() })
 	if err != nil {
 		return nil, err
+	}
+	s.joinMutex.Lock()
+	isLogCopied := s.log.IsCopy()
+	s.joinMutex.Unlock()
+	for index := range copies {
+		if isLogCopied && copies[index].State == recovery.Unproven {
+			copies[index].State = recovery.Lost // Only rule R6, which asks every voter, can confirm a log of unknown age.
+		}
 	}
 	return admin.EncodeCopies(copies)
 }

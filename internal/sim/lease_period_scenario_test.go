@@ -22,6 +22,24 @@ var leasePeriodScenarios = []scenario{
 		s.editedLeasePeriod = s.leasePeriod / 16
 		restartDuringPostponement(s)
 	}},
+	{"rolling-restart-after-long-period", 3, 1, nil, func(s *simulation) {
+		s.applyLeasePeriod(config.MaxLeasePeriod)
+		s.applyLeasePeriod(s.leasePeriod)
+		for _, n := range s.nodes[:3] {
+			s.restartNode(n, 0)
+			s.waitUntilServing()
+			s.requireWriteWithin(4, s.leasePeriod)
+		}
+	}},
+	{"raised-period-keeps-leases", 3, 1, func(chosen *settings) { chosen.leasePeriod /= 10 }, func(s *simulation) {
+		s.setLeasePeriod(s.getNode(1), 100*s.leasePeriod)
+		s.runFor(time.Second)
+		for range 200 {
+			if s.runFor(time.Millisecond); !s.canReadLocally(s.getNode(4).process, s.slots[0]) {
+				s.failf("unavailable", "node 4 has no lease")
+			}
+		}
+	}},
 	{"resumption-after-lowered-period", 1, 1, nil, func(s *simulation) {
 		s.applyLeasePeriod(config.MaxLeasePeriod)
 		s.isolateNode(2)
@@ -34,6 +52,19 @@ var leasePeriodScenarios = []scenario{
 		s.discardStoredSettings(1)
 		s.isolateNode(3)
 		s.resumeDuringLease(1, 3)
+	}},
+	{"resumption-by-nodes-that-all-forgot-raised-period", 1, 2, func(chosen *settings) { chosen.leasePeriod /= 4 }, func(s *simulation) {
+		s.applyLeasePeriod(config.MaxLeasePeriod)
+		s.isolateNode(2)
+		backup := s.backUpDisk(3)
+		backup.settings = nil
+		s.crashNodes(1, 3)
+		s.runFor(s.leasePeriod / 10)
+		s.restoreDisk(1, newDisk(s.cluster))
+		s.restoreDisk(3, backup)
+		s.checksEveryRecovery = true
+		s.resumeRanges(2)
+		s.repeatWrites(1, time.Second)
 	}},
 	{"resumption-before-raised-period-is-stored", 1, 1, nil, func(s *simulation) {
 		voter := s.getNode(1)

@@ -206,6 +206,7 @@ var mutations = []mutation{
 	{"r11-unconfirmed-period-used", "replica/settings.go", ", ConfirmedPeriod: periods.Confirmed", ""},
 	{"r11-waits-by-current-period", "replica/settings.go", "policy.Timing{Period: periods.Max}", "policy.Timing{Period: periods.Current}"},
 	{"r11-answer-of-other-period-counts", "core/recovery/machine.go", "answer.LongestCandidacy == m.longestCandidacy", "true"},
+	{"r11-lost-disks-know-period", "disaster/plan.go", "if p.mayLackLeasePeriod {", "if false {"},
 	{"r11-resumption-by-own-period", "replica/resumption.go", "max(e.maxTiming.Period, order.MaxLeasePeriod)", "e.maxTiming.Period"},
 	{"r11-start-horizon-not-raised", "core/lease/promise.go", "p.last, p.lastAt = initial.last, startedAt", ""},
 

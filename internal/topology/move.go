@@ -18,12 +18,13 @@ func (c *Cluster) AdoptAddresses(nodes []Node, version uint64) (*Cluster, error)
 	return &next, nil
 }
 
-// ApplyMove returns the successor of c that has the addresses of edited, if edited has the rank of c and another peer
+// ApplyMove returns the successor of c that has the addresses of edited, if edited has the rank of c and another
 // address for the node movedID. Otherwise it returns c. Every node derives the same successor, and every membership
 // change outranks it, so an old file or an old disk undoes nothing.
 func (c *Cluster) ApplyMove(edited *Cluster, movedID NodeID) (*Cluster, error) {
 	member, moved := c.GetNode(movedID), edited.GetNode(movedID)
-	if edited.GetID().Rank != c.GetID().Rank || member == nil || moved == nil || member.PeerAddress == moved.PeerAddress {
+	if edited.GetID().Rank != c.GetID().Rank || member == nil || moved == nil || member.Name != moved.Name ||
+		member.PeerAddress == moved.PeerAddress && member.ClientAddress == moved.ClientAddress && member.AdminAddress == moved.AdminAddress {
 		return c, nil
 	}
 	return c.AdoptAddresses(edited.Nodes, c.Version+1)

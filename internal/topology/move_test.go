@@ -24,4 +24,10 @@ func TestOnlyCurrentFileOfMovedNodeChangesAddresses(t *testing.T) {
 	require.Equal(t, []string{"old:1", "new:1"}, []string{stored.GetNode(1).PeerAddress, moved.GetNode(1).PeerAddress})
 	require.Same(t, stored, applyMove(stored, edited, 2))
 	require.Same(t, moved, applyMove(moved, stored, 1))
+
+	withClientAddress := *stored.GetNode(1)
+	withClientAddress.ClientAddress = "new:2"
+	edited, err = stored.AdoptAddresses([]Node{withClientAddress}, stored.Version)
+	require.NoError(t, err)
+	require.Equal(t, withClientAddress, *applyMove(stored, edited, 1).GetNode(1))
 }

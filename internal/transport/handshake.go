@@ -78,6 +78,7 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	case message.Receiver != t.options.NodeID:
 		return fmt.Errorf("peer addressed node %d, but this is node %d", message.Receiver, t.options.NodeID)
 	case route == nil:
+		t.recordUnknownMember(message)
 		if t.options.ReportUnknownNode != nil && message.ClusterID != 0 && message.ClusterID == t.options.GetClusterID() {
 			t.options.ReportUnknownNode(message.Sender)
 		}

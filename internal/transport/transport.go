@@ -109,6 +109,7 @@ type Transport struct {
 	network      peersocket.Network
 	scheduler    *timer.Scheduler
 	incarnation  uint64
+	startedAt    time.Time
 
 	context        context.Context
 	cancel         context.CancelFunc
@@ -118,6 +119,7 @@ type Transport struct {
 	membership      atomic.Pointer[membership]
 	membershipMutex sync.Mutex
 	adoptionMutex   sync.Mutex
+	unknownMember   atomic.Pointer[unknownMember]
 
 	sendMemory, receiveMemory memoryBudget
 	inlineLimiter             inlineLimiter
@@ -167,6 +169,7 @@ func Listen(options Options) (*Transport, error) {
 		network:      peersocket.SystemNetwork{UDP: packetSocket, Resolver: options.Resolver},
 		scheduler:    scheduler,
 		incarnation:  rand.Uint64(),
+		startedAt:    time.Now(),
 	}
 	t.timeouts.probe, t.timeouts.fallback = 4*time.Second, 300*time.Millisecond
 	t.timeouts.receipt = computeReceiptTimeout(options.LeasePeriod)

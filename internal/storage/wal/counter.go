@@ -2,9 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -39,7 +37,7 @@ func (v Verdict) String() string {
 	return [...]string{"intact", "counter missing", "empty", "rolled back"}[v]
 }
 
-// The counter file is formatVersion[4] storeID[8] batchNumber[8] bootID[8] owner[36] checksum[4]. Format 1 lacks bootID
+// The counter file is formatVersion[4] storeID[8] batchNumber[8] bootID[8] owner[36] checksum[4], and a stamp. Format 1 lacks bootID
 // and owner. The file is never synced, so it is up to date only until the next boot.
 const (
 	counterFileName     = "wal-counter"
@@ -65,11 +63,12 @@ var getBootID = sync.OnceValue(func() uint64 {
 })
 
 func (l *Log) readCounter() (counter, error) {
-	data, err := disk.ReadPrefix(l.fileSystem, l.counterPath, counterBytes)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return counter{}, err
+	data, isCopy, err := l.readStamped(l.counterPath, counterBytes)
+	stored := decodeCounter(data)
+	if isCopy {
+		stored.bootID = 0 // It may have been restored with the log, so it is only a lower bound.
 	}
-	return decodeCounter(data), nil
+	return stored, err
 }
 
 func decodeCounter(data []byte) counter {
@@ -119,7 +118,11 @@ func (l *Log) checkCounter() error {
 	if err != nil {
 		return err
 	}
+	l.counterInode, _ = readInode(l.counterPath)
 	l.expireVerdict()
+	if err := l.checkOrigin(); err != nil {
+		return err
+	}
 	l.verdict = max(l.verdict, verdict)
 	l.openVerdict = l.verdict
 	if verdict != Intact {
@@ -158,7 +161,7 @@ func (l *Log) writeCounter() error {
 	for _, field := range [...]uint64{l.storeID, l.batchNumber, l.bootID} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
-	if _, err := l.counterFile.WriteAt(appendChecksum(l.ownership.Owner.AppendTo(data)), 0); err != nil {
+	if err := writeStamped(l.counterFile, l.counterInode, appendChecksum(l.ownership.Owner.AppendTo(data))); err != nil {
 		return fmt.Errorf("write the intact-disk counter: %w", err)
 	}
 	return nil

@@ -60,6 +60,7 @@ type Log struct {
 	active           activeSegment
 	obsoleteSegments []segment // Ascending. Their files still exist.
 	hasSpare         bool
+	counterInode     uint64
 	counterFile      disk.File
 	syncMarkFile     disk.File
 	// staleNumbers are the segments that Load has found obsolete.
@@ -67,6 +68,7 @@ type Log struct {
 	buffer       []byte
 	failure      error
 
+	isCopy       bool
 	openVerdict  Verdict
 	openedRanges map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
 }
@@ -170,6 +172,9 @@ func (l *Log) startWriting() error {
 		if err := l.releaseObsoleteSegment(0); err != nil {
 			return err
 		}
+	}
+	if err := l.writeOrigin(); err != nil {
+		return err
 	}
 	// A segment of format 1 would be refused if a power loss undid its removal.
 	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {

@@ -1,0 +1,55 @@
+package wal
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/storage"
+)
+
+// reopenLog opens and closes the log under root. If recovers is set, range 0 finishes its recovery in between.
+func reopenLog(t *testing.T, root string, recovers bool) *Log {
+	t.Helper()
+	log, err := Open(filepath.Join(root, "wal"), filepath.Join(root, "run"), Options{})
+	require.NoError(t, err)
+	if recovers {
+		require.NoError(t, log.Append([]storage.LogUpdate{{Clear: true, Base: &storage.LogBase{}}}))
+	}
+	require.NoError(t, log.Close())
+	return log
+}
+
+func TestRestoredCounterProvesNothing(t *testing.T) {
+	original, copied, renamed := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "renamed")
+	reopenLog(t, original, true)
+	require.NoError(t, errors.Join(os.CopyFS(copied, os.DirFS(original)), os.Rename(original, renamed)))
+	require.Equal(t, CounterMissing, reopenLog(t, copied, true).GetVerdict())
+	require.Equal(t, Intact, reopenLog(t, copied, true).GetVerdict())
+	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict())
+
+	path := filepath.Join(renamed, "run", counterFileName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	time.Sleep(2 * maxStampDelay)
+	require.NoError(t, os.WriteFile(path, content, 0o600)) // This keeps the inode.
+	require.Equal(t, CounterMissing, reopenLog(t, renamed, true).GetVerdict())
+
+	require.NoError(t, os.Truncate(path, counterBytes)) // An earlier release writes no stamp.
+	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict())
+}
+
+func TestCopiedLogDiffersFromRebootedOneUntilItRecovers(t *testing.T) {
+	original, copied := t.TempDir(), t.TempDir()
+	reopenLog(t, original, true)
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(original, "run")), os.CopyFS(copied, os.DirFS(original))))
+	require.False(t, reopenLog(t, original, false).IsCopy())
+	require.True(t, reopenLog(t, copied, false).IsCopy())
+	require.True(t, reopenLog(t, copied, true).IsCopy())
+	require.NoError(t, os.RemoveAll(filepath.Join(copied, "run")))
+	require.False(t, reopenLog(t, copied, false).IsCopy())
+}
