@@ -157,7 +157,7 @@ func TestEveryForeignFileIsRefused(t *testing.T) {
 				switch {
 				case path == identityPath:
 					node.requireRefusal(t, mixed)
-				case filepath.Base(path) == "spare": // Its content is never read.
+				case filepath.Base(path) == "spare", filepath.Base(path) == "origin": // Neither has data, and each start replaces them.
 					require.NoError(t, node.replaceFiles(t, mixed).runOpened(nil))
 				case filepath.Dir(path) == node.options.RuntimeDirectory && name == "an earlier data directory":
 					require.NoError(t, node.replaceFiles(t, mixed).runOpened(func(_ *Directory, log *wal.Log, _ *logstore.Store) {
@@ -184,7 +184,9 @@ func TestFileOfDeletedInstanceIsRefused(t *testing.T) {
 		refilled := node.replaceFiles(t, mixFiles(earlier, nil, directory))
 		refilled.fillNode(t, 7, 'b')
 		for path := range mixFiles(fileContents{}, earlier, directory) {
-			node.requireRefusal(t, mixFiles(refilled.readFiles(t), earlier, path), path, "instance ID")
+			if filepath.Base(path) != "origin" {
+				node.requireRefusal(t, mixFiles(refilled.readFiles(t), earlier, path), path, "instance ID")
+			}
 		}
 	}
 }

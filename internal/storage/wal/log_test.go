@@ -269,5 +269,6 @@ func TestCompactionsRecycleSegments(t *testing.T) {
 	}
 	names, err := h.fileSystem.ListDirectory("/data/wal")
 	require.NoError(t, err)
-	require.LessOrEqual(t, len(names), 4)
+	require.Contains(t, names, originFileName)
+	require.LessOrEqual(t, len(names)-1, 4)
 }
