@@ -33,6 +33,7 @@ const (
 type capacityMonitor struct {
 	limits              capacity.Limits
 	getStoreUsage       func() capacity.Usage
+	getRangeSizes       func(rangeCount int) []int64
 	peerConnectionCount atomic.Int64
 	// pendingLogBytes is the size of the current Append, which after a wait has everything that arrived meanwhile.
 	pendingLogBytes  atomic.Int64

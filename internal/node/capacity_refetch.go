@@ -6,40 +6,60 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/admin"
+	"leasekv/internal/capacity"
 	"leasekv/internal/replica"
 	"leasekv/internal/resp"
 	"leasekv/internal/topology"
 )
 
 const (
+	rangeSizesPath        = "/store/sizes"
 	deletionCheckInterval = 10 * time.Second
-	// maxRemainingKeyPercent keeps a node that still has no room from copying its data again and again.
-	maxRemainingKeyPercent = 90
+	// maxRemainingPercent keeps a node that still has no room from copying its data again and again.
+	maxRemainingPercent = 90
 )
 
-// refetchAfterDeletes ends the pause of the store once the voters have clearly fewer keys than it has.
+type dataSize struct{ keyCount, byteCount int64 }
+
+func (s *server) newRangeSizesRoute() admin.Route {
+	return admin.NewJSONRoute("GET "+rangeSizesPath, func(context.Context, struct{}) ([]int64, error) {
+		return s.capacity.getRangeSizes(s.GetCluster().RangeCount), nil
+	})
+}
+
+// refetchAfterDeletes ends the pause of the store once the voters have clearly less of what it lacks room for.
 func (s *server) refetchAfterDeletes(ctx context.Context) {
 	var rangeIDs []topology.RangeID
-	var storedCount, remainingCount int64
+	var stored, remaining dataSize
 	cluster := s.GetCluster()
+	storedSizes := s.capacity.getRangeSizes(cluster.RangeCount)
 	for _, ranges := range groupHeldRangesByVoters(cluster, s.self) {
-		keyCount, isCounted := s.countKeysAtVoter(ctx, cluster, ranges)
-		if !isCounted {
+		keyCount, sizes := s.measureRangesAtVoter(ctx, cluster, ranges)
+		if len(sizes) != cluster.RangeCount {
 			return
 		}
-		remainingCount += keyCount
+		remaining.keyCount += keyCount
 		for rangeID := ranges.Start; rangeID < ranges.End; rangeID++ {
-			rangeIDs, storedCount = append(rangeIDs, rangeID), storedCount+s.store.CountKeys(rangeID)
+			rangeIDs = append(rangeIDs, rangeID)
+			stored.keyCount += s.store.CountKeys(rangeID)
+			stored.byteCount += storedSizes[rangeID]
+			remaining.byteCount += sizes[rangeID]
 		}
 	}
-	if remainingCount*100 >= storedCount*maxRemainingKeyPercent || !s.capacity.isPaused() {
+	rating := s.capacity.limits.RateUsage(s.capacity.measureUsage())
+	hasShrunk := remaining.byteCount*100 < stored.byteCount*maxRemainingPercent
+	if rating.Resource == capacity.IndexMemory {
+		hasShrunk = remaining.keyCount*100 < stored.keyCount*maxRemainingPercent
+	}
+	if !hasShrunk || rating.Level < capacity.Critical {
 		return
 	}
 	discardedCount := 0
 	s.callShards(func(engine *replica.Engine) { discardedCount += engine.DiscardOutdatedCopies(rangeIDs) })
 	if discardedCount > 0 {
 		s.logger.Warn("fetching outdated ranges again, because the paused store cannot reach their deletes",
-			"range_count", discardedCount, "stored_key_count", storedCount, "remaining_key_count", remainingCount)
+			"range_count", discardedCount, "stored_key_count", stored.keyCount, "remaining_key_count", remaining.keyCount)
 	}
 	select {
 	case s.capacity.interruptions <- struct{}{}:
@@ -60,12 +80,15 @@ func groupHeldRangesByVoters(cluster *topology.Cluster, holder topology.Node) (g
 	return groups
 }
 
-// countKeysAtVoter succeeds only at another voter that has a lease on each of the ranges.
-func (s *server) countKeysAtVoter(ctx context.Context, cluster *topology.Cluster, ranges resp.RangeInterval) (keyCount int64, isCounted bool) {
+// measureRangesAtVoter returns nil sizes unless another voter has a lease on each of the ranges, which countPath requires.
+func (s *server) measureRangesAtVoter(ctx context.Context, cluster *topology.Cluster, ranges resp.RangeInterval) (keyCount int64, sizes []int64) {
+	const timeout = deletionCheckInterval / 2
 	for _, id := range cluster.GetVoters(ranges.Start) {
-		if id != s.self.ID && s.getConnector().CallNode(ctx, cluster.GetNode(id), deletionCheckInterval/2, http.MethodPost, countPath, ranges, &keyCount) == nil {
-			return keyCount, true
+		if connector, voter := s.getConnector(), cluster.GetNode(id); id != s.self.ID &&
+			connector.CallNode(ctx, voter, timeout, http.MethodPost, countPath, ranges, &keyCount) == nil &&
+			connector.CallNode(ctx, voter, timeout, http.MethodGet, rangeSizesPath, nil, &sizes) == nil {
+			return keyCount, sizes
 		}
 	}
-	return 0, false
+	return 0, nil
 }

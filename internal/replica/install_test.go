@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/core/consensus"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 )
@@ -35,15 +37,15 @@ func TestVoterKeepsCopyThatItsLogContinues(t *testing.T) {
 	c.requireConvergence()
 }
 
-// restartWithInvalidMetadata leaves a voter with its Raft log and no copy.
+// restartWithInvalidMetadata leaves a voter without a copy, once its Raft log has been compacted.
 func (n *testNode) restartWithInvalidMetadata() {
-	n.cluster.runFor(10 * time.Second)
 	n.cluster.requireNoError(n.store.Apply([]storage.Update{{Metadata: []byte("damaged")}}))
 	n.cluster.requireNoError(n.startEngine())
 }
 
 func TestRangeWithInvalidMetadataIsFetchedAgain(t *testing.T) {
 	c := newTestCluster(t)
+	c.runFor(10 * time.Second)
 	c.nodes[0].restartWithInvalidMetadata()
 	c.requireConvergence()
 }
@@ -53,6 +55,7 @@ func TestVoterWithoutCopyAcknowledgesNoEntry(t *testing.T) {
 	c := newTestCluster(t)
 	voter := c.findNode(consensus.Follower)
 	c.setLinks(linkDelayed, transport.SnapshotChannel, c.nodes, listNodes(voter))
+	c.runFor(10 * time.Second)
 	voter.restartWithInvalidMetadata()
 	last := voter.getVoter().log.GetLast()
 	reply := c.nodes[testVoterCount].submitSet([]byte("frozen"))
@@ -81,4 +84,17 @@ func TestBlockedStoreBoundsRaftLog(t *testing.T) {
 		unblockQueue()
 		c.requireConvergence()
 	}
+}
+
+func TestRangeWithInvalidMetadataAtEveryNodeKeepsItsKeys(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(10 * time.Second)
+	for _, n := range c.nodes {
+		n.restartWithInvalidMetadata()
+	}
+	c.runFor(30 * time.Second)
+	for _, n := range c.nodes {
+		require.EqualValues(t, 1, n.store.CountKeys(0))
+	}
+	assert.True(knownissue.ExpectFailure(t, "metadata-damaged-at-every-voter"), c.nodes[0].getReplica().IsLoaded)
 }

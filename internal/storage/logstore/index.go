@@ -43,6 +43,7 @@ type rangeIndex struct {
 	directory      atomic.Pointer[directory]
 	tombstoneFloor atomic.Uint64
 	keyCount       atomic.Int64
+	keyBytes       atomic.Int64  // Of the records of the existing keys.
 	earliestExpiry atomic.Uint32 // A lower bound on that of each page.
 	expiryMutex    sync.Mutex    // Held while the bounds are recomputed.
 

@@ -276,3 +276,14 @@ func TestSegmentOfDivergedCopyIsNotReplayed(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, record.Exists)
 }
+
+func TestRangeSizesFollowOverwritesAndDeletes(t *testing.T) {
+	h := newHarness(t, true)
+	require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(0, 2, storage.Record{Version: 1, Value: make([]byte, 1000), Exists: true})}}))
+	require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 2}))
+	require.NoError(t, applyWrite(h.store, 1, storage.Record{Version: 3, Exists: true}))
+	for range 2 {
+		require.Equal(t, []int64{int64(writeHeaderBytes + len(getKey(1))), 0}, h.store.GetRangeSizes(2))
+		h.Restart()
+	}
+}

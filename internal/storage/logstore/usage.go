@@ -56,3 +56,14 @@ func (s *Store) divideSharedMemory(entryCount int64) {
 		s.options.RecordSharedBytes(cacheBytes)
 	}
 }
+
+// GetRangeSizes returns the bytes of the existing keys' records in each of the first rangeCount ranges. It takes no lock.
+func (s *Store) GetRangeSizes(rangeCount int) []int64 {
+	sizes := make([]int64, rangeCount)
+	for rangeID := range sizes {
+		if index := s.ranges[rangeID].Load(); index != nil {
+			sizes[rangeID] = index.keyBytes.Load()
+		}
+	}
+	return sizes
+}

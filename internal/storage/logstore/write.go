@@ -202,7 +202,7 @@ func (s *Store) identifyRecord(source location) cachedRecord {
 
 // accountRecord updates the counters after added, of that version, has replaced removed. Either may be zero.
 func (s *Store) accountRecord(index *rangeIndex, removed, added location, version uint64) {
-	var keyCountChange int64
+	var keyCountChange, keyBytesChange int64
 	account := func(changed location, sign int64) {
 		if changed == 0 {
 			return
@@ -214,12 +214,16 @@ func (s *Store) accountRecord(index *rangeIndex, removed, added location, versio
 			index.tombstoneCount += sign
 		} else {
 			keyCountChange += sign
+			keyBytesChange += sign * int64(changed.getSize())
 		}
 	}
 	account(removed, -1)
 	account(added, 1)
 	if keyCountChange != 0 {
 		index.keyCount.Add(keyCountChange)
+	}
+	if keyBytesChange != 0 {
+		index.keyBytes.Add(keyBytesChange)
 	}
 	if added.isTombstone() {
 		index.latestTombstoneVersion = max(index.latestTombstoneVersion, version)
