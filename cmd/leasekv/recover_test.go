@@ -23,3 +23,24 @@ func TestRefusalWithoutNonVoterSitesNamesReasonAndFlag(t *testing.T) {
 	report := recoveryReport{MissingNodes: []string{"tokyo-0"}, Ranges: []disaster.Plan{{MissingNodes: []topology.NodeID{3}, NeedsEveryVoter: true}}}
 	require.Regexp(t, "no non-voter site.*start tokyo-0.*--destroyed", report.describeRefusal())
 }
+
+func TestReplacedNodeIsDeclaredDestroyedByItsID(t *testing.T) {
+	node := nodeHost{"host", defaultClientPort}.buildNode("a-0")
+	node.ID, node.Site = 1, "a"
+	cluster, err := topology.NewCluster(1, 1, []topology.Site{{Name: "a", Region: "a", IsVoter: true}}, []topology.Node{node})
+	require.NoError(t, err)
+	node.ID = 2
+	cluster, err = cluster.ReplaceNode(1, node)
+	require.NoError(t, err)
+	for text, expected := range map[string]topology.NodeID{"1": 1, "2": 0, "3": 0, "-1": 0, "a": 0} {
+		require.Equal(t, expected, findRemovedNode(cluster, text), text)
+	}
+	cluster, err = cluster.RemoveDestroyedNodes([]topology.NodeID{1}, nil)
+	require.NoError(t, err)
+	node.ID = 3
+	cluster, err = cluster.ReplaceNode(2, node)
+	require.NoError(t, err)
+	stored, err := topology.Decode(cluster.Encode())
+	require.NoError(t, err)
+	require.Equal(t, []topology.NodeID{1}, stored.DestroyedNodeIDs)
+}

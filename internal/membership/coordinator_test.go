@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/disaster"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -239,13 +241,26 @@ func TestReplacementNeedsAMajorityOfRunningVoters(t *testing.T) {
 	require.NoError(t, nodes.runRequest(newRenaming("a0", "a2"), 100))
 }
 
-func TestAbortThatNeedsASilentNodeIsRefused(t *testing.T) {
+// interruptRemoval returns nodes at which the removal of a0 has switched its votes to a1.
+func interruptRemoval(t *testing.T) *fakeNodes {
 	nodes := newFakeNodes(t, 1)
-	nodes.downNames = "a0"
 	for change := (*Change)(nil); change == nil || change.Step != topology.StepSwitch; change = nodes.getRecord().Change {
 		nodes.afterWrite = func() error { return errors.New("lost reply") }
 		require.ErrorIs(t, nodes.runRequest(newRemoval("a0"), 1), context.Canceled)
 	}
+	return nodes
+}
+
+func TestNodeThatFailsDuringAnAbortCanBeRemoved(t *testing.T) {
+	nodes := interruptRemoval(t)
+	nodes.afterWrite = func() error { nodes.downNames = "a0"; return nil }
+	require.ErrorIs(t, nodes.runRequest(NewAbort(), 20), context.Canceled)
+	assert.NoError(knownissue.ExpectFailure(t, "abort-waits-for-failed-node"), nodes.runRequest(newRemoval("a0"), 100))
+}
+
+func TestAbortThatNeedsASilentNodeIsRefused(t *testing.T) {
+	nodes := interruptRemoval(t)
+	nodes.downNames = "a0"
 	require.ErrorContains(t, nodes.runRequest(NewAbort(), 100), "a0 would get its ranges or votes back but does not answer")
 	require.NoError(t, nodes.runRequest(NewResumption(), 100))
 }

@@ -221,7 +221,7 @@ func (v *voter) advanceElection() (isActive bool) {
 func (v *voter) getReportInterval() time.Duration {
 	e := v.replica.engine
 	if v.leaderPeer == nil && e.isOverloadRecent() {
-		return e.timing.GetMaxCandidacy()
+		return min(max(e.timing.GetMaxCandidacy(), v.machine.GetAge(e.now)/2), 2*e.timing.Period)
 	}
 	return e.timing.GetSilenceTimeout()
 }

@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"leasekv/internal/core/rangelog"
+	"leasekv/internal/disaster"
+	"leasekv/internal/knownissue"
+	"leasekv/internal/storage"
+)
+
+func useSites(voterCount, holderCount int) func(*settings) {
+	return func(chosen *settings) { *chosen = getScenarioSettings(voterCount, holderCount) }
+}
+
+func TestSnapshotOfAVoterMachineLosesNoWrite(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "undetected-restore"), findViolation(t, "stale-read", useSites(3, 0), func(s *simulation) {
+		s.restoreDisk(2, s.writeOnlyToRaftLogs(5))
+		s.runFor(3 * s.leasePeriod)
+	}))
+}
+
+func TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "undetected-restore"), findViolation(t, "not-linearizable", useSites(3, 1), func(s *simulation) {
+		s.isolateNode(4)
+		s.restoreDisk(2, s.writeOnlyToRaftLogs(5).cloneDisk())
+		o := s.newOperator()
+		o.mode, s.checksEveryRecovery = disaster.ResumeIfLossless, true
+		o.startCommand().waitUntilDone()
+		s.startCommand(s.getNode(2).process, s.slots[0], step{kind: getAllStep})
+		s.runFor(s.leasePeriod)
+	}))
+}
+
+func TestRestoredMajorityServesNoOldData(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "restored-majority-serves-old-data"), findViolation(t, "stale-read", useSites(3, 0), func(s *simulation) {
+		backups := s.backUpDisks(1, 2)
+		s.writeOnlyToRaftLogs(5)
+		s.restoreDisks(backups)
+		s.runFor(3 * s.leasePeriod)
+	}))
+	assert.Nil(knownissue.ExpectFailure(t, "restored-majority-serves-old-data"), findViolation(t, "stale-read", useSites(1, 0), func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.growToFiveVoters()
+		s.repeatWrites(2, time.Second)
+		s.isolateNode(1)
+		s.runFor(s.leasePeriod)
+		s.restoreDisk(1, backup)
+		s.runFor(3 * s.leasePeriod)
+	}))
+}
+
+func TestVotersThatWereDeclaredDestroyedServeNothing(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "destroyed-voters-still-run"), findViolation(t, "stale-read", useSites(3, 2), func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4, 5})
+		next, err := s.cluster.RemoveDestroyedNodes(nodeIDs{1, 2}, nil)
+		s.requireNoError(err)
+		s.adoptCluster(next)
+		s.newOperator().declareDestroyed(1, 2).requireResumption()
+		s.repeatWrites(3, time.Second)
+	}))
+}
+
+func TestRecoveryNoticesVotersThatNoAnsweringNodeKnows(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "recovery-misses-later-voters"), findViolation(t, "stale-read", useSites(1, 1), func(s *simulation) {
+		original, sites, nodes := s.cluster, slices.Clone(s.cluster.Sites), slices.Clone(s.cluster.Nodes)
+		s.isolateNode(2)
+		for _, name := range []string{"site-3", "site-4"} {
+			site := sites[0]
+			site.Name = name
+			sites, nodes = append(sites, site), append(nodes, s.createNode(name))
+		}
+		s.configureCluster(sites, nodes)
+		s.giveConfiguration(s.getNode(1).process)
+		s.runFor(5 * s.leasePeriod)
+		s.crashNodes(1)
+		s.healLinks()
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
+		s.requireWriteWithin(3, 2*s.leasePeriod)
+		s.restoreDisk(1, newDisk(original))
+		o := s.newOperator(3, 4)
+		o.knownCluster, s.checksEveryRecovery = original, true
+		o.startCommand().waitUntilDone()
+		s.repeatWrites(3, time.Second)
+		s.runFor(s.leasePeriod)
+	}))
+}
+
+func TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "abandoned-epoch-at-old-release"), findViolation(t, "availability", useSites(3, 1), func(s *simulation) {
+		backup := s.backUpDisk(3)
+		s.suspendChecks()
+		recoverFromBackup := func() {
+			s.restoreDisk(1, newDisk(s.cluster))
+			s.restoreDisk(2, newDisk(s.cluster))
+			s.restoreDisk(3, backup.cloneDisk())
+			s.resumeRanges()
+			s.repeatWrites(1, time.Second)
+		}
+		recoverFromBackup()
+		abandoned := s.backUpDisk(4)
+		s.crashNodes(4)
+		recoverFromBackup()
+		states, err := abandoned.store.LoadRanges()
+		s.requireNoError(err)
+		metadata, err := rangelog.DecodeMetadata(states[0].Metadata)
+		s.requireNoError(err)
+		metadata.Membership.Origin = rangelog.EpochOrigin{} // That release reports no ancestry.
+		s.requireNoError(abandoned.store.Apply([]storage.Update{{Metadata: metadata.Encode()}}))
+		s.restoreDisk(4, abandoned)
+		s.runFor(3 * s.leasePeriod)
+		s.requireWriteWithin(1, s.leasePeriod)
+	}))
+}
+
+func TestOutagesEndWithoutAnOperator(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "rebooted-majority-needs-every-voter"), findViolation(t, "availability", useSites(3, 1), func(s *simulation) {
+		s.crashNodes(3)
+		s.rebootNodes(1, 2)
+		s.requireWriteWithin(1, 5*s.leasePeriod)
+	}))
+	assert.Nil(knownissue.ExpectFailure(t, "restored-short-lease-period"), findViolation(t, "availability", useSites(3, 0), func(s *simulation) {
+		s.applyLeasePeriod(s.leasePeriod / 16)
+		backups := s.backUpDisks(1, 2, 3)
+		s.applyLeasePeriod(s.leasePeriod)
+		for _, l := range s.links {
+			l.latency = 70 * time.Millisecond
+		}
+		s.restoreDisks(backups)
+		s.requireWriteWithin(1, 5*s.leasePeriod)
+	}))
+	assert.Nil(knownissue.ExpectFailure(t, "cuts-need-majority-of-clocks"), findViolation(t, "stalled-stream", useSites(3, 0), func(s *simulation) {
+		s.crashNodes(3)
+		s.restartWithSourceError(1, 0)
+		s.restartWithSourceError(2, -time.Hour)
+		s.startChangeReaders()
+		s.waitForChangeReaders()
+	}))
+}

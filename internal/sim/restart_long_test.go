@@ -1,0 +1,35 @@
+//go:build long
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/knownissue"
+)
+
+func TestRestartOfVotersThatRecoveryRoundsSaturate(t *testing.T) {
+	t.Parallel()
+	require.Nil(t, restartSaturatedVoters(*firstSeed, time.Second).Violation)
+	violation := restartSaturatedVoters(*firstSeed, 4*time.Second).Violation
+	if !assert.Nil(knownissue.ExpectFailure(t, "saturated-voters"), violation) {
+		require.Equal(t, "unavailable", violation.Kind)
+	}
+}
+
+func TestReadsSucceedBesideSaturatedVoters(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		reads := startOpenLoad(s, s.nodes[s.voterSiteCount:], 200, 0)
+		startOpenLoad(s, s.nodes[s.voterSiteCount:], 200, 100)
+		for _, n := range s.nodes[:s.voterSiteCount] {
+			n.cpuCosts = cpuCosts{perCall: 5 * time.Millisecond}
+		}
+		s.runFor(3 * answerTimeout)
+		assert.Zero(knownissue.ExpectFailure(t, "saturated-voters"), reads.failureCount)
+	})
+}

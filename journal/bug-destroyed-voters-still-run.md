@@ -1,0 +1,10 @@
+# Voters that were declared destroyed can serve
+
+**Found by** a review of the documented limits, and shown on real processes by an independent tester (a model). **Not fixed.**
+
+**Symptom.** Three of five voters were paused and cut off, and `recover --destroyed` named them. When they resumed, they served stale reads and acknowledged writes that were then lost.
+
+**Why no fix exists.** They get the same messages in two executions. In one, the other sites are down, and the three are the majority that must serve. In the other, an operator has resumed the range without them.
+A check after a long pause would stop the shown case, but not voters that are only cut off. To require most non-voter sites at all times would end the availability of a majority.
+
+**Test.** `TestVotersThatWereDeclaredDestroyedServeNothing`, which is expected to fail.

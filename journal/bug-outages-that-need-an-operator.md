@@ -1,0 +1,9 @@
+# Three outages need an operator or another node
+
+**Found by** a review of the documented limits. **Not fixed.** `TestOutagesEndWithoutAnOperator` shows each, and is expected to fail.
+
+| Outage | Why it stays |
+|---|---|
+| A majority of the voters has rebooted, and one is absent | Rebooted B and C, with A absent, look like a lagging C and a B on a disk snapshot. A and B may then have committed a write that only A still has. `recover --if-lossless` is the operator's statement that no snapshot was restored |
+| Cuts pause with one of three voters down and a wrong clock at another | The two clocks contradict each other, and either may be the right one. A cut by the later one could omit a write |
+| All disks are restored with a `lease_period` below four round trips | No wrong answer would follow from a repair, but the nodes would override a setting that an operator chose. `config set --without-quorum` ends it. No automatic repair was tried |

@@ -1,0 +1,15 @@
+# One fault during a voter change stopped ranges
+
+**Found by** independent testers (models) of recovery and of the operator's commands.
+
+**Symptom.** A crash while the new voter recovered stopped its ranges. A pause of the departing voter, with another down, removed it. One lost disk needed `--accept-data-loss`. `node add` left a site with two of six votes. `node replace` was accepted without a majority, and `node abort` waited for a dead site.
+
+**Cause.** A voter was added before it had a log, and removed whenever one acknowledgement was late. The commands counted a node as a voter because its admin port answered.
+
+**Fix.** A configured voter runs R6 before its addition. A swap begins only while every voter works. A voter is removed early only after two lease periods, and only if the working ones are a majority of the rest. `node replace` counts each range's running Raft voters, and `node abort` checks the nodes that it needs.
+
+**Tests.** `TestFaultAtEachStepOfVoterMove`, the `voterChangeScenarios`, `TestReplacementNeedsAMajorityOfRunningVoters` and `TestAbortThatNeedsASilentNodeIsRefused`. Random seeds no longer call the operator after a lost disk during a change.
+
+**Cost.** Moving the votes of a dead node takes two lease periods longer. If another voter fails in the middle of a swap within one site, the range now completes it. A new voter of an earlier release is still added without a log.
+
+**Not fixed.** An abort still waits for a node that fails after it has begun (`TestNodeThatFailsDuringAnAbortCanBeRemoved`).
