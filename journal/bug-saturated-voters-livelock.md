@@ -2,7 +2,7 @@
 
 **Found by** the simulator ([restart.md](restart.md)).
 
-**Symptom.** With one record per range and second between voters, no node was ready after 80 s.
+**Symptom.** With one record per range and second between voters, no node was ready after 60 s.
 
 **Cause.** Rounds of R6 and leaderless reports were repeated at a fixed rate, which alone exceeded that capacity.
 
