@@ -17,7 +17,7 @@ type recoveryState struct {
 	recovery.Machine
 	// extraVoters were named by answers, or are needed as witnesses.
 	extraVoters  []topology.NodeID
-	nextRoundAt clock.Instant
+	nextRoundAt  clock.Instant
 	sourceLeader topology.NodeID // See recovery.Decision.Leader.
 }
 

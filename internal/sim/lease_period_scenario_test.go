@@ -22,7 +22,7 @@ var leasePeriodScenarios = []scenario{
 		s.editedLeasePeriod = s.leasePeriod / 16
 		restartDuringPostponement(s)
 	}},
-	{"rolling-restart-after-long-period", 3, 1, nil, func(s *simulation) {
+	{"rolling-restart-after-long-period", 3, 1, useScheduledWrites, func(s *simulation) {
 		s.applyLeasePeriod(config.MaxLeasePeriod)
 		s.applyLeasePeriod(s.leasePeriod)
 		for _, n := range s.nodes[:3] {
