@@ -10,7 +10,6 @@ import (
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
-	"leasekv/internal/topology"
 )
 
 const (
@@ -104,11 +103,7 @@ func (e *Engine) countOutcome(isRead bool, result message.Outcome) {
 }
 
 func (e *Engine) startOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) {
-	op := e.newOperation(request, source, timeout, done)
-	if op.needsEntry && source == message.FromClient && e.cluster.HasClusterVersion(topology.ClusterVersion8) {
-		op.acceptDeadline = clock.Never
-	}
-	e.admitOperation(op)
+	e.admitOperation(e.newOperation(request, source, timeout, done))
 }
 
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
@@ -135,8 +130,6 @@ func (e *Engine) admitOperation(op *operation) {
 	e.operationBytes += op.getMemorySize()
 	if isOverloaded {
 		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
-	} else if request.NeedsVersion7 && op.hop == message.FromClient && !e.cluster.HasClusterVersion(topology.ClusterVersion7) {
-		op.finish([]byte(command.ReplyNeedsVersion7), message.Refused)
 	} else if op.needsEntry {
 		op.enterWindow()
 	} else {

@@ -33,6 +33,9 @@ func (op *operation) routeRead() {
 // routeWrite keeps the writes to a range in order: a write follows the path of those that are in progress, or is
 // held until they have ended.
 func (op *operation) routeWrite() {
+	if op.hop == message.FromClient && !op.request.IsReadOnly && !op.applyClusterVersion() {
+		return
+	}
 	r, canForward := op.replica, op.hop != message.FromRemoteSite
 	if canForward && len(r.forwardedWrites) > 0 && r.engine.hasFailed(r.forwardPeer) {
 		r.abandonForwards()

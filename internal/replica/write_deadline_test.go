@@ -10,6 +10,10 @@ import (
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/settings"
+	"leasekv/internal/storage/memory"
+	"leasekv/internal/topology"
+	"leasekv/internal/transport"
 )
 
 // newTestProposal returns a write that loads the key card.
@@ -74,4 +78,19 @@ func TestWriteWithoutDeadlineCapsPrioritiesUntilAfterItsLatestReply(t *testing.T
 	require.Equal(t, command.BulkPriority, newWrite(command.UnpipelinedPriority).getForwardPriority())
 	c.runFor(2 * time.Second)
 	require.Equal(t, command.UnpipelinedPriority, newWrite(command.UnpipelinedPriority).getForwardPriority())
+}
+
+func TestWriteAtAnEmptiedNodeWaitsForTheClusterVersion(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[0].engine.SetSettings(&settings.Settings{Timestamp: 10, ClusterVersion: topology.ClusterVersion8})
+	c.runFor(time.Second)
+	emptied := c.nodes[testVoterCount]
+	c.configuration, emptied.store = c.configuration.WithClusterVersion(0), memory.NewStore()
+	require.NoError(t, emptied.startEngine())
+	c.setLinks(linkDelayed, transport.RequestChannel, listNodes(emptied), c.nodes)
+	require.Contains(t, c.awaitReply(emptied.submitSet([]byte("active"))), "UNCERTAIN")
+	require.Equal(t, command.ReplyOK, c.awaitReply(c.nodes[0].submitSet([]byte("frozen"))))
+	c.setLinks(linkOpen, transport.RequestChannel, listNodes(emptied), c.nodes)
+	c.runFor(time.Second)
+	require.Contains(t, c.awaitReply(c.nodes[0].submitCommand([]byte("GET"), []byte("card"))), "frozen")
 }
