@@ -73,7 +73,8 @@ func (c *Cluster) SetVoterRole(name string, isVoter bool) (*Cluster, error) {
 		return nil, err
 	}
 	d := c.newDraft()
-	if site := d.findSite(name); site.IsVoter != isVoter {
+	hasVotes := slices.ContainsFunc(d.voterSites, func(row []string) bool { return slices.Contains(row, name) })
+	if site := d.findSite(name); site.IsVoter != isVoter || isVoter && !hasVotes {
 		site.IsVoter = isVoter
 		voterCount := len(slices.DeleteFunc(slices.Clone(d.sites), func(site Site) bool { return !site.IsVoter }))
 		if !isVoter && voterCount < minVoterSiteCount {

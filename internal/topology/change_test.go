@@ -194,3 +194,13 @@ func TestRandomChangesTakeSafeSteps(t *testing.T) {
 		t.Fatalf("only %d changes were valid", changeCount)
 	}
 }
+
+func TestSiteHasTheVoterRoleOnlyWithItsVotes(t *testing.T) {
+	check, origin := requireCluster(t), buildUniformCluster(t, 8, 3, 3, 1)
+	target := check(origin.AddSite(Site{Name: "new", Region: "new", IsVoter: true}, []Node{{Name: "new-0"}}))
+	copying, _, err := origin.GetNextStep(target)
+	require.NoError(t, err)
+	require.False(t, copying.FindSite("new").IsVoter)
+	copying.FindSite("new").IsVoter = true // An earlier release may have left this state.
+	require.Len(t, check(copying.SetVoterRole("new", true)).GetVoters(0), 4)
+}

@@ -53,6 +53,7 @@ func (d *draft) applyStep(step Step, final *draft) {
 		d.nodes = appendMissing(d.nodes, final.nodes)
 		for _, site := range final.sites {
 			if d.findSite(site.Name) == nil {
+				site.IsVoter = false // A recovery can end the change before StepSwitch.
 				d.sites, d.holders[site.Name] = append(d.sites, site), make([][]NodeID, d.base.RangeCount)
 			}
 		}
