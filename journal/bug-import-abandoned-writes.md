@@ -7,7 +7,8 @@
 **Cause.** The writer closed the silent connection and resent elsewhere. The first copies stayed in the node's socket buffer.
 
 **Fix.** Each batch follows a `CLIENT DEADLINE` 20 s ahead. The key's next write, and `Flush`, wait for the deadline of an abandoned attempt. If the cluster cannot
-enforce it, the import exits with status 1. An import that fails or is killed does not wait, so its writes can arrive for 20 s more.
+enforce it, the import exits with status 1. A second tester showed that an interrupted import must wait too, so `Close` does (`TestCloseFollowsTheDeadlineOfAnUnansweredWrite`).
+After SIGKILL, its writes can arrive for 20 s more.
 
 **Tests.** `TestSuccessorAndFlushFollowTheDeadlineOfAnAbandonedWrite`, `TestAbandonedWriteWithoutDeadlineIsReported`, and `internal/resp/deadline_test.go`.
 

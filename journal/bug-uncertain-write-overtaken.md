@@ -18,6 +18,9 @@ Before cluster version 8 the guard remains. It now counts from the write's timeo
 **Tests.** The simulator checks the order after every `UNCERTAIN`; `writeOrderScenarios` and three `r5-` mutations aim at it. In the proxy,
 `TestUncertainFollowsTheDeadlineOfTheWrite` and `TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt`. `internal/replica/write_deadline_test.go` covers the leader's queue and the old guard.
 
+**A regression, found by a second tester.** The proxy read a node's clock only with writes, so the drift margin used up the whole deadline on a connection
+that had carried only reads for half an hour. A reading over 30 s old is now renewed first (`TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite`).
+
 **Still open.** A write whose client got no reply at all, and clusters before version 8: `internal/sim/write_limits_test.go`.
 
 **Cost.** New wire fields and a record (version 8), and `CLIENT DEADLINE`. `UNCERTAIN` after a snapshot, or after the proxy loses a connection, now takes up to 4 s and delays

@@ -73,10 +73,23 @@ func (l *link) runConnection() error {
 		return fmt.Errorf("CLIENT DEADLINE: %w", err)
 	}
 	group, ctx := errgroup.WithContext(l.writer.ctx)
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	context.AfterFunc(ctx, func() { time.AfterFunc(l.getRemainingLifetime(), func() { _ = connection.Close() }) })
 	group.Go(func() error { return l.sendCommands(ctx, connection) })
-	group.Go(func() error { return l.receiveReplies(connection) })
+	group.Go(func() error {
+		defer connection.Close()
+		return l.receiveReplies(connection)
+	})
 	return group.Wait()
+}
+
+// getRemainingLifetime returns the time for which a stopped Writer waits for the replies to the writes in flight.
+func (l *link) getRemainingLifetime() time.Duration {
+	l.writer.mutex.Lock()
+	defer l.writer.mutex.Unlock()
+	if len(l.inFlight) == 0 || !l.nodeClock.IsEnforced {
+		return 0
+	}
+	return l.writer.writeLifetime - time.Since(l.inFlight[len(l.inFlight)-1].sentAt)
 }
 
 func (l *link) readNodeClock(ctx context.Context, connection *respclient.Connection) error {
@@ -92,6 +105,9 @@ func (l *link) readNodeClock(ctx context.Context, connection *respclient.Connect
 func (l *link) abandonWrite(write *pendingWrite) {
 	if write.abandonedUntil = write.sentAt.Add(l.writer.writeLifetime); !write.hasDeadline {
 		l.writer.unboundedAddress, write.abandonedUntil = l.id.address, time.Time{}
+	}
+	if write.abandonedUntil.After(l.writer.abandonedUntil) {
+		l.writer.abandonedUntil = write.abandonedUntil
 	}
 	l.writer.scheduleRetry(write, true)
 }
@@ -160,23 +176,23 @@ func (l *link) resetReadDeadline(connection *respclient.Connection) {
 
 func (l *link) receiveReplies(connection *respclient.Connection) error {
 	var reply respclient.Reply
-	for {
+	for l.writer.ctx.Err() == nil || l.getRemainingLifetime() > 0 {
 		if err := connection.Reader.ReadReply(&reply); err != nil {
 			return err
 		}
-		if reply.HasErrorCode("OOM", "NOAUTH") || reply.Kind == respclient.Error && bytes.HasPrefix(reply.Data, []byte("NOPERM User ")) {
-			err := fmt.Errorf("node %s refuses the writes: %s", l.id.address, reply.Data)
-			l.writer.cancel(err)
-			return err
+		isFatal := reply.HasErrorCode("OOM", "NOAUTH") || reply.Kind == respclient.Error && bytes.HasPrefix(reply.Data, []byte("NOPERM User "))
+		if isFatal {
+			l.writer.cancel(fmt.Errorf("node %s refuses the writes: %s", l.id.address, reply.Data))
 		}
 		write, err := l.takeAnsweredWrite(connection, &reply)
 		if err != nil {
 			return err
 		}
-		if write != nil {
+		if write != nil && !isFatal {
 			l.handleReply(write, &reply)
 		}
 	}
+	return l.writer.ctx.Err()
 }
 
 // takeAnsweredWrite returns nil if reply answers CLIENT DEADLINE.

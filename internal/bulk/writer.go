@@ -87,6 +87,7 @@ type Writer struct {
 	failureTimes            map[string]time.Time // By address.
 	// unexpiredWrites have finished, but an abandoned attempt could still overwrite a later write of their key.
 	unexpiredWrites []*pendingWrite
+	abandonedUntil  time.Time // The latest of any write.
 	// unboundedAddress is a node that may have an abandoned write without a deadline, or empty.
 	unboundedAddress string
 }
@@ -160,10 +161,12 @@ func (w *Writer) CheckAbandonedWrites() error {
 		"restart that node and any that is paused or cut off, before the keys are written again", w.unboundedAddress)
 }
 
-// Close abandons the unfinished operations, which may yet take effect. No method of an operation is called after it returns.
+// Close abandons the unfinished operations, and waits until each attempt with a deadline is answered or past it.
+// No method of an operation is called after it returns.
 func (w *Writer) Close() {
 	w.cancel(nil)
 	w.goroutines.Wait()
+	time.Sleep(time.Until(w.abandonedUntil))
 }
 
 // waitUntil requires the mutex.

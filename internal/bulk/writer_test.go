@@ -218,6 +218,7 @@ func TestMaxRateDelaysSubmissions(t *testing.T) {
 	writer, err := Connect(t.Context(), options, 50)
 	require.NoError(t, err)
 	defer writer.Close()
+	writer.writeLifetime = time.Second
 	startTime := time.Now()
 	for range 12 {
 		require.NoError(t, writer.Submit(changestream.Record{}, new(testOperation)))
@@ -236,6 +237,7 @@ func TestSubmitBlocksWhenWindowIsFull(t *testing.T) {
 	writer, err := Connect(t.Context(), options, 0)
 	require.NoError(t, err)
 	defer writer.Close()
+	writer.writeLifetime = time.Second
 	value := make([]byte, valueSize)
 	for index := 0; index <= maxPendingSize/valueSize && err == nil; index++ {
 		err = writer.Submit(changestream.Record{Key: fmt.Append(nil, index), Value: value}, new(testOperation))
@@ -314,4 +316,19 @@ func TestFailedHolderIsAvoidedAfterTheRoutesAreReloaded(t *testing.T) {
 	(&link{writer: writer, id: linkID{address: holder}}).serveQueue() // It fails, because the Writer is closed.
 	writer.routes = []*routeTable{{Routes: slotmap.Routes{Intervals: []slotmap.RouteInterval{{Addresses: []string{holder}}}}, sourceAddress: neighbor}}
 	require.Equal(t, neighbor, writer.selectLink(0).address)
+}
+
+func TestCloseFollowsTheDeadlineOfAnUnansweredWrite(t *testing.T) {
+	values := make(chan string, 1)
+	options, _ := startFakeSites(t, func(_, _, value string) string {
+		values <- value
+		return omitReply
+	})
+	writer, err := Connect(t.Context(), options, 0)
+	require.NoError(t, err)
+	writer.writeLifetime = time.Second
+	require.NoError(t, writer.Submit(changestream.Record{}, &testOperation{value: deadlinePlaceholder}))
+	milliseconds, _ := strconv.ParseInt(<-values, 10, 64)
+	writer.Close()
+	require.GreaterOrEqual(t, time.Since(fakeClockOrigin).Milliseconds(), milliseconds)
 }

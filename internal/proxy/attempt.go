@@ -21,6 +21,7 @@ type attempt struct {
 	skippedCount          int
 	firstError            []byte
 
+	isClockRequest   bool
 	isLinkRequired   bool
 	unreachableNodes []*node
 
@@ -44,6 +45,9 @@ func (l *link) sendAttempt(a *attempt) {
 	if len(l.attempts) == 0 {
 		l.recordProgress()
 		l.isWaiting.Store(true)
+	}
+	if a.requests[0].isWrite && l.isEstablished && l.unsentCount == 0 && l.nodeClock.IsStale() {
+		l.requestNodeClock()
 	}
 	l.attempts = append(l.attempts, a)
 	if l.unsentCount > 0 || a.requests[0].isWrite && (!l.isEstablished || l.isExpired) {
@@ -76,6 +80,11 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 		s.stopInput()
 	}
 	a := l.attempts[0]
+	if a.isClockRequest { // A write follows it.
+		l.attempts = l.attempts[1:]
+		l.sendWaitingAttempts(reply)
+		return true
+	}
 	if a.followsDeadline {
 		a.followsDeadline = false
 		l.recordNodeClock(reply)

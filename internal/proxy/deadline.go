@@ -54,10 +54,20 @@ func (l *link) recordNodeClock(encoded []byte) {
 	}
 }
 
-// completeHandshake takes the mutex, and sends the attempts that have waited for the node's time.
+// requestNodeClock makes the next write wait for the node's time, as on a new link.
+func (l *link) requestNodeClock() {
+	l.isEstablished, l.attempts = false, append(l.attempts, &attempt{isClockRequest: true, isAnswered: true})
+	l.output.enqueueBytes(l.nodeClock.AppendDeadline(nil, l.createdAt))
+}
+
+// completeHandshake takes the mutex.
 func (s *session) completeHandshake(l *link, clockReply []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	l.sendWaitingAttempts(clockReply)
+}
+
+func (l *link) sendWaitingAttempts(clockReply []byte) {
 	if l.isExpired {
 		return
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/respclient"
 )
 
 var withShortTimeout = Options{AnswerTimeout: 3 * time.Second, HedgeDelay: testTimeout}
@@ -73,4 +75,24 @@ func TestBulkLoadIsLimitedToAWindow(t *testing.T) {
 	held.sendReplies("+OK")
 	c.nodes[0].expectCommands("SET bar 3").sendReplies("+OK", "+OK")
 	client.expectReplies("+OK", "+OK", "+OK")
+}
+
+func TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	client := c.connectClient("GET bar")
+	c.nodes[0].expectCommands("GET bar").sendReplies("+0")
+	client.expectReplies("+0")
+	target, _ := c.proxy.router.selectNode(0, nil, false)
+	var oldClock respclient.NodeClock // The fake node's clock was zero an hour ago.
+	oldClock.RecordReply(&respclient.Reply{Elements: make([]respclient.Reply, 2)}, time.Now().Add(-time.Hour))
+	target.pool.mutex.Lock()
+	target.pool.idle[0].nodeClock = oldClock
+	target.pool.mutex.Unlock()
+	startTime := time.Now()
+	client.sendCommands("SET bar 1")
+	write := c.nodes[0].expectCommands("SET bar 1")
+	write.sendReplies("+OK")
+	client.expectReplies("+OK")
+	require.Greater(t, write.deadline.Sub(startTime), withoutHedging.AnswerTimeout*5/6)
 }

@@ -25,6 +25,14 @@ func (c *NodeClock) RecordReply(reply *Reply, receivedAt time.Time) {
 	*c = NodeClock{IsEnforced: reply.Elements[1].Integer == 1, nodeTime: max(nodeTime, c.getMinNodeTime(receivedAt)), receivedAt: receivedAt}
 }
 
+// maxReadingAge limits the drift margin of a deadline to 60 ms.
+const maxReadingAge = 30 * time.Second
+
+// IsStale reports whether a short deadline needs a new reply first.
+func (c *NodeClock) IsStale() bool {
+	return !c.receivedAt.IsZero() && time.Since(c.receivedAt) > maxReadingAge
+}
+
 func (c *NodeClock) getMinNodeTime(localTime time.Time) time.Duration {
 	if c.receivedAt.IsZero() {
 		return 0
