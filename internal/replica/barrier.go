@@ -71,9 +71,10 @@ func (b StoreBarrier) IsDiscarded(position storage.Position) bool {
 	return b.lineage.LocatePosition(position, b.committed) == lineage.Conflicting
 }
 
-// GetPassedSeal returns a seal that covers the stored records which reads take as expired (rule R10).
+// GetPassedSeal returns a seal that covers the stored records which reads take as expired (rule R10). A seal that is only
+// visible does not count, because the store may lack a renewal that precedes it.
 func (b StoreBarrier) GetPassedSeal() rangelog.Seal {
-	seals := b.replica.view.Load().Seals
+	seals := b.replica.view.Load().StoredSeals
 	if len(seals) == 0 {
 		return rangelog.Seal{}
 	}

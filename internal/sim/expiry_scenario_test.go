@@ -155,6 +155,17 @@ var expiryScenarios = []scenario{
 	}},
 	{"key-expires-locally-beside-id-keys", 3, 2, usePostponedWrites, func(s *simulation) { s.requireLocalExpiryBeside("once1:") }},
 	{"key-expires-locally-beside-shared-deadline", 3, 2, usePostponedWrites, func(s *simulation) { s.requireLocalExpiryBeside("1") }},
+	{"scan-uses-only-stored-seals", 3, 2, usePostponedWrites, func(s *simulation) {
+		// The store may lack a renewal that precedes a seal which it lacks.
+		deadline, reader := s.setExpiringKey(), s.getNode(5)
+		barrier := reader.process.engine.CreateStoreBarrier(0)
+		s.runUntilSealed()
+		reader.diskStalledUntil[replica.StateQueue] = deadline + 50*time.Millisecond
+		if s.runFor(deadline - s.now + 10*time.Millisecond); barrier.GetPassedSeal().Index != 0 {
+			s.failf("early-expiry", "a scan applies the unstored seal %+v to the store", barrier.GetPassedSeal())
+		}
+		s.runUntil(func() bool { return barrier.GetPassedSeal().Index != 0 })
+	}},
 	{"seal-waits-for-earlier-renewal", 3, 2, usePostponedWrites, func(s *simulation) {
 		s.requireReply(s.startQueuedRenewal(-50*time.Millisecond), formatInteger(1))
 	}},

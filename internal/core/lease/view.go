@@ -19,8 +19,9 @@ type View struct {
 	VisibleIndex  uint64
 	ReleasedIndex uint64
 	Postponement
-	Seals      rangelog.Seals // Up to VisibleIndex.
-	Generation uint64         // Zero while there is no readable copy.
+	Seals       rangelog.Seals // Up to VisibleIndex.
+	StoredSeals rangelog.Seals // Up to StoredIndex.
+	Generation  uint64         // Zero while there is no readable copy.
 	// Lineage is that of the history that ends at Committed.
 	Lineage   lineage.Lineage
 	Committed storage.Position
@@ -31,7 +32,7 @@ func BuildView(c *rangelog.ReplicaState, group *Group, promised Postponement, ge
 	return &View{
 		Lease: group, Intents: c.Intents, Entries: c.Log.GetEntriesAfter(c.StoredIndex), Postponement: promised,
 		StoredIndex: c.StoredIndex, VisibleIndex: c.Visible.Index, ReleasedIndex: c.ReleasedIndex, Generation: generation,
-		Seals: c.GetMembership(c.Visible.Index).Seals, Lineage: c.Lineage, Committed: c.Log.GetLast(),
+		Seals: c.GetMembership(c.Visible.Index).Seals, StoredSeals: c.GetMembership(c.StoredIndex).Seals, Lineage: c.Lineage, Committed: c.Log.GetLast(),
 	}
 }
 
