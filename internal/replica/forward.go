@@ -249,14 +249,14 @@ func (e *Engine) expireForwards() {
 		case !target.isLive && !op.needsEntry:
 			op.endForward()
 			op.route()
-		case op.acceptDeadline != 0 && (op.hasTargetRestarted() || e.hasFailed(target) && op.getCopyLifetime() <= 0):
+		case op.acceptDeadline != 0 && (op.hasTargetRestarted() || e.hasTargetFailed(target) && op.getCopyLifetime() <= 0):
 			op.abandonForward()
 		case op.mayBeLost() && op.needsEntry:
 			op.deadline = min(op.deadline, e.now.Add(e.timing.GetMaxLead()))
 		case op.mayBeLost():
 			op.endForward()
 			op.forward(target)
-		case target.isLive:
+		case target.isLive && !e.isIsolatedNeighbor(target):
 			op.renewForwardIfDue()
 		}
 	}

@@ -37,7 +37,7 @@ func (op *operation) routeWrite() {
 		return
 	}
 	r, canForward := op.replica, op.hop != message.FromRemoteSite
-	if canForward && len(r.forwardedWrites) > 0 && r.engine.hasFailed(r.forwardPeer) {
+	if canForward && len(r.forwardedWrites) > 0 && r.engine.hasTargetFailed(r.forwardPeer) {
 		r.abandonForwards()
 	}
 	switch {
@@ -99,7 +99,7 @@ func (r *replica) isDrainingForwards() bool {
 	if len(r.forwardedWrites) == 0 {
 		return false
 	}
-	isTargetUsable := r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.forwardedWrites[0].mayBeLost()
+	isTargetUsable := r.forwardPeer.isLive && r.forwardPeer.health != leaving && !r.engine.isIsolatedNeighbor(r.forwardPeer) && !r.forwardedWrites[0].mayBeLost()
 	return !isTargetUsable || r.canOriginate() && r.forwardPeer != r.getPinnedPath()
 }
 
@@ -112,7 +112,7 @@ func (r *replica) routeHeldWrites() {
 		return op.done == nil
 	})
 	if len(held) > 0 && r.isDrainingForwards() &&
-		(r.engine.hasFailed(r.forwardPeer) || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
+		(r.engine.hasTargetFailed(r.forwardPeer) || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
 		r.abandonForwards()
 	}
 	r.heldWrites = held

@@ -34,6 +34,16 @@ func (op *operation) chooseHolderInSite() (fallback *peer) {
 	return fallback
 }
 
+// isIsolatedNeighbor reports whether p is in this site, and has lost the voters that this node reaches.
+func (e *Engine) isIsolatedNeighbor(p *peer) bool {
+	return p.health == isolated && p.isResponsive() && e.isolatedSince == 0 && e.isNeighbor(p)
+}
+
+// hasTargetFailed is hasFailed for the target of forwarded writes.
+func (e *Engine) hasTargetFailed(p *peer) bool {
+	return e.hasFailed(p) || e.isIsolatedNeighbor(p) && e.now.Sub(p.stableSince) >= e.timing.GetMaxRoundTrip()
+}
+
 // canBypassRefusal reports whether another node may answer a read that a holder in this site has refused with reply.
 func (e *Engine) canBypassRefusal(reply []byte) bool {
 	return e.isolatedSince == 0 && (bytes.Equal(reply, replyUnreachableMajority) || bytes.Equal(reply, replyNoCurrentCopy))

@@ -11,6 +11,16 @@ import (
 var neighborScenarios = []scenario{
 	{"sole-holder-loses-wan", 3, 1, addNeighbor, cutHolderFromVoters},
 	{"first-of-two-holders-loses-wan", 3, 1, addThreeNeighbors, cutHolderFromVoters},
+	{"holder-loses-wan-during-write", 3, 1, addNeighbor, func(s *simulation) {
+		holder, neighbor := s.findHolderAndForwarder()
+		s.dropMessages(nodeIDs{holder}, nodeIDs{1, 2, 3})
+		start := s.now
+		s.startWrite(neighbor, 0)
+		s.runFor(s.leasePeriod * 3 / 4) // Until the deadline of that write, its key may get TRYAGAIN.
+		if s.requireSuccess(s.startWrite(neighbor, 0), s.startWrite(neighbor, 1)); s.now-start > s.leasePeriod {
+			s.failf("availability", "writes resumed after %v, expected at most %v", s.now-start, s.leasePeriod)
+		}
+	}},
 	{"holder-crashed-long-ago", 3, 1, func(chosen *settings) {
 		addThreeNeighbors(chosen)
 		chosen.leasePeriod = 8 * time.Second
