@@ -20,6 +20,7 @@ Before cluster version 8 the guard remains. It now counts from the write's timeo
 
 **A regression, found by a second tester.** The proxy read a node's clock only with writes, so the drift margin used up the whole deadline on a connection
 that had carried only reads for half an hour. A reading over 30 s old is now renewed first (`TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite`).
+The same tester found that a deadline of 4 s failed most writes of concurrent bulk loads through the proxy. Those now have 20 s (`TestBulkLoadHasALongerDeadline`).
 
 **Still open.** A write whose client got no reply at all, and clusters before version 8: `internal/sim/write_limits_test.go`.
 

@@ -16,14 +16,30 @@ const (
 	// minWriteWindow is the size of the writes that an idle leader admits in a second. Each counts writeOverhead more.
 	minWriteWindow = 2 << 20
 	writeOverhead  = 2 << 10
+	// A session that sends minBurstSize of writes within burstPeriod is a bulk load until all are answered. Nodes queue and
+	// resubmit such writes, so its timeout is bulkTimeoutFactor times as long.
+	minBurstSize      = 256 << 10
+	burstPeriod       = 20 * time.Millisecond
+	bulkTimeoutFactor = 5
 )
 
 // writeWindow limits a session's unanswered writes to what the nodes complete well before their deadlines.
-type writeWindow struct{ usedSize, extraSize int }
+type writeWindow struct {
+	usedSize, extraSize, burstSize int
+	burstStartedAt                 time.Time
+	isBulk                         bool
+}
 
 func (w *writeWindow) hasRoom() bool { return w.usedSize < minWriteWindow+w.extraSize }
 
-func (w *writeWindow) addWrite(r request) { w.usedSize += len(r.payload) + writeOverhead }
+func (w *writeWindow) addWrite(r request, now time.Time) {
+	if now.Sub(w.burstStartedAt) > burstPeriod {
+		w.burstStartedAt, w.burstSize = now, 0
+	}
+	size := len(r.payload) + writeOverhead
+	w.usedSize, w.burstSize = w.usedSize+size, w.burstSize+size
+	w.isBulk = w.isBulk || w.burstSize >= minBurstSize
+}
 
 func (w *writeWindow) removeWrite(r request, isSlow bool) {
 	switch size := len(r.payload) + writeOverhead; {
@@ -36,15 +52,22 @@ func (w *writeWindow) removeWrite(r request, isSlow bool) {
 	}
 }
 
-// getAnswerDeadline leaves a part of AnswerTimeout for a late timer.
+func (s *session) getTimeout() time.Duration {
+	if s.writes.isBulk || s.identity.isLowPriority {
+		return bulkTimeoutFactor * s.proxy.options.AnswerTimeout
+	}
+	return s.proxy.options.AnswerTimeout
+}
+
+// getAnswerDeadline leaves a part of the timeout for a late timer.
 func (s *session) getAnswerDeadline(r request) time.Time {
-	return r.receivedAt.Add(s.proxy.options.AnswerTimeout * 79 / 80)
+	return r.receivedAt.Add(r.timeout * 79 / 80)
 }
 
 // hasTimeToStart is false for a write that has used most of its time, because its outcome would probably be unknown.
 func (s *session) hasTimeToStart(r request) bool {
 	remaining := time.Until(s.getAnswerDeadline(r))
-	return remaining > 0 && (!r.isWrite || remaining > s.proxy.options.AnswerTimeout/4)
+	return remaining > 0 && (!r.isWrite || remaining > r.timeout/4)
 }
 
 func (l *link) recordNodeClock(encoded []byte) {
@@ -87,7 +110,7 @@ func (s *session) expireOrdered(a *attempt) {
 	}
 	l := a.link
 	if a.failure == "" {
-		a.failure = fmt.Sprintf("the proxy has no reply from %s after %v", l.node.address, s.proxy.options.AnswerTimeout)
+		a.failure = fmt.Sprintf("the proxy has no reply from %s after %v", l.node.address, a.requests[0].timeout)
 		s.removeOrdered(a.requests[0].slot)
 		if !l.isEstablished || a.isLinkRequired { // The write must not be sent, and no EXEC may follow the WATCH.
 			l.isExpired = true

@@ -96,3 +96,26 @@ func TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite(t *testing.T) {
 	client.expectReplies("+OK")
 	require.Greater(t, write.deadline.Sub(startTime), withoutHedging.AnswerTimeout*5/6)
 }
+
+func TestBulkLoadHasALongerDeadline(t *testing.T) {
+	var writes writeWindow
+	write, now := request{payload: make([]byte, 2<<10)}, time.Now()
+	for range 1000 {
+		now = now.Add(time.Millisecond)
+		writes.addWrite(write, now)
+	}
+	require.False(t, writes.isBulk, "a client that multiplexes single writes")
+	for range 2 * minBurstSize / len(write.payload) {
+		writes.addWrite(write, now)
+	}
+	require.True(t, writes.isBulk)
+
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	largeWrite := "SET bar " + strings.Repeat("v", minBurstSize)
+	client := c.connectClient(largeWrite, "SET bar 2")
+	last := c.nodes[0].expectCommands(largeWrite, "SET bar 2")
+	require.Greater(t, time.Until(last.deadline), 2*withoutHedging.AnswerTimeout)
+	last.sendReplies("+OK", "+OK")
+	client.expectReplies("+OK", "+OK")
+}

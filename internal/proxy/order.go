@@ -32,6 +32,7 @@ type request struct {
 	// isDryRun makes the first error among the skipped replies answer the request.
 	isDryRun   bool
 	receivedAt time.Time
+	timeout    time.Duration
 }
 
 type slotState struct {
@@ -125,8 +126,8 @@ func (s *session) submitRequest(r request, required *link) {
 	if hasWaited && followsRead {
 		s.receivedAt = time.Now()
 	}
-	if r.receivedAt = s.receivedAt; r.isWrite {
-		s.writes.addWrite(r)
+	if r.receivedAt, r.timeout = s.receivedAt, s.getTimeout(); r.isWrite {
+		s.writes.addWrite(r, r.receivedAt)
 	}
 	if isRead && s.slots[r.slot].link == nil {
 		s.addToBatch(r)

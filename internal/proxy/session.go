@@ -214,7 +214,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 		s.uncertainCalls[r.slot] = uncertainCall{call: r.call}
 	}
 	if r.isWrite {
-		s.writes.removeWrite(r, time.Since(r.receivedAt) > s.proxy.options.AnswerTimeout/3)
+		s.writes.removeWrite(r, time.Since(r.receivedAt) > r.timeout/3)
 	}
 	r.call.replies[r.index] = reply
 	r.call.unansweredCount--

@@ -195,7 +195,7 @@ func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 	pending := t.parts[0].pending
 	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) ||
-		!time.Now().Before(pending.retryDeadline) || p.hasClientDeadlinePassed(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
+		!time.Now().Before(pending.retryDeadline) || p.isClientDeadlineNear(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
 		return false
 	}
 	// The write counts as read again. With only the rest of its time, it would often end as UNCERTAIN.

@@ -42,6 +42,7 @@ func (p *pipeline) getWriteDeadline(pending *pendingReply, request *command.Requ
 	return min(deadline, cmp.Or(pending.clientDeadline, clock.Never))
 }
 
-func (p *pipeline) hasClientDeadlinePassed(pending *pendingReply) bool {
-	return pending.clientDeadline != 0 && p.server.backend.ReadElapsedTime() >= pending.clientDeadline
+// isClientDeadlineNear reports whether a write that starts now would probably end as UNCERTAIN.
+func (p *pipeline) isClientDeadlineNear(pending *pendingReply) bool {
+	return pending.clientDeadline != 0 && p.server.backend.ReadElapsedTime().Add(p.server.options.AnswerTimeout/2) >= pending.clientDeadline
 }
