@@ -14,6 +14,8 @@ import (
 type clientState struct {
 	identity identity
 	name     string
+	// A library that has pipelined a write gets refusals that it does not resend, as from a node.
+	isLibrary, hasPipelinedWrite bool
 	// isCachingRequested refuses the command or transaction after CLIENT CACHING YES, as a node does.
 	isCachingRequested bool
 	transaction        *transaction
@@ -108,6 +110,9 @@ func (s *session) handleClient(arguments [][]byte) error {
 		if s.waitForSuccess(s.forwardCommand(arguments, nil)) {
 			s.name = string(arguments[2])
 		}
+	case subcommand == "SETINFO" && len(arguments) == 4 && command.NormalizeOption(arguments[2]) == "LIB-NAME":
+		s.isLibrary = len(arguments[3]) > 0
+		return s.acknowledgeCommand()
 	case subcommand == "PRIORITY" && len(arguments) == 3:
 		requested := s.identity
 		requested.isLowPriority = command.NormalizeOption(arguments[2]) == "LOW"

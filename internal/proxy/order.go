@@ -59,8 +59,9 @@ type ordering struct {
 	// mayHaveBacklog is set if the next input may have been waiting in the socket.
 	mayHaveBacklog bool
 	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
-	receivedAt time.Time
-	writes     writeWindow
+	receivedAt     time.Time
+	writes         writeWindow
+	lastKeyRequest request // Until its reply is sent.
 }
 
 type uncertainCall struct {
@@ -112,6 +113,12 @@ func (s *session) selectOrderedNode(slot topology.Slot, tried []*node) *node {
 func (s *session) submitRequest(r request, required *link) {
 	r.call.memorySize += len(r.payload) + requestOverhead
 	s.addMemoryUsage(len(r.payload) + requestOverhead)
+	if r.slot != noSlot && !s.hasPipelinedWrite {
+		if last := s.lastKeyRequest; last.call != nil && last.call != r.call {
+			s.hasPipelinedWrite = last.isWrite || r.isWrite
+		}
+		s.lastKeyRequest = request{call: r.call, isWrite: r.isWrite}
+	}
 	isRead, followsRead := !r.isWrite && required == nil, s.slots[r.slot].batch != nil
 	hasWaited := s.waitUntil(func() bool {
 		switch state := s.slots[r.slot]; {

@@ -309,3 +309,15 @@ func TestRefusedTransactionWithWatchIsAborted(t *testing.T) {
 	c.nodes[0].expectCommands("WATCH bar", "UNWATCH").sendReplies("+OK", "+OK")
 	client.expectReplies("-UNCERTAIN", "+OK", "+OK", "+QUEUED", "-EXECABORT Transaction discarded because of: TRYAGAIN")
 }
+
+func TestOnlyALibraryThatPipelinesWritesGetsPipelinedRefusals(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	library := c.connectClient("CLIENT SETINFO LIB-NAME go-redis", "SET bar 1")
+	c.nodes[0].expectCommands("SET bar 1").sendReplies("-TRYAGAIN x")
+	library.expectReplies("+OK", "-TRYAGAIN x")
+	for client, expected := range map[*testClient]string{library: "-TRYAGAIN_PIPELINED x", c.connectClient(): "-TRYAGAIN x"} {
+		client.sendCommands("SET bar 1", "SET bar 2")
+		c.nodes[0].expectCommands("SET bar 1", "SET bar 2").sendReplies("-TRYAGAIN x", "+OK")
+		client.expectReplies(expected, "+OK")
+	}
+}

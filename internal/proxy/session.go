@@ -225,6 +225,12 @@ func (s *session) answerRequest(r request, reply []byte) {
 		if reply = first.replies[0]; first.merge != nil {
 			reply = first.merge(first.replies)
 		}
+		if s.isLibrary && s.hasPipelinedWrite {
+			reply = resp.ForbidResend(reply)
+		}
+		if s.lastKeyRequest.call == first {
+			s.lastKeyRequest = request{}
+		}
 		s.addMemoryUsage(len(reply) - first.memorySize)
 		s.output.enqueueBytes(reply)
 		first.isDelivered, s.calls[0], s.calls = true, nil, s.calls[1:]

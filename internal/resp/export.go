@@ -6,6 +6,9 @@ const (
 	ErrCaching = errCaching
 )
 
+// ForbidResend gives a refusal the code that a library gets once it has pipelined a write.
+func ForbidResend(reply []byte) []byte { return forbidResend(reply) }
+
 // Parser splits a client's byte stream into commands, exactly as a Server does.
 type Parser struct{ parser parser }
 
