@@ -21,6 +21,8 @@ Before cluster version 8 the guard remains. It now counts from the write's timeo
 **A regression, found by a second tester.** The proxy read a node's clock only with writes, so the drift margin used up the whole deadline on a connection
 that had carried only reads for half an hour. A reading over 30 s old is now renewed first (`TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite`).
 The same tester found that a deadline of 4 s failed most writes of concurrent bulk loads through the proxy. Those now have 20 s (`TestBulkLoadHasALongerDeadline`).
+A third found that a forwarded write of 1 MB never crossed a link of 8 Mbit/s within its deadline, which now grows with the size (scenario `large-forward-outlasts-slow-link`).
+The keys of such a write can therefore stay blocked for up to 3.8 s if its target fails.
 
 **Still open.** A write whose client got no reply at all, and clusters before version 8: `internal/sim/write_limits_test.go`.
 

@@ -88,7 +88,7 @@ func (op *operation) forward(target *peer) {
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
 		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.getForwardPriority()),
-		Deadline: e.encodeDeadline(target, op.issueDeadline(e.getForwardLifetime(target))),
+		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target))),
 	}.AppendTo(*outbox, r.id)
 }
 

@@ -86,16 +86,19 @@ func (op *operation) getCopyLifetime() time.Duration {
 	return op.copiesExpireAt.Sub(op.replica.engine.getRunningTime())
 }
 
+// transferTimePerByte lets a large write reach the leader at 2 Mbit/s. No renewal can pass it on the way.
+const transferTimePerByte = 4 * time.Microsecond
+
 // getForwardLifetime returns how far ahead a forward's deadline is. It is short, so that the key's writes resume within
 // a lease period of target's failure. The conversion to target's clock and the transit use a round trip of it.
-func (e *Engine) getForwardLifetime(target *peer) time.Duration {
-	return e.timing.Period/2 + target.roundTrip.GetEstimate()
+func (op *operation) getForwardLifetime(target *peer) time.Duration {
+	return op.replica.engine.timing.Period/2 + target.roundTrip.GetEstimate() + time.Duration(op.request.GetSize())*transferTimePerByte
 }
 
 // renewForwardIfDue moves the deadline of a forwarded write, early enough for the renewal to reach the leader.
 func (op *operation) renewForwardIfDue() {
 	e, target := op.replica.engine, op.forwardedTo
-	lifetime, remaining := e.getForwardLifetime(target), op.getCopyLifetime()
+	lifetime, remaining := op.getForwardLifetime(target), op.getCopyLifetime()
 	if op.acceptDeadline == 0 || lifetime-remaining < e.timing.Period/6 || remaining >= op.deadline.Sub(e.now) {
 		return
 	}

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"leasekv/internal/command"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -54,6 +56,19 @@ var writeOrderScenarios = []scenario{
 		s.runFor(s.leasePeriod * 5 / 4)
 		s.healLinks()
 		s.requireSuccess(slow)
+	}},
+	{"large-forward-outlasts-slow-link", 3, 1, addNeighbor, func(s *simulation) {
+		holder, neighbor := s.getHolderAndNeighbor()
+		s.addLinkFault(answerTimeout, linkFault{delay: s.leasePeriod * 3 / 4, isAffected: func(from, to *node, channel transport.Channel) bool {
+			return from.id == holder && to.id != neighbor && channel == transport.RequestChannel
+		}})
+		request, err := command.Parse(2, [][]byte{[]byte("SET"), slices.Concat(s.slots[0].keys[0].name, []byte(":large")), make([]byte, command.MaxValueSize)})
+		s.requireNoError(err)
+		p, reply := s.getNode(neighbor).process, ""
+		p.callEngine(localSource, func() { p.engine.Submit(request, func(encoded []byte, _ bool) { reply = string(encoded) }) })
+		if s.runFor(answerTimeout); reply != command.ReplyOK {
+			s.failf("availability", "the reply is %q, expected OK", reply)
+		}
 	}},
 	{"forward-target-restarts", 3, 1, addNeighbor, func(s *simulation) {
 		holder, neighbor := s.getHolderAndNeighbor()
