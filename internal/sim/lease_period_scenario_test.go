@@ -14,7 +14,7 @@ var leasePeriodScenarios = []scenario{
 	{"lost-vote-of-raised-period", 5, 0, func(chosen *settings) { chosen.leasePeriod /= 4 }, func(s *simulation) {
 		s.applyLeasePeriod(4 * s.leasePeriod)
 		s.discardStoredSettings(3, 4, 5)
-		delayLostVote(s, 900*time.Millisecond, transport.SnapshotChannel) // That channel carries the settings.
+		delayLostVote(s, 900*time.Millisecond, transport.SnapshotChannel, transport.LeaseChannel) // Those channels carry the settings.
 	}},
 	{"restart-during-postponement-with-short-period-in-file", 3, 3, useLongPostponements, func(s *simulation) {
 		s.applyLeasePeriod(s.leasePeriod)

@@ -253,16 +253,18 @@ var recoveryScenarios = []scenario{
 		s.repeatWrites(2, 4*time.Second)
 	}},
 	{"added-voter-drops-copy", 1, 1, func(chosen *settings) { chosen.rangeCount, chosen.slotCount = 2, 2 }, func(s *simulation) {
-		// Node 2 becomes a voter without learning it, and the next configuration moves one of its ranges away.
+		// Node 2 becomes a voter and forgets it, and the next configuration moves one of its ranges away.
 		sites := slices.Clone(s.cluster.Sites)
 		sites[1].IsVoter = true
-		original := s.cluster.Sites
+		original, backup := s.cluster.Sites, s.backUpDisk(2)
 		s.dropFeed(2)
 		s.applyConfiguration(sites, s.cluster.Nodes)
 		s.runFor(2 * time.Second)
+		s.crashNodes(2)
 		s.applyConfiguration(original, append(slices.Clone(s.cluster.Nodes), s.createNode(s.getNode(2).site)))
 		s.runFor(100 * time.Millisecond)
-		s.restartNode(s.getNode(2), 0)
+		backup.cluster = s.cluster
+		s.restoreDisk(2, backup)
 		s.runFor(time.Second)
 	}},
 	{"lost-vote-is-requested-again", 3, 0, func(chosen *settings) { chosen.hasEqualNonces = true }, func(s *simulation) {
@@ -502,15 +504,20 @@ var snapshotScenarios = []scenario{
 		chosen.visibility = replica.VisibilityPolicy{Mode: replica.ScheduleAll, LeadCoversExpiry: true}
 	}, func(s *simulation) {
 		holder := s.getNode(2)
-		s.corruptRange(holder, 0)
-		for deadline := s.now + time.Second; holder.process.engine.GetStatus().DivergenceCount == 0 && s.now < deadline; {
-			s.startWrite(1, 0)
-			s.runFor(40 * time.Millisecond)
-			s.addLinkFault(time.Second, linkFault{lossChance: 1, isAffected: func(_, to *node, channel transport.Channel) bool {
-				return channel == transport.FeedChannel && to.process.engine.GetStatus().DivergenceCount > 0
-			}})
+		// Each repetition begins at another time between two digests.
+		for repetition := range time.Duration(8) {
+			s.runFor(2*time.Second + repetition*s.digestInterval/8)
+			divergenceCount := holder.process.engine.GetStatus().DivergenceCount
+			s.corruptRange(holder, 0)
+			for deadline := s.now + time.Second; holder.process.engine.GetStatus().DivergenceCount == divergenceCount && s.now < deadline; {
+				s.startWrite(1, 0)
+				s.runFor(40 * time.Millisecond)
+				s.addLinkFault(time.Second, linkFault{lossChance: 1, isAffected: func(_, to *node, channel transport.Channel) bool {
+					return channel == transport.FeedChannel && to.process.engine.GetStatus().DivergenceCount > divergenceCount
+				}})
+			}
+			s.runFor(time.Second)
 		}
-		s.runFor(time.Second)
 	}},
 	{"digest-after-interrupted-delta", 3, 1, func(chosen *settings) {
 		chosen.digestInterval, chosen.checkpointInterval, chosen.hasPaddedSnapshots = 15*time.Second, 50*time.Millisecond, true
