@@ -10,8 +10,9 @@ The fault suite partitions whole sites, so it could not see this.
 **Fix.** `chooseHolderInSite` skips an isolated holder, for the other copy or a voter. A read that a holder refuses for lack of a majority or of a copy is routed again,
 which covers the time until the holder reports its state. A node that is isolated itself does neither, so a partitioned site refuses as quickly as before.
 A tester of this fix found that later writes still followed one in progress to the holder, for 3 s. They now wait, and that write is abandoned as at a failed node.
+That tester also found that the slot map kept a sole isolated holder, so cluster clients still failed. Its slots now move to a healthy node.
 A refused write is not routed again, because a successor may have passed it; the guarantees allow that failure for a write that was forwarded to the faulty node.
 
-**Tests:** the simulator's scenarios `sole-holder-loses-wan`, `holder-loses-wan-during-write` and `first-of-two-holders-loses-wan`.
+**Tests:** the assignment table in `slotmap`, and the simulator's scenarios `sole-holder-loses-wan`, `holder-loses-wan-during-write` and `first-of-two-holders-loses-wan`.
 
 **Cost:** with one copy, the holder's reads cross the WAN during the fault. No format changes.

@@ -100,7 +100,7 @@ func (v *SiteView) getHealth(id topology.NodeID) (health Health, isKnown bool) {
 }
 
 // selectNode returns the healthiest of holders, preferring earlier ones. If all are down, it returns the next running
-// node of the site, which forwards.
+// node of the site, which forwards. If all lack their leases, it returns the next healthy one, if any.
 func (v *SiteView) selectNode(holders []topology.NodeID) topology.NodeID {
 	best := holders[0]
 	bestHealth, _ := v.getHealth(best)
@@ -109,14 +109,17 @@ func (v *SiteView) selectNode(holders []topology.NodeID) topology.NodeID {
 			best, bestHealth = id, health
 		}
 	}
-	if bestHealth != Down {
+	if slices.ContainsFunc(holders, func(id topology.NodeID) bool {
+		health, isKnown := v.getHealth(id)
+		return health < Unleased && (isKnown || id == best)
+	}) {
 		return best
 	}
 	nodes := v.Cluster.GetSiteNodes(v.Site)
 	start := slices.Index(nodes, best)
 	for offset := range nodes {
 		id := nodes[(start+offset)%len(nodes)]
-		if health, isKnown := v.getHealth(id); isKnown && health != Down {
+		if health, isKnown := v.getHealth(id); isKnown && (health == Healthy || health != Down && bestHealth == Down) {
 			return id
 		}
 	}

@@ -33,6 +33,8 @@ func TestNodesAgreeOnTheHealthiestHolder(t *testing.T) {
 		{2, [4]Health{}, nodeIDs{1, 2, 3, 4}},
 		{2, [4]Health{Down}, nodeIDs{2, 2, 3, 4}},
 		{2, [4]Health{Slow}, nodeIDs{2, 2, 3, 4}},
+		{1, [4]Health{Unleased, Unleased}, nodeIDs{3, 3, 3, 4}},
+		{1, [4]Health{Unleased, Recovered, Slow, Unleased}, nodeIDs{1, 2, 3, 4}},
 		{2, [4]Health{Unleased, Slow}, nodeIDs{2, 3, 3, 4}},
 		{2, [4]Health{Recovered}, nodeIDs{1, 2, 3, 4}},
 		{2, [4]Health{Unleased, Recovered}, nodeIDs{1, 2, 3, 4}},
