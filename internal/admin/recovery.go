@@ -13,12 +13,30 @@ import (
 	"leasekv/internal/topology"
 )
 
-// The routes of leasekv recover, which also uses PUT on ClusterPath.
+// The routes of leasekv recover.
 const (
-	CopiesPath      = "/recovery/copies"
-	FencesPath      = "/recovery/fences"
-	ResumptionsPath = "/recovery/resumptions"
+	StoreClusterPath = ClusterPath + "?" + currentRecoveryParameter
+	CopiesPath       = "/recovery/copies"
+	FencesPath       = "/recovery/fences"
+	ResumptionsPath  = "/recovery/resumptions"
 )
+
+// currentRecoveryParameter marks the first request that changes a node as one of wire version 8 or later.
+const currentRecoveryParameter = "version8"
+
+// RefuseOlderRecovery wraps the route of DistributeCluster. An older leasekv recover cannot read this node's copies, or
+// lacks the checks against a second serving epoch, and stops only if this request is refused.
+func RefuseOlderRecovery(route Route) Route {
+	handler := route.Handler
+	route.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Values(deploymentHeader) != nil && !request.URL.Query().Has(currentRecoveryParameter) {
+			writeResult(writer, errors.New("this node runs a newer release; run leasekv recover and every node with that release"), http.StatusConflict)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+	return route
+}
 
 // EncodedCopies is a list of copies in gob encoding. It is a fraction of the size of JSON.
 type EncodedCopies []byte
@@ -109,7 +127,7 @@ func (c *RecoveryClient) FetchNewestCluster() error {
 // DistributeCluster makes Cluster durable at every node that answers. It fails if one of them refuses, or none answers.
 func (c *RecoveryClient) DistributeCluster() error {
 	stored := callAllNodes(c, func(node *topology.Node) (struct{}, error) {
-		return struct{}{}, c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodPut, ClusterPath, c.Cluster, nil)
+		return struct{}{}, c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), http.MethodPut, StoreClusterPath, c.Cluster, nil)
 	})
 	for _, node := range c.Cluster.Nodes {
 		if err := c.Errors[node.ID]; err != nil && (len(stored) == 0 || c.IsRunning(node.ID)) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -21,4 +22,17 @@ func TestSilentNodeGetsAShorterTimeout(t *testing.T) {
 	require.Equal(t, client.Timeout, client.getTimeout(1))
 	require.Empty(t, client.ListCopies())
 	require.Equal(t, client.Timeout/5, client.getTimeout(1))
+}
+
+func TestOlderRecoveryIsRefused(t *testing.T) {
+	route := NewJSONRoute("PUT "+ClusterPath, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+	configuration, nodes := newFakeCluster(t)
+	for _, node := range nodes {
+		node.server.Config.Handler = RefuseOlderRecovery(route).Handler
+	}
+	startServers(nodes)
+	client := &RecoveryClient{Context: t.Context(), Cluster: configuration.Cluster, Timeout: time.Minute, Connector: NewToolConnector(configuration)}
+	require.NoError(t, client.DistributeCluster())
+	err := client.Connector.CallNode(t.Context(), &client.Cluster.Nodes[0], time.Minute, http.MethodPut, ClusterPath, client.Cluster, nil)
+	require.ErrorContains(t, err, "newer release")
 }

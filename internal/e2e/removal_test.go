@@ -23,7 +23,7 @@ func TestRemovedVotersStopWhenPartitionEnds(t *testing.T) {
 	next, err := previous.RemoveDestroyedNodes(previous.GetVoters(0), nil)
 	require.NoError(t, err)
 	require.NoError(t, admin.NewToolConnector(configuration).CallNode(
-		t.Context(), previous.FindNode("d-0"), time.Minute, http.MethodPut, admin.ClusterPath, next.StampAfter(previous, time.Now()), nil))
+		t.Context(), previous.FindNode("d-0"), time.Minute, http.MethodPut, admin.StoreClusterPath, next.StampAfter(previous, time.Now()), nil))
 	time.Sleep(3 * time.Second) // The voters' last messages to d-0 expire.
 	require.NoError(t, cluster.HealNetwork(t.Context()))
 

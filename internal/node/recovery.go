@@ -17,9 +17,9 @@ func (s *server) startRecoveryRoutes() (func() error, error) {
 		admin.NewJSONRoute("GET "+admin.CopiesPath, func(ctx context.Context, _ struct{}) (admin.EncodedCopies, error) { return s.listCopies(ctx) }),
 		admin.NewJSONRoute("POST "+admin.FencesPath, s.stopVoters),
 		admin.NewJSONRoute("POST "+admin.ResumptionsPath, s.resumeRanges),
-		admin.NewJSONRoute("PUT "+admin.ClusterPath, func(ctx context.Context, cluster *topology.Cluster) (struct{}, error) {
+		admin.RefuseOlderRecovery(admin.NewJSONRoute("PUT "+admin.ClusterPath, func(ctx context.Context, cluster *topology.Cluster) (struct{}, error) {
 			return struct{}{}, s.storeCluster(ctx, cluster)
-		}))
+		})))
 	return nil, nil
 }
 
