@@ -49,7 +49,7 @@ func (s *server) openStore() (func() error, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	s.adminRoutes = append(s.adminRoutes, newRecordsRoute(store), s.newRangeSizesRoute())
+	s.adminRoutes = append(s.adminRoutes, newRecordsRoute(store, path), s.newRangeSizesRoute())
 	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
 	s.capacity.getRangeSizes, s.capacity.interruptions = store.GetRangeSizes, make(chan struct{}, 1)
 	return store.Close, nil

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"leasekv/internal/admin"
-	"leasekv/internal/storage"
 	"leasekv/internal/storage/logstore"
 	"leasekv/internal/topology"
 )
@@ -24,8 +23,15 @@ const (
 	copyListTimeout = 5 * time.Second
 )
 
-func newRecordsRoute(store *logstore.Store) admin.Route {
-	return admin.NewJSONRoute("POST "+recordsPath, func(_ context.Context, id logstore.RecordID) ([][]byte, error) { return store.ReadRecords(id), nil })
+func newRecordsRoute(store *logstore.Store, path string) admin.Route {
+	return admin.NewJSONRoute("POST "+recordsPath, func(ctx context.Context, id logstore.RecordID) ([][]byte, error) {
+		if records := store.ReadRecords(id); len(records) > 0 {
+			return records, nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, recordFetchTimeout)
+		defer cancel()
+		return logstore.SearchRetainedRecords(ctx, path, id), nil
+	})
 }
 
 // fetchRecords implements logstore.Options.FetchRecords with the first answer of another voter that has any.
@@ -53,7 +59,8 @@ func (s *server) discardCorruptStore(path string, cause error) error {
 	if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
 		return fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", cause, rangeID)
 	}
-	if missing := s.listIrreplaceableRanges(); len(missing) > 0 {
+	rangesByCopyCount := s.groupRangesByOtherCopyCount()
+	if missing := rangesByCopyCount[0]; len(missing) > 0 {
 		return fmt.Errorf("%w; it is left as it is, because no other voter that answers has the writes of %d ranges, such as range %d: start those voters first",
 			cause, len(missing), slices.Min(missing))
 	}
@@ -63,6 +70,10 @@ func (s *server) discardCorruptStore(path string, cause error) error {
 	}
 	s.logger.Error("the store is corrupt: starting with an empty one and fetching the data again; delete retained_path to free its space",
 		"retained_path", retainedPath, "error", cause)
+	if len(rangesByCopyCount[1]) > 0 {
+		s.logger.Warn("only one other voter has some ranges, and may need records of retained_path; keep it until this node is ready", "retained_path", retainedPath)
+		return nil
+	}
 	return s.makeRoomForStore(retainedPath, retainedBytes)
 }
 
@@ -77,8 +88,8 @@ func (s *server) makeRoomForStore(retainedPath string, retainedBytes int64) erro
 	return err
 }
 
-// listIrreplaceableRanges returns the ranges of which the store has writes that neither the Raft log nor another voter can supply.
-func (s *server) listIrreplaceableRanges() (missing []topology.RangeID) {
+// groupRangesByOtherCopyCount groups the ranges that have writes before their Raft log by the number of other voters that have those.
+func (s *server) groupRangesByOtherCopyCount() map[int][]topology.RangeID {
 	cluster, bases, isAsked := s.GetCluster(), s.log.GetBases(), map[topology.NodeID]bool{}
 	for rangeID, base := range bases {
 		if base.Index <= 1 || int(rangeID) >= cluster.RangeCount { // The log starts at the empty range.
@@ -91,16 +102,16 @@ func (s *server) listIrreplaceableRanges() (missing []topology.RangeID) {
 	}
 	voters := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node topology.Node) bool { return !isAsked[node.ID] })
 	client := admin.RecoveryClient{Context: context.Background(), Connector: s.getConnector(), Cluster: &topology.Cluster{Nodes: voters}, Timeout: copyListTimeout}
-	latest := map[topology.RangeID]storage.Position{}
+	copyCounts, groups := map[topology.RangeID]int{}, map[int][]topology.RangeID{}
 	for _, copies := range client.ListCopies() {
 		for _, other := range copies {
-			latest[other.Range] = storage.GetLaterPosition(latest[other.Range], other.Resumable)
+			if !other.Resumable.IsBefore(bases[other.Range].Position) {
+				copyCounts[other.Range]++
+			}
 		}
 	}
-	for rangeID, base := range bases {
-		if latest[rangeID].IsBefore(base.Position) {
-			missing = append(missing, rangeID)
-		}
+	for rangeID := range bases {
+		groups[copyCounts[rangeID]] = append(groups[copyCounts[rangeID]], rangeID)
 	}
-	return missing
+	return groups
 }

@@ -3,6 +3,7 @@ package logstore
 import (
 	"encoding/binary"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -56,6 +57,23 @@ func FuzzOpen(f *testing.F) {
 		}
 		if err != nil && !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, storage.ErrForeign) && !strings.Contains(err.Error(), "format version") {
 			t.Fatalf("unclassified error %v", err)
+		}
+	})
+}
+
+func FuzzSearchRetainedStore(f *testing.F) {
+	write := storage.Write{Key: []byte("key"), Record: storage.Record{Version: 1, Exists: true}}
+	encoded := appendWrite(nil, 0, &write)
+	id := RecordID{ScanPosition: storage.GetScanPosition(write.Key), Version: 1, Checksums: [2]uint32{binary.LittleEndian.Uint32(encoded)}}
+	listed := newEntry(fingerprint{hash: id.ScanPosition<<16 | 1}, &write, newLocation(0, 0, len(encoded), true))
+	f.Add(appendPage(nil, 0, newPage(0, []entry{listed})), encoded)
+	f.Fuzz(func(t *testing.T, checkpoint, records []byte) {
+		directory, checkpoint := t.TempDir(), append([]byte{}, checkpoint...)
+		repairChecksums(checkpoint)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, checkpointName), checkpoint, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, (&segment{number: 1}).getName()), records, 0o600))
+		if found := searchRetainedStore(t.Context(), directory, id); found != nil {
+			require.Equal(t, encoded, []byte(found))
 		}
 	})
 }

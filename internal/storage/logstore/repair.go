@@ -1,7 +1,9 @@
 package logstore
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"iter"
 	"log/slog"
 	"slices"
@@ -25,6 +27,12 @@ type RecordID struct {
 	Term         uint64 `json:"term"`
 	ScanPosition uint64 `json:"scan_position"`
 	Version      uint64 `json:"version"`
+	// Checksums are the stored one and that of the damaged bytes. One is the original's, unless the damage covers both.
+	Checksums [2]uint32 `json:"checksums"`
+}
+
+func (id RecordID) matchesEntry(candidate *entry) bool {
+	return candidate.getFingerprint().getScanPosition() == id.ScanPosition && candidate.version == id.Version
 }
 
 // repairState lets several readers, and cursors that predate a repair, meet the same damage.
@@ -53,7 +61,7 @@ func (s *Store) findMatchingRecords(id RecordID) (locations []location, holders 
 		return nil, nil
 	}
 	for next := range index.getPage(id.ScanPosition << 16).iterateEntries() {
-		if source := location(next.location); next.getFingerprint().getScanPosition() == id.ScanPosition && next.version == id.Version && len(locations) < maxMatchCount {
+		if source := location(next.location); id.matchesEntry(&next) && len(locations) < maxMatchCount {
 			locations, holders = append(locations, source), append(holders, s.slots[source.getSlot()].Load())
 		}
 	}
@@ -130,6 +138,10 @@ func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source l
 	}
 	id := RecordID{Range: rangeID, Term: index.state.Applied.Term, ScanPosition: damaged.getFingerprint().getScanPosition(), Version: damaged.version}
 	s.writeMutex.Unlock()
+	stored := make([]byte, source.getSize())
+	if _, err := holder.file.ReadAt(stored, source.getOffset()); err == nil {
+		id.Checksums = [2]uint32{binary.LittleEndian.Uint32(stored), crc32.Checksum(stored[4:], castagnoliTable)}
+	}
 	for _, fetched := range s.options.FetchRecords(id) {
 		var write storage.Write
 		if len(fetched) != source.getSize() || record(fetched).verifyWrite(rangeID, source, &write) != nil ||

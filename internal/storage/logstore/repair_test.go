@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 )
 
 // newDamagedHarness returns a store with 100 keys, in which one live and one overwritten record are damaged, and an intact copy.
@@ -24,7 +25,7 @@ func newDamagedHarness(t *testing.T) (damaged, intact *harness) {
 	}
 	damaged.Restart() // It empties the cache.
 	for _, source := range sources {
-		_, err := damaged.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset())
+		_, err := damaged.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset()+4)
 		require.NoError(t, err)
 	}
 	damaged.store.options.FetchRecords = intact.store.ReadRecords
@@ -105,5 +106,33 @@ func TestMoveAsideKeepsSymbolicLink(t *testing.T) {
 		_, _, err = MoveAside(link)
 		require.NoError(t, err)
 		require.FileExists(t, filepath.Join(target, retainedName, checkpointName))
+	}
+}
+
+func TestRecordIsRepairedFromRetainedStore(t *testing.T) {
+	for _, hasCheckpoint := range []bool{true, false} {
+		damaged, other := newDamagedHarness(t)
+		if hasCheckpoint {
+			require.NoError(t, other.store.writeCheckpoint(other.store.getActiveSegment().number))
+		}
+		// With a checkpoint, the size of an earlier record is damaged, which ends a scan. Otherwise its checksum is.
+		_, err := other.store.segments[0].file.WriteAt([]byte("junk"), map[bool]int64{true: 4}[hasCheckpoint])
+		require.NoError(t, err)
+		directory := filepath.Join(t.TempDir(), "store")
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		for _, name := range []string{checkpointName, other.store.segments[0].getName()} {
+			content, err := disk.ReadFile(other.fileSystem, other.store.getPath(name))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		}
+		_, _, err = MoveAside(directory)
+		require.NoError(t, err)
+		damaged.store.options.FetchRecords = func(id RecordID) [][]byte {
+			otherContent := id
+			otherContent.Checksums[0]++
+			require.Empty(t, SearchRetainedRecords(t.Context(), directory, otherContent))
+			return SearchRetainedRecords(t.Context(), directory, id)
+		}
+		requireValue(t, damaged.store, 95, make([]byte, 200))
 	}
 }
