@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/knownissue"
 	"leasekv/internal/security"
 	"leasekv/internal/settings"
 	"leasekv/internal/topology"
@@ -62,19 +64,36 @@ func TestAbsentNodeIsConfirmedOnlyWithCurrentSettings(t *testing.T) {
 	}
 }
 
-func TestNeighborsRelayButDoNotRenewConfirmation(t *testing.T) {
-	c := bootstrapTestCluster(t, testVoterCount, 2, stepDuration)
-	voters, neighbors := c.nodes[:testVoterCount], c.nodes[testVoterCount:]
+// newClusterWithNeighbors has two ranges, and two nodes in its last site.
+func newClusterWithNeighbors(t *testing.T, voterSiteCount, siteCount int) *testCluster {
+	c := bootstrapTestCluster(t, voterSiteCount, siteCount-voterSiteCount+1, stepDuration)
 	nodes := slices.Clone(c.configuration.Nodes)
-	nodes[testVoterCount+1].Site = nodes[testVoterCount].Site
+	nodes[siteCount].Site = nodes[siteCount-1].Site
 	var err error
-	c.configuration, err = topology.NewCluster(2, 1, c.configuration.Sites[:testVoterCount+1], nodes)
+	c.configuration, err = topology.NewCluster(2, 1, c.configuration.Sites[:siteCount], nodes)
 	require.NoError(t, err)
 	for _, n := range c.nodes {
 		require.NoError(t, n.startEngine())
 		n.engine.Bootstrap(func() {})
 	}
 	c.runFor(5 * time.Second)
+	return c
+}
+
+func TestPartitionedMajorityOfOneRangeIsNotConfirmed(t *testing.T) {
+	c := newClusterWithNeighbors(t, 1, 1)
+	for channel := range transport.ChannelCount {
+		c.setLinks(linkDropping, channel, c.nodes, c.nodes)
+	}
+	c.nodes[0].engine.SetSettings(buildUserSettings(10, 1))
+	c.runFor(10 * time.Second)
+	require.Empty(t, c.nodes[1].engine.settings.Users)
+	assert.NotEqual(knownissue.ExpectFailure(t, "partitioned-voters-keep-old-users"), Confirmed, c.nodes[1].getConfirmation())
+}
+
+func TestNeighborsRelayButDoNotRenewConfirmation(t *testing.T) {
+	c := newClusterWithNeighbors(t, testVoterCount, testVoterCount+1)
+	voters, neighbors := c.nodes[:testVoterCount], c.nodes[testVoterCount:]
 	for _, isolated := range [][]*testNode{neighbors[:1], neighbors[1:], neighbors} {
 		c.setLinks(linkOpen, transport.LeaseChannel, voters, neighbors)
 		c.setLinks(linkDropping, transport.LeaseChannel, voters, isolated)
