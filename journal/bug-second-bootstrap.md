@@ -8,8 +8,8 @@
 
 **Fix.** A node refuses while an unknown member of its deployment tries to connect. The voter with the lowest ID is bootstrapped first.
 
-**Tests.** `TestEmptiedFirstNodeRefusesBootstrap`, `TestBootstrapThatLosesTheFirstVoterChangesNoOther`.
+**Tests.** `TestEmptiedFirstNodeRefusesBootstrap`, `TestReplacedNodeNoticesItsCluster`, `TestBootstrapThatLosesTheFirstVoterChangesNoOther`.
 
-**Cost.** A sole node accepts `bootstrap` only 1 s after its start.
+**Cost.** A node accepts `bootstrap` only 1 s after its start.
 
-**Not fixed.** An empty node that no member reaches cannot differ from a new one.
+**Not fixed.** An empty node that no member has reached yet cannot differ from a new one.

@@ -71,6 +71,9 @@ func (t *Transport) getNameDigest(id topology.NodeID) uint64 {
 // admitPeer returns nil if the sender of message is an authenticated, compatible member of this node's cluster.
 // If this node has no cluster ID, it adopts the sender's, after every other check.
 func (t *Transport) admitPeer(message handshake, socket *stream, route *route) error {
+	if route == nil || message.Receiver != t.options.NodeID {
+		t.recordUnknownMember(message)
+	}
 	members := t.membership.Load()
 	switch {
 	case members.rangeCount == 0:
@@ -78,7 +81,6 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	case message.Receiver != t.options.NodeID:
 		return fmt.Errorf("peer addressed node %d, but this is node %d", message.Receiver, t.options.NodeID)
 	case route == nil:
-		t.recordUnknownMember(message)
 		if t.options.ReportUnknownNode != nil && message.ClusterID != 0 && message.ClusterID == t.options.GetClusterID() {
 			t.options.ReportUnknownNode(message.Sender)
 		}

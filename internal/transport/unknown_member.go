@@ -7,7 +7,7 @@ import (
 	"leasekv/internal/topology"
 )
 
-// unknownMember is a node of this deployment that has a cluster ID and is not in this node's configuration.
+// unknownMember is a node of this deployment that has a cluster ID, and a configuration with other nodes than this node's.
 type unknownMember struct {
 	id        topology.NodeID
 	clusterID uint64
@@ -20,12 +20,10 @@ func (t *Transport) recordUnknownMember(message handshake) {
 	}
 }
 
-// CheckNoClusterExists returns an error if a running cluster has recently tried to reach this node. A node without peers
-// first gives such a cluster the time to redial, since nothing else can reveal it.
+// CheckNoClusterExists returns an error if a running cluster has recently tried to reach this node. It first gives
+// such a cluster the time to redial.
 func (t *Transport) CheckNoClusterExists() error {
-	if len(t.membership.Load().peers) == 0 {
-		time.Sleep(maxRedialDelay - time.Since(t.startedAt))
-	}
+	time.Sleep(maxRedialDelay - time.Since(t.startedAt))
 	if member := t.unknownMember.Load(); member != nil && time.Since(member.seenAt) < refusalRetention {
 		return fmt.Errorf("the node with ID %d has cluster ID %s and connects to this node; restart this node with the cluster's current cluster.toml",
 			member.id, topology.FormatID(member.clusterID))

@@ -118,7 +118,7 @@ func (l *Log) checkCounter() error {
 	if err != nil {
 		return err
 	}
-	l.counterInode, _ = readInode(l.counterPath)
+	l.counterFileID = readFileID(l.counterPath)
 	l.expireVerdict()
 	if err := l.checkOrigin(); err != nil {
 		return err
@@ -161,7 +161,7 @@ func (l *Log) writeCounter() error {
 	for _, field := range [...]uint64{l.storeID, l.batchNumber, l.bootID} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
-	if err := writeStamped(l.counterFile, l.counterInode, appendChecksum(l.ownership.Owner.AppendTo(data))); err != nil {
+	if err := writeStamped(l.counterFile, l.counterFileID, appendChecksum(l.ownership.Owner.AppendTo(data))); err != nil {
 		return fmt.Errorf("write the intact-disk counter: %w", err)
 	}
 	return nil

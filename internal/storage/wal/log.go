@@ -60,7 +60,7 @@ type Log struct {
 	active           activeSegment
 	obsoleteSegments []segment // Ascending. Their files still exist.
 	hasSpare         bool
-	counterInode     uint64
+	counterFileID    uint64
 	counterFile      disk.File
 	syncMarkFile     disk.File
 	// staleNumbers are the segments that Load has found obsolete.
@@ -204,7 +204,9 @@ func (l *Log) Append(updates []storage.LogUpdate) error {
 func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 	var err error
 	if l.active.updateBytes >= l.segmentBytes {
-		err = l.rotateSegment()
+		if err = l.rotateSegment(); err == nil {
+			err = l.writeOrigin()
+		}
 	}
 	// A compaction makes many segments obsolete at once. The next rotations reuse them, and no Append removes more than one.
 	if err == nil {

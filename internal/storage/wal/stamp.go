@@ -8,37 +8,31 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/wire"
 )
 
-// A stamp is inode[8] writeTime[8] checksum[4] at the end of a file. It tells the file from a copy: no tool can choose
-// the inode or the change time of the file that it restores. A snapshot of a whole file system keeps both.
+// A stamp is fileID[8] writeTime[8] checksum[4] at the end of a file. The ID derives from the inode number and the birth
+// time, so a copy has another. A file that was overwritten has a later modification time, unless that was restored too.
+// The change time is of no use: many start scripts run chown.
 const (
 	stampBytes = 20
 	// maxStampDelay bounds the time from a stamp's writeTime to the end of its write.
 	maxStampDelay = 100 * time.Millisecond
 )
 
-// The origin file is isCopy[1] and a stamp. Each start rewrites it.
-const originFileName = "origin"
-
-// readInode returns zeros for a file that is not in the operating system's file system.
-func readInode(path string) (number uint64, changeTime int64) {
-	var status unix.Stat_t
-	if unix.Stat(path, &status) != nil {
-		return 0, 0
-	}
-	return status.Ino, status.Ctim.Nano()
-}
+// The origin file is isCopy[1] segmentNumber[8] segmentFileID[8] checksum[4], and a stamp. Each new segment rewrites it.
+// An incremental restore may replace only that segment.
+const (
+	originFileName = "origin"
+	originBytes    = 21
+)
 
 // writeStamped repeats a write that was delayed once, since that would look like a restore.
-func writeStamped(file disk.File, inode uint64, content []byte) (err error) {
+func writeStamped(file disk.File, fileID uint64, content []byte) (err error) {
 	for range 2 {
 		now, order := time.Now(), binary.LittleEndian
-		stamp := appendChecksum(order.AppendUint64(order.AppendUint64(make([]byte, 0, stampBytes), inode), uint64(now.UnixNano())))
+		stamp := appendChecksum(order.AppendUint64(order.AppendUint64(make([]byte, 0, stampBytes), fileID), uint64(now.UnixNano())))
 		if _, err = file.WriteAt(append(content, stamp...), 0); err != nil || time.Since(now) < maxStampDelay {
 			break
 		}
@@ -57,18 +51,31 @@ func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy
 	if len(stamp) < stampBytes || !hasValidChecksum(stamp) {
 		return content, false, nil
 	}
-	inode, changeTime := readInode(path)
-	delay := time.Duration(changeTime - int64(binary.LittleEndian.Uint64(stamp[8:])))
-	return content, inode != binary.LittleEndian.Uint64(stamp) || delay > maxStampDelay, nil
+	info, err := os.Stat(path)
+	isOverwritten := err == nil && info.ModTime().Sub(time.Unix(0, int64(binary.LittleEndian.Uint64(stamp[8:])))) > maxStampDelay
+	return content, isOverwritten || readFileID(path) != binary.LittleEndian.Uint64(stamp), nil
 }
 
 // IsCopy reports whether the directory was copied or restored since the recovering ranges were last written.
 func (l *Log) IsCopy() bool { return l.isCopy }
 
+// describeNewestSegment returns its number and its file ID, or zeros.
+func (l *Log) describeNewestSegment() (number, fileID uint64) {
+	if len(l.segments) == 0 {
+		return 0, 0
+	}
+	number = l.segments[len(l.segments)-1].number
+	return number, readFileID(l.getSegmentPath(number))
+}
+
 // checkOrigin requires that verdict is still that of the previous start.
 func (l *Log) checkOrigin() error {
-	content, isCopy, err := l.readStamped(filepath.Join(l.directory, originFileName), 1)
-	l.isCopy = isCopy || l.verdict != Intact && len(content) == 1 && content[0] == 1
+	content, isCopy, err := l.readStamped(filepath.Join(l.directory, originFileName), originBytes)
+	if l.isCopy = isCopy; len(content) == originBytes && hasValidChecksum(content) {
+		number, fileID := l.describeNewestSegment()
+		isSegmentReplaced := binary.LittleEndian.Uint64(content[1:]) == number && binary.LittleEndian.Uint64(content[9:]) != fileID
+		l.isCopy = isCopy || isSegmentReplaced || l.verdict != Intact && content[0] == 1
+	}
 	return err
 }
 
@@ -78,6 +85,7 @@ func (l *Log) writeOrigin() error {
 	if err != nil {
 		return err
 	}
-	inode, _ := readInode(path)
-	return errors.Join(writeStamped(file, inode, []byte{byte(wire.EncodeBool(l.isCopy))}), file.Sync(), file.Close())
+	number, fileID := l.describeNewestSegment()
+	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{byte(wire.EncodeBool(l.isCopy))}, number), fileID)
+	return errors.Join(writeStamped(file, readFileID(path), appendChecksum(content)), file.Sync(), file.Close())
 }

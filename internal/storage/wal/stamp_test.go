@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
 )
 
 // reopenLog opens and closes the log under root. If recovers is set, range 0 finishes its recovery in between.
@@ -33,6 +34,10 @@ func TestRestoredCounterProvesNothing(t *testing.T) {
 	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict())
 
 	path := filepath.Join(renamed, "run", counterFileName)
+	time.Sleep(2 * maxStampDelay)
+	require.NoError(t, os.Chown(path, os.Getuid(), os.Getgid()))
+	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict())
+
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	time.Sleep(2 * maxStampDelay)
@@ -51,5 +56,11 @@ func TestCopiedLogDiffersFromRebootedOneUntilItRecovers(t *testing.T) {
 	require.True(t, reopenLog(t, copied, false).IsCopy())
 	require.True(t, reopenLog(t, copied, true).IsCopy())
 	require.NoError(t, os.RemoveAll(filepath.Join(copied, "run")))
-	require.False(t, reopenLog(t, copied, false).IsCopy())
+	log := reopenLog(t, copied, false)
+	require.False(t, log.IsCopy())
+
+	number, _ := log.describeNewestSegment()
+	content, err := os.ReadFile(log.getSegmentPath(number))
+	require.NoError(t, errors.Join(err, disk.ReplaceFile(disk.OS{}, log.getSegmentPath(number), content, disk.PrivateFileMode))) // As rsync does.
+	require.True(t, reopenLog(t, copied, false).IsCopy())
 }
