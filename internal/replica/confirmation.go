@@ -52,9 +52,9 @@ func (s EngineSet) GetConfirmation() Confirmation {
 	return result
 }
 
-// appendConfirmationAge lets a node that reaches only its own site serve through its neighbors.
-func (e *Engine) appendConfirmationAge(payload []byte, holder *peer) []byte {
-	if e.settingsConfirmedAt == 0 || !e.isNeighbor(holder) {
+// appendConfirmationAge lets a node that reaches only its own site, or a minority of the voters, serve by forwarding.
+func (e *Engine) appendConfirmationAge(payload []byte, holder *voterStream) []byte {
+	if e.settingsConfirmedAt == 0 || holder.hasLease && !e.isNeighbor(holder.peer) {
 		return payload
 	}
 	return message.ConfirmationAge(e.now.Sub(e.settingsConfirmedAt)).AppendTo(payload)

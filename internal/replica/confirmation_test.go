@@ -103,3 +103,16 @@ func TestNeighborsRelayButDoNotRenewConfirmation(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatReachesOneVoterStaysConfirmed(t *testing.T) {
+	c := newTestCluster(t)
+	holder := c.nodes[testVoterCount]
+	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], listNodes(holder))
+	for range 200 {
+		c.runStep()
+		require.Equal(t, Confirmed, holder.getConfirmation())
+	}
+	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], c.nodes[:1])
+	c.runFor(settings.GetConfirmationLifetime(holder.engine.timing.Period))
+	require.Equal(t, Unconfirmed, holder.getConfirmation())
+}

@@ -277,7 +277,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	}
 	payload := header.AppendTo(e.getLeaseBuffer(p))
 	if payload = s.appendTimestamp(payload, e.settings); s.needsReport {
-		payload = e.appendConfirmationAge(s.appendChunk(payload, e.settings), p)
+		payload = e.appendConfirmationAge(s.appendChunk(payload, e.settings), s)
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
 			Window: uint64(e.originWindow), UtilizationPercent: e.getUtilizationPercent(),

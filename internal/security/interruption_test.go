@@ -23,9 +23,11 @@ func TestRotationWithUnknownOutcomeKeepsPasswordAndBlocksRetirement(t *testing.T
 	require.NoError(t, EditUsers(directory, retirement))
 
 	failRotation(ErrUnknownOutcome)
+	unknownHash := sentHash
+	failRotation(errors.New("refused"))
 	pending, err := readPassword(GetPasswordPath(directory, ApplicationUserName) + pendingSuffix)
 	require.NoError(t, err)
-	require.Equal(t, sentHash, HashPassword(pending))
+	require.Equal(t, unknownHash, HashPassword(pending))
 	require.ErrorContains(t, EditUsers(directory, retirement), "interrupted command")
 	require.NoError(t, EditUsers(directory, newEdit(RotatePassword, ApplicationUserName, "")))
 	require.NoError(t, EditUsers(directory, retirement))

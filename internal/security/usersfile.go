@@ -147,7 +147,7 @@ func ValidateUsers(entries []UserEntry) error {
 // ErrUnknownOutcome marks the error of an ApplyFunc whose change may have been stored.
 var ErrUnknownOutcome = errors.New("the change is not confirmed")
 
-// pendingSuffix names the file of a password whose change is in progress, or has an unknown outcome.
+// pendingSuffix names the file with a line for each password whose change is in progress, or has an unknown outcome.
 const pendingSuffix = ".pending"
 
 // ApplyFunc returns the users after a change.
@@ -164,7 +164,7 @@ func (f *UsersFile) ApplyChange(change UserChange, apply ApplyFunc) error {
 		return err
 	}
 	path := GetPasswordPath(f.directory, change.Name)
-	_, err := os.Stat(path + pendingSuffix)
+	pendingPasswords, err := os.ReadFile(path + pendingSuffix)
 	wasPending := err == nil
 	if wasPending && change.Action == RetirePasswords {
 		return fmt.Errorf("the newest password may be that of an interrupted command, in %s; run user rotate-password again first", path+pendingSuffix)
@@ -172,15 +172,18 @@ func (f *UsersFile) ApplyChange(change UserChange, apply ApplyFunc) error {
 	password := rand.Text()
 	if change.Action.AddsPassword() {
 		change.PasswordHashes = []PasswordHash{HashPassword(password)}
-		if err := writePassword(path+pendingSuffix, password); err != nil {
+		if err := writePassword(path+pendingSuffix, string(pendingPasswords)+password); err != nil {
 			return err
 		}
 	}
 	// The password file is last, so that a refused change does not overwrite a valid password.
-	if f.Entries, err = apply(&change); err != nil && !wasPending && !errors.Is(err, ErrUnknownOutcome) {
-		return errors.Join(err, disk.RemoveFile(fileSystem, path+pendingSuffix))
-	} else if err != nil {
+	switch f.Entries, err = apply(&change); {
+	case errors.Is(err, ErrUnknownOutcome):
 		return err
+	case err != nil && wasPending:
+		return errors.Join(err, disk.ReplaceFile(fileSystem, path+pendingSuffix, pendingPasswords, privateFileMode))
+	case err != nil:
+		return errors.Join(err, disk.RemoveFile(fileSystem, path+pendingSuffix))
 	}
 	switch err = f.writeFile(); {
 	case err != nil:
