@@ -16,7 +16,7 @@ while the settings arrive. The snapshot channel still carries them too, which is
 
 **Tests.** `TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService`, `TestAbsentNodeIsConfirmedOnlyWithCurrentSettings`, `TestNeighborsRelayButDoNotRenewConfirmation` and `TestNodeThatMissedRemovalsObeysNoRemovedUser`.
 
-**Cost.** Two new records on the lease stream, which older nodes skip. One more clock reading per command in a secured cluster (not measured). A node of such a cluster that reaches no majority no longer serves its change history. During an upgrade, a new node that reaches only an old neighbor or one old voter refuses commands.
+**Cost.** Two new records on the lease stream, which older nodes skip. One more clock reading per command in a secured cluster (not measured). A node of such a cluster that reaches no majority no longer serves its change history. The 3 s also apply where a `lease_period` near 30 s or above gives longer leases; a lifetime that grew with the period made commands wait up to 32 s for a silent node. During an upgrade, a new node that reaches only an old neighbor or one old voter refuses commands.
 
 **Still open**, found by the tester of this fix. If voter sites have several nodes, both sides of a partition can have a majority of some range, and the side without the change confirms itself. In one execution the other
 nodes have crashed, and this side must keep serving its ranges, because it is their majority. In another they run, and have removed a user. This side receives the same messages in both.

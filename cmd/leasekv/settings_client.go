@@ -21,8 +21,8 @@ import (
 
 const (
 	settingsQueryTimeout = 2 * time.Second
-	// settingsCallTimeout covers a node's checks and its two updates of the record.
-	settingsCallTimeout = 20 * time.Second
+	// settingsCallTimeout covers a node's checks, its two updates of the record, and its wait for the other nodes.
+	settingsCallTimeout = 25 * time.Second
 )
 
 // settingsChangeFlags are the flags of every command that changes the cluster-wide settings.
@@ -79,11 +79,6 @@ func (c *settingsClient) getClusterVersion() (version topology.ClusterVersion) {
 	return version
 }
 
-func (c *settingsClient) getSpreadTimeout() time.Duration {
-	period, _ := time.ParseDuration(c.members[0].SettingDigests["lease_period"]) // Zero gives the shortest timeout.
-	return settings.GetSpreadTimeout(period)
-}
-
 func (c *settingsClient) getView(ctx context.Context) (view settings.View, err error) {
 	err = c.failure
 	for _, member := range c.members {
@@ -103,7 +98,7 @@ func (c *settingsClient) applyChange(ctx context.Context, flags settingsChangeFl
 	change.SeenTimestamp, change.UsersDigest = uint64(c.members[0].Status.StoredSettingsTimestamp), c.members[0].SettingDigests[settings.UsersKey]
 	for attempt, deadline := 0, time.Now().Add(flags.Timeout); ; attempt++ {
 		name := c.members[attempt%len(c.members)].Name
-		err = c.connector.CallNode(ctx, c.cluster.FindNode(name), settingsCallTimeout+c.getSpreadTimeout(), http.MethodPost, settings.Path, change, &result)
+		err = c.connector.CallNode(ctx, c.cluster.FindNode(name), settingsCallTimeout, http.MethodPost, settings.Path, change, &result)
 		response, isResponse := errors.AsType[*admin.ResponseError](err)
 		if isResponse {
 			err = errors.New(response.Message)

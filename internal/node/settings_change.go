@@ -153,9 +153,9 @@ func (s *server) updateSettings(ctx context.Context, skipsQuorum bool, update fu
 	return next, nil
 }
 
-// waitForSettings returns the names of the members that have not stored expected within settings.GetSpreadTimeout.
+// waitForSettings returns the names of the members that have not stored expected within settings.SpreadTimeout.
 func (s *server) waitForSettings(ctx context.Context, expected *settings.Settings) []string {
-	ctx, cancel := context.WithTimeout(ctx, settings.GetSpreadTimeout(expected.GetLeasePeriods(s.options.Config.LeasePeriod).Current))
+	ctx, cancel := context.WithTimeout(ctx, settings.SpreadTimeout)
 	defer cancel()
 	pending, names := slices.Clone(s.GetCluster().Nodes), []string{}
 	_ = admin.WaitUntil(ctx, func() error { // The result is in pending.

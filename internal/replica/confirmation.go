@@ -24,7 +24,7 @@ const (
 	Unconfirmed Confirmation = iota
 	// ConfirmationPending means that the answers of the voters are due, as after a start or a pause.
 	ConfirmationPending
-	// Confirmed means that a majority of a range's voters had no newer settings within settings.GetConfirmationLifetime.
+	// Confirmed means that a majority of a range's voters had no newer settings within settings.ConfirmationLifetime.
 	Confirmed
 )
 
@@ -79,7 +79,7 @@ func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 }
 
 func (e *Engine) updateConfirmation() {
-	lifetime := settings.GetConfirmationLifetime(e.timing.Period)
+	const lifetime = settings.ConfirmationLifetime
 	confirmedAt, isPending := e.findMajorityConfirmation(e.confirmingVoters)
 	if confirmedAt = max(confirmedAt, e.relayedConfirmationAt); confirmedAt == 0 || e.now.Sub(confirmedAt) > lifetime/3 {
 		confirmedAt, isPending = e.chooseConfirmingVoters()
@@ -87,7 +87,7 @@ func (e *Engine) updateConfirmation() {
 	}
 	switch until := confirmedAt.Add(lifetime); {
 	case confirmedAt <= e.settingsConfirmedAt || until <= e.now:
-	case int64(e.now) >= e.confirmedUntil.Load() && e.awaitsNeighbor(lifetime):
+	case int64(e.now) >= e.confirmedUntil.Load() && e.awaitsNeighbor():
 		isPending = true
 	default:
 		e.settingsConfirmedAt, e.neighborWaitEndsAt = confirmedAt, 0
@@ -98,12 +98,12 @@ func (e *Engine) updateConfirmation() {
 }
 
 // awaitsNeighbor exists because the majority may consist of nodes that were absent together, or of this node alone.
-func (e *Engine) awaitsNeighbor(lifetime time.Duration) bool {
+func (e *Engine) awaitsNeighbor() bool {
 	if e.neighborWaitEndsAt == 0 {
 		e.neighborWaitEndsAt = e.now.Add(maxNeighborWait)
 	}
 	return e.now < e.neighborWaitEndsAt && slices.ContainsFunc(e.peerList, func(p *peer) bool {
-		return p.holderStream != nil && p.isLive && e.isNeighbor(p) && (p.holderStream.confirmedAt == 0 || e.now.Sub(p.holderStream.confirmedAt) > lifetime)
+		return p.holderStream != nil && p.isLive && e.isNeighbor(p) && (p.holderStream.confirmedAt == 0 || e.now.Sub(p.holderStream.confirmedAt) > settings.ConfirmationLifetime)
 	})
 }
 

@@ -53,7 +53,7 @@ func TestAbsentNodeIsConfirmedOnlyWithCurrentSettings(t *testing.T) {
 			absent, expected := c.nodes[absentIndex], buildUserSettings(10, 200)
 			absent.isStopped = true
 			c.nodes[0].engine.SetSettings(expected)
-			c.runFor(settings.GetSpreadTimeout(absent.engine.timing.Period))
+			c.runFor(settings.SpreadTimeout)
 			if absent.isStopped = false; isRestarted {
 				require.NoError(t, absent.startEngine())
 			}
@@ -113,6 +113,6 @@ func TestNodeThatReachesOneVoterStaysConfirmed(t *testing.T) {
 		require.Equal(t, Confirmed, holder.getConfirmation())
 	}
 	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], c.nodes[:1])
-	c.runFor(settings.GetConfirmationLifetime(holder.engine.timing.Period))
+	c.runFor(settings.ConfirmationLifetime)
 	require.Equal(t, Unconfirmed, holder.getConfirmation())
 }
