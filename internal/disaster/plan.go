@@ -174,11 +174,11 @@ func (s *survey) hasWitnessQuorum() bool {
 	return siteCount > 0 && 2*answeredCount >= siteCount
 }
 
-// mayLackVoterChange reports whether a majority of the last known voters is silent or without a log. Those voters may have
+// mayLackVoterChange reports whether a majority of the last known voters is silent, destroyed or without a log. Those voters may have
 // changed the voter set, unknown to every node that answers, and the later voters may still serve.
 func (s *survey) mayLackVoterChange() bool {
 	return slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool {
-		return 2*(s.countVoters(voters, s.hasLog)+countCommonNodes(voters, s.cluster.DestroyedNodeIDs)) < len(voters)
+		return 2*s.countVoters(voters, s.hasLog) < len(voters)
 	})
 }
 

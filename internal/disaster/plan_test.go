@@ -114,3 +114,9 @@ func TestResumptionHasLongestLeasePeriodOfAnyCopy(t *testing.T) {
 	plan := s.buildPlan(s.findBlockage())
 	require.Equal(t, time.Minute, plan.buildResumption().MaxLeasePeriod)
 }
+
+func TestDestroyedVoterDoesNotConfirmTheVoterSet(t *testing.T) {
+	s := newSurvey(t, newCopy(1, recovery.Running, 2, 5, 5), newCopy(4, recovery.Lost, 2, 5, 5))
+	s.cluster.DestroyedNodeIDs = []topology.NodeID{2}
+	require.Equal(t, []topology.NodeID{3}, s.buildPlan(s.findBlockage()).MissingNodes)
+}

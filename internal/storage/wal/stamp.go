@@ -8,15 +8,18 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/wire"
 )
 
-// A stamp is fileID[8] writeTime[8] checksum[4] at the end of a file. The ID derives from the inode number and the birth
+// A stamp is fileID[8] writeTime[8] hash[8] at the end of a file. The ID derives from the inode number and the birth
 // time, so a copy has another. A file that was overwritten has a later modification time, unless that was restored too.
-// The change time is of no use: many start scripts run chown.
+// The change time is of no use: many start scripts run chown. The hash covers the whole file, because an earlier
+// release rewrites the content and leaves the stamp.
 const (
-	stampBytes = 20
+	stampBytes = 24
 	// maxStampDelay bounds the time from a stamp's writeTime to the end of its write.
 	maxStampDelay = 100 * time.Millisecond
 )
@@ -32,8 +35,8 @@ const (
 func writeStamped(file disk.File, fileID uint64, content []byte) (err error) {
 	for range 2 {
 		now, order := time.Now(), binary.LittleEndian
-		stamp := appendChecksum(order.AppendUint64(order.AppendUint64(make([]byte, 0, stampBytes), fileID), uint64(now.UnixNano())))
-		if _, err = file.WriteAt(append(content, stamp...), 0); err != nil || time.Since(now) < maxStampDelay {
+		stamped := order.AppendUint64(order.AppendUint64(content, fileID), uint64(now.UnixNano()))
+		if _, err = file.WriteAt(order.AppendUint64(stamped, xxh3.Hash(stamped)), 0); err != nil || time.Since(now) < maxStampDelay {
 			break
 		}
 	}
@@ -48,7 +51,7 @@ func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy
 	}
 	content = data[:min(len(data), contentBytes)]
 	stamp := data[len(content):]
-	if len(stamp) < stampBytes || !hasValidChecksum(stamp) {
+	if len(stamp) < stampBytes || binary.LittleEndian.Uint64(stamp[16:]) != xxh3.Hash(data[:len(data)-8]) {
 		return content, false, nil
 	}
 	info, err := os.Stat(path)

@@ -44,6 +44,10 @@ func TestRestoredCounterProvesNothing(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, content, 0o600)) // This keeps the inode.
 	require.Equal(t, CounterMissing, reopenLog(t, renamed, true).GetVerdict())
 
+	current, err := os.ReadFile(path)
+	require.NoError(t, errors.Join(err, os.WriteFile(path, append(current[:counterBytes], content[counterBytes:]...), 0o600)))
+	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict(), "an earlier release has left an old stamp")
+
 	require.NoError(t, os.Truncate(path, counterBytes)) // An earlier release writes no stamp.
 	require.Equal(t, Intact, reopenLog(t, renamed, true).GetVerdict())
 }
