@@ -7,8 +7,8 @@
 **Cause.** The admin port authenticated once, against the stored users. The handler then read the record that lacked the admin, and applied its change to it.
 
 **Fix.** An action with a password waits for the confirmation of the node's users, and is authenticated again after each read of the record. A node that reaches no majority still takes actions, because `recover` and
-`config set --without-quorum` exist for that state. It takes a change of users only with a node's certificate.
+`config set --without-quorum` exist for that state. A change of users without a quorum needs a node's certificate.
 
 **Test.** `TestNodeThatMissedRemovalsObeysNoRemovedUser`.
 
-**Cost.** An action waits up to 2.5 s at a node that has just started, and can get 503 there. `user --without-quorum` at a node without a majority needs `LEASEKV_ADMIN_USER=node:NAME`.
+**Cost.** An action waits up to 2.5 s at a node that has just started, and can get 503 there. `user --without-quorum` needs `LEASEKV_ADMIN_USER=node:NAME`.

@@ -70,6 +70,7 @@ func TestUserCommandEditsFileOnlyIfNodesObeyIt(t *testing.T) {
 	d.runTool(t, "user remove edge-reader --offline")
 	d.startCluster(t)
 	d.runTool(t, "user add fraud")
+	d.requireToolError(t, "node's certificate", "user add backdoor --without-quorum")
 	host := secureDeployment{operatorDirectory: filepath.Join(d.hostsDirectory, "london-0")}
 	host.requireToolError(t, "admin.password", "user remove app")
 	host.requireToolError(t, "admin.password", "user list")

@@ -11,7 +11,6 @@ import (
 	"leasekv/internal/admin"
 	"leasekv/internal/membership"
 	"leasekv/internal/policy"
-	"leasekv/internal/replica"
 	"leasekv/internal/settings"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
@@ -67,8 +66,8 @@ func (s *server) prepareChange(ctx context.Context, change settings.Change) erro
 		return errors.New("the cluster is not bootstrapped; until then, edit cluster.toml")
 	case change.User != nil && s.credentials == nil:
 		return errors.New("the cluster has no users, because credentials_dir is empty")
-	case change.User != nil && change.SkipsQuorum && !admin.IsNodeRequest(ctx) && s.getConfirmation() != replica.Confirmed:
-		return fmt.Errorf("%w; to change them, use a node's certificate: LEASEKV_ADMIN_USER=node:%s", admin.ErrNoMajority, s.self.Name)
+	case change.User != nil && change.SkipsQuorum && !admin.IsNodeRequest(ctx):
+		return fmt.Errorf("without a quorum the password may be outdated; to change users, use a node's certificate: LEASEKV_ADMIN_USER=node:%s", s.self.Name)
 	case !s.GetCluster().HasClusterVersion(change.ClusterVersion):
 		return s.prepareUpgrade(ctx, change.ClusterVersion)
 	case !s.GetCluster().HasClusterVersion(topology.ClusterVersion7):

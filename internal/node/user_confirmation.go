@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/replica"
+	"leasekv/internal/settings"
 	"leasekv/internal/topology"
 )
 
@@ -28,9 +30,27 @@ var confirmationErrors = [...]error{
 
 // userConfirmation keeps a node from serving a user whose removal it has missed.
 type userConfirmation struct {
-	hasReadRecord atomic.Bool
+	recordRead recordRead
 	// poller is a semaphore, so that one of the waiting connections polls for all.
 	poller chan struct{}
+}
+
+// recordRead is a read of the membership record. It counts until the node pauses or loses its confirmation.
+type recordRead struct{ validUntil atomic.Int64 }
+
+func (r *recordRead) isValid(now clock.Instant) bool { return int64(now) < r.validUntil.Load() }
+
+func (r *recordRead) markValid(now clock.Instant) {
+	r.validUntil.Store(int64(now.Add(settings.ConfirmationLifetime)))
+}
+
+func (r *recordRead) extendValidity(now clock.Instant, isConfirmed bool) (isValid bool) {
+	if isValid = isConfirmed && r.isValid(now); isValid {
+		r.markValid(now)
+	} else {
+		r.validUntil.Store(0)
+	}
+	return isValid
 }
 
 // startUserConfirmation precedes serveAdmin and serveClients.
@@ -45,7 +65,12 @@ func (s *server) startUserConfirmation() (func() error, error) {
 		for !s.IsReady() && ctx.Err() == nil {
 			time.Sleep(confirmationPollInterval)
 		}
-		s.users.hasReadRecord.Store(s.waitForCurrentUsers(ctx))
+		for ; ctx.Err() == nil && !s.GetCluster().HasClusterVersion(topology.ClusterVersion8); time.Sleep(slotMapInterval) {
+			isConfirmed := s.getEngines().GetConfirmation() == replica.Confirmed
+			if !s.users.recordRead.extendValidity(s.clock.ReadFast().Elapsed, isConfirmed) && s.waitForCurrentUsers(ctx) {
+				s.users.recordRead.markValid(s.clock.ReadFast().Elapsed)
+			}
+		}
 	})
 	return func() error { cancel(); group.Wait(); return nil }, nil
 }
@@ -68,7 +93,7 @@ func (s *server) waitForCurrentUsers(ctx context.Context) bool {
 // getConfirmation also needs a read of the record before cluster version 8, because earlier voters announce no settings.
 func (s *server) getConfirmation() replica.Confirmation {
 	state := s.getEngines().GetConfirmation()
-	if s.credentials != nil && !s.users.hasReadRecord.Load() && !s.GetCluster().HasClusterVersion(topology.ClusterVersion8) {
+	if s.credentials != nil && !s.GetCluster().HasClusterVersion(topology.ClusterVersion8) && !s.users.recordRead.isValid(s.clock.ReadFast().Elapsed) {
 		return min(state, replica.ConfirmationPending)
 	}
 	return state

@@ -95,7 +95,7 @@ func (c *connection) newCommandPermissionError(name string) error {
 
 // authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
 func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
-	if c.user != nil && (spec.FirstKey != 0 || spec.Name == "scan" || spec.Name == "dbsize") {
+	if c.user != nil && (spec.FirstKey != 0 || c.disclosesKeys(spec)) {
 		if err := c.awaitCurrentUsers(); err != nil {
 			return err
 		}
@@ -104,6 +104,10 @@ func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) er
 		return c.denyCommand(spec.Name, err)
 	}
 	return nil
+}
+
+func (c *connection) disclosesKeys(spec *command.Spec) bool {
+	return spec.Name == "scan" || spec.Name == "dbsize" || (spec.Name == "hotkeys" || spec.Name == "slowlog") && c.user.GetRole().HasKeys()
 }
 
 // awaitCurrentUsers counts its wait toward the command's timeout.

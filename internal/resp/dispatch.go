@@ -91,7 +91,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		err = c.redirectCommand(spec, arguments)
 	}
 	switch {
-	case spec == nil && c.transaction != nil && bytes.EqualFold(arguments[0], []byte("exec")):
+	case spec == nil && bytes.EqualFold(arguments[0], []byte("exec")):
 		c.endTransaction()
 		return command.Error(abortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
 	case err != nil:

@@ -25,6 +25,7 @@ func TestExecFailsAfterWatchThatCachingRefused(t *testing.T) {
 func TestExecWithArgumentDiscardsTransaction(t *testing.T) {
 	startSite(t, Options{}).dialServer(t, 0).runScript(`MULTI => +OK
 		EXEC x => -EXECABORT Transaction discarded because of: wrong number of arguments for 'exec' command
+		EXEC x => -EXECABORT...
 		GET card => nil`)
 }
 
@@ -76,7 +77,9 @@ func TestOpenConnectionLosesEveryPermissionWithItsUser(t *testing.T) {
 	client.runScript(`SET card 1 => -LOADING_PIPELINED cause
 		MULTI => +OK
 		SET card 2 => -EXECABORT Transaction discarded because of: LOADING cause
-		EXEC => -EXECABORT...`)
+		EXEC => -EXECABORT...
+		HOTKEYS GET => -LOADING cause
+		SLOWLOG GET => -LOADING cause`)
 	isUnconfirmed.Store(false)
 
 	client.runScript("WATCH card => +OK")
