@@ -6,7 +6,7 @@
 
 **Cause.** It took appends while it could not store them, and the log is compacted only up to the store.
 
-**Fix.** It drops appends while its committed log cannot grow.
+**Fix.** It drops appends once an eighth of its memory waits for the store or for a copy.
 
 **Test.** `TestBlockedStoreBoundsRaftLog`. The tester's paused voter now peaks at 110 MiB.
 

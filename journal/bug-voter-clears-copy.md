@@ -7,8 +7,9 @@
 **Cause.** During rule R6 a voter follows another one, and it cleared its copy for any whole snapshot. Its compacted Raft log still counted as intact.
 
 **Fix.** A snapshot's position is committed, so a voter whose own Raft log has it applies that log instead. Otherwise a majority has committed the position without this voter, and has every earlier write.
-For that to hold, a voter without a usable copy takes no appends.
+For that to hold, a voter that has given up its copy takes no appends.
+At first that also applied to a voter that had lost its store. A second tester (a model) showed that reads then failed while another voter was down. Such a voter is a failed disk already, so it takes appends again, up to an eighth of its memory.
 
-**Test.** `TestVoterKeepsCopyThatItsLogContinues` and `TestVoterWithoutCopyAcknowledgesNoEntry`.
+**Test.** `TestVoterKeepsCopyThatItsLogContinues`, `TestVoterThatClearedItsCopyAcknowledgesNoEntry` and `TestVoterThatLostItsStoreTakesBoundedAppends`.
 
-**Cost.** A voter that copies a range does not count for its majority. With three voters and another one down, writes to that range wait for the copy.
+**Cost.** A voter that replaces its copy, or has reached that bound, does not count for the majority. With three voters and another one down, reads and writes of that range wait for the copy.

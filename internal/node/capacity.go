@@ -17,7 +17,9 @@ import (
 	"leasekv/internal/replica"
 	"leasekv/internal/status"
 	"leasekv/internal/storage"
+	"leasekv/internal/storage/datadir"
 	"leasekv/internal/storage/disk"
+	"leasekv/internal/topology"
 )
 
 const (
@@ -41,6 +43,8 @@ type capacityMonitor struct {
 	logAppendLatency status.LatencyRecorder
 	stopped          chan struct{}
 	interruptions    chan struct{} // Each ends one wait of the store.
+	// initialLogBases are what the copies of other voters must reach before a corrupt store is deleted.
+	initialLogBases map[topology.RangeID]storage.LogBase
 }
 
 // readLimits lowers memory_limit to the limit of the process's cgroup.
@@ -182,6 +186,9 @@ func (s *server) startCapacityChecks() (func() error, error) {
 			case <-ctx.Done():
 				return
 			case <-ticks:
+			}
+			if rating := m.limits.RateUsage(m.measureUsage()); rating.Level == capacity.Critical && rating.Resource == capacity.Disk {
+				s.deleteRedundantCorruptStore(ctx, s.directory.GetPath(datadir.StoreName))
 			}
 			if m.isPaused() {
 				s.refetchAfterDeletes(ctx)

@@ -33,6 +33,7 @@ func (s *server) openStore() (func() error, error) {
 		_, err := replica.DecodeState(state)
 		return err
 	}
+	s.capacity.initialLogBases = s.log.GetBases()
 	store, err := logstore.Open(path, options)
 	if errors.Is(err, storage.ErrCorrupt) {
 		if err := s.discardCorruptStore(path, err); err != nil {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
 	"time"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage/logstore"
 	"leasekv/internal/topology"
 )
@@ -30,6 +32,7 @@ func newRecordsRoute(store *logstore.Store, path string) admin.Route {
 		}
 		ctx, cancel := context.WithTimeout(ctx, recordFetchTimeout)
 		defer cancel()
+		id.HasOneHistory = lineage.GetEpoch(id.Term) == 0
 		return logstore.SearchRetainedRecords(ctx, path, id), nil
 	})
 }
@@ -59,7 +62,7 @@ func (s *server) discardCorruptStore(path string, cause error) error {
 	if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
 		return fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", cause, rangeID)
 	}
-	rangesByCopyCount := s.groupRangesByOtherCopyCount()
+	rangesByCopyCount := s.groupRangesByOtherCopyCount(context.Background())
 	if missing := rangesByCopyCount[0]; len(missing) > 0 {
 		return fmt.Errorf("%w; it is left as it is, because no other voter that answers has the writes of %d ranges, such as range %d: start those voters first",
 			cause, len(missing), slices.Min(missing))
@@ -71,7 +74,7 @@ func (s *server) discardCorruptStore(path string, cause error) error {
 	s.logger.Error("the store is corrupt: starting with an empty one and fetching the data again; delete retained_path to free its space",
 		"retained_path", retainedPath, "error", cause)
 	if len(rangesByCopyCount[1]) > 0 {
-		s.logger.Warn("only one other voter has some ranges, and may need records of retained_path; keep it until this node is ready", "retained_path", retainedPath)
+		s.logger.Warn("only one other voter has some ranges, and may need records of retained_path; it is deleted once two have them, if the disk is full", "retained_path", retainedPath)
 		return nil
 	}
 	return s.makeRoomForStore(retainedPath, retainedBytes)
@@ -88,9 +91,18 @@ func (s *server) makeRoomForStore(retainedPath string, retainedBytes int64) erro
 	return err
 }
 
+// deleteRedundantCorruptStore is called while the store is paused for disk space.
+func (s *server) deleteRedundantCorruptStore(ctx context.Context, storePath string) {
+	for _, retainedPath := range logstore.ListRetainedPaths(storePath) {
+		if groups := s.groupRangesByOtherCopyCount(ctx); len(groups[0])+len(groups[1]) == 0 {
+			s.logger.Warn("deleting the corrupt store, because the disk is full", "retained_path", retainedPath, "error", os.RemoveAll(retainedPath))
+		}
+	}
+}
+
 // groupRangesByOtherCopyCount groups the ranges that have writes before their Raft log by the number of other voters that have those.
-func (s *server) groupRangesByOtherCopyCount() map[int][]topology.RangeID {
-	cluster, bases, isAsked := s.GetCluster(), s.log.GetBases(), map[topology.NodeID]bool{}
+func (s *server) groupRangesByOtherCopyCount(ctx context.Context) map[int][]topology.RangeID {
+	cluster, bases, isAsked := s.GetCluster(), maps.Clone(s.capacity.initialLogBases), map[topology.NodeID]bool{}
 	for rangeID, base := range bases {
 		if base.Index <= 1 || int(rangeID) >= cluster.RangeCount { // The log starts at the empty range.
 			delete(bases, rangeID)
@@ -101,7 +113,7 @@ func (s *server) groupRangesByOtherCopyCount() map[int][]topology.RangeID {
 		}
 	}
 	voters := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node topology.Node) bool { return !isAsked[node.ID] })
-	client := admin.RecoveryClient{Context: context.Background(), Connector: s.getConnector(), Cluster: &topology.Cluster{Nodes: voters}, Timeout: copyListTimeout}
+	client := admin.RecoveryClient{Context: ctx, Connector: s.getConnector(), Cluster: &topology.Cluster{Nodes: voters}, Timeout: copyListTimeout}
 	copyCounts, groups := map[topology.RangeID]int{}, map[int][]topology.RangeID{}
 	for _, copies := range client.ListCopies() {
 		for _, other := range copies {

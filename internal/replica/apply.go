@@ -21,12 +21,13 @@ const (
 // stateWriter batches the updates of all ranges for the store. The protocol never waits for it: readers find
 // visible entries in memory until they are stored.
 type stateWriter struct {
-	updates       []storage.Update
-	storedMarks   []indexMark
-	changes       []changelog.Record
-	batchBytes    int64
-	unstoredBytes int64  // Of entries that are visible and not stored.
-	batchNumber   uint64 // Of the last submitted batch.
+	updates          []storage.Update
+	storedMarks      []indexMark
+	changes          []changelog.Record
+	batchBytes       int64
+	unstoredBytes    int64  // Of entries that are visible and not stored.
+	uncopiedLogBytes int64  // The sum over the replicas.
+	batchNumber      uint64 // Of the last submitted batch.
 	// lastDiscardedBatchNumber is at least the discardedBatchNumber of each replica whose updates may be omitted.
 	lastDiscardedBatchNumber atomic.Uint64
 

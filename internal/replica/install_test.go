@@ -51,12 +51,13 @@ func TestRangeWithInvalidMetadataIsFetchedAgain(t *testing.T) {
 }
 
 // A voter whose log lacks a committed entry may clear its copy, so each voter that has acknowledged it needs one.
-func TestVoterWithoutCopyAcknowledgesNoEntry(t *testing.T) {
+func TestVoterThatClearedItsCopyAcknowledgesNoEntry(t *testing.T) {
 	c := newTestCluster(t)
 	voter := c.findNode(consensus.Follower)
 	c.setLinks(linkDelayed, transport.SnapshotChannel, c.nodes, listNodes(voter))
 	c.runFor(10 * time.Second)
-	voter.restartWithInvalidMetadata()
+	voter.getReplica().discardState()
+	voter.getReplica().followSource()
 	last := voter.getVoter().log.GetLast()
 	reply := c.nodes[testVoterCount].submitSet([]byte("frozen"))
 	c.runFor(8 * time.Second)
@@ -97,4 +98,23 @@ func TestRangeWithInvalidMetadataAtEveryNodeKeepsItsKeys(t *testing.T) {
 		require.EqualValues(t, 1, n.store.CountKeys(0))
 	}
 	assert.True(knownissue.ExpectFailure(t, "metadata-damaged-at-every-voter"), c.nodes[0].getReplica().IsLoaded)
+}
+
+func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {
+	const memoryBytes, valueBytes = 2 << 20, 16 << 10
+	c := newTestCluster(t)
+	c.runFor(10 * time.Second)
+	voter := c.findNode(consensus.Follower)
+	c.setLinks(linkDelayed, transport.SnapshotChannel, c.nodes, listNodes(voter))
+	voter.restartWithInvalidMetadata()
+	voter.engine.options.MemoryBytes = memoryBytes
+	for range 10 * time.Second / stepDuration {
+		c.nodes[testVoterCount].submitSet(make([]byte, valueBytes))
+		c.runStep()
+	}
+	require.False(t, voter.getReplica().IsLoaded)
+	require.InEpsilon(t, memoryBytes/8, len(voter.getVoter().log.Entries)*valueBytes, 0.5)
+	clear(c.links)
+	c.requireConvergence()
+	require.Zero(t, voter.engine.uncopiedLogBytes)
 }

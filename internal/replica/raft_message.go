@@ -58,9 +58,8 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		v.processReady() // The snapshot may replace entries: see receiveAppend.
 		return
 	case consensus.Append:
-		// The leader repeats a dropped append, as after a loss in the network. A voter that cannot store entries could
-		// not compact them, and without a copy its acknowledgement would not preserve the earlier writes.
-		if r.canExtendLog() && !e.isStoragePaused && !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
+		// The leader repeats a dropped append, as after a loss in the network.
+		if r.canTakeAppends() && !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
 			v.receiveAppend(m)
 		}
 		return
@@ -83,15 +82,35 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 	v.stepRaft(m)
 }
 
+// canTakeAppends bounds the entries that the voter cannot compact yet. A voter that has given up an intact copy takes
+// none: its acknowledgement would let another one do the same. One that has started without a copy is a failed disk already.
+func (r *replica) canTakeAppends() bool {
+	e := r.engine
+	hasStartedWithoutCopy := !r.hasHadCopy && e.uncopiedLogBytes < e.options.MemoryBytes/8
+	return !e.isStoragePaused && (r.canExtendLog() || hasStartedWithoutCopy)
+}
+
+// countUncopiedEntries charges the new entries of an append until the range has a copy.
+func (v *voter) countUncopiedEntries(m *consensus.Message) {
+	r := v.replica
+	for _, next := range m.Entries {
+		if !r.hasHadCopy && v.log.HasPosition(m.Position) && !v.log.HasPosition(next.Position) {
+			r.uncopiedLogBytes += next.GetMemorySize()
+			r.engine.uncopiedLogBytes += next.GetMemorySize()
+		}
+	}
+}
+
 // receiveAppend records replaced entries at once, so v.log is always a prefix of Raft's log. Otherwise a commit index, or
 // the completion of an earlier write, could name an entry that only one of the two has.
 func (v *voter) receiveAppend(m *consensus.Message) {
 	if !v.replica.acceptsMessage(m.From, v.validateAppend(m)) {
 		return
 	}
+	v.countUncopiedEntries(m)
 	mayReplace := v.raft.MayReplaceEntries(m)
 	v.stepRaft(m)
-	if mayReplace {
+	if mayReplace || !v.replica.hasHadCopy {
 		v.processReady()
 	}
 }

@@ -33,6 +33,9 @@ type replica struct {
 	generation   uint64
 	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
 
+	hasHadCopy       bool  // In this process.
+	uncopiedLogBytes int64 // Of the entries that the voter took before its first copy.
+
 	// The holder role.
 	links []link
 	lease *lease.Group
@@ -147,6 +150,8 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	}
 	r.promises.ForgetMajority()
 	r.Lineage = stored.Lineage
+	r.engine.uncopiedLogBytes -= r.uncopiedLogBytes
+	r.hasHadCopy, r.uncopiedLogBytes = true, 0
 	r.IsLoaded, r.Log, r.BaseMembership, r.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
 	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0

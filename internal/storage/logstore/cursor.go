@@ -181,11 +181,21 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 		}
 	}
 	if err != nil {
-		return storage.Write{}, false, c.store.recordFailure("read", c.segments[source.getSlot()].wrapError(source.getOffset(), err))
+		return storage.Write{}, false, c.reportReadError(source, err)
 	}
 	c.locations, c.bufferedCount, c.prefetchedCount = c.locations[1:], c.bufferedCount-1, c.prefetchedCount-1
 	c.yielder.addWork(max(source.getSize(), minRecordWorkBytes))
 	return write, true, nil
+}
+
+// reportReadError fails only the cursor if the damaged record has become garbage since the cursor was opened.
+func (c *cursor) reportReadError(source location, err error) error {
+	holder := c.segments[source.getSlot()]
+	err = holder.wrapError(source.getOffset(), err)
+	if live, _ := findNextEntry(c.store.iterateRangeEntries(c.rangeID), holder, source.getOffset()); errors.Is(err, errInvalidRecord) && location(live.location) != source {
+		return err
+	}
+	return c.store.recordFailure("read", err)
 }
 
 // Close does not wait: closing a collected segment frees its blocks, and the caller may hold the engine's lock.

@@ -29,6 +29,8 @@ type RecordID struct {
 	Version      uint64 `json:"version"`
 	// Checksums are the stored one and that of the damaged bytes. One is the original's, unless the damage covers both.
 	Checksums [2]uint32 `json:"checksums"`
+	// HasOneHistory is set if no forced recovery precedes Term, so that a version has had only one content.
+	HasOneHistory bool `json:"-"`
 }
 
 func (id RecordID) matchesEntry(candidate *entry) bool {

@@ -4,9 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 )
@@ -131,8 +135,39 @@ func TestRecordIsRepairedFromRetainedStore(t *testing.T) {
 			otherContent := id
 			otherContent.Checksums[0]++
 			require.Empty(t, SearchRetainedRecords(t.Context(), directory, otherContent))
+			otherContent.HasOneHistory = true // As after damage to the checksum too.
+			require.NotEmpty(t, SearchRetainedRecords(t.Context(), directory, otherContent))
 			return SearchRetainedRecords(t.Context(), directory, id)
 		}
 		requireValue(t, damaged.store, 95, make([]byte, 200))
 	}
+}
+
+func TestCursorMeetsOverwrittenDamagedRecord(t *testing.T) {
+	damaged, _ := newDamagedHarness(t)
+	opened, err := damaged.store.OpenCursor(0, 0)
+	require.NoError(t, err)
+	defer opened.Close()
+	require.NoError(t, applyWrite(damaged.store, 95, storage.Record{Version: 3, Exists: true}))
+	for isValid := true; isValid; {
+		_, isValid, err = opened.Next()
+	}
+	require.NoError(t, damaged.store.Sync(), "the store has failed for damage in garbage")
+	assert.NoError(knownissue.ExpectFailure(t, "snapshot-meets-overwritten-damage"), err)
+}
+
+func TestRepairOfOneBlockEndsWithinAnswerTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		damaged, intact := newDamagedHarness(t)
+		_, err := damaged.store.segments[1].file.WriteAt(make([]byte, 2048), 512)
+		require.NoError(t, err)
+		damaged.store.options.FetchRecords = func(id RecordID) [][]byte {
+			time.Sleep(3 * 150 * time.Millisecond) // The round trips of TCP, TLS and the request.
+			return intact.store.ReadRecords(id)
+		}
+		startedAt := time.Now()
+		_, _, err = damaged.store.ScanKeys(0, 0, 100)
+		require.NoError(t, err)
+		assert.Less(knownissue.ExpectFailure(t, "repairs-exceed-answer-time"), time.Since(startedAt), 4*time.Second)
+	})
 }

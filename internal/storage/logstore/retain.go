@@ -12,6 +12,14 @@ import (
 
 const retainedName = "store.corrupt"
 
+// ListRetainedPaths returns the results of MoveAside(directory) that still exist.
+func ListRetainedPaths(directory string) []string {
+	return slices.DeleteFunc([]string{filepath.Join(filepath.Dir(directory), retainedName), filepath.Join(directory, retainedName)}, func(path string) bool {
+		_, err := os.Stat(path)
+		return err != nil
+	})
+}
+
 // MoveAside moves the files of the closed store in directory to store.corrupt, which it replaces. That is beside the
 // directory, or inside one that is a symbolic link or a mount point.
 func MoveAside(directory string) (retainedPath string, byteCount int64, _ error) {

@@ -14,18 +14,18 @@ import (
 // SearchRetainedRecords is ReadRecords for the files that MoveAside has kept of the store in directory. They may have
 // the last intact copy of a record that the source of the new store needs. It skips whatever it cannot read.
 func SearchRetainedRecords(ctx context.Context, directory string, id RecordID) [][]byte {
-	for _, parent := range []string{filepath.Dir(directory), directory} {
-		if found := searchRetainedStore(ctx, filepath.Join(parent, retainedName), id); found != nil {
+	for _, retainedPath := range ListRetainedPaths(directory) {
+		if found := searchRetainedStore(ctx, retainedPath, id); found != nil {
 			return [][]byte{found}
 		}
 	}
 	return nil
 }
 
-// isOriginal compares checksums, since the history of a retained store is unknown.
+// isOriginal needs a checksum if the range has had several histories, since that of a retained store is unknown.
 func (id RecordID) isOriginal(candidate record) bool {
 	var write storage.Write
-	return slices.Contains(id.Checksums[:], binary.LittleEndian.Uint32(candidate)) && candidate.getRangeID() == id.Range &&
+	return (id.HasOneHistory || slices.Contains(id.Checksums[:], binary.LittleEndian.Uint32(candidate))) && candidate.getRangeID() == id.Range &&
 		candidate.decodeWrite(&write) == nil && write.Version == id.Version && storage.GetScanPosition(write.Key) == id.ScanPosition
 }
 
@@ -42,7 +42,7 @@ func searchRetainedStore(ctx context.Context, directory string, id RecordID) (fo
 		}
 		return source == 0
 	})
-	files, _ := os.ReadDir(directory) // Usually there is no such directory.
+	files, _ := os.ReadDir(directory) // An operator may have deleted it.
 	for _, isScan := range []bool{false, true} {
 		for _, file := range slices.Backward(files) {
 			if parsed, isSegment := parseSegmentName(file.Name()); found != nil || !isSegment || !isScan && parsed.slot != source.getSlot() {
