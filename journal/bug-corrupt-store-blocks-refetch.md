@@ -6,7 +6,7 @@
 
 **Cause.** The directory was always renamed and kept.
 
-**Fix.** The files of a mount point or a link move to a subdirectory. They are deleted if the data does not fit beside them, after a voter has verified that two others have its writes. The first version required only one, and a second tester (a model) made it delete the last intact copies of a record.
+**Fix.** The files of a mount point or a link move to a subdirectory. They are deleted if the data does not fit beside them, after a voter has verified that two others have its writes. The first version required only one, and a second tester (a model) made it delete the last intact copies of a record. A node that pauses for disk space repeats the check.
 
 **Test.** `TestMoveAsideKeepsSymbolicLink` and `TestCorruptStoreIsDeletedOnlyWithoutRoom`.
 
