@@ -8,6 +8,6 @@
 
 **Fix.** Answers have no entries. The voter fetches those from one node, one chunk at a time, and keeps them across rounds. In the simulator the link still collapsed, for two further reasons: the leader resent everything since the voter's last acknowledgement, and each stall of the feed requested the backlog from the next voter. The voter now acknowledges its adopted log, and changes of the source back off. Postponing the round until the feed had caught up did not help, and was removed.
 
-**Tests.** `TestRebootedVoterRecoversOnLimitedLink`, `TestRebootedVotersRecoverLargeEntryOnLimitedLink`, `TestLateChunkCountsInNextRound`. On real processes the three cases took 23 to 26 s, 44 to 50 s and 5 to 8 s (two runs each, on two CPUs). In a trace of the second, R6 had ended after 4 s, and the nodes then exchanged 300 MB. Raft probably resends the large entry after each queued heartbeat.
+**Tests.** `TestRebootedVoterRecoversOnLimitedLink`, `TestRebootedVotersRecoverLargeEntryOnLimitedLink`, `TestLateChunkCountsInNextRound`. On real processes the three cases took 23 to 26 s, 20 to 50 s and 5 to 8 s (three runs each, on two CPUs). In a trace of the second, R6 had ended after 4 s, and the nodes then exchanged 300 MB. Raft probably resends the large entry after each queued heartbeat.
 
-**Cost.** One more round trip for each chunk. The query has a new optional field. Earlier releases ignore it, and send one chunk of any size.
+**Cost.** One more round trip for each chunk. With a fixed size, a hot range took 8 to 16 s in place of 3, so timely chunks now double (3.1 to 4.3 s in three runs). The query has a new optional field. Earlier releases ignore it, and send one chunk of any size.

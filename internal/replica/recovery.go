@@ -189,8 +189,8 @@ func (v *voter) evaluateRound() {
 	v.applyDecision(v.recovery.Decide(v.replica.engine.now, &v.log, v.replica.getRecoveryInput))
 }
 
-// maxRecoveryChunkBytes bounds the time for which one range's log occupies the Raft channel.
-const maxRecoveryChunkBytes = 256 << 10
+// initialRecoveryChunkBytes bounds the time for which one range's log occupies a slow Raft channel.
+const initialRecoveryChunkBytes = 256 << 10
 
 // requestChunkIfDue asks for the next entries of the log that the round has chosen.
 func (v *voter) requestChunkIfDue() {
@@ -203,7 +203,7 @@ func (v *voter) requestChunkIfDue() {
 	r.setBlockage(recovery.Blockage{})
 	r.sendVoterRecord(e.getPeer(source), message.RecoveryQuery{
 		Nonce: nonce, Epoch: r.Epoch, Generation: state.GetProposedGeneration(), Last: last, DurableIndex: r.DurableIndex,
-		MaxEntryBytes: uint64(min(e.options.MaxBatchBytes, maxRecoveryChunkBytes)),
+		MaxEntryBytes: state.GetChunkBytes(min(e.options.MaxBatchBytes, initialRecoveryChunkBytes)),
 	})
 }
 

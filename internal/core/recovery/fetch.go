@@ -21,6 +21,8 @@ type fetch struct {
 	// nonce is that of the unanswered request, or zero.
 	nonce       uint64
 	requestedAt clock.Instant
+	// timelyChunkCount counts the consecutive chunks that took under half a candidacy.
+	timelyChunkCount int
 	// round has the answers that chose the log. It is valid in the phase Fetching.
 	round Round
 }
@@ -37,8 +39,16 @@ func (m *Machine) startFetch(round Round, ownLog *consensus.VoterLog) {
 
 // RequestChunk is called in the phase Fetching. It returns the voter to ask for the entries after last.
 func (m *Machine) RequestChunk(now clock.Instant, nonce uint64) (source topology.NodeID, last storage.Position) {
+	if m.fetch.timelyChunkCount++; m.fetch.requestedAt == 0 || now.Sub(m.fetch.requestedAt) > m.maxCandidacy/2 {
+		m.fetch.timelyChunkCount = 0
+	}
 	m.fetch.nonce, m.fetch.requestedAt = nonce, now
 	return m.fetch.round.findHighest().From, m.fetch.log.GetLast()
+}
+
+// GetChunkBytes returns the size for the last request. It doubles while the link has room, up to 16 times initialBytes.
+func (m *Machine) GetChunkBytes(initialBytes int) uint64 {
+	return uint64(initialBytes) << min(m.fetch.timelyChunkCount, 4)
 }
 
 // GetChunkNonce returns the nonce of the unanswered request for a chunk, or zero.

@@ -138,3 +138,17 @@ func TestLateChunkCountsInNextRound(t *testing.T) {
 	require.Equal(t, target, v.AddChunk(newChunk(laterPosition, target)).Log.GetLast())
 	require.Equal(t, logEnd, v.log.GetLast())
 }
+
+func TestChunksGrowOnlyWhileTheyArriveInTime(t *testing.T) {
+	v, now := startTestVoter(Unproven, Running, Running), testStart
+	v.round.Answers[2].Last = laterPosition
+	v.addAnswers()
+	require.Nil(t, v.decideAfter(0))
+	var sizes []uint64
+	for _, quarterCount := range []time.Duration{0, 1, 1, 1, 1, 1, 3, 1} {
+		now = now.Add(quarterCount * testCandidacy / 4)
+		v.RequestChunk(now, testNonce)
+		sizes = append(sizes, v.GetChunkBytes(1))
+	}
+	require.Equal(t, []uint64{1, 2, 4, 8, 16, 16, 1, 2}, sizes)
+}
