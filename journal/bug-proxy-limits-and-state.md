@@ -12,5 +12,7 @@
 | `CLIENT PRIORITY` made `EXEC` return nil; `CLIENT KILL` closed an unrelated connection | The priority counted as identity; the proxy's IDs went to a node | The watch stays; `CLIENT KILL` is refused | `TestClientCommandsAffectNeitherAWatchNorOtherConnections` |
 | A library could resend a refused transaction without its `WATCH` | `EXEC` got `TRYAGAIN` | It gets `EXECABORT` | `TestRefusedTransactionWithWatchIsAborted` |
 | A client got `CLUSTERDOWN_PIPELINED` because of another client | `CLIENT SETINFO` stayed on a pooled connection | The proxy keeps it, and chooses the code for each client | `TestOnlyALibraryThatPipelinesWritesGetsPipelinedRefusals` |
+| `SCAN` and `DBSIZE` missed their pipeline's writes | Commands without keys had no order | They run alone | `TestKeyspaceCommandsFollowTheWritesOfTheirPipeline` |
+| `EXEC x` left the transaction open | It was an ordinary error | It aborts the transaction | `TestExecWithArgumentsEndsTheTransaction` |
 
 **Cost.** `CLIENT KILL` must be sent to a node. The end of a pipeline of many `WATCH` transactions is refused after 4 s. Speed is not measured.

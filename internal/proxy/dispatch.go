@@ -3,6 +3,8 @@ package proxy
 import (
 	"bytes"
 	"slices"
+	"strings"
+	"time"
 
 	"leasekv/internal/command"
 	"leasekv/internal/resp"
@@ -22,6 +24,8 @@ var handlers = map[string]func(s *session, arguments [][]byte) error{
 	"quit":    (*session).handleQuit,
 	"reset":   (*session).handleReset,
 	"client":  (*session).handleClient,
+	"scan":    (*session).queryKeyspace,
+	"dbsize":  (*session).queryKeyspace,
 	"info":    (*session).describeServer,
 	"config":  (*session).describeServer,
 	"cluster": func(*session, [][]byte) error { return command.Error("ERR This instance has cluster support disabled") },
@@ -49,6 +53,10 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 	s.isCachingRequested = false
 	spec, err := command.Resolve(arguments)
 	switch {
+	case err != nil && bytes.EqualFold(arguments[0], []byte("exec")):
+		s.endTransaction()
+		s.endWatch()
+		return command.Error(abortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
 	case err != nil:
 		return err
 	case s.needsAuthentication() && spec.Flags&command.FlagNoAuth == 0:
@@ -107,6 +115,14 @@ func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) 
 	})
 	s.submitRequest(request{call: added, slot: noSlot, payload: appendCommand(nil, arguments)}, nil)
 	return added
+}
+
+// queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
+func (s *session) queryKeyspace(arguments [][]byte) error {
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	s.waitForSuccess(s.forwardCommand(arguments, nil))
+	s.receivedAt = time.Now() // The later commands have waited for a read.
+	return nil
 }
 
 // waitForSuccess waits for the reply to a call with one request, and reports whether it is no error.

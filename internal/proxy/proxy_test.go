@@ -321,3 +321,19 @@ func TestOnlyALibraryThatPipelinesWritesGetsPipelinedRefusals(t *testing.T) {
 		client.expectReplies(expected, "+OK")
 	}
 }
+
+func TestKeyspaceCommandsFollowTheWritesOfTheirPipeline(t *testing.T) {
+	c := startProxy(t, withoutHedging)
+	for _, text := range []string{"SCAN 0", "DBSIZE"} {
+		client := c.connectClient("SET bar 1", text)
+		write := c.nodes[0].expectCommands("SET bar 1")
+		c.expectNoCommand()
+		write.sendReplies("+OK")
+		c.nodes[1].expectCommands(text).sendReplies(":1")
+		client.expectReplies("+OK", ":1")
+	}
+}
+
+func TestExecWithArgumentsEndsTheTransaction(t *testing.T) {
+	startProxy(t, withoutHedging).connectClient("MULTI", "EXEC x", "DISCARD").expectReplies("+OK", "-EXECABORT", "-ERR DISCARD without")
+}

@@ -65,8 +65,10 @@ func isRefusal(reply []byte) bool {
 
 func isOverloadRefusal(reply []byte) bool { return hasErrorCode(reply, "TRYAGAIN") }
 
+const abortPrefix = "EXECABORT Transaction discarded because of: "
+
 func encodeAbort(errorReply []byte) []byte {
-	return append([]byte("-EXECABORT Transaction discarded because of: "), errorReply[1:]...)
+	return append([]byte("-"+abortPrefix), errorReply[1:]...)
 }
 
 // getBulkContent returns the content of a bulk or verbatim string.
