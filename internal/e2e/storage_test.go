@@ -28,7 +28,7 @@ func overwriteStoredValue(node devcluster.Node, prefix string) error {
 	}
 	defer file.Close()
 	content, err := os.ReadFile(paths[0])
-	offset := bytes.LastIndex(content, []byte(damagedValue))
+	offset := bytes.LastIndex(content, []byte(damagedValue[1:])) - 1 // The first byte may be damaged already.
 	if offset < 0 {
 		return fmt.Errorf("%s lacks the value: %w", paths[0], err)
 	}
@@ -77,6 +77,29 @@ func TestDamagedRecordWithoutOtherCopyStopsNode(t *testing.T) {
 }
 
 func TestCorruptStoreIsFetchedAgain(t *testing.T) {
+	cluster, ctx := startFourSites(t), t.Context()
+	setValue(t, connectToNode(t, cluster, "b-0"), "key", damagedValue)
+	for _, node := range []devcluster.Node{cluster.Nodes[0], cluster.Nodes[3]} { // A voter and a non-voter.
+		overwriteAtOtherVoters := func(prefix string) {
+			for _, voter := range cluster.Nodes[:3] {
+				if voter.Name != node.Name {
+					waitUntil(t, func() error { return overwriteStoredValue(voter, prefix) })
+				}
+			}
+		}
+		overwriteAtOtherVoters("A") // They answer reads from their caches, but cannot supply the record for a repair.
+		readDamagedValue(t, cluster, node, "checksum mismatch")
+		waitUntil(t, func() error { return checkNodeLog(node, node.Name+" stops") })
+		overwriteAtOtherVoters(damagedValue[:1])
+		waitUntil(t, func() error { return cluster.StartNode(ctx, node.Name) })
+		requireValue(t, connectToNode(t, cluster, node.Name), "key", damagedValue)
+		require.NoError(t, checkNodeLog(node, "the store is corrupt"))
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "store.corrupt")))
+		waitUntil(t, func() error { return cluster.WaitUntilReady(ctx) })
+	}
+}
+
+func TestStoreThatIsCorruptAtStartIsFetchedAgain(t *testing.T) {
 	cluster, ctx := startFourSites(t), t.Context()
 	setValue(t, connectToNode(t, cluster, "b-0"), "key", damagedValue)
 	for _, node := range []devcluster.Node{cluster.Nodes[0], cluster.Nodes[3]} { // A voter and a non-voter.
