@@ -6,9 +6,10 @@
 
 **Cause.** The file was optional, had only the start cursor, and outlived a refusal.
 
-**Fix.** It records the time, the pattern and the backup's cluster, and a run with others is refused. A first run that fails without an outcome for any key deletes it, unless a signal ended it. Without the flag it is in the user's cache directory.
+**Fix.** It records the time, the pattern and the backup's cluster, and a run with others is refused. A first run that is refused deletes it. Without the flag it is in the user's cache directory.
 
 The first version continued from the default file silently. A tester showed that a new restore after an interrupted one then wrote the old time, with status 0. A run with neither `--time` nor the flag now succeeds only if continuing and beginning anew give the same result.
+Another tester showed that it also deleted the file after an outage, and that a refused run replaced the default file of another restore. Refusals now have their own error type, and such a run takes the file only just before its first write.
 
 **Tests.** `TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection`.
 

@@ -43,9 +43,14 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	job := &backup.RestoreJob{
 		Cluster: client, Store: store, Time: c.Time, Match: c.Match, Overwrites: c.Overwrites, IsDryRun: c.IsDryRun,
-		NodeCount:     len(options.Config.Cluster.GetSiteNodes(client.GetSite())),
-		ConnectWriter: func(ctx context.Context) (bulk.Submitter, error) { return bulk.Connect(ctx, options, c.MaxRate) },
-		Start:         checkpoint.Cursor, ReportStart: checkpoint.recordStart, ReportSource: checkpoint.recordSource,
+		NodeCount: len(options.Config.Cluster.GetSiteNodes(client.GetSite())),
+		ConnectWriter: func(ctx context.Context) (bulk.Submitter, error) {
+			if err := checkpoint.takeOverFile(); err != nil {
+				return nil, err
+			}
+			return bulk.Connect(ctx, options, c.MaxRate)
+		},
+		Start: checkpoint.Cursor, ReportStart: checkpoint.recordStart, ReportSource: checkpoint.recordSource,
 		ReportOutcome: func(outcome backup.KeyOutcome) error {
 			_, err := fmt.Fprintln(outcomeOutput, outcome)
 			return err
@@ -73,7 +78,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		err = checkpoint.newAmbiguityError(fmt.Sprintf("%d keys were skipped, because they were written after an unfinished restore began", report.Skipped))
 	}
 	// The start of a refused run would make a later restore skip everything that was written in between.
-	isRefused := !checkpoint.isResumed && ctx.Err() == nil && (report == nil || report.Created+report.Replaced+report.Deleted+report.Skipped == 0)
+	isRefused := !checkpoint.isResumed && !checkpoint.hasOtherRestore && report == nil && backup.IsRefusal(err)
 	if !c.IsDryRun && (err == nil || isRefused) {
 		err = errors.Join(err, checkpoint.removeFile())
 	}

@@ -33,6 +33,8 @@ type restoreCheckpoint struct {
 	// isAmbiguous marks a run that resumes without --checkpoint-file or --time, and so may be meant as a new restore.
 	// It succeeds only if both meanings give the same result.
 	isAmbiguous bool
+	// hasOtherRestore is set while the default file is that of another unfinished restore, which keeps it until this run writes.
+	hasOtherRestore bool
 }
 
 // openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
@@ -60,7 +62,7 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, e
 			}
 		case checkpoint.isDefault:
 			printWarning(fmt.Sprintf("this restore has a start of its own: %v", err))
-			err = nil
+			checkpoint.hasOtherRestore, err = true, nil
 		default:
 			err = fmt.Errorf("%w; delete the file to begin another restore", err)
 		}
@@ -102,7 +104,7 @@ func (s *restoreSelection) checkContinuation(recorded *restoreSelection) error {
 
 func (c *restoreCheckpoint) recordStart(start *changestream.Cursor, currentTime changestream.Time) error {
 	c.Cursor, c.BeganAt = start, cmp.Or(c.BeganAt, currentTime)
-	if err := c.saveContent(c.path); err != nil {
+	if err := c.saveFile(); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "the restore began at %v: keys that are written later keep their values\n", c.BeganAt)
@@ -117,11 +119,24 @@ func (c *restoreCheckpoint) recordSource(backupClusterID uint64, restoredTime ch
 		return c.newAmbiguityError(fmt.Sprintf("the backup's latest time is %v, but an unfinished restore has %v", restoredTime, expected))
 	}
 	c.Restore.BackupClusterID, c.Restore.Time = backupClusterID, restoredTime
-	return c.saveContent(c.path)
+	return c.saveFile()
 }
 
 func (c *restoreCheckpoint) newAmbiguityError(cause string) error {
 	return fmt.Errorf("%s; to finish that restore, pass --time %v, and to begin a new one, delete %s", cause, c.Restore.Time, c.path)
+}
+
+func (c *restoreCheckpoint) saveFile() error {
+	if c.hasOtherRestore {
+		return nil
+	}
+	return c.saveContent(c.path)
+}
+
+// takeOverFile precedes the first write.
+func (c *restoreCheckpoint) takeOverFile() error {
+	c.hasOtherRestore = false
+	return c.saveFile()
 }
 
 func (c *restoreCheckpoint) removeFile() error {

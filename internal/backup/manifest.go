@@ -83,7 +83,7 @@ func decodeManifest(content []byte) (*manifest, error) {
 	m := new(manifest)
 	err := json.Unmarshal(document, m)
 	if m.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("the backup has format version %d, and this release reads version %d", m.FormatVersion, formatVersion)
+		return nil, refusalError{fmt.Errorf("the backup has format version %d, and this release reads version %d", m.FormatVersion, formatVersion)}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
@@ -94,7 +94,7 @@ func decodeManifest(content []byte) (*manifest, error) {
 func loadManifest(ctx context.Context, store objectstore.Store) (*manifest, error) {
 	content, err := store.GetObject(ctx, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("the location has no backup: %w", err)
+		return nil, refusalError{fmt.Errorf("the location has no backup: %w", err)}
 	} else if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ type restorePoint struct {
 // findPoint takes the zero time for the latest.
 func (m *manifest) findPoint(target time.Time) (restorePoint, error) {
 	if len(m.Windows) == 0 {
-		return restorePoint{}, errors.New("the backup is incomplete, and covers no time yet; run backup create again to resume it")
+		return restorePoint{}, refusalError{errors.New("the backup is incomplete, and covers no time yet; run backup create again to resume it")}
 	}
 	if target.IsZero() {
 		target = m.Windows[len(m.Windows)-1].To
@@ -171,7 +171,7 @@ func (m *manifest) findPoint(target time.Time) (restorePoint, error) {
 	target = target.Truncate(time.Millisecond)
 	index := slices.IndexFunc(m.Windows, func(w window) bool { return !target.Before(w.From) && !target.After(w.To) })
 	if index < 0 {
-		return restorePoint{}, fmt.Errorf("the backup does not cover %v, but these times:%s", convertTime(target), formatIntervals(m.listIntervals()))
+		return restorePoint{}, refusalError{fmt.Errorf("the backup does not cover %v, but these times:%s", convertTime(target), formatIntervals(m.listIntervals()))}
 	}
 	return restorePoint{convertTime(target), m.Windows[index].LastSequence}, nil
 }

@@ -113,7 +113,7 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 	userPatterns := j.Cluster.GetKeyPatterns()
 	if err := state.visitKeys(ctx, func(key []byte, found *keyState) error {
 		if !matchesPatterns(userPatterns, key) {
-			return fmt.Errorf("the user has no permission for key %.200q of the backup; pass --match, or another --user", key)
+			return refusalError{fmt.Errorf("the user has no permission for key %.200q of the backup; pass --match, or another --user", key)}
 		}
 		return plan.addKey(key, found)
 	}); err != nil {
@@ -142,7 +142,7 @@ func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, isMa
 					continue
 				}
 				if !j.Overwrites && !j.IsDryRun {
-					return fmt.Errorf("the cluster has a matching key, %.200q; pass --overwrite to replace and delete keys, or --dry-run to list the changes", record.Key)
+					return refusalError{fmt.Errorf("the cluster has a matching key, %.200q; pass --overwrite to replace and delete keys, or --dry-run to list the changes", record.Key)}
 				}
 				if err := state.addRecord(liveAddress, record); err != nil {
 					return err

@@ -30,6 +30,7 @@ func TestDeadlineEffects(t *testing.T) {
 		expected  rangelog.DeadlineEffects
 	}{
 		{"PERSIST k", 2001, rangelog.DeadlineEffects{RenewedDeadline: 2001}},
+		{"DEL k; SET {k}other 1", 2001, rangelog.DeadlineEffects{RenewedDeadline: 2001}},
 		{"PEXPIRE k 50", 2001, rangelog.DeadlineEffects{HasRelativeDeadline: true, RenewedDeadline: 2001}},
 		{"PEXPIREAT k 2500", 3000, rangelog.DeadlineEffects{}},
 		{"INCREX k PX 50 ENX", 3000, rangelog.DeadlineEffects{}},

@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/backup"
@@ -34,6 +36,11 @@ func TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection(t *testing.T) {
 
 	startRestore("--checkpoint-file", checkpointPath).requireFailure(t, "nothing was written", "--overwrite")
 	require.NoFileExists(t, checkpointPath)
+	// A failure of the storage is no refusal.
+	unreadableLocation := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(unreadableLocation, "manifest"), 0o700))
+	startDataCommand(t, cluster, "", "restore", "--from", unreadableLocation, "--checkpoint-file", checkpointPath+".failed").requireFailure(t, "is a directory")
+	assert.FileExists(t, checkpointPath+".failed")
 
 	for _, arguments := range [][]string{{"--overwrite"}, {"--overwrite", "--checkpoint-file", checkpointPath}} {
 		frozenTime := createBackup()
@@ -51,6 +58,7 @@ func TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection(t *testing.T) {
 		interrupted.requireFailure(t)
 		setValue(t, client, "added", "1")
 		if len(arguments) == 1 { // Without --time, the command may be meant as a new restore.
+			startRestore("--overwrite", "--time", "2020-01-01T00:00:00Z").requireFailure(t, "does not cover")
 			startRestore(arguments...).requireFailure(t, "1 keys were skipped")
 			createBackup()
 			startRestore(arguments...).requireFailure(t, "nothing was written", "to finish that restore, pass --time")
