@@ -61,7 +61,7 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 	}
 }
 
-// Get implements storage.Store. It takes no lock, and reads at most one record unless it races with the deletion
+// Get implements storage.Store. It takes no lock for a small record, and reads at most one record unless it races with the deletion
 // of a segment. It may overwrite the spare capacity of buffer, and allocates only to extend that.
 func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
 	keyFingerprint, start := s.getFingerprint(key), len(buffer)
@@ -69,7 +69,7 @@ func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Recor
 	if holder == nil {
 		return storage.Record{Version: version}, buffer, nil
 	}
-	buffer, version, expiresAt, isHit := s.cache.appendCached(buffer, keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
+	buffer, version, expiresAt, isHit := s.cache.appendCached(growForLargeRecord(buffer, source.getSize()), keyFingerprint, key, holder.getAddress(source.getOffset()), source.getSize())
 	if !isHit {
 		s.cache.missCount.Add(1)
 		var write storage.Write
