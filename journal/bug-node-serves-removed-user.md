@@ -22,3 +22,6 @@ while the settings arrive. The snapshot channel still carries them too, which is
 **Still open**, found by the tester of this fix. If voter sites have several nodes, both sides of a partition can have a majority of some range, and the side without the change confirms itself. In one execution the other
 nodes have crashed, and this side must keep serving its ranges, because it is their majority. In another they run, and have removed a user. This side receives the same messages in both.
 Refusing in both would stop every range whenever the voters of the record's range are down. The command exits with status 1 and names the nodes.
+
+**Also open**, with a fix left to try. A voter that has lost its disk has forgotten a change, but its echo counts, so with one voter that missed the change it confirms old users. It should confirm nobody until it has
+read the record, or heard from enough other voters to intersect every majority. Admin actions must then not wait for it, or they would lock out `recover`.

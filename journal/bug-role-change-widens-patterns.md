@@ -10,4 +10,4 @@
 
 **Test.** `TestRoleChangesWidenNoKeyPatterns`.
 
-**Cost.** Those two commands need one more flag.
+**Cost.** Those two commands need one more flag. While such a read-only user exists, `user` commands of an earlier release are refused, because they would fail after the change was stored.

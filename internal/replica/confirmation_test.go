@@ -12,6 +12,7 @@ import (
 	"leasekv/internal/knownissue"
 	"leasekv/internal/security"
 	"leasekv/internal/settings"
+	"leasekv/internal/storage/memory"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -115,4 +116,27 @@ func TestNodeThatReachesOneVoterStaysConfirmed(t *testing.T) {
 	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], c.nodes[:1])
 	c.runFor(settings.ConfirmationLifetime)
 	require.Equal(t, Unconfirmed, holder.getConfirmation())
+}
+
+func TestEmptiedVoterConfirmsNoOutdatedSettings(t *testing.T) {
+	c := newTestCluster(t)
+	stale, emptied, current := c.nodes[0], c.nodes[1], c.nodes[2:]
+	partition := func(side, others []*testNode) {
+		clear(c.links)
+		for channel := range transport.ChannelCount {
+			c.setLinks(linkDropping, channel, side, others)
+			c.setLinks(linkDropping, channel, others, side)
+		}
+	}
+	partition(c.nodes[:1], c.nodes[1:])
+	emptied.engine.SetSettings(buildUserSettings(10, 1))
+	c.runFor(settings.SpreadTimeout)
+	require.Equal(t, Unconfirmed, stale.getConfirmation())
+
+	partition(c.nodes[:2], current)
+	emptied.store, emptied.log = memory.NewStore(), memory.NewLog()
+	require.NoError(t, emptied.startEngine())
+	c.runFor(time.Second)
+	require.Empty(t, stale.engine.settings.Users)
+	assert.NotEqual(knownissue.ExpectFailure(t, "emptied-voter-confirms-old-users"), Confirmed, stale.getConfirmation())
 }

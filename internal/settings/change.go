@@ -124,6 +124,12 @@ func (s *Settings) applyUserChange(change Change, defaults Defaults) (err error)
 	if s.Users, err = change.User.ApplyTo(s.Users, s.ClusterVersion); err != nil {
 		return err
 	}
+	// Only an earlier tool sends no SeenTimestamp. It would reject the result, and not save a new password.
+	if change.SeenTimestamp == 0 && slices.ContainsFunc(s.Users, func(user security.UserEntry) bool {
+		return user.Role == security.RoleReadOnly && user.WriteKeyPatterns != nil
+	}) {
+		return errors.New("a read-only user has write_keys, which this release of the command cannot read; use the nodes' release")
+	}
 	return s.recordChange(userKeyPrefix+change.User.Name, change)
 }
 

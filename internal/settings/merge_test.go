@@ -2,6 +2,7 @@ package settings
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -67,7 +68,7 @@ func TestFirstUserChangeNeedsExpectedFile(t *testing.T) {
 
 func TestRoleChangesWidenNoKeyPatterns(t *testing.T) {
 	buildChange := func(action security.UserAction, role security.Role, writeKeyPatterns ...string) Change {
-		return Change{User: &security.UserChange{Action: action, UserEntry: security.UserEntry{
+		return Change{SeenTimestamp: math.MaxUint64, User: &security.UserChange{Action: action, UserEntry: security.UserEntry{
 			Name: "purchase", Role: role, WriteKeyPatterns: writeKeyPatterns, PasswordHashes: []security.PasswordHash{{1}},
 		}}}
 	}
@@ -76,7 +77,10 @@ func TestRoleChangesWidenNoKeyPatterns(t *testing.T) {
 	require.ErrorContains(t, err, "--write-keys")
 
 	added.ClusterVersion = topology.ClusterVersion8
-	restored := applyChange(t, applyChange(t, added, buildChange(security.ChangeUser, security.RoleReadOnly)), buildChange(security.ChangeUser, security.RoleReadWrite))
+	suspended := applyChange(t, added, buildChange(security.ChangeUser, security.RoleReadOnly))
+	_, err = suspended.ApplyChange(newUserChange(security.AddUser, "other"), testDefaults, testTime)
+	require.ErrorContains(t, err, "use the nodes' release")
+	restored := applyChange(t, suspended, buildChange(security.ChangeUser, security.RoleReadWrite))
 	require.Equal(t, []string{"*:spent"}, restored.Users[1].WriteKeyPatterns)
 
 	_, err = applyChange(t, added, buildChange(security.ChangeUser, security.RoleMonitor)).ApplyChange(buildChange(security.ChangeUser, security.RoleReadWrite), testDefaults, testTime)
