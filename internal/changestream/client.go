@@ -148,7 +148,7 @@ func (c *Client) GetKeyPatterns() (patterns []string) {
 }
 
 func (c *Client) newRequest(match string) Request {
-	return Request{ClusterID: c.GetClusterID(), KeyPatterns: c.initial.KeyPatterns, Match: []byte(match)}
+	return Request{ClusterID: c.GetClusterID(), KeyPatterns: c.initial.KeyPatterns, Match: []byte(match), ComparesEpochs: true}
 }
 
 func (c *Client) newCursor() *Cursor {

@@ -88,7 +88,8 @@ func (r *reader) receiveRefusal(node *topology.Node, refusal Refusal) error {
 	switch refusal.Cause {
 	case Replaced:
 		return state.lastErr
-	case Gone:
+	case Gone, GoneInSameEpoch:
+		state.isEpochCurrent = state.isEpochCurrent || refusal.Cause == GoneInSameEpoch
 		// The search among the possibly many former holders does not prolong the wait.
 		if state.gapNodes = append(state.gapNodes, node.ID); r.isHolder(node, refusal.Range) {
 			state.gapTickCount, state.hasHomeGap = 0, state.hasHomeGap || node.Site == r.homeSite

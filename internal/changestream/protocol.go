@@ -34,7 +34,10 @@ type Request struct {
 	// IncludesDeadlines asks for ChangeDeadlines. Without IsDeletesOnly, it also limits each proof to a settled time.
 	IncludesDeadlines bool `json:"deadlines,omitempty"`
 	// MovedRanges are ranges that the node no longer holds. It sends their history without a lease, and then refuses them.
+	// A reader lists a range only after GoneInSameEpoch, because a recovery may otherwise have discarded that history.
 	MovedRanges []topology.RangeID `json:"moved_ranges,omitempty"`
+	// ComparesEpochs allows the cause GoneInSameEpoch.
+	ComparesEpochs bool `json:"compare_epochs,omitempty"`
 }
 
 // ClusterReply is a node's view of its cluster.
@@ -69,6 +72,8 @@ const (
 	Gone
 	// Replaced means that the range's history does not contain the cursor.
 	Replaced
+	// GoneInSameEpoch is Gone at a node whose lease shows that no recovery has followed the cursor.
+	GoneInSameEpoch
 )
 
 // Refusal ends the part of a response that concerns one range.
@@ -179,7 +184,7 @@ func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
 	f.Snapshots = readList(d, func() OpenedSnapshot {
 		return OpenedSnapshot{Snapshot{d.readRange(), d.ReadBool(), Time(d.ReadUvarint())}, d.readCursor(0)}
 	})
-	f.Refusals = readList(d, func() Refusal { return Refusal{d.readRange(), field.ReadEnum(&d.Reader, Replaced+1)} })
+	f.Refusals = readList(d, func() Refusal { return Refusal{d.readRange(), field.ReadEnum(&d.Reader, GoneInSameEpoch+1)} })
 	flags := d.ReadUvarint()
 	if flags >= frameFlagLimit {
 		d.Fail()

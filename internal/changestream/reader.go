@@ -35,9 +35,10 @@ type rangeState struct {
 	refused                   refusals
 	// gapNodes have refused with the cause Gone since the last progress, the latest gapTickCount ticks ago. hasHomeGap says that
 	// one is in the reader's site.
-	gapNodes     []topology.NodeID
-	gapTickCount int
-	hasHomeGap   bool
+	gapNodes       []topology.NodeID
+	gapTickCount   int
+	hasHomeGap     bool
+	isEpochCurrent bool // One has refused with GoneInSameEpoch.
 	// failedTickCount counts the ticks since the first failure after the last progress, and lastErr is the latest of those.
 	failedTickCount int
 	lastErr         error
@@ -227,7 +228,9 @@ func (r *reader) selectSource(rangeID topology.RangeID, now time.Time) *topology
 		for _, site := range r.retainingSites {
 			remaining = append(remaining, r.cluster.GetHolders(site.Name, rangeID)...)
 		}
-		remaining = append(remaining, r.cluster.GetSiteNodes(r.homeSite)...) // A former holder has the history up to the move.
+		if state.isEpochCurrent { // A former holder has the history up to the move.
+			remaining = append(remaining, r.cluster.GetSiteNodes(r.homeSite)...)
+		}
 		remaining = slices.DeleteFunc(remaining, func(id topology.NodeID) bool { return slices.Contains(state.gapNodes, id) })
 		state.gapTickCount++
 		if state.owner != nil || len(remaining) > 0 && time.Duration(state.gapTickCount)*tickInterval < r.client.options.UnavailableTimeout/4 {
@@ -256,7 +259,7 @@ func (r *reader) startRequest(ctx context.Context, key requestKey, addedRanges [
 	for index := range r.ranges {
 		if state := &r.ranges[index]; state.owner != nil && state.owner.getKey() == key {
 			state.owner, body.Cursors = started, append(body.Cursors, Progress{topology.RangeID(index), r.cursor.Ranges[index]})
-			if !r.isHolder(started.node, topology.RangeID(index)) {
+			if state.isEpochCurrent && !r.isHolder(started.node, topology.RangeID(index)) {
 				body.MovedRanges = append(body.MovedRanges, topology.RangeID(index))
 			}
 		}

@@ -29,9 +29,9 @@ func buildTwelveSites(t *testing.T, addedNodes ...topology.Node) *topology.Clust
 	return cluster
 }
 
-// searchHistory runs the ticks of a reader of one range, to which every site answers Gone except for the last voter. That
+// searchHistory runs the ticks of a reader of one range, to which every site answers gapCause except for the last voter. That
 // answers Unavailable for unavailableTickCount ticks. It returns the first request that is not refused.
-func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool, addedNodes ...topology.Node) (_ *nodeRequest, tickCount int) {
+func searchHistory(t *testing.T, gapCause RefusalCause, unavailableTickCount int, hasHistory bool, addedNodes ...topology.Node) (_ *nodeRequest, tickCount int) {
 	cluster := buildTwelveSites(t, addedNodes...)
 	client := &Client{options: Options{Config: &config.Config{Cluster: cluster}, UnavailableTimeout: time.Minute}, initial: ClusterReply{Cluster: cluster}}
 	r := newReader(client, ReadOptions{}, &Cursor{Site: "site-00", Ranges: []RangeCursor{{Term: 1, Index: 1}}}, Consumer{})
@@ -41,7 +41,7 @@ func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool, adde
 	for ; ; tickCount++ {
 		r.assignRanges(ctx)
 		require.NoError(t, r.checkAvailability())
-		request, cause := r.ranges[0].owner, Gone
+		request, cause := r.ranges[0].owner, gapCause
 		switch {
 		case request == nil:
 			continue
@@ -57,19 +57,19 @@ func searchHistory(t *testing.T, unavailableTickCount int, hasHistory bool, adde
 }
 
 func TestReaderFindsEntryThatOnlyOneRestartingVoterHas(t *testing.T) {
-	request, _ := searchHistory(t, 100, true)
+	request, _ := searchHistory(t, Gone, 100, true)
 	require.False(t, request.isSnapshot)
 	require.Equal(t, "site-11", request.node.Site)
 }
 
 func TestReaderRequestsSnapshotOnceEveryRetainingNodeLacksHistory(t *testing.T) {
-	request, tickCount := searchHistory(t, 0, false)
+	request, tickCount := searchHistory(t, Gone, 0, false)
 	require.True(t, request.isSnapshot)
 	require.Equal(t, 8, tickCount, "three sites and five voters")
 }
 
 func TestUnavailableNodeOnlyDelaysSnapshot(t *testing.T) {
-	request, _ := searchHistory(t, 1e6, true)
+	request, _ := searchHistory(t, Gone, 1e6, true)
 	require.True(t, request.isSnapshot)
 }
 
@@ -85,9 +85,11 @@ func TestOnlyMostVoterSitesRejectAUserPermanently(t *testing.T) {
 }
 
 func TestReaderAsksFormerHolderOfItsSite(t *testing.T) {
-	request, _ := searchHistory(t, 0, false, topology.Node{
-		ID: 13, Name: "site-00-1", Site: "site-00", PeerAddress: "127.0.0.1:131", ClientAddress: "127.0.0.1:132", AdminAddress: "127.0.0.1:133",
-	})
+	added := topology.Node{ID: 13, Name: "site-00-1", Site: "site-00", PeerAddress: "127.0.0.1:131", ClientAddress: "127.0.0.1:132", AdminAddress: "127.0.0.1:133"}
+	request, _ := searchHistory(t, GoneInSameEpoch, 0, false, added)
 	require.False(t, request.isSnapshot)
 	require.Equal(t, "site-00", request.node.Site)
+
+	request, _ = searchHistory(t, Gone, 0, false, added)
+	require.True(t, request.isSnapshot, "a recovery may have discarded the former holder's history")
 }

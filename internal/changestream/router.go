@@ -126,6 +126,6 @@ func IsChangedPatternsError(err error) bool {
 }
 
 func newRefusalError(node *topology.Node, refusal Refusal) error {
-	causes := [...]error{Unavailable: errors.New("the node has no lease, or is behind the cursor"), Gone: ErrHistoryGone, Replaced: ErrHistoryReplaced}
+	causes := [...]error{Unavailable: errors.New("the node has no lease, or is behind the cursor"), Gone: ErrHistoryGone, Replaced: ErrHistoryReplaced, GoneInSameEpoch: ErrHistoryGone}
 	return fmt.Errorf("range %d at node %s: %w", refusal.Range, node.Name, causes[refusal.Cause])
 }

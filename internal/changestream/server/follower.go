@@ -7,6 +7,7 @@ import (
 
 	"leasekv/internal/changestream"
 	"leasekv/internal/changestream/changelog"
+	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/replica"
 	"leasekv/internal/storage"
@@ -40,6 +41,7 @@ type followedRange struct {
 type Follower struct {
 	// IncludesDeadlines sets the ChangeDeadlines of the changes. SettlesProofs limits each proof to a settled time.
 	IncludesDeadlines, SettlesProofs bool
+	ComparesEpochs                   bool // As in Request.
 
 	leases     Leases
 	log        *changelog.Log
@@ -76,7 +78,7 @@ func NewFollower(leases Leases, log *changelog.Log, cursors []changestream.Progr
 	return f
 }
 
-// MarkMovedRanges applies Request.MovedRanges. If a recovery has discarded their records, a holder later refuses the reader's cursor.
+// MarkMovedRanges applies Request.MovedRanges.
 func (f *Follower) MarkMovedRanges(rangeIDs []topology.RangeID) {
 	for _, rangeID := range rangeIDs {
 		if int(rangeID) < len(f.ranges) && f.ranges[rangeID] != nil {
@@ -212,7 +214,11 @@ func (f *Follower) finishProofs() {
 			f.refuseRange(followed.Range, changestream.Unavailable)
 		// A cursor that stays ahead of a proven head may be in another history, which a snapshot request decides.
 		case position.Index != 0 && position.IsBefore(head), followed.failedRoundCount >= maxUnleasedRoundCount && followed.provenTime > 0:
-			f.refuseRange(followed.Range, changestream.Gone)
+			cause := changestream.Gone
+			if f.ComparesEpochs && followed.isLeased && lineage.GetEpoch(position.Term) == lineage.GetEpoch(head.Term) {
+				cause = changestream.GoneInSameEpoch
+			}
+			f.refuseRange(followed.Range, cause)
 		case followed.failedRoundCount >= maxUnprovenRoundCount || followed.failedRoundCount >= maxUnleasedRoundCount && !followed.isLeased:
 			f.refuseRange(followed.Range, changestream.Unavailable)
 		}
