@@ -11,6 +11,7 @@ one that had just restarted. `/readyz` was 200 at nodes that refused every comma
 `PING` and `/readyz` need confirmations from a majority of one range's voters within the last 3 s, which is less than the 5 s after which a `user` command gives up on a node. A node relays the age of its confirmation to its site, and to any node without a lease.
 The first version lacked the latter, and its tester found that a site which reached one of three voters then refused every command.
 Older voters announce no timestamp, so before cluster version 8 a node also reads the membership record after each start, pause or lapse (`TestRecordReadEndsWithPauseOrLapse`).
+The wait for a confirmation blocks its connection, so it also counts toward the timeout of commands that arrive meanwhile; a tester measured answers of up to 5 s without that.
 
 Refusing as soon as a voter announces a newer timestamp would stall every read at each `user` command, and sending large settings at once could delay grants. With the lifetime of 3 s, a node keeps serving
 while the settings arrive. The snapshot channel still carries them too, which is faster for hundreds of users.

@@ -14,6 +14,9 @@ const maxUnauthenticatedCount = 32
 // maxConfirmationWait bounds the wait of a command for Options.CheckUsersConfirmed.
 const maxConfirmationWait = 2 * time.Second
 
+// backlogPeriod bounds the time after that wait in which input counts as having arrived during it.
+const backlogPeriod = 200 * time.Millisecond
+
 // These errors have the same text in Redis.
 const (
 	errNoAuth           command.Error = "NOAUTH Authentication required."
@@ -114,7 +117,12 @@ func (c *connection) disclosesKeys(spec *command.Spec) bool {
 func (c *connection) awaitCurrentUsers() error {
 	if check := c.server.options.CheckUsersConfirmed; check != nil && check(time.Time{}) != nil {
 		c.sendOutput()
-		return check(c.getReceiveTime().Add(maxConfirmationWait))
+		startedAt := time.Now()
+		err := check(c.getReceiveTime().Add(maxConfirmationWait))
+		if time.Since(startedAt) > backlogPeriod {
+			c.backlogReceivedAt, c.backlogEndsAt = c.receivedAt, time.Now().Add(backlogPeriod)
+		}
+		return err
 	}
 	return nil
 }

@@ -69,6 +69,8 @@ type connection struct {
 	commandCount atomic.Uint64
 	// receivedAt is when the commands being executed were read. It is zero until one of them has to wait.
 	receivedAt time.Time
+	// backlogReceivedAt is the receivedAt of the input until backlogEndsAt, or until the socket is empty.
+	backlogReceivedAt, backlogEndsAt time.Time
 	session
 	access
 	routing  routingState
@@ -122,6 +124,7 @@ func (c *connection) handleInput() (isFinished bool) {
 			c.yieldProcessor() // A bulk client must not hold the processor for a whole time slice.
 		}
 	}
+	c.backlogEndsAt = time.Time{}
 	c.reportInput(len(c.input) > 0)
 	c.releaseWorkspace()
 	return c.shouldStop()

@@ -194,7 +194,9 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 // getReceiveTime reads the clock once per input, and never for input that consists of local reads.
 func (c *connection) getReceiveTime() time.Time {
 	if c.receivedAt.IsZero() {
-		c.receivedAt = time.Now()
+		if c.receivedAt = time.Now(); c.receivedAt.Before(c.backlogEndsAt) {
+			c.receivedAt = c.backlogReceivedAt
+		}
 	}
 	return c.receivedAt
 }

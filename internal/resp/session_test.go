@@ -3,6 +3,7 @@ package resp
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -111,4 +112,22 @@ func TestFailedWatchDoesNotFailLaterTransaction(t *testing.T) {
 	site.releaseRequests()
 	client.runScript("MULTI => +OK\nSET other 1 => +QUEUED")
 	assert.Equal(knownissue.ExpectFailure(t, "exec-reports-false-conflict"), "[+OK]", client.runCommand("EXEC"))
+}
+
+func TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &connection{workspace: new(workspace), server: NewServer(new(fakeBackend), Options{CheckUsersConfirmed: func(deadline time.Time) error {
+			time.Sleep(time.Until(deadline))
+			return command.Error("LOADING cause")
+		}})}
+		startedAt := time.Now()
+		for range 2 {
+			c.receivedAt = time.Time{}
+			require.Error(t, c.awaitCurrentUsers())
+		}
+		require.Equal(t, maxConfirmationWait, time.Since(startedAt))
+		time.Sleep(backlogPeriod)
+		c.receivedAt = time.Time{}
+		require.Equal(t, time.Now(), c.getReceiveTime())
+	})
 }
