@@ -8,7 +8,7 @@
 
 **Fix.** Only `--destroyed` makes a silent node count as stopped. The configuration records those IDs, and the flag accepts the ID of a replaced node. If fewer than half of the last known voters answer with a log, every voter must answer, and half of the non-voter sites or all but one.
 
-**Tests.** The scenarios `replaced-voter-keeps-serving`, `emptied-voter-forgets-voter-move` and `emptied-voters-forget-voter-moves`; `TestReplacedNodeIsDeclaredDestroyedByItsID`; `TestDestroyedVoterDoesNotConfirmTheVoterSet`, for a split that a tester found in the first fix. Six older scenarios recovered in states that are now refused, and declare their silent voter destroyed.
+**Tests.** The scenarios `replaced-voter-keeps-serving`, `emptied-voter-forgets-voter-move` and `emptied-voters-forget-voter-moves`; `TestReplacedNodeIsDeclaredDestroyedByItsID`; `TestDestroyedVoterDoesNotConfirmTheVoterSet`, for a split that a tester found in the first fix. Six older scenarios recovered in states that are now refused, as did the random seeds that abandon an epoch at a voter. They now use disk snapshots in place of empty disks, or name a removed voter.
 
 **Cost.** More refusals. The configuration has a new optional field, which no digest covers, since earlier releases drop it.
 

@@ -158,7 +158,8 @@ func (s *simulation) abandonEpoch(backups []disk) {
 		s.crashNode(absent)
 	}
 	for index, n := range s.nodes {
-		if backups[index].isRolledBack = true; n != absent {
+		// Without a voter, leasekv recover needs logs that look merely rebooted.
+		if backups[index].isRolledBack = int(absent.id) > s.voterSiteCount; n != absent {
 			s.loseDisk(n, backups[index])
 		}
 	}

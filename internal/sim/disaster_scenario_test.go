@@ -238,9 +238,11 @@ func meetAbandonedEpoch(s *simulation, absent topology.NodeID, recoveryCount int
 		s.repeatWrites(1, 3*time.Second)
 	}
 	s.isolateNode(absent)
-	backups[1], backups[2] = newDisk(s.cluster), newDisk(s.cluster)
+	if !slices.Contains(s.cluster.GetVoters(0), absent) { // Without a voter, the command needs the logs of the others.
+		backups[1], backups[2] = newDisk(s.cluster), newDisk(s.cluster)
+	}
 	s.restoreDisks(backups)
-	s.newOperator(absent).declareDestroyed(absent).requireResumption()
+	s.resumeRanges(absent)
 	s.runFor(2 * s.leasePeriod)
 	s.restartChecks()
 	s.isOperatorOnCall = false

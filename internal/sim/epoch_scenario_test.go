@@ -28,12 +28,11 @@ var epochScenarios = []scenario{
 	}},
 	{"voter-restarts-before-removal-position", 3, 1, nil, func(s *simulation) {
 		s.isolateNode(3)
-		s.rebootNodes(1)
+		s.rebootNodes(1, 2)
 		rolledBack := s.backUpDisk(3)
 		rolledBack.isRolledBack = true
 		s.restoreDisk(3, rolledBack)
-		s.restoreDisk(2, newDisk(s.cluster))
-		s.newOperator(3).declareDestroyed(3).requireResumption()
+		s.resumeRanges(3)
 		s.isOperatorOnCall = false
 		// Node 3 removes its voter of the earlier epoch after the next sync, at a position later than its store in backup.
 		s.getNode(3).diskStalledUntil[replica.SyncQueue] = s.now + 3*s.leasePeriod

@@ -21,7 +21,7 @@ type operator struct {
 	*simulation
 	mode      disaster.Mode
 	keptNodes []topology.NodeID
-	// destroyedNodes count as named by --destroyed. They may stay in the configuration, so that a script can bring them back.
+	// destroyedNodes are former members that --destroyed names by their IDs.
 	destroyedNodes []topology.NodeID
 	// knownCluster, if not nil, replaces the latest configuration.
 	knownCluster *topology.Cluster
@@ -191,17 +191,11 @@ func (s *simulation) newOperator(unreachable ...topology.NodeID) *operator {
 	return &operator{simulation: s, mode: disaster.AcceptDataLoss, unreachable: unreachable}
 }
 
-// declareDestroyed adds --destroyed for the nodes.
-func (o *operator) declareDestroyed(ids ...topology.NodeID) *operator {
-	o.destroyedNodes = append(o.destroyedNodes, ids...)
-	return o
-}
-
-// declareRetiredNodes adds --destroyed for the retired nodes.
-func (o *operator) declareRetiredNodes() *operator {
+// declareRemovedNodes adds --destroyed for the nodes that have left the configuration.
+func (o *operator) declareRemovedNodes() *operator {
 	for _, n := range o.nodes {
-		if n.isRetired {
-			o.declareDestroyed(n.id)
+		if o.cluster.GetNode(n.id) == nil {
+			o.destroyedNodes = append(o.destroyedNodes, n.id)
 		}
 	}
 	return o
@@ -209,12 +203,12 @@ func (o *operator) declareRetiredNodes() *operator {
 
 // recoverRanges runs the command, and again with --keep if it asks for that. It keeps the history that served last, if that is known.
 func (s *simulation) recoverRanges() {
-	first := s.newOperator().declareRetiredNodes().startCommand().waitUntilDone()
+	first := s.newOperator().declareRemovedNodes().startCommand().waitUntilDone()
 	if !errors.Is(first.err, disaster.ErrConflict) {
 		return
 	}
 	s.result.Counts["operator's choice"]++
-	second := s.newOperator().declareRetiredNodes()
+	second := s.newOperator().declareRemovedNodes()
 	for _, plan := range first.outcome.Blocked {
 		for _, branch := range plan.Conflict {
 			if slices.Contains(branch.Ancestry, s.servingBallots[plan.Range]) {

@@ -17,15 +17,15 @@ var operatorScenarios = []scenario{
 	{"source-is-partitioned-from-nodes-and-operator", 5, 1, nil, func(s *simulation) { partitionSource(s, 1) }},
 	{"source-is-partitioned-from-nodes", 5, 1, nil, func(s *simulation) { partitionSource(s) }},
 	{"second-recovery-on-the-other-side", 5, 2, nil, func(s *simulation) {
+		snapshot := s.backUpDisk(3)
 		s.dropMessages(nodeIDs{1, 2, 3, 7}, nodeIDs{4, 5, 6})
 		s.rebootNodes(1, 2, 3)
 		s.resumeRanges(4, 5, 6)
 		s.healLinks()
 		s.dropMessages(nodeIDs{1, 2, 7}, nodeIDs{3, 4, 5, 6})
 		s.suspendChecks()
-		s.restoreDisk(3, newDisk(s.cluster))
-		s.newOperator(1, 2, 7).requireRefusal(disaster.ErrMissingNodes)
-		s.newOperator(1, 2, 7).declareDestroyed(1, 2).requireResumption()
+		s.restoreDisk(3, snapshot)
+		s.resumeRanges(1, 2, 7)
 		s.restartChecks()
 		s.requireWriteWithin(4, 2*s.leasePeriod)
 		s.requireNoAnswer(1)
@@ -83,13 +83,14 @@ var operatorScenarios = []scenario{
 		s.runFor(5 * s.leasePeriod)
 		s.requireNoAnswer(3)
 	}},
-	{"acceptors-have-forgotten-their-generations", 3, 1, nil, func(s *simulation) {
+	{"acceptors-have-forgotten-their-generations", 4, 1, nil, func(s *simulation) {
+		// Only node 4, a former voter, still knows them.
 		s.rebootNodes(1, 2, 3)
 		s.waitUntilServing()
-		s.crashNodes(3)
-		s.restoreDisk(1, newDisk(s.cluster))
-		s.restoreDisk(2, newDisk(s.cluster))
-		s.newOperator().declareDestroyed(3).requireResumption()
+		s.moveVoterRoles(1, 2, 3)
+		s.crashNodes(4)
+		s.restoreDisks(map[topology.NodeID]disk{1: newDisk(s.cluster), 2: newDisk(s.cluster), 3: newDisk(s.cluster)})
+		s.resumeRanges()
 		s.isOperatorOnCall = false
 	}},
 	{"recoveries-have-different-voters", 3, 2, nil, func(s *simulation) {
@@ -173,7 +174,7 @@ var operatorScenarios = []scenario{
 		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
 		s.applyConfiguration(s.cluster.Sites[:2], s.cluster.Nodes[:2])
 		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
-		s.newOperator().declareDestroyed(3).requireResumption()
+		s.newOperator().declareRemovedNodes().requireResumption()
 		s.isOperatorOnCall = false
 	}},
 	{"replaced-voter-keeps-serving", 3, 2, nil, func(s *simulation) {

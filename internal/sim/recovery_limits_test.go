@@ -60,7 +60,7 @@ func TestVotersThatWereDeclaredDestroyedServeNothing(t *testing.T) {
 		next, err := s.cluster.RemoveDestroyedNodes(nodeIDs{1, 2}, nil)
 		s.requireNoError(err)
 		s.adoptCluster(next)
-		s.newOperator().declareDestroyed(1, 2).requireResumption()
+		s.newOperator().declareRemovedNodes().requireResumption()
 		s.repeatWrites(3, time.Second)
 	}))
 }
