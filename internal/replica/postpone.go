@@ -125,7 +125,7 @@ func (r *replica) getPostponeTime() clock.Instant {
 		return clock.Never
 	}
 	first, position := r.findFirstUnreleased()
-	repeatAt := r.postponedAt.Add(e.timing.GetRenewalInterval())
+	repeatAt := r.postponedAt.Add(e.getPostponementInterval())
 	if isFailover && r.voter.hasOrphanedIntent() {
 		return repeatAt
 	}
@@ -212,18 +212,22 @@ func (e *Engine) postponeOverdueEntries() {
 		postponeAt := r.getPostponeTime()
 		if postponeAt <= e.now {
 			r.postponeEntries()
-			return true
+			postponeAt = r.getPostponeTime()
 		}
 		e.nextPostponeAt = min(e.nextPostponeAt, postponeAt)
 		return postponeAt >= e.nextTickAt
 	})
 }
 
+// getPostponementInterval returns the time between two promises of one postponement. The last promise outlasts the stall
+// by up to that much more, and reads wait for it if the other voters have released the entry on time.
+func (e *Engine) getPostponementInterval() time.Duration { return e.timing.GetRenewalInterval() / 2 }
+
 // postponeEntries promises a time that the next promise reaches the farthest holder before.
 func (r *replica) postponeEntries() {
 	e := r.engine
 	r.postponedAt = e.now
-	r.raisePromiseTime(e.maxHolderRoundTrip/2 + e.timing.GetRenewalInterval()*3/2)
+	r.raisePromiseTime(e.maxHolderRoundTrip/2 + e.getPostponementInterval() + e.timing.GetRenewalInterval()/2)
 }
 
 // prepareFirstRelease precedes a release that this voter has not heard of. With one voter down, two promises that allow

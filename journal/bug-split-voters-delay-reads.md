@@ -1,0 +1,24 @@
+# Reads waited over 150 ms when four voters split two to two
+
+**Found by** `TestReadsThroughOneFault`, after an added keepalive message had shifted its random delays.
+
+**Symptom.** A voter crashed and lost its packets in flight, and a read at an untouched site waited 156 ms.
+
+**Cause.** Two voters had the lost acknowledgement and released the entry, and two postponed it. Reads then wait for the last postponement,
+which reached a one-way delay plus 75 ms ahead. [disagreeing-voters.md](disagreeing-voters.md) had recorded this case.
+
+**Fix.** A postponement is repeated every 25 ms instead of 50, and so reaches 25 ms less far. The split itself remains: avoiding it would
+need a lead that is longer by a one-way delay between voters, for every write.
+
+The steps of that test with a lossy voter fault, for the odd seeds from 7 on:
+
+| Version | Seeds | Over 150 ms | Median, p90 and maximum of the slowest read, in ms |
+|---|---|---|---|
+| 15a9483 | 45 | 1 | 58, 117, 151 |
+| Before the fix | 45 | 4 | 59, 125, 155 |
+| A minimum lead of 7/5 round trips (not kept) | 45 | 1 | 50, 116, 162 |
+| The fix | 91 | 0 | 46, 101, 146 |
+
+**Test.** `TestReadsThroughOneFault`, unchanged. Its margin is small.
+
+**Cost.** Twice as many promises while a range is postponed. The traffic is not measured.
