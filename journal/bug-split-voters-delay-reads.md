@@ -19,6 +19,10 @@ The steps of that test with a lossy voter fault, for the odd seeds from 7 on:
 | A minimum lead of 7/5 round trips (not kept) | 45 | 1 | 50, 116, 162 |
 | The fix | 91 | 0 | 46, 101, 146 |
 
+The shorter promises exposed a second cause. Voters stopped postponing a failed leader's orphaned intent once they had committed the next leader's entry,
+which the holder's source may do a one-way delay later. They now go on for that long. Of 100 seeds of `TestLeaderCrashesWithEntryInFlight`,
+20 failed before both changes, 30 with the first alone, and none with both.
+
 **Test.** `TestReadsThroughOneFault`, unchanged. Its margin is small.
 
-**Cost.** Twice as many promises while a range is postponed. The traffic is not measured.
+**Cost.** Twice as many promises while a range is postponed, and writes behind an orphaned intent can become visible a one-way delay later. Neither is measured.

@@ -127,6 +127,10 @@ func (r *replica) getPostponeTime() clock.Instant {
 	first, position := r.findFirstUnreleased()
 	repeatAt := r.postponedAt.Add(e.getPostponementInterval())
 	if isFailover && r.voter.hasOrphanedIntent() {
+		// The holder's source may commit the next leader's entry a one-way delay after this voter.
+		r.voter.orphanResolvedAt = e.now.Add(e.maxRoundTrip / 2)
+	}
+	if e.now < r.voter.orphanResolvedAt {
 		return repeatAt
 	}
 	if first.VisibleAt == 0 || time.Duration(e.wall.Latest-first.VisibleAt) > e.timing.Period*3/8 {

@@ -37,6 +37,7 @@ type voter struct {
 	appliedVoters []topology.NodeID
 
 	blockerExpiresAt clock.Instant // No later than the blocker's expiry, by what is known so far.
+	orphanResolvedAt clock.Instant // When every feed source can resolve the last orphaned intent.
 	proposals        []*proposal
 	leader           *leader
 	recovery         *recoveryState
