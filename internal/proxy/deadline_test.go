@@ -119,3 +119,12 @@ func TestBulkLoadHasALongerDeadline(t *testing.T) {
 	last.sendReplies("+OK", "+OK")
 	client.expectReplies("+OK", "+OK")
 }
+
+func TestKeyspaceCommandBehindAWriteDoesNotRestartTheTimeout(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	client := c.connectClient("INCR bar", "DBSIZE", "INCR foo")
+	c.nodes[0].expectCommands("INCR bar")
+	c.nodes[1].expectCommands("DBSIZE").sendReplies(":0")
+	client.expectReplies("-UNCERTAIN", ":0", "-TRYAGAIN timeout before")
+}

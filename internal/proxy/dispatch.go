@@ -120,8 +120,9 @@ func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) 
 // queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
 func (s *session) queryKeyspace(arguments [][]byte) error {
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	startedAt := time.Now()
 	s.waitForSuccess(s.forwardCommand(arguments, nil))
-	s.receivedAt = time.Now() // The later commands have waited for a read.
+	s.receivedAt = s.receivedAt.Add(time.Since(startedAt)) // Only the wait for this read does not count for the later commands.
 	return nil
 }
 
