@@ -17,7 +17,7 @@ The steps of that test with a lossy voter fault, for the odd seeds from 7 on:
 | 15a9483 | 45 | 1 | 58, 117, 151 |
 | Before the fix | 45 | 4 | 59, 125, 155 |
 | A minimum lead of 7/5 round trips (not kept) | 45 | 1 | 50, 116, 162 |
-| The fix | 91 | 0 | 46, 101, 146 |
+| The fix | 91 | 0 | 44, 102, 146 |
 
 The shorter promises exposed a second cause. Voters stopped postponing a failed leader's orphaned intent once they had committed the next leader's entry,
 which the holder's source may do a one-way delay later. They now go on for that long. Of 100 seeds of `TestLeaderCrashesWithEntryInFlight`,
