@@ -106,6 +106,7 @@ func (r *replica) enterEpoch(epoch lineage.Epoch, ancestry lineage.Ancestry) {
 	}
 	for index := range r.subscribers {
 		r.subscribers[index].stopFeed()
+		r.hasDivergentHolder = r.hasDivergentHolder || r.isDivergent(&r.subscribers[index])
 	}
 	r.setBlockage(recovery.Blockage{})
 	r.stopObsoleteVoter()

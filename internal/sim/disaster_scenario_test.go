@@ -162,6 +162,24 @@ var disasterScenarios = []scenario{
 	{"returning-voter-has-equal-epoch", 3, 1, nil, func(s *simulation) { meetAbandonedEpoch(s, 3, 1) }},
 	{"returning-holder-has-higher-epoch", 3, 1, nil, func(s *simulation) { meetAbandonedEpoch(s, 4, 2) }},
 	{"returning-voter-has-higher-epoch", 3, 1, nil, func(s *simulation) { meetAbandonedEpoch(s, 3, 2) }},
+	{"holder-returns-between-fence-and-epoch", 3, 1, nil, func(s *simulation) {
+		backups := s.backUpDisks(1, 2, 3)
+		s.recoverWithout(3)
+		s.repeatWrites(1, time.Second)
+		s.isolateNode(4)
+		s.crashNodes(1, 2)
+		s.runFor(s.leasePeriod)
+		s.suspendChecks()
+		s.restoreDisks(backups)
+		for _, p := range s.listProcesses()[:3] { // An interrupted run has used the number of the epoch of node 4.
+			p.callEngine(localSource, func() { p.engine.StopVoters([]disaster.Fence{{Epoch: 1, Voters: nodeIDs{1, 2, 3}}}, func() {}) })
+		}
+		o := s.newOperator(4)
+		o.beforeResumption = s.healLinks
+		o.requireResumption()
+		s.isOperatorOnCall = false
+		s.checkConvergence()
+	}},
 	{"log-and-store-of-two-histories", 1, 0, useSnapshots, func(s *simulation) {
 		backup := s.backUpDisk(1)
 		s.raiseTerm(1)
