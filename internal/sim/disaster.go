@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/disaster"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -157,11 +158,17 @@ func (s *simulation) abandonEpoch(backups []disk) {
 	if s.drawChance(0.5) {
 		s.crashNode(absent)
 	}
+	isVoterAbsent := int(absent.id) <= s.voterSiteCount
+	isRolledBack := !isVoterAbsent || s.drawChance(0.5)
 	for index, n := range s.nodes {
-		// Without a voter, leasekv recover needs logs that look merely rebooted.
-		if backups[index].isRolledBack = int(absent.id) > s.voterSiteCount; n != absent {
+		if backups[index].isRolledBack = isRolledBack; n != absent {
 			s.loseDisk(n, backups[index])
 		}
+	}
+	if isVoterAbsent && isRolledBack { // Without a voter, leasekv recover needs logs that look merely rebooted.
+		s.newOperator().requireRefusal(disaster.ErrMissingNodes)
+		absent.isRetired, s.linkFaults = false, nil
+		s.startNode(absent)
 	}
 	s.checkConvergence()
 	if s.isOperatorOnCall = s.drawChance(0.5); s.isOperatorOnCall {

@@ -17,19 +17,17 @@ var operatorScenarios = []scenario{
 	{"source-is-partitioned-from-nodes-and-operator", 5, 1, nil, func(s *simulation) { partitionSource(s, 1) }},
 	{"source-is-partitioned-from-nodes", 5, 1, nil, func(s *simulation) { partitionSource(s) }},
 	{"second-recovery-on-the-other-side", 5, 2, nil, func(s *simulation) {
-		snapshot := s.backUpDisk(3)
-		s.dropMessages(nodeIDs{1, 2, 3, 7}, nodeIDs{4, 5, 6})
-		s.rebootNodes(1, 2, 3)
-		s.resumeRanges(4, 5, 6)
-		s.healLinks()
-		s.dropMessages(nodeIDs{1, 2, 7}, nodeIDs{3, 4, 5, 6})
-		s.suspendChecks()
-		s.restoreDisk(3, snapshot)
+		moveAcceptorToOtherSide(s, s.backUpDisk(3))
 		s.resumeRanges(1, 2, 7)
 		s.restartChecks()
 		s.requireWriteWithin(4, 2*s.leasePeriod)
 		s.requireNoAnswer(1)
 		s.isOperatorOnCall = false
+	}},
+	{"emptied-acceptor-allows-no-second-recovery", 5, 2, nil, func(s *simulation) {
+		moveAcceptorToOtherSide(s, newDisk(s.cluster))
+		s.newOperator(1, 2, 7).requireRefusal(disaster.ErrMissingNodes)
+		s.restartChecks()
 	}},
 	{"two-operators-plan-one-epoch", 5, 2, nil, func(s *simulation) {
 		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
@@ -251,6 +249,17 @@ var operatorScenarios = []scenario{
 			}
 		}
 	}},
+}
+
+// moveAcceptorToOtherSide resumes the range on one side of a partition. Node 3 then starts on the other side with replacement.
+func moveAcceptorToOtherSide(s *simulation, replacement disk) {
+	s.dropMessages(nodeIDs{1, 2, 3, 7}, nodeIDs{4, 5, 6})
+	s.rebootNodes(1, 2, 3)
+	s.resumeRanges(4, 5, 6)
+	s.healLinks()
+	s.dropMessages(nodeIDs{1, 2, 7}, nodeIDs{3, 4, 5, 6})
+	s.suspendChecks()
+	s.restoreDisk(3, replacement)
 }
 
 // partitionSource isolates node 1 just before it begins an epoch. A second run must resume the range without it.
