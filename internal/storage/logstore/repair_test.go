@@ -16,7 +16,10 @@ import (
 )
 
 // newDamagedHarness returns a store with 100 keys, in which one live and one overwritten record are damaged, and an intact copy.
-func newDamagedHarness(t *testing.T) (damaged, intact *harness) {
+// The damage covers their checksums and sizes.
+func newDamagedHarness(t *testing.T) (damaged, intact *harness) { return newHarnessDamagedAt(t, 0) }
+
+func newHarnessDamagedAt(t *testing.T, recordOffset int64) (damaged, intact *harness) {
 	damaged, intact = newHarness(t, true), newHarness(t, true)
 	var sources []location
 	for version, keyCount := range []int{100, 90} {
@@ -29,7 +32,7 @@ func newDamagedHarness(t *testing.T) (damaged, intact *harness) {
 	}
 	damaged.Restart() // It empties the cache.
 	for _, source := range sources {
-		_, err := damaged.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset()+4)
+		_, err := damaged.store.slots[source.getSlot()].Load().file.WriteAt([]byte("damage"), source.getOffset()+recordOffset)
 		require.NoError(t, err)
 	}
 	damaged.store.options.FetchRecords = intact.store.ReadRecords
@@ -115,7 +118,7 @@ func TestMoveAsideKeepsSymbolicLink(t *testing.T) {
 
 func TestRecordIsRepairedFromRetainedStore(t *testing.T) {
 	for _, hasCheckpoint := range []bool{true, false} {
-		damaged, other := newDamagedHarness(t)
+		damaged, other := newHarnessDamagedAt(t, 4) // After the checksum.
 		if hasCheckpoint {
 			require.NoError(t, other.store.writeCheckpoint(other.store.getActiveSegment().number))
 		}
