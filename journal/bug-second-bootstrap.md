@@ -12,4 +12,4 @@
 
 **Cost.** A node accepts `bootstrap` only 1 s after its start.
 
-**Not fixed.** An empty node that no member has reached yet cannot differ from a new one.
+**Not fixed.** An empty node that no member has reached yet cannot differ from a new one. `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` shows it, as an expected failure.

@@ -8,6 +8,6 @@
 | `EXEC x` left the transaction open | It discards the transaction | `TestExecWithArgumentDiscardsTransaction` |
 | `MATCH **` matched the empty key | Only `*` does | `TestOnlySingleStarMatchesEmptyKey` |
 
-The fourth stays: a `[` range compares bytes over 127 as unsigned. The same matcher decides users' key patterns, so a change could widen a permission. docs/redis.md lists it.
+The fourth stays: a `[` range compares bytes over 127 as unsigned. The same matcher decides users' key patterns, so a change could widen a permission. docs/redis.md lists it, and `TestRangeWithByteOver127MatchesAsInValkey` is its expected failure.
 
 **Cost.** None known.

@@ -6,19 +6,39 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/knownissue"
 )
 
-func TestEmptiedFirstNodeRefusesBootstrap(t *testing.T) {
-	t.Parallel()
+// startEmptiedFirstNode adds b-0 to a cluster of a-0, kills killedNodes, which must include a-0, and starts a-0 without
+// data and with its first configuration, in other.toml.
+func startEmptiedFirstNode(t *testing.T, killedNodes ...string) *deployment {
 	d := startDeployment(t, []string{"a"})
 	firstFile, err := os.ReadFile(filepath.Join(d.directory, "cluster.toml"))
 	require.NoError(t, err)
 	d.changeMembership([]string{"b-0"}, "site", "add", "b", "--region=b", d.allocateHost())
-	d.stopNode("a-0", syscall.SIGKILL)
+	for _, name := range killedNodes {
+		d.stopNode(name, syscall.SIGKILL)
+	}
 	require.NoError(t, os.RemoveAll(filepath.Join(d.directory, "data-1")))
 	require.NoError(t, os.Truncate(filepath.Join(d.directory, "nodes.log"), 0))
 	d.startNodeWithConfig("a-0", firstFile)
+	return d
+}
+
+func TestEmptiedFirstNodeRefusesBootstrap(t *testing.T) {
+	t.Parallel()
+	d := startEmptiedFirstNode(t, "a-0")
 	d.waitForLogText("node 2 is not in this node's cluster configuration")
 	d.requireRefusal("the node with ID 2 has cluster ID", "bootstrap", "--config=other.toml")
+}
+
+func TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown(t *testing.T) {
+	t.Parallel()
+	d := startEmptiedFirstNode(t, "a-0", "b-0")
+	run := d.startTool("bootstrap", "--config=other.toml")
+	assert.Error(knownissue.ExpectFailure(t, "bootstrap-of-unreached-first-node"), run.command.Wait(), "bootstrap created a second cluster")
+	t.Log(&run.output)
 }

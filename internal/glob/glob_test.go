@@ -6,6 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"leasekv/internal/knownissue"
 )
 
 func TestMatch(t *testing.T) {
@@ -21,6 +25,14 @@ func TestMatch(t *testing.T) {
 			t.Errorf("pattern %q on %q gives %t", test.pattern, test.text, isMatch)
 		}
 	}
+}
+
+// Valkey on x86-64 compares signed bytes, so the range is from -1 to 'm'.
+func TestRangeWithByteOver127MatchesAsInValkey(t *testing.T) {
+	pattern := []byte("[m-\xff]")
+	marker := knownissue.ExpectFailure(t, "pattern-range-is-unsigned")
+	assert.True(marker, Match(pattern, []byte("a")))
+	assert.False(marker, Match(pattern, []byte("z")))
 }
 
 func FuzzMatch(f *testing.F) {
