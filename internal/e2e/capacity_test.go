@@ -11,11 +11,32 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/status"
+	"leasekv/internal/topology"
 )
 
 // TestNodeSurvivesItsLimits fills the index while idle clients hold every file descriptor that they can get.
 func TestNodeSurvivesItsLimits(t *testing.T) {
-	const fileLimit, batchKeyCount = 256, 1000
+	const fileLimit = 256
+	node, client := startSmallNode(t, fileLimit)
+	setValue(t, client, "card", "ok")
+	for range 2 * fileLimit {
+		connection, err := net.Dial("tcp", node.ClientAddress)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+	}
+
+	fillIndex(t, client)
+	setValue(t, client, "card", "frozen")
+	requireValue(t, client, "card", "frozen")
+	waitUntil(t, func() error { return client.Del(t.Context(), "{0}0").Err() })
+	answer, err := admin.NewClient(node.AdminAddress).GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, status.CapacityExhausted, answer.Shortage.Kind)
+	require.GreaterOrEqual(t, answer.IndexUsageRatio, 1.0)
+}
+
+// startSmallNode starts a cluster of one node, with a memory_limit of 64 MiB and fileLimit file descriptors.
+func startSmallNode(t *testing.T, fileLimit int) (topology.Node, *redis.Client) {
 	d := newDeployment(t)
 	d.runTool("init", "--site=a:a:127.0.0.1", "--ranges=4", fmt.Sprint("--base-port=", findBasePort()),
 		"--insecure", "--clock=none", "--set=memory_limit=64MiB")
@@ -26,14 +47,12 @@ func TestNodeSurvivesItsLimits(t *testing.T) {
 	d.processes[node.Name] = &nodeProcess{id: node.ID, command: command}
 	d.runTool("bootstrap")
 	d.waitUntilReady()
-	client := d.connectToNode(node.Name)
-	setValue(t, client, "card", "ok")
-	for range 2 * fileLimit {
-		connection, err := net.Dial("tcp", node.ClientAddress)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-	}
+	return node, d.connectToNode(node.Name)
+}
 
+// fillIndex adds keys until the node answers OOM.
+func fillIndex(t *testing.T, client *redis.Client) {
+	const batchKeyCount = 1000
 	var err error
 	for batchIndex := 0; err == nil; batchIndex++ {
 		require.Less(t, batchIndex, 650, "the index has no limit")
@@ -46,11 +65,4 @@ func TestNodeSurvivesItsLimits(t *testing.T) {
 		}
 	}
 	require.ErrorContains(t, err, "OOM the command would add data, but node a-0 is out of index memory")
-	setValue(t, client, "card", "frozen")
-	requireValue(t, client, "card", "frozen")
-	waitUntil(t, func() error { return client.Del(t.Context(), "{0}0").Err() })
-	answer, err := admin.NewClient(node.AdminAddress).GetStatus(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, status.CapacityExhausted, answer.Shortage.Kind)
-	require.GreaterOrEqual(t, answer.IndexUsageRatio, 1.0)
 }
