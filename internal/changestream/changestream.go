@@ -53,7 +53,7 @@ type Change struct {
 type ChangeDeadlines struct {
 	// ExpiredAt is the deadline of the key if the change is its expiry.
 	ExpiredAt Time
-	// RenewedDeadline is the earliest deadline that the change's entry found unexpired, and removed or extended. The entry
+	// RenewedDeadline is the earliest deadline that the change's entry found unexpired, and may have renewed. The entry
 	// and all before it in its range began before that deadline, so every cut from then on includes them, whatever their Time.
 	RenewedDeadline Time
 }

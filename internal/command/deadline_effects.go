@@ -22,9 +22,9 @@ func (e *evaluation) listExpiredDeadlines() (deadlines []int64) {
 }
 
 func (e *evaluation) findRenewedDeadline(records []storage.Record) (earliest int64) {
-	for keyIndex, state := range e.states {
+	for keyIndex := range e.states {
 		previous := records[keyIndex].ExpiresAt
-		if previous != 0 && !e.hasExpired(previous) && (state.ExpiresAt == 0 || state.ExpiresAt > previous) {
+		if previous != 0 && !e.hasExpired(previous) {
 			earliest = min(cmp.Or(earliest, previous), previous)
 		}
 	}

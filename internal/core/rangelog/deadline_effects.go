@@ -12,7 +12,8 @@ type DeadlineEffects struct {
 	// HasRelativeDeadline is set if the deadline of a key, other than an id-key of ONCE, counts from the entry's
 	// visibility time. No read may then skip the entry after that time (rule R9).
 	HasRelativeDeadline bool
-	// RenewedDeadline is the earliest deadline that the command found unexpired and then extended or removed, with or without its key, or zero.
+	// RenewedDeadline is the earliest deadline that the command found unexpired, or zero. It may have renewed that, or
+	// only read the key; either way it precedes the expiry.
 	RenewedDeadline int64
 	// ExpiredDeadlines is nil, or has an element for each write: the deadline if the write is an expiry, and otherwise zero.
 	ExpiredDeadlines []int64
