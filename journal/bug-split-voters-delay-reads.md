@@ -25,4 +25,9 @@ which the holder's source may do a one-way delay later. They now go on for that 
 
 **Test.** `TestReadsThroughOneFault`, unchanged. Its margin is small.
 
-**Cost.** Twice as many promises while a range is postponed, and writes behind an orphaned intent can become visible a one-way delay later. Neither is measured.
+**Cost.** Twice as many promises while a range is postponed, and writes behind an orphaned intent can become visible a one-way delay later. The traffic is not measured. One write took 142 ms longer (1,592 instead of 1,450); in 60 other paired episodes none took over 20 ms longer.
+
+**A changed test.** The quick `TestFailoverTime` then failed on one write of 1.59 s. It applied its target for nine episodes in ten to four episodes, and now runs 64 seeds instead of 2,
+with the same limits. Over 60 seeds, 4 of 64 episodes with one faulted voter miss that target with the longer postponement of orphans, and 4 of 62 without it.
+An independent checker (a model) rejected 16 seeds, with which 2 of 9 blocks of seeds also fail at 15a9483. With 64, it computed 4% false failures instead of 10%,
+and 98% detection of a fourfold miss rate instead of 34%. Over 144 seeds, 8 of 138 episodes miss the target at 15a9483, and 7 of 141 now.

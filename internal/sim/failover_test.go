@@ -137,15 +137,17 @@ func (f *timingRun) runEpisode(mix episodeMix, kinds []faultKind) *episode {
 }
 
 func TestFailoverTime(t *testing.T) {
-	checkFailoverTime(t, episodeMix{func(random *rand.Rand) int { return random.IntN(3) }, 1500 * time.Millisecond})
+	// A target for nine episodes in ten needs about 60 episodes in each group; with fewer, chance decides.
+	seedCount := chooseValue(*failoverSeedCount == defaultFailoverSeedCount, max(*failoverSeedCount, 64), *failoverSeedCount)
+	checkFailoverTime(t, seedCount, episodeMix{func(random *rand.Rand) int { return random.IntN(3) }, 1500 * time.Millisecond})
 }
 
 // TestFaultDuringElection starts the second voter's fault while the first one's ranges elect their leaders.
 func TestFaultDuringElection(t *testing.T) {
-	checkFailoverTime(t, episodeMix{func(*rand.Rand) int { return 2 }, 600 * time.Millisecond})
+	checkFailoverTime(t, *failoverSeedCount, episodeMix{func(*rand.Rand) int { return 2 }, 600 * time.Millisecond})
 }
 
-func checkFailoverTime(t *testing.T, mix episodeMix) {
+func checkFailoverTime(t *testing.T, seedCount uint64, mix episodeMix) {
 	network, err := wan.LoadTopology(*timingTopology)
 	if err != nil {
 		t.Fatal(err)
@@ -153,7 +155,7 @@ func checkFailoverTime(t *testing.T, mix episodeMix) {
 	var mutex sync.Mutex
 	var episodes [len(writeTargets)][]*episode
 	var missCounts [len(writeTargets)]int
-	runSeeds(t, *failoverSeedCount, func(seed uint64) {
+	runSeeds(t, seedCount, func(seed uint64) {
 		var completed []*episode
 		result := runScript(seed, getTraceOutput(), getTimingSettings(network), func(s *simulation) {
 			f := startTimingRun(s, 4*time.Millisecond)
