@@ -259,3 +259,9 @@ func (s *simulation) injectOperatorRecovery(target *node, downtime time.Duration
 		o.waitUntilDone()
 	}
 }
+
+func (o *operator) requireRefusal(expected error) {
+	if err := o.startCommand().waitUntilDone().err; !errors.Is(err, expected) {
+		o.failf("wrong-plan", "the command ends with %v, expected %v", err, expected)
+	}
+}

@@ -330,12 +330,6 @@ func (s *simulation) recoverWithout(absent ...topology.NodeID) {
 	s.isOperatorOnCall = false
 }
 
-func (o *operator) requireRefusal(expected error) {
-	if err := o.startCommand().waitUntilDone().err; !errors.Is(err, expected) {
-		o.failf("wrong-plan", "the command ends with %v, expected %v", err, expected)
-	}
-}
-
 // requireNoAnswer requires that neither a read nor a write succeeds at the node.
 func (s *simulation) requireNoAnswer(id topology.NodeID) {
 	for _, kind := range []stepKind{getAllStep, setStep} {
