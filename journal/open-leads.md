@@ -41,6 +41,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Raising `lease_period` to a minute 2 s after the voters' start stopped writes for 6 s (2 of 2).
 - A record is repaired only from a voter in the same term, and not after `EIO`. A snapshot repeats if it takes over an hour while keys are deleted, or over 50 s while the source's index is 90% full.
 - `SCAN` waits without a deadline behind a client that does not read. The bound on evaluation applies to a range's step, not to a flush.
+- A node with a `memory_limit` of 64 MiB and a full index once reached 80 MiB. With clients that fill its buffers, the proxy reached 1.2 GiB resident, although it accounts for at most 512 MiB.
 - An import that gets no cursor rewrites a growing checkpoint for each batch.
 - `clock.source = kernel` takes an `esterror` of zero for systemd-timesyncd, so a PTP clock under chronyd may give no bound.
 - The undiagnosed stalls of fault-testing.md, one-machine-runs.md and peak.md did not recur, nor did the change stream's gap of backup.md (24 runs).
@@ -51,4 +52,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - The simulator checks neither the confirmation of users, nor that a majority of voters holds a usable copy of each committed entry.
 - The hint trigger of 256 MiB has no Go test at its real value. With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
+- The fault scenario `all-full-disk`, which CI does not run, expects non-voters to exit although they have nothing to write once the voters have. It fails in 2 of 3 runs, and in 1 of 3 at 15a9483. It should fail their disks first.
+- Since `recover` refuses more, 82 instead of 151 of 300 disaster seeds abandon an epoch.
 - Not tested: real power loss, `node replace` inside another change, over 32 leader changes between backups, and `ONCE`, counters and expiry options against Valkey.
