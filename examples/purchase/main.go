@@ -19,6 +19,8 @@ import (
 // site has separate connection pools, so that a read never waits for a connection that a write occupies.
 type site struct{ reader, writer *redis.ClusterClient }
 
+// connectToSite needs one address because each site of "leasekv dev" has one node. For a larger site, put the cluster
+// client ports of at least two nodes into Addrs.
 func connectToSite(address string) site {
 	connect := func(timeout time.Duration, retryCount int) *redis.ClusterClient {
 		return redis.NewClusterClient(&redis.ClusterOptions{
