@@ -3,14 +3,15 @@
 package e2e
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/knownissue"
+	"leasekv/internal/devcluster"
 )
 
 // logCompactionDelay covers the two checkpoint intervals of 10 s for which Raft logs are kept.
@@ -26,7 +27,7 @@ func TestCorruptStoreIsKeptUntilAnotherVoterHasItsWrites(t *testing.T) {
 	for _, node := range voters {
 		require.NoError(t, cluster.KillNode(ctx, node.Name))
 	}
-	damageCheckpoint(t, voters[0])
+	damageStoreFiles(t, voters[0], "index", "index.copy")
 	requireRefusedStart(t, cluster, voters[0], "no other voter that answers has the writes")
 	require.NoError(t, cluster.StartNode(ctx, voters[1].Name))
 	waitUntil(t, func() error { return cluster.StartNode(ctx, voters[0].Name) })
@@ -35,17 +36,40 @@ func TestCorruptStoreIsKeptUntilAnotherVoterHasItsWrites(t *testing.T) {
 
 func TestEveryVoterFindsDamageAtItsStart(t *testing.T) {
 	t.Parallel()
-	cluster, ctx := startFourSites(t), t.Context()
-	voters := cluster.Nodes[:3]
-	setValue(t, connectToNode(t, cluster, voters[0].Name), "card", "frozen")
-	time.Sleep(logCompactionDelay)
-	for _, node := range voters {
-		require.NoError(t, cluster.KillNode(ctx, node.Name))
-		damageCheckpoint(t, node)
-	}
-	marker := knownissue.ExpectFailure(t, "damage-at-start-of-every-voter")
-	for _, node := range voters {
-		assert.NoError(marker, cluster.StartNode(ctx, node.Name))
-		require.NoDirExists(t, filepath.Join(node.DataDirectory, "store.corrupt"))
+	for name, damageStore := range map[string]func(*testing.T, devcluster.Node){
+		"checkpoint": func(t *testing.T, node devcluster.Node) { damageStoreFiles(t, node, "index") },
+		"log": func(t *testing.T, node devcluster.Node) {
+			path := filepath.Join(node.DataDirectory, "store", "000000000001-00000.log")
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			offset := bytes.Index(content, []byte("frozen at "+node.Name))
+			clear(content[offset-60 : offset+4]) // The update's header, the record's header and the key too.
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, ctx := startFourSites(t), t.Context()
+			voters := cluster.Nodes[:3]
+			for _, node := range voters {
+				setValue(t, connectToNode(t, cluster, node.Name), node.Name, "frozen at "+node.Name)
+			}
+			time.Sleep(logCompactionDelay)
+			for _, node := range voters {
+				require.NoError(t, cluster.KillNode(ctx, node.Name))
+				damageStore(t, node)
+			}
+			for _, node := range voters {
+				require.NoError(t, cluster.StartNode(ctx, node.Name))
+			}
+			for _, node := range voters[:2] { // The second voter cannot tell whether the first one's copy is readable.
+				require.NoDirExists(t, filepath.Join(node.DataDirectory, "store.corrupt"))
+			}
+			for _, node := range cluster.Nodes {
+				for _, writer := range voters {
+					requireValue(t, connectToNode(t, cluster, node.Name), writer.Name, "frozen at "+writer.Name)
+				}
+			}
+		})
 	}
 }

@@ -19,8 +19,8 @@ const damagedValue = "a value that is damaged on the disk"
 // overwriteStoredValue writes prefix over damagedValue in the store of node, which must have stored it.
 func overwriteStoredValue(node devcluster.Node, prefix string) error {
 	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*.log"))
-	if err != nil || len(paths) != 1 {
-		return fmt.Errorf("the store has the log segments %v, expected one: %w", paths, err)
+	if err != nil || len(paths) == 0 { // The value is in the first one. A node that notices the damage starts a second.
+		return fmt.Errorf("the store has no log segment: %w", err)
 	}
 	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
 	if err != nil {
@@ -114,8 +114,10 @@ func TestStoreThatIsCorruptAtStartIsFetchedAgain(t *testing.T) {
 	}
 }
 
-func damageCheckpoint(t *testing.T, node devcluster.Node) {
-	require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "store", "index"), []byte("damaged"), 0o600))
+func damageStoreFiles(t *testing.T, node devcluster.Node, names ...string) {
+	for _, name := range names {
+		require.NoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "store", name), []byte("damaged"), 0o600))
+	}
 }
 
 // readStorageFiles returns the files of the store and the Raft log, by path.
@@ -152,6 +154,6 @@ func startSoleVoterWithValue(t *testing.T) (*devcluster.Cluster, devcluster.Node
 func TestCorruptStoreOfSoleVoterIsKept(t *testing.T) {
 	cluster, node := startSoleVoterWithValue(t)
 	require.NoError(t, cluster.StopNode(t.Context(), node.Name))
-	damageCheckpoint(t, node)
+	damageStoreFiles(t, node, "index")
 	requireRefusedStart(t, cluster, node, "this node is the only voter")
 }

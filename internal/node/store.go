@@ -36,10 +36,7 @@ func (s *server) openStore() (func() error, error) {
 	s.capacity.initialLogBases = s.log.GetBases()
 	store, err := logstore.Open(path, options)
 	if errors.Is(err, storage.ErrCorrupt) {
-		if err := s.discardCorruptStore(path, err); err != nil {
-			return nil, err
-		}
-		store, err = logstore.Open(path, options)
+		store, err = s.openCorruptStore(path, options, err)
 	}
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/core/lineage"
+	"leasekv/internal/storage"
 	"leasekv/internal/storage/logstore"
 	"leasekv/internal/topology"
 )
@@ -57,23 +58,42 @@ func (s *server) fetchRecords(id logstore.RecordID) [][]byte {
 	return slices.Concat(answers...)
 }
 
-// discardCorruptStore empties the store at path, which Open has refused with cause, if other voters can replace it.
-func (s *server) discardCorruptStore(path string, cause error) error {
+// openCorruptStore salvages or empties the store at path, which Open has refused with cause.
+// A single other copy may have damage that nobody has read yet, so the store is then kept if possible.
+func (s *server) openCorruptStore(path string, options logstore.Options, cause error) (*logstore.Store, error) {
 	if rangeID, isSoleVoter := findSoleVoterRange(s.GetCluster(), s.self.ID); isSoleVoter {
-		return fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", cause, rangeID)
+		return nil, fmt.Errorf("%w; it is left as it is, because this node is the only voter of range %d", cause, rangeID)
 	}
 	rangesByCopyCount := s.groupRangesByOtherCopyCount(context.Background())
-	if missing := rangesByCopyCount[0]; len(missing) > 0 {
-		return fmt.Errorf("%w; it is left as it is, because no other voter that answers has the writes of %d ranges, such as range %d: start those voters first",
+	missing, hasSingleCopy := rangesByCopyCount[0], len(rangesByCopyCount[1]) > 0
+	// After a failed repair, a salvaged store would probably fail again.
+	if len(missing) > 0 || hasSingleCopy && !errors.Is(cause, logstore.ErrDamageReported) {
+		store, err := logstore.Salvage(path, options)
+		if err == nil {
+			s.logger.Error("the store is damaged, but is kept because fewer than two other voters have its writes; check the disk", "error", cause)
+		}
+		if !errors.Is(err, storage.ErrCorrupt) {
+			return store, err
+		}
+	}
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("%w; it is left as it is, because no other voter that answers has the writes of %d ranges, such as range %d: start those voters first",
 			cause, len(missing), slices.Min(missing))
 	}
+	if err := s.discardCorruptStore(path, cause, hasSingleCopy); err != nil {
+		return nil, err
+	}
+	return logstore.Open(path, options)
+}
+
+func (s *server) discardCorruptStore(path string, cause error, hasSingleCopy bool) error {
 	retainedPath, retainedBytes, err := logstore.MoveAside(path)
 	if err != nil {
 		return fmt.Errorf("rename the corrupt store: %w", err)
 	}
 	s.logger.Error("the store is corrupt: starting with an empty one and fetching the data again; delete retained_path to free its space",
 		"retained_path", retainedPath, "error", cause)
-	if len(rangesByCopyCount[1]) > 0 {
+	if hasSingleCopy {
 		s.logger.Warn("only one other voter has some ranges, and may need records of retained_path; it is deleted once two have them, if the disk is full", "retained_path", retainedPath)
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -118,7 +119,10 @@ func TestMigrationSurvivesPowerLossBeforeEveryFileOperation(t *testing.T) {
 	restarted := node
 	restarted.options.FileSystem = fileSystem.Clone()
 	expected, crashCount := restarted.readContent(t), 0
+	var restartMutex sync.Mutex // The store's background work changes files too.
 	fileSystem.BeforeChange = func(operation, path string) error {
+		restartMutex.Lock()
+		defer restartMutex.Unlock()
 		require.NoError(t, disk.OS{}.Remove(filepath.Join(node.path, lockFileName))) // The interrupted opening holds it.
 		restarted.options.FileSystem = fileSystem.Crash(random)
 		storagetest.RequireEqual(t, fmt.Sprintf("content after a power loss before %s of %s", operation, path), restarted.readContent(t), expected)

@@ -35,7 +35,27 @@ func (s *Store) getCheckpointInterval() int64 {
 
 func (s *Store) getCheckpointBytes() int64 { return s.entryCount*entryBytes + s.metadataBytes }
 
+// countSealedBytes returns the size of the sealed log segments from firstNumber on. It requires writeMutex.
+func (s *Store) countSealedBytes(firstNumber uint64) int64 {
+	sealedBytes := -s.getActiveSegment().size
+	for _, counted := range s.getSegmentsFrom(firstNumber) {
+		sealedBytes += counted.size
+	}
+	return sealedBytes
+}
+
+func (s *Store) isCheckpointDue() bool {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.countSealedBytes(s.firstReplayedNumber) >= s.getCheckpointInterval() || s.lastDamagedNumber >= s.firstReplayedNumber
+}
+
 func (s *Store) writeCheckpointIfDue() error {
+	if !s.hasSpace(s.options.DiskReserveBytes / 4) {
+		if err := s.removeCheckpointCopy(); err != nil {
+			return err
+		}
+	}
 	if !s.hasSpace(0) {
 		return nil
 	}
@@ -43,15 +63,9 @@ func (s *Store) writeCheckpointIfDue() error {
 	s.recentWrites.addTerm(time.Now(), 0)
 	_, err := s.prepareAppend() // After a Clear, the active segment may be mostly garbage and due to be sealed.
 	err = s.recordFailure("checkpoint", err)
-	intervalBytes, checkpointBytes := s.getCheckpointInterval(), s.getCheckpointBytes()
-	active := s.getActiveSegment()
-	sealedBytes := -active.size
-	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
-		sealedBytes += replayed.size
-	}
-	isDue := sealedBytes >= intervalBytes || s.lastDamagedNumber >= s.firstReplayedNumber
+	active, checkpointBytes := s.getActiveSegment(), s.getCheckpointBytes()
 	s.writeMutex.Unlock()
-	if err != nil || !isDue || !s.hasSpace(checkpointBytes) {
+	if err != nil || !s.isCheckpointDue() || !s.hasSpace(checkpointBytes-s.checkpointCopyBytes.Load()) {
 		return err
 	}
 	if err := s.writeCheckpoint(active.number); !errors.Is(err, errClosing) {
@@ -90,6 +104,9 @@ func (w *pacedWriter) flushBuffer() error {
 
 // writeCheckpoint has one caller at a time. The segment firstReplayedNumber was active before the call.
 func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
+	if err := s.removeCheckpointCopy(); err != nil {
+		return err
+	}
 	path := s.getPath(checkpointName)
 	file, err := s.fileSystem.OpenFile(path+disk.TemporarySuffix, os.O_CREATE|os.O_TRUNC)
 	if err != nil {
@@ -133,7 +150,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	s.writeMutex.Unlock()
 	s.syncMutex.Unlock()
 	s.collectionSignal.notify()
-	return s.removeHints(func(number uint64) bool { return number < firstReplayedNumber })
+	return s.removeHints(0, func(number uint64) bool { return number < firstReplayedNumber })
 }
 
 func (s *Store) writeRange(writer *pacedWriter, rangeID topology.RangeID) error {
@@ -220,7 +237,7 @@ func readCheckpointHeader(reader *recordReader) (header checkpointHeader, _ erro
 
 // loadCheckpoint also returns the address that the log must reach.
 func (s *Store) loadCheckpoint() (header checkpointHeader, endAddress uint64, _ error) {
-	file, err := s.fileSystem.OpenFile(s.getPath(checkpointName), 0)
+	file, err := s.fileSystem.OpenFile(s.getPath(s.options.getCheckpointName()), 0)
 	if err != nil {
 		return header, 0, err
 	}
@@ -243,7 +260,7 @@ func (s *Store) loadCheckpoint() (header checkpointHeader, endAddress uint64, _ 
 		}
 	}
 	if err != nil {
-		return header, 0, fmt.Errorf("%s near offset %d: %w", checkpointName, reader.offset, err)
+		return header, 0, fmt.Errorf("%s near offset %d: %w", s.options.getCheckpointName(), reader.offset, err)
 	}
 	file.Advise(disk.Evict, 0, 0)
 	return header, endAddress, nil

@@ -62,7 +62,7 @@ func (s *Store) writeHints() error {
 func (s *Store) writeHint(sealed *segment) error {
 	hint, err := s.buildHint(sealed)
 	if err != nil || hint == nil {
-		return err
+		return s.handleScanError(sealed, err)
 	}
 	file, err := s.fileSystem.OpenFile(s.getPath(sealed.getHintName()), os.O_CREATE|os.O_TRUNC)
 	if err != nil {
@@ -78,19 +78,32 @@ func (s *Store) writeHint(sealed *segment) error {
 	return errors.Join(err, file.Close())
 }
 
-// buildHint returns nil if the hint exceeds the size of a record. Of the headers that only set the applied position,
-// it keeps the last one of each range.
+// buildHint returns nil if the hint exceeds the size of a record.
 func (s *Store) buildHint(sealed *segment) (record, error) {
 	sample, err := sampleSegment(sealed.file, sealed.size)
 	if err != nil {
 		return nil, err
 	}
 	hint := appendIntegers(beginRecord(make([]byte, 0, sealed.size/16), hintKind, 0), uint64(sample.size), sample.digest)
-	reader, positions := recordReader{file: s.newSequentialReader(sealed, &s.hintYielder)}, map[topology.RangeID]storage.Position{}
+	reader := recordReader{file: s.newSequentialReader(sealed, &s.hintYielder)}
+	if _, err := reader.readAfterOwner(); err != nil {
+		return nil, sealed.wrapError(reader.offset, err)
+	}
+	if hint, err = s.appendIndexChanges(hint, sealed, &reader, sealed.size, maxUpdateBytes/2); err != nil || reader.offset < sealed.size {
+		return nil, err
+	}
+	finishRecord(hint)
+	return hint, nil
+}
+
+// appendIndexChanges appends the effect of reader's batches, until it reaches endOffset or hint has maxBytes.
+// Of the headers that only set the applied position, it keeps the last one of each range.
+func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *recordReader, endOffset int64, maxBytes int) ([]byte, error) {
+	positions := map[topology.RangeID]storage.Position{}
 	var batch replayedBatch
-	for _, err = reader.readAfterOwner(); err == nil && reader.offset < sealed.size && len(hint) < maxUpdateBytes/2; {
-		if err = s.readBatch(&reader, sealed.slot, &batch); err != nil {
-			break
+	for reader.offset < endOffset && len(hint) < maxBytes {
+		if err := s.readBatch(reader, source.slot, &batch); err != nil {
+			return nil, source.wrapError(reader.offset, err)
 		}
 		for header, entries := range batch.iterateUpdates() {
 			if header.isClear {
@@ -107,13 +120,9 @@ func (s *Store) buildHint(sealed *segment) (record, error) {
 			}
 		}
 	}
-	if err != nil || reader.offset < sealed.size {
-		return nil, sealed.wrapError(reader.offset, err)
-	}
 	for _, rangeID := range slices.Sorted(maps.Keys(positions)) {
 		hint = (&updateHeader{rangeID: rangeID, state: storage.RangeState{Applied: positions[rangeID]}}).appendTo(hint)
 	}
-	finishRecord(hint)
 	return hint, nil
 }
 
@@ -153,14 +162,15 @@ func (s *Store) applyHint(hint record, batch *replayedBatch) error {
 	return nil
 }
 
-// removeHints removes the hints of the segments whose number isObsolete accepts.
-func (s *Store) removeHints(isObsolete func(number uint64) bool) error {
+// removeHints removes the hints and summaries of the segments whose number isObsolete accepts, except the summary keptSummaryNumber.
+func (s *Store) removeHints(keptSummaryNumber uint64, isObsolete func(number uint64) bool) error {
 	names, err := s.fileSystem.ListDirectory(s.directory)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if parsed, _ := parseSegmentName(name); parsed.getHintName() == name && isObsolete(parsed.number) {
+		parsed, _ := parseSegmentName(name)
+		if (name == parsed.getHintName() || name == parsed.getSummaryName() && parsed.number != keptSummaryNumber) && isObsolete(parsed.number) {
 			if err := s.fileSystem.Remove(s.getPath(name)); err != nil {
 				return err
 			}

@@ -14,14 +14,18 @@ import (
 	"leasekv/internal/storage/disk"
 )
 
-// appendOwner appends the record that binds a file to this store. hashKey is random and constant, also in a store of
-// format 1, so the instance ID is derived from it.
+// appendOwner appends the record that binds a file to this store.
 func (s *Store) appendOwner(buffer []byte) []byte {
 	start, owner := len(buffer), s.options.Ownership.Owner
-	owner.InstanceID = siphash.Hash(s.hashKey[0], s.hashKey[1], []byte("instance ID"))
+	owner.InstanceID = s.getInstanceID()
 	buffer = owner.AppendTo(beginRecord(buffer, ownerKind, 0))
 	finishRecord(buffer[start:])
 	return buffer
+}
+
+// getInstanceID derives the ID from hashKey, which is random and constant, also in a store of format 1.
+func (s *Store) getInstanceID() uint64 {
+	return siphash.Hash(s.hashKey[0], s.hashKey[1], []byte("instance ID"))
 }
 
 func (r record) isOwner() bool { return len(r) == ownerRecordBytes && r.getKind() == ownerKind }
@@ -49,6 +53,7 @@ type ownerCheck struct {
 	// manifest is nil unless the checkpoint has format 2 and a valid start.
 	manifest manifest
 	reader   recordReader
+	options  Options
 }
 
 // CheckOwner verifies that the files in directory belong to one store of options.Ownership, and modifies nothing.
@@ -58,13 +63,13 @@ func CheckOwner(directory string, options Options) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if index := slices.Index(names, checkpointName); index > 0 {
+	if index := slices.Index(names, options.getCheckpointName()); index > 0 {
 		names[0], names[index] = names[index], names[0]
 	}
-	check := ownerCheck{InstanceCheck: storage.InstanceCheck{Ownership: options.Ownership}, reader: recordReader{chunkBytes: sampleBytes}}
+	check := ownerCheck{InstanceCheck: storage.InstanceCheck{Ownership: options.Ownership}, reader: recordReader{chunkBytes: sampleBytes}, options: options}
 	var damage error
 	for _, name := range names {
-		if _, isSegment := parseSegmentName(name); !isSegment && name != checkpointName && name != syncMarkName && name != damageReportName {
+		if _, isSegment := parseSegmentName(name); !isSegment && !isRedundantFile(name) && name != options.getCheckpointName() && name != syncMarkName && name != damageReportName {
 			continue // The store never reads it.
 		}
 		path := filepath.Join(directory, name)
@@ -85,8 +90,11 @@ func CheckOwner(directory string, options Options) error {
 func (c *ownerCheck) checkContent(path string, file disk.File) error {
 	c.reader.resetTo(file)
 	name := filepath.Base(path)
-	if name == checkpointName {
+	if name == c.options.getCheckpointName() {
 		return c.checkCheckpoint(path)
+	}
+	if isRedundantFile(name) {
+		return c.checkRedundantFile(path)
 	}
 	parsed, isSegment := parseSegmentName(name)
 	listed, isListed := c.manifest[parsed.number]
@@ -107,6 +115,16 @@ func (c *ownerCheck) checkContent(path string, file disk.File) error {
 	isTorn := first == nil && name != damageReportName // A damage report of format 1 is plain text.
 	if c.manifest != nil && !first.isOwner() && !isTorn {
 		return c.Ownership.NewFormat1Error(path)
+	}
+	return nil
+}
+
+// checkRedundantFile ignores damage. The owner is one of the first two records.
+func (c *ownerCheck) checkRedundantFile(path string) error {
+	for range 2 {
+		if next, _ := c.reader.readRecord(); next.isOwner() {
+			return c.CheckFile(path, storage.DecodeOwner(next.getBody()))
+		}
 	}
 	return nil
 }
@@ -142,6 +160,8 @@ func (c *ownerCheck) checkListedSegment(path string, file disk.File, listed segm
 	switch {
 	case err != nil:
 		return err
+	case isDamaged && size >= listed.size && c.options.isSalvaging:
+		return nil // The damage may cover the owner record.
 	case hasOwner && size < listed.size, !hasOwner && isDamaged:
 		return fmt.Errorf("offset %d: %w", c.reader.offset, errInvalidRecord)
 	case !hasOwner:

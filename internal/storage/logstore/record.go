@@ -46,6 +46,7 @@ const (
 	ownerKind                                 // storage.Owner. Since format 2 it is the second record of a checkpoint, and the first of any other file.
 	manifestKind                              // number[8] size[8] digest[8] for each segment
 	hintKind                                  // The segment's size[8] and digest[8], then update and move records. It is the only record of a hint file.
+	summaryKind                               // The log addresses of its start[8] and end[8], then records as in hintKind.
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

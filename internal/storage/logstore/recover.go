@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -30,16 +31,16 @@ func (s *Store) recoverState() error {
 	if err := disk.CreateDirectory(s.fileSystem, s.directory, disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
-	if report, err := disk.ReadFile(s.fileSystem, s.getPath(damageReportName)); err == nil {
-		return fmt.Errorf("%w: the file %s reports: %s", storage.ErrCorrupt, s.getPath(damageReportName), trimOwner(report))
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if report, err := disk.ReadFile(s.fileSystem, s.getPath(damageReportName)); err == nil && !s.options.isSalvaging {
+		return fmt.Errorf("%w: %w: the file %s reports: %s", storage.ErrCorrupt, ErrDamageReported, s.getPath(damageReportName), trimOwner(report))
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	names, err := s.fileSystem.ListDirectory(s.directory)
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(names, checkpointName) {
+	if !slices.Contains(names, s.options.getCheckpointName()) {
 		if err := s.createStore(names); err != nil {
 			return err
 		}
@@ -60,6 +61,11 @@ func (s *Store) recoverState() error {
 	}
 	if err := s.prepareSamples(header.manifest); err != nil {
 		return err
+	}
+	if s.options.isSalvaging {
+		if err := s.finishSalvage(); err != nil {
+			return err
+		}
 	}
 	if header.version == 1 {
 		if err := s.migrateStore(); err != nil {
@@ -102,8 +108,9 @@ func (s *Store) recoverLog(requiredAddress logAddress, revision uint64) error {
 // createStore writes the first checkpoint, which precedes every other file.
 func (s *Store) createStore(names []string) error {
 	for _, name := range names {
-		if parsed, isSegment := parseSegmentName(name); isSegment || name == syncMarkName || name == parsed.getHintName() {
-			return fmt.Errorf("%w: the file %s is missing", storage.ErrCorrupt, checkpointName)
+		parsed, isSegment := parseSegmentName(name)
+		if isSegment || s.options.isSalvaging || name == syncMarkName || name == parsed.getHintName() || isRedundantFile(name) {
+			return fmt.Errorf("%w: the file %s is missing", storage.ErrCorrupt, s.options.getCheckpointName())
 		}
 		if !strings.HasSuffix(name, disk.TemporarySuffix) && name != "lost+found" && name != retainedName {
 			return fmt.Errorf("the directory holds %s, which is not a file of this storage engine", name)
@@ -180,9 +187,15 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 			err = start.decodeIntegers(segmentStartKind, &previousEnd)
 			_ = start.decodeIntegers(segmentStartKind, &previousEnd, &previousDigest) // Format 1 has no digest.
 		}
-		if errors.Is(err, errInvalidRecord) || index == 0 && replayed.number != s.firstReplayedNumber ||
-			err == nil && index > 0 && (logAddress(previousEnd) != endAddress || previousDigest != previous.digest) {
+		hasDiverged := previousDigest != previous.digest && endAddress.getNumber() != s.lastDamagedNumber
+		if index == 0 && replayed.number != s.firstReplayedNumber || err == nil && index > 0 && (logAddress(previousEnd) != endAddress || hasDiverged) {
 			break
+		}
+		if errors.Is(err, errInvalidRecord) {
+			var isApplied bool
+			if isApplied, err = s.replaySummary(replayed, cmp.Or(endAddress, replayed.getAddress(0)), &reader); !isApplied {
+				break
+			}
 		}
 		if err == nil {
 			endAddress, err = s.replaySegment(replayed, &reader, &batch)
@@ -208,12 +221,13 @@ func (s *Store) replaySegment(replayed *segment, reader *recordReader, batch *re
 	reader.file, reader.chunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes}, 0
 	for {
 		endAddress := replayed.getAddress(reader.offset)
-		if err := s.readBatch(reader, replayed.slot, batch); errors.Is(err, errInvalidRecord) {
-			return endAddress, nil
-		} else if err != nil {
+		if err := s.readBatch(reader, replayed.slot, batch); err == nil {
+			s.replayBatch(batch)
+		} else if !errors.Is(err, errInvalidRecord) {
 			return 0, err
+		} else if isApplied, err := s.replaySummary(replayed, endAddress, reader); !isApplied || err != nil {
+			return endAddress, err
 		}
-		s.replayBatch(batch)
 	}
 }
 
@@ -334,7 +348,7 @@ func (s *Store) truncateLog(endAddress logAddress) error {
 		}
 	}
 	s.hintedNumber = min(s.hintedNumber, max(endAddress.getNumber(), 1)-1) // The last segment is active again.
-	if err := s.removeHints(func(number uint64) bool { return number > s.hintedNumber }); err != nil {
+	if err := s.removeHints(s.lastDamagedNumber, func(number uint64) bool { return number > s.hintedNumber }); err != nil {
 		return err
 	}
 	if err := s.fileSystem.SyncDirectory(s.directory); err != nil {

@@ -170,15 +170,11 @@ func (s *Store) findIndexOfRecord(expected *rangeEntry, holder *segment) *rangeI
 func (s *Store) replaceDamagedRecord(damaged *rangeEntry, holder *segment, write storage.Write) (err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if holder == s.getActiveSegment() {
-		err = s.startSegment()
+	if !holder.isCold {
+		err = s.excludeFromReplay(holder)
 	}
 	if err == nil && s.findIndexOfRecord(damaged, holder) != nil {
 		_, err = s.appendBatch([]storage.Update{{Range: damaged.rangeID, Writes: []storage.Write{write}}})
-	}
-	if !holder.isCold {
-		s.lastDamagedNumber = max(s.lastDamagedNumber, holder.number)
-		s.checkpointSignal.notify()
 	}
 	return s.recordFailure("repair a record", err)
 }

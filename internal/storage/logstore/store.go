@@ -55,6 +55,8 @@ type Options struct {
 	// FetchRecords, unless nil, returns the results of ReadRecords at other stores, to replace a damaged record.
 	FetchRecords func(RecordID) [][]byte
 
+	isSalvaging, usesCheckpointCopy bool
+
 	minSegmentBytes int64
 	isManual        bool   // Tests run the background work themselves.
 	interleaveWork  func() // Tests run other work wherever background work may pause.
@@ -113,7 +115,7 @@ type Store struct {
 	entryCount, metadataBytes int64
 	// firstReplayedNumber is the first segment that the durable checkpoint needs. Of the log, only earlier ones are collected.
 	firstReplayedNumber uint64
-	lastDamagedNumber   uint64 // Of a log segment with a repaired record, which replay could not read.
+	lastDamagedNumber   uint64 // Of a log segment with damage, which replay could not read.
 	// cursorOpenTimes has the open cursors. slowCursorSeenAt is when one was last known to exceed slowCursorAge.
 	cursorOpenTimes  map[*cursor]time.Time
 	slowCursorSeenAt time.Time
@@ -129,6 +131,9 @@ type Store struct {
 
 	hintedNumber uint64 // Of the last segment that needs no further hint.
 	hintYielder  yielder
+	summaries    summaryWriter
+
+	checkpointCopyBytes atomic.Int64 // Zero unless the checkpoint has a current copy.
 
 	checkpointBuffer  []byte
 	checkpointYielder yielder
@@ -138,9 +143,9 @@ type Store struct {
 	collector    collector
 	repairs      repairState
 
-	writebackSignal, hintSignal, checkpointSignal, collectionSignal signal
-	closing                                                         chan struct{}
-	workers                                                         sync.WaitGroup
+	writebackSignal, hintSignal, summarySignal, checkpointSignal, collectionSignal signal
+	closing                                                                        chan struct{}
+	workers                                                                        sync.WaitGroup
 }
 
 // signal wakes one goroutine. Notifications are merged.
@@ -161,9 +166,9 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		options: options, fileSystem: options.getFileSystem(), directory: directory,
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
-		closing: make(chan struct{}), repairs: repairState{records: map[logAddress]record{}}, cursorOpenTimes: map[*cursor]time.Time{},
+		summarySignal: make(signal, 1), closing: make(chan struct{}), repairs: repairState{records: map[logAddress]record{}}, cursorOpenTimes: map[*cursor]time.Time{},
 	}
-	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
+	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.summaries.yielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
 		*y = s.newYielder()
 	}
 	var err error
@@ -178,7 +183,13 @@ func Open(directory string, options Options) (*Store, error) {
 	if !options.isManual {
 		s.startWorker("writeback", s.writebackSignal, func() error { return s.writeBackLog(syncIntervalBytes) })
 		s.startWorker("write hints", s.hintSignal, s.writeHintsIfDue)
-		s.startWorker("checkpoint", s.checkpointSignal, s.writeCheckpointIfDue)
+		s.startWorker("write summaries", s.summarySignal, s.writeSummaries)
+		s.startWorker("checkpoint", s.checkpointSignal, func() error {
+			if err := s.writeCheckpointIfDue(); err != nil {
+				return err
+			}
+			return s.copyCheckpointIfDue()
+		})
 		s.startWorker("collect garbage", s.collectionSignal, s.collectGarbage)
 		s.startWorker("populate cache", s.cache.growthSignal, s.populateCache)
 		s.startWorker("purge tombstones", nil, func() error { return s.purgeOldTombstones(time.Now()) })
@@ -277,6 +288,9 @@ func (s *Store) Close() error {
 	close(s.closing)
 	s.workers.Wait()
 	err := s.Sync()
+	if err == nil && !s.options.isManual {
+		err = s.writeSummaries()
+	}
 	s.failure.CompareAndSwap(nil, &fs.ErrClosed)
 	return errors.Join(err, s.closeFiles())
 }

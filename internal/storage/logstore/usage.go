@@ -16,7 +16,7 @@ func (s *Store) GetUsage() capacity.Usage {
 		s.usage = capacity.Usage{
 			IndexBytes: s.entryCount * indexBytesPerKey, InitialIndexBytes: s.usage.InitialIndexBytes,
 			FileCount:           int64(len(s.segments) + len(s.coldSegments)),
-			StoreBytes:          s.segmentBytes + checkpointBytes,
+			StoreBytes:          s.segmentBytes + checkpointBytes + s.checkpointCopyBytes.Load(),
 			ProjectedStoreBytes: s.liveBytes*(100+limitPercent)/100 + 2*checkpointBytes,
 		}
 		s.writeMutex.Unlock()

@@ -90,6 +90,7 @@ func (s *Store) writeBackLog(minSyncBytes int64) (err error) {
 func (s *Store) Sync() error { return s.writeBackLog(1) }
 
 func (s *Store) syncSegments(pending []*segment) error {
+	defer s.summarySignal.notify()
 	if pending[len(pending)-1].number != s.syncedAddress.getNumber() {
 		defer s.hintSignal.notify()
 		if err := s.fileSystem.SyncDirectory(s.directory); err != nil {

@@ -1,0 +1,126 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+	"leasekv/internal/storage/storagetest"
+)
+
+func (h *harness) writeRedundancy() {
+	require.NoError(h.t, errors.Join(h.store.Sync(), h.store.writeSummaries(), h.store.copyCheckpointIfDue()))
+}
+
+// copyFiles returns the files as a killed process leaves them.
+func (h *harness) copyFiles() (_ *storagetest.FileSystem, paths []string) {
+	copied := storagetest.NewFileSystem()
+	names, err := h.fileSystem.ListDirectory(testDirectory)
+	require.NoError(h.t, errors.Join(err, disk.CreateDirectory(copied, testDirectory, disk.PrivateDirectoryMode)))
+	for _, name := range names {
+		content, err := disk.ReadFile(h.fileSystem, h.store.getPath(name))
+		require.NoError(h.t, errors.Join(err, disk.ReplaceFile(copied, h.store.getPath(name), content, disk.PrivateFileMode)))
+		paths = append(paths, h.store.getPath(name))
+	}
+	return copied, paths
+}
+
+func (h *harness) salvageStore(fileSystem *storagetest.FileSystem) (*Store, error) {
+	options := h.store.options
+	options.FileSystem = fileSystem
+	return Salvage(testDirectory, options)
+}
+
+func (w *workload) damageFile(t *testing.T, fileSystem *storagetest.FileSystem, path string) (description string) {
+	content, err := disk.ReadFile(fileSystem, path)
+	require.NoError(t, err)
+	start := w.random.IntN(len(content)) * min(w.random.IntN(8), 1)
+	end := min(start+1<<w.random.IntN(12), len(content))
+	for index := start; index < end; index++ {
+		content[index] ^= byte(1 + w.random.IntN(255))
+	}
+	require.NoError(t, disk.ReplaceFile(fileSystem, path, content, disk.PrivateFileMode))
+	return fmt.Sprintf("bytes %d to %d of %s", start, end, path)
+}
+
+// Damage to one file never loses the index. Damage to several yields the same index or ErrCorrupt.
+func TestSalvageRestoresIndex(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		h, w, refusalCount := newHarness(t, true), newWorkload(seed), 0
+		w.hasHints = seed%2 == 1
+		for round := range 100 {
+			require.NoError(t, h.store.Apply([]storage.Update{{Metadata: []byte{byte(round)}}, {Range: workloadRangeCount, Metadata: []byte{0}}}))
+			for range w.random.IntN(20) {
+				require.NoError(t, w.runStep(h))
+			}
+			if round%10 == 0 {
+				h.Restart()
+			}
+			h.writeRedundancy()
+			damaged, paths := h.copyFiles()
+			description, isRecoverable := w.damageFile(t, damaged, paths[w.random.IntN(len(paths))]), round%4 != 0
+			for count := 0; count < 4 && !isRecoverable && description[len(description)-len(syncMarkName):] != syncMarkName; count++ {
+				w.damageFile(t, damaged, paths[w.random.IntN(len(paths)-1)]) // Without the sync mark, damage is a torn write.
+			}
+			if store, err := openTestStore(damaged.DiscardUnsynced(), true); err == nil {
+				require.NoError(t, store.Close())
+				continue
+			}
+			refusalCount++
+			for range 2 { // The process may end before its first checkpoint.
+				store, err := h.salvageStore(damaged)
+				if !isRecoverable && errors.Is(err, storage.ErrCorrupt) {
+					break
+				}
+				require.NoError(t, err, description)
+				storagetest.RequireEqual(t, "index after damage to "+description, getRangeContents(store), getRangeContents(h.store))
+				require.NoError(t, errors.Join(store.Sync(), store.writeSummaries(), store.Close()))
+			}
+		}
+		require.Greater(t, refusalCount, 20)
+	}
+}
+
+func TestSalvagedStoreOpensAfterCheckpoint(t *testing.T) {
+	h := newHarness(t, true)
+	require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 1, Exists: true}))
+	h.writeRedundancy()
+	_, err := h.store.segments[0].file.WriteAt([]byte("damage"), 100)
+	require.NoError(t, err)
+	require.Error(t, errors.Join(h.store.recordFailure("read", errInvalidRecord), h.store.Close()))
+	_, err = openTestStore(h.fileSystem, true)
+	require.ErrorIs(t, err, ErrDamageReported)
+	h.store, err = h.salvageStore(h.fileSystem)
+	require.NoError(t, err)
+	require.NoError(t, h.store.writeCheckpointIfDue())
+	h.Restart()
+	require.EqualValues(t, 1, h.store.CountKeys(0))
+}
+
+func TestBackgroundWorkReplacesDamagedFiles(t *testing.T) {
+	for name, runWork := range map[string]func(*Store) error{
+		"hints": (*Store).writeHints, "summaries": (*Store).writeSummaries, "copy": (*Store).copyCheckpointIfDue,
+	} {
+		h, _ := newDamagedHarness(t)
+		h.store.options.minSegmentBytes = maxSegmentBytes // Only the damage makes a checkpoint due.
+		require.NoError(t, disk.ReplaceFile(h.fileSystem, h.store.getPath(checkpointName), []byte("damaged"), disk.PrivateFileMode))
+		require.NoError(t, errors.Join(runWork(h.store), h.store.writeCheckpointIfDue()), name)
+		h.Restart()
+		require.EqualValues(t, 100, h.store.CountKeys(0), name)
+	}
+}
+
+func TestOutdatedCheckpointCopyIsReplaced(t *testing.T) {
+	h := newHarness(t, true)
+	outdated, err := disk.ReadFile(h.fileSystem, h.store.getPath(checkpointName))
+	require.NoError(t, errors.Join(err, h.store.writeCheckpoint(1)))
+	require.NoError(t, disk.ReplaceFile(h.fileSystem, h.store.getPath(checkpointCopyName), outdated, disk.PrivateFileMode))
+	h.Restart()
+	h.writeRedundancy()
+	require.Equal(t, h.store.sampleFile(checkpointName), h.store.sampleFile(checkpointCopyName))
+}

@@ -1,0 +1,156 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/disk"
+)
+
+// A summary file has the effect of the durable part of a replayed log segment on the index, so that Salvage can continue
+// after damage in the segment. It is an owner record and then summary records, each for the next whole batches.
+// Unlike a hint, it also covers the active segment and depends on none of the segment's bytes. It is never synced.
+const (
+	summaryExtension   = "summary"
+	summaryRecordBytes = 64 << 10 // The batch that reaches this size ends a record.
+)
+
+func (g *segment) getSummaryName() string {
+	return fmt.Sprintf(segmentNameFormat, g.number, g.slot, summaryExtension)
+}
+
+// summaryRecord covers the log from start to end. The first one of a file starts at the end of the previous segment.
+type summaryRecord struct {
+	start, end logAddress
+	encoded    record
+}
+
+// summaryWriter is the state of writeSummaries.
+type summaryWriter struct {
+	endAddress logAddress // The log before it needs no further summary.
+	fileSize   int64      // Of the summary of endAddress's segment.
+	reader     recordReader
+	buffer     []byte
+	yielder    yielder
+}
+
+// iterateSummary yields the valid prefix of the segment's summary.
+func (s *Store) iterateSummary(summarized *segment) iter.Seq[summaryRecord] {
+	return func(yield func(summaryRecord) bool) {
+		file, err := s.fileSystem.OpenFile(s.getPath(summarized.getSummaryName()), 0)
+		if err != nil {
+			return
+		}
+		defer file.Close()
+		reader := recordReader{file: file, maxRecordBytes: 2 * maxUpdateBytes}
+		if owner, _ := reader.readRecord(); !owner.isOwner() || storage.DecodeOwner(owner.getBody()).InstanceID != s.getInstanceID() {
+			return
+		}
+		for {
+			var start, end uint64
+			next, err := reader.readRecord()
+			if err != nil || next.decodeIntegers(summaryKind, &start, &end) != nil || logAddress(end) > summarized.getAddress(summarized.size) ||
+				!yield(summaryRecord{logAddress(start), logAddress(end), next}) {
+				return
+			}
+		}
+	}
+}
+
+// replaySummary applies the summary record that continues the log at validEnd, and moves reader to its end.
+// It may repeat batches before validEnd, as replay does after a checkpoint.
+func (s *Store) replaySummary(damaged *segment, validEnd logAddress, reader *recordReader) (isApplied bool, _ error) {
+	if !s.options.isSalvaging {
+		return false, nil
+	}
+	for next := range s.iterateSummary(damaged) {
+		if next.start <= validEnd && validEnd < next.end && next.end.getNumber() == damaged.number {
+			s.lastDamagedNumber, reader.offset, reader.unread = damaged.number, int64(next.end-damaged.getAddress(0)), nil
+			return true, s.applyHint(next.encoded, &replayedBatch{slot: damaged.slot})
+		}
+	}
+	return false, nil
+}
+
+// writeSummaries extends the summaries to the synced end of the log. It has one caller at a time.
+func (s *Store) writeSummaries() error {
+	s.syncMutex.Lock()
+	syncedAddress := s.syncedAddress
+	s.syncMutex.Unlock()
+	for w := &s.summaries; w.endAddress < syncedAddress && s.hasSpace(s.options.DiskReserveBytes/2); {
+		s.writeMutex.Lock()
+		next := s.getSegmentsFrom(max(w.endAddress.getNumber(), s.firstReplayedNumber))[0]
+		next.referenceCount.Add(1) // A checkpoint may make it collectable meanwhile.
+		endAddress, remainingBytes := min(next.getAddress(next.size), syncedAddress), s.countSealedBytes(next.number)
+		isDamaged := next.number <= s.lastDamagedNumber // Its summary could not be written again.
+		s.writeMutex.Unlock()
+		if next.number > syncedAddress.getNumber() || s.isClosing() && remainingBytes > 2*maxSegmentBytes {
+			return next.releaseReference()
+		}
+		w.endAddress = max(w.endAddress, next.getAddress(0))
+		isSealed := next.number < syncedAddress.getNumber()
+		var err error
+		if !isDamaged && (!isSealed || w.endAddress > next.getAddress(0) || !s.hasCompleteSummary(next)) {
+			err = s.extendSummary(next, endAddress)
+		}
+		if isSealed || isDamaged || err != nil {
+			w.endAddress = next.getAddress(1 << offsetBits)
+		}
+		if err := errors.Join(s.handleScanError(next, err), next.releaseReference()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) hasCompleteSummary(sealed *segment) bool {
+	for next := range s.iterateSummary(sealed) {
+		if next.end == sealed.getAddress(sealed.size) {
+			return true
+		}
+	}
+	return false
+}
+
+// extendSummary covers the segment up to endAddress, which is the durable end of a batch.
+func (s *Store) extendSummary(source *segment, endAddress logAddress) error {
+	w, flags := &s.summaries, os.O_CREATE
+	w.reader.resetTo(s.newSequentialReader(source, &w.yielder))
+	w.reader.offset, w.reader.chunkBytes, w.buffer = int64(w.endAddress-source.getAddress(0)), yieldBytes, w.buffer[:0]
+	startAddress := uint64(w.endAddress)
+	if w.reader.offset == 0 {
+		first, err := w.reader.readAfterOwner()
+		if err == nil {
+			err = first.decodeIntegers(segmentStartKind, &startAddress)
+		}
+		if err != nil {
+			return source.wrapError(0, err)
+		}
+		w.buffer, w.fileSize, flags = s.appendOwner(w.buffer), 0, flags|os.O_TRUNC
+	}
+	file, err := s.fileSystem.OpenFile(s.getPath(source.getSummaryName()), flags)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for endOffset := int64(endAddress - source.getAddress(0)); logAddress(startAddress) < endAddress; w.buffer = w.buffer[:0] {
+		start := len(w.buffer)
+		w.buffer = appendIntegers(beginRecord(w.buffer, summaryKind, 0), startAddress, 0)
+		if w.buffer, err = s.appendIndexChanges(w.buffer, source, &w.reader, endOffset, summaryRecordBytes); err != nil {
+			return err
+		}
+		startAddress = uint64(source.getAddress(w.reader.offset))
+		appendIntegers(w.buffer[:start+hintHeaderBytes-8], startAddress)
+		finishRecord(w.buffer[start:])
+		if err := w.yielder.writeAt(file, w.buffer, w.fileSize); err != nil {
+			return err
+		}
+		w.fileSize += int64(len(w.buffer))
+	}
+	file.Advise(disk.StartWriteback, 0, 0)
+	w.endAddress = endAddress
+	return nil
+}
