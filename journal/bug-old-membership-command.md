@@ -6,8 +6,8 @@
 
 **Cause.** That release sends no digest of the previous record.
 
-**Fix.** The nodes' error says that the command is of an older release. The old binary retries after any error, so the operator must interrupt it.
+**Fix.** The nodes' error says that the command is of an older release. It has status 403, because the old binary retries after any error but a refusal of its credentials.
 
-**Tests.** `TestRecordsOfEarlierReleasesAreSuccessorsOrNameTheCause`.
+**Tests.** `TestRecordsOfEarlierReleasesAreSuccessorsOrNameTheCause`, `TestRecordWithoutDigestGetsACredentialError`.
 
 **Cost.** None.

@@ -12,4 +12,23 @@
 
 **Cost.** More refusals. The configuration has a new optional field, which no digest covers, since earlier releases drop it.
 
-**Not fixed.** Take a cluster that grows by two voter sites while its only holder is cut off, after which the first voter loses its disk. Both old nodes then have the state of a cluster that never grew, where `recover` must work. `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` shows the split. The same holds if the later voters are among a silent minority of the sites. To require every site would close that part, but one dead edge node would then block the recovery.
+## Later voters that no answering node knew
+
+**Symptom.** A cluster grew by two voter sites while its only holder was cut off, and the first voter then lost its disk. `recover` with the first `cluster.toml` resumed the range beside the new voters.
+
+**Fix.** `recover` refuses while a node reports connection attempts of a later member. The membership record lists each configuration until over half of its non-voter sites have replaced it,
+and a command is refused if voters that one of those does not name would be a majority. That set of sites intersects the half that `recover` needs. The check precedes a change, so no fault during one delays it.
+
+**Tests.** `TestRecoveryNoticesLaterVotersThatTryToConnect`, `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`.
+
+**Cost.** With half of the non-voter sites down, the second voter change of three voters, or the third of five, is refused. Earlier releases drop the list, so it protects only changes by upgraded commands and nodes.
+
+**Tried.** Requiring the answer of a sole non-voter site. The scenarios `returning-holder-has-*-epoch` then failed: a cluster must be recoverable without that site.
+
+**No fix exists** if the answering nodes have lost what they knew (restored disks), were removed while cut off, or are the voters of a cluster with at most one non-voter site, and no later voter reaches them.
+Their disks, their messages and the old file then equal those of a cluster that never changed, where `recover` must work. `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` shows the split.
+
+## Two silent voters and an empty one of five
+
+`15a9483` resumed such a range, and this release refuses, which is necessary. The three were a majority, and may have replaced a fourth voter behind a partition. The two silent ones then serve with the replacement,
+and no answering node can know. `TestRecoveryNeedsBothSilentVotersBesideAnEmptyOne` runs that execution.

@@ -12,4 +12,12 @@
 
 **Cost.** Moving the votes of a dead node takes two lease periods longer. If another voter fails in the middle of a swap within one site, the range now completes it. A new voter of an earlier release is still added without a log.
 
-**Not fixed.** An abort still waits for a node that fails after it has begun (`TestNodeThatFailsDuringAnAbortCanBeRemoved`).
+## An abort waited for a failed node
+
+**Symptom.** An abort waited for a node that failed while it got its ranges back, and other changes were refused. Its fix revealed a second case: after the new voter failed during the switch, an abort never ended.
+
+**Cause.** Only a replacement could interrupt an abort. And an abort first waited for the step in progress, which needed the failed voter.
+
+**Fix.** A change that takes ranges or votes from each failed node supersedes the abort. Both replace a switch in progress at once. A second `node abort` does not turn back, since repeating a command follows it.
+
+**Tests.** `TestNodeThatFailsDuringAnAbortCanBeRemoved`, `TestAbortWhoseNodesAnswerIsNotSuperseded`, `TestAbortNeedsNoNewVoterThatFailedDuringTheSwitch`.

@@ -238,6 +238,9 @@ func (r *recoveryRun) explainError(err error) error {
 		return fmt.Errorf("%s: %s", blocked, r.report.describeRefusal())
 	case errors.Is(err, disaster.ErrDataLoss):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)
+	case errors.Is(err, disaster.ErrUnknownMember):
+		return fmt.Errorf("%s, and %w, so later voters may serve them; run the command with the current cluster.toml, "+
+			"or stop the nodes that it lacks permanently and wait for ten lease periods", blocked, err)
 	case errors.Is(err, disaster.ErrOldRelease):
 		return fmt.Errorf("%s, and %w; restart every node with this release, and run the command again", blocked, err)
 	case errors.Is(err, disaster.ErrNoData) && len(r.report.UnreachableNodes) > 0:

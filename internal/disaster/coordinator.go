@@ -96,6 +96,8 @@ var (
 	ErrPartitioned = errors.New("the best copy reaches no majority of the voters")
 	// ErrDataLoss means that a plan is not lossless, in the mode ResumeIfLossless.
 	ErrDataLoss = errors.New("acknowledged writes may be missing")
+	// ErrUnknownMember means that a copy has a NewerNode, which may serve the range with other later voters.
+	ErrUnknownMember = errors.New("a node that joined after this membership version is running")
 	// ErrOldRelease means that a node runs a release that begins epochs in another way.
 	ErrOldRelease = errors.New("a node runs an older release")
 )
@@ -131,6 +133,8 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 		switch {
 		case slices.ContainsFunc(plan.Copies, func(next Copy) bool { return next.ConfigurationRank == 0 }):
 			return ErrOldRelease
+		case slices.ContainsFunc(plan.Copies, func(next Copy) bool { return next.NewerNode >= c.Cluster.GetNextNodeID() }):
+			return ErrUnknownMember
 		case c.Mode == ReportOnly:
 			return ErrBlocked
 		case slices.ContainsFunc(plan.Copies, func(next Copy) bool { return next.ConfigurationRank > c.Cluster.GetID().Rank }):

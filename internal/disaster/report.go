@@ -35,6 +35,8 @@ type Copy struct {
 	Node  topology.NodeID  `json:"node"`
 	// ConfigurationRank is zero in the report of a node of wire version 6.
 	ConfigurationRank uint64 `json:"-"`
+	// NewerNode, unless zero, joined after the node's configuration and has recently tried to connect to it.
+	NewerNode topology.NodeID `json:"-"`
 	// Epoch is the highest that the node has seen begin, and MinEpoch the lowest in which it may be a voter.
 	Epoch    lineage.Epoch `json:"epoch,omitempty"`
 	MinEpoch lineage.Epoch `json:"min_epoch,omitempty"`

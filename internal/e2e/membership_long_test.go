@@ -247,3 +247,20 @@ func TestRecoveryFromABackupThatNamesNoCurrentPeer(t *testing.T) {
 	d.waitUntilReady()
 	d.requireKeys("london-0", keys)
 }
+
+func TestAbortNeedsNoNewVoterThatFailedDuringTheSwitch(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, []string{"a", "b", "c"})
+	keys := d.writeKeys("a-0", 20)
+	d.stopNode("b-0", syscall.SIGTERM) // No vote moves while a voter is down.
+	addition := d.startTool("node", "add", "c-1", "--site=c", d.allocateHost())
+	d.waitForNewNode("c-1", 3)
+	d.startNode("c-1")
+	d.waitForLogText(`step="` + string(topology.StepSwitch))
+	addition.killProcess(t)
+	d.stopNode("c-1", syscall.SIGKILL)
+	d.startNode("b-0")
+	d.runTool("node", "abort")
+	require.Nil(t, d.loadConfig().Cluster.FindNode("c-1"))
+	d.requireKeys("c-0", keys)
+}

@@ -118,7 +118,7 @@ func (e *execution) advance(ctx context.Context) (Progress, error) {
 	default:
 		progress = record.MeasureProgress(statuses)
 		if len(progress.WaitingFor) == 0 {
-			next, err = record.takeStep()
+			next, err = record.takeStep(statuses)
 		}
 	}
 	if err != nil || next == nil {
@@ -185,6 +185,10 @@ func (e *execution) beginChange(ctx context.Context, record *Record, statuses St
 			return nil, fmt.Errorf("range %d has no majority of running voters without %s; %s", rangeID, node.Name, restartAdvice)
 		}
 	}
+	if err := record.checkWitnesses(next.Change.Target, statuses); err != nil {
+		return nil, err
+	}
+	next.UnsupersededClusters = append(record.listUnsupersededClusters(statuses), record.Cluster)
 	next.Change.Commands = append(slices.Clip(next.Change.Commands), e.request.Command)
 	state := RequestState{ID: e.requestID, Command: e.request.Command}
 	for _, node := range next.Change.Target.Nodes {
@@ -200,13 +204,15 @@ func (e *execution) beginChange(ctx context.Context, record *Record, statuses St
 }
 
 // takeStep returns the record with the next version, or without the change if that is complete.
-func (r *Record) takeStep() (*Record, error) {
+func (r *Record) takeStep(statuses Statuses) (*Record, error) {
 	cluster, step, err := r.Cluster.GetNextStep(r.Change.Target)
 	if err != nil {
 		return nil, err
 	}
 	if cluster == nil {
-		return r.endChange(""), nil
+		next := r.endChange("")
+		next.UnsupersededClusters = r.listUnsupersededClusters(statuses)
+		return next, nil
 	}
 	next, change := *r, *r.Change
 	change.Step = step

@@ -9,12 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/disaster"
-	"leasekv/internal/knownissue"
 	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
@@ -84,7 +82,8 @@ func (f *fakeNodes) WriteRecord(_ context.Context, next *Record) (err error) {
 	if err := f.injectFailure(); err != nil {
 		return err
 	}
-	if f.heldClusters == nil && (next.Change == nil || next.Cluster.Version != current.Cluster.Version && next.Change.Step != stepReplace) {
+	isTurning := current.Change != nil && len(next.Requests) > len(current.Requests) && next.Change.Step == topology.StepSwitch
+	if f.heldClusters == nil && !isTurning && (next.Change == nil || next.Cluster.Version != current.Cluster.Version && next.Change.Step != stepReplace) {
 		if !f.isComplete {
 			f.t.Fatalf("revision %d follows before the nodes have completed version %d", next.Revision, current.Cluster.Version)
 		}
@@ -255,7 +254,20 @@ func TestNodeThatFailsDuringAnAbortCanBeRemoved(t *testing.T) {
 	nodes := interruptRemoval(t)
 	nodes.afterWrite = func() error { nodes.downNames = "a0"; return nil }
 	require.ErrorIs(t, nodes.runRequest(NewAbort(), 20), context.Canceled)
-	assert.NoError(knownissue.ExpectFailure(t, "abort-waits-for-failed-node"), nodes.runRequest(newRemoval("a0"), 100))
+	for _, request := range []Request{newRemoval("d0"), newAddition("a", buildNode("a2"))} {
+		require.ErrorContains(t, nodes.runRequest(request, 100), `"node abort" is in progress`)
+	}
+	require.NoError(t, nodes.runRequest(newRemoval("a0"), 100))
+	record := nodes.getRecord()
+	require.Nil(t, record.Cluster.FindNode("a0"))
+	require.Contains(t, record.Requests[1].Failure, "superseded")
+}
+
+func TestAbortWhoseNodesAnswerIsNotSuperseded(t *testing.T) {
+	nodes := interruptRemoval(t)
+	nodes.afterWrite = func() error { return errors.New("lost reply") }
+	require.ErrorIs(t, nodes.runRequest(NewAbort(), 1), context.Canceled)
+	require.ErrorContains(t, nodes.runRequest(newRemoval("a0"), 100), `"node abort" is in progress`)
 }
 
 func TestAbortThatNeedsASilentNodeIsRefused(t *testing.T) {
@@ -267,7 +279,7 @@ func TestAbortThatNeedsASilentNodeIsRefused(t *testing.T) {
 
 func TestRecordsOfEarlierReleasesAreSuccessorsOrNameTheCause(t *testing.T) {
 	current, decodedByVersion7 := newFakeNodes(t, 1).getRecord(), newFakeNodes(t, 1).getRecord()
-	current.Cluster.DestroyedNodeIDs = []topology.NodeID{9}
+	current.Cluster.DestroyedNodeIDs, current.UnsupersededClusters = []topology.NodeID{9}, []*topology.Cluster{current.Cluster}
 	require.NoError(t, current.CheckSuccessor(decodedByVersion7.linkSuccessor(&Record{Cluster: decodedByVersion7.Cluster})))
 	require.ErrorContains(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: current.Cluster}), "older release")
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"leasekv/internal/admin"
 	"leasekv/internal/settings"
 	"leasekv/internal/topology"
 )
@@ -34,6 +35,8 @@ type Record struct {
 	Change   *Change           `json:"change,omitempty"` // Nil unless a change is in progress.
 	// Requests has the latest requests, the oldest first, so that a command can tell its outcome at any later time.
 	Requests []RequestState `json:"requests,omitempty"`
+	// UnsupersededClusters has the earlier configurations that half of their non-voter sites may still have, and leasekv recover may use.
+	UnsupersededClusters []*topology.Cluster `json:"unsuperseded_clusters,omitempty"`
 	// PreviousDigest identifies the record that this one was derived from. A rollback can repeat a Revision.
 	PreviousDigest uint64 `json:"previous_digest,omitempty,string"`
 	// ClusterID is set by the node that reads the record.
@@ -107,9 +110,10 @@ func (r *Record) validate() error {
 	return nil
 }
 
-// computeDigest omits DestroyedNodeIDs, which a node or a command of wire version 7 drops.
+// computeDigest omits DestroyedNodeIDs and UnsupersededClusters, which a node or a command of wire version 7 drops.
 func (r *Record) computeDigest() uint64 {
 	digested := *r
+	digested.UnsupersededClusters = nil
 	tables := []**topology.Cluster{&digested.Cluster}
 	if r.Change != nil {
 		digested.Change = new(*r.Change)
@@ -138,7 +142,7 @@ func (r *Record) CheckSuccessor(next *Record) error {
 		return fmt.Errorf("the membership has revision %d, so revision %d cannot follow", r.Revision, next.Revision)
 	}
 	if next.PreviousDigest == 0 {
-		return errors.New("the command is of an older release; interrupt it, and run it with the nodes' release of leasekv")
+		return fmt.Errorf("%w: the command is of an older release; run it with the nodes' release of leasekv", admin.ErrForbidden)
 	}
 	if next.PreviousDigest != r.computeDigest() {
 		return fmt.Errorf("revision %d was derived from another membership than the current revision %d", next.Revision, r.Revision)

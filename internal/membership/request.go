@@ -16,6 +16,8 @@ const (
 	stepReplace topology.Step = "replace a node"
 )
 
+const abortCommand = "node abort"
+
 const restartAdvice = "restart the voters under their IDs instead, with empty disks if necessary"
 
 // Statuses has the status of each node that answered.
@@ -35,15 +37,12 @@ func NewResumption() Request { return Request{} }
 // NewChange returns a request for the placement that getTarget derives from the current one.
 func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Cluster, error)) Request {
 	return Request{Command: command, begin: func(record Record, statuses Statuses) (*Record, error) {
-		if record.Change != nil {
-			return nil, fmt.Errorf("%q is in progress; wait for it with leasekv node resume, or undo it with leasekv node abort", record.Change.Commands[0])
-		}
 		current := record.Cluster
-		target, err := getTarget(current)
+		isDown := func(id topology.NodeID) bool { return current.GetNode(id) != nil && statuses[id] == nil }
+		target, err := record.deriveTarget(getTarget, isDown)
 		if err != nil {
 			return nil, err
 		}
-		isDown := func(id topology.NodeID) bool { return current.GetNode(id) != nil && statuses[id] == nil }
 		if err := errors.Join(checkAddresses(target), checkQuorums(current, 0, isDown)); err != nil {
 			return nil, err
 		}
@@ -54,14 +53,53 @@ func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Clus
 		if index := slices.IndexFunc(required, isDown); index >= 0 {
 			return nil, fmt.Errorf("node %s would receive ranges but does not answer; start or replace it first", current.GetNode(required[index]).Name)
 		}
+		if record.Change != nil {
+			record.endRequests(fmt.Sprintf("was superseded by %q", command), func(state RequestState) bool { return state.Command == abortCommand })
+			return record.redirectChange(target, append(required, slices.DeleteFunc(slices.Clone(record.Change.RequiredNodes), isDown)...))
+		}
 		record.Change = &Change{Origin: current, Target: target, Step: stepPrepare, RequiredNodes: required}
 		return &record, nil
 	}}
 }
 
+// deriveTarget fails during a change, unless that is an abort that waits for failed nodes, and the target takes ranges or
+// votes from each of them. Such a target adds no node, because the aborted change may have used its ID.
+func (r *Record) deriveTarget(getTarget func(*topology.Cluster) (*topology.Cluster, error), isDown func(topology.NodeID) bool) (*topology.Cluster, error) {
+	change := r.Change
+	if change == nil {
+		return getTarget(r.Cluster)
+	}
+	if change.Commands[0] != abortCommand || !slices.ContainsFunc(change.RequiredNodes, isDown) {
+		return nil, fmt.Errorf("%q is in progress; wait for it with leasekv node resume, or undo it with leasekv node abort", change.Commands[0])
+	}
+	target, err := getTarget(change.Target)
+	if err != nil {
+		return nil, err
+	}
+	losing := target.ListGainingNodes(change.Target)
+	for _, id := range change.RequiredNodes {
+		if isDown(id) && (!slices.Contains(losing, id) || target.GetNextNodeID() != change.Target.GetNextNodeID()) {
+			return nil, fmt.Errorf("%q is in progress, and waits for node %s; start, replace or remove it, or move its site's voter role", abortCommand, r.Cluster.GetNode(id).Name)
+		}
+	}
+	return target, nil
+}
+
+// redirectChange returns the record with another target for its change. A switch is replaced at once, because the one in
+// progress never ends if its new voter has failed.
+func (r *Record) redirectChange(target *topology.Cluster, required []topology.NodeID) (*Record, error) {
+	next, change := *r, *r.Change
+	next.Change, change.Commands, change.Target, change.RequiredNodes = &change, nil, target, required
+	stepped, err := next.takeStep(nil)
+	if err != nil || stepped.Change != nil && stepped.Change.Step == topology.StepSwitch {
+		return stepped, err
+	}
+	return &next, nil
+}
+
 // NewAbort returns a request that turns the change in progress back towards its origin. A replacement stays.
 func NewAbort() Request {
-	return Request{Command: "node abort", begin: func(record Record, statuses Statuses) (*Record, error) {
+	return Request{Command: abortCommand, begin: func(record Record, statuses Statuses) (*Record, error) {
 		if record.Change == nil {
 			return nil, errors.New("no membership change is in progress")
 		}
@@ -75,9 +113,7 @@ func NewAbort() Request {
 				change.Origin.GetNode(required[index]).Name)
 		}
 		record.endRequests("was aborted by leasekv node abort, which undoes everything but the replacement of a node", RequestState.isPending)
-		change.Commands, change.Target, change.RequiredNodes = nil, change.Origin, required
-		record.Change = &change
-		return &record, nil
+		return record.redirectChange(change.Origin, required)
 	}}
 }
 

@@ -41,7 +41,7 @@ func (r *Resumer) Advance(ctx context.Context, now time.Time) error {
 	if now.Before(r.stepAt) {
 		return nil
 	}
-	next, err := record.takeStep()
+	next, err := record.takeStep(statuses)
 	if err != nil {
 		return err
 	}

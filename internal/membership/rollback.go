@@ -16,7 +16,7 @@ func (r *Record) CatchUp(held *topology.Cluster) *Record {
 	}
 	next := r
 	for next.Change != nil && next.Cluster.Version < held.Version {
-		stepped, err := next.takeStep()
+		stepped, err := next.takeStep(nil)
 		if err != nil {
 			break
 		}

@@ -55,6 +55,8 @@ type network struct {
 	linkFaults    []linkFault
 	// lastRangeTrafficAt is the time of the last message outside the lease channel.
 	lastRangeTrafficAt time.Duration
+	// keepsOldFiles suspends the operator's updates of cluster.toml.
+	keepsOldFiles bool
 }
 
 func (s *simulation) getLink(from, to *node) *link {
@@ -152,7 +154,7 @@ func (p *process) refuseUnknownNode(sender *process) {
 	if p.refusingCluster != p.cluster {
 		p.refusingCluster, p.refusingSince = p.cluster, s.now
 	}
-	isUpdateDue := s.now-p.refusingSince > fileUpdateDelay && cluster.GetNode(p.node.id) != nil
+	isUpdateDue := !s.keepsOldFiles && s.now-p.refusingSince > fileUpdateDelay && cluster.GetNode(p.node.id) != nil
 	p.callEngine(localSource, func() {
 		if p.engine.ObserveUnknownNode(sender.node.id); isUpdateDue {
 			p.engine.SetCluster(cluster)

@@ -67,7 +67,7 @@ func (o *operator) callNode(id topology.NodeID, call func(*process)) {
 // collectCopies returns the copies of the nodes at which call has called reply before the timeout.
 func (o *operator) collectCopies(timeout time.Duration, call func(p *process, reply func())) map[topology.NodeID][]disaster.Copy {
 	copies := map[topology.NodeID][]disaster.Copy{}
-	for _, member := range o.cluster.Nodes {
+	for _, member := range cmp.Or(o.knownCluster, o.cluster).Nodes {
 		o.callNode(member.ID, func(p *process) { call(p, func() { copies[member.ID] = p.engine.ListCopies() }) })
 	}
 	_ = o.Sleep(o.maxDelay + timeout) // The next call reports an interruption.

@@ -11,6 +11,7 @@ import (
 	"leasekv/internal/disaster"
 	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 )
 
 func useSites(voterCount, holderCount int) func(*settings) {
@@ -65,29 +66,66 @@ func TestVotersThatWereDeclaredDestroyedServeNothing(t *testing.T) {
 	}))
 }
 
+// recoverAfterUnknownGrowth adds the voters 3 and 4 to the voter 1, returns the nodes 1 and 2 to their state before that, and
+// runs leasekv recover at those two with the first configuration. Only the nodes in cutOff get no message of a later voter.
+func recoverAfterUnknownGrowth(s *simulation, cutOff nodeIDs) error {
+	original, sites, nodes := s.cluster, slices.Clone(s.cluster.Sites), slices.Clone(s.cluster.Nodes)
+	backup := s.backUpDisk(2)
+	for _, name := range []string{"site-3", "site-4"} {
+		site := sites[0]
+		site.Name = name
+		sites, nodes = append(sites, site), append(nodes, s.createNode(name))
+	}
+	s.applyConfiguration(sites, nodes)
+	s.runFor(5 * s.leasePeriod)
+	s.crashNodes(1, 2)
+	s.dropMessages(cutOff, nodeIDs{3, 4})
+	s.requireWriteWithin(3, 2*s.leasePeriod)
+	s.keepsOldFiles = true
+	s.restoreDisk(1, newDisk(original))
+	s.restoreDisk(2, backup)
+	o := s.newOperator(3, 4)
+	o.knownCluster, s.checksEveryRecovery = original, true
+	o.startCommand().waitUntilDone()
+	s.repeatWrites(3, time.Second)
+	s.runFor(s.leasePeriod)
+	s.keepsOldFiles = false
+	return o.err
+}
+
+func TestRecoveryNoticesLaterVotersThatTryToConnect(t *testing.T) {
+	requireNoViolation(t, useSites(1, 1), func(s *simulation) {
+		assert.ErrorContains(t, recoverAfterUnknownGrowth(s, nodeIDs{1}), "joined after")
+	})
+}
+
 func TestRecoveryNoticesVotersThatNoAnsweringNodeKnows(t *testing.T) {
 	assert.Nil(knownissue.ExpectFailure(t, "recovery-misses-later-voters"), findViolation(t, "stale-read", useSites(1, 1), func(s *simulation) {
-		original, sites, nodes := s.cluster, slices.Clone(s.cluster.Sites), slices.Clone(s.cluster.Nodes)
-		s.isolateNode(2)
-		for _, name := range []string{"site-3", "site-4"} {
-			site := sites[0]
-			site.Name = name
-			sites, nodes = append(sites, site), append(nodes, s.createNode(name))
-		}
-		s.configureCluster(sites, nodes)
-		s.giveConfiguration(s.getNode(1).process)
-		s.runFor(5 * s.leasePeriod)
-		s.crashNodes(1)
-		s.healLinks()
-		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4})
-		s.requireWriteWithin(3, 2*s.leasePeriod)
-		s.restoreDisk(1, newDisk(original))
-		o := s.newOperator(3, 4)
-		o.knownCluster, s.checksEveryRecovery = original, true
-		o.startCommand().waitUntilDone()
-		s.repeatWrites(3, time.Second)
-		s.runFor(s.leasePeriod)
+		t.Log(recoverAfterUnknownGrowth(s, nodeIDs{1, 2}))
 	}))
+}
+
+// The nodes that answer have the same state as if the voters 1 and 2 were merely down.
+func TestRecoveryNeedsBothSilentVotersBesideAnEmptyOne(t *testing.T) {
+	requireNoViolation(t, useSites(5, 1), func(s *simulation) {
+		original, nodes := s.cluster, slices.Clone(s.cluster.Nodes)
+		s.dropMessages(nodeIDs{1, 2, 3, 7}, nodeIDs{4, 5, 6})
+		nodes[3] = s.createNode(nodes[3].Site)
+		s.configureCluster(s.cluster.Sites, nodes)
+		s.giveConfiguration(s.getNode(1).process)
+		s.runFor(10 * s.leasePeriod)
+		s.crashNodes(3)
+		s.healLinks()
+		s.dropMessages(nodeIDs{1, 2, 7}, nodeIDs{3, 4, 5, 6})
+		s.runFor(s.leasePeriod)
+		s.restoreDisk(3, newDisk(original))
+		o := s.newOperator(1, 2, 7)
+		o.knownCluster = original
+		o.requireRefusal(disaster.ErrMissingNodes)
+		assert.Equal(t, []topology.NodeID{1, 2}, o.outcome.Blocked[0].MissingNodes)
+		s.requireWriteWithin(1, s.leasePeriod)
+		s.retireNode(4)
+	})
 }
 
 func TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange(t *testing.T) {

@@ -1,0 +1,33 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites(t *testing.T) {
+	for name, repair := range map[string]func(*fakeNodes){
+		"the site returns":     func(nodes *fakeNodes) { nodes.downNames = "" },
+		"its node is removed":  func(nodes *fakeNodes) { require.NoError(t, nodes.runRequest(newRemoval("d0"), 100)) },
+		"its node is replaced": func(nodes *fakeNodes) { require.NoError(t, nodes.runRequest(newRenaming("d0", "d2"), 100)) },
+	} {
+		nodes := newFakeNodes(t, 1)
+		nodes.downNames = "d0"
+		require.NoError(t, nodes.runRequest(newRemoval("a0"), 100), name)
+		require.ErrorContains(t, nodes.runRequest(newRemoval("b0"), 100), "start, replace or remove d0", name)
+		nodes.downNames = "d0 b0"
+		require.ErrorContains(t, nodes.runRequest(newRenaming("b0", "b2"), 100), "start, replace or remove d0", name)
+		nodes.downNames = "d0"
+		repair(nodes)
+		require.NoError(t, nodes.runRequest(newRemoval("b0"), 100), name)
+		require.Empty(t, nodes.getRecord().UnsupersededClusters, name)
+	}
+}
+
+func TestSiteThatFailsAfterAVoterChangeDelaysNoOther(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	require.NoError(t, nodes.runRequest(newRemoval("a0"), 100))
+	nodes.downNames = "d0 d1"
+	require.NoError(t, nodes.runRequest(newRemoval("b0"), 100))
+}
