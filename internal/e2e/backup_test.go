@@ -38,6 +38,7 @@ func checkBackupRoundTrip(t *testing.T, location string) (target *devcluster.Clu
 }
 
 func TestBackupInDirectory(t *testing.T) {
+	t.Parallel()
 	checkObjectStore(t, filepath.Join(t.TempDir(), "store"))
 	location := filepath.Join(t.TempDir(), "backup")
 	target := checkBackupRoundTrip(t, location)

@@ -77,6 +77,7 @@ func requireDataCommandError(t *testing.T, cluster *devcluster.Cluster, expected
 }
 
 func TestChangesAndExportCommands(t *testing.T) {
+	t.Parallel()
 	topologyPath := filepath.Join(t.TempDir(), "topology.json")
 	require.NoError(t, os.WriteFile(topologyPath, []byte(`{"sites":[{"name":"a","region":"a","voter":true}],"rtt_ms":[[0]]}`), 0o600))
 	cluster := startCluster(t, devcluster.Options{Topology: topologyPath, RangeCount: 8, UsesTLS: true, Settings: []string{"lease_period=1s", "memory_limit=128MiB"}})

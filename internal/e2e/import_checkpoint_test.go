@@ -13,6 +13,7 @@ import (
 )
 
 func TestImportFailsAfterLossOfItsWrites(t *testing.T) {
+	t.Parallel()
 	c, path := &recoveryCluster{startFourSites(t), t}, filepath.Join(t.TempDir(), "checkpoint")
 	input, voters := strings.Join(buildSampleLines(100_000), ""), []string{"a-0", "b-0", "c-0"}
 	c.applyToNodes(c.StopNode, "d-0")
