@@ -230,7 +230,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(NewExpiryRequest([]byte("a")).Append(nil))
 	for _, seed := range fuzzSeeds {
 		f.Add(parseLine(f, seed).Append(nil))
-		f.Add(encodeRequest(3, kindTransaction, []Watch{{[]byte("a"), 1, 1}}, [][][]byte{splitArguments(seed), splitArguments("PING")}))
+		f.Add(encodeRequest(3, kindTransaction, []Watch{{Key: []byte("a"), Version: 1, Digest: 1}}, [][][]byte{splitArguments(seed), splitArguments("PING")}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := Decode(data); err == nil {

@@ -52,6 +52,29 @@ func TestWatchDetectsExactlyTheLaterWrites(t *testing.T) {
 	}
 }
 
+// The deadline seeds the digest, and XXH3 only XORs its seed into a short value.
+func TestWatchDetectsWriteWithEqualDigestAtReusedIndex(t *testing.T) {
+	watched := storage.Record{Value: []byte("100"), Version: 7, ExpiresAt: 1 << 41, Exists: true}
+	written := storage.Record{Value: []byte("101"), Version: 7, ExpiresAt: watched.ExpiresAt - 1, Exists: true}
+	if computeDigest(&written) != computeDigest(&watched) {
+		written.ExpiresAt += 2
+	}
+	require.Equal(t, computeDigest(&watched), computeDigest(&written))
+	request := parseLine(t, "WATCH a")
+	watches, err := ParseWatchReply(request.Keys, request.Evaluate([]storage.Record{watched}, testTime).Reply)
+	require.NoError(t, err)
+	request, err = ParseTransaction(3, watches, nil)
+	require.NoError(t, err)
+	require.Equal(t, "*0", testStore{"a": watched}.execute(t, request, testTime))
+	require.Equal(t, "_", testStore{"a": written}.execute(t, request, testTime))
+}
+
+func TestWatchReplyOfEarlierReleaseHasNoDeadlines(t *testing.T) {
+	watches, err := ParseWatchReply(splitArguments("a"), []byte("*2\r\n:7\r\n:9\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, []Watch{{Key: []byte("a"), Version: 7, Digest: 9}}, watches)
+}
+
 func FuzzParseWatchReply(f *testing.F) {
 	f.Add([]byte("*2\r\n:7\r\n:0\r\n"))
 	f.Add(EncodeTryAgain("timeout"))

@@ -4,15 +4,22 @@ package glob
 import "slices"
 
 // Match implements Redis patterns, which match bytes and, unlike path.Match, give '/' no meaning.
-// It backtracks only to the last '*'.
-func Match(pattern, text []byte) bool {
+// A range compares unsigned bytes.
+func Match(pattern, text []byte) bool { return matchPattern[uint8](pattern, text) }
+
+// MatchSigned is Match with ranges that compare signed bytes, as the commands of Valkey do on x86-64. Stored patterns,
+// such as those of users, need Match in order to keep their meaning.
+func MatchSigned(pattern, text []byte) bool { return matchPattern[int8](pattern, text) }
+
+// matchPattern backtracks only to the last '*'.
+func matchPattern[Byte int8 | uint8](pattern, text []byte) bool {
 	var retryPattern, retryText []byte
 	hasStar := false
 	for len(text) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
 			pattern = pattern[1:]
 			retryPattern, retryText, hasStar = pattern, text, true
-		} else if rest, isMatch := matchElement(pattern, text[0]); isMatch {
+		} else if rest, isMatch := matchElement[Byte](pattern, text[0]); isMatch {
 			pattern, text = rest, text[1:]
 		} else if hasStar {
 			retryText = retryText[1:]
@@ -25,7 +32,7 @@ func Match(pattern, text []byte) bool {
 }
 
 // matchElement matches the first element of pattern, which is not '*', against character.
-func matchElement(pattern []byte, character byte) (rest []byte, isMatch bool) {
+func matchElement[Byte int8 | uint8](pattern []byte, character byte) (rest []byte, isMatch bool) {
 	switch {
 	case len(pattern) == 0:
 		return nil, false
@@ -40,13 +47,13 @@ func matchElement(pattern []byte, character byte) (rest []byte, isMatch bool) {
 		class = class[1:]
 	}
 	for len(class) > 0 && class[0] != ']' {
-		low, high, size := class[0], class[0], 1
+		low, high, size := Byte(class[0]), Byte(class[0]), 1
 		if class[0] == '\\' && len(class) > 1 {
-			low, high, size = class[1], class[1], 2
+			low, high, size = Byte(class[1]), Byte(class[1]), 2
 		} else if len(class) > 2 && class[1] == '-' {
-			low, high, size = min(class[0], class[2]), max(class[0], class[2]), 3
+			low, high, size = min(low, Byte(class[2])), max(high, Byte(class[2])), 3
 		}
-		isMatch = isMatch || low <= character && character <= high
+		isMatch = isMatch || low <= Byte(character) && Byte(character) <= high
 		class = class[size:]
 	}
 	return class[min(len(class), 1):], isMatch != isNegated

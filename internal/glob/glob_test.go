@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"leasekv/internal/knownissue"
 )
 
 func TestMatch(t *testing.T) {
@@ -27,12 +25,11 @@ func TestMatch(t *testing.T) {
 	}
 }
 
-// Valkey on x86-64 compares signed bytes, so the range is from -1 to 'm'.
-func TestRangeWithByteOver127MatchesAsInValkey(t *testing.T) {
+func TestRangeWithByteOver127(t *testing.T) {
 	pattern := []byte("[m-\xff]")
-	marker := knownissue.ExpectFailure(t, "pattern-range-is-unsigned")
-	assert.True(marker, Match(pattern, []byte("a")))
-	assert.False(marker, Match(pattern, []byte("z")))
+	for text, expected := range map[string][2]bool{"a": {false, true}, "z": {true, false}, "\x80": {true, false}, "m": {true, true}, "\xff": {true, true}} {
+		assert.Equal(t, expected, [2]bool{Match(pattern, []byte(text)), MatchSigned(pattern, []byte(text))}, "%q", text)
+	}
 }
 
 func FuzzMatch(f *testing.F) {

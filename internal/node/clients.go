@@ -23,6 +23,7 @@ func (s *server) createClientServer() (func() error, error) {
 		NodeID: s.self.ID, Version: s.options.Version, Keyspace: newLimitedKeyspace(s.keyspace, s.getMaxUntrustedConnections()/2), RecordLocalRead: s.latencies.reads.Record,
 		MaxTotalMemory: int(s.capacity.limits.GetScalableMemoryBytes() / 8), MaxConnections: int(s.options.Config.MemoryLimit / memoryPerConnection),
 		GetClusterClientAddress: s.options.Config.GetClusterClientAddress, GetUsage: s.getUsage, CheckServing: s.checkServing, IsRestarted: s.hadClusterID,
+		CursorTags: s.loadCursorTags(), SaveCursorTags: s.saveCursorTags,
 	}
 	options.MaxConnections = min(options.MaxConnections, int(s.capacity.limits.GetClientFileCount()))
 	if s.credentials != nil {

@@ -55,7 +55,10 @@ func (c *connection) handleDatabaseSize([][]byte) error {
 func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64) (scope, error) {
 	candidates := []scope{scopes.site}
 	if c.clientKind == ClusterClient {
-		candidates = []scope{scopes.selectScanScope(c.estimateMapTime()), scopes.configured}
+		if cursor == 0 {
+			return scopes.selectScanScope(c.estimateMapTime()), nil
+		}
+		candidates = []scope{scopes.configured}
 		for _, other := range scopes.scans { // A pooling client continues on other connections.
 			candidates = append(candidates, other.scope)
 		}
@@ -101,7 +104,7 @@ func (c *connection) handleScan(arguments [][]byte) error {
 		return command.NewLimitError("pattern size", len(pattern), maxPatternSize)
 	}
 	return c.appendScanPage(cursor, int(min(count, maxScanCount)), func(key []byte) bool {
-		return isTypeMatched && glob.Match(pattern, key) && (len(key) > 0 || len(pattern) <= 1) // The empty key matches as in Redis.
+		return isTypeMatched && glob.MatchSigned(pattern, key) && (len(key) > 0 || len(pattern) <= 1) // The empty key matches as in Redis.
 	})
 }
 
@@ -122,6 +125,9 @@ func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key
 		nextCursor, err := scanner.scanPage(ctx, selected, cursor%(1<<bucketBitCount))
 		if err != nil {
 			return err
+		}
+		if tag := nextCursor >> bucketBitCount; tag != 0 {
+			c.server.saveCursorTag(tag)
 		}
 		keys := slices.DeleteFunc(scanner.keys, func(key []byte) bool { return !isMatched(key) })
 		c.appendArrayHeader(2)

@@ -8,11 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
-	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -210,7 +208,8 @@ func TestClusterScanHasNoSilentGapWhenRangesMove(t *testing.T) {
 	second.runScript(fmt.Sprintf("SCAN %d => -ERR invalid cursor: it is from another node, or the slot map has changed...", cursor))
 	cursor, page := second.scanOnce(0, 1)
 	site.advanceClock(2 * staleMapPeriod)
-	second = site.dialClusterPort(t, 1)
+	site.closeClients(t, first, second)
+	first, second = site.dialClusterPort(t, 0), site.dialClusterPort(t, 1)
 	require.ElementsMatch(t, keys, slices.Concat(scanned, page, second.scanToEnd(cursor, 7)))
 	require.ElementsMatch(t, keys, append(first.scanToEnd(0, 7), second.scanToEnd(0, 7)...))
 
@@ -235,6 +234,7 @@ func TestClusterScanHasNoSilentGapWhenANodeFailsAndReturns(t *testing.T) {
 
 	site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{2, 2}))
 	site.advanceClock(2 * staleMapPeriod)
+	site.closeClients(t, client)
 	require.Equal(t, ownKeys, site.dialClusterPort(t, 0).scanToEnd(0, 7), "a replaced primary lists its ranges")
 }
 
@@ -277,24 +277,63 @@ func TestEpochChangesWithEverySlotMap(t *testing.T) {
 	}
 }
 
+// closeClients returns once no server has a connection, whose age would widen the scans of its host.
+func (s *testSite) closeClients(t *testing.T, clients ...*testClient) {
+	for _, client := range clients {
+		require.NoError(t, client.socket.Close())
+	}
+	for _, server := range s.servers {
+		waitUntil(t, func() bool { return len(server.listConnections()) == 0 })
+	}
+}
+
 func TestRestartedNodeListsRangesOfEarlierSlotMaps(t *testing.T) {
 	site := startSite(t, Options{IsRestarted: true})
 	site.setSlotMap(site.GetSlotMap())
 	keys := site.addKeys("key:%d", 100)
-	require.Equal(t, keys, site.dialClusterPort(t, 0).scanToEnd(0, 7))
+	client := site.dialClusterPort(t, 0)
+	require.Equal(t, keys, client.scanToEnd(0, 7))
+	site.closeClients(t, client)
 	site.advanceClock(2 * staleMapPeriod)
 	require.ElementsMatch(t, keys, append(site.dialClusterPort(t, 0).scanToEnd(0, 7), site.dialClusterPort(t, 1).scanToEnd(0, 7)...))
 }
 
 func TestClusterScanAfterOtherProcessOfHostHasLoadedSlotMap(t *testing.T) {
-	site := startSite(t, Options{})
-	site.setSlotMap(newSlotMap(16, nodeIDs{1}, nodeIDs{1}))
-	keys := site.addKeys("key:%d", 100)
-	site.dialClusterPort(t, 0).runScript("CLUSTER SLOTS => [[:0 :16383...")
-	site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{1, 2}))
-	site.advanceClock(time.Hour)
-	site.dialClusterPort(t, 0).runScript("CLUSTER SLOTS => [[:0 :8191...")
-	assert.Len(knownissue.ExpectFailure(t, "cluster-scan-with-old-map"), site.dialClusterPort(t, 0).scanToEnd(0, 7), len(keys))
+	// The scanning process has its map from another node and keeps a connection, or from this node and keeps none.
+	for _, script := range []string{"PING => +PONG", "CLUSTER SLOTS => [[:0 :16383...\nQUIT => +OK"} {
+		site := startSite(t, Options{})
+		site.setSlotMap(newSlotMap(16, nodeIDs{1}, nodeIDs{1}))
+		keys, first := site.addKeys("key:%d", 100), site.dialClusterPort(t, 0)
+		if first.runScript(script); strings.Contains(script, "QUIT") {
+			site.closeClients(t, first)
+		}
+		site.setSlotMap(newSlotMap(16, nodeIDs{1, 2}, nodeIDs{1, 2}))
+		site.advanceClock(time.Hour)
+		site.dialClusterPort(t, 0).runScript("CLUSTER SLOTS => [[:0 :8191...")
+		require.Equal(t, keys, site.dialClusterPort(t, 0).scanToEnd(0, 7))
+	}
+}
+
+func TestCursorIsInvalidAfterSlotsMoveDuringRestart(t *testing.T) {
+	var before, after *SlotMap
+	mapsByTag := map[uint64]*SlotMap{}
+	for id := topology.NodeID(2); before == nil; id++ {
+		after = newSlotMap(16, nodeIDs{1, id}, nodeIDs{1, id})
+		tag := (&scopeTracker{nodeID: 1}).buildScopes(after, 0).served.tag
+		before, mapsByTag[tag] = mapsByTag[tag], after
+	}
+	saved := make(chan CursorTags, 1)
+	site := startSite(t, Options{SaveCursorTags: func(tags CursorTags) { saved <- tags }})
+	site.setSlotMap(before)
+	site.addKeys("key:%d", 100)
+	cursor, _ := site.dialClusterPort(t, 0).scanOnce(0, 1)
+	require.Len(t, saved, 1)
+	options := Options{IsRestarted: true, CursorTags: <-saved}
+	for slotMap, expected := range map[*SlotMap]string{before: "[...", after: "-ERR invalid cursor..."} {
+		site = startSite(t, options)
+		site.setSlotMap(slotMap)
+		site.dialClusterPort(t, 0).runScript(fmt.Sprintf("SCAN %d => %s", cursor, expected))
+	}
 }
 
 func TestCursorIsInvalidAfterEveryChangeOfSlotMap(t *testing.T) {

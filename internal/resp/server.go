@@ -91,6 +91,13 @@ type Options struct {
 	AnswerTimeout time.Duration
 	// IsRestarted says that clients may have a slot map from before this process.
 	IsRestarted bool
+	// CursorTags is the last argument of SaveCursorTags in the previous process.
+	CursorTags CursorTags
+	// SaveCursorTags, if not nil, stores its argument, which it may retain. It does not block.
+	SaveCursorTags func(CursorTags)
+	// WatchRenewalInterval is the time between renewals of a watch of an absent key. It defaults to 15 s, well below
+	// the store's shortest retention of tombstones.
+	WatchRenewalInterval time.Duration
 	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
 	WriteTimeout time.Duration
 	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
@@ -140,6 +147,7 @@ func NewServer(backend Backend, options Options) *Server {
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
 	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)
+	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
 	server := &Server{
 		handshakes:  newHandshakeLimiter(),
 		backend:     backend,
@@ -150,6 +158,7 @@ func NewServer(backend Backend, options Options) *Server {
 		scopes:      scopeTracker{isRestarted: options.IsRestarted, nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections: make(map[*connection]struct{}),
 	}
+	server.scopes.savedTags, server.scopes.hashesByTag = options.CursorTags, maps.Clone(options.CursorTags)
 	server.rejections.SetLimit(min(maxRejectionCount, 8+options.MaxConnections/8)) // A low limit may be that of the file descriptors.
 	return server
 }

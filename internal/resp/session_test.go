@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -53,6 +55,14 @@ func TestPipelinedScanWaitsForEarlierWrites(t *testing.T) {
 		site.completeRequests(write...)
 		client.expectReplies("+OK", expected)
 	}
+}
+
+func TestScanDoesNotWaitForClientToReadEarlierReplies(t *testing.T) {
+	site := startSite(t, Options{})
+	client := site.dialClusterPort(t, 0)
+	client.runScript("SET bar " + strings.Repeat("v", command.MaxValueSize) + " => +OK")
+	client.sendCommands(append(slices.Repeat([]string{"GET bar"}, 24), "SET bar 1", "SCAN 0")...)
+	waitUntil(t, func() bool { return site.scannedKeyCount.Load() == 1 })
 }
 
 func TestOpenConnectionLosesEveryPermissionWithItsUser(t *testing.T) {
@@ -130,4 +140,9 @@ func TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile(t *testing.T) {
 		c.receivedAt = time.Time{}
 		require.Equal(t, time.Now(), c.getReceiveTime())
 	})
+}
+
+// Valkey on x86-64 compares signed bytes, so the range is from -1 to 'm'.
+func TestRangeWithByteOver127MatchesAsInValkey(t *testing.T) {
+	startSite(t, Options{}).dialServer(t, 0).runScript("MSET {b}a 1 {b}z 1 => +OK\nSCAN 0 MATCH {b}[m-\xff] => [67108864 [{b}a]]")
 }

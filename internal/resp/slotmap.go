@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net"
 	"net/netip"
@@ -100,19 +101,23 @@ type scopeTracker struct {
 	mutex       sync.Mutex
 	current     *scopeSet
 	hashesByTag map[uint64]uint64
+	savedTags   CursorTags // Immutable.
 	// movedAt has, by range, the last change of the slot map after which a client with an earlier map might get the
 	// range from no other node.
 	movedAt map[int]time.Time
-	// mapSentAt has the last time at which each client host got the slot map from this node.
-	mapSentAt map[netip.Addr]time.Time
+	// mapSentAt has the times at which each client host got the slot map from this node. The zero address stands for
+	// the hosts beyond maxClientHostCount.
+	mapSentAt map[netip.Addr]sendTimes
 }
+
+type sendTimes struct{ first, last time.Time }
 
 // updateScopes returns the scopes of the current slot map.
 func (t *scopeTracker) updateScopes(now time.Time) *scopeSet {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if slotMap := t.getSlotMap(); t.current == nil {
-		t.movedAt, t.mapSentAt = make(map[int]time.Time), make(map[netip.Addr]time.Time)
+		t.movedAt, t.mapSentAt = make(map[int]time.Time), make(map[netip.Addr]sendTimes)
 		for index := 0; t.isRestarted && index < len(slotMap.Primaries); index++ {
 			t.movedAt[index] = now // The previous process may have served any range.
 		}
@@ -167,25 +172,42 @@ func (c *connection) getClientHost() netip.Addr {
 	return address.AddrPort().Addr()
 }
 
-// recordMapSent follows a call of updateScopes whose map the client receives.
-func (c *connection) recordMapSent(now time.Time) {
-	t, host := &c.server.scopes, c.getClientHost()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// getHostKey returns the key of host in mapSentAt. It requires mutex.
+func (t *scopeTracker) getHostKey(host netip.Addr) netip.Addr {
 	if _, isKnown := t.mapSentAt[host]; isKnown || len(t.mapSentAt) < maxClientHostCount {
-		t.mapSentAt[host] = now
+		return host
 	}
-	c.routing.mapTime = now
+	return netip.Addr{}
 }
 
-// estimateMapTime returns a lower bound of the time at which the client loaded its slot map. A client shows no
-// version of its map, so the evidence is the age of its connection and of the last map that its host got here.
-func (c *connection) estimateMapTime() time.Time {
-	t, mapTime := &c.server.scopes, c.routing.mapTime
+// recordMapSent follows a call of updateScopes whose map the client receives.
+func (c *connection) recordMapSent(now time.Time) {
+	t := &c.server.scopes
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if sentAt, isKnown := t.mapSentAt[c.getClientHost()]; isKnown && sentAt.Before(mapTime) {
-		mapTime = sentAt
+	key := t.getHostKey(c.getClientHost())
+	t.mapSentAt[key] = sendTimes{first: cmp.Or(t.mapSentAt[key].first, now), last: now}
+	c.routing.mapTime, c.routing.hasLoadedMap = now, true
+}
+
+// estimateMapTime returns a lower bound of the time at which the client loaded its slot map. A client shows neither the
+// version of its map nor its process. So unless this connection has loaded the map, the client may be the one behind
+// any open connection of its host, or behind any map that its host got here.
+func (c *connection) estimateMapTime() time.Time {
+	if c.routing.hasLoadedMap {
+		return c.routing.mapTime.Add(-staleMapPeriod)
 	}
-	return mapTime.Add(-staleMapPeriod)
+	t, host, connections := &c.server.scopes, c.getClientHost(), c.server.listConnections()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bounds := []time.Time{c.routing.mapTime.Add(-staleMapPeriod)}
+	if sentAt, isKnown := t.mapSentAt[t.getHostKey(host)]; isKnown {
+		bounds = append(bounds, sentAt.first, sentAt.last.Add(-staleMapPeriod))
+	}
+	for _, other := range connections {
+		if other.clientKind == ClusterClient && other.getClientHost() == host {
+			bounds = append(bounds, other.routing.mapTime.Add(-staleMapPeriod))
+		}
+	}
+	return slices.MinFunc(bounds, time.Time.Compare)
 }

@@ -24,7 +24,9 @@ type transaction struct {
 
 // watchSet holds the keys watched since the last EXEC, DISCARD or UNWATCH.
 type watchSet struct {
-	watches    []command.Watch
+	watches []command.Watch
+	// renewer has the same watches with their current versions.
+	renewer    *watchRenewer
 	memorySize int
 	// hasFailed makes EXEC report a conflict. A client that pipelines WATCH sends EXEC before it sees the error.
 	hasFailed bool
@@ -38,6 +40,7 @@ func (c *connection) abortTransaction() {
 
 func (c *connection) clearWatches() {
 	c.server.memory.addUsage(-c.watchSet.memorySize)
+	c.watchSet.renewer.stopRenewals()
 	c.watchSet = watchSet{}
 }
 
@@ -107,7 +110,7 @@ func (c *connection) handleExec([][]byte) error {
 	if err := c.authorizeTransaction(); err != nil {
 		return err
 	}
-	request, err := command.ParseTransaction(c.protocol, c.watchSet.watches, c.transaction.commands)
+	request, err := command.ParseTransaction(c.protocol, c.watchSet.renewer.getWatches(), c.transaction.commands)
 	switch {
 	case err != nil:
 		return err
@@ -176,11 +179,15 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 	}
 	watches, err := command.ParseWatchReply(keys, reply)
 	c.watchSet.hasFailed = c.watchSet.hasFailed || err != nil // The client already has the error reply.
+	if c.watchSet.renewer == nil {
+		c.watchSet.renewer = &watchRenewer{server: c.server}
+	}
 	for _, added := range watches {
 		key := added.Key
 		if !slices.ContainsFunc(c.watchSet.watches, func(watch command.Watch) bool { return bytes.Equal(watch.Key, key) }) {
 			added.Key = bytes.Clone(key)
 			c.watchSet.watches = append(c.watchSet.watches, added)
+			c.watchSet.renewer.addWatch(added)
 			c.watchSet.memorySize += len(key) + argumentOverhead
 			c.server.memory.addUsage(len(key) + argumentOverhead)
 		}
