@@ -107,6 +107,8 @@ async function checkCommands() {
     assert.equal(await reader.client.get(freeze), "yes");
   }
 
+  if (process.argv[2] === "node-redis") await checkUnsplitDeletion(writer.client, [`${prefix}:first`, `${prefix}:second`]);
+
   const values = Array.from({ length: 100 }, (_, index) => String(index));
   await Promise.all(values.map((value) => writer.client.set(prefix + value, value)));
   assert.deepEqual(await Promise.all(values.map((value) => reader.client.get(prefix + value))), values);
@@ -126,6 +128,12 @@ async function checkCommands() {
   interceptIncrementReply((socket) => socket.emit("data", Buffer.from("-TRYAGAIN injected\r\n")));
   await assert.rejects(refusedWriter.client.incr(spent), /TRYAGAIN/, "INCR was resent after a refusal");
   if (process.argv[2] === "ioredis" && !isCluster) await checkWatchConnection(reader.client, spent);
+}
+
+async function checkUnsplitDeletion(client, keys) {
+  for (const key of keys) await client.set(key, "1");
+  await assert.rejects(client.multi().del([...keys, "k".repeat(5000)]).execAsPipeline(), /key size/);
+  assert.deepEqual(await client.multi().del(keys).execAsPipeline(), [2], "a part of a refused DEL has taken effect");
 }
 
 async function checkWatchConnection(client, key) {

@@ -1,4 +1,5 @@
 """Usage: python check.py ENDPOINT_JSON commands|burst|scan|rounds. fixture_test.go runs it."""
+import contextlib
 import json
 import sys
 
@@ -37,7 +38,17 @@ def drop_next_reply():
     redis.connection.AbstractConnection.read_response = fail_after_reading
 
 
+def check_unsplit_deletion(keys):
+    options = {"target_nodes": writer.get_node_from_key(keys[0])} if endpoint["isCluster"] else {}
+    for key in keys:
+        writer.set(key, 1)
+    with contextlib.suppress(redis.ResponseError):
+        writer.execute_command("DEL", *keys, "k" * 5000, **options)
+    assert writer.execute_command("DEL", *keys, **options) == 2, "a part of a refused DEL has taken effect"
+
+
 def check_commands():
+    check_unsplit_deletion([f"{prefix}:first", f"{prefix}:second"])
     freeze, spent = f"{{{prefix}}}:freeze", f"{{{prefix}}}:spent"
     assert writer.set(freeze, "no")
     assert writer.set(freeze, "yes", ifeq="no")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +42,10 @@ func checkGoRedis(t *testing.T, target endpoint) {
 	requireResult(t, "OK")(writer.SetIFEQ(ctx, freeze, "yes", "no", 0).Result())
 	requireResult(t, "[70 70]")(writer.Do(ctx, "INCREX", spent, "BYINT", 70, "UBOUND", 100).Result())
 	requireResult(t, "[yes 70]")(reader.MGet(ctx, freeze, spent).Result())
+
+	require.ErrorContains(t, writer.Del(ctx, freeze, strings.Repeat("k", 5000)).Err(), "key size")
+	require.NoError(t, reader.Get(ctx, freeze).Err(), "a part of a refused DEL has taken effect")
+	require.ErrorContains(t, writer.MSet(ctx, freeze, "no", "other", "no").Err(), "CROSSSLOT")
 
 	pipeline := writer.Pipeline()
 	for index := range 100 {
