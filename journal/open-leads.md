@@ -48,10 +48,9 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Weak checks
 
-- The fault suite allows 1 s beyond the bounds of 2 s and 4 s, and exempts a faulted node's neighbors for the whole episode. Only the simulator cuts one node's WAN path.
+- Without `--require-targets`, the fault suite allows 1 s beyond the bounds of 2 s and 4 s. Only the simulator cuts one node's WAN path.
 - The simulator checks neither the confirmation of users, nor that a majority of voters holds a usable copy of each committed entry.
 - The hint trigger of 256 MiB has no Go test at its real value. With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
-- The fault scenario `all-full-disk`, which CI does not run, expects non-voters to exit although they have nothing to write once the voters have. It fails in 2 of 3 runs, and in 1 of 3 at 15a9483. It should fail their disks first.
 - Since `recover` refuses more, 82 instead of 151 of 300 disaster seeds abandon an epoch.
 - Not tested: real power loss, `node replace` inside another change, over 32 leader changes between backups, and `ONCE`, counters and expiry options against Valkey.

@@ -70,7 +70,7 @@ func buildCorruption(subdirectory string) faultBuilder {
 		}
 		replacement := buildCrash(removeDataDirectory)(r, sites, 0)
 		return fault{
-			sites: sites, duration: duration,
+			sites: sites, duration: duration, crashesAtRepair: true,
 			inject: r.runOnSites(sites, r.cluster.StopNode, corruptAndStart), repair: runInOrder(replacement.inject, replacement.repair),
 		}
 	}
@@ -163,8 +163,14 @@ func buildDiskError(value diskfault.Fault, cause syscall.Errno) faultBuilder {
 			})
 			return nil
 		}
+		// The non-voters fail first, since they have nothing to write once most voters have exited.
+		namesByVoterRole := map[bool][]string{}
+		for _, node := range r.selectNodes(sites...) {
+			namesByVoterRole[node.IsVoter] = append(namesByVoterRole[node.IsVoter], node.Name)
+		}
 		return fault{
-			sites: sites, duration: duration, inject: r.runOnSites(sites, failDisk),
+			sites: sites, duration: duration,
+			inject: runInOrder(r.runOnSites(namesByVoterRole[false], failDisk), r.runOnSites(namesByVoterRole[true], failDisk)),
 			repair: r.runOnSites(sites, r.cluster.KillNode, r.newDiskFaultSetter(diskfault.None), r.cluster.StartNode),
 		}
 	}

@@ -23,7 +23,9 @@ type fault struct {
 	// sites names the touched sites or single nodes, at which requests may fail or be slow.
 	sites []string
 	// isSuspended is set if the sites' processes cannot answer at all.
-	isSuspended     bool
+	isSuspended bool
+	// crashesAtRepair is set if repair kills nodes that may be serving.
+	crashesAtRepair bool
 	inject, repair  action
 	delay, duration time.Duration
 	// waitForEffect, if not nil, delays the repair in a scenario until the fault has had its effect.

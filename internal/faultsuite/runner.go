@@ -151,6 +151,11 @@ func (r *runner) runFault(ctx context.Context, current *window, f fault) error {
 	if err := f.inject(ctx); err != nil {
 		return fmt.Errorf("inject: %w", err)
 	}
+	if !f.crashesAtRepair {
+		r.mutex.Lock()
+		current.setFailoverEnd(f.sites, r.samples.getTime()+convertMilliseconds(r.cluster.LeasePeriodMs))
+		r.mutex.Unlock()
+	}
 	if err := sleepFor(ctx, f.duration); err != nil {
 		return err
 	}

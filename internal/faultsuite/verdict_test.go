@@ -157,6 +157,16 @@ func TestFaultedVoterExemptsOnlyWritesThatMayBeForwardedToIt(t *testing.T) {
 	}
 }
 
+func TestNeighborIsExemptOnlyDuringFailover(t *testing.T) {
+	faults := newCrashWindow()
+	faults.setFailoverEnd([]string{touchedNode}, 2*time.Second)
+	for start, expectedFailure := range map[time.Duration]string{1999 * time.Millisecond: "", 2 * time.Second: "failed_command_count"} {
+		samples := newPassingSamples()
+		samples.addSample(neighborNode, consistencySample, samples.origin.Add(start), time.Second, true)
+		requireVerdict(t, samples, expectedFailure, faults)
+	}
+}
+
 func TestRollingRestartExemptsOnlyTheNodeThatIsDown(t *testing.T) {
 	rolling := newCrashWindow()
 	rolling.outages = []outage{{node: touchedNode, site: "a", isPlanned: true, start: 2 * time.Second, end: 4 * time.Second}}

@@ -16,6 +16,8 @@ type outage struct {
 	isPlanned bool
 	// injectionTime is when the fault takes effect, which may be after start.
 	injectionTime time.Duration
+	// failoverEnd, unless it is zero, is the time from which the other nodes of the site must not depend on this one.
+	failoverEnd time.Duration
 }
 
 // window is the interval of one episode. A request belongs to the window that contains its start.
@@ -33,6 +35,15 @@ func (w *window) getTouchedNodes() (names []string) {
 		names = append(names, o.node)
 	}
 	return slices.Compact(names)
+}
+
+// setFailoverEnd sets that time in the outages of the named sites or nodes.
+func (w *window) setFailoverEnd(names []string, failoverEnd time.Duration) {
+	for index, o := range w.outages {
+		if slices.Contains(names, o.site) || slices.Contains(names, o.node) {
+			w.outages[index].failoverEnd = failoverEnd
+		}
+	}
 }
 
 // findOutages returns the outage of node at instant, and that of another node of its site. Either may be nil.
@@ -67,7 +78,8 @@ type locatedSample struct {
 // mayFailWith reports whether the request may have been in progress at the node of neighborOutage. The consistency clients
 // do not route by slot, so their node forwards commands to its neighbors.
 func (s sample) mayFailWith(neighborOutage *outage) bool {
-	return s.isConsistencyCommand() && neighborOutage != nil && !neighborOutage.isPlanned
+	return s.isConsistencyCommand() && neighborOutage != nil && !neighborOutage.isPlanned &&
+		(neighborOutage.failoverEnd == 0 || s.start < neighborOutage.failoverEnd)
 }
 
 // isUnexpectedFailure reports whether the request failed although no fault touched a node on the request's path.
@@ -112,7 +124,8 @@ func (l *sampleLog) locateSamples(windows []*window) iter.Seq[locatedSample] {
 				}
 				located := locatedSample{sample: s, node: node, windowIndex: index}
 				located.outage, located.neighborOutage = windows[index].findOutages(node, s.start)
-				located.mayUseFaultedVoter = s.kind == writeSample && located.neighborOutage != nil && windows[index].touchesVoterOutside(node.site)
+				mayWrite := s.kind == writeSample || s.isConsistencyCommand()
+				located.mayUseFaultedVoter = mayWrite && located.neighborOutage != nil && windows[index].touchesVoterOutside(node.site)
 				if index+1 < len(windows) {
 					located.truncateAtFault(windows[index+1])
 				}
