@@ -65,7 +65,7 @@ var getBootID = sync.OnceValue(func() uint64 {
 func (l *Log) readCounter() (counter, error) {
 	data, isCopy, err := l.readStamped(l.counterPath, counterBytes)
 	stored := decodeCounter(data)
-	if isCopy {
+	if isCopy || l.hasCopiedStampFile(filepath.Dir(l.counterPath)) {
 		stored.bootID = 0 // It may have been restored with the log, so it is only a lower bound.
 	}
 	return stored, err

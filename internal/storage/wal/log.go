@@ -68,6 +68,9 @@ type Log struct {
 	buffer       []byte
 	failure      error
 
+	stampRequests    chan struct{}
+	stopStampRenewal func()
+
 	isCopy       bool
 	openVerdict  Verdict
 	openedRanges map[topology.RangeID]*storage.RangeLog // Nil once LoadRanges has returned it.
@@ -119,6 +122,9 @@ func (l *Log) recoverState() error {
 	}
 	if err := disk.CreateDirectory(l.fileSystem, l.directory, disk.PrivateDirectoryMode); err != nil {
 		return err
+	}
+	if numbers, _ := l.listSegments(); len(numbers) > 0 { // The replay reports an error, and modifies the newest segment.
+		l.isCopy = hasCopiedModificationTime(l.getSegmentPath(numbers[len(numbers)-1]))
 	}
 	if err := l.replaySegments(); err != nil {
 		return err
@@ -180,6 +186,7 @@ func (l *Log) startWriting() error {
 	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {
 		return err
 	}
+	l.startStampRenewal()
 	return l.writeCounter()
 }
 
@@ -228,6 +235,7 @@ func (l *Log) appendBatch(updates []storage.LogUpdate) error {
 	if err != nil {
 		return err
 	}
+	l.requestStampRenewal()
 	return l.writeCounter()
 }
 
@@ -247,6 +255,9 @@ func (l *Log) findLocation(entry rangeEntry) *entryLocation {
 
 // Close implements storage.Log.
 func (l *Log) Close() (err error) {
+	if l.stopStampRenewal != nil {
+		l.stopStampRenewal()
+	}
 	for _, file := range []disk.File{l.active.file, l.counterFile, l.syncMarkFile} {
 		if file != nil {
 			err = errors.Join(err, file.Close())

@@ -31,6 +31,19 @@ const (
 	originBytes    = 21
 )
 
+// readFileID returns zero for a file that is not in the operating system's file system.
+func readFileID(path string) uint64 {
+	number, birthTime := readInode(path)
+	return number + uint64(birthTime)
+}
+
+// hasCopiedModificationTime reports whether the file was created after its last modification. That reveals a copy without a stamp.
+func hasCopiedModificationTime(path string) bool {
+	_, birthTime := readInode(path)
+	info, err := os.Stat(path)
+	return err == nil && time.Unix(0, birthTime).Sub(info.ModTime()) > maxStampDelay
+}
+
 // writeStamped repeats a write that was delayed once, since that would look like a restore.
 func writeStamped(file disk.File, fileID uint64, content []byte) (err error) {
 	for range 2 {
@@ -43,7 +56,7 @@ func writeStamped(file disk.File, fileID uint64, content []byte) (err error) {
 	return err
 }
 
-// readStamped returns up to contentBytes of the file, and whether a valid stamp after those shows that it is a copy.
+// readStamped returns up to contentBytes of the file, and whether a valid stamp after those, or else its times, show that it is a copy.
 func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy bool, _ error) {
 	data, err := disk.ReadPrefix(l.fileSystem, path, int64(contentBytes+stampBytes))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -52,7 +65,7 @@ func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy
 	content = data[:min(len(data), contentBytes)]
 	stamp := data[len(content):]
 	if len(stamp) < stampBytes || binary.LittleEndian.Uint64(stamp[16:]) != xxh3.Hash(data[:len(data)-8]) {
-		return content, false, nil
+		return content, hasCopiedModificationTime(path), nil
 	}
 	info, err := os.Stat(path)
 	isOverwritten := err == nil && info.ModTime().Sub(time.Unix(0, int64(binary.LittleEndian.Uint64(stamp[8:])))) > maxStampDelay
@@ -74,10 +87,11 @@ func (l *Log) describeNewestSegment() (number, fileID uint64) {
 // checkOrigin requires that verdict is still that of the previous start.
 func (l *Log) checkOrigin() error {
 	content, isCopy, err := l.readStamped(filepath.Join(l.directory, originFileName), originBytes)
-	if l.isCopy = isCopy; len(content) == originBytes && hasValidChecksum(content) {
+	l.isCopy = l.isCopy || isCopy || l.hasCopiedStampFile(l.directory)
+	if len(content) == originBytes && hasValidChecksum(content) {
 		number, fileID := l.describeNewestSegment()
 		isSegmentReplaced := binary.LittleEndian.Uint64(content[1:]) == number && binary.LittleEndian.Uint64(content[9:]) != fileID
-		l.isCopy = isCopy || isSegmentReplaced || l.verdict != Intact && content[0] == 1
+		l.isCopy = l.isCopy || isSegmentReplaced || l.verdict != Intact && content[0] == 1
 	}
 	return err
 }

@@ -2,11 +2,11 @@ package wal
 
 import "golang.org/x/sys/unix"
 
-// readFileID returns zero for a file that is not in the operating system's file system.
-func readFileID(path string) uint64 {
+// readInode returns the birth time in Unix nanoseconds, and zeros for a file that is not in the operating system's file system.
+func readInode(path string) (number uint64, birthTime int64) {
 	var status unix.Stat_t
 	if unix.Stat(path, &status) != nil {
-		return 0
+		return 0, 0
 	}
-	return status.Ino + uint64(status.Btim.Nano())
+	return status.Ino, status.Btim.Nano()
 }

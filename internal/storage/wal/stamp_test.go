@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -67,4 +68,57 @@ func TestCopiedLogDiffersFromRebootedOneUntilItRecovers(t *testing.T) {
 	content, err := os.ReadFile(log.getSegmentPath(number))
 	require.NoError(t, errors.Join(err, disk.ReplaceFile(disk.OS{}, log.getSegmentPath(number), content, disk.PrivateFileMode))) // As rsync does.
 	require.True(t, reopenLog(t, copied, false).IsCopy())
+}
+
+// copyWithTimes overwrites the existing files of destination in place, and keeps the modification times of source.
+func copyWithTimes(t *testing.T, source, destination string) {
+	t.Helper()
+	require.NoError(t, fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
+		path := filepath.Join(destination, name)
+		if err != nil || entry.IsDir() {
+			return errors.Join(err, os.MkdirAll(path, 0o700))
+		}
+		info, err := entry.Info()
+		require.NoError(t, err)
+		content, err := os.ReadFile(filepath.Join(source, name))
+		return errors.Join(err, os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, info.ModTime()))
+	}))
+}
+
+func TestRestoreOverTheExistingFilesIsDetected(t *testing.T) {
+	for _, hasRebooted := range []bool{false, true} {
+		root, backup := t.TempDir(), t.TempDir()
+		reopenLog(t, root, true)
+		log, err := Open(filepath.Join(root, "wal"), filepath.Join(root, "run"), Options{})
+		require.NoError(t, err)
+		copyWithTimes(t, root, backup)
+		require.NoError(t, errors.Join(log.Append(newEntryUpdate(0, 0, 1)), log.Close()))
+		copyWithTimes(t, backup, root)
+		if hasRebooted {
+			require.NoError(t, os.RemoveAll(filepath.Join(root, "run")))
+		}
+		log = reopenLog(t, root, false)
+		require.Equal(t, CounterMissing, log.GetVerdict())
+		require.True(t, log.IsCopy())
+	}
+}
+
+func TestRestoredBackupOfAnEarlierReleaseIsDetected(t *testing.T) {
+	original, restored := t.TempDir(), t.TempDir()
+	reopenLog(t, original, true)
+	for _, name := range []string{"wal/origin", "wal/stamp", "run/stamp"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(original, name)))
+	}
+	require.NoError(t, os.Truncate(filepath.Join(original, "run", counterFileName), counterBytes))
+	time.Sleep(2 * maxStampDelay)
+	copyWithTimes(t, original, restored)
+	log := reopenLog(t, original, false)
+	require.Equal(t, Intact, log.GetVerdict())
+	require.False(t, log.IsCopy())
+	if _, birthTime := readInode(restored); birthTime == 0 {
+		t.Skip("the file system has no birth times")
+	}
+	log = reopenLog(t, restored, false)
+	require.Equal(t, CounterMissing, log.GetVerdict())
+	require.True(t, log.IsCopy())
 }
