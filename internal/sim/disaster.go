@@ -38,7 +38,7 @@ func (s *simulation) runRandomDisasters() {
 		s.runCompetingRecoveries()
 		s.checkConvergence()
 	}
-	if s.servingBallots[0] != 0 && s.drawChance(0.5) {
+	if s.servingBallots[0] != 0 && s.drawChance(0.9) {
 		s.abandonEpoch(backups)
 	}
 	s.checkLiveness()
