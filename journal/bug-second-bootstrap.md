@@ -12,4 +12,13 @@
 
 **Cost.** A node accepts `bootstrap` only 1 s after its start.
 
-**Not fixed.** An empty node that no member has reached yet cannot differ from a new one. `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` shows it, as an expected failure.
+## While no other member is reachable
+
+**Fix.** A membership change leaves an empty marker file beside the operator's `cluster.toml` and in each runtime directory. Either makes `bootstrap` refuse.
+
+**Test.** `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown`.
+
+**Cost.** To recreate a changed cluster from its first file, the operator must delete the markers that the error names.
+
+**No fix exists** if the runtime directory is gone too, and the command runs in another directory. The node and the command then have exactly the files and messages of the first `bootstrap`, which must succeed.
+The end of that test shows it, as an expected failure.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ func (c *bootstrapCommand) Run(ctx context.Context, output io.Writer) error {
 	configuration, err := config.Load(c.ConfigPath)
 	if err != nil {
 		return err
+	}
+	if err := configuration.CheckNoChangeMarker(filepath.Dir(c.ConfigPath)); err != nil && configuration.Cluster.Version == 1 {
+		return fmt.Errorf("%w: %w", admin.ErrAlreadyBootstrapped, err)
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("--timeout of %v exceeded", c.Timeout))
 	defer cancel()

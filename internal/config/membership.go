@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"leasekv/internal/topology"
@@ -27,6 +28,9 @@ func WriteForCluster(path string, existing *Config, cluster *topology.Cluster) e
 	file.Membership = &MembershipSection{Version: cluster.Version, Encoded: base64.StdEncoding.EncodeToString(cluster.Encode())}
 	if _, err := file.Build(); err != nil {
 		return fmt.Errorf("configuration version %d: %w", cluster.Version, err)
+	}
+	if err := existing.WriteChangeMarker(filepath.Dir(path), cluster); err != nil {
+		return err
 	}
 	return file.Write(path)
 }

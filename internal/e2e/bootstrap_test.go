@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/knownissue"
+	"leasekv/internal/topology"
 )
 
 // startEmptiedFirstNode adds b-0 to a cluster of a-0, kills killedNodes, which must include a-0, and starts a-0 without
@@ -28,9 +29,15 @@ func startEmptiedFirstNode(t *testing.T, killedNodes ...string) *deployment {
 	return d
 }
 
+func (d *deployment) removeChangeMarker(directory string) {
+	require.NoError(d.t, os.Remove(filepath.Join(directory, ".membership-changed-"+topology.FormatID(d.loadConfig().DeploymentID))))
+}
+
 func TestEmptiedFirstNodeRefusesBootstrap(t *testing.T) {
 	t.Parallel()
 	d := startEmptiedFirstNode(t, "a-0")
+	d.removeChangeMarker(d.directory)
+	d.removeChangeMarker(d.getRuntimeDirectory("a-0"))
 	d.waitForLogText("node 2 is not in this node's cluster configuration")
 	d.requireRefusal("the node with ID 2 has cluster ID", "bootstrap", "--config=other.toml")
 }
@@ -38,6 +45,11 @@ func TestEmptiedFirstNodeRefusesBootstrap(t *testing.T) {
 func TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown(t *testing.T) {
 	t.Parallel()
 	d := startEmptiedFirstNode(t, "a-0", "b-0")
+	// The directory of the commands and the node's runtime directory each suffice for a refusal.
+	for _, directory := range []string{d.directory, d.getRuntimeDirectory("a-0")} {
+		d.requireRefusal("the membership of this deployment has changed", "bootstrap", "--config=other.toml")
+		d.removeChangeMarker(directory)
+	}
 	run := d.startTool("bootstrap", "--config=other.toml")
 	assert.Error(knownissue.ExpectFailure(t, "bootstrap-of-unreached-first-node"), run.command.Wait(), "bootstrap created a second cluster")
 	t.Log(&run.output)

@@ -82,7 +82,7 @@ func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if s.hadClusterID {
 		return admin.ErrAlreadyBootstrapped
 	}
-	if err := s.transport.CheckNoClusterExists(); err != nil {
+	if err := errors.Join(s.transport.CheckNoClusterExists(), s.options.Config.CheckNoChangeMarker(s.options.RuntimeDirectory)); err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrAlreadyBootstrapped, err)
 	}
 	if request.ClusterVersion != 0 && (request.ClusterVersion < topology.ClusterVersion7 || request.ClusterVersion > topology.LatestClusterVersion) {

@@ -161,7 +161,16 @@ func (s *server) SaveCluster(cluster *topology.Cluster) {
 	cluster = cluster.RaiseClusterVersion(s.GetCluster().ClusterVersion)
 	s.cluster.Store(cluster)
 	s.transport.SetCluster(cluster)
-	s.work.queueSync(func() error { return s.directory.SaveConfiguration(cluster.Encode()) })
+	s.work.queueSync(func() error {
+		s.writeChangeMarker()
+		return s.directory.SaveConfiguration(cluster.Encode())
+	})
+}
+
+func (s *server) writeChangeMarker() {
+	if err := s.options.Config.WriteChangeMarker(s.options.RuntimeDirectory, s.GetCluster()); err != nil {
+		s.logger.Warn("cannot record the membership change in the runtime directory", "error", err)
+	}
 }
 
 func (s *server) openCredentials() (_ func() error, err error) {

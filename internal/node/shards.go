@@ -77,6 +77,7 @@ func (s *server) startShards() (err error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	cluster, settings := s.GetCluster(), s.options.Config
 	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
+	s.writeChangeMarker()
 	s.work.log = &storage.GroupLog{Log: &limitedLog{Log: s.log, monitor: &s.capacity}}
 	shards := new(shardSet)
 	shards.engines, err = replica.NewEngineSet(replica.Options{
