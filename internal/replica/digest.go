@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -43,17 +44,21 @@ func (r *replica) computeDigest() {
 	t := &snapshotTransfer{replica: r}
 	e.openTransfers = append(e.openTransfers, t)
 	var digest uint64
+	var isAborted bool
 	e.runAfterUpdates(func() (err error) {
 		t.cursor, err = e.options.Store.OpenCursor(r.id, 0)
 		return err
 	}, func() {
 		e.run(ScanQueue, func() (err error) {
 			digest, err = hashRecords(t.cursor)
+			if isAborted = errors.Is(err, storage.ErrCursorOutdated); isAborted {
+				return nil
+			}
 			return err
 		}, func() {
 			e.digestCount--
 			e.closeTransfer(t)
-			if r.generation != generation {
+			if isAborted || r.generation != generation {
 				return
 			}
 			if r.isVoting() {

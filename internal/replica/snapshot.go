@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -116,19 +117,25 @@ func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
 	s.chunkSequence++
 	chunk := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
 	var payload []byte
+	var isAborted bool
 	e.run(ReadQueue, func() error {
 		err := t.fillChunk(chunk)
+		if isAborted = errors.Is(err, storage.ErrCursorOutdated); isAborted {
+			// An empty chunk after a gap makes the holder ask again, as after a lost chunk.
+			chunk, err = &message.SnapshotChunk{Token: chunk.Token, Sequence: chunk.Sequence + 1}, nil
+		}
 		payload = chunk.AppendTo(nil, t.replica.id)
 		return err
 	}, func() {
 		if s.transfer == t {
+			s.chunkSequence = chunk.Sequence
 			if s.snapshotWindow.GetUnconfirmedBytes() == 0 {
 				s.lastConfirmedAt = e.now
 			}
 			s.snapshotWindow.SentBytes += chunk.GetCost()
 			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
 		}
-		e.finishTransferStep(s, t, chunk.IsLast)
+		e.finishTransferStep(s, t, chunk.IsLast || isAborted)
 	})
 }
 

@@ -13,6 +13,9 @@ var ErrCorrupt = errors.New("data is corrupt")
 // ErrInterrupted reports that Apply has stored nothing, because its wait for capacity was interrupted. The caller repeats it.
 var ErrInterrupted = errors.New("the wait for capacity was interrupted")
 
+// ErrCursorOutdated reports that a cursor has met a damaged record that an update has replaced. A new cursor does not meet it.
+var ErrCursorOutdated = errors.New("a damaged record was replaced after the cursor was opened")
+
 // Position identifies a log entry. Positions are ordered by term, then by index.
 type Position struct{ Term, Index uint64 }
 

@@ -193,7 +193,7 @@ func (c *cursor) reportReadError(source location, err error) error {
 	holder := c.segments[source.getSlot()]
 	err = holder.wrapError(source.getOffset(), err)
 	if live, _ := findNextEntry(c.store.iterateRangeEntries(c.rangeID), holder, source.getOffset()); errors.Is(err, errInvalidRecord) && location(live.location) != source {
-		return err
+		return errors.Join(storage.ErrCursorOutdated, err)
 	}
 	return c.store.recordFailure("read", err)
 }

@@ -8,6 +8,9 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
 
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
@@ -37,37 +40,43 @@ func (id RecordID) matchesEntry(candidate *entry) bool {
 	return candidate.getFingerprint().getScanPosition() == id.ScanPosition && candidate.version == id.Version
 }
 
+func (id RecordID) matchesChecksum(candidate record) bool {
+	return slices.Contains(id.Checksums[:], binary.LittleEndian.Uint32(candidate))
+}
+
 // repairState lets several readers, and cursors that predate a repair, meet the same damage.
 type repairState struct {
-	mutex   sync.Mutex
-	records map[logAddress]record
+	mutex       sync.Mutex
+	records     map[logAddress]record
+	fetches     singleflight.Group // By address.
+	isScrubbing atomic.Bool
 }
 
 // ReadRecords returns the intact records that match id, for Options.FetchRecords of another store.
 func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
-	locations, holders := s.findMatchingRecords(id)
+	locations, holders, term := s.findMatchingRecords(id)
 	for index, source := range locations {
 		encoded := make([]byte, source.getSize())
-		if s.readWrite(id.Range, holders[index], source, encoded, new(storage.Write)) == nil {
+		if s.readWrite(id.Range, holders[index], source, encoded, new(storage.Write)) == nil && (term == id.Term || id.matchesChecksum(encoded)) {
 			records = append(records, encoded)
 		}
 	}
 	return records
 }
 
-func (s *Store) findMatchingRecords(id RecordID) (locations []location, holders []*segment) {
+func (s *Store) findMatchingRecords(id RecordID) (locations []location, holders []*segment, term uint64) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	index := s.getRange(id.Range)
-	if index == nil || index.state.Applied.Index < id.Version || index.state.Applied.Term != id.Term {
-		return nil, nil
+	if index == nil || index.state.Applied.Index < id.Version {
+		return nil, nil, 0
 	}
 	for next := range index.getPage(id.ScanPosition << 16).iterateEntries() {
 		if source := location(next.location); id.matchesEntry(&next) && len(locations) < maxMatchCount {
 			locations, holders = append(locations, source), append(holders, s.slots[source.getSlot()].Load())
 		}
 	}
-	return locations, holders
+	return locations, holders, index.state.Applied.Term
 }
 
 // iterateAllEntries takes no lock, like the writer of a checkpoint.
@@ -125,12 +134,33 @@ func (s *Store) repairWrite(readErr error, rangeID topology.RangeID, holder *seg
 
 // repairRecord appends and returns another store's copy of the damaged record at source, or returns nil.
 func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source location) record {
-	s.repairs.mutex.Lock()
-	defer s.repairs.mutex.Unlock()
-	address := holder.getAddress(source.getOffset())
-	if repaired := s.repairs.records[address]; repaired != nil || s.options.FetchRecords == nil || len(s.repairs.records) >= maxRepairCount || s.getFailure() != nil {
-		return repaired
-	}
+	r, address := &s.repairs, holder.getAddress(source.getOffset())
+	result, _, _ := r.fetches.Do(address.String(), func() (any, error) {
+		r.mutex.Lock()
+		repaired, repairCount := r.records[address], len(r.records)
+		r.mutex.Unlock()
+		if repaired != nil || s.options.FetchRecords == nil || repairCount >= maxRepairCount || s.getFailure() != nil {
+			return repaired, nil
+		}
+		if repaired = s.fetchReplacement(rangeID, holder, source); repaired == nil {
+			return repaired, nil
+		}
+		r.mutex.Lock()
+		r.records[address] = repaired
+		r.mutex.Unlock()
+		if !s.isClosing() && r.isScrubbing.CompareAndSwap(false, true) {
+			s.workers.Go(func() {
+				defer r.isScrubbing.Store(false)
+				s.scrubNeighbors(holder, source.getOffset())
+			})
+		}
+		return repaired, nil
+	})
+	return result.(record)
+}
+
+// fetchReplacement is the part of repairRecord that runs once per record.
+func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, source location) record {
 	damaged, _ := findNextEntry(s.iterateRangeEntries(rangeID), holder, source.getOffset())
 	s.writeMutex.Lock()
 	index := s.findIndexOfRecord(&damaged, holder)
@@ -151,8 +181,7 @@ func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source l
 			continue
 		}
 		slog.Error("replaced a damaged record by the copy of another node; check the disk", "path", s.getPath(holder.getName()), "offset", source.getOffset())
-		s.repairs.records[address] = slices.Clone(fetched)
-		return s.repairs.records[address]
+		return slices.Clone(fetched)
 	}
 	return nil
 }
@@ -189,10 +218,14 @@ func (s *Store) skipInvalidRecord() (hasMore bool) {
 	next, isFound := findNextEntry(s.iterateAllEntries(), c.victim, c.reader.offset)
 	source := location(next.location)
 	offset := source.getOffset()
-	if !isFound || offset == c.reader.offset && s.repairRecord(next.rangeID, c.victim, source) == nil {
+	if !isFound {
 		return false
 	}
 	if offset == c.reader.offset {
+		// An update may replace the record during its repair, and then no voter has it.
+		if s.repairRecord(next.rangeID, c.victim, source) == nil && s.findMovedEntry(&move{indexKey: indexKey{next.rangeID, next.getFingerprint()}, source: source}) != nil {
+			return false
+		}
 		offset += int64(source.getSize())
 	}
 	c.reader.offset, c.reader.unread = offset, nil

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -101,6 +102,16 @@ func TestRepairKeepsConcurrentWrite(t *testing.T) {
 	}
 }
 
+func TestCollectionSkipsRecordThatIsOverwrittenDuringRepair(t *testing.T) {
+	damaged, _ := newDamagedHarness(t)
+	damaged.store.options.FetchRecords = func(RecordID) [][]byte {
+		require.NoError(t, applyWrite(damaged.store, 95, storage.Record{Version: 3, Value: []byte("frozen"), Exists: true}))
+		return nil
+	}
+	finishBackgroundWork(t, damaged.store)
+	requireValue(t, damaged.store, 95, []byte("frozen"))
+}
+
 func TestMoveAsideKeepsSymbolicLink(t *testing.T) {
 	target, link := t.TempDir(), filepath.Join(t.TempDir(), "store")
 	require.NoError(t, os.Symlink(target, link))
@@ -156,21 +167,52 @@ func TestCursorMeetsOverwrittenDamagedRecord(t *testing.T) {
 		_, isValid, err = opened.Next()
 	}
 	require.NoError(t, damaged.store.Sync(), "the store has failed for damage in garbage")
-	assert.NoError(knownissue.ExpectFailure(t, "snapshot-meets-overwritten-damage"), err)
+	require.ErrorIs(t, err, storage.ErrCursorOutdated) // No voter indexes the overwritten record.
+	assert.NoError(knownissue.ExpectFailure(t, "snapshot-meets-overwritten-damage"), err, "an export cannot open another cursor")
+	_, _, err = readContent(damaged.store)
+	require.NoError(t, err)
+}
+
+func TestRecordWithIntactChecksumIsRepairedFromAnotherTerm(t *testing.T) {
+	damaged, other := newHarnessDamagedAt(t, writeHeaderBytes)
+	require.NoError(t, other.store.Apply([]storage.Update{{Applied: storage.Position{Term: 2, Index: 3}}}))
+	requireValue(t, damaged.store, 95, make([]byte, 200))
+}
+
+// measureRepairs overwrites byteCount bytes of each of the segments, and returns the duration of a scan.
+func measureRepairs(t *testing.T, damaged, intact *harness, segments []*segment, byteCount int) time.Duration {
+	for _, overwritten := range segments {
+		_, err := overwritten.file.WriteAt(bytes.Repeat([]byte{1}, byteCount), 512)
+		require.NoError(t, err)
+	}
+	damaged.store.options.FetchRecords = func(id RecordID) [][]byte {
+		time.Sleep(3 * 150 * time.Millisecond) // The round trips of TCP, TLS and the request.
+		return intact.store.ReadRecords(id)
+	}
+	defer damaged.store.workers.Wait()
+	startedAt := time.Now()
+	_, _, err := damaged.store.ScanKeys(0, 0, 100)
+	require.NoError(t, err)
+	return time.Since(startedAt)
 }
 
 func TestRepairOfOneBlockEndsWithinAnswerTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		damaged, intact := newDamagedHarness(t)
-		_, err := damaged.store.segments[1].file.WriteAt(make([]byte, 2048), 512)
-		require.NoError(t, err)
-		damaged.store.options.FetchRecords = func(id RecordID) [][]byte {
-			time.Sleep(3 * 150 * time.Millisecond) // The round trips of TCP, TLS and the request.
-			return intact.store.ReadRecords(id)
+		require.Less(t, measureRepairs(t, damaged, intact, damaged.store.segments[1:2], 2048), 4*time.Second)
+	})
+}
+
+func TestRepairOfSeparateRegionsEndsWithinAnswerTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		damaged, intact := newHarness(t, true), newHarness(t, true)
+		for index := range 10 { // Each record fills a segment.
+			record := storage.Record{Version: uint64(index + 1), Value: make([]byte, 2048), Exists: true}
+			for _, h := range []*harness{damaged, intact} {
+				require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(index, 1, record), Applied: storage.Position{Term: 1, Index: record.Version}}}))
+			}
 		}
-		startedAt := time.Now()
-		_, _, err = damaged.store.ScanKeys(0, 0, 100)
-		require.NoError(t, err)
-		assert.Less(knownissue.ExpectFailure(t, "repairs-exceed-answer-time"), time.Since(startedAt), 4*time.Second)
+		damaged.Restart()
+		assert.Less(knownissue.ExpectFailure(t, "repairs-exceed-answer-time"), measureRepairs(t, damaged, intact, damaged.store.segments, 1), 4*time.Second)
 	})
 }

@@ -25,7 +25,7 @@ func SearchRetainedRecords(ctx context.Context, directory string, id RecordID) [
 // isOriginal needs a checksum if the range has had several histories, since that of a retained store is unknown.
 func (id RecordID) isOriginal(candidate record) bool {
 	var write storage.Write
-	return (id.HasOneHistory || slices.Contains(id.Checksums[:], binary.LittleEndian.Uint32(candidate))) && candidate.getRangeID() == id.Range &&
+	return (id.HasOneHistory || id.matchesChecksum(candidate)) && candidate.getRangeID() == id.Range &&
 		candidate.decodeWrite(&write) == nil && write.Version == id.Version && storage.GetScanPosition(write.Key) == id.ScanPosition
 }
 

@@ -83,7 +83,7 @@ func NewOptions(memoryLimit int64) Options {
 func GetHeapLimit(memoryLimit int64) int64 { return memoryLimit * 11 / 16 }
 
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
-// The lock order is purgeMutex, collector.mutex, repairs.mutex, syncMutex, writeMutex.
+// The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex.
 type Store struct {
 	options    Options
 	fileSystem disk.FileSystem

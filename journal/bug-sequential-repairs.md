@@ -1,0 +1,16 @@
+# A damaged block was repaired one record at a time
+
+**Found by.** An independent tester (a model) of storage.
+
+**How it showed.** A command that read 43 damaged records took 19.8 s at a round trip of 150 ms.
+
+**Cause.** Each read fetched only its own record, under one mutex.
+
+**Fix.** Repairs of different records run concurrently. After a repair, the store verifies the live records within 512 KiB of it, and fetches the damaged ones 16 at a time.
+A voter in another term now supplies a record too, if its checksum matches. `EIO` still stops the node and changes no file: a disk that retries a bad sector would delay every read.
+
+**What remains.** A command still waits once for each separate damaged region that it reads.
+
+**Test.** `TestRepairOfOneBlockEndsWithinAnswerTime` and `TestRecordWithIntactChecksumIsRepairedFromAnotherTerm`.
+
+**Cost.** One pass over the index per damaged region, in the background; not measured.
