@@ -125,6 +125,6 @@ func TestKeyspaceCommandBehindAWriteDoesNotRestartTheTimeout(t *testing.T) {
 	c := startProxy(t, withShortTimeout)
 	client := c.connectClient("INCR bar", "DBSIZE", "INCR foo")
 	c.nodes[0].expectCommands("INCR bar")
-	c.nodes[1].expectCommands("DBSIZE").sendReplies(":0")
-	client.expectReplies("-UNCERTAIN", ":0", "-TRYAGAIN timeout before")
+	c.nodes[1].expectCommands("DBSIZE")
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN no node answered", "-TRYAGAIN timeout before")
 }

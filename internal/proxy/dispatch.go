@@ -119,8 +119,12 @@ func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) 
 
 // queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
 func (s *session) queryKeyspace(arguments [][]byte) error {
+	followsBulkLoad := s.writes.isBulk
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
 	startedAt := time.Now()
+	if followsBulkLoad { // Its timeout is longer than that of this command.
+		s.receivedAt = startedAt
+	}
 	s.waitForSuccess(s.forwardCommand(arguments, nil))
 	s.receivedAt = s.receivedAt.Add(time.Since(startedAt)) // Only the wait for this read does not count for the later commands.
 	return nil

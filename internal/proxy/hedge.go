@@ -71,7 +71,7 @@ func (s *session) sendOpenBatches() {
 	for _, b := range s.openBatches {
 		delay := s.proxy.options.HedgeDelay
 		if b.requests[0].slot == noSlot { // A SCAN is slow on a healthy node too.
-			delay = s.proxy.options.FallbackDelay
+			delay = min(s.proxy.options.FallbackDelay, time.Until(s.getAnswerDeadline(b.requests[0])))
 		}
 		b.startedAt, b.timer = time.Now(), time.AfterFunc(delay, func() { s.handleLateBatch(b) })
 		target, _ := s.proxy.router.selectNode(b.requests[0].slot, nil, true)

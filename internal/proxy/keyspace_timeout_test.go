@@ -1,30 +1,38 @@
 package proxy
 
 import (
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"leasekv/internal/knownissue"
 )
 
-// sendOpenBatches sets the first timer of DBSIZE to FallbackDelay, even if less of AnswerTimeout remains.
+// With this FallbackDelay, only a timer that is set to the rest of AnswerTimeout can answer DBSIZE.
 func TestKeyspaceCommandBehindAnUncertainWriteMeetsAnswerTimeout(t *testing.T) {
 	t.Parallel()
-	c := startProxy(t, withShortTimeout)
+	options := withShortTimeout
+	options.FallbackDelay = time.Hour
+	c := startProxy(t, options)
 	client := c.connectClient("INCR bar", "DBSIZE")
 	c.nodes[0].expectCommands("INCR bar")
 	client.expectReplies("-UNCERTAIN") // At most 1/80 of AnswerTimeout remains.
-	query := c.nodes[1].expectCommands("DBSIZE")
+	uncertainAt := time.Now()
+	client.expectReplies("-TRYAGAIN")
+	require.Less(t, time.Since(uncertainAt), options.AnswerTimeout/2, "DBSIZE got a timeout of its own")
+	c.nodes[1].expectCommands("DBSIZE")
+}
 
-	require.NoError(t, client.connection.SetReadDeadline(time.Now().Add(withShortTimeout.AnswerTimeout/20)))
-	_, err := client.reader.Peek(1)
-	assert.NoError(knownissue.ExpectFailure(t, "proxy-keyspace-command-exceeds-answer-timeout"), err, "DBSIZE has no reply after AnswerTimeout")
-
-	require.NoError(t, client.connection.SetReadDeadline(time.Now().Add(testTimeout)))
-	query.sendReplies(":0")
-	_, err = readReply(client.reader)
-	require.NoError(t, err)
+func TestKeyspaceCommandBehindABulkLoadHasItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	largeWrite := "SET bar " + strings.Repeat("v", minBurstSize)
+	client := c.connectClient(largeWrite, "SET bar 1", "SET bar 2", "DBSIZE")
+	last := c.nodes[0].expectCommands(largeWrite, "SET bar 1", "SET bar 2")
+	for range 3 {
+		time.Sleep(withShortTimeout.AnswerTimeout / 3)
+		last.sendReplies("+OK")
+	}
+	c.nodes[1].expectCommands("DBSIZE").sendReplies(":1")
+	client.expectReplies("+OK", "+OK", "+OK", ":1")
 }
