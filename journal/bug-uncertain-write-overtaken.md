@@ -24,7 +24,13 @@ The same tester found that a deadline of 4 s failed most writes of concurrent bu
 A third found that a forwarded write of 1 MB never crossed a link of 8 Mbit/s within its deadline, which now grows with the size (scenario `large-forward-outlasts-slow-link`).
 The keys of such a write can therefore stay blocked for up to 3.8 s if its target fails.
 
-**Still open.** A write whose client got no reply at all, and clusters before version 8: `internal/sim/write_limits_test.go`.
+**Before `upgrade finish`.** Deadlines first waited for cluster version 8, although earlier releases skip the new fields. Nodes now always send and enforce them, and keep
+the guard as well until version 8. The proxy waits out a deadline at any node that takes one (`TestUncertainWritePrecedesItsSuccessorBeforeVersion8`, and the simulator's check in every seed).
+
+**No fix exists while the leader runs an earlier release** (`TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines`). The origin has sent a proposal, and is then cut off. It must answer within 4 s.
+The successor goes through the old leader alone, and the proposal arrives after it. No new code runs between the send and that arrival, and nothing in an old proposal expires with time.
+The origin could only refuse every write to an old leader, which ends rolling upgrades. An old origin, relay or proxy sends or passes on no deadline, with the same result.
+A write that got no reply has [its own file](bug-write-outlives-connection.md).
 
 **Cost.** New wire fields and a record (version 8), and `CLIENT DEADLINE`. `UNCERTAIN` after a snapshot, or after the proxy loses a connection, now takes up to 4 s and delays
 the connection's later replies. A forward to a node that pauses for over half of `lease_period` fails instead of waiting. The proxy sends one more command for each write, waits a

@@ -18,6 +18,11 @@ import (
 
 // startProxy returns the address of a proxy that must stop cleanly when the test ends.
 func startProxy(t *testing.T, configPath string, arguments ...string) string {
+	_, address := startProxyProcess(t, configPath, arguments...)
+	return address
+}
+
+func startProxyProcess(t *testing.T, configPath string, arguments ...string) (_ *os.Process, address string) {
 	process := exec.Command(executable, append([]string{"proxy", "--config", configPath, "--listen=127.0.0.1:0"}, arguments...)...)
 	process.Stderr = t.Output()
 	output, err := process.StdoutPipe()
@@ -29,7 +34,7 @@ func startProxy(t *testing.T, configPath string, arguments ...string) string {
 	})
 	line, _ := bufio.NewReader(output).ReadString('\n')
 	require.Regexp(t, "^ready", line)
-	return strings.TrimSpace(line[strings.LastIndex(line, " "):])
+	return process.Process, strings.TrimSpace(line[strings.LastIndex(line, " "):])
 }
 
 func TestProxyWithTLSAndUsers(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 // Deadline is the time from which no leader accepts a write (rule R5). It is in the receiver's clock, so a delay of
-// the message does not move it. The zero value sets none, and is the only one before cluster version 8.
+// the message does not move it. The zero value sets none. Wire versions before 8 ignore it.
 type Deadline struct {
 	// The deadline is Duration after Process sent the LeaseReply whose SentAt is ReferenceAt. For any other process it has passed.
 	ReferenceAt clock.Instant

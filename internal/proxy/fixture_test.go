@@ -98,7 +98,7 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 		case strings.HasPrefix(received.text, "CLIENT DEADLINE") && n.hasDeadlines.Load():
 			duration, _ := time.ParseDuration(words[2] + "ms")
 			deadline = clockOrigin.Add(duration)
-			connection.queueReply(encodeLines("*2", fmt.Sprint(":", time.Since(clockOrigin).Milliseconds()), ":1"))
+			connection.queueReply(encodeLines("*2", fmt.Sprint(":", time.Since(clockOrigin).Milliseconds()), ":0")) // The proxy must wait for deadlines before cluster version 8 too.
 		case strings.HasPrefix(received.text, "CLIENT DEADLINE"):
 			connection.queueReply(encodeLines("-ERR unknown subcommand"))
 		case words[0] == "CLUSTER" && n.removedUser.Load() != nil && *n.removedUser.Load() == userName:

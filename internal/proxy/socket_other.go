@@ -5,3 +5,5 @@ package proxy
 import "net"
 
 func wrapSocket(connection net.Conn) net.Conn { return connection }
+
+func isInputAbandoned(net.Conn) bool { return false }

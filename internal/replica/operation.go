@@ -10,6 +10,7 @@ import (
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 )
 
 const (
@@ -49,6 +50,8 @@ type operation struct {
 	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
 	// running time of the latest.
 	acceptDeadline, copiesExpireAt clock.Instant
+	// mayMeetOldRelease is set before cluster version 8, when a node on the write's path may ignore its deadline.
+	mayMeetOldRelease bool
 	// uncertainReply is set once the write is abandoned, and waits for copiesExpireAt.
 	uncertainReply []byte
 
@@ -109,7 +112,7 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
 		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
-		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly,
+		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
 	}
 	op.setDeadline(e.now.Add(timeout))
 	return op
@@ -130,6 +133,8 @@ func (e *Engine) admitOperation(op *operation) {
 	e.operationBytes += op.getMemorySize()
 	if isOverloaded {
 		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
+	} else if e.hasDeadlinePassed(request.Deadline) {
+		op.finish(replyDeadlinePassed, message.Refused)
 	} else if op.needsEntry {
 		op.enterWindow()
 	} else {

@@ -10,9 +10,11 @@ import (
 	"leasekv/internal/message"
 )
 
+var replyDeadlinePassed = command.EncodeTryAgain("timeout before the command was sent to the leader")
+
 // uncertainWrite is an abandoned write that may still take effect. Only its own path keeps later writes behind it, so
-// other paths are closed to its keys until its deadline. Without one, they are closed for as long as a command that
-// was pipelined behind it can still be waiting.
+// other paths are closed to its keys until its deadline. If a node may ignore that, they are closed for as long as a
+// command that was pipelined behind it can still be waiting.
 type uncertainWrite struct {
 	path     *peer
 	sequence uint64           // Of the first such write.
@@ -22,7 +24,7 @@ type uncertainWrite struct {
 
 func (op *operation) recordUncertainWrite() {
 	r, e, duration := op.replica, op.replica.engine, op.getCopyLifetime()
-	if op.acceptDeadline == 0 { // The reply may wait behind others until the write's own timeout.
+	if op.acceptDeadline == 0 || op.mayMeetOldRelease { // The reply may wait behind others until the write's own timeout.
 		duration = max(clientTimeout-e.now.Sub(op.arrivedAt), 0) + clientTimeout
 	}
 	if op.path == nil || duration <= 0 {
@@ -77,7 +79,7 @@ func (r *replica) getPinnedPath() *peer {
 func (op *operation) enterPath(path *peer) bool {
 	e := op.replica.engine
 	if !op.request.IsReadOnly && (e.hasDeadlinePassed(op.acceptDeadline) || e.hasDeadlinePassed(op.request.Deadline)) {
-		op.finish(command.EncodeTryAgain("timeout before the command was sent to the leader"), message.Refused)
+		op.finish(replyDeadlinePassed, message.Refused)
 		return false
 	}
 	if len(e.uncertainWrites) > 0 && !op.request.IsReadOnly {

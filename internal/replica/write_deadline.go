@@ -9,7 +9,7 @@ import (
 	"leasekv/internal/transport"
 )
 
-// From cluster version 8, each copy of a write has a deadline from which no leader accepts it, and UNCERTAIN is sent only
+// Each copy of a write has a deadline from which no leader accepts it, and UNCERTAIN is sent only
 // once all have passed. The write then precedes every later write of its slot in the log, or is never in it (rule R5).
 //
 // A deadline is enforced in elapsed time, which is never too slow, and waited out in running time, which is never too fast.

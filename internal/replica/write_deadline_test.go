@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/message"
 	"leasekv/internal/settings"
 	"leasekv/internal/storage/memory"
@@ -93,4 +95,24 @@ func TestWriteAtAnEmptiedNodeWaitsForTheClusterVersion(t *testing.T) {
 	c.setLinks(linkOpen, transport.RequestChannel, listNodes(emptied), c.nodes)
 	c.runFor(time.Second)
 	require.Contains(t, c.awaitReply(c.nodes[0].submitCommand([]byte("GET"), []byte("card"))), "frozen")
+}
+
+// A leader of an earlier release reads a proposal without its deadline.
+func TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines(t *testing.T) {
+	c := newTestCluster(t)
+	origin := c.nodes[testVoterCount]
+	c.setLinks(linkDelayed, transport.RequestChannel, listNodes(origin), c.nodes)
+	require.Contains(t, c.awaitReply(origin.submitSet([]byte("active"))), "UNCERTAIN")
+	require.Equal(t, command.ReplyOK, c.awaitReply(c.nodes[0].submitSet([]byte("frozen"))))
+	for index, delayed := range c.messages {
+		if d := message.NewDecoder(delayed.payload, 1); c.getLinkState(delayed) == linkDelayed && d.ReadNext() {
+			proposed := d.ReadProposal()
+			proposed.Deadline = message.Deadline{}
+			c.messages[index].payload = proposed.AppendTo(nil, d.Range)
+		}
+	}
+	clear(c.links)
+	c.runFor(time.Second)
+	value := c.awaitReply(c.nodes[0].submitCommand([]byte("GET"), []byte("card")))
+	assert.Contains(knownissue.ExpectFailure(t, "uncertain-write-before-version-8"), value, "frozen")
 }

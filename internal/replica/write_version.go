@@ -10,9 +10,10 @@ import (
 // applyClusterVersion reports whether a client's write may be sent. Otherwise it is refused, or held: a node with an
 // empty disk assumes the earliest version until the voters have confirmed its settings.
 func (op *operation) applyClusterVersion() bool {
+	op.acceptDeadline = clock.Never
 	switch r, e := op.replica, op.replica.engine; {
 	case e.cluster.HasClusterVersion(topology.ClusterVersion8):
-		op.acceptDeadline = clock.Never
+		op.mayMeetOldRelease = false
 		return true
 	case e.settingsConfirmedAt == 0 && (r.hasLiveMajority() || r.mayRegainMajority()):
 		r.holdWrite(op)

@@ -63,6 +63,8 @@ type connection struct {
 	isLastCommandWrite bool
 	// hasFurtherInput is set if bytes follow the current command in input.
 	hasFurtherInput bool
+	// isAbandoned is the result of IsInputAbandoned, which isInputAgeChecked limits to one call for each handleInput.
+	isAbandoned, isInputAgeChecked bool
 	// skippedKeyCount is the number of key accesses until the next sample.
 	skippedKeyCount int
 	// commandCount is updated once for each input, and may be read by any goroutine.
@@ -111,6 +113,7 @@ func (c *connection) shouldStop() bool { return c.isClosing || c.pipeline.isInpu
 // handleInput executes all available input. It returns false to wait for more.
 func (c *connection) handleInput() (isFinished bool) {
 	c.acquireWorkspace()
+	c.isInputAgeChecked = false
 	for !c.shouldStop() {
 		size, err := c.socket.receive(c.input[len(c.input):cap(c.input)])
 		if size > 0 {

@@ -206,6 +206,9 @@ func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*co
 	for _, request := range requests {
 		request.User = c.getUserName()
 	}
+	if !requests[0].IsReadOnly {
+		c.expireAbandonedWrites()
+	}
 	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
 	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime(), c.mayResend())
 }

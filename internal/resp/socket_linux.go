@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -42,4 +43,10 @@ func sendBytes(descriptor int, data []byte) (int, error) {
 		return 0, errno
 	}
 	return int(result), nil
+}
+
+// IsInputAbandoned reports whether the peer has closed or reset a TCP socket whose last data is older than MaxClosedInputAge.
+func IsInputAbandoned(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.State != unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond > MaxClosedInputAge
 }

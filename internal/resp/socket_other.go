@@ -19,3 +19,6 @@ func receiveBytes(descriptor int, buffer []byte) (size int, isDrained bool, err 
 }
 
 func sendBytes(descriptor int, data []byte) (int, error) { return syscall.Write(descriptor, data) }
+
+// IsInputAbandoned is always false: only Linux reports the age of the input.
+func IsInputAbandoned(int) bool { return false }

@@ -9,7 +9,7 @@ import (
 
 // NodeClock converts local deadlines to the elapsed time of one connection's node, for CLIENT DEADLINE.
 type NodeClock struct {
-	// IsEnforced is set if no leader accepts a write after its deadline. Before cluster version 8, only the node checks it.
+	// IsEnforced is set if no leader accepts a write after its deadline. Before cluster version 8, a leader of an earlier release may.
 	IsEnforced bool
 	// The node's time was at least nodeTime at receivedAt.
 	nodeTime   time.Duration
@@ -24,6 +24,9 @@ func (c *NodeClock) RecordReply(reply *Reply, receivedAt time.Time) {
 	nodeTime := time.Duration(reply.Elements[0].Integer) * time.Millisecond
 	*c = NodeClock{IsEnforced: reply.Elements[1].Integer == 1, nodeTime: max(nodeTime, c.getMinNodeTime(receivedAt)), receivedAt: receivedAt}
 }
+
+// HasReading reports whether the node's release has deadlines.
+func (c *NodeClock) HasReading() bool { return !c.receivedAt.IsZero() }
 
 // maxReadingAge limits the drift margin of a deadline to 60 ms.
 const maxReadingAge = 30 * time.Second

@@ -100,7 +100,7 @@ func (s *simulation) checkEffects(target *slot, effects map[int64]appliedWrite) 
 			continue
 		}
 		for _, earlier := range uncertainWrites {
-			isOrdered := op.outcome == succeeded && op.isPipelinedBehind(earlier) || !s.startsAtVersion6 && op.followsReplyTo(earlier)
+			isOrdered := op.outcome == succeeded && op.isPipelinedBehind(earlier) || op.followsReplyTo(earlier)
 			if isOrdered && effects[earlier.id].version > effect.version {
 				s.failf("reordered-writes", "%v is applied before %v", op, earlier)
 			}

@@ -46,5 +46,5 @@ func TestWriteOfALostConnectionPrecedesItsSuccessor(t *testing.T) {
 func TestUncertainWritePrecedesItsSuccessorBeforeVersion8(t *testing.T) {
 	chosen := getScenarioSettings(3, 1)
 	chosen.startsAtVersion6 = true
-	assert.False(knownissue.ExpectFailure(t, "uncertain-write-before-version-8"), runLateProposal(t, chosen, longDelay, func(*simulation) {}))
+	assert.False(t, runLateProposal(t, chosen, longDelay, func(*simulation) {}))
 }
