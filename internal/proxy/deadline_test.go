@@ -128,3 +128,31 @@ func TestKeyspaceCommandBehindAWriteDoesNotRestartTheTimeout(t *testing.T) {
 	c.nodes[1].expectCommands("DBSIZE")
 	client.expectReplies("-UNCERTAIN", "-TRYAGAIN no node answered", "-TRYAGAIN timeout before")
 }
+
+func TestAnswerToAnEarlierWriteLetsNoWriteOvertakeAnAbandonedOne(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	c.nodes[0].hasDeadlines.Store(true)
+	client := c.connectClient("SET bar first")
+	c.nodes[0].expectCommands("SET bar first")
+	time.Sleep(withShortTimeout.AnswerTimeout / 2)
+	client.sendCommands("SET bar active")
+	require.NoError(t, c.nodes[0].expectCommands("SET bar active").connection.Close())
+	client.expectReplies("-UNCERTAIN")
+	client.sendCommands("SET bar frozen")
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN the write could overtake")
+}
+
+// A node runs every watched transaction as a write.
+func TestWatchedReadTransactionHasADeadline(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	startTime := time.Now()
+	client := c.connectClient("WATCH bar", "MULTI", "GET bar", "EXEC")
+	last := c.nodes[0].expectCommands("WATCH bar", "MULTI", "GET bar", "EXEC")
+	last.sendReplies("+OK", "+OK", "+QUEUED", "*0")
+	client.expectReplies("+OK", "+OK", "+QUEUED", "*0")
+	c.nodes[0].expectCommands("UNWATCH").sendReplies("+OK")
+	require.Greater(t, last.deadline, startTime)
+}

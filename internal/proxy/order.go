@@ -72,6 +72,13 @@ type uncertainCall struct {
 	inputWait time.Duration
 }
 
+// recordUncertainCall keeps a later call of the slot, whose deadline may not have passed.
+func (s *session) recordUncertainCall(r request) {
+	if recorded := s.uncertainCalls[r.slot]; recorded.call == nil || recorded.sequence < r.call.sequence {
+		s.uncertainCalls[r.slot] = uncertainCall{call: r.call}
+	}
+}
+
 // maxBacklogWait exceeds the time spent in the reads that empty a socket's buffer, none of which blocks.
 const maxBacklogWait = 500 * time.Millisecond
 
@@ -196,7 +203,8 @@ func (s *session) failOrdered(a *attempt, writtenArguments map[string]bool, caus
 	case errors.Is(cause, errSuperseded):
 		s.sendOrdered(a, nil)
 	case a.isSent && r.isWrite && l.nodeClock.HasReading():
-		a.failure, s.uncertainCalls[r.slot] = reason, uncertainCall{call: r.call}
+		a.failure = reason
+		s.recordUncertainCall(r)
 	case a.isSent && r.isWrite:
 		s.answerOrdered(a, command.EncodeUncertain(reason))
 	case a.isLinkRequired || slices.ContainsFunc(listArguments(r.payload), func(argument string) bool { return writtenArguments[argument] }):

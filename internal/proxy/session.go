@@ -33,6 +33,7 @@ type call struct {
 	unansweredCount int
 	memorySize      int
 	isDelivered     bool
+	sequence        uint64
 }
 
 // session is a client's connection. Every method needs mutex, except those that say that they take it.
@@ -47,6 +48,7 @@ type session struct {
 	progress sync.Cond
 	// calls has the commands whose replies are not in output yet, oldest first.
 	calls      []*call
+	callCount  uint64
 	memorySize int
 	// isClosing ends the execution of commands. isInputStopped lets those that were read finish.
 	isClosing, isInputStopped bool
@@ -197,7 +199,8 @@ func (s *session) addMemoryUsage(size int) {
 }
 
 func (s *session) addCall(requestCount int, merge func([][]byte) []byte) *call {
-	added := &call{replies: make([][]byte, requestCount), merge: merge, unansweredCount: requestCount}
+	s.callCount++
+	added := &call{sequence: s.callCount, replies: make([][]byte, requestCount), merge: merge, unansweredCount: requestCount}
 	s.calls = append(s.calls, added)
 	return added
 }
@@ -211,7 +214,7 @@ func (s *session) answerWithError(err error) { s.answerLocally(command.AppendErr
 // answerRequest also sends every reply that is now due.
 func (s *session) answerRequest(r request, reply []byte) {
 	if hasErrorCode(reply, "UNCERTAIN") {
-		s.uncertainCalls[r.slot] = uncertainCall{call: r.call}
+		s.recordUncertainCall(r)
 	}
 	if r.isWrite {
 		s.writes.removeWrite(r, time.Since(r.receivedAt) > r.timeout/3)

@@ -71,6 +71,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 		if t.slot == noSlot && s.watchLink != nil {
 			t.slot = s.watchedSlot
 		}
+		t.isWrite = t.isWrite || s.watchLink != nil // The leader checks the watches.
 		t.call, t.payload = s.addCall(1, nil), appendCommand(t.payload, arguments)
 		s.submitRequest(t.request, s.watchLink)
 	}
