@@ -7,9 +7,12 @@
 **Cause.** `decodeUpdate` returned metadata that referred to the reader's buffer, and `applyHint` kept it while a hint of over 256 KiB refilled that buffer. The tests' hints were smaller.
 
 **Fix.** `decodeUpdate` copies the metadata. For a checkpoint that an earlier release has damaged, `Open` reads the last metadata of each invalid range from the log segments, backwards while they are contiguous.
-If collection has deleted that segment, the engine keeps the keys and fetches the range from another voter. A sole voter then still needs a backup: its roster, seals and lineage exist nowhere else.
+If collection has deleted that segment, the engine keeps the keys and fetches the range from another voter.
+If no voter has valid metadata, `recover --if-lossless` begins an epoch from the keys and the Raft log. The roster and the seals exist nowhere else, so the range cannot continue in its epoch; a new one has an empty roster and waits for every sealed deadline.
+A copy with a write beyond its applied position is a part of an interrupted snapshot, and is not used.
+The damaged bytes could also decode: 576 of 12.9 million windows of 90 bytes of a synthetic hint did. Decoding now rejects trailing bytes, which left 11, and unsorted members of version 1.
 The other users of `recordReader` were read for the same mistake, and none has it.
 
-**Test.** `TestHintLargerThanReadBufferKeepsMetadata`, `TestOpenRestoresDamagedMetadataFromLog`, `TestRangeWithInvalidMetadataIsFetchedAgain`, and the model test of [the purge](bug-purge-during-collection.md).
+**Test.** `TestHintLargerThanReadBufferKeepsMetadata`, `TestOpenRestoresDamagedMetadataFromLog`, `TestRangeWithInvalidMetadataIsFetchedAgain`, `TestRangeWithInvalidMetadataAtEveryVoterIsResumed`, `TestDecodeMetadataRejectsBytesThatNoReleaseWrites`, `TestRecoverResumesRangesWithoutMetadata` and `TestLargeStoreReplaysItsHints` (tag `long`), and the model test of [the purge](bug-purge-during-collection.md).
 
 **Cost.** One copy per metadata record of a hint; not measured.

@@ -96,6 +96,7 @@ func (s *survey) chooseBest(branch Branch) Copy {
 	}
 	best = preferElements(best, func(next Copy) bool { return next.Resumable == highest })
 	best = preferElements(best, func(next Copy) bool { return !next.IsCutOff })
+	best = preferElements(best, func(next Copy) bool { return !next.IsOrphaned })
 	best = preferElements(best, func(next Copy) bool { return slices.Contains(s.cluster.GetVoters(s.rangeID), next.Node) })
 	return best[int(s.rangeID)%len(best)] // Equal copies share the ranges.
 }

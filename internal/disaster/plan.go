@@ -111,7 +111,7 @@ func (s *survey) findBlockage() (blockage recovery.Blockage) {
 		return next.State == recovery.Running && next.Epoch == begun && !next.Ancestry.DivergesFrom(newest.Ancestry)
 	}
 	hasKeys := slices.ContainsFunc(s.copies, func(next Copy) bool {
-		return isRunning(next) && !next.Resumable.IsBefore(next.Known) && next.Resumable.Term == newest.Known.Term
+		return isRunning(next) && !next.IsOrphaned && !next.Resumable.IsBefore(next.Known) && next.Resumable.Term == newest.Known.Term
 	})
 	if fenced <= begun && hasKeys && 2*s.countVoters(voters, isRunning) > len(voters) {
 		if !s.isServing(begun) && s.countVoters(voters, func(next Copy) bool { return next.IsLogBehind }) == len(voters) {

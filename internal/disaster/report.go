@@ -59,6 +59,8 @@ type Copy struct {
 	// State describes the Raft log. A voter that was stopped keeps the state of its disk.
 	State    recovery.State    `json:"state,omitempty"`
 	Blockage recovery.Blockage `json:"blockage,omitzero"`
+	// IsOrphaned is set if the keys lack valid metadata, so that they can serve only in a new epoch.
+	IsOrphaned bool `json:"is_orphaned,omitempty"`
 	// IsLogBehind is set if the Raft log ends before Known, so that only another voter can lead.
 	IsLogBehind bool `json:"is_log_behind,omitempty"`
 	// IsCutOff is set while the node reaches no majority of the configured voters.

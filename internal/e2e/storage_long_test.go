@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/config"
 	"leasekv/internal/devcluster"
+	"leasekv/internal/storage"
+	"leasekv/internal/storage/datadir"
+	"leasekv/internal/storage/logstore"
+	"leasekv/internal/topology"
 )
 
 // logCompactionDelay covers the two checkpoint intervals of 10 s for which Raft logs are kept.
@@ -72,4 +78,33 @@ func TestEveryVoterFindsDamageAtItsStart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func overwriteMetadata(t *testing.T, node devcluster.Node, id topology.NodeID, deploymentID uint64) {
+	directory, err := datadir.Open(node.DataDirectory, datadir.Options{NodeID: id, NodeName: node.Name, DeploymentID: deploymentID, RuntimeDirectory: node.RuntimeDirectory})
+	require.NoError(t, err)
+	store, err := logstore.Open(directory.GetPath(datadir.StoreName), logstore.Options{Ownership: directory.GetOwnership()})
+	require.NoError(t, err)
+	states, err := store.LoadRanges()
+	for rangeID := range states {
+		err = errors.Join(err, store.Apply([]storage.Update{{Range: rangeID, Metadata: []byte("damaged")}}))
+	}
+	require.NoError(t, errors.Join(err, store.Close(), directory.Close()))
+}
+
+func TestRecoverResumesRangesWithoutMetadata(t *testing.T) {
+	t.Parallel()
+	c := &recoveryCluster{startFourSites(t), t}
+	names := c.listRunningNodes()
+	c.writeKeys(names[0], "card", "frozen")
+	time.Sleep(logCompactionDelay)
+	c.applyToNodes(c.KillNode, names...)
+	configuration, err := config.Load(filepath.Join(c.Directory, "cluster.toml"))
+	require.NoError(t, err)
+	for _, node := range c.Nodes {
+		overwriteMetadata(t, node, configuration.Cluster.FindNode(node.Name).ID, configuration.DeploymentID)
+	}
+	c.applyToNodes(c.StartNode, names...)
+	c.runTool("recover", "--if-lossless")
+	c.requireKeys("card", "frozen")
 }

@@ -137,7 +137,7 @@ func (s *server) groupRangesByOtherCopyCount(ctx context.Context) map[int][]topo
 	copyCounts, groups := map[topology.RangeID]int{}, map[int][]topology.RangeID{}
 	for _, copies := range client.ListCopies() {
 		for _, other := range copies {
-			if !other.Resumable.IsBefore(bases[other.Range].Position) {
+			if !other.IsOrphaned && !other.Resumable.IsBefore(bases[other.Range].Position) {
 				copyCounts[other.Range]++
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
 	"leasekv/internal/status"
+	"leasekv/internal/topology"
 )
 
 // setBlockage records why this node takes no part in the range as a voter, and tells the holders, which then refuse
@@ -41,9 +42,15 @@ func (r *replica) checkMissingCopy() {
 			}
 		}
 	}
-	isMissing := holder != nil && holder.report.Position.Index != 0
+	var copyNode topology.NodeID
+	if holder != nil && holder.report.Position.Index != 0 {
+		copyNode = holder.node
+	} else if holder != nil && r.orphanedPosition.Index != 0 {
+		copyNode = e.self.id
+	}
+	isMissing := copyNode != 0
 	if isMissing && r.blockage.Cause == recovery.NotBlocked {
-		r.setBlockage(recovery.Blockage{Cause: recovery.CopyMissing, Node: holder.node})
+		r.setBlockage(recovery.Blockage{Cause: recovery.CopyMissing, Node: copyNode})
 	} else if !isMissing && r.blockage.Cause == recovery.CopyMissing {
 		r.setBlockage(recovery.Blockage{})
 	}

@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/core/consensus"
-	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
 	"leasekv/internal/transport"
 )
@@ -85,19 +83,6 @@ func TestBlockedStoreBoundsRaftLog(t *testing.T) {
 		unblockQueue()
 		c.requireConvergence()
 	}
-}
-
-func TestRangeWithInvalidMetadataAtEveryNodeKeepsItsKeys(t *testing.T) {
-	c := newTestCluster(t)
-	c.runFor(10 * time.Second)
-	for _, n := range c.nodes {
-		n.restartWithInvalidMetadata()
-	}
-	c.runFor(30 * time.Second)
-	for _, n := range c.nodes {
-		require.EqualValues(t, 1, n.store.CountKeys(0))
-	}
-	assert.True(knownissue.ExpectFailure(t, "metadata-damaged-at-every-voter"), c.nodes[0].getReplica().IsLoaded)
 }
 
 func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {

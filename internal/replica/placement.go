@@ -100,7 +100,7 @@ func (r *replica) reconcileSubscriptions() {
 	case r.IsLoaded && len(r.writes)+len(r.waiters) > 0: // Only this copy can tell their outcome.
 		voters, flags = r.getKnownVoters(), flags|message.IsLeavingFlag
 		r.requestReconciliation()
-	case r.IsLoaded || len(r.links) > 0:
+	case r.IsLoaded || len(r.links) > 0 || r.orphanedPosition.Index != 0:
 		r.discardIntents()
 		r.discardState()
 	}

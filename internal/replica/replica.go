@@ -33,6 +33,8 @@ type replica struct {
 	generation   uint64
 	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
 
+	orphanedPosition storage.Position // Zero unless the store has an orphaned copy.
+
 	hasHadCopy       bool  // In this process.
 	uncopiedLogBytes int64 // Of the entries that the voter took before its first copy.
 
@@ -131,15 +133,13 @@ func DecodeState(state storage.RangeState) (rangelog.Metadata, error) {
 func (r *replica) loadState(state storage.RangeState) error {
 	e := r.engine
 	stored, err := DecodeState(state)
-	if err != nil && !slices.Equal(e.cluster.GetVoters(r.id), []topology.NodeID{e.self.id}) {
-		e.logInvalidInput("the stored metadata of a range is invalid, so the range is fetched again", "range", r.id, "error", err)
-		return nil
+	if err != nil {
+		e.logInvalidInput("the stored metadata of a range is invalid, so the range needs another voter's copy or leasekv recover", "range", r.id, "error", err)
+		return r.loadOrphanedCopy(state.Applied)
 	}
-	if err == nil {
-		r.resetState(state.Applied, stored)
-		r.observeEpoch(lineage.GetEpoch(stored.ConsistentFrom.Term), nil) // A delta from a later epoch may have been interrupted.
-	}
-	return err
+	r.resetState(state.Applied, stored)
+	r.observeEpoch(lineage.GetEpoch(stored.ConsistentFrom.Term), nil) // A delta from a later epoch may have been interrupted.
+	return nil
 }
 
 // resetState starts the committed log at a stored position, which is released and visible by construction.
@@ -151,7 +151,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	r.promises.ForgetMajority()
 	r.Lineage = stored.Lineage
 	r.engine.uncopiedLogBytes -= r.uncopiedLogBytes
-	r.hasHadCopy, r.uncopiedLogBytes = true, 0
+	r.hasHadCopy, r.uncopiedLogBytes, r.orphanedPosition = true, 0, storage.Position{}
 	r.IsLoaded, r.Log, r.BaseMembership, r.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
 	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
 	r.generation, r.fedIndex = r.generation+1, 0
@@ -176,7 +176,7 @@ func (r *replica) discardState() {
 	r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.Log.GetLast())
 	r.IsLoaded, r.Log, r.BaseMembership, r.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
 	r.Visible, r.StoredIndex, r.DurableIndex, r.ConsistentFrom = storage.Position{}, 0, 0, storage.Position{}
-	r.generation++
+	r.generation, r.orphanedPosition = r.generation+1, storage.Position{}
 	r.abandonWrites()
 	r.publishView()
 	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})

@@ -51,6 +51,7 @@ func (r *replica) describeCopy() disaster.Copy {
 	}
 	described.IsLogBehind = r.voter != nil && r.voter.log.GetLast().IsBefore(described.Known)
 	described.History, _ = r.buildHistory()
+	described.IsOrphaned = r.orphanedPosition.Index != 0
 	switch v := r.voter; {
 	case v != nil && v.log.Base.Index != 0 && !v.log.GetLast().IsBefore(described.Known):
 		described.Known, described.VoterSets = v.log.GetLast(), [][]topology.NodeID{v.log.GetVoters(v.log.HardState.Commit), v.log.LatestVoters}
@@ -66,10 +67,13 @@ func (r *replica) describeCopy() disaster.Copy {
 // buildHistory returns the history from which an epoch could begin here, and its entries after the visible prefix. They include
 // the uncommitted ones of the Raft log, which other voters may have committed. It is zero if they do not make the stored keys exact.
 func (r *replica) buildHistory() (disaster.History, []*rangelog.Entry) {
-	if !r.IsLoaded || r.install != nil {
+	if !r.IsLoaded && r.orphanedPosition.Index == 0 || r.install != nil {
 		return disaster.History{}, nil
 	}
 	history := disaster.History{Committed: r.Log.GetLast(), Resumable: r.Log.GetLast(), Lineage: r.Lineage, Ancestry: r.GetOrigin().Ancestry}
+	if !r.IsLoaded {
+		history = r.getOrphanedHistory()
+	}
 	entries := slices.Clip(r.Log.GetEntriesAfter(r.Visible.Index))
 	if v := r.voter; v != nil && v.log.HasPosition(history.Committed) {
 		for _, next := range v.log.GetEntriesAfter(history.Committed.Index) {
@@ -176,9 +180,12 @@ func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History
 		r.discardState()
 	} else {
 		initial.Lineage, r.ConsistentFrom = history.Lineage.AddTermEnd(last), last
-		e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
-		membership.Seals = r.GetMembership(r.Visible.Index).Seals.AddEntries(entries...)
-		previous := r.Visible
+		previous := r.orphanedPosition
+		if r.IsLoaded {
+			e.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
+			previous, membership.Seals = r.Visible, r.GetMembership(r.Visible.Index).Seals
+		}
+		membership.Seals = membership.Seals.AddEntries(entries...)
 		for _, next := range entries {
 			e.queueUpdate(storage.Update{Range: r.id, Writes: next.Writes})
 			r.queueChange(next, previous)

@@ -1,6 +1,9 @@
 package rangelog
 
 import (
+	"cmp"
+	"slices"
+
 	"leasekv/internal/core/field"
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/storage"
@@ -51,8 +54,11 @@ func DecodeMetadata(data []byte) (Metadata, error) {
 		if reader.HasMore() {
 			decoded.Membership.Seals = readSeals(&reader)
 		}
+	} else if !slices.IsSorted(decoded.Membership.Voters) || !slices.IsSortedFunc(decoded.Membership.Roster, func(a, b Member) int { return cmp.Compare(a.Node, b.Node) }) {
+		reader.Fail()
 	}
-	if version < 1 || version > metadataVersion || len(decoded.Membership.Voters) == 0 {
+	// The bytes with which an earlier release overwrote metadata often have a valid prefix.
+	if version < 1 || version > metadataVersion || len(decoded.Membership.Voters) == 0 || reader.HasMore() {
 		reader.Fail()
 	}
 	return decoded, reader.GetError()
