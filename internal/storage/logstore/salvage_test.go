@@ -124,3 +124,12 @@ func TestOutdatedCheckpointCopyIsReplaced(t *testing.T) {
 	h.writeRedundancy()
 	require.Equal(t, h.store.sampleFile(checkpointName), h.store.sampleFile(checkpointCopyName))
 }
+
+func TestDeletedSummaryIsWrittenAgain(t *testing.T) {
+	h := newHarness(t, true)
+	h.writeRedundancy()
+	require.NoError(t, h.store.removeIfExists(h.store.getActiveSegment().getSummaryName()))
+	require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 1, Exists: true}))
+	h.writeRedundancy()
+	require.True(t, h.store.hasCompleteSummary(h.store.getActiveSegment()))
+}

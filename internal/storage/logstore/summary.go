@@ -117,7 +117,7 @@ func (s *Store) hasCompleteSummary(sealed *segment) bool {
 
 // extendSummary covers the segment up to endAddress, which is the durable end of a batch.
 func (s *Store) extendSummary(source *segment, endAddress logAddress) error {
-	w, flags := &s.summaries, os.O_CREATE
+	w, flags := &s.summaries, 0
 	w.reader.resetTo(s.newSequentialReader(source, &w.yielder))
 	w.reader.offset, w.reader.chunkBytes, w.buffer = int64(w.endAddress-source.getAddress(0)), yieldBytes, w.buffer[:0]
 	startAddress := uint64(w.endAddress)
@@ -129,9 +129,13 @@ func (s *Store) extendSummary(source *segment, endAddress logAddress) error {
 		if err != nil {
 			return source.wrapError(0, err)
 		}
-		w.buffer, w.fileSize, flags = s.appendOwner(w.buffer), 0, flags|os.O_TRUNC
+		w.buffer, w.fileSize, flags = s.appendOwner(w.buffer), 0, os.O_CREATE|os.O_TRUNC
 	}
 	file, err := s.fileSystem.OpenFile(s.getPath(source.getSummaryName()), flags)
+	if flags == 0 && errors.Is(err, os.ErrNotExist) { // A checkpoint or an operator has deleted it.
+		w.endAddress = source.getAddress(0)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
