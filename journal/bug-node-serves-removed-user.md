@@ -14,15 +14,15 @@ Older voters announce no timestamp, so before cluster version 8 a node also read
 The wait for a confirmation blocks its connection, so it also counts toward the timeout of commands that arrive meanwhile; a tester measured answers of up to 5 s without that.
 
 Refusing as soon as a voter announces a newer timestamp would stall every read at each `user` command, and sending large settings at once could delay grants. With the lifetime of 3 s, a node keeps serving
-while the settings arrive. The snapshot channel still carries them too, which is faster for hundreds of users.
+while the settings arrive. The snapshot channel still carries them too, which is faster for hundreds of users. Without that channel, 1,000 users stalled reads for 0.9 s, so the chunks of a long transfer now grow to 32 KiB.
+The test has 3,000 users, which is near the limit of the settings.
 
 **Tests.** `TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService`, `TestAbsentNodeIsConfirmedOnlyWithCurrentSettings`, `TestNeighborsRelayButDoNotRenewConfirmation` and `TestNodeThatMissedRemovalsObeysNoRemovedUser`.
 
-**Cost.** Two new records on the lease stream, which older nodes skip. One more clock reading per command in a secured cluster (not measured). A node of such a cluster that reaches no majority no longer serves its change history. With 1,000 users and no snapshot channel, `user` commands stalled reads for up to 0.9 s; with 200 users they did not. The 3 s also apply where a `lease_period` near 30 s or above gives longer leases; a lifetime that grew with the period made commands wait up to 32 s for a silent node. During an upgrade, a new node that reaches only an old neighbor or one old voter refuses commands.
+**Cost.** Two new records on the lease stream, which older nodes skip. One more clock reading per command in a secured cluster (not measured). A node of such a cluster that reaches no majority no longer serves its change history. The 3 s also apply where a `lease_period` near 30 s or above gives longer leases; a lifetime that grew with the period made commands wait up to 32 s for a silent node. During an upgrade, a new node that reaches only an old neighbor or one old voter refuses commands.
 
 **Still open**, found by the tester of this fix. If voter sites have several nodes, both sides of a partition can have a majority of some range, and the side without the change confirms itself. In one execution the other
 nodes have crashed, and this side must keep serving its ranges, because it is their majority. In another they run, and have removed a user. This side receives the same messages in both.
-Refusing in both would stop every range whenever the voters of the record's range are down. The command exits with status 1 and names the nodes.
-
-**Also open**, with a fix left to try. A voter that has lost its disk has forgotten a change, but its echo counts, so with one voter that missed the change it confirms old users. It should confirm nobody until it has
-read the record, or heard from enough other voters to intersect every majority. Admin actions must then not wait for it, or they would lock out `recover`.
+Refusing in both would stop every range whenever the voters of the record's range are down. Refusing the change would leave the user on both sides, and a partition can start just after that check.
+So no node can close this, and the command reports it. It exits with status 1, and says `NOT in force` if the nodes that it names are a majority of some range's voters (`TestOperatorRemovesUserAndRecoversWithoutMajority`).
+Otherwise every majority has the change, and the command returns no earlier than 3 s after the last node stored it. That can take up to 3 s longer.

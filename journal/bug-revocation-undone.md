@@ -10,6 +10,10 @@ when an interrupted `user change` reached its node after a later one.
 **Fix.** From cluster version 8 the settings record when each user and setting last changed, for 90 days, also after a removal. A merge keeps the later state of each. A change carries the newest timestamp that its command saw,
 and is refused if its user or setting has changed since. The first change names the digest of the users that it starts from.
 
-**Tests.** `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
+Before `upgrade finish` the newest copy still wins whole. So there `config set --without-quorum` takes a timestamp just above its node's, and loses to any change that the node has missed, and `user --without-quorum` needs
+every node to answer with no newer settings. A command no longer counts a node as reached whose settings are newer than those that it has merged.
+At version 8, a removal that `recover --accept-data-loss` has lost returns with any node that has it. Before that version, a later change by the survivors replaces it.
 
-**Cost.** A new field in the stored settings. Of two concurrent commands on one user, the second must be repeated. The first and third fix start with `upgrade finish`.
+**Tests.** `TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8`, `TestRemovalThatRecoveryLostReturnsWithItsNode`, `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
+
+**Cost.** A new field in the stored settings. Of two concurrent commands on one user, the second must be repeated. The third fix starts with `upgrade finish`.

@@ -126,5 +126,9 @@ func checkReached(result settings.Result) error {
 	if len(result.UnreachedNodes) == 0 {
 		return nil
 	}
+	if result.UnreachedRangeCount > 0 {
+		return fmt.Errorf("the change is stored, but is NOT in force: it has not reached %s, which are a majority of the voters of %d ranges "+
+			"and may still serve the previous users; stop, firewall or reconnect them", strings.Join(result.UnreachedNodes, ", "), result.UnreachedRangeCount)
+	}
 	return fmt.Errorf("the change is stored, but has not reached %s; a node adopts it as soon as it reaches a voter", strings.Join(result.UnreachedNodes, ", "))
 }

@@ -94,7 +94,7 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 	}
 	if c.IsJSON {
 		fmt.Fprint(os.Stderr, message)
-		err = json.NewEncoder(output).Encode(settings.Result{UnreachedNodes: result.UnreachedNodes})
+		err = json.NewEncoder(output).Encode(settings.Result{UnreachedNodes: result.UnreachedNodes, UnreachedRangeCount: result.UnreachedRangeCount})
 	} else {
 		_, err = io.WriteString(output, message)
 	}

@@ -3,9 +3,12 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
+
+	"leasekv/internal/security"
 )
 
 // maxConfirmationWait bounds the wait of a request for Guard.CheckUsersConfirmed.
@@ -13,6 +16,9 @@ const maxConfirmationWait = 2500 * time.Millisecond
 
 // ErrNoMajority is the result of Guard.CheckUsersConfirmed at a node that no voters can confirm.
 var ErrNoMajority = errors.New("this node reaches no majority of the voters, so its users may be outdated")
+
+// certificateRequirement ends the refusal of an action at a node whose users may be outdated. Client recognizes it.
+const certificateRequirement = "the action needs a member's certificate"
 
 // requester is the sender of a request that the guard has accepted.
 type requester struct {
@@ -25,14 +31,26 @@ type requesterKey struct{}
 
 func isNodeUser(userName string) bool { return strings.HasPrefix(userName, nodeUserPrefix) }
 
-// awaitCurrentUsers precedes the check of a password. Actions proceed without a majority, because they restore it.
+// getMemberName returns the member whose certificate the request has, or the empty string.
+func (g Guard) getMemberName(request *http.Request) string {
+	if request.TLS != nil {
+		if nodeName := security.GetPeerName(*request.TLS); nodeName != "" && g.IsMember(nodeName) {
+			return nodeName
+		}
+	}
+	return ""
+}
+
+// awaitCurrentUsers precedes the check of a password. An action with a member's certificate needs no majority, so
+// that it can restore one.
 func (g Guard) awaitCurrentUsers(request *http.Request) error {
-	if _, _, hasPassword := request.BasicAuth(); !hasPassword || g.CheckUsersConfirmed == nil || !isAction(request) {
+	if _, _, hasPassword := request.BasicAuth(); !hasPassword || g.CheckUsersConfirmed == nil || !isAction(request) ||
+		!g.isDataRequest(request) && g.getMemberName(request) != "" {
 		return nil
 	}
 	err := g.CheckUsersConfirmed(time.Now().Add(maxConfirmationWait))
-	if errors.Is(err, ErrNoMajority) && !g.isDataRequest(request) {
-		return nil
+	if err != nil && !g.isDataRequest(request) {
+		return fmt.Errorf("%w; %s", err, certificateRequirement)
 	}
 	return err
 }

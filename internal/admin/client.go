@@ -42,6 +42,8 @@ type Client struct {
 	access  security.ClientAccess
 	// target, unless nil, is the only node that may serve the requests.
 	target *Target
+	// credentialsDirectory is set if a refused action may be repeated with the certificate of target.
+	credentialsDirectory string
 }
 
 // ResponseError is a reply with a status code other than 200.
@@ -69,7 +71,7 @@ func NewClusterClient(configuration *config.Config, address string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	return &Client{address: address, access: access, target: &Target{DeploymentID: configuration.DeploymentID}}, nil
+	return &Client{address: address, access: access, target: &Target{DeploymentID: configuration.DeploymentID}, credentialsDirectory: configuration.CredentialsDirectory}, nil
 }
 
 // NewNodeClient returns a client with which one node calls the node peer. credentials is nil without TLS.
@@ -106,8 +108,11 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return result, err
 }
 
-// Bootstrap calls Node.Bootstrap.
+// Bootstrap calls Node.Bootstrap. No majority exists yet, so the first attempt has the node's certificate.
 func (c *Client) Bootstrap(ctx context.Context, request BootstrapRequest) error {
+	if certified, err := c.addCertificate(); err == nil { // Call reports the error if the node needs the certificate.
+		c = certified
+	}
 	return c.Call(ctx, http.MethodPost, "/bootstrap", request, nil)
 }
 
@@ -120,6 +125,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := c.openResponse(ctx, method, path, body)
+	if refusal, isRefusal := errors.AsType[*ResponseError](err); isRefusal && strings.HasSuffix(refusal.Message, certificateRequirement) {
+		response, err = c.repeatWithCertificate(ctx, refusal, method, path, body)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +137,27 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body any)
 		return nil, fmt.Errorf("%s %s%s: %w", method, c.address, path, err)
 	}
 	return content, nil
+}
+
+// addCertificate returns a copy of c that also presents the certificate of its target.
+func (c *Client) addCertificate() (*Client, error) {
+	if c.credentialsDirectory == "" {
+		return nil, errors.New("the client has no credentials directory")
+	}
+	nodeAccess, err := security.LoadNodeAccess(c.credentialsDirectory, c.target.NodeName)
+	certified := *c
+	certified.access.TLSConfig = nodeAccess.TLSConfig
+	return &certified, err
+}
+
+// repeatWithCertificate keeps the password, which names the user in the audit log. The first attempt has no certificate,
+// because an earlier release would then ignore the password.
+func (c *Client) repeatWithCertificate(ctx context.Context, refusal *ResponseError, method, path string, body any) (io.ReadCloser, error) {
+	certified, err := c.addCertificate()
+	if err != nil {
+		return nil, &ResponseError{refusal.StatusCode, fmt.Sprintf("%s: %v; or run the command at a node, with %s=%sNAME", refusal.Message, err, userVariable, nodeUserPrefix)}
+	}
+	return certified.openResponse(ctx, method, path, body)
 }
 
 // openResponse returns the body of a response with status code 200.

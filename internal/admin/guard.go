@@ -38,14 +38,16 @@ func (g Guard) WrapHandler(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		writer.Header().Set("X-Frame-Options", "DENY")
-		if err := g.awaitCurrentUsers(request); err != nil {
-			writeResult(writer, err, http.StatusServiceUnavailable)
-			return
-		}
+		confirmationError := g.awaitCurrentUsers(request)
 		userName, role := g.authenticateRequest(request)
 		statusCode, err := g.checkRequest(request, userName, role)
 		sender := requester{g, request, isNodeUser(userName)}
 		switch {
+		case confirmationError != nil && (err == nil || g.isDataRequest(request) || !errors.Is(confirmationError, ErrNoMajority)):
+			if !g.isDataRequest(request) {
+				g.Auditor.recordRefusal(request, userName, http.StatusServiceUnavailable)
+			}
+			writeResult(writer, confirmationError, http.StatusServiceUnavailable)
 		case err != nil:
 			g.Auditor.recordRefusal(request, userName, statusCode)
 			if statusCode == http.StatusUnauthorized {
@@ -85,12 +87,10 @@ func (g Guard) authenticateRequest(request *http.Request) (userName string, _ se
 	if g.Users == nil {
 		return "", ""
 	}
-	if request.TLS != nil {
-		if nodeName := security.GetPeerName(*request.TLS); nodeName != "" && g.IsMember(nodeName) {
-			return nodeUserPrefix + nodeName, security.RoleAdmin
-		}
+	userName, password, hasPassword := request.BasicAuth()
+	if nodeName := g.getMemberName(request); nodeName != "" && !hasPassword {
+		return nodeUserPrefix + nodeName, security.RoleAdmin
 	}
-	userName, password, _ := request.BasicAuth()
 	if user := g.Users.Authenticate(userName, password); user != nil {
 		return userName, user.GetRole()
 	}

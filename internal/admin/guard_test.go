@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -69,6 +70,28 @@ func TestGuardChecksRolesAndNodeCertificates(t *testing.T) {
 				}
 			}
 		}
+	}
+
+	guard.DataPaths, guard.CheckUsersConfirmed = []string{"/changes"}, func(time.Time) error { return ErrNoMajority }
+	for _, test := range []struct {
+		requestLine, userName, password, nodeName string
+		expected                                  int
+	}{
+		{"GET /status", "admin", "right", "", 200},
+		{"POST /bootstrap", "admin", "right", "", 503},
+		{"POST /settings", "admin", "right", "removed", 503},
+		{"POST /settings", "admin", "wrong", "", 401},
+		{"POST /settings", "admin", "wrong", "member", 401},
+		{"POST /settings", "monitor", "right", "member", 403},
+		{"POST /settings", "admin", "right", "member", 200},
+		{"POST /settings", "", "", "member", 200},
+		{"POST /changes", "app", "right", "member", 503},
+	} {
+		require.Equal(t, test.expected, getGuardResult(guard, test.requestLine, func(request *http.Request) {
+			if useCertificate(test.nodeName)(request); test.userName != "" {
+				request.SetBasicAuth(test.userName, test.password)
+			}
+		}), "without a majority: %+v", test)
 	}
 }
 

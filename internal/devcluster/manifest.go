@@ -110,11 +110,18 @@ func (m *Manifest) LoadClientAccess(userName string) (security.ClientAccess, err
 	return security.LoadClientAccess(m.TLS.CredentialsDirectory, userName)
 }
 
-// NewAdminClient returns a client for the admin port of node.
+// NewAdminClient returns a client for the admin port of node. It has the node's certificate, with which it can heal a partition.
 func (m *Manifest) NewAdminClient(node *Node) (*admin.Client, error) {
 	access, err := m.LoadClientAccess(security.AdminUserName)
 	if err != nil {
 		return nil, err
+	}
+	if m.TLS != nil {
+		nodeAccess, err := security.LoadNodeAccess(m.TLS.CredentialsDirectory, node.Name)
+		if err != nil {
+			return nil, err
+		}
+		access.TLSConfig = nodeAccess.TLSConfig
 	}
 	return admin.NewUserClient(access, node.AdminAddress), nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"leasekv/internal/admin"
 	"leasekv/internal/changestream"
+	"leasekv/internal/config"
 	"leasekv/internal/knownissue"
 	"leasekv/internal/security"
 	"leasekv/internal/settings"
@@ -114,9 +115,9 @@ func TestNodeThatMissedRemovalsObeysNoRemovedUser(t *testing.T) {
 		require.NoError(t, errors.Join(
 			checkErrorText(former.Call(ctx, http.MethodGet, "/readyz", nil, nil), "503"),
 			admin.NewUserClient(d.loadAccess(t, security.AdminUserName), address).Call(ctx, http.MethodGet, "/status", nil, nil)))
-		waitUntil(t, func() error {
-			return admin.NewUserClient(d.loadAccess(t, security.AdminUserName), address).Call(ctx, http.MethodGet, "/debug/pprof/goroutine", nil, nil)
-		})
+		configuration, err := config.Load(filepath.Join(d.operatorDirectory, "cluster.toml"))
+		require.NoError(t, err)
+		require.NoError(t, admin.NewToolConnector(configuration).CallNode(ctx, d.cluster.FindNode("tokyo-0"), time.Minute, http.MethodGet, "/debug/pprof/goroutine", nil, nil))
 	})
 }
 
@@ -145,13 +146,10 @@ func TestRemovedAdminAndRemovedNodeLoseAllAccess(t *testing.T) {
 	d.signalNodes(t, syscall.SIGKILL, "london-0", "sydney-0")
 	d.startNode(t, "tokyo-0")
 	d.waitForLog(t, "tokyo-0", `"serving"`)
-	var err error
 	waitUntil(t, func() error {
-		if err = former.Call(ctx, http.MethodGet, "/debug/pprof/goroutine", nil, nil); checkErrorText(err, "503") == nil {
-			return err
-		}
-		return nil
+		err := former.Call(ctx, http.MethodGet, "/debug/pprof/goroutine", nil, nil)
+		require.Error(t, err)
+		return checkErrorText(err, admin.ErrNoMajority.Error())
 	})
-	assert.Error(knownissue.ExpectFailure(t, "removed-admin-at-isolated-node"), err)
 	assert.Error(knownissue.ExpectFailure(t, "no-certificate-revocation"), d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, security.ApplicationUserName)).Echo(ctx, "connected").Err())
 }

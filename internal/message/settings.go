@@ -11,6 +11,8 @@ import (
 const (
 	SettingsChunkKind Kind = iota + 48
 	ConfirmationAgeKind
+	// UnverifiedSettingsKind has no body. It is in each LeaseReply of a node that may have lost a change of the settings.
+	UnverifiedSettingsKind
 )
 
 // SettingsTimestamp is in a message of a lease stream if the sender's settings have changed since its last one.

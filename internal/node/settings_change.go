@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"leasekv/internal/admin"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/membership"
 	"leasekv/internal/policy"
 	"leasekv/internal/settings"
@@ -53,7 +54,14 @@ func (s *server) changeSettings(ctx context.Context, change settings.Change) (re
 	if change.User != nil {
 		result.Users = next.Users
 	}
-	if result.UnreachedNodes = s.waitForSettings(ctx, next); len(result.UnreachedNodes) > 0 {
+	result.UnreachedNodes = s.waitForSettings(ctx, next)
+	if change.SkipsQuorum && next.ClusterVersion < topology.ClusterVersion8 && !slices.Contains(s.getSettings().RequestIDs, change.RequestID) {
+		return result, fmt.Errorf("a change that node %s had missed has replaced this one; repeat the command", s.self.Name)
+	}
+	if len(result.UnreachedNodes) > 0 {
+		if change.User != nil {
+			result.UnreachedRangeCount = countRangesWithMajority(s.GetCluster(), result.UnreachedNodes)
+		}
 		return result, nil
 	}
 	return result, s.confirmLeasePeriod(ctx, next, change.SkipsQuorum)
@@ -72,6 +80,10 @@ func (s *server) prepareChange(ctx context.Context, change settings.Change) erro
 		return s.prepareUpgrade(ctx, change.ClusterVersion)
 	case !s.GetCluster().HasClusterVersion(topology.ClusterVersion7):
 		return errors.New("online changes need cluster version 7: upgrade every node, and run leasekv upgrade finish")
+	case change.User != nil && change.SkipsQuorum && !s.GetCluster().HasClusterVersion(topology.ClusterVersion8):
+		if names := s.waitForSettings(ctx, new(settings.Settings)); len(names) > 0 {
+			return fmt.Errorf("before cluster version 8, a change of users without a quorum could undo changes that %s may have; start those nodes, or run leasekv recover", status.FormatNames(names))
+		}
 	}
 	current := s.getSettings()
 	next, err := current.ApplyChange(settings.Change{Assignments: change.Assignments}, s.getDefaultSettings(), time.Now())
@@ -152,25 +164,51 @@ func (s *server) updateSettings(ctx context.Context, skipsQuorum bool, update fu
 	return next, nil
 }
 
-// waitForSettings returns the names of the members that have not stored expected within settings.SpreadTimeout.
+// waitForSettings returns the names of the members that have not stored expected within settings.SpreadTimeout. It returns
+// any only after the confirmations have ended that the other members gave before they had expected.
 func (s *server) waitForSettings(ctx context.Context, expected *settings.Settings) []string {
-	ctx, cancel := context.WithTimeout(ctx, settings.SpreadTimeout)
+	pollContext, cancel := context.WithTimeout(ctx, settings.SpreadTimeout)
 	defer cancel()
-	pending, names := slices.Clone(s.GetCluster().Nodes), []string{}
-	_ = admin.WaitUntil(ctx, func() error { // The result is in pending.
-		statuses := membership.QueryStatuses(ctx, pending, s.getConnector())
-		pending = slices.DeleteFunc(pending, func(node topology.Node) bool {
-			return statuses[node.ID] != nil && uint64(statuses[node.ID].StoredSettingsTimestamp) >= expected.Timestamp
+	nodes, names := s.GetCluster().Nodes, []string{}
+	storedAt := make([]time.Time, len(nodes))
+	if admin.WaitUntil(pollContext, func() error {
+		return admin.CallEach(nodes, func(index int, node topology.Node) error {
+			if !storedAt[index].IsZero() {
+				return nil
+			}
+			state := membership.QueryStatuses(pollContext, []topology.Node{node}, s.getConnector())[node.ID]
+			// Settings that are newer than this node's may be a fork without the change, until this node has merged them.
+			if state == nil || uint64(state.StoredSettingsTimestamp) < expected.Timestamp || uint64(state.StoredSettingsTimestamp) > s.getSettings().Timestamp {
+				return admin.ErrUnavailable
+			}
+			storedAt[index] = time.Now()
+			return nil
 		})
-		if len(pending) > 0 {
-			return admin.ErrUnavailable
+	}) == nil {
+		return names
+	}
+	for index, node := range nodes {
+		if storedAt[index].IsZero() {
+			names = append(names, node.Name)
 		}
-		return nil
-	})
-	for _, node := range pending {
-		names = append(names, node.Name)
+	}
+	select {
+	case <-time.After(time.Until(slices.MaxFunc(storedAt, time.Time.Compare).Add(settings.ConfirmationLifetime))):
+	case <-ctx.Done():
 	}
 	return names
+}
+
+// countRangesWithMajority returns the number of ranges in which the named nodes are a majority of the voters.
+func countRangesWithMajority(cluster *topology.Cluster, names []string) (rangeCount int) {
+	for rangeID := range topology.RangeID(cluster.RangeCount) {
+		voters := cluster.GetVoters(rangeID)
+		named := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool { return !slices.Contains(names, cluster.GetNode(id).Name) })
+		if len(named) >= rangelog.GetMajority(len(voters)) {
+			rangeCount++
+		}
+	}
+	return rangeCount
 }
 
 // confirmLeasePeriod is the second step of rule R11. The argument stored is durable at every member.

@@ -16,11 +16,14 @@ import (
 // maxNeighborWait bounds the wait of a lapsed confirmation for the other nodes of the site.
 const maxNeighborWait = time.Second
 
+// maxVerificationWait bounds the time for which a voter with unverified settings keeps a confirmation pending.
+const maxVerificationWait = 3 * time.Second
+
 // Confirmation says whether a node's settings, and so its users, are current.
 type Confirmation uint8
 
 const (
-	// Unconfirmed means that no majority of voters is reachable.
+	// Unconfirmed means that no majority of voters is reachable and has verified settings.
 	Unconfirmed Confirmation = iota
 	// ConfirmationPending means that the answers of the voters are due, as after a start or a pause.
 	ConfirmationPending
@@ -33,6 +36,7 @@ type confirmationState struct {
 	settingsConfirmedAt, relayedConfirmationAt clock.Instant
 	neighborWaitEndsAt                         clock.Instant
 	confirmingVoters                           []topology.NodeID
+	settingsVerification
 
 	// Readers access these fields without the caller's lock.
 	confirmedUntil        atomic.Int64
@@ -74,12 +78,21 @@ func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 		if s.confirmedAt = echoAt; s.hasConfirmationAge {
 			e.relayedConfirmationAt = max(e.relayedConfirmationAt, echoAt.Add(-s.confirmationAge))
 		}
+		if !s.isReplyUnverified {
+			s.verifiedAt = echoAt
+		}
 	}
-	s.hasConfirmationAge = false
+	if !s.isReplyUnverified {
+		s.unverifiedSince = 0
+	} else if s.unverifiedSince == 0 {
+		s.unverifiedSince = e.now
+	}
+	s.hasConfirmationAge, s.isReplyUnverified = false, false
 }
 
 func (e *Engine) updateConfirmation() {
 	const lifetime = settings.ConfirmationLifetime
+	e.verifySettings()
 	confirmedAt, isPending := e.findMajorityConfirmation(e.confirmingVoters)
 	if confirmedAt = max(confirmedAt, e.relayedConfirmationAt); confirmedAt == 0 || e.now.Sub(confirmedAt) > lifetime/3 {
 		confirmedAt, isPending = e.chooseConfirmingVoters()
@@ -132,7 +145,9 @@ func (e *Engine) findMajorityConfirmation(voters []topology.NodeID) (confirmedAt
 	instants, reachableCount := make([]clock.Instant, 0, field.MaxVoterCount), 0
 	for _, id := range voters {
 		if p := e.peers[id]; p != nil && p.holderStream != nil {
-			if instants = append(instants, p.holderStream.confirmedAt); !e.hasFailed(p) {
+			s := p.holderStream
+			isBlocked := s.unverifiedSince != 0 && e.now.Sub(s.unverifiedSince) > maxVerificationWait
+			if instants = append(instants, s.verifiedAt); !e.hasFailed(p) && !isBlocked {
 				reachableCount++
 			}
 		}

@@ -32,9 +32,9 @@ func buildUserSettings(timestamp uint64, userCount int) *settings.Settings {
 func TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService(t *testing.T) {
 	c := newTestCluster(t)
 	c.setLinks(linkDropping, transport.SnapshotChannel, c.nodes, c.nodes)
-	for index, userCount := range []int{4, 400} {
+	for index, userCount := range []int{4, 400, 3000} {
 		expected := buildUserSettings(uint64(index+10), userCount)
-		c.nodes[testVoterCount*(1-index)].engine.SetSettings(expected)
+		c.nodes[testVoterCount*(1-index%2)].engine.SetSettings(expected)
 		for range 200 {
 			c.runStep()
 			for _, n := range c.nodes {
@@ -118,25 +118,75 @@ func TestNodeThatReachesOneVoterStaysConfirmed(t *testing.T) {
 	require.Equal(t, Unconfirmed, holder.getConfirmation())
 }
 
+// restartWithSettings takes nil for a node that has lost its settings.
+func (n *testNode) restartWithSettings(stored *settings.Settings, isLogIntact bool) {
+	n.log.Reopen(isLogIntact)
+	n.cluster.requireNoError(n.startEngine())
+	if n.engine.options.Settings = stored; stored != nil {
+		n.engine.applySettings(stored)
+	}
+}
+
+func (c *testCluster) partitionAt(index int) {
+	clear(c.links)
+	for channel := range transport.ChannelCount {
+		c.setLinks(linkDropping, channel, c.nodes[:index], c.nodes[index:])
+		c.setLinks(linkDropping, channel, c.nodes[index:], c.nodes[:index])
+	}
+}
+
 func TestEmptiedVoterConfirmsNoOutdatedSettings(t *testing.T) {
-	c := newTestCluster(t)
-	stale, emptied, current := c.nodes[0], c.nodes[1], c.nodes[2:]
-	partition := func(side, others []*testNode) {
-		clear(c.links)
-		for channel := range transport.ChannelCount {
-			c.setLinks(linkDropping, channel, side, others)
-			c.setLinks(linkDropping, channel, others, side)
+	outdated, current := buildUserSettings(5, 2), buildUserSettings(10, 1)
+	for name, restart := range map[string]func(*testNode){
+		"empty disk": func(n *testNode) {
+			n.store, n.log = memory.NewStore(), memory.NewLog()
+			n.restartWithSettings(nil, false)
+		},
+		"restored disk": func(n *testNode) { n.restartWithSettings(outdated, false) },
+		"lost settings": func(n *testNode) { n.restartWithSettings(nil, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			stale, emptied := c.nodes[0], c.nodes[1]
+			emptied.engine.SetSettings(outdated)
+			c.runFor(time.Second)
+			c.partitionAt(1)
+			emptied.engine.SetSettings(current)
+			c.runFor(settings.SpreadTimeout)
+
+			c.partitionAt(2)
+			restart(emptied)
+			for range 10 * time.Second / stepDuration {
+				c.runStep()
+				require.NotContains(t, []Confirmation{stale.getConfirmation(), emptied.getConfirmation()}, Confirmed)
+			}
+			require.Equal(t, outdated, emptied.engine.settings)
+			require.Equal(t, Unconfirmed, max(stale.getConfirmation(), emptied.getConfirmation()), "commands must not wait any longer")
+
+			clear(c.links)
+			c.runFor(2 * time.Second)
+			for _, n := range c.nodes {
+				require.Equal(t, Confirmed, n.getConfirmation())
+				require.Equal(t, current, n.engine.settings)
+			}
+		})
+	}
+}
+
+func TestRestartedVotersConfirmEachOther(t *testing.T) {
+	for _, stored := range []*settings.Settings{nil, buildUserSettings(5, 2)} {
+		for restartedCount, isLogIntact := range map[int]bool{testVoterCount - 1: true, testVoterCount: false} {
+			c := newTestCluster(t)
+			c.nodes[testVoterCount-1].isStopped = true
+			restarted := c.nodes[:restartedCount]
+			for _, n := range restarted {
+				n.restartWithSettings(stored, isLogIntact)
+			}
+			c.runUntil("the end of rule R6", func() bool {
+				return !slices.ContainsFunc(restarted, func(n *testNode) bool { return !n.getReplica().isVoting() })
+			})
+			c.runFor(200 * time.Millisecond)
+			require.Equal(t, Confirmed, restarted[0].getConfirmation())
 		}
 	}
-	partition(c.nodes[:1], c.nodes[1:])
-	emptied.engine.SetSettings(buildUserSettings(10, 1))
-	c.runFor(settings.SpreadTimeout)
-	require.Equal(t, Unconfirmed, stale.getConfirmation())
-
-	partition(c.nodes[:2], current)
-	emptied.store, emptied.log = memory.NewStore(), memory.NewLog()
-	require.NoError(t, emptied.startEngine())
-	c.runFor(time.Second)
-	require.Empty(t, stale.engine.settings.Users)
-	assert.NotEqual(knownissue.ExpectFailure(t, "emptied-voter-confirms-old-users"), Confirmed, stale.getConfirmation())
 }

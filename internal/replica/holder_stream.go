@@ -17,10 +17,12 @@ type holderStream struct {
 	lease.Stream
 	rankEncoding
 	settingsExchange
-	confirmedAt clock.Instant // The latest echo at which the voter had no newer settings.
+	confirmedAt     clock.Instant // The latest echo at which the voter had no newer settings.
+	verifiedAt      clock.Instant // The latest such echo with verified settings.
+	unverifiedSince clock.Instant // Zero if the last reply had verified settings.
 	// These fields describe the reply that is being read.
-	confirmationAge    time.Duration
-	hasConfirmationAge bool
+	confirmationAge                       time.Duration
+	hasConfirmationAge, isReplyUnverified bool
 
 	deadline      sendDeadline
 	needsRenewal  bool
@@ -207,6 +209,8 @@ func (e *Engine) receiveVoterStreamRecord(p *peer, d *message.Decoder) {
 		e.receiveSettingsChunk(&p.holderStream.settingsExchange, d)
 	case message.ConfirmationAgeKind:
 		p.holderStream.confirmationAge, p.holderStream.hasConfirmationAge = d.ReadConfirmationAge(), true
+	case message.UnverifiedSettingsKind:
+		p.holderStream.isReplyUnverified = true
 	case message.PromiseTimeKind:
 		p.holderStream.promiseTime = d.ReadPromiseTime()
 	case message.ReleaseKind:

@@ -5,8 +5,12 @@ import (
 	"leasekv/internal/settings"
 )
 
-// settingsChunkBytes is the size of the settings that one renewal carries, so that they delay no grant.
-const settingsChunkBytes = 2 << 10
+// A renewal carries minSettingsChunkBytes of the settings, so that they delay no grant. A long transfer means that the
+// snapshot channel has failed. Its chunks grow, so that it ends well within settings.ConfirmationLifetime.
+const (
+	minSettingsChunkBytes = 2 << 10
+	maxSettingsChunkBytes = 32 << 10
+)
 
 // settingsExchange is one end's state for the settings on a lease stream. Each end announces its timestamp, and sends its
 // settings to an end that has older ones. They therefore reach every node that leases reach.
@@ -38,7 +42,7 @@ func (x *settingsExchange) appendChunk(payload []byte, own *settings.Settings) [
 		return payload
 	}
 	start := x.transferOffset
-	x.transferOffset = min(start+settingsChunkBytes, len(x.transferred))
+	x.transferOffset = min(start+max(minSettingsChunkBytes, start/6), start+maxSettingsChunkBytes, len(x.transferred))
 	return message.SettingsChunk{IsFirst: start == 0, IsLast: x.transferOffset == len(x.transferred), Data: x.transferred[start:x.transferOffset]}.AppendTo(payload)
 }
 

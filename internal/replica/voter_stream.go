@@ -275,7 +275,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	if reply.Sequence == 1 {
 		header.Process = e.processID
 	}
-	payload := header.AppendTo(e.getLeaseBuffer(p))
+	payload := e.appendVerification(header.AppendTo(e.getLeaseBuffer(p)))
 	if payload = s.appendTimestamp(payload, e.settings); s.needsReport {
 		payload = e.appendConfirmationAge(s.appendChunk(payload, e.settings), s)
 		payload = message.VoterReport{

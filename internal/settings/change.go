@@ -3,6 +3,7 @@ package settings
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -54,6 +55,9 @@ type Change struct {
 type Result struct {
 	// UnreachedNodes have not confirmed the change. They adopt it when they next reach a voter.
 	UnreachedNodes []string `json:"unreached_nodes"`
+	// UnreachedRangeCount is the number of ranges in which UnreachedNodes are a majority of the voters. If it is not zero,
+	// those nodes may confirm each other's previous users.
+	UnreachedRangeCount int `json:"unreached_range_count,omitempty"`
 	// Users is set if the Change had a User.
 	Users []security.UserEntry `json:"users,omitempty"`
 }
@@ -96,6 +100,10 @@ func (s *Settings) ApplyChange(change Change, defaults Defaults, now time.Time) 
 		return s, nil
 	}
 	next := s.newSuccessor(now)
+	if change.SkipsQuorum && change.User == nil && s.ClusterVersion < topology.ClusterVersion8 {
+		// The newer settings win whole, so these must be older than any removal that s lacks. Two forks need different timestamps.
+		next.Timestamp = s.Timestamp + 1 + uint64(crc32.ChecksumIEEE([]byte(change.RequestID))%(1<<12))
+	}
 	next.RequestIDs = append([]string{change.RequestID}, s.RequestIDs[:min(len(s.RequestIDs), maxRequestIDCount-1)]...)
 	next.ClusterVersion = max(s.ClusterVersion, change.ClusterVersion)
 	for _, assignment := range change.Assignments {

@@ -44,6 +44,36 @@ func TestForkedSettingsConvergeAndKeepEveryRemoval(t *testing.T) {
 	}
 }
 
+func TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8(t *testing.T) {
+	base := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion7}, newUserChange(security.AddUser, "contractor"))
+	base.RequestIDs = nil
+	majority, err := base.ApplyChange(newUserChange(security.RemoveUser, "contractor"), testDefaults, testTime.Add(time.Second))
+	require.NoError(t, err)
+	isolated, err := base.ApplyChange(Change{Assignments: []string{"lease_period=9s"}, SkipsQuorum: true}, testDefaults, testTime.Add(time.Hour))
+	require.NoError(t, err)
+	require.Equal(t, isolated, base.Merge(isolated))
+	for range 2 {
+		majority, isolated = majority.Merge(isolated), isolated.Merge(majority)
+	}
+	require.Equal(t, majority, isolated)
+	require.Equal(t, testDefaults.Users, majority.Users)
+	require.Equal(t, 9*time.Second, majority.LeasePeriods.Max)
+}
+
+// After a recovery with data loss, the survivors change settings that lack a removal. A node that has it returns later.
+func TestRemovalThatRecoveryLostReturnsWithItsNode(t *testing.T) {
+	defaults := testDefaults
+	defaults.Users = []security.UserEntry{testDefaults.Users[0], newUser("contractor", security.RoleAdmin)}
+	for _, storedUsers := range [][]security.UserEntry{nil, defaults.Users} {
+		base := &Settings{ClusterVersion: topology.ClusterVersion8, Users: storedUsers}
+		returning, err := base.ApplyChange(newUserChange(security.RemoveUser, "contractor"), defaults, testTime)
+		require.NoError(t, err)
+		survivor, err := base.ApplyChange(newUserChange(security.AddUser, "support"), defaults, testTime.Add(time.Hour))
+		require.NoError(t, err)
+		require.Equal(t, []security.UserEntry{survivor.Users[0], survivor.Users[2]}, survivor.Merge(returning.Merge(survivor)).Users)
+	}
+}
+
 func TestDelayedChangeDoesNotUndoLaterOne(t *testing.T) {
 	seen := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion8}, newUserChange(security.AddUser, "contractor"))
 	buildRoleChange := func(role security.Role) Change {
