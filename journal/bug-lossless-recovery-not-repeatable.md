@@ -12,4 +12,5 @@
 
 **Cost.** None measured.
 
-**Not fixed.** A node of `5fa2a26` reports no ancestry, so its abandoned epoch looks like lost writes and stops the range (`TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange`). To ignore such a report would also ignore real losses.
+**Not fixed.** A node of `5fa2a26` reports no ancestry, so its abandoned epoch looks like lost writes and stops the range (`TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange`). The report has only a position, whose term has the epoch's number and no ballot.
+Voters that were rolled back within their own epoch get the same report from a holder of their lost writes, and must stop. So no voter can tell the two apart, and the released node cannot be changed.

@@ -6,4 +6,4 @@
 |---|---|
 | A majority of the voters has rebooted, and one is absent | Rebooted B and C, with A absent, look like a lagging C and a B on a disk snapshot. A and B may then have committed a write that only A still has. `recover --if-lossless` is the operator's statement that no snapshot was restored |
 | Cuts pause with one of three voters down and a wrong clock at another | The two clocks contradict each other, and either may be the right one. A cut by the later one could omit a write |
-| All disks are restored with a `lease_period` below four round trips | No wrong answer would follow from a repair, but the nodes would override a setting that an operator chose. `config set --without-quorum` ends it. No automatic repair was tried |
+| All disks are restored from snapshots with a `lease_period` below four round trips | Snapshots look like a reboot during a passing network delay, after which the operator's period must still bound the write stalls. `config set --without-quorum` ends it. Copies of files are fixed: their voters return to the period of `cluster.toml` (`TestCopiedVotersReplaceAnUnusableLeasePeriod`, `TestDistantCopiedVoterKeepsTheLeasePeriod`) |

@@ -12,8 +12,23 @@
 
 **Cost.** One more file, which earlier releases ignore, and one more fsync for each 8 MiB of log. The effect on speed is not measured.
 
-**Not fixed.** A snapshot of a block device or of a running machine keeps inodes and times, as does `cp -a` over the existing files, and a backup by an earlier release has no stamps. Voter B with such a disk, beside a lagging C and a silent A, has the bytes
-and gets the messages of a B that crashed at the time of the snapshot. In that execution they are a majority with every write, and must serve or be resumable.
+## Three further cases
 
-R6 still takes a copied log as unproven, so a restored majority serves old data if no answering node has more. Counting it as lost would block every cluster whose
-directories were moved to new disks. The tests of these cases are in `sim/recovery_limits_test.go`.
+| Case | Fix | Test |
+|---|---|---|
+| `cp -a` over the existing files kept the inodes and restored the times | The file `stamp` gets a new inode at each start and within 100 ms of each append, so its earlier content names another one. `chown` does not affect it | `TestRestoreOverTheExistingFilesIsDetected` |
+| A backup by an earlier release has no stamps | A file that was born after its last modification is a copy | `TestRestoredBackupOfAnEarlierReleaseIsDetected` |
+| A copied majority served old data while the holders with later writes were a silent minority | R6 counts a copied log as lost until every holder has reported | `TestCopiedMajorityWaitsForEveryHolder`, `TestRecoveryOfCopiedVotersWaitsForEveryHolder` |
+
+**Cost.** Up to 20 unsynced file creations a second, in the background. After the directories of most voters are copied to new disks, one absent holder blocks its ranges until it starts or `recover` runs.
+
+## What no node can tell apart
+
+| Execution | Has the same files and messages as | Which must |
+|---|---|---|
+| Voter B starts on a snapshot of its disk or machine, beside a lagging C and a silent A | B crashed at the time of the snapshot | Serve, or be resumable by `--if-lossless`. A reboot leaves no proof, so requiring one would refuse every use of that flag |
+| An earlier release's backup is copied without its times, or over files that no later release has used | That release's original directory, at an upgrade | The same |
+| Files are overwritten with their old times by a copy from the last 100 ms before a crash | A crash at the time of the copy, and a `chown` | The same |
+| A majority is restored from files, every node of its configuration answers, and none has a later write | The voters were stopped at the time of the backup, and their directories were copied to new hosts | Serve |
+
+The last two rows could be closed only by a new inode before each acknowledgement, and by a declaration of each move, which released procedures do not make. The tests of the first and last are in `sim/recovery_limits_test.go`.

@@ -144,3 +144,19 @@ func TestRecoveryOfARebootedMajorityIsAutomatic(t *testing.T) {
 	}
 	require.Contains(t, c.runTool("recover"), "this command resumed 0")
 }
+
+func TestRecoveryOfCopiedVotersWaitsForEveryHolder(t *testing.T) {
+	c := startParallelCluster(t, 1)
+	c.applyToNodes(c.KillNode, world8Voters...)
+	c.applyToNodes(c.KillNode, "sydney-0")
+	for _, name := range world8Voters {
+		directory := c.getNode(name).DataDirectory
+		require.NoError(t, errors.Join(os.Rename(directory, directory+".old"), os.CopyFS(directory, os.DirFS(directory+".old")), os.RemoveAll(c.getNode(name).RuntimeDirectory)))
+	}
+	c.applyToNodes(c.StartNode, world8Voters...)
+	require.ErrorContains(t, c.buildCommand("recover").Run(), "exit status 1") // It first waits for an automatic recovery.
+	c.requireClusterDown("london-0")
+	c.applyToNodes(c.StartNode, "sydney-0")
+	c.requireRecovered("active")
+	require.Zero(t, c.getHighestEpoch())
+}

@@ -86,7 +86,7 @@ func (s *server) startShards() (err error) {
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
 		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
 		Store: limitedStore{s.store, &s.capacity}, Log: s.work.log,
-		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing,
+		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),
 	}, s.directory.GetShardCount(), func(options *replica.Options) {
 		d := newDriver(options)
 		shards.drivers = append(shards.drivers, d)

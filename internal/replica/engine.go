@@ -92,6 +92,8 @@ type Options struct {
 	SiteAsymmetries map[string]time.Duration
 	// IsLogRolledBack is set if the ranges that Log marks as recovering are known to lack something, not only without proof.
 	IsLogRolledBack bool
+	// IsLogCopied is set if the data directory was copied or restored since those ranges were written.
+	IsLogCopied bool
 	// HasDelayedReads is as in policy.Feedback, and safe for concurrent use.
 	HasDelayedReads func() bool
 	// PolicyOverride is nil except in simulations.

@@ -15,6 +15,8 @@ type maintenanceState struct {
 	nextDiscoveryAt clock.Instant
 	digestCursor    int
 	digestCount     int // Being computed.
+	// hasSeenLease is set once a holder has reported a lease to a node with a copied log.
+	hasSeenLease bool
 }
 
 func (e *Engine) runMaintenance() {
@@ -31,6 +33,7 @@ func (e *Engine) runMaintenance() {
 		e.watchPeer(e.cluster.Nodes[e.options.Random.IntN(len(e.cluster.Nodes))].ID)
 	}
 	e.contactAbsentHolders()
+	e.replaceUnusableLeasePeriod()
 	e.updateConfirmation()
 	if e.leaderCount == 0 {
 		return

@@ -25,6 +25,10 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
 		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
 	}}
+	// A copy may be of any age. Copies are a majority only if no node can have a later write.
+	if answer.State == recovery.Unproven && e.options.IsLogCopied && !r.hasEveryWitness() {
+		answer.State = recovery.Lost
+	}
 	switch v := r.voter; {
 	case r.isFenced():
 		answer.State = recovery.Stopped

@@ -168,6 +168,17 @@ func (r *replica) isWitness(id topology.NodeID) bool {
 	return holder != nil && holder.flags&message.IsFencedFlag == 0
 }
 
+// hasEveryWitness reports whether each holder that is no configured voter has reported.
+func (r *replica) hasEveryWitness() bool {
+	cluster := r.engine.cluster
+	isMissing := func(id topology.NodeID) bool {
+		return !slices.Contains(cluster.GetVoters(r.id), id) && !r.isWitness(id)
+	}
+	return !slices.ContainsFunc(cluster.Sites, func(site topology.Site) bool {
+		return slices.ContainsFunc(cluster.GetHolders(site.Name, r.id), isMissing)
+	})
+}
+
 // listMissingWitnesses returns a holder of each non-voter site that has not reported, unless over half of the sites have.
 func (r *replica) listMissingWitnesses() (missing []topology.NodeID) {
 	cluster, siteCount := r.engine.cluster, 0

@@ -20,6 +20,8 @@ type disk struct {
 	settings *clustersettings.Settings // Nil until the first change.
 	// isRolledBack is set if the runtime directory contradicts the log at the next start.
 	isRolledBack bool
+	// isCopy is set if the next start finds that the files were copied, which it does not for a snapshot.
+	isCopy bool
 }
 
 func newDisk(cluster *topology.Cluster) disk {

@@ -162,13 +162,7 @@ func TestOutagesEndWithoutAnOperator(t *testing.T) {
 		s.requireWriteWithin(1, 5*s.leasePeriod)
 	}))
 	assert.Nil(knownissue.ExpectFailure(t, "restored-short-lease-period"), findViolation(t, "availability", useSites(3, 0), func(s *simulation) {
-		s.applyLeasePeriod(s.leasePeriod / 16)
-		backups := s.backUpDisks(1, 2, 3)
-		s.applyLeasePeriod(s.leasePeriod)
-		for _, l := range s.links {
-			l.latency = 70 * time.Millisecond
-		}
-		s.restoreDisks(backups)
+		s.restoreDisks(backUpShortLeasePeriod(s))
 		s.requireWriteWithin(1, 5*s.leasePeriod)
 	}))
 	assert.Nil(knownissue.ExpectFailure(t, "cuts-need-majority-of-clocks"), findViolation(t, "stalled-stream", useSites(3, 0), func(s *simulation) {

@@ -45,6 +45,7 @@ func (s *simulation) drawRestoredDisk(n *node, age float64) disk {
 	restored := newDisk(n.disk.cluster)
 	if len(n.backups) > 0 && s.drawChance(0.8) {
 		restored = n.backups[int(age*float64(len(n.backups)))].cloneDisk()
+		restored.isCopy = len(n.backups)%2 == 0
 	}
 	// Unless the machine reboots, the runtime directory proves the rollback.
 	restored.isRolledBack = s.drawChance(0.3)
