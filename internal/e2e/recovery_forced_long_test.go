@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -142,6 +144,11 @@ func TestRecoveryFromConflictingHistories(t *testing.T) {
 	c.requireKeys("card:", "lost")
 	c.applyToNodes(c.StopNode, "sydney-0")
 	c.applyToNodes(c.restoreBackup, world8Voters...)
+	for _, name := range world8Voters { // Without their stamps the copies look original, as snapshots of the disks do.
+		for _, fileName := range []string{"origin", "stamp"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(c.getNode(name).DataDirectory, "log", fileName)))
+		}
+	}
 	c.applyToNodes(c.StartNode, slices.Concat(world8Voters, laggingNonVoters)...)
 	c.requireRecovered("active")
 	c.writeCards("london-0", "stolen") // The second history is now the longer one.
