@@ -15,6 +15,15 @@ The documented writer therefore reloads the map only after `MOVED` or a lost con
 The same tester found four faults that are inside libraries: ioredis knows no key of `ONCE`, moves a transaction away from its `WATCH`, and omits a disconnected node from `nodes()`; redis-py reports a lost reply of `EXEC` as a
 conflict. docs/clients.md has the safe form of each, and test/clients uses them.
 
-**Test.** `TestNoRedirectionWaitsBehindWrite`.
+The next tester found that a client with steady writes is never idle, so it did not leave a stopping node or return to a restarted one. Such a connection now gets one `MOVED` at a time, for a key with no request in progress.
+A node without slots sends it at once. The others take turns of 1 s after the map's change, so that no other node's `MOVED` reloads the map meanwhile.
+With 200 pairs of writes a second, 100 ms apart, and four restarts in a site of three nodes (one run each):
 
-**Cost.** A pipelining writer that does not poll the slot map (redis-py, node-redis) stays at a substitute node until it sends a sole command, or one of its connections is new or fails.
+| | Returns to the node | Reordered pairs | Failed first writes: ioredis, node-redis |
+|---|---|---|---|
+| Only when idle | 0 of 8 | 2 of 16,961 | 178, 149 |
+| In turns | 8 of 8 | 0 of 16,856 | 9, 92 |
+
+**Tests.** `TestNoRedirectionWaitsBehindWrite`, `TestBusyConnectionIsRedirectedForOneSlotInItsNodesTurn` and `TestRedirectionEndsAtBusyConnection`.
+
+**Cost.** A busy client returns to a node up to 4 s later. A library that resends after `MOVED` can still reorder unawaited writes of that one slot, if it reloads its map while one of them waits.

@@ -9,6 +9,7 @@
 | A scan on a new connection omitted keys after another process of its host had loaded a newer map | The node judged by the host's last map | It judges by the host's first map and its oldest open connection | `TestClusterScanAfterOtherProcessOfHostHasLoadedSlotMap` |
 | Tags could still collide across a restart | The node forgot them | The file `cursor-tags` has the tags that clients have received | `TestCursorIsInvalidAfterSlotsMoveDuringRestart` |
 | A pipelined `SCAN` or `DBSIZE` missed its connection's writes | It did not wait for them | It waits | `TestPipelinedScanWaitsForEarlierWrites` |
+| That wait failed the later commands of a pipeline with 12 `DBSIZE`, at a node and through the proxy | It counted toward their timeout | After a successful call they count as unread | `TestWaitOfScanDoesNotCountTowardLaterCommands`, `TestWaitsOfSuccessfulKeyspaceCommandsDoNotAddUp` |
 | Both listed a key that a `GET` had found expired | They ignored pending seals and the clock's uncertainty | They wait while the range has a record that another node may have shown as expired | `TestKeyCountOmitsKeyThatReadHasFoundExpired` |
 
 **Cost.** Duplicates. A node lists every slot that has left it since the client's host first got a map there. While that host keeps a connection from the first two minutes after the node's restart,

@@ -125,8 +125,11 @@ func (s *session) queryKeyspace(arguments [][]byte) error {
 	if followsBulkLoad { // Its timeout is longer than that of this command.
 		s.receivedAt = startedAt
 	}
-	s.waitForSuccess(s.forwardCommand(arguments, nil))
-	s.receivedAt = s.receivedAt.Add(time.Since(startedAt)) // Only the wait for this read does not count for the later commands.
+	if s.waitForSuccess(s.forwardCommand(arguments, nil)) && startedAt.Sub(s.receivedAt) < s.proxy.options.AnswerTimeout*3/4 {
+		s.receivedAt = time.Now() // No earlier command has timed out. As under backpressure, the later ones count as unread.
+	} else {
+		s.receivedAt = s.receivedAt.Add(time.Since(startedAt)) // Only the wait for this read does not count for the later commands.
+	}
 	return nil
 }
 

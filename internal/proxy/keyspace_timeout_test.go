@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +22,20 @@ func TestKeyspaceCommandBehindAnUncertainWriteMeetsAnswerTimeout(t *testing.T) {
 	client.expectReplies("-TRYAGAIN")
 	require.Less(t, time.Since(uncertainAt), options.AnswerTimeout/2, "DBSIZE got a timeout of its own")
 	c.nodes[1].expectCommands("DBSIZE")
+}
+
+func TestWaitsOfSuccessfulKeyspaceCommandsDoNotAddUp(t *testing.T) {
+	t.Parallel()
+	const pairCount = 8
+	c := startProxy(t, withShortTimeout)
+	client := c.connectClient(slices.Repeat([]string{"INCR bar", "DBSIZE"}, pairCount)...)
+	for range pairCount {
+		write := c.nodes[0].expectCommands("INCR bar")
+		time.Sleep(withShortTimeout.AnswerTimeout / pairCount)
+		write.sendReplies(":1")
+		c.nodes[1].expectCommands("DBSIZE").sendReplies(":1")
+		client.expectReplies(":1", ":1")
+	}
 }
 
 func TestKeyspaceCommandBehindABulkLoadHasItsOwnTimeout(t *testing.T) {

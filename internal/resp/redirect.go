@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"leasekv/internal/command"
@@ -15,6 +16,10 @@ const (
 	redirectInterval = 250 * time.Millisecond
 	// redirectPeriod exceeds the time that a client takes to receive a reply, and so to stop sending for a slot.
 	redirectPeriod = 5 * time.Second
+	// busyRedirectInterval exceeds the time in which a MOVED behind writes reaches the client, and it reloads its map.
+	busyRedirectInterval = time.Second
+	// redirectTurnCount bounds the intervals for which a node waits for the others of its site.
+	redirectTurnCount = 4
 )
 
 // routingState is what a connection shows of its client's slot map.
@@ -30,8 +35,6 @@ type routingState struct {
 // redirectCommand returns MOVED if a cluster client should reload its slot map.
 //
 // A client resends a redirected command elsewhere, so the later commands of its pipeline for that slot must not run here.
-// A connection that pipelines writes is redirected only at a sole command: while a MOVED waits behind a write, the client
-// can send a later write of the key to the other node.
 func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) error {
 	if c.clientKind != ClusterClient || spec.FirstKey == 0 {
 		return nil
@@ -51,7 +54,8 @@ func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) err
 		return nil
 	}
 	now := c.server.getTime()
-	if now.Sub(c.routing.lastSlotAddedAt) < redirectInterval || (c.hasFurtherInput || c.pipeline.isBusy.Load()) && c.pipeline.hasPipelinedWrite() {
+	if now.Sub(c.routing.lastSlotAddedAt) < redirectInterval || (c.hasFurtherInput || c.pipeline.isBusy.Load()) && c.pipeline.hasPipelinedWrite() &&
+		!c.isBusyRedirectionDue(arguments[spec.FirstKey], now) {
 		return nil
 	}
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
@@ -65,10 +69,43 @@ func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) err
 	return c.redirectSlot(slot, slotMap, now)
 }
 
+// isBusyRedirectionDue reports whether a MOVED may wait behind writes. If the client reloads its map meanwhile, it can
+// send a later write of the key before it resends this one. A client that is never idle needs one all the same, so
+// it gets no second one while the first waits: not from this connection, and not from the other nodes, which take turns.
+func (c *connection) isBusyRedirectionDue(key []byte, now time.Time) bool {
+	if c.pipeline.hasUnfinishedRequest([][]byte{key}) { // The resend could overtake that request.
+		return false
+	}
+	if age, isKnown := c.getUnsentReplyAge(); !isKnown || now.Sub(c.routing.lastSlotAddedAt) < busyRedirectInterval+age {
+		return false
+	}
+	scopes, cluster := c.server.scopes.updateScopes(now), c.server.backend.GetCluster()
+	node := cluster.GetNode(c.server.options.NodeID)
+	if node == nil || len(scopes.served.intervals) == 0 { // The node may be about to stop.
+		return true
+	}
+	turn := 1 + slices.Index(cluster.GetSiteNodes(node.Site), node.ID)%redirectTurnCount
+	return now.Sub(time.UnixMilli(scopes.epoch)) >= time.Duration(turn)*busyRedirectInterval
+}
+
+// getUnsentReplyAge returns the age of the oldest command whose reply is unsent, or zero without one.
+func (c *connection) getUnsentReplyAge() (age time.Duration, isKnown bool) {
+	p := &c.pipeline
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case len(c.output) > 0 || p.isFlushing || p.head != nil && p.head.receivedAt.IsZero():
+		return 0, false
+	case p.head == nil:
+		return 0, true
+	}
+	return time.Since(p.head.receivedAt), true
+}
+
 func (c *connection) repeatRedirection(spec *command.Spec, arguments [][]byte) error {
 	now := c.server.getTime()
-	if len(c.output) == 0 && !c.pipeline.isBusy.Load() { // Otherwise a MOVED may be unsent.
-		maps.DeleteFunc(c.routing.redirectedAt, func(_ topology.Slot, sentAt time.Time) bool { return now.Sub(sentAt) > redirectPeriod })
+	if age, isKnown := c.getUnsentReplyAge(); isKnown {
+		maps.DeleteFunc(c.routing.redirectedAt, func(_ topology.Slot, queuedAt time.Time) bool { return now.Sub(queuedAt) > redirectPeriod+age })
 	}
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		slot := topology.HashSlot(arguments[index])

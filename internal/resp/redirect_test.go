@@ -3,6 +3,7 @@ package resp
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // claimRanges makes the node id serve and claim every range.
@@ -44,4 +45,49 @@ func TestNoCommandOvertakesARedirectedOne(t *testing.T) {
 	client.expectEOF()
 	site.advanceClock(2 * redirectPeriod)
 	idle.runScript("GET foo => nil")
+}
+
+func TestBusyConnectionIsRedirectedForOneSlotInItsNodesTurn(t *testing.T) {
+	for _, test := range []struct {
+		name, slowKey string
+		servingNodes  nodeIDs
+		mapAge        time.Duration
+		expected      [2]string
+	}{
+		{"the node has no slots left", "other", nodeIDs{1}, 0, [2]string{"-MOVED...", "+OK"}},
+		{"the key has a write in progress", "foo", nodeIDs{1}, 0, [2]string{"+OK", "-MOVED..."}},
+		{"turn of this node", "other", nodeIDs{2, 1}, 2 * busyRedirectInterval, [2]string{"-MOVED...", "+OK"}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			site := startSite(t, Options{})
+			site.holdRequests()
+			client := site.dialClusterPort(t, 1)
+			client.sendCommands("SET slow 1", "SET "+test.slowKey+" 1")
+			slow := site.takeRequests(t, 2)
+			site.claimRanges(test.servingNodes)
+			site.advanceClock(test.mapAge)
+			client.sendCommands("SET foo 1", "SET a 1", "GET b") // Only b is in the first half of the slots.
+			waitUntil(t, func() bool { return site.servers[1].GetLocalReadCount() == 1 })
+			site.completeRequests(slow...)
+			site.releaseRequests()
+			client.expectReplies("+OK", "+OK", test.expected[0], test.expected[1], "nil")
+		})
+	}
+}
+
+func TestRedirectionEndsAtBusyConnection(t *testing.T) {
+	site := startSite(t, Options{})
+	site.claimRanges(nodeIDs{2})
+	client := site.dialClusterPort(t, 0)
+	client.runScript("SET foo 1 => -MOVED...")
+	site.claimRanges(nodeIDs{1})
+	site.holdRequests()
+	client.sendCommands("SET slow 1")
+	slow := site.takeRequests(t, 1)
+	site.advanceClock(time.Hour)
+	client.sendCommands("SET foo 2")
+	time.Sleep(20 * time.Millisecond) // The server reads the command while the connection is busy.
+	site.completeRequests(slow...)
+	site.releaseRequests()
+	client.expectReplies("+OK", "+OK")
 }

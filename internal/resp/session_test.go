@@ -57,6 +57,18 @@ func TestPipelinedScanWaitsForEarlierWrites(t *testing.T) {
 	}
 }
 
+func TestWaitOfScanDoesNotCountTowardLaterCommands(t *testing.T) {
+	site := startSite(t, Options{})
+	site.holdRequests()
+	site.dialServer(t, 0).sendCommands("SET a 1", "DBSIZE", "SET b 1")
+	first := site.takeRequests(t, 1)
+	answeredAt := time.Now()
+	site.completeRequests(first...)
+	defer site.completeRequests(site.takeRequests(t, 1)...)
+	p := &site.servers[0].listConnections()[0].pipeline
+	p.applyChange(func() { require.GreaterOrEqual(t, p.tail.receivedAt, answeredAt) })
+}
+
 func TestScanDoesNotWaitForClientToReadEarlierReplies(t *testing.T) {
 	site := startSite(t, Options{})
 	client := site.dialClusterPort(t, 0)
