@@ -1,15 +1,21 @@
-# Open: a change's time can precede its command
+# A change's time could precede its command
 
-**Found by** the developers (models), and documented as a limit.
+**Found by** the developers (models), who documented it as a limit, and again by the simulator's seed 735341.
 
-**Symptom.** With a clock bound of 400 ms, a change's `time` was 401 ms before its command began.
+**Symptom.** With a clock bound of 400 ms, a change's `time` was 401 ms before its command began. In the seed it was 95 ms early with exact clocks. A restore to a time in between includes a later write.
 
-**Cause.** A sole node, and a leader whose interval is wider than a quarter of `lease_period`, stamp an entry with `earliest` instead of waiting for `latest`.
+**Cause.** A sole node, and a leader whose interval was wider than a quarter of `lease_period`, stamped an entry with `earliest` instead of waiting for `latest`.
+The seed's leader had no interval at all: its witness consists of the configured voters, and its successor was unreachable. It repeated the range's previous timestamp, which can be of any age. So did a leader just after a suspend.
 
-**The attempt.** Every leader with a bounded interval stamped `latest` and waited. The time was then right. But with one of three voters down and another's clock 4.5 s slow, a write that had taken 103 ms ended as `UNCERTAIN` after 3.8 s.
-The leader cannot tell which of the two clocks is right, and no time lies within the command in both executions unless it lasts 4.5 s. The change was undone, because it stops all writes under faults that the cluster must survive.
-A sole node would wait twice its clock bound for each write.
+**Fix.**
+- A leader waits for `latest` whenever its clock is fit to schedule, also on a sole node.
+- One that has just lost its interval holds its proposals until that returns, for at most a quarter of the period.
+- After that it marks its entries. `changes` prints the mark, an export that would include such an entry fails, and a backup takes a snapshot of the range instead, so the times around the entry are not restorable.
 
-**Tests.** `TestChangeTimeAtLeaderWithWideInterval` is expected to fail.
+An earlier attempt made every leader wait. With one of three voters down and another's clock 4.5 s slow, writes then ended as `UNCERTAIN`.
+No node can tell which of the two clocks is right, and no time lies within the command in both executions unless it lasts 4.5 s.
 
-**Cost.** None.
+**Tests.** `TestChangeTime*`, `TestExportRefusesCutThatIncludesInexactTime`, `TestOnlyBackupReplacesInexactChangeBySnapshot`, `TestBackupFailsOnlyWhileInexactChangesKeepArriving`.
+The simulator now checks every unmarked time without a tolerance. In 1,000 seeds, 122 of 57,456 changes were marked.
+
+**Cost.** A write at a sole node takes at least twice the clock bound. A backup has no restorable time from before a marked write until the run that reads it, and fails if marked writes continue for a minute.

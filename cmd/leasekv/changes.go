@@ -147,7 +147,11 @@ func (p *changePrinter) printChanges(changes []changestream.Change) error {
 			user, _ = json.Marshal(change.User) // A string always has an encoding.
 		}
 		p.lines = fmt.Appendf(jsonlines.AppendFields(append(p.lines, '{'), change.Record),
-			`,"time":"%v","user":%s,"range":%d,"index":%d}`+"\n", change.Time, user, change.Range, change.Index)
+			`,"time":"%v","user":%s,"range":%d,"index":%d`, change.Time, user, change.Range, change.Index)
+		if change.IsTimeInexact {
+			p.lines = append(p.lines, `,"time_is_lower_bound":true`...)
+		}
+		p.lines = append(p.lines, "}\n"...)
 	}
 	_, err := p.output.Write(p.lines)
 	return err

@@ -43,6 +43,8 @@ type Change struct {
 	Index uint64
 	// Time lies between the start of the command and the first instant at which any client could see its effect.
 	Time Time
+	// IsTimeInexact is set if Time may precede the command by any amount, because the leader did not know the time.
+	IsTimeInexact bool
 	// User is empty for an expiry, and in a cluster without users.
 	User string
 	ChangeDeadlines

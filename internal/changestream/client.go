@@ -148,7 +148,7 @@ func (c *Client) GetKeyPatterns() (patterns []string) {
 }
 
 func (c *Client) newRequest(match string) Request {
-	return Request{ClusterID: c.GetClusterID(), KeyPatterns: c.initial.KeyPatterns, Match: []byte(match), ComparesEpochs: true}
+	return Request{ClusterID: c.GetClusterID(), KeyPatterns: c.initial.KeyPatterns, Match: []byte(match), ComparesEpochs: true, MarksInexactTimes: true}
 }
 
 func (c *Client) newCursor() *Cursor {
@@ -164,7 +164,7 @@ type ReadOptions struct {
 	// IsDeletesOnly omits the records that exist.
 	IsDeletesOnly bool
 	// AcceptsSnapshots replaces ErrHistoryGone by a snapshot of that range, which is incremental unless the range has
-	// forgotten a deleted key.
+	// forgotten a deleted key. With IncludesDeadlines, a snapshot also replaces each change with an inexact time.
 	AcceptsSnapshots bool
 	// IncludesDeadlines sets ChangeDeadlines. Without IsDeletesOnly, it also makes Cursor.GetSettledTime valid at each checkpoint.
 	IncludesDeadlines bool

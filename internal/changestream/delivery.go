@@ -65,6 +65,9 @@ func (r *reader) advanceCursor(rangeID topology.RangeID, cursor RangeCursor) {
 }
 
 func (r *reader) deliverChanges(request *nodeRequest, frame *Frame) error {
+	if err := r.replaceInexactChanges(request, frame, time.Now()); err != nil {
+		return err
+	}
 	changes := slices.DeleteFunc(frame.Changes, func(change Change) bool { return r.ranges[change.Range].owner != request })
 	for _, progress := range frame.Progress {
 		if r.ranges[progress.Range].owner == request {

@@ -144,6 +144,9 @@ func (e *exporter) addChanges(changes []Change) error {
 		e.laterRecords[change.Range] = append(e.laterRecords[change.Range], change.Record)
 		e.changeBytes += 2*len(change.Key) + len(change.Value) + 128
 		if change.GetCutTime() <= e.time {
+			if change.IsTimeInexact {
+				return fmt.Errorf("range %d: %w", change.Range, ErrInexactTime)
+			}
 			for _, record := range e.laterRecords[change.Range] {
 				e.overlay[string(record.Key)] = record
 			}

@@ -20,3 +20,10 @@ func TestExportIncludesRenewalOfPassedDeadline(t *testing.T) {
 	}))
 	require.Equal(t, []string{"before the renewal", "in the cut", "renewed"}, slices.Sorted(maps.Keys(e.overlay)))
 }
+
+func TestExportRefusesCutThatIncludesInexactTime(t *testing.T) {
+	e := newExporter(nil, "", nil)
+	e.time = 30
+	require.NoError(t, e.addChanges([]Change{{Time: 31, IsTimeInexact: true}}))
+	require.ErrorIs(t, e.addChanges([]Change{{Range: 1, Time: 30, IsTimeInexact: true}}), ErrInexactTime)
+}

@@ -38,6 +38,8 @@ type Request struct {
 	MovedRanges []topology.RangeID `json:"moved_ranges,omitempty"`
 	// ComparesEpochs allows the cause GoneInSameEpoch.
 	ComparesEpochs bool `json:"compare_epochs,omitempty"`
+	// MarksInexactTimes asks for Change.IsTimeInexact.
+	MarksInexactTimes bool `json:"mark_inexact_times,omitempty"`
 }
 
 // ClusterReply is a node's view of its cluster.
@@ -92,10 +94,12 @@ type Frame struct {
 	Records       []Record
 }
 
-// The flags of a frame precede its records. After deadlinesFlag, the ChangeDeadlines of each change follow.
+// The flags of a frame precede its records. After deadlinesFlag, the ChangeDeadlines of each change follow, and then
+// after inexactTimesFlag, IsTimeInexact of each.
 const (
 	snapshotEndFlag uint64 = 1 << iota
 	deadlinesFlag
+	inexactTimesFlag
 	frameFlagLimit
 )
 
@@ -133,9 +137,14 @@ func (f *Frame) AppendTo(buffer []byte) []byte {
 		buffer = wire.AppendUvarints(buffer, uint64(refusal.Range), uint64(refusal.Cause))
 	}
 	hasDeadlines := slices.ContainsFunc(f.Changes, func(change Change) bool { return change.ChangeDeadlines != ChangeDeadlines{} })
-	buffer = binary.AppendUvarint(buffer, snapshotEndFlag*wire.EncodeBool(f.IsSnapshotEnd)|deadlinesFlag*wire.EncodeBool(hasDeadlines))
+	hasInexactTimes := slices.ContainsFunc(f.Changes, func(change Change) bool { return change.IsTimeInexact })
+	buffer = binary.AppendUvarint(buffer,
+		snapshotEndFlag*wire.EncodeBool(f.IsSnapshotEnd)|deadlinesFlag*wire.EncodeBool(hasDeadlines)|inexactTimesFlag*wire.EncodeBool(hasInexactTimes))
 	for index := 0; hasDeadlines && index < len(f.Changes); index++ {
 		buffer = wire.AppendUvarints(buffer, uint64(f.Changes[index].ExpiredAt), uint64(f.Changes[index].RenewedDeadline))
+	}
+	for index := 0; hasInexactTimes && index < len(f.Changes); index++ {
+		buffer = append(buffer, byte(wire.EncodeBool(f.Changes[index].IsTimeInexact)))
 	}
 	for index := range f.Records {
 		buffer = f.Records[index].AppendTo(buffer)
@@ -174,7 +183,7 @@ func readList[Element any](d *frameDecoder, readElement func() Element) (element
 func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
 	d, f := &frameDecoder{wire.NewReader(data), rangeCount}, new(Frame)
 	f.Changes = readList(d, func() Change {
-		return Change{d.readRecord(), d.readRange(), d.ReadUvarint(), Time(d.ReadUvarint()), string(d.ReadBytes()), ChangeDeadlines{}}
+		return Change{d.readRecord(), d.readRange(), d.ReadUvarint(), Time(d.ReadUvarint()), false, string(d.ReadBytes()), ChangeDeadlines{}}
 	})
 	var last Progress
 	f.Progress = readList(d, func() Progress {
@@ -191,6 +200,9 @@ func DecodeFrame(data []byte, rangeCount int) (*Frame, error) {
 	}
 	for index := 0; flags&deadlinesFlag != 0 && index < len(f.Changes); index++ {
 		f.Changes[index].ChangeDeadlines = ChangeDeadlines{Time(d.ReadUvarint()), Time(d.ReadUvarint())}
+	}
+	for index := 0; flags&inexactTimesFlag != 0 && index < len(f.Changes); index++ {
+		f.Changes[index].IsTimeInexact = d.ReadBool()
 	}
 	for f.IsSnapshotEnd = flags&snapshotEndFlag != 0; d.HasMore(); {
 		f.Records = append(f.Records, d.readRecord())

@@ -9,7 +9,7 @@ import (
 func FuzzDecodeFrame(f *testing.F) {
 	record, cursor := Record{Key: []byte("key"), Value: []byte("value"), ExpiresAt: 9, Exists: true}, RangeCursor{1 << 60, 2, 3}
 	sample := &Frame{
-		Changes: []Change{{record, 1, 2, 3, "app", ChangeDeadlines{4, 5}}}, Progress: []Progress{{0, cursor}, {3, RangeCursor{CompleteTime: 8}}},
+		Changes: []Change{{record, 1, 2, 3, true, "app", ChangeDeadlines{4, 5}}}, Progress: []Progress{{0, cursor}, {3, RangeCursor{CompleteTime: 8}}},
 		Snapshots: []OpenedSnapshot{{Snapshot{2, true, 7}, cursor}}, Refusals: []Refusal{{1, Replaced}},
 		IsSnapshotEnd: true, Records: []Record{record, {Key: []byte("deleted")}, {Key: []byte{}, Value: []byte{}, Exists: true, IsUnchanged: true}},
 	}

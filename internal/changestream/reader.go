@@ -71,7 +71,8 @@ type reader struct {
 	cursor   *Cursor
 	ranges   []rangeState
 	// provenTimes has the latest proof of each range.
-	provenTimes []Time
+	provenTimes  []Time
+	inexactTimes inexactTimeSeries
 
 	requests           map[requestKey]*nodeRequest
 	snapshotRangeCount int

@@ -31,6 +31,8 @@ type clockState struct {
 	// wasBounded is the state of wall at the last tick, and boundLostAt the last tick at which that became false.
 	wasBounded  bool
 	boundLostAt clock.Instant
+	// lastExactStampAt is the last tick at which canStampExactly held.
+	lastExactStampAt clock.Instant
 	pauseState
 }
 
@@ -132,6 +134,9 @@ func (e *Engine) checkClock() {
 		}
 	}
 	e.wasBounded = e.wall.IsBounded()
+	if e.canStampExactly() {
+		e.lastExactStampAt = e.now
+	}
 	switch offset, gap := e.witness.Load().CompareClock(e.reading); {
 	case gap > disputeGap && !e.isClockDisputed:
 		e.isClockDisputed = true

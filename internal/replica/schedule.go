@@ -126,6 +126,9 @@ func (e *Engine) openBatch() {
 // awaitBatch reports whether the proposals wait for a later flush.
 func (v *voter) awaitBatch() bool {
 	e := v.replica.engine
+	if e.isExactStampExpected() {
+		return true // Each tick requests a step.
+	}
 	if e.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
 		return false
 	}

@@ -17,7 +17,7 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 	if len(outcome.Writes) == 0 || !e.hasEntryStamps() {
 		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
 	}
-	stamp := v.assignStamp(when)
+	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.expiryTime.Latest && !e.canStampExactly()
 	if when.VisibleAt != 0 && e.visibility.Load().hasUnscheduledKey(p.request.Keys) {
 		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed deadline.
 		stamp.MaxWait, when = max(stamp.MaxWait, when.MaxWait), rangelog.Schedule{}
@@ -25,12 +25,12 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 	if stamp.VisibleAt == when.VisibleAt {
 		stamp = rangelog.Schedule{}
 	}
-	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, p.request.User, outcome.DeadlineEffects)
+	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, isInexact, p.request.User, outcome.DeadlineEffects)
 }
 
 // assignStamp returns the timestamp of the next entry that has writes.
 //
-// With a bounded clock, the timestamp is not before the proposal, and the entry is not visible before the timestamp. So if one
+// If canStampExactly holds, the timestamp is not before the proposal, and the entry is not visible before the timestamp. So if one
 // write is visible before another begins, it has the lower timestamp, in any two ranges.
 func (v *voter) assignStamp(when rangelog.Schedule) rangelog.Schedule {
 	e, l := v.replica.engine, v.leader
@@ -50,12 +50,24 @@ func (v *voter) assignStamp(when rangelog.Schedule) rangelog.Schedule {
 // maxStampLeadPeriods exceeds the longest lead, in lease periods.
 const maxStampLeadPeriods = 4
 
+// canStampExactly reports whether a write can wait for the width of the expiry interval: that is short, or is no more
+// than a scheduled write waits. Otherwise no time is known to lie within the command.
+func (e *Engine) canStampExactly() bool {
+	return e.expiryTime.GetWidth() <= e.timing.Period/4 || e.wall.IsBounded() && e.expiryTime.IsBounded()
+}
+
+// isExactStampExpected reports whether proposals wait for the witness, which returns within a round trip of a resume
+// or of a change of the voters.
+func (e *Engine) isExactStampExpected() bool {
+	return !e.canStampExactly() && e.reading.GetMinAge(e.lastExactStampAt) < e.timing.GetMaxRoundTrip()
+}
+
 // chooseStamp delays an entry by at most the width of the clock's interval, which overlaps its replication.
-// If that is too wide, and on a sole node, which compares its time with no other, the timestamp is in the past.
+// If that is too wide, the timestamp is in the past.
 func (e *Engine) chooseStamp() rangelog.Schedule {
 	truncate := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Truncate(time.Millisecond) }
 	now := e.expiryTime
-	if now.GetWidth() > e.timing.Period/4 || len(e.cluster.Nodes) == 1 {
+	if !e.canStampExactly() {
 		return rangelog.Schedule{VisibleAt: int64(truncate(now.Earliest))}
 	}
 	timestamp := int64(truncate(now.Latest) + time.Millisecond)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -74,8 +73,14 @@ func (r *changeReader) selectSource() {
 	case r.needsSnapshot:
 		r.awaitProof(r.source, changeserver.CreateProof(r.source.engine, r.Range))
 	default:
-		r.follower = changeserver.NewFollower(r.source.engine, r.source.changes, []changestream.Progress{r.Progress}, func(*storage.Write) bool { return true })
+		r.follower = newChangeFollower(r.source, r.Progress)
 	}
+}
+
+func newChangeFollower(source *process, cursor changestream.Progress) *changeserver.Follower {
+	follower := changeserver.NewFollower(source.engine, source.changes, []changestream.Progress{cursor}, func(*storage.Write) bool { return true })
+	follower.MarksInexactTimes = true
+	return follower
 }
 
 // listKeys returns the keys of the range whose history is checked.
@@ -181,6 +186,7 @@ func (r *changeReader) checkChanges(previous changestream.RangeCursor, changes [
 }
 
 // checkStamp requires that a change's time lies within its command, which makes each cut consistent across ranges.
+// No cut includes a change with an inexact time.
 func (r *changeReader) checkStamp(change changestream.Change, preceding, write appliedWrite) {
 	target := r.slots[slices.IndexFunc(r.slots, func(target *slot) bool { return target.id == topology.HashSlot(change.Key) })]
 	id := findWriter(int(change.Key[len(change.Key)-1]-'a'), preceding, write)
@@ -195,13 +201,8 @@ func (r *changeReader) checkStamp(change changestream.Change, preceding, write a
 	if op.outcome == succeeded {
 		visibleAt = min(visibleAt, op.returnedAt)
 	}
-	// A sole node, and a leader whose interval is wider than a quarter of the period, take the earliest possible time.
-	tolerance := r.clockUncertainties.getMaximum(op.calledAt, visibleAt) + time.Millisecond
-	mayBeSoleNode := slices.ContainsFunc(r.siteLists, func(sites []topology.Site) bool { return len(sites) == 1 })
-	if tolerance < cmp.Or(r.minLeasePeriod, r.leasePeriod)/8 && r.lastUnboundedAt < op.calledAt && !mayBeSoleNode {
-		tolerance = 0
-	}
-	if !r.hasWrongClocks && (stampedAt > visibleAt || stampedAt < op.calledAt-tolerance) {
+	r.result.Counts[chooseValue(change.IsTimeInexact, "inexact change time", "exact change time")]++
+	if !r.hasWrongClocks && (stampedAt > visibleAt || stampedAt < op.calledAt && !change.IsTimeInexact) {
 		r.failf("inconsistent-cut", "%v, which is visible at %v, has the time %v", op, visibleAt, stampedAt)
 	}
 }

@@ -26,9 +26,6 @@ func (s *simulation) checkExpiryTime(p *process, target *slot, now clock.Interva
 	if now == clock.Unbounded && !slices.Contains(p.cluster.GetHolders(p.node.site, target.id.GetRange(s.rangeCount)), p.node.id) {
 		return
 	}
-	if !now.IsBounded() {
-		s.lastUnboundedAt = s.now
-	}
 	index := int(s.now / uncertaintyStep)
 	for len(s.clockUncertainties) <= index {
 		s.clockUncertainties = append(s.clockUncertainties, 0)

@@ -53,18 +53,6 @@ func TestWrongClockBehindAsymmetricPath(t *testing.T) {
 	assert.Nil(knownissue.ExpectFailure(t, "undetectable-clock-error"), violation)
 }
 
-func TestChangeTimeAtLeaderWithWideInterval(t *testing.T) {
-	requireNoViolation(t, func(chosen *settings) { chosen.clockBound, chosen.hasExactSources = 400*time.Millisecond, true }, func(s *simulation) {
-		follower := s.startFollower()
-		s.runFor(s.leasePeriod)
-		s.readUntilProof(follower, 1)
-		write := s.runTemplate(1, "SET key id")
-		_, changes := s.readUntilProof(follower, s.now)
-		require.Len(t, changes, 1)
-		assert.GreaterOrEqual(knownissue.ExpectFailure(t, "change-time-before-command"), convertToSimulationTime(changes[0].Time), write.calledAt)
-	})
-}
-
 func TestTimeToLiveOfUnscheduledWrite(t *testing.T) {
 	violation := findViolation(t, "early-expiry", useUnscheduledKeys, func(s *simulation) { s.requireFullTimeToLive(0) })
 	assert.Nil(knownissue.ExpectFailure(t, "ttl-counts-from-proposal"), violation)

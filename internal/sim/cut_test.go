@@ -13,8 +13,7 @@ import (
 
 // startFollower follows range 0 at node 5 from the present.
 func (s *simulation) startFollower() *changeserver.Follower {
-	p := s.getNode(5).process
-	return changeserver.NewFollower(p.engine, p.changes, []changestream.Progress{{}}, func(*storage.Write) bool { return true })
+	return newChangeFollower(s.getNode(5).process, changestream.Progress{})
 }
 
 // readProvingRound returns a zero time if the round completes no proof.

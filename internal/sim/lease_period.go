@@ -13,7 +13,6 @@ import (
 type leasePeriodState struct {
 	// recordedSettings stands for the membership record.
 	recordedSettings clustersettings.Settings
-	minLeasePeriod   time.Duration // Zero until the first change.
 	// editedLeasePeriod, unless it is zero, is in the file of the nodes that start from now on.
 	editedLeasePeriod time.Duration
 }
@@ -58,7 +57,6 @@ func (s *simulation) setLeasePeriod(origin *node, period time.Duration) {
 	defaults := clustersettings.Defaults{LeasePeriod: s.leasePeriod, Visibility: config.Visibility{Mode: config.VisibilityAll}}
 	next, err := s.recordedSettings.ApplyChange(change, defaults, s.getSettingsTime())
 	s.requireNoError(err)
-	s.minLeasePeriod = min(period, cmp.Or(s.minLeasePeriod, s.leasePeriod))
 	s.recordedSettings = *next
 	s.announceSettings(origin, next)
 }

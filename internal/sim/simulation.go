@@ -57,7 +57,6 @@ type simulation struct {
 	faultState
 	clockFaultState
 	clockUncertainties clockUncertainties
-	lastUnboundedAt    time.Duration // When a holder's interval last had no upper end.
 	changeReaders      []*changeReader
 }
 

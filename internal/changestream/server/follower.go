@@ -40,8 +40,8 @@ type followedRange struct {
 // It is deterministic, and never calls into the engine.
 type Follower struct {
 	// IncludesDeadlines sets the ChangeDeadlines of the changes. SettlesProofs limits each proof to a settled time.
-	IncludesDeadlines, SettlesProofs bool
-	ComparesEpochs                   bool // As in Request.
+	IncludesDeadlines, SettlesProofs  bool
+	ComparesEpochs, MarksInexactTimes bool // As in Request.
 
 	leases     Leases
 	log        *changelog.Log
@@ -172,7 +172,7 @@ func (f *Follower) addRecord(followed *followedRange, record *changelog.Record) 
 		if f.isSelected(&entry.Writes[index]) {
 			f.frame.Changes = append(f.frame.Changes, changestream.Change{
 				Record: changestream.ConvertWrite(write), Range: record.Range, Index: record.Index, Time: followed.CompleteTime + 1, User: string(entry.GetUser()),
-				ChangeDeadlines: f.getDeadlines(entry, index),
+				ChangeDeadlines: f.getDeadlines(entry, index), IsTimeInexact: entry.IsStampInexact && f.MarksInexactTimes,
 			})
 		}
 	}

@@ -146,7 +146,7 @@ func (s *Server) extendRetention(r *response) {
 func (s *Server) serveChanges(ctx context.Context, r *response) (err error) {
 	follower := NewFollower(s.node, s.options.Log, r.request.Cursors, r.isSelected)
 	follower.IncludesDeadlines, follower.SettlesProofs = r.request.IncludesDeadlines, r.request.IncludesDeadlines && !r.request.IsDeletesOnly
-	follower.ComparesEpochs = r.request.ComparesEpochs
+	follower.ComparesEpochs, follower.MarksInexactTimes = r.request.ComparesEpochs, r.request.MarksInexactTimes
 	follower.MarkMovedRanges(r.request.MovedRanges)
 	rounds, proofs, renewals := time.Tick(roundInterval), time.Tick(proofInterval), time.Tick(minRetention/2)
 	for err = r.sendRound(follower, true); err == nil; {

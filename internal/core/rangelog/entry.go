@@ -76,12 +76,14 @@ type Entry struct {
 	DeadlineEffects
 	Writes []storage.Write
 
-	Kind       EntryKind
-	userOffset uint32 // In Data, or zero.
-	Data       []byte
-	Request    RequestID
-	Reply      []byte
-	Change     *MembershipChange
+	Kind EntryKind
+	// IsStampInexact is set if the timestamp may precede the proposal.
+	IsStampInexact bool
+	userOffset     uint32 // In Data, or zero.
+	Data           []byte
+	Request        RequestID
+	Reply          []byte
+	Change         *MembershipChange
 
 	// These fields are set when the entry joins the committed log.
 	Membership          *Membership // After the entry.

@@ -13,6 +13,7 @@ const (
 	hasRelativeDeadlineFlag // It names no field.
 	hasRenewedDeadlineFlag
 	hasExpiredDeadlinesFlag
+	isStampInexactFlag // It names no field.
 )
 
 // typicalStampSize is the room that EncodeCommand leaves for AppendStamp, beyond what its own estimate leaves.
@@ -20,8 +21,9 @@ const typicalStampSize = 16
 
 // AppendStamp completes the data of a command entry. stamp is zero if the entry's timestamp is its visibility time, so a
 // scheduled entry without a user does not grow.
-func AppendStamp(data []byte, stamp Schedule, user string, effects DeadlineEffects) []byte {
-	flags := hasStampFlag*wire.EncodeBool(stamp != Schedule{}) | hasUserFlag*wire.EncodeBool(user != "") | effects.getFlags()
+func AppendStamp(data []byte, stamp Schedule, isInexact bool, user string, effects DeadlineEffects) []byte {
+	flags := hasStampFlag*wire.EncodeBool(stamp != Schedule{}) | hasUserFlag*wire.EncodeBool(user != "") | effects.getFlags() |
+		isStampInexactFlag*wire.EncodeBool(isInexact)
 	if flags != 0 {
 		data = binary.AppendUvarint(data, flags)
 	}
@@ -46,7 +48,7 @@ func (e *Entry) readStamp(reader *wire.Reader) {
 		e.userOffset = uint32(len(e.Data) - reader.GetRemainingSize())
 		reader.ReadBytes()
 	}
-	e.DeadlineEffects = readDeadlineEffects(reader, flags, len(e.Writes))
+	e.DeadlineEffects, e.IsStampInexact = readDeadlineEffects(reader, flags, len(e.Writes)), flags&isStampInexactFlag != 0
 }
 
 // GetTime returns the leader's timestamp in Unix nanoseconds. It is zero for an entry without writes, and for an
