@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +28,8 @@ type copyReader struct {
 	end topology.RangeID
 	// barriers is filled for all remaining ranges at the first wait, so that the waits overlap.
 	barriers map[topology.RangeID]replica.StoreBarrier
+	// laterBarriers is filled likewise, whenever a deadline may have passed since a range's barrier.
+	laterBarriers map[topology.RangeID]replica.StoreBarrier
 }
 
 // readRange calls read while the store has a complete copy of the range with every acknowledged write. The
@@ -41,13 +42,12 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 	if !isCreated {
 		barrier = r.getEngines().CreateStoreBarrier(rangeID)
 	}
-	isValid, isStored := barrier.GetState()
-	for ; isValid && !isStored && ctx.Err() == nil; isValid, isStored = barrier.GetState() {
-		r.createBarriers(rangeID + 1)
-		time.Sleep(barrierPollInterval)
-	}
+	isValid, isStored := r.awaitBarrier(ctx, rangeID, barrier)
 	if isStored {
 		passed, err := r.awaitExpiry(ctx, rangeID, barrier)
+		if err == nil {
+			err = r.awaitOverwrites(ctx, rangeID, barrier, passed)
+		}
 		if err == nil {
 			err = read(passed)
 		}
@@ -65,6 +65,33 @@ func (r *copyReader) readRange(ctx context.Context, rangeID topology.RangeID, re
 	return nil
 }
 
+func (r *copyReader) awaitBarrier(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier) (isValid, isStored bool) {
+	for isValid, isStored = barrier.GetState(); isValid && !isStored && ctx.Err() == nil; isValid, isStored = barrier.GetState() {
+		r.createBarriers(rangeID + 1)
+		time.Sleep(barrierPollInterval)
+	}
+	return isValid, isStored
+}
+
+// awaitOverwrites returns once the store has every write that preceded a deadline that passed covers.
+func (r *copyReader) awaitOverwrites(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier, passed rangelog.Seal) error {
+	if mayMiss, err := barrier.MayMissOverwrite(passed); !mayMiss || err != nil {
+		return err
+	}
+	if !r.laterBarriers[rangeID].FollowsDeadlines(passed) {
+		r.createBarriers(rangeID + 1) // This fixes the deadlines that count in the remaining ranges.
+		r.laterBarriers = r.buildBarriers(rangeID)
+	}
+	if _, isStored := r.awaitBarrier(ctx, rangeID, r.laterBarriers[rangeID]); !isStored {
+		return r.newUndecidedError(rangeID)
+	}
+	return nil
+}
+
+func (s *server) newUndecidedError(rangeID topology.RangeID) error {
+	return fmt.Errorf("node %s cannot decide which keys of range %d have expired", s.self.Name, rangeID)
+}
+
 // awaitExpiry returns a seal that covers every key that a read has found expired before the barrier.
 func (r *copyReader) awaitExpiry(ctx context.Context, rangeID topology.RangeID, barrier replica.StoreBarrier) (rangelog.Seal, error) {
 	for delay := barrierPollInterval; ctx.Err() == nil; delay += barrierPollInterval {
@@ -75,29 +102,50 @@ func (r *copyReader) awaitExpiry(ctx context.Context, rangeID topology.RangeID, 
 		r.createBarriers(rangeID + 1)
 		time.Sleep(delay)
 	}
-	return rangelog.Seal{}, fmt.Errorf("node %s cannot decide which keys of range %d have expired", r.self.Name, rangeID)
+	return rangelog.Seal{}, r.newUndecidedError(rangeID)
 }
 
 func (r *copyReader) createBarriers(start topology.RangeID) {
 	if r.barriers == nil {
-		r.barriers = make(map[topology.RangeID]replica.StoreBarrier, r.end-start)
-		for rangeID := start; rangeID < r.end; rangeID++ {
-			r.barriers[rangeID] = r.getEngines().CreateStoreBarrier(rangeID)
-		}
+		r.barriers = r.buildBarriers(start)
 	}
+}
+
+func (r *copyReader) buildBarriers(start topology.RangeID) map[topology.RangeID]replica.StoreBarrier {
+	barriers := make(map[topology.RangeID]replica.StoreBarrier, r.end-start)
+	for rangeID := start; rangeID < r.end; rangeID++ {
+		barriers[rangeID] = r.getEngines().CreateStoreBarrier(rangeID)
+	}
+	return barriers
 }
 
 func (k keyspace) countLocalKeys(ctx context.Context, ranges resp.RangeInterval) (keyCount int64, err error) {
 	reader := copyReader{server: k.server, end: ranges.End}
 	for rangeID := ranges.Start; rangeID < ranges.End && err == nil; rangeID++ {
 		err = reader.readRange(ctx, rangeID, func(passed rangelog.Seal) error {
-			storedCount, storedErr := k.countStoredKeys(rangeID)
-			expiredCount, expiredErr := k.store.CountExpiredKeys(rangeID, passed.Until, passed.Index)
-			keyCount += storedCount - expiredCount
-			return errors.Join(storedErr, expiredErr)
+			unexpiredCount, err := k.countUnexpiredKeys(ctx, rangeID, passed)
+			keyCount += unexpiredCount
+			return err
 		})
 	}
 	return keyCount, err
+}
+
+// countUnexpiredKeys repeats its reads if an expired record is removed between them. No write adds one.
+func (k keyspace) countUnexpiredKeys(ctx context.Context, rangeID topology.RangeID, passed rangelog.Seal) (int64, error) {
+	var storedCount int64
+	for previousCount := int64(-1); ; {
+		expiredCount, err := k.store.CountExpiredKeys(rangeID, passed.Until, passed.Index)
+		if err != nil || expiredCount == previousCount {
+			return storedCount - expiredCount, err
+		}
+		if storedCount, err = k.countStoredKeys(rangeID); err != nil || expiredCount == 0 {
+			return storedCount, err
+		}
+		if previousCount = expiredCount; ctx.Err() != nil {
+			return 0, k.newUndecidedError(rangeID)
+		}
+	}
 }
 
 // scanLocalKeys continues through adjacent ranges until the page is full or a range is not readable here.
@@ -109,8 +157,15 @@ func (k keyspace) scanLocalKeys(ctx context.Context, request scanRequest) (scanP
 		var keys [][]byte
 		var position uint64
 		err := reader.readRange(ctx, rangeID, func(passed rangelog.Seal) (err error) {
+			hasExpiredKey := false // This precedes the scan, because a listed key may be deleted right after it.
+			if err := k.store.VisitExpiringKeys(rangeID, 0, passed.Until, func(*storage.Write) bool {
+				hasExpiredKey = true
+				return false
+			}); err != nil {
+				return err
+			}
 			keys, position, err = k.store.ScanKeys(rangeID, page.Next%(1<<storage.ScanPositionBitCount), limit-len(page.Keys))
-			if scannedCount += len(keys); err == nil {
+			if scannedCount += len(keys); err == nil && hasExpiredKey {
 				keys, err = k.removeExpiredKeys(rangeID, keys, passed)
 			}
 			return err
@@ -129,20 +184,15 @@ func (k keyspace) scanLocalKeys(ctx context.Context, request scanRequest) (scanP
 	return page, nil
 }
 
-// removeExpiredKeys reads the records of keys only if the range has an expired key.
-func (k keyspace) removeExpiredKeys(rangeID topology.RangeID, keys [][]byte, passed rangelog.Seal) ([][]byte, error) {
-	hasExpiredKey := false
-	err := k.store.VisitExpiringKeys(rangeID, 0, passed.Until, func(*storage.Write) bool {
-		hasExpiredKey = true
-		return false
-	})
+// removeExpiredKeys also removes the keys that no longer exist, which may have expired.
+func (k keyspace) removeExpiredKeys(rangeID topology.RangeID, keys [][]byte, passed rangelog.Seal) (_ [][]byte, err error) {
 	var buffer []byte
 	keys = slices.DeleteFunc(keys, func(key []byte) bool {
 		var record storage.Record
-		if hasExpiredKey && err == nil {
+		if err == nil {
 			record, buffer, err = k.store.Get(rangeID, key, buffer[:0])
 		}
-		return passed.CoversRecord(&record)
+		return !record.Exists || passed.CoversRecord(&record)
 	})
 	return keys, err
 }

@@ -24,6 +24,7 @@ type StoreBarrier struct {
 	seals     rangelog.Seals // Those that were visible.
 
 	expiryHorizon rangelog.Seal
+	createdAfter  int64 // Unix milliseconds.
 }
 
 // CreateStoreBarrier returns an invalid barrier unless this node has a lease on the range. It takes no lock.
@@ -32,13 +33,14 @@ func (e *Engine) CreateStoreBarrier(rangeID topology.RangeID) StoreBarrier {
 	if r == nil {
 		return StoreBarrier{}
 	}
+	createdAfter := time.Duration(e.readExpiryTime().Earliest).Milliseconds()
 	v := r.getLeasedView()
 	if v == nil {
 		return StoreBarrier{}
 	}
 	now := e.readVisibilityTime()
 	barrier := StoreBarrier{replica: r, generation: v.Generation, index: v.VisibleIndex, lineage: v.Lineage, committed: v.Committed, seals: v.Seals}
-	barrier.expiryHorizon = e.getExpiryHorizon(v)
+	barrier.expiryHorizon, barrier.createdAfter = e.getExpiryHorizon(v), createdAfter
 	for _, pending := range v.Entries {
 		if pending.Keys.Count > 0 && pending.MayBeVisible(now) {
 			barrier.index = max(barrier.index, pending.Index)
@@ -72,14 +74,14 @@ func (b StoreBarrier) IsDiscarded(position storage.Position) bool {
 }
 
 // GetPassedSeal returns a seal that covers the stored records which reads take as expired (rule R10). A seal that is only
-// visible does not count, because the store may lack a renewal that precedes it.
+// visible does not count, because the store may lack a renewal that precedes it. Nor does a deadline that certainly follows the barrier.
 func (b StoreBarrier) GetPassedSeal() rangelog.Seal {
 	seals := b.replica.view.Load().StoredSeals
 	if len(seals) == 0 {
 		return rangelog.Seal{}
 	}
 	passed := seals[len(seals)-1]
-	passed.Until = min(passed.Until, time.Duration(b.replica.engine.readExpiryTime().Earliest).Milliseconds())
+	passed.Until = min(passed.Until, b.expiryHorizon.Until, time.Duration(b.replica.engine.readExpiryTime().Earliest).Milliseconds())
 	return passed
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/storage"
 )
 
 // getExpiryHorizon returns a seal that covers every record that any node may have shown as expired by its clock.
@@ -41,4 +42,21 @@ func (b StoreBarrier) IsExpiryDecided(passed rangelog.Seal) (bool, error) {
 	possibleCount, possibleErr := store.CountExpiredKeys(b.replica.id, horizon.Until, horizon.Index)
 	certainCount, certainErr := store.CountExpiredKeys(b.replica.id, min(passed.Until, horizon.Until), min(passed.Index, horizon.Index))
 	return possibleCount <= certainCount, errors.Join(possibleErr, certainErr)
+}
+
+// FollowsDeadlines reports whether the barrier includes every write that preceded a deadline that passed covers. A blind
+// write can replace a sealed record before its deadline, so that the key never expires.
+func (b StoreBarrier) FollowsDeadlines(passed rangelog.Seal) bool {
+	return passed.Until <= b.createdAfter
+}
+
+// MayMissOverwrite reports whether a stored record has a deadline up to that of passed which may follow the barrier.
+func (b StoreBarrier) MayMissOverwrite(passed rangelog.Seal) (isFound bool, err error) {
+	if !b.FollowsDeadlines(passed) {
+		err = b.replica.engine.options.Store.VisitExpiringKeys(b.replica.id, b.createdAfter, passed.Until, func(*storage.Write) bool {
+			isFound = true
+			return false
+		})
+	}
+	return isFound, err
 }
