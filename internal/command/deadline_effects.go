@@ -42,3 +42,13 @@ func (e *evaluation) hasRelativeDeadline(r *Request, records []storage.Record) b
 	}
 	return false
 }
+
+// HasRelativeExpiry reports whether the request may give a key, other than an id-key of ONCE, a relative deadline.
+func (r *Request) HasRelativeExpiry() bool {
+	for index := range r.operations {
+		if r.operations[index].expiry.kind == expiryRelative {
+			return true
+		}
+	}
+	return false
+}

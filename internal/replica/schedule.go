@@ -165,7 +165,10 @@ func (v *voter) findLastVisibleAt() (visibleAt int64) {
 // scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
 // before that of an earlier entry, which would only make reads wait.
 func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) rangelog.Schedule {
-	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) {
+	if e.needsIntentLead(request) {
+		return e.scheduleAfterIntent(lead)
+	}
+	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) && !request.HasRelativeExpiry() {
 		return rangelog.Schedule{}
 	}
 	visibleAt := e.getNextVisibleAt(lead)

@@ -18,8 +18,8 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
 	}
 	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.expiryTime.Latest && !e.canStampExactly()
-	if when.VisibleAt != 0 && e.visibility.Load().hasUnscheduledKey(p.request.Keys) {
-		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed deadline.
+	if when.VisibleAt != 0 && (e.visibility.Load().hasUnscheduledKey(p.request.Keys) || e.needsIntentLead(p.request)) {
+		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed deadline or an intent.
 		stamp.MaxWait, when = max(stamp.MaxWait, when.MaxWait), rangelog.Schedule{}
 	}
 	if stamp.VisibleAt == when.VisibleAt {

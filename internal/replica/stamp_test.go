@@ -46,3 +46,14 @@ func TestTimestampsOfALeader(t *testing.T) {
 	e.cluster = e.cluster.WithClusterVersion(0)
 	require.Equal(t, rangelog.EncodeCommand(rangelog.RequestID{}, rangelog.Schedule{}, nil, outcome.Writes), encodeEntry(rangelog.Schedule{}))
 }
+
+func TestEvaluationTimeFollowsLastTimestamp(t *testing.T) {
+	const now = int64(1.9e18)
+	leader := newTestCluster(t).findNode(consensus.Leader)
+	leader.engine.expiryTime = clock.Interval{Earliest: now, Latest: now}
+	for lead, expectedLead := range map[time.Duration]time.Duration{-time.Second: 0, time.Second / 4: time.Second / 4, time.Hour: 0} {
+		leader.getVoter().leader.lastEntryTime = now + int64(lead)
+		evaluatedAt, _ := leader.getVoter().applySeals(&proposal{}, nil, rangelog.Schedule{})
+		require.Equal(t, clock.Interval{Earliest: now, Latest: now + int64(expectedLead)}, evaluatedAt)
+	}
+}

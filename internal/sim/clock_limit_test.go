@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/knownissue"
+	"leasekv/internal/replica"
 	"leasekv/internal/transport"
 )
 
@@ -54,6 +55,43 @@ func TestWrongClockBehindAsymmetricPath(t *testing.T) {
 }
 
 func TestTimeToLiveOfUnscheduledWrite(t *testing.T) {
-	violation := findViolation(t, "early-expiry", useUnscheduledKeys, func(s *simulation) { s.requireFullTimeToLive(0) })
+	for name, adjustSettings := range map[string]func(*settings){
+		"unscheduled key": useUnscheduledKeys,
+		"mode none":       func(chosen *settings) { useScheduledWrites(chosen); chosen.visibility.Mode = replica.ScheduleNone },
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireNoViolation(t, adjustSettings, func(s *simulation) { s.requireFullTimeToLive(0) })
+		})
+	}
+}
+
+func TestTimeToLiveAtPartitionedHolder(t *testing.T) {
+	violation := findViolation(t, "early-expiry", useScheduledWrites, func(s *simulation) {
+		s.runTemplate(1, "DEL key")
+		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.LeaseChannel)
+		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.FeedChannel)
+		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+	})
 	assert.Nil(knownissue.ExpectFailure(t, "ttl-counts-from-proposal"), violation)
+}
+
+func TestTimeToLiveOfFirstWriteInModeRecent(t *testing.T) {
+	requireNoViolation(t, func(chosen *settings) { useScheduledWrites(chosen); chosen.visibility.Mode = replica.ScheduleRecent }, func(s *simulation) {
+		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+	})
+}
+
+func TestTimeToLiveWithoutClockSources(t *testing.T) {
+	requireNoViolation(t, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.getLatency = func(from, to int) time.Duration {
+			return chooseValue(max(from, to) == 4, 100*time.Millisecond, time.Millisecond)
+		}
+	}, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.unboundedUntil = time.Hour
+		}
+		s.runFor(s.leasePeriod)
+		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+	})
 }

@@ -182,6 +182,11 @@ func (s *simulation) requireFullTimeToLive(releaseDelay time.Duration) {
 	s.runTemplate(1, "DEL key")
 	write := s.startTemplate(1, "SET key id EX seconds")
 	s.stallMessages(releaseDelay, nodeIDs{6}, allNodes, transport.LeaseChannel)
+	s.requireTimeToLiveFromLastMiss(write)
+}
+
+// requireTimeToLiveFromLastMiss reads at node 5 until it finds the key of write.
+func (s *simulation) requireTimeToLiveFromLastMiss(write *operation) {
 	var missedAt time.Duration
 	for read := s.runTemplate(5, "GET key"); read.reply == nullReply; read = s.runTemplate(5, "GET key") {
 		missedAt = read.calledAt

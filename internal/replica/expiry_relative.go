@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/core/lease"
+	"leasekv/internal/core/rangelog"
+)
+
+// Rule R10: a relative deadline counts from a time after which no read misses the write. Reads miss an unscheduled write
+// until its intent arrives.
+
+func (e *Engine) needsIntentLead(request *command.Request) bool {
+	return request.HasRelativeExpiry() && !e.maySchedule(request) && len(e.cluster.Nodes) > 1 && e.hasEntryStamps() && e.canStampExactly()
+}
+
+// scheduleAfterIntent returns a time by which every connected holder has an intent that is sent now, even on an
+// asymmetric path. It becomes the entry's timestamp.
+func (e *Engine) scheduleAfterIntent(maxLead time.Duration) rangelog.Schedule {
+	arrivalTime := time.Duration(e.expiryTime.Latest) + min(e.maxHolderRoundTrip+e.flushInterval, maxLead)
+	return lease.NewSchedule(int64(arrivalTime.Truncate(time.Millisecond)+time.Millisecond), e.expiryTime)
+}
+
+// getEvaluationTime extends the expiry interval to the timestamp of the last entry, which the next one follows. Otherwise
+// a remaining time could exceed the TTL that the last entry has set.
+func (v *voter) getEvaluationTime() clock.Interval {
+	now := v.replica.engine.expiryTime
+	if lastTime := v.leader.lastEntryTime; lastTime-int64(maxAnswerableLead) < now.Latest {
+		now.Latest = max(now.Latest, lastTime)
+	}
+	return now
+}
