@@ -10,4 +10,5 @@
 
 **Tests.** `TestChangesAndExportCommands`, `TestTornLastLineIsTerminated`.
 
-**Cost.** An earlier release refuses the cursor file until its member `key_patterns` is removed.
+**Cost.** None. The first version added a member `key_patterns`, which 15a9483 refuses. The member is now named `SITE` and precedes `site`: that release ignores case and keeps the last one (`TestEarlierReleaseReadsCursorFile`).
+A second file would not follow a copy of the cursor.

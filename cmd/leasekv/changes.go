@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -101,10 +102,12 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 
 // cursorFile is the content of --cursor-file and of a restore's --checkpoint-file.
 type cursorFile struct {
+	// KeyPatterns is the quoted list of the patterns of the user of changes, or empty if they are unknown. Release 15a9483
+	// refuses unknown members but ignores case, so there the cursor's "site", which must follow, overwrites this one.
+	KeyPatterns string `json:"SITE,omitempty"`
 	*changestream.Cursor
-	// KeyPatterns is the quoted list of the patterns of the user of changes, or empty if they are unknown.
-	KeyPatterns string            `json:"key_patterns,omitempty"`
-	Restore     *restoreSelection `json:"restore,omitempty"`
+	FormerKeyPatterns string            `json:"key_patterns,omitempty"` // Only read.
+	Restore           *restoreSelection `json:"restore,omitempty"`
 	// BeganAt is the time that a restore has printed as its start.
 	BeganAt changestream.Time `json:"began_at_ms,omitempty"`
 }
@@ -124,6 +127,7 @@ func loadCursorFile(path string) (file cursorFile, _ error) {
 	if len(file.Ranges) == 0 || slices.ContainsFunc(file.Ranges, func(c changestream.RangeCursor) bool { return c.Index == 0 }) {
 		return file, errors.New("expected a cursor with an index for every range")
 	}
+	file.KeyPatterns = cmp.Or(file.KeyPatterns, file.FormerKeyPatterns)
 	return file, nil
 }
 

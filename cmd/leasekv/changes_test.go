@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/changestream"
+	"leasekv/internal/textfile"
 )
 
 func TestTornLastLineIsTerminated(t *testing.T) {
@@ -19,5 +22,23 @@ func TestTornLastLineIsTerminated(t *testing.T) {
 		actual, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Equal(t, expected, string(actual))
+	}
+}
+
+func TestEarlierReleaseReadsCursorFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cursor")
+	saved := cursorFile{Cursor: &changestream.Cursor{Site: "a", Ranges: []changestream.RangeCursor{{Index: 1}}}, KeyPatterns: `["card:*"]`}
+	require.NoError(t, saved.saveContent(path))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	cursor := new(changestream.Cursor)
+	require.NoError(t, textfile.DecodeJSON(content, cursor)) // As in 15a9483.
+	require.Equal(t, saved.Cursor, cursor)
+
+	for _, content := range [][]byte{content, []byte(`{"site":"a","ranges":[{"index":1}],"key_patterns":"[\"card:*\"]"}`)} {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		loaded, err := loadCursorFile(path)
+		require.NoError(t, err)
+		require.Equal(t, []any{saved.Cursor, saved.KeyPatterns}, []any{loaded.Cursor, loaded.KeyPatterns})
 	}
 }
