@@ -14,3 +14,6 @@ Another tester showed that it also deleted the file after an outage, and that a 
 **Tests.** `TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection`.
 
 **Cost.** A file of an earlier release needs `--time`. The default file does not follow the operator to another machine or container.
+
+**A run beside another restore's file** recorded no start until its first write, although it had printed one. Its repetition then undid the writes made in between. It now uses a second file, which any restore's first write removes
+(`TestRestoreBesideAnotherOneKeepsItsStartBeforeItWrites`).

@@ -61,7 +61,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 	}
 	if checkpoint.isResumed {
 		printWarning(fmt.Sprintf("continuing the unfinished restore that began at %v, which skips the keys written since; to restore those too, delete %s",
-			cmp.Or(checkpoint.BeganAt, checkpoint.GetCompleteTime()), checkpoint.path))
+			cmp.Or(checkpoint.BeganAt, checkpoint.GetCompleteTime()), checkpoint.getCurrentPath()))
 		if checkpoint.Restore.Time != 0 && !checkpoint.isAmbiguous {
 			job.Time = checkpoint.Restore.Time.ConvertToTime()
 		}
@@ -78,7 +78,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		err = checkpoint.newAmbiguityError(fmt.Sprintf("%d keys were skipped, because they were written after an unfinished restore began", report.Skipped))
 	}
 	// The start of a refused run would make a later restore skip everything that was written in between.
-	isRefused := !checkpoint.isResumed && !checkpoint.hasOtherRestore && report == nil && backup.IsRefusal(err)
+	isRefused := !checkpoint.isResumed && report == nil && backup.IsRefusal(err)
 	if !c.IsDryRun && (err == nil || isRefused) {
 		err = errors.Join(err, checkpoint.removeFile())
 	}

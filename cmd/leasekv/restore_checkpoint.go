@@ -34,8 +34,13 @@ type restoreCheckpoint struct {
 	// It succeeds only if both meanings give the same result.
 	isAmbiguous bool
 	// hasOtherRestore is set while the default file is that of another unfinished restore, which keeps it until this run writes.
+	// This run uses pendingPath meanwhile.
 	hasOtherRestore bool
+	pendingPath     string
 }
+
+// pendingInfix is between the default path and the requested time in a pendingPath.
+const pendingInfix = ".pending-"
 
 // openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
 func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, error) {
@@ -52,23 +57,26 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, e
 		}
 	}
 	recorded, err := loadCursorFile(checkpoint.path)
+	if err == nil && recorded.Cursor != nil && checkpoint.isDefault {
+		if mismatch := requested.checkContinuation(recorded.Restore); mismatch != nil {
+			printWarning(fmt.Sprintf("this restore has a start of its own: %v", mismatch))
+			checkpoint.hasOtherRestore, checkpoint.pendingPath = true, fmt.Sprint(checkpoint.path, pendingInfix, int64(requested.Time))
+			recorded, err = loadCursorFile(checkpoint.pendingPath)
+		}
+	}
 	if err == nil && recorded.Cursor != nil {
-		switch err = requested.checkContinuation(recorded.Restore); {
-		case err == nil:
+		if err = requested.checkContinuation(recorded.Restore); err == nil {
 			checkpoint.Cursor, checkpoint.BeganAt, checkpoint.isResumed = recorded.Cursor, recorded.BeganAt, true
 			checkpoint.isAmbiguous = checkpoint.isDefault && requested.IsLatest
 			if recorded.Restore != nil && recorded.Restore.Time != 0 {
 				checkpoint.Restore = recorded.Restore
 			}
-		case checkpoint.isDefault:
-			printWarning(fmt.Sprintf("this restore has a start of its own: %v", err))
-			checkpoint.hasOtherRestore, err = true, nil
-		default:
+		} else {
 			err = fmt.Errorf("%w; delete the file to begin another restore", err)
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("--checkpoint-file %s: %w", checkpoint.path, err)
+		return nil, fmt.Errorf("--checkpoint-file %s: %w", checkpoint.getCurrentPath(), err)
 	}
 	return checkpoint, nil
 }
@@ -123,24 +131,34 @@ func (c *restoreCheckpoint) recordSource(backupClusterID uint64, restoredTime ch
 }
 
 func (c *restoreCheckpoint) newAmbiguityError(cause string) error {
-	return fmt.Errorf("%s; to finish that restore, pass --time %v, and to begin a new one, delete %s", cause, c.Restore.Time, c.path)
+	return fmt.Errorf("%s; to finish that restore, pass --time %v, and to begin a new one, delete %s", cause, c.Restore.Time, c.getCurrentPath())
 }
 
-func (c *restoreCheckpoint) saveFile() error {
+func (c *restoreCheckpoint) getCurrentPath() string {
 	if c.hasOtherRestore {
-		return nil
+		return c.pendingPath
 	}
-	return c.saveContent(c.path)
+	return c.path
 }
 
-// takeOverFile precedes the first write.
+func (c *restoreCheckpoint) saveFile() error { return c.saveContent(c.getCurrentPath()) }
+
+// takeOverFile precedes the first write. It removes the pending starts, which would take this run's writes for those of clients.
 func (c *restoreCheckpoint) takeOverFile() error {
 	c.hasOtherRestore = false
-	return c.saveFile()
+	if err := c.saveFile(); err != nil || !c.isDefault || c.path == "" {
+		return err
+	}
+	directory, name := filepath.Split(c.path)
+	pendingNames, err := fs.Glob(os.DirFS(directory), name+pendingInfix+"*")
+	for _, pendingName := range pendingNames {
+		err = errors.Join(err, os.RemoveAll(directory+pendingName))
+	}
+	return err
 }
 
 func (c *restoreCheckpoint) removeFile() error {
-	if err := os.Remove(c.path); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(c.getCurrentPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
