@@ -103,3 +103,23 @@ func TestCursorContinuesIntoNextEpoch(t *testing.T) {
 		require.Equal(t, 1, changeCount)
 	})
 }
+
+// The lineage cannot confirm such a cursor, so the snapshot must have every key with its value.
+func TestCursorOlderThanLineageGetsWholeSnapshot(t *testing.T) {
+	requireNoViolation(t, useSites(1, 0), func(s *simulation) {
+		reader := &changeReader{simulation: s}
+		readSnapshot := func() {
+			s.runTemplate(1, "SET key id")
+			reader.needsSnapshot = true
+			reader.selectSource()
+			s.runUntil(func() bool { return !reader.needsSnapshot })
+		}
+		readSnapshot()
+		for range 34 {
+			s.restartWithSourceError(1, 0)
+			s.waitUntilServing()
+		}
+		readSnapshot()
+		require.EqualValues(t, 2, s.result.Counts["whole stream snapshot"])
+	})
+}
