@@ -24,6 +24,7 @@ const (
 	chronyTrackingReply   = 5
 	chronyLocalReference  = 0x7f7f0101
 	chronyUnsynchronized  = 3
+	chronyLocalStratum    = 10 // The default of the local directive, chosen to exceed every real stratum.
 )
 
 const (
@@ -60,7 +61,7 @@ type trackingReply struct {
 	_                                       [8]byte
 	ReferenceID                             uint32
 	_                                       [20]byte // The address of the reference.
-	_, LeapStatus                           uint16
+	Stratum, LeapStatus                     uint16
 	ReferenceSeconds                        int64
 	ReferenceNanoseconds                    uint32
 	Offset, _, _                            chronyFloat // Seconds.
@@ -130,6 +131,8 @@ func (r *trackingReply) buildMeasurement(now time.Time, allowLocal bool) (measur
 		return measurement{}, errors.New("chronyd is not synchronized")
 	case r.ReferenceID == chronyLocalReference && !allowLocal:
 		return measurement{}, errors.New("chronyd has only its local reference; set clock.chrony_allow_local if all nodes follow this clock")
+	case r.Stratum > chronyLocalStratum && !allowLocal:
+		return measurement{}, fmt.Errorf("chronyd has stratum %d, so its server has only a local reference; set clock.chrony_allow_local if all nodes follow that clock", r.Stratum)
 	case r.ReferenceID == chronyLocalReference:
 		updatedAt = now // This clock is the reference.
 	case age > minStaleAge && age.Seconds() > staleIntervalCount*r.UpdatePeriod.getMagnitude():

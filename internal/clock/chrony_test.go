@@ -68,12 +68,14 @@ func TestChronyBound(t *testing.T) {
 		allowLocal      bool
 		expectedWarning string
 	}{
-		"synchronized":   {change: func(*trackingReply) {}},
-		"unsynchronized": {change: func(r *trackingReply) { r.LeapStatus = chronyUnsynchronized }, expectedWarning: "not synchronized"},
-		"local":          {change: func(r *trackingReply) { r.ReferenceID = chronyLocalReference }, expectedWarning: "chrony_allow_local"},
-		"allowed local":  {change: func(r *trackingReply) { r.ReferenceID, r.ReferenceSeconds = chronyLocalReference, 0 }, allowLocal: true},
-		"stale":          {change: func(r *trackingReply) { r.ReferenceSeconds -= 200 }, expectedWarning: "old"},
-		"large offset":   {change: func(r *trackingReply) { r.Offset = encodeFloat(-3600) }, expectedWarning: "limit"},
+		"synchronized":         {change: func(*trackingReply) {}},
+		"unsynchronized":       {change: func(r *trackingReply) { r.LeapStatus = chronyUnsynchronized }, expectedWarning: "not synchronized"},
+		"local":                {change: func(r *trackingReply) { r.ReferenceID = chronyLocalReference }, expectedWarning: "chrony_allow_local"},
+		"allowed local":        {change: func(r *trackingReply) { r.ReferenceID, r.ReferenceSeconds = chronyLocalReference, 0 }, allowLocal: true},
+		"local server":         {change: func(r *trackingReply) { r.Stratum = 11 }, expectedWarning: "stratum 11"},
+		"allowed local server": {change: func(r *trackingReply) { r.Stratum = 11 }, allowLocal: true},
+		"stale":                {change: func(r *trackingReply) { r.ReferenceSeconds -= 200 }, expectedWarning: "old"},
+		"large offset":         {change: func(r *trackingReply) { r.Offset = encodeFloat(-3600) }, expectedWarning: "limit"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fake, reply := startFakeChrony(t, test.allowLocal), buildReply()

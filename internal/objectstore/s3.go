@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -25,9 +25,10 @@ const (
 )
 
 type bucket struct {
-	client         *minio.Core
-	name, prefix   string
-	requestTimeout time.Duration
+	client               *minio.Core
+	name, prefix         string
+	requestTimeout       time.Duration
+	areConditionsChecked atomic.Bool
 }
 
 // openBucket contacts no default endpoint and no instance metadata service: the user names the region or the endpoint.
@@ -49,7 +50,7 @@ func openBucket(location string) (Store, error) {
 		return nil, fmt.Errorf("%s needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a profile in ~/.aws/credentials", location)
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{Creds: keys, Region: region, Secure: endpoint.Scheme == "https"})
-	return &bucket{client, name, prefix, requestTimeout}, err
+	return &bucket{client: client, name: name, prefix: prefix, requestTimeout: requestTimeout}, err
 }
 
 func getEndpoint(region string) (*url.URL, error) {
@@ -106,6 +107,9 @@ func (b *bucket) uploadObject(ctx context.Context, name string, content []byte, 
 }
 
 func (b *bucket) UpdateObject(ctx context.Context, name string, update func([]byte) ([]byte, error)) error {
+	if err := b.checkConditions(ctx); err != nil {
+		return err
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		var options minio.PutObjectOptions
 		content, entityTag, err := b.downloadObject(ctx, name)
@@ -121,8 +125,7 @@ func (b *bucket) UpdateObject(ctx context.Context, name string, update func([]by
 			return err
 		}
 		err = b.uploadObject(ctx, name, content, options)
-		status := minio.ToErrorResponse(err).StatusCode
-		if status != http.StatusPreconditionFailed && status != http.StatusConflict || attemptCount == maxUpdateAttemptCount {
+		if !isConditionFailure(err) || attemptCount == maxUpdateAttemptCount {
 			return b.wrapError("write", name, err)
 		}
 	}
@@ -145,7 +148,9 @@ func (b *bucket) ListObjects(ctx context.Context) (names []string, _ error) {
 			return nil, b.wrapError("list", "", cmp.Or(context.Cause(ctx), object.Err))
 		}
 		timer.Reset(b.requestTimeout)
-		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+		if name := strings.TrimPrefix(object.Key, b.prefix); name != conditionProbeName {
+			names = append(names, name)
+		}
 	}
 	return names, context.Cause(ctx)
 }
