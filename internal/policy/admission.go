@@ -35,6 +35,9 @@ type Ticket[Write any] struct {
 	write      Write
 	cost       Cost // Zero unless the write waits.
 	queueIndex int
+	size       int
+	// Offset is that of the write in the commitWindow, once it is admitted.
+	Offset DeliveryOffset
 }
 
 // IsWaiting reports whether the write may not be proposed yet.
@@ -56,6 +59,7 @@ type Admission[Write any] struct {
 	excessDebt   Cost
 	creditedAt   clock.Instant
 	admittedCost Cost
+	commits      commitWindow
 }
 
 func (a *Admission[Write]) updateCredit(now clock.Instant) {
@@ -68,7 +72,7 @@ func (a *Admission[Write]) updateCredit(now clock.Instant) {
 
 func (a *Admission[Write]) hasCredit(now clock.Instant) bool {
 	a.updateCredit(now)
-	return a.credit > 0
+	return a.commits.hasRoom(now) && a.credit > 0
 }
 
 func (a *Admission[Write]) canAddDebt(now clock.Instant) bool {
@@ -104,7 +108,11 @@ func (a *Admission[Write]) getQueuedCost(lastIndex int) (cost Cost) {
 
 // getMaxQueuedCost returns the writes that can be expected to pass within MaxQueueDelay.
 func (a *Admission[Write]) getMaxQueuedCost() Cost {
-	return Cost(a.getExpectedRate() * MaxQueueDelay.Seconds())
+	cost := Cost(a.getExpectedRate() * MaxQueueDelay.Seconds())
+	if a.commits.hasRecentQueue() {
+		return min(cost, GetCost(int(a.commits.getSize(MaxQueueDelay))))
+	}
+	return cost
 }
 
 // GetWindow returns the writes that each origin may have in progress: the max-min fair share of the queue,
@@ -138,9 +146,10 @@ func (a *Admission[Write]) IssueTicket(now clock.Instant, ticket *Ticket[Write],
 	cost, queue := GetCost(size), &a.queues[queueIndex]
 	if a.getQueuedCost(QueueCount-1) == 0 && a.hasCredit(now) {
 		a.chargeCost(cost, queueIndex)
+		ticket.Offset = a.commits.AddWrite(now, size)
 		return
 	}
-	*ticket = Ticket[Write]{write: write, cost: cost, queueIndex: queueIndex}
+	*ticket = Ticket[Write]{write: write, cost: cost, queueIndex: queueIndex, size: size}
 	queue.tickets, queue.cost = append(queue.tickets, ticket), queue.cost+cost
 }
 
@@ -163,6 +172,9 @@ func (a *Admission[Write]) CancelTicket(ticket *Ticket[Write]) {
 
 // AdmitTicket ends the wait of a write, even before its turn. The later writes then wait longer.
 func (a *Admission[Write]) AdmitTicket(ticket *Ticket[Write]) {
+	if ticket.IsWaiting() {
+		ticket.Offset = a.commits.AddWrite(a.creditedAt, ticket.size)
+	}
 	a.chargeCost(ticket.cost, ticket.queueIndex)
 	a.CancelTicket(ticket)
 }
@@ -186,5 +198,7 @@ func (a *Admission[Write]) HasWaitingWrite() bool { return a.getQueuedCost(Queue
 
 // Update adapts the rate.
 func (a *Admission[Write]) Update(now clock.Instant, feedback Feedback) {
+	a.commits.baseDelay = feedback.CommitDelay
+	a.commits.advanceTime(now)
 	a.updateRate(now, feedback, float64(a.admittedCost), a.HasQueue())
 }

@@ -34,6 +34,8 @@ type Feedback struct {
 	HasDelayedReads func() bool
 	// Delay is the time until the effect of a change is reported, and the length of a round.
 	Delay time.Duration
+	// CommitDelay is the longest time from an admission to its commit if nothing queues.
+	CommitDelay time.Duration
 }
 
 const (

@@ -228,6 +228,7 @@ func (e *Engine) updateCongestion() {
 		Congestion: e.congestion, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
 		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.appendedCost,
 		RangeShare:  float64(e.leaderCount) / float64(max(e.self.linkCount, e.leaderCount, 1)),
+		CommitDelay: e.maxRoundTrip + 2*e.lastLogWriteDuration,
 		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
 	e.originWindow = e.admission.GetWindow(load.demands)
@@ -258,4 +259,13 @@ func (e *Engine) updateFlushInterval() {
 		}
 	}
 	e.flushInterval = interval + interval*time.Duration(level)/2
+}
+
+// isOnlySaturatedVoter reports whether proposals and acknowledgements wait here for longer than the silence timeout. No
+// other node detects that, because lease messages pass them.
+func (e *Engine) isOnlySaturatedVoter() bool {
+	followsPause := e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
+	hasStandingQueue := e.isCongested && e.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
+	return hasStandingQueue && e.self.linkCount > 0 && e.linkedVoterCount > 1 && !e.isOverloadRecent() &&
+		!slices.ContainsFunc(e.peerList, func(p *peer) bool { return p != e.self && p.linkCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p)) })
 }

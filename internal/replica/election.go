@@ -34,6 +34,7 @@ type election struct {
 type electionQueue struct {
 	electionWindow  policy.ElectionWindow
 	queuedElections []*voter
+	startPacing
 	// openElectionCount is that of the last tick. It omits those that have lasted for long, which may lack a majority.
 	openElectionCount int
 	electorateScratch []policy.Voter
@@ -54,7 +55,7 @@ func (e *Engine) startQueuedElections() {
 // started it, or if a write needs its result.
 func (v *voter) enterElection() bool {
 	e := v.replica.engine
-	if len(v.reports)+len(v.proposals) > 0 || e.tickBudget.elections > 0 && !v.isQueued {
+	if len(v.reports)+len(v.proposals) > 0 || e.tickBudget.elections > 0 && !v.isQueued && v.replica.admitStart() {
 		e.tickBudget.elections--
 		return true
 	}
@@ -176,7 +177,11 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 
 func (v *voter) awaitCandidate() {
 	e := v.replica.engine
-	v.machine.ObserveCandidacy(e.now, e.maxRoundTrip, e.options.Random.Float64(), e.timing)
+	roundTrip := e.maxRoundTrip
+	if e.isOverloadRecent() && len(v.proposals) == 0 { // The votes queue, and a second candidate would void them.
+		roundTrip = max(roundTrip, e.timing.GetMaxCandidacy())
+	}
+	v.machine.ObserveCandidacy(e.now, roundTrip, e.options.Random.Float64(), e.timing)
 }
 
 func (v *voter) runElectionTick() (isActive bool) {

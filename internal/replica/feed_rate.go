@@ -54,7 +54,9 @@ func (e *Engine) updateFeedRatesIfDue() {
 		return
 	}
 	hadRates := e.hasFeedRates
-	e.hasFeedRates = float64(e.committedBytes)/seconds > minMeasuredFeedRate
+	rate := float64(e.committedBytes) / seconds
+	// A lag at a lower rate suggests a source with a slow uplink, which the ranges should leave too.
+	e.hasFeedRates = rate > minMeasuredFeedRate || rate > minMeasuredFeedRate/8 && (hadRates || e.feedLag > e.timing.GetSilenceTimeout())
 	e.committedBytes, e.feedRatesUpdatedAt = 0, e.now
 	if !hadRates {
 		return

@@ -106,6 +106,8 @@ func (e *Engine) findImpairment() string {
 		return "the store is paused for lack of capacity"
 	case e.isSlowVoter:
 		return "the process is paused or starved of CPU time repeatedly"
+	case e.isOnlySaturatedVoter():
+		return "the engine is saturated, unlike those of the other voters"
 	case e.recoveringCount > 0:
 		return "ranges are recovering"
 	default:

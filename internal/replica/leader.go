@@ -34,6 +34,7 @@ type leader struct {
 	nextCheckAt    clock.Instant
 	checkedIndex   uint64 // The last index at the previous check of the followers.
 	unreleased     []proposedBatch
+	uncommitted    []admittedBatch
 	hasLateVoter   bool
 	isBestPossible bool // No other voter should lead, as of the last change of any peer.
 }
@@ -87,6 +88,7 @@ func (v *voter) rewindFollowers() {
 func (v *voter) stopLeading() {
 	if v.leader != nil {
 		v.releaseProposedBytes(^uint64(0))
+		v.discardAdmittedBatches()
 		v.leader = nil
 		v.replica.engine.leaderCount--
 		v.replica.isLeader.Store(false)
@@ -174,6 +176,14 @@ func (v *voter) sendDirectMessage(p *peer, m *consensus.Message) {
 	v.sendRaftMessage(m)
 }
 
+// getHeartbeatInterval is longer while an unanswered append is more likely queued than lost.
+func (e *Engine) getHeartbeatInterval() time.Duration {
+	if e.isOverloadRecent() {
+		return e.maxRoundTrip + e.timing.GetMaxCandidacy()
+	}
+	return e.maxRoundTrip + e.timing.GetSilenceTimeout()
+}
+
 func (v *voter) runLeaderTick() (isActive bool) {
 	r, e, l := v.replica, v.replica.engine, v.leader
 	v.releaseProposedBytes(r.ReleasedIndex)
@@ -182,7 +192,7 @@ func (v *voter) runLeaderTick() (isActive bool) {
 	}
 	if e.now >= l.nextCheckAt {
 		checkedIndex, lastIndex := l.checkedIndex, v.log.GetLastIndex()
-		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.now.Add(e.maxRoundTrip+e.timing.GetSilenceTimeout()), false
+		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.now.Add(e.getHeartbeatInterval()), false
 		v.sendHeartbeats(func(id topology.NodeID, matchIndex uint64) bool {
 			isWorking := r.isCoveredBy(e.peers[id])
 			l.hasLateVoter = l.hasLateVoter || isWorking && matchIndex < lastIndex

@@ -9,6 +9,7 @@ import (
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -42,10 +43,13 @@ type operation struct {
 
 	waiterIndex, timeoutIndex heapIndex
 
-	sequence uint64 // Of the proposal, or of the forward.
-	sentAt   clock.Instant
-	isResent bool
-	window   *writeWindow // In which the write is counted.
+	sequence    uint64 // Of the proposal, or of the forward.
+	sentAt      clock.Instant
+	isResent    bool
+	firstSentAt clock.Instant
+	firstTarget *peer
+	offset      policy.DeliveryOffset // In proposalWindow.
+	window      *writeWindow          // In which the write is counted.
 
 	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
 	// running time of the latest.
@@ -70,6 +74,7 @@ type originState struct {
 	lastSequence   uint64
 	operationBytes int64
 	hasWindowRoom  bool
+	proposalWindow policy.DeliveryWindow
 	// timeouts has the operations that wait for this node's log or store.
 	timeouts operationHeap[deadlineOrder]
 	// pendingLoads start at the end of the current call.

@@ -157,6 +157,7 @@ func (v *voter) processProposals() {
 	e := v.replica.engine
 	var batch []*rangelog.Entry
 	var blocked blockedProposals
+	var offset policy.DeliveryOffset
 	lead, stepWork := v.getBatchLead(), 0
 	v.dropProposals(func(p *proposal) bool {
 		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
@@ -177,10 +178,11 @@ func (v *voter) processProposals() {
 			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
 			return true
 		}
-		batch, stepWork = append(batch, next), stepWork+work
+		batch, stepWork, offset = append(batch, next), stepWork+work, max(offset, p.ticket.Offset)
 		return true
 	})
 	if len(batch) > 0 {
+		v.leader.uncommitted = append(v.leader.uncommitted, admittedBatch{batch[len(batch)-1].Index, offset})
 		v.proposeEntries(batch...)
 	}
 }

@@ -169,7 +169,7 @@ func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, grantAges m
 		}
 	case message.RecoveryAnswerKind:
 		answer := d.ReadRecoveryAnswer(from.id)
-		isValid := d.IsValid() && !r.ancestry.DivergesFrom(answer.Ancestry) && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
+		isValid := d.IsValid() && !e.receiveProbeAnswer(from, answer.Nonce) && !r.ancestry.DivergesFrom(answer.Ancestry) && r.acceptsMessage(from.id, validateRecoveryAnswer(answer))
 		if isValid && lineage.GetEpoch(answer.Term) == r.Epoch && !r.isVoting() && r.voter != nil && r.acceptsMessage(from.id, r.voter.validateRecoveredLog(answer)) {
 			r.voter.receiveRecoveryAnswer(answer)
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
@@ -17,7 +16,6 @@ type recoveryState struct {
 	recovery.Machine
 	// extraVoters were named by answers, or are needed as witnesses.
 	extraVoters  []topology.NodeID
-	nextRoundAt  clock.Instant
 	sourceLeader topology.NodeID // See recovery.Decision.Leader.
 }
 
@@ -104,7 +102,7 @@ func (v *voter) startRoundIfDue() {
 		}
 		r.hasDurableIndex(r.StoredIndex)
 	}
-	if e.tickBudget.recoveries <= 0 || e.now < state.nextRoundAt || !state.IsRoundDue(e.reading) {
+	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.reading) || !r.admitStart() {
 		return
 	}
 	e.tickBudget.recoveries--
@@ -146,14 +144,7 @@ func (v *voter) receiveRecoveryAnswer(answer *message.RecoveryAnswer) {
 		v.applyDecision(state.AddChunk(&answer.Answer))
 		return
 	}
-	if state == nil {
-		return
-	}
-	if !state.AcceptsAnswer(e.now, answer.Nonce) {
-		if answer.Nonce != state.GetNonce() && e.isOverloadRecent() {
-			// The rounds alone can keep the voters saturated. At random times they are fewer, and do not queue behind each other.
-			state.nextRoundAt = max(state.nextRoundAt, e.now.Add(time.Duration(e.options.Random.Int64N(int64(4*e.timing.Period)))))
-		}
+	if state == nil || !state.AcceptsAnswer(e.now, answer.Nonce) {
 		return
 	}
 	v.contactNodes(answer.CommittedVoters)

@@ -123,6 +123,7 @@ func (v *voter) step() {
 	v.isDirty = true
 	v.advanceCommit()
 	v.isDirty = wasDirty
+	v.confirmAdmittedBatches()
 	v.advanceRelease()
 	if r := v.replica; r.fedIndex == 0 {
 		r.pushFeeds()

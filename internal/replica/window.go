@@ -25,6 +25,7 @@ type writeWindow struct {
 	// usedByPriority sums to used.
 	usedByPriority [command.PriorityCount]policy.Cost
 	queues         [command.PriorityCount][]*operation
+	proposalDelay  proposalDelay
 	shedsUntil     [command.PriorityCount]clock.Instant
 }
 
@@ -91,8 +92,8 @@ func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
 	}
 	for len(*queue) > 0 {
 		op := (*queue)[0]
-		isOverdue := e.now.Sub(op.arrivedAt) > maxDelay || e.now > op.deadline
-		if !isOverdue && !w.hasRoom(op) {
+		isOverdue := e.now.Sub(op.arrivedAt) > maxDelay || e.now.Add(w.getExpectedDelay(op)) > op.deadline
+		if !isOverdue && (!w.hasRoom(op) || w.used > 0 && !e.hasUplinkRoom(priority)) {
 			return
 		}
 		(*queue)[0], *queue, w.queued = nil, (*queue)[1:], w.queued-op.getCost()

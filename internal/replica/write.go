@@ -39,6 +39,8 @@ func (r *replica) startWrite(op *operation) {
 	r.resendWritesIfDue()
 	r.engine.lastSequence++
 	op.sequence = r.engine.lastSequence
+	op.offset = r.engine.proposalWindow.AddWrite(r.engine.now, op.request.GetSize())
+	op.firstSentAt, op.firstTarget = r.engine.now, r.writeTarget
 	op.setDeadline(op.deadline.Add(op.request.ExtraTimeout))
 	r.writes = append(r.writes, op)
 	r.engine.timeouts.addOperation(op)
@@ -97,7 +99,7 @@ func (e *Engine) getResendTimeout(target *peer) time.Duration {
 // resendWritesIfDue sends the writes again if the leader has failed, or if the oldest may have been lost.
 func (r *replica) resendWritesIfDue() {
 	e := r.engine
-	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > e.getResendTimeout(r.writeTarget) {
+	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > max(e.getResendTimeout(r.writeTarget), 3*e.getProposalDelay(r.writeTarget)) {
 		r.resendWrites()
 	}
 }
@@ -123,6 +125,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 		r.writes[0], r.writes = nil, r.writes[1:]
 		if op.sequence == committed.Request.Sequence {
 			op.target, op.reply, op.copiesExpireAt = committed.Position, committed.Reply, 0
+			op.recordDelivery()
 			r.addWaiter(op)
 		} else {
 			op.finish(command.EncodeTryAgain("the leader did not accept the command"), message.Refused)
@@ -134,6 +137,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 func (r *replica) receiveRefusal(sequence uint64) {
 	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
 	if index >= 0 && !r.writes[index].isResent {
+		r.engine.proposalWindow.DiscardWrites(r.writes[index].offset)
 		r.writes[index].finish(replyLeaderOverloaded, message.Refused)
 		r.writes = slices.Delete(r.writes, index, index+1)
 	}

@@ -15,10 +15,7 @@ import (
 func TestRestartOfVotersThatRecoveryRoundsSaturate(t *testing.T) {
 	t.Parallel()
 	require.Nil(t, restartSaturatedVoters(*firstSeed, time.Second).Violation)
-	violation := restartSaturatedVoters(*firstSeed, 4*time.Second).Violation
-	if !assert.Nil(knownissue.ExpectFailure(t, "saturated-voters"), violation) {
-		require.Equal(t, "unavailable", violation.Kind)
-	}
+	require.Nil(t, restartSaturatedVoters(*firstSeed, 4*time.Second).Violation)
 }
 
 func TestReadsSucceedBesideSaturatedVoters(t *testing.T) {

@@ -22,7 +22,7 @@ func TestWritesResumeWithinALeasePeriodBesideACrashedAndAStarvedVoter(t *testing
 		s.runFor(s.leasePeriod / 5)
 		s.getNode(1).cpuCosts = cpuCosts{perCall: 1600 * time.Microsecond}
 		s.runFor(answerTimeout)
-		assert.LessOrEqual(knownissue.ExpectIntermittentFailure(t, "late-writes-after-two-voter-faults"), writes.maxLatency, promisedWriteTime)
+		assert.LessOrEqual(t, writes.maxLatency, promisedWriteTime)
 	})
 }
 
@@ -50,5 +50,46 @@ func TestWritesBeyondASlowUplinkAreRefused(t *testing.T) {
 		s.runFor(15 * time.Second)
 		uncertainCount := sumCounter(s, func(c status.Counters) uint64 { return c.UncertainWriteCount })
 		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), uncertainCount)
+	})
+}
+
+// Each load is several times what the links carry, which is 60 to 120 of these writes a second.
+func TestWriteOverloadOfSlowUplinksDoesNotCollapse(t *testing.T) {
+	t.Parallel()
+	for name, selectNodes := range map[string]func(*simulation) []*node{
+		"every node": func(s *simulation) []*node { return s.nodes },
+		"one origin": func(s *simulation) []*node { return s.nodes[s.voterSiteCount:][:1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnTopology(t, "world8", func(s *simulation) {
+				for _, n := range selectNodes(s) {
+					n.uplink.bytesPerSecond = chooseValue[int](name == "one origin", 1e6, 3e6)
+				}
+				writes, reads := startOpenLoad(s, selectNodes(s), 400, 16<<10), startOpenLoad(s, s.nodes, 200, 0)
+				s.runFor(15 * time.Second)
+				uncertainCount := sumCounter(s, func(c status.Counters) uint64 { return c.UncertainWriteCount })
+				assert.Less(t, int(uncertainCount), writes.failureCount/10)
+				assert.Greater(t, writes.successCount, 15*40)
+				assert.Less(t, reads.failureCount, reads.successCount/100)
+				writes.rate = 20
+				s.runFor(2 * answerTimeout)
+				measureLoads(s, answerTimeout, writes, reads)
+				assert.Zero(t, writes.failureCount+reads.failureCount, "after the overload")
+			})
+		})
+	}
+}
+
+func TestWritesBeyondTheDownlinkOfHoldersFailNoRead(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes[s.voterSiteCount:] {
+			n.downlink.bytesPerSecond = 2e6
+		}
+		startOpenLoad(s, s.nodes, 400, 16<<10)
+		reads := startOpenLoad(s, s.nodes, 200, 0)
+		s.runFor(10 * time.Second)
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), reads.failureCount)
 	})
 }

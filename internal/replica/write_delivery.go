@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"time"
+
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+	"leasekv/internal/policy"
+)
+
+// admittedBatch counts against the leader's commit window until lastIndex is committed.
+type admittedBatch struct {
+	lastIndex uint64
+	offset    policy.DeliveryOffset
+}
+
+func (v *voter) confirmAdmittedBatches() {
+	r, l := v.replica, v.leader
+	for l != nil && len(l.uncommitted) > 0 && l.uncommitted[0].lastIndex <= r.Log.GetLastIndex() {
+		r.engine.admission.RecordCommit(r.engine.now, l.uncommitted[0].offset)
+		l.uncommitted = l.uncommitted[1:]
+	}
+}
+
+func (v *voter) discardAdmittedBatches() {
+	for _, batch := range v.leader.uncommitted {
+		v.replica.engine.admission.DiscardWrites(batch.offset)
+	}
+	for _, p := range v.proposals {
+		v.replica.engine.admission.DiscardWrites(p.ticket.Offset)
+	}
+}
+
+// uplinkDelayUnit is the unit of the limits in hasUplinkRoom.
+const uplinkDelayUnit = 400 * time.Millisecond
+
+// hasUplinkRoom bounds this node's unanswered proposals at all leaders, whose windows do not know this node's bandwidth.
+func (e *Engine) hasUplinkRoom(priority command.Priority) bool {
+	return e.proposalWindow.GetUsage(e.now, uplinkDelayUnit) < [...]float64{
+		command.UnpipelinedPriority: 5, command.PipelinedPriority: 4, command.BulkPriority: 3, command.LowPriority: 2.5,
+	}[priority]
+}
+
+// proposalDelay is the recent time from a proposal to one leader until its entry is in this node's log.
+type proposalDelay struct {
+	delay      time.Duration
+	measuredAt clock.Instant
+}
+
+// getEstimate assumes that the queues have drained at half speed since the measurement.
+func (d proposalDelay) getEstimate(now clock.Instant) time.Duration {
+	return max(d.delay-now.Sub(d.measuredAt)/2, 0)
+}
+
+// getExpectedDelay returns the time that a write must have left. With less, it would probably end as UNCERTAIN.
+// A small write adds nothing to the queues, so it is tried anyway.
+func (w *writeWindow) getExpectedDelay(op *operation) time.Duration {
+	if w.used == 0 || op.request.GetSize() < 1<<10 {
+		return 0
+	}
+	return w.proposalDelay.getEstimate(op.replica.engine.now) * 3 / 2
+}
+
+func (e *Engine) getProposalDelay(leader *peer) time.Duration {
+	if leader == nil {
+		return 0
+	}
+	return leader.window.proposalDelay.getEstimate(e.now)
+}
+
+// recordDelivery measures the delay only while the node has enough writes to fill a link. Any other delay is a fault's.
+func (op *operation) recordDelivery() {
+	e, leader := op.replica.engine, op.replica.writeTarget
+	e.proposalWindow.ConfirmWrites(e.now, op.offset)
+	if leader != nil && leader == op.firstTarget && e.operationBytes > 2*policy.MinDeliveryWindow {
+		leader.window.proposalDelay = proposalDelay{max(e.getProposalDelay(leader), min(e.now.Sub(op.firstSentAt), clientTimeout)), e.now}
+	}
+}
