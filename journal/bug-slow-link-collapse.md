@@ -15,7 +15,7 @@ Single runs with values of 16 KiB, before and after. The real runs shared a busy
 | Simulated, 15 s: every uplink 3 MB/s | 293, 1,230 | 3,211, 93 | 1,417, 0 |
 | The same, after a steady load | 219, 1,256 | 3,345, 145 | 1,690, 1 |
 | One origin's uplink 1 MB/s | 250, 770 | 3,107, 0 | 0, 0 |
-REALROW
+| Real, 24 s: four nodes with downlinks of 20 Mbit/s | 457, 2,055 | 3,207, 101 | 21, 3 |
 
 **Tests.** `TestWriteOverloadOfSlowUplinksDoesNotCollapse`, `internal/policy/delivery_window_test.go`.
 

@@ -267,5 +267,7 @@ func (e *Engine) isOnlySaturatedVoter() bool {
 	followsPause := e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
 	hasStandingQueue := e.isCongested && e.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
 	return hasStandingQueue && e.self.linkCount > 0 && e.linkedVoterCount > 1 && !e.isOverloadRecent() &&
-		!slices.ContainsFunc(e.peerList, func(p *peer) bool { return p != e.self && p.linkCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p)) })
+		!slices.ContainsFunc(e.peerList, func(p *peer) bool {
+			return p != e.self && p.linkCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p))
+		})
 }

@@ -46,6 +46,7 @@ type operation struct {
 	sequence    uint64 // Of the proposal, or of the forward.
 	sentAt      clock.Instant
 	isResent    bool
+	isExtended  bool // By the request's ExtraTimeout.
 	firstSentAt clock.Instant
 	firstTarget *peer
 	offset      policy.DeliveryOffset // In proposalWindow.
@@ -71,10 +72,11 @@ type operation struct {
 
 // originState is the node-level state of client operations.
 type originState struct {
-	lastSequence   uint64
-	operationBytes int64
-	hasWindowRoom  bool
-	proposalWindow policy.DeliveryWindow
+	lastSequence      uint64
+	operationBytes    int64
+	hasWindowRoom     bool
+	proposalWindow    policy.DeliveryWindow
+	lastProposalDelay proposalDelay // At any leader.
 	// timeouts has the operations that wait for this node's log or store.
 	timeouts operationHeap[deadlineOrder]
 	// pendingLoads start at the end of the current call.
@@ -203,6 +205,8 @@ func (op *operation) abandonWrite(reply []byte) {
 // expireOperations ends the operations of e.timeouts whose deadline has passed.
 func (e *Engine) expireOperations() {
 	for len(e.timeouts) > 0 && e.now > e.timeouts[0].deadline {
-		e.timeouts[0].fail("timeout while waiting for the voters of the key's range")
+		if op := e.timeouts[0]; !op.extendTimeout() {
+			op.fail("timeout while waiting for the voters of the key's range")
+		}
 	}
 }

@@ -41,7 +41,6 @@ func (r *replica) startWrite(op *operation) {
 	op.sequence = r.engine.lastSequence
 	op.offset = r.engine.proposalWindow.AddWrite(r.engine.now, op.request.GetSize())
 	op.firstSentAt, op.firstTarget = r.engine.now, r.writeTarget
-	op.setDeadline(op.deadline.Add(op.request.ExtraTimeout))
 	r.writes = append(r.writes, op)
 	r.engine.timeouts.addOperation(op)
 	r.sendWrite(len(r.writes) - 1)
@@ -52,6 +51,9 @@ func (r *replica) startWrite(op *operation) {
 // of them wins the election.
 func (r *replica) sendWrite(index int) {
 	e, op := r.engine, r.writes[index]
+	if op.sentAt != 0 && e.now.Sub(op.firstSentAt) > clientTimeout/2 {
+		op.extendTimeout()
+	}
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
 	p := proposal{startedAt: op.arrivedAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
@@ -149,4 +151,19 @@ func (r *replica) abandonWrites() {
 		op.fail("this node caught up through a snapshot while the command was in progress")
 	}
 	r.writes = nil
+}
+
+// extendTimeout adds the request's ExtraTimeout once, and reports whether it did. It does not in an outage: the deadline of
+// the next copy would delay UNCERTAIN, and every reply behind it.
+func (op *operation) extendTimeout() bool {
+	r, e := op.replica, op.replica.engine
+	if op.request.ExtraTimeout == 0 || op.isExtended || op.done == nil || op.uncertainReply != nil || op.path != e.self ||
+		!r.hasLiveMajority() && !r.mayRegainMajority() && !e.isOverloadRecent() && !e.isLate() {
+		return false
+	}
+	op.isExtended = true
+	e.timeouts.removeOperation(op)
+	op.setDeadline(op.deadline.Add(op.request.ExtraTimeout))
+	e.timeouts.addOperation(op)
+	return true
 }

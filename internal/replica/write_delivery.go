@@ -61,11 +61,12 @@ func (w *writeWindow) getExpectedDelay(op *operation) time.Duration {
 	return w.proposalDelay.getEstimate(op.replica.engine.now) * 3 / 2
 }
 
+// getProposalDelay includes the last one at any leader, since all share this node's uplink.
 func (e *Engine) getProposalDelay(leader *peer) time.Duration {
 	if leader == nil {
 		return 0
 	}
-	return leader.window.proposalDelay.getEstimate(e.now)
+	return max(leader.window.proposalDelay.getEstimate(e.now), e.lastProposalDelay.getEstimate(e.now))
 }
 
 // recordDelivery measures the delay only while the node has enough writes to fill a link. Any other delay is a fault's.
@@ -73,6 +74,7 @@ func (op *operation) recordDelivery() {
 	e, leader := op.replica.engine, op.replica.writeTarget
 	e.proposalWindow.ConfirmWrites(e.now, op.offset)
 	if leader != nil && leader == op.firstTarget && e.operationBytes > 2*policy.MinDeliveryWindow {
-		leader.window.proposalDelay = proposalDelay{max(e.getProposalDelay(leader), min(e.now.Sub(op.firstSentAt), clientTimeout)), e.now}
+		e.lastProposalDelay = proposalDelay{min(e.now.Sub(op.firstSentAt), clientTimeout), e.now}
+		leader.window.proposalDelay = proposalDelay{max(leader.window.proposalDelay.getEstimate(e.now), e.lastProposalDelay.delay), e.now}
 	}
 }

@@ -71,3 +71,20 @@ func TestExtraTimeoutOutlastsLostProposals(t *testing.T) {
 	})
 	require.Nil(t, result.Violation)
 }
+
+func TestBulkWriteAtAnIsolatedNodeIsAnsweredInTime(t *testing.T) {
+	result := runScript(1, getTraceOutput(), getScenarioSettings(3, 1), func(s *simulation) {
+		s.isHistoryIgnored = true
+		s.waitUntilServing()
+		request, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("count")})
+		s.requireNoError(err)
+		request.ExtraTimeout = 10 * time.Second
+		s.isolateNode(4)
+		var reply string
+		p := s.getNode(4).process
+		p.callEngine(localSource, func() { p.engine.Submit(request, func(encoded []byte, _ bool) { reply = string(encoded) }) })
+		s.runFor(answerTimeout)
+		require.Contains(t, reply, "UNCERTAIN")
+	})
+	require.Nil(t, result.Violation)
+}
