@@ -11,3 +11,7 @@
 **Tests.** `TestRefusalOfWatchedTransactionAbortsIt` and `TestExecFailsAfterWatchThatCachingRefused`.
 
 **Cost.** A program that resent after `TRYAGAIN` now gets `EXECABORT`, and must repeat from `WATCH`.
+
+**redis-py's cluster client** also drops `WATCH` without any refusal, as a later tester (a model) showed in a rolling restart. It looks up the slot's node for each command, and takes a new connection if that has changed.
+The new node receives `MULTI` to `EXEC`, the same bytes as a transaction that never had a `WATCH`, any time after the move, so no node can refuse it.
+A transaction on `get_redis_connection(node)` lost the freeze too (3 of 3), because the library had closed that connection. A separate standalone client kept it (3 of 3), so docs/clients.md names that, and `TestClients` closes its watching connection.

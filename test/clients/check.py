@@ -1,6 +1,7 @@
 """Usage: python check.py ENDPOINT_JSON commands|burst|scan|rounds. fixture_test.go runs it."""
 import contextlib
 import json
+import socket
 import sys
 
 import redis
@@ -47,7 +48,20 @@ def check_unsplit_deletion(keys):
     assert writer.execute_command("DEL", *keys, **options) == 2, "a part of a refused DEL has taken effect"
 
 
+def check_watch_connection(key):
+    with writer.pipeline() as transaction:
+        transaction.watch(key)
+        reader.set(key, "frozen")
+        transaction.connection._sock.shutdown(socket.SHUT_RDWR)
+        transaction.multi()
+        with contextlib.suppress(redis.WatchError):
+            transaction.set(key, "active").execute()
+    assert reader.get(key) == "frozen", "EXEC ran on a new connection, without its WATCH"
+
+
 def check_commands():
+    if not endpoint["isCluster"]:
+        check_watch_connection(f"{prefix}:watched")
     check_unsplit_deletion([f"{prefix}:first", f"{prefix}:second"])
     freeze, spent = f"{{{prefix}}}:freeze", f"{{{prefix}}}:spent"
     assert writer.set(freeze, "no")
