@@ -241,8 +241,8 @@ func (e *Engine) loadRanges(stored storedRanges) error {
 			if err := e.getReplica(rangeID).loadState(state); err != nil {
 				return fmt.Errorf("load state of range %d: %w", rangeID, err)
 			}
-		} else if e.options.Store.CountKeys(rangeID) > 0 { // Of an interrupted whole snapshot. None follows if the range has moved.
-			e.queueUpdate(storage.Update{Range: rangeID, Clear: true})
+		} else {
+			e.loadClearedState(rangeID, state)
 		}
 		if log := stored.logs[rangeID]; log != nil {
 			e.getReplica(rangeID).loadVoter(log)

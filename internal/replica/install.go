@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"bytes"
+
 	"leasekv/internal/core/lineage"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/message"
 	"leasekv/internal/storage"
+	"leasekv/internal/topology"
 )
 
 // snapshotInstall is a snapshot that is being stored. Meanwhile the range is not read and its log does not grow.
@@ -87,6 +90,27 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true
 	r.invalidateLease()
 	return r.install
+}
+
+// clearedCopyMetadata, without an applied position, tells a restarted voter that it has given up its copy and not lost it.
+var clearedCopyMetadata = []byte{0}
+
+func (r *replica) queueClear() {
+	update := storage.Update{Range: r.id, Clear: true}
+	if r.voter != nil && r.hasHadCopy {
+		update.Metadata = clearedCopyMetadata
+	}
+	r.engine.queueUpdate(update)
+}
+
+// loadClearedState removes the keys of an interrupted whole snapshot. No other one follows if the range has moved.
+func (e *Engine) loadClearedState(rangeID topology.RangeID, state storage.RangeState) {
+	if e.options.Store.CountKeys(rangeID) > 0 {
+		e.queueUpdate(storage.Update{Range: rangeID, Clear: true, Metadata: state.Metadata})
+	}
+	if bytes.Equal(state.Metadata, clearedCopyMetadata) {
+		e.getReplica(rangeID).hasHadCopy = true
+	}
 }
 
 // commitFromOwnLog extends the committed log to a committed position if the Raft log leads there, also during rule R6.

@@ -49,13 +49,19 @@ func TestRangeWithInvalidMetadataIsFetchedAgain(t *testing.T) {
 }
 
 // A voter whose log lacks a committed entry may clear its copy, so each voter that has acknowledged it needs one.
-func TestVoterThatClearedItsCopyAcknowledgesNoEntry(t *testing.T) {
+func TestVoterThatClearedItsCopyAcknowledgesNoEntry(t *testing.T) { requireNoAppendsWithoutCopy(t, 0) }
+
+func requireNoAppendsWithoutCopy(t *testing.T, restartCount int) {
 	c := newTestCluster(t)
 	voter := c.findNode(consensus.Follower)
 	c.setLinks(linkDelayed, transport.SnapshotChannel, c.nodes, listNodes(voter))
 	c.runFor(10 * time.Second)
 	voter.getReplica().discardState()
 	voter.getReplica().followSource()
+	for range restartCount {
+		c.runFor(time.Second)
+		require.NoError(t, voter.startEngine())
+	}
 	last := voter.getVoter().log.GetLast()
 	reply := c.nodes[testVoterCount].submitSet([]byte("frozen"))
 	c.runFor(8 * time.Second)
@@ -102,4 +108,8 @@ func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {
 	clear(c.links)
 	c.requireConvergence()
 	require.Zero(t, voter.engine.uncopiedLogBytes)
+}
+
+func TestVoterThatRestartsDuringSnapshotAcknowledgesNoEntry(t *testing.T) {
+	requireNoAppendsWithoutCopy(t, 2)
 }

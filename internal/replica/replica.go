@@ -35,7 +35,7 @@ type replica struct {
 
 	orphanedPosition storage.Position // Zero unless the store has an orphaned copy.
 
-	hasHadCopy       bool  // In this process.
+	hasHadCopy       bool  // In this process, or by clearedCopyMetadata.
 	uncopiedLogBytes int64 // Of the entries that the voter took before its first copy.
 
 	// The holder role.
@@ -179,7 +179,7 @@ func (r *replica) discardState() {
 	r.generation, r.orphanedPosition = r.generation+1, storage.Position{}
 	r.abandonWrites()
 	r.publishView()
-	r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})
+	r.queueClear()
 	r.invalidateLease()
 	r.requestReconciliation()
 }

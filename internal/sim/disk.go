@@ -19,7 +19,8 @@ type disk struct {
 	cluster  *topology.Cluster
 	settings *clustersettings.Settings // Nil until the first change.
 	// isRolledBack is set if the runtime directory contradicts the log at the next start.
-	isRolledBack bool
+	isRolledBack       bool
+	isReplacedByScript bool
 	// isCopy is set if the next start finds that the files were copied, which it does not for a snapshot.
 	isCopy bool
 }
@@ -93,6 +94,9 @@ func (o observedStore) Apply(updates []storage.Update) error {
 		}
 		proposed = s.recordUpdate(o.process, update, proposed)
 		s.probeReads(o.process)
+		if update.Clear || update.Metadata != nil { // A check of every update would be slow.
+			s.checkUsableCopies(update.Range)
+		}
 	}
 	return nil
 }

@@ -118,6 +118,7 @@ func (s *simulation) restoreDisk(id topology.NodeID, backup disk) {
 	n := s.getNode(id)
 	s.crashNode(n)
 	n.disk = backup
+	n.disk.isReplacedByScript = true
 	s.startNode(n)
 }
 
