@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,6 +22,9 @@ type capacityState struct {
 	maxLogGrowthBytes int64         // Zero if there is no limit.
 	lastExhaustionAt  clock.Instant // When a holder last reported one.
 	isStoragePaused   bool
+	// queuedChunkCount snapshot chunks wait for the store, which last took one or had none at lastChunkProgressAt.
+	queuedChunkCount    int
+	lastChunkProgressAt clock.Instant
 }
 
 // holderCapacity is what followed a holder's last report.
@@ -33,6 +37,11 @@ type holderCapacity struct {
 func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int64) {
 	// The log holds two checkpoint intervals, in files of up to twice their size.
 	e.exhaustedResource, e.maxLogGrowthBytes = exhausted, max(availableDiskBytes/8, 1<<20)
+	for _, t := range e.openTransfers {
+		// A node whose disk was already short still sends snapshots, as the addition of nodes requires.
+		t.initialAvailableBytes = cmp.Or(t.initialAvailableBytes, availableDiskBytes)
+		t.isFillingDisk = exhausted == capacity.Disk|capacity.NearPauseFlag && availableDiskBytes < t.initialAvailableBytes/4*3
+	}
 }
 
 // SetStoragePaused tells the engine whether the store waits for capacity. Meanwhile its voters take no appends, whose

@@ -114,7 +114,8 @@ func (r *replica) requestFeed() {
 	r.followedAt, r.isSnapshotPending = r.engine.now, false
 	r.engine.lastFollowSequence++
 	r.followSequence = r.engine.lastFollowSequence
-	if r.source != nil && r.source != r.engine.self {
+	needsSnapshot := !r.IsLoaded || r.Log.GetLastIndex() < r.ConsistentFrom.Index // checkFeedProgress then repeats the request.
+	if r.source != nil && r.source != r.engine.self && (!needsSnapshot || !r.engine.isInstallStalled()) {
 		r.writeFollow(r.source)
 	}
 }

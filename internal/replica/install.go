@@ -49,7 +49,11 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 		update.Applied, update.Metadata = install.position, install.metadata.Encode()
 	}
 	e.queueUpdate(update)
+	if e.queuedChunkCount++; e.queuedChunkCount == 1 {
+		e.lastChunkProgressAt = e.now
+	}
 	e.runAfterUpdates(nil, func() {
+		e.queuedChunkCount, e.lastChunkProgressAt = e.queuedChunkCount-1, e.now
 		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
 		e.countStoredChunk(install, size, isLast)
 		if isLast && r.install == install {
@@ -59,9 +63,15 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 	})
 }
 
+// isInstallStalled reports whether the store has stopped taking chunks. The node then requests, begins and confirms no
+// snapshot, so its sources close their cursors, which keep them from freeing disk space.
+func (e *Engine) isInstallStalled() bool {
+	return e.queuedChunkCount > 0 && e.now.Sub(e.lastChunkProgressAt) > 2*e.timing.Period
+}
+
 // beginInstall returns nil if the snapshot is of no use.
 func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex uint64, received rangelog.Metadata) *snapshotInstall {
-	if from != r.source || r.install != nil {
+	if from != r.source || r.install != nil || r.engine.isInstallStalled() {
 		return nil
 	}
 	if lineage.GetEpoch(position.Term) != r.Epoch || !r.Log.GetLast().IsBefore(position) || afterIndex > r.Visible.Index ||

@@ -34,6 +34,9 @@ type snapshotTransfer struct {
 	cursor     storage.Cursor
 	isStarted  bool
 	isBusy     bool // Work outside the engine owns the fields above.
+
+	initialAvailableBytes int64
+	isFillingDisk         bool // With the collected segments that the cursor keeps open.
 }
 
 // queueSnapshot puts deltas first: a range whose copy has outlasted the log needs one to become current.
@@ -178,7 +181,7 @@ func (e *Engine) probeSnapshotChannel(s *voterStream) {
 	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, e.options.Shard.GetFirstRange()))
 }
 
-// isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs.
+// isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs, or the transfer must end.
 func (e *Engine) isSnapshotStalled(s *voterStream) bool {
-	return s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period
+	return s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period || s.transfer != nil && s.transfer.isFillingDisk
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/capacity"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -75,5 +76,66 @@ func TestKeysOfInterruptedSnapshotAreClearedAtStart(t *testing.T) {
 	c.runFor(time.Second)
 	require.Zero(t, holder.store.CountKeys(0))
 	clear(c.links)
+	c.requireConvergence()
+}
+
+// startBlockedSnapshot returns once a holder whose store takes no updates has received a part of a large snapshot.
+func startBlockedSnapshot(t *testing.T) (c *testCluster, holder *testNode, unblockQueue func()) {
+	c = newTestCluster(t)
+	holder = c.nodes[testVoterCount]
+	c.runFor(10 * time.Second)
+	var writes []storage.Write
+	for index := range 32 {
+		writes = append(writes, storage.Write{Key: []byte{byte(index)}, Record: storage.Record{Version: 2, Value: make([]byte, snapshotChunkBytes), Exists: true}})
+	}
+	holder.restartWithInvalidMetadata()
+	for _, n := range c.nodes[:testVoterCount] {
+		n.engine.nextDigestAt = c.now.Add(time.Hour)
+		require.NoError(t, n.store.Apply([]storage.Update{{Writes: writes}}))
+	}
+	unblockQueue = holder.blockQueue(StateQueue)
+	c.runFor(2 * time.Second)
+	require.Equal(t, 1, c.countOpenTransfers())
+	return c, holder, unblockQueue
+}
+
+func (c *testCluster) countOpenTransfers() (transferCount int) {
+	for _, n := range c.nodes {
+		transferCount += len(n.engine.openTransfers)
+	}
+	return transferCount
+}
+
+func TestBlockedReceiverKeepsNoCursorOpen(t *testing.T) {
+	c, holder, unblockQueue := startBlockedSnapshot(t)
+	c.runFor(20 * time.Second)
+	batchNumber := holder.engine.batchNumber
+	for range 60 {
+		c.runFor(time.Second)
+		require.Zero(t, c.countOpenTransfers())
+	}
+	require.Equal(t, batchNumber, holder.engine.batchNumber, "the holder queues further chunks")
+	unblockQueue()
+	c.requireConvergence()
+	require.Equal(t, c.nodes[0].store.CountKeys(0), holder.store.CountKeys(0))
+}
+
+func TestSnapshotEndsBeforeItPausesItsSource(t *testing.T) {
+	c, _, unblockQueue := startBlockedSnapshot(t)
+	for _, step := range []struct {
+		availableBytes int64
+		expectedCount  int
+	}{{100 << 20, 1}, {80 << 20, 1}, {70 << 20, 0}} {
+		for _, n := range c.nodes[:testVoterCount] {
+			n.engine.SetCapacity(capacity.Disk|capacity.NearPauseFlag, step.availableBytes)
+		}
+		isOpen := true
+		for range time.Second / stepDuration {
+			c.runStep()
+			isOpen = isOpen && c.countOpenTransfers() > 0
+		}
+		require.Equal(t, step.expectedCount > 0, isOpen, "%d available bytes", step.availableBytes)
+	}
+	unblockQueue()
 	c.requireConvergence()
 }
