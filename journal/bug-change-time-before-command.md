@@ -15,7 +15,7 @@ The seed's leader had no interval at all: its witness consists of the configured
 An earlier attempt made every leader wait. With one of three voters down and another's clock 4.5 s slow, writes then ended as `UNCERTAIN`.
 No node can tell which of the two clocks is right, and no time lies within the command in both executions unless it lasts 4.5 s.
 
-**Tests.** `TestChangeTime*`, `TestExportRefusesCutThatIncludesInexactTime`, `TestOnlyBackupReplacesInexactChangeBySnapshot`, `TestBackupFailsOnlyWhileInexactChangesKeepArriving`.
+**Tests.** `TestChangeTime*`, `TestBackupHasNoCutNearWriteOfUnknownTime` (real processes), `TestExportRefusesCutThatIncludesInexactTime`, `TestOnlyBackupReplacesInexactChangeBySnapshot`, `TestBackupFailsOnlyWhileInexactChangesKeepArriving`.
 The simulator now checks every unmarked time without a tolerance. In 1,000 seeds, 122 of 57,456 changes were marked.
 
-**Cost.** A write at a sole node takes at least twice the clock bound. A backup has no restorable time from before a marked write until the run that reads it, and fails if marked writes continue for a minute.
+**Cost.** A write at a sole node takes at least twice the clock bound: with 1 ms, medians of 3.0 to 4.0 ms against 2.6 to 3.5, in three runs each on a busy machine. A backup has no restorable time from before a marked write until the run that reads it, and fails if marked writes continue for a minute.

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"leasekv/internal/clock"
 	"leasekv/internal/command"
 	"leasekv/internal/core/lease"
 	"leasekv/internal/core/rangelog"
@@ -23,12 +22,11 @@ func (e *Engine) scheduleAfterIntent(maxLead time.Duration) rangelog.Schedule {
 	return lease.NewSchedule(int64(arrivalTime.Truncate(time.Millisecond)+time.Millisecond), e.expiryTime)
 }
 
-// getEvaluationTime extends the expiry interval to the timestamp of the last entry, which the next one follows. Otherwise
-// a remaining time could exceed the TTL that the last entry has set.
-func (v *voter) getEvaluationTime() clock.Interval {
-	now := v.replica.engine.expiryTime
-	if lastTime := v.leader.lastEntryTime; lastTime-int64(maxAnswerableLead) < now.Latest {
-		now.Latest = max(now.Latest, lastTime)
+// getEvaluationTime raises latest to the timestamp of the last entry, which the next one follows. Otherwise a remaining
+// time could exceed the TTL that the last entry has set.
+func (l *leader) getEvaluationTime(latest int64) int64 {
+	if l.lastEntryTime-int64(maxAnswerableLead) >= latest { // A wrong clock gave that timestamp.
+		return latest
 	}
-	return now
+	return max(latest, l.lastEntryTime)
 }

@@ -13,7 +13,8 @@ import (
 // record counts as expired, so the entry must not be visible before that deadline.
 func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.Schedule) (clock.Interval, rangelog.Schedule) {
 	e := v.replica.engine
-	now := v.getEvaluationTime()
+	now := e.expiryTime
+	now.Latest = v.leader.getEvaluationTime(now.Latest)
 	for index := range records {
 		record := &records[index]
 		if record.ExpiresAt != 0 && (p.loadedSeals.CoversRecord(record) || rangelog.FindSeal(v.log.GetEntriesAfter(p.loadedIndex), record) != nil) {

@@ -66,13 +66,14 @@ func TestTimeToLiveOfUnscheduledWrite(t *testing.T) {
 }
 
 func TestTimeToLiveAtPartitionedHolder(t *testing.T) {
-	violation := findViolation(t, "early-expiry", useScheduledWrites, func(s *simulation) {
+	script := func(s *simulation) {
 		s.runTemplate(1, "DEL key")
 		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.LeaseChannel)
 		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.FeedChannel)
 		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
-	})
-	assert.Nil(knownissue.ExpectFailure(t, "ttl-counts-from-proposal"), violation)
+	}
+	requireNoViolation(t, func(chosen *settings) { useScheduledWrites(chosen); chosen.visibility.LeadCoversExpiry = true }, script)
+	assert.Nil(knownissue.ExpectFailure(t, "ttl-counts-from-proposal"), findViolation(t, "early-expiry", useScheduledWrites, script))
 }
 
 func TestTimeToLiveOfFirstWriteInModeRecent(t *testing.T) {
