@@ -24,6 +24,12 @@ With 200 pairs of writes a second, 100 ms apart, and four restarts in a site of 
 | Only when idle | 0 of 8 | 2 of 16,961 | 178, 149 |
 | In turns | 8 of 8 | 0 of 16,856 | 9, 92 |
 
-**Tests.** `TestNoRedirectionWaitsBehindWrite`, `TestBusyConnectionIsRedirectedForOneSlotInItsNodesTurn` and `TestRedirectionEndsAtBusyConnection`.
+That brought the reordering back for three writes of a key (2 of 4,200 keys with node-redis): the first `MOVED` reloaded the map while the second waited behind other keys' writes. A repeat that would wait is now `TRYAGAIN_PIPELINED`.
 
-**Cost.** A busy client returns to a node up to 4 s later. A library that resends after `MOVED` can still reorder unawaited writes of that one slot, if it reloads its map while one of them waits.
+**Tests.** `TestRepeatedRedirectionDoesNotWaitBehindWrite`, `TestNoRedirectionWaitsBehindWrite`, `TestBusyConnectionIsRedirectedForOneSlotInItsNodesTurn` and `TestRedirectionEndsAtBusyConnection`.
+
+**Cost.** A busy client returns to a node up to 4 s later. Commands for the one redirected slot can be refused until the client has its new map.
+
+**What remains.** Replies are in order, so at a connection that is never idle the first `MOVED` always waits. If another event reloads the map meanwhile, an unawaited successor of that one write overtakes it.
+The alternatives fail ordinary writes: never redirecting loses the replies in flight at each stop (the table), and so does closing the connection; refusing writes until it is idle fails half a second of them at each move.
+`TestFirstRedirectionOfBusyConnectionDoesNotWaitBehindWrite` is expected to fail.

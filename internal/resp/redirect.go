@@ -110,10 +110,22 @@ func (c *connection) repeatRedirection(spec *command.Spec, arguments [][]byte) e
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		slot := topology.HashSlot(arguments[index])
 		if _, isRedirected := c.routing.redirectedAt[slot]; isRedirected {
-			return c.redirectSlot(slot, c.server.backend.GetSlotMap(), now)
+			err := c.redirectSlot(slot, c.server.backend.GetSlotMap(), now)
+			if c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0) {
+				err = fmt.Errorf("TRYAGAIN%s slot %d has moved", pipelinedSuffix, slot)
+			}
+			return err
 		}
 	}
 	return nil
+}
+
+// isRedirectionUnsafe reports whether a repeated MOVED could reorder writes. The client reloads its map at the first
+// one, so while the repeat waits behind a request, later commands for the slot go to the other node.
+func (p *pipeline) isRedirectionUnsafe(isWrite bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.order.usages) > 0 && (isWrite || p.resends.hasPipelinedWrite)
 }
 
 // redirectSlot closes the connection if the slot has returned to this node, so that the client resends on a new one.

@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"leasekv/internal/knownissue"
 )
 
 // claimRanges makes the node id serve and claim every range.
@@ -90,4 +94,36 @@ func TestRedirectionEndsAtBusyConnection(t *testing.T) {
 	site.completeRequests(slow...)
 	site.releaseRequests()
 	client.expectReplies("+OK", "+OK")
+}
+
+// The first MOVED makes the library reload its map, so it would resend "SET foo 2" after a later write of foo.
+func TestRepeatedRedirectionDoesNotWaitBehindWrite(t *testing.T) {
+	site := startSite(t, Options{})
+	site.claimRanges(nodeIDs{2})
+	site.holdRequests()
+	client := site.dialClusterPort(t, 0)
+	client.sendCommands("SET foo 1", "SET slow 1", "SET foo 2", "GET foo", "GET other")
+	client.expectReplies("-MOVED...")
+	slow := site.takeRequests(t, 1)
+	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
+	site.completeRequests(slow...)
+	site.releaseRequests()
+	client.expectReplies("+OK", "-TRYAGAIN_PIPELINED...", "-TRYAGAIN_PIPELINED...", "nil")
+	client.runScript("SET foo 2 => -MOVED...")
+}
+
+// If another event makes the library reload its map during that wait, a later write of card overtakes the resend.
+func TestFirstRedirectionOfBusyConnectionDoesNotWaitBehindWrite(t *testing.T) {
+	site := startSite(t, Options{})
+	site.holdRequests()
+	client := site.dialClusterPort(t, 0)
+	client.sendCommands("SET slow 1", "SET slower 1")
+	slow := site.takeRequests(t, 2)
+	site.claimRanges(nodeIDs{2})
+	client.sendCommands("SET card unfrozen", "GET other")
+	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
+	site.releaseRequests()
+	site.completeRequests(slow...)
+	client.expectReplies("+OK", "+OK")
+	assert.NotContains(knownissue.ExpectFailure(t, "redirect-reorders-unawaited-writes"), client.readReply(), "MOVED")
 }
