@@ -19,7 +19,8 @@ Single runs with values of 16 KiB, before and after. The real runs shared a busy
 
 **Tests.** `TestWriteOverloadOfSlowUplinksDoesNotCollapse`, `internal/policy/delivery_window_test.go`.
 
-**Cost.** A burst at an idle leader starts with 384 KiB in flight. While commits take 400 ms longer than they should, for any reason, large writes are refused sooner. Peak throughput is not measured.
+**Cost.** A burst at an idle leader starts with 384 KiB in flight. While commits take 400 ms longer than they should, for any reason, large writes are refused sooner. On a busy machine with round trips of 200 ms,
+one pipeline of 40,000 values of 2 KiB took 13 to 20 s instead of 6 to 15 s (six runs each). Wider windows for bulk writes gained little, and got other writes refused. Peak throughput is not measured.
 
 **Not fixed.** A commit needs only a majority, so the windows see neither a feed that fills one voter's uplink nor the downlinks of a minority. Those nodes lag, and their commands can time out
 (`TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead`). Holders could report their feed lag, for the window to count.

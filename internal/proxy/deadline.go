@@ -16,8 +16,8 @@ const (
 	// minWriteWindow is the size of the writes that an idle leader admits in a second. Each counts writeOverhead more.
 	minWriteWindow = 2 << 20
 	writeOverhead  = 2 << 10
-	// A session that sends minBurstSize of writes within burstPeriod is a bulk load until all are answered. Nodes queue and
-	// resubmit such writes, so its timeout is bulkTimeoutFactor times as long.
+	// A session that sends minBurstSize of writes within burstPeriod is a bulk load until those are answered, or
+	// while it keeps its window full. Nodes queue and resubmit such writes, so its timeout is bulkTimeoutFactor times as long.
 	minBurstSize      = 256 << 10
 	burstPeriod       = 20 * time.Millisecond
 	bulkTimeoutFactor = 5
@@ -26,6 +26,7 @@ const (
 // writeWindow limits a session's unanswered writes to what the nodes complete well before their deadlines.
 type writeWindow struct {
 	usedSize, extraSize, burstSize int
+	bulkSize                       int // Of the answers that end the bulk load.
 	burstStartedAt                 time.Time
 	isBulk                         bool
 }
@@ -38,11 +39,15 @@ func (w *writeWindow) addWrite(r request, now time.Time) {
 	}
 	size := len(r.payload) + writeOverhead
 	w.usedSize, w.burstSize = w.usedSize+size, w.burstSize+size
-	w.isBulk = w.isBulk || w.burstSize >= minBurstSize
+	if w.burstSize >= minBurstSize || w.isBulk && !w.hasRoom() {
+		w.isBulk, w.bulkSize = true, w.usedSize
+	}
 }
 
 func (w *writeWindow) removeWrite(r request, isSlow bool) {
-	switch size := len(r.payload) + writeOverhead; {
+	size := len(r.payload) + writeOverhead
+	w.bulkSize = max(w.bulkSize-size, 0)
+	switch w.isBulk = w.bulkSize > 0; {
 	case w.usedSize == size:
 		*w = writeWindow{}
 	case isSlow:

@@ -156,3 +156,25 @@ func TestWatchedReadTransactionHasADeadline(t *testing.T) {
 	c.nodes[0].expectCommands("UNWATCH").sendReplies("+OK")
 	require.Greater(t, last.deadline, startTime)
 }
+
+func TestBulkLoadEndsWithTheAnswersToItsWrites(t *testing.T) {
+	var writes writeWindow
+	write, now := request{payload: make([]byte, 2<<10)}, time.Now()
+	replaceWrites := func() {
+		for range 1000 {
+			now = now.Add(time.Millisecond)
+			writes.removeWrite(write, true)
+			writes.addWrite(write, now)
+		}
+	}
+	for !writes.isBulk {
+		writes.addWrite(write, now)
+	}
+	replaceWrites()
+	require.False(t, writes.isBulk, "a connection that is never idle")
+	for writes.hasRoom() {
+		writes.addWrite(write, now)
+	}
+	replaceWrites()
+	require.True(t, writes.isBulk, "a load that the window paces")
+}

@@ -97,6 +97,9 @@ func (s *session) handleWatch(arguments [][]byte) error {
 		return command.Error("ERR WATCH inside MULTI is not allowed")
 	}
 	slot := topology.HashSlot(arguments[1])
+	if s.watchLink != nil && s.watchLink.hasFailed {
+		s.watchLink, s.hasWatchFailed = nil, true
+	}
 	if s.watchLink == nil {
 		s.watchLink, s.watchedSlot = s.selectOrderedNode(slot, nil).acquireLink(s, s.identity, false), slot
 	}
