@@ -194,6 +194,9 @@ func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 // retryBulkWrite reports whether t will be submitted again, instead of being answered with reply.
 func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 	pending := t.parts[0].pending
+	if pending.retryDeadline.IsZero() && p.isBulk() { // The first commands of a bulk load precede its detection.
+		pending.retryDeadline = pending.receivedAt.Add(retryPeriod)
+	}
 	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) ||
 		!time.Now().Before(pending.retryDeadline) || p.isClientDeadlineNear(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
 		return false

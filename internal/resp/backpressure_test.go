@@ -120,8 +120,8 @@ func TestRefusedBulkWriteIsSubmittedAgainUnlessOvertaken(t *testing.T) {
 		writes[index].done(command.EncodeTryAgain("test"), false)
 	}
 	writes[minBulkDepth+2].done(command.EncodeUncertain("test"), false)
-	site.completeRequests(append(writes[1:minBulkDepth], site.takeRequests(t, 1)...)...)
-	client.expectReplies("-TRYAGAIN test")
+	site.completeRequests(append(writes[1:minBulkDepth], site.takeRequests(t, 2)...)...)
+	client.expectReplies("+OK")
 	client.expectReplies(append(slices.Repeat([]string{"+OK"}, minBulkDepth-1), "-TRYAGAIN test", "+OK", "-UNCERTAIN test", "2")...)
 }
 
