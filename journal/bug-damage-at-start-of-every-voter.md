@@ -14,11 +14,13 @@
 
 **Fix.** The store keeps that description twice: `index.copy`, and a summary of each replayed segment, which follows every sync. `Salvage` uses them to build the exact index, and damaged values are then repaired as usual.
 A voter salvages its store if fewer than two other voters have its writes, and otherwise fetches the data again as before, which is faster after wide damage.
-That also answers the lead that the one other copy may be unreadable: the voter no longer gives up its store for it, unless a repair has failed already. Its files then stay in `store.corrupt`, from which the other voter repairs.
+That also answers the lead that the one other copy may be unreadable: the voter no longer gives up its store for it.
+The first version still did so after a failed repair. A second tester (a model) showed that after a forced recovery the last voter then cannot repair from `store.corrupt`.
+The same tester found that a salvage deleted the summaries of all but the last damaged segment (`TestSalvageOfTwoSegmentsIsRepeatable`).
 Writing both files reads the originals, so damage to them is replaced by a new checkpoint while the index in memory is intact. The writer of hints used to fail the store for such damage.
 
 **What remains.** A voter still needs another one if both copies are damaged, if a segment is missing or truncated, or if it stopped between the start of a checkpoint and the end of its copy and the checkpoint is damaged. If that holds for every voter, only a backup helps.
 
 **Test.** `TestSalvageRestoresIndex`, `TestSalvagedStoreOpensAfterCheckpoint`, `TestBackgroundWorkReplacesDamagedFiles` and `TestEveryVoterFindsDamageAtItsStart` (tag `long`).
 
-**Cost.** Each checkpoint is written twice, in the space that was reserved for the next one. The log is read once more, from the page cache, and a summary takes 43 bytes per write until the next checkpoint.
+**Cost.** While only one other voter has a copy, a store with wide damage stops again after every 256 repairs. Each checkpoint is written twice, in the space that was reserved for the next one. The log is read once more, from the page cache, and a summary takes 43 bytes per write until the next checkpoint.

@@ -10,6 +10,7 @@
 If collection has deleted that segment, the engine keeps the keys and fetches the range from another voter.
 If no voter has valid metadata, `recover --if-lossless` begins an epoch from the keys and the Raft log. The roster and the seals exist nowhere else, so the range cannot continue in its epoch; a new one has an empty roster and waits for every sealed deadline.
 A copy with a write beyond its applied position is a part of an interrupted snapshot, and is not used.
+A second tester (a model) showed that such voters cleared their keys for the snapshot of an outdated one, which lost 200 of 200 writes. They now refuse it (`TestOrphanedCopyIsNotReplacedByOlderOne`).
 The damaged bytes could also decode: 576 of 12.9 million windows of 90 bytes of a synthetic hint did. Decoding now rejects trailing bytes, which left 11, and unsorted members of version 1.
 The other users of `recordReader` were read for the same mistake, and none has it.
 

@@ -44,6 +44,10 @@ func TestEveryVoterFindsDamageAtItsStart(t *testing.T) {
 	t.Parallel()
 	for name, damageStore := range map[string]func(*testing.T, devcluster.Node){
 		"checkpoint": func(t *testing.T, node devcluster.Node) { damageStoreFiles(t, node, "index") },
+		"failed repair": func(t *testing.T, node devcluster.Node) {
+			content, err := os.ReadFile(filepath.Join(node.DataDirectory, "store", "synced")) // It starts with the owner, like a report.
+			require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(node.DataDirectory, "store", "corrupt"), content, 0o600)))
+		},
 		"log": func(t *testing.T, node devcluster.Node) {
 			path := filepath.Join(node.DataDirectory, "store", "000000000001-00000.log")
 			content, err := os.ReadFile(path)

@@ -66,8 +66,7 @@ func (s *server) openCorruptStore(path string, options logstore.Options, cause e
 	}
 	rangesByCopyCount := s.groupRangesByOtherCopyCount(context.Background())
 	missing, hasSingleCopy := rangesByCopyCount[0], len(rangesByCopyCount[1]) > 0
-	// After a failed repair, a salvaged store would probably fail again.
-	if len(missing) > 0 || hasSingleCopy && !errors.Is(cause, logstore.ErrDamageReported) {
+	if len(missing) > 0 || hasSingleCopy {
 		store, err := logstore.Salvage(path, options)
 		if err == nil {
 			s.logger.Error("the store is damaged, but is kept because fewer than two other voters have its writes; check the disk", "error", cause)

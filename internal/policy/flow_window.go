@@ -28,6 +28,11 @@ func (w *FlowWindow) GetUnconfirmedBytes() uint64 { return w.SentBytes - w.confi
 // GetSize returns the size of the window if memory does not limit it.
 func (w *FlowWindow) GetSize() uint64 { return max(w.size, MinFlowWindow) }
 
+// GetSharedSize is GetSize for one of windowCount windows on one path.
+func (w *FlowWindow) GetSharedSize(windowCount int) uint64 {
+	return max(w.size, MinFlowWindow/uint64(windowCount))
+}
+
 // HasRoom reports whether more may be sent.
 func (w *FlowWindow) HasRoom(maxSize uint64) bool {
 	return w.GetUnconfirmedBytes() < min(w.GetSize(), maxSize)

@@ -35,7 +35,8 @@ func (r *replica) checkMissingCopy() {
 	e, v := r.engine, r.voter
 	lacksKeys := !r.IsLoaded || !r.IsCopyInEpoch() || v != nil && !v.isStopped() && r.Log.GetLastIndex() < v.log.Base.Index
 	var holder *subscriber
-	if lacksKeys && !r.isSnapshotPending && r.getFeedLag() > e.timing.Period && (v != nil || slices.Contains(e.cluster.GetVoters(r.id), e.self.id)) {
+	expectsSnapshot := r.isSnapshotPending && (!r.hasRefusedOlderCopy || r.orphanedPosition.Index == 0)
+	if lacksKeys && !expectsSnapshot && r.getFeedLag() > e.timing.Period && (v != nil || slices.Contains(e.cluster.GetVoters(r.id), e.self.id)) {
 		for index := range r.subscribers {
 			if next := &r.subscribers[index]; holder == nil || holder.report.Position.IsBefore(next.report.Position) {
 				holder = next

@@ -79,6 +79,10 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 		r.followSource()
 		return nil
 	}
+	if r.isOrphanedCopyAhead(position) {
+		r.hasRefusedOlderCopy = true
+		return nil
+	}
 	// The copy may have grown since the source compared it, and then by entries of another history.
 	if own := r.getWitnessedPosition(); received.Lineage.LocatePosition(own, position) == lineage.Conflicting &&
 		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.Epoch) {

@@ -24,6 +24,12 @@ func (r *replica) loadOrphanedCopy(applied storage.Position) error {
 	return err
 }
 
+// isOrphanedCopyAhead reports whether a snapshot at position and this voter's Raft log lack writes of its orphaned copy.
+func (r *replica) isOrphanedCopyAhead(position storage.Position) bool {
+	v := r.voter
+	return v != nil && position.IsBefore(r.orphanedPosition) && (!v.log.HasPosition(position) || !v.log.HasPosition(r.orphanedPosition))
+}
+
 func (r *replica) getOrphanedHistory() disaster.History {
 	return disaster.History{Committed: r.orphanedPosition, Resumable: r.orphanedPosition, Lineage: lineage.Unrelated}
 }

@@ -98,3 +98,23 @@ func TestOrphanedCopyWithPartOfSnapshotIsNotResumed(t *testing.T) {
 	c.runFor(10 * time.Second)
 	require.ErrorIs(t, c.recoverIfLossless(), disaster.ErrNoData)
 }
+
+func TestOrphanedCopyIsNotReplacedByOlderOne(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(10 * time.Second)
+	c.nodes[2].isStopped, c.nodes[3].isStopped = true, true
+	c.runFor(10 * time.Second)
+	reply := c.nodes[0].submitSet([]byte("frozen"))
+	c.runFor(10 * time.Second)
+	require.Equal(t, "+OK\r\n", *reply)
+	for index := range 2 {
+		c.nodes[index].restartWithInvalidMetadata()
+		require.NoError(t, c.nodes[2+index].startEngine())
+	}
+	c.runFor(10 * time.Second)
+	require.NoError(t, c.recoverIfLossless())
+	c.requireConvergence()
+	for _, n := range c.nodes {
+		require.EqualValues(t, 2, n.store.CountKeys(0))
+	}
+}

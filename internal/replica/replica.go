@@ -33,7 +33,8 @@ type replica struct {
 	generation   uint64
 	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
 
-	orphanedPosition storage.Position // Zero unless the store has an orphaned copy.
+	orphanedPosition    storage.Position // Zero unless the store has an orphaned copy.
+	hasRefusedOlderCopy bool             // Than the orphaned one.
 
 	hasHadCopy       bool  // In this process, or by clearedCopyMetadata.
 	uncopiedLogBytes int64 // Of the entries that the voter took before its first copy.

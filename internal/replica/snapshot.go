@@ -51,9 +51,15 @@ func (r *replica) queueSnapshot(s *voterStream, isDelta bool) {
 	r.engine.continueSnapshots(s)
 }
 
+// hasSnapshotRoom divides the minimum window among the shards. Their chunks share one queue, in which they must not wait
+// until isSnapshotStalled.
+func (e *Engine) hasSnapshotRoom(s *voterStream) bool {
+	return e.hasRoom(&s.snapshotWindow) && s.snapshotWindow.GetUnconfirmedBytes() < s.snapshotWindow.GetSharedSize(e.options.Shard.Count)
+}
+
 // continueSnapshots starts the next step of the stream's transfers, unless one is running or the window is full.
 func (e *Engine) continueSnapshots(s *voterStream) {
-	if s.transfer != nil && s.transfer.isBusy || !e.hasRoom(&s.snapshotWindow) {
+	if s.transfer != nil && s.transfer.isBusy || !e.hasSnapshotRoom(s) {
 		return
 	}
 	for s.transfer == nil && len(s.snapshotQueue) > 0 {

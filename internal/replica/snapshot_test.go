@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/capacity"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -138,4 +139,12 @@ func TestSnapshotEndsBeforeItPausesItsSource(t *testing.T) {
 	}
 	unblockQueue()
 	c.requireConvergence()
+}
+
+func TestShardsShareInitialSnapshotWindow(t *testing.T) {
+	e, s := newTestCluster(t).nodes[0].engine, &voterStream{}
+	s.snapshotWindow.SentBytes = policy.MinFlowWindow / 8
+	require.True(t, e.hasSnapshotRoom(s))
+	e.options.Shard.Count = 8
+	require.False(t, e.hasSnapshotRoom(s))
 }

@@ -192,7 +192,7 @@ var mutations = []mutation{
 	{"r7-discarded-state-not-required", "replica/replica.go", "r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.Log.GetLast())", ""},
 	{"r7-snapshot-at-commit", "replica/snapshot.go", "position: r.Visible,", "position: r.Log.GetLast(),"},
 	{"r7-delta-without-deletions", "replica/changes.go", "cursor.GetTombstoneFloor() > knownIndex {", "false {"},
-	{"r7-full-snapshot-not-cleared", "replica/replica.go", "r.engine.queueUpdate(storage.Update{Range: r.id, Clear: true})", ""},
+	{"r7-full-snapshot-not-cleared", "replica/replica.go", "r.queueClear()", ""},
 	{"r7-interrupted-delta-counts-as-exact", "replica/install.go", "r.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, position)", ""},
 	{"r7-chunk-gap-ignored", "replica/install.go", " || chunk.Sequence != s.snapshotSequence {", " {"},
 	{"r7-divergence-not-repaired", "replica/digest.go", "if other != own {", "if other != own && false {"},

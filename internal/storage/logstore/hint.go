@@ -162,7 +162,7 @@ func (s *Store) applyHint(hint record, batch *replayedBatch) error {
 	return nil
 }
 
-// removeHints removes the hints and summaries of the segments whose number isObsolete accepts, except the summary keptSummaryNumber.
+// removeHints removes the hints and summaries of the segments whose number isObsolete accepts, except the summaries up to keptSummaryNumber.
 func (s *Store) removeHints(keptSummaryNumber uint64, isObsolete func(number uint64) bool) error {
 	names, err := s.fileSystem.ListDirectory(s.directory)
 	if err != nil {
@@ -170,7 +170,7 @@ func (s *Store) removeHints(keptSummaryNumber uint64, isObsolete func(number uin
 	}
 	for _, name := range names {
 		parsed, _ := parseSegmentName(name)
-		if (name == parsed.getHintName() || name == parsed.getSummaryName() && parsed.number != keptSummaryNumber) && isObsolete(parsed.number) {
+		if (name == parsed.getHintName() || name == parsed.getSummaryName() && parsed.number > keptSummaryNumber) && isObsolete(parsed.number) {
 			if err := s.fileSystem.Remove(s.getPath(name)); err != nil {
 				return err
 			}

@@ -32,7 +32,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	if report, err := disk.ReadFile(s.fileSystem, s.getPath(damageReportName)); err == nil && !s.options.isSalvaging {
-		return fmt.Errorf("%w: %w: the file %s reports: %s", storage.ErrCorrupt, ErrDamageReported, s.getPath(damageReportName), trimOwner(report))
+		return fmt.Errorf("%w: the file %s reports: %s", storage.ErrCorrupt, s.getPath(damageReportName), trimOwner(report))
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -7,9 +7,6 @@ import (
 	"leasekv/internal/storage"
 )
 
-// ErrDamageReported is wrapped by the error of Open if an earlier process has met damage that it could not repair.
-var ErrDamageReported = errors.New("a running node found damage")
-
 // Salvage opens a store that Open refuses as corrupt, with every synced update. It replaces a damaged checkpoint by its
 // copy and damaged parts of the log by their summaries, and deletes the damage report. Damaged values remain until a
 // read repairs them. If that does not suffice, the error wraps storage.ErrCorrupt and the data is unchanged.

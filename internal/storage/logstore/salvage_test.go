@@ -94,7 +94,7 @@ func TestSalvagedStoreOpensAfterCheckpoint(t *testing.T) {
 	require.NoError(t, err)
 	require.Error(t, errors.Join(h.store.recordFailure("read", errInvalidRecord), h.store.Close()))
 	_, err = openTestStore(h.fileSystem, true)
-	require.ErrorIs(t, err, ErrDamageReported)
+	require.ErrorIs(t, err, storage.ErrCorrupt)
 	h.store, err = h.salvageStore(h.fileSystem)
 	require.NoError(t, err)
 	require.NoError(t, h.store.writeCheckpointIfDue())
@@ -132,4 +132,22 @@ func TestDeletedSummaryIsWrittenAgain(t *testing.T) {
 	require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 1, Exists: true}))
 	h.writeRedundancy()
 	require.True(t, h.store.hasCompleteSummary(h.store.getActiveSegment()))
+}
+
+func TestSalvageOfTwoSegmentsIsRepeatable(t *testing.T) {
+	h := newHarness(t, true)
+	for index := range 3 {
+		require.NoError(t, applyWrite(h.store, index, storage.Record{Version: 1, Value: make([]byte, 2048), Exists: true}))
+	}
+	h.writeRedundancy()
+	for _, damaged := range h.store.segments[:2] {
+		_, err := damaged.file.WriteAt([]byte("damage"), 512)
+		require.NoError(t, err)
+	}
+	for range 2 {
+		store, err := h.salvageStore(h.fileSystem)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, store.CountKeys(0))
+		require.NoError(t, store.Close())
+	}
 }
