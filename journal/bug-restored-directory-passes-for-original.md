@@ -22,6 +22,17 @@
 
 **Cost.** Up to 20 unsynced file creations a second, in the background. After the directories of most voters are copied to new disks, one absent holder blocks its ranges until it starts or `recover` runs.
 
+## Two gaps in those fixes
+
+**Found by** an independent tester (a model) of recovery.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A voter moved to a new disk, and later rebooted onto the former one. `recover --if-lossless` lost 200 of 200 writes | A copy whose counter matched was intact and took no generation, so nothing superseded the original | The first start in a copy is unproven | `TestCopiedLogRecoversAlthoughItsCounterMatches` |
+| A copied majority served old data while the holder with later writes reached only one of its voters | That voter had every report and answered as unproven, but the querier saw only its own reports | Its answer carries the highest report | `TestCopiedMajorityNoticesAHolderThatReachesOnlyOneVoter` |
+
+**Cost.** A voter whose directory was copied without a reboot now recovers like one whose directory was copied with one.
+
 ## What no node can tell apart
 
 | Execution | Has the same files and messages as | Which must |

@@ -26,8 +26,13 @@ func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
 		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
 	}}
 	// A copy may be of any age. Copies are a majority only if no node can have a later write.
-	if answer.State == recovery.Unproven && e.options.IsLogCopied && !r.hasEveryWitness() {
-		answer.State = recovery.Lost
+	if answer.State == recovery.Unproven && e.options.IsLogCopied {
+		if !r.hasEveryWitness() {
+			answer.State = recovery.Lost
+		}
+		for witness := range r.visitWitnesses { // The querier may lack these reports.
+			answer.Witnessed = storage.GetLaterPosition(answer.Witnessed, witness.Position)
+		}
 	}
 	switch v := r.voter; {
 	case r.isFenced():

@@ -87,3 +87,24 @@ func TestDistantCopiedVoterKeepsTheLeasePeriod(t *testing.T) {
 		assert.Equal(t, s.leasePeriod/4, s.getNode(3).disk.settings.LeasePeriods.Current)
 	})
 }
+
+func TestCopiedMajorityNoticesAHolderThatReachesOnlyOneVoter(t *testing.T) {
+	requireNoViolation(t, useSites(3, 3), func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2, 6}, nodeIDs{3, 4, 5})
+		s.runFor(2 * s.leasePeriod)
+		backups := s.backUpDisks(1, 2)
+		s.repeatWrites(1, time.Second)
+		s.crashNodes(1, 2)
+		s.healLinks()
+		s.dropMessages(nodeIDs{6}, nodeIDs{1, 3, 4, 5})
+		s.runFor(s.leasePeriod)
+		s.restoreCopies(backups)
+		s.runFor(4 * s.leasePeriod)
+		for _, id := range (nodeIDs{1, 2}) {
+			assert.Zero(t, s.getNode(id).process.engine.GetStatus().LeasedRangeCount)
+		}
+		s.healLinks()
+		s.checksEveryRecovery = true
+		s.newOperator().requireResumption()
+	})
+}

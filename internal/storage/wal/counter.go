@@ -120,8 +120,10 @@ func (l *Log) checkCounter() error {
 	}
 	l.counterFileID = readFileID(l.counterPath)
 	l.expireVerdict()
-	if err := l.checkOrigin(); err != nil {
+	if isNewCopy, err := l.checkOrigin(); err != nil {
 		return err
+	} else if isNewCopy {
+		verdict = max(verdict, CounterMissing) // The generation of a recovery supersedes the original directory.
 	}
 	l.verdict = max(l.verdict, verdict)
 	l.openVerdict = l.verdict

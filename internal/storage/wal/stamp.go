@@ -84,16 +84,19 @@ func (l *Log) describeNewestSegment() (number, fileID uint64) {
 	return number, readFileID(l.getSegmentPath(number))
 }
 
-// checkOrigin requires that verdict is still that of the previous start.
-func (l *Log) checkOrigin() error {
+// checkOrigin requires that verdict is still that of the previous start. It reports whether the directory was copied since then.
+func (l *Log) checkOrigin() (isNewCopy bool, _ error) {
 	content, isCopy, err := l.readStamped(filepath.Join(l.directory, originFileName), originBytes)
-	l.isCopy = l.isCopy || isCopy || l.hasCopiedStampFile(l.directory)
+	isSegmentReplaced := l.isCopy // By its times, which a clock step also explains.
 	if len(content) == originBytes && hasValidChecksum(content) {
-		number, fileID := l.describeNewestSegment()
-		isSegmentReplaced := binary.LittleEndian.Uint64(content[1:]) == number && binary.LittleEndian.Uint64(content[9:]) != fileID
-		l.isCopy = l.isCopy || isSegmentReplaced || l.verdict != Intact && content[0] == 1
+		if number, fileID := l.describeNewestSegment(); binary.LittleEndian.Uint64(content[1:]) == number {
+			isSegmentReplaced = binary.LittleEndian.Uint64(content[9:]) != fileID
+		}
+		l.isCopy = l.isCopy || l.verdict != Intact && content[0] == 1
 	}
-	return err
+	isNewCopy = isCopy || isSegmentReplaced || l.hasCopiedStampFile(l.directory)
+	l.isCopy = l.isCopy || isNewCopy
+	return isNewCopy, err
 }
 
 func (l *Log) writeOrigin() error {

@@ -122,3 +122,23 @@ func TestRestoredBackupOfAnEarlierReleaseIsDetected(t *testing.T) {
 	require.Equal(t, CounterMissing, log.GetVerdict())
 	require.True(t, log.IsCopy())
 }
+
+// Only a recovery takes a new generation, by which the other nodes recognize the original directory as superseded.
+func TestCopiedLogRecoversAlthoughItsCounterMatches(t *testing.T) {
+	root := t.TempDir()
+	reopenLog(t, root, true)
+	directory, original := filepath.Join(root, "wal"), filepath.Join(root, "original")
+	require.NoError(t, os.Rename(directory, original))
+	copyWithTimes(t, original, directory)
+	require.Equal(t, CounterMissing, reopenLog(t, root, false).GetVerdict())
+	require.Equal(t, CounterMissing, reopenLog(t, root, true).GetVerdict())
+	require.Equal(t, Intact, reopenLog(t, root, false).GetVerdict())
+}
+
+func TestLogStaysIntactAfterTheClockIsSetBack(t *testing.T) {
+	root := t.TempDir()
+	log := reopenLog(t, root, true)
+	number, _ := log.describeNewestSegment()
+	require.NoError(t, os.Chtimes(log.getSegmentPath(number), time.Time{}, time.Now().Add(-time.Hour)))
+	require.Equal(t, Intact, reopenLog(t, root, false).GetVerdict())
+}
