@@ -22,3 +22,11 @@
 
 **No fix exists** if the runtime directory is gone too, and the command runs in another directory. The node and the command then have exactly the files and messages of the first `bootstrap`, which must succeed.
 The end of that test shows it, as an expected failure.
+
+## Only a later voter had the marker
+
+**Found by** an independent tester (a model) of recovery. The command failed, but all voters had a new cluster ID and served nil.
+
+**Cause.** A node checked for other members only when it was told to bootstrap, after the first voter had done so.
+
+**Fix.** The command first asks every node at `GET /bootstrap/check`. **Test.** `TestMarkerAtTheLastVoterLeavesEveryVoterUnchanged`.

@@ -19,6 +19,10 @@ import (
 // absentNodeTimeout bounds the only query of a node that is declared not installed.
 const absentNodeTimeout = 2 * time.Second
 
+// BootstrapCheckPath is the admin route that replies with status 409 if the node knows of members that its configuration omits.
+// A node of an earlier release lacks it.
+const BootstrapCheckPath = "/bootstrap/check"
+
 // ErrAlreadyBootstrapped means that a node of the configuration has been a member of the running cluster.
 var ErrAlreadyBootstrapped = errors.New("the cluster is already bootstrapped")
 
@@ -118,8 +122,15 @@ func queryParticipants(ctx context.Context, participants []*participant, expecte
 			node.cpuCount = answer.CPUCount
 			if err := node.checkAnswer(answer, expectedDigest); err != nil {
 				cancelQueries(refusalError{err})
+				return nil
 			}
-			return nil
+			err = node.client.Call(ctx, http.MethodGet, BootstrapCheckPath, nil, nil)
+			if response, isResponse := errors.AsType[*ResponseError](err); isResponse && response.StatusCode == http.StatusConflict {
+				cancelQueries(refusalError{fmt.Errorf("%w: node %s: %s", ErrAlreadyBootstrapped, node.Name, response.Message)})
+			} else if isResponse && response.StatusCode == http.StatusNotFound {
+				return nil
+			}
+			return err
 		}
 		if node.isOptional {
 			ctx, cancel := context.WithTimeout(ctx, absentNodeTimeout)

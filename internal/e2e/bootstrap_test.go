@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -53,4 +55,19 @@ func TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown(t *testing.T) 
 	run := d.startTool("bootstrap", "--config=other.toml")
 	assert.Error(knownissue.ExpectFailure(t, "bootstrap-of-unreached-first-node"), run.command.Wait(), "bootstrap created a second cluster")
 	t.Log(&run.output)
+}
+
+func TestMarkerAtTheLastVoterLeavesEveryVoterUnchanged(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	require.NoError(t, os.WriteFile(filepath.Join(d.directory, "hosts"), []byte("a a 127.0.0.1\nb b 127.0.0.1\nc c 127.0.0.1\n"), 0o600))
+	d.runTool("init", "--hosts=hosts", "--ranges=16", fmt.Sprint("--base-port=", findBasePort()), "--set=memory_limit=512MiB")
+	configuration, directory := d.loadConfig(), d.getRuntimeDirectory("c-0")
+	require.NoError(t, errors.Join(os.MkdirAll(directory, 0o700), configuration.WriteChangeMarker(directory, &topology.Cluster{Version: 2})))
+	for _, node := range configuration.Cluster.Nodes {
+		d.startNode(node.Name)
+	}
+	d.requireRefusal("the membership of this deployment has changed", "bootstrap")
+	d.removeChangeMarker(directory)
+	d.runTool("bootstrap") // It refuses if any node has a cluster ID.
 }

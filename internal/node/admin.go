@@ -74,6 +74,11 @@ func getResidentSize() int {
 // GetConfigDigest implements admin.Node.
 func (s *server) GetConfigDigest() string { return s.options.Config.GetDigest() }
 
+// checkNoOtherMembers returns an error if the deployment may have members that this node's configuration omits.
+func (s *server) checkNoOtherMembers() error {
+	return errors.Join(s.transport.CheckNoClusterExists(), s.options.Config.CheckNoChangeMarker(s.options.RuntimeDirectory))
+}
+
 // Bootstrap implements admin.Node.
 func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if s.processID != request.ProcessID {
@@ -82,7 +87,7 @@ func (s *server) Bootstrap(request admin.BootstrapRequest) error {
 	if s.hadClusterID {
 		return admin.ErrAlreadyBootstrapped
 	}
-	if err := errors.Join(s.transport.CheckNoClusterExists(), s.options.Config.CheckNoChangeMarker(s.options.RuntimeDirectory)); err != nil {
+	if err := s.checkNoOtherMembers(); err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrAlreadyBootstrapped, err)
 	}
 	if request.ClusterVersion != 0 && (request.ClusterVersion < topology.ClusterVersion7 || request.ClusterVersion > topology.LatestClusterVersion) {

@@ -11,10 +11,11 @@ import (
 	"leasekv/internal/topology"
 )
 
-// startRecoveryRoutes adds the routes of leasekv recover.
+// startRecoveryRoutes adds the routes of leasekv recover, and the check that precedes a bootstrap.
 func (s *server) startRecoveryRoutes() (func() error, error) {
 	s.adminRoutes = append(s.adminRoutes,
 		admin.NewJSONRoute("GET "+admin.CopiesPath, func(ctx context.Context, _ struct{}) (admin.EncodedCopies, error) { return s.listCopies(ctx) }),
+		admin.NewJSONRoute("GET "+admin.BootstrapCheckPath, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, s.checkNoOtherMembers() }),
 		admin.NewJSONRoute("POST "+admin.FencesPath, s.stopVoters),
 		admin.NewJSONRoute("POST "+admin.ResumptionsPath, s.resumeRanges),
 		admin.RefuseOlderRecovery(admin.NewJSONRoute("PUT "+admin.ClusterPath, func(ctx context.Context, cluster *topology.Cluster) (struct{}, error) {
