@@ -21,3 +21,14 @@
 **Fix.** A change that takes ranges or votes from each failed node supersedes the abort. Both replace a switch in progress at once. A second `node abort` does not turn back, since repeating a command follows it.
 
 **Tests.** `TestNodeThatFailsDuringAnAbortCanBeRemoved`, `TestAbortWhoseNodesAnswerIsNotSuperseded`, `TestAbortNeedsNoNewVoterThatFailedDuringTheSwitch`.
+
+## Two more defects of the abort
+
+**Found by** independent testers (models) of recovery and of membership changes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| An abort during the switch stopped ranges while one other voter was down | The fix above. The new voter deleted its log at once, although a failed leader had appended its addition | It keeps its role until it has had a lease for two periods | `TestAbortAtEachStepOfVoterMove` |
+| An abort during the copy first waited for the whole copy | Each step waited for the previous one | The abort drops the new copies at once | `TestAbortDoesNotWaitForTheCopy` |
+
+**Cost.** An abort during the switch takes up to two lease periods longer. The wait is a timeout, not a proof: if no leader is elected within it, the range stops until the failed voter returns. Safety does not depend on it.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -185,10 +186,10 @@ func (e *execution) beginChange(ctx context.Context, record *Record, statuses St
 			return nil, fmt.Errorf("range %d has no majority of running voters without %s; %s", rangeID, node.Name, restartAdvice)
 		}
 	}
-	if err := record.checkWitnesses(next.Change.Target, statuses); err != nil {
+	if err := cmp.Or(record.checkWitnesses(next.Change.Target, statuses), record.checkUnsupersededCount(next.Change.Target, statuses)); err != nil {
 		return nil, err
 	}
-	next.UnsupersededClusters = append(record.listUnsupersededClusters(statuses), record.Cluster)
+	next.UnsupersededClusters = append(record.listUnsupersededClusters(statuses), summarizeCluster(record.Cluster))
 	next.Change.Commands = append(slices.Clip(next.Change.Commands), e.request.Command)
 	state := RequestState{ID: e.requestID, Command: e.request.Command}
 	for _, node := range next.Change.Target.Nodes {

@@ -82,7 +82,8 @@ func (f *fakeNodes) WriteRecord(_ context.Context, next *Record) (err error) {
 	if err := f.injectFailure(); err != nil {
 		return err
 	}
-	isTurning := current.Change != nil && len(next.Requests) > len(current.Requests) && next.Change.Step == topology.StepSwitch
+	isTurning := current.Change != nil && len(next.Requests) > len(current.Requests) &&
+		(next.Change.Step == topology.StepSwitch || next.Change.Step == topology.StepDrop && current.Change.Step == topology.StepCopy)
 	if f.heldClusters == nil && !isTurning && (next.Change == nil || next.Cluster.Version != current.Cluster.Version && next.Change.Step != stepReplace) {
 		if !f.isComplete {
 			f.t.Fatalf("revision %d follows before the nodes have completed version %d", next.Revision, current.Cluster.Version)
@@ -279,7 +280,7 @@ func TestAbortThatNeedsASilentNodeIsRefused(t *testing.T) {
 
 func TestRecordsOfEarlierReleasesAreSuccessorsOrNameTheCause(t *testing.T) {
 	current, decodedByVersion7 := newFakeNodes(t, 1).getRecord(), newFakeNodes(t, 1).getRecord()
-	current.Cluster.DestroyedNodeIDs, current.UnsupersededClusters = []topology.NodeID{9}, []*topology.Cluster{current.Cluster}
+	current.Cluster.DestroyedNodeIDs, current.UnsupersededClusters = []topology.NodeID{9}, []ClusterSummary{summarizeCluster(current.Cluster)}
 	require.NoError(t, current.CheckSuccessor(decodedByVersion7.linkSuccessor(&Record{Cluster: decodedByVersion7.Cluster})))
 	require.ErrorContains(t, current.CheckSuccessor(&Record{Revision: 1, Cluster: current.Cluster}), "older release")
 }
@@ -324,4 +325,15 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("a decoded record has no voters")
 		}
 	})
+}
+
+func TestAbortDoesNotWaitForTheCopy(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	nodes.downNames = "a2"
+	require.ErrorIs(t, nodes.runRequest(newAddition("a", buildNode("a2")), 50), context.Canceled)
+	record := nodes.getRecord()
+	require.Greater(t, record.Cluster.CountCopies("a"), 8)
+	next, err := NewAbort().begin(*record, nodes.CollectStatuses(t.Context(), record.Cluster))
+	require.NoError(t, err)
+	require.Equal(t, record.Change.Origin.HolderIntervals, next.Cluster.HolderIntervals)
 }

@@ -36,7 +36,7 @@ type Record struct {
 	// Requests has the latest requests, the oldest first, so that a command can tell its outcome at any later time.
 	Requests []RequestState `json:"requests,omitempty"`
 	// UnsupersededClusters has the earlier configurations that half of their non-voter sites may still have, and leasekv recover may use.
-	UnsupersededClusters []*topology.Cluster `json:"unsuperseded_clusters,omitempty"`
+	UnsupersededClusters []ClusterSummary `json:"unsuperseded_clusters,omitempty"`
 	// PreviousDigest identifies the record that this one was derived from. A rollback can repeat a Revision.
 	PreviousDigest uint64 `json:"previous_digest,omitempty,string"`
 	// ClusterID is set by the node that reads the record.

@@ -86,13 +86,16 @@ func (r *Record) deriveTarget(getTarget func(*topology.Cluster) (*topology.Clust
 }
 
 // redirectChange returns the record with another target for its change. A switch is replaced at once, because the one in
-// progress never ends if its new voter has failed.
+// progress never ends if its new voter has failed. So is a copy that target does not need, since the old holders still serve.
 func (r *Record) redirectChange(target *topology.Cluster, required []topology.NodeID) (*Record, error) {
 	next, change := *r, *r.Change
 	next.Change, change.Commands, change.Target, change.RequiredNodes = &change, nil, target, required
 	stepped, err := next.takeStep(nil)
-	if err != nil || stepped.Change != nil && stepped.Change.Step == topology.StepSwitch {
-		return stepped, err
+	if err != nil || stepped.Change == nil {
+		return &next, err
+	}
+	if step := stepped.Change.Step; step == topology.StepSwitch || step == topology.StepDrop && r.Change.Step == topology.StepCopy {
+		return stepped, nil
 	}
 	return &next, nil
 }

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +32,32 @@ func TestSiteThatFailsAfterAVoterChangeDelaysNoOther(t *testing.T) {
 	require.NoError(t, nodes.runRequest(newRemoval("a0"), 100))
 	nodes.downNames = "d0 d1"
 	require.NoError(t, nodes.runRequest(newRemoval("b0"), 100))
+}
+
+func TestRecordStaysBoundedWhileASiteIsDown(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	nodes.downNames = "d0"
+	require.NoError(t, nodes.runRequest(newAddition("a", buildNode("a2")), 100))
+	record := nodes.getRecord()
+	record.UnsupersededClusters = slices.Repeat(record.UnsupersededClusters, maxUnsupersededCount-1)
+	document, err := json.Marshal(record)
+	require.NoError(t, err)
+	require.Less(t, len(document), 16<<10)
+	nodes.encoded, err = record.Encode()
+	require.NoError(t, err)
+	require.NoError(t, nodes.runRequest(newRemoval("a2"), 100))
+	require.ErrorContains(t, nodes.runRequest(newRemoval("a1"), 100), "missed 64 membership changes; start, replace or remove d0")
+	require.NoError(t, nodes.runRequest(newRemoval("d0"), 100))
+	require.Empty(t, nodes.getRecord().UnsupersededClusters)
+}
+
+func TestFailedVoterIsReplacedAfterTheMissingWitness(t *testing.T) {
+	for _, repair := range []Request{newRemoval("d0"), newRenaming("d0", "d2")} {
+		nodes := newFakeNodes(t, 1)
+		nodes.downNames = "d0"
+		require.NoError(t, nodes.runRequest(newRemoval("a0"), 100))
+		nodes.downNames = "d0 b0"
+		require.NoError(t, nodes.runRequest(repair, 100))
+		require.NoError(t, nodes.runRequest(newRenaming("b0", "b2"), 100))
+	}
 }

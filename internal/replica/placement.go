@@ -175,6 +175,9 @@ func (r *replica) updateVoterRole() {
 	self := r.engine.self.id
 	isMember := slices.Contains(r.GetCommittedMembership().Voters, self)
 	isConfigured := slices.Contains(r.engine.cluster.GetVoters(r.id), self)
+	if r.voter != nil && (isMember || isConfigured) {
+		r.voter.pendingAddition = pendingAddition{wasAdded: isMember}
+	}
 	switch v := r.voter; {
 	case v != nil && v.epoch < r.Epoch, v == nil && r.isAcceptor():
 		r.joinEpoch()
@@ -183,7 +186,7 @@ func (r *replica) updateVoterRole() {
 		r.stopObsoleteVoter()
 	case v == nil || isMember || r.GetCommittedMembership().RemovedVoter == self || isConfigured:
 	case slices.Contains(v.log.LatestVoters, self) && r.Log.GetLast().IsBefore(v.log.GetLast()):
-	case r.isRemovalPending():
+	case r.isRemovalPending(), v.awaitLateAddition():
 		r.requestReconciliation()
 	default:
 		v.remove()

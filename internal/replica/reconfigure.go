@@ -160,3 +160,24 @@ func (v *voter) isAwaitingAddition() bool {
 	return !slices.Contains(v.appliedVoters, self) && !slices.Contains(v.log.LatestVoters, self) && !slices.Contains(r.getVoters(), self) &&
 		slices.Contains(r.engine.cluster.GetVoters(r.id), self) && r.GetCommittedMembership().RemovedVoter != self
 }
+
+// pendingAddition keeps the role of a voter that a configuration has named and a later one omits. A leader may have appended its
+// addition, which the other voters count at once. Without its log it would then be a second failure beside that leader's.
+type pendingAddition struct {
+	// wasAdded is set if the committed voter set had this node when that set or the configuration last did.
+	wasAdded   bool
+	roleEndsAt clock.Instant // Zero unless only this state keeps the role.
+}
+
+// awaitLateAddition is called at each tick while nothing assigns the voter role, and reports whether the voter keeps it. That
+// lasts until it has had a lease for two periods, in which the voters elect a leader that commits or discards the addition.
+func (v *voter) awaitLateAddition() bool {
+	r, e := v.replica, v.replica.engine
+	if v.wasAdded || v.log.Base.Index == 0 || v.isStopped() {
+		return false
+	}
+	if v.roleEndsAt == 0 || v.raft != nil && !r.hasCurrentLease() {
+		v.roleEndsAt = e.now.Add(2 * e.timing.Period)
+	}
+	return e.now < v.roleEndsAt
+}

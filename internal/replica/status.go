@@ -88,7 +88,8 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 func (r *replica) addToStatus(result *status.Protocol) {
 	e := r.engine
 	configured := e.cluster.GetVoters(r.id)
-	if r.isPlaced != r.IsLoaded || r.IsLoaded && (!slices.Equal(r.getVoters(), configured) || r.GetCommittedMembership().RemovedVoter != 0) {
+	if r.isPlaced != r.IsLoaded || r.IsLoaded && (!slices.Equal(r.getVoters(), configured) || r.GetCommittedMembership().RemovedVoter != 0) ||
+		r.voter != nil && r.voter.roleEndsAt != 0 {
 		result.MovingRangeCount++
 	}
 	if r.voter != nil {

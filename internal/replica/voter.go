@@ -46,6 +46,7 @@ type voter struct {
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.
 	lastCopyCheck    copyCheckInput
+	pendingAddition
 }
 
 func (r *replica) isVoting() bool { return r.voter != nil && r.voter.raft != nil }

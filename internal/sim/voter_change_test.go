@@ -90,3 +90,33 @@ func (s *simulation) describeVoterStates() (description string) {
 	}
 	return description
 }
+
+// TestAbortAtEachStepOfVoterMove takes the voter role back from node 4 when a voter crashes, so an addition may be in flight.
+func TestAbortAtEachStepOfVoterMove(t *testing.T) {
+	t.Parallel()
+	for id := topology.NodeID(1); id <= 3; id++ {
+		for stepCount, isComplete := 0, false; !isComplete; stepCount++ {
+			result := runScript(*firstSeed, getTraceOutput(), getScenarioSettings(3, 2), func(s *simulation) {
+				s.addLinkFault(time.Hour, linkFault{delay: 60 * time.Millisecond, isAffected: func(_, to *node, _ transport.Channel) bool { return to.id == 4 }})
+				s.waitUntilServing()
+				s.checkWrites()
+				s.assignVoterRoles(1, 3, 4)
+				for range stepCount {
+					previous := s.describeVoterStates()
+					s.runUntil(func() bool { return s.describeVoterStates() != previous || s.findMembershipProblem() == "" })
+				}
+				isComplete = s.findMembershipProblem() == ""
+				s.crashNodes(id)
+				s.assignVoterRoles(1, 2, 3)
+				s.giveConfiguration(s.getNode(4).process)
+				s.runFor(4 * s.leasePeriod)
+				s.requireWriteWithin(5, s.leasePeriod)
+				s.startNodes(id)
+				s.waitUntil("unavailable", s.getConvergenceTimeout(), s.findMembershipProblem)
+				s.runFor(3 * s.leasePeriod)
+				require.Zero(t, s.getNode(4).process.engine.GetStatus().VoterRangeCount)
+			})
+			require.Nil(t, result.Violation, "crash of node %d after %d steps", id, stepCount)
+		}
+	}
+}
