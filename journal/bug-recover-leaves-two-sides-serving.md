@@ -28,6 +28,20 @@ and a command is refused if voters that one of those does not name would be a ma
 **No fix exists** if the answering nodes have lost what they knew (restored disks), were removed while cut off, or are the voters of a cluster with at most one non-voter site, and no later voter reaches them.
 Their disks, their messages and the old file then equal those of a cluster that never changed, where `recover` must work. `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` shows the split.
 
+## Two defects of that fix
+
+**Found by** an independent tester (a model) of recovery.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a sole voter's role moved while the other sites were cut off, `recover` at the emptied former voter split the range | One change replaces a whole voter set of one, and the sites are checked only before it | If a sole voter lacks its log, every node must answer or be destroyed | `TestRecoveryOfASoleVoterNeedsEveryNodeThatMayHaveItsRole` |
+| With half of the non-voter sites down, the record grew until no command could write it | Each change added a whole configuration | It keeps only node IDs. At 64 entries, a new change must remove a missing node | `TestRecordStaysBoundedWhileASiteIsDown` |
+
+**Cost.** More refusals. The scenario `resumption-by-nodes-that-all-forgot-raised-period` recovered a sole voter beside a silent site, and now has three voters.
+
+**What remains.** A sole voter's role can move to a node that the same command adds, while the non-voter sites are cut off after its check. They and the emptied voter then have the state of a cluster that never changed.
+Waiting for them would let a failed non-voter stall a change, which must complete with a majority.
+
 ## Two silent voters and an empty one of five
 
 `15a9483` resumed such a range, and this release refuses, which is necessary. The three were a majority, and may have replaced a fourth voter behind a partition. The two silent ones then serve with the replacement,

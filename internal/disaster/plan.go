@@ -202,6 +202,12 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 		missing = append(missing, s.listSilentNodes(slices.Concat(voterSets...))...)
 		siteCount, answeredCount := s.countNonVoterSites()
 		needsEveryHolder = needsEveryHolder || len(missing) == 0 && !hasFencedWitnesses && siteCount-answeredCount > 1 // Two sites can be a majority.
+		// One change moves a sole vote to any node, and no other site needs to learn of that.
+		if len(missing) == 0 && slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool { return len(voters) == 1 }) {
+			for _, site := range s.cluster.Sites {
+				missing = append(missing, s.listSilentNodes(s.cluster.GetSiteNodes(site.Name))...)
+			}
+		}
 	}
 	for _, site := range s.cluster.Sites {
 		if needsEveryHolder {

@@ -53,17 +53,19 @@ var leasePeriodScenarios = []scenario{
 		s.isolateNode(3)
 		s.resumeDuringLease(1, 3)
 	}},
-	{"resumption-by-nodes-that-all-forgot-raised-period", 1, 2, func(chosen *settings) { chosen.leasePeriod /= 4 }, func(s *simulation) {
+	{"resumption-by-nodes-that-all-forgot-raised-period", 3, 2, func(chosen *settings) { chosen.leasePeriod /= 4 }, func(s *simulation) {
 		s.applyLeasePeriod(config.MaxLeasePeriod)
-		s.isolateNode(2)
-		backup := s.backUpDisk(3)
+		s.isolateNode(4)
+		backup := s.backUpDisk(5)
 		backup.settings = nil
-		s.crashNodes(1, 3)
+		s.crashNodes(1, 2, 3, 5)
 		s.runFor(s.leasePeriod / 10)
-		s.restoreDisk(1, newDisk(s.cluster))
-		s.restoreDisk(3, backup)
+		for _, id := range (nodeIDs{1, 2, 3}) {
+			s.restoreDisk(id, newDisk(s.cluster))
+		}
+		s.restoreDisk(5, backup)
 		s.checksEveryRecovery = true
-		s.resumeRanges(2)
+		s.resumeRanges(4)
 		s.repeatWrites(1, time.Second)
 	}},
 	{"resumption-before-raised-period-is-stored", 1, 1, nil, func(s *simulation) {

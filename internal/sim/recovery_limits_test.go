@@ -173,3 +173,24 @@ func TestOutagesEndWithoutAnOperator(t *testing.T) {
 		s.waitForChangeReaders()
 	}))
 }
+
+func TestRecoveryOfASoleVoterNeedsEveryNodeThatMayHaveItsRole(t *testing.T) {
+	requireNoViolation(t, useSites(1, 3), func(s *simulation) {
+		original := s.cluster
+		s.crashNodes(3, 4)
+		s.assignVoterRoles(2)
+		s.runFor(5 * s.leasePeriod)
+		s.crashNodes(1)
+		s.isolateNode(2)
+		s.runFor(s.leasePeriod)
+		s.keepsOldFiles = true
+		s.restoreDisk(1, newDisk(original))
+		s.startNodes(3, 4)
+		o := s.newOperator(2)
+		o.knownCluster = original
+		o.requireRefusal(disaster.ErrMissingNodes)
+		assert.Equal(t, []topology.NodeID{2}, o.outcome.Blocked[0].MissingNodes)
+		s.requireWriteWithin(2, s.leasePeriod)
+		s.keepsOldFiles = false
+	})
+}
