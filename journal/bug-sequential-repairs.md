@@ -8,6 +8,7 @@
 
 **Fix.** Repairs of different records run concurrently. After a repair, the store verifies the live records within 512 KiB of it, and fetches the damaged ones 16 at a time.
 A voter in another term now supplies a record too, if its checksum matches. `EIO` still stops the node and changes no file: a disk that retries a bad sector would delay every read.
+A second tester (a model) showed that a repair during an election stopped the node, because every attempt named the old term. Each attempt now reads the term again (`TestRepairContinuesInNextTerm`).
 
 **What remains.** A command still waits once for each separate damaged region that it reads.
 

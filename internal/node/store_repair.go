@@ -47,7 +47,7 @@ func (s *server) fetchRecords(id logstore.RecordID) [][]byte {
 	answers := make([][][]byte, len(voters))
 	_ = admin.CallEach(voters, func(index int, voter topology.NodeID) error { // Without an answer, the store reports the damage.
 		return admin.WaitUntil(ctx, func() error { // The copies may be in different terms for a moment.
-			err := s.getConnector().CallNode(ctx, cluster.GetNode(voter), recordFetchTimeout, http.MethodPost, recordsPath, id, &answers[index])
+			err := s.getConnector().CallNode(ctx, cluster.GetNode(voter), recordFetchTimeout, http.MethodPost, recordsPath, id.RefreshTerm(), &answers[index])
 			if len(answers[index]) == 0 {
 				return errors.Join(err, os.ErrNotExist)
 			}

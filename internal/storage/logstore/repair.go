@@ -34,6 +34,16 @@ type RecordID struct {
 	Checksums [2]uint32 `json:"checksums"`
 	// HasOneHistory is set if no forced recovery precedes Term, so that a version has had only one content.
 	HasOneHistory bool `json:"-"`
+	// getTerm returns the current Term, or zero if the store no longer has the record.
+	getTerm func() uint64
+}
+
+// RefreshTerm returns the ID for another attempt of Options.FetchRecords, during which an election can end Term.
+func (id RecordID) RefreshTerm() RecordID {
+	if id.getTerm != nil {
+		id.Term = max(id.Term, id.getTerm())
+	}
+	return id
 }
 
 func (id RecordID) matchesEntry(candidate *entry) bool {
@@ -170,6 +180,14 @@ func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, sour
 	}
 	id := RecordID{Range: rangeID, Term: index.state.Applied.Term, ScanPosition: damaged.getFingerprint().getScanPosition(), Version: damaged.version}
 	s.writeMutex.Unlock()
+	id.getTerm = func() uint64 {
+		s.writeMutex.Lock()
+		defer s.writeMutex.Unlock()
+		if s.findIndexOfRecord(&damaged, holder) != index {
+			return 0
+		}
+		return index.state.Applied.Term
+	}
 	stored := make([]byte, source.getSize())
 	if _, err := holder.file.ReadAt(stored, source.getOffset()); err == nil {
 		id.Checksums = [2]uint32{binary.LittleEndian.Uint32(stored), crc32.Checksum(stored[4:], castagnoliTable)}

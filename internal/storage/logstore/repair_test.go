@@ -112,6 +112,17 @@ func TestCollectionSkipsRecordThatIsOverwrittenDuringRepair(t *testing.T) {
 	requireValue(t, damaged.store, 95, []byte("frozen"))
 }
 
+func TestRepairContinuesInNextTerm(t *testing.T) {
+	damaged, intact := newDamagedHarness(t)
+	damaged.store.options.FetchRecords = func(id RecordID) [][]byte {
+		for _, h := range []*harness{damaged, intact} {
+			require.NoError(t, h.store.Apply([]storage.Update{{Applied: storage.Position{Term: 2, Index: 3}}}))
+		}
+		return intact.store.ReadRecords(id.RefreshTerm())
+	}
+	requireValue(t, damaged.store, 95, make([]byte, 200))
+}
+
 func TestMoveAsideKeepsSymbolicLink(t *testing.T) {
 	target, link := t.TempDir(), filepath.Join(t.TempDir(), "store")
 	require.NoError(t, os.Symlink(target, link))
