@@ -33,6 +33,7 @@ type Cluster interface {
 	GetClusterID() uint64
 	GetRangeCount() int
 	GetKeyPatterns() []string
+	CheckReleases(ctx context.Context) error
 	GetCurrentCursor(ctx context.Context) (*changestream.Cursor, error)
 	Read(ctx context.Context, options changestream.ReadOptions, consumer changestream.Consumer) error
 }
@@ -61,6 +62,7 @@ func (j *CreateJob) Run(ctx context.Context) (Summary, error) {
 	} else if err := j.setTargetToPresent(ctx); err != nil {
 		return Summary{}, err
 	}
+	defer watchReleases(ctx, j.Cluster, j.warnOfEarlierRelease)()
 	err := j.recordStream(ctx, true)
 	for {
 		switch {

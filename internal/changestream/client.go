@@ -44,6 +44,8 @@ type Client struct {
 	site    string
 	// laterCluster is nil until a read has found a later configuration than the initial one.
 	laterCluster atomic.Pointer[topology.Cluster]
+	// sourceNodes has, as keys, the topology.NodeID of each node that has sent frames.
+	sourceNodes sync.Map
 }
 
 func (c *Client) getCluster() *topology.Cluster {

@@ -1,6 +1,7 @@
 package changestream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,14 +34,27 @@ type exporter struct {
 	cursor  *Cursor // Follows the snapshots.
 	time    Time
 	// overlay has the state at time of each key that was written after its snapshot.
-	overlay map[string]Record
-	// laterRecords has each range's changes after time, which a renewal can still add to the cut.
-	laterRecords map[topology.RangeID][]Record
-	changeBytes  int
+	overlay       map[string]Record
+	hasOverlayGap bool
+	rangeCuts     map[topology.RangeID]*rangeCut
+	// The sum of overlayBytes and laterBytes is at most maxBytes.
+	overlayBytes, laterBytes, maxBytes int
+}
+
+// rangeCut is the end of the cut in one range's log.
+type rangeCut struct {
+	lastIndex uint64
+	// laterRecords are the changes after lastIndex, which a renewal can still add to the cut. hasGap is set if some were discarded.
+	laterRecords []Record
+	hasGap       bool
 }
 
 func newExporter(client *Client, match string, cursor *Cursor) *exporter {
-	return &exporter{client: client, match: match, cursor: cursor, overlay: map[string]Record{}, laterRecords: map[topology.RangeID][]Record{}}
+	return &exporter{client: client, match: match, cursor: cursor, overlay: map[string]Record{}, rangeCuts: map[topology.RangeID]*rangeCut{}, maxBytes: maxOverlayBytes}
+}
+
+func (e *exporter) hasExpired(r Record) bool {
+	return r.Exists && r.ExpiresAt != 0 && r.ExpiresAt <= e.time
 }
 
 // Export passes each key that matches and existed at one time to addRecords, once. It returns that time, which is
@@ -54,8 +68,17 @@ func (c *Client) Export(ctx context.Context, match string, addRecords func([]Rec
 		}
 	}()
 	var mutex sync.Mutex
+	// One check precedes the cut and one follows it, because a node can be upgraded or downgraded in between.
+	firstCheck := make(chan error, 1)
+	go func() { firstCheck <- c.CheckReleases(ctx) }()
+	checkReleases := sync.OnceValue(func() error { return cmp.Or(<-firstCheck, c.CheckReleases(ctx)) })
 	addLiveRecords := func(records []Record) error {
-		records = slices.DeleteFunc(records, func(r Record) bool { return !r.Exists || r.ExpiresAt != 0 && r.ExpiresAt <= e.time })
+		if index := slices.IndexFunc(records, e.hasExpired); index >= 0 {
+			if err := checkReleases(); err != nil {
+				return fmt.Errorf("key %.200q may have expired or been renewed: %w; upgrade the voters and the nodes of --site, or pass --match", records[index].Key, err)
+			}
+		}
+		records = slices.DeleteFunc(records, func(r Record) bool { return !r.Exists || e.hasExpired(r) })
 		mutex.Lock()
 		defer mutex.Unlock()
 		return addRecords(records)
@@ -138,28 +161,67 @@ func (e *exporter) requestSnapshots(ctx context.Context, routes *router, refused
 	return sources
 }
 
+func estimateRecordBytes(record Record) int { return 2*len(record.Key) + len(record.Value) + 128 }
+
 func (e *exporter) addChanges(changes []Change) error {
 	for _, change := range changes {
 		change.Key, change.Value = slices.Clone(change.Key), slices.Clone(change.Value)
-		e.laterRecords[change.Range] = append(e.laterRecords[change.Range], change.Record)
-		e.changeBytes += 2*len(change.Key) + len(change.Value) + 128
+		cut := e.rangeCuts[change.Range]
+		if cut == nil {
+			cut = new(rangeCut)
+			e.rangeCuts[change.Range] = cut
+		}
+		cut.laterRecords = append(cut.laterRecords, change.Record)
+		e.laterBytes += estimateRecordBytes(change.Record)
 		if change.GetCutTime() <= e.time {
 			if change.IsTimeInexact {
 				return fmt.Errorf("range %d: %w", change.Range, ErrInexactTime)
 			}
-			for _, record := range e.laterRecords[change.Range] {
-				e.overlay[string(record.Key)] = record
-			}
-			delete(e.laterRecords, change.Range)
+			cut.lastIndex = max(cut.lastIndex, change.Index)
+			e.extendCut(cut)
+		} else if change.Index < cut.lastIndex {
+			e.extendCut(cut)
 		}
 	}
-	if e.changeBytes > maxOverlayBytes {
-		return fmt.Errorf("over %d bytes were written while the snapshots were opened; repeat the export", maxOverlayBytes)
+	if e.overlayBytes > e.maxBytes {
+		return fmt.Errorf("over %d bytes were written while the snapshots were opened; repeat the export", e.maxBytes)
+	}
+	if e.overlayBytes+e.laterBytes > e.maxBytes {
+		for _, cut := range e.rangeCuts {
+			cut.hasGap, cut.laterRecords = cut.hasGap || len(cut.laterRecords) > 0, nil
+		}
+		e.laterBytes = 0
 	}
 	return nil
 }
 
+func (e *exporter) extendCut(cut *rangeCut) {
+	for _, record := range cut.laterRecords {
+		if previous, isFound := e.overlay[string(record.Key)]; isFound {
+			e.overlayBytes -= estimateRecordBytes(previous)
+		}
+		e.overlay[string(record.Key)] = record
+		e.overlayBytes += estimateRecordBytes(record)
+		e.laterBytes -= estimateRecordBytes(record)
+	}
+	cut.laterRecords, e.hasOverlayGap = nil, e.hasOverlayGap || cut.hasGap
+}
+
+// readOverlay reads the changes a second time if a renewal has added discarded ones to the cut.
 func (e *exporter) readOverlay(ctx context.Context) error {
+	for {
+		if err := e.readChanges(ctx); !errors.Is(err, errFinished) || !e.hasOverlayGap {
+			return err
+		}
+		for _, cut := range e.rangeCuts {
+			*cut = rangeCut{lastIndex: cut.lastIndex}
+		}
+		clear(e.overlay)
+		e.overlayBytes, e.laterBytes, e.hasOverlayGap = 0, 0, false
+	}
+}
+
+func (e *exporter) readChanges(ctx context.Context) error {
 	return e.client.Read(ctx, ReadOptions{Cursor: e.cursor, Match: e.match, IncludesDeadlines: true, isTransient: true}, Consumer{
 		AddChanges: e.addChanges,
 		Checkpoint: func(cursor *Cursor) error {

@@ -101,7 +101,11 @@ func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
 	case !cluster.HasClusterVersion(topology.ClusterVersion7):
 		return changestream.ClusterReply{}, errors.New("the change stream needs cluster version 7; run leasekv upgrade finish")
 	default:
-		return changestream.ClusterReply{ClusterID: s.directory.GetClusterID(), Cluster: cluster, CanServe: s.GetSlotMap().CanServe}, nil
+		traffic := s.transport.GetStatistics()
+		return changestream.ClusterReply{
+			ClusterID: s.directory.GetClusterID(), Cluster: cluster, CanServe: s.GetSlotMap().CanServe,
+			WireVersion: int(traffic.SupportedVersions.Max), LowestPeerWireVersion: int(traffic.LowestVersionInUse),
+		}, nil
 	}
 }
 
