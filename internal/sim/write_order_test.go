@@ -70,6 +70,25 @@ var writeOrderScenarios = []scenario{
 			s.failf("availability", "the reply is %q, expected OK", reply)
 		}
 	}},
+	{"later-forward-times-out-first", 3, 1, nil, func(s *simulation) {
+		// The end of the second forward must not open another path while the first is in progress.
+		s.dropMessages(nodeIDs{4}, nodeIDs{1, 3})
+		s.startForwarding(4)
+		s.stallMessages(s.leasePeriod*2/5, nodeIDs{4}, nodeIDs{2}, transport.RequestChannel)
+		first := s.startWrite(4, 0)
+		request, err := command.Parse(2, [][]byte{[]byte("DEL"), slices.Concat(s.slots[0].keys[0].name, []byte(":absent"))})
+		s.requireNoError(err)
+		p := s.getNode(4).process
+		p.callEngine(localSource, func() { p.engine.EngineSet[0].SubmitQueued(request, 3790*time.Millisecond, func([]byte, bool) {}) }) // 10 ms remain.
+		s.runFor(100 * time.Millisecond)
+		s.healLinks()
+		for range 6 {
+			s.runFor(100 * time.Millisecond)
+			s.startWrite(4, 0)
+		}
+		s.requireSuccess(first)
+		s.runFor(answerTimeout)
+	}},
 	{"forward-target-restarts", 3, 1, addNeighbor, func(s *simulation) {
 		holder, neighbor := s.getHolderAndNeighbor()
 		s.loseWrite(neighbor, nodeIDs{holder})
