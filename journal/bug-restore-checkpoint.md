@@ -17,3 +17,6 @@ Another tester showed that it also deleted the file after an outage, and that a 
 
 **A run beside another restore's file** recorded no start until its first write, although it had printed one. Its repetition then undid the writes made in between. It now uses a second file, which any restore's first write removes
 (`TestRestoreBesideAnotherOneKeepsItsStartBeforeItWrites`).
+
+That file was first found by the requested time, and only beside the other restore's. An independent tester (a model) showed that the advised repetition with `--time` missed it, and undid a later freeze.
+A run now compares its selection with every such file (`TestPendingStartIsFoundByRecordedTimeAndWithoutOtherCheckpoint`).

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"leasekv/internal/changestream"
 	"leasekv/internal/storage/disk"
@@ -33,13 +34,13 @@ type restoreCheckpoint struct {
 	// isAmbiguous marks a run that resumes without --checkpoint-file or --time, and so may be meant as a new restore.
 	// It succeeds only if both meanings give the same result.
 	isAmbiguous bool
-	// hasOtherRestore is set while the default file is that of another unfinished restore, which keeps it until this run writes.
+	// hasOtherRestore is set while the default file is, or was, that of another unfinished restore, which keeps it until this run writes.
 	// This run uses pendingPath meanwhile.
 	hasOtherRestore bool
 	pendingPath     string
 }
 
-// pendingInfix is between the default path and the requested time in a pendingPath.
+// pendingInfix is between the default path and the creation time in a pendingPath.
 const pendingInfix = ".pending-"
 
 // openCheckpoint returns the checkpoint of the run that this one continues, or else one without a cursor.
@@ -57,12 +58,8 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, e
 		}
 	}
 	recorded, err := loadCursorFile(checkpoint.path)
-	if err == nil && recorded.Cursor != nil && checkpoint.isDefault {
-		if mismatch := requested.checkContinuation(recorded.Restore); mismatch != nil {
-			printWarning(fmt.Sprintf("this restore has a start of its own: %v", mismatch))
-			checkpoint.hasOtherRestore, checkpoint.pendingPath = true, fmt.Sprint(checkpoint.path, pendingInfix, int64(requested.Time))
-			recorded, err = loadCursorFile(checkpoint.pendingPath)
-		}
+	if err == nil && checkpoint.isDefault {
+		recorded, err = checkpoint.selectFile(recorded)
 	}
 	if err == nil && recorded.Cursor != nil {
 		if err = requested.checkContinuation(recorded.Restore); err == nil {
@@ -79,6 +76,40 @@ func (c *restoreCommand) openCheckpoint(clusterID uint64) (*restoreCheckpoint, e
 		return nil, fmt.Errorf("--checkpoint-file %s: %w", checkpoint.getCurrentPath(), err)
 	}
 	return checkpoint, nil
+}
+
+// selectFile returns its argument, the default file, if this run continues that. Otherwise it returns the earliest such pending file, if any.
+func (c *restoreCheckpoint) selectFile(selected cursorFile) (cursorFile, error) {
+	var mismatch error
+	if selected.Cursor != nil {
+		if mismatch = c.Restore.checkContinuation(selected.Restore); mismatch == nil {
+			return selected, nil
+		}
+		selected, c.hasOtherRestore, c.pendingPath = cursorFile{}, true, fmt.Sprint(c.path, pendingInfix, time.Now().UnixNano())
+	}
+	paths, err := c.listPendingPaths()
+	for _, path := range paths {
+		pending, err := loadCursorFile(path)
+		if err != nil {
+			return selected, fmt.Errorf("%s: %w", path, err)
+		}
+		if pending.Cursor != nil && c.Restore.checkContinuation(pending.Restore) == nil && (selected.Cursor == nil || pending.BeganAt < selected.BeganAt) {
+			selected, c.hasOtherRestore, c.pendingPath = pending, true, path
+		}
+	}
+	if selected.Cursor == nil && mismatch != nil {
+		printWarning(fmt.Sprintf("this restore has a start of its own: %v", mismatch))
+	}
+	return selected, err
+}
+
+func (c *restoreCheckpoint) listPendingPaths() ([]string, error) {
+	directory, name := filepath.Split(c.path)
+	paths, err := fs.Glob(os.DirFS(directory), name+pendingInfix+"*")
+	for index := range paths {
+		paths[index] = directory + paths[index]
+	}
+	return paths, err
 }
 
 // createDefaultCheckpointPath creates only the directory. After an error, the path is empty.
@@ -149,10 +180,9 @@ func (c *restoreCheckpoint) takeOverFile() error {
 	if err := c.saveFile(); err != nil || !c.isDefault || c.path == "" {
 		return err
 	}
-	directory, name := filepath.Split(c.path)
-	pendingNames, err := fs.Glob(os.DirFS(directory), name+pendingInfix+"*")
-	for _, pendingName := range pendingNames {
-		err = errors.Join(err, os.RemoveAll(directory+pendingName))
+	paths, err := c.listPendingPaths()
+	for _, path := range paths {
+		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
 }

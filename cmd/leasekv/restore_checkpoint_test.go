@@ -15,10 +15,7 @@ func TestRestoreBesideAnotherOneKeepsItsStartBeforeItWrites(t *testing.T) {
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	startRestore := func(restoredSecond int64, now changestream.Time) *restoreCheckpoint {
-		checkpoint, err := (&restoreCommand{Match: "*", Time: time.Unix(restoredSecond, 0)}).openCheckpoint(1)
-		require.NoError(t, err)
-		require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
-		return checkpoint
+		return startRestoreAt(t, time.Unix(restoredSecond, 0), now)
 	}
 	startRestore(1, 100)
 	startRestore(2, 200)
@@ -38,4 +35,24 @@ func TestRestoreBesideAnotherOneKeepsItsStartBeforeItWrites(t *testing.T) {
 	startRestore(2, 700)
 	require.NoError(t, first.takeOverFile())
 	require.EqualValues(t, 800, startRestore(2, 800).BeganAt)
+}
+
+func TestPendingStartIsFoundByRecordedTimeAndWithoutOtherCheckpoint(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	other := startRestoreAt(t, time.UnixMilli(1), 100)
+	require.NoError(t, startRestoreAt(t, time.Time{}, 200).recordSource(1, 2))
+	require.EqualValues(t, 200, startRestoreAt(t, time.UnixMilli(2), 300).BeganAt)
+	require.EqualValues(t, 400, startRestoreAt(t, time.UnixMilli(3), 400).BeganAt)
+
+	require.NoError(t, other.removeFile())
+	require.EqualValues(t, 400, startRestoreAt(t, time.UnixMilli(3), 500).BeganAt)
+	require.EqualValues(t, 200, startRestoreAt(t, time.UnixMilli(2), 600).BeganAt)
+}
+
+func startRestoreAt(t *testing.T, restoredTime time.Time, now changestream.Time) *restoreCheckpoint {
+	checkpoint, err := (&restoreCommand{Match: "*", Time: restoredTime}).openCheckpoint(1)
+	require.NoError(t, err)
+	require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
+	return checkpoint
 }
