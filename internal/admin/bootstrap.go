@@ -60,6 +60,9 @@ func BootstrapCluster(ctx context.Context, configuration *config.Config, notInst
 	if err := queryParticipants(ctx, participants, configuration.GetDigest()); err != nil {
 		return 0, err
 	}
+	if err := CallEach(participants, func(_ int, node *participant) error { return node.checkCertificate(ctx) }); err != nil {
+		return 0, err
+	}
 
 	// An interruption from here on would leave only some voters bootstrapped. requestTimeout still applies.
 	ctx = context.WithoutCancel(ctx)
@@ -102,6 +105,16 @@ type participant struct {
 	maxVersion          topology.ClusterVersion
 	cpuCount            int
 	processID           string // Of the process that answered.
+}
+
+func (p *participant) checkCertificate(ctx context.Context) error {
+	if !p.isVoter || p.maxVersion < topology.ClusterVersion8 {
+		return nil
+	}
+	if err := p.client.checkCertificate(ctx); err != nil {
+		return fmt.Errorf("nothing was changed, because voter %s needs its certificate: %w; %s", p.Name, err, certificateHint)
+	}
+	return nil
 }
 
 // queryParticipants returns nil if every answer permits bootstrap, and only optional ones are missing.

@@ -36,6 +36,8 @@ const userVariable = "LEASEKV_ADMIN_USER"
 // nodeUserPrefix and a node's name stand for the holder of that node's certificate.
 const nodeUserPrefix = "node:"
 
+const certificateHint = "or run the command at a node, with " + userVariable + "=" + nodeUserPrefix + "NAME"
+
 // Client calls the admin port of one node.
 type Client struct {
 	address string
@@ -116,6 +118,18 @@ func (c *Client) Bootstrap(ctx context.Context, request BootstrapRequest) error 
 	return c.Call(ctx, http.MethodPost, "/bootstrap", request, nil)
 }
 
+// checkCertificate returns an error unless the node would take an action from c without a majority.
+func (c *Client) checkCertificate(ctx context.Context) error {
+	certified, err := c.addCertificate()
+	if err == nil {
+		certified.access.UserName = "" // Only the certificate authenticates the query.
+		_, err = certified.GetStatus(ctx)
+	} else if c.access.TLSConfig == nil || c.access.UserName == "" { // Without a user, c has a member's certificate.
+		return nil
+	}
+	return err
+}
+
 // SetFaults calls Node.SetFaults.
 func (c *Client) SetFaults(ctx context.Context, faults wan.Faults) error {
 	return c.Call(ctx, http.MethodPut, "/faults", faults, nil)
@@ -155,7 +169,7 @@ func (c *Client) addCertificate() (*Client, error) {
 func (c *Client) repeatWithCertificate(ctx context.Context, refusal *ResponseError, method, path string, body any) (io.ReadCloser, error) {
 	certified, err := c.addCertificate()
 	if err != nil {
-		return nil, &ResponseError{refusal.StatusCode, fmt.Sprintf("%s: %v; or run the command at a node, with %s=%sNAME", refusal.Message, err, userVariable, nodeUserPrefix)}
+		return nil, &ResponseError{refusal.StatusCode, fmt.Sprintf("%s: %v; %s", refusal.Message, err, certificateHint)}
 	}
 	return certified.openResponse(ctx, method, path, body)
 }

@@ -153,3 +153,19 @@ func TestRemovedAdminAndRemovedNodeLoseAllAccess(t *testing.T) {
 	})
 	assert.Error(knownissue.ExpectFailure(t, "no-certificate-revocation"), d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, security.ApplicationUserName)).Echo(ctx, "connected").Err())
 }
+
+func TestBootstrapChangesNothingUnlessEveryVoterAcceptsItsCertificate(t *testing.T) {
+	t.Parallel()
+	d := newSecureDeployment(t)
+	d.distributeFiles(t)
+	for _, node := range d.cluster.Nodes {
+		d.startNode(t, node.Name)
+	}
+	path := security.GetNodeCertificatePath(d.operatorDirectory, "tokyo-0")
+	require.NoError(t, os.Rename(path, path+".saved"))
+	d.requireToolError(t, "run the command at a node", "bootstrap")
+	require.NoError(t, os.Rename(security.GetNodeCertificatePath(newSecureDeployment(t).operatorDirectory, "tokyo-0"), path))
+	d.requireToolError(t, "run the command at a node", "bootstrap")
+	require.NoError(t, os.Rename(path+".saved", path))
+	d.runTool(t, "bootstrap")
+}
