@@ -98,7 +98,7 @@ func (c *connection) newCommandPermissionError(name string) error {
 
 // authorizeCommand uses the user's current permissions. It does not allocate unless it refuses.
 func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) error {
-	if c.user != nil && (spec.FirstKey != 0 || c.disclosesKeys(spec)) {
+	if c.user != nil && (spec.FirstKey != 0 || c.disclosesKeys(spec) || isAdministrativeAction(spec, arguments)) {
 		if err := c.awaitCurrentUsers(); err != nil {
 			return err
 		}
@@ -111,6 +111,11 @@ func (c *connection) authorizeCommand(spec *command.Spec, arguments [][]byte) er
 
 func (c *connection) disclosesKeys(spec *command.Spec) bool {
 	return spec.Name == "scan" || spec.Name == "dbsize" || (spec.Name == "hotkeys" || spec.Name == "slowlog") && c.user.GetRole().HasKeys()
+}
+
+func isAdministrativeAction(spec *command.Spec, arguments [][]byte) bool {
+	return len(arguments) > 1 && (spec.Name == "client" && command.NormalizeOption(arguments[1]) == "KILL" ||
+		spec.Name == "slowlog" && command.NormalizeOption(arguments[1]) == "RESET")
 }
 
 // awaitCurrentUsers counts its wait toward the command's timeout.

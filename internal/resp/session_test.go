@@ -158,3 +158,16 @@ func TestWaitForUsersCountsTowardCommandsThatArriveMeanwhile(t *testing.T) {
 func TestRangeWithByteOver127MatchesAsInValkey(t *testing.T) {
 	startSite(t, Options{}).dialServer(t, 0).runScript("MSET {b}a 1 {b}z 1 => +OK\nSCAN 0 MATCH {b}[m-\xff] => [67108864 [{b}a]]")
 }
+
+func TestUnconfirmedNodeLetsAdminDiagnoseButNotAct(t *testing.T) {
+	users, err := security.NewUsers([]security.UserEntry{
+		{Name: "former", Role: security.RoleAdmin, PasswordHashes: []security.PasswordHash{security.HashPassword("secret")}},
+	})
+	require.NoError(t, err)
+	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(time.Time) error { return command.Error("CLUSTERDOWN cause") }})
+	site.dialClusterPort(t, 0).runScript(`AUTH former secret => +OK
+		CLIENT kill USER app => -CLUSTERDOWN cause
+		SLOWLOG RESET => -CLUSTERDOWN cause
+		SLOWLOG LEN => :0
+		CLIENT SETNAME kill => +OK`)
+}
