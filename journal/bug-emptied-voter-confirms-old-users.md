@@ -14,4 +14,7 @@ Ignoring timestamp 0 is not enough, because the voter adopts the stale one's set
 
 **Cost.** One record on the lease stream, which older nodes skip. While every range is blocked after a reboot of most voters, nodes serve no change history, and `recover` needs a node's certificate.
 
-**Not covered.** A disk that passes for intact (`undetected-restore`). A voter whose file `settings` was deleted passes for one after it has stored the stale settings and restarted again.
+**Not covered.** A disk that passes for intact (`undetected-restore`).
+
+**A second restart.** A voter whose file `settings` was deleted stored the stale voter's, and passed for intact at its next start. The file now has a mark until the node is verified, which costs one more write of it.
+Earlier releases ignore the mark (`TestVoterThatLostItsSettingsConfirmsNobodyAfterSecondRestart`).

@@ -14,6 +14,6 @@ Before `upgrade finish` the newest copy still wins whole. So there `config set -
 every node to answer with no newer settings. A command no longer counts a node as reached whose settings are newer than those that it has merged.
 At version 8, a removal that `recover --accept-data-loss` has lost returns with any node that has it. Before that version, a later change by the survivors replaces it.
 
-**Tests.** `TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8`, `TestRemovalThatRecoveryLostReturnsWithItsNode`, `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
+**Tests.** `TestUserChangeWithoutQuorumNeedsEveryNodeAtVersion7`, `TestSettingWithoutQuorumLosesToMissedRemovalAtVersion7`, `TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8`, `TestRemovalThatRecoveryLostReturnsWithItsNode`, `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
 
 **Cost.** A new field in the stored settings. Of two concurrent commands on one user, the second must be repeated. The third fix starts with `upgrade finish`.

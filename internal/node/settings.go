@@ -20,6 +20,7 @@ type settingsState struct {
 	mutex           sync.Mutex
 	current         atomic.Pointer[settings.Settings]
 	storedTimestamp atomic.Uint64
+	isUnverified    bool // As in settings.Stored. Guarded by mutex.
 }
 
 func (s *server) getSettings() *settings.Settings { return s.settings.current.Load() }
@@ -29,12 +30,13 @@ func (s *server) loadSettings() (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := settings.Decode(encoded)
+	stored, err := settings.DecodeStored(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: settings in %s: %w", storage.ErrCorrupt, s.options.DataDirectory, err)
 	}
 	s.settings.storedTimestamp.Store(stored.Timestamp)
-	return nil, s.publishSettings(stored)
+	s.settings.isUnverified = stored.IsUnverified
+	return nil, s.publishSettings(stored.Settings)
 }
 
 func (s *server) publishSettings(next *settings.Settings) error {
@@ -67,10 +69,20 @@ func (s *server) SaveSettings(next *settings.Settings) {
 	}
 	s.applyLeasePeriods()
 	s.transport.SetCluster(s.GetCluster())
-	s.work.queueSync(func() error { return s.storeSettings(next) })
+	stored := settings.Stored{Settings: next, IsUnverified: s.settings.isUnverified}
+	s.work.queueSync(func() error { return s.storeSettings(stored) })
 }
 
-func (s *server) storeSettings(next *settings.Settings) error {
+func (s *server) markSettingsVerified() {
+	s.settings.mutex.Lock()
+	defer s.settings.mutex.Unlock()
+	if current := s.getSettings(); s.settings.isUnverified && current.Timestamp != 0 {
+		s.work.queueSync(func() error { return s.storeSettings(settings.Stored{Settings: current}) })
+	}
+	s.settings.isUnverified = false
+}
+
+func (s *server) storeSettings(next settings.Stored) error {
 	if err := s.directory.ForbidDowngrade(next.ClusterVersion); err != nil { // Settings exist from version 7.
 		return err
 	}

@@ -78,6 +78,10 @@ type Options struct {
 	Visibility  VisibilityPolicy
 	// Settings are the stored ones, or nil. They take precedence over LeasePeriod and Visibility.
 	Settings *settings.Settings
+	// AreSettingsUnverified means that Settings were stored after a loss of earlier ones, and before a call of ReportSettingsVerified.
+	AreSettingsUnverified bool
+	// ReportSettingsVerified, unless nil, is called once the Host has every change that this node may have lost.
+	ReportSettingsVerified func()
 	// Shard is set by NewEngineSet.
 	Shard topology.Shard
 	// MemoryBytes is the budget from which the bounds of logs and queues are derived.

@@ -32,8 +32,11 @@ func (e *Engine) verifySettings() {
 			return r.voter != nil && r.voter.recovery != nil && r.voter.recovery.GetLogState() == recovery.Intact
 		})
 	}
-	e.areSettingsVerified = e.hasStartedIntact && e.options.Settings != nil && e.options.Settings.Timestamp != 0 ||
+	e.areSettingsVerified = e.hasStartedIntact && e.options.Settings != nil && e.options.Settings.Timestamp != 0 && !e.options.AreSettingsUnverified ||
 		e.settingsConfirmedAt > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
+	if e.areSettingsVerified && e.options.ReportSettingsVerified != nil {
+		e.options.ReportSettingsVerified()
+	}
 }
 
 // hasSettingsOfVoters covers a restart of most voters, after which no majority can confirm this node's settings.
