@@ -17,8 +17,28 @@ The leader has the same state as without the fault, so no deadline that one entr
 | Way to remove the rest | Result |
 |---|---|
 | A lead that outlasts every lease, as with `lead_covers_expiry` | Simulated. It fixes a partitioned holder, but with a delayed leader `EX 1` still lasted 543 ms. At round trips of 300 ms a write takes 1,169 ms instead of 641, so it is not the default |
-| A second entry moves the deadline of the visible key | Not built. `PEXPIRETIME` would change without a write, and a short TTL can end first |
-| A second entry sets the deadline after the first is released | Not built. It would be correct, but reads must wait from a time that the first entry names, until the second is visible. That needs a new rule for visibility and elections, and two rounds for each such write and for the later writes of its key |
+| A second entry corrects the deadline | Built in three forms, below. Each breaks another promise |
+
+**The second entry.** When an entry with a relative deadline becomes releasable after its timestamp, the leader appends one that adds the delay to the deadline. The forms are cumulative:
+
+1. Only that entry.
+2. Voters release the first entry only with a correction that is on time, and postpone it (R9) to the correction's time.
+3. The leader evaluates no later conditional command of the key until that release.
+
+They ran in the simulator, with three voters, two non-voters and 10 seeds for each case. The write is `SET PX 1000`. Times are the worst of the 10, in ms.
+
+| Case | Round trip | Today | Form 1 | Form 2 | Form 3 |
+|---|---|---|---|---|---|
+| A holder is cut off: latest deadline seen, after its last miss | 100 | 943 | **943** | 1,326 | 1,326 |
+| Runs in which reads see two deadlines | 100 | 0 | **6** | 0 | 0 |
+| The same, with a pipelined transaction of `INCR` and `PEXPIRETIME` | 100 | 0 | **6** | **10** | 0 |
+| A holder is cut off: latency of the write (the bound is 1,200) | 300 | 1,031 | 1,031 | **1,339** | **1,339** |
+| No fault: 20 pipelined transactions of `INCR` and `PEXPIRE` | 100 | 265 | 265 | 265 | **3,145** |
+| The same: commands that fail, of 210 | 300 | 0 | 0 | 0 | **118** |
+
+Form 1 shows the first deadline before the correction. Form 2 hides it from reads, but the entries in between already have it in their replies and their decisions.
+The leader evaluates those before any message can tell it of the fault, so form 3 must wait without a fault too, which limits a rate limiter's key to one write per release.
+No form was kept. This is no proof for every design: a log whose entries are evaluated again after a late release would avoid form 3, but every entry today holds its final effect and reply.
 
 **Tests.** The scenario `postponed-write-keeps-its-ttl`, and `TestTimeToLive*`, of which `TestTimeToLiveAtPartitionedHolder` is expected to fail.
 
