@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"leasekv/internal/command"
@@ -54,12 +55,16 @@ func (c *connection) authenticate(name, password []byte) error {
 		return errNoUsers
 	}
 	user := c.server.options.Users.Authenticate(string(name), string(password))
-	if user == nil && c.awaitCurrentUsers() == nil { // The password may be newer than the users of a node that has just started.
+	var refusal error = errWrongPassword
+	if user == nil { // The password may be newer than the users of a node that has just started.
+		if err := c.awaitCurrentUsers(); err != nil && strings.HasPrefix(err.Error(), "LOADING ") {
+			refusal = err
+		}
 		user = c.server.options.Users.Authenticate(string(name), string(password))
 	}
 	if user == nil {
 		c.recordEvent(failedLoginEvent, c.server.options.Users.RedactUnknownName(string(name)))
-		return errWrongPassword
+		return refusal
 	}
 	c.user = user
 	c.recordEvent(loginEvent, user.GetName())

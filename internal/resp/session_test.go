@@ -171,3 +171,13 @@ func TestUnconfirmedNodeLetsAdminDiagnoseButNotAct(t *testing.T) {
 		SLOWLOG LEN => :0
 		CLIENT SETNAME kill => +OK`)
 }
+
+func TestLoadingNodeCallsNoPasswordWrong(t *testing.T) {
+	users, err := security.NewUsers([]security.UserEntry{newUserEntry("operator", security.RoleAdmin)})
+	require.NoError(t, err)
+	for state, expected := range map[command.Error]string{"LOADING cause": "-LOADING cause", "CLUSTERDOWN cause": "-WRONGPASS..."} {
+		site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(time.Time) error { return state }})
+		site.dialClusterPort(t, 0).runScript("AUTH added secret => " + expected + "\nHELLO 3 AUTH added secret => " + expected + "\nGET card => -NOAUTH...")
+		require.EqualValues(t, 2, site.servers[0].GetStatistics().FailedLoginCount)
+	}
+}
