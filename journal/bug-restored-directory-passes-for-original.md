@@ -31,7 +31,8 @@
 | A voter moved to a new disk, and later rebooted onto the former one. `recover --if-lossless` lost 200 of 200 writes | A copy whose counter matched was intact and took no generation, so nothing superseded the original | The first start in a copy is unproven | `TestCopiedLogRecoversAlthoughItsCounterMatches` |
 | A copied majority served old data while the holder with later writes reached only one of its voters | That voter had every report and answered as unproven, but the querier saw only its own reports | Its answer carries the highest report | `TestCopiedMajorityNoticesAHolderThatReachesOnlyOneVoter` |
 
-**Cost.** A voter whose directory was copied without a reboot now recovers like one whose directory was copied with one.
+**Cost.** A voter whose directory was copied without a reboot now recovers as after a reboot. Treating it as a backup too made a move of all voters wait for every holder, although the counter shows that the copy is current.
+A directory that is copied after a downgrade keeps its old stamps, and counts as a copy at the next upgrade. Ignoring stamps that are older than the newest segment would miss slow copies of a running node.
 
 ## What no node can tell apart
 

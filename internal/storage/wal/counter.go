@@ -120,7 +120,7 @@ func (l *Log) checkCounter() error {
 	}
 	l.counterFileID = readFileID(l.counterPath)
 	l.expireVerdict()
-	if isNewCopy, err := l.checkOrigin(); err != nil {
+	if isNewCopy, err := l.checkOrigin(verdict == Intact); err != nil {
 		return err
 	} else if isNewCopy {
 		verdict = max(verdict, CounterMissing) // The generation of a recovery supersedes the original directory.

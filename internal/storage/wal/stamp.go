@@ -72,7 +72,7 @@ func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy
 	return content, isOverwritten || readFileID(path) != binary.LittleEndian.Uint64(stamp), nil
 }
 
-// IsCopy reports whether the directory was copied or restored since the recovering ranges were last written.
+// IsCopy reports whether the directory was copied or restored since the recovering ranges were last written, and no counter showed it to be current.
 func (l *Log) IsCopy() bool { return l.isCopy }
 
 // describeNewestSegment returns its number and its file ID, or zeros.
@@ -85,17 +85,17 @@ func (l *Log) describeNewestSegment() (number, fileID uint64) {
 }
 
 // checkOrigin requires that verdict is still that of the previous start. It reports whether the directory was copied since then.
-func (l *Log) checkOrigin() (isNewCopy bool, _ error) {
+func (l *Log) checkOrigin(isCounterMatching bool) (isNewCopy bool, _ error) {
 	content, isCopy, err := l.readStamped(filepath.Join(l.directory, originFileName), originBytes)
-	isSegmentReplaced := l.isCopy // By its times, which a clock step also explains.
+	isSegmentReplaced, wasCopy := l.isCopy, false // By its times, which a clock step also explains.
 	if len(content) == originBytes && hasValidChecksum(content) {
 		if number, fileID := l.describeNewestSegment(); binary.LittleEndian.Uint64(content[1:]) == number {
 			isSegmentReplaced = binary.LittleEndian.Uint64(content[9:]) != fileID
 		}
-		l.isCopy = l.isCopy || l.verdict != Intact && content[0] == 1
+		wasCopy = l.verdict != Intact && content[0] == 1
 	}
 	isNewCopy = isCopy || isSegmentReplaced || l.hasCopiedStampFile(l.directory)
-	l.isCopy = l.isCopy || isNewCopy
+	l.isCopy = wasCopy || (l.isCopy || isNewCopy) && !isCounterMatching
 	return isNewCopy, err
 }
 

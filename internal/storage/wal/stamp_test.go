@@ -67,6 +67,7 @@ func TestCopiedLogDiffersFromRebootedOneUntilItRecovers(t *testing.T) {
 	number, _ := log.describeNewestSegment()
 	content, err := os.ReadFile(log.getSegmentPath(number))
 	require.NoError(t, errors.Join(err, disk.ReplaceFile(disk.OS{}, log.getSegmentPath(number), content, disk.PrivateFileMode))) // As rsync does.
+	require.NoError(t, os.RemoveAll(filepath.Join(copied, "run")))
 	require.True(t, reopenLog(t, copied, false).IsCopy())
 }
 
@@ -130,8 +131,11 @@ func TestCopiedLogRecoversAlthoughItsCounterMatches(t *testing.T) {
 	directory, original := filepath.Join(root, "wal"), filepath.Join(root, "original")
 	require.NoError(t, os.Rename(directory, original))
 	copyWithTimes(t, original, directory)
-	require.Equal(t, CounterMissing, reopenLog(t, root, false).GetVerdict())
-	require.Equal(t, CounterMissing, reopenLog(t, root, true).GetVerdict())
+	for _, recovers := range []bool{false, true} {
+		log := reopenLog(t, root, recovers)
+		require.Equal(t, CounterMissing, log.GetVerdict())
+		require.False(t, log.IsCopy(), "the counter shows that the copy is current")
+	}
 	require.Equal(t, Intact, reopenLog(t, root, false).GetVerdict())
 }
 
