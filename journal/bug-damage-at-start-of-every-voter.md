@@ -16,11 +16,12 @@
 A voter salvages its store if fewer than two other voters have its writes, and otherwise fetches the data again as before, which is faster after wide damage.
 That also answers the lead that the one other copy may be unreadable: the voter no longer gives up its store for it.
 The first version still did so after a failed repair. A second tester (a model) showed that after a forced recovery the last voter then cannot repair from `store.corrupt`.
-The same tester found that a salvage deleted the summaries of all but the last damaged segment (`TestSalvageOfTwoSegmentsIsRepeatable`).
+The same tester found that a salvage deleted the summaries of all but the last damaged segment (`TestSalvageOfTwoSegmentsIsRepeatable`),
+that the limit of 256 repairs made a salvaged node exit 25 times a minute (`TestSalvagedStoreHasNoRepairLimit`), and that with `synced` damaged too, a start took durable log for a torn write (`TestDamagedSyncMarkDiscardsNoDurableLog`). All three are fixed.
 Writing both files reads the originals, so damage to them is replaced by a new checkpoint while the index in memory is intact. The writer of hints used to fail the store for such damage.
 
 **What remains.** A voter still needs another one if both copies are damaged, if a segment is missing or truncated, or if it stopped between the start of a checkpoint and the end of its copy and the checkpoint is damaged. If that holds for every voter, only a backup helps.
 
 **Test.** `TestSalvageRestoresIndex`, `TestSalvagedStoreOpensAfterCheckpoint`, `TestBackgroundWorkReplacesDamagedFiles` and `TestEveryVoterFindsDamageAtItsStart` (tag `long`).
 
-**Cost.** While only one other voter has a copy, a store with wide damage stops again after every 256 repairs. Each checkpoint is written twice, in the space that was reserved for the next one. The log is read once more, from the page cache, and a summary takes 43 bytes per write until the next checkpoint.
+**Cost.** Each checkpoint is written twice, in the space that was reserved for the next one. The log is read once more, from the page cache, and a summary takes 43 bytes per write until the next checkpoint.

@@ -56,6 +56,9 @@ func (s *Store) recoverState() error {
 	if err := s.openSegments(names); err != nil {
 		return err
 	}
+	if markAddress == 0 {
+		markAddress = uint64(s.inferSyncedAddress())
+	}
 	if err := s.recoverLog(logAddress(max(checkpointAddress, markAddress)), header.revision); err != nil {
 		return err
 	}

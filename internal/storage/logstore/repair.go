@@ -18,6 +18,7 @@ import (
 
 const (
 	// maxRepairCount bounds the repairs of one process. Wider damage is fetched faster as whole ranges.
+	// A salvaged store would be salvaged again, so there it bounds only repairState.records.
 	maxRepairCount = 256
 	// maxMatchCount bounds the records of one RecordID, of which there are several only for chosen keys.
 	maxMatchCount = 8
@@ -149,13 +150,16 @@ func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source l
 		r.mutex.Lock()
 		repaired, repairCount := r.records[address], len(r.records)
 		r.mutex.Unlock()
-		if repaired != nil || s.options.FetchRecords == nil || repairCount >= maxRepairCount || s.getFailure() != nil {
+		if repaired != nil || s.options.FetchRecords == nil || repairCount >= maxRepairCount && !s.options.isSalvaging || s.getFailure() != nil {
 			return repaired, nil
 		}
 		if repaired = s.fetchReplacement(rangeID, holder, source); repaired == nil {
 			return repaired, nil
 		}
 		r.mutex.Lock()
+		if s.options.isSalvaging && len(r.records) >= maxRepairCount {
+			clear(r.records) // A cursor that needs one of them becomes outdated.
+		}
 		r.records[address] = repaired
 		r.mutex.Unlock()
 		if !s.isClosing() && r.isScrubbing.CompareAndSwap(false, true) {

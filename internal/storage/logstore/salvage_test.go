@@ -151,3 +151,51 @@ func TestSalvageOfTwoSegmentsIsRepeatable(t *testing.T) {
 		require.NoError(t, store.Close())
 	}
 }
+
+func TestSalvagedStoreHasNoRepairLimit(t *testing.T) {
+	const keyCount = 3 * maxRepairCount
+	damaged, intact := newHarness(t, true), newHarness(t, true)
+	for _, h := range []*harness{damaged, intact} {
+		writes := buildWrites(0, keyCount, storage.Record{Version: 1, Exists: true})
+		require.NoError(t, h.store.Apply([]storage.Update{{Writes: writes, Applied: storage.Position{Term: 1, Index: 1}}}))
+	}
+	damaged.writeRedundancy()
+	first := damaged.store.segments[0]
+	_, err := first.file.WriteAt(make([]byte, first.size), 0)
+	require.NoError(t, errors.Join(err, damaged.store.Close()))
+	damaged.store.options.FetchRecords = intact.store.ReadRecords
+	damaged.store, err = damaged.salvageStore(damaged.fileSystem)
+	require.NoError(t, err)
+	keys, _, err := damaged.store.ScanKeys(0, 0, keyCount)
+	require.NoError(t, err)
+	require.Len(t, keys, keyCount)
+}
+
+func TestDamagedSyncMarkDiscardsNoDurableLog(t *testing.T) {
+	for _, hasOutdatedCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasOutdatedCopy=", hasOutdatedCopy), func(t *testing.T) {
+			h := newHarness(t, true)
+			outdated, err := disk.ReadFile(h.fileSystem, h.store.getPath(checkpointName))
+			for range 8 {
+				err = errors.Join(err, applyWrite(h.store, 0, storage.Record{Version: 1, Value: make([]byte, 2048), Exists: true}))
+			}
+			require.NoError(t, err)
+			contents := map[string][]byte{syncMarkName: nil}
+			if hasOutdatedCopy { // As an earlier release leaves the store, without summaries.
+				finishBackgroundWork(t, h.store)
+				contents[checkpointName], contents[checkpointCopyName] = nil, outdated
+			} else {
+				h.writeRedundancy()
+				_, err = h.store.segments[1].file.WriteAt([]byte("damage"), 512)
+			}
+			require.NoError(t, errors.Join(err, h.store.Sync()))
+			for name, content := range contents {
+				require.NoError(t, disk.ReplaceFile(h.fileSystem, h.store.getPath(name), content, disk.PrivateFileMode))
+			}
+			_, err = openTestStore(h.fileSystem, true)
+			require.ErrorIs(t, err, storage.ErrCorrupt)
+			_, err = h.salvageStore(h.fileSystem)
+			require.Equal(t, hasOutdatedCopy, err != nil, "Salvage returned %v", err)
+		})
+	}
+}

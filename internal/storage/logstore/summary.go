@@ -60,6 +60,20 @@ func (s *Store) iterateSummary(summarized *segment) iter.Seq[summaryRecord] {
 	}
 }
 
+// inferSyncedAddress replaces an invalid sync mark. A summary covers only durable log. The copy of the checkpoint may
+// be outdated after a downgrade, and then its replay does not reach the last segment.
+func (s *Store) inferSyncedAddress() (syncedAddress logAddress) {
+	for _, replayed := range s.getSegmentsFrom(s.firstReplayedNumber) {
+		if s.options.usesCheckpointCopy {
+			syncedAddress = replayed.getAddress(1)
+		}
+		for next := range s.iterateSummary(replayed) {
+			syncedAddress = max(syncedAddress, next.end)
+		}
+	}
+	return syncedAddress
+}
+
 // replaySummary applies the summary record that continues the log at validEnd, and moves reader to its end.
 // It may repeat batches before validEnd, as replay does after a checkpoint.
 func (s *Store) replaySummary(damaged *segment, validEnd logAddress, reader *recordReader) (isApplied bool, _ error) {
