@@ -75,6 +75,9 @@ func TestEveryVoterFindsDamageAtItsStart(t *testing.T) {
 			for _, node := range voters[:2] { // The second voter cannot tell whether the first one's copy is readable.
 				require.NoDirExists(t, filepath.Join(node.DataDirectory, "store.corrupt"))
 			}
+			if checkNodeLog(voters[2], "but is kept") != nil { // With two other copies, it fetches the data again.
+				require.FileExists(t, filepath.Join(voters[2].DataDirectory, "store.corrupt", "000000000001-00000.log"))
+			}
 			for _, node := range cluster.Nodes {
 				for _, writer := range voters {
 					requireValue(t, connectToNode(t, cluster, node.Name), writer.Name, "frozen at "+writer.Name)

@@ -70,7 +70,10 @@ func TestRangeWithInvalidMetadataAtEveryVoterIsResumed(t *testing.T) {
 			for _, n := range c.nodes[test.damagedCount:] {
 				require.NoError(t, n.startEngine())
 			}
-			c.runFor(10 * time.Second)
+			c.runFor(30 * time.Second)
+			for _, n := range c.nodes {
+				require.EqualValues(t, 1, n.store.CountKeys(0))
+			}
 			require.NotEmpty(t, c.nodes[0].engine.listBlockages())
 			require.NoError(t, c.recoverIfLossless())
 			c.nodes[0].submitWrite(func([]byte, bool) {})

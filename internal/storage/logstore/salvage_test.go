@@ -95,6 +95,7 @@ func TestSalvagedStoreOpensAfterCheckpoint(t *testing.T) {
 	require.Error(t, errors.Join(h.store.recordFailure("read", errInvalidRecord), h.store.Close()))
 	_, err = openTestStore(h.fileSystem, true)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
+	require.ErrorContains(t, err, damageReportName+" reports")
 	h.store, err = h.salvageStore(h.fileSystem)
 	require.NoError(t, err)
 	require.NoError(t, h.store.writeCheckpointIfDue())
