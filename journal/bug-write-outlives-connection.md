@@ -8,11 +8,11 @@ A proxy of 15a9483 is such a client of its nodes.
 **Cause.** A write's deadline counts from when the process reads it.
 
 **Fix.** The kernel knows that the peer has closed the connection, and the age of its last data (`TCP_INFO`). If that exceeds 500 ms, the node or proxy refuses the writes.
-A close alone is not enough, since `nc` closes its side and waits for the replies. Age alone is not either, since backpressure makes input old. So only input that follows an idle connection is checked.
+A close alone is not enough, since `nc` closes its side and waits for the replies. Age alone is not either, since backpressure makes input old. So only input that follows a wait of 500 ms is checked. A [full socket](bug-full-socket-hides-close.md) needs more.
 
 **Test.** `TestResumedProcessRunsNoWriteOfAClosedConnection`.
 
-**Cost.** At a node, one system call for each wakeup with a write. A client that half-closes gets `TRYAGAIN` after a stall of 500 ms. Speed is not measured.
+**Cost.** Two system calls for each such input. A client that half-closes gets `TRYAGAIN` after a stall of 500 ms. Speed is not measured.
 
 **No fix exists for the rest** (`TestWriteOfALostConnectionPrecedesItsSuccessor`). Take two executions:
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -25,6 +26,13 @@ func sendAndCloseWrite(t *testing.T, address, commands string) net.Conn {
 	return connection
 }
 
+func pauseProxy(t *testing.T, proxy *os.Process) {
+	require.NoError(t, proxy.Signal(syscall.SIGSTOP))
+	t.Cleanup(func() { require.NoError(t, proxy.Signal(syscall.SIGCONT)) })
+	_, err := syscall.Wait4(proxy.Pid, nil, syscall.WUNTRACED, nil)
+	require.NoError(t, err)
+}
+
 func TestResumedProcessRunsNoWriteOfAClosedConnection(t *testing.T) {
 	t.Parallel()
 	cluster := startFourSites(t)
@@ -33,10 +41,7 @@ func TestResumedProcessRunsNoWriteOfAClosedConnection(t *testing.T) {
 	require.NoError(t, err)
 	proxy, proxyAddress := startProxyProcess(t, filepath.Join(cluster.Directory, "cluster.toml"), "--site=b")
 	require.NoError(t, cluster.PauseNode(t.Context(), node.Name))
-	require.NoError(t, proxy.Signal(syscall.SIGSTOP))
-	t.Cleanup(func() { require.NoError(t, proxy.Signal(syscall.SIGCONT)) })
-	_, err = syscall.Wait4(proxy.Pid, nil, syscall.WUNTRACED, nil)
-	require.NoError(t, err)
+	pauseProxy(t, proxy)
 	setValue(t, client, "card", "new") // It outlasts the delivery of the node's signal.
 
 	const commands = "SET card active\r\nMULTI\r\nSET card active\r\nEXEC\r\nDEL card other\r\n"

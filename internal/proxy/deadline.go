@@ -72,7 +72,7 @@ func (s *session) getAnswerDeadline(r request) time.Time {
 // hasTimeToStart is false for a write that has used most of its time, because its outcome would probably be unknown.
 func (s *session) hasTimeToStart(r request) bool {
 	remaining := time.Until(s.getAnswerDeadline(r))
-	return remaining > 0 && (!r.isWrite || remaining > r.timeout/4 && !s.isAbandoned)
+	return remaining > 0 && (!r.isWrite || remaining > r.timeout/4 && !s.abandonment.MayBeAbandoned())
 }
 
 func (l *link) recordNodeClock(encoded []byte) {

@@ -58,8 +58,7 @@ type ordering struct {
 	uncertainCalls map[topology.Slot]uncertainCall
 	// mayHaveBacklog is set if the next input may have been waiting in the socket.
 	mayHaveBacklog bool
-	// isAbandoned is set once the client has closed the connection long before the proxy could read its input.
-	isAbandoned bool
+	abandonment    resp.AbandonmentDetector
 	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
 	receivedAt     time.Time
 	writes         writeWindow
@@ -93,8 +92,6 @@ func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
 			delete(s.uncertainCalls, slot)
 		}
 	}
-	// Input that is older than the wait for it has met backpressure.
-	s.isAbandoned = s.isAbandoned || (inputWait > resp.MaxClosedInputAge || s.receivedAt.IsZero()) && isInputAbandoned(s.client)
 	// A read with TLS returns one record, however many have arrived.
 	s.mayHaveBacklog, s.receivedAt = isBufferFull || s.proxy.options.ListenerTLSConfig != nil, time.Now()
 }

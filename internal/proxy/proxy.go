@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"leasekv/internal/resp"
 	"leasekv/internal/topology"
 )
 
@@ -52,6 +53,7 @@ type Proxy struct {
 	router     *router
 	budget     hedgeBudget
 	memorySize atomic.Int64
+	stalls     resp.StallMonitor
 }
 
 // New validates options. It opens no connection.
@@ -78,6 +80,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	group.Go(func() { p.router.monitorNodes(ctx) })
+	group.Go(func() { p.stalls.RecordHeartbeats(ctx) })
 	if p.options.FallbackSites == nil {
 		group.Go(func() { p.router.maintainFallbackSites(ctx) })
 	}

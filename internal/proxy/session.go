@@ -59,7 +59,7 @@ type session struct {
 
 func newSession(p *Proxy, client net.Conn, id int64) *session {
 	s := &session{proxy: p, client: client, id: id, output: newSender(), clientState: clientState{identity: identity{protocol: 2}}}
-	s.progress.L = &s.mutex
+	s.progress.L, s.abandonment = &s.mutex, resp.AbandonmentDetector{Socket: client, Stalls: &p.stalls}
 	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[linkKey]*link), make(map[topology.Slot]uncertainCall)
 	return s
 }
@@ -120,6 +120,11 @@ func (s *session) readCommands() {
 		size, err := s.client.Read(input[len(input):cap(input)])
 		s.mutex.Lock()
 		input = input[:len(input)+size]
+		if s.receivedAt.IsZero() {
+			s.abandonment.RecordRead(size, time.Time{})
+		} else {
+			s.abandonment.RecordRead(size, startedAt)
+		}
 		s.startInput(time.Since(startedAt), len(input) == cap(input))
 		unparsed := s.executeCommands(&parser, input)
 		s.sendOpenBatches()

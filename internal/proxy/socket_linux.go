@@ -1,15 +1,12 @@
 package proxy
 
 import (
-	"crypto/tls"
 	"io"
 	"net"
 	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"leasekv/internal/resp"
 )
 
 // rawSocket reads and writes without the scheduler's system call accounting, which wakes its monitor thread twice
@@ -60,16 +57,4 @@ func (s rawSocket) transferBytes(systemCall uintptr, data []byte) (int, error) {
 		return 0, errno
 	}
 	return int(size), nil
-}
-
-// isInputAbandoned is resp.IsInputAbandoned for a client's connection.
-func isInputAbandoned(client net.Conn) (isAbandoned bool) {
-	if encrypted, hasTLS := client.(*tls.Conn); hasTLS {
-		client = encrypted.NetConn()
-	}
-	connection, err := client.(rawSocket).SyscallConn()
-	if err == nil {
-		err = connection.Control(func(descriptor uintptr) { isAbandoned = resp.IsInputAbandoned(int(descriptor)) })
-	}
-	return isAbandoned || err != nil // Both calls fail only if the socket is closed.
 }

@@ -5,5 +5,3 @@ package proxy
 import "net"
 
 func wrapSocket(connection net.Conn) net.Conn { return connection }
-
-func isInputAbandoned(net.Conn) bool { return false }

@@ -1,19 +1,82 @@
 package resp
 
-import "time"
+import (
+	"net"
+	"time"
 
-// MaxClosedInputAge is how long the input of a connection that its client has closed may stay unread before its writes
-// are refused. The client may have timed out and written the keys elsewhere. Younger input runs, because a client such
-// as nc closes its side at once, and still waits for the replies.
-const MaxClosedInputAge = 500 * time.Millisecond
+	"leasekv/internal/clock"
+)
 
-// expireAbandonedWrites precedes the submission of a write. It checks only the first since the connection was idle,
-// because later input may be old through backpressure.
-func (c *connection) expireAbandonedWrites() {
-	if !c.isInputAgeChecked {
-		c.isInputAgeChecked, c.isAbandoned = true, IsInputAbandoned(c.socket.descriptor)
+const (
+	// MaxClosedInputAge is how long the input of a connection that its client has closed may stay unread before its writes
+	// are refused. The client may have timed out and written the keys elsewhere. Younger input runs, because a client such
+	// as nc closes its side at once, and still waits for the replies.
+	MaxClosedInputAge = 500 * time.Millisecond
+	// minFullSocketSize is below the input that fills a receive buffer. A FIN may wait behind that, in the client's kernel.
+	minFullSocketSize = 16 << 10
+	// maxResetDelay exceeds the round trip in which a reply to a closed socket resets the connection.
+	maxResetDelay = 500 * time.Millisecond
+	// maxResumeDelay exceeds the time from the end of a stall to the first read of the input that arrived during it.
+	maxResumeDelay = time.Second
+)
+
+// AbandonmentDetector decides whether a client may have timed out and closed its connection before its writes were read.
+type AbandonmentDetector struct {
+	// Socket is a TCP connection, with or without TLS.
+	Socket net.Conn
+	Stalls *StallMonitor
+
+	isAbandoned  bool
+	lastReadSize int
+	// resumedAt is the end of the last stall that has been evaluated. A close may be invisible until suspectedUntil.
+	resumedAt, suspectedUntil time.Time
+}
+
+// socketState is zero if it is unknown.
+type socketState struct {
+	isClosed   bool
+	inputAge   time.Duration // Of the last data that has arrived.
+	unreadSize int
+}
+
+// RecordRead follows a read of size bytes, for which the connection has waited since waitStartedAt. That is zero for
+// the first read, whose input may precede the accept.
+func (d *AbandonmentDetector) RecordRead(size int, waitStartedAt time.Time) {
+	now := time.Now()
+	d.lastReadSize = size
+	if now.Sub(waitStartedAt) > MaxClosedInputAge { // Input that is older than the wait for it has met backpressure.
+		state := readSocketState(d.Socket)
+		d.isAbandoned = d.isAbandoned || state.isClosed && state.inputAge > MaxClosedInputAge
 	}
-	if c.isAbandoned {
-		c.pipeline.clientDeadline = 1
+	d.evaluateStall(waitStartedAt, now)
+}
+
+// MayBeAbandoned reports whether a write that starts now must be refused.
+func (d *AbandonmentDetector) MayBeAbandoned() bool {
+	now := time.Now()
+	d.evaluateStall(now, now)
+	return d.isAbandoned || !d.suspectedUntil.IsZero()
+}
+
+func (d *AbandonmentDetector) evaluateStall(waitStartedAt, now time.Time) {
+	if resumedAt := d.Stalls.getResumeTime(now); resumedAt.After(d.resumedAt) {
+		if d.resumedAt = resumedAt; min(now.Sub(waitStartedAt), now.Sub(resumedAt)) < maxResumeDelay {
+			state := readSocketState(d.Socket)
+			if d.isAbandoned = d.isAbandoned || state.isClosed; d.lastReadSize+state.unreadSize >= minFullSocketSize {
+				d.suspectedUntil = now.Add(maxResetDelay)
+			}
+		}
 	}
+	if !d.suspectedUntil.IsZero() && now.After(d.suspectedUntil) {
+		d.isAbandoned, d.suspectedUntil = d.isAbandoned || readSocketState(d.Socket).isClosed, time.Time{}
+	}
+}
+
+// getClientDeadline returns the deadline of a command that has just been read. For an abandoned write it has passed.
+// A client that states its own deadline abandons no write before that, so a suspicion does not count for it.
+func (c *connection) getClientDeadline(isWrite bool) clock.Instant {
+	if isWrite && c.abandonment.MayBeAbandoned() && (c.abandonment.isAbandoned || c.pipeline.clientDeadline == 0) {
+		return 1
+	}
+	return c.pipeline.clientDeadline
 }

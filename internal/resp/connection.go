@@ -63,8 +63,9 @@ type connection struct {
 	isLastCommandWrite bool
 	// hasFurtherInput is set if bytes follow the current command in input.
 	hasFurtherInput bool
-	// isAbandoned is the result of IsInputAbandoned, which isInputAgeChecked limits to one call for each handleInput.
-	isAbandoned, isInputAgeChecked bool
+	abandonment     AbandonmentDetector
+	// waitStartedAt is when the connection finished executing its last input.
+	waitStartedAt time.Time
 	// skippedKeyCount is the number of key accesses until the next sample.
 	skippedKeyCount int
 	// commandCount is updated once for each input, and may be read by any goroutine.
@@ -83,6 +84,7 @@ func newConnection(server *Server, transport net.Conn, id int64) *connection {
 	c := &connection{skippedKeyCount: drawSkipCount(), server: server, id: id, session: session{protocol: 2}}
 	c.socket.setTransport(transport, &server.options)
 	c.pipeline.server, c.pipeline.socket = server, &c.socket
+	c.abandonment = AbandonmentDetector{Socket: transport, Stalls: &server.stalls}
 	c.routing.mapTime = server.getTime()
 	c.pipeline.queuedWrites.userCount, c.pipeline.waitingReads.userCount = &server.writerCount, &server.readerCount
 	c.pipeline.progress.L = &c.pipeline.mutex
@@ -113,11 +115,12 @@ func (c *connection) shouldStop() bool { return c.isClosing || c.pipeline.isInpu
 // handleInput executes all available input. It returns false to wait for more.
 func (c *connection) handleInput() (isFinished bool) {
 	c.acquireWorkspace()
-	c.isInputAgeChecked = false
 	for !c.shouldStop() {
 		size, err := c.socket.receive(c.input[len(c.input):cap(c.input)])
 		if size > 0 {
+			c.abandonment.RecordRead(size, c.waitStartedAt)
 			c.consumeInput(size)
+			c.waitStartedAt = time.Now()
 		}
 		if err == syscall.EAGAIN { //nolint:errorlint // It is never wrapped, and this is the hot path.
 			break

@@ -206,9 +206,6 @@ func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*co
 	for _, request := range requests {
 		request.User = c.getUserName()
 	}
-	if !requests[0].IsReadOnly {
-		c.expireAbandonedWrites()
-	}
 	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
-	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime(), c.mayResend())
+	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime(), c.getClientDeadline(!requests[0].IsReadOnly), c.mayResend())
 }

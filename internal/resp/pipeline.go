@@ -34,7 +34,7 @@ type pendingReply struct {
 	// retryDeadline is zero unless the command is a part of a bulk load.
 	retryDeadline time.Time
 	memorySize    int
-	// clientDeadline is that of the pipeline when the command was read.
+	// clientDeadline is the result of getClientDeadline when the command was read.
 	clientDeadline clock.Instant
 	// These are set when lastPart finishes the command.
 	lastPart  *part
@@ -122,10 +122,10 @@ func (p *pipeline) enqueueReply(reply []byte, memorySize int) {
 }
 
 // enqueueRequests queues the reply to a command that consists of requests, and submits those that need not wait.
-func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time, mayResend bool) *pendingReply {
+func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time, clientDeadline clock.Instant, mayResend bool) *pendingReply {
 	pending := &pendingReply{
 		parts: make([]part, len(requests)), receivedAt: receivedAt, unfinishedCount: len(requests), merge: merge, isLocalRead: true,
-		clientDeadline: p.clientDeadline,
+		clientDeadline: clientDeadline,
 	}
 	for index := range pending.parts {
 		pending.parts[index] = part{pending: pending, request: requests[index]}

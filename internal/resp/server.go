@@ -113,6 +113,7 @@ type Server struct {
 	startTime time.Time
 	memory    *memoryBudget
 	scopes    scopeTracker
+	stalls    StallMonitor
 	// getTime is the clock of slot map changes and redirections.
 	getTime    func() time.Time
 	handshakes *handshakeLimiter
@@ -172,6 +173,9 @@ func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
 	}
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go s.stalls.RecordHeartbeats(ctx)
 	for {
 		socket, err := listener.Accept()
 		switch {

@@ -1,6 +1,9 @@
 package resp
 
 import (
+	"crypto/tls"
+	"net"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -45,8 +48,18 @@ func sendBytes(descriptor int, data []byte) (int, error) {
 	return int(result), nil
 }
 
-// IsInputAbandoned reports whether the peer has closed or reset a TCP socket whose last data is older than MaxClosedInputAge.
-func IsInputAbandoned(descriptor int) bool {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.State != unix.BPF_TCP_ESTABLISHED && time.Duration(info.Last_data_recv)*time.Millisecond > MaxClosedInputAge
+func readSocketState(connection net.Conn) (state socketState) {
+	if encrypted, hasTLS := connection.(*tls.Conn); hasTLS {
+		connection = encrypted.NetConn()
+	}
+	state.isClosed = true // These calls fail only if the socket is closed.
+	if rawSocket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+		_ = rawSocket.Control(func(descriptor uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				state.isClosed, state.inputAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
+			}
+			state.unreadSize, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
+		})
+	}
+	return state
 }

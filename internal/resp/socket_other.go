@@ -3,6 +3,7 @@
 package resp
 
 import (
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,5 +21,5 @@ func receiveBytes(descriptor int, buffer []byte) (size int, isDrained bool, err 
 
 func sendBytes(descriptor int, data []byte) (int, error) { return syscall.Write(descriptor, data) }
 
-// IsInputAbandoned is always false: only Linux reports the age of the input.
-func IsInputAbandoned(int) bool { return false }
+// readSocketState reports nothing: only Linux has the age of the input.
+func readSocketState(net.Conn) socketState { return socketState{} }

@@ -1,0 +1,64 @@
+//go:build long
+
+package e2e
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The FIN of a connection waits behind the input that exceeds the receive buffer.
+func TestResumedProcessRunsNoWriteOfAClosedConnectionWithAFullSocket(t *testing.T) {
+	t.Parallel()
+	cluster := startFourSites(t)
+	client := connectToNode(t, cluster, "a-0")
+	node, err := cluster.FindNode("d-0")
+	require.NoError(t, err)
+	proxy, proxyAddress := startProxyProcess(t, filepath.Join(cluster.Directory, "cluster.toml"), "--site=b")
+	require.NoError(t, cluster.PauseNode(t.Context(), node.Name))
+	pauseProxy(t, proxy)
+	setValue(t, client, "card", "new") // It outlasts the delivery of the node's signal.
+
+	const backlogCount = 100
+	sendBacklog := func(address, key string) net.Conn {
+		connection, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		require.NoError(t, connection.(*net.TCPConn).SetWriteBuffer(1<<20))
+		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = io.WriteString(connection, strings.Repeat("SET "+key+" "+strings.Repeat("v", 2<<10)+"\r\n", backlogCount))
+		require.NoError(t, err)
+		return connection
+	}
+	var openConnections []net.Conn
+	for _, address := range []string{node.ClientAddress, proxyAddress} {
+		require.NoError(t, sendBacklog(address, "card").Close())
+		openConnections = append(openConnections, sendBacklog(address, "other"))
+	}
+	setValue(t, client, "card", "frozen")
+	time.Sleep(4 * time.Second)
+	require.NoError(t, cluster.ResumeNode(t.Context(), node.Name))
+	require.NoError(t, proxy.Signal(syscall.SIGCONT))
+
+	for _, connection := range openConnections { // The refusals of a client that is still connected end.
+		reader := bufio.NewReader(connection)
+		for index, reply := 0, ""; index <= backlogCount || reply != "+OK\r\n"; index++ {
+			if index >= backlogCount {
+				time.Sleep(50 * time.Millisecond)
+				_, err = io.WriteString(connection, "SET other 1\r\n")
+				require.NoError(t, err)
+			}
+			reply, err = reader.ReadString('\n')
+			require.NoError(t, err)
+		}
+		require.NoError(t, connection.Close())
+	}
+	requireValue(t, client, "card", "frozen")
+}

@@ -1,0 +1,49 @@
+package resp
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBackpressureDoesNotExpireTheWriteOfAHalfClosedConnection(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, Options{AnswerTimeout: time.Hour, MaxPipelineDepth: 1})
+	site.holdRequests()
+	site.update(func() { site.hasNoLease = true })
+	client := site.dialServer(t, 0)
+	client.sendCommands("GET a", "SET b 1")
+	require.NoError(t, client.socket.CloseWrite())
+	read := site.takeRequests(t, 1)
+	time.Sleep(MaxClosedInputAge * 5 / 4)
+	site.completeRequests(read...)
+	write := site.takeRequests(t, 1)
+	site.completeRequests(write...)
+	require.Greater(t, write[0].request.Deadline, testElapsedTime)
+}
+
+func TestOnlyTheBacklogOfAStallIsSuspected(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	now := time.Now()
+	minuteAgo := now.Add(-time.Minute)
+	isSuspected := func(state stallState, size int, waitStartedAt time.Time) bool {
+		detector := AbandonmentDetector{Socket: socket, Stalls: new(StallMonitor), lastReadSize: size}
+		detector.Stalls.state.Store(&state)
+		detector.evaluateStall(waitStartedAt, now)
+		return !detector.suspectedUntil.IsZero()
+	}
+	stalled, resumed := stallState{ranAt: minuteAgo}, stallState{ranAt: now, resumedAt: minuteAgo}
+	require.True(t, isSuspected(stalled, minFullSocketSize, minuteAgo), "a read before the first heartbeat")
+	require.True(t, isSuspected(resumed, minFullSocketSize, now), "a backlog behind backpressure")
+	require.False(t, isSuspected(stalled, minFullSocketSize-1, minuteAgo), "input that cannot hide a FIN")
+	require.False(t, isSuspected(resumed, minFullSocketSize, minuteAgo), "input after the stall")
+	require.False(t, isSuspected(resumed, minFullSocketSize, time.Time{}), "a connection after the stall")
+	require.False(t, isSuspected(stallState{ranAt: now}, minFullSocketSize, minuteAgo), "no stall")
+}
