@@ -32,7 +32,9 @@
 | A copied majority served old data while the holder with later writes reached only one of its voters | That voter had every report and answered as unproven, but the querier saw only its own reports | Its answer carries the highest report | `TestCopiedMajorityNoticesAHolderThatReachesOnlyOneVoter` |
 
 **Cost.** A voter whose directory was copied without a reboot now recovers as after a reboot. Treating it as a backup too made a move of all voters wait for every holder, although the counter shows that the copy is current.
-A directory that is copied after a downgrade keeps its old stamps, and counts as a copy at the next upgrade. Ignoring stamps that are older than the newest segment would miss slow copies of a running node.
+A directory that is copied after a downgrade keeps its old stamps, and counts as a copy at the next upgrade. Ignoring stamps that are older than the newest segment would miss slow copies of a running node,
+so `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` is an expected failure.
+The renewal of `log/stamp` also disturbs tools on a running voter: `tar` warned of a changed directory in 13 of 60 runs, and `chown -R` missed the file in 1 of 1,677.
 
 ## What no node can tell apart
 

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 )
@@ -145,4 +147,17 @@ func TestLogStaysIntactAfterTheClockIsSetBack(t *testing.T) {
 	number, _ := log.describeNewestSegment()
 	require.NoError(t, os.Chtimes(log.getSegmentPath(number), time.Time{}, time.Now().Add(-time.Hour)))
 	require.Equal(t, Intact, reopenLog(t, root, false).GetVerdict())
+}
+
+func TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy(t *testing.T) {
+	original, copied := t.TempDir(), t.TempDir()
+	reopenLog(t, original, true)
+	copyWithTimes(t, original, copied)
+	reopenLog(t, copied, true)
+	for _, name := range []string{originFileName, stampFileName} { // An earlier release leaves these files unchanged.
+		content, err := os.ReadFile(filepath.Join(original, "wal", name))
+		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(copied, "wal", name), content, 0o600)))
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(copied, "run")))
+	assert.False(knownissue.ExpectFailure(t, "copy-during-downgrade"), reopenLog(t, copied, false).IsCopy())
 }
