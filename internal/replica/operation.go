@@ -75,7 +75,7 @@ type originState struct {
 	lastSequence      uint64
 	operationBytes    int64
 	hasWindowRoom     bool
-	proposalWindow    policy.DeliveryWindow
+	proposalWindow    policy.ProposalWindow
 	lastProposalDelay proposalDelay // At any leader.
 	// timeouts has the operations that wait for this node's log or store.
 	timeouts operationHeap[deadlineOrder]

@@ -36,9 +36,9 @@ const uplinkDelayUnit = 400 * time.Millisecond
 
 // hasUplinkRoom bounds this node's unanswered proposals at all leaders, whose windows do not know this node's bandwidth.
 func (e *Engine) hasUplinkRoom(priority command.Priority) bool {
-	return e.proposalWindow.GetUsage(e.now, uplinkDelayUnit) < [...]float64{
+	return e.proposalWindow.HasRoom(e.now, uplinkDelayUnit, [...]float64{
 		command.UnpipelinedPriority: 5, command.PipelinedPriority: 4, command.BulkPriority: 3, command.LowPriority: 2.5,
-	}[priority]
+	}[priority])
 }
 
 // proposalDelay is the recent time from a proposal to one leader until its entry is in this node's log.
@@ -73,6 +73,7 @@ func (e *Engine) getProposalDelay(leader *peer) time.Duration {
 func (op *operation) recordDelivery() {
 	e, leader := op.replica.engine, op.replica.writeTarget
 	e.proposalWindow.ConfirmWrites(e.now, op.offset)
+	e.proposalWindow.RecordDelay(op.request.GetSize(), e.now.Sub(op.firstSentAt))
 	if leader != nil && leader == op.firstTarget && e.operationBytes > 2*policy.MinDeliveryWindow {
 		e.lastProposalDelay = proposalDelay{min(e.now.Sub(op.firstSentAt), clientTimeout), e.now}
 		leader.window.proposalDelay = proposalDelay{max(leader.window.proposalDelay.getEstimate(e.now), e.lastProposalDelay.delay), e.now}
