@@ -135,6 +135,14 @@ func (c droppingConnection) Write(data []byte) (int, error) {
 	return size, err
 }
 
+// refusedValue is a value whose reply a droppingConnection replaces with a refusal of the same size.
+const refusedValue = "replaced by refusal"
+
+func (c droppingConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	return copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("$19\r\n"+refusedValue), []byte("-TRYAGAIN_PIPELINED test"))), err
+}
+
 // dialAddress connects as the libraries do, and adds the connection loss that isDropArmed asks for.
 func (e endpoint) dialAddress(ctx context.Context, address string, tlsConfig *tls.Config) (net.Conn, error) {
 	dial := new(net.Dialer).DialContext

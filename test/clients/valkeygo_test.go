@@ -14,6 +14,10 @@ import (
 )
 
 func connectValkeyGo(t *testing.T, target endpoint, isCacheDisabled bool) valkey.Client {
+	return connectValkeyGoWithOptions(t, target, isCacheDisabled, false)
+}
+
+func connectValkeyGoWithOptions(t *testing.T, target endpoint, isCacheDisabled, isRetryDisabled bool) valkey.Client {
 	addresses := slices.Clone(target.Addresses)
 	if !target.IsCluster {
 		addresses = addresses[:1]
@@ -21,6 +25,7 @@ func connectValkeyGo(t *testing.T, target endpoint, isCacheDisabled bool) valkey
 	client, err := valkey.NewClient(valkey.ClientOption{
 		InitAddress: addresses, Username: target.Username, Password: target.Password, TLSConfig: target.tlsConfig,
 		ForceSingleClient: !target.IsCluster, DisableCache: isCacheDisabled, ClusterOption: valkey.ClusterOption{ShardsRefreshInterval: time.Second},
+		DisableRetry: isRetryDisabled,
 		DialCtxFn: func(ctx context.Context, address string, _ *net.Dialer, tlsConfig *tls.Config) (net.Conn, error) {
 			return target.dialAddress(ctx, address, tlsConfig)
 		},
@@ -31,7 +36,7 @@ func connectValkeyGo(t *testing.T, target endpoint, isCacheDisabled bool) valkey
 }
 
 func checkValkeyGo(t *testing.T, target endpoint) {
-	ctx, reader, writer := t.Context(), connectValkeyGo(t, target, true), connectValkeyGo(t, target, true)
+	ctx, reader, writer := t.Context(), connectValkeyGo(t, target, true), connectValkeyGoWithOptions(t, target, true, true)
 	if expectedCount := map[bool]int{false: 1, true: 3}[target.IsCluster]; len(reader.Nodes()) != expectedCount {
 		t.Fatalf("the client knows %d nodes, expected %d", len(reader.Nodes()), expectedCount)
 	}
@@ -61,6 +66,10 @@ func checkValkeyGo(t *testing.T, target endpoint) {
 			t.Fatalf("DoCache returned %q, which the client may have cached", value)
 		}
 	}
+
+	requireResult(t, "OK")(writer.Do(ctx, builder.Set().Key(freeze).Value(refusedValue).Build()).ToString())
+	results = writer.DoMulti(ctx, builder.Get().Key(freeze).Build(), builder.Set().Key(freeze).Value("later").Build())
+	require.ErrorContains(t, results[0].Error(), "TRYAGAIN_PIPELINED", "a read was resent after its successor: %v", results[0].String())
 
 	target.isDropArmed.Store(true)
 	if count, err := writer.Do(ctx, builder.Incr().Key(spent).Build()).AsInt64(); err == nil {
