@@ -1,11 +1,17 @@
-# The proxy refuses pipelined reads of over 128 MiB
+# The proxy refused pipelined reads of over 128 MiB
 
 **Found by** an independent tester (a model) of the clients and the proxy.
 
 **Symptom.** Of 200 pipelined `GET`s of 1 MiB, about 130 got `TRYAGAIN`. A node answers them all.
 
-**Cause.** All replies of a slot's batch must come from one attempt, so the proxy holds them until the last has arrived, and discards those above its memory limit.
+**Cause.** All replies of a slot's batch must come from one attempt, so the proxy held them until the last had arrived, and discarded those above its memory limit.
 
-**Not attempted.** Pausing the link is not enough, because the batch never completes. The proxy would have to deliver a prefix, give up the other attempts, and then pause the link while the client reads.
+**Fix.** It answers the reads that fit, and repeats the others once there is room. They keep their slot meanwhile, so no later command of it overtakes them. Pausing the link instead could deadlock:
+the reply that the client needs next may be behind the pause. If a repeated read fails, all that wait get `TRYAGAIN`, so an outage costs one timeout.
 
-**Test.** `TestPipelinedReadsOfLargeValuesSucceed`, as an expected failure.
+**Cost.** The node sends such replies more than once. Of 600 reads of 1 MiB over 20 keys, none failed instead of 464, in 4.8 s instead of 4.2 s (one run each, on a busy machine).
+
+**Tests.** `TestPipelinedReadsOfLargeValuesSucceed`, and `internal/proxy/deferred_test.go`.
+
+**Not fixed** (`TestLargeReadsBehindAWriteOfTheirSlotSucceed`). A read behind an unanswered write of its slot is not repeated, because later writes may have been sent behind it.
+A node has the same limit for reads behind a write of their key: of `SET` and 200 `GET`s, both refuse 111. A fix would have to hold the later writes for a write latency. That was not attempted.

@@ -55,6 +55,7 @@ func (l *link) sendAttempt(a *attempt) {
 	} else {
 		l.encodeAttempt(a)
 	}
+	l.updateWriteTimeout()
 }
 
 func (l *link) encodeAttempt(a *attempt) {
@@ -98,14 +99,16 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 	} else if l.node.lateSince.Load() != notLate {
 		l.node.lateSince.Store(notLate)
 	}
-	if s.addReply(a, reply); a.replyCount < len(a.requests) {
+	if s.addReply(a, l, reply); a.replyCount < len(a.requests) {
 		return true
 	}
 	l.attempts[0], l.attempts = nil, l.attempts[1:]
 	s.releaseIfIdle(l)
-	if a.batch != nil {
+	switch {
+	case a.isAnswered:
+	case a.batch != nil:
 		s.finishAttempt(a.batch, l, s.releaseReplies(a))
-	} else if !a.isAnswered {
+	default:
 		s.removeOrdered(a.requests[0].slot)
 		s.answerOrdered(a, a.replies[0])
 	}
@@ -119,7 +122,7 @@ func (s *session) releaseReplies(a *attempt) (replies [][]byte) {
 	return replies
 }
 
-func (s *session) addReply(a *attempt, reply []byte) {
+func (s *session) addReply(a *attempt, l *link, reply []byte) {
 	r := a.requests[a.replyCount]
 	switch {
 	case a.skippedCount < r.skippedCount:
@@ -133,11 +136,14 @@ func (s *session) addReply(a *attempt, reply []byte) {
 		reply = a.firstError
 	case a.firstError != nil && hasErrorCode(reply, "EXECABORT"):
 		reply = encodeAbort(a.firstError)
-	case len(reply) > largeReplySize && s.memorySize > 2*s.getMemoryLimit():
-		const reason = "the proxy discarded the reply, because the connection has too many unread ones"
-		if reply = command.EncodeTryAgain(reason); r.isWrite {
-			reply = command.EncodeUncertain(reason)
+	case len(reply) <= largeReplySize || s.memorySize <= 2*s.getMemoryLimit():
+	case !s.canDefer(a):
+		if reply = command.EncodeTryAgain(discardReason); r.isWrite {
+			reply = command.EncodeUncertain(discardReason)
 		}
+	case a.replyCount > 0 || !a.batch.isResumed: // Each repetition answers at least one read.
+		s.truncateAttempt(a, l, len(reply))
+		reply = nil
 	}
 	a.replies, a.replySize, a.skippedCount, a.firstError = append(a.replies, reply), a.replySize+len(reply), 0, nil
 	a.replyCount++
@@ -146,6 +152,7 @@ func (s *session) addReply(a *attempt, reply []byte) {
 
 func (s *session) releaseIfIdle(l *link) {
 	if len(l.attempts) > 0 {
+		l.updateWriteTimeout()
 		return
 	}
 	if l.isWaiting.Store(false); l != s.watchLink {

@@ -102,6 +102,7 @@ func (l *link) sendWaitingAttempts(clockReply []byte) {
 	l.recordNodeClock(clockReply)
 	for _, a := range l.attempts[len(l.attempts)-l.unsentCount:] {
 		l.encodeAttempt(a)
+		l.updateWriteTimeout()
 	}
 	l.isEstablished, l.unsentCount = true, 0
 }

@@ -178,3 +178,16 @@ func TestBulkLoadEndsWithTheAnswersToItsWrites(t *testing.T) {
 	replaceWrites()
 	require.True(t, writes.isBulk, "a load that the window paces")
 }
+
+func TestLinkWaitsForABulkWriteWhileItsNodeIsHealthy(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	c.nodes[0].hasDeadlines.Store(true)
+	write := "SET bar " + strings.Repeat("v", minBurstSize)
+	client := c.connectClient(write, "SET bar 2")
+	last := c.nodes[0].expectCommands(write, "SET bar 2")
+	last.sendReplies("+OK")
+	time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
+	last.sendReplies("+OK")
+	client.expectReplies("+OK", "+OK")
+}

@@ -50,10 +50,14 @@ type readBatch struct {
 	refusedReplies [][]byte
 	lastFailure    error
 	isAnswered     bool
+	// A batch with isResumed has deferred reads, for whose replies it holds reservedSize bytes. successors follow them.
+	isResumed    bool
+	reservedSize int
+	successors   deferredReads
 }
 
 func (b *readBatch) canAddRequest() bool {
-	return b.timer == nil && len(b.requests) < maxBatchRequestCount
+	return b.timer == nil && !b.isResumed && len(b.requests) < maxBatchRequestCount
 }
 
 func (s *session) addToBatch(r request) {
@@ -119,7 +123,7 @@ func (s *session) handleLateBatch(b *readBatch) {
 	b.timer.Reset(min(now.Sub(b.startedAt), options.FallbackDelay/4, remaining))
 }
 
-// finishAttempt takes the replies of the attempt on l, or nil if l has failed.
+// finishAttempt takes the replies of the attempt on l to the first requests, or nil if l has failed.
 func (s *session) finishAttempt(b *readBatch, l *link, replies [][]byte) {
 	if b.isAnswered {
 		return
@@ -152,8 +156,16 @@ func (s *session) answerBatch(b *readBatch, replies [][]byte) {
 	if replies == nil {
 		replies = slices.Repeat([][]byte{command.EncodeTryAgain(fmt.Sprintf("no node answered the proxy (%v)", b.lastFailure))}, len(b.requests))
 	}
+	s.deferReads(b, len(replies))
 	// The first request is last, so that the replies are sent together.
-	for index, r := range slices.Backward(b.requests) {
+	for index, r := range slices.Backward(b.requests[:len(replies)]) {
 		s.answerRequest(r, replies[index])
 	}
+	if b.isResumed {
+		s.addMemoryUsage(-b.reservedSize)
+		if s.resumedCount--; slices.ContainsFunc(replies, isRefusal) {
+			s.refuseDeferredReads()
+		}
+	}
+	s.resumeDeferredReads()
 }

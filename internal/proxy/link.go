@@ -54,6 +54,8 @@ type link struct {
 	createdAt    time.Time
 	progressTime atomic.Int64
 	isWaiting    atomic.Bool
+	// writeTimeout is the timeout of the oldest unanswered request if that is a sent write, and otherwise zero.
+	writeTimeout atomic.Int64
 
 	// The mutex of the owner guards these fields.
 	attempts   []*attempt
@@ -67,6 +69,14 @@ type link struct {
 }
 
 func (l *link) recordProgress() { l.progressTime.Store(int64(time.Since(l.createdAt))) }
+
+func (l *link) updateWriteTimeout() {
+	var timeout time.Duration
+	if a := l.attempts[0]; a.isSent && a.requests[0].isWrite {
+		timeout = a.requests[0].timeout
+	}
+	l.writeTimeout.Store(int64(timeout))
+}
 
 func (l *link) runConnection(ctx context.Context, r *router) {
 	connection, err := l.dialInTurn(ctx, r)
@@ -114,6 +124,7 @@ func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
 }
 
 // timedReader fails when a waiting link makes no progress for answerTimeout, or an idle one for idleTimeout.
+// A healthy node may be silent for the whole timeout of a bulk write.
 type timedReader struct {
 	link          *link
 	connection    net.Conn
@@ -131,6 +142,9 @@ func (r timedReader) Read(buffer []byte) (int, error) {
 		silence := time.Since(l.createdAt) - time.Duration(l.progressTime.Load())
 		if timeout = r.answerTimeout; isWaiting {
 			timeout -= silence
+		}
+		if timeout <= 0 && !l.node.isDown.Load() {
+			timeout = min(time.Duration(l.writeTimeout.Load())-silence, r.answerTimeout/16)
 		}
 		if timeout <= 0 || silence > idleTimeout && l.node.pool.removeIfIdle(l) {
 			return 0, fmt.Errorf("no reply for %v", silence.Round(time.Millisecond))

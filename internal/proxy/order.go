@@ -54,6 +54,9 @@ type ordering struct {
 	links map[linkKey]*link
 	// openBatches collect reads until the input is exhausted.
 	openBatches []*readBatch
+	// deferred is in the order of the calls. resumedCount counts the unanswered batches that have left it.
+	deferred     []deferredReads
+	resumedCount int
 	// uncertainCalls has the last call of each slot that got UNCERTAIN, from the proxy or from a node.
 	uncertainCalls map[topology.Slot]uncertainCall
 	// mayHaveBacklog is set if the next input may have been waiting in the socket.

@@ -7,8 +7,10 @@ const maxRetainedSize = 64 << 10
 
 // sender lets goroutines that hold a lock send without blocking. Its methods are safe for concurrent use.
 type sender struct {
-	mutex    sync.Mutex
-	hasWork  sync.Cond
+	mutex   sync.Mutex
+	hasWork sync.Cond
+	// chunks precede buffer. One growing buffer would occupy several times the size that the memory limits count.
+	chunks   [][]byte
 	buffer   []byte
 	isClosed bool
 }
@@ -19,10 +21,18 @@ func newSender() *sender {
 	return s
 }
 
+// enqueueBytes may retain data, which must not change.
 func (s *sender) enqueueBytes(data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.buffer = append(s.buffer, data...)
+	if len(s.buffer) > 0 && len(s.buffer)+len(data) > maxRetainedSize {
+		s.chunks, s.buffer = append(s.chunks, s.buffer), nil
+	}
+	if len(data) > maxRetainedSize {
+		s.chunks = append(s.chunks, data)
+	} else {
+		s.buffer = append(s.buffer, data...)
+	}
 	s.hasWork.Signal()
 }
 
@@ -38,8 +48,15 @@ func (s *sender) sendQueuedBytes(write func([]byte)) {
 	var data []byte
 	for {
 		s.mutex.Lock()
-		for len(s.buffer) == 0 && !s.isClosed {
+		for len(s.chunks) == 0 && len(s.buffer) == 0 && !s.isClosed {
 			s.hasWork.Wait()
+		}
+		if len(s.chunks) > 0 {
+			chunk := s.chunks[0]
+			s.chunks[0], s.chunks = nil, s.chunks[1:]
+			s.mutex.Unlock()
+			write(chunk)
+			continue
 		}
 		data, s.buffer = s.buffer, data[:0]
 		s.mutex.Unlock()

@@ -50,6 +50,7 @@ type session struct {
 	calls      []*call
 	callCount  uint64
 	memorySize int
+	unsentSize int // Of the replies in output.
 	// isClosing ends the execution of commands. isInputStopped lets those that were read finish.
 	isClosing, isInputStopped bool
 	clientState
@@ -240,6 +241,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 			s.lastKeyRequest = request{}
 		}
 		s.addMemoryUsage(len(reply) - first.memorySize)
+		s.unsentSize += len(reply)
 		s.output.enqueueBytes(reply)
 		first.isDelivered, s.calls[0], s.calls = true, nil, s.calls[1:]
 	}
@@ -257,5 +259,9 @@ func (s *session) writeReplies(data []byte) {
 	defer s.mutex.Unlock()
 	s.isClosing = s.isClosing || err != nil
 	s.addMemoryUsage(-len(data))
+	if s.unsentSize -= len(data); err != nil {
+		s.refuseDeferredReads()
+	}
+	s.resumeDeferredReads()
 	s.progress.Signal()
 }
