@@ -106,6 +106,8 @@ func TestNodeThatMissedRemovalsObeysNoRemovedUser(t *testing.T) {
 	require.Error(t, <-outcomes)
 	require.Error(t, <-outcomes)
 	require.NotContains(t, d.runTool(t, "user list"), "backdoor")
+	withoutCertificate := admin.NewUserClient(d.loadAccess(t, security.AdminUserName), address)
+	waitUntil(t, func() error { return withoutCertificate.Call(ctx, http.MethodGet, "/debug/pprof/goroutine", nil, nil) })
 
 	t.Run("without a majority it serves no data, but answers the operator", func(t *testing.T) {
 		d.signalNodes(t, syscall.SIGSTOP, "london-0", "sydney-0")

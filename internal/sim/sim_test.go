@@ -79,6 +79,10 @@ func TestSeeds(t *testing.T) {
 	if *seedCount < defaultSeedCount || *requiredSetting != "" || t.Failed() {
 		return
 	}
+	// A marked time has no lower bound to check, so needless marks would hide wrong times.
+	if inexactCount, exactCount := counts["inexact change time"], counts["exact change time"]; 20*inexactCount > exactCount {
+		t.Errorf("%d change times are inexact and %d exact, expected a ratio of at most 1 to 20", inexactCount, exactCount)
+	}
 	for _, name := range []string{"local read", "preempted read", "refused command", "uncertain command", "election", "snapshot", "recovery", "random decision", "repeated ONCE", "logged read", "local read of an expired key",
 		"streamed change", "stream gap", "incremental stream snapshot"} {
 		if counts[name] == 0 {
