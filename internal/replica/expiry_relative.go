@@ -15,6 +15,12 @@ func (e *Engine) needsIntentLead(request *command.Request) bool {
 	return request.HasRelativeExpiry() && !e.maySchedule(request) && len(e.cluster.Nodes) > 1 && e.hasEntryStamps() && e.canStampExactly()
 }
 
+// isResumingWrites reports whether l may still get writes that have waited for a failover. Their time bound has no room for
+// an intent lead, which adds to the width of the expiry interval, and they would also wait for that of an earlier entry.
+func (e *Engine) isResumingWrites(l *leader) bool {
+	return e.isFailoverRecent() && e.now.Sub(l.electedAt) < e.timing.GetMaxRoundTrip()
+}
+
 // scheduleAfterIntent returns a time by which every connected holder has an intent that is sent now, even on an
 // asymmetric path. It becomes the entry's timestamp.
 func (e *Engine) scheduleAfterIntent(maxLead time.Duration) rangelog.Schedule {

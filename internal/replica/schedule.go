@@ -166,6 +166,9 @@ func (v *voter) findLastVisibleAt() (visibleAt int64) {
 // before that of an earlier entry, which would only make reads wait.
 func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) rangelog.Schedule {
 	if e.needsIntentLead(request) {
+		if e.isResumingWrites(l) {
+			return rangelog.Schedule{}
+		}
 		return e.scheduleAfterIntent(lead)
 	}
 	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) && !request.HasRelativeExpiry() {

@@ -9,6 +9,7 @@ import (
 
 	"leasekv/internal/knownissue"
 	"leasekv/internal/replica"
+	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
 
@@ -94,5 +95,27 @@ func TestTimeToLiveWithoutClockSources(t *testing.T) {
 		}
 		s.runFor(s.leasePeriod)
 		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+	})
+}
+
+func TestWriteWithTimeToLiveKeepsFailoverBoundWithoutClockSources(t *testing.T) {
+	requireNoViolation(t, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.minLatency, chosen.maxLatency = 215*time.Millisecond, 220*time.Millisecond
+	}, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.unboundedUntil = time.Hour
+		}
+		s.runFor(2 * s.leasePeriod)
+		s.isolateNode(1)
+		var writes []*operation
+		for index := range 12 {
+			writes = append(writes, s.startTemplate(topology.NodeID(5-index%4), "SET key id EX seconds"))
+			s.runFor(100 * time.Millisecond)
+		}
+		for _, write := range writes {
+			s.requireReply(write, "+OK\r\n")
+			assert.Less(t, write.returnedAt-write.calledAt, s.leasePeriod)
+		}
 	})
 }
