@@ -3,6 +3,7 @@ package proxy
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,13 +16,26 @@ func TestKeyspaceCommandBehindAnUncertainWriteMeetsAnswerTimeout(t *testing.T) {
 	options := withShortTimeout
 	options.FallbackDelay = time.Hour
 	c := startProxy(t, options)
-	client := c.connectClient("INCR bar", "DBSIZE")
-	c.nodes[0].expectCommands("INCR bar")
-	client.expectReplies("-UNCERTAIN") // At most 1/80 of AnswerTimeout remains.
-	uncertainAt := time.Now()
-	client.expectReplies("-TRYAGAIN")
-	require.Less(t, time.Since(uncertainAt), options.AnswerTimeout/2, "DBSIZE got a timeout of its own")
-	c.nodes[1].expectCommands("DBSIZE")
+	var clients [4]*testClient // They are staggered, so that one stall of the test does not delay all.
+	for index := range clients {
+		clients[index] = c.connectClient("INCR bar", "DBSIZE")
+		c.nodes[0].expectCommands("INCR bar")
+		time.Sleep(options.AnswerTimeout / 10)
+	}
+	var delays [len(clients)]time.Duration
+	var group sync.WaitGroup
+	for index, client := range clients {
+		group.Go(func() {
+			client.expectReplies("-UNCERTAIN") // At most 1/80 of AnswerTimeout remains.
+			uncertainAt := time.Now()
+			client.expectReplies("-TRYAGAIN")
+			delays[index] = time.Since(uncertainAt)
+			c.nodes[1].expectCommands("DBSIZE")
+		})
+	}
+	group.Wait()
+	require.Less(t, slices.Max(delays[:]), options.AnswerTimeout/2, "DBSIZE got a timeout of its own")
+	require.Less(t, slices.Min(delays[:]), options.AnswerTimeout/20, "DBSIZE has no reply after AnswerTimeout")
 }
 
 func TestWaitsOfSuccessfulKeyspaceCommandsDoNotAddUp(t *testing.T) {
@@ -50,4 +64,15 @@ func TestKeyspaceCommandBehindABulkLoadHasItsOwnTimeout(t *testing.T) {
 	}
 	c.nodes[1].expectCommands("DBSIZE").sendReplies(":1")
 	client.expectReplies("+OK", "+OK", "+OK", ":1")
+}
+
+func TestSuccessfulKeyspaceCommandBehindALateWriteDoesNotRestartTheTimeout(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	client := c.connectClient("INCR bar", "DBSIZE", "INCR foo")
+	write := c.nodes[0].expectCommands("INCR bar")
+	time.Sleep(withShortTimeout.AnswerTimeout * 3 / 4)
+	write.sendReplies("-UNCERTAIN timeout")
+	c.nodes[1].expectCommands("DBSIZE").sendReplies(":0")
+	client.expectReplies("-UNCERTAIN", ":0", "-TRYAGAIN timeout before")
 }
