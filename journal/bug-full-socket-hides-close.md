@@ -9,6 +9,7 @@
 **Fix.** Such a client looks like one that still waits, until a reply makes its kernel reset the connection. A heartbeat now detects a stall of the process of 3 s.
 After one, a connection with a backlog of 16 KiB has its writes refused for 500 ms, and for good if it is closed at either end of that period. That also covers a stall during backpressure.
 The age of the input cannot replace the heartbeat: the first read reopens the window, and the data that follows is new.
+The tester also showed that the `close_notify` of TLS hid the age of a write, which the heartbeat fixes too.
 
 **Cost.** A connected client with such a backlog gets `TRYAGAIN` for 500 ms, unless it uses `CLIENT DEADLINE`. Two clock readings for each input, and one for each write. Speed is not measured.
 A client that gives up within 3 s, against the documented timeout, is protected only if its close is visible.

@@ -28,22 +28,28 @@ func TestResumedProcessRunsNoWriteOfAClosedConnectionWithAFullSocket(t *testing.
 	setValue(t, client, "card", "new") // It outlasts the delivery of the node's signal.
 
 	const backlogCount = 100
-	sendBacklog := func(address, key string) net.Conn {
+	sendBacklog := func(address, key string, writeCount int) net.Conn {
 		connection, err := net.Dial("tcp", address)
 		require.NoError(t, err)
 		require.NoError(t, connection.(*net.TCPConn).SetWriteBuffer(1<<20))
 		require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
-		_, err = io.WriteString(connection, strings.Repeat("SET "+key+" "+strings.Repeat("v", 2<<10)+"\r\n", backlogCount))
+		_, err = io.WriteString(connection, strings.Repeat("SET "+key+" "+strings.Repeat("v", 2<<10)+"\r\n", writeCount))
 		require.NoError(t, err)
 		return connection
 	}
-	var openConnections []net.Conn
+	var openConnections, lateConnections []net.Conn
 	for _, address := range []string{node.ClientAddress, proxyAddress} {
-		require.NoError(t, sendBacklog(address, "card").Close())
-		openConnections = append(openConnections, sendBacklog(address, "other"))
+		require.NoError(t, sendBacklog(address, "card", backlogCount).Close())
+		openConnections = append(openConnections, sendBacklog(address, "other", backlogCount))
+		lateConnections = append(lateConnections, sendBacklog(address, "card", 1))
 	}
 	setValue(t, client, "card", "frozen")
 	time.Sleep(4 * time.Second)
+	for _, connection := range lateConnections { // Like the close_notify of TLS, these bytes hide the age of the write.
+		_, err = io.WriteString(connection, "QUIT\r\n")
+		require.NoError(t, err)
+		require.NoError(t, connection.Close())
+	}
 	require.NoError(t, cluster.ResumeNode(t.Context(), node.Name))
 	require.NoError(t, proxy.Signal(syscall.SIGCONT))
 

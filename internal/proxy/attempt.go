@@ -110,7 +110,9 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 		s.finishAttempt(a.batch, l, s.releaseReplies(a))
 	default:
 		s.removeOrdered(a.requests[0].slot)
-		s.answerOrdered(a, a.replies[0])
+		if !s.resubmitBulkWrite(a) {
+			s.answerOrdered(a, a.replies[0])
+		}
 	}
 	return true
 }

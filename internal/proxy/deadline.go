@@ -29,16 +29,21 @@ type writeWindow struct {
 	bulkSize                       int // Of the answers that end the bulk load.
 	burstStartedAt                 time.Time
 	isBulk                         bool
+	// These are the times of the first writes of the burst and of the bulk load. burstStartedAt omits some waits.
+	firstBurstWriteAt, firstBulkWriteAt time.Time
 }
 
 func (w *writeWindow) hasRoom() bool { return w.usedSize < minWriteWindow+w.extraSize }
 
 func (w *writeWindow) addWrite(r request, now time.Time) {
 	if now.Sub(w.burstStartedAt) > burstPeriod {
-		w.burstStartedAt, w.burstSize = now, 0
+		w.burstStartedAt, w.firstBurstWriteAt, w.burstSize = now, now, 0
 	}
 	size := len(r.payload) + writeOverhead
 	w.usedSize, w.burstSize = w.usedSize+size, w.burstSize+size
+	if !w.isBulk {
+		w.firstBulkWriteAt = w.firstBurstWriteAt
+	}
 	if w.burstSize >= minBurstSize || w.isBulk && !w.hasRoom() {
 		w.isBulk, w.bulkSize = true, w.usedSize
 	}
@@ -62,6 +67,22 @@ func (s *session) getTimeout() time.Duration {
 		return bulkTimeoutFactor * s.proxy.options.AnswerTimeout
 	}
 	return s.proxy.options.AnswerTimeout
+}
+
+// resubmitBulkWrite reports whether a refused write goes to its node again, with the timeout of a bulk load. That is for
+// the writes that preceded the load's detection, unless a later request of their slot has been sent.
+func (s *session) resubmitBulkWrite(a *attempt) bool {
+	r := a.requests[0]
+	if !r.isWrite || !isOverloadRefusal(a.replies[0]) || a.isLinkRequired || s.slots[r.slot].link != nil ||
+		!s.writes.isBulk || r.timeout >= s.getTimeout() || r.receivedAt.Before(s.writes.firstBulkWriteAt) ||
+		a.link.node != s.selectOrderedNode(r.slot, nil) {
+		return false
+	}
+	a.isAnswered, r.timeout = true, s.getTimeout()
+	a.timer.Stop()
+	s.releaseReplies(a)
+	s.sendOrdered(&attempt{requests: []request{r}}, nil)
+	return true
 }
 
 // getAnswerDeadline leaves a part of the timeout for a late timer.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/resp"
 	"leasekv/internal/respclient"
 )
 
@@ -190,4 +191,57 @@ func TestLinkWaitsForABulkWriteWhileItsNodeIsHealthy(t *testing.T) {
 	time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
 	last.sendReplies("+OK")
 	client.expectReplies("+OK", "+OK")
+}
+
+// Beside other loads, a session gets the CPU for one read at a time.
+func TestSlowlyReadBurstIsABulkLoad(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	const writeCount = 16
+	write := "SET bar " + strings.Repeat("v", 4*minBurstSize/writeCount)
+	encoded := string(respclient.EncodePipeline(write))
+	for _, isContinuous := range []bool{false, true} {
+		client, input := c.connectClient(), strings.Repeat(encoded, writeCount)
+		var last receivedCommand
+		for range writeCount {
+			size := len(encoded)
+			if isContinuous { // The input ends within the next command.
+				size = min(size+1, len(input))
+			}
+			_, err := client.connection.Write([]byte(input[:size]))
+			require.NoError(t, err)
+			input, last = input[size:], c.nodes[0].expectCommands(write)
+			time.Sleep(burstPeriod * 5 / 4)
+		}
+		require.Equal(t, isContinuous, time.Until(last.deadline) > withoutHedging.AnswerTimeout)
+		for range writeCount {
+			last.sendReplies("+OK")
+			client.expectReplies("+OK")
+		}
+	}
+}
+
+func TestOnlyTheFirstWritesOfABurstAreResubmitted(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	s := newSession(c.proxy, nil, 0)
+	defer func() { c.proxy.memorySize.Add(-int64(s.memorySize)) }()
+	// All keys belong to node 0. Only the second write is in the burst, precedes its detection, and has no successor.
+	writes := []string{"SET b urgent", "SET c 1", "SET bar 1", "SET bar " + strings.Repeat("v", minBurstSize), "SET bar 3"}
+	s.mutex.Lock()
+	for index, input := range [][]string{writes[:1], writes[1:]} {
+		s.receivedAt = time.Now().Add(time.Duration(index-1) * 2 * burstPeriod)
+		s.executeCommands(new(resp.Parser), respclient.EncodePipeline(input...))
+	}
+	s.mutex.Unlock()
+	c.nodes[0].expectCommands(writes...).sendReplies("-TRYAGAIN 1", "-TRYAGAIN 2", "-TRYAGAIN 3", "+OK", "-TRYAGAIN 5")
+	repeated := c.nodes[0].expectCommands("SET c 1")
+	require.Greater(t, time.Until(repeated.deadline), 2*withoutHedging.AnswerTimeout)
+	repeated.sendReplies("-TRYAGAIN 6")
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	require.Equal(t, string(encodeLines("-TRYAGAIN 1", "-TRYAGAIN 6", "-TRYAGAIN 3", "+OK", "-TRYAGAIN 5")), string(s.output.buffer))
 }

@@ -1,5 +1,5 @@
 // Package proxy presents a site as one standalone Redis server. It routes by the slot map, sends a late read to a
-// second node, and uses another site when its own cannot answer. It never sends a write twice.
+// second node, and uses another site when its own cannot answer. It never repeats a write that may have run.
 //
 // It holds no secret and decides no permission: each command runs on a connection with its client's own credentials.
 package proxy

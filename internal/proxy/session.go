@@ -120,6 +120,9 @@ func (s *session) readCommands() {
 		startedAt := time.Now()
 		size, err := s.client.Read(input[len(input):cap(input)])
 		s.mutex.Lock()
+		if len(input) > 0 { // The rest of a command is late through the proxy's load or the network, not through a pause of the client.
+			s.writes.burstStartedAt = s.writes.burstStartedAt.Add(time.Since(startedAt))
+		}
 		input = input[:len(input)+size]
 		if s.receivedAt.IsZero() {
 			s.abandonment.RecordRead(size, time.Time{})
