@@ -39,8 +39,15 @@ Their disks, their messages and the old file then equal those of a cluster that 
 
 **Cost.** More refusals. The scenario `resumption-by-nodes-that-all-forgot-raised-period` recovered a sole voter beside a silent site, and now has three voters.
 
-**What remains.** A sole voter's role can move to a node that the same command adds, while the non-voter sites are cut off after its check. They and the emptied voter then have the state of a cluster that never changed.
-Waiting for them would let a failed non-voter stall a change, which must complete with a majority.
+## A sole vote at a node that the same command added
+
+**Symptom.** Both non-voter sites stopped just after the check of a `node add` at the sole voter's site. With the former voter emptied and the new one paused, `recover` resumed all ranges without asking for the new one.
+
+**Cause.** Every answering node had the state of a cluster that never changed.
+
+**Fix.** The switch waits until one node of a non-voter site has the configuration with the new node. `recover` needs every node, and so learns of it. `TestSoleVoteMovesToANewNodeOnlyIfANonVoterKnowsIt` shows the wait.
+
+**Cost.** Such a change waits while every non-voter site is down, and can be aborted. It does not wait for an only non-voter site, since one failure must not stall a change. That case remains in `recovery-misses-later-voters`.
 
 ## Two silent voters and an empty one of five
 

@@ -247,6 +247,9 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 	} else if name := r.findSilentVoter(statuses); name != "" && len(progress.WaitingFor) > 0 && r.Change.Step == topology.StepSwitch {
 		progress.WaitingFor = slices.Insert(progress.WaitingFor, 0, "voter "+name+" does not answer, so its ranges keep their old voters; start or replace it")
 	}
+	if r.isNextSoleVoterUnknown(statuses) {
+		progress.WaitingFor = append(progress.WaitingFor, "no non-voter site knows the next sole voter, so a later leasekv recover could miss it; start a node at one of them")
+	}
 	return progress
 }
 

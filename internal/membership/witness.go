@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"leasekv/internal/status"
 	"leasekv/internal/topology"
 )
 
@@ -45,9 +46,7 @@ func (r *Record) listMissingWitnesses(earlier ClusterSummary, statuses Statuses)
 		if len(members) == 0 {
 			continue
 		}
-		missing := slices.DeleteFunc(members, func(id topology.NodeID) bool {
-			return statuses[id] != nil && statuses[id].ConfigurationID == r.Cluster.GetID()
-		})
+		missing := slices.DeleteFunc(members, func(id topology.NodeID) bool { return r.isClusterUsedBy(statuses[id]) })
 		siteCount, missingCount = siteCount+1, missingCount+min(len(missing), 1)
 		for _, id := range missing {
 			names = append(names, r.Cluster.GetNode(id).Name)
@@ -104,4 +103,24 @@ func (r *Record) checkUnsupersededCount(target *topology.Cluster, statuses Statu
 		return nil
 	}
 	return fmt.Errorf("half of the non-voter sites have missed %d membership changes; start, replace or remove %s first", len(summaries), strings.Join(names, ", "))
+}
+
+// isNextSoleVoterUnknown reports whether the change has yet to give a sole vote to a node that it has added, while no non-voter has
+// r.Cluster. The recovery of a sole voter needs every node, so one is enough. A single non-voter site that fails delays nothing.
+func (r *Record) isNextSoleVoterUnknown(statuses Statuses) bool {
+	sites := summarizeCluster(r.Change.Origin).WitnessSites
+	if len(sites) < 2 || slices.ContainsFunc(slices.Concat(sites...), func(id topology.NodeID) bool { return r.isClusterUsedBy(statuses[id]) }) {
+		return false
+	}
+	for rangeID := range topology.RangeID(r.Cluster.RangeCount) {
+		if voters := r.Change.Target.GetVoters(rangeID); len(voters) == 1 && r.Change.Origin.GetNode(voters[0]) == nil &&
+			r.Cluster.GetNode(voters[0]) != nil && !slices.Equal(voters, r.Cluster.GetVoters(rangeID)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Record) isClusterUsedBy(state *status.Node) bool {
+	return state != nil && state.ConfigurationID == r.Cluster.GetID()
 }

@@ -1,11 +1,14 @@
 package membership
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/topology"
 )
 
 func TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites(t *testing.T) {
@@ -59,5 +62,30 @@ func TestFailedVoterIsReplacedAfterTheMissingWitness(t *testing.T) {
 		nodes.downNames = "d0 b0"
 		require.NoError(t, nodes.runRequest(repair, 100))
 		require.NoError(t, nodes.runRequest(newRenaming("b0", "b2"), 100))
+	}
+}
+
+func TestSoleVoteMovesToANewNodeOnlyIfANonVoterKnowsIt(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	initial := nodes.getRecord().Cluster
+	for index, site := range initial.Sites {
+		initial.Sites[index].IsVoter = site.Name == "c"
+	}
+	origin, err := topology.NewCluster(8, 1, initial.Sites, initial.Nodes)
+	require.NoError(t, err)
+	for _, test := range []struct {
+		downNames string
+		request   Request
+	}{{"a0 a1 b0 b1 d0 d1", NewAbort()}, {"a0 a1 b0 b1 d0", NewResumption()}} {
+		nodes.encoded, err = (&Record{Cluster: origin}).Encode()
+		require.NoError(t, err)
+		nodes.downNames, nodes.afterWrite = "", func() error {
+			nodes.downNames = "a0 a1 b0 b1 d0 d1"
+			return nil
+		}
+		require.ErrorIs(t, nodes.runRequest(newAddition("c", buildNode("c2")), 100), context.Canceled)
+		require.Equal(t, topology.StepCopy, nodes.getRecord().Change.Step)
+		nodes.downNames = test.downNames
+		require.NoError(t, nodes.runRequest(test.request, 100))
 	}
 }
