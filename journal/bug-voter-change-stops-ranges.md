@@ -29,6 +29,8 @@
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | An abort during the switch stopped ranges while one other voter was down | The fix above. The new voter deleted its log at once, although a failed leader had appended its addition | It keeps its role until it has had a lease for two periods | `TestAbortAtEachStepOfVoterMove` |
+| The same, if the new voter restarted in a partition | While it recovered, the two periods were a plain timeout | They count only while it reaches a leader | `TestAbortedVoterRestartsInAPartition` |
 | An abort during the copy first waited for the whole copy | Each step waited for the previous one | The abort drops the new copies at once | `TestAbortDoesNotWaitForTheCopy` |
 
-**Cost.** An abort during the switch takes up to two lease periods longer. The wait is a timeout, not a proof: if no leader is elected within it, the range stops until the failed voter returns. Safety does not depend on it.
+**Cost.** An abort during the switch takes up to two lease periods longer. A lease or a reachable leader for that long is evidence that the addition is settled, not a proof. Safety does not depend on it.
+An election that the simulator delayed by four periods, at each step of the move, caused no outage: the new voter had no lease meanwhile.

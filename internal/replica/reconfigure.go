@@ -171,12 +171,13 @@ type pendingAddition struct {
 
 // awaitLateAddition is called at each tick while nothing assigns the voter role, and reports whether the voter keeps it. That
 // lasts until it has had a lease for two periods, in which the voters elect a leader that commits or discards the addition.
+// A recovering voter may get no lease, and must have reached a leader for that long instead.
 func (v *voter) awaitLateAddition() bool {
 	r, e := v.replica, v.replica.engine
 	if v.wasAdded || v.log.Base.Index == 0 || v.isStopped() {
 		return false
 	}
-	if v.roleEndsAt == 0 || v.raft != nil && !r.hasCurrentLease() {
+	if v.roleEndsAt == 0 || v.raft != nil && !r.hasCurrentLease() || v.raft == nil && r.getWriteTarget() == nil {
 		v.roleEndsAt = e.now.Add(2 * e.timing.Period)
 	}
 	return e.now < v.roleEndsAt

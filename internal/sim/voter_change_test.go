@@ -91,9 +91,25 @@ func (s *simulation) describeVoterStates() (description string) {
 	return description
 }
 
-// TestAbortAtEachStepOfVoterMove takes the voter role back from node 4 when a voter crashes, so an addition may be in flight.
 func TestAbortAtEachStepOfVoterMove(t *testing.T) {
 	t.Parallel()
+	abortAtEachStep(t, func(*simulation) {})
+}
+
+func TestAbortedVoterRestartsInAPartition(t *testing.T) {
+	t.Parallel()
+	abortAtEachStep(t, func(s *simulation) {
+		s.runFor(time.Millisecond)
+		s.crashNodes(4)
+		s.isolateNode(4)
+		s.startNodes(4)
+		s.runFor(4 * s.leasePeriod)
+		s.healLinks()
+	})
+}
+
+// abortAtEachStep takes the voter role back from node 4 when a voter crashes, so an addition may be in flight.
+func abortAtEachStep(t *testing.T, runAfterAbort func(*simulation)) {
 	for id := topology.NodeID(1); id <= 3; id++ {
 		for stepCount, isComplete := 0, false; !isComplete; stepCount++ {
 			result := runScript(*firstSeed, getTraceOutput(), getScenarioSettings(3, 2), func(s *simulation) {
@@ -109,6 +125,7 @@ func TestAbortAtEachStepOfVoterMove(t *testing.T) {
 				s.crashNodes(id)
 				s.assignVoterRoles(1, 2, 3)
 				s.giveConfiguration(s.getNode(4).process)
+				runAfterAbort(s)
 				s.runFor(4 * s.leasePeriod)
 				s.requireWriteWithin(5, s.leasePeriod)
 				s.startNodes(id)
