@@ -37,6 +37,8 @@ type leader struct {
 	uncommitted    []admittedBatch
 	hasLateVoter   bool
 	isBestPossible bool // No other voter should lead, as of the last change of any peer.
+	// awaitedFollowers have been sent a heartbeat since their last response to one.
+	awaitedFollowers map[topology.NodeID]bool
 }
 
 // proposedBatch counts entries against the node's limit until they are released.
@@ -57,7 +59,7 @@ type leaderState struct {
 func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
-		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log),
+		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
 		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastVisibleAt: v.findLastVisibleAt(), lastEntryTime: v.findLastEntryTime(),
 	}
 	e.leaderCount++
@@ -166,6 +168,7 @@ func (v *voter) deferAck(m *consensus.Message) bool {
 func (v *voter) sendHeartbeats(isSelected func(id topology.NodeID, matchIndex uint64) bool) {
 	v.visitFollowers(func(p *peer, progress consensus.Progress) {
 		if isSelected(p.id, progress.MatchIndex) {
+			v.leader.awaitedFollowers[p.id] = true
 			v.sendDirectMessage(p, &consensus.Message{Type: consensus.Heartbeat, CommitIndex: min(progress.MatchIndex, v.log.HardState.Commit)})
 		}
 	})

@@ -19,6 +19,10 @@ func (v *voter) stepRaft(m *consensus.Message) {
 
 func (v *voter) sendRaftMessage(m *consensus.Message) {
 	e := v.replica.engine
+	if len(m.Entries) > 0 && len(m.Entries[0].Data) > maxBatchBytes {
+		// A message is delivered whole. The follower would campaign if the term's first append waited for this one.
+		e.sendOutbox(e.getPeer(m.To), transport.RaftChannel)
+	}
 	outbox := e.getOutbox(e.getPeer(m.To), transport.RaftChannel)
 	*outbox = message.AppendRaft(*outbox, v.replica.id, m)
 	if l := v.leader; m.Type == consensus.Snapshot && l != nil && l.offeredIndex != v.log.Base.Index {
@@ -71,6 +75,14 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		if m.Term >= v.getTerm() && m.CommitIndex > v.log.GetLastIndex() {
 			v.markLogLost() // The leader sends only a commit index that this voter has acknowledged.
 			return
+		}
+	case consensus.HeartbeatResponse:
+		// Heartbeats that queued behind a large append are answered together, and Raft would repeat the append for each.
+		if l := v.leader; l != nil && m.Term == v.getTerm() {
+			if !l.awaitedFollowers[m.From] {
+				return
+			}
+			delete(l.awaitedFollowers, m.From)
 		}
 	case consensus.VoteRequest:
 		if v.maySupportCandidate(m.Position) {
