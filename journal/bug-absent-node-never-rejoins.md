@@ -7,6 +7,9 @@
 **Cause.** It refused the new IDs, and knew no remaining member that could send it the configuration.
 
 **Fix.** The refusal in [bug-recover-leaves-two-sides-serving.md](bug-recover-leaves-two-sides-serving.md) prevents the second replacement. With three non-voter sites all replacements are accepted,
-and the node learned of them from another non-voter in 2 s. If those are later replaced too, it must be started with the current `cluster.toml`.
+and the node learned of them from another non-voter in 2 s.
+If every peer has been replaced, a node that no majority answers asks one peer's admin port every 5 s. It adopts a newer configuration of its cluster from a replacement with the same name, whose certificate it already trusts.
 
-**Tests.** `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheMissingWitness` shows that the refusal leaves a way to repair a failed voter.
+**What remains** is `node-knows-no-current-peer`: no replacement has a known name and address. Trusting any certificate of the CA would let a removed node supply the configuration.
+
+**Tests.** `TestNodeRejoinsAfterEveryPeerWasReplaced`, the expected failure `TestNodeRejoinsAfterEveryPeerWasReplacedAtAnotherAddress`, and `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheMissingWitness` shows that the refusal leaves a way to repair a failed voter.
