@@ -35,6 +35,7 @@
 A directory that is copied after a downgrade keeps its old stamps, and counts as a copy at the next upgrade. Ignoring stamps that are older than the newest segment would miss slow copies of a running node,
 so `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` is an expected failure.
 The renewal of `log/stamp` also disturbs tools on a running voter: `tar` warned of a changed directory in 13 of 60 runs, and `chown -R` missed the file in 1 of 1,677.
+Under writes, `tar` also failed at 15a9483, on a changed segment (5 of 60 runs, against 28 of 88 now). The renewal stays: it detects a restore in place, and any new inode changes the directory.
 
 ## What no node can tell apart
 

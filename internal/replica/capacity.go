@@ -76,6 +76,23 @@ func (r *replica) areVotersNearPause() bool {
 	return 3*voterCount > len(r.getVoters())
 }
 
+// isInPausedMinority reports whether this voter takes no appends, while a majority of the voters is not paused. It then counts as
+// a failed voter, and is not ready. In a cluster that is full everywhere, the nodes stay ready for reads.
+func (r *replica) isInPausedMinority() bool {
+	e, voters := r.engine, r.getVoters()
+	if !e.isStoragePaused || !slices.Contains(voters, e.self.id) {
+		return false
+	}
+	unpausedCount := 0
+	for _, id := range voters {
+		holder := r.findSubscriber(id)
+		if isPaused := holder != nil && holder.stream.isNearPause && holder.stream.peer.health.isFaulty(); id != e.self.id && !isPaused {
+			unpausedCount++
+		}
+	}
+	return unpausedCount >= rangelog.GetMajority(len(voters))
+}
+
 // findExhaustedHolder returns one of the exhausted holders if they are over a third of the range's voters, or of its
 // holders. Fewer do not stop the cluster's growth: each of them stops storing instead.
 func (r *replica) findExhaustedHolder() (exhausted *voterStream) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/capacity"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/topology"
 )
@@ -49,4 +50,27 @@ func TestPausedVoterQueuesNoAppends(t *testing.T) {
 	require.Equal(t, last, paused.getVoter().log.GetLast())
 	paused.engine.SetStoragePaused(false)
 	c.runUntil("the dropped appends", func() bool { return last.IsBefore(paused.getVoter().log.GetLast()) })
+}
+
+func TestPausedVoterIsNotReadyWhileTheOthersAcceptWrites(t *testing.T) {
+	for _, test := range []struct{ isPaused, expectedReadiness [testVoterCount + 1]bool }{
+		{[...]bool{true, false, false, true}, [...]bool{false, true, true, true}},
+		{[...]bool{true, true, false, false}, [...]bool{true, true, true, true}},
+		{[...]bool{true, true, true, true}, [...]bool{true, true, true, true}},
+		{[...]bool{false, true, false, false}, [...]bool{true, false, true, true}},
+	} {
+		c := newTestCluster(t)
+		for index, isPaused := range test.isPaused {
+			exhausted := capacity.None
+			if isPaused {
+				exhausted = capacity.Disk | capacity.NearPauseFlag
+			}
+			c.nodes[index].engine.SetCapacity(exhausted, 1<<30)
+			c.nodes[index].engine.SetStoragePaused(isPaused)
+		}
+		c.runFor(10 * time.Second)
+		for index, expected := range test.expectedReadiness {
+			require.Equal(t, expected, c.nodes[index].engine.GetStatus().IsReady, "node index %d with isPaused %v", index, test.isPaused)
+		}
+	}
 }

@@ -23,7 +23,8 @@ func (e *Engine) GetStatus() status.Protocol {
 		result.BlockedRangeCount += blockage.RangeCount
 	}
 	result.IsReady = result.LeasedRangeCount == result.RangeCount && result.LeaderlessRangeCount == 0 &&
-		result.RecoveringRangeCount == 0 && !result.IsDraining && (result.VoterRangeCount == 0 || e.hasStartHorizonPassed())
+		result.RecoveringRangeCount == 0 && !result.IsDraining && !slices.ContainsFunc(e.replicaList, (*replica).isInPausedMinority) &&
+		(result.VoterRangeCount == 0 || e.hasStartHorizonPassed())
 	return result
 }
 

@@ -74,7 +74,7 @@ func (n *Node) CheckReady() error {
 // describeCause returns a suffix with the first problem that can keep a node from being ready, if there is one.
 func (n *Node) describeCause() string {
 	for _, problem := range n.Diagnose() {
-		if slices.Contains([]ProblemKind{PeerRefused, DuplicateNode, RoundTripTooLong, MajorityLost, SlowDisk}, problem.Kind) {
+		if slices.Contains([]ProblemKind{PeerRefused, DuplicateNode, RoundTripTooLong, MajorityLost, StoragePaused, SlowDisk}, problem.Kind) {
 			return "; " + problem.Describe()
 		}
 	}
