@@ -100,6 +100,8 @@ func (c changeSource) DescribeCluster() (changestream.ClusterReply, error) {
 		return changestream.ClusterReply{}, errors.New("this node is not a member of a bootstrapped cluster")
 	case !cluster.HasClusterVersion(topology.ClusterVersion7):
 		return changestream.ClusterReply{}, errors.New("the change stream needs cluster version 7; run leasekv upgrade finish")
+	case s.GetSlotMap() == nil:
+		return changestream.ClusterReply{}, errors.New("this node is starting")
 	default:
 		traffic := s.transport.GetStatistics()
 		return changestream.ClusterReply{
