@@ -96,18 +96,6 @@ func TestAbortAtEachStepOfVoterMove(t *testing.T) {
 	abortAtEachStep(t, func(*simulation) {})
 }
 
-func TestAbortedVoterRestartsInAPartition(t *testing.T) {
-	t.Parallel()
-	abortAtEachStep(t, func(s *simulation) {
-		s.runFor(time.Millisecond)
-		s.crashNodes(4)
-		s.isolateNode(4)
-		s.startNodes(4)
-		s.runFor(4 * s.leasePeriod)
-		s.healLinks()
-	})
-}
-
 // abortAtEachStep takes the voter role back from node 4 when a voter crashes, so an addition may be in flight.
 func abortAtEachStep(t *testing.T, runAfterAbort func(*simulation)) {
 	for id := topology.NodeID(1); id <= 3; id++ {

@@ -5,6 +5,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,4 +63,16 @@ func TestFaultAtEachStepOfVoterChanges(t *testing.T) {
 			requireChangeSurvivesFault(t, 5, func(s *simulation) { s.replaceVoter(2) }, injectFault, 1, 3, 8)
 		})
 	}
+}
+
+func TestAbortedVoterRestartsInAPartition(t *testing.T) {
+	t.Parallel()
+	abortAtEachStep(t, func(s *simulation) {
+		s.runFor(time.Millisecond)
+		s.crashNodes(4)
+		s.isolateNode(4)
+		s.startNodes(4)
+		s.runFor(4 * s.leasePeriod)
+		s.healLinks()
+	})
 }
