@@ -53,9 +53,6 @@ func (s *server) followPeerRetention(ctx context.Context) {
 			return
 		case <-time.After(interval):
 		}
-		if s.GetSlotMap() == nil { // A later step of the start creates it, and DescribeCluster reads it.
-			continue
-		}
 		if reply, err := (changeSource{s}).DescribeCluster(); err == nil {
 			if interval = min(2*interval, retentionPollInterval); s.adoptPeerRetention(ctx, reply.Cluster) {
 				interval = retentionPollInterval
