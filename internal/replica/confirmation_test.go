@@ -153,6 +153,7 @@ func TestEmptiedVoterConfirmsNoOutdatedSettings(t *testing.T) {
 			c.partitionAt(1)
 			emptied.engine.SetSettings(current)
 			c.runFor(settings.SpreadTimeout)
+			require.Equal(t, Unconfirmed, stale.getConfirmation())
 
 			c.partitionAt(2)
 			restart(emptied)

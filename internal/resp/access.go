@@ -131,6 +131,7 @@ func (c *connection) awaitCurrentUsers() error {
 		err := check(c.getReceiveTime().Add(maxConfirmationWait))
 		if time.Since(startedAt) > backlogPeriod {
 			c.backlogReceivedAt, c.backlogEndsAt = c.receivedAt, time.Now().Add(backlogPeriod)
+			c.socket.isDrained = false // Input of the meantime must be read before the backlog ends.
 		}
 		return err
 	}

@@ -185,3 +185,26 @@ func TestLoadingNodeCallsNoPasswordWrong(t *testing.T) {
 		require.EqualValues(t, 2, site.servers[0].GetStatistics().FailedLoginCount)
 	}
 }
+
+func TestWaitForUsersCountsTowardLaterPacket(t *testing.T) {
+	users, err := security.NewUsers([]security.UserEntry{newUserEntry("operator", security.RoleAdmin)})
+	require.NoError(t, err)
+	deadlines := make(chan time.Time, 2)
+	site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(deadline time.Time) error {
+		if !deadline.IsZero() {
+			deadlines <- deadline
+			time.Sleep(2 * backlogPeriod)
+		}
+		return command.Error("LOADING cause")
+	}})
+	isDeadlineShared := false
+	for attempt := 0; attempt < 3 && !isDeadlineShared; attempt++ { // A stall of backlogPeriod separates the commands.
+		client := site.dialClusterPort(t, 0)
+		client.sendCommands("AUTH added secret")
+		firstDeadline := <-deadlines
+		client.sendCommands("AUTH added secret")
+		client.expectReplies("-LOADING cause", "-LOADING cause")
+		isDeadlineShared = firstDeadline.Equal(<-deadlines)
+	}
+	require.True(t, isDeadlineShared)
+}
