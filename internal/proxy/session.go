@@ -255,6 +255,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 func (s *session) writeReplies(data []byte) {
 	_ = s.client.SetWriteDeadline(time.Now().Add(writeTimeout)) // If it fails, so does the write.
 	_, err := s.client.Write(data)
+	s.abandonment.RecordReply()
 	if err != nil {
 		_ = s.client.Close() // The stream now lacks replies, so nothing more may be sent on it.
 	}

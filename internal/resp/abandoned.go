@@ -2,6 +2,7 @@ package resp
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 
 	"leasekv/internal/clock"
@@ -28,8 +29,11 @@ type AbandonmentDetector struct {
 
 	isAbandoned  bool
 	lastReadSize int
-	// resumedAt is the end of the last stall that has been evaluated. A close may be invisible until suspectedUntil.
-	resumedAt, suspectedUntil time.Time
+	// resumedAt is the end of the last stall that has been evaluated.
+	resumedAt time.Time
+	// While isSuspected, a close may be invisible. That ends maxResetDelay after firstReplyAt, which is nil without a reply.
+	isSuspected  atomic.Bool
+	firstReplyAt atomic.Pointer[time.Time]
 }
 
 // socketState is zero if it is unknown.
@@ -51,11 +55,18 @@ func (d *AbandonmentDetector) RecordRead(size int, waitStartedAt time.Time) {
 	d.evaluateStall(waitStartedAt, now)
 }
 
+// RecordReply follows a write to the socket. Unlike the other methods, it is safe for concurrent use.
+func (d *AbandonmentDetector) RecordReply() {
+	if d.isSuspected.Load() {
+		d.firstReplyAt.CompareAndSwap(nil, new(time.Now()))
+	}
+}
+
 // MayBeAbandoned reports whether a write that starts now must be refused.
 func (d *AbandonmentDetector) MayBeAbandoned() bool {
 	now := time.Now()
 	d.evaluateStall(now, now)
-	return d.isAbandoned || !d.suspectedUntil.IsZero()
+	return d.isAbandoned || d.isSuspected.Load()
 }
 
 func (d *AbandonmentDetector) evaluateStall(waitStartedAt, now time.Time) {
@@ -63,12 +74,14 @@ func (d *AbandonmentDetector) evaluateStall(waitStartedAt, now time.Time) {
 		if d.resumedAt = resumedAt; min(now.Sub(waitStartedAt), now.Sub(resumedAt)) < maxResumeDelay {
 			state := readSocketState(d.Socket)
 			if d.isAbandoned = d.isAbandoned || state.isClosed; d.lastReadSize+state.unreadSize >= minFullSocketSize {
-				d.suspectedUntil = now.Add(maxResetDelay)
+				d.firstReplyAt.Store(nil)
+				d.isSuspected.Store(true)
 			}
 		}
 	}
-	if !d.suspectedUntil.IsZero() && now.After(d.suspectedUntil) {
-		d.isAbandoned, d.suspectedUntil = d.isAbandoned || readSocketState(d.Socket).isClosed, time.Time{}
+	if repliedAt := d.firstReplyAt.Load(); d.isSuspected.Load() && repliedAt != nil && now.Sub(*repliedAt) > maxResetDelay {
+		d.isAbandoned = d.isAbandoned || readSocketState(d.Socket).isClosed
+		d.isSuspected.Store(false)
 	}
 }
 

@@ -24,20 +24,25 @@ func TestBackpressureDoesNotExpireTheWriteOfAHalfClosedConnection(t *testing.T) 
 	require.Greater(t, write[0].request.Deadline, testElapsedTime)
 }
 
-func TestOnlyTheBacklogOfAStallIsSuspected(t *testing.T) {
+func dialIdleSocket(t *testing.T) net.Conn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer listener.Close()
+	t.Cleanup(func() { require.NoError(t, listener.Close()) })
 	socket, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	defer socket.Close()
+	t.Cleanup(func() { require.NoError(t, socket.Close()) })
+	return socket
+}
+
+func TestOnlyTheBacklogOfAStallIsSuspected(t *testing.T) {
+	socket := dialIdleSocket(t)
 	now := time.Now()
 	minuteAgo := now.Add(-time.Minute)
 	isSuspected := func(state stallState, size int, waitStartedAt time.Time) bool {
 		detector := AbandonmentDetector{Socket: socket, Stalls: new(StallMonitor), lastReadSize: size}
 		detector.Stalls.state.Store(&state)
 		detector.evaluateStall(waitStartedAt, now)
-		return !detector.suspectedUntil.IsZero()
+		return detector.isSuspected.Load()
 	}
 	stalled, resumed := stallState{ranAt: minuteAgo}, stallState{ranAt: now, resumedAt: minuteAgo}
 	require.True(t, isSuspected(stalled, minFullSocketSize, minuteAgo), "a read before the first heartbeat")
@@ -46,4 +51,18 @@ func TestOnlyTheBacklogOfAStallIsSuspected(t *testing.T) {
 	require.False(t, isSuspected(resumed, minFullSocketSize, minuteAgo), "input after the stall")
 	require.False(t, isSuspected(resumed, minFullSocketSize, time.Time{}), "a connection after the stall")
 	require.False(t, isSuspected(stallState{ranAt: now}, minFullSocketSize, minuteAgo), "no stall")
+}
+
+// Only a reply makes the kernel of a client that has closed its socket reset the connection.
+func TestBacklogOfAStallIsSuspectedUntilAReplyIsSent(t *testing.T) {
+	t.Parallel()
+	detector := AbandonmentDetector{Socket: dialIdleSocket(t), Stalls: new(StallMonitor), lastReadSize: minFullSocketSize}
+	detector.Stalls.state.Store(&stallState{ranAt: time.Now().Add(time.Hour), resumedAt: time.Now()})
+	require.True(t, detector.MayBeAbandoned())
+	time.Sleep(maxResetDelay * 5 / 4)
+	require.True(t, detector.MayBeAbandoned(), "before the first reply")
+	detector.RecordReply()
+	time.Sleep(maxResetDelay * 5 / 4)
+	detector.RecordReply()
+	require.False(t, detector.MayBeAbandoned(), "maxResetDelay after the first reply")
 }

@@ -83,7 +83,7 @@ type connection struct {
 func newConnection(server *Server, transport net.Conn, id int64) *connection {
 	c := &connection{skippedKeyCount: drawSkipCount(), server: server, id: id, session: session{protocol: 2}}
 	c.socket.setTransport(transport, &server.options)
-	c.pipeline.server, c.pipeline.socket = server, &c.socket
+	c.pipeline.server, c.pipeline.socket, c.pipeline.abandonment = server, &c.socket, &c.abandonment
 	c.abandonment = AbandonmentDetector{Socket: transport, Stalls: &server.stalls}
 	c.routing.mapTime = server.getTime()
 	c.pipeline.queuedWrites.userCount, c.pipeline.waitingReads.userCount = &server.writerCount, &server.readerCount
@@ -259,6 +259,7 @@ func (c *connection) sendOutput() {
 		} else if backlogSize > 0 {
 			c.pipeline.enqueueReply([]byte{}, backlogSize)
 		}
+		c.abandonment.RecordReply()
 	}
 	c.output, c.replyOffset = c.output[:0], 0
 }

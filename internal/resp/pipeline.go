@@ -45,8 +45,9 @@ type pendingReply struct {
 // pipeline holds the commands of one connection that could not be answered at once. It submits their requests
 // in per-key order, and sends replies in command order. It starts goroutines only while it has work for them.
 type pipeline struct {
-	server *Server
-	socket *socket
+	server      *Server
+	socket      *socket
+	abandonment *AbandonmentDetector
 	// isBusy is set while any reply is unsent or any task unfinished. Only the connection's goroutine sets it, so when that goroutine
 	// finds it clear, no request is unfinished and no other goroutine writes to the socket.
 	isBusy         atomic.Bool
@@ -256,4 +257,5 @@ func (p *pipeline) writeReplies(batch []*pendingReply) {
 		p.hasWriteFailed = true
 		p.stopInput()
 	}
+	p.abandonment.RecordReply()
 }
