@@ -99,6 +99,9 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 	} else if l.node.lateSince.Load() != notLate {
 		l.node.lateSince.Store(notLate)
 	}
+	if len(reply) > maxRetainedSize {
+		l.largeReplyAt, l.largeReplySize = time.Now(), len(reply)
+	}
 	if s.addReply(a, l, reply); a.replyCount < len(a.requests) {
 		return true
 	}

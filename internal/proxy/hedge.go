@@ -107,7 +107,9 @@ func (s *session) handleLateBatch(b *readBatch) {
 	remaining := s.getAnswerDeadline(b.requests[0]).Sub(now)
 	if remaining <= 0 {
 		b.lastFailure = fmt.Errorf("no reply for %v", options.AnswerTimeout)
-		s.answerBatch(b, b.refusedReplies)
+		if !s.deferBehindTransfer(b) {
+			s.answerBatch(b, b.refusedReplies)
+		}
 		return
 	}
 	areNodesDown := true

@@ -61,6 +61,9 @@ type link struct {
 	attempts   []*attempt
 	isRejected bool
 	hasFailed  bool
+	// These describe the last reply above maxRetainedSize.
+	largeReplyAt   time.Time
+	largeReplySize int
 	// Until isEstablished, the last unsentCount attempts wait, from the first write on. After isExpired they are never sent.
 	isEstablished, isExpired bool
 	unsentCount              int
