@@ -35,6 +35,9 @@ type cursor struct {
 	uncopiedPages map[*page]struct{}
 	locations     []location       // Not returned yet.
 	segments      map[int]*segment // By slot.
+	// repairedEntries has the entries of openedIndex that a repair has moved since, by their former addresses. Store.writeMutex guards it.
+	repairedEntries map[logAddress]entry
+	openedIndex     *rangeIndex
 
 	// buffer has the bytes from bufferStart to the end of the first bufferedCount locations.
 	buffer        []byte
@@ -60,6 +63,7 @@ func (s *Store) OpenCursor(rangeID topology.RangeID, afterVersion uint64) (stora
 	for _, current := range c.index.iteratePages(0) {
 		c.uncopiedPages[current] = struct{}{}
 	}
+	c.openedIndex, c.repairedEntries = c.index, map[logAddress]entry{}
 	c.segments = make(map[int]*segment, len(s.segments)+len(s.coldSegments))
 	for _, held := range slices.Concat(s.segments, s.coldSegments) {
 		held.referenceCount.Add(1)
@@ -179,6 +183,9 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 		if err = encoded.verifyWrite(c.rangeID, source, &write); err != nil {
 			err = c.store.repairWrite(err, c.rangeID, c.segments[source.getSlot()], source, encoded, &write)
 		}
+		if err != nil && c.readRepairedWrite(source, encoded, &write) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return storage.Write{}, false, c.reportReadError(source, err)
@@ -186,6 +193,23 @@ func (c *cursor) Next() (write storage.Write, isValid bool, err error) {
 	c.locations, c.bufferedCount, c.prefetchedCount = c.locations[1:], c.bufferedCount-1, c.prefetchedCount-1
 	c.yielder.addWork(max(source.getSize(), minRecordWorkBytes))
 	return write, true, nil
+}
+
+// readRepairedWrite reads the record that has replaced the damaged one at source, unless its key has changed since.
+func (c *cursor) readRepairedWrite(source location, encoded record, write *storage.Write) bool {
+	s := c.store
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	repaired, isRepaired := c.repairedEntries[c.segments[source.getSlot()].getAddress(source.getOffset())]
+	if !isRepaired || s.getRange(c.rangeID) != c.openedIndex {
+		return false
+	}
+	current := c.openedIndex.findEntry(repaired.getFingerprint())
+	if current == nil || current.getVersion() != repaired.version {
+		return false
+	}
+	target := current.getLocation()
+	return target.getSize() == source.getSize() && s.readWrite(c.rangeID, s.slots[target.getSlot()].Load(), target, encoded, write) == nil
 }
 
 // reportReadError fails only the cursor if the damaged record has become garbage since the cursor was opened.

@@ -42,6 +42,7 @@ func getNextPageHash(hash uint64, depth uint8) uint64 { return (hash>>(64-depth)
 type rangeIndex struct {
 	directory      atomic.Pointer[directory]
 	tombstoneFloor atomic.Uint64
+	appliedTerm    atomic.Uint64 // That of state, for readers without writeMutex.
 	keyCount       atomic.Int64
 	keyBytes       atomic.Int64  // Of the records of the existing keys.
 	earliestExpiry atomic.Uint32 // A lower bound on that of each page.

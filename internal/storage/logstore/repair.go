@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -22,6 +23,8 @@ const (
 	maxRepairCount = 256
 	// maxMatchCount bounds the records of one RecordID, of which there are several only for chosen keys.
 	maxMatchCount = 8
+	// maxRepairAppendWait bounds a read's wait for the append of a fetched record, which a full disk delays indefinitely.
+	maxRepairAppendWait = 500 * time.Millisecond
 )
 
 // RecordID is what the index knows of a damaged record. It identifies the same bytes in another store.
@@ -58,9 +61,18 @@ func (id RecordID) matchesChecksum(candidate record) bool {
 // repairState lets several readers, and cursors that predate a repair, meet the same damage.
 type repairState struct {
 	mutex       sync.Mutex
-	records     map[logAddress]record
+	records     map[logAddress]*replacement
 	fetches     singleflight.Group // By address.
 	isScrubbing atomic.Bool
+	// overdueAppendCount appends have lasted for over maxRepairAppendWait.
+	overdueAppendCount atomic.Int32
+}
+
+// replacement is another store's copy of a damaged record.
+type replacement struct {
+	encoded record
+	// appendOnce replaces the damaged record. Until it has returned nil, the index may still refer to that.
+	appendOnce func() error
 }
 
 // ReadRecords returns the intact records that match id, for Options.FetchRecords of another store.
@@ -136,15 +148,45 @@ func (s *Store) repairWrite(readErr error, rangeID topology.RangeID, holder *seg
 	if !errors.Is(readErr, storage.ErrCorrupt) {
 		return readErr
 	}
-	if repaired := s.repairRecord(rangeID, holder, source); repaired != nil {
-		copy(encoded, repaired)
-		return encoded.decodeWrite(write)
+	fetched := s.findReplacement(rangeID, holder, source)
+	if fetched == nil {
+		return readErr
 	}
-	return readErr
+	s.appendWithTimeout(fetched)
+	copy(encoded, fetched.encoded)
+	return encoded.decodeWrite(write)
+}
+
+// appendWithTimeout leaves the record to a later repair while another append is overdue. An error fails the store.
+func (s *Store) appendWithTimeout(fetched *replacement) {
+	overdueCount, released := &s.repairs.overdueAppendCount, make(chan struct{})
+	if overdueCount.Load() > 0 || s.isClosing() {
+		return
+	}
+	timer := time.AfterFunc(maxRepairAppendWait, func() {
+		overdueCount.Add(1)
+		close(released)
+	})
+	s.workers.Go(func() {
+		if _ = fetched.appendOnce(); timer.Stop() {
+			close(released)
+		} else {
+			overdueCount.Add(-1)
+		}
+	})
+	<-released
 }
 
 // repairRecord appends and returns another store's copy of the damaged record at source, or returns nil.
 func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source location) record {
+	if fetched := s.findReplacement(rangeID, holder, source); fetched != nil && fetched.appendOnce() == nil {
+		return fetched.encoded
+	}
+	return nil
+}
+
+// findReplacement returns nil if no other store supplies the damaged record at source. It does not take writeMutex.
+func (s *Store) findReplacement(rangeID topology.RangeID, holder *segment, source location) *replacement {
 	r, address := &s.repairs, holder.getAddress(source.getOffset())
 	result, _, _ := r.fetches.Do(address.String(), func() (any, error) {
 		r.mutex.Lock()
@@ -158,39 +200,37 @@ func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source l
 		}
 		r.mutex.Lock()
 		if s.options.isSalvaging && len(r.records) >= maxRepairCount {
-			clear(r.records) // A cursor that needs one of them becomes outdated.
+			clear(r.records)
 		}
 		r.records[address] = repaired
 		r.mutex.Unlock()
-		if !s.isClosing() && r.isScrubbing.CompareAndSwap(false, true) {
-			s.workers.Go(func() {
-				defer r.isScrubbing.Store(false)
-				s.scrubNeighbors(holder, source.getOffset())
-			})
-		}
 		return repaired, nil
 	})
-	return result.(record)
+	return result.(*replacement)
 }
 
-// fetchReplacement is the part of repairRecord that runs once per record.
-func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, source location) record {
+func (s *Store) startScrub(holder *segment, offset int64) {
+	if r := &s.repairs; !s.isClosing() && r.isScrubbing.CompareAndSwap(false, true) {
+		s.workers.Go(func() {
+			defer r.isScrubbing.Store(false)
+			s.scrubNeighbors(holder, offset)
+		})
+	}
+}
+
+// fetchReplacement is the part of findReplacement that runs once per record.
+func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, source location) *replacement {
 	damaged, _ := findNextEntry(s.iterateRangeEntries(rangeID), holder, source.getOffset())
-	s.writeMutex.Lock()
 	index := s.findIndexOfRecord(&damaged, holder)
 	if index == nil || location(damaged.location) != source {
-		s.writeMutex.Unlock()
 		return nil
 	}
-	id := RecordID{Range: rangeID, Term: index.state.Applied.Term, ScanPosition: damaged.getFingerprint().getScanPosition(), Version: damaged.version}
-	s.writeMutex.Unlock()
+	id := RecordID{Range: rangeID, Term: index.appliedTerm.Load(), ScanPosition: damaged.getFingerprint().getScanPosition(), Version: damaged.version}
 	id.getTerm = func() uint64 {
-		s.writeMutex.Lock()
-		defer s.writeMutex.Unlock()
 		if s.findIndexOfRecord(&damaged, holder) != index {
 			return 0
 		}
-		return index.state.Applied.Term
+		return index.appliedTerm.Load()
 	}
 	stored := make([]byte, source.getSize())
 	if _, err := holder.file.ReadAt(stored, source.getOffset()); err == nil {
@@ -198,23 +238,36 @@ func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, sour
 	}
 	for _, fetched := range s.options.FetchRecords(id) {
 		var write storage.Write
-		if len(fetched) != source.getSize() || record(fetched).verifyWrite(rangeID, source, &write) != nil ||
-			newEntry(s.getFingerprint(write.Key), &write, source) != damaged.entry || s.replaceDamagedRecord(&damaged, holder, write) != nil {
+		encoded := record(slices.Clone(fetched))
+		if len(encoded) != source.getSize() || encoded.verifyWrite(rangeID, source, &write) != nil || newEntry(s.getFingerprint(write.Key), &write, source) != damaged.entry {
 			continue
 		}
-		slog.Error("replaced a damaged record by the copy of another node; check the disk", "path", s.getPath(holder.getName()), "offset", source.getOffset())
-		return slices.Clone(fetched)
+		return &replacement{encoded, sync.OnceValue(func() error {
+			err := s.replaceDamagedRecord(&damaged, holder, write)
+			if err == nil {
+				slog.Error("replaced a damaged record by the copy of another node; check the disk", "path", s.getPath(holder.getName()), "offset", source.getOffset())
+				s.startScrub(holder, source.getOffset())
+			}
+			return err
+		})}
 	}
 	return nil
 }
 
-// findIndexOfRecord returns nil unless the index still has expected, whose record is in holder. It requires writeMutex.
+// findIndexOfRecord returns nil unless the index still has expected, whose record is in holder.
 func (s *Store) findIndexOfRecord(expected *rangeEntry, holder *segment) *rangeIndex {
-	found := s.findEntry(indexKey{expected.rangeID, expected.getFingerprint()})
-	if found == nil || *found != expected.entry || s.slots[holder.slot].Load() != holder {
+	s.cache.mutex.Lock() // putRecord holds it while an entry is half written.
+	defer s.cache.mutex.Unlock()
+	index := s.getRange(expected.rangeID)
+	if index == nil {
 		return nil
 	}
-	return s.getRange(expected.rangeID)
+	for next := range index.getPage(expected.hash).iterateEntries() {
+		if next == expected.entry && s.slots[holder.slot].Load() == holder {
+			return index
+		}
+	}
+	return nil
 }
 
 // replaceDamagedRecord does nothing if an update has replaced the record meanwhile.
@@ -226,6 +279,11 @@ func (s *Store) replaceDamagedRecord(damaged *rangeEntry, holder *segment, write
 	}
 	if err == nil && s.findIndexOfRecord(damaged, holder) != nil {
 		_, err = s.appendBatch([]storage.Update{{Range: damaged.rangeID, Writes: []storage.Write{write}}})
+		for c := range s.cursorOpenTimes {
+			if c.openedIndex == s.getRange(damaged.rangeID) {
+				c.repairedEntries[holder.getAddress(location(damaged.location).getOffset())] = damaged.entry
+			}
+		}
 	}
 	return s.recordFailure("repair a record", err)
 }

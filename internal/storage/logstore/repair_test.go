@@ -227,3 +227,37 @@ func TestRepairOfSeparateRegionsEndsWithinAnswerTime(t *testing.T) {
 		assert.Less(knownissue.ExpectFailure(t, "repairs-exceed-answer-time"), measureRepairs(t, damaged, intact, damaged.store.segments, 1), 4*time.Second)
 	})
 }
+
+func TestReadOfDamagedRecordDoesNotWaitForFullDisk(t *testing.T) {
+	damaged, _ := newDamagedHarness(t)
+	store, result := damaged.store, make(chan storage.Record, 1)
+	store.writeMutex.Lock() // An append holds it while it waits for space.
+	go func() {
+		read, _, err := store.Get(0, getKey(95), nil)
+		assert.NoError(t, err)
+		result <- read
+	}()
+	select {
+	case read := <-result:
+		assert.Equal(t, make([]byte, 200), read.Value)
+	case <-time.After(10 * time.Second):
+		t.Error("the read waits for the append")
+	}
+	store.writeMutex.Unlock()
+	store.workers.Wait()
+	finishBackgroundWork(t, store)
+	store.options.FetchRecords = nil
+	damaged.Restart()
+	requireValue(t, damaged.store, 95, make([]byte, 200))
+}
+
+func TestCollectionStoresRecordThatAReadOnlyFetched(t *testing.T) {
+	damaged, _ := newDamagedHarness(t)
+	damaged.store.repairs.overdueAppendCount.Add(1)
+	requireValue(t, damaged.store, 95, make([]byte, 200))
+	finishBackgroundWork(t, damaged.store)
+	damaged.store.workers.Wait()
+	damaged.store.options.FetchRecords = nil
+	damaged.Restart()
+	requireValue(t, damaged.store, 95, make([]byte, 200))
+}

@@ -167,9 +167,17 @@ func TestSalvagedStoreHasNoRepairLimit(t *testing.T) {
 	damaged.store.options.FetchRecords = intact.store.ReadRecords
 	damaged.store, err = damaged.salvageStore(damaged.fileSystem)
 	require.NoError(t, err)
+	earlier, err := damaged.store.OpenCursor(0, 0)
+	require.NoError(t, err)
+	defer earlier.Close()
 	keys, _, err := damaged.store.ScanKeys(0, 0, keyCount)
 	require.NoError(t, err)
 	require.Len(t, keys, keyCount)
+	for index := range keyCount {
+		write, _, err := earlier.Next()
+		require.NoError(t, err, "a cursor that predates the repairs")
+		require.Equal(t, getKey(index), write.Key)
+	}
 }
 
 func TestDamagedSyncMarkDiscardsNoDurableLog(t *testing.T) {

@@ -166,7 +166,7 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		options: options, fileSystem: options.getFileSystem(), directory: directory,
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
-		summarySignal: make(signal, 1), closing: make(chan struct{}), repairs: repairState{records: map[logAddress]record{}}, cursorOpenTimes: map[*cursor]time.Time{},
+		summarySignal: make(signal, 1), closing: make(chan struct{}), repairs: repairState{records: map[logAddress]*replacement{}}, cursorOpenTimes: map[*cursor]time.Time{},
 	}
 	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.summaries.yielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
 		*y = s.newYielder()

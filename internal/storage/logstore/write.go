@@ -250,6 +250,7 @@ func (s *Store) applyHeader(header *updateHeader) {
 	}
 	if header.state.Applied != (storage.Position{}) {
 		index.state.Applied = header.state.Applied
+		index.appliedTerm.Store(header.state.Applied.Term)
 	}
 	if header.state.Metadata != nil {
 		s.metadataBytes += int64(len(header.state.Metadata) - len(index.state.Metadata))
