@@ -10,6 +10,8 @@
 and the node learned of them from another non-voter in 2 s.
 If every peer has been replaced, a node that no majority answers asks one peer's admin port every 5 s. It adopts a newer configuration of its cluster from a replacement with the same name, whose certificate it already trusts.
 
-**What remains** is `node-knows-no-current-peer`: no replacement has a known name and address. Trusting any certificate of the CA would let a removed node supply the configuration.
+That peer must be ready. A tester showed that a voter otherwise adopted a configuration that `recover` had abandoned, and expelled a current voter (`TestNodeFetchesNoConfigurationFromAPeerThatIsNotReady`).
+
+**What remains** is `node-knows-no-current-peer`: the node has an empty disk, and so no cluster ID to compare, or no replacement has a known name and address. Trusting any certificate of the CA would let a removed node supply the configuration.
 
 **Tests.** `TestNodeRejoinsAfterEveryPeerWasReplaced`, the expected failure `TestNodeRejoinsAfterEveryPeerWasReplacedAtAnotherAddress`, and `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheMissingWitness` shows that the refusal leaves a way to repair a failed voter.

@@ -19,7 +19,7 @@ import (
 )
 
 // startNodeWithReplacedPeers leaves a-0 with a data directory and a cluster.toml from before the replacement of both other nodes.
-func startNodeWithReplacedPeers(t *testing.T, changesAddresses bool) *deployment {
+func startNodeWithReplacedPeers(t *testing.T, changesAddresses bool, stoppedNames ...string) *deployment {
 	d := startDeployment(t, []string{"a", "b", "c"})
 	dataDirectory, backupDirectory := filepath.Join(d.directory, fmt.Sprint("data-", d.processes["a-0"].id)), t.TempDir()
 	originalFile := d.swapConfigFile(nil)
@@ -35,7 +35,9 @@ func startNodeWithReplacedPeers(t *testing.T, changesAddresses bool) *deployment
 		}
 		d.changeMembership([]string{name}, arguments...)
 	}
-	d.stopNode("a-0", syscall.SIGKILL)
+	for _, name := range append(stoppedNames, "a-0") {
+		d.stopNode(name, syscall.SIGKILL)
+	}
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(backupDirectory)))
 	d.startNodeWithConfig("a-0", originalFile)
@@ -56,4 +58,14 @@ func TestNodeRejoinsAfterEveryPeerWasReplacedAtAnotherAddress(t *testing.T) {
 	assert.Eventually(knownissue.ExpectFailure(t, "node-knows-no-current-peer"), func() bool {
 		return admin.QueryNodes(t.Context(), nodes, admin.NewToolConnector(configuration), time.Second)[0].Problem == ""
 	}, 12*time.Second, 200*time.Millisecond)
+}
+
+// A recovery may have abandoned the configuration of a node without a majority.
+func TestNodeFetchesNoConfigurationFromAPeerThatIsNotReady(t *testing.T) {
+	t.Parallel()
+	configuration := startNodeWithReplacedPeers(t, false, "b-0").loadConfig()
+	time.Sleep(12 * time.Second) // a-0 has asked both peers.
+	state := admin.QueryNodes(t.Context(), []topology.Node{*configuration.Cluster.FindNode("a-0")}, admin.NewToolConnector(configuration), time.Minute)[0].Status
+	require.NotNil(t, state)
+	require.EqualValues(t, 1, state.ConfigVersion)
 }

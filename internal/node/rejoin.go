@@ -23,6 +23,9 @@ func (s *server) fetchMissedConfiguration(ctx context.Context, attemptNumber int
 	if state == nil || state.ClusterID != topology.FormatID(s.directory.GetClusterID()) || state.ConfigurationID.Rank <= held.GetID().Rank {
 		return
 	}
+	if state.CheckReady() != nil || state.LeasedRangeCount == 0 {
+		return // A recovery can abandon a configuration of a higher rank. Leases show that a majority still uses it.
+	}
 	cluster, err := membership.QueryCluster(ctx, &peer, s.getConnector())
 	if err != nil || cluster.GetID() != state.ConfigurationID || cluster.GetNode(peer.ID) != nil {
 		return
