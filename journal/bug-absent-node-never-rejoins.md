@@ -8,10 +8,11 @@
 
 **Fix.** The refusal in [bug-recover-leaves-two-sides-serving.md](bug-recover-leaves-two-sides-serving.md) prevents the second replacement. With three non-voter sites all replacements are accepted,
 and the node learned of them from another non-voter in 2 s.
-If every peer has been replaced, a node that no majority answers asks one peer's admin port every 5 s. It adopts a newer configuration of its cluster from a replacement with the same name, whose certificate it already trusts.
 
-That peer must be ready. A tester showed that a voter otherwise adopted a configuration that `recover` had abandoned, and expelled a current voter (`TestNodeFetchesNoConfigurationFromAPeerThatIsNotReady`).
+**What remains** is `node-knows-no-current-peer`: if those are later replaced too, the node must be started with the current `cluster.toml`.
 
-**What remains** is `node-knows-no-current-peer`: the node has an empty disk, and so no cluster ID to compare, or no replacement has a known name and address. Trusting any certificate of the CA would let a removed node supply the configuration.
+**Tried and undone.** A node that no majority answered fetched a newer configuration of its cluster from the admin port of a replacement with a known name and address. It then rejoined.
+But a tester showed that a voter adopted a configuration that `recover` had abandoned, and expelled the voter with the only copy of 200 acknowledged writes.
+Requiring a ready peer passed that test, but a majority of the abandoned side can be ready too. The outage of one node is the lesser bug.
 
-**Tests.** `TestNodeRejoinsAfterEveryPeerWasReplaced`, the expected failure `TestNodeRejoinsAfterEveryPeerWasReplacedAtAnotherAddress`, and `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheMissingWitness` shows that the refusal leaves a way to repair a failed voter.
+**Tests.** The expected failure `TestNodeRejoinsAfterEveryPeerWasReplaced`, and `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheMissingWitness` shows that the refusal leaves a way to repair a failed voter.

@@ -42,20 +42,19 @@ func (s *server) startMembership() (func() error, error) {
 }
 
 // watchMembership adopts the table in the local copy of the record, if this node has one, and continues an
-// interrupted change. It sends no message unless a change is in progress or no majority answers.
+// interrupted change. It sends no message unless a change is in progress.
 func (s *server) watchMembership(ctx context.Context) {
 	ticker := time.NewTicker(membershipPollInterval)
 	defer ticker.Stop()
 	var adoptedVersion uint64
 	var isChanging bool
 	resumer := &membership.Resumer{Nodes: localMembership{s}}
-	for pollCount := 0; ; pollCount++ {
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		s.fetchMissedConfiguration(ctx, pollCount)
 		stored, _ := s.readLocalMembership()
 		if stored.Exists && stored.Version != adoptedVersion {
 			record, err := s.adoptMembership(stored.Value)
