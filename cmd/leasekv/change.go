@@ -68,7 +68,7 @@ func (f *changeFlags) runRequest(ctx context.Context, output io.Writer, request 
 				return nil
 			}
 			if err := f.updateFile(cluster); err != nil {
-				return err
+				return wrapConfigUpdateError(err, f.ConfigPath, cluster, "run leasekv node resume")
 			}
 			for _, node := range written.Nodes {
 				if cluster.GetNode(node.ID) == nil {
@@ -95,6 +95,12 @@ func (f *changeFlags) updateFile(cluster *topology.Cluster) error {
 		return err
 	}
 	return config.WriteForCluster(f.ConfigPath, current, cluster)
+}
+
+// wrapConfigUpdateError reports that the nodes have cluster, although the update of the file at path failed with err.
+func wrapConfigUpdateError(err error, path string, cluster *topology.Cluster, nextStep string) error {
+	return fmt.Errorf("the cluster has membership version %d, but the update of %s failed: %w\n"+
+		"the change is not undone; make the directory of that file writable, and %s", cluster.Version, path, err, nextStep)
 }
 
 func (f *changeFlags) formatEvent(event changeEvent, configuration *config.Config) string {

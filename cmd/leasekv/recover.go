@@ -115,7 +115,10 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 		return err
 	}
 	fmt.Fprintf(r.textOutput, "Writing membership version %d to %s.\n", r.client.Cluster.Version, r.ConfigPath)
-	return config.WriteForCluster(r.ConfigPath, configuration, r.client.Cluster)
+	if err := config.WriteForCluster(r.ConfigPath, configuration, r.client.Cluster); err != nil {
+		return wrapConfigUpdateError(err, r.ConfigPath, r.client.Cluster, "repeat this command, which has resumed no range yet")
+	}
+	return nil
 }
 
 // removeDestroyedNodes changes only the client's configuration.
