@@ -261,3 +261,24 @@ func TestCollectionStoresRecordThatAReadOnlyFetched(t *testing.T) {
 	damaged.Restart()
 	requireValue(t, damaged.store, 95, make([]byte, 200))
 }
+
+func TestStoreSuppliesRecordsWhileAppendWaitsForFullDisk(t *testing.T) {
+	damaged, intact := newDamagedHarness(t)
+	readDone := make(chan struct{})
+	intact.store.writeMutex.Lock() // An append holds it while it waits for space.
+	go func() {
+		defer close(readDone)
+		read, _, err := damaged.store.Get(0, getKey(95), nil)
+		assert.NoError(t, err)
+		assert.Equal(t, make([]byte, 200), read.Value)
+	}()
+	marker := knownissue.ExpectFailure(t, "waiting-repair-blocks-supply")
+	select {
+	case <-readDone:
+	case <-time.After(2 * maxRepairAppendWait):
+		marker.Errorf("ReadRecords waits for the append")
+	}
+	intact.store.writeMutex.Unlock()
+	<-readDone
+	damaged.store.workers.Wait()
+}
