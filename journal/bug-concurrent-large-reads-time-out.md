@@ -6,8 +6,11 @@
 
 **Cause.** A batch's 4 s also ran while its link was busy with earlier replies.
 
-**Fix.** An overdue batch whose link has delivered a reply of over 64 KiB in the last 2 s is answered as far as it has replies, and the rest is repeated. Two runs then had no error.
+**Fix.** An overdue batch keeps waiting while its link has delivered a reply of over 64 KiB in the last 2 s. Two runs then had no error.
 
-**Cost.** Such a read can take longer than 4 s, as under a node's backpressure.
+The first fix repeated such a batch instead. The same tester showed that this congests a link of 100 Mbit/s: 100 reads of 1 MiB moved up to 596 MiB, and took 48 s or more.
+They now move 203 MiB in 17 s, without an error (two runs). Directly at a node they take 8.4 s.
 
-**Test.** `TestReadsBehindASlowTransferOfLargeRepliesAreRepeated`.
+**Cost.** Such a read can take longer than 4 s, as under a node's backpressure. Reads behind smaller replies still get `TRYAGAIN` after 4 s.
+
+**Test.** `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt`.

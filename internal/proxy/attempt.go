@@ -100,7 +100,7 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 		l.node.lateSince.Store(notLate)
 	}
 	if len(reply) > maxRetainedSize {
-		l.largeReplyAt, l.largeReplySize = time.Now(), len(reply)
+		l.largeReplyAt = time.Now()
 	}
 	if s.addReply(a, l, reply); a.replyCount < len(a.requests) {
 		return true

@@ -33,23 +33,6 @@ func (s *session) truncateAttempt(a *attempt, l *link, replySize int) {
 	s.finishAttempt(a.batch, l, append([][]byte{}, s.releaseReplies(a)...))
 }
 
-// deferBehindTransfer reports whether b is overdue because a link is busy with large replies. If so, it answers the
-// reads that have a reply there, and defers the others.
-func (s *session) deferBehindTransfer(b *readBatch) bool {
-	for _, l := range b.waitingLinks {
-		if l.largeReplyAt.After(b.startedAt) && time.Since(l.largeReplyAt) < s.proxy.options.AnswerTimeout/2 {
-			replies := [][]byte{}
-			if len(l.attempts) > 0 && l.attempts[0].batch == b {
-				replies = append(replies, l.attempts[0].replies...)
-			}
-			b.successors.replySize = l.largeReplySize
-			s.answerBatch(b, replies)
-			return true
-		}
-	}
-	return false
-}
-
 // deferReads queues the reads that b has left unanswered.
 func (s *session) deferReads(b *readBatch, answeredCount int) {
 	requests := slices.Concat(b.requests[answeredCount:], b.successors.requests)

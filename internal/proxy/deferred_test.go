@@ -113,18 +113,18 @@ func TestLargeReadsBehindAWriteOfTheirSlotSucceed(t *testing.T) {
 	assert.False(knownissue.ExpectFailure(t, "proxy-discards-large-replies"), isErrorReply(reply))
 }
 
-func TestReadsBehindASlowTransferOfLargeRepliesAreRepeated(t *testing.T) {
+func TestReadsBehindASlowTransferOfLargeRepliesWaitForIt(t *testing.T) {
 	t.Parallel()
 	c := startProxy(t, Options{AnswerTimeout: withShortTimeout.AnswerTimeout, HedgeDelay: withShortTimeout.AnswerTimeout})
 	const readCount = 20
 	commands := append(slices.Repeat([]string{"GET bar"}, readCount), "GET b")
 	client := c.connectClient(commands...)
 	slow := c.nodes[0].expectCommands(commands...)
-	c.serveCommands(encodeLargeReply)
 	for _, text := range commands {
 		_, err := slow.connection.Write(encodeLargeReply(text))
 		require.NoError(t, err)
 		time.Sleep(withShortTimeout.AnswerTimeout / (readCount - 3))
 	}
+	c.expectNoCommand()
 	client.expectReplies(append(slices.Repeat([]string{"$100000 GET bar "}, readCount), "$100000 GET b ")...)
 }

@@ -61,9 +61,8 @@ type link struct {
 	attempts   []*attempt
 	isRejected bool
 	hasFailed  bool
-	// These describe the last reply above maxRetainedSize.
-	largeReplyAt   time.Time
-	largeReplySize int
+	// largeReplyAt is the time of the last reply above maxRetainedSize.
+	largeReplyAt time.Time
 	// Until isEstablished, the last unsentCount attempts wait, from the first write on. After isExpired they are never sent.
 	isEstablished, isExpired bool
 	unsentCount              int
