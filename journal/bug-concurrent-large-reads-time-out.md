@@ -14,3 +14,5 @@ They now move 203 MiB in 17 s, without an error (two runs). Directly at a node t
 **Cost.** Such a read can take longer than 4 s, as under a node's backpressure. Reads behind smaller replies still get `TRYAGAIN` after 4 s.
 
 **Test.** `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt`.
+
+That wait exceeds the promised 4 s, which the test marks as the known issue `proxy-large-reads-exceed-answer-timeout`. Within 4 s, the only possible answer is a refusal.

@@ -1,6 +1,6 @@
 # What the bug fixes cost together
 
-Each `bug-*.md` has its own cost in availability and formats. Without a fault, the fixes have no measurable cost in speed.
+Each `bug-*.md` has its own cost in availability and formats. Without a fault, latency is unchanged, a write takes about 8% more CPU at 1,500 in flight, and bulk loads across the WAN are slower.
 
 15a9483 and the fixed code ran alternately, three times each, on two otherwise idle 32-core AMD EPYC virtual machines. The commands are `scripts/measure.sh` for world40,
 as in docs/benchmarks.md, and `scripts/compare-writes.sh leasekv`. No request failed.
@@ -13,6 +13,22 @@ as in docs/benchmarks.md, and `scripts/compare-writes.sh leasekv`. No request fa
 
 The machine matters more than the commit: on a third, 15a9483 had a check p99 of 2.14, 3.30 and 2.00 ms, and a write p50 of 524, 532 and 524 ms.
 These runs have no TLS, so they omit the confirmation of users at each command. They also omit the proxy, and a sole voter's second fsync.
+
+## With write windows, stamp files and summaries
+
+The same method, with runs of 30 s. The first four rows are of 1201470, and the others of 85edc54. In those the host withheld 75, 294 and 0 CPU seconds from the runs of 15a9483, and 392, 75 and 1 from the others, so only the last pair compares well.
+
+| | 15a9483 | Fixed code |
+|---|---|---|
+| Check p99 at the worst site, ms | 2.24, 2.11, 2.03 | 2.53, 2.02, 2.02 |
+| Write p50, ms | 524 | 524 |
+| Thousands of writes a second, 1,500 in flight | 40.9, 49.3, 50.1 | 49.3, 50.1, 49.7 |
+| µs of CPU a write | 76, 61, 61 | 67, 66, 64 |
+| Thousands of writes a second, 12,000 in flight | 86, 27, 120 | 69, 129, 152 |
+| The same with 4,096 ranges | 74, 75, 106 | 19, 90, 102 |
+| The same with 2 CPUs a node | 33, 14, 70 | 21, 59, 55 |
+
+On a busy machine, an independent tester (a model) measured imports and a restore across emulated WAN delays at up to 2.3 times the duration of 15a9483. The run on 110 machines has not been repeated with the write windows.
 
 ## A store of real size
 

@@ -120,6 +120,7 @@ func TestReadsBehindASlowTransferOfLargeRepliesWaitForIt(t *testing.T) {
 	commands := append(slices.Repeat([]string{"GET bar"}, readCount), "GET b")
 	client := c.connectClient(commands...)
 	slow := c.nodes[0].expectCommands(commands...)
+	forwardedAt := time.Now()
 	for _, text := range commands {
 		_, err := slow.connection.Write(encodeLargeReply(text))
 		require.NoError(t, err)
@@ -127,4 +128,5 @@ func TestReadsBehindASlowTransferOfLargeRepliesWaitForIt(t *testing.T) {
 	}
 	c.expectNoCommand()
 	client.expectReplies(append(slices.Repeat([]string{"$100000 GET bar "}, readCount), "$100000 GET b ")...)
+	assert.Less(knownissue.ExpectFailure(t, "proxy-large-reads-exceed-answer-timeout"), time.Since(forwardedAt), withShortTimeout.AnswerTimeout)
 }
