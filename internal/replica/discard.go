@@ -17,6 +17,7 @@ func (e *Engine) DiscardOutdatedCopies(rangeIDs []topology.RangeID) (discardedCo
 	for _, rangeID := range rangeIDs {
 		if r := e.replicas[rangeID].Load(); r != nil && r.canDiscardCopy() {
 			r.discardState()
+			r.discardUpdate.Store(new(r.buildClearUpdate()))
 			r.discardedBatchNumber.Store(e.batchNumber)
 			r.followSource()
 			discardedCount++
@@ -51,7 +52,7 @@ func (e *Engine) applyBatch(updates []storage.Update, batchNumber uint64) error 
 			var clears []storage.Update
 			for rangeID := range topology.RangeID(len(e.replicas)) {
 				if e.isBatchDiscarded(rangeID, batchNumber) && store.CountKeys(rangeID) > 0 {
-					clears = append(clears, storage.Update{Range: rangeID, Clear: true})
+					clears = append(clears, *e.replicas[rangeID].Load().discardUpdate.Load())
 				}
 			}
 			if len(clears) > 0 {

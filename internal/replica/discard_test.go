@@ -9,6 +9,7 @@ import (
 	"leasekv/internal/capacity"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/topology"
+	"leasekv/internal/transport"
 )
 
 func TestDiscardedCopySkipsQueuedUpdates(t *testing.T) {
@@ -73,4 +74,29 @@ func TestPausedVoterIsNotReadyWhileTheOthersAcceptWrites(t *testing.T) {
 			require.Equal(t, expected, c.nodes[index].engine.GetStatus().IsReady, "node index %d with isPaused %v", index, test.isPaused)
 		}
 	}
+}
+
+// The store clears a discarded range before the batches that were queued earlier, and the process may end between them.
+func TestVoterThatRestartsDuringDiscardAcknowledgesNoEntry(t *testing.T) {
+	c := newTestCluster(t)
+	paused, origin := c.findNode(consensus.Follower), c.nodes[testVoterCount]
+	c.setLinks(linkDelayed, transport.SnapshotChannel, c.nodes, listNodes(paused))
+	c.runFor(10 * time.Second)
+	paused.blockQueue(StateQueue)
+	host := paused.engine.options.Host.(*blockingHost)
+	origin.submitSet([]byte("active"))
+	c.runFor(time.Second)
+	paused.engine.SetStoragePaused(true)
+	origin.submitSet([]byte("limited"))
+	c.runUntil("the discard", func() bool { return paused.engine.DiscardOutdatedCopies([]topology.RangeID{0}) == 1 })
+	host.deferred[0]()
+	require.Zero(t, paused.store.CountKeys(0))
+	require.NoError(t, paused.startEngine())
+	reply := origin.submitSet([]byte("frozen"))
+	last := paused.getVoter().log.GetLast()
+	c.runFor(8 * time.Second)
+	require.Equal(t, "+OK\r\n", *reply)
+	require.Equal(t, last, paused.getVoter().log.GetLast())
+	clear(c.links)
+	c.requireConvergence()
 }

@@ -109,12 +109,14 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 // clearedCopyMetadata, without an applied position, tells a restarted voter that it has given up its copy and not lost it.
 var clearedCopyMetadata = []byte{0}
 
-func (r *replica) queueClear() {
+func (r *replica) queueClear() { r.engine.queueUpdate(r.buildClearUpdate()) }
+
+func (r *replica) buildClearUpdate() storage.Update {
 	update := storage.Update{Range: r.id, Clear: true}
 	if r.voter != nil && r.hasHadCopy {
 		update.Metadata = clearedCopyMetadata
 	}
-	r.engine.queueUpdate(update)
+	return update
 }
 
 // loadClearedState removes the keys of an interrupted whole snapshot. No other one follows if the range has moved.

@@ -23,6 +23,7 @@ type replica struct {
 	isLeader atomic.Bool
 	// discardedBatchNumber is the last batch of updates before DiscardOutdatedCopies discarded the copy.
 	discardedBatchNumber atomic.Uint64
+	discardUpdate        atomic.Pointer[storage.Update] // The Clear that replaces those batches. It is stored first.
 
 	isChanged, isActive, isTimed                        bool // Membership of the engine's lists.
 	needsReconciliation, needsReroute, needsLeaseUpdate bool
