@@ -14,6 +14,9 @@ A second tester (a model) showed that such voters cleared their keys for the sna
 The damaged bytes could also decode: 576 of 12.9 million windows of 90 bytes of a synthetic hint did. Decoding now rejects trailing bytes, which left 11, and unsorted members of version 1.
 The other users of `recordReader` were read for the same mistake, and none has it.
 
-**Test.** `TestHintLargerThanReadBufferKeepsMetadata`, `TestOpenRestoresDamagedMetadataFromLog`, `TestRangeWithInvalidMetadataIsFetchedAgain`, `TestRangeWithInvalidMetadataAtEveryVoterIsResumed`, `TestDecodeMetadataRejectsBytesThatNoReleaseWrites`, `TestRecoverResumesRangesWithoutMetadata` and `TestLargeStoreReplaysItsHints` (tag `long`), and the model test of [the purge](bug-purge-during-collection.md).
+A downgrade would have met the bug at its first start. Hints now have a record kind that `15a9483` ignores, and a start replaces the hints of that release after it has used them.
+That release still writes hints of its own, so its later restarts have the bug unless `store/*.hint` is deleted before each.
 
-**Cost.** One copy per metadata record of a hint; not measured.
+**Test.** `TestStoreKeepsNoHintThatEarlierReleaseReplays`, `TestHintLargerThanReadBufferKeepsMetadata`, `TestOpenRestoresDamagedMetadataFromLog`, `TestRangeWithInvalidMetadataIsFetchedAgain`, `TestRangeWithInvalidMetadataAtEveryVoterIsResumed`, `TestDecodeMetadataRejectsBytesThatNoReleaseWrites`, `TestRecoverResumesRangesWithoutMetadata` and `TestLargeStoreReplaysItsHints` (tag `long`), and the model test of [the purge](bug-purge-during-collection.md).
+
+**Cost.** One copy per metadata record of a hint, and the first start after a downgrade reads the whole log since the checkpoint; not measured.

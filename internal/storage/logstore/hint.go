@@ -129,8 +129,11 @@ func (s *Store) appendIndexChanges(hint []byte, source *segment, reader *recordR
 // readHint returns nil unless the segment has a valid hint.
 func (s *Store) readHint(replayed *segment) record {
 	content, err := disk.ReadPrefix(s.fileSystem, s.getPath(replayed.getHintName()), maxUpdateBytes)
+	if err != nil || !record(content).isValid() {
+		return nil
+	}
 	var size, digest uint64
-	if err != nil || !record(content).isValid() || record(content).decodeIntegers(hintKind, &size, &digest) != nil {
+	if record(content).decodeIntegers(hintKind, &size, &digest) != nil && record(content).decodeIntegers(legacyHintKind, &size, &digest) != nil {
 		return nil
 	}
 	if sample, err := sampleSegment(replayed.file, replayed.size); err != nil || sample != (segmentSample{int64(size), digest}) {

@@ -87,3 +87,29 @@ func TestHintsRestoreIndex(t *testing.T) {
 	}
 	require.Greater(t, hintCount, 100)
 }
+
+// Release 15a9483 damages metadata in the replay of a hint of kind 12, and reads the segment instead of any other hint.
+func TestStoreKeepsNoHintThatEarlierReleaseReplays(t *testing.T) {
+	const releasedKind = 12
+	h := newHarness(t, true)
+	require.NoError(t, h.store.Apply([]storage.Update{{Metadata: []byte("metadata"), Writes: buildWrites(0, 2000, storage.Record{Version: 1, Exists: true})}, {}}))
+	expected := getRangeContents(h.store)
+	for _, isSegmentDamaged := range []bool{false, true} {
+		require.NoError(t, errors.Join(h.store.Sync(), h.store.writeHints()))
+		sealed := h.store.segments[0]
+		path := h.store.getPath(sealed.getHintName())
+		hint, err := disk.ReadFile(h.fileSystem, path)
+		require.NoError(t, err)
+		require.NotEqualValues(t, releasedKind, record(hint).getKind())
+
+		beginRecord(hint[:0], releasedKind, 0) // As before an upgrade.
+		finishRecord(hint)
+		if isSegmentDamaged { // Open then succeeds only if it replays the hint.
+			_, err = sealed.file.WriteAt([]byte("damage"), sealed.size/2)
+		}
+		require.NoError(t, errors.Join(err, disk.ReplaceFile(h.fileSystem, path, hint, disk.PrivateFileMode)))
+		h.Restart()
+		storagetest.RequireEqual(t, "index", getRangeContents(h.store), expected)
+		require.Empty(t, h.listHintPaths())
+	}
+}

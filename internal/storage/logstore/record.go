@@ -45,8 +45,9 @@ const (
 	moveKind                                  // The entry of a record that garbage collection has copied.
 	ownerKind                                 // storage.Owner. Since format 2 it is the second record of a checkpoint, and the first of any other file.
 	manifestKind                              // number[8] size[8] digest[8] for each segment
-	hintKind                                  // The segment's size[8] and digest[8], then update and move records. It is the only record of a hint file.
+	legacyHintKind                            // As hintKind. Release 15a9483 damages metadata when it replays this kind, and ignores the other.
 	summaryKind                               // The log addresses of its start[8] and end[8], then records as in hintKind.
+	hintKind                                  // The segment's size[8] and digest[8], then update and move records. It is the only record of a hint file.
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

@@ -134,7 +134,7 @@ func (s *Store) openSyncMark() (markAddress uint64, err error) {
 	mark, err := (&recordReader{file: s.syncMarkFile}).readAfterOwner()
 	if err == nil {
 		err = mark.decodeIntegers(syncMarkKind, &markAddress)
-	} else if errors.Is(err, errInvalidRecord) { // The mark is not synced.
+	} else if errors.Is(err, errInvalidRecord) { // The last write of the mark may be torn.
 		err = nil
 	} else if errors.Is(err, syscall.EIO) {
 		err = s.syncMarkFile.Truncate(0)
@@ -218,7 +218,9 @@ func (s *Store) replaySegments() (endAddress logAddress, _ error) {
 func (s *Store) replaySegment(replayed *segment, reader *recordReader, batch *replayedBatch) (logAddress, error) {
 	batch.slot = replayed.slot
 	if hint := s.readHint(replayed); hint != nil {
-		s.hintedNumber = replayed.number
+		if hint.getKind() == hintKind { // Otherwise truncateLog removes it, so that a downgrade does not replay it.
+			s.hintedNumber = replayed.number
+		}
 		return replayed.getAddress(replayed.size), s.applyHint(hint, batch)
 	}
 	reader.file, reader.chunkBytes = &prefetchingReader{file: replayed.file, distance: 8 * readChunkBytes}, 0
