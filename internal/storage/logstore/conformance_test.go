@@ -54,6 +54,11 @@ func (h *harness) Crash(random *rand.Rand) {
 func (h *harness) PurgeTombstones() {
 	for range 2 {
 		h.now = h.now.Add(2 * tombstoneRetention)
+		h.store.writeMutex.Lock()
+		for opened := range h.store.cursorOpenTimes { // A slow cursor would defer the purge.
+			h.store.cursorOpenTimes[opened] = h.now
+		}
+		h.store.writeMutex.Unlock()
 		require.NoError(h.t, h.store.purgeOldTombstones(h.now))
 	}
 }

@@ -56,6 +56,9 @@ type rangeIndex struct {
 	sampledAt                 time.Time
 	lowestNewTombstoneVersion uint64    // Of those that were written since sampledAt.
 	cursors                   []*cursor // Those that have pages left to copy.
+	// cursorRetention is the minimum retention of tombstones until cursorRetentionEnd, for the readers of slow cursors.
+	cursorRetention    time.Duration
+	cursorRetentionEnd time.Time
 }
 
 func newRangeIndex() *rangeIndex {

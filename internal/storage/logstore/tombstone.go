@@ -49,9 +49,16 @@ func (s *Store) purgeOldTombstones(now time.Time) (err error) {
 
 // detectSlowCursor requires writeMutex.
 func (s *Store) detectSlowCursor(now time.Time) {
-	for _, openedAt := range s.cursorOpenTimes {
-		if now.Sub(openedAt) >= slowCursorAge {
-			s.slowCursorSeenAt = now
+	for c, openedAt := range s.cursorOpenTimes {
+		age := now.Sub(openedAt)
+		if age < slowCursorAge {
+			continue
+		}
+		s.slowCursorSeenAt = now
+		// The reader's request for the changes since the cursor may wait behind the snapshot of one more range.
+		retention := 3*age + minTombstoneRetention
+		if index, end := c.openedIndex, openedAt.Add(retention); end.After(index.cursorRetentionEnd) {
+			index.cursorRetention, index.cursorRetentionEnd = retention, end
 		}
 	}
 }
@@ -62,9 +69,15 @@ func (s *Store) sampleTombstones(index *rangeIndex, now time.Time) (dueVersion u
 	defer s.writeMutex.Unlock()
 	retention := tombstoneRetention
 	s.detectSlowCursor(now)
-	if index.tombstoneCount > 64+index.keyCount.Load()/4 && now.Sub(s.slowCursorSeenAt) >= minTombstoneRetention ||
+	hasSlowCursor := now.Sub(s.slowCursorSeenAt) < minTombstoneRetention
+	if index.tombstoneCount > 64+index.keyCount.Load()/4 && !hasSlowCursor ||
 		s.options.IndexBytes > 0 && s.entryCount*indexBytesPerKey > s.options.IndexBytes*9/10 {
 		retention = minTombstoneRetention
+	}
+	// A full index refuses new keys, and so must reuse the memory of deleted ones.
+	isIndexFull := s.options.IndexBytes > 0 && s.entryCount*indexBytesPerKey >= s.options.IndexBytes
+	if hasSlowCursor && !isIndexFull && now.Before(index.cursorRetentionEnd) {
+		retention = max(retention, index.cursorRetention)
 	}
 	if index.tombstoneCount == 0 || now.Sub(index.sampledAt) < retention {
 		return 0

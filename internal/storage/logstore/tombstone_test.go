@@ -125,3 +125,41 @@ func TestSlowCursorKeepsLaterTombstones(t *testing.T) {
 	require.Zero(t, getFloorAfter(minTombstoneRetention-time.Second))
 	require.EqualValues(t, 2, getFloorAfter(time.Second))
 }
+
+// The reader of a snapshot gets the changes since then after the snapshot of one more range.
+func TestRetentionOfRangeCoversItsSlowSnapshot(t *testing.T) {
+	const entryCount = 100
+	for _, test := range []struct {
+		snapshotDuration time.Duration
+		indexPercent     int64
+		isRetained       bool
+	}{{3 * tombstoneRetention, 50, true}, {5 * time.Minute, 95, true}, {5 * time.Minute, 100, false}} {
+		h := newHarness(t, true)
+		h.store.options.IndexBytes = entryCount * indexBytesPerKey * 100 / test.indexPercent
+		require.NoError(t, applyWrite(h.store, 0, storage.Record{Version: 1, Exists: true}))
+		opened, err := h.store.OpenCursor(0, 0)
+		require.NoError(t, err)
+		tombstones := buildWrites(0, entryCount-1, storage.Record{Version: 2})
+		require.NoError(t, h.store.Apply([]storage.Update{{Writes: tombstones}, {Range: 1, Writes: tombstones[:1]}}))
+		runPurges := func(duration time.Duration) {
+			for range duration / time.Minute {
+				h.now = h.now.Add(time.Minute)
+				require.NoError(t, h.store.purgeOldTombstones(h.now))
+			}
+		}
+		runPurges(test.snapshotDuration)
+		if test.isRetained {
+			require.Zero(t, h.store.getRange(1).tombstoneCount, "the range without a cursor, in %v", test)
+		}
+		opened.Close()
+		h.store.workers.Wait()
+		opened, err = h.store.OpenCursor(1, 0)
+		require.NoError(t, err)
+		runPurges(test.snapshotDuration)
+		require.Equal(t, test.isRetained, h.store.getRange(0).tombstoneFloor.Load() == 0, "%v", test)
+		opened.Close()
+		h.store.workers.Wait()
+		runPurges(2 * time.Minute)
+		require.Zero(t, h.store.getRange(0).tombstoneCount, "%v", test)
+	}
+}
