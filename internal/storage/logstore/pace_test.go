@@ -187,3 +187,21 @@ func TestBackgroundWorkFollowsAvailableSpace(t *testing.T) {
 	}
 	require.Less(t, finishWithSpace(16<<20), int64(5))
 }
+
+// A paused node applies nothing after it has cleared its ranges, so no write wakes the collector.
+func TestClearFreesSpaceWithoutFurtherWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, true)
+		for index := range 50 {
+			require.NoError(t, applyWrite(h.store, index, storage.Record{Version: 1, Value: make([]byte, 2048), Exists: true}))
+		}
+		require.NoError(t, h.store.writeCheckpointIfDue())
+		h.isManual = false
+		h.Restart()
+		time.Sleep(time.Second)
+		initialBytes := h.store.GetUsage().StoreBytes
+		require.NoError(t, h.store.Apply([]storage.Update{{Clear: true}}))
+		time.Sleep(2 * time.Second)
+		require.Less(t, h.store.GetUsage().StoreBytes, initialBytes/10)
+	})
+}

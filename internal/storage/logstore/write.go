@@ -270,4 +270,5 @@ func (s *Store) clearRange(rangeID topology.RangeID) {
 	}
 	s.metadataBytes -= int64(updateHeaderBytes + len(index.state.Metadata))
 	s.checkpointSignal.notify()
+	s.collectionSignal.notify()
 }
