@@ -1,4 +1,4 @@
-# A voter whose own repair waits for disk space supplies no records (open)
+# A voter whose own repair waited for disk space supplied no records
 
 **Found by.** An independent tester (a model) of storage.
 
@@ -7,8 +7,9 @@ Every key was correct after space was freed and the node restarted.
 
 **Cause.** The append of a repair holds `writeMutex` while it waits for space, and `findMatchingRecords` takes that mutex. The fetch times out, so the reader's store counts as corrupt.
 
-**Design.** No fix has been attempted. `findMatchingRecords` could read under `cache.mutex`, as `findIndexOfRecord` does. It must then get the applied position, the entries and their segments from one state of the range:
-a record is supplied without a checksum match if the terms are equal, so an entry of another history with this term would be a wrong value. Publish the applied position under that mutex, after the batch's entries.
-Alternatively, a repair could check for space before it takes `writeMutex`, which leaves only the appends that meet a disk that has just filled.
+**Fix.** `findMatchingRecords` takes `batchMutex`, which a batch holds only while it changes memory. The term and the entries then come from one state, which matters because a record of an equal term is supplied without a checksum match.
+Collection moves records without that mutex, so the entry is read again after its segment, as in `Get`.
 
-**Test.** `TestStoreSuppliesRecordsWhileAppendWaitsForFullDisk`, marked `waiting-repair-blocks-supply`.
+**Test.** `TestStoreSuppliesRecordsWhileAppendWaitsForFullDisk`, and `TestSuppliedRecordBelongsToRequestedTerm`, which fails without the mutex.
+
+**Cost.** One uncontended lock per batch; not measured.

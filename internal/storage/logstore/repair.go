@@ -87,16 +87,24 @@ func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
 	return records
 }
 
+// findMatchingRecords does not take writeMutex, which an append holds while it waits for disk space.
+// It may omit a record that collection moves meanwhile.
 func (s *Store) findMatchingRecords(id RecordID) (locations []location, holders []*segment, term uint64) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	s.batchMutex.Lock()
+	defer s.batchMutex.Unlock()
 	index := s.getRange(id.Range)
 	if index == nil || index.state.Applied.Index < id.Version {
 		return nil, nil, 0
 	}
 	for next := range index.getPage(id.ScanPosition << 16).iterateEntries() {
-		if source := location(next.location); id.matchesEntry(&next) && len(locations) < maxMatchCount {
-			locations, holders = append(locations, source), append(holders, s.slots[source.getSlot()].Load())
+		if !id.matchesEntry(&next) || len(locations) == maxMatchCount {
+			continue
+		}
+		source := location(next.location)
+		holder := s.slots[source.getSlot()].Load()
+		// If the entry is still current, its segment was not deleted before the slot was loaded.
+		if current := index.findEntry(next.getFingerprint()); holder != nil && current != nil && current.getLocation() == source {
+			locations, holders = append(locations, source), append(holders, holder)
 		}
 	}
 	return locations, holders, index.state.Applied.Term

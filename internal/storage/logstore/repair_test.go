@@ -2,14 +2,17 @@ package logstore
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
@@ -272,13 +275,38 @@ func TestStoreSuppliesRecordsWhileAppendWaitsForFullDisk(t *testing.T) {
 		assert.NoError(t, err)
 		assert.Equal(t, make([]byte, 200), read.Value)
 	}()
-	marker := knownissue.ExpectFailure(t, "waiting-repair-blocks-supply")
 	select {
 	case <-readDone:
 	case <-time.After(2 * maxRepairAppendWait):
-		marker.Errorf("ReadRecords waits for the append")
+		t.Error("ReadRecords waits for the append")
 	}
 	intact.store.writeMutex.Unlock()
 	<-readDone
 	damaged.store.workers.Wait()
+}
+
+func TestSuppliedRecordBelongsToRequestedTerm(t *testing.T) {
+	store := newHarness(t, true).store
+	var writer errgroup.Group
+	var isDone atomic.Bool
+	writer.Go(func() (err error) {
+		for term := uint64(1); !isDone.Load() && err == nil; term = 3 - term { // Version 1 has another value in each term.
+			writes := buildWrites(0, 1, storage.Record{Version: 1, Value: []byte{byte(term)}, Exists: true})
+			err = errors.Join(store.Apply([]storage.Update{{Writes: writes, Applied: storage.Position{Term: term, Index: 1}}}), store.writeCheckpointIfDue())
+			if err == nil {
+				_, err = store.runCollectionStep()
+			}
+		}
+		isDone.Store(true)
+		return err
+	})
+	id := RecordID{Term: 1, ScanPosition: storage.GetScanPosition(getKey(0)), Version: 1}
+	for suppliedCount := 0; suppliedCount < 10_000 && !isDone.Load() && !t.Failed(); {
+		for _, supplied := range store.ReadRecords(id) {
+			assert.EqualValues(t, id.Term, supplied[len(supplied)-1])
+			suppliedCount++
+		}
+	}
+	isDone.Store(true)
+	require.NoError(t, writer.Wait())
 }

@@ -83,7 +83,7 @@ func NewOptions(memoryLimit int64) Options {
 func GetHeapLimit(memoryLimit int64) int64 { return memoryLimit * 11 / 16 }
 
 // Store is a storage.Store on disk. The caller ensures that one process at a time opens its directory.
-// The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex.
+// The lock order is purgeMutex, collector.mutex, syncMutex, writeMutex, batchMutex.
 type Store struct {
 	options    Options
 	fileSystem disk.FileSystem
@@ -125,9 +125,13 @@ type Store struct {
 	batchWrites      []batchWrite
 	logYielder       yielder
 
-	syncMutex     sync.Mutex
-	syncedAddress logAddress
-	syncMarkFile  disk.File
+	// batchMutex is held while a batch changes the entries and states of ranges, and never during a file operation.
+	batchMutex sync.Mutex
+
+	syncMutex          sync.Mutex
+	syncedAddress      logAddress
+	durableMarkAddress logAddress // The sync mark has at least this address after a power loss.
+	syncMarkFile       disk.File
 
 	hintedNumber uint64 // Of the last segment that needs no further hint.
 	hintYielder  yielder

@@ -133,6 +133,8 @@ func (s *Store) appendBatch(updates []storage.Update) ([]storage.Update, error) 
 
 // applyBatch changes the state in memory, once the records are at offset of the active segment.
 func (s *Store) applyBatch(updates []storage.Update, writes []batchWrite, records []byte, offset int64) {
+	s.batchMutex.Lock()
+	defer s.batchMutex.Unlock()
 	slot, writeIndex, firstOffset := s.getActiveSegment().slot, 0, offset
 	for updateIndex := range updates {
 		update := &updates[updateIndex]
