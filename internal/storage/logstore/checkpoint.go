@@ -131,7 +131,7 @@ func (s *Store) writeCheckpoint(firstReplayedNumber uint64) error {
 	s.writeMutex.Unlock()
 	writer.buffer = appendIntegerRecord(writer.buffer, checkpointEndKind, uint64(endAddress), checkpointRevision)
 	// The directory is synced so that no deleted segment, which the manifest omits, returns after a power loss.
-	if err := errors.Join(writer.flushBuffer(), s.Sync(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
+	if err := errors.Join(writer.flushBuffer(), s.syncLog(), s.fileSystem.SyncDirectory(s.directory)); err != nil {
 		return err
 	}
 	// Otherwise the rename would free the previous checkpoint under the directory's lock, which a new segment needs.

@@ -162,7 +162,7 @@ func (s *Store) deleteVictim() error {
 	if s.getLiveBytes(c.victim) > 0 {
 		return c.victim.wrapError(c.reader.offset, errInvalidRecord)
 	}
-	if err := s.Sync(); err != nil { // Whatever has replaced the victim's records must outlast it.
+	if err := s.syncLog(); err != nil { // Whatever has replaced the victim's records must outlast it.
 		return err
 	}
 	deleted := c.victim

@@ -3,6 +3,8 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -207,4 +209,66 @@ func TestDamagedSyncMarkDiscardsNoDurableLog(t *testing.T) {
 			require.Equal(t, hasOutdatedCopy, err != nil, "Salvage returned %v", err)
 		})
 	}
+}
+
+// After a power loss and damage to one file, a start yields ErrCorrupt or a prefix that includes the synced updates.
+func TestSalvageAfterPowerLossKeepsSyncedUpdates(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		h, w, salvageCount := newHarness(t, true), newWorkload(seed), 0
+		w.hasHints = seed%2 == 1
+		for range 200 {
+			for range w.random.IntN(10) {
+				require.NoError(t, w.runStep(h))
+				if w.random.IntN(4) == 0 {
+					h.writeRedundancy()
+					w.syncedVersion = len(w.history) - 1
+				}
+			}
+			crashed := h.fileSystem.Crash(w.random)
+			names, err := crashed.ListDirectory(testDirectory)
+			require.NoError(t, err)
+			path := h.store.getPath(names[w.random.IntN(len(names))])
+			if data, _ := disk.ReadFile(crashed, path); len(data) == 0 {
+				continue
+			}
+			description := w.damageFile(t, crashed, path)
+			store, err := openTestStore(crashed, true)
+			if errors.Is(err, storage.ErrCorrupt) {
+				if store, err = h.salvageStore(crashed); errors.Is(err, storage.ErrCorrupt) {
+					continue // Summaries are not synced.
+				}
+				salvageCount++
+			}
+			require.NoError(t, err, description)
+			w.requireIndexOfPrefix(t, store, description)
+			require.NoError(t, store.Close())
+		}
+		require.Greater(t, salvageCount, 5)
+	}
+}
+
+// requireIndexOfPrefix compares the keys and versions with those of the applied version. It reads no value.
+func (w *workload) requireIndexOfPrefix(t *testing.T, store *Store, description string) {
+	states, err := store.LoadRanges()
+	require.NoError(t, err)
+	appliedVersion, expected, actual := 0, map[indexKey]string{}, map[indexKey]string{}
+	for _, state := range states {
+		appliedVersion = max(appliedVersion, int(state.Applied.Index))
+	}
+	require.GreaterOrEqual(t, appliedVersion, w.syncedVersion, description)
+	for name, stored := range w.history[appliedVersion] {
+		var target indexKey
+		var key []byte
+		_, err := fmt.Sscanf(name, "%d/%s", &target.rangeID, &key)
+		require.NoError(t, err)
+		target.key = store.getFingerprint(key)
+		expected[target], _, _ = strings.Cut(stored, "/")
+	}
+	for next := range store.iterateAllEntries() {
+		if !location(next.location).isTombstone() {
+			actual[indexKey{next.rangeID, next.getFingerprint()}] = strconv.FormatUint(next.version, 10)
+		}
+	}
+	require.Equal(t, expected, actual, description)
 }

@@ -86,8 +86,22 @@ func (s *Store) writeBackLog(minSyncBytes int64) (err error) {
 	return s.recordFailure("writeback", err)
 }
 
-// Sync implements storage.Store.
-func (s *Store) Sync() error { return s.writeBackLog(1) }
+func (s *Store) syncLog() error { return s.writeBackLog(1) }
+
+// Sync implements storage.Store. It also syncs the mark: the caller then compacts its Raft log, so a start after a
+// power loss must not discard these updates as a torn write if one is damaged.
+func (s *Store) Sync() error {
+	if err := s.syncLog(); err != nil {
+		return err
+	}
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if s.durableMarkAddress == s.syncedAddress {
+		return s.getFailure()
+	}
+	s.durableMarkAddress = s.syncedAddress
+	return s.recordFailure("sync", s.syncMarkFile.SyncData())
+}
 
 func (s *Store) syncSegments(pending []*segment) error {
 	defer s.summarySignal.notify()
