@@ -40,22 +40,26 @@ func TestCorruptStoreIsKeptUntilAnotherVoterHasItsWrites(t *testing.T) {
 	requireValue(t, client, "card", "frozen")
 }
 
+func damageLoggedValue(t *testing.T, node devcluster.Node) {
+	path := filepath.Join(node.DataDirectory, "store", "000000000001-00000.log")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	offset := bytes.Index(content, []byte("frozen at "+node.Name))
+	clear(content[offset-60 : offset+4]) // The update's header, the record's header and the key too.
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
 func TestEveryVoterFindsDamageAtItsStart(t *testing.T) {
 	t.Parallel()
+	const refetchCaseName = "third voter fetches from damaged logs"
 	for name, damageStore := range map[string]func(*testing.T, devcluster.Node){
 		"checkpoint": func(t *testing.T, node devcluster.Node) { damageStoreFiles(t, node, "index") },
 		"failed repair": func(t *testing.T, node devcluster.Node) {
 			content, err := os.ReadFile(filepath.Join(node.DataDirectory, "store", "synced")) // It starts with the owner, like a report.
 			require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(node.DataDirectory, "store", "corrupt"), content, 0o600)))
 		},
-		"log": func(t *testing.T, node devcluster.Node) {
-			path := filepath.Join(node.DataDirectory, "store", "000000000001-00000.log")
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			offset := bytes.Index(content, []byte("frozen at "+node.Name))
-			clear(content[offset-60 : offset+4]) // The update's header, the record's header and the key too.
-			require.NoError(t, os.WriteFile(path, content, 0o600))
-		},
+		"log":           damageLoggedValue,
+		refetchCaseName: damageLoggedValue,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -69,14 +73,26 @@ func TestEveryVoterFindsDamageAtItsStart(t *testing.T) {
 				require.NoError(t, cluster.KillNode(ctx, node.Name))
 				damageStore(t, node)
 			}
-			for _, node := range voters {
+			salvagedVoters, pausedVoters := voters, voters[:2] // A voter that reaches two other copies does not salvage its own.
+			if name == refetchCaseName {
+				salvagedVoters, pausedVoters = voters[:2], nil
+			}
+			for _, node := range voters[:2] {
 				require.NoError(t, cluster.StartNode(ctx, node.Name))
 			}
-			for _, node := range voters[:2] { // The second voter cannot tell whether the first one's copy is readable.
+			for _, node := range pausedVoters {
+				require.NoError(t, cluster.PauseNode(ctx, node.Name))
+			}
+			require.NoError(t, cluster.StartNode(ctx, voters[2].Name))
+			for _, node := range pausedVoters {
+				require.NoError(t, cluster.ResumeNode(ctx, node.Name))
+			}
+			for _, node := range salvagedVoters {
+				require.NoError(t, checkNodeLog(node, "but is kept"))
 				require.NoDirExists(t, filepath.Join(node.DataDirectory, "store.corrupt"))
 			}
-			if checkNodeLog(voters[2], "but is kept") != nil { // With two other copies, it fetches the data again.
-				require.FileExists(t, filepath.Join(voters[2].DataDirectory, "store.corrupt", "000000000001-00000.log"))
+			for _, node := range voters[len(salvagedVoters):] {
+				require.FileExists(t, filepath.Join(node.DataDirectory, "store.corrupt", "000000000001-00000.log"))
 			}
 			for _, node := range cluster.Nodes {
 				for _, writer := range voters {
