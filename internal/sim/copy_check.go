@@ -9,8 +9,13 @@ import (
 	"leasekv/internal/topology"
 )
 
+type copyID struct {
+	nodeID  topology.NodeID
+	rangeID topology.RangeID
+}
+
 // checkUsableCopies requires that a majority of the voters could rebuild every applied entry from its own disk.
-// A voter that has lost its disk counts as usable, since it is one of the failures that the majority tolerates.
+// A voter that has lost its disk or has a corrupt copy counts as usable, since it is one of the failures that the majority tolerates.
 func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
 	const maxRangeCount = 16 // Each check loads all ranges.
 	if s.rangeCount > maxRangeCount || s.cluster.Version != 1 || s.hasOperatorActed || s.hasLostWrites {
@@ -24,14 +29,26 @@ func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
 		}
 		appliedIndex = max(appliedIndex, applied.Index)
 	}
+	if s.unrepairedCopy.nodeID != 0 && s.unrepairedCopy.rangeID == rangeID {
+		n := s.getNode(s.unrepairedCopy.nodeID)
+		if !s.hasCorruptKey(n, rangeID) && s.findRebuildableIndex(n, rangeID) >= appliedIndex {
+			s.unrepairedCopy = copyID{}
+		}
+	}
 	voters := s.cluster.GetVoters(rangeID)
 	usable := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool {
 		n := s.getNode(id)
-		return !n.hasLostData && !n.disk.isReplacedByScript && s.findRebuildableIndex(n, rangeID) < appliedIndex
+		return !n.hasLostData && !n.disk.isReplacedByScript && s.unrepairedCopy != copyID{id, rangeID} && s.findRebuildableIndex(n, rangeID) < appliedIndex
 	})
 	if len(usable) < rangelog.GetMajority(len(voters)) {
 		s.failf("too-few-copies", "of the voters %v, only %v can rebuild index %d of range %d", voters, usable, appliedIndex, rangeID)
 	}
+}
+
+func (s *simulation) hasCorruptKey(n *node, rangeID topology.RangeID) bool {
+	record, _, err := n.disk.store.Get(rangeID, corruptWrite.Key, nil)
+	s.requireNoError(err)
+	return record.Exists
 }
 
 func (s *simulation) loadRangeState(n *node, rangeID topology.RangeID) storage.RangeState {

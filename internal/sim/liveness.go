@@ -144,7 +144,7 @@ var corruptWrite = storage.Write{Key: []byte("corrupt"), Record: storage.Record{
 func (s *simulation) corruptRange(n *node, rangeID topology.RangeID) {
 	s.tracef("node %d gets a corrupt copy of range %d", n.id, rangeID)
 	s.result.Counts["corruption"]++
-	s.corruptedProcess = n.process
+	s.corruptedProcess, s.unrepairedCopy = n.process, copyID{n.id, rangeID}
 	s.requireNoError(n.disk.store.Apply([]storage.Update{{Range: rangeID, Writes: []storage.Write{corruptWrite}}}))
 }
 
@@ -157,8 +157,7 @@ func (s *simulation) checkRepair() {
 	}
 	s.corruptRange(n, rangeID)
 	s.waitUntil("not-repaired", s.getConvergenceTimeout(), func() string {
-		record, _, err := n.disk.store.Get(rangeID, corruptWrite.Key, nil)
-		if s.requireNoError(err); record.Exists {
+		if s.hasCorruptKey(n, rangeID) {
 			return fmt.Sprintf("node %d still has the corrupt key in range %d", n.id, rangeID)
 		}
 		return ""
