@@ -29,6 +29,8 @@ type fakeNodes struct {
 	// heldClusters has, by node name, the configurations that nodes use until the record has a newer one.
 	heldClusters map[string]*topology.Cluster
 	afterWrite   func() error // If set, it runs once and supplies the reply.
+	// completedCluster is the last version that the nodes had completed at a write, or nil if that is unknown.
+	completedCluster *topology.Cluster
 }
 
 func buildNode(name string) topology.Node {
@@ -89,6 +91,7 @@ func (f *fakeNodes) WriteRecord(_ context.Context, next *Record) (err error) {
 			f.t.Fatalf("revision %d follows before the nodes have completed version %d", next.Revision, current.Cluster.Version)
 		}
 	}
+	f.checkPlacementOrder(current.Cluster, next)
 	f.isComplete = false
 	f.encoded, err = next.Encode()
 	if afterWrite := f.afterWrite; afterWrite != nil {
