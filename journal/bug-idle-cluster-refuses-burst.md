@@ -12,3 +12,6 @@
 and one, none and two with limits of 60, 100 and 150 ms. If the leaders' distances differ by more than the limit, the slow start can end early.
 
 **Test.** `TestIdleClusterAcceptsABurstFromADistantOrigin`.
+
+**Not fixed.** Of 10,000 writes of 2 KiB at Sydney, 2,749 to 3,773 are refused, against 0 to 1,253 at 15a9483 (three bursts each, on a busy machine). Both accept 5,000, in 3.2 and 1.3 s.
+The windows are the likely cause, and no fix was tried. `TestIdleClusterAcceptsABurstOf20Megabytes` is an expected failure.

@@ -36,6 +36,7 @@ type leader struct {
 	unreleased     []proposedBatch
 	uncommitted    []admittedBatch
 	hasLateVoter   bool
+	hasLargeEntry  bool // Ends the use of pipelineAppend, whose entries Raft sends again.
 	isBestPossible bool // No other voter should lead, as of the last change of any peer.
 	// awaitedFollowers have been sent a heartbeat since their last response to one.
 	awaitedFollowers map[topology.NodeID]bool
@@ -119,7 +120,8 @@ func (v *voter) proposeEntries(entries ...*rangelog.Entry) {
 	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
 	v.raft.ProposeEntries(entries)
 	v.processReady()
-	if v.leader != nil && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
+	l.hasLargeEntry = l.hasLargeEntry || slices.ContainsFunc(entries, isLargeEntry)
+	if v.leader != nil && !l.hasLargeEntry && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
 		v.pipelineAppend(previous)
 	}
 }

@@ -101,7 +101,8 @@ func (e *Engine) getResendTimeout(target *peer) time.Duration {
 // resendWritesIfDue sends the writes again if the leader has failed, or if the oldest may have been lost.
 func (r *replica) resendWritesIfDue() {
 	e := r.engine
-	if r.getWriteTarget() != r.writeTarget || len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > max(e.getResendTimeout(r.writeTarget), 3*e.getProposalDelay(r.writeTarget)) {
+	isOverdue := len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > max(e.getResendTimeout(r.writeTarget), 3*e.getProposalDelay(r.writeTarget))
+	if r.getWriteTarget() != r.writeTarget || isOverdue && !r.mayHaveLargeWriteInTransit() {
 		r.resendWrites()
 	}
 }

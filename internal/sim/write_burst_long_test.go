@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
+	"leasekv/internal/knownissue"
 )
 
 func TestIdleClusterAcceptsABurstFromADistantOrigin(t *testing.T) {
@@ -31,4 +32,18 @@ func TestIdleClusterAcceptsABurstFromADistantOrigin(t *testing.T) {
 		}
 	})
 	require.Nil(t, result.Violation)
+}
+
+func TestIdleClusterAcceptsABurstOf20Megabytes(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		s.runFor(6 * time.Second)
+		writes := startOpenLoad(s, s.nodes[s.voterSiteCount:][:1], 100_000, 2<<10)
+		writes.priority = command.PipelinedPriority
+		s.runFor(time.Second / 10)
+		writes.rate = 1
+		s.runFor(answerTimeout)
+		assert.Positive(t, writes.successCount)
+		assert.Zero(knownissue.ExpectFailure(t, "idle-node-refuses-large-burst"), writes.failureCount)
+	})
 }

@@ -1,0 +1,16 @@
+# A few large writes blocked small ones on slow links
+
+**Found by** an independent tester (a model) of recorded histories.
+
+**Symptom.** With one of three voters paused, 40 small writes after four of 1 MiB were done after 2 to 7 s at 50 Mbit/s, 5 to 27 s at 20, and over 20 s at 8.
+
+**Cause.** The origin resent each unanswered write every 250 ms, whatever its size, behind the copy that was still in transit. A new leader also sent each entry twice, in `pipelineAppend` and through Raft.
+
+**Fix.** A range with a large write [resends later](../docs/policy.md#admission), and not behind a backlog in the transport. A term stops using `pipelineAppend` at its first entry of 128 KiB.
+
+**Tests.** `TestLargeWriteInTransitIsNotResent`, `TestNewLeaderSendsALargeEntryOnce`, `TestLostLargeWriteIsResent`. The simulator has no transport queue, so none covers the backlog.
+
+**Cost.** A large write that is really lost, and the origin's later writes to its range, wait up to 1.5 s instead of 0.2 to 0.8 s. A large write that waited for an election takes one more round trip.
+
+**Not fixed** (`write-overload-of-slow-links`). During an election the origin sends a write to every voter and again to the winner, and the voters relay theirs.
+A voter can get an entry from both Raft and a feed, and a stalled feed is requested again. Small writes wait behind all these copies, since each channel is one ordered stream.
