@@ -8,6 +8,8 @@
 
 **Fix.** A range with a large write [resends later](../docs/policy.md#admission), and not behind a backlog in the transport. A term stops using `pipelineAppend` at its first entry of 128 KiB.
 
+On real processes and a busy machine, the small writes are now done after 2.1 to 4.1 s at 50 Mbit/s (9 rounds; 2.1 to 8.3 s in 27 rounds before), 4.7 to 8.3 s at 20 (9 rounds), and 13 to 15 s at 8 (4 rounds).
+
 **Tests.** `TestLargeWriteInTransitIsNotResent`, `TestNewLeaderSendsALargeEntryOnce`, `TestLostLargeWriteIsResent`. The simulator has no transport queue, so none covers the backlog.
 
 **Cost.** A large write that is really lost, and the origin's later writes to its range, wait up to 1.5 s instead of 0.2 to 0.8 s. A large write that waited for an election takes one more round trip.
