@@ -301,10 +301,12 @@ func (r *replica) hasTimelySource() bool {
 // checkFeedProgress changes the source of a log that is behind and does not advance.
 func (r *replica) checkFeedProgress() (isBehind bool) {
 	e := r.engine
-	if len(r.Intents) > 0 && e.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
+	// With every released entry in the log, an old intent waits for the voters, not for the feed, and blocks only its keys.
+	hasReleasedEntries := r.IsLoaded && r.IsCopyInEpoch() && r.ReleasedIndex <= r.Log.GetLastIndex()
+	if (len(r.links) == 0 || !hasReleasedEntries) && len(r.Intents) > 0 && e.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
 		r.discardIntents()
 	}
-	if len(r.links) == 0 || r.IsLoaded && r.IsCopyInEpoch() && r.ReleasedIndex <= r.Log.GetLastIndex() {
+	if len(r.links) == 0 || hasReleasedEntries {
 		r.behindSince = 0
 		if r.avoidsUntil != 0 && e.now > r.avoidsUntil {
 			r.avoidsUntil = 0

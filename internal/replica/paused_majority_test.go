@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/knownissue"
+	"leasekv/internal/transport"
 )
 
 func TestReadsOfOtherKeysContinueWhileVotersArePaused(t *testing.T) {
@@ -17,9 +18,9 @@ func TestReadsOfOtherKeysContinueWhileVotersArePaused(t *testing.T) {
 		c.runUntil("a reply to "+name, func() bool { return *reply != "" })
 		return *reply
 	}
-	assertReads := func(reporter assert.TestingT) {
+	assertReads := func() {
 		for _, n := range c.nodes {
-			assert.Equal(reporter, "$6\r\nactive\r\n", runCommand(n, "GET", "card"), "node %d", n.id)
+			assert.Equal(t, "$6\r\nactive\r\n", runCommand(n, "GET", "card"), "node %d", n.id)
 		}
 	}
 	setStoragePaused := func(isPaused bool) {
@@ -32,12 +33,29 @@ func TestReadsOfOtherKeysContinueWhileVotersArePaused(t *testing.T) {
 	c.runFor(time.Second)
 	setStoragePaused(true)
 	require.Contains(t, runCommand(holder, "DEL", "counter"), "-UNCERTAIN")
-	assertReads(t)
+	assertReads()
 
 	c.runFor(30 * time.Second) // Exceeds maxIntentAge.
-	assertReads(knownissue.ExpectFailure(t, "paused-majority-fails-reads"))
+	assertReads()
+	assert.Equal(knownissue.ExpectFailure(t, "paused-majority-fails-reads"), "$-1\r\n", runCommand(holder, "GET", "counter"))
 
 	setStoragePaused(false)
 	c.requireConvergence()
-	assertReads(t)
+	assertReads()
+}
+
+func TestStalledFeedDiscardsOldIntents(t *testing.T) {
+	c := newTestCluster(t)
+	voters, holders := c.nodes[:testVoterCount], c.nodes[testVoterCount:]
+	c.setLinks(linkDropping, transport.FeedChannel, voters, holders)
+	c.setLinks(linkDropping, transport.SnapshotChannel, voters, holders)
+	voters[0].submitSet([]byte("active"))
+	c.runFor(time.Second)
+	r := holders[0].engine.replicas[0].Load()
+	require.NotEmpty(t, r.Intents)
+	position := r.Intents[0].Position
+	c.runFor(maxIntentAge + time.Second)
+	assert.Nil(t, r.lease)
+	assert.Empty(t, r.Intents)
+	assert.False(t, r.MinLeasePosition.IsBefore(position), "log %v, MinLeasePosition %v, intent %v", r.Log.GetLast(), r.MinLeasePosition, position)
 }
