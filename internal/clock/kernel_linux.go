@@ -24,8 +24,9 @@ func buildKernelMeasurement(result int, state *unix.Timex) (measurement, error) 
 	if result == unix.TIME_ERROR || state.Status&unix.STA_UNSYNC != 0 {
 		return measurement{}, errors.New("adjtimex reports an unsynchronized clock")
 	}
-	// systemd-timesyncd measures no error, and writes zero to both fields. Only maxerror grows afterwards.
-	if state.Maxerror == 0 || state.Esterror == 0 {
+	// systemd-timesyncd measures no error, and writes zero to both fields. Only maxerror grows afterwards, in fixed steps.
+	// Another maxerror was measured, by a daemon whose estimate is below a microsecond, as with PTP.
+	if state.Maxerror == 0 || state.Esterror == 0 && state.Maxerror%(kernelDriftRate*1e6) == 0 {
 		return measurement{}, fmt.Errorf("adjtimex reports maxerror %d and esterror %d, so the time daemon measures no error, "+
 			"as with systemd-timesyncd; run chronyd and set clock.source to chrony", state.Maxerror, state.Esterror)
 	}

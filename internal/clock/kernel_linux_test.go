@@ -26,3 +26,11 @@ func TestKernelStateOfTimesyncdGivesNoBound(t *testing.T) {
 		}
 	}
 }
+
+func TestKernelStateWithSubmicrosecondEstimateGivesBound(t *testing.T) {
+	for maxError, expected := range map[int64]time.Duration{12: 512 * time.Microsecond, 1512: 2012 * time.Microsecond} {
+		if result, err := buildKernelMeasurement(unix.TIME_OK, &unix.Timex{Maxerror: maxError}); err != nil || result.bound != expected {
+			t.Errorf("maxerror %d with esterror 0 gives the bound %v, %v; expected %v", maxError, result.bound, err, expected)
+		}
+	}
+}
