@@ -45,8 +45,11 @@ func (f *keyOutputFlags) connect(ctx context.Context) (*changestream.Client, *sl
 		return nil, nil, err
 	}
 	options.UnavailableTimeout = f.Timeout
-	client, err := changestream.Connect(ctx, options)
-	return client, slog.New(handler), err
+	logger := slog.New(handler)
+	client, err := changestream.ConnectWithRetries(ctx, options, func(err error) {
+		logger.Warn("waiting for a node", "timeout", f.Timeout.String(), "error", err)
+	})
+	return client, logger, err
 }
 
 type changesCommand struct {

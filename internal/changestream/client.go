@@ -65,7 +65,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	c := &Client{options: options}
 	first := c.findFirstNode(ctx)
 	if first.err != nil {
-		return nil, fmt.Errorf("no node serves the change stream: node %s: %w", first.node.Name, first.err)
+		return nil, fmt.Errorf("%w: node %s: %w", errNoServingNode, first.node.Name, first.err)
 	}
 	if c.initial, c.site = first.reply, cmp.Or(options.Site, first.node.Site); c.initial.Cluster.FindSite(c.site) == nil {
 		return nil, fmt.Errorf("site %q is not in the cluster", c.site)

@@ -1,0 +1,43 @@
+package changestream
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"time"
+
+	"leasekv/internal/admin"
+)
+
+const connectRetryInterval = 500 * time.Millisecond
+
+var errNoServingNode = errors.New("no node serves the change stream")
+
+// ConnectWithRetries repeats Connect for options.UnavailableTimeout while every node is down or starting.
+// It passes the first such error to reportRetry.
+func ConnectWithRetries(ctx context.Context, options Options, reportRetry func(error)) (*Client, error) {
+	deadline := time.Now().Add(options.UnavailableTimeout)
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		client, err := Connect(ctx, options)
+		if !isTransientConnectError(err) || time.Now().After(deadline) {
+			return client, err
+		}
+		if isFirstAttempt {
+			reportRetry(err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(connectRetryInterval):
+		}
+	}
+}
+
+func isTransientConnectError(err error) bool {
+	if response, isResponse := errors.AsType[*admin.ResponseError](err); isResponse {
+		return response.StatusCode == http.StatusServiceUnavailable
+	}
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+	return errors.Is(err, errNoServingNode) && !isCertificateError
+}
