@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -81,6 +82,14 @@ func (h *csvHeader) hasField(name string) bool {
 	_, hasPlain := h.columnIndexes[name]
 	_, hasEncoded := h.columnIndexes[name+"_base64"]
 	return hasPlain || hasEncoded
+}
+
+// isCompatibleWith reports whether later selects the same columns as h, or ignores only titles that h has.
+func (h *csvHeader) isCompatibleWith(later *csvHeader) bool {
+	isNewTitle := func(title string) bool {
+		return !slices.ContainsFunc(h.titles, func(known string) bool { return normalizeTitle(known) == normalizeTitle(title) })
+	}
+	return maps.Equal(h.columnIndexes, later.columnIndexes) || !slices.ContainsFunc(later.ignoredTitles, isNewTitle)
 }
 
 // getField returns the empty string for a column that the header lacks, and an error for one that only the row lacks.
@@ -198,6 +207,10 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 	next.line = r.headerLineNumber + int64(line)
 	if next.err != nil || slices.ContainsFunc(fields, isKeyTitle) { // Each concatenated file has a header.
 		if header := parseHeader(r.lines.getLine(line).content); header != nil {
+			if next.err == nil && !r.header.isCompatibleWith(header) {
+				return items, fmt.Errorf("line %d is both a valid row and a header with other columns; "+
+					"import concatenated files separately, remove the ignored columns, or use JSON Lines", next.line)
+			}
 			return items, r.setHeader(header, next.line)
 		}
 	}
