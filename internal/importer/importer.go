@@ -34,6 +34,7 @@ type item struct {
 	err  error // The cause of its rejection.
 	// ttlMilliseconds replaces ExpiresAt if the source has only relative times, so that the local clock has no effect.
 	ttlMilliseconds int64
+	ttlReadAt       time.Time // The monotonic time from which ttlMilliseconds counts.
 }
 
 // batch is a part of a source. position, if not empty, resumes the source after it.
@@ -247,7 +248,11 @@ func (o *setOperation) AppendCommand(buffer []byte, mayHaveRun bool) []byte {
 	if o.ExpiresAt != 0 {
 		options = append(options, "PXAT", strconv.FormatInt(int64(o.ExpiresAt), 10))
 	} else if o.ttlMilliseconds != 0 {
-		options = append(options, "PX", strconv.FormatInt(o.ttlMilliseconds, 10))
+		if remaining := o.ttlMilliseconds - time.Since(o.ttlReadAt).Milliseconds(); remaining > 0 {
+			options = append(options, "PX", strconv.FormatInt(remaining, 10))
+		} else {
+			options = append(options, "PXAT", "1")
+		}
 	}
 	if !o.job.Overwrites {
 		if options = append(options, "NX"); mayHaveRun { // The old value shows whether the earlier attempt created the key.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -36,7 +38,9 @@ func newKeyScanner(ctx context.Context, client *redis.Client, reportWarning func
 		}
 	}
 	err = client.PExpireTime(ctx, "").Err()
-	return &keyScanner{client, err == nil || redis.HasErrorPrefix(err, "MOVED")}, nil
+	// A server checks the command before the key, so a denial of the key shows that the user may run the command.
+	isKeyDenied := redis.HasErrorPrefix(err, "NOPERM") && strings.Contains(err.Error(), "permissions to access")
+	return &keyScanner{client, err == nil || isKeyDenied || redis.HasErrorPrefix(err, "MOVED")}, nil
 }
 
 // loadDataVersion returns a text that every write changes, or the empty string if the server has no such counter. A
@@ -117,7 +121,7 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 			if expiry >= 0 && s.hasAbsoluteExpiry {
 				next.ExpiresAt = changestream.Time(expiry)
 			} else if expiry >= 0 {
-				next.ttlMilliseconds = max(expiry, 1)
+				next.ttlMilliseconds, next.ttlReadAt = max(expiry, 1), time.Now()
 			}
 		}
 	}
