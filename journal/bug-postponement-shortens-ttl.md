@@ -38,7 +38,8 @@ They ran in the simulator, with three voters, two non-voters and 10 seeds for ea
 
 Form 1 shows the first deadline before the correction. Form 2 hides it from reads, but the entries in between already have it in their replies and their decisions.
 The leader evaluates those before any message can tell it of the fault, so form 3 must wait without a fault too, which limits a rate limiter's key to one write per release.
-No form was kept. This is no proof for every design: a log whose entries are evaluated again after a late release would avoid form 3, but every entry today holds its final effect and reply.
+No form was kept. A log whose entries are evaluated again after a late release would avoid form 3, and was not built. It still needs form 2's agreement on the corrected deadline before the release.
+The row that exceeds the bound has one write, so nothing to evaluate again, and that design would exceed it too. This is no proof for every design.
 
 **Tests.** The scenario `postponed-write-keeps-its-ttl`, and `TestTimeToLive*`, of which `TestTimeToLiveAtPartitionedHolder` is expected to fail.
 

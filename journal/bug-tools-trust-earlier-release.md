@@ -18,6 +18,8 @@
 
 **What remains** (`cuts-at-earlier-release`). An earlier leader writes the same entry for a `SET XX` that renews a key before its deadline as for a `SET NX` that begins after it with a shorter lead.
 A cut between the deadline and that entry must have the key in one execution and not in the other, so no reader is right in both. A backup that refused such times would have none while id-keys expire.
+Of the three possible answers, only the omission keeps the documented rules in both executions. The key's presence includes a write that began after the time, and a refusal makes a recorded time unrestorable.
+The omitted renewal was acknowledged after the time, and the deadline that it replaced has passed. No refusal was built.
 A run after the upgrade that reads those leaders' entries does not warn. Those leaders do not mark inexact times either.
 
 **Tests.** `TestEarlierReleaseAllowsBackupButNoRestore`, `TestRestoreFailsAfterDowngrade`, `TestExportAtEarlierReleaseFailsOnlyForUndecidedExpiry`, `TestSilentVoterIsAcceptedOnlyIfNoPeerRunsEarlierRelease`.
