@@ -145,7 +145,7 @@ func TestRecoveryFromConflictingHistories(t *testing.T) {
 	c.applyToNodes(c.StopNode, "sydney-0")
 	c.applyToNodes(c.restoreBackup, world8Voters...)
 	for _, name := range world8Voters { // Without their stamps the copies look original, as snapshots of the disks do.
-		for _, fileName := range []string{"origin", "stamp"} {
+		for _, fileName := range []string{"origin", "stamps"} {
 			require.NoError(t, os.RemoveAll(filepath.Join(c.getNode(name).DataDirectory, "log", fileName)))
 		}
 	}

@@ -124,12 +124,12 @@ func damageStoreFiles(t *testing.T, node devcluster.Node, names ...string) {
 func readStorageFiles(t *testing.T, node devcluster.Node) map[string][]byte {
 	contents := map[string][]byte{}
 	for _, name := range []string{"store", "log"} {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, name, "*"))
-		require.NoError(t, err)
-		for _, path := range paths {
-			contents[path], err = os.ReadFile(path)
-			require.NoError(t, err)
-		}
+		require.NoError(t, filepath.WalkDir(filepath.Join(node.DataDirectory, name), func(path string, entry os.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				contents[path], err = os.ReadFile(path)
+			}
+			return err
+		}))
 	}
 	return contents
 }

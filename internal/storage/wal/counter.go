@@ -101,6 +101,9 @@ func (l *Log) checkCounter() error {
 	if err := disk.CreateDirectory(l.fileSystem, filepath.Dir(l.counterPath), disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
+	if stored.bootID == l.bootID && len(l.segments) > 0 && l.hasLostStampFiles() { // Without a reboot, no unsynced file is lost.
+		stored.bootID, l.isCopy = 0, true
+	}
 	verdict, flags := Intact, os.O_CREATE
 	switch {
 	case len(l.segments) == 0:

@@ -56,6 +56,10 @@ func writeStamped(file disk.File, fileID uint64, content []byte) (err error) {
 	return err
 }
 
+func hasValidStamp(data []byte) bool {
+	return len(data) >= stampBytes && binary.LittleEndian.Uint64(data[len(data)-8:]) == xxh3.Hash(data[:len(data)-8])
+}
+
 // readStamped returns up to contentBytes of the file, and whether a valid stamp after those, or else its times, show that it is a copy.
 func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy bool, _ error) {
 	data, err := disk.ReadPrefix(l.fileSystem, path, int64(contentBytes+stampBytes))
@@ -64,7 +68,7 @@ func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy
 	}
 	content = data[:min(len(data), contentBytes)]
 	stamp := data[len(content):]
-	if len(stamp) < stampBytes || binary.LittleEndian.Uint64(stamp[16:]) != xxh3.Hash(data[:len(data)-8]) {
+	if len(stamp) < stampBytes || !hasValidStamp(data) {
 		return content, hasCopiedModificationTime(path), nil
 	}
 	info, err := os.Stat(path)
@@ -94,7 +98,7 @@ func (l *Log) checkOrigin(isCounterMatching bool) (isNewCopy bool, _ error) {
 		}
 		wasCopy = l.verdict != Intact && content[0] == 1
 	}
-	isNewCopy = isCopy || isSegmentReplaced || l.hasCopiedStampFile(l.directory)
+	isNewCopy = isCopy || isSegmentReplaced || l.hasCopiedStampFile(l.getStampDirectory())
 	l.isCopy = wasCopy || (l.isCopy || isNewCopy) && !isCounterMatching
 	return isNewCopy, err
 }

@@ -3,6 +3,7 @@ package wal
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,12 +12,30 @@ import (
 
 // A restore over the existing files keeps their inodes, and may restore their modification times. So the log directory and the
 // runtime directory each have a file with only a stamp, which gets a new inode at each start and after each append. Its
-// earlier content then names another inode. A missing, empty or outdated stamp file proves nothing, so errors are ignored.
+// earlier content then names another inode. One missing, empty or outdated stamp file proves nothing, so errors are ignored.
 const (
 	stampFileName = "stamp"
+	// stampDirectoryName keeps the replacements from modifying the log directory, which makes tar fail.
+	stampDirectoryName = "stamps"
 	// minStampFileLifetime bounds the rate of replacements.
 	minStampFileLifetime = 100 * time.Millisecond
 )
+
+func (l *Log) getStampDirectory() string { return filepath.Join(l.directory, stampDirectoryName) }
+
+func (l *Log) listStampPaths() []string {
+	return []string{filepath.Join(filepath.Dir(l.counterPath), stampFileName), filepath.Join(l.getStampDirectory(), stampFileName)}
+}
+
+// hasLostStampFiles reports whether the counter's writer kept stamp files, but neither is valid. Nothing then rules out
+// a restore in place. A crash of the process invalidates at most one, because they are replaced in turn.
+func (l *Log) hasLostStampFiles() bool {
+	isStamped := func(path string) bool {
+		data, _ := disk.ReadPrefix(disk.OS{}, path, counterBytes+stampBytes)
+		return hasValidStamp(data)
+	}
+	return isStamped(l.counterPath) && !slices.ContainsFunc(l.listStampPaths(), isStamped)
+}
 
 func (l *Log) hasCopiedStampFile(directory string) bool {
 	_, isCopy, _ := l.readStamped(filepath.Join(directory, stampFileName), 0)
@@ -24,8 +43,7 @@ func (l *Log) hasCopiedStampFile(directory string) bool {
 }
 
 func (l *Log) replaceStampFiles() {
-	for _, directory := range []string{filepath.Dir(l.counterPath), l.directory} {
-		path := filepath.Join(directory, stampFileName)
+	for _, path := range l.listStampPaths() {
 		_ = os.Remove(path)
 		if file, err := (disk.OS{}).OpenFile(path, os.O_CREATE); err == nil {
 			_ = writeStamped(file, readFileID(path), nil)
@@ -39,6 +57,7 @@ func (l *Log) startStampRenewal() {
 	if l.counterFileID == 0 {
 		return // The file system has no inodes.
 	}
+	_ = os.Mkdir(l.getStampDirectory(), disk.PrivateDirectoryMode)
 	l.replaceStampFiles()
 	requests, stopped := make(chan struct{}, 1), make(chan struct{})
 	var group sync.WaitGroup

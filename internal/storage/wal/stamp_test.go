@@ -109,7 +109,7 @@ func TestRestoreOverTheExistingFilesIsDetected(t *testing.T) {
 func TestRestoredBackupOfAnEarlierReleaseIsDetected(t *testing.T) {
 	original, restored := t.TempDir(), t.TempDir()
 	reopenLog(t, original, true)
-	for _, name := range []string{"wal/origin", "wal/stamp", "run/stamp"} {
+	for _, name := range []string{"wal/origin", "wal/stamps", "run/stamp"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(original, name)))
 	}
 	require.NoError(t, os.Truncate(filepath.Join(original, "run", counterFileName), counterBytes))
@@ -118,10 +118,11 @@ func TestRestoredBackupOfAnEarlierReleaseIsDetected(t *testing.T) {
 	log := reopenLog(t, original, false)
 	require.Equal(t, Intact, log.GetVerdict())
 	require.False(t, log.IsCopy())
-	if _, birthTime := readInode(restored); birthTime == 0 {
-		t.Skip("the file system has no birth times")
-	}
 	log = reopenLog(t, restored, false)
+	if _, birthTime := readInode(restored); birthTime == 0 { // Only birth times reveal a copy without stamps.
+		assert.True(knownissue.ExpectFailure(t, "undetected-restore"), log.IsCopy())
+		return
+	}
 	require.Equal(t, CounterMissing, log.GetVerdict())
 	require.True(t, log.IsCopy())
 }
@@ -154,10 +155,46 @@ func TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy(t *testing.T) {
 	reopenLog(t, original, true)
 	copyWithTimes(t, original, copied)
 	reopenLog(t, copied, true)
-	for _, name := range []string{originFileName, stampFileName} { // An earlier release leaves these files unchanged.
+	for _, name := range []string{originFileName, filepath.Join(stampDirectoryName, stampFileName)} { // An earlier release leaves these files unchanged.
 		content, err := os.ReadFile(filepath.Join(original, "wal", name))
 		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(copied, "wal", name), content, 0o600)))
 	}
 	require.NoError(t, os.RemoveAll(filepath.Join(copied, "run")))
 	assert.False(knownissue.ExpectFailure(t, "copy-during-downgrade"), reopenLog(t, copied, false).IsCopy())
+}
+
+func TestRestoreWithoutStampFilesIsDetected(t *testing.T) {
+	root, backup := t.TempDir(), t.TempDir()
+	reopenLog(t, root, true)
+	log, err := Open(filepath.Join(root, "wal"), filepath.Join(root, "run"), Options{})
+	require.NoError(t, err)
+	log.stopStampRenewal()
+	log.stampRequests = nil
+	paths, err := filepath.Glob(filepath.Join(root, "*", "stamp*"))
+	require.NoError(t, errors.Join(err, os.RemoveAll(paths[0]), os.RemoveAll(paths[1])))
+	copyWithTimes(t, root, backup)
+	require.NoError(t, errors.Join(log.Append(newEntryUpdate(0, 0, 1)), log.Close()))
+	copyWithTimes(t, backup, root)
+	log = reopenLog(t, root, true)
+	require.Equal(t, CounterMissing, log.GetVerdict())
+	require.True(t, log.IsCopy())
+
+	for _, path := range paths {
+		require.NoError(t, os.RemoveAll(path))
+		require.Equal(t, Intact, reopenLog(t, root, true).GetVerdict(), "a crash can leave one stamp file absent")
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(root, "run")), os.RemoveAll(paths[1])))
+	require.False(t, reopenLog(t, root, true).IsCopy(), "a power loss can leave both absent")
+}
+
+// tar fails if a directory changes while it reads the files in it.
+func TestStampRenewalDoesNotModifyTheLogDirectory(t *testing.T) {
+	directory, expected := t.TempDir(), time.Unix(1e9, 0)
+	log, err := Open(directory, t.TempDir(), Options{})
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(directory, time.Time{}, expected))
+	require.NoError(t, errors.Join(log.Append(newEntryUpdate(0, 0, 1)), log.Close()))
+	info, err := os.Stat(directory)
+	require.NoError(t, err)
+	require.Equal(t, expected.Unix(), info.ModTime().Unix())
 }
