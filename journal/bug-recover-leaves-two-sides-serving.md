@@ -53,3 +53,9 @@ Their disks, their messages and the old file then equal those of a cluster that 
 
 `15a9483` resumed such a range, and this release refuses, which is necessary. The three were a majority, and may have replaced a fourth voter behind a partition. The two silent ones then serve with the replacement,
 and no answering node can know. `TestRecoveryNeedsBothSilentVotersBesideAnEmptyOne` runs that execution.
+
+## Exactly half of the non-voter sites is not enough
+
+With one of two non-voter sites down, the second replacement of three voters is refused, although `15a9483` accepted it. Waiting does not help: a change already waits for every node that answers.
+`TestVoterChangesKnownToOnlyHalfOfTheNonVoterSitesCanSplitARange` applies that replacement, and gets a stale read after a `recover` by the site that missed it and the emptied original voters.
+Those have the same state as if the voters had never changed and the other site were down, where `recover` must work. So one of the two commands has to refuse, and only the replacement can first remove or replace the missing node.
