@@ -35,14 +35,34 @@
 A directory that is copied after a downgrade keeps its old stamps, and counts as a copy at the next upgrade. Ignoring stamps that are older than the newest segment would miss slow copies of a running node,
 so `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` is an expected failure.
 The renewal of `log/stamp` also disturbs tools on a running voter: `tar` warned of a changed directory in 13 of 60 runs, and `chown -R` missed the file in 1 of 1,677.
-Under writes, `tar` also failed at 15a9483, on a changed segment (5 of 60 runs, against 28 of 88 now). The renewal stays: it detects a restore in place, and any new inode changes the directory.
+Under writes, `tar` also failed at 15a9483, on a changed segment (5 of 60 runs, against 28 of 88 now).
+
+## Three defects of the stamp files
+
+**Found by** independent testers (models) of recovery, and the last by a measurement of the fix.
+
+| Defect | Fix | Test |
+|---|---|---|
+| The renewal changed `log/` while `tar` read it | The file is in `log/stamps/`. `tar` then warned of a stamp or a directory in 0 of 150 runs under appends | `TestStampRenewalDoesNotModifyTheLogDirectory` |
+| With both files absent, a restore in place passed for intact | That counts as a copy if the counter is stamped and of this boot, since only a reboot loses an unsynced file | `TestRestoreWithoutStampFilesIsDetected` |
+| A file was absent or empty for about 0.15% of the time, so a backup could lack it | It is replaced by a rename | `TestStampFilesAreValidDuringTheirReplacement` |
+
+**Tried: a new inode before each acknowledgement.** These are runs of the log alone on a busy machine, with the runtime directory on tmpfs for the three timings.
+
+| Renewal | Undetected restores of a copy made after the last background renewal | `cp -a` of both directories fails under appends | Time of an append |
+|---|---|---|---|
+| In the background (kept) | 90 of 90 | 0 of 150 | 1 |
+| The runtime directory's file in each append | 0 of 90 | 8 of 150 | 1.3 to 1.5 |
+| Both files in each append | 0 of 90 | 10 of 150 | 2.5 to 3.5 |
+
+Both forms close the window without a reboot, but make ordinary backups of a running voter fail. They were left out for that reason, and have not run in a cluster.
 
 ## What no node can tell apart
 
 | Execution | Has the same files and messages as | Which must |
 |---|---|---|
 | Voter B starts on a snapshot of its disk or machine, beside a lagging C and a silent A | B crashed at the time of the snapshot | Serve, or be resumable by `--if-lossless`. A reboot leaves no proof, so requiring one would refuse every use of that flag |
-| An earlier release's backup is copied without its times, or over files that no later release has used | That release's original directory, at an upgrade | The same |
+| An earlier release's backup is copied without its times, to a file system without birth times, or over files that no later release has used | That release's original directory, at an upgrade | The same |
 | Files are overwritten with their old times by a copy from the last 100 ms before a crash | A crash at the time of the copy, and a `chown` | The same |
 | A majority is restored from files, every node of its configuration answers, and none has a later write | The voters were stopped at the time of the backup, and their directories were copied to new hosts | Serve |
 

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +29,7 @@ func (l *Log) listStampPaths() []string {
 }
 
 // hasLostStampFiles reports whether the counter's writer kept stamp files, but neither is valid. Nothing then rules out
-// a restore in place. A crash of the process invalidates at most one, because they are replaced in turn.
+// a restore in place. A full disk removes only its own.
 func (l *Log) hasLostStampFiles() bool {
 	isStamped := func(path string) bool {
 		data, _ := disk.ReadPrefix(disk.OS{}, path, counterBytes+stampBytes)
@@ -44,11 +45,20 @@ func (l *Log) hasCopiedStampFile(directory string) bool {
 
 func (l *Log) replaceStampFiles() {
 	for _, path := range l.listStampPaths() {
+		replaceStampFile(path)
+	}
+}
+
+// replaceStampFile is atomic, so that every backup has the file. After an error it removes the file, whose inode a backup may name.
+func replaceStampFile(path string) {
+	temporaryPath := path + ".new"
+	_ = os.Remove(temporaryPath)
+	file, err := disk.OS{}.OpenFile(temporaryPath, os.O_CREATE)
+	if err == nil {
+		err = errors.Join(writeStamped(file, readFileID(temporaryPath), nil), file.Close())
+	}
+	if err != nil || os.Rename(temporaryPath, path) != nil {
 		_ = os.Remove(path)
-		if file, err := (disk.OS{}).OpenFile(path, os.O_CREATE); err == nil {
-			_ = writeStamped(file, readFileID(path), nil)
-			_ = file.Close()
-		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -181,7 +182,7 @@ func TestRestoreWithoutStampFilesIsDetected(t *testing.T) {
 
 	for _, path := range paths {
 		require.NoError(t, os.RemoveAll(path))
-		require.Equal(t, Intact, reopenLog(t, root, true).GetVerdict(), "a crash can leave one stamp file absent")
+		require.Equal(t, Intact, reopenLog(t, root, true).GetVerdict(), "a full disk can leave one stamp file absent")
 	}
 	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(root, "run")), os.RemoveAll(paths[1])))
 	require.False(t, reopenLog(t, root, true).IsCopy(), "a power loss can leave both absent")
@@ -197,4 +198,25 @@ func TestStampRenewalDoesNotModifyTheLogDirectory(t *testing.T) {
 	info, err := os.Stat(directory)
 	require.NoError(t, err)
 	require.Equal(t, expected.Unix(), info.ModTime().Unix())
+}
+
+// A backup without a stamp file leaves the current one in place when it is restored.
+func TestStampFilesAreValidDuringTheirReplacement(t *testing.T) {
+	log := reopenLog(t, t.TempDir(), true)
+	var isDone atomic.Bool
+	go func() {
+		defer isDone.Store(true)
+		for range 100 {
+			log.replaceStampFiles()
+		}
+	}()
+	var invalidCount int
+	for !isDone.Load() {
+		for _, path := range log.listStampPaths() {
+			if data, err := os.ReadFile(path); err != nil || !hasValidStamp(data) {
+				invalidCount++
+			}
+		}
+	}
+	require.Zero(t, invalidCount)
 }
