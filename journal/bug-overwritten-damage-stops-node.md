@@ -9,6 +9,7 @@
 **Fix.** The cursor returns `ErrCursorOutdated`. The engine then skips the digest, or leaves a gap in the chunks so that the holder asks again. The collector checks that the record is still live.
 
 **What remains.** An export fails, as it does when its node fails: it has printed a part of the range's old state, and cannot complete it.
+No fix has been attempted. Skipping the record is right only if the overwrite is within the cut, and the cursor keeps neither the key nor the version. Otherwise the old value exists only as garbage at other nodes, which have no index of it and may have collected it.
 
 **Test.** `TestOutdatedCursorStopsNoNode`, `TestCollectionSkipsRecordThatIsOverwrittenDuringRepair` and `TestCursorMeetsOverwrittenDamagedRecord`.
 

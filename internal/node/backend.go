@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"leasekv/internal/callqueue"
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
@@ -26,6 +28,16 @@ func (s *server) Submit(request *command.Request, done func(reply []byte, isLoca
 		done(command.EncodeClusterDown("this node has been removed from the cluster"), false)
 	} else if !s.IsReady() {
 		done(command.EncodeLoading("this node has not joined a cluster; run leasekv bootstrap for a new one"), false)
+	} else if rangeID := request.Slot.GetRange(s.GetCluster().RangeCount); request.IsReadOnly && s.repairer.HasPendingRepair(rangeID, request.Keys) {
+		timeout := time.AfterFunc(repairedReadTimeout, func() { done(command.EncodeTryAgain("this node is repairing damaged records"), false) })
+		go func() {
+			s.repairer.AwaitRepairs(rangeID, request.Keys)
+			d.queueCommand(request, func(reply []byte, isLocal bool) {
+				if timeout.Stop() {
+					done(reply, isLocal)
+				}
+			})
+		}()
 	} else if delay, isBrief := d.engine.GetClockWait(request); isBrief {
 		s.delayer.delayRead(getTime(), delay, func() {
 			if reply := d.engine.RepeatLocalRead(request); reply != nil {

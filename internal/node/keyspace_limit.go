@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,30 +22,46 @@ func newLimitedKeyspace(keyspace resp.Keyspace, connectionLimit int) limitedKeys
 	return limitedKeyspace{keyspace, connectionLimit, semaphore.NewWeighted(int64(connectionLimit))}
 }
 
-func (k limitedKeyspace) acquireConnections(ctx context.Context, count int) (release func(), _ error) {
-	weight := int64(min(count, k.connectionLimit))
+// runQuery stops waiting for query shortly after ctx has ended, because a read of the store that waits for repairs ignores ctx.
+// The query keeps its connections until it returns. After an error, the caller must not read what query writes.
+func (k limitedKeyspace) runQuery(ctx context.Context, connectionCount int, query func() error) error {
+	const cancellationTimeout = 500 * time.Millisecond // The query's own error names the cause.
+	weight := int64(min(connectionCount, k.connectionLimit))
 	if err := k.connections.Acquire(ctx, weight); err != nil {
-		return nil, fmt.Errorf("wait for earlier commands: %w", err)
+		return fmt.Errorf("wait for earlier commands: %w", err)
 	}
-	return func() { k.connections.Release(weight) }, nil
+	result := make(chan error, 2)
+	stop := context.AfterFunc(ctx, func() {
+		time.AfterFunc(cancellationTimeout, func() { result <- fmt.Errorf("read the store: %w", ctx.Err()) })
+	})
+	defer stop()
+	go func() {
+		defer k.connections.Release(weight)
+		result <- query()
+	}()
+	return <-result
 }
 
 // CountKeys implements resp.Keyspace.
 func (k limitedKeyspace) CountKeys(ctx context.Context, intervals []resp.RangeInterval) (int64, error) {
-	release, err := k.acquireConnections(ctx, len(intervals))
-	if err != nil {
+	var keyCount int64
+	if err := k.runQuery(ctx, len(intervals), func() (err error) {
+		keyCount, err = k.keyspace.CountKeys(ctx, intervals)
+		return err
+	}); err != nil {
 		return 0, err
 	}
-	defer release()
-	return k.keyspace.CountKeys(ctx, intervals)
+	return keyCount, nil
 }
 
 // ScanKeys implements resp.Keyspace.
 func (k limitedKeyspace) ScanKeys(ctx context.Context, position uint64, end topology.RangeID, limit int) ([][]byte, uint64, error) {
-	release, err := k.acquireConnections(ctx, 1)
-	if err != nil {
+	var page scanPage
+	if err := k.runQuery(ctx, 1, func() (err error) {
+		page.Keys, page.Next, err = k.keyspace.ScanKeys(ctx, position, end, limit)
+		return err
+	}); err != nil {
 		return nil, 0, err
 	}
-	defer release()
-	return k.keyspace.ScanKeys(ctx, position, end, limit)
+	return page.Keys, page.Next, nil
 }

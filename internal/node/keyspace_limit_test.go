@@ -5,10 +5,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"leasekv/internal/resp"
+	"leasekv/internal/topology"
 )
 
 type blockingKeyspace struct {
@@ -39,4 +41,26 @@ func TestConcurrentKeyCountsOpenFewConnections(t *testing.T) {
 		synctest.Wait()
 		assert.EqualValues(t, 600, blocking.intervalCount.Load())
 	})
+}
+
+func (k *blockingKeyspace) ScanKeys(context.Context, uint64, topology.RangeID, int) ([][]byte, uint64, error) {
+	<-k.released
+	return nil, 0, nil
+}
+
+func TestKeyspaceQueryOfBlockedStoreEndsWithinAnswerTime(t *testing.T) {
+	for name, runQuery := range map[string]func(context.Context, resp.Keyspace) error{
+		"count": func(ctx context.Context, k resp.Keyspace) error { _, err := k.CountKeys(ctx, nil); return err },
+		"scan":  func(ctx context.Context, k resp.Keyspace) error { _, _, err := k.ScanKeys(ctx, 0, 1, 1); return err },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			blocking, startedAt := &blockingKeyspace{released: make(chan struct{})}, time.Now()
+			time.AfterFunc(time.Minute, func() { close(blocking.released) })
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			assert.ErrorIs(t, runQuery(ctx, newLimitedKeyspace(blocking, 25)), context.DeadlineExceeded, name)
+			assert.Less(t, time.Since(startedAt), 4*time.Second, name)
+			<-blocking.released
+		})
+	}
 }

@@ -68,6 +68,7 @@ type server struct {
 	directory   *datadir.Directory
 	log         *wal.Log
 	store       storage.Store
+	repairer    recordRepairer
 	capacity    capacityMonitor
 	changes     changeHistory
 	clock       *clock.Clock

@@ -50,6 +50,7 @@ func (s *server) openStore() (func() error, error) {
 	s.adminRoutes = append(s.adminRoutes, newRecordsRoute(store, path), s.newRangeSizesRoute())
 	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
 	s.capacity.getRangeSizes, s.capacity.interruptions = store.GetRangeSizes, make(chan struct{}, 1)
+	s.repairer = store
 	return store.Close, nil
 }
 

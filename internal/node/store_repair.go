@@ -22,9 +22,17 @@ const (
 	recordsPath = "/store/records"
 	// recordFetchTimeout bounds the wait of the read that has met a damaged record.
 	recordFetchTimeout = 3 * time.Second
+	// repairedReadTimeout bounds a read that waits for any number of fetches.
+	repairedReadTimeout = 3800 * time.Millisecond
 	// copyListTimeout bounds the delay of a start by a voter that does not answer.
 	copyListTimeout = 5 * time.Second
 )
+
+// recordRepairer lets a read wait for repairs outside the engine, whose queue for reads other requests share.
+type recordRepairer interface {
+	HasPendingRepair(rangeID topology.RangeID, keys [][]byte) bool
+	AwaitRepairs(rangeID topology.RangeID, keys [][]byte)
+}
 
 func newRecordsRoute(store *logstore.Store, path string) admin.Route {
 	return admin.NewJSONRoute("POST "+recordsPath, func(ctx context.Context, id logstore.RecordID) ([][]byte, error) {

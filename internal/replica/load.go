@@ -33,7 +33,7 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Re
 			}
 			records[index] = command.UnloadedRecord
 			if size <= command.MaxReplySize {
-				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte))
+				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), true)
 				size += len(records[index].Value)
 			}
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"leasekv/internal/clock"
@@ -23,8 +24,9 @@ func (r *replica) publishView() {
 }
 
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
-// *buffer grows large: only the engine bounds the number of concurrent large reads.
-func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte) bool {
+// *buffer grows large: only the engine bounds the number of concurrent large reads. Unless mayRepair is set, it also fails
+// at a damaged record: only a submitted request has a timeout.
+func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, mayRepair bool) bool {
 	unstored := v.Entries[:visibleIndex-v.StoredIndex]
 	for index, key := range keys {
 		if len(unstored) > 0 {
@@ -37,9 +39,15 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 			return false
 		}
 		var err error
-		records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
+		if mayRepair {
+			records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
+		} else {
+			records[index], *buffer, err = r.engine.options.Store.TryGet(r.id, key, *buffer)
+		}
 		if err != nil {
-			r.engine.options.Host.Fail(fmt.Errorf("read from range %d: %w", r.id, err))
+			if !errors.Is(err, storage.ErrRepairPending) {
+				r.engine.options.Host.Fail(fmt.Errorf("read from range %d: %w", r.id, err))
+			}
 			return false
 		}
 		if records[index].Version > visibleIndex {
@@ -76,7 +84,7 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 			}
 		}
 	}
-	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer) {
+	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer, false) {
 		return now, false
 	}
 	undecided, _ := e.finishRecords(v, visibleIndex, v.GetReadTime(now), keys, records)

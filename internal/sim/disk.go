@@ -83,6 +83,10 @@ func (o observedStore) Get(rangeID topology.RangeID, key, buffer []byte) (storag
 	return o.Store.Get(rangeID, key, buffer)
 }
 
+func (o observedStore) TryGet(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	return o.Get(rangeID, key, buffer)
+}
+
 // Apply checks the local reads after each update, since a reader may observe any part of a batch.
 func (o observedStore) Apply(updates []storage.Update) error {
 	s := o.process.simulation

@@ -13,6 +13,9 @@ var ErrCorrupt = errors.New("data is corrupt")
 // ErrInterrupted reports that Apply has stored nothing, because its wait for capacity was interrupted. The caller repeats it.
 var ErrInterrupted = errors.New("the wait for capacity was interrupted")
 
+// ErrRepairPending reports that TryGet has met a damaged record, which the store repairs in the background.
+var ErrRepairPending = errors.New("the record is damaged, and its repair is pending")
+
 // ErrCursorOutdated reports that a cursor has met a damaged record that an update has replaced. A new cursor does not meet it.
 var ErrCursorOutdated = errors.New("a damaged record was replaced after the cursor was opened")
 
@@ -85,6 +88,8 @@ type Store interface {
 	// Get returns the record of key. It appends the value to buffer, and returns the extended buffer.
 	// It observes every completed Apply, and may observe any part of one in progress.
 	Get(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
+	// TryGet is Get, but returns ErrRepairPending instead of waiting for another node's copy of a damaged record.
+	TryGet(rangeID topology.RangeID, key, buffer []byte) (Record, []byte, error)
 	// Apply stores the updates without waiting for durability. It retains none of their memory.
 	Apply(updates []Update) error
 	// Sync makes every completed Apply durable.

@@ -40,6 +40,11 @@ func (s *Store) findRecord(rangeID topology.RangeID, key fingerprint) (source lo
 // readCurrent reads the value record of key from the disk, into the spare capacity of buffer.
 // The result is nil if key does not exist; write then holds only the version.
 func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[]byte, write *storage.Write) (record, logAddress, error) {
+	return s.readCurrentRecord(rangeID, key, buffer, write, true)
+}
+
+// readCurrentRecord leaves the repair of a damaged record to the background, unless waitsForRepair is set.
+func (s *Store) readCurrentRecord(rangeID topology.RangeID, key fingerprint, buffer *[]byte, write *storage.Write, waitsForRepair bool) (record, logAddress, error) {
 	for {
 		source, holder, version := s.findRecord(rangeID, key)
 		if holder == nil {
@@ -51,6 +56,10 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 		err := s.readWrite(rangeID, holder, source, encoded, write)
 		if errors.Is(err, fs.ErrClosed) && s.slots[holder.slot].Load() != holder {
 			continue // Garbage collection has moved the record.
+		}
+		if !waitsForRepair && errors.Is(err, storage.ErrCorrupt) {
+			s.startRepair(indexKey{rangeID, key})
+			return nil, 0, storage.ErrRepairPending
 		}
 		if err = s.repairWrite(err, rangeID, holder, source, encoded, write); errors.Is(err, storage.ErrCorrupt) {
 			if current, _, _ := s.findRecord(rangeID, key); current != source {
@@ -64,6 +73,15 @@ func (s *Store) readCurrent(rangeID topology.RangeID, key fingerprint, buffer *[
 // Get implements storage.Store. It takes no lock for a small record, and reads at most one record unless it races with the deletion
 // of a segment. It may overwrite the spare capacity of buffer, and allocates only to extend that.
 func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	return s.getRecord(rangeID, key, buffer, true)
+}
+
+// TryGet implements storage.Store.
+func (s *Store) TryGet(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	return s.getRecord(rangeID, key, buffer, false)
+}
+
+func (s *Store) getRecord(rangeID topology.RangeID, key, buffer []byte, waitsForRepair bool) (storage.Record, []byte, error) {
 	keyFingerprint, start := s.getFingerprint(key), len(buffer)
 	source, holder, version := s.findRecord(rangeID, keyFingerprint)
 	if holder == nil {
@@ -73,7 +91,7 @@ func (s *Store) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Recor
 	if !isHit {
 		s.cache.missCount.Add(1)
 		var write storage.Write
-		encoded, address, err := s.readCurrent(rangeID, keyFingerprint, &buffer, &write)
+		encoded, address, err := s.readCurrentRecord(rangeID, keyFingerprint, &buffer, &write, waitsForRepair)
 		if err != nil || encoded == nil {
 			return storage.Record{Version: write.Version}, buffer, err
 		}

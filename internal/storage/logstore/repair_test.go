@@ -193,8 +193,8 @@ func TestRecordWithIntactChecksumIsRepairedFromAnotherTerm(t *testing.T) {
 	requireValue(t, damaged.store, 95, make([]byte, 200))
 }
 
-// measureRepairs overwrites byteCount bytes of each of the segments, and returns the duration of a scan.
-func measureRepairs(t *testing.T, damaged, intact *harness, segments []*segment, byteCount int) time.Duration {
+// measureRepairs overwrites byteCount bytes of each of the segments, and returns the duration of readKeys.
+func measureRepairs(t *testing.T, damaged, intact *harness, segments []*segment, byteCount int, readKeys func()) time.Duration {
 	for _, overwritten := range segments {
 		_, err := overwritten.file.WriteAt(bytes.Repeat([]byte{1}, byteCount), 512)
 		require.NoError(t, err)
@@ -205,30 +205,56 @@ func measureRepairs(t *testing.T, damaged, intact *harness, segments []*segment,
 	}
 	defer damaged.store.workers.Wait()
 	startedAt := time.Now()
-	_, _, err := damaged.store.ScanKeys(0, 0, 100)
-	require.NoError(t, err)
+	readKeys()
 	return time.Since(startedAt)
 }
 
 func TestRepairOfOneBlockEndsWithinAnswerTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		damaged, intact := newDamagedHarness(t)
-		require.Less(t, measureRepairs(t, damaged, intact, damaged.store.segments[1:2], 2048), 4*time.Second)
+		require.Less(t, measureRepairs(t, damaged, intact, damaged.store.segments[1:2], 2048, func() {
+			_, _, err := damaged.store.ScanKeys(0, 0, 100)
+			require.NoError(t, err)
+		}), 4*time.Second)
 	})
 }
 
 func TestRepairOfSeparateRegionsEndsWithinAnswerTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		damaged, intact := newHarness(t, true), newHarness(t, true)
+		var keys [][]byte
 		for index := range 10 { // Each record fills a segment.
+			keys = append(keys, getKey(index))
 			record := storage.Record{Version: uint64(index + 1), Value: make([]byte, 2048), Exists: true}
 			for _, h := range []*harness{damaged, intact} {
 				require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(index, 1, record), Applied: storage.Position{Term: 1, Index: record.Version}}}))
 			}
 		}
 		damaged.Restart()
-		assert.Less(knownissue.ExpectFailure(t, "repairs-exceed-answer-time"), measureRepairs(t, damaged, intact, damaged.store.segments, 1), 4*time.Second)
+		require.Less(t, measureRepairs(t, damaged, intact, damaged.store.segments, 1, func() {
+			store, startedAt := damaged.store, time.Now()
+			_, _, err := store.TryGet(0, keys[0], nil)
+			require.ErrorIs(t, err, storage.ErrRepairPending)
+			require.Zero(t, time.Since(startedAt))
+			require.True(t, store.HasPendingRepair(0, keys))
+			require.False(t, store.HasPendingRepair(0, keys[1:]))
+			store.AwaitRepairs(0, keys)
+			for _, key := range keys {
+				read, _, err := store.TryGet(0, key, nil)
+				require.NoError(t, err)
+				require.Equal(t, make([]byte, 2048), read.Value)
+			}
+		}), 4*time.Second)
 	})
+}
+
+func TestFailedBackgroundRepairFailsStore(t *testing.T) {
+	damaged, _ := newDamagedHarness(t)
+	damaged.store.options.FetchRecords = nil
+	damaged.store.AwaitRepairs(0, [][]byte{getKey(95)})
+	require.ErrorIs(t, damaged.store.Sync(), storage.ErrCorrupt)
+	_, _, err := damaged.store.Get(0, getKey(95), nil)
+	require.ErrorIs(t, err, storage.ErrCorrupt)
 }
 
 func TestReadOfDamagedRecordDoesNotWaitForFullDisk(t *testing.T) {

@@ -142,10 +142,11 @@ type Store struct {
 	checkpointBuffer  []byte
 	checkpointYielder yielder
 	// purgeMutex is held from the record of a purge until the index reflects it.
-	purgeMutex   sync.Mutex
-	purgeYielder yielder
-	collector    collector
-	repairs      repairState
+	purgeMutex        sync.Mutex
+	purgeYielder      yielder
+	collector         collector
+	repairs           repairState
+	backgroundRepairs backgroundRepairs
 
 	writebackSignal, hintSignal, summarySignal, checkpointSignal, collectionSignal signal
 	closing                                                                        chan struct{}
@@ -171,6 +172,7 @@ func Open(directory string, options Options) (*Store, error) {
 		options: options, fileSystem: options.getFileSystem(), directory: directory,
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
 		summarySignal: make(signal, 1), closing: make(chan struct{}), repairs: repairState{records: map[logAddress]*replacement{}}, cursorOpenTimes: map[*cursor]time.Time{},
+		backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
 	}
 	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.summaries.yielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
 		*y = s.newYielder()

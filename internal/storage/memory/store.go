@@ -196,3 +196,8 @@ func (c *cursor) Next() (storage.Write, bool, error) {
 }
 
 func (c *cursor) Close() { c.writes = nil }
+
+// TryGet implements storage.Store.
+func (s *Store) TryGet(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
+	return s.Get(rangeID, key, buffer)
+}
