@@ -345,3 +345,24 @@ func TestCursorIsInvalidAfterEveryChangeOfSlotMap(t *testing.T) {
 	}
 	require.Len(t, tags, 2000)
 }
+
+func TestOldConnectionWidensScanOnlyByRangesOfEarlierSlotMaps(t *testing.T) {
+	site := startSite(t, Options{})
+	keys := site.addKeys("key:%d", 200)
+	selectKeys := func(quarters ...int) []string {
+		return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			return !slices.Contains(quarters, int(topology.HashSlot([]byte(key)).GetRange(4)))
+		})
+	}
+	site.setSlotMap(newSlotMap(16, nodeIDs{1, 1, 2, 2}, nodeIDs{1, 1, 2, 2}))
+	oldClients := []*testClient{site.dialClusterPort(t, 0), site.dialClusterPort(t, 1)}
+	for _, client := range oldClients {
+		client.runScript("PING => +PONG")
+	}
+	site.setSlotMap(newSlotMap(16, nodeIDs{1, 2, 2, 2}, nodeIDs{1, 2, 2, 2}))
+	site.advanceClock(2 * staleMapPeriod)
+	for index, expected := range [][]string{selectKeys(0, 1), selectKeys(1, 2, 3)} {
+		require.Equal(t, expected, oldClients[index].scanToEnd(0, 7))
+		require.Equal(t, expected, site.dialClusterPort(t, index).scanToEnd(0, 7))
+	}
+}
