@@ -26,3 +26,6 @@ nodes have crashed, and this side must keep serving its ranges, because it is th
 Refusing in both would stop every range whenever the voters of the record's range are down. Refusing the change would leave the user on both sides, and a partition can start just after that check.
 So no node can close this, and the command reports it. It exits with status 1, and says `NOT in force` if the nodes that it names are a majority of some range's voters (`TestOperatorRemovesUserAndRecoversWithoutMajority`).
 Otherwise every majority has the change, and the command returns no earlier than 3 s after the last node stored it. That can take up to 3 s longer.
+
+**A failed attempt** let only the voters of range 0 confirm. That ended the bug in its test, but a range with all its voters running lost its confirmation when range 0 lost its majority (`TestMajorityOfOneRangeStaysConfirmedWhileOtherVotersAreDown`).
+Three failed machines would thus stop every key. A majority of all voter nodes was not built: with five sites of two nodes, two lost sites and one more node would stop the ranges that still have three voters.

@@ -191,3 +191,13 @@ func TestRestartedVotersConfirmEachOther(t *testing.T) {
 		}
 	}
 }
+
+// The two ranges have disjoint voters, so this excludes every quorum of confirmations that two sides cannot both have.
+func TestMajorityOfOneRangeStaysConfirmedWhileOtherVotersAreDown(t *testing.T) {
+	for stoppedIndex := range 2 {
+		c := newClusterWithNeighbors(t, 1, 1)
+		c.nodes[stoppedIndex].isStopped = true
+		c.runFor(10 * time.Second)
+		require.Equal(t, Confirmed, c.nodes[1-stoppedIndex].getConfirmation(), "stoppedIndex %d", stoppedIndex)
+	}
+}
