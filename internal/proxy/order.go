@@ -100,7 +100,8 @@ func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
 }
 
 func (s *session) getLink(key linkKey) *link {
-	if s.links[key] == nil {
+	// A link whose requests have timed out can outlast a change of identity.
+	if l := s.links[key]; l == nil || l.identity != s.identity {
 		s.links[key] = key.node.acquireLink(s, s.identity, true)
 	}
 	return s.links[key]
