@@ -30,6 +30,18 @@ That brought the reordering back for three writes of a key (2 of 4,200 keys with
 
 **Cost.** A busy client returns to a node up to 4 s later. Commands for the one redirected slot can be refused until the client has its new map.
 
-**What remains.** Replies are in order, so at a connection that is never idle the first `MOVED` always waits. If another event reloads the map meanwhile, an unawaited successor of that one write overtakes it.
-The alternatives fail ordinary writes: never redirecting loses the replies in flight at each stop (the table), and so does closing the connection; refusing writes until it is idle fails half a second of them at each move.
-`TestFirstRedirectionOfBusyConnectionDoesNotWaitBehindWrite` is expected to fail.
+**The first `MOVED`** of a connection that is never idle still waited. If another event reloaded the map meanwhile, an unawaited successor overtook that write.
+Three designs ran with 200 writes a second and one restart in a site of two nodes (two runs each, one of the last):
+
+| | Clients return to the node | Failed writes: ioredis, node-redis |
+|---|---|---|
+| Before | Yes | 2, 14 to 15 |
+| Refuse writes of moved slots until idle | No: the other slots keep it busy | 736 to 739, 734 to 741 |
+| Refuse all writes until idle | Yes | 56 to 62, 53 to 55 |
+| Confirm the old map (kept) | Yes | 2, 14 |
+
+Once that reply is next, the node waits up to 150 ms for a further command for a moved slot, which shows that the client has not reloaded its map. Only then does it send `MOVED`, with the same window as at an idle connection.
+Otherwise it sends `TRYAGAIN_PIPELINED`, which no library resends. A client that awaits its batch could never confirm, so the first 50 ms of such commands are served.
+
+That delays later replies by up to 150 ms, and can refuse a slot's commands about once a second at a busy client that rarely uses moved slots. A client whose batches all start with a write of an unmoved slot is served without a redirection.
+`TestQueuedRedirectionIsRefusedWithoutEvidenceOfOldMap` shows it. node-redis with forced reloads reordered none of 18,000 keys, before or after the fix (one run each).

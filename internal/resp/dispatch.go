@@ -88,7 +88,10 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	if err == nil {
 		arguments = dropRepeatedOption(spec, arguments)
 		c.sampleKeys(spec, arguments)
-		err = c.redirectCommand(spec, arguments)
+		var isReplyQueued bool
+		if isReplyQueued, err = c.redirectCommand(spec, arguments); isReplyQueued {
+			return nil
+		}
 	}
 	switch {
 	case spec == nil && bytes.EqualFold(arguments[0], []byte("exec")):

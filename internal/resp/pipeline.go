@@ -64,6 +64,8 @@ type pipeline struct {
 	isFlushing bool
 	order      keyOrder
 	resends    resendGuard
+	// redirection is nil once its reply is decided.
+	redirection *queuedRedirection
 	// isSubmitting is set while a goroutine drains the queues of order.
 	isSubmitting bool
 	isTimerSet   bool
@@ -180,7 +182,7 @@ func (p *pipeline) chargeMemory(pending *pendingReply, size int) {
 }
 
 func (p *pipeline) isHeadFinished() bool {
-	return p.head != nil && p.head.unfinishedCount == 0 && !p.resends.isDelaying(p.head)
+	return p.head != nil && p.head.unfinishedCount == 0 && !p.resends.isDelaying(p.head) && !p.isRedirectionNext()
 }
 
 // applyChange calls change under the mutex, and then continues whatever it has made possible.
@@ -199,6 +201,8 @@ func (p *pipeline) reportProgress() {
 	}
 	switch {
 	case p.isFlushing:
+	case p.isRedirectionNext():
+		p.scheduleRedirectionTimeout()
 	case p.isHeadFinished():
 		p.isFlushing = true
 		go p.flushReplies()

@@ -18,6 +18,8 @@ const (
 	redirectPeriod = 5 * time.Second
 	// busyRedirectInterval exceeds the time in which a MOVED behind writes reaches the client, and it reloads its map.
 	busyRedirectInterval = time.Second
+	// minBusyDuration exceeds the time in which a batch arrives. Its client cannot confirm a queuedRedirection.
+	minBusyDuration = 50 * time.Millisecond
 	// redirectTurnCount bounds the intervals for which a node waits for the others of its site.
 	redirectTurnCount = 4
 )
@@ -30,47 +32,75 @@ type routingState struct {
 	// redirectedAt has the time of the last MOVED of each slot, and lastSlotAddedAt that of the last new slot.
 	redirectedAt    map[topology.Slot]time.Time
 	lastSlotAddedAt time.Time
+	// busySince is the time of the first command for a moved slot since the connection was last idle, or zero.
+	busySince time.Time
+	queued    *queuedRedirection
 }
 
 // redirectCommand returns MOVED if a cluster client should reload its slot map.
 //
 // A client resends a redirected command elsewhere, so the later commands of its pipeline for that slot must not run here.
-func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) error {
+func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) (isReplyQueued bool, err error) {
 	if c.clientKind != ClusterClient || spec.FirstKey == 0 {
-		return nil
+		return false, nil
+	}
+	if !c.pipeline.isBusy.Load() {
+		c.routing.busySince = time.Time{}
+	}
+	if c.routing.queued != nil {
+		c.confirmRedirection(arguments[spec.FirstKey])
 	}
 	if len(c.routing.redirectedAt) > 0 {
 		if err := c.repeatRedirection(spec, arguments); err != nil {
-			return err
+			return false, err
 		}
 	}
 	// Checking only the first command of each batch keeps the cost out of pipelined reads.
 	if len(c.output) > 0 || c.transaction != nil || len(c.watchSet.watches) > 0 || spec.Flags&command.FlagTransaction != 0 {
-		return nil
+		return false, nil
 	}
 	slot, slotMap := topology.HashSlot(arguments[spec.FirstKey]), c.server.backend.GetSlotMap()
-	rangeID := slot.GetRange(len(slotMap.ServingNodes))
-	if slotMap.ServingNodes[rangeID] == c.server.options.NodeID || !slotMap.IsClaimed[rangeID] {
-		return nil
+	if !c.hasSlotMoved(slot, slotMap) || c.routing.queued != nil {
+		return false, nil
 	}
 	now := c.server.getTime()
+	if c.routing.busySince.IsZero() {
+		c.routing.busySince = now
+	}
+	mustQueue := c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0)
+	if mustQueue && now.Sub(c.routing.busySince) < minBusyDuration {
+		return false, nil
+	}
 	if now.Sub(c.routing.lastSlotAddedAt) < redirectInterval || (c.hasFurtherInput || c.pipeline.isBusy.Load()) && c.pipeline.hasPipelinedWrite() &&
 		!c.isBusyRedirectionDue(arguments[spec.FirstKey], now) {
-		return nil
+		return false, nil
 	}
 	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
 		if topology.HashSlot(arguments[index]) != slot {
-			return nil
+			return false, nil
 		}
 	}
 	if c.routing.lastSlotAddedAt = now; c.routing.redirectedAt == nil {
 		c.routing.redirectedAt = make(map[topology.Slot]time.Time)
 	}
-	return c.redirectSlot(slot, slotMap, now)
+	if err = c.redirectSlot(slot, slotMap, now); mustQueue {
+		c.enqueueRedirection(slot, slotMap, err)
+		return true, nil
+	}
+	return false, err
 }
 
-// isBusyRedirectionDue reports whether a MOVED may wait behind writes. If the client reloads its map meanwhile, it can
-// send a later write of the key before it resends this one. A client that is never idle needs one all the same, so
+func (c *connection) hasSlotMoved(slot topology.Slot, slotMap *SlotMap) bool {
+	rangeID := slot.GetRange(len(slotMap.ServingNodes))
+	return slotMap.ServingNodes[rangeID] != c.server.options.NodeID && slotMap.IsClaimed[rangeID]
+}
+
+func newMovedSlotRefusal(slot topology.Slot) error {
+	return fmt.Errorf("TRYAGAIN%s slot %d has moved", pipelinedSuffix, slot)
+}
+
+// isBusyRedirectionDue reports whether a MOVED may wait behind writes. If the client reloads its map meanwhile, the
+// command is refused (see queuedRedirection). A client that is never idle needs one all the same, so
 // it gets no second one while the first waits: not from this connection, and not from the other nodes, which take turns.
 func (c *connection) isBusyRedirectionDue(key []byte, now time.Time) bool {
 	if c.pipeline.hasUnfinishedRequest([][]byte{key}) { // The resend could overtake that request.
@@ -111,8 +141,8 @@ func (c *connection) repeatRedirection(spec *command.Spec, arguments [][]byte) e
 		slot := topology.HashSlot(arguments[index])
 		if _, isRedirected := c.routing.redirectedAt[slot]; isRedirected {
 			err := c.redirectSlot(slot, c.server.backend.GetSlotMap(), now)
-			if c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0) {
-				err = fmt.Errorf("TRYAGAIN%s slot %d has moved", pipelinedSuffix, slot)
+			if c.routing.queued != nil || c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0) {
+				err = newMovedSlotRefusal(slot)
 			}
 			return err
 		}

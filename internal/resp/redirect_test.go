@@ -4,10 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/assert"
-
-	"leasekv/internal/knownissue"
 )
 
 // claimRanges makes the node id serve and claim every range.
@@ -69,12 +65,20 @@ func TestBusyConnectionIsRedirectedForOneSlotInItsNodesTurn(t *testing.T) {
 			client.sendCommands("SET slow 1", "SET "+test.slowKey+" 1")
 			slow := site.takeRequests(t, 2)
 			site.claimRanges(test.servingNodes)
-			site.advanceClock(test.mapAge)
+			client.sendCommands("SET {foo}first 1")
+			slow = append(slow, site.takeRequests(t, 1)...)
+			site.advanceClock(minBusyDuration + test.mapAge)
 			client.sendCommands("SET foo 1", "SET a 1", "GET b") // Only b is in the first half of the slots.
 			waitUntil(t, func() bool { return site.servers[1].GetLocalReadCount() == 1 })
+			disableRedirectionTimeout(site.servers[1])
 			site.completeRequests(slow...)
 			site.releaseRequests()
-			client.expectReplies("+OK", "+OK", test.expected[0], test.expected[1], "nil")
+			for _, expected := range []string{"+OK", "+OK", "+OK", test.expected[0], test.expected[1], "nil"} {
+				if expected == "-MOVED..." {
+					client.sendCommands("GET d") // Its slot has moved too.
+				}
+				client.expectReplies(expected)
+			}
 		})
 	}
 }
@@ -112,18 +116,52 @@ func TestRepeatedRedirectionDoesNotWaitBehindWrite(t *testing.T) {
 	client.runScript("SET foo 2 => -MOVED...")
 }
 
-// If another event makes the library reload its map during that wait, a later write of card overtakes the resend.
-func TestFirstRedirectionOfBusyConnectionDoesNotWaitBehindWrite(t *testing.T) {
-	site := startSite(t, Options{})
+// queueRedirection leaves the reply to a write of card behind three unfinished writes, and returns their completion.
+func queueRedirection(t *testing.T) (site *testSite, client *testClient, completeWrites func()) {
+	site = startSite(t, Options{})
 	site.holdRequests()
-	client := site.dialClusterPort(t, 0)
+	client = site.dialClusterPort(t, 0)
 	client.sendCommands("SET slow 1", "SET slower 1")
 	slow := site.takeRequests(t, 2)
 	site.claimRanges(nodeIDs{2})
+	client.sendCommands("SET slowest 1")
+	slow = append(slow, site.takeRequests(t, 1)...)
+	site.advanceClock(minBusyDuration)
 	client.sendCommands("SET card unfrozen", "GET other")
 	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
-	site.releaseRequests()
-	site.completeRequests(slow...)
-	client.expectReplies("+OK", "+OK")
-	assert.NotContains(knownissue.ExpectFailure(t, "redirect-reorders-unawaited-writes"), client.readReply(), "MOVED")
+	return site, client, func() {
+		site.releaseRequests()
+		site.completeRequests(slow...)
+		client.expectReplies("+OK", "+OK", "+OK")
+	}
+}
+
+// disableRedirectionTimeout precedes the completion of the earlier requests, so that no test depends on its speed.
+func disableRedirectionTimeout(server *Server) {
+	for _, c := range server.listConnections() {
+		c.pipeline.applyChange(func() { c.pipeline.redirection.timer = time.NewTimer(time.Hour) })
+	}
+}
+
+// A library that has reloaded its map during the wait would resend the write after a later one of card.
+func TestQueuedRedirectionIsRefusedWithoutEvidenceOfOldMap(t *testing.T) {
+	site, client, completeWrites := queueRedirection(t)
+	completeWrites()
+	client.expectReplies("-TRYAGAIN_PIPELINED...", "nil")
+	site.claimRanges(nodeIDs{1})
+	client.runScript("GET card => nil")
+}
+
+func TestQueuedRedirectionIsRefusedAfterFurtherMove(t *testing.T) {
+	site, client, completeWrites := queueRedirection(t)
+	site.claimRanges(nodeIDs{1, 2})
+	completeWrites()
+	client.sendCommands("GET b", "GET foo")
+	client.expectReplies("-TRYAGAIN_PIPELINED...", "nil", "nil")
+}
+
+func TestConnectionWithQueuedRedirectionCloses(t *testing.T) {
+	site, client, completeWrites := queueRedirection(t)
+	completeWrites()
+	site.closeClients(t, client)
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -112,8 +111,7 @@ func TestNoRedirectionWaitsBehindWrite(t *testing.T) {
 	client := site.dialClusterPort(t, 0)
 	client.sendCommands("SET slow 1")
 	slow := site.takeRequests(t, 1)
-	site.claimRanges(nodeIDs{1, 2})
-	site.advanceClock(-time.Hour) // The node's turn of isBusyRedirectionDue has not come.
+	site.claimRanges(nodeIDs{2})
 	client.sendCommands("SET card unfrozen", "GET other")
 	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
 	site.completeRequests(slow...)
