@@ -30,6 +30,17 @@ The same method, with runs of 30 s. The first four rows are of 1201470, and the 
 
 On a busy machine, an independent tester (a model) measured imports and a restore across emulated WAN delays at up to 2.3 times the duration of 15a9483. The run on 110 machines has not been repeated with the write windows.
 
+## At 38488d9
+
+The same method. The host withheld 235 CPU seconds from the first run of 15a9483, and 27 from the first of 38488d9. It withheld under 2 from the run with 4.54 ms, which is unexplained.
+
+| | 15a9483 | 38488d9 |
+|---|---|---|
+| Check p99 at the worst site, ms | 70.66, 1.86, 2.05 | 2.21, 2.00, 4.54 |
+| Write p50, ms | 541, 524, 524 | 524 |
+| Thousands of writes a second, 1,500 in flight | 44.7, 50.7, 45.3 | 49.6, 48.2, 49.4 |
+| µs of CPU a write | 70, 59, 67 | 63, 64, 63 |
+
 ## A store of real size
 
 ```sh
