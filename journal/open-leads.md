@@ -22,6 +22,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones, and a copy of a backup that is made during `--follow` can lack files.
+- By reading, a `restore` without `--time` that fails before it opens the backup is continued by a later one with any `--time`.
 - Some ambiguous CSV files load a junk key with status 0, as for sqlcmd's row of dashes (reproduced).
 
 ## Possible outages and delays
@@ -30,6 +31,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - After a reboot of all voters with entries of 15 MiB at 100 Mbit/s, serving takes 7 to 10 s (reproduced; no bound is promised): votes share a channel with appends.
 - Forwarded `MSET`s of 6 MB at round trips of 260 ms take up to 3 s, and once ended `UNCERTAIN` in 3 of 8 tries.
 - Seen in one run each, all refusals: 747 of 70,000 reads of 60,000 bytes through the proxy on busy CPUs; 6 to 16 writes of a bulk load of 1 MiB values.
+- In one run each: a restored voter took 86 s to recover at 3 Mbit/s, with 69 failures at untouched nodes; a non-voter received 34 MB after one `MSET` of 8 MB; a `ONCE` key that holds an error line of 20 KB gave `UNCERTAIN` through the proxy.
 - A burst to a stopped range may fill its leader's commit window for other ranges.
 - Raising `lease_period` to a minute 2 s after the voters' start stopped writes for 6 s (2 of 2). By reading, that is the safety wait of R9 and R11 after a start.
 - Before `upgrade finish`, with half of the ranges down, a paused TLS node took 2.9 s to serve again, against 0.1 s at 15a9483 (one run).
