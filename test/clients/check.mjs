@@ -1,4 +1,4 @@
-// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|burst|scan|rounds. fixture_test.go runs it.
+// Usage: node check.mjs ioredis|node-redis|node-redis-4 ENDPOINT_JSON commands|burst|scan|rounds|writes. fixture_test.go runs it.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -16,14 +16,15 @@ const ignoreError = () => {}; // The calls that fail report the error too.
 async function connectIORedis(isReader) {
   const options = {
     username, password, tls: ca && { ca },
-    commandTimeout: isReader ? 1000 * readTimeoutSeconds : 5000, maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
+    maxRetriesPerRequest: 0, autoResendUnfulfilledCommands: false,
+    ...(isReader ? { commandTimeout: 1000 * readTimeoutSeconds } : { connectTimeout: 5000, socketTimeout: 5000 }),
   };
   const refreshAfterMoved = (error) => void (error.message.startsWith("MOVED") && client.refreshSlotsCache());
   const client = isCluster
     ? new Cluster(seeds, {
       ...(isReader
         ? { redisOptions: options, slotsRefreshInterval: 1000 }
-        : { redisOptions: { ...options, socketTimeout: 5000, reconnectOnError: refreshAfterMoved }, maxRedirections: 0 }),
+        : { redisOptions: { ...options, reconnectOnError: refreshAfterMoved }, maxRedirections: 0 }),
       retryDelayOnFailover: 0, dnsLookup: (name, callback) => callback(null, name), lazyConnect: true, scaleReads: isReader ? "all" : "master",
     })
     : new Redis({ ...seeds[0], ...options, lazyConnect: true });
@@ -185,5 +186,14 @@ async function runRounds() {
   }
 }
 
-await { commands: checkCommands, burst: checkBurst, scan: checkScan, rounds: runRounds }[process.argv[4]]();
+async function runWrites() {
+  const { client } = await connect(false);
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const [value, ...keys] = line.split(" ");
+    const results = await Promise.allSettled(keys.map((key) => client.set(key, value)));
+    console.log(results.filter(({ status }) => status === "rejected").length);
+  }
+}
+
+await { commands: checkCommands, burst: checkBurst, scan: checkScan, rounds: runRounds, writes: runWrites }[process.argv[4]]();
 process.exit(0);

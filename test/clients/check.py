@@ -1,8 +1,9 @@
-"""Usage: python check.py ENDPOINT_JSON commands|burst|scan|rounds. fixture_test.go runs it."""
+"""Usage: python check.py ENDPOINT_JSON commands|burst|scan|rounds|writes. fixture_test.go runs it."""
 import contextlib
 import json
 import socket
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import redis
 from redis.backoff import NoBackoff
@@ -127,5 +128,13 @@ def run_rounds():
             print(repr(error), flush=True)
 
 
+def run_writes():
+    for line in sys.stdin:
+        value, *keys = line.split()
+        with ThreadPoolExecutor(len(keys) + 1) as executor:
+            results = [executor.submit(writer.set, key, value) for key in keys]
+        print(sum(result.exception() is not None for result in results), flush=True)
+
+
 reader, writer = connect_client(is_reader=True), connect_client(is_reader=False)
-{"commands": check_commands, "burst": check_burst, "scan": check_scan, "rounds": run_rounds}[sys.argv[2]]()
+{"commands": check_commands, "burst": check_burst, "scan": check_scan, "rounds": run_rounds, "writes": run_writes}[sys.argv[2]]()

@@ -76,9 +76,7 @@ func startGoRedisRounds(t *testing.T, target endpoint) roundRunner {
 func startValkeyGoRounds(t *testing.T, target endpoint) roundRunner {
 	reader, writer := connectValkeyGo(t, target, true), connectValkeyGo(t, target, true)
 	return newGoRoundRunner(t, func(key, value string) error {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		return writer.Do(ctx, writer.B().Set().Key(target.Prefix+key).Value(value).Build()).Error()
+		return writer.Do(context.WithoutCancel(t.Context()), writer.B().Set().Key(target.Prefix+key).Value(value).Build()).Error()
 	}, func(key string) (string, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(target.ReadTimeoutSeconds)*time.Second)
 		defer cancel()
@@ -86,8 +84,9 @@ func startValkeyGoRounds(t *testing.T, target endpoint) roundRunner {
 	}, func() (int, int) { return len(reader.Nodes()), len(writer.Nodes()) })
 }
 
-func startScriptRounds(t *testing.T, target endpoint) roundRunner {
-	process := newScriptCommand(t, target.Prefix, "rounds", target)
+// startLineScript returns a function that sends a value and keys to the script, and returns its next line.
+func startLineScript(t *testing.T, library, checkName string, target endpoint) func(value string, keys []string) string {
+	process := newScriptCommand(t, library, checkName, target)
 	input, err := process.StdinPipe()
 	require.NoError(t, err)
 	output, err := process.StdoutPipe()
@@ -95,14 +94,26 @@ func startScriptRounds(t *testing.T, target endpoint) roundRunner {
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() })
 	lines := bufio.NewScanner(output)
-	return func(value string) string {
-		fmt.Fprintln(input, value, target.Prefix+strings.Join(roundKeys, " "+target.Prefix))
+	return func(value string, keys []string) string {
+		fmt.Fprintln(input, strings.Join(append([]string{value}, keys...), " "))
 		defer time.AfterFunc(rerouteTimeout, func() { _ = process.Process.Kill() }).Stop()
 		if !lines.Scan() {
 			return "the script has exited"
 		}
 		return lines.Text()
 	}
+}
+
+func listRoundKeys(prefix string) (keys []string) {
+	for _, key := range roundKeys {
+		keys = append(keys, prefix+key)
+	}
+	return keys
+}
+
+func startScriptRounds(t *testing.T, target endpoint) roundRunner {
+	runRound := startLineScript(t, target.Prefix, "rounds", target)
+	return func(value string) string { return runRound(value, listRoundKeys(target.Prefix)) }
 }
 
 func TestClusterClientsFollowTheSlotMap(t *testing.T) {
