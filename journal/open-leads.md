@@ -23,7 +23,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones, and a copy of a backup that is made during `--follow` can lack files.
 - By reading, a `restore` without `--time` that fails before it opens the backup is continued by a later one with any `--time`.
-- Some ambiguous CSV files load a junk key with status 0, as for sqlcmd's row of dashes (reproduced).
 
 ## Possible outages and delays
 
@@ -37,7 +36,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Before `upgrade finish`, with half of the ranges down, a paused TLS node took 2.9 s to serve again, against 0.1 s at 15a9483 (one run).
 - `EIO` stops a node without a repair. A snapshot of one range that takes over 50 s can repeat while keys are deleted and the source's index is full.
 - Clusters without `deployment_id` share one name for the bootstrap marker.
-- An import that gets no cursor rewrites a growing checkpoint for each batch.
+- An import with `--checkpoint-file` that gets no cursor warns, and rewrites a growing file for each 1,000 records. That costs only time: 2.5 ms at first, 8 ms after 10 million records, and 55 ms (8.6 MB) after 300 million, measured on the file alone. Fewer positions would let a changed source be written before it is noticed.
 - The undiagnosed stalls of fault-testing.md, one-machine-runs.md and peak.md did not recur, nor did the change stream's gap of backup.md (24 runs).
 
 ## Weak checks

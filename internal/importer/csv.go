@@ -22,6 +22,12 @@ var (
 	titleReplacer = strings.NewReplacer(" ", "_", "-", "_")
 	// roundedNumberPattern matches what a spreadsheet makes of a card number.
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d{2,3}$`)
+	// underlinePattern matches a field of the row that sqlcmd, sqlite3 and Markdown put below the header.
+	underlinePattern = regexp.MustCompile(`^\s*(:?-+:?)?\s*$`)
+	// rowCountPattern matches the last line of sqlcmd and psql.
+	rowCountPattern = regexp.MustCompile(`^\(\d+ rows?( affected)?\)$`)
+
+	errAmbiguousRow = errors.New("the line is either a row or a header with other titles; remove a header, or load a row with key_base64")
 )
 
 type csvHeader struct {
@@ -84,12 +90,15 @@ func (h *csvHeader) hasField(name string) bool {
 	return hasPlain || hasEncoded
 }
 
-// isCompatibleWith reports whether later selects the same columns as h, or ignores only titles that h has.
-func (h *csvHeader) isCompatibleWith(later *csvHeader) bool {
-	isNewTitle := func(title string) bool {
+// hasSameColumns reports whether both headers select the same key, value and expiry time from a row.
+func (h *csvHeader) hasSameColumns(other *csvHeader) bool {
+	return h.delimiter == other.delimiter && h.isPadded == other.isPadded && maps.Equal(h.columnIndexes, other.columnIndexes)
+}
+
+func (h *csvHeader) hasTitles(titles []string) bool {
+	return !slices.ContainsFunc(titles, func(title string) bool {
 		return !slices.ContainsFunc(h.titles, func(known string) bool { return normalizeTitle(known) == normalizeTitle(title) })
-	}
-	return maps.Equal(h.columnIndexes, later.columnIndexes) || !slices.ContainsFunc(later.ignoredTitles, isNewTitle)
+	})
 }
 
 // getField returns the empty string for a column that the header lacks, and an error for one that only the row lacks.
@@ -143,6 +152,9 @@ func (h *csvHeader) parseRow(fields []string) (record changestream.Record, err e
 	if record.Value, err = h.parseBytesField(fields, "value"); err != nil {
 		return record, err
 	}
+	if index, hasColumn := h.columnIndexes["value"]; hasColumn && strings.HasSuffix(h.titles[index], " ") && strings.Trim(fields[index], " ") != fields[index] {
+		return record, fmt.Errorf("value %.64q and its title are padded with spaces; export without fixed column widths, or remove the title's spaces", fields[index])
+	}
 	record.Exists = true
 	if index, hasColumn := h.columnIndexes["expires_at"]; hasColumn && index < len(fields) {
 		record.ExpiresAt, err = jsonlines.ParseExpiry(fields[index])
@@ -152,8 +164,15 @@ func (h *csvHeader) parseRow(fields []string) (record changestream.Record, err e
 
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 
+func isUnderline(fields []string) bool {
+	return slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "---") }) &&
+		!slices.ContainsFunc(fields, func(field string) bool { return !underlinePattern.MatchString(field) })
+}
+
 type csvReader struct {
 	header *csvHeader
+	// followsHeader is set until a row follows header.
+	followsHeader bool
 	// headerLineNumber is that of the first header, after which lines and fields count from 1.
 	headerLineNumber int64
 	lines            *lineReader
@@ -165,7 +184,7 @@ func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
 	if header.err != nil {
 		return fmt.Errorf("line %d: %w", lineNumber, header.err)
 	}
-	if r.header != nil && !slices.Equal(header.titles, r.header.titles) {
+	if r.header != nil {
 		r.reportWarning(fmt.Sprintf("line %d is read as the header of the following rows", lineNumber))
 	}
 	for _, title := range header.ignoredTitles {
@@ -175,6 +194,7 @@ func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
 		r.reportWarning(fmt.Sprintf("line %d: the header has a space after %q, so the spaces that start an unquoted field are ignored", lineNumber, header.delimiter))
 	}
 	r.header, r.fields.Comma, r.fields.TrimLeadingSpace = header, header.delimiter, header.isPadded
+	r.followsHeader = true
 	return nil
 }
 
@@ -194,6 +214,7 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 	case errors.Is(r.lines.scanner.Err(), errRecordTooLong):
 		return items, fmt.Errorf("line %d: %w; check its quotes", r.headerLineNumber+int64(r.lines.releasedCount+1), errRecordTooLong)
 	case isInvalid && invalid.Line > invalid.StartLine:
+		r.followsHeader = false
 		return r.appendInvalidLines(items, invalid), nil
 	case isInvalid:
 		line, next.err = invalid.StartLine, invalid.Err
@@ -205,16 +226,35 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 		next.Record, next.err = r.header.parseRow(fields)
 	}
 	next.line = r.headerLineNumber + int64(line)
+	followsHeader := r.followsHeader
+	r.followsHeader = false
+	if err == nil && (followsHeader && isUnderline(fields) || len(fields) == 1 && rowCountPattern.MatchString(fields[0])) {
+		r.reportWarning(fmt.Sprintf("line %d has no data and is ignored: %.64q", next.line, r.lines.getLine(line).content))
+		return items, nil
+	}
 	if next.err != nil || slices.ContainsFunc(fields, isKeyTitle) { // Each concatenated file has a header.
-		if header := parseHeader(r.lines.getLine(line).content); header != nil {
-			if next.err == nil && !r.header.isCompatibleWith(header) {
-				return items, fmt.Errorf("line %d is both a valid row and a header with other columns; "+
-					"import concatenated files separately, remove the ignored columns, or use JSON Lines", next.line)
-			}
-			return items, r.setHeader(header, next.line)
+		if text := r.lines.getLine(line); parseHeader(text.content) != nil {
+			return r.appendHeaderOrRow(items, next, text)
 		}
 	}
 	return append(items, next), nil
+}
+
+// appendHeaderOrRow decides on a later line that has the titles key and value. row is that line under the current header.
+func (r *csvReader) appendHeaderOrRow(items []item, row item, text textLine) ([]item, error) {
+	header := parseHeader(text.content)
+	hasSameColumns := r.header.hasSameColumns(header)
+	switch {
+	case text.startsFile, hasSameColumns && slices.Equal(header.titles, r.header.titles),
+		row.err != nil && (hasSameColumns || r.header.hasTitles(header.ignoredTitles)):
+		return items, r.setHeader(header, row.line)
+	case hasSameColumns: // The later rows do not depend on the decision.
+		row.err = errAmbiguousRow
+		return append(items, row), nil
+	default:
+		return items, fmt.Errorf("line %d is either a row or a header with other columns; import concatenated files separately, "+
+			"or use JSON Lines for the row %.64q", row.line, text.content)
+	}
 }
 
 // appendInvalidLines rejects every line of an invalid record, because each may be a row or a part of a quoted value.

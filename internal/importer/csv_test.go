@@ -10,12 +10,54 @@ func TestAmbiguousHeaderFailsImport(t *testing.T) {
 	for _, text := range []string{
 		"key,value,matched_by,changed_field\ncard:1,frozen,key,value\ncard:2,frozen,pan,state\n",
 		"key,value,expires_at\nKey,Value,2090-01-01T00:00:00Z\na,1,2090-01-01T00:00:00Z\n",
+		"key,value\nvalue,key\na,1\n",
+		"key,value,note\nNote,value,key\na,1,n\n",
+		"key,value\nkey, value\na, 1\n",
+		"key,value,expires_at\ncard:1,key,value\na,1,2090-01-01T00:00:00Z\n",
+		"key,value,note\na,1,key,value,note\n", // The first file lacks its last line ending.
 	} {
-		_, err := new(testTarget).importText(t, text)
-		require.ErrorContains(t, err, "line 2 is both a valid row and a header")
+		var target testTarget
+		_, err := target.importText(t, text)
+		require.ErrorContains(t, err, "line 2 is either a row or a header", text)
+		require.Empty(t, target.records)
 	}
-	for _, header := range []string{"Note,value,key", "key,value,comment", "value,key"} {
-		_, err := new(testTarget).importText(t, "key,value,note\n"+header+"\n")
-		require.NoError(t, err, header)
+}
+
+func TestRowThatMayBeHeaderOfSameColumnsIsRejected(t *testing.T) {
+	for _, text := range []string{"key,value\nKey,Value\na,1\n", "key,value,note\nkey,value,comment\na,1,n\n"} {
+		var target testTarget
+		target.requireImport(t, text, Counts{Total: 2, Loaded: 1, Rejected: 1})
+		requirePrefixes(t, target.rejections, "line 2: the line is either a row or a header")
+		require.Equal(t, map[string]string{"a": "1"}, target.getValues())
 	}
+}
+
+func TestLinesWithoutDataAreSkippedWithWarning(t *testing.T) {
+	for _, text := range []string{
+		"key,value\r\n---,-----\r\na,1\r\nb,2\r\n\r\n(2 rows affected)\r\n",
+		"key,value,expires_at\n---,-----,----------\na,1,\nkey,value,expires_at\n---,-----,----------\nb,2,\n",
+		"key|value\na|1\nb|2\n(2 rows)\n",
+		"|key|value|\n|:---|---:|\n|a|1|\n|b|2|\n",
+		"key,value\na,1\nkey,value\nb,2\n",
+		"key,value\na,1\nkey,value,note\nb,2,n\n",
+		"key,value\r\na,1\r\n\ufeffid,value,key\r\n7,2,b\r\n",
+		"key,value\r\na,1\r\n\ufeffvalue,key\r\n2,b\r\n",
+	} {
+		var target testTarget
+		target.requireImport(t, text, Counts{Total: 2, Loaded: 2})
+		require.Equal(t, map[string]string{"a": "1", "b": "2"}, target.getValues(), text)
+		require.NotEmpty(t, target.warnings, text)
+	}
+}
+
+func TestHyphensAreDataUnlessTheyUnderlineHeader(t *testing.T) {
+	for _, text := range []string{"key,value\n-,-\n---,-----\n", "key,value\n---,1\n(2 rows),1\n"} {
+		new(testTarget).requireImport(t, text, Counts{Total: 2, Loaded: 2})
+	}
+}
+
+func TestPaddedValueOfFixedWidthColumnIsRejected(t *testing.T) {
+	var target testTarget
+	target.requireImport(t, "key,value \n---,------\nabc,stolen\ndef,lost  \nghi,    17\n", Counts{Total: 3, Loaded: 1, Rejected: 2})
+	requirePrefixes(t, target.rejections, `line 4: value "lost  " and its title`, `line 5: value "    17" and its title`)
 }

@@ -36,7 +36,7 @@ func TestCSVIsStoredUnchangedOrRejected(t *testing.T) {
 		"doubled carriage return": {"key,value\r\r\na,1\r\r\nb,\"2\"\r\r\n", map[string]string{"a": "1", "b": "2"}, 0},
 		"comma in a title":        {"key,value,\"Notes, internal\"\na,  1,n\n", map[string]string{"a": "  1"}, 0},
 		"two byte order marks":    {"\ufeffkey,value\r\na,1\r\n\ufeff\"key\",\"value\"\r\nb,2\r\n", map[string]string{"a": "1", "b": "2"}, 0},
-		"two column orders":       {"key,value\na,1\nValue,Key\n2,b\n", map[string]string{"a": "1", "b": "2"}, 0},
+		"two column orders":       {"key,value\na,1\n\ufeffValue,Key\n2,b\n", map[string]string{"a": "1", "b": "2"}, 0},
 		"two delimiters":          {"key,value\na,1\n\"key\";\"value\"\nb;2,5\n", map[string]string{"a": "1", "b": "2,5"}, 0},
 		"lower-case exponent":     {"key,value\n4.11111e+15,1\n", map[string]string{}, 1},
 		"truncated UTF-16":        {"\xff\xfe" + strings.Join(strings.Split("key,value\na,1\nb,22", ""), "\x00"), map[string]string{"a": "1"}, 1},

@@ -5,12 +5,17 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"strings"
 )
 
 const byteOrderMark = "\ufeff"
 
 // textLine is a line of a CSV file. Its ending includes a following byte order mark, which starts a concatenated file.
-type textLine struct{ content, ending string }
+type textLine struct {
+	content, ending string
+	// startsFile is set after such a byte order mark.
+	startsFile bool
+}
 
 // lineReader gives a csv.Reader lines that end in "\n", one a call, and keeps those of the current record as the file has them.
 type lineReader struct {
@@ -23,6 +28,8 @@ type lineReader struct {
 	size          int
 	contentSize   int // Of the scanner's token.
 	unread        bytes.Buffer
+	// isAtFileStart is startsFile of the next line.
+	isAtFileStart bool
 }
 
 func newLineReader(text io.Reader, terminators string) *lineReader {
@@ -55,7 +62,8 @@ func (r *lineReader) Read(buffer []byte) (int, error) {
 			return 0, cmp.Or(r.scanner.Err(), io.EOF)
 		}
 		line := r.scanner.Text()
-		r.lines, r.size = append(r.lines, textLine{line[:r.contentSize], line[r.contentSize:]}), r.size+len(line)
+		r.lines, r.size = append(r.lines, textLine{line[:r.contentSize], line[r.contentSize:], r.isAtFileStart}), r.size+len(line)
+		r.isAtFileStart = strings.HasSuffix(line[r.contentSize:], byteOrderMark)
 		r.unread.WriteString(line[:r.contentSize])
 		r.unread.WriteByte('\n')
 	}
