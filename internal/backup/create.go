@@ -56,9 +56,10 @@ type CreateJob struct {
 func (j *CreateJob) Run(ctx context.Context) (Summary, error) {
 	j.commitInterval = cmp.Or(j.commitInterval, defaultCommitInterval)
 	if j.Follows {
-		var cancel func()
+		var cancel context.CancelCauseFunc
 		ctx, cancel = j.deferCancellation(ctx)
-		defer cancel()
+		defer cancel(nil)
+		go watchFiles(ctx, j.Store, cancel)
 	} else if err := j.setTargetToPresent(ctx); err != nil {
 		return Summary{}, err
 	}
@@ -76,6 +77,8 @@ func (j *CreateJob) Run(ctx context.Context) (Summary, error) {
 			}
 		case err != nil:
 			return Summary{}, cmp.Or(context.Cause(ctx), err)
+		case j.Follows: // stopTimeout does not apply to the listing, which grows with the backup.
+			return loadSummary(context.WithoutCancel(ctx), j.Store)
 		default:
 			return loadSummary(ctx, j.Store)
 		}
@@ -83,7 +86,7 @@ func (j *CreateJob) Run(ctx context.Context) (Summary, error) {
 }
 
 // deferCancellation turns the end of parent into a target time. The result ends stopTimeout later.
-func (j *CreateJob) deferCancellation(parent context.Context) (context.Context, func()) {
+func (j *CreateJob) deferCancellation(parent context.Context) (context.Context, context.CancelCauseFunc) {
 	j.targetTime.Store(math.MaxInt64)
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(parent))
 	stop := context.AfterFunc(parent, func() {
@@ -92,7 +95,7 @@ func (j *CreateJob) deferCancellation(parent context.Context) (context.Context, 
 			cancel(err)
 		}
 	})
-	return ctx, func() { stop(); cancel(nil) }
+	return ctx, func(cause error) { stop(); cancel(cause) }
 }
 
 func (j *CreateJob) setTargetToPresent(ctx context.Context) error {
@@ -150,6 +153,9 @@ func (j *CreateJob) takeOverBackup(ctx context.Context, runID string) (*manifest
 		return nil, err
 	}
 	current, err := openCatalog(ctx, j.Store)
+	if err == nil {
+		err = current.checkFilesExist(ctx, names)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,28 +1,128 @@
 package backup
 
 import (
+	"context"
 	"maps"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/knownissue"
+	"leasekv/internal/changestream"
+	"leasekv/internal/objectstore"
 )
 
-func TestCreateRefusesOrRepairsMissingDataFile(t *testing.T) {
+func (s *memoryStore) deleteDataFiles() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.objects, func(name string, _ []byte) bool { return strings.HasSuffix(name, ".data") })
+}
+
+func TestCreateAndPruneRefuseMissingDataFile(t *testing.T) {
 	source, store := newModelCluster(1), newMemoryStore()
 	source.setValues("a", "1")
 	source.createBackup(t, store)
-	maps.DeleteFunc(store.objects, func(name string, _ []byte) bool { return strings.HasSuffix(name, ".data") })
-	_, err := Verify(t.Context(), store, new(Progress))
-	require.Error(t, err)
-
+	intact := maps.Clone(store.objects)
+	store.deleteDataFiles()
 	source.setValues("b", "1")
-	marker := knownissue.ExpectFailure(t, "backup-create-ignores-missing-file")
-	if _, err = source.newCreateJob(store).Run(t.Context()); err == nil {
-		_, err = Verify(t.Context(), store, new(Progress))
-		assert.NoError(marker, err, "Verify after a successful CreateJob")
+	_, err := source.newCreateJob(store).Run(t.Context())
+	require.ErrorIs(t, err, ErrDamaged)
+	require.ErrorContains(t, err, ".data is missing")
+	_, err = Prune(t.Context(), store, time.UnixMilli(1), new(Progress))
+	require.ErrorIs(t, err, ErrDamaged)
+
+	delete(intact, manifestName)
+	maps.Copy(store.objects, intact)
+	source.createBackup(t, store)
+	requireKeyCount(t, store, 2)
+}
+
+// idleCluster delivers a checkpoint every second.
+type idleCluster struct{ *modelCluster }
+
+func (c idleCluster) Read(ctx context.Context, options changestream.ReadOptions, consumer changestream.Consumer) error {
+	saveCheckpoint := consumer.Checkpoint
+	consumer.Checkpoint = func(cursor *changestream.Cursor) error {
+		time.Sleep(time.Second)
+		return saveCheckpoint(cursor)
 	}
+	return c.modelCluster.Read(ctx, options, consumer)
+}
+
+func TestFollowerNoticesMissingDataFile(t *testing.T) {
+	for _, isStopped := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			source, store := newModelCluster(1), newMemoryStore()
+			source.setValues("a", "1")
+			ctx, stop := context.WithTimeout(t.Context(), 2*time.Hour)
+			defer stop()
+			result := startCreateJob(ctx, &CreateJob{Cluster: idleCluster{source}, Store: store, Follows: true})
+			time.Sleep(time.Minute)
+			if store.deleteDataFiles(); isStopped {
+				stop()
+			}
+			require.ErrorIs(t, <-result, ErrDamaged)
+			require.Equal(t, isStopped, ctx.Err() != nil)
+		})
+	}
+}
+
+// laggingStore lists no object, and calls beforeDataRead before each read of a data file.
+type laggingStore struct {
+	objectstore.Store
+	beforeDataRead func()
+}
+
+func (laggingStore) ListObjects(context.Context) ([]string, error) { return nil, nil }
+
+func (s laggingStore) GetObject(ctx context.Context, name string) ([]byte, error) {
+	if strings.HasSuffix(name, ".data") {
+		s.beforeDataRead()
+	}
+	return s.Store.GetObject(ctx, name)
+}
+
+func TestUnlistedOrPrunedFileIsNotMissing(t *testing.T) {
+	source, store := newModelCluster(1), newMemoryStore()
+	for _, value := range []string{"1", "2"} {
+		source.setValues("a", value)
+		source.createBackup(t, store)
+	}
+	pruneErr := errInjected
+	source.createBackup(t, laggingStore{store, sync.OnceFunc(func() { _, pruneErr = Prune(t.Context(), store, time.Now(), new(Progress)) })})
+	require.NoError(t, pruneErr)
+	requireKeyCount(t, store, 1)
+}
+
+// A copy that is made during CreateJob.Follows can have a later manifest than data files.
+func TestCopyWithoutOneFileRestoresExactlyOrIsRefused(t *testing.T) {
+	source, store := newModelCluster(2), newMemoryStore()
+	var summary Summary
+	for _, value := range []string{"1", "2", "", "3"} {
+		source.setValues("a", value, "b", value+"0")
+		summary = source.createBackup(t, store)
+	}
+	var restoredCount, refusedCount int
+	for _, name := range slices.Collect(maps.Keys(store.objects)) {
+		copied := &memoryStore{objects: maps.Clone(store.objects)}
+		delete(copied.objects, name)
+		for cutTime := convertTime(summary.Intervals[0].From); cutTime <= convertTime(summary.Intervals[0].To); cutTime++ {
+			target := newModelCluster(1)
+			job := target.newRestoreJob(copied, nil)
+			job.Time = cutTime.ConvertToTime()
+			if report, err := job.Run(t.Context()); err == nil {
+				restoredCount++
+				require.Equal(t, source.getValues(cutTime, cutTime), target.getValues(target.now, target.now))
+			} else {
+				refusedCount++
+				require.True(t, IsRefusal(err) && report == nil, err)
+			}
+		}
+	}
+	require.Positive(t, restoredCount)
+	require.Positive(t, refusedCount)
 }

@@ -59,6 +59,9 @@ func takeOverPruning(ctx context.Context, objects *objectWriter) (*catalog, erro
 		return nil, err
 	}
 	current, err := loadPages(ctx, objects.store, m)
+	if err == nil {
+		err = current.checkFilesExist(ctx, names)
+	}
 	if err != nil {
 		return nil, err
 	}

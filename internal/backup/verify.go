@@ -40,7 +40,7 @@ func (c *catalog) buildSummary() Summary {
 }
 
 func loadSummary(ctx context.Context, store objectstore.Store) (Summary, error) {
-	c, err := openCatalog(ctx, store)
+	c, err := openCheckedCatalog(ctx, store)
 	if err != nil {
 		return Summary{}, err
 	}
