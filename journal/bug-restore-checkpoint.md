@@ -20,3 +20,6 @@ Another tester showed that it also deleted the file after an outage, and that a 
 
 That file was first found by the requested time, and only beside the other restore's. An independent tester (a model) showed that the advised repetition with `--time` missed it, and undid a later freeze.
 A run now compares its selection with every such file (`TestPendingStartIsFoundByRecordedTimeAndWithoutOtherCheckpoint`).
+
+**A run without `--time` that failed before it read the backup** recorded no time, and a later run with any `--time` continued it. An independent tester (a model) suspected that. On real processes, the later run skipped
+the key that it was meant to repair, with a warning and status 0. It is now another restore: it has its own start, or with `--checkpoint-file` is refused (`TestRestoreWithTimeDoesNotContinueOneThatRecordedNoTime`).

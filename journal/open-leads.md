@@ -22,7 +22,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones.
-- By reading, a `restore` without `--time` that fails before it opens the backup is continued by a later one with any `--time`.
 
 ## Possible outages and delays
 

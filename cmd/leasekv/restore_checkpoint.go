@@ -134,7 +134,9 @@ func (s *restoreSelection) checkContinuation(recorded *restoreSelection) error {
 		return nil
 	case string(recorded.Match) != string(s.Match):
 		return fmt.Errorf("the unfinished restore has --match %q, not %q", recorded.Match, s.Match)
-	case s.IsLatest && !recorded.IsLatest, !s.IsLatest && recorded.Time != 0 && s.Time != recorded.Time:
+	case !s.IsLatest && recorded.IsLatest && recorded.Time == 0:
+		return errors.New("the unfinished restore has no --time, and failed before it had read the backup's latest time")
+	case s.IsLatest && !recorded.IsLatest, !s.IsLatest && s.Time != recorded.Time:
 		return fmt.Errorf("the unfinished restore has another --time, %v", recorded.Time)
 	default:
 		return nil

@@ -56,3 +56,13 @@ func startRestoreAt(t *testing.T, restoredTime time.Time, now changestream.Time)
 	require.NoError(t, checkpoint.recordStart(&changestream.Cursor{Ranges: []changestream.RangeCursor{{Index: 1}}}, now))
 	return checkpoint
 }
+
+func TestRestoreWithTimeDoesNotContinueOneThatRecordedNoTime(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	first := startRestoreAt(t, time.Time{}, 100)
+	require.EqualValues(t, 200, startRestoreAt(t, time.UnixMilli(150), 200).BeganAt)
+	require.EqualValues(t, 100, startRestoreAt(t, time.Time{}, 300).BeganAt)
+	_, err := (&restoreCommand{Match: "*", Time: time.UnixMilli(150), CheckpointPath: first.path}).openCheckpoint(1)
+	require.ErrorContains(t, err, "the unfinished restore has no --time")
+}
