@@ -13,9 +13,24 @@ Both are requests that every release knows.
 
 **Cost.** One global write without effect every 15 s for each connection that keeps such a watch.
 
-**What remains** is within the promise, which allows the first case and requires the second.
+## Two cases in which no node can decide
 
-- No renewal succeeds for 35 s, as in a partition. In one execution the other side sets and deletes the watched key, and in another a different key. After the purge the stores are equal,
-  and `EXEC` must fail in the first. Keeping tombstones for an unreachable node would fill the index.
-- redis-py returns a connection to its pool after a failed `WATCH`, and the next transaction on it gets nil. A client that pipelines `WATCH`, or ignores its error, sends the same bytes, and its
+- No renewal succeeds, as in a partition. In one execution the other side sets and deletes the watched key, and in another a different key. After the purge the stores are equal,
+  and `EXEC` must not run in the first. Keeping tombstones for an unreachable node would fill the index.
+- redis-py returns a connection to its pool after a failed `WATCH`. A client that pipelines `WATCH`, or ignores its error, sends the same bytes as the next user of that connection, and its
   transaction must not run unguarded. Closing the connection instead is worse: ioredis would resend `MULTI` to `EXEC` on a new one, without the `WATCH`.
+
+**Fix.** Both got nil, which claims a conflict. They now get `EXECABORT` with the cause, and so does a transaction whose `WATCH` the proxy has lost.
+For an absent key that replaces nil once the last renewal is 45 s old, unless an earlier renewal has found the conflict.
+
+On real processes, directly and through the proxy, a `MULTI` with `INCR` followed a failed `WATCH` on its connection. It never ran, and no library resent it:
+
+| Library | Before | Now |
+|---|---|---|
+| redis-py | `WatchError` | `ExecAbortError` |
+| ioredis | Resolves to null, without an error | Throws `EXECABORT` |
+| node-redis | Throws "watched keys has been changed" | Throws `EXECABORT` |
+
+**Tests.** `TestFailedWatchAbortsOnlyTheNextTransaction`, `TestOnlyProvenConflictOfOldWatchReturnsNil`, `TestRenewalsDecideWhetherNilProvesAConflict`, `TestLostOrInvalidWatchFailsTheTransaction`.
+
+**Cost.** Earlier releases documented nil for a failed or lost `WATCH`. A loop that repeats only after nil now sees an error there, as it does for any other refusal.

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"leasekv/internal/command"
+	"leasekv/internal/resp"
 	"leasekv/internal/respclient"
 	"leasekv/internal/topology"
 )
@@ -66,7 +67,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 	case t.isAborted:
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	case s.hasWatchFailed || s.watchLink != nil && s.watchLink.hasFailed:
-		s.answerLocally(command.AppendNullArray(nil, s.identity.protocol))
+		return resp.ErrWatchFailed
 	default:
 		if t.slot == noSlot && s.watchLink != nil {
 			t.slot = s.watchedSlot

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/resp"
 )
 
 // redis-py sends no UNWATCH after a failed WATCH.
@@ -19,6 +21,6 @@ func TestWatchReplacesAFailedLinkAndKeepsTheTransactionFailed(t *testing.T) {
 	c.nodes[1].expectCommands("WATCH foo").sendReplies("+OK")
 	client.expectReplies("+OK")
 	client.sendCommands("MULTI", "INCR foo", "EXEC")
-	client.expectReplies("+OK", "+QUEUED", "*-1")
+	client.expectReplies("+OK", "+QUEUED", "-"+string(resp.ErrWatchFailed))
 	c.nodes[1].expectCommands("UNWATCH").sendReplies("+OK")
 }

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
@@ -13,6 +14,10 @@ const argumentOverhead = 48
 
 // abortPrefix precedes the cause, as in Redis.
 const abortPrefix = "EXECABORT Transaction discarded because of: "
+
+// ErrWatchFailed is the reply of EXEC if a watch is missing. Nil would report a conflict, even to the next user of a
+// pooled connection, who has watched nothing.
+const ErrWatchFailed command.Error = abortPrefix + "a WATCH of this connection has failed or was lost"
 
 // transaction holds the commands between MULTI and EXEC.
 type transaction struct {
@@ -28,7 +33,7 @@ type watchSet struct {
 	// renewer has the same watches with their current versions.
 	renewer    *watchRenewer
 	memorySize int
-	// hasFailed makes EXEC report a conflict. A client that pipelines WATCH sends EXEC before it sees the error.
+	// hasFailed aborts the next EXEC. A client that pipelines WATCH sends EXEC before it sees the error.
 	hasFailed bool
 }
 
@@ -110,19 +115,26 @@ func (c *connection) handleExec([][]byte) error {
 	if err := c.authorizeTransaction(); err != nil {
 		return err
 	}
+	verifiedAt := c.watchSet.renewer.getVerificationTime() // First, since a renewal may replace the watches.
 	request, err := command.ParseTransaction(c.protocol, c.watchSet.renewer.getWatches(), c.transaction.commands)
 	switch {
 	case err != nil:
 		return err
 	case c.watchSet.hasFailed:
-		c.output = command.AppendNullArray(c.output, c.protocol)
+		return ErrWatchFailed
 	case len(request.Keys) == 0:
 		c.output = append(c.output, request.Evaluate(nil, clock.Unbounded).Reply...)
 	default:
 		if reply := c.evaluateLocally(request); reply != nil {
 			c.output = append(c.output, reply...)
 		} else if len(c.watchSet.watches) > 0 {
-			c.submitRequests(convertRefusalToAbort, request)
+			conflictReply := command.AppendNullArray(nil, c.protocol)
+			c.submitRequests(func(parts [][]byte) []byte {
+				if bytes.Equal(parts[0], conflictReply) && !c.server.isWatchRecent(verifiedAt) {
+					return command.AppendError(nil, errWatchTooOld)
+				}
+				return convertRefusalToAbort(parts)
+			}, request)
 		} else {
 			c.submitRequests(nil, request)
 		}
@@ -157,7 +169,7 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 		c.abortTransaction()
 		return command.Error("ERR WATCH inside MULTI is not allowed")
 	}
-	keys := arguments[1:]
+	keys, requestedAt := arguments[1:], time.Now()
 	request, err := command.Parse(c.protocol, arguments)
 	if count := len(c.watchSet.watches) + len(keys); err == nil && count > command.MaxKeyCount {
 		err = command.NewLimitError("count of watched keys", count, command.MaxKeyCount)
@@ -187,7 +199,7 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 		if !slices.ContainsFunc(c.watchSet.watches, func(watch command.Watch) bool { return bytes.Equal(watch.Key, key) }) {
 			added.Key = bytes.Clone(key)
 			c.watchSet.watches = append(c.watchSet.watches, added)
-			c.watchSet.renewer.addWatch(added)
+			c.watchSet.renewer.addWatch(added, requestedAt)
 			c.watchSet.memorySize += len(key) + argumentOverhead
 			c.server.memory.addUsage(len(key) + argumentOverhead)
 		}
