@@ -11,3 +11,6 @@
 **Cost.** One comparison for each choice of a link.
 
 **Test.** `TestLinkOfPreviousIdentityTakesNoRequest`.
+
+**The replacement keeps the order of writes,** which a later lead doubted. A change of identity waits for every earlier answer, so the old link has only expired requests, whose deadlines have passed.
+`TestChangeOfIdentityKeepsTheOrderOfWrites` and `TestWriteOnReplacedLinkIsPastItsDeadline` check both. A node without deadlines is the known issue `uncertain-write-before-version-8`.

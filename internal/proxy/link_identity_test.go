@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,4 +20,36 @@ func TestLinkOfPreviousIdentityTakesNoRequest(t *testing.T) {
 	next := s.getLink(key)
 	defer next.close()
 	require.Equal(t, s.identity, next.identity)
+}
+
+// The link of the new identity is another connection, whose node does not order it behind the first.
+func TestChangeOfIdentityKeepsTheOrderOfWrites(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withoutHedging)
+	client := c.connectClient("SET bar 1", "HELLO 3", "SET bar 2")
+	first := c.nodes[0].expectCommands("SET bar 1")
+	c.expectNoCommand()
+	first.sendReplies("+OK")
+	second := c.nodes[0].expectCommands("SET bar 2")
+	require.NotSame(t, first.connection, second.connection)
+	second.sendReplies("+OK")
+	client.expectReplies("+OK", "*0", "+OK")
+}
+
+func TestWriteOnReplacedLinkIsPastItsDeadline(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	c.nodes[0].hasDeadlines.Store(true)
+	client := c.connectClient("SET bar 0", "SET bar 1")
+	expired := c.nodes[0].expectCommands("SET bar 0", "SET bar 1")
+	time.Sleep(withShortTimeout.AnswerTimeout / 2)
+	expired.sendReplies("+OK") // This progress keeps the link open beyond the timeout of the second write.
+	client.expectReplies("+OK", "-UNCERTAIN")
+	require.Less(t, expired.deadline, time.Now())
+	client.sendCommands("HELLO 3", "SET bar 2")
+	next := c.nodes[0].expectCommands("SET bar 2")
+	require.NotSame(t, expired.connection, next.connection)
+	next.sendReplies("+OK")
+	client.expectReplies("*0", "+OK")
+	expired.sendReplies("-TRYAGAIN the deadline has passed")
 }
