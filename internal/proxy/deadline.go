@@ -128,11 +128,30 @@ func (l *link) sendWaitingAttempts(clockReply []byte) {
 	l.isEstablished, l.unsentCount = true, 0
 }
 
+// isTransferringSince reports whether l has received a large reply after startedAt, and recently.
+func (s *session) isTransferringSince(l *link, startedAt time.Time) bool {
+	return l.largeReplyAt.After(startedAt) && time.Since(l.largeReplyAt) < s.proxy.options.AnswerTimeout/2
+}
+
+// isDelayedByTransfer reports whether the ordered request a may wait beyond its timeout. A write keeps its deadline at
+// the node, and waits only behind an unanswered read, whose reply the client gets first in any case.
+func (s *session) isDelayedByTransfer(a *attempt) bool {
+	if !a.isSent || a.failure != "" || !s.isTransferringSince(a.link, a.requests[0].receivedAt) {
+		return false
+	}
+	oldest := a.link.attempts[0]
+	return oldest.needsReplies() && !oldest.requests[0].isWrite
+}
+
 // expireOrdered takes the mutex. The attempt stays on its link, whose reply is then discarded.
 func (s *session) expireOrdered(a *attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if a.isAnswered {
+		return
+	}
+	if s.isDelayedByTransfer(a) {
+		a.timer.Reset(s.proxy.options.AnswerTimeout / 16)
 		return
 	}
 	l := a.link
@@ -142,6 +161,10 @@ func (s *session) expireOrdered(a *attempt) {
 		if !l.isEstablished || a.isLinkRequired { // The write must not be sent, and no EXEC may follow the WATCH.
 			l.isExpired = true
 			l.close()
+		}
+		// Later requests must not wait behind a reply that nobody needs. Without deadlines, only l keeps them behind its writes.
+		if !a.requests[0].isWrite && l.nodeClock.HasReading() {
+			s.detachLink(l)
 		}
 	}
 	if a.isSent && a.requests[0].isWrite {

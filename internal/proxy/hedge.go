@@ -105,9 +105,7 @@ func (s *session) handleLateBatch(b *readBatch) {
 	}
 	now, options := time.Now(), &s.proxy.options
 	remaining := s.getAnswerDeadline(b.requests[0]).Sub(now)
-	isTransferring := func(l *link) bool {
-		return l.largeReplyAt.After(b.startedAt) && now.Sub(l.largeReplyAt) < options.AnswerTimeout/2
-	}
+	isTransferring := func(l *link) bool { return s.isTransferringSince(l, b.startedAt) }
 	if remaining <= 0 && slices.ContainsFunc(b.waitingLinks, isTransferring) { // A repetition would add to the transfer.
 		b.timer.Reset(options.AnswerTimeout / 16)
 		return
