@@ -26,6 +26,8 @@ var (
 	underlinePattern = regexp.MustCompile(`^\s*(:?-+:?)?\s*$`)
 	// rowCountPattern matches the last line of sqlcmd and psql.
 	rowCountPattern = regexp.MustCompile(`^\(\d+ rows?( affected)?\)$`)
+	// separatorLinePattern matches Excel's declaration of the delimiter.
+	separatorLinePattern = regexp.MustCompile(`^"?sep=."?\s*$`)
 
 	errAmbiguousRow = errors.New("the line is either a row or a header with other titles; remove a header, or load a row with key_base64")
 )
@@ -162,6 +164,14 @@ func (h *csvHeader) parseRow(fields []string) (record changestream.Record, err e
 	return record, err
 }
 
+func (h *csvHeader) isValidRow(line string) bool {
+	fields, err := newFieldReader(strings.NewReader(line), h.delimiter, h.isPadded).Read()
+	if err == nil {
+		_, err = h.parseRow(fields)
+	}
+	return err == nil && !separatorLinePattern.MatchString(line)
+}
+
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 
 func isUnderline(fields []string) bool {
@@ -175,9 +185,11 @@ type csvReader struct {
 	followsHeader bool
 	// headerLineNumber is that of the first header, after which lines and fields count from 1.
 	headerLineNumber int64
-	lines            *lineReader
-	fields           *csv.Reader
-	reportWarning    func(message string)
+	// titleLineNumber is that of a line above the first header that would be a valid row below it, or zero.
+	titleLineNumber int64
+	lines           *lineReader
+	fields          *csv.Reader
+	reportWarning   func(message string)
 }
 
 func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
@@ -228,23 +240,26 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 	next.line = r.headerLineNumber + int64(line)
 	followsHeader := r.followsHeader
 	r.followsHeader = false
-	if err == nil && (followsHeader && isUnderline(fields) || len(fields) == 1 && rowCountPattern.MatchString(fields[0])) {
-		r.reportWarning(fmt.Sprintf("line %d has no data and is ignored: %.64q", next.line, r.lines.getLine(line).content))
+	text := r.lines.getLine(line)
+	if err == nil && (followsHeader && isUnderline(fields) || rowCountPattern.MatchString(text.content) || separatorLinePattern.MatchString(text.content)) {
+		r.reportWarning(fmt.Sprintf("line %d has no data and is ignored: %.64q", next.line, text.content))
 		return items, nil
 	}
 	if next.err != nil || slices.ContainsFunc(fields, isKeyTitle) { // Each concatenated file has a header.
-		if text := r.lines.getLine(line); parseHeader(text.content) != nil {
-			return r.appendHeaderOrRow(items, next, text)
+		if header := parseHeader(text.content); header != nil {
+			return r.appendHeaderOrRow(items, header, next, text)
 		}
 	}
 	return append(items, next), nil
 }
 
 // appendHeaderOrRow decides on a later line that has the titles key and value. row is that line under the current header.
-func (r *csvReader) appendHeaderOrRow(items []item, row item, text textLine) ([]item, error) {
-	header := parseHeader(text.content)
+func (r *csvReader) appendHeaderOrRow(items []item, header *csvHeader, row item, text textLine) ([]item, error) {
 	hasSameColumns := r.header.hasSameColumns(header)
 	switch {
+	case r.titleLineNumber != 0:
+		return items, fmt.Errorf("line %d repeats the header, and the rows above it may be titles, as in line %d, that are loaded as keys; "+
+			"import concatenated files separately, or remove the titles", row.line, r.titleLineNumber)
 	case text.startsFile, hasSameColumns && slices.Equal(header.titles, r.header.titles),
 		row.err != nil && (hasSameColumns || r.header.hasTitles(header.ignoredTitles)):
 		return items, r.setHeader(header, row.line)

@@ -61,3 +61,24 @@ func TestPaddedValueOfFixedWidthColumnIsRejected(t *testing.T) {
 	target.requireImport(t, "key,value \n---,------\nabc,stolen\ndef,lost  \nghi,    17\n", Counts{Total: 3, Loaded: 1, Rejected: 2})
 	requirePrefixes(t, target.rejections, `line 4: value "lost  " and its title`, `line 5: value "    17" and its title`)
 }
+
+func TestTitleRowOfConcatenatedFileIsNotLoadedSilently(t *testing.T) {
+	_, err := new(testTarget).importText(t, "Cards,\nkey,value\na,1\nLimits,\nkey,value\nb,2\n")
+	require.ErrorContains(t, err, "line 5 repeats the header, and the rows above it may be titles, as in line 1")
+
+	for text, rejectedCount := range map[string]int64{
+		"sep=,\r\nkey,value\r\na,1\r\nsep=,\r\nkey,value\r\nb,2\r\n": 0,
+		"Cards\n,\nkey,value\na,1\nLimits\n,\nkey,value\nb,2\n":      1,
+	} {
+		var target testTarget
+		target.requireImport(t, text, Counts{Total: 2 + rejectedCount, Loaded: 2, Rejected: rejectedCount})
+		require.Equal(t, map[string]string{"a": "1", "b": "2"}, target.getValues())
+	}
+}
+
+func TestExpiryTimesOfSQLServer(t *testing.T) {
+	var target testTarget
+	target.requireImport(t, "key,value,expires_at\na,1,NULL\nb,2,2100-01-01 02:00:00.0000000 +02:00\n", Counts{Total: 2, Loaded: 2})
+	require.Equal(t, newRecord("1", 0), target.records["a"])
+	require.Equal(t, newRecord("2", 4102444800000), target.records["b"])
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -124,10 +125,12 @@ func (s *FileSource) openReader(text *bufio.Reader) (itemReader, error) {
 	}
 	jsonReader := &jsonLinesReader{text: text, reportWarning: s.ReportWarning, ignoredNames: map[string]bool{}}
 	var skippedSize int
-	for index, line := range strings.SplitAfter(string(prefix), terminators[:1]) {
+	prefixLines := strings.SplitAfter(string(prefix), terminators[:1])
+	for index, line := range prefixLines {
 		if header := parseHeader(strings.TrimRight(line, "\r\n")); header != nil {
 			lines := newLineReader(text, terminators)
 			reader := &csvReader{headerLineNumber: int64(index + 1), lines: lines, fields: newFieldReader(lines, header.delimiter, false), reportWarning: s.ReportWarning}
+			reader.titleLineNumber = int64(slices.IndexFunc(prefixLines[:index], header.isValidRow) + 1)
 			if err := reader.setHeader(header, reader.headerLineNumber); err != nil {
 				return nil, err
 			}

@@ -19,7 +19,7 @@ const (
 )
 
 // timeLayouts are RFC 3339 and the forms that databases export. Each accepts fractional seconds.
-var timeLayouts = []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05 UTC"}
+var timeLayouts = []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05 UTC", "2006-01-02T15:04:05 -07:00"}
 
 // findOtherForm names the unsupported form, if any, in which number is a time of this century. Read as seconds or
 // milliseconds, it would be centuries later.
@@ -51,12 +51,12 @@ func appendExpiry(buffer []byte, expiresAt changestream.Time) []byte {
 }
 
 // ParseExpiry parses the text of expires_at: a time with a zone, a Unix time in seconds or milliseconds, or, for no expiry,
-// the empty string, 0 or -1.
+// the empty string, NULL, 0 or -1.
 func ParseExpiry(text string) (changestream.Time, error) {
 	text = strings.TrimSpace(text)
 	digits, hasUnit := strings.CutSuffix(text, "ms")
 	switch number, err := strconv.ParseInt(digits, 10, 64); {
-	case text == "" || text == "0" || text == "-1":
+	case text == "" || strings.EqualFold(text, "null") || text == "0" || text == "-1":
 		return 0, nil
 	case err == nil && !hasUnit && findOtherForm(number) != "":
 		return 0, fmt.Errorf("expires_at is %q, which looks like %s; write a time such as 2030-01-02T15:04:05Z, or append ms if it is in milliseconds", text, findOtherForm(number))
