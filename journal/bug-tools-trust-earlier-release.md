@@ -19,10 +19,23 @@
 **What remains** (`cuts-at-earlier-release`). An earlier leader writes the same entry for a `SET XX` that renews a key before its deadline as for a `SET NX` that begins after it with a shorter lead.
 A cut between the deadline and that entry must have the key in one execution and not in the other, so no reader is right in both. A backup that refused such times would have none while id-keys expire.
 Of the three possible answers, only the omission keeps the documented rules in both executions. The key's presence includes a write that began after the time, and a refusal makes a recorded time unrestorable.
-The omitted renewal was acknowledged after the time, and the deadline that it replaced has passed. No refusal was built.
+The omitted renewal was acknowledged after the time, and the deadline that it replaced has passed.
 A run after the upgrade that reads those leaders' entries does not warn. Those leaders do not mark inexact times either.
 
 **Tests.** `TestEarlierReleaseAllowsBackupButNoRestore`, `TestRestoreFailsAfterDowngrade`, `TestExportAtEarlierReleaseFailsOnlyForUndecidedExpiry`, `TestSilentVoterIsAcceptedOnlyIfNoPeerRunsEarlierRelease`.
 `TestCutIncludesRenewalAtLeaderOfEarlierRelease` is expected to fail.
 
 **Cost.** No restore until the voters and one site are upgraded. Before `upgrade finish`, a paused voter delays a backup by up to 5 s and a restore by up to 15 s.
+
+## Tried: refusing the undecided times
+
+A prototype marked a time as undecided if a key's deadline had passed and its next record in the backup was not a deletion. No narrower rule is safe, by the two executions above.
+It ran on two backups that `15a9483` followed for 36 s on world8, with id-keys, 50 `SET NX` locks and `PERSIST` shortly before the deadline, all with TTLs of about 5 s.
+
+| | First backup | Second backup |
+|---|---|---|
+| Times, of 281, that it refused because of a lock, which was never renewed | 149 | 133 |
+| Undecided keys at the latest time, the default of `restore` | 33 | 41 |
+| Of those, keys that a client tried to renew | 0 | 2 |
+
+So it refused half of the times and the default one, nearly always without cause, and nothing can repair a backup that is already recorded. That is worse than the omission, and the prototype was dropped.
