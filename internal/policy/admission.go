@@ -60,19 +60,25 @@ type Admission[Write any] struct {
 	creditedAt   clock.Instant
 	admittedCost Cost
 	commits      commitWindow
+
+	// These pace the bytes by which entries exceed their requests.
+	excessCredit     Cost
+	excessCommits    commitWindow
+	excessWaitsUntil clock.Instant
 }
 
 func (a *Admission[Write]) updateCredit(now clock.Instant) {
 	if now != a.creditedAt {
 		rate := a.GetRate()
-		earned := Cost(rate * now.Sub(a.creditedAt).Seconds())
-		a.credit, a.excessDebt, a.creditedAt = min(a.credit+earned, Cost(rate*burstDuration.Seconds())), max(a.excessDebt-earned, 0), now
+		earned, maxCredit := Cost(rate*now.Sub(a.creditedAt).Seconds()), Cost(rate*burstDuration.Seconds())
+		a.credit, a.excessCredit = min(a.credit+earned, maxCredit), min(a.excessCredit+earned, maxCredit)
+		a.excessDebt, a.creditedAt = max(a.excessDebt-earned, 0), now
 	}
 }
 
 func (a *Admission[Write]) hasCredit(now clock.Instant) bool {
 	a.updateCredit(now)
-	return a.commits.hasRoom(now) && a.credit > 0
+	return a.commits.hasRoom(now, 1) && a.credit > 0
 }
 
 func (a *Admission[Write]) canAddDebt(now clock.Instant) bool {
@@ -87,15 +93,6 @@ func (a *Admission[Write]) getMaxCharge() Cost {
 // HasRoomForSize is false for a very large write while earlier ones are not repaid.
 func (a *Admission[Write]) HasRoomForSize(now clock.Instant, size int) bool {
 	return GetCost(size) <= a.getMaxCharge() || a.canAddDebt(now)
-}
-
-// AdmitExcess reports whether the entry of an admitted write may exceed its request by size bytes, and charges them if so.
-func (a *Admission[Write]) AdmitExcess(now clock.Instant, size int) bool {
-	if !a.canAddDebt(now) {
-		return false
-	}
-	a.excessDebt, a.admittedCost = a.excessDebt+GetCost(size), a.admittedCost+GetCost(size)
-	return true
 }
 
 // getQueuedCost returns the writes in the queues up to lastIndex.
@@ -157,8 +154,12 @@ func (a *Admission[Write]) chargeCost(cost Cost, queueIndex int) {
 	if queueIndex >= firstBulkQueue {
 		a.bulk.admittedCost += cost
 	}
+	a.chargeCredit(&a.credit, cost)
+}
+
+func (a *Admission[Write]) chargeCredit(credit *Cost, cost Cost) {
 	charge := min(cost, a.getMaxCharge())
-	a.credit, a.excessDebt, a.admittedCost = a.credit-charge, a.excessDebt+cost-charge, a.admittedCost+cost
+	*credit, a.excessDebt, a.admittedCost = *credit-charge, a.excessDebt+cost-charge, a.admittedCost+cost
 }
 
 // CancelTicket removes a write from its queue, if it waits.
@@ -198,7 +199,8 @@ func (a *Admission[Write]) HasWaitingWrite() bool { return a.getQueuedCost(Queue
 
 // Update adapts the rate.
 func (a *Admission[Write]) Update(now clock.Instant, feedback Feedback) {
-	a.commits.baseDelay = feedback.CommitDelay
+	a.commits.baseDelay, a.excessCommits.baseDelay = feedback.CommitDelay, feedback.CommitDelay
 	a.commits.advanceTime(now)
+	a.excessCommits.advanceTime(now)
 	a.updateRate(now, feedback, float64(a.admittedCost), a.HasQueue())
 }

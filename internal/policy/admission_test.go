@@ -14,7 +14,7 @@ type queueCounts [QueueCount]int
 
 // offerWrites queues writes of 2 KiB, and admits all that are due.
 func offerWrites(admission *Admission[int], now clock.Instant, offered queueCounts) (admitted, refused queueCounts) {
-	defer func() { admission.RecordCommit(now, admission.commits.sentOffset) }()
+	defer func() { admission.RecordCommit(now, CommitOffsets{Request: admission.commits.sentOffset}) }()
 	for queueIndex, count := range offered {
 		for range count {
 			var ticket Ticket[int]

@@ -26,18 +26,26 @@ func (w *commitWindow) getMaxDelay() time.Duration { return w.baseDelay + maxCom
 
 func (w *commitWindow) hasRecentQueue() bool { return w.updatedAt < w.queuedUntil }
 
-func (w *commitWindow) hasRoom(now clock.Instant) bool {
+// hasRoom reports whether the usage is below maxUsage, or below burstGain times that in a burst.
+func (w *commitWindow) hasRoom(now clock.Instant, maxUsage float64) bool {
 	usage := w.GetUsage(now, w.getMaxDelay())
 	if usage >= 1 && w.getOldestAge(now) > w.getMaxDelay() {
 		w.queuedUntil = now.Add(commitQueueMemory)
 	}
-	return usage < 1 || usage < burstGain && !w.hasRecentQueue()
+	return usage < maxUsage || usage < burstGain*maxUsage && !w.hasRecentQueue()
 }
 
-// RecordCommit takes the offset of a committed write's Ticket.
-func (a *Admission[Write]) RecordCommit(now clock.Instant, offset DeliveryOffset) {
-	a.commits.ConfirmWrites(now, offset)
+// CommitOffsets has the offset of the last Ticket of some writes, and the last result of AdmitExcess for them.
+type CommitOffsets struct{ Request, Excess DeliveryOffset }
+
+// RecordCommit takes the offsets of committed writes.
+func (a *Admission[Write]) RecordCommit(now clock.Instant, offsets CommitOffsets) {
+	a.commits.ConfirmWrites(now, offsets.Request)
+	a.excessCommits.ConfirmWrites(now, offsets.Excess)
 }
 
-// DiscardWrites takes the offset of a write whose commit this leader will not see.
-func (a *Admission[Write]) DiscardWrites(offset DeliveryOffset) { a.commits.DiscardWrites(offset) }
+// DiscardWrites takes the offsets of writes whose commit this leader will not see.
+func (a *Admission[Write]) DiscardWrites(offsets CommitOffsets) {
+	a.commits.DiscardWrites(offsets.Request)
+	a.excessCommits.DiscardWrites(offsets.Excess)
+}

@@ -37,7 +37,11 @@ type sentWrite struct {
 
 // AddWrite records that a write of size bytes is sent.
 func (w *DeliveryWindow) AddWrite(now clock.Instant, size int) DeliveryOffset {
-	w.sentOffset += DeliveryOffset(min(size, maxDeliveryCharge))
+	return w.addBytes(now, min(size, maxDeliveryCharge))
+}
+
+func (w *DeliveryWindow) addBytes(now clock.Instant, size int) DeliveryOffset {
+	w.sentOffset += DeliveryOffset(size)
 	w.unconfirmed = append(w.unconfirmed, sentWrite{w.sentOffset, now})
 	return w.sentOffset
 }

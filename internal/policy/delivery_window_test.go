@@ -33,7 +33,7 @@ func TestAdmissionWaitsForCommits(t *testing.T) {
 	now = now.Add(burstDuration)
 	_, isAdmitted := admission.AdmitNextWrite(now)
 	require.False(t, isAdmitted)
-	admission.RecordCommit(now, tickets[0].Offset)
+	admission.RecordCommit(now, CommitOffsets{Request: tickets[0].Offset})
 	index, isAdmitted := admission.AdmitNextWrite(now)
 	require.True(t, isAdmitted)
 	require.Equal(t, len(tickets)-1, index)

@@ -76,6 +76,7 @@ type originState struct {
 	operationBytes    int64
 	hasWindowRoom     bool
 	proposalWindow    policy.ProposalWindow
+	recentExcess      policy.ExcessEstimate
 	lastProposalDelay proposalDelay // At any leader.
 	// timeouts has the operations that wait for this node's log or store.
 	timeouts operationHeap[deadlineOrder]

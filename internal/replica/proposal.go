@@ -37,6 +37,8 @@ type proposal struct {
 	loadedSeals rangelog.Seals
 	recordBytes int64
 	isLoading   bool
+	// excess is by how many bytes the entry exceeded the request at its last evaluation.
+	excess int
 	// isRefused marks an accepted proposal whose records have no room, and isDropped one that has left the queue.
 	isRefused, isDropped bool
 }
@@ -157,7 +159,7 @@ func (v *voter) processProposals() {
 	e := v.replica.engine
 	var batch []*rangelog.Entry
 	var blocked blockedProposals
-	var offset policy.DeliveryOffset
+	var offsets policy.CommitOffsets
 	lead, stepWork := v.getBatchLead(), 0
 	v.dropProposals(func(p *proposal) bool {
 		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
@@ -178,11 +180,18 @@ func (v *voter) processProposals() {
 			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
 			return true
 		}
-		batch, stepWork, offset = append(batch, next), stepWork+work, max(offset, p.ticket.Offset)
+		if stepWork += work; next == nil {
+			blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
+			v.requestStep()
+			return false
+		}
+		batch = append(batch, next)
+		offsets.Request = max(offsets.Request, p.ticket.Offset)
+		offsets.Excess = max(offsets.Excess, e.admission.AdmitExcess(e.now, p.getExcess(next)))
 		return true
 	})
 	if len(batch) > 0 {
-		v.leader.uncommitted = append(v.leader.uncommitted, admittedBatch{batch[len(batch)-1].Index, offset})
+		v.leader.uncommitted = append(v.leader.uncommitted, admittedBatch{batch[len(batch)-1].Index, offsets})
 		v.proposeEntries(batch...)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
+	"leasekv/internal/policy"
 	"leasekv/internal/storage"
 )
 
@@ -12,8 +13,6 @@ import (
 // its entry, so the leader charges those when it learns their size.
 
 const (
-	// maxUnchargedEntryBytes is by how much an entry may exceed its request without a further charge.
-	maxUnchargedEntryBytes = 4 << 10
 	// maxStepWork bounds the evaluation in one step of a range, which delays lease renewals. It is in bytes of entries,
 	// and each key counts as keyWork.
 	maxStepWork, keyWork = 8 << 20, 1 << 10
@@ -35,19 +34,28 @@ func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
 	e.proposalBytes += p.recordBytes
 }
 
-// buildEntry returns the entry of an accepted proposal, and the work that it took. A refusal is an entry too, because
-// only the log can refuse every copy of a request.
+func (p *proposal) getExcess(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
+
+func (e *Engine) hasRoomForExcess(p *proposal) bool {
+	return e.admission.HasRoomForExcess(e.now, p.excess, p.request.Priority != command.UnpipelinedPriority)
+}
+
+// buildEntry returns the entry of an accepted proposal, or nil while its excess waits for room, and the work that it took.
+// A refusal is an entry too, because only the log can refuse every copy of a request.
 func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Duration) (_ *rangelog.Entry, work int, _ error) {
 	e := v.replica.engine
-	if !p.isRefused {
+	if !p.isRefused && e.hasRoomForExcess(p) {
 		next, err := v.evaluateProposal(p, batch, lead)
 		if err != nil {
 			return nil, 0, err
 		}
-		work = len(next.Data) + keyWork*len(p.request.Keys)
-		if excess := len(next.Data) - len(p.Payload); excess <= maxUnchargedEntryBytes || e.admission.AdmitExcess(e.now, excess) {
+		work, p.excess = len(next.Data)+keyWork*len(p.request.Keys), p.getExcess(next)
+		if e.hasRoomForExcess(p) {
 			return next, work, nil
 		}
+	}
+	if !p.isRefused && e.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= policy.MaxQueueDelay {
+		return nil, work, nil
 	}
 	refusal, err := rangelog.DecodeEntry(v.getNextPosition(batch), rangelog.EncodeCommand(p.RequestID, rangelog.Schedule{}, replyLeaderOverloaded, nil))
 	return refusal, work, err

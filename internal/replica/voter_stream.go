@@ -281,7 +281,7 @@ func (e *Engine) sendLeaseReply(p *peer) {
 		payload = message.VoterReport{
 			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
 			Window: uint64(e.originWindow), UtilizationPercent: e.getUtilizationPercent(),
-			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue(),
+			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue() || e.admission.HasWaitingExcess(e.now),
 			MaxHolderRoundTrip: e.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
 		}.AppendTo(payload)
 	}

@@ -39,7 +39,7 @@ func (r *replica) startWrite(op *operation) {
 	r.resendWritesIfDue()
 	r.engine.lastSequence++
 	op.sequence = r.engine.lastSequence
-	op.offset = r.engine.proposalWindow.AddWrite(r.engine.now, op.request.GetSize())
+	op.offset = r.engine.proposalWindow.AddWrite(r.engine.now, op.getExpectedSize())
 	op.firstSentAt, op.firstTarget = r.engine.now, r.writeTarget
 	r.writes = append(r.writes, op)
 	r.engine.timeouts.addOperation(op)
@@ -128,7 +128,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 		r.writes[0], r.writes = nil, r.writes[1:]
 		if op.sequence == committed.Request.Sequence {
 			op.target, op.reply, op.copiesExpireAt = committed.Position, committed.Reply, 0
-			op.recordDelivery()
+			op.recordDelivery(committed)
 			r.addWaiter(op)
 		} else {
 			op.finish(command.EncodeTryAgain("the leader did not accept the command"), message.Refused)

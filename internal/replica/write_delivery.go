@@ -1,33 +1,35 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
+	"leasekv/internal/core/rangelog"
 	"leasekv/internal/policy"
 )
 
 // admittedBatch counts against the leader's commit window until lastIndex is committed.
 type admittedBatch struct {
 	lastIndex uint64
-	offset    policy.DeliveryOffset
+	offsets   policy.CommitOffsets
 }
 
 func (v *voter) confirmAdmittedBatches() {
 	r, l := v.replica, v.leader
 	for l != nil && len(l.uncommitted) > 0 && l.uncommitted[0].lastIndex <= r.Log.GetLastIndex() {
-		r.engine.admission.RecordCommit(r.engine.now, l.uncommitted[0].offset)
+		r.engine.admission.RecordCommit(r.engine.now, l.uncommitted[0].offsets)
 		l.uncommitted = l.uncommitted[1:]
 	}
 }
 
 func (v *voter) discardAdmittedBatches() {
 	for _, batch := range v.leader.uncommitted {
-		v.replica.engine.admission.DiscardWrites(batch.offset)
+		v.replica.engine.admission.DiscardWrites(batch.offsets)
 	}
 	for _, p := range v.proposals {
-		v.replica.engine.admission.DiscardWrites(p.ticket.Offset)
+		v.replica.engine.admission.DiscardWrites(policy.CommitOffsets{Request: p.ticket.Offset})
 	}
 }
 
@@ -69,11 +71,22 @@ func (e *Engine) getProposalDelay(leader *peer) time.Duration {
 	return max(leader.window.proposalDelay.getEstimate(e.now), e.lastProposalDelay.getEstimate(e.now))
 }
 
+// getExpectedSize returns the bytes that the write's entry probably takes on this node's feed.
+func (op *operation) getExpectedSize() int {
+	if op.request.IsBlind {
+		return op.request.GetSize()
+	}
+	return op.request.GetSize() + op.replica.engine.recentExcess.GetMean(op.replica.engine.now)
+}
+
 // recordDelivery measures the delay only while the node has enough writes to fill a link. Any other delay is a fault's.
-func (op *operation) recordDelivery() {
+func (op *operation) recordDelivery(committed *rangelog.Entry) {
 	e, leader := op.replica.engine, op.replica.writeTarget
 	e.proposalWindow.ConfirmWrites(e.now, op.offset)
-	e.proposalWindow.RecordDelay(op.request.GetSize(), e.now.Sub(op.firstSentAt))
+	if !op.request.IsBlind && !bytes.Equal(committed.Reply, replyLeaderOverloaded) {
+		e.recentExcess.AddSample(e.now, len(committed.Data)-op.request.GetSize())
+	}
+	e.proposalWindow.RecordDelay(op.getExpectedSize(), e.now.Sub(op.firstSentAt))
 	if leader != nil && leader == op.firstTarget && e.operationBytes > 2*policy.MinDeliveryWindow {
 		e.lastProposalDelay = proposalDelay{min(e.now.Sub(op.firstSentAt), clientTimeout), e.now}
 		leader.window.proposalDelay = proposalDelay{max(leader.window.proposalDelay.getEstimate(e.now), e.lastProposalDelay.delay), e.now}

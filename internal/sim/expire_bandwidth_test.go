@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -9,29 +10,63 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"leasekv/internal/command"
-	"leasekv/internal/knownissue"
 )
 
-func TestExpireBurstOnLargeValuesHasNoUncertainReply(t *testing.T) {
-	const expireCount, valueSize, bytesPerSecond = 200, 100_000, 2_500_000
-	runLargeWriteScript(t, func(s *simulation) {
-		reply := s.submitSet(s.getNode(4), valueSize)
-		s.runFor(time.Second)
-		assert.Equal(t, "+OK\r\n", *reply)
-		s.getNode(1).uplink.bytesPerSecond = bytesPerSecond
-		p, uncertainCount := s.getNode(4).process, 0
-		for index := range expireCount {
-			request, err := command.Parse(2, [][]byte{[]byte("EXPIRE"), []byte("large"), []byte(strconv.Itoa(3600 + index))})
-			s.requireNoError(err)
-			p.callEngine(localSource, func() {
-				p.engine.Submit(request, func(encoded []byte, _ bool) {
-					if bytes.HasPrefix(encoded, []byte("-UNCERTAIN")) {
-						uncertainCount++
-					}
-				})
+// submitCommands submits text, with the index for each %d, commandCount times. The result counts the replies by their
+// error code, or as "success".
+func (s *simulation) submitCommands(origin *node, priority command.Priority, commandCount int, text string) map[string]int {
+	p, replyCounts := origin.process, map[string]int{}
+	for index := range commandCount {
+		request, err := command.Parse(2, bytes.Fields(bytes.ReplaceAll([]byte(text), []byte("%d"), []byte(strconv.Itoa(3600+index)))))
+		s.requireNoError(err)
+		request.Priority = priority
+		p.callEngine(localSource, func() {
+			p.engine.Submit(request, func(reply []byte, _ bool) {
+				code, _, _ := bytes.Cut(reply, []byte(" "))
+				replyCounts[chooseValue(reply[0] == '-', string(code[1:]), "success")]++
 			})
-		}
-		s.runFor(30 * time.Second)
-		assert.Zero(knownissue.ExpectFailure(t, "expire-bypasses-commit-window"), uncertainCount)
+		})
+	}
+	return replyCounts
+}
+
+func TestEntriesThatExceedTheirRequestsDoNotFillASlowUplink(t *testing.T) {
+	const bytesPerSecond = 2_500_000
+	for _, burst := range []struct {
+		text                    string
+		commandCount, valueSize int
+	}{
+		{"EXPIRE large %d", 200, 100_000},
+		{"EXPIRE large %d", 3000, 3000},
+		{"GETEX large EX %d", 30, largeWriteSize},
+		{"SET large 1 NX GET", 200, 100_000},
+	} {
+		t.Run(fmt.Sprint(burst), func(t *testing.T) {
+			runLargeWriteScript(t, func(s *simulation) {
+				origin := s.getNode(4)
+				reply := s.submitSet(origin, burst.valueSize)
+				s.runFor(time.Second)
+				assert.Equal(t, "+OK\r\n", *reply)
+				s.getNode(1).uplink.bytesPerSecond = bytesPerSecond
+				replyCounts := s.submitCommands(origin, command.PipelinedPriority, burst.commandCount, burst.text)
+				s.runFor(time.Second)
+				otherReplyCounts := s.submitCommands(s.getNode(2), command.UnpipelinedPriority, 1, "INCR counter")
+				s.runFor(answerTimeout)
+				assert.Positive(t, replyCounts["success"])
+				assert.Equal(t, burst.commandCount, replyCounts["success"]+replyCounts["TRYAGAIN"], "replies: %v", replyCounts)
+				assert.Equal(t, map[string]int{"success": 1}, otherReplyCounts)
+			})
+		})
+	}
+}
+
+func TestExpireBurstOnFastLinksIsNotRefused(t *testing.T) {
+	const commandCount = 500
+	runLargeWriteScript(t, func(s *simulation) {
+		s.submitSet(s.getNode(4), 2<<10)
+		s.runFor(6 * time.Second)
+		replyCounts := s.submitCommands(s.getNode(4), command.PipelinedPriority, commandCount, "EXPIRE large %d")
+		s.runFor(answerTimeout)
+		assert.Equal(t, map[string]int{"success": commandCount}, replyCounts)
 	})
 }
