@@ -13,24 +13,31 @@ Both are requests that every release knows.
 
 **Cost.** One global write without effect every 15 s for each connection that keeps such a watch.
 
-## Two cases in which no node can decide
+## A watch that cannot be renewed
 
-- No renewal succeeds, as in a partition. In one execution the other side sets and deletes the watched key, and in another a different key. After the purge the stores are equal,
-  and `EXEC` must not run in the first. Keeping tombstones for an unreachable node would fill the index.
-- redis-py returns a connection to its pool after a failed `WATCH`. A client that pipelines `WATCH`, or ignores its error, sends the same bytes as the next user of that connection, and its
-  transaction must not run unguarded. Closing the connection instead is worse: ioredis would resend `MULTI` to `EXEC` on a new one, without the `WATCH`.
+In a partition no renewal succeeds. In one execution the other side sets and deletes the watched key, and in another a different key. After the purge the stores are equal,
+and `EXEC` must not run in the first. Keeping tombstones for an unreachable node would fill the index.
 
-**Fix.** Both got nil, which claims a conflict. They now get `EXECABORT` with the cause, and so does a transaction whose `WATCH` the proxy has lost.
-For an absent key that replaces nil once the last renewal is 45 s old, unless an earlier renewal has found the conflict.
+**Fix.** Nil claims a conflict, so `EXECABORT` with the cause replaces it once the last renewal is 45 s old, unless an earlier renewal has found the conflict.
 
-On real processes, directly and through the proxy, a `MULTI` with `INCR` followed a failed `WATCH` on its connection. It never ran, and no library resent it:
+**Tests.** `TestOnlyProvenConflictOfOldWatchReturnsNil`, `TestRenewalsDecideWhetherNilProvesAConflict`.
 
-| Library | Before | Now |
+**Cost.** A real conflict that no renewal has found by then also gets that error, as does any refusal of a transaction with watches.
+
+## A failed `WATCH` on a pooled connection (not fixed)
+
+redis-py returns a connection to its pool after a failed `WATCH`, and the next transaction on it gets nil. A client that pipelines `WATCH`, or ignores its error, sends the same bytes, and its
+transaction must not run unguarded. Closing the connection instead is worse: ioredis would resend `MULTI` to `EXEC` on a new one, without the `WATCH`.
+
+**Tried: `EXECABORT` in place of nil.** On real processes, directly and through the proxy, a `MULTI` with `INCR` followed a failed `WATCH` on its connection. It never ran, and no library resent it:
+
+| Library | Nil | `EXECABORT` |
 |---|---|---|
 | redis-py | `WatchError` | `ExecAbortError` |
-| ioredis | Resolves to null, without an error | Throws `EXECABORT` |
-| node-redis | Throws "watched keys has been changed" | Throws `EXECABORT` |
+| ioredis | Resolves to null, without an error | Throws |
+| node-redis | Throws "watched keys has been changed" | Throws |
 
-**Tests.** `TestFailedWatchAbortsOnlyTheNextTransaction`, `TestOnlyProvenConflictOfOldWatchReturnsNil`, `TestRenewalsDecideWhetherNilProvesAConflict`, `TestLostOrInvalidWatchFailsTheTransaction`.
+It was undone because the released documents promise nil after a failed or lost `WATCH`, and a loop that repeats only after nil would end with an error.
+No reply keeps that promise and differs for the next user of the connection.
 
-**Cost.** Earlier releases documented nil for a failed or lost `WATCH`. A loop that repeats only after nil now sees an error there, as it does for any other refusal.
+**Test.** `TestFailedWatchDoesNotFailLaterTransaction`, which is expected to fail.

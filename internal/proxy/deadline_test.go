@@ -40,7 +40,7 @@ func TestWaitBehindAWriteCountsTowardsTheTimeout(t *testing.T) {
 	c := startProxy(t, withShortTimeout)
 	client := c.connectClient("INCR bar", "WATCH bar", "MULTI", "GET bar", "EXEC")
 	c.nodes[0].expectCommands("INCR bar")
-	client.expectReplies("-UNCERTAIN", "-TRYAGAIN timeout before", "+OK", "+QUEUED", "-"+string(resp.ErrWatchFailed))
+	client.expectReplies("-UNCERTAIN", "-TRYAGAIN timeout before", "+OK", "+QUEUED", "*-1")
 	c.nodes[0].expectCommands("UNWATCH")
 }
 

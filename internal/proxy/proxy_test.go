@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"leasekv/internal/resp"
 )
 
 func TestLateReadsAreAnsweredTogetherByTheOtherCopy(t *testing.T) {
@@ -187,7 +185,7 @@ func TestLostOrInvalidWatchFailsTheTransaction(t *testing.T) {
 	c.nodes[1].expectCommands("GET bar").sendReplies("+value")
 	client.expectReplies("+OK", "+value")
 	client.sendCommands("MULTI", "INCR bar", "EXEC", "WATCH", "MULTI", "INCR bar", "EXEC", "MULTI", "INCR bar", "SCAN 0", "EXEC")
-	client.expectReplies("+OK", "+QUEUED", "-"+string(resp.ErrWatchFailed), "-ERR wrong number", "+OK", "+QUEUED", "-"+string(resp.ErrWatchFailed), "+OK", "+QUEUED", "-ERR", "-EXECABORT")
+	client.expectReplies("+OK", "+QUEUED", "*-1", "-ERR wrong number", "+OK", "+QUEUED", "*-1", "+OK", "+QUEUED", "-ERR", "-EXECABORT")
 }
 
 func TestCommandsThatTheProxyAnswers(t *testing.T) {

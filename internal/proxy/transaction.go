@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"leasekv/internal/command"
-	"leasekv/internal/resp"
 	"leasekv/internal/respclient"
 	"leasekv/internal/topology"
 )
@@ -67,7 +66,7 @@ func (s *session) handleExec(arguments [][]byte) error {
 	case t.isAborted:
 		return command.Error("EXECABORT Transaction discarded because of previous errors.")
 	case s.hasWatchFailed || s.watchLink != nil && s.watchLink.hasFailed:
-		return resp.ErrWatchFailed
+		s.answerLocally(command.AppendNullArray(nil, s.identity.protocol))
 	default:
 		if t.slot == noSlot && s.watchLink != nil {
 			t.slot = s.watchedSlot

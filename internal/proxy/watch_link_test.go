@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"leasekv/internal/resp"
 )
 
 // redis-py sends no UNWATCH after a failed WATCH.
@@ -21,6 +19,6 @@ func TestWatchReplacesAFailedLinkAndKeepsTheTransactionFailed(t *testing.T) {
 	c.nodes[1].expectCommands("WATCH foo").sendReplies("+OK")
 	client.expectReplies("+OK")
 	client.sendCommands("MULTI", "INCR foo", "EXEC")
-	client.expectReplies("+OK", "+QUEUED", "-"+string(resp.ErrWatchFailed))
+	client.expectReplies("+OK", "+QUEUED", "*-1")
 	c.nodes[1].expectCommands("UNWATCH").sendReplies("+OK")
 }

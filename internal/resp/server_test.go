@@ -100,7 +100,7 @@ func TestScripts(t *testing.T) {
 			WATCH a b => -CROSSSLOT...
 			MULTI => +OK
 			INCR a => +QUEUED
-			EXEC => -EXECABORT Transaction discarded because of: a WATCH...
+			EXEC => nil
 			WATCH a => +OK
 			INCR a => :3
 			UNWATCH => +OK

@@ -15,10 +15,6 @@ const argumentOverhead = 48
 // abortPrefix precedes the cause, as in Redis.
 const abortPrefix = "EXECABORT Transaction discarded because of: "
 
-// ErrWatchFailed is the reply of EXEC if a watch is missing. Nil would report a conflict, even to the next user of a
-// pooled connection, who has watched nothing.
-const ErrWatchFailed command.Error = abortPrefix + "a WATCH of this connection has failed or was lost"
-
 // transaction holds the commands between MULTI and EXEC.
 type transaction struct {
 	commands            [][][]byte
@@ -33,7 +29,7 @@ type watchSet struct {
 	// renewer has the same watches with their current versions.
 	renewer    *watchRenewer
 	memorySize int
-	// hasFailed aborts the next EXEC. A client that pipelines WATCH sends EXEC before it sees the error.
+	// hasFailed makes EXEC report a conflict. A client that pipelines WATCH sends EXEC before it sees the error.
 	hasFailed bool
 }
 
@@ -121,7 +117,7 @@ func (c *connection) handleExec([][]byte) error {
 	case err != nil:
 		return err
 	case c.watchSet.hasFailed:
-		return ErrWatchFailed
+		c.output = command.AppendNullArray(c.output, c.protocol)
 	case len(request.Keys) == 0:
 		c.output = append(c.output, request.Evaluate(nil, clock.Unbounded).Reply...)
 	default:
