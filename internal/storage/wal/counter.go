@@ -101,7 +101,8 @@ func (l *Log) checkCounter() error {
 	if err := disk.CreateDirectory(l.fileSystem, filepath.Dir(l.counterPath), disk.PrivateDirectoryMode); err != nil {
 		return err
 	}
-	if stored.bootID == l.bootID && len(l.segments) > 0 && l.hasLostStampFiles() { // Without a reboot, no unsynced file is lost.
+	// Without a reboot, no unsynced file is lost.
+	if len(l.segments) > 0 && (stored.bootID == l.bootID && l.hasLostStampFiles() || l.hasTruncatedCounter()) {
 		stored.bootID, l.isCopy = 0, true
 	}
 	verdict, flags := Intact, os.O_CREATE

@@ -186,6 +186,9 @@ func (l *Log) startWriting() error {
 	if err := l.fileSystem.SyncDirectory(l.directory); err != nil {
 		return err
 	}
+	if err := l.preallocateStampedFiles(); err != nil {
+		return err
+	}
 	l.startStampRenewal()
 	return l.writeCounter()
 }

@@ -73,7 +73,8 @@ func (l *Log) readStamped(path string, contentBytes int) (content []byte, isCopy
 	}
 	info, err := os.Stat(path)
 	isOverwritten := err == nil && info.ModTime().Sub(time.Unix(0, int64(binary.LittleEndian.Uint64(stamp[8:])))) > maxStampDelay
-	return content, isOverwritten || readFileID(path) != binary.LittleEndian.Uint64(stamp), nil
+	stampedID := binary.LittleEndian.Uint64(stamp)
+	return content, isOverwritten || (readFileID(path)^stampedID)&^preallocationFlag != 0 || hasLostPreallocation(path, stampedID), nil
 }
 
 // IsCopy reports whether the directory was copied or restored since the recovering ranges were last written, and no counter showed it to be current.
@@ -111,5 +112,5 @@ func (l *Log) writeOrigin() error {
 	}
 	number, fileID := l.describeNewestSegment()
 	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{byte(wire.EncodeBool(l.isCopy))}, number), fileID)
-	return errors.Join(writeStamped(file, readFileID(path), appendChecksum(content)), file.Sync(), file.Close())
+	return errors.Join(writeStamped(file, readFileID(path)^readPreallocationFlag(path), appendChecksum(content)), file.Sync(), file.Close())
 }

@@ -1,6 +1,10 @@
 package wal
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // readInode returns the birth time in Unix nanoseconds, and zeros for a file that is not in the operating system's file system.
 func readInode(path string) (number uint64, birthTime int64) {
@@ -10,3 +14,5 @@ func readInode(path string) (number uint64, birthTime int64) {
 	}
 	return status.Ino, status.Btim.Nano()
 }
+
+func allocateBeyondEnd(*os.File) {}
