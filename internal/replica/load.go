@@ -22,7 +22,7 @@ const (
 
 // loadVisibleRecords reads the keys as of the visible prefix of the view that it returns. It may block, and is
 // safe for concurrent use. The records are nil if there is no readable copy, or if they exceed maxSize.
-func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Record, _ *lease.View, isTooLarge bool) {
+func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, startRepairs func()) (_ []storage.Record, _ *lease.View, isTooLarge bool) {
 	records, hashes := make([]storage.Record, len(keys)), rangelog.AppendKeyHashes(nil, keys)
 	for range maxLoadAttempts {
 		v := r.view.Load()
@@ -33,7 +33,7 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Re
 			}
 			records[index] = command.UnloadedRecord
 			if size <= command.MaxReplySize {
-				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), true)
+				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), startRepairs)
 				size += len(records[index].Value)
 			}
 		}
@@ -47,8 +47,20 @@ func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int) (_ []storage.Re
 // pendingLoad reads from the store. Loads share tasks, because a task costs more than a read from memory.
 type pendingLoad interface {
 	// readStore runs outside the engine.
-	readStore(maxSize int) (size int, isTooLarge bool)
+	readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool)
 	finishLoad()
+	getKeys() (*replica, [][]byte)
+}
+
+// startLoadRepairs starts the repair of every damaged record of loads, which would otherwise take one round trip each.
+func (e *Engine) startLoadRepairs(loads []pendingLoad) {
+	var buffer []byte
+	for _, load := range loads {
+		r, keys := load.getKeys()
+		for _, key := range keys {
+			_, buffer, _ = e.options.Store.TryGet(r.id, key, buffer[:0]) // The load gets any other error too.
+		}
+	}
 }
 
 // recordLoad fetches the records of a write.
@@ -65,12 +77,14 @@ func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v
 	r.engine.pendingLoads = append(r.engine.pendingLoads, &recordLoad{replica: r, keys: keys, done: done})
 }
 
-func (l *recordLoad) readStore(maxSize int) (size int, isTooLarge bool) {
-	l.records, l.view, isTooLarge = l.replica.loadVisibleRecords(l.keys, maxSize)
+func (l *recordLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
+	l.records, l.view, isTooLarge = l.replica.loadVisibleRecords(l.keys, maxSize, startRepairs)
 	return command.GetValueSize(l.records), isTooLarge
 }
 
 func (l *recordLoad) finishLoad() { l.done(l.records, l.view) }
+
+func (l *recordLoad) getKeys() (*replica, [][]byte) { return l.replica, l.keys }
 
 // readLoad is a read that no longer waits for an entry. Its reply is built outside the engine.
 type readLoad struct {
@@ -102,8 +116,15 @@ func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 		maxSize = math.MaxInt
 	}
 	e.run(queue, func() error {
+		hasStartedRepairs := false
+		startRepairs := func() {
+			if !hasStartedRepairs {
+				hasStartedRepairs = true
+				e.startLoadRepairs(loads[loadedCount:])
+			}
+		}
 		for size := 0; loadedCount < len(loads) && size <= maxConcurrentLoadSize; loadedCount++ {
-			loadedSize, isTooLarge := loads[loadedCount].readStore(maxSize)
+			loadedSize, isTooLarge := loads[loadedCount].readStore(maxSize, startRepairs)
 			if isTooLarge {
 				nextQueue = LargeReadQueue
 				break
@@ -123,13 +144,15 @@ func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 }
 
 // readStore uses only the fields of the operation that no load changes.
-func (l *readLoad) readStore(maxSize int) (size int, isTooLarge bool) {
-	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize)
+func (l *readLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
+	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize, startRepairs)
 	if records != nil {
 		l.reply, l.expiryWait = l.op.evaluateRead(v, records)
 	}
 	return len(l.reply), isTooLarge
 }
+
+func (l *readLoad) getKeys() (*replica, [][]byte) { return l.op.replica, l.op.request.Keys }
 
 func (l *readLoad) finishLoad() {
 	op, reply := l.op, l.reply

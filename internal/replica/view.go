@@ -24,9 +24,9 @@ func (r *replica) publishView() {
 }
 
 // loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
-// *buffer grows large: only the engine bounds the number of concurrent large reads. Unless mayRepair is set, it also fails
-// at a damaged record: only a submitted request has a timeout.
-func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, mayRepair bool) bool {
+// *buffer grows large: only the engine bounds the number of concurrent large reads. At a damaged record it calls
+// startRepairs and waits, or fails if that is nil: only a submitted request has a timeout.
+func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, startRepairs func()) bool {
 	unstored := v.Entries[:visibleIndex-v.StoredIndex]
 	for index, key := range keys {
 		if len(unstored) > 0 {
@@ -39,10 +39,10 @@ func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte,
 			return false
 		}
 		var err error
-		if mayRepair {
+		records[index], *buffer, err = r.engine.options.Store.TryGet(r.id, key, *buffer)
+		if startRepairs != nil && errors.Is(err, storage.ErrRepairPending) {
+			startRepairs()
 			records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
-		} else {
-			records[index], *buffer, err = r.engine.options.Store.TryGet(r.id, key, *buffer)
 		}
 		if err != nil {
 			if !errors.Is(err, storage.ErrRepairPending) {
@@ -84,7 +84,7 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 			}
 		}
 	}
-	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer, false) {
+	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer, nil) {
 		return now, false
 	}
 	undecided, _ := e.finishRecords(v, visibleIndex, v.GetReadTime(now), keys, records)

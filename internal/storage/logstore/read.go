@@ -122,8 +122,18 @@ func (s *Store) ScanKeys(rangeID topology.RangeID, position uint64, limit int) (
 			}
 		}
 		slices.SortFunc(candidates, func(left, right fingerprint) int { return cmp.Compare(left.hash, right.hash) })
-		for _, key := range candidates {
-			if _, _, err := s.readCurrent(rangeID, key, &buffer, &write); err != nil {
+		hasStartedRepairs := false
+		for offset, key := range candidates {
+			_, _, err := s.readCurrentRecord(rangeID, key, &buffer, &write, hasStartedRepairs)
+			if errors.Is(err, storage.ErrRepairPending) { // The repairs of the next records then overlap with this one.
+				remaining := candidates[offset+1:]
+				for _, next := range remaining[:min(len(remaining), max(limit, 0))] {
+					_, _, _ = s.readCurrentRecord(rangeID, next, &buffer, &write, false) // The read below gets any other error too.
+				}
+				hasStartedRepairs = true
+				_, _, err = s.readCurrent(rangeID, key, &buffer, &write)
+			}
+			if err != nil {
 				return nil, 0, err
 			}
 			if write.Exists && !result.AddKey(write.Key) {

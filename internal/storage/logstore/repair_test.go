@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -219,18 +220,67 @@ func TestRepairOfOneBlockEndsWithinAnswerTime(t *testing.T) {
 	})
 }
 
+func newHarnessWithSeparateRecords(t *testing.T) (damaged, intact *harness, keys [][]byte) {
+	damaged, intact = newHarness(t, true), newHarness(t, true)
+	for index := range 10 { // Each record fills a segment.
+		keys = append(keys, getKey(index))
+		record := storage.Record{Version: uint64(index + 1), Value: make([]byte, 2048), Exists: true}
+		for _, h := range []*harness{damaged, intact} {
+			require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(index, 1, record), Applied: storage.Position{Term: 1, Index: record.Version}}}))
+		}
+	}
+	damaged.Restart()
+	return damaged, intact, keys
+}
+
+func TestScanOfSeparateRegionsEndsWithinAnswerTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		damaged, intact, keys := newHarnessWithSeparateRecords(t)
+		require.Less(t, measureRepairs(t, damaged, intact, damaged.store.segments, 1, func() {
+			scannedKeys, _, err := damaged.store.ScanKeys(0, 0, 100)
+			require.NoError(t, err)
+			require.ElementsMatch(t, keys, scannedKeys)
+		}), 4*time.Second)
+	})
+}
+
+func TestReadErrorStopsStoreWithoutMarkingItCorrupt(t *testing.T) {
+	for name, readRecord := range map[string]func(*Store) error{
+		"get": func(store *Store) error {
+			_, _, err := store.TryGet(0, getKey(0), nil)
+			return err
+		},
+		"scan": func(store *Store) error {
+			_, _, err := store.ScanKeys(0, 0, 100)
+			return err
+		},
+		"cursor": func(store *Store) error {
+			_, _, err := readContent(store)
+			return err
+		},
+	} {
+		h, _, keys := newHarnessWithSeparateRecords(t)
+		for _, unreadable := range h.store.segments {
+			unreadable.file = unreadableFile{unreadable.file}
+		}
+		require.ErrorIs(t, readRecord(h.store), syscall.EIO, name)
+		require.ErrorIs(t, applyWrite(h.store, 0, storage.Record{Version: 11}), syscall.EIO, name)
+		store, err := Open(h.store.directory, Options{FileSystem: h.fileSystem.Clone(), Ownership: h.store.options.Ownership, isManual: true})
+		require.NoError(t, err, name)
+		for index := range keys {
+			requireValue(t, store, index, make([]byte, 2048))
+		}
+		require.NoError(t, store.Close())
+	}
+}
+
+type unreadableFile struct{ disk.File }
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
 func TestRepairOfSeparateRegionsEndsWithinAnswerTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		damaged, intact := newHarness(t, true), newHarness(t, true)
-		var keys [][]byte
-		for index := range 10 { // Each record fills a segment.
-			keys = append(keys, getKey(index))
-			record := storage.Record{Version: uint64(index + 1), Value: make([]byte, 2048), Exists: true}
-			for _, h := range []*harness{damaged, intact} {
-				require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(index, 1, record), Applied: storage.Position{Term: 1, Index: record.Version}}}))
-			}
-		}
-		damaged.Restart()
+		damaged, intact, keys := newHarnessWithSeparateRecords(t)
 		require.Less(t, measureRepairs(t, damaged, intact, damaged.store.segments, 1, func() {
 			store, startedAt := damaged.store, time.Now()
 			_, _, err := store.TryGet(0, keys[0], nil)
