@@ -34,6 +34,7 @@
 **Cost.** A voter whose directory was copied without a reboot now recovers as after a reboot. Treating it as a backup too made a move of all voters wait for every holder, although the counter shows that the copy is current.
 A directory that is copied after a downgrade keeps its old stamps, and counts as a copy at the next upgrade. Ignoring stamps that are older than the newest segment would miss slow copies of a running node,
 so `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` is an expected failure.
+A mark in the segments of this release would exclude those, but not a restored backup from after the downgrade, which only the old stamps may reveal. That would trade an outage for lost writes.
 The renewal of `log/stamp` also disturbs tools on a running voter: `tar` warned of a changed directory in 13 of 60 runs, and `chown -R` missed the file in 1 of 1,677.
 Under writes, `tar` also failed at 15a9483, on a changed segment (5 of 60 runs, against 28 of 88 now).
 
@@ -57,13 +58,40 @@ Under writes, `tar` also failed at 15a9483, on a changed segment (5 of 60 runs, 
 
 Both forms close the window without a reboot, but make ordinary backups of a running voter fail. They were left out for that reason, and have not run in a cluster.
 
+## A copy from after the last renewal
+
+**Found by** the author of the stamp files, and reproduced on real processes by the author of this fix.
+
+**Symptom.** A voter's directories were copied, 20 keys were frozen, and two voters were killed, all within 100 ms. After `cp -a` over the existing files, the voter and a lagging one served the 20 old values, and the freezes were lost (3 of 3 runs).
+
+**Cause.** The copy had the current stamp files, and the restore kept every inode and modification time.
+
+**Fix.** The counter and `log/origin` have 128 KiB of preallocated blocks beyond their end, and their stamps say so. No copy has those blocks, and the truncation with which `cp` overwrites a file releases them. `chown` keeps them.
+A file without them counts as restored only if its change time also differs from its modification time, in case a file system releases them by itself.
+The same runs then gave `CLUSTERDOWN`, a refusal of `recover --if-lossless`, and the freezes once the third voter was back (3 of 3). With `chown -R` instead of the restore, the two voters served the freezes (3 of 3).
+
+**Tests.** `TestRestoreOfCopyWithCurrentStampFilesIsDetected`, `TestCrashedLogStaysIntactAfterBackupAndChown`, `TestReleasedPreallocationAloneIsNoRestore`. They ran on ext4 and tmpfs.
+
+**Cost.** 128 KiB in each directory, and one more fsync at the first start. An append does no more work. A current copy that is restored in place now counts as a copy too.
+
+| Not built | Why |
+|---|---|
+| A start after a crash counts as a reboot, always or if a change time is late | A crash of most voters, with or without a start script's `chown`, would block the ranges while one voter is absent |
+| A second counter in `/dev/shm` or in shared memory | A reboot or a new container loses it |
+| Preallocation in the newest segment, which `rsync --inplace` cannot skip | ext4 releases the blocks after a failed write, so a full disk would look like a restore |
+
+## Tools on a running voter
+
+Under 50 writes a second, `cp -a` missed `stamp.new` in 3 of 3,015 runs (0 of 3,126 at 15a9483). `tar` gave 17 warnings about the stamps or their directories, and 31 about segments (35 at 15a9483).
+Every release documents copies only of a stopped node or by an atomic snapshot. The renewal stays: a new inode needs a name that appears or disappears, and only a new inode reveals a restore that truncates no stamped file.
+
 ## What no node can tell apart
 
 | Execution | Has the same files and messages as | Which must |
 |---|---|---|
 | Voter B starts on a snapshot of its disk or machine, beside a lagging C and a silent A | B crashed at the time of the snapshot | Serve, or be resumable by `--if-lossless`. A reboot leaves no proof, so requiring one would refuse every use of that flag |
 | An earlier release's backup is copied without its times, to a file system without birth times, or over files that no later release has used | That release's original directory, at an upgrade | The same |
-| Files are overwritten with their old times by a copy from the last 100 ms before a crash | A crash at the time of the copy, and a `chown` | The same |
+| A copy from the last 100 ms before a crash overwrites the files with their old times, and truncates neither `log/origin` nor a counter of this boot (or the file system has no preallocation) | A crash at the time of the copy, and a `chown` | The same |
 | A majority is restored from files, every node of its configuration answers, and none has a later write | The voters were stopped at the time of the backup, and their directories were copied to new hosts | Serve |
 
 The last two rows could be closed only by a new inode before each acknowledgement, and by a declaration of each move, which released procedures do not make. The tests of the first and last are in `sim/recovery_limits_test.go`.

@@ -13,6 +13,11 @@ A second tester (a model) showed that a repair during an election stopped the no
 A command then still waited once for each separate damaged region, and a local read has no timeout. It now declines at a damaged record, which is repaired in the background, 16 at a time.
 The submitted read waits for the repairs of all its keys outside the engine, and gets `TRYAGAIN` after 3.8 s. `SCAN` and `DBSIZE` get it after 3.5 s, while their repairs continue.
 
-**Test.** `TestRepairOfSeparateRegionsEndsWithinAnswerTime`, `TestKeyspaceQueryOfBlockedStoreEndsWithinAnswerTime`, `TestFailedBackgroundRepairFailsStore`, `TestRepairOfOneBlockEndsWithinAnswerTime` and `TestRecordWithIntactChecksumIsRepairedFromAnotherTerm`.
+The load of a write or of a waiting read, and `SCAN`, still repaired one record per round trip, and so timed out. At the first damaged record they now start the repairs of their other records.
+On real processes with 100 damaged records and 2 s per fetch, `GET`, `MGET`, `WATCH`, `SCAN`, `DEL` and a transaction were answered within 3.1 to 3.9 s, before this change too.
+A pipeline of 100 `EXPIRE`s took 17 to 21 s before and after it (`bulk-write-exceeds-answer-timeout`), and another write of the range ended `UNCERTAIN`. At 0.3 s per fetch that pipeline took 2.7 s before and 1.9 s after (one run each).
+
+**Test.** `TestLoadRepairsItsRecordsConcurrently`, `TestScanOfSeparateRegionsEndsWithinAnswerTime`, `TestCommandWithBlockedLoadEndsWithinAnswerTime`, `TestReadThatWaitsForRepairsIsAnsweredOnceWithinAnswerTime`, `TestReadErrorStopsStoreWithoutMarkingItCorrupt`,
+`TestRepairOfSeparateRegionsEndsWithinAnswerTime`, `TestKeyspaceQueryOfBlockedStoreEndsWithinAnswerTime`, `TestFailedBackgroundRepairFailsStore`, `TestRepairOfOneBlockEndsWithinAnswerTime` and `TestRecordWithIntactChecksumIsRepairedFromAnotherTerm`.
 
 **Cost.** One pass over the index per damaged region, in the background; not measured. All local reads of a node share the 16 repairs, so after wide damage some are refused instead of answered late.
