@@ -6,7 +6,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 | Known issue | Design | Obstacle |
 |---|---|---|
-| `undetected-restore` | A new inode before each acknowledgement closes the last 100 ms of a restore in place | Built for the log alone: it missed 0 of 90 restores, but `cp -a` of a running log failed in 8 to 10 of 150 runs, and appends took 1.3 to 3.5 times as long |
+| `undetected-restore` | A new inode before each acknowledgement closes the last 100 ms of a restore in place that truncates no file | Only without a reboot, unless it is synced. Built for the log alone: `cp -a` of a running log failed in 8 to 10 of 150 runs, and appends took 1.3 to 3.5 times as long. Preallocation closes the window for `cp` instead |
 | `restored-majority-serves-old-data` | The operator declares every move of directories | It breaks the released procedure |
 | `ttl-counts-from-proposal` | Evaluate entries again after a late release | Every entry holds its final effect. By argument it has the write latency of a simpler form that failed (1,339 ms; the bound is 1,200) |
 | `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
