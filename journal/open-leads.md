@@ -21,7 +21,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - At cluster version 7, a change by the survivors of `recover --accept-data-loss` replaces a removal of a user that the recovery lost.
 - A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
-- By reading, a restart resets the age of tombstones.
+- By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
 
 ## Possible outages and delays
 
@@ -33,7 +33,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - A burst to a stopped range may fill its leader's commit window for other ranges.
 - Raising `lease_period` to a minute 2 s after the voters' start stopped writes for 6 s (2 of 2). By reading, that is the safety wait of R9 and R11 after a start.
 - Before `upgrade finish`, with half of the ranges down, a paused TLS node took 2.9 s to serve again, against 0.1 s at 15a9483 (one run).
-- `EIO` stops a node without a repair. A snapshot of one range that takes over 50 s can repeat while keys are deleted and the source's index is full.
+- `EIO` stops a node without a repair, and does not mark its store corrupt. A snapshot of one range that takes over 50 s can repeat while keys are deleted and the source's index is full.
 - Clusters without `deployment_id` share one name for the bootstrap marker.
 - An import with `--checkpoint-file` that gets no cursor warns, and rewrites a growing file for each 1,000 records. That costs only time: 2.5 ms at first, 8 ms after 10 million records, and 55 ms (8.6 MB) after 300 million, measured on the file alone. Fewer positions would let a changed source be written before it is noticed.
 - The undiagnosed stalls of fault-testing.md, one-machine-runs.md and peak.md did not recur, nor did the change stream's gap of backup.md (24 runs).
@@ -44,4 +44,4 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - The simulator does not check the confirmation of users. Its check for a majority of usable copies runs only before voter changes and recoveries, and 400 random seeds do not trip it with the guards removed.
 - With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483. `TestLargeStoreReplaysItsHints` does not.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
-- The 3.8 s timer of a read that waits for repairs (`node/backend.go`) has no test.
+- Restore detection by preallocation is untested on XFS, Btrfs and ZFS, with `rsync --inplace`, and after a real power loss.
