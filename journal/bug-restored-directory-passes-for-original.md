@@ -69,6 +69,7 @@ Both forms close the window without a reboot, but make ordinary backups of a run
 **Fix.** The counter and `log/origin` have 128 KiB of preallocated blocks beyond their end, and their stamps say so. No copy has those blocks, and the truncation with which `cp` overwrites a file releases them. `chown` keeps them.
 A file without them counts as restored only if its change time also differs from its modification time, in case a file system releases them by itself.
 The same runs then gave `CLUSTERDOWN`, a refusal of `recover --if-lossless`, and the freezes once the third voter was back (3 of 3). With `chown -R` instead of the restore, the two voters served the freezes (3 of 3).
+`cp -rp`, `tar --overwrite` and `rsync` with and without `--inplace` were detected too (one run each, without a reboot).
 
 **Tests.** `TestRestoreOfCopyWithCurrentStampFilesIsDetected`, `TestCrashedLogStaysIntactAfterBackupAndChown`, `TestReleasedPreallocationAloneIsNoRestore`. They ran on ext4 and tmpfs.
 

@@ -44,4 +44,4 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - The simulator does not check the confirmation of users. Its check for a majority of usable copies runs only before voter changes and recoveries, and 400 random seeds do not trip it with the guards removed.
 - With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483. `TestLargeStoreReplaysItsHints` does not.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
-- Restore detection by preallocation is untested on XFS, Btrfs and ZFS, with `rsync --inplace`, and after a real power loss.
+- Restore detection by preallocation is untested on XFS, Btrfs and ZFS, and after a real power loss.
