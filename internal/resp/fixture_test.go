@@ -45,6 +45,8 @@ type fakeBackend struct {
 	slotMap         atomic.Pointer[SlotMap]
 	scannedKeyCount atomic.Int64
 	clockOffset     atomic.Int64 // Of Server.getTime, in nanoseconds.
+	// If heldTimers is set, it receives each timer of Server.startTimer, which then does not fire by itself.
+	heldTimers atomic.Pointer[chan heldTimer]
 
 	mutex      sync.RWMutex
 	records    map[string]storage.Record
@@ -237,6 +239,7 @@ func startSite(t testing.TB, options Options) *testSite {
 		options.PrefetchKeys = func([]topology.Slot, [][]byte, [][]byte) {}
 		server := NewServer(site.fakeBackend, options)
 		server.getTime = func() time.Time { return time.Now().Add(time.Duration(site.clockOffset.Load())) }
+		server.startTimer = site.startTimer
 		site.servers = append(site.servers, server)
 		served := make(chan error, 2)
 		go func() { served <- server.Serve(listener, StandaloneClient) }()

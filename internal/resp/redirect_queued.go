@@ -18,6 +18,7 @@ type queuedRedirection struct {
 	slot       topology.Slot
 	slotMap    *SlotMap
 	movedReply []byte
+	startTimer func(time.Duration, func()) *time.Timer
 	// pending has the refusal until the confirmation. The mutex of the pipeline guards it and timer.
 	pending *pendingReply
 	timer   *time.Timer
@@ -25,7 +26,10 @@ type queuedRedirection struct {
 
 func (c *connection) enqueueRedirection(slot topology.Slot, slotMap *SlotMap, moved error) {
 	p, refusal := &c.pipeline, command.AppendError(nil, newMovedSlotRefusal(slot))
-	queued := &queuedRedirection{slot: slot, slotMap: slotMap, movedReply: command.AppendError(nil, moved), pending: &pendingReply{parts: []part{{reply: refusal}}}}
+	queued := &queuedRedirection{
+		slot: slot, slotMap: slotMap, movedReply: command.AppendError(nil, moved),
+		startTimer: c.server.startTimer, pending: &pendingReply{parts: []part{{reply: refusal}}},
+	}
 	c.routing.queued = queued
 	p.applyChange(func() {
 		p.redirection, p.resends.hasPipelinedWrite = queued, true
@@ -61,7 +65,7 @@ func (p *pipeline) scheduleRedirectionTimeout() {
 	if queued.timer != nil {
 		return
 	}
-	queued.timer = time.AfterFunc(redirectConfirmationTimeout, func() {
+	queued.timer = queued.startTimer(redirectConfirmationTimeout, func() {
 		p.applyChange(func() {
 			if p.redirection == queued {
 				p.redirection = nil

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // claimRanges makes the node id serve and claim every range.
@@ -61,6 +63,7 @@ func TestBusyConnectionIsRedirectedForOneSlotInItsNodesTurn(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			site := startSite(t, Options{})
 			site.holdRequests()
+			waitForTimer := site.holdTimers(t)
 			client := site.dialClusterPort(t, 1)
 			client.sendCommands("SET slow 1", "SET "+test.slowKey+" 1")
 			slow := site.takeRequests(t, 2)
@@ -70,11 +73,11 @@ func TestBusyConnectionIsRedirectedForOneSlotInItsNodesTurn(t *testing.T) {
 			site.advanceClock(minBusyDuration + test.mapAge)
 			client.sendCommands("SET foo 1", "SET a 1", "GET b") // Only b is in the first half of the slots.
 			waitUntil(t, func() bool { return site.servers[1].GetLocalReadCount() == 1 })
-			disableRedirectionTimeout(site.servers[1])
 			site.completeRequests(slow...)
 			site.releaseRequests()
 			for _, expected := range []string{"+OK", "+OK", "+OK", test.expected[0], test.expected[1], "nil"} {
 				if expected == "-MOVED..." {
+					require.Equal(t, 150*time.Millisecond, waitForTimer().delay)
 					client.sendCommands("GET d") // Its slot has moved too.
 				}
 				client.expectReplies(expected)
@@ -136,10 +139,55 @@ func queueRedirection(t *testing.T) (site *testSite, client *testClient, complet
 	}
 }
 
-// disableRedirectionTimeout precedes the completion of the earlier requests, so that no test depends on its speed.
-func disableRedirectionTimeout(server *Server) {
-	for _, c := range server.listConnections() {
-		c.pipeline.applyChange(func() { c.pipeline.redirection.timer = time.NewTimer(time.Hour) })
+type heldTimer struct {
+	delay time.Duration
+	fire  func()
+}
+
+func (s *testSite) startTimer(delay time.Duration, fire func()) *time.Timer {
+	if timers := s.heldTimers.Load(); timers != nil {
+		*timers <- heldTimer{delay, fire}
+		delay = testTimeout // It ends the connection of a failed test.
+	}
+	return time.AfterFunc(delay, fire)
+}
+
+// holdTimers lets the test decide whether a command precedes a timeout, so that no result depends on its speed.
+func (s *testSite) holdTimers(t *testing.T) (waitForTimer func() heldTimer) {
+	timers := make(chan heldTimer, 16)
+	s.heldTimers.Store(&timers)
+	return func() heldTimer {
+		waitUntil(t, func() bool { return len(timers) > 0 })
+		return <-timers
+	}
+}
+
+func TestQueuedRedirectionIsConfirmedOnlyUnderTheOldMapBeforeItsTimeout(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		isLate, hasFurtherMove bool
+		expected               string
+	}{
+		{"confirmation", false, false, "-MOVED..."},
+		{"after the timeout", true, false, "-TRYAGAIN_PIPELINED..."},
+		{"further move", false, true, "-TRYAGAIN_PIPELINED..."},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			site, client, completeWrites := queueRedirection(t)
+			waitForTimer := site.holdTimers(t)
+			if test.hasFurtherMove {
+				site.claimRanges(nodeIDs{1, 2})
+			}
+			completeWrites()
+			timer := waitForTimer()
+			if test.isLate {
+				timer.fire()
+			}
+			client.sendCommands("GET foo") // Its slot is moved under both maps.
+			waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 2 || test.isLate })
+			timer.fire()
+			client.expectReplies(test.expected, "nil")
+		})
 	}
 }
 

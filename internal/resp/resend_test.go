@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -105,18 +107,39 @@ func TestRefusalOfWatchedTransactionAbortsIt(t *testing.T) {
 }
 
 // The library may learn the new slot map first, and send a later write of the key to the new node.
+// So at any age of the connection's load and of the map, the write runs here or is refused, unless it is confirmed.
 func TestNoRedirectionWaitsBehindWrite(t *testing.T) {
-	site := startSite(t, Options{})
-	site.holdRequests()
-	client := site.dialClusterPort(t, 0)
-	client.sendCommands("SET slow 1")
-	slow := site.takeRequests(t, 1)
-	site.claimRanges(nodeIDs{2})
-	client.sendCommands("SET card unfrozen", "GET other")
-	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
-	site.completeRequests(slow...)
-	site.releaseRequests()
-	client.expectReplies("+OK", "+OK", "nil")
+	for _, servingNodes := range []nodeIDs{{2}, {1, 2}} {
+		for _, age := range []time.Duration{-time.Hour, 0, minBusyDuration, busyRedirectInterval, redirectTurnCount * busyRedirectInterval, time.Hour} {
+			t.Run(fmt.Sprint(servingNodes, age), func(t *testing.T) {
+				site := startSite(t, Options{})
+				site.holdRequests()
+				client := site.dialClusterPort(t, 0)
+				client.sendCommands("SET slow 1")
+				slow := site.takeRequests(t, 1)
+				site.claimRanges(servingNodes)
+				startedAt := time.Now()
+				client.sendCommands("SET foo 1") // The first command for a moved slot starts minBusyDuration.
+				slow = append(slow, site.takeRequests(t, 1)...)
+				site.advanceClock(age)
+				// The last read shows an old map, but too early: the client can reload it while the writes are unanswered.
+				client.sendCommands("SET card unfrozen", "GET {foo}other")
+				waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
+				site.completeRequests(slow...)
+				site.releaseRequests()
+				client.expectReplies("+OK", "+OK")
+				reply := client.readReply()
+				client.expectReplies("nil")
+				if reply == "+OK" {
+					site.dialServer(t, 0).runScript("GET card => unfrozen")
+					return
+				}
+				require.Regexp(t, "^-TRYAGAIN_PIPELINED", reply)
+				require.GreaterOrEqual(t, age+time.Since(startedAt), minBusyDuration, "a client that awaits its batch is served")
+				site.dialServer(t, 0).runScript("GET card => nil")
+			})
+		}
+	}
 }
 
 // closingConnection loses the reply to the first INCRBY, as a crash of the node does.

@@ -117,8 +117,9 @@ type Server struct {
 	memory    *memoryBudget
 	scopes    scopeTracker
 	stalls    StallMonitor
-	// getTime is the clock of slot map changes and redirections.
+	// getTime is the clock of slot map changes and redirections, and startTimer is its time.AfterFunc.
 	getTime    func() time.Time
+	startTimer func(time.Duration, func()) *time.Timer
 	handshakes *handshakeLimiter
 	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
 	rejections     errgroup.Group
@@ -160,6 +161,7 @@ func NewServer(backend Backend, options Options) *Server {
 		startTime:   time.Now(),
 		memory:      &memoryBudget{limit: options.MaxTotalMemory},
 		getTime:     time.Now,
+		startTimer:  time.AfterFunc,
 		scopes:      scopeTracker{isRestarted: options.IsRestarted, nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
 		connections: make(map[*connection]struct{}),
 	}
