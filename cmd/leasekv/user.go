@@ -70,7 +70,7 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 	}[action]}
 	result := settings.Result{UnreachedNodes: []string{}}
 	var message string
-	if err := security.EditUsers(directory, func(file *security.UsersFile) error {
+	editErr := security.EditUsers(directory, func(file *security.UsersFile) error {
 		if client.usesUsersFiles(file) {
 			if !client.isClusterVersionKnown && !c.IsOffline && action != security.AddUser {
 				return fmt.Errorf("%w; if the cluster does not store the users yet, add --offline to edit users.toml", client.failure)
@@ -86,10 +86,11 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 			}
 			return result.Users, err
 		})
-	}); err != nil {
-		return err
+	})
+	if editErr != nil && !errors.Is(editErr, security.ErrOutdatedFiles) {
+		return editErr
 	}
-	if action.AddsPassword() {
+	if action.AddsPassword() && editErr == nil {
 		message += fmt.Sprintf("The password is in %s\n", security.GetPasswordPath(directory, change.Name))
 	}
 	if c.IsJSON {
@@ -98,7 +99,7 @@ func (c *userCommand) Run(ctx context.Context, command *kong.Context, output io.
 	} else {
 		_, err = io.WriteString(output, message)
 	}
-	return errors.Join(err, checkReached(result))
+	return errors.Join(editErr, err, checkReached(result))
 }
 
 // usesUsersFiles reports whether each node takes the users from its own file, as before bootstrap or during an upgrade.

@@ -147,6 +147,9 @@ func ValidateUsers(entries []UserEntry) error {
 // ErrUnknownOutcome marks the error of an ApplyFunc whose change may have been stored.
 var ErrUnknownOutcome = errors.New("the change is not confirmed")
 
+// ErrOutdatedFiles marks an error of ApplyChange that follows a change which has taken effect.
+var ErrOutdatedFiles = errors.New("the change is not undone, but the update of this machine's files failed")
+
 // pendingSuffix names the file with a line for each password whose change is in progress, or has an unknown outcome.
 const pendingSuffix = ".pending"
 
@@ -186,6 +189,8 @@ func (f *UsersFile) ApplyChange(change UserChange, apply ApplyFunc) error {
 		return errors.Join(err, disk.RemoveFile(fileSystem, path+pendingSuffix))
 	}
 	switch err = f.writeFile(); {
+	case err != nil && !f.IsReplicated: // That write is the change.
+		return err
 	case err != nil:
 	case change.Action == RemoveUser:
 		err = disk.RemoveFile(fileSystem, path)
@@ -194,10 +199,17 @@ func (f *UsersFile) ApplyChange(change UserChange, apply ApplyFunc) error {
 	default:
 		return nil
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = disk.RemoveFile(fileSystem, path+pendingSuffix)
 	}
-	return disk.RemoveFile(fileSystem, path+pendingSuffix)
+	switch {
+	case err == nil:
+		return nil
+	case change.Action.AddsPassword():
+		return fmt.Errorf("%w: %w\nthe new password is the last line of %s; make the files in %s writable, and run leasekv user rotate-password %s",
+			ErrOutdatedFiles, err, path+pendingSuffix, f.directory, change.Name)
+	}
+	return fmt.Errorf("%w: %w\nmake the files in %s writable; the next user command that changes a user rewrites users.toml", ErrOutdatedFiles, err, f.directory)
 }
 
 func writePassword(path, password string) error {
