@@ -15,3 +15,7 @@
 **redis-py's cluster client** also drops `WATCH` without any refusal, as a later tester (a model) showed in a rolling restart. It looks up the slot's node for each command, and takes a new connection if that has changed.
 The new node receives `MULTI` to `EXEC`, the same bytes as a transaction that never had a `WATCH`, any time after the move, so no node can refuse it.
 A transaction on `get_redis_connection(node)` lost the freeze too (3 of 3), because the library had closed that connection. A separate standalone client kept it (3 of 3), so docs/clients.md names that, and `TestClients` closes its watching connection.
+
+**Its asyncio cluster client** did so three times for another tester (a model). Its `aclose()` closes every connection, including the watching one, and `EXEC` then reconnects silently. The client calls it after any command's `MOVED` or, by its source, `CLUSTERDOWN`,
+and at the end of `async with client`, which needs no fault. The first and the last lost the freeze with leasekv and with a Valkey cluster alike (one run each, with a control). No reply can prevent the last, and no setting the second.
+A standalone asyncio client keeps the freeze through a lost connection, which `TestClients` checks, but not if the program closes it during the transaction. docs/clients.md says so.

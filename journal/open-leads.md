@@ -15,7 +15,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible losses and wrong answers
 
-- redis-py's asyncio cluster client three times ran a transaction on a changed watched key. Jedis and Lettuce are untested, as are `WATCH` in the Go clients during slot moves, and libraries with TLS under faults.
+- Jedis and Lettuce are untested, as are `WATCH` in the Go clients during slot moves, and libraries with TLS under faults.
 - A cluster client with no connection since a move of slots misses keys in a scan if the node that gave its map has restarted (by argument; outside the promise's condition).
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
 - At cluster version 7, a change by the survivors of `recover --accept-data-loss` replaces a removal of a user that the recovery lost.

@@ -1,4 +1,5 @@
 """Usage: python check.py ENDPOINT_JSON commands|burst|scan|rounds|writes. fixture_test.go runs it."""
+import asyncio
 import contextlib
 import json
 import socket
@@ -6,26 +7,26 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import redis
+import redis.asyncio
 from redis.backoff import NoBackoff
-from redis.retry import Retry
 
 endpoint = json.loads(sys.argv[1])
 prefix = endpoint["prefix"]
 redis.cluster.ClusterPipeline.ERRORS_ALLOW_RETRY = (redis.exceptions.MovedError,)
 
 
-def connect_client(is_reader):
+def connect_client(is_reader, module=redis):
     options = dict(
         username=endpoint["username"] or None, password=endpoint["password"] or None, decode_responses=True,
         socket_connect_timeout=1, socket_timeout=endpoint["readTimeoutSeconds"] if is_reader else 5,
-        retry=Retry(NoBackoff(), 3 if is_reader else 0),
+        retry=module.retry.Retry(NoBackoff(), 3 if is_reader else 0),
     )
     if endpoint["caFile"]:
         options.update(ssl=True, ssl_ca_certs=endpoint["caFile"])
     nodes = [redis.cluster.ClusterNode(host, int(port)) for host, port in (address.split(":") for address in endpoint["addresses"])]
     if endpoint["isCluster"]:
         return redis.RedisCluster(startup_nodes=nodes, dynamic_startup_nodes=False, reinitialize_steps=1, **options)
-    return redis.Redis(nodes[0].host, nodes[0].port, **options)
+    return module.Redis(host=nodes[0].host, port=nodes[0].port, **options)
 
 
 def drop_next_reply():
@@ -60,9 +61,25 @@ def check_watch_connection(key):
     assert reader.get(key) == "frozen", "EXEC ran on a new connection, without its WATCH"
 
 
+async def check_asyncio_watch_connection(key):
+    async with connect_client(is_reader=False, module=redis.asyncio) as client:
+        for loses_connection in (False, True):
+            async with client.pipeline() as transaction:
+                await transaction.watch(key)
+                await client.set(key, "frozen")
+                if loses_connection:
+                    transaction.connection._writer.transport.abort()
+                    await asyncio.sleep(0.1)  # The event loop handles the loss.
+                transaction.multi()
+                with contextlib.suppress(redis.WatchError):
+                    await transaction.set(key, "active").execute()
+            assert await client.get(key) == "frozen", f"EXEC ran without its WATCH, with {loses_connection=}"
+
+
 def check_commands():
     if not endpoint["isCluster"]:
         check_watch_connection(f"{prefix}:watched")
+        asyncio.run(check_asyncio_watch_connection(f"{prefix}:watched"))
     check_unsplit_deletion([f"{prefix}:first", f"{prefix}:second"])
     freeze, spent = f"{{{prefix}}}:freeze", f"{{{prefix}}}:spent"
     assert writer.set(freeze, "no")
