@@ -45,6 +45,8 @@ type fakeBackend struct {
 	slotMap         atomic.Pointer[SlotMap]
 	scannedKeyCount atomic.Int64
 	clockOffset     atomic.Int64 // Of Server.getTime, in nanoseconds.
+	// stoppedTime, if it is set, replaces time.Now in Server.getTime.
+	stoppedTime atomic.Pointer[time.Time]
 	// If heldTimers is set, it receives each timer of Server.startTimer, which then does not fire by itself.
 	heldTimers atomic.Pointer[chan heldTimer]
 
@@ -238,7 +240,9 @@ func startSite(t testing.TB, options Options) *testSite {
 		options.NodeID, options.Keyspace = nodes[index].ID, site.fakeBackend
 		options.PrefetchKeys = func([]topology.Slot, [][]byte, [][]byte) {}
 		server := NewServer(site.fakeBackend, options)
-		server.getTime = func() time.Time { return time.Now().Add(time.Duration(site.clockOffset.Load())) }
+		server.getTime = func() time.Time {
+			return cmp.Or(site.stoppedTime.Load(), new(time.Now())).Add(time.Duration(site.clockOffset.Load()))
+		}
 		server.startTimer = site.startTimer
 		site.servers = append(site.servers, server)
 		served := make(chan error, 2)

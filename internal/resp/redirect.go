@@ -35,6 +35,10 @@ type routingState struct {
 	// busySince is the time of the first command for a moved slot since the connection was last idle, or zero.
 	busySince time.Time
 	queued    *queuedRedirection
+	// unconfirmedMap is that of the last queuedRedirection that became a refusal.
+	unconfirmedMap *SlotMap
+	// lastMovedAt is the time of the last command for a moved slot.
+	lastMovedAt time.Time
 }
 
 // redirectCommand returns MOVED if a cluster client should reload its slot map.
@@ -64,11 +68,8 @@ func (c *connection) redirectCommand(spec *command.Spec, arguments [][]byte) (is
 		return false, nil
 	}
 	now := c.server.getTime()
-	if c.routing.busySince.IsZero() {
-		c.routing.busySince = now
-	}
-	mustQueue := c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0)
-	if mustQueue && now.Sub(c.routing.busySince) < minBusyDuration {
+	mayConfirm, mustQueue := c.routing.recordMovedCommand(slotMap, now), c.pipeline.isRedirectionUnsafe(spec.Flags&command.FlagWrite != 0)
+	if mustQueue && !mayConfirm {
 		return false, nil
 	}
 	if now.Sub(c.routing.lastSlotAddedAt) < redirectInterval || (c.hasFurtherInput || c.pipeline.isBusy.Load()) && c.pipeline.hasPipelinedWrite() &&

@@ -24,6 +24,23 @@ type queuedRedirection struct {
 	timer   *time.Timer
 }
 
+// recordMovedCommand reports whether the client would probably confirm a queuedRedirection. A refusal makes no library
+// reload its map, so after one the client is served until it has sent such commands often enough for redirectPeriod.
+func (r *routingState) recordMovedCommand(slotMap *SlotMap, now time.Time) (mayConfirm bool) {
+	wasRefused := r.unconfirmedMap != nil && hasSameServingNodes(r.unconfirmedMap, slotMap)
+	if r.busySince.IsZero() || wasRefused && now.Sub(r.lastMovedAt) >= redirectConfirmationTimeout {
+		r.busySince = now
+	}
+	if r.lastMovedAt = now; wasRefused {
+		return now.Sub(r.busySince) >= redirectPeriod
+	}
+	return now.Sub(r.busySince) >= minBusyDuration
+}
+
+func hasSameServingNodes(left, right *SlotMap) bool {
+	return left == right || slices.Equal(left.ServingNodes, right.ServingNodes)
+}
+
 func (c *connection) enqueueRedirection(slot topology.Slot, slotMap *SlotMap, moved error) {
 	p, refusal := &c.pipeline, command.AppendError(nil, newMovedSlotRefusal(slot))
 	queued := &queuedRedirection{
@@ -41,13 +58,12 @@ func (c *connection) enqueueRedirection(slot topology.Slot, slotMap *SlotMap, mo
 func (c *connection) confirmRedirection(key []byte) {
 	p, queued, slotMap := &c.pipeline, c.routing.queued, c.server.backend.GetSlotMap()
 	// After a further move, a reloaded map can be outdated too. WATCH binds a client to its connection under any map.
-	hasOldMap := c.hasSlotMoved(topology.HashSlot(key), slotMap) && len(c.watchSet.watches) == 0 &&
-		(slotMap == queued.slotMap || slices.Equal(slotMap.ServingNodes, queued.slotMap.ServingNodes))
+	hasOldMap := c.hasSlotMoved(topology.HashSlot(key), slotMap) && len(c.watchSet.watches) == 0 && hasSameServingNodes(slotMap, queued.slotMap)
 	p.applyChange(func() {
 		switch {
 		case p.redirection == nil: // The client got no MOVED, so it resends nothing for the slot.
 			delete(c.routing.redirectedAt, queued.slot)
-			c.routing.queued = nil
+			c.routing.queued, c.routing.unconfirmedMap, c.routing.busySince = nil, queued.slotMap, time.Time{}
 		case hasOldMap && queued.timer != nil:
 			queued.timer.Stop()
 			queued.pending.parts[0].reply, p.redirection, c.routing.queued = queued.movedReply, nil, nil

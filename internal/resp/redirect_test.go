@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -122,6 +123,7 @@ func TestRepeatedRedirectionDoesNotWaitBehindWrite(t *testing.T) {
 // queueRedirection leaves the reply to a write of card behind three unfinished writes, and returns their completion.
 func queueRedirection(t *testing.T) (site *testSite, client *testClient, completeWrites func()) {
 	site = startSite(t, Options{})
+	site.stoppedTime.Store(new(time.Now()))
 	site.holdRequests()
 	client = site.dialClusterPort(t, 0)
 	client.sendCommands("SET slow 1", "SET slower 1")
@@ -212,4 +214,40 @@ func TestConnectionWithQueuedRedirectionCloses(t *testing.T) {
 	site, client, completeWrites := queueRedirection(t)
 	completeWrites()
 	site.closeClients(t, client)
+}
+
+// A refusal makes no library reload its map, so a client that rarely uses a moved slot would get one each time.
+func TestBusyConnectionIsServedAfterUnconfirmedRedirection(t *testing.T) {
+	for _, hasFurtherMove := range []bool{false, true} {
+		site, client, completeWrites := queueRedirection(t)
+		completeWrites()
+		client.expectReplies("-TRYAGAIN_PIPELINED...", "nil")
+		site.holdRequests()
+		var unfinished []submission
+		expectServedWrites := func(count int, interval time.Duration) {
+			for range count {
+				site.advanceClock(interval)
+				client.sendCommands(fmt.Sprintf("SET {foo}%d 1", len(unfinished)))
+				unfinished = append(unfinished, site.takeRequests(t, 1)...)
+			}
+		}
+		expectServedWrites(1, 0) // This is within redirectInterval, and makes the connection busy.
+		expectServedWrites(20, 2*time.Second)
+		if hasFurtherMove {
+			site.claimRanges(nodeIDs{1, 2})
+			site.servers[0].UpdateSlotMap()
+			site.advanceClock(busyRedirectInterval * 2)
+		} else { // A client that has become frequent will confirm.
+			expectServedWrites(49, redirectPeriod/50)
+			site.advanceClock(redirectPeriod / 50)
+		}
+		waitForTimer := site.holdTimers(t)
+		client.sendCommands("SET card frozen", "GET {foo}other")
+		waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 2 })
+		site.completeRequests(unfinished...)
+		client.expectReplies(slices.Repeat([]string{"+OK"}, len(unfinished))...)
+		waitForTimer()
+		client.sendCommands("GET foo")
+		client.expectReplies("-MOVED...", "nil")
+	}
 }
