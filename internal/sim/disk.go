@@ -19,7 +19,8 @@ type disk struct {
 	cluster  *topology.Cluster
 	settings *clustersettings.Settings // Nil until the first change.
 	// isRolledBack is set if the runtime directory contradicts the log at the next start.
-	isRolledBack       bool
+	isRolledBack bool
+	// isReplacedByScript is set from restoreDisk until the node has recovered and every node serves.
 	isReplacedByScript bool
 	// isCopy is set if the next start finds that the files were copied, which it does not for a snapshot.
 	isCopy bool
@@ -66,7 +67,11 @@ func (l interruptibleLog) Append(updates []storage.LogUpdate) error {
 			s.entryHashes[id] = hash
 		}
 	}
-	return l.Log.Append(updates[:int(float64(len(updates))*l.process.keptLogShare)])
+	err := l.Log.Append(updates[:int(float64(len(updates))*l.process.keptLogShare)])
+	for _, update := range updates {
+		s.checkUsableCopies(update.Range)
+	}
+	return err
 }
 
 // observedStore reports the applied writes to the checker, and lets events run in the middle of a read.
@@ -93,12 +98,15 @@ func (o observedStore) Apply(updates []storage.Update) error {
 	var proposed []storage.Write
 	for _, update := range updates {
 		update.Writes = slices.DeleteFunc(slices.Clone(update.Writes), func(write storage.Write) bool { return bytes.Equal(write.Key, padding.Key) })
+		if update.Clear {
+			s.recordCorruptDiscard(o.process, update.Range)
+		}
 		if err := o.Store.Apply([]storage.Update{update}); err != nil {
 			return err
 		}
 		proposed = s.recordUpdate(o.process, update, proposed)
 		s.probeReads(o.process)
-		if update.Clear || update.Metadata != nil { // A check of every update would be slow.
+		if s.recordAppliedState(o.process.node, update) || update.Clear || update.Metadata != nil {
 			s.checkUsableCopies(update.Range)
 		}
 	}

@@ -12,8 +12,6 @@ type faultState struct {
 	faultKinds       []faultKind // Those of this run.
 	previousTarget   *node
 	corruptedProcess *process
-	// unrepairedCopy is the last copy that corruptRange damaged, or zero once that has been fetched again.
-	unrepairedCopy copyID
 	lossState
 	operatorState
 	leasePeriodState

@@ -65,6 +65,11 @@ func (s *simulation) waitUntilServing() {
 		}
 		return ""
 	})
+	for _, p := range s.listProcesses() {
+		if !p.node.isRetired && p.engine.GetStatus().RecoveringRangeCount == 0 {
+			p.node.disk.isReplacedByScript = false
+		}
+	}
 }
 
 func (s *simulation) findServingProblem(n *node) string {
@@ -144,7 +149,7 @@ var corruptWrite = storage.Write{Key: []byte("corrupt"), Record: storage.Record{
 func (s *simulation) corruptRange(n *node, rangeID topology.RangeID) {
 	s.tracef("node %d gets a corrupt copy of range %d", n.id, rangeID)
 	s.result.Counts["corruption"]++
-	s.corruptedProcess, s.unrepairedCopy = n.process, copyID{n.id, rangeID}
+	s.corruptedProcess = n.process
 	s.requireNoError(n.disk.store.Apply([]storage.Update{{Range: rangeID, Writes: []storage.Write{corruptWrite}}}))
 }
 

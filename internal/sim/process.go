@@ -173,6 +173,9 @@ func (s *simulation) crashNode(n *node) {
 	unsyncedCount := n.disk.store.GetUnsyncedCount()
 	n.disk.store.Crash(drawElement(s.random, 0, unsyncedCount, s.random.IntN(unsyncedCount+1)))
 	n.disk.log.Reopen(true)
+	for rangeID := range topology.RangeID(s.rangeCount) {
+		s.checkUsableCopies(rangeID)
+	}
 	s.abandonCommands(p)
 }
 

@@ -52,6 +52,7 @@ type simulation struct {
 	nodes   []*node           // Indexed by node ID minus one.
 	// entryHashes has a hash of the data of every entry that any voter has logged.
 	entryHashes map[entryID]uint64
+	copyCheckState
 	network
 	workload
 	faultState
@@ -84,6 +85,7 @@ func runScript(seed uint64, trace io.Writer, chosen settings, script func(*simul
 	s := &simulation{settings: chosen, random: rand.New(rand.NewPCG(seed, 1)), trace: trace}
 	s.result.Counts, s.entryHashes = map[string]int{}, map[entryID]uint64{}
 	s.proposedWrites = map[epochID][]storage.Write{}
+	s.copyCheckState = copyCheckState{map[topology.RangeID]appliedState{}, map[copyID]storage.Position{}}
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:

@@ -55,6 +55,16 @@ func (l *Log) LoadRanges() (map[topology.RangeID]*storage.RangeLog, error) {
 	return ranges, nil
 }
 
+// HasPosition reports whether position is the base or an entry of the range's log.
+func (l *Log) HasPosition(rangeID topology.RangeID, position storage.Position) bool {
+	state := l.ranges[rangeID]
+	if state == nil || position.Index <= state.Base.Index {
+		return state != nil && state.Base.Position == position
+	}
+	offset := position.Index - state.Base.Index - 1
+	return offset < uint64(len(state.Entries)) && state.Entries[offset].Position == position
+}
+
 // Append implements storage.Log.
 func (l *Log) Append(updates []storage.LogUpdate) error {
 	for index := 0; index < len(updates) && l.failure == nil; index++ {
