@@ -41,6 +41,23 @@ The leader evaluates those before any message can tell it of the fault, so form 
 No form was kept. A log whose entries are evaluated again after a late release would avoid form 3, and was not built. It still needs form 2's agreement on the corrected deadline before the release.
 The row that exceeds the bound has one write, so nothing to evaluate again, and that design would exceed it too. This is no proof for every design.
 
+**A refusal, or a later expiry.** Two more forms were built. Both notice at each node that an entry with a relative deadline has become visible late.
+
+4. The origin answers `UNCERTAIN` for that write. `TRYAGAIN` would be false, since the entry is committed and later ones depend on it.
+5. Each node delays the key's expiry by that lateness. Reads wait, and so does a write that finds the key expired.
+
+They ran in the same simulated cluster, at a round trip of 100 ms, with a TTL of about 3 s and a holder whose messages stall for 400 ms. A key is early if a read finds it expired less than its TTL after the last miss.
+
+| Of 10 seeds | Today | Form 4 | Form 5 |
+|---|---|---|---|
+| Keys that expire early, by up to 84 ms | 10 | **10** | 0 |
+| The same, if the reading node restarts in between | 10 | **10** | **10** |
+| The stored deadline, which `PTTL` and backups report, is early by up to | 85 ms | **85 ms** | **85 ms** |
+| Writes that fail at an untouched node | 0 | **10** | 0 |
+| Slowest read at the expiry, at an untouched node | 1 ms | 1 ms | **334 ms** |
+
+Form 4 changes nothing for readers, and fails writes that must succeed. Form 5 delays reads long after the fault, and a restarted node has forgotten the lateness. To store that takes a second entry, which is form 1. Neither was kept.
+
 **Tests.** The scenario `postponed-write-keeps-its-ttl`, and `TestTimeToLive*`, of which `TestTimeToLiveAtPartitionedHolder` is expected to fail.
 
 **Cost.** While a holder's failure delays such a write, reads of its keys wait for it. An unscheduled one, and reads of its keys, take up to a round trip longer. Neither is measured. At most one byte in the entry and one in the intent.

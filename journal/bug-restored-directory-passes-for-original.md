@@ -94,5 +94,16 @@ Every release documents copies only of a stopped node or by an atomic snapshot. 
 | An earlier release's backup is copied without its times, to a file system without birth times, or over files that no later release has used | That release's original directory, at an upgrade | The same |
 | A copy from the last 100 ms before a crash overwrites the files with their old times, and truncates neither `log/origin` nor a counter of this boot (or the file system has no preallocation) | A crash at the time of the copy, and a `chown` | The same |
 | A majority is restored from files, every node of its configuration answers, and none has a later write | The voters were stopped at the time of the backup, and their directories were copied to new hosts | Serve |
+| A majority starts on snapshots of its disks, and no reachable node has a later write | That majority lost power at the time of the snapshots | Serve, since a crash of all nodes needs no operator |
 
-The last two rows could be closed only by a new inode before each acknowledgement, and by a declaration of each move, which released procedures do not make. The tests of the first and last are in `sim/recovery_limits_test.go`.
+The third row could be closed only by a new inode before each acknowledgement. The tests of the first and last are in `sim/recovery_limits_test.go`.
+
+**Tried for the fourth row: the operator declares each move.** A copied log always counted as lost, so a copied majority waited for `recover`. In the simulator, with three voters and 10 seeds for each case:
+
+| Case | Today | With the rule |
+|---|---|---|
+| Two voters are restored from files, and the third lacks the later writes | 10 stale reads | No stale read. The writes are on no disk, and stay lost |
+| The same from snapshots of their disks | 10 stale reads | **10 stale reads** |
+| All voters move to new disks, and every node runs | Serves | **Blocked, in 10 of 10** |
+
+The rule saves no write, misses snapshots, and turns a move that loses nothing into an outage. It was not kept.

@@ -7,8 +7,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | Known issue | Design | Obstacle |
 |---|---|---|
 | `undetected-restore` | A new inode before each acknowledgement closes the last 100 ms of a restore in place that truncates no file | Only without a reboot, unless it is synced. Built for the log alone: `cp -a` of a running log failed in 8 to 10 of 150 runs, and appends took 1.3 to 3.5 times as long. Preallocation closes the window for `cp` instead |
-| `restored-majority-serves-old-data` | The operator declares every move of directories | It breaks the released procedure |
-| `ttl-counts-from-proposal` | Evaluate entries again after a late release | Every entry holds its final effect. By argument it has the write latency of a simpler form that failed (1,339 ms; the bound is 1,200) |
+| `ttl-counts-from-proposal` | Evaluate entries again after a late release | Every entry holds its final effect. By argument it has the write latency of a simpler form that failed (1,339 ms; the bound is 1,200). Five simpler forms were built and failed |
 | `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
 | `paused-majority-fails-reads` | A leader proposes nothing during a pause | Voters do not report a pause |
 | `stale-read-after-machine-pause` | `ptp_kvm` as a further sign of a pause | Only on KVM, and untestable on one machine |
@@ -40,8 +39,8 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Weak checks
 
-- Without `--require-targets`, the fault suite allows 1 s beyond the bounds of 2 s and 4 s. Only the simulator cuts one node's WAN path.
-- The simulator does not check the confirmation of users. Its check for a majority of usable copies runs only before voter changes and recoveries, and 400 random seeds do not trip it with the guards removed.
+- Without `--require-targets`, the fault suite allows 1 s beyond the bounds of 2 s and 4 s. Only the simulator limits bandwidth, cuts one node's WAN path, or injects a fault at each step of a voter change.
+- The simulator does not check the confirmation of users. Only scripted scenarios trip its check of usable copies when a guard is removed; 400 random seeds do not.
 - With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483. `TestLargeStoreReplaysItsHints` does not.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
 - Restore detection by preallocation is untested on XFS, Btrfs and ZFS, and after a real power loss.
