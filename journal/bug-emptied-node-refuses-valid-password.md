@@ -6,7 +6,7 @@
 
 **Cause.** `AUTH` waits for the confirmation of the users after a mismatch, but that wait ends at once at a node that has not joined its cluster.
 
-**Fix.** `AUTH` and `HELLO` then answer `LOADING`. The attempt still counts as a failed login. A member without a majority answers from its stored users, as before.
+**Fix.** `AUTH` and `HELLO` then answer `LOADING`. The attempt still counts as a failed login. A member without a majority [answers `CLUSTERDOWN`](bug-partitioned-node-refuses-new-password.md).
 
 **Test.** `TestLoadingNodeCallsNoPasswordWrong`.
 

@@ -109,7 +109,10 @@ func TestUserCommandsChangeEveryNodeWithoutFiles(t *testing.T) {
 		}
 		d.requireToolError(t, "no member of the cluster answers", "user remove app")
 		d.startNode(t, "tokyo-0")
-		waitUntil(t, func() error { return checkErrorText(openConnection.Get(ctx, "key").Err(), "WRONGPASS") })
+		// ECHO needs no majority, so only a refused login fails it.
+		valid := d.connectWithAccess(t, "tokyo-0", d.loadAccess(t, security.ReaderUserName))
+		waitUntil(t, func() error { return valid.Echo(ctx, "text").Err() })
+		waitUntil(t, func() error { return checkErrorText(openConnection.Echo(ctx, "text").Err(), "CLUSTERDOWN") })
 	})
 }
 

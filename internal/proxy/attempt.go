@@ -81,6 +81,9 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 		s.stopInput()
 	}
 	a := l.attempts[0]
+	if (a.isClockRequest || a.followsDeadline) && !isRejected && hasErrorCode(reply, "NOAUTH") {
+		l.removalReply = reply
+	}
 	if a.isClockRequest { // A write follows it.
 		l.attempts = l.attempts[1:]
 		l.sendWaitingAttempts(reply)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -45,6 +46,8 @@ type fakeNode struct {
 	// Without hasDeadlines, the node has an earlier release.
 	hasDeadlines atomic.Bool
 	removedUser  atomic.Pointer[string]
+	// With isLoginRefused, the node has no majority and knows no password.
+	isLoginRefused atomic.Bool
 }
 
 // orderedConnection sends a fake node's own replies after the test's replies to the earlier commands.
@@ -91,6 +94,15 @@ func (n *fakeNode) serveConnection(socket net.Conn) {
 			words = append(words, string(element.Data))
 		}
 		switch received, routes := (receivedCommand{strings.Join(words, " "), connection, deadline}), n.routes.Load(); {
+		case n.isLoginRefused.Load() && words[0] == "HELLO" && len(words) > 3:
+			connection.queueReply(encodeLines("-CLUSTERDOWN a majority of the voters is unreachable"))
+		case n.isLoginRefused.Load():
+			connection.queueReply(encodeLines("-NOAUTH Authentication required."))
+		case strings.HasPrefix(received.text, "CLIENT DEADLINE") && n.removedUser.Load() != nil && *n.removedUser.Load() == userName:
+			connection.queueReply(encodeLines("-NOAUTH the user was removed"))
+			_ = socket.(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, socket)
+			return
 		case words[0] == "HELLO":
 			if connection.queueReply(encodeLines("*0")); len(words) > 3 {
 				userName = words[3]

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,8 @@ type link struct {
 	attempts   []*attempt
 	isRejected bool
 	hasFailed  bool
+	// removalReply is the NOAUTH after which the node runs no further command of the link, or nil.
+	removalReply []byte
 	// largeReplyAt is the time of the last reply above maxRetainedSize.
 	largeReplyAt time.Time
 	// Until isEstablished, the last unsentCount attempts wait, from the first write on. After isExpired they are never sent.
@@ -98,6 +101,9 @@ func (l *link) runConnection(ctx context.Context, r *router) {
 
 func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
 	hello, err := readReply(reader)
+	if err == nil && isRefusal(hello) { // The node cannot check the password, so its NOAUTH replies would be no rejection.
+		return respclient.ReplyError(bytes.TrimSpace(hello[1:]))
+	}
 	if err == nil && l.identity.isLowPriority {
 		_, err = readReply(reader)
 	}

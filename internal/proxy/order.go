@@ -203,6 +203,8 @@ func (s *session) failOrdered(a *attempt, writtenArguments map[string]bool, caus
 	switch {
 	case errors.Is(cause, errSuperseded):
 		s.sendOrdered(a, nil)
+	case l.removalReply != nil:
+		s.answerOrdered(a, l.removalReply)
 	case a.isSent && r.isWrite && l.nodeClock.HasReading():
 		a.failure = reason
 		s.recordUncertainCall(r)

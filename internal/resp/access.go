@@ -2,7 +2,6 @@ package resp
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"leasekv/internal/command"
@@ -56,8 +55,8 @@ func (c *connection) authenticate(name, password []byte) error {
 	}
 	user := c.server.options.Users.Authenticate(string(name), string(password))
 	var refusal error = errWrongPassword
-	if user == nil { // The password may be newer than the users of a node that has just started.
-		if err := c.awaitCurrentUsers(); err != nil && strings.HasPrefix(err.Error(), "LOADING ") {
+	if user == nil { // The password may be newer than the users of a node that has just started, or is partitioned.
+		if err := c.awaitCurrentUsers(); err != nil {
 			refusal = err
 		}
 		user = c.server.options.Users.Authenticate(string(name), string(password))

@@ -179,7 +179,7 @@ func TestUnconfirmedNodeLetsAdminDiagnoseButNotAct(t *testing.T) {
 func TestLoadingNodeCallsNoPasswordWrong(t *testing.T) {
 	users, err := security.NewUsers([]security.UserEntry{newUserEntry("operator", security.RoleAdmin)})
 	require.NoError(t, err)
-	for state, expected := range map[command.Error]string{"LOADING cause": "-LOADING cause", "CLUSTERDOWN cause": "-WRONGPASS..."} {
+	for state, expected := range map[command.Error]string{"LOADING cause": "-LOADING cause", "CLUSTERDOWN cause": "-CLUSTERDOWN cause"} {
 		site := startSite(t, Options{Users: users, CheckUsersConfirmed: func(time.Time) error { return state }})
 		site.dialClusterPort(t, 0).runScript("AUTH added secret => " + expected + "\nHELLO 3 AUTH added secret => " + expected + "\nGET card => -NOAUTH...")
 		require.EqualValues(t, 2, site.servers[0].GetStatistics().FailedLoginCount)
