@@ -17,3 +17,6 @@ At version 8, a removal that `recover --accept-data-loss` has lost returns with 
 **Tests.** `TestUserChangeWithoutQuorumNeedsEveryNodeAtVersion7`, `TestSettingWithoutQuorumLosesToMissedRemovalAtVersion7`, `TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8`, `TestRemovalThatRecoveryLostReturnsWithItsNode`, `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
 
 **Cost.** A new field in the stored settings. Of two concurrent commands on one user, the second must be repeated. The third fix starts with `upgrade finish`.
+
+**Not fixed before version 8** (`TestRemovalThatRecoveryLostReturnsBeforeVersion8`, which merges the settings without processes). Two designs were rejected by argument. Recording the time of each change at version 7 is unsafe:
+an earlier node drops it, so a user that it adds again would be removed by an older record. Intersecting the users of two forks cannot tell a removal on one side from an addition on the other.

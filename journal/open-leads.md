@@ -17,7 +17,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Jedis and Lettuce are untested, as are `WATCH` in the Go clients during slot moves, and libraries with TLS under faults.
 - A cluster client with no connection since a move of slots misses keys in a scan if the node that gave its map has restarted (by argument; outside the promise's condition).
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
-- At cluster version 7, a change by the survivors of `recover --accept-data-loss` replaces a removal of a user that the recovery lost.
 - A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/knownissue"
 	"leasekv/internal/security"
 	"leasekv/internal/topology"
 )
@@ -72,6 +74,17 @@ func TestRemovalThatRecoveryLostReturnsWithItsNode(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []security.UserEntry{survivor.Users[0], survivor.Users[2]}, survivor.Merge(returning.Merge(survivor)).Users)
 	}
+}
+
+func TestRemovalThatRecoveryLostReturnsBeforeVersion8(t *testing.T) {
+	base := applyChange(t, &Settings{ClusterVersion: topology.ClusterVersion7}, newUserChange(security.AddUser, "contractor"))
+	base.RequestIDs = nil
+	returning, err := base.ApplyChange(newUserChange(security.RemoveUser, "contractor"), testDefaults, testTime.Add(time.Second))
+	require.NoError(t, err)
+	require.Equal(t, testDefaults.Users, base.Merge(returning).Users, "without a change by the survivors")
+	survivor, err := base.ApplyChange(Change{Assignments: []string{"lease_period=3s"}}, testDefaults, testTime.Add(time.Hour))
+	require.NoError(t, err)
+	assert.Equal(knownissue.ExpectFailure(t, "lost-removal-before-version-8"), testDefaults.Users, survivor.Merge(returning.Merge(survivor)).Users)
 }
 
 func TestDelayedChangeDoesNotUndoLaterOne(t *testing.T) {
