@@ -215,7 +215,8 @@ func (r *replica) setSource(source *peer) {
 	r.source, source.feedRate = source, source.feedRate+r.feedRate
 	defer r.updateBackupSource()
 	if r.source == r.backupSource {
-		r.backupSource, r.followedAt = nil, e.now
+		// It has the request already. Only the previous source could send, or cancel, a snapshot that it has announced.
+		r.backupSource, r.followedAt, r.isSnapshotPending = nil, e.now, false
 		return
 	}
 	if r.followedAt == 0 {
