@@ -90,11 +90,12 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 		value    *redis.StringCmd
 		expiry   *redis.Cmd
 	}
-	expiryCommand := "PTTL"
-	if s.hasAbsoluteExpiry {
-		expiryCommand = "PEXPIRETIME"
-	}
 	pipeline, items, replies := s.client.Pipeline(), make([]item, len(keys)), make([]keyReplies, len(keys))
+	// A PTTL reply that waited behind the values would be late by their transfer time.
+	expiryCommand, expiryPipeline := "PTTL", s.client.Pipeline()
+	if s.hasAbsoluteExpiry {
+		expiryCommand, expiryPipeline = "PEXPIRETIME", pipeline
+	}
 	for index, key := range keys {
 		items[index].Key = []byte(key)
 		switch length, err := lengths[index].Result(); {
@@ -105,10 +106,13 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 		case length > command.MaxValueSize:
 			items[index].err = newSizeError("value", int(length), command.MaxValueSize)
 		default:
-			replies[index].value, replies[index].expiry = pipeline.Get(ctx, key), pipeline.Do(ctx, expiryCommand, key)
+			replies[index].value, replies[index].expiry = pipeline.Get(ctx, key), expiryPipeline.Do(ctx, expiryCommand, key)
 		}
 	}
 	if err := executePipeline(ctx, pipeline); err != nil {
+		return nil, err
+	}
+	if err := executePipeline(ctx, expiryPipeline); err != nil { // It does nothing for an executed one.
 		return nil, err
 	}
 	for index, reply := range replies {

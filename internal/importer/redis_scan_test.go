@@ -71,3 +71,36 @@ func TestQueueDelayDoesNotExtendTimeToLive(t *testing.T) {
 		require.Contains(t, string(operation.AppendCommand(nil, true)), "PXAT\r\n$1\r\n1\r\n")
 	})
 }
+
+// slowServer evaluates a pipeline at once, and takes a second to transfer each value. Every key expires at deadline.
+type slowServer struct {
+	stubServer
+	deadline time.Time
+}
+
+func (s slowServer) ProcessPipelineHook(redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(_ context.Context, requests []redis.Cmder) error {
+		remaining := time.Until(s.deadline).Milliseconds()
+		for _, request := range requests {
+			if request.Name() == "pttl" {
+				request.(*redis.Cmd).SetVal(remaining)
+			} else if request.Name() == "get" {
+				time.Sleep(time.Second)
+			}
+		}
+		return nil
+	}
+}
+
+func TestTransferOfValuesDoesNotExtendTimeToLive(t *testing.T) {
+	client := redis.NewClient(&redis.Options{Network: "unix", Addr: t.TempDir()})
+	defer client.Close()
+	synctest.Test(t, func(t *testing.T) {
+		client.AddHook(slowServer{deadline: time.Now().Add(5 * time.Second)})
+		length := redis.NewIntResult(1, nil)
+		items, err := (&keyScanner{client: client}).fetchItems(t.Context(), []string{"a", "b"}, []*redis.IntCmd{length, length})
+		require.NoError(t, err)
+		operation := setOperation{item: items[0], job: new(Job)}
+		require.Contains(t, string(operation.AppendCommand(nil, false)), "PX\r\n$4\r\n3000\r\n")
+	})
+}
