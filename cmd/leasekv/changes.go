@@ -71,7 +71,9 @@ func (c *changesCommand) Run(ctx context.Context, output io.Writer) error {
 	if err == nil && cursor == nil {
 		cursor, err = client.GetCurrentCursor(ctx)
 	}
-	if err != nil {
+	if err != nil && ctx.Err() != nil { // A signal is the normal end, also before the start is fixed.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	printer := &changePrinter{output: output, logger: logger, cursorPath: c.CursorPath, cursor: cursor, reportedAt: time.Now()}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -41,4 +43,13 @@ func TestEarlierReleaseReadsCursorFile(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []any{saved.Cursor, saved.KeyPatterns}, []any{loaded.Cursor, loaded.KeyPatterns})
 	}
+}
+
+func TestSignalBeforeFirstAnswerEndsChangesButFailsExport(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster.toml")
+	require.NoError(t, runArguments(t, "init", "--insecure", "--config", path, "--site", "a:a:127.0.0.1"))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // No request is sent.
+	require.NoError(t, runCommand(newParser(ctx, io.Discard), []string{"changes", "--config", path}))
+	require.ErrorIs(t, runCommand(newParser(ctx, io.Discard), []string{"export", "--config", path}), context.Canceled)
 }
