@@ -24,7 +24,7 @@ const (
 	ConfigurationOld
 	// DisksLost means that a majority of the voters is known to have lost data.
 	DisksLost
-	// HolderAhead means that Blockage.Node has committed entries that the voters lack.
+	// HolderAhead means that Blockage.Node has committed entries that the answering voters lack.
 	HolderAhead
 	// HistoryConflict means that Blockage.Node has committed entries that the voters have replaced by others.
 	HistoryConflict
@@ -52,7 +52,7 @@ func (b Blockage) Describe(nodeName string) string {
 	case DisksLost:
 		return "a majority of the voters has empty or older disks, so acknowledged writes may be missing"
 	case HolderAhead:
-		return fmt.Sprintf("node %s has writes that the voters lack, so their disks are older than its copy", nodeName)
+		return fmt.Sprintf("node %s has writes that the voters lack: either a voter that has them does not answer yet, or their disks are older than its copy", nodeName)
 	case CopyMissing:
 		return fmt.Sprintf("no voter that answers has a current copy, and node %s has a copy", nodeName)
 	case HistoryConflict:

@@ -102,3 +102,11 @@ func FuzzReadGenerations(f *testing.F) {
 		}
 	})
 }
+
+// The silent voter may have the holder's writes. Only HolderAhead keeps a recovery without both from passing as lossless.
+func TestHolderAheadOfAnsweringVotersAllowsForSilentVoter(t *testing.T) {
+	round := newRound(Intact, Running, silent)
+	round.Witnesses = listWitnesses(Witness{7, laterPosition})
+	require.Equal(t, Blockage{HolderAhead, 7}, round.FindBlockage())
+	require.Contains(t, round.FindBlockage().Describe("a"), "a voter that has them does not answer yet")
+}
