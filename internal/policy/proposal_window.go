@@ -18,7 +18,8 @@ const (
 )
 
 // ProposalWindow bounds an origin's unanswered proposals. The delivery rate of an idle origin says nothing about its
-// bandwidth, so the window starts as in TCP's HyStart: it grows with each delivery until their delay increases.
+// bandwidth, so the window starts as in TCP's HyStart: it grows with each delivery whose delay has not increased.
+// A later delivery does not end that, since its leader may be further away, or may have had to raise its rate first.
 type ProposalWindow struct {
 	DeliveryWindow
 	lastFullAt, slowStartEndsAt clock.Instant
@@ -42,8 +43,7 @@ func (w *ProposalWindow) HasRoom(now clock.Instant, delay time.Duration, maxUsag
 
 // RecordDelay takes the time from the proposal of a write of size bytes to its delivery.
 func (w *ProposalWindow) RecordDelay(size int, delay time.Duration) {
-	if w.minDelay = min(w.minDelay, delay); delay > w.minDelay+maxDelayIncrease {
-		w.slowStartEndsAt = 0
+	if w.minDelay = min(w.minDelay, delay); delay <= w.minDelay+maxDelayIncrease {
+		w.extraSize += slowStartGain * min(size, maxDeliveryCharge)
 	}
-	w.extraSize += slowStartGain * min(size, maxDeliveryCharge)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
-	"leasekv/internal/knownissue"
 )
 
 func TestIdleClusterAcceptsABurstFromADistantOrigin(t *testing.T) {
@@ -36,14 +35,16 @@ func TestIdleClusterAcceptsABurstFromADistantOrigin(t *testing.T) {
 
 func TestIdleClusterAcceptsABurstOf20Megabytes(t *testing.T) {
 	t.Parallel()
-	runOnTopology(t, "world8", func(s *simulation) {
-		s.runFor(6 * time.Second)
-		writes := startOpenLoad(s, s.nodes[s.voterSiteCount:][:1], 100_000, 2<<10)
-		writes.priority = command.PipelinedPriority
-		s.runFor(time.Second / 10)
-		writes.rate = 1
-		s.runFor(answerTimeout)
-		assert.Positive(t, writes.successCount)
-		assert.Zero(knownissue.ExpectFailure(t, "idle-node-refuses-large-burst"), writes.failureCount)
-	})
+	for originIndex := range 3 {
+		runOnTopology(t, "world8", func(s *simulation) {
+			s.runFor(6 * time.Second)
+			writes := startOpenLoad(s, s.nodes[s.voterSiteCount+originIndex:][:1], 100_000, 2<<10)
+			writes.priority = command.PipelinedPriority
+			s.runFor(time.Second / 10)
+			writes.rate = 1
+			s.runFor(answerTimeout)
+			assert.Positive(t, writes.successCount)
+			assert.Zero(t, writes.failureCount, "origin %d", originIndex)
+		})
+	}
 }
