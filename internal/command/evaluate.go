@@ -33,6 +33,16 @@ func GetValueSize(records []storage.Record) (size int) {
 	return size
 }
 
+// GetReferencedValueSize is GetValueSize for the records of r.Keys, but counts a key each time that the request names it.
+func (r *Request) GetReferencedValueSize(records []storage.Record) (size int) {
+	for index := range r.operations {
+		for _, keyIndex := range r.operations[index].keyIndexes {
+			size += len(records[keyIndex].Value)
+		}
+	}
+	return size
+}
+
 // keyState is the record of a key while a request is evaluated.
 type keyState struct {
 	storage.Record

@@ -119,7 +119,9 @@ func (d *driver) receiveMessage(from topology.NodeID, channel transport.Channel,
 		d.hasProgress.Wait()
 	}
 	d.mutex.Unlock()
-	call := callqueue.Call{Priority: priority, Size: len(payload), Run: func() { d.engine.Receive(from, channel, payload) }}
+	// A larger size would hold back no further message, but would take the room of commands.
+	size := min(len(payload), d.maxQueuedBytes+1)
+	call := callqueue.Call{Priority: priority, Size: size, Run: func() { d.engine.Receive(from, channel, payload) }}
 	d.submitCall(call, mayWait && d.isOnlyShard || len(payload) <= maxInlineMessageBytes && d.isMostlyIdle.Load())
 	return true
 }

@@ -171,13 +171,32 @@ func (e *Engine) decodeRequest(d *message.Decoder, payload []byte, priority uint
 // maxQueuedReplyBytes leaves room for the largest reply in the transport's queue, which drops every message when full.
 const maxQueuedReplyBytes = 32 << 20
 
+var replyTooManyLargeReplies = command.EncodeTryAgain("too many large replies are queued for this node")
+
+func (e *Engine) getQueuedRequestBytes(p *peer) int64 {
+	return int64(e.options.Network.GetQueuedBytes(p.id, transport.RequestChannel) + len(p.outbox[transport.RequestChannel]))
+}
+
+// hasRoomForLargeReply bounds the queue to target, and the sum of all queues. A peer that takes no replies does not
+// affect one whose queue is short.
+func (e *Engine) hasRoomForLargeReply(target *peer) bool {
+	queuedBytes := e.getQueuedRequestBytes(target)
+	if queuedBytes <= command.MaxValueSize {
+		return true
+	}
+	var totalBytes int64
+	for _, p := range e.peerList {
+		totalBytes += e.getQueuedRequestBytes(p)
+	}
+	return queuedBytes <= maxQueuedReplyBytes && totalBytes <= e.options.MemoryBytes/8
+}
+
 func (r *replica) receiveForward(from *peer, forward message.Forward, request *command.Request) {
 	e := r.engine
 	sendReply := func(reply []byte, result message.Outcome) {
 		delete(e.receivedForwards, forward.RequestID)
-		if request.IsReadOnly && len(reply) > 16<<10 &&
-			int64(e.options.Network.GetQueuedBytes(from.id, transport.RequestChannel)) > min(e.options.MemoryBytes/8, maxQueuedReplyBytes) {
-			reply, result = command.EncodeTryAgain("too many large replies are queued for this node"), message.Refused
+		if request.IsReadOnly && len(reply) > 16<<10 && !e.hasRoomForLargeReply(from) {
+			reply, result = replyTooManyLargeReplies, message.Refused
 		}
 		outbox := e.getOutbox(from, transport.RequestChannel)
 		*outbox = message.ForwardReply{RequestID: forward.RequestID, Outcome: result, Reply: reply}.AppendTo(*outbox, r.id)
@@ -187,6 +206,7 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 	}
 	if from.hasReceivedPredecessor(forward.Origin, forward.Sequence, forward.OldestPredecessor) {
 		op := e.newOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
+		op.sender = from
 		if op.acceptDeadline = e.decodeDeadline(forward.Deadline); op.acceptDeadline != 0 {
 			if e.receivedForwards == nil {
 				e.receivedForwards = map[rangelog.RequestID]*operation{}

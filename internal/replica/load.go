@@ -137,16 +137,45 @@ func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 			loads[index].finishLoad()
 			loads[index] = nil // Later loads share the array.
 		}
-		if loadedCount < len(loads) {
-			e.startLoads(nextQueue, loads[loadedCount:])
+		if queue == LargeReadQueue {
+			e.isLoadingLarge = false
 		}
+		if nextQueue == LargeReadQueue {
+			e.largeLoads = append(e.largeLoads, loads[loadedCount:])
+		} else if loadedCount < len(loads) {
+			e.startLoads(ReadQueue, loads[loadedCount:])
+		}
+		e.startLargeLoad()
 	})
+}
+
+// startLargeLoad starts the next batch of largeLoads. It decides only now whether the result is still of use, since
+// a reply that is built and then discarded costs as much memory as one that is sent.
+func (e *Engine) startLargeLoad() {
+	for !e.isLoadingLarge && len(e.largeLoads) > 0 {
+		loads := e.largeLoads[0]
+		e.largeLoads[0], e.largeLoads = nil, e.largeLoads[1:]
+		read, isRead := loads[0].(*readLoad)
+		if isRead && read.op.sender != nil && !e.hasRoomForLargeReply(read.op.sender) {
+			read.op.finish(replyTooManyLargeReplies, message.Refused)
+		}
+		if !isRead || read.op.done != nil {
+			e.isLoadingLarge = true
+			e.startLoads(LargeReadQueue, loads)
+		} else if len(loads) > 1 {
+			e.startLoads(ReadQueue, loads[1:])
+		}
+	}
 }
 
 // readStore uses only the fields of the operation that no load changes.
 func (l *readLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
 	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize, startRepairs)
 	if records != nil {
+		// A reply can repeat a value many times.
+		if l.op.request.GetReferencedValueSize(records)-command.MaxValueSize > maxSize {
+			return 0, true
+		}
 		l.reply, l.expiryWait = l.op.evaluateRead(v, records)
 	}
 	return len(l.reply), isTooLarge

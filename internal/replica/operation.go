@@ -28,6 +28,7 @@ type operation struct {
 	replica   *replica
 	request   *command.Request
 	hop       message.Hop
+	sender    *peer // Of a forward.
 	arrivedAt clock.Instant
 	deadline  clock.Instant
 	done      func(reply []byte, result message.Outcome) // Nil once called.
@@ -82,8 +83,11 @@ type originState struct {
 	timeouts operationHeap[deadlineOrder]
 	// pendingLoads start at the end of the current call.
 	pendingLoads []pendingLoad
-	forwards     map[uint64]*operation
-	forwardList  []*operation
+	// largeLoads has the batches whose first load waits for LargeReadQueue, which has one task if isLoadingLarge is set.
+	largeLoads     [][]pendingLoad
+	isLoadingLarge bool
+	forwards       map[uint64]*operation
+	forwardList    []*operation
 	// receivedForwards has the writes in progress whose deadline their sender may renew.
 	receivedForwards map[rangelog.RequestID]*operation
 	uncertainWrites  map[rangelog.KeyHash]uncertainWrite

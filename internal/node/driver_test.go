@@ -1,0 +1,18 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/command"
+	"leasekv/internal/replica"
+	"leasekv/internal/transport"
+)
+
+func TestQueuedLargeMessageLeavesRoomForCommands(t *testing.T) {
+	d := newDriver(&replica.Options{MemoryBytes: 64 << 20})
+	require.True(t, d.receiveMessage(2, transport.RequestChannel, make([]byte, command.MaxReplySize), false))
+	require.False(t, d.receiveMessage(2, transport.RequestChannel, nil, false), "the queue is full for messages")
+	require.True(t, d.hasRoomForCommand())
+}
