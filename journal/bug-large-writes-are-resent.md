@@ -16,3 +16,6 @@ On real processes and a busy machine, the small writes are now done after 2.1 to
 
 **Not fixed** (`write-overload-of-slow-links`). During an election the origin sends a write to every voter and again to the winner, and the voters relay theirs.
 A voter can get an entry from both Raft and a feed, and a stalled feed is requested again. Small writes wait behind all these copies, since each channel is one ordered stream.
+
+A tester later saw 12 s at 20 Mbit/s. With every downlink limited, round trips of 60 ms, and 40 connections that retry after errors, the small writes were done after 1.8 to 4.4 s at 50 Mbit/s (12 rounds) and 3.8 to 19.2 s at 20 (24 rounds, median 11 s).
+Omitting the voters' relay would save only one of the winner's three copies, and an origin that cannot reach the leader depends on it. It was not tried.
