@@ -1,22 +1,21 @@
-# Import loaded sqlcmd's row of hyphens as a key
+# Import loaded lines of a file's layout as keys
 
-**Found by** an independent tester (a model) of the tools, and repeated on real processes.
+**Found by** an independent tester (a model) of the tools, for the first line below, and by the fix's author.
 
-**Symptom.** `---,-----` below the header became the key `---`, with status 0. Without `-W`, the values also kept the spaces that fill their column.
+**Cause.** Each of these lines is valid CSV.
 
-**Cause.** Both are valid CSV.
-
-**Fix.** A row of hyphens directly below a header, and a row count, are skipped with a warning. If the title of `value` ends in a space, a value with surrounding spaces is rejected, since they may be data or padding.
-
-**Tests.** `TestLinesWithoutDataAreSkippedWithWarning`, `TestHyphensAreDataUnlessTheyUnderlineHeader`, `TestPaddedValueOfFixedWidthColumnIsRejected`. Their files are typed after sqlcmd's format; sqlcmd itself was not run.
-
-**Cost.** A first row that has only hyphens, three or more in one field, is not loaded.
-
-## Similar lines
-
-The fix's author found these by trying further files.
-
-| Symptom | Fix | Test |
+| Symptom, with status 0 | Fix | Test |
 |---|---|---|
-| In concatenated files, `sep=,` or a title such as `Limits,` above a later header became a key, with status 0 | `sep=,` is skipped. A title cannot be told from a key with an empty value, so a later header stops the import if the first file has such a title. One above a later header only is still loaded as the valid row that it is | `TestTitleRowOfConcatenatedFileIsNotLoadedSilently` |
-| `NULL` in `expires_at` was rejected, against the manual, and so was a space before the zone | Both are accepted | `TestExpiryTimesOfSQLServer` |
+| sqlcmd's `---,-----` below the header, or `sep=,` of a concatenated file, became a key | The line is rejected, unless its key is quoted | `TestRowThatMayBeLayoutIsRejected` |
+| Values kept the spaces that fill a fixed-width column | Below such an underline, a value with surrounding spaces is rejected | `TestPaddedValueOfFixedWidthColumnIsRejected` |
+| A title such as `Limits,` above a later header became a key | The import stops if the first header has such a title too. Otherwise nothing tells it from a key with an empty value, and it is loaded | `TestTitleRowOfConcatenatedFileIsNotLoadedSilently` |
+
+A row count such as `(2 rows affected)` is no valid row, and is now skipped with a warning. `NULL` in `expires_at` was rejected, against the manual, and so was a space before the zone (`TestExpiryTimesOfSQLServer`).
+The test files are typed after sqlcmd's format; sqlcmd itself was not run.
+
+**Cost.** sqlcmd's output loads its rows, but gives status 1 until the underline is removed.
+
+## The first fix skipped such lines
+
+A second tester (a model) showed on real processes that it dropped valid records with status 0, such as one whose quoted first field began with the line `sep=;`. It also missed the padding of narrow columns,
+and refused files that `15a9483` had loaded correctly. So these rules now reject instead of skipping, and are narrower (`TestRowThatOnlyResemblesLayoutIsLoaded`).

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/csv"
@@ -22,12 +23,12 @@ var (
 	titleReplacer = strings.NewReplacer(" ", "_", "-", "_")
 	// roundedNumberPattern matches what a spreadsheet makes of a card number.
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d{2,3}$`)
-	// underlinePattern matches a field of the row that sqlcmd, sqlite3 and Markdown put below the header.
-	underlinePattern = regexp.MustCompile(`^\s*(:?-+:?)?\s*$`)
-	// rowCountPattern matches the last line of sqlcmd and psql.
+	// underlinePattern matches the line that sqlcmd, sqlite3 and Markdown put below the header.
+	underlinePattern = regexp.MustCompile(`^[-:,;|\s]*---[:,;|\s][-:,;|\s]*---[-:,;|\s]*$`)
+	// rowCountPattern matches the last line of sqlcmd and psql. It has no delimiter, so it is no valid row.
 	rowCountPattern = regexp.MustCompile(`^\(\d+ rows?( affected)?\)$`)
 	// separatorLinePattern matches Excel's declaration of the delimiter.
-	separatorLinePattern = regexp.MustCompile(`^"?sep=."?\s*$`)
+	separatorLinePattern = regexp.MustCompile(`^sep=.\s*$`)
 
 	errAmbiguousRow = errors.New("the line is either a row or a header with other titles; remove a header, or load a row with key_base64")
 )
@@ -154,9 +155,6 @@ func (h *csvHeader) parseRow(fields []string) (record changestream.Record, err e
 	if record.Value, err = h.parseBytesField(fields, "value"); err != nil {
 		return record, err
 	}
-	if index, hasColumn := h.columnIndexes["value"]; hasColumn && strings.HasSuffix(h.titles[index], " ") && strings.Trim(fields[index], " ") != fields[index] {
-		return record, fmt.Errorf("value %.64q and its title are padded with spaces; export without fixed column widths, or remove the title's spaces", fields[index])
-	}
 	record.Exists = true
 	if index, hasColumn := h.columnIndexes["expires_at"]; hasColumn && index < len(fields) {
 		record.ExpiresAt, err = jsonlines.ParseExpiry(fields[index])
@@ -164,32 +162,35 @@ func (h *csvHeader) parseRow(fields []string) (record changestream.Record, err e
 	return record, err
 }
 
-func (h *csvHeader) isValidRow(line string) bool {
+// mayBeTitle reports whether line is a valid row that has the form of a spreadsheet's title or of a comment.
+func (h *csvHeader) mayBeTitle(line string) bool {
 	fields, err := newFieldReader(strings.NewReader(line), h.delimiter, h.isPadded).Read()
-	if err == nil {
-		_, err = h.parseRow(fields)
+	if err != nil || separatorLinePattern.MatchString(line) {
+		return false
 	}
-	return err == nil && !separatorLinePattern.MatchString(line)
+	record, err := h.parseRow(fields)
+	return err == nil && hasTitleForm(record)
+}
+
+func hasTitleForm(record changestream.Record) bool {
+	return len(record.Value) == 0 || record.Key[0] == '#'
 }
 
 func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 
-func isUnderline(fields []string) bool {
-	return slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "---") }) &&
-		!slices.ContainsFunc(fields, func(field string) bool { return !underlinePattern.MatchString(field) })
-}
-
 type csvReader struct {
 	header *csvHeader
-	// followsHeader is set until a row follows header.
-	followsHeader bool
+	// previous is the last row below header. Its line is zero if there is none.
+	previous item
+	// hasUnderline is set if header has one, which suggests fixed column widths.
+	hasUnderline bool
 	// headerLineNumber is that of the first header, after which lines and fields count from 1.
 	headerLineNumber int64
-	// titleLineNumber is that of a line above the first header that would be a valid row below it, or zero.
-	titleLineNumber int64
-	lines           *lineReader
-	fields          *csv.Reader
-	reportWarning   func(message string)
+	// hasTitle is set if a line above the first header passes mayBeTitle.
+	hasTitle      bool
+	lines         *lineReader
+	fields        *csv.Reader
+	reportWarning func(message string)
 }
 
 func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
@@ -206,7 +207,7 @@ func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
 		r.reportWarning(fmt.Sprintf("line %d: the header has a space after %q, so the spaces that start an unquoted field are ignored", lineNumber, header.delimiter))
 	}
 	r.header, r.fields.Comma, r.fields.TrimLeadingSpace = header, header.delimiter, header.isPadded
-	r.followsHeader = true
+	r.previous, r.hasUnderline = item{}, false
 	return nil
 }
 
@@ -226,7 +227,7 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 	case errors.Is(r.lines.scanner.Err(), errRecordTooLong):
 		return items, fmt.Errorf("line %d: %w; check its quotes", r.headerLineNumber+int64(r.lines.releasedCount+1), errRecordTooLong)
 	case isInvalid && invalid.Line > invalid.StartLine:
-		r.followsHeader = false
+		r.previous = item{line: r.headerLineNumber + int64(invalid.Line), err: invalid}
 		return r.appendInvalidLines(items, invalid), nil
 	case isInvalid:
 		line, next.err = invalid.StartLine, invalid.Err
@@ -238,10 +239,8 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 		next.Record, next.err = r.header.parseRow(fields)
 	}
 	next.line = r.headerLineNumber + int64(line)
-	followsHeader := r.followsHeader
-	r.followsHeader = false
 	text := r.lines.getLine(line)
-	if err == nil && (followsHeader && isUnderline(fields) || rowCountPattern.MatchString(text.content) || separatorLinePattern.MatchString(text.content)) {
+	if rowCountPattern.MatchString(text.content) {
 		r.reportWarning(fmt.Sprintf("line %d has no data and is ignored: %.64q", next.line, text.content))
 		return items, nil
 	}
@@ -250,21 +249,39 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 			return r.appendHeaderOrRow(items, header, next, text)
 		}
 	}
+	next.err = cmp.Or(r.checkLayout(next, text.content), next.err)
+	r.previous = next
 	return append(items, next), nil
+}
+
+// checkLayout returns an error for a row that may be the layout of the file instead of data. line is the row's first line.
+func (r *csvReader) checkLayout(row item, line string) error {
+	const advice = "; remove the line, or quote its key to load it"
+	switch {
+	case r.previous.line == 0 && underlinePattern.MatchString(line):
+		r.hasUnderline = true
+		return errors.New("the line is either a row or the underline of the header" + advice)
+	case separatorLinePattern.MatchString(line):
+		return errors.New("the line is either a row or Excel's declaration of the delimiter" + advice)
+	case r.hasUnderline && row.err == nil && len(bytes.Trim(row.Value, " ")) != len(row.Value):
+		return fmt.Errorf("value %.64q may be padded to the width of the header's underline; export without fixed column widths", row.Value)
+	}
+	return nil
 }
 
 // appendHeaderOrRow decides on a later line that has the titles key and value. row is that line under the current header.
 func (r *csvReader) appendHeaderOrRow(items []item, header *csvHeader, row item, text textLine) ([]item, error) {
 	hasSameColumns := r.header.hasSameColumns(header)
 	switch {
-	case r.titleLineNumber != 0:
-		return items, fmt.Errorf("line %d repeats the header, and the rows above it may be titles, as in line %d, that are loaded as keys; "+
-			"import concatenated files separately, or remove the titles", row.line, r.titleLineNumber)
+	case r.hasTitle && r.previous.line != 0 && r.previous.err == nil && hasTitleForm(r.previous.Record):
+		return items, fmt.Errorf("line %d is either a row or the title of the next header; import concatenated files separately, "+
+			"or remove the titles", r.previous.line)
 	case text.startsFile, hasSameColumns && slices.Equal(header.titles, r.header.titles),
 		row.err != nil && (hasSameColumns || r.header.hasTitles(header.ignoredTitles)):
 		return items, r.setHeader(header, row.line)
 	case hasSameColumns: // The later rows do not depend on the decision.
 		row.err = errAmbiguousRow
+		r.previous = row
 		return append(items, row), nil
 	default:
 		return items, fmt.Errorf("line %d is either a row or a header with other columns; import concatenated files separately, "+

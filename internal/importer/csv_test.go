@@ -34,10 +34,10 @@ func TestRowThatMayBeHeaderOfSameColumnsIsRejected(t *testing.T) {
 
 func TestLinesWithoutDataAreSkippedWithWarning(t *testing.T) {
 	for _, text := range []string{
-		"key,value\r\n---,-----\r\na,1\r\nb,2\r\n\r\n(2 rows affected)\r\n",
-		"key,value,expires_at\n---,-----,----------\na,1,\nkey,value,expires_at\n---,-----,----------\nb,2,\n",
+		"key,value\r\na,1\r\nb,2\r\n\r\n(2 rows affected)\r\n",
+		"# exported 2027-01-01, by ops\nkey,value\na,1\nkey,value\nb,2\n",
+		"Cards,\nkey,value\na,1\nkey,value\nb,2\n",
 		"key|value\na|1\nb|2\n(2 rows)\n",
-		"|key|value|\n|:---|---:|\n|a|1|\n|b|2|\n",
 		"key,value\na,1\nkey,value\nb,2\n",
 		"key,value\na,1\nkey,value,note\nb,2,n\n",
 		"key,value\r\na,1\r\n\ufeffid,value,key\r\n7,2,b\r\n",
@@ -50,29 +50,47 @@ func TestLinesWithoutDataAreSkippedWithWarning(t *testing.T) {
 	}
 }
 
-func TestHyphensAreDataUnlessTheyUnderlineHeader(t *testing.T) {
-	for _, text := range []string{"key,value\n-,-\n---,-----\n", "key,value\n---,1\n(2 rows),1\n"} {
-		new(testTarget).requireImport(t, text, Counts{Total: 2, Loaded: 2})
+func TestRowThatOnlyResemblesLayoutIsLoaded(t *testing.T) {
+	for text, expected := range map[string]map[string]string{
+		"key,value\n-,---\n---,-----\n":               {"-": "---", "---": "-----"},
+		"key,value\n---,\n(2 rows),1\n":               {"---": "", "(2 rows)": "1"},
+		"key,value\n\"---\",-----\n\"sep=\",\n":       {"---": "-----", "sep=": ""},
+		"value,key\n\"sep=;\nname;limit\n\",a\n":      {"a": "sep=;\nname;limit\n"},
+		"key,value \na,\"1 \"\nb, 2\n":                {"a": "1 ", "b": " 2"},
+		"key,value\na,\nkey,value\n#b,2\nkey,value\n": {"a": "", "#b": "2"},
+	} {
+		var target testTarget
+		target.requireImport(t, text, Counts{Total: int64(len(expected)), Loaded: int64(len(expected))})
+		require.Equal(t, expected, target.getValues())
+	}
+}
+
+func TestRowThatMayBeLayoutIsRejected(t *testing.T) {
+	for text, expected := range map[string]string{
+		"key,value\r\n---,-----\r\na,1\r\nb,2\r\n\r\n(2 rows affected)\r\n": "line 2: the line is either a row or the underline",
+		"key,value,expires_at\n---,-----,----------\na,1,\nb,2,\n":          "line 2: the line is either a row or the underline",
+		"key,id,value\n---,--,-----\na,7,1\nb,8,2\n":                        "line 2: the line is either a row or the underline",
+		"|key|value|\n|:---|---:|\n|a|1|\n|b|2|\n":                          "line 2: the line is either a row or the underline",
+		"sep=,\r\nkey,value\r\na,1\r\nsep=,\r\nkey,value\r\nb,2\r\n":        "line 4: the line is either a row or Excel's",
+		"Cards\n,\nkey,value\na,1\nLimits\n,\nkey,value\nb,2\n":             "line 5: the row has 1 fields",
+	} {
+		var target testTarget
+		target.requireImport(t, text, Counts{Total: 3, Loaded: 2, Rejected: 1})
+		requirePrefixes(t, target.rejections, expected)
+		require.Equal(t, map[string]string{"a": "1", "b": "2"}, target.getValues())
 	}
 }
 
 func TestPaddedValueOfFixedWidthColumnIsRejected(t *testing.T) {
 	var target testTarget
-	target.requireImport(t, "key,value \n---,------\nabc,stolen\ndef,lost  \nghi,    17\n", Counts{Total: 3, Loaded: 1, Rejected: 2})
-	requirePrefixes(t, target.rejections, `line 4: value "lost  " and its title`, `line 5: value "    17" and its title`)
+	target.requireImport(t, "key,value\n---,-----\nabc,found\ndef,lost \nghi,   17\n", Counts{Total: 4, Loaded: 1, Rejected: 3})
+	requirePrefixes(t, target.rejections, "line 2: ", `line 4: value "lost " may be padded`, `line 5: value "   17" may be padded`)
 }
 
 func TestTitleRowOfConcatenatedFileIsNotLoadedSilently(t *testing.T) {
-	_, err := new(testTarget).importText(t, "Cards,\nkey,value\na,1\nLimits,\nkey,value\nb,2\n")
-	require.ErrorContains(t, err, "line 5 repeats the header, and the rows above it may be titles, as in line 1")
-
-	for text, rejectedCount := range map[string]int64{
-		"sep=,\r\nkey,value\r\na,1\r\nsep=,\r\nkey,value\r\nb,2\r\n": 0,
-		"Cards\n,\nkey,value\na,1\nLimits\n,\nkey,value\nb,2\n":      1,
-	} {
-		var target testTarget
-		target.requireImport(t, text, Counts{Total: 2 + rejectedCount, Loaded: 2, Rejected: rejectedCount})
-		require.Equal(t, map[string]string{"a": "1", "b": "2"}, target.getValues())
+	for _, text := range []string{"Cards,\nkey,value\na,1\nLimits,\n,\nkey,value\nb,2\n", "# cards, May\nkey,value\na,1\n# limits, May\nkey,value\nb,2\n"} {
+		_, err := new(testTarget).importText(t, text)
+		require.ErrorContains(t, err, "line 4 is either a row or the title of the next header")
 	}
 }
 

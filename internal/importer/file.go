@@ -130,7 +130,7 @@ func (s *FileSource) openReader(text *bufio.Reader) (itemReader, error) {
 		if header := parseHeader(strings.TrimRight(line, "\r\n")); header != nil {
 			lines := newLineReader(text, terminators)
 			reader := &csvReader{headerLineNumber: int64(index + 1), lines: lines, fields: newFieldReader(lines, header.delimiter, false), reportWarning: s.ReportWarning}
-			reader.titleLineNumber = int64(slices.IndexFunc(prefixLines[:index], header.isValidRow) + 1)
+			reader.hasTitle = slices.ContainsFunc(prefixLines[:index], header.mayBeTitle)
 			if err := reader.setHeader(header, reader.headerLineNumber); err != nil {
 				return nil, err
 			}
