@@ -18,7 +18,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - A cluster client with no connection since a move of slots misses keys in a scan if the node that gave its map has restarted (by argument; outside the promise's condition).
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
 - A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
-- Seen once, during the move of a sole voter on busy CPUs: a key with `PX 306` was read 400 ms after its acknowledgement. By reading, the expiry interval was wide.
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
 

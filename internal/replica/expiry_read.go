@@ -15,6 +15,15 @@ func (e *Engine) readExpiryTime() clock.Interval {
 	return e.witness.Load().GetTimes(&reading).Expiry
 }
 
+// getReadTime is safe for concurrent use. Without a witness, as just after a sole voter's move, the node's own clock
+// selects the deadlines that the log decides. The node would otherwise return expired keys until their deletion.
+func (e *Engine) getReadTime(v *lease.View, now clock.Interval) lease.ReadTime {
+	if now == clock.Unbounded {
+		return v.GetReadTime(now).RaiseHorizon(e.options.Clock.Read().GetOwnTime().Earliest)
+	}
+	return v.GetReadTime(now)
+}
+
 // dependsOnWallTime reports whether the operator lets the linearizability of key rely on the clocks.
 func (p *VisibilityPolicy) dependsOnWallTime(key []byte) bool {
 	return p.Mode != ScheduleNone && (p.IsUnscheduledKey == nil || !p.IsUnscheduledKey(key))

@@ -27,7 +27,7 @@ func (r *replica) startRead(op *operation) bool {
 	if v.Generation == 0 {
 		return false
 	}
-	op.target, op.startedAt = r.findBlocker(op), v.GetReadTime(e.expiryTime)
+	op.target, op.startedAt = r.findBlocker(op), e.getReadTime(v, e.expiryTime)
 	if op.target.Index == 0 {
 		r.loadRead(op)
 		return true

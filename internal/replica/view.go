@@ -87,7 +87,7 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer, nil) {
 		return now, false
 	}
-	undecided, _ := e.finishRecords(v, visibleIndex, v.GetReadTime(now), keys, records)
+	undecided, _ := e.finishRecords(v, visibleIndex, e.getReadTime(v, now), keys, records)
 	return now, undecided == nil
 }
 

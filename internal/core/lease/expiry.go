@@ -31,6 +31,12 @@ func (v *View) GetReadTime(now clock.Interval) ReadTime {
 	return startedAt
 }
 
+// RaiseHorizon leaves the unsealed deadlines up to unixNanoseconds to the log, which is safe for any time.
+func (t ReadTime) RaiseHorizon(unixNanoseconds int64) ReadTime {
+	t.horizon = max(t.horizon, time.Duration(unixNanoseconds).Milliseconds())
+	return t
+}
+
 // DeadlineState is what a read knows about the deadline of a record.
 type DeadlineState uint8
 
