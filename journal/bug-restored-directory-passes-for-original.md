@@ -74,6 +74,14 @@ The same runs then gave `CLUSTERDOWN`, a refusal of `recover --if-lossless`, and
 **Tests.** `TestRestoreOfCopyWithCurrentStampFilesIsDetected`, `TestCrashedLogStaysIntactAfterBackupAndChown`, `TestReleasedPreallocationAloneIsNoRestore`. They ran on ext4 and tmpfs.
 
 **Cost.** 128 KiB in each directory, and one more fsync at the first start. An append does no more work. A current copy that is restored in place now counts as a copy too.
+The unreleased b7ed943 does not know the new stamps, and takes an intact voter for a copy after a downgrade. The releases are not affected.
+
+An independent tester (a model) then found two defects. Its scripts, which mount the file systems, pass after the fixes (one run each).
+
+| Defect | Fix | Test |
+|---|---|---|
+| XFS with `allocsize` or an extent size hint, and tmpfs with huge pages, give a rewritten file over 128 KiB, which hid the restore | The blocks are at an offset of 2 GiB, where `FIEMAP` looks for them. On tmpfs the file must have more than one block | `TestLargeFirstExtentIsNoPreallocation` |
+| `xfs_fsr` released the blocks, and after a `chown` intact voters counted as restored | The files have XFS's flag against defragmentation | None: it needs root and XFS |
 
 | Not built | Why |
 |---|---|

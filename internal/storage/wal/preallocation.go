@@ -16,14 +16,20 @@ import (
 const (
 	// preallocatedBytes exceeds a block or a page.
 	preallocatedBytes = 128 << 10
+	// preallocationOffset is beyond what a file system allocates by itself for a small file.
+	preallocationOffset = 2 << 30
 	// preallocationFlag is XORed into the file ID of a stamp whose file has those blocks.
 	preallocationFlag = 1 << 63
 )
 
 // readPreallocationFlag returns zero unless the file has preallocatedBytes.
 func readPreallocationFlag(path string) uint64 {
-	var status unix.Stat_t
-	if unix.Stat(path, &status) != nil || status.Blocks*512 < preallocatedBytes {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	if !hasBlocksBeyondEnd(file) {
 		return 0
 	}
 	return preallocationFlag

@@ -10,13 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func skipWithoutPreallocation(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "probe")
+	require.NoError(t, os.WriteFile(path, []byte{1}, 0o600))
+	preallocateFile(path)
+	isAllocated := readPreallocationFlag(path) != 0
+	if require.NoError(t, os.WriteFile(path, []byte{1}, 0o600)); !isAllocated || readPreallocationFlag(path) != 0 {
+		t.Skip("the file system has no preallocation that a truncation releases")
+	}
+}
+
 // appendBeforeStampRenewal calls copyFiles, appends an entry, and leaves the files as a crash before the next stamp renewal does.
 func appendBeforeStampRenewal(t *testing.T, root string, copyFiles func()) {
-	probePath := filepath.Join(t.TempDir(), "probe")
-	require.NoError(t, os.WriteFile(probePath, []byte{1}, 0o600))
-	if preallocateFile(probePath); readPreallocationFlag(probePath) == 0 {
-		t.Skip("the file system has no preallocation")
-	}
+	skipWithoutPreallocation(t)
 	reopenLog(t, root, true)
 	log, err := Open(filepath.Join(root, "wal"), filepath.Join(root, "run"), Options{})
 	require.NoError(t, err)
@@ -67,6 +73,7 @@ func TestCrashedLogStaysIntactAfterBackupAndChown(t *testing.T) {
 
 // Some file systems release preallocated blocks at a close or an unmount, and change no time.
 func TestReleasedPreallocationAloneIsNoRestore(t *testing.T) {
+	skipWithoutPreallocation(t)
 	path := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(path, []byte{1}, 0o600))
 	require.False(t, hasLostPreallocation(path, readFileID(path)^preallocationFlag))

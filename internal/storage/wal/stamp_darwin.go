@@ -16,3 +16,5 @@ func readInode(path string) (number uint64, birthTime int64) {
 }
 
 func allocateBeyondEnd(*os.File) {}
+
+func hasBlocksBeyondEnd(*os.File) bool { return false }

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,8 +13,4 @@ func readInode(path string) (number uint64, birthTime int64) {
 		return 0, 0
 	}
 	return status.Ino, time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
-}
-
-func allocateBeyondEnd(file *os.File) {
-	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, preallocatedBytes)
 }
