@@ -50,10 +50,11 @@ func (s *Store) getGarbagePressure() float64 {
 }
 
 // paceWrites ties the rate of collection to that of Apply, and returns the delay of an Apply of appliedBytes.
-func (s *Store) paceWrites(pressure float64, appliedBytes int64) time.Duration {
+// freedBytes is the decrease of the live bytes, which a small tombstone can make large.
+func (s *Store) paceWrites(pressure float64, appliedBytes, freedBytes int64) time.Duration {
 	c := &s.collector
 	scanBytes := int64(float64(appliedBytes) * (minScanRatio + (maxScanRatio-minScanRatio)*min(pressure, 1)))
-	if pressure > 0 && c.creditBytes.Add(scanBytes) >= stepBytes {
+	if pressure > 0 && c.creditBytes.Add(scanBytes+freedBytes) >= stepBytes {
 		s.collectionSignal.notify()
 	}
 	var deficitBytes int64

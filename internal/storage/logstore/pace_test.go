@@ -205,3 +205,20 @@ func TestClearFreesSpaceWithoutFurtherWrites(t *testing.T) {
 		require.Less(t, h.store.GetUsage().StoreBytes, initialBytes/10)
 	})
 }
+
+func TestDeletesOfLargeValuesFreeSpaceWithoutFurtherWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, true)
+		for index := range 50 {
+			require.NoError(t, applyWrite(h.store, index, largeRecord))
+		}
+		require.NoError(t, h.store.writeCheckpointIfDue())
+		h.isManual = false
+		h.Restart()
+		time.Sleep(time.Second)
+		initialBytes := h.store.GetUsage().StoreBytes
+		require.NoError(t, h.store.Apply([]storage.Update{{Writes: buildWrites(0, 45, storage.Record{Version: 2})}}))
+		time.Sleep(2 * time.Second)
+		require.Less(t, h.store.GetUsage().StoreBytes, initialBytes/2)
+	})
+}

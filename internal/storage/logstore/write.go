@@ -20,18 +20,19 @@ func (s *Store) Apply(updates []storage.Update) error {
 		return err
 	}
 	s.writeMutex.Lock()
+	previousLiveBytes := s.liveBytes
 	for len(updates) > 0 && err == nil {
 		updates, err = s.appendBatch(updates)
 	}
 	err = s.recordFailure("apply", err)
 	s.recentWrites.addTerm(time.Now(), byteCount)
-	pressure, entryCount := s.getGarbagePressure(), s.entryCount
+	pressure, entryCount, freedBytes := s.getGarbagePressure(), s.entryCount, max(previousLiveBytes-s.liveBytes, 0)
 	s.writeMutex.Unlock()
 	s.divideSharedMemory(entryCount)
 	if err != nil {
 		return err
 	}
-	time.Sleep(s.paceWrites(pressure, byteCount))
+	time.Sleep(s.paceWrites(pressure, byteCount, freedBytes))
 	return nil
 }
 
