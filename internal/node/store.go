@@ -51,7 +51,15 @@ func (s *server) openStore() (func() error, error) {
 	s.store, s.capacity.getStoreUsage, s.capacity.stopped = store, store.GetUsage, make(chan struct{})
 	s.capacity.getRangeSizes, s.capacity.interruptions = store.GetRangeSizes, make(chan struct{}, 1)
 	s.repairer = store
-	return store.Close, nil
+	closed := make(chan struct{})
+	go func() {
+		select {
+		case err := <-store.GetFailures():
+			s.Fail(err)
+		case <-closed:
+		}
+	}()
+	return func() error { close(closed); return store.Close() }, nil
 }
 
 func findSoleVoterRange(cluster *topology.Cluster, id topology.NodeID) (_ topology.RangeID, isFound bool) {

@@ -57,8 +57,11 @@ func (e *Engine) startLoadRepairs(loads []pendingLoad) {
 	var buffer []byte
 	for _, load := range loads {
 		r, keys := load.getKeys()
-		for _, key := range keys {
-			_, buffer, _ = e.options.Store.TryGet(r.id, key, buffer[:0]) // The load gets any other error too.
+		entries, hashes := r.view.Load().Entries, rangelog.AppendKeyHashes(nil, keys)
+		for index, key := range keys {
+			if rangelog.FindRecord(entries, key, hashes[index]) == nil { // No other voter has a record that an entry has replaced.
+				_, buffer, _ = e.options.Store.TryGet(r.id, key, buffer[:0]) // The load gets any other error too.
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"leasekv/internal/storage"
@@ -23,6 +25,8 @@ const (
 	maxRepairCount = 256
 	// maxMatchCount bounds the records of one RecordID, of which there are several only for chosen keys.
 	maxMatchCount = 8
+	// maxFetchedBytes bounds the records that are being fetched. They share a link, and the timeout of one fails the store.
+	maxFetchedBytes = 256 << 10
 	// maxRepairAppendWait bounds a read's wait for the append of a fetched record, which a full disk delays indefinitely.
 	maxRepairAppendWait = 500 * time.Millisecond
 )
@@ -60,10 +64,13 @@ func (id RecordID) matchesChecksum(candidate record) bool {
 
 // repairState lets several readers, and cursors that predate a repair, meet the same damage.
 type repairState struct {
-	mutex       sync.Mutex
-	records     map[logAddress]*replacement
-	fetches     singleflight.Group // By address.
-	isScrubbing atomic.Bool
+	mutex        sync.Mutex
+	records      map[logAddress]*replacement
+	fetches      singleflight.Group // By address.
+	fetchedBytes *semaphore.Weighted
+	isScrubbing  atomic.Bool
+	// These counts reveal whether attempts have overlapped.
+	startedFetchCount, endedFetchCount atomic.Int64
 	// overdueAppendCount appends have lasted for over maxRepairAppendWait.
 	overdueAppendCount atomic.Int32
 }
@@ -228,6 +235,25 @@ func (s *Store) startScrub(holder *segment, offset int64) {
 
 // fetchReplacement is the part of findReplacement that runs once per record.
 func (s *Store) fetchReplacement(rangeID topology.RangeID, holder *segment, source location) *replacement {
+	r := &s.repairs
+	for weight := min(int64(source.getSize()), maxFetchedBytes); ; weight = maxFetchedBytes {
+		_ = r.fetchedBytes.Acquire(context.Background(), weight) // Only the context could fail it.
+		endedCount := r.endedFetchCount.Load()
+		r.startedFetchCount.Add(1)
+		var fetched *replacement
+		if s.getFailure() == nil {
+			fetched = s.attemptFetch(rangeID, holder, source)
+		}
+		wasAlone := r.startedFetchCount.Load() == endedCount+1
+		r.endedFetchCount.Add(1)
+		r.fetchedBytes.Release(weight)
+		if fetched != nil || wasAlone { // Otherwise the other fetches may have caused a timeout, so the next attempt excludes them.
+			return fetched
+		}
+	}
+}
+
+func (s *Store) attemptFetch(rangeID topology.RangeID, holder *segment, source location) *replacement {
 	damaged, _ := findNextEntry(s.iterateRangeEntries(rangeID), holder, source.getOffset())
 	index := s.findIndexOfRecord(&damaged, holder)
 	if index == nil || location(damaged.location) != source {

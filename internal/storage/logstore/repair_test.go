@@ -302,6 +302,7 @@ func TestFailedBackgroundRepairFailsStore(t *testing.T) {
 	damaged, _ := newDamagedHarness(t)
 	damaged.store.options.FetchRecords = nil
 	damaged.store.AwaitRepairs(0, [][]byte{getKey(95)})
+	require.Len(t, damaged.store.GetFailures(), 1)
 	require.ErrorIs(t, damaged.store.Sync(), storage.ErrCorrupt)
 	_, _, err := damaged.store.Get(0, getKey(95), nil)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
@@ -385,4 +386,42 @@ func TestSuppliedRecordBelongsToRequestedTerm(t *testing.T) {
 	}
 	isDone.Store(true)
 	require.NoError(t, writer.Wait())
+}
+
+// Concurrent fetches share a link, and each fails at its timeout.
+func TestRepairsShareSlowLink(t *testing.T) {
+	for _, valueBytes := range []int{2 << 10, 600 << 10} {
+		repairOverSlowLink(t, make([]byte, valueBytes))
+	}
+}
+
+func repairOverSlowLink(t *testing.T, value []byte) {
+	synctest.Test(t, func(t *testing.T) {
+		damaged, intact := newHarness(t, true), newHarness(t, true)
+		var keys [][]byte
+		for index := range 6 {
+			keys = append(keys, getKey(index))
+			for _, h := range []*harness{damaged, intact} {
+				version := uint64(index + 1)
+				writes := buildWrites(index, 1, storage.Record{Version: version, Value: value, Exists: true})
+				require.NoError(t, h.store.Apply([]storage.Update{{Writes: writes, Applied: storage.Position{Term: 1, Index: version}}}))
+			}
+		}
+		damaged.Restart()
+		measureRepairs(t, damaged, intact, damaged.store.segments, 1, func() {
+			var fetchCount atomic.Int32
+			damaged.store.options.FetchRecords = func(id RecordID) [][]byte {
+				isShared := fetchCount.Add(1) > 1
+				defer fetchCount.Add(-1)
+				if time.Sleep(time.Second); isShared || fetchCount.Load() > 1 {
+					return nil
+				}
+				return intact.store.ReadRecords(id)
+			}
+			damaged.store.AwaitRepairs(0, keys)
+			for index := range keys {
+				requireValue(t, damaged.store, index, value)
+			}
+		})
+	})
 }

@@ -21,6 +21,8 @@ import (
 
 	"github.com/dchest/siphash"
 
+	"golang.org/x/sync/semaphore"
+
 	"leasekv/internal/capacity"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
@@ -147,6 +149,7 @@ type Store struct {
 	collector         collector
 	repairs           repairState
 	backgroundRepairs backgroundRepairs
+	failures          chan error
 
 	writebackSignal, hintSignal, summarySignal, checkpointSignal, collectionSignal signal
 	closing                                                                        chan struct{}
@@ -171,8 +174,9 @@ func Open(directory string, options Options) (*Store, error) {
 	s := &Store{
 		options: options, fileSystem: options.getFileSystem(), directory: directory,
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
-		summarySignal: make(signal, 1), closing: make(chan struct{}), repairs: repairState{records: map[logAddress]*replacement{}}, cursorOpenTimes: map[*cursor]time.Time{},
-		backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
+		summarySignal: make(signal, 1), closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
+		repairs:  repairState{records: map[logAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
+		failures: make(chan error, 1), backgroundRepairs: backgroundRepairs{semaphore: make(chan struct{}, maxConcurrentRepairCount)},
 	}
 	for _, y := range []*yielder{&s.logYielder, &s.hintYielder, &s.summaries.yielder, &s.checkpointYielder, &s.purgeYielder, &s.collector.yielder} {
 		*y = s.newYielder()
@@ -264,9 +268,13 @@ func (s *Store) recordFailure(operation string, err error) error {
 			markErr = disk.ReplaceFile(s.fileSystem, s.getPath(damageReportName), append(s.appendOwner(nil), err.Error()...), disk.PrivateFileMode)
 		}
 		slog.Error("the store has failed", "error", errors.Join(failure, markErr))
+		s.failures <- failure
 	}
 	return failure
 }
+
+// GetFailures returns a channel that receives the first failure, which no caller sees if it is of background work.
+func (s *Store) GetFailures() <-chan error { return s.failures }
 
 // LoadRanges implements storage.Store.
 func (s *Store) LoadRanges() (map[topology.RangeID]storage.RangeState, error) {
