@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -34,7 +35,13 @@ func (s *server) refetchAfterDeletes(ctx context.Context) {
 	var stored, remaining dataSize
 	cluster := s.GetCluster()
 	storedSizes := s.capacity.getRangeSizes(cluster.RangeCount)
-	for _, ranges := range groupHeldRangesByVoters(cluster, s.self) {
+	isHeld := func(rangeID topology.RangeID) bool {
+		return slices.Contains(cluster.GetHolders(s.self.Site, rangeID), s.self.ID)
+	}
+	if s.discardMovedRanges(ctx, cluster, isHeld) {
+		return
+	}
+	for _, ranges := range groupRangesByVoters(cluster, isHeld) {
 		keyCount, sizes := s.measureRangesAtVoter(ctx, cluster, ranges)
 		if len(sizes) != cluster.RangeCount {
 			return
@@ -55,21 +62,46 @@ func (s *server) refetchAfterDeletes(ctx context.Context) {
 	if !hasShrunk || rating.Level < capacity.Critical {
 		return
 	}
-	discardedCount := 0
-	s.callShards(func(engine *replica.Engine) { discardedCount += engine.DiscardOutdatedCopies(rangeIDs) })
-	if discardedCount > 0 {
+	if discardedCount := s.discardOutdatedCopies(rangeIDs); discardedCount > 0 {
 		s.logger.Warn("fetching outdated ranges again, because the paused store cannot reach their deletes",
 			"range_count", discardedCount, "stored_key_count", stored.keyCount, "remaining_key_count", remaining.keyCount)
 	}
+}
+
+// discardMovedRanges discards half of the ranges that the configuration has moved to other nodes. The paused store would never reach their Clear.
+func (s *server) discardMovedRanges(ctx context.Context, cluster *topology.Cluster, isHeld func(topology.RangeID) bool) (hasDiscarded bool) {
+	var rangeIDs []topology.RangeID
+	isMoved := func(rangeID topology.RangeID) bool { return !isHeld(rangeID) && s.store.CountKeys(rangeID) > 0 }
+	for _, ranges := range groupRangesByVoters(cluster, isMoved) {
+		_, sizes := s.measureRangesAtVoter(ctx, cluster, ranges)
+		for rangeID := ranges.Start; rangeID < ranges.End && sizes != nil; rangeID++ {
+			rangeIDs = append(rangeIDs, rangeID)
+		}
+	}
+	// A voter needs a current copy to learn of its removal, and so fetches a discarded range again. The larger half takes the room first.
+	storedSizes := s.capacity.getRangeSizes(cluster.RangeCount)
+	slices.SortFunc(rangeIDs, func(left, right topology.RangeID) int { return cmp.Compare(storedSizes[left], storedSizes[right]) })
+	for half := range slices.Chunk(rangeIDs, max((len(rangeIDs)+1)/2, 1)) {
+		if discardedCount := s.discardOutdatedCopies(half); discardedCount > 0 {
+			s.logger.Warn("discarding ranges that have moved away from the paused store", "range_count", discardedCount)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *server) discardOutdatedCopies(rangeIDs []topology.RangeID) (discardedCount int) {
+	s.callShards(func(engine *replica.Engine) { discardedCount += engine.DiscardOutdatedCopies(rangeIDs) })
 	select {
 	case s.capacity.interruptions <- struct{}{}:
 	default:
 	}
+	return discardedCount
 }
 
-func groupHeldRangesByVoters(cluster *topology.Cluster, holder topology.Node) (groups []resp.RangeInterval) {
+func groupRangesByVoters(cluster *topology.Cluster, isIncluded func(topology.RangeID) bool) (groups []resp.RangeInterval) {
 	for rangeID := range topology.RangeID(cluster.RangeCount) {
-		if !slices.Contains(cluster.GetHolders(holder.Site, rangeID), holder.ID) {
+		if !isIncluded(rangeID) {
 			continue
 		}
 		if len(groups) == 0 || groups[len(groups)-1].End != rangeID || !slices.Equal(cluster.GetVoters(rangeID), cluster.GetVoters(rangeID-1)) {

@@ -1,0 +1,32 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/status"
+	"leasekv/internal/topology"
+)
+
+func TestPausedNodeDelaysChangeOnlyIfRequiredOrInQuorum(t *testing.T) {
+	f := newFakeNodes(t, 0)
+	record := f.getRecord()
+	record.Change = &Change{Origin: record.Cluster, Target: record.Cluster, Step: topology.StepSwitch}
+	voters := record.Cluster.GetVoters(0)
+	listDelays := func(kind status.ProblemKind, ids ...topology.NodeID) []string {
+		statuses := Statuses{}
+		for _, node := range record.Cluster.Nodes {
+			statuses[node.ID] = &status.Node{ConfigurationID: record.Cluster.GetID()}
+		}
+		for _, id := range ids {
+			statuses[id].MovingRangeCount, statuses[id].Shortage = 4, &status.Problem{Kind: kind}
+		}
+		return record.MeasureProgress(statuses).WaitingFor
+	}
+	require.Empty(t, listDelays(status.StoragePaused, voters[0]))
+	require.NotEmpty(t, listDelays(status.CapacityExhausted, voters[0]))
+	require.NotEmpty(t, listDelays(status.StoragePaused, voters[:len(voters)/2+1]...))
+	record.Change.RequiredNodes = voters[:1]
+	require.NotEmpty(t, listDelays(status.StoragePaused, voters[0]))
+}
