@@ -215,6 +215,9 @@ func (r *recoveryRun) recoverRanges(leasePeriod time.Duration) error {
 	r.report = r.buildReport(slices.Concat(result.Resumed, result.Blocked))
 	r.report.PendingRangeCount, r.report.ResumedRangeCount = result.PendingCount, len(result.Resumed)
 	if err != nil {
+		if result.HasSentFences {
+			fmt.Fprintln(r.textOutput, "This command has stopped the voters of the blocked ranges. Those ranges stay down until another run resumes them.")
+		}
 		return r.explainError(err)
 	}
 	if r.getMode() != disaster.ReportOnly {

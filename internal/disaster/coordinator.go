@@ -74,6 +74,8 @@ type Result struct {
 	Resumed, Blocked []Plan
 	// PendingCount counts the ranges that are not blocked and do not serve.
 	PendingCount int
+	// HasSentFences is set if the ranges of Blocked may no longer recover by themselves.
+	HasSentFences bool
 }
 
 // Progress says how many ranges have completed a step.
@@ -114,7 +116,7 @@ func (c *Coordinator) Run() (result Result, err error) {
 			return result, err
 		}
 		if err = c.checkPlans(result.Blocked); err == nil && len(result.Blocked) > 0 {
-			err = c.stopVoters(result.Blocked)
+			result.HasSentFences, err = true, c.stopVoters(result.Blocked)
 		}
 		c.ReportPlans(result.Blocked)
 		if err == nil && len(result.Blocked) > 0 {

@@ -57,3 +57,28 @@ func TestNoFenceIsSentToAnOlderReleaseOrANewerMembership(t *testing.T) {
 	require.ErrorIs(t, runCoordinator(t, &blockedNodes{}, AcceptDataLoss), ErrOldRelease)
 	require.ErrorContains(t, runCoordinator(t, &blockedNodes{configurationRank: 2}, AcceptDataLoss), "membership has changed")
 }
+
+// unfencedNodes does not answer StopVoters, like a node whose disk is full.
+type unfencedNodes struct{ blockedNodes }
+
+func (n *unfencedNodes) ListCopies() map[topology.NodeID][]Copy {
+	copies := n.blockedNodes.ListCopies()
+	for id := topology.NodeID(3); id <= 5; id++ {
+		copies[id] = nil
+	}
+	return copies
+}
+
+func (*unfencedNodes) StopVoters([]Fence) map[topology.NodeID][]Copy { return nil }
+
+func TestFailedRunReportsWhetherItHasSentFences(t *testing.T) {
+	for mode, expected := range map[Mode]bool{ReportOnly: false, AcceptDataLoss: true} {
+		coordinator := Coordinator{
+			Nodes: &unfencedNodes{blockedNodes{configurationRank: 1}}, Cluster: newSurvey(t).cluster, LeasePeriod: 2 * time.Second, Mode: mode,
+			DrawNonce: func() uint64 { return 1 }, ReportProgress: func(Progress) {}, ReportPlans: func([]Plan) {},
+		}
+		result, err := coordinator.Run()
+		require.Error(t, err)
+		require.Equal(t, expected, result.HasSentFences, "error: %v", err)
+	}
+}

@@ -126,6 +126,24 @@ type limitedLog struct {
 	storage.Log
 	monitor    *capacityMonitor
 	measuredAt time.Time
+	// pausedBytes were appended in the current pause.
+	pausedBytes int64
+}
+
+// admitDuringPause lets the log take a part of the space that a pause leaves. A paused voter takes no entries, but the
+// others need its answers to recover (rule R6), and each follows a small append.
+func (l *limitedLog) admitDuringPause(updates []storage.LogUpdate, entryBytes int) bool {
+	const updateOverheadBytes, minAvailableBytes = 64, 1 << 20
+	usage := l.monitor.measureUsage()
+	if rating := l.monitor.limits.RateUsage(usage); rating.Level < capacity.Critical || rating.Resource != capacity.Disk {
+		return false
+	}
+	l.pausedBytes += int64(entryBytes)
+	for index := range updates {
+		l.pausedBytes += int64(len(updates[index].Metadata)) + updateOverheadBytes
+	}
+	// A pause begins at an eighth of the reserve, and garbage collection needs a sixteenth.
+	return l.pausedBytes <= l.monitor.limits.GetDiskReserveBytes()/32 && usage.AvailableDiskBytes >= minAvailableBytes
 }
 
 func (l *limitedLog) Append(updates []storage.LogUpdate) error {
@@ -137,9 +155,11 @@ func (l *limitedLog) Append(updates []storage.LogUpdate) error {
 	}
 	if byteCount >= smallWriteBytes || time.Since(l.measuredAt) > measurementLifetime {
 		l.monitor.pendingLogBytes.Store(int64(byteCount))
-		l.monitor.waitForCapacity(nil, capacity.Disk)
+		if !l.admitDuringPause(updates, byteCount) {
+			l.monitor.waitForCapacity(nil, capacity.Disk)
+			l.measuredAt, l.pausedBytes = time.Now(), 0
+		}
 		l.monitor.pendingLogBytes.Store(0)
-		l.measuredAt = time.Now()
 	}
 	startedAt := time.Now()
 	err := l.Log.Append(updates)

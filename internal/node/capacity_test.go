@@ -78,3 +78,27 @@ func TestWriteWaitsAfterAnotherProcessFillsDisk(t *testing.T) {
 		require.ErrorIs(t, err, syscall.ENOSPC)
 	})
 }
+
+// The other voters need the answers of a paused one after a reboot, and each follows a small append.
+func TestPausedLogTakesLimitedSmallAppends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var availableBytes atomic.Int64
+		monitor := &capacityMonitor{
+			limits: capacity.Limits{MemoryBytes: 512 << 20, DiskBytes: 1 << 30, FileCount: 1024}, stopped: make(chan struct{}),
+			getStoreUsage: func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: availableBytes.Load()} },
+		}
+		log := &limitedLog{Log: memory.NewLog(), monitor: monitor}
+		for range 2 { // Each pause has its own limit.
+			time.Sleep(time.Second)
+			availableBytes.Store(5 << 20)
+			require.True(t, monitor.isPaused())
+			time.AfterFunc(time.Minute, func() { availableBytes.Store(64 << 20) })
+			appendCount := 0
+			for startedAt := time.Now(); time.Since(startedAt) == 0; appendCount++ {
+				require.Less(t, appendCount, 4<<10+1)
+				require.NoError(t, log.Append([]storage.LogUpdate{{Metadata: make([]byte, 1<<10)}}))
+			}
+			require.Greater(t, appendCount, 3<<10)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/capacity"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
@@ -87,7 +88,9 @@ func (v *voter) advanceRecovery() {
 		v.evaluateRound()
 	default:
 		r.raiseReleasedIndex(v.log.Base.Index)
-		if r.hasDurablePosition(v.log.Base) {
+		// On a full disk the entries would block the log, and so the answers that other voters need.
+		isDiskFull := e.isStoragePaused && e.exhaustedResource&^capacity.NearPauseFlag == capacity.Disk
+		if r.hasDurablePosition(v.log.Base) && !isDiskFull {
 			v.writeRecoveredLog()
 		}
 	}
