@@ -28,6 +28,8 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Forwarded `MSET`s of 6 MB at round trips of 260 ms take up to 3 s, and once ended `UNCERTAIN` in 3 of 8 tries.
 - Seen in one run each, all refusals: 747 of 70,000 reads of 60,000 bytes through the proxy on busy CPUs; 6 to 16 writes of a bulk load of 1 MiB values.
 - In one run each: a restored voter took 86 s to recover at 3 Mbit/s, with 69 failures at untouched nodes; a non-voter received 34 MB after one `MSET` of 8 MB; a `ONCE` key that holds an error line of 20 KB gave `UNCERTAIN` through the proxy.
+- `cp -a` of a running voter missed `stamp.new` in 3 of 3,015 runs (reproduced; the documented copies are of a stopped node or atomic). A new inode needs a name that appears or disappears.
+- By reading, a second reader's error can stop a node before the store has written its damage report. The next start then meets the damage again.
 - A burst to a stopped range may fill its leader's commit window for other ranges.
 - Raising `lease_period` to a minute 2 s after the voters' start stopped writes for 6 s (2 of 2). By reading, that is the safety wait of R9 and R11 after a start.
 - Before `upgrade finish`, with half of the ranges down, a paused TLS node took 2.9 s to serve again, against 0.1 s at 15a9483 (one run).
@@ -42,4 +44,4 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - The simulator does not check the confirmation of users. Only scripted scenarios trip its check of usable copies when a guard is removed; 400 random seeds do not.
 - With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483. `TestLargeStoreReplaysItsHints` does not.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
-- Restore detection by preallocation is untested on XFS, Btrfs and ZFS, and after a real power loss.
+- Restore detection by preallocation is untested on ZFS and network file systems. No Go test covers its flag against `xfs_fsr`.
