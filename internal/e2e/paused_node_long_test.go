@@ -56,7 +56,9 @@ func TestAddedNodeEndsPauseOfVoter(t *testing.T) {
 				arguments = append(arguments, fmt.Sprintf("{%d}%d", batchCount, index), "frozen")
 			}
 			batchCount++
-			group.Go(func() error { return admin.WaitUntil(ctx, func() error { return client.MSet(ctx, arguments...).Err() }) })
+			group.Go(func() error {
+				return admin.WaitUntil(ctx, func() error { return client.MSet(ctx, arguments...).Err() })
+			})
 		}
 		require.NoError(t, group.Wait())
 	}
