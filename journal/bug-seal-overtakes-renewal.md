@@ -12,7 +12,7 @@
 
 **Cost.** At an overloaded leader a seal can be late, and reads of the expiring keys then wait. Not measured.
 
-## Renewals that a fault delays
+## Renewals that a fault delays (`renewal-at-failed-leader`, not fixed)
 
 In an independent tester's (a model's) runs with faults, 8 of 2,912 renewals that were sent in time found no key. Those records are gone, so the case was rebuilt in the simulator:
 `PERSIST` 1.1 to 2 s before the deadline, at round trips of 100 and 300 ms, 60 runs for each row.
@@ -29,4 +29,4 @@ Each of those reached the leader that evaluated it less than 1 s before the dead
 It cannot count from the arrival at one that then fails: the other voters have the same state as without the renewal, and must let the key expire.
 Refusing every resent write that finds an expired key would give the client nothing, and would fail writes at nodes that the fault has not touched. It was not built.
 
-**Test.** `TestDelayedRenewalFindsNoKeyOnlyAfterTheDeadline`.
+**Tests.** `TestDelayedRenewalFindsNoKeyOnlyAfterTheDeadline`, and `TestRenewalAtLeaderThatIsCutOffFindsItsKey`, which is expected to fail.

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/knownissue"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
 )
@@ -18,9 +20,7 @@ func TestDelayedRenewalFindsNoKeyOnlyAfterTheDeadline(t *testing.T) {
 		origin      topology.NodeID
 		injectFault func(*simulation)
 	}{
-		"leader is cut off": {1, func(s *simulation) {
-			s.addLinkFault(faultDuration, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == 1 || to.id == 1 }})
-		}},
+		"leader is cut off":  {1, func(s *simulation) { s.cutOffLeader(faultDuration) }},
 		"request is stalled": {4, func(s *simulation) { s.stallMessages(faultDuration, nodeIDs{4}, allNodes, transport.RequestChannel) }},
 	} {
 		replyCounts := map[string]int{}
@@ -39,4 +39,20 @@ func TestDelayedRenewalFindsNoKeyOnlyAfterTheDeadline(t *testing.T) {
 		require.Positive(t, replyCounts[formatInteger(0)], name)
 		require.Positive(t, replyCounts[formatInteger(1)], name)
 	}
+}
+
+func (s *simulation) cutOffLeader(duration time.Duration) {
+	s.addLinkFault(duration, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == 1 || to.id == 1 }})
+}
+
+func TestRenewalAtLeaderThatIsCutOffFindsItsKey(t *testing.T) {
+	t.Parallel()
+	var renewal *operation
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+		s.runFor(s.setExpiringKey() - s.now - 1100*time.Millisecond)
+		s.cutOffLeader(1200 * time.Millisecond)
+		renewal = s.startTemplate(1, "PERSIST key")
+		s.runUntil(func() bool { return renewal.outcome != pending })
+	})
+	assert.NotEqual(knownissue.ExpectFailure(t, "renewal-at-failed-leader"), formatInteger(0), renewal.reply)
 }
