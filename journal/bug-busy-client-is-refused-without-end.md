@@ -6,9 +6,10 @@
 
 **Cause.** A [queued `MOVED`](bug-redirection-reorders-writes.md) becomes a refusal unless another command for a moved slot follows within 150 ms. A refusal makes no library reload its map, and the node kept no record of it.
 
-**Fix.** After one such refusal under a slot map, the node serves the connection's commands. It queues another `MOVED` only after 5 s of commands for moved slots that were under 150 ms apart.
+**Fix.** After one such refusal under a slot map, the node serves the connection's commands.
+A first fix tried again after 5 s of frequent commands for moved slots. The next tester (a model) showed that a task that awaits each write is frequent but never confirms, so 8 of its 599 writes failed.
 An unconfirmed `MOVED` would bring the reordering back.
 
 **Test.** `TestBusyConnectionIsServedAfterUnconfirmedRedirection`. In the tester's script, one of the 20 freezes now fails, as it did with `MOVED` before the regression.
 
-**Cost.** Such a client keeps its old map until it sends a command for a moved slot at an idle connection, or polls the map. Its node serves or forwards those commands meanwhile.
+**Cost.** Such a client keeps its old map until it sends a command for a moved slot at an idle connection, slots move again, or it polls the map. Its node serves or forwards those commands meanwhile.

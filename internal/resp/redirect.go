@@ -37,8 +37,6 @@ type routingState struct {
 	queued    *queuedRedirection
 	// unconfirmedMap is that of the last queuedRedirection that became a refusal.
 	unconfirmedMap *SlotMap
-	// lastMovedAt is the time of the last command for a moved slot.
-	lastMovedAt time.Time
 }
 
 // redirectCommand returns MOVED if a cluster client should reload its slot map.

@@ -24,17 +24,13 @@ type queuedRedirection struct {
 	timer   *time.Timer
 }
 
-// recordMovedCommand reports whether the client would probably confirm a queuedRedirection. A refusal makes no library
-// reload its map, so after one the client is served until it has sent such commands often enough for redirectPeriod.
+// recordMovedCommand reports whether the client may confirm a queuedRedirection. A refusal makes no library reload its
+// map, so a connection gets at most one for each map.
 func (r *routingState) recordMovedCommand(slotMap *SlotMap, now time.Time) (mayConfirm bool) {
-	wasRefused := r.unconfirmedMap != nil && hasSameServingNodes(r.unconfirmedMap, slotMap)
-	if r.busySince.IsZero() || wasRefused && now.Sub(r.lastMovedAt) >= redirectConfirmationTimeout {
+	if r.busySince.IsZero() {
 		r.busySince = now
 	}
-	if r.lastMovedAt = now; wasRefused {
-		return now.Sub(r.busySince) >= redirectPeriod
-	}
-	return now.Sub(r.busySince) >= minBusyDuration
+	return now.Sub(r.busySince) >= minBusyDuration && (r.unconfirmedMap == nil || !hasSameServingNodes(r.unconfirmedMap, slotMap))
 }
 
 func hasSameServingNodes(left, right *SlotMap) bool {
@@ -63,7 +59,7 @@ func (c *connection) confirmRedirection(key []byte) {
 		switch {
 		case p.redirection == nil: // The client got no MOVED, so it resends nothing for the slot.
 			delete(c.routing.redirectedAt, queued.slot)
-			c.routing.queued, c.routing.unconfirmedMap, c.routing.busySince = nil, queued.slotMap, time.Time{}
+			c.routing.queued, c.routing.unconfirmedMap = nil, queued.slotMap
 		case hasOldMap && queued.timer != nil:
 			queued.timer.Stop()
 			queued.pending.parts[0].reply, p.redirection, c.routing.queued = queued.movedReply, nil, nil

@@ -216,38 +216,34 @@ func TestConnectionWithQueuedRedirectionCloses(t *testing.T) {
 	site.closeClients(t, client)
 }
 
-// A refusal makes no library reload its map, so a client that rarely uses a moved slot would get one each time.
+// A refusal makes no library reload its map, so a client that rarely uses a moved slot, or awaits each such write,
+// would get one each time.
 func TestBusyConnectionIsServedAfterUnconfirmedRedirection(t *testing.T) {
-	for _, hasFurtherMove := range []bool{false, true} {
-		site, client, completeWrites := queueRedirection(t)
-		completeWrites()
-		client.expectReplies("-TRYAGAIN_PIPELINED...", "nil")
-		site.holdRequests()
-		var unfinished []submission
-		expectServedWrites := func(count int, interval time.Duration) {
-			for range count {
-				site.advanceClock(interval)
-				client.sendCommands(fmt.Sprintf("SET {foo}%d 1", len(unfinished)))
-				unfinished = append(unfinished, site.takeRequests(t, 1)...)
-			}
+	site, client, completeWrites := queueRedirection(t)
+	completeWrites()
+	client.expectReplies("-TRYAGAIN_PIPELINED...", "nil")
+	site.holdRequests()
+	var unfinished []submission
+	expectServedWrites := func(count int, interval time.Duration) {
+		for range count {
+			site.advanceClock(interval)
+			client.sendCommands(fmt.Sprintf("SET {foo}%d 1", len(unfinished)))
+			unfinished = append(unfinished, site.takeRequests(t, 1)...)
 		}
-		expectServedWrites(1, 0) // This is within redirectInterval, and makes the connection busy.
-		expectServedWrites(20, 2*time.Second)
-		if hasFurtherMove {
-			site.claimRanges(nodeIDs{1, 2})
-			site.servers[0].UpdateSlotMap()
-			site.advanceClock(busyRedirectInterval * 2)
-		} else { // A client that has become frequent will confirm.
-			expectServedWrites(49, redirectPeriod/50)
-			site.advanceClock(redirectPeriod / 50)
-		}
-		waitForTimer := site.holdTimers(t)
-		client.sendCommands("SET card frozen", "GET {foo}other")
-		waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 2 })
-		site.completeRequests(unfinished...)
-		client.expectReplies(slices.Repeat([]string{"+OK"}, len(unfinished))...)
-		waitForTimer()
-		client.sendCommands("GET foo")
-		client.expectReplies("-MOVED...", "nil")
 	}
+	expectServedWrites(1, 0) // This is within redirectInterval, and makes the connection busy.
+	expectServedWrites(20, 2*time.Second)
+	expectServedWrites(200, redirectConfirmationTimeout/2)
+
+	site.claimRanges(nodeIDs{1, 2}) // A further move allows another attempt.
+	site.servers[0].UpdateSlotMap()
+	site.advanceClock(busyRedirectInterval * 2)
+	waitForTimer := site.holdTimers(t)
+	client.sendCommands("SET card frozen", "GET {foo}other")
+	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 2 })
+	site.completeRequests(unfinished...)
+	client.expectReplies(slices.Repeat([]string{"+OK"}, len(unfinished))...)
+	waitForTimer()
+	client.sendCommands("GET foo")
+	client.expectReplies("-MOVED...", "nil")
 }
