@@ -13,6 +13,8 @@ Copying every key again would not repair the backup: in format version 1 a time 
 
 **Cost.** One more listing for each run, and one each hour; not measured. A damaged location gets no further changes until the file is back.
 
+A tester of the fix noted that a stalled listing could delay the stop of `--follow` by minutes. The last check now ends 25 s after the signal, with a warning (`TestStalledListingDoesNotDelayStopOfFollower`).
+
 ## A copy during `--follow`
 
 On real processes, a copy that took `manifest` last lacked a file, and `restore` and `verify` refused it with status 1. One that took `manifest` first was intact, so the manual now gives that order.

@@ -24,8 +24,9 @@ const (
 )
 
 var (
-	errFenced   = errors.New("a later run has taken over the backup")
-	errFinished = errors.New("the read has reached its target")
+	errFenced      = errors.New("a later run has taken over the backup")
+	errStopTimeout = errors.New("stopped before the backup had caught up")
+	errFinished    = errors.New("the read has reached its target")
 )
 
 // Cluster is the part of changestream.Client that this package uses.
@@ -77,12 +78,21 @@ func (j *CreateJob) Run(ctx context.Context) (Summary, error) {
 			}
 		case err != nil:
 			return Summary{}, cmp.Or(context.Cause(ctx), err)
-		case j.Follows: // stopTimeout does not apply to the listing, which grows with the backup.
-			return loadSummary(context.WithoutCancel(ctx), j.Store)
 		default:
-			return loadSummary(ctx, j.Store)
+			return j.loadCheckedSummary(ctx)
 		}
 	}
+}
+
+// loadCheckedSummary follows the last commit. The listing grows with the backup, so stopTimeout may end it without a failure.
+func (j *CreateJob) loadCheckedSummary(ctx context.Context) (Summary, error) {
+	c, err := openCheckedCatalog(ctx, j.Store)
+	if c != nil && err != nil && !errors.Is(err, ErrDamaged) && errors.Is(context.Cause(ctx), errStopTimeout) {
+		j.ReportWarning(fmt.Sprintf("every write is committed, but the check for missing files did not end within %v of the signal; run backup verify", stopTimeout))
+	} else if err != nil {
+		return Summary{}, err
+	}
+	return c.buildSummary(), nil
 }
 
 // deferCancellation turns the end of parent into a target time. The result ends stopTimeout later.
@@ -90,7 +100,7 @@ func (j *CreateJob) deferCancellation(parent context.Context) (context.Context, 
 	j.targetTime.Store(math.MaxInt64)
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(parent))
 	stop := context.AfterFunc(parent, func() {
-		time.AfterFunc(stopTimeout, func() { cancel(errors.New("stopped before the backup had caught up")) })
+		time.AfterFunc(stopTimeout, func() { cancel(errStopTimeout) })
 		if err := j.setTargetToPresent(ctx); err != nil {
 			cancel(err)
 		}

@@ -46,7 +46,7 @@ func (c *catalog) checkFilesExist(ctx context.Context, listedNames []string) err
 	return nil
 }
 
-// openCheckedCatalog returns the catalog only if each of its files exists.
+// openCheckedCatalog fails unless each file of the catalog exists. It returns the catalog if that could be read.
 func openCheckedCatalog(ctx context.Context, store objectstore.Store) (*catalog, error) {
 	c, err := openCatalog(ctx, store)
 	if err != nil {
@@ -54,7 +54,7 @@ func openCheckedCatalog(ctx context.Context, store objectstore.Store) (*catalog,
 	}
 	names, err := store.ListObjects(ctx)
 	if err != nil {
-		return nil, err
+		return c, err
 	}
 	return c, c.checkFilesExist(ctx, names)
 }

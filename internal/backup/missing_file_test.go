@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,4 +126,37 @@ func TestCopyWithoutOneFileRestoresExactlyOrIsRefused(t *testing.T) {
 	}
 	require.Positive(t, restoredCount)
 	require.Positive(t, refusedCount)
+}
+
+// stalledListingStore answers only its first listing in time.
+type stalledListingStore struct {
+	objectstore.Store
+	listingCount atomic.Int64
+}
+
+func (s *stalledListingStore) ListObjects(ctx context.Context) ([]string, error) {
+	if s.listingCount.Add(1) > 1 {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(2 * time.Minute):
+		}
+	}
+	return s.Store.ListObjects(ctx)
+}
+
+func TestStalledListingDoesNotDelayStopOfFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var warnings []string
+		job := &CreateJob{Cluster: idleCluster{newModelCluster(1)}, Store: &stalledListingStore{Store: newMemoryStore()}, Follows: true,
+			ReportWarning: func(message string) { warnings = append(warnings, message) }}
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		stoppedAt := time.Now()
+		summary, err := job.Run(ctx)
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(stoppedAt), stopTimeout)
+		require.Len(t, summary.Intervals, 1)
+		require.Len(t, warnings, 1)
+	})
 }

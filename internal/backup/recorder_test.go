@@ -59,7 +59,7 @@ func TestSnapshotSupersedesEarlierChangeOfSameCommit(t *testing.T) {
 	run.sendSnapshot("third", 30)
 	require.NoError(t, run.commitUpTo(30))
 	requireLatestValue(t, store, "third")
-	summary, err := loadSummary(t.Context(), store)
+	summary, err := (&CreateJob{Store: store}).loadCheckedSummary(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, 3, summary.FileCount)
 }

@@ -39,14 +39,6 @@ func (c *catalog) buildSummary() Summary {
 	return summary
 }
 
-func loadSummary(ctx context.Context, store objectstore.Store) (Summary, error) {
-	c, err := openCheckedCatalog(ctx, store)
-	if err != nil {
-		return Summary{}, err
-	}
-	return c.buildSummary(), nil
-}
-
 // Verification describes an intact backup.
 type Verification struct {
 	Summary
