@@ -12,3 +12,6 @@ because a voter fetches a discarded range again to learn of its removal. The tes
 **Tests.** `TestAddedNodeEndsPauseOfVoter` (tag `long`), `TestPausedNodeDelaysChangeOnlyIfRequiredOrInQuorum`.
 
 **Cost.** The node stays paused for up to 10 s after the change, or several times that if it is far behind. A voter copies some ranges that it then drops.
+
+**At another site** (one run each on real processes, with three voters). `node add` at a non-voter site ends. At another voter site it waits, because a swap of voters needs every voter (R7); reads and deletes continued, and `node abort` worked.
+The command said that the paused voter did not answer, and advised starting it. It now names the pause: `TestChangeNamesPauseOfVoterThatItWaitsFor`.

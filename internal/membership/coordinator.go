@@ -234,6 +234,7 @@ func (r *Record) endChange(failure string) *Record {
 // nothing unless it is required or completes a quorum: it catches up by itself when it returns. A paused node with moving ranges counts as such a node.
 func (r *Record) MeasureProgress(statuses Statuses) Progress {
 	progress := Progress{Version: r.Cluster.Version, Step: r.Change.Step}
+	answers := statuses
 	statuses = maps.Clone(statuses)
 	maps.DeleteFunc(statuses, func(id topology.NodeID, state *status.Node) bool {
 		// A paused node cannot store the end of its voter role before a later step takes ranges from it.
@@ -251,8 +252,12 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 	}
 	if err := checkQuorums(r.Cluster, 0, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
 		progress.WaitingFor = append(progress.WaitingFor, err.Error())
-	} else if name := r.findSilentVoter(statuses); name != "" && len(progress.WaitingFor) > 0 && r.Change.Step == topology.StepSwitch {
-		progress.WaitingFor = slices.Insert(progress.WaitingFor, 0, "voter "+name+" does not answer, so its ranges keep their old voters; start or replace it")
+	} else if voter := r.findSilentVoter(statuses); voter != nil && len(progress.WaitingFor) > 0 && r.Change.Step == topology.StepSwitch {
+		reason := " does not answer, so its ranges keep their old voters; start or replace it"
+		if answers[voter.ID] != nil {
+			reason = " has paused its storage, so its ranges keep their old voters; free its capacity or replace it"
+		}
+		progress.WaitingFor = slices.Insert(progress.WaitingFor, 0, "voter "+voter.Name+reason)
 	}
 	if r.isNextSoleVoterUnknown(statuses) {
 		progress.WaitingFor = append(progress.WaitingFor, "no non-voter site knows the next sole voter, so a later leasekv recover could miss it; start a node at one of them")
@@ -262,15 +267,15 @@ func (r *Record) MeasureProgress(statuses Statuses) Progress {
 
 // findSilentVoter returns a voter that does not answer, in a range whose voters change. Such a range does not give
 // up a working voter.
-func (r *Record) findSilentVoter(statuses Statuses) (name string) {
+func (r *Record) findSilentVoter(statuses Statuses) *topology.Node {
 	for index := range r.Cluster.RangeCount {
 		voters := r.Cluster.GetVoters(topology.RangeID(index))
 		if silentIndex := slices.IndexFunc(voters, func(id topology.NodeID) bool { return statuses[id] == nil }); silentIndex >= 0 &&
 			!slices.Equal(voters, r.Change.Origin.GetVoters(topology.RangeID(index))) {
-			return r.Cluster.GetNode(voters[silentIndex]).Name
+			return r.Cluster.GetNode(voters[silentIndex])
 		}
 	}
-	return ""
+	return nil
 }
 
 func describeDelay(state *status.Node, expected topology.ConfigurationID, isRequired bool) string {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,25 @@ func TestPausedNodeDelaysChangeOnlyIfRequiredOrInQuorum(t *testing.T) {
 	require.NotEmpty(t, listDelays(status.StoragePaused, voters[:len(voters)/2+1]...))
 	record.Change.RequiredNodes = voters[:1]
 	require.NotEmpty(t, listDelays(status.StoragePaused, voters[0]))
+}
+
+func TestChangeNamesPauseOfVoterThatItWaitsFor(t *testing.T) {
+	record := newFakeNodes(t, 0).getRecord()
+	voters := record.Cluster.GetVoters(0)
+	sites := slices.Clone(record.Cluster.Sites)
+	for index := range sites {
+		sites[index].IsVoter = sites[index].Name == record.Cluster.GetNode(voters[0]).Site
+	}
+	origin, err := topology.NewCluster(record.Cluster.RangeCount, record.Cluster.CopiesPerSite, sites, record.Cluster.Nodes)
+	require.NoError(t, err)
+	record.Change = &Change{Origin: origin, Target: record.Cluster, Step: topology.StepSwitch}
+	statuses := Statuses{}
+	for _, node := range record.Cluster.Nodes {
+		statuses[node.ID] = &status.Node{ConfigurationID: record.Cluster.GetID()}
+		statuses[node.ID].MovingRangeCount = 4
+	}
+	statuses[voters[0]].Shortage = &status.Problem{Kind: status.StoragePaused}
+	require.Contains(t, record.MeasureProgress(statuses).WaitingFor[0], "has paused its storage")
+	delete(statuses, voters[0])
+	require.Contains(t, record.MeasureProgress(statuses).WaitingFor[0], "does not answer")
 }
