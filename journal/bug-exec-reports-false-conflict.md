@@ -13,16 +13,15 @@ Both are requests that every release knows.
 
 **Cost.** One global write without effect every 15 s for each connection that keeps such a watch.
 
-## A watch that cannot be renewed
+## A watch that cannot be renewed (not fixed)
 
 In a partition no renewal succeeds. In one execution the other side sets and deletes the watched key, and in another a different key. After the purge the stores are equal,
 and `EXEC` must not run in the first. Keeping tombstones for an unreachable node would fill the index.
 
-**Fix.** Nil claims a conflict, so `EXECABORT` with the cause replaces it once the last renewal is 45 s old, unless an earlier renewal has found the conflict.
+**Tried: `EXECABORT` in place of nil** once the last renewal was 45 s old. An independent tester (a model) showed that real conflicts then got that error after a partition of 47 s, where the released documents promise nil. It was undone.
+The first execution must get nil, and the second has the same state, so no other reply is possible for it.
 
-**Tests.** `TestOnlyProvenConflictOfOldWatchReturnsNil`, `TestRenewalsDecideWhetherNilProvesAConflict`.
-
-**Cost.** A real conflict that no renewal has found by then also gets that error, as does any refusal of a transaction with watches.
+**Test.** `TestPurgedDeletionOfOtherKeyAbortsNoTransaction`, which is expected to fail.
 
 ## A failed `WATCH` on a pooled connection (not fixed)
 

@@ -98,9 +98,6 @@ type Options struct {
 	// WatchRenewalInterval is the time between renewals of a watch of an absent key. It defaults to 15 s, well below
 	// the store's shortest retention of tombstones.
 	WatchRenewalInterval time.Duration
-	// MaxWatchAge is the time without a renewal from which a purged tombstone of another key may fail a watch of an absent
-	// key. It defaults to 45 s, just below that retention.
-	MaxWatchAge time.Duration
 	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
 	WriteTimeout time.Duration
 	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
@@ -153,7 +150,6 @@ func NewServer(backend Backend, options Options) *Server {
 	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
 	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)
 	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
-	options.MaxWatchAge = cmp.Or(options.MaxWatchAge, 45*time.Second)
 	server := &Server{
 		handshakes:  newHandshakeLimiter(),
 		backend:     backend,

@@ -3,7 +3,6 @@ package resp
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
@@ -111,7 +110,6 @@ func (c *connection) handleExec([][]byte) error {
 	if err := c.authorizeTransaction(); err != nil {
 		return err
 	}
-	verifiedAt := c.watchSet.renewer.getVerificationTime() // First, since a renewal may replace the watches.
 	request, err := command.ParseTransaction(c.protocol, c.watchSet.renewer.getWatches(), c.transaction.commands)
 	switch {
 	case err != nil:
@@ -124,13 +122,7 @@ func (c *connection) handleExec([][]byte) error {
 		if reply := c.evaluateLocally(request); reply != nil {
 			c.output = append(c.output, reply...)
 		} else if len(c.watchSet.watches) > 0 {
-			conflictReply := command.AppendNullArray(nil, c.protocol)
-			c.submitRequests(func(parts [][]byte) []byte {
-				if bytes.Equal(parts[0], conflictReply) && !c.server.isWatchRecent(verifiedAt) {
-					return command.AppendError(nil, errWatchTooOld)
-				}
-				return convertRefusalToAbort(parts)
-			}, request)
+			c.submitRequests(convertRefusalToAbort, request)
 		} else {
 			c.submitRequests(nil, request)
 		}
@@ -165,7 +157,7 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 		c.abortTransaction()
 		return command.Error("ERR WATCH inside MULTI is not allowed")
 	}
-	keys, requestedAt := arguments[1:], time.Now()
+	keys := arguments[1:]
 	request, err := command.Parse(c.protocol, arguments)
 	if count := len(c.watchSet.watches) + len(keys); err == nil && count > command.MaxKeyCount {
 		err = command.NewLimitError("count of watched keys", count, command.MaxKeyCount)
@@ -195,7 +187,7 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 		if !slices.ContainsFunc(c.watchSet.watches, func(watch command.Watch) bool { return bytes.Equal(watch.Key, key) }) {
 			added.Key = bytes.Clone(key)
 			c.watchSet.watches = append(c.watchSet.watches, added)
-			c.watchSet.renewer.addWatch(added, requestedAt)
+			c.watchSet.renewer.addWatch(added)
 			c.watchSet.memorySize += len(key) + argumentOverhead
 			c.server.memory.addUsage(len(key) + argumentOverhead)
 		}

@@ -19,24 +19,6 @@ type watchRenewer struct {
 	// watches only grows until stopRenewals. Its elements are never modified in place.
 	watches []command.Watch
 	timer   *time.Timer
-	// verifiedAt precedes the reads of the absent keys' versions. It is zero without such a key, and after a proven conflict.
-	verifiedAt time.Time
-}
-
-const errWatchTooOld command.Error = abortPrefix + "the watch of an absent key was not renewed in time, so its key may have changed"
-
-// isWatchRecent reports whether every tombstone since verifiedAt still exists, so that only a conflict can fail the watches.
-func (s *Server) isWatchRecent(verifiedAt time.Time) bool {
-	return verifiedAt.IsZero() || time.Since(verifiedAt) < s.options.MaxWatchAge
-}
-
-func (r *watchRenewer) getVerificationTime() time.Time {
-	if r == nil {
-		return time.Time{}
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.verifiedAt
 }
 
 func isAbsentKeyWatch(watch command.Watch) bool { return watch.Digest == 0 }
@@ -50,11 +32,11 @@ func (r *watchRenewer) getWatches() []command.Watch {
 	return r.watches
 }
 
-func (r *watchRenewer) addWatch(watch command.Watch, requestedAt time.Time) {
+func (r *watchRenewer) addWatch(watch command.Watch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.watches = append(r.watches, watch); r.timer == nil && isAbsentKeyWatch(watch) {
-		r.timer, r.verifiedAt = time.AfterFunc(r.server.options.WatchRenewalInterval, r.renewWatches), requestedAt
+		r.timer = time.AfterFunc(r.server.options.WatchRenewalInterval, r.renewWatches)
 	}
 }
 
@@ -73,7 +55,7 @@ func (r *watchRenewer) stopRenewals() {
 // renewWatches reads new watches before it checks the old ones at the leader, so no write falls between the two.
 func (r *watchRenewer) renewWatches() {
 	const protocol = 2
-	startedAt, previous, arguments := time.Now(), r.getWatches(), [][]byte{[]byte("watch")}
+	previous, arguments := r.getWatches(), [][]byte{[]byte("watch")}
 	for _, watch := range previous {
 		arguments = append(arguments, watch.Key)
 	}
@@ -90,13 +72,10 @@ func (r *watchRenewer) renewWatches() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.watches == nil || bytes.Equal(checkReply, command.AppendNullArray(nil, protocol)) {
-		if r.server.isWatchRecent(r.verifiedAt) {
-			r.verifiedAt = time.Time{}
-		}
 		return
 	}
 	if bytes.Equal(checkReply, command.AppendArrayHeader(nil, 0)) {
-		r.watches, r.verifiedAt = slices.Concat(renewed, r.watches[len(renewed):]), startedAt
+		r.watches = slices.Concat(renewed, r.watches[len(renewed):])
 	}
 	r.timer.Reset(r.server.options.WatchRenewalInterval)
 }
