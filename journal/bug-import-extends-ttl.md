@@ -11,6 +11,7 @@
 **Tests.** `TestQueueDelayDoesNotExtendTimeToLive`, `TestKeyPatternsDoNotHideAbsoluteExpiry`.
 
 A tester of that fix showed deadlines 2.1 to 2.8 s late with a source at 8 Mbit/s, because the replies waited behind up to 4 MiB of values.
-`PTTL` now has its own pipeline after the values, at one more round trip for each batch (`TestTransferOfValuesDoesNotExtendTimeToLive`).
+A second `PTTL` after the values now shortens the time, at one more round trip for each batch (`TestTransferOfValuesDoesNotExtendTimeToLive`).
+The first version had only that second one. Another tester showed that a key that was rewritten in between got its old value without a TTL (`TestValueDoesNotGetLongerTimeToLiveOfLaterWrite`).
 
 **Limit.** Without `PEXPIRETIME`, a deadline is still late by up to the latency of that reply and of its write, and a key that expires while it waits counts as loaded.

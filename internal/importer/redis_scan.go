@@ -90,12 +90,11 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 		value    *redis.StringCmd
 		expiry   *redis.Cmd
 	}
-	pipeline, items, replies := s.client.Pipeline(), make([]item, len(keys)), make([]keyReplies, len(keys))
-	// A PTTL reply that waited behind the values would be late by their transfer time.
-	expiryCommand, expiryPipeline := "PTTL", s.client.Pipeline()
+	expiryCommand := "PTTL"
 	if s.hasAbsoluteExpiry {
-		expiryCommand, expiryPipeline = "PEXPIRETIME", pipeline
+		expiryCommand = "PEXPIRETIME"
 	}
+	pipeline, items, replies := s.client.Pipeline(), make([]item, len(keys)), make([]keyReplies, len(keys))
 	for index, key := range keys {
 		items[index].Key = []byte(key)
 		switch length, err := lengths[index].Result(); {
@@ -106,13 +105,10 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 		case length > command.MaxValueSize:
 			items[index].err = newSizeError("value", int(length), command.MaxValueSize)
 		default:
-			replies[index].value, replies[index].expiry = pipeline.Get(ctx, key), expiryPipeline.Do(ctx, expiryCommand, key)
+			replies[index].value, replies[index].expiry = pipeline.Get(ctx, key), pipeline.Do(ctx, expiryCommand, key)
 		}
 	}
 	if err := executePipeline(ctx, pipeline); err != nil {
-		return nil, err
-	}
-	if err := executePipeline(ctx, expiryPipeline); err != nil { // It does nothing for an executed one.
 		return nil, err
 	}
 	for index, reply := range replies {
@@ -129,7 +125,33 @@ func (s *keyScanner) fetchItems(ctx context.Context, keys []string, lengths []*r
 			}
 		}
 	}
-	return items, nil
+	return items, s.refreshTimesToLive(ctx, items)
+}
+
+// refreshTimesToLive asks again, because a PTTL reply that waited behind values is late by their transfer time. It only
+// shortens a time, since the second reply may be of a later value.
+func (s *keyScanner) refreshTimesToLive(ctx context.Context, items []item) error {
+	pipeline, replies := s.client.Pipeline(), make(map[*item]*redis.Cmd)
+	for index := range items {
+		if next := &items[index]; next.ttlMilliseconds != 0 {
+			replies[next] = pipeline.Do(ctx, "PTTL", string(next.Key))
+		}
+	}
+	if err := executePipeline(ctx, pipeline); err != nil {
+		return err
+	}
+	now := time.Now()
+	for next, reply := range replies {
+		switch remaining, err := reply.Int64(); {
+		case err != nil:
+			next.err = err
+		case remaining == replyNoKey:
+			next.Exists = false
+		case remaining >= 0 && remaining < next.ttlMilliseconds-now.Sub(next.ttlReadAt).Milliseconds():
+			next.ttlMilliseconds, next.ttlReadAt = max(remaining, 1), now
+		}
+	}
+	return nil
 }
 
 // executePipeline returns the first error that does not concern a single key.

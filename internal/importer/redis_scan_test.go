@@ -104,3 +104,41 @@ func TestTransferOfValuesDoesNotExtendTimeToLive(t *testing.T) {
 		require.Contains(t, string(operation.AppendCommand(nil, false)), "PX\r\n$4\r\n3000\r\n")
 	})
 }
+
+// rewrittenServer answers PTTL with replyBesideValue in a pipeline that has the GET, and with laterReply in any other.
+type rewrittenServer struct {
+	stubServer
+	replyBesideValue, laterReply int64
+}
+
+func (s rewrittenServer) ProcessPipelineHook(redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(_ context.Context, requests []redis.Cmder) error {
+		reply := s.laterReply
+		for _, request := range requests {
+			if request.Name() == "get" {
+				reply = s.replyBesideValue
+			} else if request.Name() == "pttl" {
+				request.(*redis.Cmd).SetVal(reply)
+			}
+		}
+		return nil
+	}
+}
+
+func TestValueDoesNotGetLongerTimeToLiveOfLaterWrite(t *testing.T) {
+	for server, expected := range map[rewrittenServer]int64{
+		{replyBesideValue: 5000, laterReply: replyNoExpiry}: 5000,
+		{replyBesideValue: 5000, laterReply: 60000}:         5000,
+		{replyBesideValue: replyNoExpiry, laterReply: 5000}: 0,
+	} {
+		client := redis.NewClient(&redis.Options{Network: "unix", Addr: t.TempDir()})
+		client.AddHook(server)
+		synctest.Test(t, func(t *testing.T) {
+			items, err := (&keyScanner{client: client}).fetchItems(t.Context(), []string{"a"}, []*redis.IntCmd{redis.NewIntResult(1, nil)})
+			require.NoError(t, err)
+			require.True(t, items[0].Exists)
+			require.Equal(t, expected, items[0].ttlMilliseconds, "%+v", server)
+		})
+		require.NoError(t, client.Close())
+	}
+}
