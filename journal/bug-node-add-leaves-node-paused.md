@@ -6,8 +6,10 @@
 
 **Cause.** The change waited for the paused voter to store its removal, and takes its ranges only in a later step. The Clear of a moved range was queued behind the write that waited for space.
 
-**Fix.** A change treats a paused node with moving ranges like one that does not answer, unless it gains ranges. The paused node discards its moved ranges ahead of the queue, half of them at a time,
+**Fix.** A change treats a paused node with moving or recovering ranges like one that does not answer, unless it gains ranges. The paused node discards its moved ranges ahead of the queue, half of them at a time,
 because a voter fetches a discarded range again to learn of its removal. The tester's script passed for a voter (3 of 3) and for a non-voter.
+
+A second tester (a model) showed that the first fix missed a paused voter that had rebooted, whose ranges recover instead of moving.
 
 **Tests.** `TestAddedNodeEndsPauseOfVoter` (tag `long`), `TestPausedNodeDelaysChangeOnlyIfRequiredOrInQuorum`.
 

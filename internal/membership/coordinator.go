@@ -231,15 +231,15 @@ func (r *Record) endChange(failure string) *Record {
 }
 
 // MeasureProgress compares the nodes with the record, which has a Change. A node that does not answer delays
-// nothing unless it is required or completes a quorum: it catches up by itself when it returns. A paused node with moving ranges counts as such a node.
+// nothing unless it is required or completes a quorum: it catches up by itself when it returns. A paused node with moving or recovering ranges counts as such a node.
 func (r *Record) MeasureProgress(statuses Statuses) Progress {
 	progress := Progress{Version: r.Cluster.Version, Step: r.Change.Step}
 	answers := statuses
 	statuses = maps.Clone(statuses)
 	maps.DeleteFunc(statuses, func(id topology.NodeID, state *status.Node) bool {
-		// A paused node cannot store the end of its voter role before a later step takes ranges from it.
+		// A paused node cannot store a recovered log or the end of its voter role before a later step takes ranges from it.
 		isPaused := state != nil && state.Shortage != nil && state.Shortage.Kind == status.StoragePaused
-		return isPaused && state.MovingRangeCount > 0 && !slices.Contains(r.Change.RequiredNodes, id)
+		return isPaused && state.MovingRangeCount+state.RecoveringRangeCount > 0 && !slices.Contains(r.Change.RequiredNodes, id)
 	})
 	for _, node := range r.Cluster.Nodes {
 		state, isRequired := statuses[node.ID], slices.Contains(r.Change.RequiredNodes, node.ID)

@@ -11,6 +11,11 @@ import (
 )
 
 func TestPausedNodeDelaysChangeOnlyIfRequiredOrInQuorum(t *testing.T) {
+	checkPausedNodeDelays(t, 4, 0)
+	checkPausedNodeDelays(t, 0, 4)
+}
+
+func checkPausedNodeDelays(t *testing.T, movingCount, recoveringCount int) {
 	f := newFakeNodes(t, 0)
 	record := f.getRecord()
 	record.Change = &Change{Origin: record.Cluster, Target: record.Cluster, Step: topology.StepSwitch}
@@ -21,7 +26,8 @@ func TestPausedNodeDelaysChangeOnlyIfRequiredOrInQuorum(t *testing.T) {
 			statuses[node.ID] = &status.Node{ConfigurationID: record.Cluster.GetID()}
 		}
 		for _, id := range ids {
-			statuses[id].MovingRangeCount, statuses[id].Shortage = 4, &status.Problem{Kind: kind}
+			statuses[id].MovingRangeCount, statuses[id].RecoveringRangeCount = movingCount, recoveringCount
+			statuses[id].Shortage = &status.Problem{Kind: kind}
 		}
 		return record.MeasureProgress(statuses).WaitingFor
 	}
