@@ -166,12 +166,21 @@ func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed [
 			if s.waitUntil(func() bool {
 				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.writes.hasRoom()
 			}) {
+				if time.Since(s.receivedAt) > s.proxy.options.AnswerTimeout {
+					s.abandonment.CheckAfterSilence(s.sleepWithoutMutex)
+				}
 				s.receivedAt = time.Now() // Under backpressure, commands count as unread.
 			}
 			s.executeCommand(arguments)
 		}
 	}
 	return input
+}
+
+func (s *session) sleepWithoutMutex(duration time.Duration) {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	time.Sleep(duration)
 }
 
 // waitUntil stops reading commands until condition holds.

@@ -154,11 +154,15 @@ func (r *replica) abandonWrites() {
 	r.writes = nil
 }
 
+// maxExtensionDelay is how long after its deadline a write can be extended. With clientTimeout it is below a client's 5 s.
+const maxExtensionDelay = time.Second
+
 // extendTimeout adds the request's ExtraTimeout once, and reports whether it did. It does not in an outage: the deadline of
-// the next copy would delay UNCERTAIN, and every reply behind it.
+// the next copy would delay UNCERTAIN, and every reply behind it. Nor does it after a pause, in which the client may have timed out.
 func (op *operation) extendTimeout() bool {
 	r, e := op.replica, op.replica.engine
 	if op.request.ExtraTimeout == 0 || op.isExtended || op.done == nil || op.uncertainReply != nil || op.path != e.self ||
+		e.now.Sub(op.deadline) > maxExtensionDelay ||
 		!r.hasLiveMajority() && !r.mayRegainMajority() && !e.isOverloadRecent() && !e.isLate() {
 		return false
 	}

@@ -62,6 +62,13 @@ func (d *AbandonmentDetector) RecordReply() {
 	}
 }
 
+// CheckAfterSilence follows a reply that took longer than the client's timeout. It calls sleep for the time in which
+// that reply resets a closed connection, whose FIN may be hidden behind unread input.
+func (d *AbandonmentDetector) CheckAfterSilence(sleep func(time.Duration)) {
+	sleep(maxResetDelay)
+	d.isAbandoned = d.isAbandoned || readSocketState(d.Socket).isClosed
+}
+
 // MayBeAbandoned reports whether a write that starts now must be refused.
 func (d *AbandonmentDetector) MayBeAbandoned() bool {
 	now := time.Now()

@@ -197,12 +197,17 @@ func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 	if pending.retryDeadline.IsZero() && p.isBulk() { // The first commands of a bulk load precede its detection.
 		pending.retryDeadline = pending.receivedAt.Add(retryPeriod)
 	}
-	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) ||
-		!time.Now().Before(pending.retryDeadline) || p.isClientDeadlineNear(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
+	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) {
+		return false
+	}
+	// During a stall of the process, the client may have timed out and written the key elsewhere.
+	now := time.Now()
+	if !now.Before(pending.retryDeadline) || p.server.stalls.getResumeTime(now).After(pending.receivedAt) ||
+		p.isClientDeadlineNear(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
 		return false
 	}
 	// The write counts as read again. With only the rest of its time, it would often end as UNCERTAIN.
-	pending.receivedAt = time.Now()
+	pending.receivedAt = now
 	t.isDelayed = true
 	p.delayedWriteCount++
 	time.AfterFunc(retryDelay, func() {

@@ -88,3 +88,33 @@ func TestBulkWriteAtAnIsolatedNodeIsAnsweredInTime(t *testing.T) {
 	})
 	require.Nil(t, result.Violation)
 }
+
+// The client of such a write has timed out, and may have written its key elsewhere.
+func TestBulkWriteIsNotResentAfterAPauseOfItsNode(t *testing.T) {
+	for seed := range uint64(5) {
+		result := runScript(seed, getTraceOutput(), getScenarioSettings(3, 1), func(s *simulation) {
+			s.isHistoryIgnored = true
+			s.waitUntilServing()
+			p := s.getNode(4).process
+			submitIncrement := func(extraTimeout time.Duration) *string {
+				request, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("count")})
+				s.requireNoError(err)
+				request.ExtraTimeout = extraTimeout
+				reply := new(string)
+				p.callEngine(localSource, func() { p.engine.Submit(request, func(encoded []byte, _ bool) { *reply = string(encoded) }) })
+				return reply
+			}
+			s.dropMessages(nodeIDs{4}, allNodes, transport.RequestChannel)
+			abandoned := submitIncrement(10 * time.Second)
+			s.runFor(100 * time.Millisecond)
+			s.pauseProcess(p, 5*time.Second)
+			s.healLinks()
+			s.runFor(20 * time.Second)
+			require.Contains(t, *abandoned, "UNCERTAIN")
+			later := submitIncrement(0)
+			s.runUntil(func() bool { return *later != "" })
+			require.Equal(t, formatInteger(1), *later)
+		})
+		require.Nil(t, result.Violation)
+	}
+}
