@@ -62,8 +62,7 @@ type Admission[Write any] struct {
 	commits      commitWindow
 
 	// These pace the bytes by which entries exceed their requests.
-	excessCredit     Cost
-	excessCommits    commitWindow
+	excess           [2]excessLimiter // By getExcessClass.
 	excessWaitsUntil clock.Instant
 }
 
@@ -71,8 +70,8 @@ func (a *Admission[Write]) updateCredit(now clock.Instant) {
 	if now != a.creditedAt {
 		rate := a.GetRate()
 		earned, maxCredit := Cost(rate*now.Sub(a.creditedAt).Seconds()), Cost(rate*burstDuration.Seconds())
-		a.credit, a.excessCredit = min(a.credit+earned, maxCredit), min(a.excessCredit+earned, maxCredit)
-		a.excessDebt, a.creditedAt = max(a.excessDebt-earned, 0), now
+		a.addExcessCredit(earned, maxCredit)
+		a.credit, a.excessDebt, a.creditedAt = min(a.credit+earned, maxCredit), max(a.excessDebt-earned, 0), now
 	}
 }
 
@@ -199,8 +198,9 @@ func (a *Admission[Write]) HasWaitingWrite() bool { return a.getQueuedCost(Queue
 
 // Update adapts the rate.
 func (a *Admission[Write]) Update(now clock.Instant, feedback Feedback) {
-	a.commits.baseDelay, a.excessCommits.baseDelay = feedback.CommitDelay, feedback.CommitDelay
-	a.commits.advanceTime(now)
-	a.excessCommits.advanceTime(now)
+	for _, window := range [...]*commitWindow{&a.commits, &a.excess[0].commits, &a.excess[1].commits} {
+		window.baseDelay = feedback.CommitDelay
+		window.advanceTime(now)
+	}
 	a.updateRate(now, feedback, float64(a.admittedCost), a.HasQueue())
 }

@@ -35,17 +35,24 @@ func (w *commitWindow) hasRoom(now clock.Instant, maxUsage float64) bool {
 	return usage < maxUsage || usage < burstGain*maxUsage && !w.hasRecentQueue()
 }
 
-// CommitOffsets has the offset of the last Ticket of some writes, and the last result of AdmitExcess for them.
-type CommitOffsets struct{ Request, Excess DeliveryOffset }
+// CommitOffsets has the offset of the last Ticket of some writes, and those that AdmitExcess has set for them.
+type CommitOffsets struct {
+	Request DeliveryOffset
+	excess  [2]DeliveryOffset
+}
 
 // RecordCommit takes the offsets of committed writes.
 func (a *Admission[Write]) RecordCommit(now clock.Instant, offsets CommitOffsets) {
 	a.commits.ConfirmWrites(now, offsets.Request)
-	a.excessCommits.ConfirmWrites(now, offsets.Excess)
+	for class, offset := range offsets.excess {
+		a.excess[class].commits.ConfirmWrites(now, offset)
+	}
 }
 
 // DiscardWrites takes the offsets of writes whose commit this leader will not see.
 func (a *Admission[Write]) DiscardWrites(offsets CommitOffsets) {
 	a.commits.DiscardWrites(offsets.Request)
-	a.excessCommits.DiscardWrites(offsets.Excess)
+	for class, offset := range offsets.excess {
+		a.excess[class].commits.DiscardWrites(offset)
+	}
 }

@@ -13,20 +13,21 @@ func TestExcessWaitsForCreditAndForItsCommit(t *testing.T) {
 	const size = 1 << 20
 	var admission Admission[int]
 	now := clock.Instant(time.Minute)
-	require.True(t, admission.HasRoomForExcess(now, size, true))
-	offset := admission.AdmitExcess(now, size)
-	require.True(t, admission.HasRoomForExcess(now, maxUnchargedExcess, true))
-	require.True(t, admission.hasCredit(now), "requests have their own credit and window")
-
-	now = now.Add(MaxQueueDelay)
-	require.False(t, admission.HasRoomForExcess(now, size, true), "the window is full")
+	var offsets CommitOffsets
+	require.True(t, admission.HasRoomForExcess(now, size, PipelinedExcess))
+	admission.AdmitExcess(now, size, &offsets)
+	require.False(t, admission.HasRoomForExcess(now, size, PipelinedExcess), "the window is full")
 	require.True(t, admission.HasWaitingExcess(now))
-	admission.RecordCommit(now, CommitOffsets{Excess: offset})
-	require.True(t, admission.HasRoomForExcess(now, size, true))
+	require.True(t, admission.HasRoomForExcess(now, maxSmallExcess, PipelinedExcess), "a small excess has its own limits")
+	require.True(t, admission.hasCredit(now), "requests have their own limits")
 
-	admission.RecordCommit(now, CommitOffsets{Excess: admission.AdmitExcess(now, size)})
-	require.False(t, admission.HasRoomForExcess(now, size, true), "the credit is negative")
-	require.True(t, admission.HasRoomForExcess(now, size, false))
+	admittedCount := 1
+	for admission.RecordCommit(now, offsets); admission.HasRoomForExcess(now, size, PipelinedExcess); admittedCount++ {
+		admission.AdmitExcess(now, size, &offsets)
+		admission.RecordCommit(now, offsets)
+	}
+	require.Equal(t, 17, admittedCount, "the credit is 16 MiB")
+	require.True(t, admission.HasRoomForExcess(now, size, UnpipelinedExcess))
 }
 
 func TestExcessEstimateFollowsRecentWrites(t *testing.T) {

@@ -177,8 +177,8 @@ func (e *Engine) getQueuedRequestBytes(p *peer) int64 {
 	return int64(e.options.Network.GetQueuedBytes(p.id, transport.RequestChannel) + len(p.outbox[transport.RequestChannel]))
 }
 
-// hasRoomForLargeReply bounds the queue to target, and the sum of all queues. A peer that takes no replies does not
-// affect one whose queue is short.
+// hasRoomForLargeReply bounds the queue to target, and the sum of all queues. The sum has room for a full queue beside
+// that of a failed peer, and does not affect a queue that is short.
 func (e *Engine) hasRoomForLargeReply(target *peer) bool {
 	queuedBytes := e.getQueuedRequestBytes(target)
 	if queuedBytes <= command.MaxValueSize {
@@ -188,7 +188,7 @@ func (e *Engine) hasRoomForLargeReply(target *peer) bool {
 	for _, p := range e.peerList {
 		totalBytes += e.getQueuedRequestBytes(p)
 	}
-	return queuedBytes <= maxQueuedReplyBytes && totalBytes <= e.options.MemoryBytes/8
+	return queuedBytes <= min(e.options.MemoryBytes/8, maxQueuedReplyBytes) && totalBytes <= e.options.MemoryBytes/4
 }
 
 func (r *replica) receiveForward(from *peer, forward message.Forward, request *command.Request) {

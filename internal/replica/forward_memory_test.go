@@ -85,11 +85,13 @@ func TestRepliesToForwardedReadsStayWithinTheQueueLimit(t *testing.T) {
 
 func TestQueuesOfAllPeersShareTheLimitForLargeReplies(t *testing.T) {
 	const keyCount = 6
-	h := newStalledHolder(t)
-	h.queuedBytes[h.cluster.nodes[1].id] = stalledMemoryBytes / 8
-	origin := h.cluster.nodes[testVoterCount]
-	h.serveReads(origin, 4, keyCount)
-	assert.Equal(t, 1, h.queuedBytes[origin.id]/(keyCount*stalledValueSize), "only a short queue takes a reply")
+	for otherQueueBytes, expectedReplyCount := range map[int]int{stalledMemoryBytes / 8: 4, stalledMemoryBytes / 4: 1} {
+		h := newStalledHolder(t)
+		h.queuedBytes[h.cluster.nodes[1].id] = otherQueueBytes
+		origin := h.cluster.nodes[testVoterCount]
+		h.serveReads(origin, 4, keyCount)
+		assert.Equal(t, expectedReplyCount, h.queuedBytes[origin.id]/(keyCount*stalledValueSize), "beside a queue of %d bytes", otherQueueBytes)
+	}
 }
 
 func TestLocalReadsWithLargeRepliesAreAllAnswered(t *testing.T) {

@@ -38,7 +38,8 @@ type proposal struct {
 	recordBytes int64
 	isLoading   bool
 	// excess is by how many bytes the entry exceeded the request at its last evaluation.
-	excess int
+	excess         int
+	excessPriority policy.ExcessPriority
 	// isRefused marks an accepted proposal whose records have no room, and isDropped one that has left the queue.
 	isRefused, isDropped bool
 }
@@ -187,7 +188,7 @@ func (v *voter) processProposals() {
 		}
 		batch = append(batch, next)
 		offsets.Request = max(offsets.Request, p.ticket.Offset)
-		offsets.Excess = max(offsets.Excess, e.admission.AdmitExcess(e.now, p.getExcess(next)))
+		e.admission.AdmitExcess(e.now, p.getExcess(next), &offsets)
 		return true
 	})
 	if len(batch) > 0 {

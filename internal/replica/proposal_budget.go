@@ -36,8 +36,19 @@ func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
 
 func (p *proposal) getExcess(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
 
+func (p *proposal) getExcessPriority(entry *rangelog.Entry) policy.ExcessPriority {
+	switch {
+	case len(entry.Writes) == 0:
+		return policy.ReplyExcess
+	case p.request.Priority == command.UnpipelinedPriority:
+		return policy.UnpipelinedExcess
+	default:
+		return policy.PipelinedExcess
+	}
+}
+
 func (e *Engine) hasRoomForExcess(p *proposal) bool {
-	return e.admission.HasRoomForExcess(e.now, p.excess, p.request.Priority != command.UnpipelinedPriority)
+	return e.admission.HasRoomForExcess(e.now, p.excess, p.excessPriority)
 }
 
 // buildEntry returns the entry of an accepted proposal, or nil while its excess waits for room, and the work that it took.
@@ -49,12 +60,12 @@ func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Durat
 		if err != nil {
 			return nil, 0, err
 		}
-		work, p.excess = len(next.Data)+keyWork*len(p.request.Keys), p.getExcess(next)
+		work, p.excess, p.excessPriority = len(next.Data)+keyWork*len(p.request.Keys), p.getExcess(next), p.getExcessPriority(next)
 		if e.hasRoomForExcess(p) {
 			return next, work, nil
 		}
 	}
-	if !p.isRefused && e.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= policy.MaxQueueDelay {
+	if !p.isRefused && e.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= e.admission.GetMaxExcessDelay(p.excess) {
 		return nil, work, nil
 	}
 	refusal, err := rangelog.DecodeEntry(v.getNextPosition(batch), rangelog.EncodeCommand(p.RequestID, rangelog.Schedule{}, replyLeaderOverloaded, nil))

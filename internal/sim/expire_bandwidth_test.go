@@ -3,11 +3,14 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/command"
 )
@@ -69,4 +72,52 @@ func TestExpireBurstOnFastLinksIsNotRefused(t *testing.T) {
 		s.runFor(answerTimeout)
 		assert.Equal(t, map[string]int{"success": commandCount}, replyCounts)
 	})
+}
+
+func TestIdleClusterAcceptsAShortPipelineOnLargeValues(t *testing.T) {
+	const commandCount = 12
+	for _, text := range []string{"EXPIRE large %d", "SET large 1 NX GET"} {
+		runDistantWriteScript(t, func(s *simulation) {
+			s.submitSet(s.getNode(4), largeWriteSize)
+			s.runFor(10 * time.Second)
+			replyCounts := s.submitCommands(s.getNode(4), command.PipelinedPriority, commandCount, text)
+			s.runFor(answerTimeout)
+			assert.Equal(t, map[string]int{"success": commandCount}, replyCounts, text)
+		})
+	}
+}
+
+// runDistantWriteScript is runLargeWriteScript with round trips of 250 ms.
+func runDistantWriteScript(t *testing.T, script func(*simulation)) {
+	t.Helper()
+	chosen := getScenarioSettings(3, 1)
+	chosen.getLatency = func(_, _ int) time.Duration { return 125 * time.Millisecond }
+	result := runScript(*firstSeed, getTraceOutput(), chosen, func(s *simulation) {
+		s.isHistoryIgnored = true
+		s.waitUntilServing()
+		s.runFor(2 * s.leasePeriod)
+		script(s)
+	})
+	require.Nil(t, result.Violation)
+}
+
+// SET NX GET of an existing key has the entry of a logged read: a reply, and no writes.
+func TestSmallRepliesAreNotRefusedBesideAnOverloadOfExpires(t *testing.T) {
+	const bytesPerSecond, roundCount = 6_000_000, 40
+	for _, overload := range []struct{ commandsPerRound, valueSize int }{{10, 100_000}, {300, 3000}} {
+		runLargeWriteScript(t, func(s *simulation) {
+			s.submitSet(s.getNode(4), overload.valueSize)
+			s.submitCommands(s.getNode(4), command.PipelinedPriority, 1, "SET small "+strings.Repeat("x", 2000))
+			s.runFor(time.Second)
+			s.getNode(1).uplink.bytesPerSecond = bytesPerSecond
+			var rounds []map[string]int
+			for range roundCount {
+				s.submitCommands(s.getNode(4), command.UnpipelinedPriority, overload.commandsPerRound, "EXPIRE large %d")
+				rounds = append(rounds, s.submitCommands(s.getNode(2), command.PipelinedPriority, 1, "SET small 1 NX GET"))
+				s.runFor(100 * time.Millisecond)
+			}
+			s.runFor(answerTimeout)
+			assert.Equal(t, slices.Repeat([]map[string]int{{"success": 1}}, roundCount), rounds, "%+v", overload)
+		})
+	}
 }
