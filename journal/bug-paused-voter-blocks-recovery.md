@@ -11,6 +11,8 @@
 A failed `recover` says if it has stopped voters. The tester's script passed in its three forms (one run each).
 
 **What remains.** By reading, a voter with no space at all, or whose pause began during a larger append and that has not restarted since, still counts as absent (`rebooted-majority-needs-every-voter`).
+So does one that has used its share, until it restarts: a second tester (a model) needed one or two reboots of the others with 4,096 ranges and a share of 2 MiB, and five with 512 ranges.
+Not built: admitting every append without entries. Blocked recovery rounds would then use the space that a start and garbage collection need.
 
 **Tests.** `TestPausedLogTakesLimitedSmallAppends`, `TestVoterWithFullDiskDefersAdoptedLog`, `TestFailedRunReportsWhetherItHasSentFences`.
 

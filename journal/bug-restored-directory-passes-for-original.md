@@ -82,6 +82,7 @@ An independent tester (a model) then found two defects. Its scripts, which mount
 |---|---|---|
 | XFS with `allocsize` or an extent size hint, and tmpfs with huge pages, give a rewritten file over 128 KiB, which hid the restore | The blocks are at an offset of 2 GiB, where `FIEMAP` looks for them. On tmpfs the file must have more than one block | `TestLargeFirstExtentIsNoPreallocation` |
 | `xfs_fsr` released the blocks, and after a `chown` intact voters counted as restored | The files have XFS's flag against defragmentation | None: it needs root and XFS |
+| Found by a second tester (a model): tmpfs refused that offset under `ulimit -f` | It then gets the blocks at offset 0 | `TestPreallocationOnTmpfsUnderFileSizeLimit` |
 
 | Not built | Why |
 |---|---|

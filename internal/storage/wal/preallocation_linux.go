@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"os"
 	"unsafe"
 
@@ -26,7 +27,9 @@ func allocateBeyondEnd(file *os.File) {
 		attributes[0] |= noDefragmentFlag // xfs_fsr would release the blocks. Other file systems refuse the flag.
 		callIoctl(file, setAttributesRequest, unsafe.Pointer(&attributes))
 	}
-	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, preallocationOffset, preallocatedBytes)
+	if errors.Is(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, preallocationOffset, preallocatedBytes), unix.EFBIG) {
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, preallocatedBytes) // tmpfs applies RLIMIT_FSIZE, and needs no offset.
+	}
 }
 
 func hasBlocksBeyondEnd(file *os.File) bool {

@@ -23,3 +23,25 @@ func TestLargeFirstExtentIsNoPreallocation(t *testing.T) {
 	}
 	require.Zero(t, readPreallocationFlag(file.Name()))
 }
+
+func TestPreallocationOnTmpfsUnderFileSizeLimit(t *testing.T) {
+	file, err := os.CreateTemp("/dev/shm", "leasekv-test-")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer func() { require.NoError(t, os.Remove(file.Name())) }()
+	defer file.Close()
+	if allocateBeyondEnd(file); !hasBlocksBeyondEnd(file) || file.Truncate(0) != nil || hasBlocksBeyondEnd(file) {
+		t.Skip("/dev/shm has no preallocation that a truncation releases")
+	}
+	var status unix.Statfs_t
+	if require.NoError(t, unix.Fstatfs(int(file.Fd()), &status)); status.Type != unix.TMPFS_MAGIC {
+		t.Skip("/dev/shm is no tmpfs")
+	}
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &limit))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: min(limit.Cur, 1<<30), Max: limit.Max}))
+	defer func() { require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &limit)) }()
+	allocateBeyondEnd(file)
+	require.True(t, hasBlocksBeyondEnd(file))
+}
