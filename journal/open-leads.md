@@ -32,6 +32,8 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - `cp -a` of a running voter missed `stamp.new` in 3 of 3,015 runs (reproduced; the documented copies are of a stopped node or atomic). A new inode needs a name that appears or disappears.
 - By reading, a second reader's error can stop a node before the store has written its damage report. The next start then meets the damage again.
 - A burst to a stopped range may fill its leader's commit window for other ranges.
+- The pacing of large entries is untried with the proxy, several shards and TLS. It ranks `CLIENT PRIORITY LOW` with other pipelines: 5 of 87 `EXPIRE`s were refused beside such a load. Before small excesses had their own limits, eight clients on values of 1 MB once got 30 of 102 `EXPIRE`s of 2 KB refused.
+- A large forwarded read once got `LOADING` while only a neighbor was paused. By reading, that is also the reply if every voter refuses it for a full queue.
 - Raising `lease_period` to a minute 2 s after the voters' start stopped writes for 6 s (2 of 2). By reading, that is the safety wait of R9 and R11 after a start.
 - Before `upgrade finish`, with half of the ranges down, a paused TLS node took 2.9 s to serve again, against 0.1 s at 15a9483 (one run).
 - `EIO` stops a node without a repair, and does not mark its store corrupt. A snapshot of one range that takes over 50 s can repeat while keys are deleted and the source's index is full.
