@@ -19,3 +19,5 @@ The test files are typed after sqlcmd's format; sqlcmd itself was not run.
 
 A second tester (a model) showed on real processes that it dropped valid records with status 0, such as one whose quoted first field began with the line `sep=;`. It also missed the padding of narrow columns,
 and refused files that `15a9483` had loaded correctly. So these rules now reject instead of skipping, and are narrower (`TestRowThatOnlyResemblesLayoutIsLoaded`).
+A third tester showed that a title of two rows then loaded again. The check now covers as many rows as precede the first header (`TestTitleOfSeveralRowsIsNotLoadedSilently`).
+If the operator removes the underline of a fixed-width file instead of exporting it again, its values are stored with their spaces, as in `15a9483`.

@@ -180,12 +180,14 @@ func isBlank(field string) bool { return strings.TrimSpace(field) == "" }
 
 type csvReader struct {
 	header *csvHeader
-	// previous is the last row below header. Its line is zero if there is none.
-	previous item
+	// hasRow is set once a row follows header.
+	hasRow bool
 	// hasUnderline is set if header has one, which suggests fixed column widths.
 	hasUnderline bool
 	// headerLineNumber is that of the first header, after which lines and fields count from 1.
 	headerLineNumber int64
+	// titleFormLine is the last row below header that passes hasTitleForm, or zero. laterRowCount rows follow it.
+	titleFormLine, laterRowCount int64
 	// hasTitle is set if a line above the first header passes mayBeTitle.
 	hasTitle      bool
 	lines         *lineReader
@@ -207,7 +209,7 @@ func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
 		r.reportWarning(fmt.Sprintf("line %d: the header has a space after %q, so the spaces that start an unquoted field are ignored", lineNumber, header.delimiter))
 	}
 	r.header, r.fields.Comma, r.fields.TrimLeadingSpace = header, header.delimiter, header.isPadded
-	r.previous, r.hasUnderline = item{}, false
+	r.hasRow, r.hasUnderline, r.titleFormLine = false, false, 0
 	return nil
 }
 
@@ -227,7 +229,7 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 	case errors.Is(r.lines.scanner.Err(), errRecordTooLong):
 		return items, fmt.Errorf("line %d: %w; check its quotes", r.headerLineNumber+int64(r.lines.releasedCount+1), errRecordTooLong)
 	case isInvalid && invalid.Line > invalid.StartLine:
-		r.previous = item{line: r.headerLineNumber + int64(invalid.Line), err: invalid}
+		r.hasRow = true
 		return r.appendInvalidLines(items, invalid), nil
 	case isInvalid:
 		line, next.err = invalid.StartLine, invalid.Err
@@ -250,7 +252,10 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 		}
 	}
 	next.err = cmp.Or(r.checkLayout(next, text.content), next.err)
-	r.previous = next
+	r.hasRow, r.laterRowCount = true, r.laterRowCount+1
+	if next.err == nil && hasTitleForm(next.Record) {
+		r.titleFormLine, r.laterRowCount = next.line, 0
+	}
 	return append(items, next), nil
 }
 
@@ -258,7 +263,7 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 func (r *csvReader) checkLayout(row item, line string) error {
 	const advice = "; remove the line, or quote its key to load it"
 	switch {
-	case r.previous.line == 0 && underlinePattern.MatchString(line):
+	case !r.hasRow && underlinePattern.MatchString(line):
 		r.hasUnderline = true
 		return errors.New("the line is either a row or the underline of the header" + advice)
 	case separatorLinePattern.MatchString(line):
@@ -273,15 +278,14 @@ func (r *csvReader) checkLayout(row item, line string) error {
 func (r *csvReader) appendHeaderOrRow(items []item, header *csvHeader, row item, text textLine) ([]item, error) {
 	hasSameColumns := r.header.hasSameColumns(header)
 	switch {
-	case r.hasTitle && r.previous.line != 0 && r.previous.err == nil && hasTitleForm(r.previous.Record):
+	case r.hasTitle && r.titleFormLine != 0 && r.laterRowCount < r.headerLineNumber-1: // A title may have as many rows as the first.
 		return items, fmt.Errorf("line %d is either a row or the title of the next header; import concatenated files separately, "+
-			"or remove the titles", r.previous.line)
+			"or remove the titles", r.titleFormLine)
 	case text.startsFile, hasSameColumns && slices.Equal(header.titles, r.header.titles),
 		row.err != nil && (hasSameColumns || r.header.hasTitles(header.ignoredTitles)):
 		return items, r.setHeader(header, row.line)
 	case hasSameColumns: // The later rows do not depend on the decision.
-		row.err = errAmbiguousRow
-		r.previous = row
+		row.err, r.hasRow = errAmbiguousRow, true
 		return append(items, row), nil
 	default:
 		return items, fmt.Errorf("line %d is either a row or a header with other columns; import concatenated files separately, "+

@@ -94,6 +94,13 @@ func TestTitleRowOfConcatenatedFileIsNotLoadedSilently(t *testing.T) {
 	}
 }
 
+func TestTitleOfSeveralRowsIsNotLoadedSilently(t *testing.T) {
+	const header = "Cards,\nExported,May\nkey,value\n"
+	_, err := new(testTarget).importText(t, header+"a,1\n"+header+"b,2\n")
+	require.ErrorContains(t, err, "line 5 is either a row or the title of the next header")
+	new(testTarget).requireImport(t, header+"a,\nb,2\nc,3\nkey,value\nd,4\n", Counts{Total: 4, Loaded: 4})
+}
+
 func TestExpiryTimesOfSQLServer(t *testing.T) {
 	var target testTarget
 	target.requireImport(t, "key,value,expires_at\na,1,NULL\nb,2,2100-01-01 02:00:00.0000000 +02:00\n", Counts{Total: 2, Loaded: 2})
