@@ -34,7 +34,7 @@ func (l *Log) buildCheckpoint(number uint64) (state *checkpoint, obsoleteCount i
 	for index, stored := range l.segments {
 		if liveBytes[index] > 0 {
 			isSufficient := excessBytes <= 0 || relocatedBytes >= l.segmentBytes || relocatedSegmentCount >= maxRelocatedSegmentCount
-			if isSufficient && !stored.isFormat1 { // The first rotation replaces every segment that names no owner.
+			if (isSufficient || !l.hasSpaceToRelocate(relocatedBytes+liveBytes[index])) && !stored.isFormat1 { // The first rotation replaces every segment that names no owner.
 				break
 			}
 			if err := l.relocateEntries(stored, number, state); err != nil {
@@ -48,6 +48,15 @@ func (l *Log) buildCheckpoint(number uint64) (state *checkpoint, obsoleteCount i
 	}
 	state.firstSegmentNumber = firstNumber + uint64(obsoleteCount)
 	return state, obsoleteCount, nil
+}
+
+// hasSpaceToRelocate is false only at a start, whose writes fail instead of waiting for space.
+func (l *Log) hasSpaceToRelocate(byteCount int64) bool {
+	if l.active.file != nil {
+		return true
+	}
+	space, err := l.fileSystem.GetSpace(l.directory)
+	return err != nil || space.AvailableBytes >= byteCount+l.segmentBytes
 }
 
 // relocateEntries moves the live entries of source into state, the checkpoint of segment targetNumber.
