@@ -1,4 +1,4 @@
-# One paused voter kept every range down after a reboot
+# One paused voter kept every range down after a reboot (partly open)
 
 **Found by.** An independent tester (a model) of storage.
 
@@ -10,10 +10,11 @@
 **Fix.** During a pause the log may take a 32nd of the reserve, while 1 MiB is available. A voter with a full disk does not store an adopted log, which could exceed that.
 A failed `recover` says if it has stopped voters. The tester's script passed in its three forms (one run each).
 
-**What remains.** By reading, a voter with no space at all, or whose pause began during a larger append and that has not restarted since, still counts as absent (`rebooted-majority-needs-every-voter`).
-So does one that has used its share, until it restarts: a second tester (a model) needed one or two reboots of the others with 4,096 ranges and a share of 2 MiB, and five with 512 ranges.
+**What remains** (`paused-voter-blocks-recovery`). A voter with no space at all still counts as absent. So does one whose queued entries exceed its share when the pause begins: a second tester (a model) saw that in 4 of 11 pauses under write load, and a restart did not always help.
+The queue can reach half of the reserve, so no share fits it. The answers would have to overtake those entries, which was not attempted.
+So does one that has used its share, until it restarts: that tester needed one or two reboots of the others with 4,096 ranges and a share of 2 MiB, and five with 512 ranges.
 Not built: admitting every append without entries. Blocked recovery rounds would then use the space that a start and garbage collection need.
 
-**Tests.** `TestPausedLogTakesLimitedSmallAppends`, `TestVoterWithFullDiskDefersAdoptedLog`, `TestFailedRunReportsWhetherItHasSentFences`.
+**Tests.** `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` (expected to fail), `TestPausedLogTakesLimitedSmallAppends`, `TestVoterWithFullDiskDefersAdoptedLog`, `TestFailedRunReportsWhetherItHasSentFences`.
 
 **Cost.** A paused node uses up to 4 MiB more of its disk, or 32 MiB with the largest reserve.

@@ -8,9 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/capacity"
+	"leasekv/internal/knownissue"
 	"leasekv/internal/storage"
 	"leasekv/internal/storage/disk"
 	"leasekv/internal/storage/memory"
@@ -101,4 +103,19 @@ func TestPausedLogTakesLimitedSmallAppends(t *testing.T) {
 			require.Greater(t, appendCount, 3<<10)
 		}
 	})
+}
+
+func TestPausedLogTakesTheEntriesQueuedBeforeItsPause(t *testing.T) {
+	var delay time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		monitor := &capacityMonitor{
+			limits: capacity.Limits{MemoryBytes: 512 << 20, DiskBytes: 1 << 30, FileCount: 1024}, stopped: make(chan struct{}),
+			getStoreUsage: func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: 15 << 20} },
+		}
+		log, startedAt := &limitedLog{Log: memory.NewLog(), monitor: monitor}, time.Now()
+		defer time.AfterFunc(time.Minute, func() { close(monitor.stopped) }).Stop()
+		require.NoError(t, log.Append([]storage.LogUpdate{{Entries: []storage.LogEntry{{Position: storage.Position{Index: 1}, Data: make([]byte, 5<<20)}}}}))
+		delay = time.Since(startedAt)
+	})
+	assert.Zero(knownissue.ExpectFailure(t, "paused-voter-blocks-recovery"), delay, "the answers to recovery queries wait behind this append")
 }
