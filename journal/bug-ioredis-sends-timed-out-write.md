@@ -5,7 +5,7 @@
 **Symptom.** With the documented settings, `SET card active` at a paused node timed out, and `SET card frozen` was acknowledged elsewhere. After the resume, the card was active.
 
 **Cause.** ioredis's `commandTimeout` and valkey-go's context only end the caller's wait. ioredis keeps the command in its offline queue, and sends it once the connection is ready.
-Both also leave a sent command on an open connection, so the resumed node cannot see that it was [abandoned](bug-write-outlives-its-connection.md).
+Both also leave a sent command on an open connection, so the resumed node cannot see that it was [abandoned](bug-write-outlives-connection.md).
 
 **Fix.** The documented writers have only timeouts that close the connection, which also empties the library's queue: `connectTimeout` and `socketTimeout` for ioredis, and `ConnWriteTimeout` with a context that never ends for valkey-go.
 A first attempt, `enableOfflineQueue: false`, left the open connection, and a cluster client overrides it for its nodes.

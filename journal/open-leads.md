@@ -15,6 +15,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible losses and wrong answers
 
+- After a node's crash, ioredis sent the unawaited writes of one key to two nodes for up to 10 s.
 - Jedis and Lettuce are untested, as are `WATCH` in the Go clients during slot moves, and libraries with TLS under faults.
 - A cluster client with no connection since a move of slots misses keys in a scan if the node that gave its map has restarted (by argument; outside the promise's condition).
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
@@ -25,6 +26,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible outages and delays
 
+- `repeatRedirection` may refuse a busy slot indefinitely if its client reloads an outdated map.
 - On saturated CPUs, writes at untouched nodes took up to 3.4 s or failed after a voter's fault, also in restarts with 4,096 ranges. None recurred with spare CPU. `isOverloadRecent` raises the silence timeout's bound to two periods.
 - After a reboot of all voters with entries of 15 MiB at 100 Mbit/s, serving takes 7 to 10 s (reproduced; no bound is promised): votes share a channel with appends.
 - Forwarded `MSET`s of 6 MB at round trips of 260 ms take up to 3 s, and once ended `UNCERTAIN` in 3 of 8 tries.

@@ -18,7 +18,7 @@ func TestWriteThatWaitedForTheWindowIsNotSentAfterItsClientHasClosed(t *testing.
 			held := c.nodes[0].expectCommands(first, second)
 			held.sendReplies("+OK")
 			client.expectReplies("+OK")
-			time.Sleep(withShortTimeout.AnswerTimeout * 9 / 8)
+			time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
 			if isClosed {
 				_ = client.connection.Close()
 			}
@@ -31,4 +31,22 @@ func TestWriteThatWaitedForTheWindowIsNotSentAfterItsClientHasClosed(t *testing.
 			client.expectReplies("+OK", "+OK")
 		})
 	}
+}
+
+func TestWriteThatWaitedForItsSlotIsNotSentAfterItsClientHasClosed(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withShortTimeout)
+	c.nodes[0].hasDeadlines.Store(true)
+	first, other := "SET bar "+strings.Repeat("v", minBurstSize), "SET c "+strings.Repeat("v", minBurstSize)
+	// The write of c stays unanswered, so the bulk load continues. WATCH waits, because it needs a link of its own.
+	client := c.connectClient(first, first, other, "WATCH bar", "SET foo active")
+	held := c.nodes[0].expectCommands(first, first, other)
+	held.sendReplies("+OK")
+	client.expectReplies("+OK")
+	time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
+	_ = client.connection.Close()
+	held.sendReplies("+OK")
+	c.nodes[0].expectCommands("WATCH bar", "UNWATCH").sendReplies("+OK", "+OK") // The session has ended its input.
+	c.expectNoCommand()
+	held.sendReplies("+OK")
 }

@@ -55,6 +55,7 @@ type session struct {
 	isClosing, isInputStopped bool
 	clientState
 	unauthenticatedCount int
+	abandonmentCheckedAt time.Time
 	ordering
 }
 
@@ -166,15 +167,17 @@ func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed [
 			if s.waitUntil(func() bool {
 				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.writes.hasRoom()
 			}) {
-				if time.Since(s.receivedAt) > s.proxy.options.AnswerTimeout {
-					s.abandonment.CheckAfterSilence(s.sleepWithoutMutex)
-				}
 				s.receivedAt = time.Now() // Under backpressure, commands count as unread.
 			}
 			s.executeCommand(arguments)
 		}
 	}
 	return input
+}
+
+// hasWaitedBeyondTimeout reports whether the client may have timed out since the current input was read, or was last checked.
+func (s *session) hasWaitedBeyondTimeout() bool {
+	return min(time.Since(s.receivedAt), time.Since(s.abandonmentCheckedAt)) > s.proxy.options.AnswerTimeout*9/8
 }
 
 func (s *session) sleepWithoutMutex(duration time.Duration) {
@@ -190,6 +193,10 @@ func (s *session) waitUntil(condition func() bool) (hasWaited bool) {
 			s.sendOpenBatches()
 		} else {
 			s.progress.Wait()
+		}
+		if s.hasWaitedBeyondTimeout() && condition() {
+			s.abandonment.CheckAfterSilence(s.sleepWithoutMutex)
+			s.abandonmentCheckedAt = time.Now()
 		}
 	}
 	return hasWaited
