@@ -41,6 +41,17 @@ The same method. The host withheld 235 CPU seconds from the first run of 15a9483
 | Thousands of writes a second, 1,500 in flight | 44.7, 50.7, 45.3 | 49.6, 48.2, 49.4 |
 | µs of CPU a write | 70, 59, 67 | 63, 64, 63 |
 
+## At 41363d4
+
+The same method. The host withheld 28 and 14 CPU seconds from the first pair, and under 1 from each other run.
+
+| | 15a9483 | 41363d4 |
+|---|---|---|
+| Check p99 at the worst site, ms | 2.66, 1.87, 2.08 | 2.08, 1.92, 2.02 |
+| Write p50, ms | 524 | 524 |
+| Thousands of writes a second, 1,500 in flight | 44.7, 50.5, 46.8 | 49.2, 50.7, 50.7 |
+| µs of CPU a write | 75, 55, 61 | 62, 57, 57 |
+
 ## A store of real size
 
 ```sh
@@ -49,3 +60,4 @@ go test -tags long ./internal/e2e -timeout 30m -run TestLargeStoreKeepsEveryKey 
 
 At 5649869, three voters and an edge site with 1.1 million cards of 2 KB answered 68 million checked reads beside 6.8 million overwrites, deletes and expiring writes.
 After a rolling restart, a crash of all nodes and a replaced disk, every key was right at every site.
+It also passed at b7ed943, with 58 million checked reads.
