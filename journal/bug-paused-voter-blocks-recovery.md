@@ -18,3 +18,5 @@ Not built: admitting every append without entries. Blocked recovery rounds would
 **Tests.** `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` (expected to fail), `TestPausedLogTakesLimitedSmallAppends`, `TestVoterWithFullDiskDefersAdoptedLog`, `TestFailedRunReportsWhetherItHasSentFences`.
 
 **Cost.** A paused node uses up to 4 MiB more of its disk, or 32 MiB with the largest reserve.
+A paused voter now also votes, so it can complete the majority that elects a leader whose entries never commit (`paused-majority-fails-reads`).
+With one of three voters down, another paused, and `UNCERTAIN` writes of 200 keys, reads of all 200 failed, against 87 without this fix (one run each).

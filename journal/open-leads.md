@@ -34,6 +34,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - In one run each: a restored voter took 86 s to recover at 3 Mbit/s, with 69 failures at untouched nodes; a non-voter received 34 MB after one `MSET` of 8 MB; a `ONCE` key that holds an error line of 20 KB gave `UNCERTAIN` through the proxy.
 - `cp -a` of a running voter missed `stamp.new` in 3 of 3,015 runs (reproduced; the documented copies are of a stopped node or atomic). A new inode needs a name that appears or disappears.
 - By reading, a second reader's error can stop a node before the store has written its damage report. The next start then meets the damage again.
+- After `resize2fs` had shrunk its file system, a voter started with `counter missing` (one run).
 - A burst to a stopped range may fill its leader's commit window for other ranges.
 - The pacing of large entries is untried with the proxy, several shards and TLS. It ranks `CLIENT PRIORITY LOW` with other pipelines: 5 of 87 `EXPIRE`s were refused beside such a load. Before small excesses had their own limits, eight clients on values of 1 MB once got 30 of 102 `EXPIRE`s of 2 KB refused.
 - A large forwarded read once got `LOADING` while only a neighbor was paused. By reading, that is also the reply if every voter refuses it for a full queue.
