@@ -20,7 +20,8 @@ What remains is `write-overload-of-slow-links`: as many `SET`s got up to 21 and 
 and up to 48 other writes and 2 reads failed (before: 316 and 59; `SET`: 74 and 0).
 
 **A regression of the first fix,** found by another tester: an idle cluster refused 5 of 8 pipelined `EXPIRE`s of 1 MB values, and logged reads of them. Logged reads of 2 KB were refused beside an overload.
-Large excesses now have a burst of 16 MiB, small ones their own limits, and entries without writes the highest. The tester's script for the idle cluster passes.
+Large excesses now have a burst of 16 MiB, small ones their own limits, and small entries without writes the highest. The tester's script for the idle cluster passes.
+While large ones had that priority too, a third tester saw logged reads of 1 MB at 50 Mbit/s fail 39 of 399 small writes at other sites. Now 5 of 535 fail, and over half of those reads are refused (`TestOnlySmallRepliesPassAFullExcessWindow`).
 
 **Tests.** `TestEntriesThatExceedTheirRequestsDoNotFillASlowUplink` (all four cases fail without the fix), `TestExpireBurstOnFastLinksIsNotRefused`, `internal/policy/excess_test.go`.
 `TestIdleClusterAcceptsAShortPipelineOnLargeValues` and `TestSmallRepliesAreNotRefusedBesideAnOverloadOfExpires` fail with the first fix.

@@ -28,9 +28,21 @@ const (
 	PipelinedExcess ExcessPriority = iota
 	// UnpipelinedExcess belongs to a connection's only command.
 	UnpipelinedExcess
-	// ReplyExcess belongs to an entry without writes, such as a logged read.
+	// ReplyExcess belongs to a small entry without writes, such as a logged read. Large ones would fill a slow link at this priority.
 	ReplyExcess
 )
+
+// GetExcessPriority returns the priority of an entry with an excess of size bytes.
+func GetExcessPriority(size int, hasWrites, isPipelined bool) ExcessPriority {
+	switch {
+	case !hasWrites && size <= maxSmallExcess:
+		return ReplyExcess
+	case isPipelined:
+		return PipelinedExcess
+	default:
+		return UnpipelinedExcess
+	}
+}
 
 type excessLimiter struct {
 	credit  Cost

@@ -41,3 +41,15 @@ func TestExcessEstimateFollowsRecentWrites(t *testing.T) {
 	require.InEpsilon(t, 2000, estimate.GetMean(now), 0.05)
 	require.Zero(t, estimate.GetMean(now.Add(2*deliveryTimeout)))
 }
+
+func TestOnlySmallRepliesPassAFullExcessWindow(t *testing.T) {
+	const isPipelined, hasWrites = true, false
+	for size, isExpectedToPass := range map[int]bool{maxSmallExcess: true, 2 * maxSmallExcess: false} {
+		var admission Admission[int]
+		now := clock.Instant(time.Minute)
+		for admission.HasRoomForExcess(now, size, PipelinedExcess) {
+			admission.AdmitExcess(now, size, new(CommitOffsets))
+		}
+		require.Equal(t, isExpectedToPass, admission.HasRoomForExcess(now, size, GetExcessPriority(size, hasWrites, isPipelined)), "size %d", size)
+	}
+}

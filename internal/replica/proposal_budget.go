@@ -36,17 +36,6 @@ func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
 
 func (p *proposal) getExcess(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
 
-func (p *proposal) getExcessPriority(entry *rangelog.Entry) policy.ExcessPriority {
-	switch {
-	case len(entry.Writes) == 0:
-		return policy.ReplyExcess
-	case p.request.Priority == command.UnpipelinedPriority:
-		return policy.UnpipelinedExcess
-	default:
-		return policy.PipelinedExcess
-	}
-}
-
 func (e *Engine) hasRoomForExcess(p *proposal) bool {
 	return e.admission.HasRoomForExcess(e.now, p.excess, p.excessPriority)
 }
@@ -60,7 +49,8 @@ func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Durat
 		if err != nil {
 			return nil, 0, err
 		}
-		work, p.excess, p.excessPriority = len(next.Data)+keyWork*len(p.request.Keys), p.getExcess(next), p.getExcessPriority(next)
+		work, p.excess = len(next.Data)+keyWork*len(p.request.Keys), p.getExcess(next)
+		p.excessPriority = policy.GetExcessPriority(p.excess, len(next.Writes) > 0, p.request.Priority != command.UnpipelinedPriority)
 		if e.hasRoomForExcess(p) {
 			return next, work, nil
 		}
