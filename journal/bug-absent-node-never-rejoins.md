@@ -16,3 +16,5 @@ But a tester showed that a voter adopted a configuration that `recover` had aban
 Requiring a ready peer passed that test, but a majority of the abandoned side can be ready too. The outage of one node is the lesser bug.
 
 **Tests.** The expected failure `TestNodeRejoinsAfterEveryPeerWasReplaced`, and `TestVotersDoNotChangeByAMajorityUnknownToTheNonVoterSites`. `TestFailedVoterIsReplacedAfterTheMissingWitness` shows that the refusal leaves a way to repair a failed voter.
+
+**Cost.** That of the refusal: while half of the non-voter sites are down, a further voter change is refused. What remains is not fixed.

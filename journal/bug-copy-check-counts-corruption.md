@@ -21,3 +21,5 @@ excused a corrupt copy until its repair, and excused a disk that a script had re
 The three are mutations of `TestMutations`. 400 random seeds detected none of them, since a voter must replace its copy just while another one lags.
 
 **Tests.** `TestClearingSecondCopyIsViolation`, `TestDiscardOfCorruptCopyBesideLaggingVoterIsNoViolation`.
+
+**Cost.** None in the product. The simulator's time for the more frequent check is not measured.

@@ -18,3 +18,5 @@ A check after a long pause would stop the shown case, but not voters that are on
 The first two rows are the two executions above. The rule was not kept.
 
 **Test.** `TestVotersThatWereDeclaredDestroyedServeNothing`, which is expected to fail.
+
+**Cost.** None: it is not fixed.

@@ -9,3 +9,5 @@
 **Fix.** Each open cursor keeps the index entries of the records that are repaired meanwhile, and reads those at their new locations.
 
 **Test.** `TestSalvagedStoreHasNoRepairLimit`.
+
+**Cost.** An open cursor keeps one index entry for each record that is repaired meanwhile. Not measured.

@@ -15,3 +15,5 @@ A second `PTTL` after the values now shortens the time, at one more round trip f
 The first version had only that second one. Another tester showed that a key that was rewritten in between got its old value without a TTL (`TestValueDoesNotGetLongerTimeToLiveOfLaterWrite`).
 
 **Limit.** Without `PEXPIRETIME`, a deadline is still late by up to the latency of that reply and of its write, and a key that expires while it waits counts as loaded.
+
+**Cost.** With only `PTTL`, a second one for each key with a TTL, and one more round trip for each such batch. Speed is not measured.

@@ -11,3 +11,5 @@ The term's first append also shared a message with the entry, so the followers h
 With the first change, serving took 3 to 17 s, and with both 7 to 10 s (6 runs each, on a busy machine). Votes can still queue behind one copy.
 
 **Tests.** `TestBurstOfHeartbeatResponsesResendsAProbeOnce`, `TestLargeAppendDelaysNoEarlierRecord`.
+
+**Cost.** One more message before a large append. Not measured.

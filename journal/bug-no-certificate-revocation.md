@@ -16,3 +16,5 @@
 Replacing the CA does revoke the certificate, without a restart.
 
 **Test.** `TestRemovedAdminAndRemovedNodeLoseAllAccess` has the expected failure.
+
+**Cost.** None: it is not fixed.

@@ -9,3 +9,5 @@
 **Fix.** The fetch takes no write lock, and the read waits 500 ms at most for the append. While one is overdue, reads only fetch. The collector still waits for its append.
 
 **Tests.** `TestReadOfDamagedRecordDoesNotWaitForFullDisk`, `TestCollectionStoresRecordThatAReadOnlyFetched`.
+
+**Cost.** While an append is overdue, a read does not store the record that it fetches. Not measured.

@@ -9,3 +9,5 @@
 **Fix.** `DescribeCluster` returns an error until then, and the loop repeats it. The map's other readers start after its creation.
 
 **Test.** `TestClusterIsNotDescribedBeforeTheFirstSlotMap`.
+
+**Cost.** Not measured.

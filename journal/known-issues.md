@@ -1,0 +1,71 @@
+# State of the known issues
+
+The [README](../README.md#known-issues) describes each issue. A state concerns what is still open, as its journal file records it.
+
+| State | Meaning |
+|---|---|
+| Attempt failed | A fix was built and run, and was not kept |
+| No fix possible | An argument, not a formal proof, shows executions that no process can tell apart, or that no new code runs |
+| Argued only | Designs were rejected without being built |
+| No attempt | Nothing was built for what remains |
+
+## Lost writes
+
+| Issue and journal file | Expected failure | State | Note |
+|---|---|---|---|
+| [`write-outlives-its-connection`](bug-write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
+| [`uncertain-write-before-version-8`](bug-uncertain-write-overtaken.md) | `TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines` | No fix possible | Short of refusing every write to an earlier leader |
+| [`undetected-restore`](bug-restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
+| [`restored-majority-serves-old-data`](bug-restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |
+| [`destroyed-voters-still-run`](bug-destroyed-voters-still-run.md) | `TestVotersThatWereDeclaredDestroyedServeNothing` | Attempt failed; no fix possible | The attempt ran in the simulator |
+| [`recovery-misses-later-voters`](bug-recover-leaves-two-sides-serving.md) | `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` | Attempt failed; no fix possible | The attempt covered a sole non-voter site |
+
+## Wrong answers
+
+| Issue and journal file | Expected failure | State | Note |
+|---|---|---|---|
+| [`default-client-resends`](bug-cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
+| [`bootstrap-of-unreached-first-node`](bug-second-bootstrap.md) | `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` | No fix possible |  |
+| [`ttl-counts-from-proposal`](bug-postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Five forms in the simulator. One design is unbuilt, and there is no proof for every design |
+| [`renewal-at-failed-leader`](bug-seal-overtakes-renewal.md) | `TestRenewalAtLeaderThatIsCutOffFindsItsKey` | No fix possible | A refusal was rejected by argument |
+| [`cuts-at-earlier-release`](bug-tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
+| [`exec-reports-false-conflict`](bug-exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
+| [`stale-read-after-machine-pause`](bug-machine-pause-stale-read.md) | `TestReadRightAfterUnreportedMachinePause` | No fix possible | Without a signal from the hypervisor. `ptp_kvm` is untried |
+| [`undetectable-clock-error`](bug-undetectable-clock-error.md) | `TestWrongClockBehindAsymmetricPath` | No fix possible | While reads stay local |
+
+## Unauthorized access
+
+| Issue and journal file | Expected failure | State | Note |
+|---|---|---|---|
+| [`partitioned-voters-keep-old-users`](bug-node-serves-removed-user.md) | `TestPartitionedMajorityOfOneRangeIsNotConfirmed` | Attempt failed; no fix possible |  |
+| [`lost-removal-before-version-8`](bug-revocation-undone.md) | `TestRemovalThatRecoveryLostReturnsBeforeVersion8` | Argued only | Fixed from cluster version 8 |
+| [`no-certificate-revocation`](bug-no-certificate-revocation.md) | `TestRemovedAdminAndRemovedNodeLoseAllAccess` | Argued only | Each remedy is a new feature |
+
+## Outages
+
+| Issue and journal file | Expected failure | State | Note |
+|---|---|---|---|
+| [`saturated-voters`](bug-saturated-voters-livelock.md) | `TestReadsSucceedBesideSaturatedVoters` | Attempt failed; no fix possible |  |
+| [`paused-majority-fails-reads`](bug-paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
+| [`write-overload-of-slow-links`](bug-slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
+| [`rebooted-majority-needs-every-voter`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
+| [`paused-voter-blocks-recovery`](bug-paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | No attempt | Partly fixed |
+| [`node-knows-no-current-peer`](bug-absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
+| [`abandoned-epoch-at-old-release`](bug-lossless-recovery-not-repeatable.md) | `TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange` | No fix possible |  |
+| [`restored-short-lease-period`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |
+| [`copy-during-downgrade`](bug-restored-directory-passes-for-original.md) | `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` | Argued only |  |
+| [`cuts-need-majority-of-clocks`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
+| [`damaged-tombstone-stops-salvaged-voter`](bug-damaged-tombstone-stops-salvaged-voter.md) | `TestSalvagedStoreSurvivesDamagedTombstone` | No attempt |  |
+| [`slow-link-fails-repair`](bug-concurrent-repairs-discard-store.md) | `TestRecordFetchContinuesWhileBytesArrive` | No attempt |  |
+| [`snapshot-meets-overwritten-damage`](bug-overwritten-damage-stops-node.md) | `TestCursorMeetsOverwrittenDamagedRecord` | No attempt |  |
+
+## Other
+
+| Issue and journal file | Expected failure | State | Note |
+|---|---|---|---|
+| [`full-index-refuses-overwrites`](bug-full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
+| [`bulk-expire-gets-no-backpressure`](bug-bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | No attempt |  |
+| [`bulk-load-fails-other-writes`](bug-slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
+| [`bulk-write-exceeds-answer-timeout`](bug-bulk-write-answer-time.md) | `TestExtraTimeoutOutlastsLostProposals` | Attempt failed |  |
+| [`proxy-discards-large-replies`](bug-proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | No attempt | Partly fixed |
+| [`proxy-large-reads-exceed-answer-timeout`](bug-concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |
