@@ -151,7 +151,15 @@ func TestSendLeavesManyDatagramsToWriter(t *testing.T) {
 	sent = append(sent, uint64(len(sent)+1))
 	payload := buildPayload(uint64(len(sent)), maxInlineBytes/8+1)
 	peer := sender.membership.Load().peers[2]
-	peer.mutex.Lock()
+	// An unacknowledged segment can start a ping on TCP, and a writer that may block on the socket gets no backlog.
+	waitUntil(t, "the link is idle and locked", func() bool {
+		peer.mutex.Lock()
+		isIdle := peer.links[FeedChannel].sender.IsDrained() && !peer.links[FeedChannel].isWriting
+		if !isIdle {
+			peer.mutex.Unlock()
+		}
+		return isIdle
+	})
 	countBefore := peer.streams.GetStatistics().SentCount
 	peer.links[FeedChannel].addUsage(1, len(payload))
 	peer.links[FeedChannel].queue.pushMessage(queuedMessage{frame: encodeFrame(nil, payload)})
