@@ -16,7 +16,7 @@ var ErrInterrupted = errors.New("the wait for capacity was interrupted")
 // ErrRepairPending reports that TryGet has met a damaged record, which the store repairs in the background.
 var ErrRepairPending = errors.New("the record is damaged, and its repair is pending")
 
-// ErrCursorOutdated reports that a cursor has met a damaged record that an update has replaced. A new cursor does not meet it.
+// ErrCursorOutdated reports that a cursor has met a damaged record that an update or a purge has removed. A new cursor does not meet it.
 var ErrCursorOutdated = errors.New("a damaged record was replaced after the cursor was opened")
 
 // Position identifies a log entry. Positions are ordered by term, then by index.

@@ -24,6 +24,8 @@ type interleaving struct {
 	// version is the applied index of the last update, and so the number of updates.
 	version     int
 	activeSteps map[string]bool
+	// purgesAtomically adds the purges that a damaged tombstone causes.
+	purgesAtomically bool
 }
 
 func (r *interleaving) openOn(fileSystem *storagetest.FileSystem, interleaveWork func()) *Store {
@@ -61,6 +63,15 @@ func (r *interleaving) applyUpdate() error {
 	return r.store.Apply([]storage.Update{update})
 }
 
+func (r *interleaving) purgeAtomically() {
+	r.store.writeMutex.Lock()
+	defer r.store.writeMutex.Unlock()
+	rangeID := topology.RangeID(r.random.IntN(2))
+	if index := r.store.getRange(rangeID); index != nil {
+		require.NoError(r.t, r.store.purgeAtomically(rangeID, 1+r.random.Uint64N(index.state.Applied.Index)))
+	}
+}
+
 // runStep skips a step that would wait for a lock of an enclosing one.
 func (r *interleaving) runStep() {
 	name := []string{"apply", "apply", "apply", "apply", "collect", "collect", "purge", "checkpoint", "hint"}[r.random.IntN(9)]
@@ -69,6 +80,9 @@ func (r *interleaving) runStep() {
 	}
 	r.activeSteps[name] = true
 	defer delete(r.activeSteps, name)
+	if r.purgesAtomically && r.random.IntN(6) == 0 {
+		r.purgeAtomically()
+	}
 	var err error
 	switch name {
 	case "apply":
@@ -159,12 +173,16 @@ func (r *interleaving) checkRecovery(fileSystem *storagetest.FileSystem) (model 
 }
 
 func runInterleavings(t *testing.T, firstSeed, seedCount uint64) {
+	runInterleavingsWithPurges(t, firstSeed, seedCount, false)
+}
+
+func runInterleavingsWithPurges(t *testing.T, firstSeed, seedCount uint64, purgesAtomically bool) {
 	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &interleaving{
 				harness: harness{t: t, fileSystem: storagetest.NewFileSystem()},
-				random:  rand.New(rand.NewPCG(seed, 2)), model: memory.NewStore(), activeSteps: map[string]bool{},
+				random:  rand.New(rand.NewPCG(seed, 2)), model: memory.NewStore(), activeSteps: map[string]bool{}, purgesAtomically: purgesAtomically,
 			}
 			for range 4 {
 				r.store = r.openOn(r.fileSystem, r.interleaveSteps)
@@ -187,4 +205,9 @@ func runInterleavings(t *testing.T, firstSeed, seedCount uint64) {
 func TestReplayEqualsMemoryAfterInterleavedWork(t *testing.T) {
 	t.Parallel()
 	runInterleavings(t, 0, 2)
+}
+
+func TestReplayEqualsMemoryAfterAtomicPurges(t *testing.T) {
+	t.Parallel()
+	runInterleavingsWithPurges(t, 0, 2, true)
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -40,6 +41,8 @@ type RecordID struct {
 	Version      uint64 `json:"version"`
 	// Checksums are the stored one and that of the damaged bytes. One is the original's, unless the damage covers both.
 	Checksums [2]uint32 `json:"checksums"`
+	// IsTombstone allows a tombstone floor in place of the record. Earlier releases neither set nor read it.
+	IsTombstone bool `json:"is_tombstone,omitempty"`
 	// HasOneHistory is set if no forced recovery precedes Term, so that a version has had only one content.
 	HasOneHistory bool `json:"-"`
 	// getTerm returns the current Term, or zero if the store no longer has the record.
@@ -77,12 +80,13 @@ type repairState struct {
 
 // replacement is another store's copy of a damaged record.
 type replacement struct {
-	encoded record
+	encoded record // Nil for a tombstone that the other store has purged.
 	// appendOnce replaces the damaged record. Until it has returned nil, the index may still refer to that.
 	appendOnce func() error
 }
 
 // ReadRecords returns the intact records that match id, for Options.FetchRecords of another store.
+// For a purged tombstone it returns an update header with the tombstone floor.
 func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
 	locations, holders, term := s.findMatchingRecords(id)
 	for index, source := range locations {
@@ -90,6 +94,9 @@ func (s *Store) ReadRecords(id RecordID) (records [][]byte) {
 		if s.readWrite(id.Range, holders[index], source, encoded, new(storage.Write)) == nil && (term == id.Term || id.matchesChecksum(encoded)) {
 			records = append(records, encoded)
 		}
+	}
+	if len(records) == 0 && id.IsTombstone && term >= id.Term {
+		return s.encodeTombstoneFloor(id)
 	}
 	return records
 }
@@ -167,6 +174,9 @@ func (s *Store) repairWrite(readErr error, rangeID topology.RangeID, holder *seg
 	if fetched == nil {
 		return readErr
 	}
+	if fetched.encoded == nil { // A cursor cannot skip the tombstone, because its floor may be lower.
+		return cmp.Or(fetched.appendOnce(), readErr)
+	}
 	s.appendWithTimeout(fetched)
 	copy(encoded, fetched.encoded)
 	return encoded.decodeWrite(write)
@@ -192,7 +202,7 @@ func (s *Store) appendWithTimeout(fetched *replacement) {
 	<-released
 }
 
-// repairRecord appends and returns another store's copy of the damaged record at source, or returns nil.
+// repairRecord appends and returns another store's copy of the damaged record at source, or returns nil, also after a purge.
 func (s *Store) repairRecord(rangeID topology.RangeID, holder *segment, source location) record {
 	if fetched := s.findReplacement(rangeID, holder, source); fetched != nil && fetched.appendOnce() == nil {
 		return fetched.encoded
@@ -260,6 +270,7 @@ func (s *Store) attemptFetch(rangeID topology.RangeID, holder *segment, source l
 		return nil
 	}
 	id := RecordID{Range: rangeID, Term: index.appliedTerm.Load(), ScanPosition: damaged.getFingerprint().getScanPosition(), Version: damaged.version}
+	id.IsTombstone = source.isTombstone()
 	id.getTerm = func() uint64 {
 		if s.findIndexOfRecord(&damaged, holder) != index {
 			return 0
@@ -273,6 +284,9 @@ func (s *Store) attemptFetch(rangeID topology.RangeID, holder *segment, source l
 	for _, fetched := range s.options.FetchRecords(id) {
 		var write storage.Write
 		encoded := record(slices.Clone(fetched))
+		if floor, isPurged := id.decodeTombstoneFloor(encoded); isPurged {
+			return &replacement{appendOnce: sync.OnceValue(func() error { return s.purgeDamagedTombstone(&damaged, holder, floor) })}
+		}
 		if len(encoded) != source.getSize() || encoded.verifyWrite(rangeID, source, &write) != nil || newEntry(s.getFingerprint(write.Key), &write, source) != damaged.entry {
 			continue
 		}

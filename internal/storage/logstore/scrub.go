@@ -41,7 +41,7 @@ func (s *Store) scrubNeighbors(holder *segment, offset int64) {
 		buffer = slices.Grow(buffer[:0], source.getSize())[:source.getSize()]
 		if y.addWork(len(buffer)); errors.Is(s.readWrite(next.rangeID, holder, source, buffer, new(storage.Write)), storage.ErrCorrupt) {
 			repairs.Go(func() error {
-				hasFailed.CompareAndSwap(false, s.repairRecord(next.rangeID, holder, source) == nil)
+				hasFailed.CompareAndSwap(false, s.repairRecord(next.rangeID, holder, source) == nil && s.findIndexOfRecord(&next, holder) != nil)
 				return nil
 			})
 		}

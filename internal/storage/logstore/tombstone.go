@@ -125,14 +125,20 @@ func (s *Store) logPurge(index *rangeIndex, header updateHeader) error {
 	if s.getRange(header.rangeID) != index {
 		return nil
 	}
-	buffer, err := s.prepareAppend()
-	if err == nil {
-		_, err = s.appendRecords(header.appendTo(buffer))
-	}
+	err := s.appendHeader(&header)
 	if err == nil {
 		s.applyHeader(&updateHeader{rangeID: header.rangeID, tombstoneFloor: header.tombstoneFloor})
 	}
 	return s.recordFailure("purge tombstones", err) // Before the next Apply, since the log may end in a partial record.
+}
+
+// appendHeader requires writeMutex.
+func (s *Store) appendHeader(header *updateHeader) error {
+	buffer, err := s.prepareAppend()
+	if err == nil {
+		_, err = s.appendRecords(header.appendTo(buffer))
+	}
+	return err
 }
 
 // purgePage returns zero at the end of the purge. A purge ends early if a snapshot has added a tombstone up to
