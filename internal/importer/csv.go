@@ -40,6 +40,7 @@ type csvHeader struct {
 	titles        []string
 	columnIndexes map[string]int
 	ignoredTitles []string
+	line          string
 	err           error
 }
 
@@ -66,7 +67,7 @@ func parseHeader(line string) *csvHeader {
 		if err != nil {
 			continue
 		}
-		header := &csvHeader{delimiter: delimiter, titles: titles, columnIndexes: make(map[string]int)}
+		header := &csvHeader{delimiter: delimiter, titles: titles, line: line, columnIndexes: make(map[string]int)}
 		for index, part := range strings.Split(line, `"`) { // The even parts are outside quotes.
 			header.isPadded = header.isPadded || index%2 == 0 && delimiter != '\t' && strings.Contains(part, string(delimiter)+" ")
 		}
@@ -190,6 +191,8 @@ type csvReader struct {
 	titleFormLine, laterRowCount int64
 	// hasTitle is set if a line above the first header passes mayBeTitle.
 	hasTitle      bool
+	laterTitle    titleDetector
+	widths        widthDetector
 	lines         *lineReader
 	fields        *csv.Reader
 	reportWarning func(message string)
@@ -198,6 +201,9 @@ type csvReader struct {
 func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
 	if header.err != nil {
 		return fmt.Errorf("line %d: %w", lineNumber, header.err)
+	}
+	if r.titleFormLine != 0 && r.laterRowCount == 0 {
+		r.reportWarning(fmt.Sprintf("line %d is read as a row, although it may be the title of the next header", r.titleFormLine))
 	}
 	if r.header != nil {
 		r.reportWarning(fmt.Sprintf("line %d is read as the header of the following rows", lineNumber))
@@ -210,6 +216,7 @@ func (r *csvReader) setHeader(header *csvHeader, lineNumber int64) error {
 	}
 	r.header, r.fields.Comma, r.fields.TrimLeadingSpace = header, header.delimiter, header.isPadded
 	r.hasRow, r.hasUnderline, r.titleFormLine = false, false, 0
+	r.widths = newWidthDetector(header.line, header.delimiter)
 	return nil
 }
 
@@ -253,8 +260,10 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 	}
 	next.err = cmp.Or(r.checkLayout(next, text.content), next.err)
 	r.hasRow, r.laterRowCount = true, r.laterRowCount+1
-	if next.err == nil && hasTitleForm(next.Record) {
-		r.titleFormLine, r.laterRowCount = next.line, 0
+	if next.err == nil {
+		if r.laterTitle.addRow(next); hasTitleForm(next.Record) {
+			r.titleFormLine, r.laterRowCount = next.line, 0
+		}
 	}
 	return append(items, next), nil
 }
@@ -262,14 +271,18 @@ func (r *csvReader) appendRow(items []item) ([]item, error) {
 // checkLayout returns an error for a row that may be the layout of the file instead of data. line is the row's first line.
 func (r *csvReader) checkLayout(row item, line string) error {
 	const advice = "; remove the line, or quote its key to load it"
+	_, hasPlainValue := r.header.columnIndexes["value"]
+	isFixedWidth, hasSpaces := r.widths.addRow(line), row.err == nil && len(bytes.Trim(row.Value, " ")) != len(row.Value)
 	switch {
 	case !r.hasRow && underlinePattern.MatchString(line):
 		r.hasUnderline = true
 		return errors.New("the line is either a row or the underline of the header" + advice)
 	case separatorLinePattern.MatchString(line):
 		return errors.New("the line is either a row or Excel's declaration of the delimiter" + advice)
-	case r.hasUnderline && row.err == nil && len(bytes.Trim(row.Value, " ")) != len(row.Value):
+	case r.hasUnderline && hasSpaces:
 		return fmt.Errorf("value %.64q may be padded to the width of the header's underline; export without fixed column widths", row.Value)
+	case isFixedWidth && hasPlainValue && hasSpaces:
+		return fmt.Errorf("value %.64q may be padded to the width of its column; export without fixed column widths, or quote the value to load it", row.Value)
 	}
 	return nil
 }
@@ -279,8 +292,9 @@ func (r *csvReader) appendHeaderOrRow(items []item, header *csvHeader, row item,
 	hasSameColumns := r.header.hasSameColumns(header)
 	switch {
 	case r.hasTitle && r.titleFormLine != 0 && r.laterRowCount < r.headerLineNumber-1: // A title may have as many rows as the first.
-		return items, fmt.Errorf("line %d is either a row or the title of the next header; import concatenated files separately, "+
-			"or remove the titles", r.titleFormLine)
+		return items, newTitleError(r.titleFormLine, items)
+	case r.laterTitle.titleLine != 0:
+		return items, newTitleError(r.laterTitle.titleLine, items)
 	case text.startsFile, hasSameColumns && slices.Equal(header.titles, r.header.titles),
 		row.err != nil && (hasSameColumns || r.header.hasTitles(header.ignoredTitles)):
 		return items, r.setHeader(header, row.line)
@@ -291,6 +305,15 @@ func (r *csvReader) appendHeaderOrRow(items []item, header *csvHeader, row item,
 		return items, fmt.Errorf("line %d is either a row or a header with other columns; import concatenated files separately, "+
 			"or use JSON Lines for the row %.64q", row.line, text.content)
 	}
+}
+
+// newTitleError takes the current batch, which is not loaded, unlike the earlier ones.
+func newTitleError(titleLine int64, items []item) error {
+	var consequence string
+	if len(items) == 0 || titleLine < items[0].line {
+		consequence = ", and may have been loaded"
+	}
+	return fmt.Errorf("line %d is either a row or the title of the next header%s; import concatenated files separately, or remove the titles", titleLine, consequence)
 }
 
 // appendInvalidLines rejects every line of an invalid record, because each may be a row or a part of a quoted value.

@@ -1,9 +1,13 @@
 package importer
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"leasekv/internal/knownissue"
 )
 
 func TestAmbiguousHeaderFailsImport(t *testing.T) {
@@ -106,4 +110,71 @@ func TestExpiryTimesOfSQLServer(t *testing.T) {
 	target.requireImport(t, "key,value,expires_at\na,1,NULL\nb,2,2100-01-01 02:00:00.0000000 +02:00\n", Counts{Total: 2, Loaded: 2})
 	require.Equal(t, newRecord("1", 0), target.records["a"])
 	require.Equal(t, newRecord("2", 4102444800000), target.records["b"])
+}
+
+func TestTitleAboveOnlyALaterHeaderStopsImport(t *testing.T) {
+	for _, title := range []string{
+		"Limits,", "limits,\n,", "Sheet2,", "Limits:,", `"Limits, May 2027",""`, "# limits, May", "#limits,May", "限度額,",
+		"Spending limits,\nExported,2027-01-01\nOwner,\n",
+	} {
+		var target testTarget
+		_, err := target.importText(t, "key,value\ncard:1,1\n"+title+"\nkey,value\ncard:2,2\n")
+		require.ErrorContains(t, err, "line 3 is either a row or the title of the next header;", title)
+		require.Empty(t, target.records)
+	}
+}
+
+func TestTitleInEarlierBatchIsReportedAsLoaded(t *testing.T) {
+	_, err := new(testTarget).importText(t, "key,value\n"+formatRows(0, maxBatchLength-1, "1")+"Limits,\nkey,value\n")
+	require.ErrorContains(t, err, "the title of the next header, and may have been loaded")
+}
+
+func TestEmptyValueAboveLaterHeaderIsLoaded(t *testing.T) {
+	for _, rows := range []string{
+		"card:1,1\ntoken:abc,\n", "xK3f,\nAb4q,\nabcq,\n", "xK3f,1\nrPTUHoWZ,\n", "card:1,1\n4111111111111111,\n", "Alice,\nBob,\n", "New York,1\nSan Jose,\n",
+		"card:1,1\nann@example.com,\n", "card:1,1\nMaintenance,\ncard:2,2\n", "card:1,1\na,\nb,1\nc,1\nd,1\ne,1\nf,\n",
+	} {
+		rowCount := int64(strings.Count(rows, "\n") + 1)
+		new(testTarget).requireImport(t, "key,value\n"+rows+"key,value\nLast row,\n", Counts{Total: rowCount, Loaded: rowCount})
+	}
+}
+
+func TestRowThatMayBeTitleCausesWarning(t *testing.T) {
+	var target testTarget
+	target.requireImport(t, "key,value\nAlice,1\nBob,\nkey,value\n", Counts{Total: 2, Loaded: 2})
+	requirePrefixes(t, target.warnings, "line 3 is read as a row", "line 4 is read as the header")
+}
+
+func TestTitleThatResemblesTheRowsIsNotLoaded(t *testing.T) {
+	for _, rows := range []string{"Alice,1\nLimits,\n", "card:1,1\nLimits,May\n"} {
+		var target testTarget
+		_, _ = target.importText(t, "key,value\n"+rows+"key,value\nb,2\n") // A refusal would be correct.
+		assert.NotContains(knownissue.ExpectFailure(t, "csv-title-resembles-row"), target.records, "Limits")
+	}
+}
+
+func TestPaddedValueWithoutUnderlineIsRejected(t *testing.T) {
+	for _, text := range []string{
+		"key,value\nabc,found\ndef,lost \n",
+		"key   ,value   \r\ncard:1,verified\r\ncard:2,      17\r\n",
+		"key   ,value\ncard:1,verified\ncard:2,      17\n", // An editor has removed the trailing spaces.
+		"key   \tvalue \tnote\ncard:1\tfrozen\tn\ncard:2\tvolé  \tn\n",
+		"value |key\nfrozen|card:1\n      |card:2\n",
+	} {
+		var target testTarget
+		target.requireImport(t, text, Counts{Total: 2, Loaded: 1, Rejected: 1})
+		require.Regexp(t, `^line 3: value ".*" may be padded`, target.rejections[0])
+	}
+}
+
+func TestSpacesOutsideFixedWidthColumnsAreLoaded(t *testing.T) {
+	for _, text := range []string{
+		"key,value\na,1\nabc,lost \n", "key,value\nabc,\"lost \"\n", "key,value  \nabc,\"lost \"\n", "key ,value\nabc,lost \n",
+		"key,value_base64\nabc,bG9zdCA=\n",
+	} {
+		var target testTarget
+		_, err := target.importText(t, text)
+		require.NoError(t, err)
+		require.Equal(t, "lost ", target.getValues()["abc"], text)
+	}
 }

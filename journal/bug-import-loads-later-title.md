@@ -1,0 +1,18 @@
+# Import loaded a title that only a later header has
+
+**Found by** an independent tester (a model) of the tools, and repeated on real processes.
+
+**Symptom.** The lines `key,value`, `card:1,1`, `Limits,`, `key,value` loaded the key `Limits`, with status 0.
+
+**Cause.** The line is a valid row, and was suspected only if the first header had a title too.
+
+**Fix.** The import stops and names the line if a header follows within 5 rows of one that has an empty value or starts with `#`, and whose key is the file's first phrase, first capitalized word or first other word.
+Keys with digits, inner colons or mixed case never count, nor does the first row. Any other such row directly above a header is loaded with a warning.
+Stopping at every empty value above a header was tried before, and refused lists of revoked tokens and other files that `15a9483` loads.
+
+**Tests.** `TestTitleAboveOnlyALaterHeaderStopsImport`, `TestTitleInEarlierBatchIsReportedAsLoaded`, `TestEmptyValueAboveLaterHeaderIsLoaded`, `TestRowThatMayBeTitleCausesWarning`.
+Of 6,000 generated files without titles (one to three exports, six forms of key, up to 100% empty values), a first version refused 2, for random tokens such as `rPTUHoWZ`. All now load as with `15a9483`.
+
+**Cost.** If `maintenance,` is a real row that ends an export of keys like `card:1`, the files must be imported separately.
+
+**Open** (`csv-title-resembles-row`, `TestTitleThatResemblesTheRowsIsNotLoaded`). `Limits,May`, or `Limits,` after `Alice,1`, still loads. The same bytes are a clean file, so no rule can be right for both.
