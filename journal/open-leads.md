@@ -22,7 +22,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
-- A `--dry-run` that continues an unfinished restore also lists the keys that were written since its start, which the real run skips (reproduced). It warns of that, and omits no change.
 
 ## Possible outages and delays
 

@@ -74,7 +74,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		err = fmt.Errorf("the restore is incomplete; to finish it, run it again with --overwrite --time %s: %w", report.Time.Format(time.RFC3339Nano), err)
 	case report.Rejected > 0:
 		err = fmt.Errorf("the cluster rejected %d keys", report.Rejected)
-	case checkpoint.isAmbiguous && report.Skipped > 0:
+	case checkpoint.isAmbiguous && report.Skipped > 0 && !c.IsDryRun:
 		err = checkpoint.newAmbiguityError(fmt.Sprintf("%d keys were skipped, because they were written after an unfinished restore began", report.Skipped))
 	}
 	// The start of a refused run would make a later restore skip everything that was written in between.

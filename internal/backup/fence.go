@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -16,34 +17,48 @@ import (
 type writeFence struct {
 	start       *changestream.Cursor
 	deletedKeys *spill.KeySet
-	// followed is a cursor up to which deletedKeys is complete.
+	// writtenKeys is nil except in the dry run of a resumed restore, which has no leader to compare versions.
+	writtenKeys *spill.KeySet
+	// followed is a cursor up to which deletedKeys and writtenKeys are complete.
 	followed atomic.Pointer[changestream.Cursor]
 }
 
 // newWriteFence returns a fence that the caller must close.
-func newWriteFence(start *changestream.Cursor) (f *writeFence, err error) {
+func newWriteFence(start *changestream.Cursor, followsAllWrites bool) (f *writeFence, err error) {
 	f = &writeFence{start: start}
 	f.followed.Store(f.start)
-	f.deletedKeys, err = spill.NewKeySet()
+	if f.deletedKeys, err = spill.NewKeySet(); err == nil && followsAllWrites {
+		if f.writtenKeys, err = spill.NewKeySet(); err != nil {
+			err = errors.Join(err, f.deletedKeys.Close())
+		}
+	}
 	return f, err
 }
 
-// waitUntilVerified returns once every range has been followed beyond the start, whose indexes are therefore of this history.
-func (f *writeFence) waitUntilVerified(ctx context.Context) error {
-	for ctx.Err() == nil && f.followed.Load().GetCompleteTime() <= getLatestTime(f.start) {
+// waitUntilVerified returns once every range has been followed beyond cursor, which is the start or a later one.
+// The indexes of the start are therefore of this history.
+func (f *writeFence) waitUntilVerified(ctx context.Context, cursor *changestream.Cursor) error {
+	for ctx.Err() == nil && f.followed.Load().GetCompleteTime() <= getLatestTime(cursor) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	return context.Cause(ctx)
 }
 
-func (f *writeFence) Close() error { return f.deletedKeys.Close() }
+func (f *writeFence) Close() error {
+	if f.writtenKeys == nil {
+		return f.deletedKeys.Close()
+	}
+	return errors.Join(f.deletedKeys.Close(), f.writtenKeys.Close())
+}
 
 // followDeletions runs until ctx ends or an error occurs. An expiry is a write at its deadline, whenever its deletion follows.
 func (f *writeFence) followDeletions(ctx context.Context, cluster Cluster, match string) error {
-	return cluster.Read(ctx, changestream.ReadOptions{Cursor: f.start, Match: match, IsDeletesOnly: true, IncludesDeadlines: true}, changestream.Consumer{
+	return cluster.Read(ctx, changestream.ReadOptions{Cursor: f.start, Match: match, IsDeletesOnly: f.writtenKeys == nil, IncludesDeadlines: true}, changestream.Consumer{
 		AddChanges: func(changes []changestream.Change) (err error) {
 			for index := 0; index < len(changes) && err == nil; index++ {
-				if expiredAt := changes[index].ExpiredAt; expiredAt == 0 || expiredAt > f.start.Ranges[changes[index].Range].CompleteTime {
+				if changes[index].Exists && f.writtenKeys != nil {
+					err = f.writtenKeys.AddKey(changes[index].Key)
+				} else if expiredAt := changes[index].ExpiredAt; expiredAt == 0 || expiredAt > f.start.Ranges[changes[index].Range].CompleteTime {
 					err = f.deletedKeys.AddKey(changes[index].Key)
 				}
 			}

@@ -72,7 +72,7 @@ func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
 	if err := j.ReportStart(start, j.runStart.GetCompleteTime()); err != nil {
 		return nil, err
 	}
-	if j.fence, err = newWriteFence(start); err != nil {
+	if j.fence, err = newWriteFence(start, j.isResumedDryRun()); err != nil {
 		return nil, err
 	}
 	defer j.fence.Close()
@@ -124,7 +124,11 @@ func (j *RestoreJob) restoreKeys(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := j.fence.waitUntilVerified(ctx); err != nil {
+	requiredCursor := j.fence.start
+	if j.isResumedDryRun() {
+		requiredCursor = j.runStart
+	}
+	if err := j.fence.waitUntilVerified(ctx, requiredCursor); err != nil {
 		return err
 	}
 	return j.applyPlan(ctx, plan)
@@ -230,10 +234,15 @@ func (j *RestoreJob) checkEpochs(ctx context.Context) error {
 func (j *RestoreJob) submitRecord(writer bulk.Submitter, record changestream.Record, action Action) error {
 	record.Key, record.Value = bytes.Clone(record.Key), bytes.Clone(record.Value)
 	operation := &restoreOperation{job: j, record: record, action: action}
-	if j.IsDryRun {
+	switch {
+	case j.isResumedDryRun():
+		return operation.predictOutcome()
+	case j.IsDryRun: // The real run will have a later start, so this one's fence does not apply.
 		j.addOutcome(KeyOutcome{Action: action, Record: record})
-	} else if operation.prepareAttempt() {
+	case operation.prepareAttempt():
 		return writer.Submit(record, operation)
 	}
 	return nil
 }
+
+func (j *RestoreJob) isResumedDryRun() bool { return j.IsDryRun && j.Start != nil }

@@ -8,6 +8,8 @@ import (
 	"leasekv/internal/respclient"
 )
 
+const writtenCause = "written after the restore began"
+
 // restoreOperation implements bulk.Operation.
 type restoreOperation struct {
 	job    *RestoreJob
@@ -25,6 +27,20 @@ func (o *restoreOperation) prepareAttempt() bool {
 		o.job.addOutcome(KeyOutcome{ActionSkip, o.record, "deleted after the restore began"})
 	}
 	return err == nil && !isDeleted
+}
+
+// predictOutcome ends the operation without a write. The fence must follow all writes.
+func (o *restoreOperation) predictOutcome() error {
+	if !o.prepareAttempt() {
+		return nil
+	}
+	isWritten, err := o.job.fence.writtenKeys.HasKey(o.record.Key)
+	if isWritten {
+		o.job.addOutcome(KeyOutcome{ActionSkip, o.record, writtenCause})
+	} else if err == nil {
+		o.job.addOutcome(KeyOutcome{Action: o.action, Record: o.record})
+	}
+	return err
 }
 
 func (o *restoreOperation) AppendCommand(buffer []byte, _ bool) []byte {
@@ -50,7 +66,7 @@ func (o *restoreOperation) HandleReply(reply *respclient.Reply, _ bool) (isFinis
 	case reply.Integer == command.UnchangedMaybeDeleted:
 		return !o.prepareAttempt()
 	case reply.Integer == command.UnchangedOverwritten:
-		o.job.addOutcome(KeyOutcome{ActionSkip, o.record, "written after the restore began"})
+		o.job.addOutcome(KeyOutcome{ActionSkip, o.record, writtenCause})
 	default:
 		o.job.addOutcome(KeyOutcome{Action: o.action, Record: o.record})
 	}

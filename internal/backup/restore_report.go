@@ -76,6 +76,9 @@ func (r *RestoreReport) String() string {
 	format := "restore to %v: %d created, %d replaced, %d deleted, %d unchanged, %d skipped, %d rejected"
 	if r.IsDryRun {
 		format = "dry run of a restore to %[1]v: %[2]d to create, %[3]d to replace, %[4]d to delete, %[5]d unchanged"
+		if r.Skipped > 0 {
+			format += ", %[6]d to skip"
+		}
 	}
 	return fmt.Sprintf(format, convertTime(r.Time), r.Created, r.Replaced, r.Deleted, r.Unchanged, r.Skipped, r.Rejected)
 }

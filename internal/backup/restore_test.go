@@ -210,3 +210,33 @@ func TestReportedStartFollowsEveryWriteThatRestoreUndoes(t *testing.T) {
 	cluster.requireValues(t)
 	require.GreaterOrEqual(t, reportedTime, writeTime)
 }
+
+func TestDryRunOfResumedRestoreMatchesRealRun(t *testing.T) {
+	cluster, store := newModelCluster(2), newMemoryStore()
+	cluster.setValues("missing", "old", "wrong", "old", "restored", "old", "rewritten", "old", "recreated", "old", "deleted", "old")
+	cluster.createBackup(t, store)
+	cluster.setValues("missing", "", "wrong", "bad", "restored", "bad", "recreated", "", "extra", "bad")
+	start, _ := cluster.GetCurrentCursor(t.Context())
+	cluster.setValues("restored", "old", "rewritten", "new", "recreated", "new", "deleted", "", "added", "new")
+	for _, isDryRun := range []bool{true, false} {
+		job := cluster.newRestoreJob(store, nil)
+		job.Start, job.IsDryRun = start, isDryRun
+		counts, outcomes := runRestore(t, job)
+		require.Equal(t, RestoreReport{IsDryRun: isDryRun, Created: 1, Replaced: 1, Deleted: 1, Unchanged: 1, Skipped: 4}, counts)
+		require.Subset(t, outcomes, []string{`skip "deleted": deleted after the restore began`, `skip "added": written after the restore began`})
+	}
+}
+
+// The real run will begin later, and so undo that write.
+func TestDryRunOfNewRestoreListsConcurrentWrite(t *testing.T) {
+	cluster, store := newModelCluster(1), newMemoryStore()
+	cluster.setValues("deleted", "old")
+	cluster.createBackup(t, store)
+	job := cluster.newRestoreJob(store, t.FailNow)
+	job.IsDryRun, job.ReportStart = true, func(*changestream.Cursor, changestream.Time) error {
+		cluster.setValues("deleted", "", "added", "new")
+		return nil
+	}
+	counts, _ := runRestore(t, job)
+	require.Equal(t, RestoreReport{IsDryRun: true, Created: 1, Deleted: 1}, counts)
+}
