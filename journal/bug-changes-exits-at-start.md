@@ -13,4 +13,4 @@
 **Cost.** With a stopped cluster or wrong addresses, the error comes after `--timeout`.
 
 A tester of that fix showed that SIGTERM during the wait gave status 1. It now gives 0, as it does later (`TestSignalBeforeFirstAnswerEndsChangesButFailsExport`).
-An attempt that has begun still ends, so with paused nodes the error can come up to 5 s after `--timeout`.
+With paused nodes the error came late: see [bug-changes-timeout-ends-late.md](bug-changes-timeout-ends-late.md).

@@ -1,6 +1,7 @@
 package changestream
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,8 +15,12 @@ func (r *reader) isCurrent(request *nodeRequest) bool { return r.requests[reques
 func (r *reader) endRequest(request *nodeRequest, err error) {
 	request.cancel()
 	delete(r.requests, request.getKey())
+	silence, _ := errors.AsType[silenceError](err)
 	for index := range r.ranges {
 		if state := &r.ranges[index]; state.owner == request {
+			if state.lastErr == nil {
+				state.priorWait += time.Duration(silence)
+			}
 			state.owner, state.lastErr = nil, err
 		}
 	}
