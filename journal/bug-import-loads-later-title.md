@@ -8,7 +8,7 @@
 
 **Fix.** The import stops and names the line if a header follows within 5 rows of one that has an empty value or starts with `#`, and whose key is the file's first phrase, first capitalized word or first other word.
 Keys with digits, inner colons or mixed case never count, nor does the first row. Any other such row directly above a header is loaded with a warning.
-Stopping at every empty value above a header was tried before, and refused lists of revoked tokens and other files that `15a9483` loads.
+Stopping at every empty value above a header was tried before, and refused files that `15a9483` loads.
 
 **Tests.** `TestTitleAboveOnlyALaterHeaderStopsImport`, `TestTitleInEarlierBatchIsReportedAsLoaded`, `TestEmptyValueAboveLaterHeaderIsLoaded`, `TestRowThatMayBeTitleCausesWarning`.
 Of 6,000 generated files without titles (one to three exports, six forms of key, up to 100% empty values), a first version refused 2, for random tokens such as `rPTUHoWZ`. All now load as with `15a9483`.

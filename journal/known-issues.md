@@ -29,6 +29,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`ttl-counts-from-proposal`](bug-postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Five forms in the simulator. One design is unbuilt, and there is no proof for every design |
 | [`renewal-at-failed-leader`](bug-seal-overtakes-renewal.md) | `TestRenewalAtLeaderThatIsCutOffFindsItsKey` | No fix possible | A refusal was rejected by argument |
 | [`cuts-at-earlier-release`](bug-tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
+| [`csv-title-resembles-row`](bug-import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded` | No fix possible | Partly fixed. The rest would refuse clean files |
 | [`exec-reports-false-conflict`](bug-exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
 | [`stale-read-after-machine-pause`](bug-machine-pause-stale-read.md) | `TestReadRightAfterUnreportedMachinePause` | No fix possible | Without a signal from the hypervisor. `ptp_kvm` is untried |
 | [`undetectable-clock-error`](bug-undetectable-clock-error.md) | `TestWrongClockBehindAsymmetricPath` | No fix possible | While reads stay local |
@@ -65,5 +66,6 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`bulk-expire-gets-no-backpressure`](bug-bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | No attempt |  |
 | [`bulk-load-fails-other-writes`](bug-slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
 | [`bulk-write-exceeds-answer-timeout`](bug-bulk-write-answer-time.md) | `TestExtraTimeoutOutlastsLostProposals` | Attempt failed |  |
+| [`timeout-waits-for-silent-node`](bug-changes-timeout-ends-late.md) | `TestExportFromSilentNodeEndsAtTimeout` | Argued only | Partly fixed |
 | [`proxy-discards-large-replies`](bug-proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | No attempt | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bug-concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |
