@@ -17,6 +17,9 @@ var replyExpiredInQueue = command.EncodeTryAgain("a key expired while the comman
 
 // getArrivalTime returns when p reached this leader. The wait in the window of the leader's own node counts.
 func (v *voter) getArrivalTime(p *proposal) clock.Instant {
+	if p.IsResent && (RefusalForm == 1 || RefusalForm == 2) || v.hasReachedEarlierLeader(p) {
+		return p.startedAt
+	}
 	if p.OriginNode == v.replica.engine.self.id {
 		return max(p.startedAt, v.leader.electedAt)
 	}
@@ -34,6 +37,9 @@ func (v *voter) hasExpiredInQueue(p *proposal, records []storage.Record, evaluat
 		return false
 	}
 	limit := e.getSealLimit(v.getArrivalTime(p)) + e.expiryTime.GetWidth().Milliseconds() + 1
+	if v.hasReachedEarlierLeader(p) && v.leader.hasExpiryAfter(p.request.Keys, limit) || RefusalForm == 2 && v.wasDeletedAsExpired(p.request, records, limit) {
+		return true
+	}
 	return slices.ContainsFunc(records, func(record storage.Record) bool {
 		return limit < record.ExpiresAt && record.ExpiresAt <= time.Duration(evaluatedAt.Earliest).Milliseconds()
 	})

@@ -16,8 +16,10 @@ import (
 
 // leader is the state of one term in which this node leads a range.
 type leader struct {
-	electedAt clock.Instant
-	requests  rangelog.Deduplicator
+	electedAt        clock.Instant
+	requests         rangelog.Deduplicator
+	predecessor      *peer
+	expiredDeadlines map[rangelog.KeyHash]int64
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex          uint64
 	needsMembershipCheck bool
@@ -60,7 +62,7 @@ type leaderState struct {
 func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
-		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
+		electedAt: e.now, predecessor: v.replica.leaderHint, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
 		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastVisibleAt: v.findLastVisibleAt(), lastEntryTime: v.findLastEntryTime(),
 	}
 	e.leaderCount++
@@ -92,7 +94,7 @@ func (v *voter) stopLeading() {
 	if v.leader != nil {
 		v.releaseProposedBytes(^uint64(0))
 		v.discardAdmittedBatches()
-		v.leader = nil
+		v.leader, v.leadershipEndedAt = nil, v.replica.engine.now
 		v.replica.engine.leaderCount--
 		v.replica.isLeader.Store(false)
 	}

@@ -33,6 +33,9 @@ type operation struct {
 	deadline  clock.Instant
 	done      func(reply []byte, result message.Outcome) // Nil once called.
 
+	// earliestArrivalAt precedes arrivedAt if the command may have waited in a socket during a pause.
+	earliestArrivalAt clock.Instant
+
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
 
@@ -73,6 +76,8 @@ type operation struct {
 
 // originState is the node-level state of client operations.
 type originState struct {
+	stallStartedAt, stallEndedAt clock.Instant
+
 	lastSequence      uint64
 	operationBytes    int64
 	hasWindowRoom     bool
@@ -126,6 +131,7 @@ func (e *Engine) newOperation(request *command.Request, source message.Hop, time
 		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
 		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
 	}
+	op.earliestArrivalAt = e.getEarliestArrivalTime()
 	op.setDeadline(e.now.Add(timeout))
 	return op
 }

@@ -233,6 +233,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
 	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	v.limitGrowth(request, records, &outcome, &when)
+	v.recordExpiries(request.Keys, records, now)
 	if v.hasExpiredInQueue(p, records, now) {
 		outcome, when = command.Outcome{Reply: replyExpiredInQueue}, rangelog.Schedule{}
 	}

@@ -43,6 +43,8 @@ type voter struct {
 	recovery         *recoveryState
 	election
 
+	leadershipEndedAt clock.Instant
+
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.
 	lastCopyCheck    copyCheckInput

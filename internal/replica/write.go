@@ -55,7 +55,7 @@ func (r *replica) sendWrite(index int) {
 		op.extendTimeout()
 	}
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
-	p := proposal{startedAt: op.arrivedAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
+	p := proposal{startedAt: op.earliestArrivalAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
 		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(),
 	}}
@@ -128,6 +128,9 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 		r.writes[0], r.writes = nil, r.writes[1:]
 		if op.sequence == committed.Request.Sequence {
 			op.target, op.reply, op.copiesExpireAt = committed.Position, committed.Reply, 0
+			if RefusalForm == 3 && op.hasExpiredSinceLeadership(committed) {
+				op.reply = replyExpiredInFailover
+			}
 			op.recordDelivery(committed)
 			r.addWaiter(op)
 		} else {
