@@ -358,7 +358,7 @@ func (e *Engine) flush() {
 func (e *Engine) runTick() {
 	interval := e.timing.GetRenewalInterval()
 	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
-	e.recordStallInterval()
+	e.lastPause = e.getLastPause()
 	e.measurePause(e.now.Sub(e.lastTickAt))
 	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
 	e.flushDueAt, e.nextFlushAt = e.now, e.now

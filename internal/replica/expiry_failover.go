@@ -1,82 +1,46 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"leasekv/internal/clock"
-	"leasekv/internal/command"
 	"leasekv/internal/core/rangelog"
 	"leasekv/internal/storage"
 )
 
-// RefusalForm selects a prototype of journal/bug-seal-overtakes-renewal.md, or none if it is zero.
-var RefusalForm int
+// Rule R10: a write whose origin was the previous leader has reached a leader at its start. For any other origin that is
+// unknown, and a refusal would fail a request at a node that no fault has touched.
 
-var replyExpiredInFailover = command.EncodeTryAgain("a key expired while the command waited for a new leader of its range")
+const (
+	// maxFailoverDelay is the longest delay of such a write that a leader accounts for. It exceeds a client's timeout.
+	maxFailoverDelay = 2 * clientTimeout
+	// minPauseDuration is the time between two ticks above which the process has paused.
+	minPauseDuration = 200 * time.Millisecond
+	// pauseInputDelay is the time after a pause within which the node reads the input that has arrived during it.
+	pauseInputDelay = 200 * time.Millisecond
+)
 
-func (e *Engine) recordStallInterval() {
-	if e.lastTickAt != 0 && e.now.Sub(e.lastTickAt) > e.timing.GetSilenceTimeout() {
-		e.stallStartedAt, e.stallEndedAt = e.lastTickAt, e.now
-	}
+// failoverExpiry is what a leader needs to refuse the writes of its predecessor.
+type failoverExpiry struct {
+	predecessor *peer // Nil if it is unknown.
+	// expiredDeadlines has the latest deadline of each key that a command found expired within maxFailoverDelay of the
+	// election. The record that replaces an expired one does not have it.
+	expiredDeadlines map[rangelog.KeyHash]int64
 }
 
-// getEarliestArrivalTime returns the start of a pause that has just ended, and otherwise the current time.
-func (e *Engine) getEarliestArrivalTime() clock.Instant {
-	if e.recordStallInterval(); RefusalForm >= 2 && e.stallEndedAt != 0 && e.now.Sub(e.stallEndedAt) < e.timing.GetSilenceTimeout() {
-		return e.stallStartedAt
-	}
-	return e.now
-}
-
-// hasExpiryAfter reports whether entry deletes key for a deadline after limit, in Unix milliseconds.
-func hasExpiryAfter(entry *rangelog.Entry, key []byte, limit int64) bool {
-	for index, deadline := range entry.ExpiredDeadlines {
-		if deadline > limit && bytes.Equal(entry.Writes[index].Key, key) {
-			return true
-		}
-	}
-	return false
-}
-
-// wasDeletedAsExpired reads the Raft log, because a tombstone has no deadline.
-func (v *voter) wasDeletedAsExpired(request *command.Request, records []storage.Record, limit int64) bool {
-	for index, record := range records {
-		if record.Version > v.log.Base.Index && record.Version <= v.log.GetLastIndex() && hasExpiryAfter(v.log.GetEntry(record.Version), request.Keys[index], limit) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasExpiredSinceLeadership reports whether the write reached this node as the leader over SealLimit before a deadline
-// that has expired. Only an entry whose writes are all expiries can still be refused.
-func (op *operation) hasExpiredSinceLeadership(committed *rangelog.Entry) bool {
-	v, e := op.replica.voter, op.replica.engine
-	hasEffect := len(committed.Writes) != len(committed.ExpiredDeadlines) || slices.Contains(committed.ExpiredDeadlines, 0)
-	if v == nil || v.leadershipEndedAt < op.earliestArrivalAt || hasEffect || !isConditionalWrite(op.request) || !e.expiryTime.IsBounded() {
-		return false
-	}
-	limit := e.getSealLimit(op.earliestArrivalAt)
-	return slices.ContainsFunc(slices.Concat(v.log.Entries, op.replica.Log.Entries), func(entry *rangelog.Entry) bool {
-		return entry.Index <= committed.Index && slices.ContainsFunc(op.request.Keys, func(key []byte) bool { return hasExpiryAfter(entry, key, limit) })
-	})
-}
-
-func (v *voter) hasReachedEarlierLeader(p *proposal) bool {
-	l := v.leader
-	return p.startedAt < l.electedAt && (RefusalForm == 4 || RefusalForm == 5 && l.predecessor != nil && l.predecessor.id == p.OriginNode)
+func (l *leader) hasReachedPredecessor(p *proposal) bool {
+	return l.predecessor != nil && l.predecessor.id == p.OriginNode && p.startedAt < l.electedAt
 }
 
 func (v *voter) recordExpiries(keys [][]byte, records []storage.Record, evaluatedAt clock.Interval) {
 	l := v.leader
-	if v.replica.engine.now.Sub(l.electedAt) > clientTimeout {
+	if v.replica.engine.now.Sub(l.electedAt) > maxFailoverDelay {
 		l.expiredDeadlines = nil
 		return
 	}
 	for index, record := range records {
-		if record.ExpiresAt != 0 && record.ExpiresAt <= time.Duration(evaluatedAt.Earliest).Milliseconds() {
+		if isRecordExpired(record, evaluatedAt) {
 			if l.expiredDeadlines == nil {
 				l.expiredDeadlines = map[rangelog.KeyHash]int64{}
 			}
@@ -86,6 +50,25 @@ func (v *voter) recordExpiries(keys [][]byte, records []storage.Record, evaluate
 	}
 }
 
+// hasExpiryAfter reports whether one of keys has a recorded deadline after limit, in Unix milliseconds.
 func (l *leader) hasExpiryAfter(keys [][]byte, limit int64) bool {
 	return slices.ContainsFunc(keys, func(key []byte) bool { return l.expiredDeadlines[rangelog.HashKey(key)] > limit })
+}
+
+type pauseInterval struct{ startedAt, endedAt clock.Instant }
+
+// getLastPause includes a pause that no tick has followed yet.
+func (e *Engine) getLastPause() pauseInterval {
+	if e.now.Sub(e.lastTickAt) > minPauseDuration {
+		return pauseInterval{e.lastTickAt, e.now}
+	}
+	return e.lastPause
+}
+
+// getEarliestArrivalTime returns when a command that the engine gets now may have reached the node.
+func (e *Engine) getEarliestArrivalTime() clock.Instant {
+	if pause := e.getLastPause(); pause.endedAt != 0 && e.now.Sub(pause.endedAt) < pauseInputDelay {
+		return max(pause.startedAt, e.now.Add(-maxFailoverDelay))
+	}
+	return e.now
 }

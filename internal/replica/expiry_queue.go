@@ -13,11 +13,11 @@ import (
 // Rule R10: a write that reaches the leader more than SealLimit before a deadline never finds that deadline expired,
 // however long it waits for admission. Seals wait for it, and it is refused if the deadline itself passes.
 
-var replyExpiredInQueue = command.EncodeTryAgain("a key expired while the command waited at the overloaded leader of its range")
+var replyExpiredInQueue = command.EncodeTryAgain("a key expired while the command waited for an overloaded or failed leader of its range")
 
-// getArrivalTime returns when p reached this leader. The wait in the window of the leader's own node counts.
+// getArrivalTime returns when p reached this leader or its predecessor. The wait in the window of the leader's own node counts.
 func (v *voter) getArrivalTime(p *proposal) clock.Instant {
-	if p.IsResent && (RefusalForm == 1 || RefusalForm == 2) || v.hasReachedEarlierLeader(p) {
+	if v.leader.hasReachedPredecessor(p) {
 		return p.startedAt
 	}
 	if p.OriginNode == v.replica.engine.self.id {
@@ -37,12 +37,14 @@ func (v *voter) hasExpiredInQueue(p *proposal, records []storage.Record, evaluat
 		return false
 	}
 	limit := e.getSealLimit(v.getArrivalTime(p)) + e.expiryTime.GetWidth().Milliseconds() + 1
-	if v.hasReachedEarlierLeader(p) && v.leader.hasExpiryAfter(p.request.Keys, limit) || RefusalForm == 2 && v.wasDeletedAsExpired(p.request, records, limit) {
-		return true
-	}
-	return slices.ContainsFunc(records, func(record storage.Record) bool {
-		return limit < record.ExpiresAt && record.ExpiresAt <= time.Duration(evaluatedAt.Earliest).Milliseconds()
-	})
+	return v.leader.hasReachedPredecessor(p) && v.leader.hasExpiryAfter(p.request.Keys, limit) ||
+		slices.ContainsFunc(records, func(record storage.Record) bool {
+			return limit < record.ExpiresAt && isRecordExpired(record, evaluatedAt)
+		})
+}
+
+func isRecordExpired(record storage.Record, now clock.Interval) bool {
+	return record.ExpiresAt != 0 && record.ExpiresAt <= time.Duration(now.Earliest).Milliseconds()
 }
 
 // getSealLimit returns the latest deadline that a seal could have covered at an earlier instant, in Unix milliseconds.

@@ -16,14 +16,13 @@ import (
 
 // leader is the state of one term in which this node leads a range.
 type leader struct {
-	electedAt        clock.Instant
-	requests         rangelog.Deduplicator
-	predecessor      *peer
-	expiredDeadlines map[rangelog.KeyHash]int64
+	electedAt clock.Instant
+	requests  rangelog.Deduplicator
 	// changeIndex is the last entry that may change the membership. The next change waits for its release.
 	changeIndex          uint64
 	needsMembershipCheck bool
 	voterChangeTimes
+	failoverExpiry
 	// offeredIndex is the base of the last Raft snapshot. The log after it is kept until offerExpiresAt, so that a
 	// follower that needs a while to accept it can continue from there.
 	offeredIndex   uint64
@@ -62,9 +61,10 @@ type leaderState struct {
 func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
-		electedAt: e.now, predecessor: v.replica.leaderHint, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
+		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
 		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastVisibleAt: v.findLastVisibleAt(), lastEntryTime: v.findLastEntryTime(),
 	}
+	v.leader.predecessor = v.replica.leaderHint
 	e.leaderCount++
 	v.replica.isLeader.Store(true)
 	v.mergeDeadlines()
@@ -94,7 +94,7 @@ func (v *voter) stopLeading() {
 	if v.leader != nil {
 		v.releaseProposedBytes(^uint64(0))
 		v.discardAdmittedBatches()
-		v.leader, v.leadershipEndedAt = nil, v.replica.engine.now
+		v.leader = nil
 		v.replica.engine.leaderCount--
 		v.replica.isLeader.Store(false)
 	}

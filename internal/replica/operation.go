@@ -76,8 +76,6 @@ type operation struct {
 
 // originState is the node-level state of client operations.
 type originState struct {
-	stallStartedAt, stallEndedAt clock.Instant
-
 	lastSequence      uint64
 	operationBytes    int64
 	hasWindowRoom     bool
@@ -96,6 +94,7 @@ type originState struct {
 	// receivedForwards has the writes in progress whose deadline their sender may renew.
 	receivedForwards map[rangelog.RequestID]*operation
 	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
+	lastPause        pauseInterval
 }
 
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
@@ -128,10 +127,9 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
-		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
+		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source, earliestArrivalAt: e.getEarliestArrivalTime(),
 		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
 	}
-	op.earliestArrivalAt = e.getEarliestArrivalTime()
 	op.setDeadline(e.now.Add(timeout))
 	return op
 }

@@ -43,8 +43,6 @@ type voter struct {
 	recovery         *recoveryState
 	election
 
-	leadershipEndedAt clock.Instant
-
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.
 	lastCopyCheck    copyCheckInput

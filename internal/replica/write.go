@@ -128,9 +128,6 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 		r.writes[0], r.writes = nil, r.writes[1:]
 		if op.sequence == committed.Request.Sequence {
 			op.target, op.reply, op.copiesExpireAt = committed.Position, committed.Reply, 0
-			if RefusalForm == 3 && op.hasExpiredSinceLeadership(committed) {
-				op.reply = replyExpiredInFailover
-			}
 			op.recordDelivery(committed)
 			r.addWaiter(op)
 		} else {

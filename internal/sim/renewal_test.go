@@ -20,8 +20,8 @@ func TestDelayedRenewalFindsNoKeyOnlyAfterTheDeadline(t *testing.T) {
 		origin      topology.NodeID
 		injectFault func(*simulation)
 	}{
-		"leader is cut off":  {1, func(s *simulation) { s.cutOffLeader(faultDuration) }},
-		"request is stalled": {4, func(s *simulation) { s.stallMessages(faultDuration, nodeIDs{4}, allNodes, transport.RequestChannel) }},
+		"election is delayed": {4, func(s *simulation) { s.delayElection(faultDuration) }},
+		"request is stalled":  {4, func(s *simulation) { s.stallMessages(faultDuration, nodeIDs{4}, allNodes, transport.RequestChannel) }},
 	} {
 		replyCounts := map[string]int{}
 		for margin := 1100 * time.Millisecond; margin < 2400*time.Millisecond; margin += 100 * time.Millisecond {
@@ -45,14 +45,57 @@ func (s *simulation) cutOffLeader(duration time.Duration) {
 	s.addLinkFault(duration, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool { return from.id == 1 || to.id == 1 }})
 }
 
-func TestRenewalAtLeaderThatIsCutOffFindsItsKey(t *testing.T) {
+// delayElection crashes the leader, and pauses another of the three voters for duration.
+func (s *simulation) delayElection(duration time.Duration) {
+	s.crashNode(s.getNode(1))
+	s.pauseProcess(s.getNode(2).process, duration)
+}
+
+// Depending on the margin, the next leader finds the key unexpired, sealed, expired, or already deleted or replaced.
+func TestRenewalAtFailedLeaderFindsItsKeyOrIsRefused(t *testing.T) {
+	t.Parallel()
+	cutOffLeader := func(s *simulation) { s.cutOffLeader(1200 * time.Millisecond) }
+	for name, test := range map[string]struct {
+		template, expectedReply string
+		injectFault             func(*simulation)
+		isKeyReplaced           bool
+	}{
+		"leader is cut off": {"PERSIST key", formatInteger(1), cutOffLeader, false},
+		"leader pauses":     {"PERSIST key", formatInteger(1), func(s *simulation) { s.pauseProcess(s.getNode(1).process, 1500*time.Millisecond) }, false},
+		"key is replaced":   {"ONCE id-key 86400 SET key id IFEQ comparand", "+OK\r\n", cutOffLeader, true},
+	} {
+		outcomeCounts := map[outcome]int{}
+		for margin := 1100 * time.Millisecond; margin < 2400*time.Millisecond; margin += 100 * time.Millisecond {
+			requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+				deadline := s.setExpiringKey()
+				s.runTemplate(1, "GET key") // Sets the comparand.
+				s.runFor(deadline - s.now - margin)
+				if test.injectFault(s); test.isKeyReplaced {
+					s.schedule(margin, func() { s.startTemplate(2, "SET key id NX") })
+				}
+				renewal := s.startTemplate(1, test.template)
+				s.runUntil(func() bool { return renewal.outcome != pending })
+				if outcomeCounts[renewal.outcome]++; renewal.outcome != refused {
+					assert.Equal(t, test.expectedReply, renewal.reply, "%s, margin %v", name, margin)
+				}
+			})
+		}
+		assert.Positive(t, outcomeCounts[refused], name)
+		assert.Positive(t, outcomeCounts[succeeded], name)
+	}
+}
+
+func TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey(t *testing.T) {
 	t.Parallel()
 	var renewal *operation
 	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
 		s.runFor(s.setExpiringKey() - s.now - 1100*time.Millisecond)
-		s.cutOffLeader(1200 * time.Millisecond)
-		renewal = s.startTemplate(1, "PERSIST key")
+		s.dropMessages(nodeIDs{1}, nodeIDs{2, 3}, transport.RaftChannel)
+		renewal = s.startTemplate(4, "PERSIST key")
+		s.runFor(s.maxLatency + 20*time.Millisecond)
+		s.delayElection(1200 * time.Millisecond)
 		s.runUntil(func() bool { return renewal.outcome != pending })
 	})
+	require.Equal(t, succeeded, renewal.outcome, "no fault touches the origin")
 	assert.NotEqual(knownissue.ExpectFailure(t, "renewal-at-failed-leader"), formatInteger(0), renewal.reply)
 }
