@@ -25,6 +25,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible outages and delays
 
+- If the disk of an idle leader stalls for 3 s, reads included, a `PERSIST` from another node gets `TRYAGAIN` or `UNCERTAIN` (200 of 200 runs, in the simulator only). It waits for its record, and perhaps no log write reveals the stall.
 - `repeatRedirection` may refuse a busy slot indefinitely if its client reloads an outdated map.
 - On saturated CPUs, writes at untouched nodes took up to 3.4 s or failed after a voter's fault, also in restarts with 4,096 ranges. None recurred with spare CPU. `isOverloadRecent` raises the silence timeout's bound to two periods.
 - After a reboot of all voters with entries of 15 MiB at 100 Mbit/s, serving takes 7 to 10 s (reproduced; no bound is promised): votes share a channel with appends.
