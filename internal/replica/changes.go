@@ -15,7 +15,9 @@ import (
 func (r *replica) queueChange(next *rangelog.Entry, previous storage.Position) {
 	record := changelog.Record{Range: r.id, Position: next.Position, PreviousTerm: previous.Term}
 	if len(next.Writes) > 0 {
-		record.Data = next.Data
+		if record.Data = next.Data; next.RevisedData != nil {
+			record.Data = next.RevisedData
+		}
 	}
 	r.engine.changes = append(r.engine.changes, record)
 }

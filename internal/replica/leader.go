@@ -213,6 +213,10 @@ func (v *voter) runLeaderTick() (isActive bool) {
 	if !v.canPropose() {
 		return true
 	}
+	if RevisionForm != 0 && len(v.listUndecided()) > 0 {
+		v.requestStep()
+		isActive = true
+	}
 	if !l.isBestPossible {
 		l.isBestPossible = !v.transferLeadershipIfDue()
 	}
