@@ -15,9 +15,7 @@ import (
 func (r *replica) queueChange(next *rangelog.Entry, previous storage.Position) {
 	record := changelog.Record{Range: r.id, Position: next.Position, PreviousTerm: previous.Term}
 	if len(next.Writes) > 0 {
-		if record.Data = next.Data; next.RevisedData != nil {
-			record.Data = next.RevisedData
-		}
+		record.Data = next.Data
 	}
 	r.engine.changes = append(r.engine.changes, record)
 }

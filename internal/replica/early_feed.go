@@ -23,7 +23,7 @@ func (r *replica) pushUncommitted(holder *subscriber) {
 		sent.Index = min(max(committed.Index, cursor.uncommitted.Index), r.voter.log.GetLastIndex())
 	}
 	for _, next := range r.voter.log.GetEntriesAfter(sent.Index) {
-		if next.Term != committed.Term || next.Change != nil || next.Kind == rangelog.RevisionEntry {
+		if next.Term != committed.Term || next.Change != nil {
 			return
 		}
 		outbox := r.reserveFeed(holder, next)

@@ -213,10 +213,6 @@ func (v *voter) runLeaderTick() (isActive bool) {
 	if !v.canPropose() {
 		return true
 	}
-	if RevisionForm != 0 && len(v.listUndecided()) > 0 {
-		v.requestStep()
-		isActive = true
-	}
 	if !l.isBestPossible {
 		l.isBestPossible = !v.transferLeadershipIfDue()
 	}

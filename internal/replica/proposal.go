@@ -216,7 +216,7 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 	e, request := v.replica.engine, p.request
 	records := make([]storage.Record, len(request.Keys))
 	if v.needsRecords(request) {
-		batched, logged := rangelog.SelectEntries(batch, request.Keys), rangelog.SelectEntries(rangelog.ApplyRevisions(v.log.GetEntriesAfter(p.loadedIndex)), request.Keys)
+		batched, logged := rangelog.SelectEntries(batch, request.Keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), request.Keys)
 		for index, key := range request.Keys {
 			hash := rangelog.HashKey(key)
 			record := rangelog.FindRecord(batched, key, hash)
@@ -230,19 +230,13 @@ func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time
 		}
 	}
 	position := v.getNextPosition(batch)
-	now, scheduled := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
-	outcome, when := evaluateScheduled(request, records, now, scheduled, position.Index)
-	input, reply := v.buildEvaluation(p, batch, records, clock.Interval{Earliest: now.Earliest, Latest: max(now.Latest, scheduled.VisibleAt)}, outcome), outcome.Reply
+	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
+	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	v.limitGrowth(request, records, &outcome, &when)
 	v.recordExpiries(request.Keys, records, now)
 	if v.hasExpiredInQueue(p, records, now) {
 		outcome, when = command.Outcome{Reply: replyExpiredInQueue}, rangelog.Schedule{}
 	}
-	if input != nil && string(reply) == string(outcome.Reply) { // A refusal is final.
-		outcome.HasRelativeDeadline = request.HasRelativeExpiry()
-		v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, scheduled.VisibleAt)
-		return rangelog.DecodeEntry(position, rangelog.EncodeProvisional(input, v.encodeEntry(p, scheduled, outcome, true)))
-	}
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
-	return rangelog.DecodeEntry(position, v.encodeEntry(p, when, outcome, false))
+	return rangelog.DecodeEntry(position, v.encodeEntry(p, when, outcome))
 }

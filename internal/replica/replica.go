@@ -200,9 +200,6 @@ func (r *replica) appendCommitted(next *rangelog.Entry) {
 		r.requestReconciliation() // After a crash, updateVoterRole waits until the log reaches removedAt again.
 	}
 	r.ExtendLog(next, now)
-	if next.Kind == rangelog.RevisionEntry {
-		r.applyRevision()
-	}
 	if isNewTerm {
 		r.requestVouching()
 	}

@@ -186,7 +186,7 @@ func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History
 			previous, membership.Seals = r.Visible, r.GetMembership(r.Visible.Index).Seals
 		}
 		membership.Seals = membership.Seals.AddEntries(entries...)
-		for _, next := range rangelog.ApplyRevisions(entries) {
+		for _, next := range entries {
 			e.queueUpdate(storage.Update{Range: r.id, Writes: next.Writes})
 			r.queueChange(next, previous)
 			previous = next.Position

@@ -174,9 +174,6 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Du
 	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) && !request.HasRelativeExpiry() {
 		return rangelog.Schedule{}
 	}
-	if RevisionForm == 7 && request.HasRelativeExpiry() {
-		lead += e.maxRoundTrip + e.getBatchingDelay() // For the commit of the revision.
-	}
 	visibleAt := e.getNextVisibleAt(lead)
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)

@@ -12,9 +12,9 @@ import (
 func (e *Engine) hasEntryStamps() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
 
 // encodeEntry returns the data of a command entry that is not visible before when.
-func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command.Outcome, isProvisional bool) []byte {
+func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command.Outcome) []byte {
 	e := v.replica.engine
-	if len(outcome.Writes) == 0 && !isProvisional || !e.hasEntryStamps() {
+	if len(outcome.Writes) == 0 || !e.hasEntryStamps() {
 		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
 	}
 	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.expiryTime.Latest && !e.canStampExactly()

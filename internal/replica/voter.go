@@ -126,11 +126,6 @@ func (v *voter) step() {
 	v.isDirty = wasDirty
 	v.confirmAdmittedBatches()
 	v.advanceRelease()
-	if RevisionForm != 0 && v.leader != nil {
-		if err := v.proposeRevision(); err != nil {
-			v.replica.engine.options.Host.Fail(err)
-		}
-	}
 	if r := v.replica; r.fedIndex == 0 {
 		r.pushFeeds()
 	}

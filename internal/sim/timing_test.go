@@ -104,7 +104,7 @@ func (f *timingRun) sendCommands() {
 	}
 	read, err := command.Parse(2, [][]byte{[]byte("GET"), key})
 	f.requireNoError(err)
-	write, err := command.Parse(2, chooseValue(*hasTimeToLiveWrites, [][]byte{[]byte("SETEX"), key, []byte("60"), []byte("1")}, [][]byte{[]byte("INCR"), key}))
+	write, err := command.Parse(2, [][]byte{[]byte("INCR"), key})
 	f.requireNoError(err)
 	write.Priority = command.UnpipelinedPriority
 	current.readsPerNode += 1 / float64(len(f.nodes))

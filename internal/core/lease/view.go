@@ -55,7 +55,7 @@ func LoadLeasedView(published *atomic.Pointer[View], source clock.Source, now *c
 func (v *View) GetVisibleIndex(now clock.Interval) uint64 {
 	index := v.VisibleIndex
 	for _, next := range v.Entries[index-v.StoredIndex:] {
-		if next.Input != nil || !next.Stamp.IsPast(now) || !v.IsShowable(next) || next.Index > v.ReleasedIndex || !next.IsPast(now) {
+		if !next.Stamp.IsPast(now) || !v.IsShowable(next) || next.Index > v.ReleasedIndex || !next.IsPast(now) {
 			break
 		}
 		index++

@@ -18,7 +18,7 @@ func (p *Postponement) FindNextVisible(c *rangelog.ReplicaState, raftBase storag
 		return nil, 0
 	}
 	next = c.Log.GetEntry(c.Visible.Index + 1)
-	if next.Input != nil || !p.IsShowable(next) && (next.Index > raftBase.Index || !c.Log.HasPosition(raftBase)) {
+	if !p.IsShowable(next) && (next.Index > raftBase.Index || !c.Log.HasPosition(raftBase)) {
 		return nil, 0
 	}
 	return next, max(getRemainingWait(next.Schedule, next.SeenAt, now, wall), getRemainingWait(next.Stamp, next.SeenAt, now, wall))

@@ -24,8 +24,6 @@ const (
 	VoterEntry
 	DigestEntry
 	SealEntry
-	RevisionEntry
-	provisionalPrefix // Precedes the Evaluation of a CommandEntry.
 )
 
 // RequestID identifies a client write. In any log, the sequences of one origin strictly increase (rule R5).
@@ -87,11 +85,6 @@ type Entry struct {
 	Reply          []byte
 	Change         *MembershipChange
 
-	Input        *Evaluation // Nil if the result is final.
-	RevisedData  []byte
-	decidedIndex uint64
-	replacements map[uint64]*Entry
-
 	// These fields are set when the entry joins the committed log.
 	Membership          *Membership // After the entry.
 	SeenAt, CommittedAt clock.Instant
@@ -144,12 +137,7 @@ func DecodeEntry(position storage.Position, data []byte) (*Entry, error) {
 	}
 	e.Kind = EntryKind(data[0])
 	reader := wire.NewReader(data[1:])
-	if e.Kind == provisionalPrefix {
-		e.readEvaluation(&reader)
-	}
 	switch e.Kind {
-	case RevisionEntry:
-		e.readRevision(&reader)
 	case CommandEntry:
 		e.Request = RequestID{Origin: ProcessID(reader.ReadUint64()), Sequence: reader.ReadUvarint()}
 		e.Schedule, e.Reply = ReadSchedule(&reader), reader.ReadBytes()
