@@ -38,8 +38,7 @@ They ran in the simulator, with three voters, two non-voters and 10 seeds for ea
 
 Form 1 shows the first deadline before the correction. Form 2 hides it from reads, but the entries in between already have it in their replies and their decisions.
 The leader evaluates those before any message can tell it of the fault, so form 3 must wait without a fault too, which limits a rate limiter's key to one write per release.
-No form was kept. A log whose entries are evaluated again after a late release would avoid form 3, and was not built. It still needs form 2's agreement on the corrected deadline before the release.
-The row that exceeds the bound has one write, so nothing to evaluate again, and that design would exceed it too. This is no proof for every design.
+No form was kept.
 
 **A refusal, or a later expiry.** Two more forms were built. Both notice at each node that an entry with a relative deadline has become visible late.
 
@@ -57,6 +56,32 @@ They ran in the same simulated cluster, at a round trip of 100 ms, with a TTL of
 | Slowest read at the expiry, at an untouched node | 1 ms | 1 ms | **334 ms** |
 
 Form 4 changes nothing for readers, and fails writes that must succeed. Form 5 delays reads long after the fault, and a restarted node has forgotten the lateness. To store that takes a second entry, which is form 1. Neither was kept.
+
+**Evaluating entries again.** The commit "Prototype a log that evaluates entries again after a late release" has this design, in 239 lines, and the next one removes it.
+
+6. An entry with a relative deadline, and each later one of its keys, is provisional: it carries its request and input records, and is not visible. Once it is released, no later read can miss it.
+   The leader then appends a revision, whose commit makes it final. If the release was late, the revision has the results of evaluating those entries again at that time.
+7. The same, with a lead that is a round trip longer, so that reads do not wait for the revision.
+
+A timely release needs a revision too. Without one, a new leader has the same log whether its predecessor saw a timely release and showed the deadline, or a holder is still missing the write. It must keep the deadline in the first execution and move it in the second.
+
+Both forms pass the check of `TestTimeToLiveAtPartitionedHolder`. Form 6 also passed 5,000 seeds and the scenarios. The first rows are the worst of 10 seeds in the same simulated cluster, with a new script. Times are in ms.
+
+| Case | Round trip | Today | Form 6 | Form 7 |
+|---|---|---|---|---|
+| A holder is cut off: the deadline is early by | 100 | 139 | 0 | 0 |
+| The same: distinct deadlines in reads and a pipelined `PEXPIRETIME` | 100 | 1 | 1 | 1 |
+| The same: latency of the write (the target is 1,200) | 300 | 1,116 | **1,512** | **1,512** |
+| No fault: latency of the write | 300 | 659 | 952 | 1,004 |
+| No fault: slowest read of its key at a non-voter | 300 | 10 | **316** | 2 |
+| No fault: 20 pipelined transactions of `INCRBY` and `PEXPIRE` | 100 | 264 | 361 | 408 |
+| `TestWriteWithTimeToLiveKeepsFailoverBoundWithoutClockSources` (the bound is 2,000) | 435 | Passes | **2,039** | **2,039** |
+| `TestFailoverTime` with `SETEX` for every write, 64 seeds | `world8` | Passes | Passes | **21 of 71** episodes with one voter exceed 1,500 |
+| The same: median time of blocked reads in those episodes | `world8` | 408 | **4,408** | 148 |
+
+So the bug can be fixed, without form 3's limit on a key's rate, but at a round trip for every write with a relative TTL. Neither form was kept: both exceed the promised bound on a failover in one test,
+form 6 makes reads wait without a fault, and form 7 misses the failover target. They also add two kinds of entry, from cluster version 8, and were not run with real processes or earlier releases.
+That this cost is necessary is shown only for these designs.
 
 **Tests.** The scenario `postponed-write-keeps-its-ttl`, and `TestTimeToLive*`, of which `TestTimeToLiveAtPartitionedHolder` is expected to fail.
 

@@ -7,7 +7,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | Known issue | Design | Obstacle |
 |---|---|---|
 | `undetected-restore` | A new inode before each acknowledgement closes the last 100 ms of a restore in place that truncates no file | Only without a reboot, unless it is synced. Built for the log alone: `cp -a` of a running log failed in 8 to 10 of 150 runs, and appends took 1.3 to 3.5 times as long. Preallocation closes the window for `cp` instead |
-| `ttl-counts-from-proposal` | Evaluate entries again after a late release | Every entry holds its final effect. By argument it has the write latency of a simpler form that failed (1,339 ms; the bound is 1,200). Five simpler forms were built and failed |
+| `ttl-counts-from-proposal` | Show the value at the release, and let only commands that use the deadline wait for its revision | Stores, the change stream and backups would need provisional deadlines. A transaction that reads its own deadline would still take the further round trip |
 | `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
 | `paused-voter-blocks-recovery` | Voter metadata overtakes the entries that wait for space | An answer describes the log in memory, which must then be durable |
 | `paused-majority-fails-reads` | A leader proposes nothing during a pause | Voters do not report a pause |
