@@ -48,6 +48,12 @@ func EncodeCopies(copies []disaster.Copy) (EncodedCopies, error) {
 	return buffer.Bytes(), err
 }
 
+// DecodeCopies reverses EncodeCopies.
+func (e EncodedCopies) DecodeCopies() (copies []disaster.Copy, err error) {
+	err = gob.NewDecoder(bytes.NewReader(e)).Decode(&copies)
+	return copies, err
+}
+
 // RecoveryClient implements disaster.Nodes on the admin ports. One goroutine uses it at a time.
 type RecoveryClient struct {
 	// Context ends every call, since the methods of disaster.Nodes have none.
@@ -142,7 +148,7 @@ func (c *RecoveryClient) collectCopies(method, path string, request any) map[top
 		var encoded EncodedCopies
 		err = c.Connector.CallNode(c.Context, node, c.getTimeout(node.ID), method, path, request, &encoded)
 		if err == nil {
-			err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&copies)
+			copies, err = encoded.DecodeCopies()
 		}
 		return copies, err
 	})

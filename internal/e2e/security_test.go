@@ -34,12 +34,12 @@ type secureDeployment struct {
 	deploymentID      uint64
 }
 
-func newSecureDeployment(t *testing.T) *secureDeployment {
+func newSecureDeployment(t *testing.T, extraHosts ...string) *secureDeployment {
 	t.Helper()
 	d := &secureDeployment{operatorDirectory: t.TempDir(), hostsDirectory: t.TempDir()}
-	basePort, err := devcluster.FindFreeBasePort(3)
+	basePort, err := devcluster.FindFreeBasePort(3 + len(extraHosts))
 	require.NoError(t, err)
-	hosts := "london europe 127.0.0.1\nsydney oceania 127.0.0.1\ntokyo asia 127.0.0.1\n"
+	hosts := "london europe 127.0.0.1\nsydney oceania 127.0.0.1\ntokyo asia 127.0.0.1\n" + strings.Join(extraHosts, "\n")
 	require.NoError(t, os.WriteFile(filepath.Join(d.operatorDirectory, "hosts"), []byte(hosts), 0o600))
 	d.runTool(t, fmt.Sprintf("init --hosts hosts --ranges 8 --base-port %d --clock none --set memory_limit=128MiB", basePort))
 	configuration, err := config.Load(filepath.Join(d.operatorDirectory, "cluster.toml"))

@@ -40,6 +40,11 @@ func (s *server) startSettingsRoutes() (func() error, error) {
 func (s *server) changeSettings(ctx context.Context, change settings.Change) (result settings.Result, err error) {
 	admin.AddAuditAttributes(ctx, "command", change.Describe())
 	applyChange := func(current *settings.Settings) (*settings.Settings, error) {
+		if !change.SkipsQuorum {
+			if err := s.checkLostChanges(ctx, current); err != nil {
+				return nil, err
+			}
+		}
 		return current.ApplyChange(change, s.getDefaultSettings(), time.Now())
 	}
 	if err := s.prepareChange(ctx, change); err != nil {
