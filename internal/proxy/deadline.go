@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"leasekv/internal/command"
+	"leasekv/internal/resp"
 	"leasekv/internal/respclient"
 )
 
@@ -16,9 +17,11 @@ const (
 	// minWriteWindow is the size of the writes that an idle leader admits in a second. Each counts writeOverhead more.
 	minWriteWindow = 2 << 20
 	writeOverhead  = 2 << 10
-	// A session that sends minBurstSize of writes within burstPeriod is a bulk load until those are answered, or
-	// while it keeps its window full. Nodes queue and resubmit such writes, so its timeout is bulkTimeoutFactor times as long.
-	minBurstSize      = 256 << 10
+	// partHeaderSize bounds the bytes that each further part of a split command adds to that command.
+	partHeaderSize = len("*1024\r\n$6\r\nUNLINK\r\n")
+	// A session that sends minBurstSize of writes, or a deep burst, within burstPeriod is a bulk load until those are answered,
+	// or while it keeps its window full. Nodes queue and resubmit such writes, so its timeout is bulkTimeoutFactor times as long.
+	minBurstSize      = resp.MinBulkWriteSize
 	burstPeriod       = 20 * time.Millisecond
 	bulkTimeoutFactor = 5
 )
@@ -26,6 +29,7 @@ const (
 // writeWindow limits a session's unanswered writes to what the nodes complete well before their deadlines.
 type writeWindow struct {
 	usedSize, extraSize, burstSize int
+	burstCount                     int // Of commands, however many parts they have.
 	bulkSize                       int // Of the answers that end the bulk load.
 	burstStartedAt                 time.Time
 	isBulk                         bool
@@ -35,16 +39,24 @@ type writeWindow struct {
 
 func (w *writeWindow) hasRoom() bool { return w.usedSize < minWriteWindow+w.extraSize }
 
+func (w *writeWindow) isDeepBurst() bool {
+	return w.burstCount >= resp.MinBulkWriteCount && w.burstSize+w.burstCount*writeOverhead >= minBurstSize
+}
+
 func (w *writeWindow) addWrite(r request, now time.Time) {
 	if now.Sub(w.burstStartedAt) > burstPeriod {
-		w.burstStartedAt, w.firstBurstWriteAt, w.burstSize = now, now, 0
+		w.burstStartedAt, w.firstBurstWriteAt, w.burstSize, w.burstCount = now, now, 0, 0
 	}
-	size := len(r.payload) + writeOverhead
-	w.usedSize, w.burstSize = w.usedSize+size, w.burstSize+size
+	w.usedSize += len(r.payload) + writeOverhead
+	if r.index == 0 {
+		w.burstSize, w.burstCount = w.burstSize+len(r.payload), w.burstCount+1
+	} else {
+		w.burstSize += len(r.payload) - partHeaderSize
+	}
 	if !w.isBulk {
 		w.firstBulkWriteAt = w.firstBurstWriteAt
 	}
-	if w.burstSize >= minBurstSize || w.isBulk && !w.hasRoom() {
+	if w.burstSize >= minBurstSize || w.isDeepBurst() || w.isBulk && !w.hasRoom() {
 		w.isBulk, w.bulkSize = true, w.usedSize
 	}
 }

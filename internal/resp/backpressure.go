@@ -194,20 +194,26 @@ func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 // retryBulkWrite reports whether t will be submitted again, instead of being answered with reply.
 func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 	pending := t.parts[0].pending
-	if pending.retryDeadline.IsZero() && p.isBulk() { // The first commands of a bulk load precede its detection.
+	if pending.retryDeadline.IsZero() && p.mayExtendWrite(pending) { // The first commands of a bulk load precede its detection.
 		pending.retryDeadline = pending.receivedAt.Add(retryPeriod)
 	}
 	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) {
 		return false
 	}
+	retryDeadline, isExtended := pending.retryDeadline, !pending.retryDeadline.IsZero()
+	if !isExtended && p.isBulk() {
+		retryDeadline = pending.receivedAt.Add(p.server.options.AnswerTimeout / 2)
+	}
 	// During a stall of the process, the client may have timed out and written the key elsewhere.
 	now := time.Now()
-	if !now.Before(pending.retryDeadline) || p.server.stalls.getResumeTime(now).After(pending.receivedAt) ||
+	if !now.Before(retryDeadline) || p.server.stalls.getResumeTime(now).After(pending.receivedAt) ||
 		p.isClientDeadlineNear(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
 		return false
 	}
 	// The write counts as read again. With only the rest of its time, it would often end as UNCERTAIN.
-	pending.receivedAt = now
+	if isExtended {
+		pending.receivedAt = now
+	}
 	t.isDelayed = true
 	p.delayedWriteCount++
 	time.AfterFunc(retryDelay, func() {

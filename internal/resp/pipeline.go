@@ -34,6 +34,7 @@ type pendingReply struct {
 	// retryDeadline is zero unless the command is a part of a bulk load.
 	retryDeadline time.Time
 	memorySize    int
+	writeSize     int // The result of getWriteSize, or zero for a read.
 	// clientDeadline is the result of getClientDeadline when the command was read.
 	clientDeadline clock.Instant
 	// These are set when lastPart finishes the command.
@@ -75,6 +76,8 @@ type pipeline struct {
 	delayedWriteCount          int
 	memoryTimer                *time.Timer
 	burst                      burstDetector // Since the pipeline was last idle.
+	writeBurst                 burstDetector // The same for write commands.
+	writeSize                  int           // Of the writes whose replies are unsent.
 	batches                    batchDetector
 	// bulkRequestCounts has the submitted requests of BulkPriority, which later writes to their slots must not overtake.
 	bulkRequestCounts map[topology.Slot]int
@@ -135,7 +138,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isBulk() {
+	if p.mayExtendWrite(pending) {
 		pending.retryDeadline = receivedAt.Add(retryPeriod)
 	}
 	if mayResend {
@@ -143,6 +146,11 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	}
 	p.burst.addRequests(len(requests), receivedAt)
 	p.batches.addRequests(len(requests), receivedAt)
+	if !requests[0].IsReadOnly {
+		p.writeBurst.addRequests(1, receivedAt)
+		pending.writeSize = getWriteSize(requests)
+		p.writeSize += pending.writeSize
+	}
 	p.appendPending(pending)
 	p.scheduleTimeout(pending)
 	// A timeout may answer the command while the mutex is released.
@@ -208,6 +216,7 @@ func (p *pipeline) reportProgress() {
 		go p.flushReplies()
 	case p.head == nil && len(p.order.usages) == 0:
 		p.tail, p.order.usages, p.burst, p.bulkRequestCounts = nil, nil, burstDetector{}, nil
+		p.writeBurst = burstDetector{}
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()
@@ -224,6 +233,7 @@ func (p *pipeline) flushReplies() {
 			// keyOrder may keep a finished task, which must not keep every later reply.
 			first := p.head
 			p.resends.removeReply(first)
+			p.writeSize -= first.writeSize
 			p.head, first.next, batch = first.next, nil, append(batch, first)
 			depth, memorySize = depth+len(first.parts), memorySize+first.memorySize
 		}

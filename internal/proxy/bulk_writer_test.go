@@ -1,0 +1,29 @@
+package proxy
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"leasekv/internal/respclient"
+	"leasekv/internal/topology"
+)
+
+func TestBulkLoadNeedsTheDocumentedCountOrSizeOfCommands(t *testing.T) {
+	var split, pipelined writeWindow
+	now := time.Now()
+	for index := range topology.SlotCount {
+		split.addWrite(request{index: index, payload: respclient.AppendCommand(nil, "UNLINK", fmt.Sprint(index))}, now)
+	}
+	assert.False(t, split.isBulk, "the parts of one command")
+	write := request{payload: respclient.AppendCommand(nil, "SET", "key", strings.Repeat("v", 4000))}
+	for range 63 {
+		pipelined.addWrite(write, now)
+	}
+	assert.False(t, pipelined.isBulk, "63 writes below 256 KiB")
+	pipelined.addWrite(write, now)
+	assert.True(t, pipelined.isBulk)
+}

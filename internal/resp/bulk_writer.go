@@ -1,0 +1,29 @@
+package resp
+
+import "leasekv/internal/command"
+
+// A write that outlasts its client's timeout can overwrite a later one. docs/clients.md gives a timeout above
+// AnswerTimeout and retryPeriod only to a client that sends this many write commands, or bytes of them, at once.
+const (
+	MinBulkWriteCount = minBulkDepth
+	MinBulkWriteSize  = 256 << 10
+)
+
+// mayExtendWrite reports whether pending may stay in progress beyond AnswerTimeout. isBulk alone is not enough, since
+// it also counts reads, and each slot of one command.
+func (p *pipeline) mayExtendWrite(pending *pendingReply) bool {
+	return p.isBulk() && (p.isLowPriority || pending.clientDeadline != 0 || p.writeBurst.hasDetectedBurst() || p.writeSize >= MinBulkWriteSize)
+}
+
+// getWriteSize returns at most the size of the command that consists of requests.
+func getWriteSize(requests []*command.Request) (size int) {
+	if len(requests) == 1 {
+		return requests[0].GetSize()
+	}
+	for _, request := range requests {
+		for _, key := range request.Keys {
+			size += len(key)
+		}
+	}
+	return size
+}
