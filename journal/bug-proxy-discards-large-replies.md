@@ -14,4 +14,15 @@ the reply that the client needs next may be behind the pause. If a repeated read
 **Tests.** `TestPipelinedReadsOfLargeValuesSucceed`, and `internal/proxy/deferred_test.go`.
 
 **Not fixed** (`TestLargeReadsBehindAWriteOfTheirSlotSucceed`). A read behind an unanswered write of its slot is not repeated, because later writes may have been sent behind it.
-A node has the same limit for reads behind a write of their key: of `SET` and 200 `GET`s, both refuse 111. A fix would have to hold the later writes for a write latency. That was not attempted.
+A node has the same limit for reads behind a write of their key: of `SET` and 200 `GET`s, both refuse 111. A fix would have to hold the later writes for a write latency.
+
+**A failed attempt** made the proxy hold a read once its slot had 32 unanswered ordered requests, until those were answered. It then ran as a batch, which can be repeated.
+With round trips of 200 ms and values of 1 MiB, whose client began to read after 3 s (three runs each):
+
+| Pipeline | Errors before | With the attempt |
+|---|---|---|
+| `SET` and 200 `GET`s of one slot | 69 | 0 |
+| `SET` and 20 `GET`s in each of 20 slots | 225 to 226 | 225 to 234 |
+| 500 pairs of `INCR` and `GET` of one small key | 0, in 1 s | 20 to 64, in 13 s |
+
+The size of a reply is unknown when its read is sent, so any such limit also serializes pipelines of small values.

@@ -12,11 +12,14 @@ and is refused if its user or setting has changed since. The first change names 
 
 Before `upgrade finish` the newest copy still wins whole. So there `config set --without-quorum` takes a timestamp just above its node's, and loses to any change that the node has missed, and `user --without-quorum` needs
 every node to answer with no newer settings. A command no longer counts a node as reached whose settings are newer than those that it has merged.
-At version 8, a removal that `recover --accept-data-loss` has lost returns with any node that has it. Before that version, a later change by the survivors replaces it.
+At version 8, a removal that `recover --accept-data-loss` has lost returns with any node that has it. Before that version a later change by the survivors would replace it, so a node refuses a change while its settings
+are older than the last recovery of the membership record's range, unless every member answers with no newer ones. It takes that time from the epoch's generation, so no format changes.
 
-**Tests.** `TestUserChangeWithoutQuorumNeedsEveryNodeAtVersion7`, `TestSettingWithoutQuorumLosesToMissedRemovalAtVersion7`, `TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8`, `TestRemovalThatRecoveryLostReturnsWithItsNode`, `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
+**Tests.** `TestChangeAfterRecoveryUndoesNoLostRemovalAtVersion7`, `TestUserChangeWithoutQuorumNeedsEveryNodeAtVersion7`, `TestSettingWithoutQuorumLosesToMissedRemovalAtVersion7`, `TestChangeWithoutQuorumUndoesNoRemovalBeforeVersion8`, `TestRemovalThatRecoveryLostReturnsWithItsNode`, `TestForkedSettingsConvergeAndKeepEveryRemoval`, `TestDelayedChangeDoesNotUndoLaterOne` and `TestFirstUserChangeNeedsExpectedFile`.
 
 **Cost.** A new field in the stored settings. Of two concurrent commands on one user, the second must be repeated. The third fix starts with `upgrade finish`.
+Until then each change asks the voters for their copies. After any `recover`, also a lossless one, even a removal is refused until the silent members are started, replaced or removed.
 
-**Not fixed before version 8** (`TestRemovalThatRecoveryLostReturnsBeforeVersion8`, which merges the settings without processes). Two designs were rejected by argument. Recording the time of each change at version 7 is unsafe:
+**Not fixed before version 8** (`TestRemovalThatRecoveryLostReturnsBeforeVersion8`, which merges the settings without processes): a node of 15a9483 makes no such check, and settings that a wrong clock has dated after the recovery pass it.
+A node of 15a9483 that only returns with the removal is covered, as is that release's command (one run). Two changes of the merge were rejected by argument. Recording the time of each change at version 7 is unsafe:
 an earlier node drops it, so a user that it adds again would be removed by an older record. Intersecting the users of two forks cannot tell a removal on one side from an addition on the other.

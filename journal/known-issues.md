@@ -39,7 +39,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`partitioned-voters-keep-old-users`](bug-node-serves-removed-user.md) | `TestPartitionedMajorityOfOneRangeIsNotConfirmed` | Attempt failed; no fix possible |  |
-| [`lost-removal-before-version-8`](bug-revocation-undone.md) | `TestRemovalThatRecoveryLostReturnsBeforeVersion8` | Argued only | Fixed from cluster version 8 |
+| [`lost-removal-before-version-8`](bug-revocation-undone.md) | `TestRemovalThatRecoveryLostReturnsBeforeVersion8` | No fix possible; no attempt | Partly fixed. No fix for an earlier release's node, and no attempt for a wrong clock |
 | [`no-certificate-revocation`](bug-no-certificate-revocation.md) | `TestRemovedAdminAndRemovedNodeLoseAllAccess` | Argued only | Each remedy is a new feature |
 
 ## Outages
@@ -63,9 +63,9 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
 | [`full-index-refuses-overwrites`](bug-full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
-| [`bulk-expire-gets-no-backpressure`](bug-bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | No attempt |  |
+| [`bulk-expire-gets-no-backpressure`](bug-bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | Attempt failed | A window let writes outlive their client |
 | [`bulk-load-fails-other-writes`](bug-slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
 | [`bulk-write-exceeds-answer-timeout`](bug-bulk-write-answer-time.md) | `TestExtraTimeoutOutlastsLostProposals` | Attempt failed |  |
 | [`timeout-waits-for-silent-node`](bug-changes-timeout-ends-late.md) | `TestExportFromSilentNodeEndsAtTimeout` | Argued only | Partly fixed |
-| [`proxy-discards-large-replies`](bug-proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | No attempt | Partly fixed |
+| [`proxy-discards-large-replies`](bug-proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | Attempt failed | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bug-concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |
