@@ -19,7 +19,11 @@ func (r *replica) setBlockage(blockage recovery.Blockage) {
 	}
 	r.blockage = blockage
 	r.broadcastRecord(message.Blockage(blockage))
-	if e := r.engine; blockage.Cause != recovery.NotBlocked && e.now >= e.nextBlockageLogAt[blockage.Cause] {
+}
+
+// logBlockage warns of the range's blockage, if any, at a limited rate for each cause.
+func (r *replica) logBlockage() {
+	if e, blockage := r.engine, r.blockage; blockage.Cause != recovery.NotBlocked && e.now >= e.nextBlockageLogAt[blockage.Cause] {
 		e.nextBlockageLogAt[blockage.Cause] = e.now.Add(30 * e.timing.Period)
 		e.logger.Warn("a range is blocked; leasekv status counts all of them", "range", r.id, "cause", e.describeBlockage(blockage))
 	}
@@ -52,6 +56,7 @@ func (r *replica) checkMissingCopy() {
 	isMissing := copyNode != 0
 	if isMissing && r.blockage.Cause == recovery.NotBlocked {
 		r.setBlockage(recovery.Blockage{Cause: recovery.CopyMissing, Node: copyNode})
+		r.logBlockage()
 	} else if !isMissing && r.blockage.Cause == recovery.CopyMissing {
 		r.setBlockage(recovery.Blockage{})
 	}

@@ -48,6 +48,7 @@ func (r *replica) stopObsoleteVoter() {
 	}
 	if r.isFenced() && (r.voter != nil || slices.Contains(r.engine.cluster.GetVoters(r.id), r.engine.self.id)) {
 		r.setBlockage(r.fenceCause)
+		r.logBlockage()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"leasekv/internal/capacity"
+	"leasekv/internal/clock"
 	"leasekv/internal/core/consensus"
 	"leasekv/internal/core/recovery"
 	"leasekv/internal/message"
@@ -18,6 +19,7 @@ type recoveryState struct {
 	// extraVoters were named by answers, or are needed as witnesses.
 	extraVoters  []topology.NodeID
 	sourceLeader topology.NodeID // See recovery.Decision.Leader.
+	warningDueAt clock.Instant   // Zero until a round has expired.
 }
 
 func (e *Engine) newRecoveryState(logState recovery.State) *recoveryState {
@@ -228,6 +230,12 @@ func (v *voter) endExpiredRound() {
 		return
 	}
 	r.setBlockage(blockage)
+	// After an ordinary restart, the answers of the first rounds can be late behind appends.
+	if e, state := r.engine, v.recovery; state.warningDueAt == 0 {
+		state.warningDueAt = e.now.Add(2 * e.timing.Period)
+	} else if e.now >= state.warningDueAt {
+		r.logBlockage()
+	}
 	// A new holder knows only the configured voters.
 	isConfigured := slices.Contains(r.engine.cluster.GetVoters(r.id), r.engine.self.id)
 	if blockage.Cause == recovery.WitnessesMissing || blockage.Cause == recovery.VoterMissing && !isConfigured {
