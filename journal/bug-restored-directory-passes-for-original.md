@@ -93,7 +93,7 @@ An independent tester (a model) then found two defects. Its scripts, which mount
 ## Tools on a running voter
 
 Under 50 writes a second, `cp -a` missed `stamp.new` in 3 of 3,015 runs (0 of 3,126 at 15a9483). `tar` gave 17 warnings about the stamps or their directories, and 31 about segments (35 at 15a9483).
-Every release documents copies only of a stopped node or by an atomic snapshot. The renewal stays: a new inode needs a name that appears or disappears, and only a new inode reveals a restore that truncates no stamped file.
+Every release documents copies only of a stopped node or by an atomic snapshot. The renewal stays: a new inode needs a name that appears or disappears, and only a new inode reveals a restore that truncates no stamped file. [Other forms of the renewal](bug-copy-of-running-voter-fails.md) fail too.
 
 ## What no node can tell apart
 

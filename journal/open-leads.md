@@ -32,7 +32,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Forwarded `MSET`s of 6 MB at round trips of 260 ms take up to 3 s, and once ended `UNCERTAIN` in 3 of 8 tries.
 - Seen in one run each, all refusals: 747 of 70,000 reads of 60,000 bytes through the proxy on busy CPUs; 6 to 16 writes of a bulk load of 1 MiB values.
 - In one run each: a restored voter took 86 s to recover at 3 Mbit/s, with 69 failures at untouched nodes; a non-voter received 34 MB after one `MSET` of 8 MB; a `ONCE` key that holds an error line of 20 KB gave `UNCERTAIN` through the proxy.
-- `cp -a` of a running voter missed `stamp.new` in 3 of 3,015 runs (reproduced; the documented copies are of a stopped node or atomic). A new inode needs a name that appears or disappears.
 - By reading, a second reader's error can stop a node before the store has written its damage report. The next start then meets the damage again.
 - After `resize2fs` had shrunk its file system, a voter started with `counter missing` (one run).
 - A burst to a stopped range may fill its leader's commit window for other ranges.
