@@ -57,7 +57,7 @@ func (c *restoreCommand) Run(ctx context.Context, output io.Writer) error {
 		},
 	}
 	if c.IsDryRun {
-		job.ReportStart, job.ReportSource = func(*changestream.Cursor, changestream.Time) error { return nil }, nil
+		job.ReportStart, job.ReportSource = func(*changestream.Cursor, changestream.Time) error { return nil }, checkpoint.checkSource
 	}
 	if checkpoint.isResumed {
 		printWarning(fmt.Sprintf("continuing the unfinished restore that began at %v, which skips the keys written since; to restore those too, delete %s",

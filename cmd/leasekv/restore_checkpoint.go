@@ -152,12 +152,20 @@ func (c *restoreCheckpoint) recordStart(start *changestream.Cursor, currentTime 
 	return nil
 }
 
-func (c *restoreCheckpoint) recordSource(backupClusterID uint64, restoredTime changestream.Time) error {
+// checkSource returns an error unless the backup and its time are those of the unfinished restore, if there is one.
+func (c *restoreCheckpoint) checkSource(backupClusterID uint64, restoredTime changestream.Time) error {
 	if expected := c.Restore.BackupClusterID; expected != 0 && backupClusterID != expected {
 		return fmt.Errorf("the backup is of cluster %s, and that of the unfinished restore is of %s", topology.FormatID(backupClusterID), topology.FormatID(expected))
 	}
 	if expected := c.Restore.Time; expected != 0 && restoredTime != expected {
 		return c.newAmbiguityError(fmt.Sprintf("the backup's latest time is %v, but an unfinished restore has %v", restoredTime, expected))
+	}
+	return nil
+}
+
+func (c *restoreCheckpoint) recordSource(backupClusterID uint64, restoredTime changestream.Time) error {
+	if err := c.checkSource(backupClusterID, restoredTime); err != nil {
+		return err
 	}
 	c.Restore.BackupClusterID, c.Restore.Time = backupClusterID, restoredTime
 	return c.saveFile()

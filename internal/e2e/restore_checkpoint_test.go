@@ -61,6 +61,7 @@ func TestRestoreContinuesOnlyAnInterruptedRunWithItsSelection(t *testing.T) {
 			startRestore("--overwrite", "--time", "2020-01-01T00:00:00Z").requireFailure(t, "does not cover")
 			startRestore(arguments...).requireFailure(t, "1 keys were skipped")
 			createBackup()
+			startRestore("--dry-run").requireFailure(t, "nothing was written", "to finish that restore, pass --time")
 			startRestore(arguments...).requireFailure(t, "nothing was written", "to finish that restore, pass --time")
 			arguments = append(arguments, "--time", frozenTime)
 		} else {
