@@ -46,21 +46,6 @@ type Client struct {
 	laterCluster atomic.Pointer[topology.Cluster]
 	// sourceNodes has, as keys, the topology.NodeID of each node that has sent frames.
 	sourceNodes sync.Map
-	// unavailableSince is the start of a ConnectWithRetries that found no serving node, until the first read or export.
-	unavailableSince atomic.Pointer[time.Time]
-}
-
-// takeStartupWait returns the part of UnavailableTimeout that has passed before the first call, and then zero.
-func (c *Client) takeStartupWait() time.Duration {
-	if since := c.unavailableSince.Swap(nil); since != nil {
-		return time.Since(*since)
-	}
-	return 0
-}
-
-// getRemainingTimeout deducts priorWait from UnavailableTimeout, but leaves the time to ask another node.
-func (c *Client) getRemainingTimeout(priorWait time.Duration) time.Duration {
-	return max(c.options.UnavailableTimeout-priorWait, min(c.options.UnavailableTimeout, followSilenceTimeout))
 }
 
 func (c *Client) getCluster() *topology.Cluster {

@@ -1,7 +1,6 @@
 package changestream
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,28 +17,18 @@ var errNoServingNode = errors.New("no node serves the change stream")
 // ConnectWithRetries repeats Connect for options.UnavailableTimeout while every node is down or starting.
 // It passes the first such error to reportRetry.
 func ConnectWithRetries(ctx context.Context, options Options, reportRetry func(error)) (*Client, error) {
-	startedAt := time.Now()
-	attemptContext, cancel := context.WithTimeout(ctx, options.UnavailableTimeout)
-	defer cancel()
-	var lastErr error
-	for {
-		client, err := Connect(attemptContext, options)
-		if err == nil && !client.initial.CanServe {
-			client.unavailableSince.Store(&startedAt)
-		}
-		if !isTransientConnectError(err) {
+	deadline := time.Now().Add(options.UnavailableTimeout)
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		client, err := Connect(ctx, options)
+		if !isTransientConnectError(err) || time.Now().After(deadline) {
 			return client, err
 		}
-		if attemptContext.Err() != nil { // A complete attempt has the more specific error.
-			return nil, cmp.Or(context.Cause(ctx), lastErr, err)
-		}
-		if lastErr == nil {
+		if isFirstAttempt {
 			reportRetry(err)
 		}
-		lastErr = err
 		select {
-		case <-attemptContext.Done():
-			return nil, cmp.Or(context.Cause(ctx), lastErr)
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
 		case <-time.After(connectRetryInterval):
 		}
 	}

@@ -1,7 +1,6 @@
 package changestream
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,12 +14,8 @@ func (r *reader) isCurrent(request *nodeRequest) bool { return r.requests[reques
 func (r *reader) endRequest(request *nodeRequest, err error) {
 	request.cancel()
 	delete(r.requests, request.getKey())
-	silence, _ := errors.AsType[silenceError](err)
 	for index := range r.ranges {
 		if state := &r.ranges[index]; state.owner == request {
-			if state.lastErr == nil {
-				state.priorWait += time.Duration(silence)
-			}
 			state.owner, state.lastErr = nil, err
 		}
 	}

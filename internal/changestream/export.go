@@ -102,7 +102,7 @@ func (c *Client) Export(ctx context.Context, match string, addRecords func([]Rec
 // openSnapshots asks other nodes for the ranges that a node does not serve.
 func (e *exporter) openSnapshots(ctx context.Context) (lastErr error) {
 	routes, refused := newRouter(e.client.initial.Cluster, e.cursor.Site), refusals{}
-	for deadline := time.Now().Add(e.client.getRemainingTimeout(e.client.takeStartupWait())); ctx.Err() == nil; time.Sleep(tickInterval) {
+	for deadline := time.Now().Add(e.client.options.UnavailableTimeout); ctx.Err() == nil; time.Sleep(tickInterval) {
 		for _, source := range e.requestSnapshots(ctx, routes, refused) {
 			if source.err != nil {
 				isPermanent, err := routes.recordFailure(source.node, source.err)

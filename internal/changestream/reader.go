@@ -42,8 +42,6 @@ type rangeState struct {
 	// failedTickCount counts the ticks since the first failure after the last progress, and lastErr is the latest of those.
 	failedTickCount int
 	lastErr         error
-	// priorWait is the time for which the range is known to have been unserved before that first failure.
-	priorWait time.Duration
 }
 
 // nodeRequest is a request in progress. Its goroutine only reads node.
@@ -89,9 +87,7 @@ func newReader(client *Client, options ReadOptions, cursor *Cursor, consumer Con
 		ranges: make([]rangeState, len(cursor.Ranges)), requests: map[requestKey]*nodeRequest{},
 		snapshotRangeCount: initialSnapshotRangeCount, events: make(chan func() error), provenTimes: make([]Time, len(cursor.Ranges)),
 	}
-	startupWait := client.takeStartupWait()
 	for index := range r.ranges {
-		r.ranges[index].priorWait = startupWait
 		r.ranges[index].needsSnapshot = (cursor.Ranges[index].Index == 0) != options.isCursorOnly // See verifySnapshots.
 	}
 	return r
@@ -144,7 +140,7 @@ func (r *reader) postEvent(ctx context.Context, handleEvent func() error) {
 func (r *reader) checkAvailability() error {
 	for index := range r.ranges {
 		if state := &r.ranges[index]; state.lastErr != nil && (state.owner == nil || !state.owner.isSnapshot) && !r.isSnapshotQueued(topology.RangeID(index)) {
-			if state.failedTickCount++; time.Duration(state.failedTickCount)*tickInterval > r.client.getRemainingTimeout(state.priorWait) {
+			if state.failedTickCount++; time.Duration(state.failedTickCount)*tickInterval > r.client.options.UnavailableTimeout {
 				return fmt.Errorf("no node has served range %d for %v: %w", index, r.client.options.UnavailableTimeout, state.lastErr)
 			}
 		}

@@ -18,13 +18,6 @@ const (
 	snapshotSilenceTimeout = 20 * time.Second
 )
 
-// silenceError is the time for which a node has sent nothing.
-type silenceError time.Duration
-
-func (e silenceError) Error() string {
-	return fmt.Sprintf("no data within the timeout of %v", time.Duration(e))
-}
-
 // nodeResponse reads the frames of one request.
 type nodeResponse struct {
 	body       io.ReadCloser
@@ -41,7 +34,7 @@ func (c *Client) sendRequest(ctx context.Context, node *topology.Node, path stri
 		r.silenceTimeout = snapshotSilenceTimeout
 	}
 	ctx, r.cancel = context.WithCancelCause(ctx)
-	r.silenceTimer = time.AfterFunc(r.silenceTimeout, func() { r.cancel(silenceError(r.silenceTimeout)) })
+	r.silenceTimer = time.AfterFunc(r.silenceTimeout, func() { r.cancel(fmt.Errorf("no data within the timeout of %v", r.silenceTimeout)) })
 	defer r.silenceTimer.Stop()
 	if r.body, err = c.newNodeClient(node).OpenStream(ctx, path, request); err != nil {
 		r.cancel(nil)
