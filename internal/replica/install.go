@@ -164,6 +164,10 @@ func (r *replica) installLocalState(position storage.Position, installed rangelo
 func (r *replica) finishInstall() {
 	install := r.install
 	r.install = nil
+	if r.hasHadCopy {
+		r.replacementIndex = install.position.Index
+	}
 	r.resetState(install.position, install.metadata)
+	r.hasDurableIndex(r.replacementIndex) // Starts the sync for which canTakeAppends waits.
 	r.followSource()
 }

@@ -95,11 +95,12 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 }
 
 // canTakeAppends bounds the entries that the voter cannot compact yet. A voter that has given up an intact copy takes
-// none: its acknowledgement would let another one do the same. One that has started without a copy is a failed disk already.
+// none until the next is durable: its acknowledgement would let another one do the same. One that has started without a
+// copy is a failed disk already.
 func (r *replica) canTakeAppends() bool {
 	e := r.engine
 	hasStartedWithoutCopy := !r.hasHadCopy && e.uncopiedLogBytes < e.options.MemoryBytes/8
-	return !e.isStoragePaused && (r.canExtendLog() || hasStartedWithoutCopy)
+	return !e.isStoragePaused && (r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy)
 }
 
 // countUncopiedEntries charges the new entries of an append until the range has a copy.

@@ -21,6 +21,8 @@ type replica struct {
 	id       topology.RangeID
 	view     atomic.Pointer[lease.View]
 	isLeader atomic.Bool
+	// replacementIndex is that of the last snapshot that has replaced a copy.
+	replacementIndex uint64
 	// discardedBatchNumber is the last batch of updates before DiscardOutdatedCopies discarded the copy.
 	discardedBatchNumber atomic.Uint64
 	discardUpdate        atomic.Pointer[storage.Update] // The Clear that replaces those batches. It is stored first.
