@@ -195,7 +195,7 @@ var mutations = []mutation{
 	{"r7-full-snapshot-not-cleared", "replica/replica.go", "r.queueClear()", ""},
 	{"r7-interrupted-delta-counts-as-exact", "replica/install.go", "r.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, position)", ""},
 	{"r7-copy-cleared-beside-own-log", "replica/install.go", "if r.commitFromOwnLog(position) {", "if false {"},
-	{"r7-appends-without-copy", "replica/raft_message.go", "(r.canExtendLog() || hasStartedWithoutCopy)", "(true || hasStartedWithoutCopy)"},
+	{"r7-appends-without-copy", "replica/raft_message.go", "(r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy)", "(true || hasStartedWithoutCopy)"},
 	{"r7-restart-forgets-cleared-copy", "replica/install.go", "if r.voter != nil && r.hasHadCopy {", "if false {"},
 	{"r7-chunk-gap-ignored", "replica/install.go", " || chunk.Sequence != s.snapshotSequence {", " {"},
 	{"r7-divergence-not-repaired", "replica/digest.go", "if other != own {", "if other != own && false {"},
