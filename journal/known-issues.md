@@ -56,6 +56,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`restored-short-lease-period`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |
 | [`copy-during-downgrade`](bug-restored-directory-passes-for-original.md) | `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` | Argued only |  |
 | [`cuts-need-majority-of-clocks`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
+| [`slow-link-fails-repair`](bug-concurrent-repairs-discard-store.md) | `TestRecordFetchContinuesWhileBytesArrive` | Attempt failed | The fix was undone |
 | [`snapshot-meets-overwritten-damage`](bug-overwritten-damage-stops-node.md) | `TestCursorMeetsOverwrittenDamagedRecord` | Attempt failed; no fix possible | A search of another store found the old value only until garbage collection |
 
 ## Other

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -19,10 +20,8 @@ import (
 const (
 	// recordsPath returns values, so it is one of the guard's ForwardedPaths.
 	recordsPath = "/store/records"
-	// recordFetchTimeout ends a fetch unless a voter has started to send a record.
+	// recordFetchTimeout bounds the wait of the read that has met a damaged record.
 	recordFetchTimeout = 3 * time.Second
-	// maxRecordFetchDuration ends any fetch. On a congested link, TCP can stall for longer than recordFetchTimeout.
-	maxRecordFetchDuration = time.Minute
 	// repairedReadTimeout bounds a read that waits for any number of fetches.
 	repairedReadTimeout = 3800 * time.Millisecond
 	// copyListTimeout bounds the delay of a start by a voter that does not answer.
@@ -49,16 +48,14 @@ func newRecordsRoute(store *logstore.Store, path string) admin.Route {
 
 // fetchRecords implements logstore.Options.FetchRecords with the first answer of another voter that has any.
 func (s *server) fetchRecords(id logstore.RecordID) [][]byte {
-	ctx, cancel := context.WithTimeout(context.Background(), maxRecordFetchDuration)
+	ctx, cancel := context.WithTimeout(context.Background(), recordFetchTimeout)
 	defer cancel()
-	startTimer := time.AfterFunc(recordFetchTimeout, cancel)
-	defer startTimer.Stop()
 	cluster := s.GetCluster()
 	voters := slices.DeleteFunc(slices.Clone(cluster.GetVoters(id.Range)), func(voter topology.NodeID) bool { return voter == s.self.ID })
 	answers := make([][][]byte, len(voters))
 	_ = admin.CallEach(voters, func(index int, voter topology.NodeID) error { // Without an answer, the store reports the damage.
-		return admin.WaitUntil(ctx, func() (err error) { // The copies may be in different terms for a moment.
-			answers[index], err = s.requestRecords(ctx, cluster.GetNode(voter), id.RefreshTerm(), func() { startTimer.Stop() })
+		return admin.WaitUntil(ctx, func() error { // The copies may be in different terms for a moment.
+			err := s.getConnector().CallNode(ctx, cluster.GetNode(voter), recordFetchTimeout, http.MethodPost, recordsPath, id.RefreshTerm(), &answers[index])
 			if len(answers[index]) == 0 {
 				return errors.Join(err, os.ErrNotExist)
 			}
