@@ -11,7 +11,6 @@
 A failed `recover` says if it has stopped voters. The tester's script passed in its three forms (one run each).
 
 **What remains** (`paused-voter-blocks-recovery`). A voter with no space at all still counts as absent. So does one whose queued entries exceed its share when the pause begins.
-By reading, that now takes an append of over 3 MiB with the smallest reserve, large appends in several shards at once, or another process that fills the disk while the queue is long.
 So does one that has used its share, until it restarts: that tester needed one or two reboots of the others with 4,096 ranges and a share of 2 MiB, and five with 512 ranges.
 Not built: admitting every append without entries. Blocked recovery rounds would then use the space that a start and garbage collection need.
 
@@ -25,14 +24,14 @@ With one of three voters down, another paused, and `UNCERTAIN` writes of 200 key
 
 **Found by** a second independent tester (a model), in 4 of 11 such pauses.
 
-**Cause.** Only memory limited the queue, to half of the reserve, and the engine learned of a pause up to 250 ms late. The entries that it took meanwhile used up the share, and the next batch blocked the log.
+**Cause.** Only memory limits the queue, to half of the reserve, and the engine learns of a pause up to 250 ms late. The entries that it takes meanwhile use up the share, and the next batch blocks the log.
 
-**Fix.** Each measurement of the disk sets a limit for the queue, which shrinks to a quarter of the share and is zero in a pause. Appends, proposals and adopted logs obey it.
+**Attempt, undone** (cbdad88). Each measurement of the disk sets a limit for the queue, which shrinks to a quarter of the share and is zero in a pause. Appends, proposals and adopted logs obey it.
 The batch that begins a pause is charged only for its part below the threshold. Ranges with one or two voters are exempt, since the others are no majority.
 
 Five voters ran with `memory_limit = 512MiB`, one on a tmpfs of 400 MiB. Eight clients wrote values of 2 KB, 30 KB or 1 MB until those, or another file, had paused it.
 
-| Runs without service 25 s after the reboot | 483bcd6 | Fixed |
+| Runs without service 25 s after the reboot | 483bcd6 | Attempt |
 |---|---|---|
 | The other four reboot (alternating runs) | 9 of 12 | 0 of 12 |
 | The same with four shards | Not run | 0 of 3 |
@@ -44,7 +43,5 @@ Five voters ran with `memory_limit = 512MiB`, one on a tmpfs of 400 MiB. Eight c
 | The log takes every entry that fits | Garbage collection would lose the space that it needs to end the pause |
 | A voter drops an append that does not fit | It would stall its range without reporting a pause |
 
-**Tests.** `TestDiskSpaceBoundsLogBacklog`, `TestAdoptedLogWaitsForDiskSpaceBeforePauseIsReported`, `TestLogHasSpaceForAnswersAfterPauseUnderLoad`.
-
-**Cost.** A voter with less than about half of `memory_limit` available drops appends sooner, and a leader whose disk is paused proposes nothing.
-Three voters with 30 MiB available took 9,630 to 10,740 writes of 30 KB in 8 s, against 9,810 to 10,530. Between 2 and 10 s after a pause of all three had ended, 29 to 60 writes got `TRYAGAIN`, against 4 to 21 (three runs each, on a shared machine).
+**Why it was undone.** A paused leader proposed nothing, but kept its ranges while all voters were somewhat slow. A tester (a model) got `UNCERTAIN` for every write of 21 to 42 of 64 ranges for 20 s, against no failure before.
+That takes no reboot, and so is the likelier outage.

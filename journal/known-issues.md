@@ -50,7 +50,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`paused-majority-fails-reads`](bug-paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
 | [`write-overload-of-slow-links`](bug-slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
 | [`rebooted-majority-needs-every-voter`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
-| [`paused-voter-blocks-recovery`](bug-paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Argued only | Partly fixed |
+| [`paused-voter-blocks-recovery`](bug-paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
 | [`node-knows-no-current-peer`](bug-absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bug-lossless-recovery-not-repeatable.md) | `TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |

@@ -79,21 +79,6 @@ func (l Limits) GetDiskReserveBytes() int64 {
 	return min(max(l.MemoryBytes/4, 128<<20), 1<<30, l.DiskBytes/3)
 }
 
-// GetPauseThresholdBytes returns the available space below which the disk is Critical.
-func (l Limits) GetPauseThresholdBytes() int64 { return l.GetDiskReserveBytes() / 8 }
-
-// GetPausedLogBytes returns the space that the Raft log may take during a pause. Garbage collection needs a sixteenth of the reserve.
-func (l Limits) GetPausedLogBytes() int64 { return l.GetDiskReserveBytes() / 32 }
-
-// GetMaxLogBacklogBytes returns the size of the entries that may wait for the Raft log, which is zero during a pause. It
-// shrinks with availableBytes, so that the backlog at the start of a pause fits into GetPausedLogBytes.
-func (l Limits) GetMaxLogBacklogBytes(availableBytes int64) int64 {
-	if availableBytes < l.GetPauseThresholdBytes() {
-		return 0
-	}
-	return (availableBytes - l.GetPauseThresholdBytes() + l.GetPausedLogBytes()) / 4
-}
-
 // GetClientFileCount returns the number of file descriptors that client connections may take.
 func (l Limits) GetClientFileCount() int64 { return l.FileCount - l.GetInternalFileCount() }
 
@@ -131,7 +116,7 @@ func (l Limits) RateUsage(usage Usage) Rating {
 		IndexRatio: float64(usage.IndexBytes) / float64(l.GetIndexBytes()),
 		FileRatio:  criticalFileRatio * float64(usage.FileCount) / float64(l.GetInternalFileCount()),
 	}
-	rating.addResource(Disk, rating.DiskRatio, usage.AvailableDiskBytes < l.GetPauseThresholdBytes())
+	rating.addResource(Disk, rating.DiskRatio, usage.AvailableDiskBytes < reserveBytes/8)
 	// After memory_limit was lowered, the node must still store the deletes that make the index fit.
 	rating.addResource(IndexMemory, rating.IndexRatio, rating.IndexRatio >= criticalIndexRatio && usage.IndexBytes > usage.InitialIndexBytes*21/20)
 	rating.addResource(FileDescriptors, rating.FileRatio, rating.FileRatio >= criticalFileRatio)

@@ -37,8 +37,6 @@ type capacityMonitor struct {
 	getStoreUsage       func() capacity.Usage
 	getRangeSizes       func(rangeCount int) []int64
 	peerConnectionCount atomic.Int64
-	// maxLogBacklogBytes follows each measurement, since one capacityCheckInterval of writes can exceed the log's space in a pause.
-	maxLogBacklogBytes atomic.Int64
 	// pendingLogBytes is the size of the current Append, which after a wait has everything that arrived meanwhile.
 	pendingLogBytes  atomic.Int64
 	lastUsage        atomic.Pointer[capacity.Usage]
@@ -70,7 +68,6 @@ func (m *capacityMonitor) measureUsage() capacity.Usage {
 	usage := m.getStoreUsage()
 	usage.FileCount += m.peerConnectionCount.Load() + fixedFileCount
 	usage.AvailableDiskBytes = max(0, usage.AvailableDiskBytes-m.pendingLogBytes.Load())
-	m.maxLogBacklogBytes.Store(m.limits.GetMaxLogBacklogBytes(usage.AvailableDiskBytes))
 	return usage
 }
 
@@ -141,12 +138,12 @@ func (l *limitedLog) admitDuringPause(updates []storage.LogUpdate, entryBytes in
 	if rating := l.monitor.limits.RateUsage(usage); rating.Level < capacity.Critical || rating.Resource != capacity.Disk {
 		return false
 	}
-	// The append that begins a pause counts only as far as it is below the threshold.
-	l.pausedBytes += min(int64(entryBytes), l.monitor.limits.GetPauseThresholdBytes()-usage.AvailableDiskBytes)
+	l.pausedBytes += int64(entryBytes)
 	for index := range updates {
 		l.pausedBytes += int64(len(updates[index].Metadata)) + updateOverheadBytes
 	}
-	return l.pausedBytes <= l.monitor.limits.GetPausedLogBytes() && usage.AvailableDiskBytes >= minAvailableBytes
+	// A pause begins at an eighth of the reserve, and garbage collection needs a sixteenth.
+	return l.pausedBytes <= l.monitor.limits.GetDiskReserveBytes()/32 && usage.AvailableDiskBytes >= minAvailableBytes
 }
 
 func (l *limitedLog) Append(updates []storage.LogUpdate) error {

@@ -105,30 +105,6 @@ func TestPausedLogTakesLimitedSmallAppends(t *testing.T) {
 	})
 }
 
-// The engines queue all that the limit allows, and one more append. The disk loses those bytes at each write.
-func TestLogHasSpaceForAnswersAfterPauseUnderLoad(t *testing.T) {
-	for _, appendBytes := range []int64{100 << 10, 1 << 20, 2 << 20, 3 << 20} { // A larger append can exceed GetPausedLogBytes by itself.
-		synctest.Test(t, func(t *testing.T) {
-			availableBytes := int64(44 << 20)
-			monitor := &capacityMonitor{
-				limits: capacity.Limits{MemoryBytes: 512 << 20, DiskBytes: 1 << 30, FileCount: 1024}, stopped: make(chan struct{}),
-				getStoreUsage: func() capacity.Usage { return capacity.Usage{AvailableDiskBytes: availableBytes} },
-			}
-			log, startedAt := &limitedLog{Log: memory.NewLog(), monitor: monitor}, time.Now()
-			defer time.AfterFunc(time.Minute, func() { close(monitor.stopped) }).Stop()
-			for !monitor.isPaused() {
-				require.Positive(t, monitor.maxLogBacklogBytes.Load())
-				entry := storage.LogEntry{Position: storage.Position{Index: 1}, Data: make([]byte, monitor.maxLogBacklogBytes.Load()+appendBytes)}
-				require.NoError(t, log.Append([]storage.LogUpdate{{Entries: []storage.LogEntry{entry}}}))
-				availableBytes -= int64(len(entry.Data))
-			}
-			require.Zero(t, monitor.maxLogBacklogBytes.Load())
-			require.NoError(t, log.Append([]storage.LogUpdate{{Metadata: make([]byte, 1<<10)}}))
-			require.Zero(t, time.Since(startedAt), "appendBytes is %d", appendBytes)
-		})
-	}
-}
-
 func TestPausedLogTakesTheEntriesQueuedBeforeItsPause(t *testing.T) {
 	var delay time.Duration
 	synctest.Test(t, func(t *testing.T) {

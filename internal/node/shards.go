@@ -79,7 +79,6 @@ func (s *server) startShards() (err error) {
 	leaderRangeCount := max(1, cluster.RangeCount/len(cluster.GetVoters(0))/len(cluster.GetSiteNodes(s.self.Site)))
 	s.writeChangeMarker()
 	s.work.log = &storage.GroupLog{Log: &limitedLog{Log: s.log, monitor: &s.capacity}}
-	s.capacity.measureUsage() // It sets maxLogBacklogBytes.
 	shards := new(shardSet)
 	shards.engines, err = replica.NewEngineSet(replica.Options{
 		NodeID: s.self.ID, Cluster: cluster, LeasePeriod: settings.LeasePeriod, Visibility: replica.NewVisibilityPolicy(settings.Visibility), Settings: s.getSettings(),
@@ -87,7 +86,7 @@ func (s *server) startShards() (err error) {
 		MemoryBytes: s.capacity.limits.GetScalableMemoryBytes(), CheckpointInterval: checkpointInterval, DigestInterval: digestPeriod / time.Duration(leaderRangeCount),
 		SiteAsymmetries: settings.Clock.SiteAsymmetries, HasDelayedReads: s.readDelay.hasDelayedReads,
 		Clock: s.clock, Random: rand.New(rand.NewChaCha8(seed)), Logger: s.logger,
-		Store: limitedStore{s.store, &s.capacity}, Log: s.work.log, GetMaxLogBacklogBytes: s.capacity.maxLogBacklogBytes.Load,
+		Store: limitedStore{s.store, &s.capacity}, Log: s.work.log,
 		Changes: s.changes.log, IsLogRolledBack: s.log.GetVerdict() > wal.CounterMissing, IsLogCopied: s.log.IsCopy(),
 	}, s.directory.GetShardCount(), func(options *replica.Options) {
 		d := newDriver(options)

@@ -100,8 +100,6 @@ type Options struct {
 	IsLogCopied bool
 	// HasDelayedReads is as in policy.Feedback, and safe for concurrent use.
 	HasDelayedReads func() bool
-	// GetMaxLogBacklogBytes, unless nil, returns the size of the entries that the disk lets all shards queue for Log. It is safe for concurrent use.
-	GetMaxLogBacklogBytes func() int64
 	// PolicyOverride is nil except in simulations.
 	PolicyOverride policy.Override
 

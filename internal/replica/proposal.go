@@ -154,7 +154,7 @@ func (v *voter) processProposals() {
 	} else if v.leaderPeer == nil && v.candidate != nil {
 		v.copyProposals(v.candidate)
 	}
-	if !v.canPropose() || v.replica.engine.isLogBacklogFull() || !v.hasLogSpace() || v.awaitBatch() {
+	if !v.canPropose() || v.replica.engine.isLogBacklogFull() || v.awaitBatch() {
 		return
 	}
 	e := v.replica.engine
@@ -168,7 +168,7 @@ func (v *voter) processProposals() {
 			v.replica.sendRefusal(p)
 			return true
 		}
-		if stepWork >= maxStepWork || int64(stepWork) >= v.getLogSpaceBytes() {
+		if stepWork >= maxStepWork {
 			v.requestStep()
 			return false
 		}

@@ -63,7 +63,7 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		return
 	case consensus.Append:
 		// The leader repeats a dropped append, as after a loss in the network.
-		if r.canTakeAppends() && !e.isLogBacklogFull() && v.hasLogSpace() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
+		if r.canTakeAppends() && !e.isLogBacklogFull() && !v.deferAppend(m) && !v.conflictsWithCommitted(m) {
 			v.receiveAppend(m)
 		}
 		return
@@ -123,7 +123,7 @@ func (v *voter) receiveAppend(m *consensus.Message) {
 	v.countUncopiedEntries(m)
 	mayReplace := v.raft.MayReplaceEntries(m)
 	v.stepRaft(m)
-	if mayReplace || !v.replica.hasHadCopy || v.replica.engine.isLogLimitedByDisk() { // The limits count only recorded entries.
+	if mayReplace || !v.replica.hasHadCopy {
 		v.processReady()
 	}
 }

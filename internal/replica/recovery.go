@@ -92,7 +92,7 @@ func (v *voter) advanceRecovery() {
 		r.raiseReleasedIndex(v.log.Base.Index)
 		// On a full disk the entries would block the log, and so the answers that other voters need.
 		isDiskFull := e.isStoragePaused && e.exhaustedResource&^capacity.NearPauseFlag == capacity.Disk
-		if r.hasDurablePosition(v.log.Base) && !isDiskFull && v.hasLogSpace() {
+		if r.hasDurablePosition(v.log.Base) && !isDiskFull {
 			v.writeRecoveredLog()
 		}
 	}
