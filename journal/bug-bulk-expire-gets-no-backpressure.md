@@ -18,6 +18,6 @@ Four nodes shared 100 Mbit/s, with round trips of 60 ms (three runs each; one mo
 | 1,000 pipelined `INCR`s on unlimited links | 0.5 s | 0.8 to 1.0 s |
 
 Small commands fit into the socket's buffer, so backpressure does not reach the client, and they run long after its timeout of 25 s. That trades refusals for [lost writes](bug-write-outlives-connection.md).
-A pipeline beyond the limit of 16,384 commands has that tail already: of 30,000 `EXPIRE`s, the last ran 41 s after the cut (one run).
+A pipeline beyond the limit of 16,384 commands had [that tail too](bug-unreachable-client-backlog.md): of 30,000 `EXPIRE`s, the last ran 41 s after the cut (one run). The attempt preceded that fix, and was not repeated with it.
 
 **Test.** `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` is expected to fail. It has a mock of the engine.

@@ -19,6 +19,9 @@ const (
 	maxResetDelay = 500 * time.Millisecond
 	// maxResumeDelay exceeds the time from the end of a stall to the first read of the input that arrived during it.
 	maxResumeDelay = time.Second
+	// A client is unreachable after this many consecutive retransmission timeouts of a reply, which take at least 3 s.
+	unreachableTimeoutCount   = 4
+	reachabilityCheckInterval = 500 * time.Millisecond
 )
 
 // AbandonmentDetector decides whether a client may have timed out and closed its connection before its writes were read.
@@ -34,13 +37,17 @@ type AbandonmentDetector struct {
 	// While isSuspected, a close may be invisible. That ends maxResetDelay after firstReplyAt, which is nil without a reply.
 	isSuspected  atomic.Bool
 	firstReplyAt atomic.Pointer[time.Time]
+	// While isUnreachable, a close is invisible too, and the unread input can outlast any timeout of the client.
+	isUnreachable         bool
+	reachabilityCheckedAt time.Time
 }
 
 // socketState is zero if it is unknown.
 type socketState struct {
-	isClosed   bool
-	inputAge   time.Duration // Of the last data that has arrived.
-	unreadSize int
+	isClosed     bool
+	inputAge     time.Duration // Of the last data that has arrived.
+	unreadSize   int
+	timeoutCount int // Of retransmissions since the client last acknowledged data.
 }
 
 // RecordRead follows a read of size bytes, for which the connection has waited since waitStartedAt. That is zero for
@@ -73,7 +80,10 @@ func (d *AbandonmentDetector) CheckAfterSilence(sleep func(time.Duration)) {
 func (d *AbandonmentDetector) MayBeAbandoned() bool {
 	now := time.Now()
 	d.evaluateStall(now, now)
-	return d.isAbandoned || d.isSuspected.Load()
+	if now.Sub(d.reachabilityCheckedAt) > reachabilityCheckInterval {
+		d.isUnreachable, d.reachabilityCheckedAt = readSocketState(d.Socket).timeoutCount >= unreachableTimeoutCount, now
+	}
+	return d.isAbandoned || d.isUnreachable || d.isSuspected.Load()
 }
 
 func (d *AbandonmentDetector) evaluateStall(waitStartedAt, now time.Time) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestBackpressureDoesNotExpireTheWriteOfAHalfClosedConnection(t *testing.T) {
@@ -65,4 +66,37 @@ func TestBacklogOfAStallIsSuspectedUntilAReplyIsSent(t *testing.T) {
 	time.Sleep(maxResetDelay * 5 / 4)
 	detector.RecordReply()
 	require.False(t, detector.MayBeAbandoned(), "maxResetDelay after the first reply")
+}
+
+func TestBacklogOfAnUnreachableClientIsRefusedUntilItAcknowledges(t *testing.T) {
+	t.Parallel()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	client, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	defer client.Close()
+	rawClient, err := client.SyscallConn()
+	require.NoError(t, err)
+	detector := AbandonmentDetector{Socket: socket, Stalls: new(StallMonitor)}
+	detector.Stalls.state.Store(&stallState{ranAt: time.Now().Add(time.Hour)})
+
+	require.NoError(t, rawClient.Control(func(descriptor uintptr) {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+	require.False(t, detector.MayBeAbandoned())
+	sentAt := time.Now()
+	_, err = socket.Write([]byte("+OK\r\n"))
+	require.NoError(t, err)
+	require.Eventually(t, detector.MayBeAbandoned, 30*time.Second, 10*time.Millisecond)
+	require.Greater(t, time.Since(sentAt), 2*time.Second, "a brief loss refuses no write")
+
+	require.NoError(t, rawClient.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	}))
+	require.Eventually(t, func() bool { return !detector.MayBeAbandoned() }, time.Minute, 10*time.Millisecond)
 }

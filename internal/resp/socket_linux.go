@@ -52,11 +52,16 @@ func readSocketState(connection net.Conn) (state socketState) {
 	if encrypted, hasTLS := connection.(*tls.Conn); hasTLS {
 		connection = encrypted.NetConn()
 	}
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return state
+	}
 	state.isClosed = true // These calls fail only if the socket is closed.
-	if rawSocket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+	if rawSocket, err := socket.SyscallConn(); err == nil {
 		_ = rawSocket.Control(func(descriptor uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				state.isClosed, state.inputAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
+				state.timeoutCount = int(info.Retransmits)
 			}
 			state.unreadSize, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
 		})
