@@ -17,6 +17,7 @@ func TestExcessWaitsForCreditAndForItsCommit(t *testing.T) {
 	require.True(t, admission.HasRoomForExcess(now, size, PipelinedExcess))
 	admission.AdmitExcess(now, size, &offsets)
 	require.False(t, admission.HasRoomForExcess(now, size, PipelinedExcess), "the window is full")
+	require.True(t, admission.HasRoomForExcess(now, maxUnchargedExcess, PipelinedExcess))
 	require.True(t, admission.HasWaitingExcess(now))
 	require.True(t, admission.HasRoomForExcess(now, maxSmallExcess, PipelinedExcess), "a small excess has its own limits")
 	require.True(t, admission.hasCredit(now), "requests have their own limits")
@@ -28,6 +29,20 @@ func TestExcessWaitsForCreditAndForItsCommit(t *testing.T) {
 	}
 	require.Equal(t, 17, admittedCount, "the credit is 16 MiB")
 	require.True(t, admission.HasRoomForExcess(now, size, UnpipelinedExcess))
+}
+
+func TestFullExcessWindowsOutlastTheQueueDelayAndPassUnchargedEntries(t *testing.T) {
+	for _, size := range []int{maxSmallExcess, 1 << 20} {
+		var admission Admission[int]
+		now := clock.Instant(time.Minute)
+		require.True(t, admission.HasRoomForExcess(now, size, PipelinedExcess))
+		for range 1 << 20 / size {
+			admission.AdmitExcess(now, size, new(CommitOffsets))
+		}
+		now = now.Add(MaxQueueDelay)
+		require.False(t, admission.HasRoomForExcess(now, size, PipelinedExcess), "size %d", size)
+		require.True(t, admission.HasRoomForExcess(now, maxUnchargedExcess, PipelinedExcess), "size %d", size)
+	}
 }
 
 func TestExcessEstimateFollowsRecentWrites(t *testing.T) {

@@ -18,7 +18,7 @@ func TestWriteThatWaitedForTheWindowIsNotSentAfterItsClientHasClosed(t *testing.
 			held := c.nodes[0].expectCommands(first, second)
 			held.sendReplies("+OK")
 			client.expectReplies("+OK")
-			time.Sleep(withShortTimeout.AnswerTimeout * 5 / 4)
+			time.Sleep(withShortTimeout.AnswerTimeout * 9 / 8)
 			if isClosed {
 				_ = client.connection.Close()
 			}
