@@ -27,3 +27,16 @@ func TestBulkLoadNeedsTheDocumentedCountOrSizeOfCommands(t *testing.T) {
 	pipelined.addWrite(write, now)
 	assert.True(t, pipelined.isBulk)
 }
+
+func TestWindowPausesOnlyAfterTheDocumentedCountOfCommands(t *testing.T) {
+	var writes writeWindow
+	payload := respclient.AppendCommand(nil, "DEL", "key")
+	for commandCount := 1; commandCount <= 64; commandCount++ {
+		for index := range 100 {
+			writes.addWrite(request{index: index, payload: payload}, time.Now())
+		}
+		assert.Equal(t, commandCount < 64, writes.hasRoom(), "after %d commands", commandCount)
+	}
+	writes.removeWrite(request{payload: payload}, true)
+	assert.True(t, writes.hasRoom())
+}

@@ -31,13 +31,25 @@ type writeWindow struct {
 	usedSize, extraSize, burstSize int
 	burstCount                     int // Of commands, however many parts they have.
 	bulkSize                       int // Of the answers that end the bulk load.
+	commandCount, commandSize      int // Of the unanswered writes, as the client sent them.
 	burstStartedAt                 time.Time
 	isBulk                         bool
 	// These are the times of the first writes of the burst and of the bulk load. burstStartedAt omits some waits.
 	firstBurstWriteAt, firstBulkWriteAt time.Time
 }
 
-func (w *writeWindow) hasRoom() bool { return w.usedSize < minWriteWindow+w.extraSize }
+// hasRoom holds for a short pipeline however many parts it has, because a pause would restart its later commands' timeout.
+func (w *writeWindow) hasRoom() bool {
+	return w.usedSize < minWriteWindow+w.extraSize || !w.isBulk && w.commandCount < resp.MinBulkWriteCount && w.commandSize < minBurstSize
+}
+
+// getCommandShare returns what r adds to the count and size of the client's commands.
+func (r request) getCommandShare() (count, size int) {
+	if r.index == 0 {
+		return 1, len(r.payload)
+	}
+	return 0, len(r.payload) - partHeaderSize
+}
 
 func (w *writeWindow) isDeepBurst() bool {
 	return w.burstCount >= resp.MinBulkWriteCount && w.burstSize+w.burstCount*writeOverhead >= minBurstSize
@@ -48,11 +60,8 @@ func (w *writeWindow) addWrite(r request, now time.Time) {
 		w.burstStartedAt, w.firstBurstWriteAt, w.burstSize, w.burstCount = now, now, 0, 0
 	}
 	w.usedSize += len(r.payload) + writeOverhead
-	if r.index == 0 {
-		w.burstSize, w.burstCount = w.burstSize+len(r.payload), w.burstCount+1
-	} else {
-		w.burstSize += len(r.payload) - partHeaderSize
-	}
+	count, size := r.getCommandShare()
+	w.burstCount, w.burstSize, w.commandCount, w.commandSize = w.burstCount+count, w.burstSize+size, w.commandCount+count, w.commandSize+size
 	if !w.isBulk {
 		w.firstBulkWriteAt = w.firstBurstWriteAt
 	}
@@ -63,6 +72,8 @@ func (w *writeWindow) addWrite(r request, now time.Time) {
 
 func (w *writeWindow) removeWrite(r request, isSlow bool) {
 	size := len(r.payload) + writeOverhead
+	commandCount, commandSize := r.getCommandShare()
+	w.commandCount, w.commandSize = w.commandCount-commandCount, w.commandSize-commandSize
 	w.bulkSize = max(w.bulkSize-size, 0)
 	switch w.isBulk = w.bulkSize > 0; {
 	case w.usedSize == size:

@@ -160,8 +160,10 @@ func (p *pipeline) hasCapacity() bool {
 	if p.depth == 0 {
 		return true
 	}
-	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory || p.delayedWriteCount > 0 ||
-		p.isBulk() && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
+	// Without isBulk, a delayed write is the rest of a bulk load.
+	mayPause := p.mayExtendWrite(p.clientDeadline)
+	if p.depth >= options.MaxPipelineDepth || p.memorySize >= options.MaxConnectionMemory ||
+		p.delayedWriteCount > 0 && (mayPause || !p.isBulk()) || mayPause && p.queuedWrites.hasReachedShare(maxQueuedWriteSize) ||
 		p.waitingReads.size >= minWaitingReadCount && p.waitingReads.hasReachedShare(maxWaitingReadCount) ||
 		p.waitingReads.size > 0 && p.memorySize >= max(minBlockedReplySize, maxBlockedReplySize/int(p.waitingReads.userCount.Load())) {
 		return false
@@ -194,7 +196,7 @@ func (p *pipeline) AddQueuedWrites(delta, requestSize int) {
 // retryBulkWrite reports whether t will be submitted again, instead of being answered with reply.
 func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 	pending := t.parts[0].pending
-	if pending.retryDeadline.IsZero() && p.mayExtendWrite(pending) { // The first commands of a bulk load precede its detection.
+	if pending.retryDeadline.IsZero() && p.mayExtendWrite(pending.clientDeadline) { // The first commands of a bulk load precede its detection.
 		pending.retryDeadline = pending.receivedAt.Add(retryPeriod)
 	}
 	if t.isReadOnly() || pending.unfinishedCount == 0 || !bytes.HasPrefix(reply, []byte("-TRYAGAIN ")) {

@@ -1,6 +1,9 @@
 package resp
 
-import "leasekv/internal/command"
+import (
+	"leasekv/internal/clock"
+	"leasekv/internal/command"
+)
 
 // A write that outlasts its client's timeout can overwrite a later one. docs/clients.md gives a timeout above
 // AnswerTimeout and retryPeriod only to a client that sends this many write commands, or bytes of them, at once.
@@ -9,10 +12,10 @@ const (
 	MinBulkWriteSize  = 256 << 10
 )
 
-// mayExtendWrite reports whether pending may stay in progress beyond AnswerTimeout. isBulk alone is not enough, since
-// it also counts reads, and each slot of one command.
-func (p *pipeline) mayExtendWrite(pending *pendingReply) bool {
-	return p.isBulk() && (p.isLowPriority || pending.clientDeadline != 0 || p.writeBurst.hasDetectedBurst() || p.writeSize >= MinBulkWriteSize)
+// mayExtendWrite reports whether a write with clientDeadline may end later than AnswerTimeout after its arrival, through
+// resubmission or backpressure. isBulk alone is not enough, since it also counts reads, and each slot of one command.
+func (p *pipeline) mayExtendWrite(clientDeadline clock.Instant) bool {
+	return p.isBulk() && (p.isLowPriority || clientDeadline != 0 || p.writeBurst.hasDetectedBurst() || p.writeSize >= MinBulkWriteSize)
 }
 
 // getWriteSize returns at most the size of the command that consists of requests.

@@ -52,3 +52,20 @@ func TestOnlyBulkWritersGetTimeBeyondTheAnswerTimeout(t *testing.T) {
 		})
 	}
 }
+
+// A pause would restart the timeout of the later commands.
+func TestShortPipelineOfSplitCommandsGetsNoBackpressure(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: time.Hour})
+	site.holdRequests()
+	defer site.releaseRequests()
+	site.update(func() { site.isQueueing = true })
+	deletion, slots := []string{"DEL"}, map[topology.Slot]bool{}
+	for index := range 1000 {
+		deletion, slots[topology.HashSlot([]byte(fmt.Sprint(index)))] = append(deletion, fmt.Sprint(index)), true
+	}
+	site.dialServer(t, 0).sendCommands(strings.Join(deletion, " "), "SET card 1")
+	waitUntil(t, func() (isSubmitted bool) {
+		site.update(func() { isSubmitted = len(site.held) == len(slots)+1 })
+		return isSubmitted
+	})
+}

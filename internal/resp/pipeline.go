@@ -138,7 +138,7 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.mayExtendWrite(pending) {
+	if p.mayExtendWrite(clientDeadline) {
 		pending.retryDeadline = receivedAt.Add(retryPeriod)
 	}
 	if mayResend {
