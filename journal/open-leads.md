@@ -16,6 +16,8 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 ## Possible losses and wrong answers
 
 - After a node's crash, ioredis sent the unawaited writes of one key to two nodes for up to 10 s.
+- With the documented settings, slot moves reordered unawaited writes of one key (reproduced: ioredis 3 and node-redis 1 of about 47,000; none of 8,200 without moves).
+- By reading, [a write behind waiting reads](bug-single-command-counts-as-bulk.md) can outlive a timeout for its whole pipeline. A steady writer may count as a bulk load after a short pause of its node.
 - Jedis and Lettuce are untested, as are `WATCH` in the Go clients during slot moves, and libraries with TLS under faults.
 - A cluster client with no connection since a move of slots misses keys in a scan if the node that gave its map has restarted (by argument; outside the promise's condition).
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.
@@ -26,6 +28,9 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 ## Possible outages and delays
 
 - If the disk of an idle leader stalls for 3 s, reads included, a `PERSIST` from another node gets `TRYAGAIN` or `UNCERTAIN` (200 of 200 runs, in the simulator only). It waits for its record, and perhaps no log write reveals the stall.
+- `DBSIZE` behind slow bulk writes gets `TRYAGAIN` at a node, since its 3 s include that wait. Later writes then fail too (reproduced: 72 and 157, against 4 without `DBSIZE`, and 59 at 15a9483).
+- Once each, and not on repetition: the proxy refused a half-closed client's write behind `DBSIZE`; a graceful stop during proxied bulk loads gave 181 `UNCERTAIN`s after 20 s.
+- In one run each: an `EXPIRE` pipeline with `CLIENT PRIORITY LOW` delayed single `SET`s at its node by up to 3.6 s at 400 Mbit/s; a voter with a `memory_limit` of 256 MiB reached 278 MiB.
 - `repeatRedirection` may refuse a busy slot indefinitely if its client reloads an outdated map.
 - On saturated CPUs, writes at untouched nodes took up to 3.4 s or failed after a voter's fault, also in restarts with 4,096 ranges. None recurred with spare CPU. `isOverloadRecent` raises the silence timeout's bound to two periods.
 - After a reboot of all voters with entries of 15 MiB at 100 Mbit/s, serving takes 7 to 10 s (reproduced; no bound is promised): votes share a channel with appends.
