@@ -65,7 +65,11 @@ func Open(path string, options Options) (*Directory, error) {
 	if err := directory.acquireLock(); err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
-	if err := directory.loadIdentity(); err != nil {
+	err := directory.syncFiles()
+	if err == nil {
+		err = directory.loadIdentity()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
 	}
 	return directory, nil
