@@ -24,6 +24,9 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - A chronyd behind a server with a `local stratum` below 10 is an ordinary wrong source.
 - Not tried on real processes: salvage after a power loss or with hint files; a voter's restart with a cleared copy; file systems whose inode numbers change.
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
+- A resumed `restore --dry-run` uses settled proofs, unlike the real run, so their lists may differ with a wrong clock or nodes of 15a9483. It is untried with TLS and restricted users.
+- The purge of a damaged tombstone is untried during a delta install, after a forced recovery and at a non-voter.
+- Under faults, 16 of 9,215 renewals, sent 1.5 s early, found the key expired, none before its deadline. They are untraced, and probably `renewal-at-failed-leader`.
 
 ## Possible outages and delays
 
@@ -49,6 +52,10 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Clusters without `deployment_id` share one name for the bootstrap marker.
 - An import with `--checkpoint-file` that gets no cursor warns, and rewrites a growing file for each 1,000 records. That costs only time: 2.5 ms at first, 8 ms after 10 million records, and 55 ms (8.6 MB) after 300 million, measured on the file alone. Fewer positions would let a changed source be written before it is noticed.
 - The undiagnosed stalls of fault-testing.md, one-machine-runs.md and peak.md did not recur, nor did the change stream's gap of backup.md (24 runs).
+- With five voters and the links 0-1, 0-3 and 2-4 cut, 16 ranges had 26 to 76 elections in 42 s (14 of 14; also at 15a9483). `transferLeadershipIfDue` keeps returning a range to a voter that `hasWorkingLeader` then unseats. Writes took up to 1.99 s, and 3.26 s on busy CPUs, where no control ran.
+- Twice, an untouched node answered `UNCERTAIN` 5 s after its link had flapped beside bulk writes, perhaps by `partition-delays-next-failover`. With mixed releases, one write took 2.9 s after a neighbor's crash.
+- By reading, `purgeAtomically` holds `writeMutex` for a whole range (unmeasured with millions of keys), and `repairWrite` appends a purge without a timeout, so a full disk would hold a `ReadQueue` worker.
+- By reading, `loadOrphanedCopy` returns `ErrCursorOutdated` instead of opening another cursor.
 
 ## Weak checks
 
@@ -57,3 +64,4 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - With its default value size, `TestLargeStoreKeepsEveryKey` also passes at 15a9483. `TestLargeStoreReplaysItsHints` does not.
 - `TestReadsThroughOneFault` and `TestFailoverTime` have little margin, and every engine change shifts their seeds.
 - Restore detection by preallocation is untested on ZFS and network file systems. No Go test covers its flag against `xfs_fsr`.
+- The last recorded histories omit the cluster client port, `node replace`, slow or full disks and old proxies. Most of their reports of G10, G11 and B5, and one of G9, are untraced: the CPUs were shared, and that checker misjudges voter changes and overlapping faults.
