@@ -44,6 +44,7 @@ func (r *reader) receiveFrame(request *nodeRequest, frame *Frame) (err error) {
 	}
 	for _, refusal := range frame.Refusals {
 		if err == nil && r.ranges[refusal.Range].owner == request {
+			request.backlog.hasEnded = true
 			err = r.receiveRefusal(request.node, refusal)
 		}
 	}
@@ -71,6 +72,7 @@ func (r *reader) deliverChanges(request *nodeRequest, frame *Frame) error {
 	changes := slices.DeleteFunc(frame.Changes, func(change Change) bool { return r.ranges[change.Range].owner != request })
 	for _, progress := range frame.Progress {
 		if r.ranges[progress.Range].owner == request {
+			request.backlog.addProgress(progress)
 			if r.advanceCursor(progress.Range, progress.RangeCursor); progress.Index == 0 {
 				r.provenTimes[progress.Range] = max(r.provenTimes[progress.Range], progress.CompleteTime)
 			}

@@ -53,6 +53,7 @@ type nodeRequest struct {
 	cancel     context.CancelFunc
 	// snapshots are the opened ones that have not ended.
 	snapshots []OpenedSnapshot
+	backlog   backlogState
 }
 
 type requestKey struct {
@@ -139,7 +140,7 @@ func (r *reader) postEvent(ctx context.Context, handleEvent func() error) {
 // checkAvailability counts ticks, so the time for which the consumer blocks does not count.
 func (r *reader) checkAvailability() error {
 	for index := range r.ranges {
-		if state := &r.ranges[index]; state.lastErr != nil && (state.owner == nil || !state.owner.isSnapshot) && !r.isSnapshotQueued(topology.RangeID(index)) {
+		if state := &r.ranges[index]; state.lastErr != nil && (state.owner == nil || !state.owner.isTimeoutSuspended()) && !r.isSnapshotQueued(topology.RangeID(index)) {
 			if state.failedTickCount++; time.Duration(state.failedTickCount)*tickInterval > r.client.options.UnavailableTimeout {
 				return fmt.Errorf("no node has served range %d for %v: %w", index, r.client.options.UnavailableTimeout, state.lastErr)
 			}
