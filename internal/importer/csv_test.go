@@ -133,6 +133,7 @@ func TestEmptyValueAboveLaterHeaderIsLoaded(t *testing.T) {
 	for _, rows := range []string{
 		"card:1,1\ntoken:abc,\n", "xK3f,\nAb4q,\nabcq,\n", "xK3f,1\nrPTUHoWZ,\n", "card:1,1\n4111111111111111,\n", "Alice,\nBob,\n", "New York,1\nSan Jose,\n",
 		"card:1,1\nann@example.com,\n", "card:1,1\nMaintenance,\ncard:2,2\n", "card:1,1\na,\nb,1\nc,1\nd,1\ne,1\nf,\n",
+		"merchant:1,a\nmerchant:Cafe 21,\n", "merchant:1,a\nmerchant:2,\n\"merchant:corner shop\",\"\"\n",
 	} {
 		rowCount := int64(strings.Count(rows, "\n") + 1)
 		new(testTarget).requireImport(t, "key,value\n"+rows+"key,value\nLast row,\n", Counts{Total: rowCount, Loaded: rowCount})
@@ -146,10 +147,21 @@ func TestRowThatMayBeTitleCausesWarning(t *testing.T) {
 }
 
 func TestTitleThatResemblesTheRowsIsNotLoaded(t *testing.T) {
-	for _, rows := range []string{"Alice,1\nLimits,\n", "card:1,1\nLimits,May\n"} {
+	for _, rows := range []string{"Alice,1\nLimits,\n", "card:1,1\nLimits,May\n", "card:1,1\nLimits,\n09/01/2027,10:15\n"} {
 		var target testTarget
 		_, _ = target.importText(t, "key,value\n"+rows+"key,value\nb,2\n") // A refusal would be correct.
 		assert.NotContains(knownissue.ExpectFailure(t, "csv-title-resembles-row"), target.records, "Limits")
+	}
+}
+
+func TestPaddingThatResemblesDataIsNotLoaded(t *testing.T) {
+	for _, text := range []string{
+		"key   ,value   ,expires_at\ncard:3,volé   ,\n",    // The width is in bytes.
+		"key,value   \ncard:3,lost    \ncard:4,stolen  \n", // Only the value column has a fixed width.
+	} {
+		var target testTarget
+		_, _ = target.importText(t, text) // A refusal would be correct.
+		assert.NotContains(knownissue.ExpectFailure(t, "csv-title-resembles-row"), target.getValues()["card:3"], " ")
 	}
 }
 

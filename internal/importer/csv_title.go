@@ -28,10 +28,11 @@ const (
 )
 
 func classifyKey(key []byte) keyStyle {
+	firstWord, _, hasSpace := bytes.Cut(key, []byte(" "))
 	switch first, _ := utf8.DecodeRune(key); {
-	case !utf8.Valid(key):
+	case !utf8.Valid(key), bytes.ContainsRune(bytes.TrimSuffix(firstWord, []byte(":")), ':'):
 		return identifierStyle
-	case bytes.IndexByte(key, ' ') >= 0:
+	case hasSpace:
 		return phraseStyle
 	case unicode.IsUpper(first) && capitalizedWordPattern.Match(key):
 		return capitalizedStyle
