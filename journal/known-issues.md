@@ -29,7 +29,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`ttl-counts-from-proposal`](bug-postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Seven forms in the simulator. The last two fix it, but add a round trip to each such write and exceed the failover bound. There is no proof for every design |
 | [`renewal-at-failed-leader`](bug-seal-overtakes-renewal.md) | `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey` | Attempt failed; no fix possible | Fixed for the leader's own clients and one change of leader. For other nodes the refusal was built, and failed requests that must succeed |
 | [`cuts-at-earlier-release`](bug-tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
-| [`csv-title-resembles-row`](bug-import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded` | No fix possible | Partly fixed. The rest would refuse clean files |
+| [`csv-title-resembles-row`](bug-import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |
 | [`exec-reports-false-conflict`](bug-exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
 | [`stale-read-after-machine-pause`](bug-machine-pause-stale-read.md) | `TestReadRightAfterUnreportedMachinePause` | No fix possible | Without a signal from the hypervisor. `ptp_kvm` is untried |
 | [`undetectable-clock-error`](bug-undetectable-clock-error.md) | `TestWrongClockBehindAsymmetricPath` | No fix possible | While reads stay local |
