@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/command"
 	"leasekv/internal/resp"
 	"leasekv/internal/respclient"
 )
@@ -244,4 +245,23 @@ func TestOnlyTheFirstWritesOfABurstAreResubmitted(t *testing.T) {
 	defer s.mutex.Unlock()
 	s.waitUntil(func() bool { return len(s.calls) == 0 })
 	require.Equal(t, string(encodeLines("-TRYAGAIN 1", "-TRYAGAIN 6", "-TRYAGAIN 3", "+OK", "-TRYAGAIN 5")), string(s.output.buffer))
+}
+
+func TestExpiryRefusalInABurstIsNotResubmitted(t *testing.T) {
+	t.Parallel()
+	c := startProxy(t, withoutHedging)
+	c.nodes[0].hasDeadlines.Store(true)
+	s := newSession(c.proxy, nil, 0)
+	defer func() { c.proxy.memorySize.Add(-int64(s.memorySize)) }()
+	writes := []string{"PERSIST c", "SET bar " + strings.Repeat("v", minBurstSize), "SET bar 3"} // All keys belong to node 0.
+	replies := []string{strings.TrimSpace(command.ExpiryRefusal), "+OK", "+OK"}
+	s.mutex.Lock()
+	s.receivedAt = time.Now()
+	s.executeCommands(new(resp.Parser), respclient.EncodePipeline(writes...))
+	s.mutex.Unlock()
+	c.nodes[0].expectCommands(writes...).sendReplies(replies...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	require.Equal(t, string(encodeLines(replies...)), string(s.output.buffer))
 }

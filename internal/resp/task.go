@@ -90,7 +90,7 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 		// This runs under the Backend's locks, so it leaves I/O and submission to other goroutines.
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.countSubmission(request, -1); !p.retryBulkWrite(t, reply) {
+		if p.countSubmission(request, -1); string(reply) == command.ExpiryRefusal || !p.retryBulkWrite(t, reply) {
 			p.answerTask(t, request.ConvertReply(reply), isLocal)
 		}
 	})
