@@ -29,8 +29,12 @@ type failoverExpiry struct {
 	expiredDeadlines map[rangelog.KeyHash]int64
 }
 
-func (l *leader) hasReachedPredecessor(p *proposal) bool {
-	return l.predecessor != nil && l.predecessor.id == p.OriginNode && p.startedAt < l.electedAt
+func (v *voter) hasReachedPredecessor(p *proposal) bool {
+	l, replacedAt := v.leader, v.leader.electedAt
+	if v.isTransferredTerm() {
+		replacedAt = v.incomingTransfer.requestedAt // The predecessor stops leading before the election ends.
+	}
+	return l.predecessor != nil && l.predecessor.id == p.OriginNode && p.startedAt < replacedAt
 }
 
 func (v *voter) recordExpiries(keys [][]byte, records []storage.Record, evaluatedAt clock.Interval) {

@@ -13,11 +13,11 @@ import (
 // Rule R10: a write that reaches the leader more than SealLimit before a deadline never finds that deadline expired,
 // however long it waits for admission. Seals wait for it, and it is refused if the deadline itself passes.
 
-var replyExpiredInQueue = command.EncodeTryAgain("a key expired while the command waited for an overloaded or failed leader of its range")
+var replyExpiredInQueue = []byte(command.ExpiryRefusal)
 
 // getArrivalTime returns when p reached this leader or its predecessor. The wait in the window of the leader's own node counts.
 func (v *voter) getArrivalTime(p *proposal) clock.Instant {
-	if v.leader.hasReachedPredecessor(p) {
+	if v.hasReachedPredecessor(p) {
 		return p.startedAt
 	}
 	if p.OriginNode == v.replica.engine.self.id {
@@ -37,7 +37,7 @@ func (v *voter) hasExpiredInQueue(p *proposal, records []storage.Record, evaluat
 		return false
 	}
 	limit := e.getSealLimit(v.getArrivalTime(p)) + e.expiryTime.GetWidth().Milliseconds() + 1
-	return v.leader.hasReachedPredecessor(p) && v.leader.hasExpiryAfter(p.request.Keys, limit) ||
+	return v.hasReachedPredecessor(p) && v.leader.hasExpiryAfter(p.request.Keys, limit) ||
 		slices.ContainsFunc(records, func(record storage.Record) bool {
 			return limit < record.ExpiresAt && isRecordExpired(record, evaluatedAt)
 		})
@@ -55,8 +55,11 @@ func (e *Engine) getSealLimit(at clock.Instant) int64 {
 // limitSealTime lowers until, so that a seal overtakes no waiting write that must find a deadline unexpired.
 func (v *voter) limitSealTime(until int64) int64 {
 	r, e := v.replica, v.replica.engine
+	if v.isTransferredTerm() && e.now < v.incomingTransfer.copiesDueAt {
+		until = min(until, e.getSealLimit(v.incomingTransfer.heldSince))
+	}
 	for _, p := range v.proposals {
-		limit := e.getSealLimit(v.getArrivalTime(p))
+		limit := e.getSealLimit(v.getSealArrivalTime(p))
 		isAffected := func(record storage.Record) bool { return limit < record.ExpiresAt && record.ExpiresAt <= until }
 		if limit < until && isConditionalWrite(p.request) && (p.records == nil || slices.ContainsFunc(p.records, isAffected)) {
 			until = limit

@@ -50,7 +50,10 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		}
 		v.processReady()
 		if m.Term == v.getTerm() && v.role == consensus.Follower && v.isElectable() {
-			v.campaign(true)
+			predecessor := v.leaderPeer
+			if v.campaign(true); predecessor != nil && predecessor.id == m.From {
+				v.recordTransfer(predecessor)
+			}
 		}
 		return
 	case consensus.Snapshot:

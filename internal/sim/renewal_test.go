@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"leasekv/internal/command"
 	"leasekv/internal/knownissue"
 	"leasekv/internal/topology"
 	"leasekv/internal/transport"
@@ -83,6 +84,33 @@ func TestRenewalAtFailedLeaderFindsItsKeyOrIsRefused(t *testing.T) {
 		assert.Positive(t, outcomeCounts[refused], name)
 		assert.Positive(t, outcomeCounts[succeeded], name)
 	}
+}
+
+func TestWriteThatIsRefusedForAnExpiryHasNoEffect(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+		s.runFor(s.setExpiringKey() - s.now - 1100*time.Millisecond)
+		s.cutOffLeader(1200 * time.Millisecond)
+		write := s.startTemplate(1, "SET key id NX")
+		s.runUntil(func() bool { return write.outcome != pending })
+		assert.Equal(t, command.ExpiryRefusal, write.reply)
+		assert.Equal(t, formatInteger(-2), s.runTemplate(4, "TTL key").reply)
+	})
+}
+
+// The former leader is an ordinary origin after the election, so a delay in transit causes no refusal.
+func TestRenewalThatStartsAfterTheElectionIsNotRefused(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+		s.runFor(s.setExpiringKey() - s.now - 2800*time.Millisecond)
+		s.cutOffLeader(1200 * time.Millisecond)
+		s.runFor(1700 * time.Millisecond)
+		assert.False(t, isLeader(s.getNode(1)))
+		s.addLinkFault(1200*time.Millisecond, linkFault{lossChance: 1, isAffected: func(from, _ *node, channel transport.Channel) bool {
+			return from.id == 1 && channel == transport.RequestChannel
+		}})
+		assert.Equal(t, formatInteger(0), s.runTemplate(1, "PERSIST key").reply)
+	})
 }
 
 func TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey(t *testing.T) {
