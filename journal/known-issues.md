@@ -27,7 +27,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`default-client-resends`](bug-cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
 | [`bootstrap-of-unreached-first-node`](bug-second-bootstrap.md) | `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` | No fix possible |  |
 | [`ttl-counts-from-proposal`](bug-postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Seven forms in the simulator. The last two fix it, but add a round trip to each such write and exceed the failover bound. There is no proof for every design |
-| [`renewal-at-failed-leader`](bug-seal-overtakes-renewal.md) | `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey` | Attempt failed; no fix possible | Fixed for the leader's own clients and one change of leader. For other nodes the refusal was built, and failed requests that must succeed |
+| [`renewal-at-failed-leader`](bug-seal-overtakes-renewal.md) | `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey`, `TestRenewalThatATransferDeliversLateFindsItsKey` | Attempt failed; no fix possible | Fixed for the leader's own clients and one change of leader. For other nodes the refusal was built, and failed requests that must succeed. A longer wait after a [transfer](bug-transfer-seals-before-held-renewal.md) is argued only |
 | [`cuts-at-earlier-release`](bug-tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
 | [`csv-title-resembles-row`](bug-import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |
 | [`exec-reports-false-conflict`](bug-exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
@@ -50,6 +50,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`partition-delays-next-failover`](bug-partition-delays-next-failover.md) | `TestEarlierPartitionDelaysNoFailoverOnContendedCPUs` | Attempt failed | Two forms fix it in the simulator, but fail more writes under recurring stalls |
 | [`paused-majority-fails-reads`](bug-paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
 | [`write-overload-of-slow-links`](bug-slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
+| [`idle-leader-with-stalled-reads`](bug-idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
 | [`rebooted-majority-needs-every-voter`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
 | [`paused-voter-blocks-recovery`](bug-paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
 | [`node-knows-no-current-peer`](bug-absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |

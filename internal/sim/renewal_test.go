@@ -98,19 +98,32 @@ func TestWriteThatIsRefusedForAnExpiryHasNoEffect(t *testing.T) {
 	})
 }
 
-// The former leader is an ordinary origin after the election, so a delay in transit causes no refusal.
-func TestRenewalThatStartsAfterTheElectionIsNotRefused(t *testing.T) {
+// A former leader is an ordinary origin, so a delay in transit causes no refusal.
+func TestRenewalThatStartsAtAFormerLeaderIsNotRefused(t *testing.T) {
 	t.Parallel()
-	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
-		s.runFor(s.setExpiringKey() - s.now - 2800*time.Millisecond)
-		s.cutOffLeader(1200 * time.Millisecond)
-		s.runFor(1700 * time.Millisecond)
-		assert.False(t, isLeader(s.getNode(1)))
-		s.addLinkFault(1200*time.Millisecond, linkFault{lossChance: 1, isAffected: func(from, _ *node, channel transport.Channel) bool {
-			return from.id == 1 && channel == transport.RequestChannel
-		}})
-		assert.Equal(t, formatInteger(0), s.runTemplate(1, "PERSIST key").reply)
-	})
+	for name, replaceLeader := range map[string]func(s *simulation, deadline time.Duration){
+		"election": func(s *simulation, deadline time.Duration) {
+			s.cutOffLeader(time.Second)
+			s.runFor(deadline - s.now - 1100*time.Millisecond)
+		},
+		"transfer in progress": func(s *simulation, deadline time.Duration) {
+			s.runFor(deadline - s.now - 1300*time.Millisecond)
+			s.drainNode(s.getNode(1), time.Second)
+			s.runUntil(func() bool { return !isLeader(s.getNode(1)) })
+		},
+	} {
+		requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+			deadline := s.setExpiringKey()
+			replaceLeader(s, deadline)
+			assert.False(t, isLeader(s.getNode(1)), name)
+			assert.Greater(t, deadline-s.now, 1050*time.Millisecond, name)
+			// Unlike a stalled copy, a resent one has the write's full age.
+			s.addLinkFault(1200*time.Millisecond, linkFault{lossChance: 1, isAffected: func(from, _ *node, channel transport.Channel) bool {
+				return from.id == 1 && channel == transport.RequestChannel
+			}})
+			assert.Equal(t, formatInteger(0), s.runTemplate(1, "PERSIST key").reply, name)
+		})
+	}
 }
 
 func TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey(t *testing.T) {
