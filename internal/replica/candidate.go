@@ -164,6 +164,11 @@ func (v *voter) abandonCandidacyIfLost() {
 		return
 	}
 	e, electorate := v.replica.engine, v.buildElectorate()
+	for index, id := range v.appliedVoters {
+		if v.wouldRejectLeader(e.getPeer(id)) {
+			electorate.Voters[index].Health = uint8(leaving) // It ranks behind every other voter with a longer log.
+		}
+	}
 	switch successorIndex := electorate.FindLongerLog(); {
 	case !electorate.IsCandidacyLost(e.now.Sub(v.candidacyStartedAt), e.timing):
 		return

@@ -28,6 +28,9 @@ type election struct {
 	// the log longer than the report says, and the successor would lose the vote that it counts on.
 	deferredAppends                   []*consensus.Message
 	deferralStartedAt, deferralEndsAt clock.Instant
+	// rejectedLeader is the last leader that this voter reached but did not count as working, at leaderRejectedAt.
+	rejectedLeader   *peer
+	leaderRejectedAt clock.Instant
 }
 
 // electionQueue bounds the elections that a node has in progress.
@@ -131,6 +134,13 @@ func (v *voter) hasWorkingLeader() bool {
 	return lostCount == 0 || supporterCount >= rangelog.GetMajority(len(v.appliedVoters)) && !v.leaderPeer.health.isFaulty()
 }
 
+// wouldRejectLeader reports whether the partial partition in which this voter joined the reports against p may persist: the
+// liveness and health of p are unchanged, and some voter does not answer. A transfer to p would cause another election.
+func (v *voter) wouldRejectLeader(p *peer) bool {
+	return p == v.rejectedLeader && p.stableSince <= v.leaderRejectedAt &&
+		v.replica.engine.countVoters(v.appliedVoters, func(other *peer) bool { return other == nil || !other.isLive }) > 0
+}
+
 // isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
 func (v *voter) isCutOffFromLeader() bool {
 	hint := v.replica.leaderHint
@@ -204,6 +214,9 @@ func (v *voter) advanceElection() (isActive bool) {
 	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
 		v.machine.ObserveLeader()
 		return len(v.reports)+len(v.deferredAppends) > 0
+	}
+	if v.leader == nil && v.reachesLeader() {
+		v.rejectedLeader, v.leaderRejectedAt = v.leaderPeer, e.now
 	}
 	if v.machine.GetState() == policy.Following && !v.enterElection() {
 		return len(v.deferredAppends) > 0

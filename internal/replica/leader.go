@@ -250,6 +250,9 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 			!v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(e.self.id, ownHealth)) {
 			return
 		}
+		if ownHealth < impaired && v.wouldRejectLeader(p) {
+			return // Not pending: only a peer change ends this, and that repeats the check.
+		}
 		isPending = true
 		holder := r.findSubscriber(p.id)
 		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
