@@ -12,6 +12,8 @@
 
 **Cost.** Moving the votes of a dead node takes two lease periods longer. If another voter fails in the middle of a swap within one site, the range now completes it. A new voter of an earlier release is still added without a log.
 
+**Open.** [The loss of a whole site](bug-site-fails-with-two-votes.md) in the middle of a swap within it.
+
 ## An abort waited for a failed node
 
 **Symptom.** An abort waited for a node that failed while it got its ranges back, and other changes were refused. Its fix revealed a second case: after the new voter failed during the switch, an abort never ended.

@@ -53,6 +53,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`idle-leader-with-stalled-reads`](bug-idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
 | [`rebooted-majority-needs-every-voter`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
 | [`paused-voter-blocks-recovery`](bug-paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
+| [`site-fails-with-two-votes`](bug-site-fails-with-two-votes.md) | `TestSiteFailsAtEachStepOfNodeDrain`, `TestTwoSitesFailAtEachStepOfNodeDrain` | Attempt failed | Removing first moved the outage to the other voters. Joint consensus is unbuilt |
 | [`node-knows-no-current-peer`](bug-absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
 | [`abandoned-epoch-at-old-release`](bug-lossless-recovery-not-repeatable.md) | `TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange` | No fix possible |  |
 | [`restored-short-lease-period`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |
