@@ -92,6 +92,19 @@ func (s *session) getTimeout() time.Duration {
 	return s.proxy.options.AnswerTimeout
 }
 
+// startWait precedes a wait after which restartTimeout may be called.
+func (s *session) startWait() {
+	if s.writes.isBulk || s.identity.isLowPriority || !s.writes.hasRoom() {
+		s.inputDelay.ExemptWait()
+	}
+}
+
+// restartTimeout makes the commands behind a wait count as unread until receivedAt.
+func (s *session) restartTimeout(receivedAt time.Time) {
+	s.inputDelay.FinishWait(receivedAt.Sub(s.receivedAt), s.proxy.options.AnswerTimeout)
+	s.receivedAt = receivedAt
+}
+
 // resubmitBulkWrite reports whether a refused write goes to its node again, with the timeout of a bulk load. That is for
 // the writes that preceded the load's detection, unless a later request of their slot has been sent.
 func (s *session) resubmitBulkWrite(a *attempt) bool {
@@ -101,7 +114,7 @@ func (s *session) resubmitBulkWrite(a *attempt) bool {
 		a.link.node != s.selectOrderedNode(r.slot, nil) {
 		return false
 	}
-	a.isAnswered, r.timeout = true, s.getTimeout()
+	a.isAnswered, r.timeout, r.inputDelay = true, s.getTimeout(), 0
 	a.timer.Stop()
 	s.releaseReplies(a)
 	s.sendOrdered(&attempt{requests: []request{r}}, nil)
@@ -110,7 +123,7 @@ func (s *session) resubmitBulkWrite(a *attempt) bool {
 
 // getAnswerDeadline leaves a part of the timeout for a late timer.
 func (s *session) getAnswerDeadline(r request) time.Time {
-	return r.receivedAt.Add(r.timeout * 79 / 80)
+	return r.receivedAt.Add(r.timeout*79/80 - r.inputDelay)
 }
 
 // hasTimeToStart is false for a write that has used most of its time, because its outcome would probably be unknown.

@@ -33,6 +33,7 @@ type request struct {
 	isDryRun   bool
 	receivedAt time.Time
 	timeout    time.Duration
+	inputDelay time.Duration // It shortens the timeout of a write outside a bulk load.
 }
 
 type slotState struct {
@@ -64,6 +65,7 @@ type ordering struct {
 	abandonment    resp.AbandonmentDetector
 	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
 	receivedAt     time.Time
+	inputDelay     resp.InputDelay
 	writes         writeWindow
 	lastKeyRequest request // Until its reply is sent.
 }
@@ -132,6 +134,7 @@ func (s *session) submitRequest(r request, required *link) {
 		s.lastKeyRequest = request{call: r.call, isWrite: r.isWrite}
 	}
 	isRead, followsRead := !r.isWrite && required == nil, s.slots[r.slot].batch != nil
+	s.startWait()
 	hasWaited := s.waitUntil(func() bool {
 		switch state := s.slots[r.slot]; {
 		case state.batch != nil:
@@ -143,10 +146,13 @@ func (s *session) submitRequest(r request, required *link) {
 		}
 	})
 	if hasWaited && followsRead {
-		s.receivedAt = time.Now()
+		s.restartTimeout(time.Now())
 	}
 	if r.receivedAt, r.timeout = s.receivedAt, s.getTimeout(); r.isWrite {
 		s.writes.addWrite(r, r.receivedAt)
+		if r.timeout == s.proxy.options.AnswerTimeout {
+			r.inputDelay = s.inputDelay.GetTotal()
+		}
 	}
 	if isRead && s.slots[r.slot].link == nil {
 		s.addToBatch(r)

@@ -114,7 +114,7 @@ func (s *session) updateReadDeadline() {
 
 func (s *session) readCommands() {
 	var parser resp.Parser
-	inputCharge := 0
+	inputCharge, wasInputFull := 0, false
 	defer func() { s.proxy.memorySize.Add(int64(-inputCharge)) }()
 	for input := make([]byte, 0, readBufferSize); !s.isClosing && !s.isInputStopped; {
 		s.mutex.Unlock()
@@ -124,13 +124,15 @@ func (s *session) readCommands() {
 		if len(input) > 0 { // The rest of a command is late through the proxy's load or the network, not through a pause of the client.
 			s.writes.burstStartedAt = s.writes.burstStartedAt.Add(time.Since(startedAt))
 		}
+		s.inputDelay.StartInput(len(input) > 0 || wasInputFull || len(s.calls) > 0)
 		input = input[:len(input)+size]
+		wasInputFull = len(input) == cap(input)
 		if s.receivedAt.IsZero() {
 			s.abandonment.RecordRead(size, time.Time{})
 		} else {
 			s.abandonment.RecordRead(size, startedAt)
 		}
-		s.startInput(time.Since(startedAt), len(input) == cap(input))
+		s.startInput(time.Since(startedAt), wasInputFull)
 		unparsed := s.executeCommands(&parser, input)
 		s.sendOpenBatches()
 		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
@@ -164,10 +166,11 @@ func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed [
 			break
 		}
 		if input = input[size:]; len(arguments) > 0 {
+			s.startWait()
 			if s.waitUntil(func() bool {
 				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.writes.hasRoom()
 			}) {
-				s.receivedAt = time.Now() // Under backpressure, commands count as unread.
+				s.restartTimeout(time.Now())
 			}
 			s.executeCommand(arguments)
 		}
@@ -244,6 +247,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 	if r.isWrite {
 		s.writes.removeWrite(r, time.Since(r.receivedAt) > r.timeout/3)
 	}
+	s.inputDelay.RecordReply(len(reply))
 	r.call.replies[r.index] = reply
 	r.call.unansweredCount--
 	r.call.memorySize += len(reply)
@@ -269,8 +273,10 @@ func (s *session) answerRequest(r request, reply []byte) {
 
 // writeReplies takes the mutex.
 func (s *session) writeReplies(data []byte) {
-	_ = s.client.SetWriteDeadline(time.Now().Add(writeTimeout)) // If it fails, so does the write.
+	startedAt := time.Now()
+	_ = s.client.SetWriteDeadline(startedAt.Add(writeTimeout)) // If it fails, so does the write.
 	_, err := s.client.Write(data)
+	s.inputDelay.RecordSend(startedAt)
 	s.abandonment.RecordReply()
 	if err != nil {
 		_ = s.client.Close() // The stream now lacks replies, so nothing more may be sent on it.

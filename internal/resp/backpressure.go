@@ -89,8 +89,11 @@ func (u *queueUsage) addSize(delta int) {
 func (u *queueUsage) hasReachedShare(limit int) bool { return u.size*int(u.userCount.Load()) >= limit }
 
 // waitForCapacity applies backpressure. An idle pipeline always has capacity.
-func (p *pipeline) waitForCapacity() (hasWaited bool) {
-	return p.isBusy.Load() && p.waitUntil(p.hasCapacity)
+func (p *pipeline) waitForCapacity() time.Duration {
+	if !p.isBusy.Load() {
+		return 0
+	}
+	return p.waitBeforeInput(p.hasCapacity)
 }
 
 // burstDetector distinguishes a pipeline that is deep because its client sends without waiting from one that is deep
@@ -204,7 +207,7 @@ func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 	}
 	retryDeadline, isExtended := pending.retryDeadline, !pending.retryDeadline.IsZero()
 	if !isExtended && p.isBulk() {
-		retryDeadline = pending.receivedAt.Add(p.server.options.AnswerTimeout / 2)
+		retryDeadline = pending.receivedAt.Add(p.server.options.AnswerTimeout/2 - pending.inputDelay)
 	}
 	// During a stall of the process, the client may have timed out and written the key elsewhere.
 	now := time.Now()
@@ -214,7 +217,7 @@ func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 	}
 	// The write counts as read again. With only the rest of its time, it would often end as UNCERTAIN.
 	if isExtended {
-		pending.receivedAt = now
+		pending.receivedAt, pending.inputDelay = now, 0
 	}
 	t.isDelayed = true
 	p.delayedWriteCount++
@@ -229,6 +232,7 @@ func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 
 // limitReply bounds the memory that backpressure cannot: the size of a reply is unknown at submission.
 func (p *pipeline) limitReply(isReadOnly bool, reply []byte) []byte {
+	p.inputDelay.RecordReply(len(reply))
 	err := p.server.memory.checkRoom(len(reply), p.memorySize)
 	if size, limit := p.memorySize+len(reply), 2*p.server.options.MaxConnectionMemory; size > limit {
 		err = command.NewLimitError("connection memory", size, limit)

@@ -63,6 +63,7 @@ type connection struct {
 	isLastCommandWrite bool
 	// hasFurtherInput is set if bytes follow the current command in input.
 	hasFurtherInput bool
+	wasInputFull    bool // After the last read.
 	abandonment     AbandonmentDetector
 	// waitStartedAt is when the connection finished executing its last input.
 	waitStartedAt time.Time
@@ -177,7 +178,9 @@ func (c *connection) releaseWorkspace() {
 
 // consumeInput executes the commands that size more bytes of input complete, and sends their replies.
 func (c *connection) consumeInput(size int) {
+	c.pipeline.inputDelay.StartInput(len(c.input) > 0 || c.wasInputFull || c.pipeline.inputDelay.GetTotal() > 0 && c.pipeline.hasUnsentReply())
 	c.input = c.input[:len(c.input)+size]
+	c.wasInputFull = len(c.input) == cap(c.input)
 	unparsed := c.input
 	c.receivedAt = time.Time{}
 	var commandCount uint64
@@ -193,8 +196,8 @@ func (c *connection) consumeInput(size int) {
 			c.prefetcher.prepareCommand(c.arguments, unparsed, &c.server.options)
 		}
 		if len(c.arguments) > 0 {
-			if c.pipeline.waitForCapacity() {
-				c.receivedAt = time.Time{} // Under backpressure, commands count as unread.
+			if duration := c.pipeline.waitForCapacity(); duration > 0 {
+				c.restartTimeout(duration)
 			}
 			c.executeCommand(c.arguments)
 			commandCount++

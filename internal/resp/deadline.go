@@ -38,7 +38,7 @@ func (p *pipeline) getWriteDeadline(pending *pendingReply, request *command.Requ
 		return pending.clientDeadline
 	}
 	now := p.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
-	deadline := max(now.Add(p.server.options.AnswerTimeout-deadlineMargin-time.Since(pending.receivedAt)), 1)
+	deadline := max(now.Add(p.server.options.AnswerTimeout-deadlineMargin-pending.inputDelay-time.Since(pending.receivedAt)), 1)
 	return min(deadline, cmp.Or(pending.clientDeadline, clock.Never))
 }
 

@@ -29,12 +29,12 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 	c.sendOutput()
 	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyspaceTimeout))
 	defer cancel()
-	hasWaited := c.pipeline.waitUntil(func() bool { return len(c.pipeline.order.usages) == 0 })
+	hasWaited := c.pipeline.waitBeforeInput(func() bool { return len(c.pipeline.order.usages) == 0 }) > 0
 	if err := query(ctx, c.server.options.Keyspace); err != nil {
 		return fmt.Errorf("TRYAGAIN cannot enumerate keys: %w", err)
 	}
 	if hasWaited {
-		c.receivedAt = time.Time{} // As under backpressure, the later commands count as unread.
+		c.restartTimeout(time.Since(c.receivedAt))
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ type pendingReply struct {
 	// parts has one element per request. It is immutable once unfinishedCount is zero.
 	parts           []part
 	receivedAt      time.Time
+	inputDelay      time.Duration // It shortens the timeout of a write outside a bulk load.
 	unfinishedCount int
 	// merge combines the parts. If it is nil, the only part is the reply.
 	merge       func(parts [][]byte) []byte
@@ -49,6 +50,7 @@ type pipeline struct {
 	server      *Server
 	socket      *socket
 	abandonment *AbandonmentDetector
+	inputDelay  InputDelay
 	// isBusy is set while any reply is unsent or any task unfinished. Only the connection's goroutine sets it, so when that goroutine
 	// finds it clear, no request is unfinished and no other goroutine writes to the socket.
 	isBusy         atomic.Bool
@@ -107,6 +109,12 @@ func (p *pipeline) waitUntil(condition func() bool) (hasWaited bool) {
 	return hasWaited
 }
 
+func (p *pipeline) hasUnsentReply() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.head != nil
+}
+
 // hasUnfinishedRequest reports whether an unfinished request uses any of keys.
 func (p *pipeline) hasUnfinishedRequest(keys [][]byte) bool {
 	if !p.isBusy.Load() {
@@ -140,6 +148,8 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	defer p.mutex.Unlock()
 	if p.mayExtendWrite(clientDeadline) {
 		pending.retryDeadline = receivedAt.Add(retryPeriod)
+	} else if !requests[0].IsReadOnly {
+		pending.inputDelay = p.inputDelay.GetTotal()
 	}
 	if mayResend {
 		p.resends.addReply(pending, !requests[0].IsReadOnly)
@@ -266,6 +276,7 @@ func (p *pipeline) writeReplies(batch []*pendingReply) {
 			replies[index] = forbidResend(replies[index])
 		}
 	}
+	defer p.inputDelay.RecordSend(time.Now())
 	if p.socket.sendAll(replies) != nil {
 		// The stream now lacks replies, so nothing more may be sent on it.
 		p.hasWriteFailed = true
