@@ -45,9 +45,10 @@ type AbandonmentDetector struct {
 // socketState is zero if it is unknown.
 type socketState struct {
 	isClosed     bool
+	isReset      bool          // Unlike a FIN, a reset shows that the client awaits no reply.
 	inputAge     time.Duration // Of the last data that has arrived.
 	unreadSize   int
-	timeoutCount int // Of retransmissions since the client last acknowledged data.
+	timeoutCount int // Of unacknowledged retransmissions, or of probes if the kernel cannot send the reply.
 }
 
 // RecordRead follows a read of size bytes, for which the connection has waited since waitStartedAt. That is zero for
@@ -81,7 +82,9 @@ func (d *AbandonmentDetector) MayBeAbandoned() bool {
 	now := time.Now()
 	d.evaluateStall(now, now)
 	if now.Sub(d.reachabilityCheckedAt) > reachabilityCheckInterval {
-		d.isUnreachable, d.reachabilityCheckedAt = readSocketState(d.Socket).timeoutCount >= unreachableTimeoutCount, now
+		state := readSocketState(d.Socket)
+		d.isAbandoned = d.isAbandoned || state.isReset && state.inputAge > MaxClosedInputAge
+		d.isUnreachable, d.reachabilityCheckedAt = state.timeoutCount >= unreachableTimeoutCount, now
 	}
 	return d.isAbandoned || d.isUnreachable || d.isSuspected.Load()
 }

@@ -61,7 +61,7 @@ func readSocketState(connection net.Conn) (state socketState) {
 		_ = rawSocket.Control(func(descriptor uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 				state.isClosed, state.inputAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
-				state.timeoutCount = int(info.Retransmits)
+				state.isReset, state.timeoutCount = info.State == unix.BPF_TCP_CLOSE, int(max(info.Retransmits, info.Probes))
 			}
 			state.unreadSize, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
 		})
