@@ -18,5 +18,4 @@ With the tester's script, 24 of 25 `DEL`s timed out and undid 97 freezes before 
 
 **Cost.** In that overload 56 of the 66 got `UNCERTAIN`. In an idle cluster with round trips of 200 ms, a `DEL` of 30,000 keys and 300 pipelined ones of 100 still succeed, at a node and through the proxy.
 
-**Not fixed,** by reading, and not reproduced: the 4 s also restart after a wait for earlier reads, `SCAN` or `DBSIZE`, for memory, or at 16,384 unanswered parts.
-Without that restart, long pipelines would be refused without a fault. docs/clients.md names the case, which belongs to `write-outlives-its-connection`.
+Other waits that restart the 4 s have [their own file](bug-write-outlives-its-pipeline.md).

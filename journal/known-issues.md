@@ -13,7 +13,8 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`write-outlives-its-connection`](bug-write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible; no attempt | No attempt, and no test of its own, for [a write behind reads](bug-single-command-counts-as-bulk.md) |
+| [`write-outlives-its-connection`](bug-write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
+| [`write-outlives-its-pipeline`](bug-write-outlives-its-pipeline.md) | `TestWriteBehindShortWaitsEndsWithinItsPipelinesTimeout` | Attempt failed | Long waits count. Counting short ones refused healthy pipelines |
 | [`uncertain-write-before-version-8`](bug-uncertain-write-overtaken.md) | `TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines` | No fix possible | Short of refusing every write to an earlier leader |
 | [`undetected-restore`](bug-restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
 | [`restored-majority-serves-old-data`](bug-restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |

@@ -17,7 +17,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 - After a node's crash, ioredis sent the unawaited writes of one key to two nodes for up to 10 s.
 - With the documented settings, slot moves reordered unawaited writes of one key (reproduced: ioredis 3 and node-redis 1 of about 47,000; none of 8,200 without moves).
-- By reading, [a write behind waiting reads](bug-single-command-counts-as-bulk.md) can outlive a timeout for its whole pipeline. A steady writer may count as a bulk load after a short pause of its node.
+- By reading, a steady writer may count as a bulk load after a short pause of its node.
 - Jedis and Lettuce are untested, as are `WATCH` in the Go clients during slot moves, and libraries with TLS under faults.
 - A cluster client with no connection since a move of slots misses keys in a scan if the node that gave its map has restarted (by argument; outside the promise's condition).
 - Metadata that the hint bug of 15a9483 damaged decoded by chance in 11 of 12.9 million tries, before one further check.

@@ -86,5 +86,5 @@ func TestWriteBehindShortWaitsEndsWithinItsPipelinesTimeout(t *testing.T) {
 	write := site.takeRequests(t, 1)[0]
 	lifetime := time.Since(sentAt) + write.request.Deadline.Sub(testElapsedTime)
 	site.completeRequests(write)
-	assert.Less(knownissue.ExpectIntermittentFailure(t, "write-outlives-its-pipeline"), lifetime, 5*time.Second)
+	assert.Less(knownissue.ExpectFailure(t, "write-outlives-its-pipeline"), lifetime, 5*time.Second)
 }
