@@ -50,6 +50,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`saturated-voters`](bug-saturated-voters-livelock.md) | `TestReadsSucceedBesideSaturatedVoters` | Attempt failed; no fix possible |  |
 | [`partition-delays-next-failover`](bug-partition-delays-next-failover.md) | `TestEarlierPartitionDelaysNoFailoverOnContendedCPUs` | Attempt failed | Two forms fix it in the simulator, but fail more writes under recurring stalls |
 | [`paused-majority-fails-reads`](bug-paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
+| [`raft-log-fills-small-disk`](bug-raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
 | [`write-overload-of-slow-links`](bug-slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
 | [`idle-leader-with-stalled-reads`](bug-idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
 | [`rebooted-majority-needs-every-voter`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |

@@ -11,6 +11,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
 | `paused-voter-blocks-recovery` | Voter metadata overtakes the entries that wait for space | An answer describes the log in memory, which must then be durable |
 | `paused-majority-fails-reads` | A leader proposes nothing during a pause | Voters do not report a pause |
+| `raft-log-fills-small-disk` | Leaders limit writes in progress by the voters' available space, and a paused log frees compacted segments | Voters do not report their space, and a rotation needs some |
 | `stale-read-after-machine-pause` | `ptp_kvm` as a further sign of a pause | Only on KVM, and untestable on one machine |
 
 ## Possible losses and wrong answers
@@ -26,6 +27,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - By reading, a restart resets the age of tombstones. That only delays their removal, and the retention of a minute still applies above a quarter of the keys.
 - A resumed `restore --dry-run` uses settled proofs, unlike the real run, so their lists may differ with a wrong clock or nodes of 15a9483. It is untried with TLS and restricted users.
 - The purge of a damaged tombstone is untried during a delta install, after a forced recovery and at a non-voter.
+- By reading, in a forced recovery both acceptors may install a snapshot at once, while the source's disk is lost.
 - Under faults, 16 of 9,215 renewals, sent 1.5 s early, found the key expired, none before its deadline. They are untraced, and probably `renewal-at-failed-leader`.
 
 ## Possible outages and delays
@@ -56,6 +58,8 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - Twice, an untouched node answered `UNCERTAIN` 5 s after its link had flapped beside bulk writes, perhaps by `partition-delays-next-failover`. With mixed releases, one write took 2.9 s after a neighbor's crash.
 - By reading, `purgeAtomically` holds `writeMutex` for a whole range (unmeasured with millions of keys), and `repairWrite` appends a purge without a timeout, so a full disk would hold a `ReadQueue` worker.
 - By reading, `loadOrphanedCopy` returns `ErrCursorOutdated` instead of opening another cursor.
+- Catch-up by snapshots seems to cost syncs per range: with one voter down and 256 snapshots, writes resumed after 4, 16 and 30 s at sync delays of 0, 150 and 300 ms (one CPU, under strace).
+- Changes of users are untried while leaders are `storage_paused`. `config set` fails while every voter is.
 
 ## Weak checks
 
