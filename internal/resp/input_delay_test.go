@@ -73,14 +73,14 @@ func TestInputDelayOmitsHealthyWaitsAndEndsWithItsPipeline(t *testing.T) {
 }
 
 func TestWriteBehindShortWaitsEndsWithinItsPipelinesTimeout(t *testing.T) {
-	const answerTimeout, pairCount = 4 * time.Second, 4
+	const answerTimeout, pairCount = 4 * time.Second, 20
 	site := startSite(t, Options{AnswerTimeout: answerTimeout})
 	site.holdRequests()
 	sentAt := time.Now()
 	site.dialServer(t, 0).sendCommands(strings.Split(strings.Repeat("SET a 1,DBSIZE,", pairCount)+"SET card 1", ",")...)
 	for range pairCount {
 		earlier := site.takeRequests(t, 1)
-		time.Sleep(answerTimeout / 10)
+		time.Sleep(answerTimeout / 40)
 		site.completeRequests(earlier...)
 	}
 	write := site.takeRequests(t, 1)[0]
