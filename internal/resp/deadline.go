@@ -37,6 +37,9 @@ func (p *pipeline) getWriteDeadline(pending *pendingReply, request *command.Requ
 	if request.ExtraTimeout > 0 { // Only the Backend answers it.
 		return pending.clientDeadline
 	}
+	if pending.inputDelay > p.server.options.AnswerTimeout*3/4 { // Its outcome would probably be unknown.
+		return 1
+	}
 	now := p.server.backend.ReadElapsedTime() // A pause before the next reading makes the deadline earlier.
 	deadline := max(now.Add(p.server.options.AnswerTimeout-deadlineMargin-pending.inputDelay-time.Since(pending.receivedAt)), 1)
 	return min(deadline, cmp.Or(pending.clientDeadline, clock.Never))

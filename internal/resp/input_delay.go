@@ -39,8 +39,13 @@ func (d *InputDelay) ExemptWait() { d.isExempt.Store(true) }
 // FinishWait follows a wait that postpones the timeout of the later commands by duration.
 func (d *InputDelay) FinishWait(duration, answerTimeout time.Duration) {
 	// One shorter wait fits between answerTimeout and the client's timeout, which is a quarter longer.
-	if !d.takeExemption() && duration > answerTimeout/5 {
-		d.total, d.lastWaitEnd = d.total+duration, time.Now()
+	if d.takeExemption() || duration <= answerTimeout/5 {
+		return
+	}
+	if d.lastWaitEnd = time.Now(); duration > answerTimeout/2 {
+		d.total += duration
+	} else {
+		d.total = max(d.total, duration) // At a distant site, every healthy write can take this long.
 	}
 }
 

@@ -60,7 +60,7 @@ func TestInputDelayOmitsHealthyWaitsAndEndsWithItsPipeline(t *testing.T) {
 		delay.RecordReply(len(replyTimeout))
 	}
 	delay.FinishWait(time.Second, time.Second)
-	delay.FinishWait(time.Millisecond, time.Second)
+	delay.FinishWait(time.Second/2, time.Second)
 	delay.FinishWait(time.Second, time.Second)
 	delay.lastWaitEnd = time.Now().Add(time.Hour)
 	delay.StartInput(true)
