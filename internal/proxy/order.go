@@ -150,6 +150,9 @@ func (s *session) submitRequest(r request, required *link) {
 	}
 	if r.receivedAt, r.timeout = s.receivedAt, s.getTimeout(); r.isWrite {
 		s.writes.addWrite(r, r.receivedAt)
+		if r.index == resp.MinBulkWriteCount && !s.writes.isBulk && resp.HasBulkBacklog(s.client, s.writes.commandSize) {
+			s.writes.isBulk, s.writes.bulkSize = true, s.writes.usedSize
+		}
 		if r.timeout == s.proxy.options.AnswerTimeout {
 			r.inputDelay = s.inputDelay.GetTotal()
 		}

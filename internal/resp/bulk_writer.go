@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"net"
+
 	"leasekv/internal/clock"
 	"leasekv/internal/command"
 )
@@ -15,7 +17,7 @@ const (
 // mayExtendWrite reports whether a write with clientDeadline may end later than AnswerTimeout after its arrival, through
 // resubmission or backpressure. isBulk alone is not enough, since it also counts reads, and each slot of one command.
 func (p *pipeline) mayExtendWrite(clientDeadline clock.Instant) bool {
-	return p.isBulk() && (p.isLowPriority || clientDeadline != 0 || p.writeBurst.hasDetectedBurst() || p.writeSize >= MinBulkWriteSize)
+	return p.isBulk() && (p.isLowPriority || p.hasBulkBacklog || clientDeadline != 0 || p.writeBurst.hasDetectedBurst() || p.writeSize >= MinBulkWriteSize)
 }
 
 // getWriteSize returns at most the size of the command that consists of requests.
@@ -29,4 +31,21 @@ func getWriteSize(requests []*command.Request) (size int) {
 		}
 	}
 	return size
+}
+
+// HasBulkBacklog reports whether unanswered writes of writeSize bytes and the unread input reach MinBulkWriteSize.
+// It is for writes of many slots, which would overload the leaders before that size had been read.
+func HasBulkBacklog(socket net.Conn, writeSize int) bool {
+	unreadSize := readSocketState(socket).unreadSize
+	if unreadSize < minFullSocketSize {
+		return false
+	}
+	growReceiveBuffer(socket, 2*MinBulkWriteSize)
+	return writeSize+unreadSize >= MinBulkWriteSize
+}
+
+func (p *pipeline) getUnansweredWriteSize() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.writeSize
 }

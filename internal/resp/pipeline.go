@@ -84,6 +84,7 @@ type pipeline struct {
 	// bulkRequestCounts has the submitted requests of BulkPriority, which later writes to their slots must not overtake.
 	bulkRequestCounts map[topology.Slot]int
 	isLowPriority     bool
+	hasBulkBacklog    bool // Until the pipeline is idle.
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
@@ -144,8 +145,10 @@ func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]b
 	for index := range pending.parts {
 		pending.parts[index] = part{pending: pending, request: requests[index]}
 	}
+	hasBulkBacklog := len(requests) > MinBulkWriteCount && !requests[0].IsReadOnly && HasBulkBacklog(p.socket.Conn, p.getUnansweredWriteSize())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.hasBulkBacklog = p.hasBulkBacklog || hasBulkBacklog
 	if p.mayExtendWrite(clientDeadline) {
 		pending.retryDeadline = receivedAt.Add(retryPeriod)
 	} else if !requests[0].IsReadOnly {
@@ -226,7 +229,7 @@ func (p *pipeline) reportProgress() {
 		go p.flushReplies()
 	case p.head == nil && len(p.order.usages) == 0:
 		p.tail, p.order.usages, p.burst, p.bulkRequestCounts = nil, nil, burstDetector{}, nil
-		p.writeBurst = burstDetector{}
+		p.writeBurst, p.hasBulkBacklog = burstDetector{}, false
 		p.isBusy.Store(false)
 	}
 	p.progress.Signal()

@@ -48,23 +48,38 @@ func sendBytes(descriptor int, data []byte) (int, error) {
 	return int(result), nil
 }
 
-func readSocketState(connection net.Conn) (state socketState) {
+// controlSocket calls control unless the socket is closed, or connection has none.
+func controlSocket(connection net.Conn, control func(descriptor int)) (isSocket bool) {
 	if encrypted, hasTLS := connection.(*tls.Conn); hasTLS {
 		connection = encrypted.NetConn()
 	}
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
-		return state
+		return false
 	}
-	state.isClosed = true // These calls fail only if the socket is closed.
 	if rawSocket, err := socket.SyscallConn(); err == nil {
-		_ = rawSocket.Control(func(descriptor uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				state.isClosed, state.inputAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
-				state.isReset, state.timeoutCount = info.State == unix.BPF_TCP_CLOSE, int(max(info.Retransmits, info.Probes))
-			}
-			state.unreadSize, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
-		})
+		_ = rawSocket.Control(func(descriptor uintptr) { control(int(descriptor)) })
 	}
+	return true
+}
+
+func readSocketState(connection net.Conn) socketState {
+	state := socketState{isClosed: true} // These calls fail only if the socket is closed.
+	isSocket := controlSocket(connection, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state.isClosed, state.inputAge = info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv)*time.Millisecond
+			state.isReset, state.timeoutCount = info.State == unix.BPF_TCP_CLOSE, int(max(info.Retransmits, info.Probes))
+		}
+		state.unreadSize, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ)
+	})
+	state.isClosed = state.isClosed && isSocket
 	return state
+}
+
+// growReceiveBuffer makes room for size bytes. Unlike SO_RCVBUF, a brief SO_RCVLOWAT keeps the automatic tuning.
+func growReceiveBuffer(connection net.Conn, size int) {
+	controlSocket(connection, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, size)
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+	})
 }
