@@ -254,6 +254,9 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 			return // Not pending: only a peer change ends this, and that repeats the check.
 		}
 		isPending = true
+		if v.isDisruptive(p, v.log.GetLast()) {
+			return // The voters would ignore its vote requests.
+		}
 		holder := r.findSubscriber(p.id)
 		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
 		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
