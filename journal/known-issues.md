@@ -53,6 +53,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`raft-log-fills-small-disk`](bug-raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
 | [`write-overload-of-slow-links`](bug-slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
 | [`multi-key-load-detected-late`](bug-multi-key-load-detected-late.md) | `TestLoadOfSplitWritesIsDetectedBeforeItHasBeenRead` | Attempt failed | Unread input counts. Detection by parts lost writes |
+| [`pipelined-watches-time-out`](bug-pipelined-watches-time-out.md) | `TestWaitOfAPipelinedWatchLeavesALaterWriteItsTimeout` | Argued only | A restarted timeout can lose a write |
 | [`idle-leader-with-stalled-reads`](bug-idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
 | [`rebooted-majority-needs-every-voter`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
 | [`paused-voter-blocks-recovery`](bug-paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |

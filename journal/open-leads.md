@@ -37,7 +37,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - `DBSIZE` behind slow bulk writes gets `TRYAGAIN` at a node, since its 3 s include that wait. Later writes then fail too (reproduced: 72 and 157, against 4 without `DBSIZE`, and 59 at 15a9483).
 - Once each, and not on repetition: the proxy refused a half-closed client's write behind `DBSIZE`; a graceful stop during proxied bulk loads gave 181 `UNCERTAIN`s after 20 s.
 - In one run each: an `EXPIRE` pipeline with `CLIENT PRIORITY LOW` delayed single `SET`s at its node by up to 3.6 s at 400 Mbit/s; a voter with a `memory_limit` of 256 MiB reached 278 MiB.
-- With round trips of 340 ms, 9 or 10 of 12 pipelined transactions that each `WATCH` a key just written are refused (reproduced; at 15a9483 only at a node, not through the proxy).
 - `repeatRedirection` may refuse a busy slot indefinitely if its client reloads an outdated map.
 - On saturated CPUs, writes at untouched nodes took up to 3.4 s or failed after a voter's fault, also in restarts with 4,096 ranges. None recurred with spare CPU. `isOverloadRecent` raises the silence timeout's bound to two periods.
 - After a reboot of all voters with entries of 15 MiB at 100 Mbit/s, serving takes 7 to 10 s (reproduced; no bound is promised): votes share a channel with appends.
