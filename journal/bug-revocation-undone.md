@@ -23,3 +23,6 @@ Until then each change asks the voters for their copies. After any `recover`, al
 **Not fixed before version 8** (`TestRemovalThatRecoveryLostReturnsBeforeVersion8`, which merges the settings without processes): a node of 15a9483 makes no such check, and settings that a wrong clock has dated after the recovery pass it.
 A node of 15a9483 that only returns with the removal is covered, as is that release's command (one run). Two changes of the merge were rejected by argument. Recording the time of each change at version 7 is unsafe:
 an earlier node drops it, so a user that it adds again would be removed by an older record. Intersecting the users of two forks cannot tell a removal on one side from an addition on the other.
+
+**A cost of the refusal after a recovery,** measured by an independent tester (a model). After `recover --if-lossless` with a dead voter, `user remove` advises starting, replacing or removing that node.
+With three voter sites, `node remove` and `site remove` refuse too. `recover --accept-data-loss --destroyed` ends the refusal.
