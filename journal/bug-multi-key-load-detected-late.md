@@ -15,4 +15,4 @@ None of the 560 then failed, on four CPUs or on two, nor any of 16 loads of 100 
 **Cost.** Unread reads count too, so a client that sends 256 KiB of any commands behind such a write needs the timeout of 25 s. Each such write costs up to four system calls.
 
 **Still open:** `multi-key-load-detected-late`, in the first test. The commands before the detection, and all of a smaller load, have 4 s and no backpressure.
-At 50 Mbit/s, four loads of 70 `DEL`s still had 24 errors at a node and 156 through the proxy. That remains a regression.
+At 50 Mbit/s, four loads of 70 `DEL`s still had 24 errors at a node and 156 through the proxy. On unlimited links, the tester's 16 loads of 70 `DEL`s of 200 keys had 767 and 959 errors of 1,120. That remains a regression.
