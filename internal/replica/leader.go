@@ -243,7 +243,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	if ownHealth == e.health && v.hasCurrentCopy() && e.isImpairmentCommon() {
 		return true // The successor would be as slow, and elections add load.
 	}
-	best, bestHealth := e.self, ownHealth
+	best, bestHealth, fallback := e.self, ownHealth, e.self
 	v.visitFollowers(func(p *peer, progress consensus.Progress) {
 		candidateHealth := getHealth(p.id, p.health)
 		if !r.isCoveredBy(p) || candidateHealth >= impaired && (ownHealth != leaving || candidateHealth > impaired) ||
@@ -260,11 +260,16 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		holder := r.findSubscriber(p.id)
 		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
 		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
-		if isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0 &&
-			v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(best.id, bestHealth)) {
+		isEligible := isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0
+		if isEligible && v.wouldRejectLeader(p) {
+			fallback = p // It may have no majority without this voter.
+		} else if isEligible && v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(best.id, bestHealth)) {
 			best, bestHealth = p, candidateHealth
 		}
 	})
+	if best == e.self {
+		best = fallback
+	}
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
 	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > min(e.timing.GetMaxGrantDuration(), 4*maxTransferSlack)
 	// A node that is short of CPU paces even these transfers.

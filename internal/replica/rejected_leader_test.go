@@ -26,3 +26,31 @@ func TestLosingCandidateDoesNotChooseRejectedLeader(t *testing.T) {
 	c.runUntil("a leader of a later term", func() bool { return v.getTerm() > abandonedTerm && v.leaderPeer != nil })
 	require.Equal(t, successor.id, v.leaderPeer.id)
 }
+
+func TestLeavingLeaderRanksRejectedLeaderLast(t *testing.T) {
+	for name, isOtherEligible := range map[string]bool{"another voter is eligible": true, "no other voter is eligible": false} {
+		t.Run(name, func(t *testing.T) {
+			c := bootstrapTestCluster(t, 5, 0, stepDuration)
+			c.runFor(10 * time.Second) // The preferred voter leads. The nodes are in the order of their ranks.
+			leader, rejected, others, silent := c.nodes[0], c.nodes[1], c.nodes[2:4], c.nodes[4]
+			silent.isStopped = true
+			expected := others[0]
+			if !isOtherEligible {
+				expected = rejected
+				for _, n := range others {
+					n.engine.Drain()
+				}
+			}
+			c.runFor(2 * time.Second)
+			v, e := leader.getVoter(), leader.engine
+			require.Equal(t, consensus.Leader, v.role)
+			v.rejectedLeader, v.leaderRejectedAt = e.getPeer(rejected.id), e.now
+			require.True(t, v.wouldRejectLeader(v.rejectedLeader))
+
+			leadership := v.leader
+			e.Drain()
+			c.runUntil("a transfer", func() bool { return leadership.transferTarget != nil })
+			require.Equal(t, expected.id, leadership.transferTarget.id)
+		})
+	}
+}
