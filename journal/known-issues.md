@@ -49,6 +49,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 |---|---|---|---|
 | [`saturated-voters`](bug-saturated-voters-livelock.md) | `TestReadsSucceedBesideSaturatedVoters` | Attempt failed; no fix possible |  |
 | [`partition-delays-next-failover`](bug-partition-delays-next-failover.md) | `TestEarlierPartitionDelaysNoFailoverOnContendedCPUs` | Attempt failed | Two forms fix it in the simulator, but fail more writes under recurring stalls |
+| [`stop-in-partial-partition`](bug-stop-in-partial-partition.md) | `TestLeavingLeaderChoosesVoterThatKeepsMajority` | No attempt | Partly fixed |
 | [`paused-majority-fails-reads`](bug-paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
 | [`raft-log-fills-small-disk`](bug-raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
 | [`write-overload-of-slow-links`](bug-slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"leasekv/internal/core/consensus"
+	"leasekv/internal/knownissue"
+	"leasekv/internal/transport"
 )
 
 func TestLosingCandidateDoesNotChooseRejectedLeader(t *testing.T) {
@@ -53,4 +56,23 @@ func TestLeavingLeaderRanksRejectedLeaderLast(t *testing.T) {
 			require.Equal(t, expected.id, leadership.transferTarget.id)
 		})
 	}
+}
+
+// Without the leader, the voter of the next rank reaches only one other. The remaining three reach each other.
+func TestLeavingLeaderChoosesVoterThatKeepsMajority(t *testing.T) {
+	c := bootstrapTestCluster(t, 5, 0, stepDuration)
+	c.runFor(10 * time.Second) // The preferred voter leads. The nodes are in the order of their ranks.
+	for _, cut := range [][2][]*testNode{{c.nodes[1:2], c.nodes[2:4]}, {c.nodes[:1], c.nodes[4:]}} {
+		for channel := range transport.ChannelCount {
+			c.setLinks(linkDropping, channel, cut[0], cut[1])
+			c.setLinks(linkDropping, channel, cut[1], cut[0])
+		}
+	}
+	c.runFor(20 * time.Second)
+	leadership := c.nodes[0].getVoter().leader
+	require.NotNil(t, leadership)
+
+	c.nodes[0].engine.Drain()
+	c.runUntil("a transfer", func() bool { return leadership.transferTarget != nil })
+	assert.NotEqual(knownissue.ExpectFailure(t, "stop-in-partial-partition"), c.nodes[1].id, leadership.transferTarget.id)
 }
