@@ -8,7 +8,7 @@
 
 **Fix.** The rejected voter is the target only if no other is eligible.
 
-**Test.** `TestLeavingLeaderRanksRejectedLeaderLast` failed before. In three runs of the tester's script afterwards, on busy CPUs, the slowest write took 1.71, 1.73 and 2.15 s, and none failed. The last still exceeds the promised time.
+**Test.** `TestLeavingLeaderRanksRejectedLeaderLast` failed before. In three runs of the tester's script afterwards, on busy CPUs, the slowest write took 1.71, 1.73 and 2.15 s, and none failed. The last still exceeds the promised time. So did two of the tester's five runs, with 2.21 and 2.84 s.
 
 **Cost.** An eligible voter of worse health now precedes the rejected one, which can add a transfer.
 
