@@ -13,6 +13,8 @@ import (
 const (
 	// maxFrameBytes has room for the largest entry.
 	maxFrameBytes = 64 << 20
+	// maxReadBytes must arrive within a silence timeout. A read of an HTTP chunk blocks until the buffer is full or the chunk ends.
+	maxReadBytes = 16 << 10
 	// A node sends several frames a second, except while it opens or sorts a snapshot.
 	followSilenceTimeout   = 3 * time.Second
 	snapshotSilenceTimeout = 20 * time.Second
@@ -48,7 +50,7 @@ func (c *Client) sendRequest(ctx context.Context, node *topology.Node, path stri
 func (r *nodeResponse) Read(buffer []byte) (int, error) {
 	r.silenceTimer.Reset(r.silenceTimeout)
 	defer r.silenceTimer.Stop()
-	return r.body.Read(buffer)
+	return r.body.Read(buffer[:min(len(buffer), maxReadBytes)])
 }
 
 // readFrame returns a frame with its own memory.
