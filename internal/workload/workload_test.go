@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"leasekv/internal/respclient"
+	"leasekv/internal/status"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -21,10 +22,23 @@ func TestRunAcceptsCorrectCluster(t *testing.T) {
 	cluster := startFakeCluster(t, 2, 2)
 	options := cluster.newOptions()
 	options.ValueSizes = MixedValues
+	// After a stall of the process, no command may lie between a node's two samples. Each sample therefore counts as one.
+	getStatus, lastSampleTime := options.GetStatus, time.Time{}
+	options.GetStatus = func(ctx context.Context, node Node) (*status.Node, error) {
+		cluster.mutex.Lock()
+		cluster.commandCount++
+		lastSampleTime = time.Now()
+		cluster.mutex.Unlock()
+		return getStatus(ctx, node)
+	}
 	for range 2 {
+		startTime := time.Now()
 		report, err := Run(t.Context(), options)
 		if err != nil {
 			t.Fatal(err)
+		}
+		if elapsed := lastSampleTime.Sub(startTime); elapsed < options.Duration {
+			t.Fatalf("the last sample was taken after %v, expected at least %v", elapsed, options.Duration)
 		}
 		total := report.Total
 		if total.Checks.Count < 300 || total.Checks.Count > 500 || total.Writes.Count < 500 || total.Writes.Count > 700 ||
