@@ -29,6 +29,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`bootstrap-of-unreached-first-node`](bug-second-bootstrap.md) | `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` | No fix possible |  |
 | [`ttl-counts-from-proposal`](bug-postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Seven forms in the simulator. The last two fix it, but add a round trip to each such write and exceed the failover bound. There is no proof for every design |
 | [`renewal-at-failed-leader`](bug-seal-overtakes-renewal.md) | `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey`, `TestRenewalThatATransferDeliversLateFindsItsKey` | Attempt failed; no fix possible | Fixed for the leader's own clients and one change of leader. For other nodes the refusal was built, and failed requests that must succeed. A longer wait after a [transfer](bug-transfer-seals-before-held-renewal.md) is argued only |
+| [`renewal-waits-in-pipeline`](bug-resubmitted-renewal-finds-no-key.md) | `TestWriteThatWaitedInItsPipelineHasTheAgeOfItsArrival`, `TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused` | No attempt | Fixed for resubmission by a node |
 | [`cuts-at-earlier-release`](bug-tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
 | [`csv-title-resembles-row`](bug-import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |
 | [`exec-reports-false-conflict`](bug-exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
@@ -75,6 +76,7 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 | [`bulk-expire-gets-no-backpressure`](bug-bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | Attempt failed | A window let writes outlive their client |
 | [`bulk-load-fails-other-writes`](bug-slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
 | [`bulk-write-exceeds-answer-timeout`](bug-bulk-write-answer-time.md) | `TestExtraTimeoutOutlastsLostProposals` | Attempt failed |  |
+| [`backlog-counts-toward-timeout`](bug-restore-times-out-during-backlog.md) | `TestOperationThatTheClusterAnswersDoesNotTimeOut` | No attempt | The failovers have no test |
 | [`timeout-waits-for-silent-node`](bug-changes-timeout-ends-late.md) | `TestConnectToSilentNodeEndsAtTimeout`, `TestExportFromSilentNodeEndsAtTimeout` | Attempt failed | The fix was undone |
 | [`proxy-discards-large-replies`](bug-proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | Attempt failed | Partly fixed |
 | [`proxy-large-reads-exceed-answer-timeout`](bug-concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |

@@ -29,9 +29,11 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - The purge of a damaged tombstone is untried during a delta install, after a forced recovery and at a non-voter.
 - By reading, in a forced recovery both acceptors may install a snapshot at once, while the source's disk is lost.
 - Under faults, 16 of 9,215 renewals, sent 1.5 s early, found the key expired, none before its deadline. They are untraced, and probably `renewal-at-failed-leader`.
+- `restore --overwrite` once created 2 keys that may have expired just after it began (K16). Two runs with later deadlines did not repeat it.
 
 ## Possible outages and delays
 
+- With a lag of 20 s, `changes --timeout 10s` reported an unserved range after 152 s (one run).
 - A paused node discards its copy even without room to fetch it again, and answers most reads with `TRYAGAIN` while it is far behind. Neither `recover` nor the move of a sole voter names the pause that it waits for.
 - If the disk of an idle leader stalls for 3 s, reads included, a `PERSIST` from another node gets `TRYAGAIN` or `UNCERTAIN` (200 of 200 runs, in the simulator only). It waits for its record, and perhaps no log write reveals the stall.
 - `DBSIZE` behind slow bulk writes gets `TRYAGAIN` at a node, since its 3 s include that wait. Later writes then fail too (reproduced: 72 and 157, against 4 without `DBSIZE`, and 59 at 15a9483).

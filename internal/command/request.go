@@ -52,6 +52,8 @@ type Request struct {
 	ExtraTimeout time.Duration
 	// Deadline, unless it is zero, is the node's elapsed time from which no leader accepts the write. It is not a part of the wire form.
 	Deadline clock.Instant
+	// Age is the time since the first arrival of a resubmitted write (rule R10). It is not a part of the wire form.
+	Age time.Duration
 	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
 	QueueObserver QueueObserver
 

@@ -33,7 +33,7 @@ type operation struct {
 	deadline  clock.Instant
 	done      func(reply []byte, result message.Outcome) // Nil once called.
 
-	// earliestArrivalAt precedes arrivedAt if the command may have waited in a socket during a pause.
+	// earliestArrivalAt precedes arrivedAt if the command may have waited in a socket during a pause, or if the request has an Age.
 	earliestArrivalAt clock.Instant
 
 	// needsEntry is set for a write, and for a read of a key that may have expired.
@@ -127,7 +127,7 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
-		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source, earliestArrivalAt: e.getEarliestArrivalTime(),
+		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source, earliestArrivalAt: min(e.getEarliestArrivalTime(), e.now.Add(-request.Age)),
 		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
 	}
 	op.setDeadline(e.now.Add(timeout))

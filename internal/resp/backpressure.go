@@ -215,6 +215,9 @@ func (p *pipeline) retryBulkWrite(t *task, reply []byte) bool {
 		p.isClientDeadlineNear(pending) || p.isInputStopped.Load() || !p.order.requeueWrite(t) {
 		return false
 	}
+	if t.firstReceivedAt.IsZero() {
+		t.firstReceivedAt = pending.receivedAt
+	}
 	// The write counts as read again. With only the rest of its time, it would often end as UNCERTAIN.
 	if isExtended {
 		pending.receivedAt, pending.inputDelay = now, 0

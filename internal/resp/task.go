@@ -43,6 +43,8 @@ type task struct {
 	isLogged bool
 	// isDelayed marks a refused write until it may be submitted again.
 	isDelayed bool
+	// firstReceivedAt is zero until the write is resubmitted.
+	firstReceivedAt time.Time
 	// queuedTime is the wait in keyOrder.
 	queuedTime time.Duration
 }
@@ -83,6 +85,9 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 	}
 	if !request.IsReadOnly {
 		request.Deadline = p.getWriteDeadline(t.parts[len(t.parts)-1].pending, request)
+	}
+	if !t.firstReceivedAt.IsZero() {
+		request.Age = time.Since(t.firstReceivedAt)
 	}
 	p.countSubmission(request, 1)
 	p.mutex.Unlock()
