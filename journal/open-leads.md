@@ -33,6 +33,8 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 
 ## Possible outages and delays
 
+- Without a fully connected majority, writes get `UNCERTAIN`, and some partitions cause elections for as long as they last. One partial partition during `node abort` gave `UNCERTAIN`.
+- Eight recorded runs on shared CPUs had 24 reports of late or failed requests and four failed exports, mostly untraced.
 - With a lag of 20 s, `changes --timeout 10s` reported an unserved range after 152 s (one run).
 - A paused node discards its copy even without room to fetch it again, and answers most reads with `TRYAGAIN` while it is far behind. Neither `recover` nor the move of a sole voter names the pause that it waits for.
 - If the disk of an idle leader stalls for 3 s, reads included, a `PERSIST` from another node gets `TRYAGAIN` or `UNCERTAIN` (200 of 200 runs, in the simulator only). It waits for its record, and perhaps no log write reveals the stall.
