@@ -10,7 +10,7 @@
 
 **Tests.** `TestResubmittedWriteHasTheAgeOfItsFirstArrival`, `TestResubmittedRenewalCountsFromItsFirstArrival`.
 
-**Cost.** A bulk load's conditional write can get a final `TRYAGAIN` if its key expires while it is resubmitted. An older write also gets a shorter lead, which was not measured.
+**Cost.** A bulk load's conditional write can get a final `TRYAGAIN` if its key expires while it is resubmitted: up to 0.7% of a load of `SET NX PX 4000` at the leader, against none before (four runs each). An older write also gets a shorter lead, which was not measured.
 
 **Open** (`renewal-waits-in-pipeline`). Beside the bulk load, 8 of 12 pipelines of 300 still had replies of 0, and none of 12 pipelines of 20. Probably backpressure had left those commands unread, and a socket does not say when they arrived.
 The proxy's resubmission needs a protocol change to convey the age. Neither was attempted.
