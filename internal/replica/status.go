@@ -123,3 +123,14 @@ func (r *replica) hasRelayedLeader() bool {
 	e, leader := r.engine, r.leaderHint
 	return leader != nil && !leader.isLive && e.now.Sub(e.lastPeerChangeAt) > e.timing.Period && r.hasElectableMajority()
 }
+
+// ResourceUsage is the work and memory that an engine holds for requests in progress. It is zero in an idle engine.
+type ResourceUsage struct {
+	ActiveRangeCount                             int
+	OperationBytes, ProposalBytes, UnstoredBytes int64
+}
+
+// GetResourceUsage returns the current ResourceUsage.
+func (e *Engine) GetResourceUsage() ResourceUsage {
+	return ResourceUsage{len(e.activeReplicas), e.operationBytes, e.proposalBytes, e.unstoredBytes}
+}

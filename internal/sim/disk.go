@@ -61,6 +61,7 @@ func (l interruptibleLog) Append(updates []storage.LogUpdate) error {
 	for _, update := range updates {
 		for _, logged := range update.Entries {
 			id, hash := entryID{update.Range, logged.Position}, xxh3.Hash(logged.Data)
+			s.addToFingerprint(nil, uint64(l.process.node.id), uint64(update.Range), logged.Index, hash)
 			if known, isKnown := s.entryHashes[id]; isKnown && known != hash {
 				s.failf("two-leaders", "node %d logs a second entry at %+v", l.process.node.id, id)
 			}
@@ -98,6 +99,9 @@ func (o observedStore) Apply(updates []storage.Update) error {
 	var proposed []storage.Write
 	for _, update := range updates {
 		update.Writes = slices.DeleteFunc(slices.Clone(update.Writes), func(write storage.Write) bool { return bytes.Equal(write.Key, padding.Key) })
+		for _, write := range update.Writes {
+			s.addToFingerprint(write.Key, uint64(o.process.node.id), write.Version)
+		}
 		if update.Clear {
 			s.recordCorruptDiscard(o.process, update.Range)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"leasekv/internal/replica"
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -126,14 +127,8 @@ func (s *simulation) waitForCommands() {
 func (s *simulation) findActivity() string {
 	for _, n := range s.selectNodes(func(n *node) bool { return n.process != nil }) {
 		for _, shard := range n.process.engine.EngineSet {
-			engine := reflect.ValueOf(shard).Elem()
-			if count := engine.FieldByName("activeReplicas").Len(); count > 0 {
-				return fmt.Sprintf("node %d has %d active ranges", n.id, count)
-			}
-			for _, name := range []string{"operationBytes", "proposalBytes", "unstoredBytes"} {
-				if size := engine.FieldByName(name).Int(); size != 0 {
-					return fmt.Sprintf("node %d has %s = %d, expected 0", n.id, name, size)
-				}
+			if usage := shard.GetResourceUsage(); usage != (replica.ResourceUsage{}) {
+				return fmt.Sprintf("node %d has the resource usage %+v, expected none", n.id, usage)
 			}
 		}
 	}

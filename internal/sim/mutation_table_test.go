@@ -1,5 +1,3 @@
-//go:build long
-
 package sim
 
 // mutation replaces oldText, which occurs once in a file under internal/, with newText.

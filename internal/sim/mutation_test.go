@@ -49,7 +49,7 @@ func TestMutations(t *testing.T) {
 
 // buildMutant returns the path of the test binary. An overlay applies the mutation, so no source file changes.
 func buildMutant(t *testing.T, applied mutation, packagePath string) string {
-	sourcePath, err := filepath.Abs(filepath.Join("..", applied.file))
+	sourcePath, err := filepath.Abs(filepath.Join(internalDirectory, applied.file))
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)

@@ -91,7 +91,7 @@ func (p *process) sendToShard(shardIndex int, peer topology.NodeID, channel tran
 	from.sentMessageCount++
 	p.chargeBytes(len(payload))
 	to.receivedMessageCount++
-	s.addToFingerprint(payload)
+	s.addToFingerprint(payload, uint64(from.id), uint64(peer), uint64(shardIndex), uint64(channel))
 	// The real transport tells a removed node to stop. A simulated one keeps running, and may keep asking for votes or logs.
 	if channel != transport.LeaseChannel && len(payload) > 0 && !from.isRetired {
 		s.lastRangeTrafficAt = s.now

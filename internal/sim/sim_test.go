@@ -24,6 +24,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	flag.BoolVar(&printsFingerprints, "print-fingerprints", false, "write the fingerprint of each run to standard output")
 	debug.SetGCPercent(800)
 	debug.SetMemoryLimit(10 << 30) // Otherwise the heap grows to nine times the live size, which reaches 6 GiB in long tests.
 	os.Exit(m.Run())

@@ -9,8 +9,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"leasekv/internal/storage"
 	"leasekv/internal/topology"
 )
@@ -29,7 +27,7 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Kind, 
 type Result struct {
 	// Violation is nil if every check passed.
 	Violation *Violation
-	// Fingerprint is a hash of every message and reply, with its time.
+	// Fingerprint is a hash of every message, reply and disk write, with its time.
 	Fingerprint uint64
 	// Counts has the number of occurrences of each fault, client outcome and protocol event.
 	Counts map[string]int
@@ -95,6 +93,7 @@ func runScript(seed uint64, trace io.Writer, chosen settings, script func(*simul
 			s.result.Violation = &Violation{Kind: "panic", Time: s.now, Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
 		}
 		s.stopOperators()
+		s.printFingerprint(seed)
 		result = s.result
 	}()
 	s.tracef("settings %+v", chosen)
@@ -124,10 +123,6 @@ func (s *simulation) tracef(format string, arguments ...any) {
 	if s.trace != nil {
 		fmt.Fprintf(s.trace, "%11.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
-}
-
-func (s *simulation) addToFingerprint(data []byte) {
-	s.result.Fingerprint = xxh3.HashSeed(data, s.result.Fingerprint+uint64(s.now))
 }
 
 func (s *simulation) schedule(delay time.Duration, run func()) {
