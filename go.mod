@@ -1,4 +1,4 @@
-module leasekv
+module github.com/leasekv/leasekv
 
 go 1.26.8
 

@@ -23,7 +23,7 @@ and up to 48 other writes and 2 reads failed (before: 316 and 59; `SET`: 74 and 
 Large excesses now have a burst of 16 MiB, small ones their own limits, and small entries without writes the highest. The tester's script for the idle cluster passes.
 While large ones had that priority too, a third tester saw logged reads of 1 MB at 50 Mbit/s fail 39 of 399 small writes at other sites. Now 5 of 535 fail, and over half of those reads are refused (`TestOnlySmallRepliesPassAFullExcessWindow`).
 
-**Tests.** `TestEntriesThatExceedTheirRequestsDoNotFillASlowUplink` (all four cases fail without the fix), `TestExpireBurstOnFastLinksIsNotRefused`, `internal/policy/excess_test.go`.
+**Tests.** `TestEntriesThatExceedTheirRequestsDoNotFillASlowUplink` (all four cases fail without the fix), `TestExpireBurstOnFastLinksIsNotRefused`, `internal/engine/policy/excess_test.go`.
 `TestIdleClusterAcceptsAShortPipelineOnLargeValues` and `TestSmallRepliesAreNotRefusedBesideAnOverloadOfExpires` fail with the first fix.
 
 **Cost.** Such commands are now paced like `SET`s of their values. With unlimited links, the first burst takes 1.6 to 2.1 s instead of 0.7 s (`SET`: 3.1 to 3.9 s). A client that is no bulk pipeline can get `TRYAGAIN` in a larger one, also for a large logged read.

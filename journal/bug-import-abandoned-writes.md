@@ -10,6 +10,6 @@
 enforce it, the import exits with status 1. A second tester showed that an interrupted import must wait too, so `Close` does (`TestCloseFollowsTheDeadlineOfAnUnansweredWrite`).
 After SIGKILL, its writes can arrive for 20 s more.
 
-**Tests.** `TestSuccessorAndFlushFollowTheDeadlineOfAnAbandonedWrite`, `TestAbandonedWriteWithoutDeadlineIsReported`, and `internal/resp/deadline_test.go`.
+**Tests.** `TestSuccessorAndFlushFollowTheDeadlineOfAnAbandonedWrite`, `TestAbandonedWriteWithoutDeadlineIsReported`, and `internal/redis/resp/deadline_test.go`.
 
 **Cost.** An import or restore that loses a connection ends up to 20 s later. Throughput is not measured.

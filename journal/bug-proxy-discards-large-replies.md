@@ -11,7 +11,7 @@ the reply that the client needs next may be behind the pause. If a repeated read
 
 **Cost.** The node sends such replies more than once. Of 600 reads of 1 MiB over 20 keys, none failed instead of 464, in 4.8 s instead of 4.2 s (one run each, on a busy machine).
 
-**Tests.** `TestPipelinedReadsOfLargeValuesSucceed`, and `internal/proxy/deferred_test.go`.
+**Tests.** `TestPipelinedReadsOfLargeValuesSucceed`, and `internal/redis/proxy/deferred_test.go`.
 
 **Not fixed** (`TestLargeReadsBehindAWriteOfTheirSlotSucceed`). A read behind an unanswered write of its slot is not repeated, because later writes may have been sent behind it.
 A node has the same limit for reads behind a write of their key: of `SET` and 200 `GET`s, both refuse 111. A fix would have to hold the later writes for a write latency.

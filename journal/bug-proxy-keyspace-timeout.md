@@ -8,6 +8,6 @@
 
 **Fix.** The timer ends at the answer deadline. Behind a bulk load, whose timeout is longer, the command's 4 s begin when it is sent.
 
-**Tests.** `internal/proxy/keyspace_timeout_test.go`.
+**Tests.** `internal/redis/proxy/keyspace_timeout_test.go`.
 
 **Cost.** Behind a write that times out, the command gets `TRYAGAIN` even if another node could have answered it.

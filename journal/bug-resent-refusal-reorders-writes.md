@@ -7,7 +7,7 @@
 **Cause.** The node refused the first write with `TRYAGAIN` and applied the second. Both libraries then resent the first. Reading the libraries showed two more forms: go-redis with its defaults repeats a whole
 pipeline whose first reply is a refusal, and redis-py does so after any `LOADING`.
 
-**Fix.** Once a library's connection has pipelined a write, its three refusal codes get the suffix `_PIPELINED`, which no library knows (internal/resp/resend.go). A program that tests the prefix still matches.
+**Fix.** Once a library's connection has pipelined a write, its three refusal codes get the suffix `_PIPELINED`, which no library knows (internal/redis/resp/resend.go). A program that tests the prefix still matches.
 The reply to a sole write waits until the connection has read its available input.
 
 A window remains at the first concurrent write of a connection: a write that arrives after the refusal was sent looks the same whether the library still holds the refused one for a resend, or the application has given it up.

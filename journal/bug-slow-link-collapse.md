@@ -17,7 +17,7 @@ Single runs with values of 16 KiB, before and after. The real runs shared a busy
 | One origin's uplink 1 MB/s | 250, 770 | 3,107, 0 | 0, 0 |
 | Real, 24 s: four nodes with downlinks of 20 Mbit/s | 457, 2,055 | 3,207, 101 | 21, 3 |
 
-**Tests.** `TestWriteOverloadOfSlowUplinksDoesNotCollapse`, `internal/policy/delivery_window_test.go`.
+**Tests.** `TestWriteOverloadOfSlowUplinksDoesNotCollapse`, `internal/engine/policy/delivery_window_test.go`.
 
 **Cost.** A burst at an idle leader starts with 384 KiB in flight. While commits take 400 ms longer than they should, for any reason, large writes are refused sooner. On a busy machine with round trips of 200 ms,
 one pipeline of 40,000 values of 2 KiB took 13 to 20 s instead of 6 to 15 s (six runs each). Wider windows for bulk writes gained little, and got other writes refused. Peak throughput is not measured.

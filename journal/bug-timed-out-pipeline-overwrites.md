@@ -12,7 +12,7 @@ The resumed node extended and resent those that it had read before, and resubmit
 After any wait of over 4.5 s, as for its window or for a slot, the proxy waits 500 ms for its replies to reset a closed connection, and refuses the writes if it is closed.
 A bulk write can still be in progress at 5 s without a pause, so docs/clients.md now gives such writers 25 s.
 
-**Tests.** `TestBulkWriteIsNotResentAfterAPauseOfItsNode`, `TestBulkWriteIsNotResubmittedAfterAStall`, and those of `internal/proxy/abandoned_linux_test.go`.
+**Tests.** `TestBulkWriteIsNotResentAfterAPauseOfItsNode`, `TestBulkWriteIsNotResubmittedAfterAStall`, and those of `internal/redis/proxy/abandoned_linux_test.go`.
 The tester's script undid no freeze in 6 rounds at a node and 6 through the proxy, with its timeout of 5 s.
 While only the wait for the window had the check, the tester saw one undone freeze in 18 rounds through the proxy.
 

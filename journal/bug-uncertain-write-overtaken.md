@@ -16,7 +16,7 @@ their own timeouts on. Two other designs were rejected on paper:
 Before cluster version 8 the guard remains. It now counts from the write's timeout and caps the successor's priority, and the proxy no longer takes one TLS record for an empty socket.
 
 **Tests.** The simulator checks the order after every `UNCERTAIN`; `writeOrderScenarios` and three `r5-` mutations aim at it. In the proxy,
-`TestUncertainFollowsTheDeadlineOfTheWrite` and `TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt`. `internal/replica/write_deadline_test.go` covers the leader's queue and the old guard.
+`TestUncertainFollowsTheDeadlineOfTheWrite` and `TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt`. `internal/engine/replica/write_deadline_test.go` covers the leader's queue and the old guard.
 
 **A regression, found by a second tester.** The proxy read a node's clock only with writes, so the drift margin used up the whole deadline on a connection
 that had carried only reads for half an hour. A reading over 30 s old is now renewed first (`TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite`).

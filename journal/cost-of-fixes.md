@@ -55,7 +55,7 @@ The same method. The host withheld 28 and 14 CPU seconds from the first pair, an
 ## A store of real size
 
 ```sh
-go test -tags long ./internal/e2e -timeout 30m -run TestLargeStoreKeepsEveryKey -card-size 2048 -card-duration 10m
+go test -tags long ./internal/testing/e2e -timeout 30m -run TestLargeStoreKeepsEveryKey -card-size 2048 -card-duration 10m
 ```
 
 At 5649869, three voters and an edge site with 1.1 million cards of 2 KB answered 68 million checked reads beside 6.8 million overwrites, deletes and expiring writes.

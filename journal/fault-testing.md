@@ -5,10 +5,10 @@ The simulator chooses interleavings, but it has no real transport, store, client
 limit on a failover. The promises are about what clients see, so something had to judge the shipped binary from outside.
 
 ## Design
-`internal/faultsuite` keeps one cluster under the purchase workload through a sequence of episodes, so that state left by
+`internal/testing/faultsuite` keeps one cluster under the purchase workload through a sequence of episodes, so that state left by
 one fault meets the next. [docs/guarantees.md](../docs/guarantees.md) has the commands and the current figures.
 
-- **Two checkers.** The workload's writes have unique values, so `internal/history` checks its history in O(n log n).
+- **Two checkers.** The workload's writes have unique values, so `internal/dev/history` checks its history in O(n log n).
   Transactions, `INCREX` and expiry go to porcupine, on keys that are replaced after 300 operations or 3 unknown outcomes.
 - **Its own RESP client**, because a library resends, which would hide both duplicates and `UNCERTAIN`.
 - **Targets are reported apart from the verdict.** A wrong answer, a failed request at an untouched node, or a latency 1 s over its target fails a run on any machine. A smaller miss does only on request.

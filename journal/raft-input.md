@@ -22,4 +22,4 @@ bug could stop every voter. Reading each panic of the library gave the cases in 
 - In 2 of 7,500 runs, a leader whose stored copy had another voter set than its log proposed an empty set. It now checks its own changes.
 - A well-formed false statement, such as a term of a later epoch, passes validation.
 
-`go test ./internal/replica -fuzz FuzzArbitraryInput` searches further. `internal/core/consensus` pins the library's undocumented behavior.
+`go test ./internal/engine/replica -fuzz FuzzArbitraryInput` searches further. `internal/core/consensus` pins the library's undocumented behavior.

@@ -8,14 +8,14 @@ checked: visibility is a log prefix, writes are deduplicated by sequence, silent
 use reports, and snapshots are deltas. Process-level fault tests cannot choose an interleaving or repeat one.
 
 ## Design
-`internal/sim` runs the production `replica.Engine` on one event queue. A seed chooses the cluster (1 to 5 voter sites,
+`internal/testing/sim` runs the production `replica.Engine` on one event queue. A seed chooses the cluster (1 to 5 voter sites,
 up to 2 further sites, 1 or 2 nodes a site, 2 or 4 ranges), the timing, and a random subset of 23 fault kinds.
 
-    go test ./internal/sim                                                 # 60 seeds, the scenarios, 1,000 nodes
-    go test ./internal/sim -run TestSeeds -first-seed 7000 -seed-count 500
-    go test ./internal/sim -run TestSeeds -first-seed 7 -seed-count 1 -trace-events
-    go test ./internal/sim -run TestSeeds -seed-count 20000 -setting exceedsAssumptions:true
-    go test ./internal/sim -tags long -v -run TestMutations                # logs what detects each mutation
+    go test ./internal/testing/sim                                                 # 60 seeds, the scenarios, 1,000 nodes
+    go test ./internal/testing/sim -run TestSeeds -first-seed 7000 -seed-count 500
+    go test ./internal/testing/sim -run TestSeeds -first-seed 7 -seed-count 1 -trace-events
+    go test ./internal/testing/sim -run TestSeeds -seed-count 20000 -setting exceedsAssumptions:true
+    go test ./internal/testing/sim -tags long -v -run TestMutations                # logs what detects each mutation
 
 A seed costs about 0.13 s of CPU and completes about 350 commands. A change of the engine changes what a seed does, so
 a case that must stay covered is a scripted scenario.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"leasekv/internal/devcluster"
-	"leasekv/internal/faultsuite"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/testing/faultsuite"
 )
 
 type commandLine struct {

@@ -6,9 +6,9 @@ import (
 	"io"
 	"time"
 
-	"leasekv/internal/backup"
-	"leasekv/internal/changestream"
-	"leasekv/internal/objectstore"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/datatools/backup"
+	"github.com/leasekv/leasekv/internal/datatools/objectstore"
 )
 
 type backupCommand struct {

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/config"
-	"leasekv/internal/devcluster"
-	"leasekv/internal/wan"
-	"leasekv/internal/workload"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/dev/workload"
 )
 
 type benchCommand struct {

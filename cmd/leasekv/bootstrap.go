@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/config"
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/config"
 )
 
 type bootstrapCommand struct {

@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"leasekv/internal/config"
-	"leasekv/internal/security"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // secureConfigFlag is the flag of the commands that edit the credentials directory.

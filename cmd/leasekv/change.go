@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/config"
-	"leasekv/internal/membership"
-	"leasekv/internal/security"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/jsonlines"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/textfile"
+	"github.com/leasekv/leasekv/internal/base/textfile"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/datatools/jsonlines"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/textfile"
+	"github.com/leasekv/leasekv/internal/base/textfile"
+	"github.com/leasekv/leasekv/internal/changestream"
 )
 
 func TestTornLastLineIsTerminated(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"leasekv/internal/config"
-	"leasekv/internal/settings"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // settingsFlags are the flags of the config and upgrade commands.

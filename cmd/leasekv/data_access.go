@@ -1,9 +1,9 @@
 package main
 
 import (
-	"leasekv/internal/changestream"
-	"leasekv/internal/config"
-	"leasekv/internal/security"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
 )
 
 // dataAccessFlags are the flags of the commands that read or write keys in bulk.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"leasekv/internal/demo"
+	"github.com/leasekv/leasekv/internal/dev/demo"
 )
 
 type demoCommand struct{}

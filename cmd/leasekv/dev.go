@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/devcluster"
-	"leasekv/internal/security"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
 const defaultBasePort = 7000

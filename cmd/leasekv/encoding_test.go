@@ -9,9 +9,9 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 
-	"leasekv/internal/config"
-	"leasekv/internal/security"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
 func writeText(t *testing.T, path, text string, format encoding.Encoding) {

@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/jsonlines"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/datatools/jsonlines"
 )
 
 const exportReportInterval = 2 * time.Second

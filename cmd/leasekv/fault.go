@@ -9,9 +9,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"leasekv/internal/devcluster"
-	"leasekv/internal/diskfault"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/dev/diskfault"
+	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
 type nodeArgument struct {

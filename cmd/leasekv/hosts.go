@@ -10,9 +10,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"leasekv/internal/config"
-	"leasekv/internal/textfile"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/textfile"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

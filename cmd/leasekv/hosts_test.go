@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/config"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 func TestParseHostsAcceptsCommonSeparators(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 	"golang.org/x/text/encoding/htmlindex"
 
-	"leasekv/internal/bulk"
-	"leasekv/internal/changestream"
-	"leasekv/internal/importer"
-	"leasekv/internal/textfile"
+	"github.com/leasekv/leasekv/internal/base/textfile"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/datatools/bulk"
+	"github.com/leasekv/leasekv/internal/datatools/importer"
 )
 
 const startCursorTimeout = 15 * time.Second

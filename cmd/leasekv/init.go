@@ -9,12 +9,12 @@ import (
 	"slices"
 	"strings"
 
-	"leasekv/internal/config"
-	"leasekv/internal/devcluster"
-	"leasekv/internal/security"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 type initCommand struct {

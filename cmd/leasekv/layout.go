@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // siteLayout lists sites and the hosts of their nodes.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/config"
+	"github.com/leasekv/leasekv/internal/cluster/config"
 )
 
 func runArguments(t *testing.T, arguments ...string) error {

@@ -8,9 +8,9 @@ import (
 	"io"
 	"strings"
 
-	"leasekv/internal/config"
-	"leasekv/internal/membership"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 type nodeCommand struct {

@@ -9,9 +9,9 @@ import (
 	"runtime"
 	"time"
 
-	"leasekv/internal/config"
-	"leasekv/internal/proxy"
-	"leasekv/internal/security"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/redis/proxy"
 )
 
 type proxyCommand struct {

@@ -14,10 +14,10 @@ import (
 	"strconv"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/config"
-	"leasekv/internal/disaster"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // readinessTimeout is how long recover waits for nodes that gain no lease, after every range serves.

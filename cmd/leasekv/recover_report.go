@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/disaster"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
 )
 
 const (

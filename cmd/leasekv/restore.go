@@ -9,9 +9,9 @@ import (
 	"os"
 	"time"
 
-	"leasekv/internal/backup"
-	"leasekv/internal/bulk"
-	"leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/datatools/backup"
+	"github.com/leasekv/leasekv/internal/datatools/bulk"
 )
 
 type restoreCommand struct {

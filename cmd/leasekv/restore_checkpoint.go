@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // restoreSelection is what a restore writes. A run that continues another one must have the same, because it takes the

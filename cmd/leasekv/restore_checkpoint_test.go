@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/changestream"
 )
 
 func TestRestoreBesideAnotherOneKeepsItsStartBeforeItWrites(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"leasekv/internal/config"
-	"leasekv/internal/devcluster"
-	"leasekv/internal/logqueue"
-	"leasekv/internal/node"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/base/logqueue"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
+	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/node"
 )
 
 type serveCommand struct {

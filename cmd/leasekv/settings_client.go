@@ -12,11 +12,11 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/config"
-	"leasekv/internal/security"
-	"leasekv/internal/settings"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

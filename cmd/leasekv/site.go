@@ -5,8 +5,8 @@ import (
 	"io"
 	"strconv"
 
-	"leasekv/internal/config"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 type siteCommand struct {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/config"
-	"leasekv/internal/devcluster"
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
 // maxProblemLineCount keeps the text readable when many nodes have failed.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/status"
 )
 
 func matchKind(kind status.ProblemKind) func(admin.Finding) bool {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 func TestStatusOfAThousandFailedNodesFitsOnAPage(t *testing.T) {

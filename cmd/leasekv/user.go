@@ -11,10 +11,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"leasekv/internal/security"
-	"leasekv/internal/settings"
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 type userArgument struct {

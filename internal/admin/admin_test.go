@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/config"
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
 type fakeNode struct {

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"leasekv/internal/audit"
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/audit"
 )
 
 // maxAuditedPathLength bounds what an unauthenticated client can put in a record.

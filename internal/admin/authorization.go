@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/security"
+	"github.com/leasekv/leasekv/internal/cluster/security"
 )
 
 // maxConfirmationWait bounds the wait of a request for Guard.CheckUsersConfirmed.

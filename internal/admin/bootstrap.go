@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/config"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // absentNodeTimeout bounds the only query of a node that is declared not installed.

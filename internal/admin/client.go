@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"leasekv/internal/config"
-	"leasekv/internal/security"
-	"leasekv/internal/topology"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
 const (

@@ -3,7 +3,7 @@ package admin
 import (
 	"fmt"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // markConfigurationConflicts sets the Problem of each node whose configuration differs from the newest, and then

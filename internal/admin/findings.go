@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // Finding is one kind of problem, over all nodes.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // diagnosedCluster has the states of the voters a-0, b-0 and c-0 and the non-voter d-0. A missing node does not answer.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/security"
+	"github.com/leasekv/leasekv/internal/cluster/security"
 )
 
 // Guard decides which requests reach the handler of the admin port.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/security"
+	"github.com/leasekv/leasekv/internal/cluster/security"
 )
 
 // getGuardResult returns the status code of a request such as "GET /status" to a handler that accepts all.

@@ -8,9 +8,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
 // maxBodyBytes bounds request bodies.

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin/status"
 )
 
 // fieldMetric exports one numeric or boolean field of a status struct, so a new field needs no code here.

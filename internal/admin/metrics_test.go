@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin/status"
 )
 
 func scrapeMetrics(state status.Node) string {

@@ -5,8 +5,8 @@ import (
 	"io"
 	"net/http"
 
-	"leasekv/internal/security"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // NewDataClient returns a client that presents access, and that only node of that deployment serves.

@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"time"
 
-	"leasekv/internal/disaster"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // The routes of leasekv recover.

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"leasekv/internal/config"
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // ClusterPath is the route of a node's own copy of the placement table, which needs no quorum.

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

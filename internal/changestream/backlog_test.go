@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/config"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const timeoutTickCount = int(time.Minute / tickInterval)

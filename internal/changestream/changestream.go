@@ -7,7 +7,7 @@ import (
 	"errors"
 	"time"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 var (

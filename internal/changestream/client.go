@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/config"
-	"leasekv/internal/security"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

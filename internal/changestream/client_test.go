@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/config"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // startScriptedNode starts a sole node that fails one request with each of statusCodes, where zero closes the connection.

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin"
 )
 
 const connectRetryInterval = 500 * time.Millisecond

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // RangeCursor is a reader's progress in one range. The zero value precedes the range's first snapshot.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 func (r *reader) isCurrent(request *nodeRequest) bool { return r.requests[request.getKey()] == request }

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // The endpoints of the admin port. Each takes a POST with a Request in JSON.

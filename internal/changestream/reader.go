@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/config"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // buildTwelveSites returns a cluster whose nodes 8 to 12 are the voters.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // deadlinesWireVersion is the first whose leaders record ChangeDeadlines and compare expired keys in SETIFUNCHANGED, and

@@ -7,7 +7,7 @@ import (
 	"io"
 	"time"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

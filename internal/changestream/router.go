@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // refusalLifetime is the time for which a node that has refused a range is used only if no other node is left.

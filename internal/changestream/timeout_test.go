@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/knownissue"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // startSilentNode starts a sole node that never answers, except at answeredPath, where it says that it cannot serve.

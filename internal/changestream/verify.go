@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/lineage"
 )
 
 // GetTransientCursor is GetCurrentCursor for VerifyCursor: no node retains changes for the result.

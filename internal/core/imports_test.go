@@ -12,7 +12,7 @@ import (
 )
 
 // valuePackages define plain types and interfaces, which every layer may use.
-var valuePackages = []string{"clock", "cpucache", "storage", "topology", "wire"}
+var valuePackages = []string{"base/clock", "base/cpucache", "base/wire", "cluster/topology", "storage"}
 
 // allowedImports orders the layers. The core cannot reach the engine or a policy, and a policy cannot reach the core.
 var allowedImports = map[string][]string{
@@ -22,8 +22,8 @@ var allowedImports = map[string][]string{
 	"core/rangelog":  {"core/field", "core/lineage"},
 	"core/lease":     {"core/field", "core/lineage", "core/rangelog"},
 	"core/consensus": {"core/field", "core/lineage", "core/rangelog"},
-	"message":        {"core/consensus", "core/field", "core/lease", "core/lineage", "core/rangelog", "core/recovery"},
-	"policy":         nil,
+	"engine/message": {"core/consensus", "core/field", "core/lease", "core/lineage", "core/rangelog", "core/recovery"},
+	"engine/policy":  nil,
 }
 
 // effectPackages would let a layer act or decide other than through its parameters and results.
@@ -53,7 +53,7 @@ func TestLayersImportOnlyLowerLayers(t *testing.T) {
 		require.NoError(t, err)
 		for _, path := range layer.Imports {
 			require.NotContains(t, effectPackages, path, "import of %s", name)
-			if imported, isInternal := strings.CutPrefix(path, "leasekv/internal/"); isInternal {
+			if imported, isInternal := strings.CutPrefix(path, "github.com/leasekv/leasekv/internal/"); isInternal {
 				require.Contains(t, slices.Concat(valuePackages, allowed), imported, "import of %s", name)
 			}
 		}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/peersocket"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/network/peersocket"
 )
 
 func TestLoopbackNameListensOnAllInterfacesOnlyForRemotePeers(t *testing.T) {

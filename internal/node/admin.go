@@ -10,12 +10,12 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/replica"
-	"leasekv/internal/settings"
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/engine/replica"
 )
 
 // GetStatus implements admin.Node.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin"
 )
 
 func TestIdleConnectionsKeepOutNoHealthCheck(t *testing.T) {

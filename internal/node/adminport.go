@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin"
 )
 
 // getMaxUntrustedConnections keeps the unauthenticated connections of a port from using up the file descriptors. The

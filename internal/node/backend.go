@@ -3,12 +3,12 @@ package node
 import (
 	"time"
 
-	"leasekv/internal/callqueue"
-	"leasekv/internal/clock"
-	"leasekv/internal/command"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // ReadLocal implements resp.Backend.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/command"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage/datadir"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage/datadir"
 )
 
 type slowRepairer struct{ duration time.Duration }

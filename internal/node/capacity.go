@@ -13,13 +13,13 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"leasekv/internal/capacity"
-	"leasekv/internal/replica"
-	"leasekv/internal/status"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/datadir"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
+	"github.com/leasekv/leasekv/internal/storage/datadir"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

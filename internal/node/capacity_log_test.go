@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/capacity"
-	"leasekv/internal/knownissue"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/wal"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
+	"github.com/leasekv/leasekv/internal/storage/wal"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestCompactionEndsAPauseCausedByTheRaftLog(t *testing.T) {

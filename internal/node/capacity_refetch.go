@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/capacity"
-	"leasekv/internal/replica"
-	"leasekv/internal/resp"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/capacity"
-	"leasekv/internal/knownissue"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/memory"
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/memory"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestWritesWaitWhileDiskIsFull(t *testing.T) {

@@ -9,15 +9,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/changestream"
-	"leasekv/internal/changestream/changelog"
-	changeserver "leasekv/internal/changestream/server"
-	"leasekv/internal/clock"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/datadir"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	changeserver "github.com/leasekv/leasekv/internal/changestream/server"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/datadir"
 )
 
 // changeMemoryDivisor gives the share of memory_limit for the change history.

@@ -7,11 +7,11 @@ import (
 	"net"
 	"time"
 
-	"leasekv/internal/command"
-	"leasekv/internal/replica"
-	"leasekv/internal/resp"
-	"leasekv/internal/storage/logstore"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
 // memoryPerConnection is the share of memory_limit for each connection. One with TLS and a partial command takes

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/config"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/dev/wan"
 )
 
 func (s *server) openClock() (func() error, error) {

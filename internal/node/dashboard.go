@@ -1,6 +1,6 @@
 package node
 
-import "leasekv/internal/dashboard"
+import "github.com/leasekv/leasekv/internal/admin/dashboard"
 
 func (s *server) startDashboard() (func() error, error) {
 	s.adminRoutes = append(s.adminRoutes, dashboard.NewRoutes(s.self, s.GetCluster, s.getConnector())...)

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"leasekv/internal/timer"
+	"github.com/leasekv/leasekv/internal/base/timer"
 )
 
 // wakeResolution is the difference within which reads share a wake-up. Those that wait for one visibility time

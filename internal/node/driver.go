@@ -5,12 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/callqueue"
-	"leasekv/internal/policy"
-	"leasekv/internal/replica"
-	"leasekv/internal/timer"
-	"leasekv/internal/topology"
-	"leasekv/internal/transport"
+	"github.com/leasekv/leasekv/internal/base/timer"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/command"
-	"leasekv/internal/replica"
-	"leasekv/internal/transport"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 func TestQueuedLargeMessageLeavesRoomForCommands(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/command"
-	"leasekv/internal/diskfault"
-	"leasekv/internal/replica"
-	"leasekv/internal/slotmap"
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/dev/diskfault"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/slotmap"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
 
 // The nodes of a site stream heartbeats to each other on the admin port. They bypass the engine, so they neither wait

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"leasekv/internal/resp"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
 // limitedKeyspace bounds the connections that clients' commands open to other nodes, about one for each interval.

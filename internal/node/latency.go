@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"leasekv/internal/command"
-	"leasekv/internal/status"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 // latencyRecorders measures every successful command that waits, and a sample of the local reads, which do not.

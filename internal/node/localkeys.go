@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/command"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/replica"
-	"leasekv/internal/resp"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const (

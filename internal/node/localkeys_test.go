@@ -12,17 +12,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/changestream/changelog"
-	"leasekv/internal/clock"
-	"leasekv/internal/command"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/replica"
-	"leasekv/internal/resp"
-	"leasekv/internal/settings"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/memory"
-	"leasekv/internal/topology"
-	"leasekv/internal/transport"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/memory"
 )
 
 const (

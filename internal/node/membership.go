@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/command"
-	"leasekv/internal/membership"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // membershipPollInterval bounds how long a committed table stays unknown if the node that wrote it crashes.

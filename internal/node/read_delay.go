@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/resp"
-	"leasekv/internal/timer"
+	"github.com/leasekv/leasekv/internal/base/timer"
+	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
 const (

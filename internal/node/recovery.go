@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/core/recovery"
-	"leasekv/internal/disaster"
-	"leasekv/internal/replica"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/recovery"
+	"github.com/leasekv/leasekv/internal/engine/replica"
 )
 
 // startRecoveryRoutes adds the routes of leasekv recover, and the check that precedes a bootstrap.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"leasekv/internal/disaster"
-	"leasekv/internal/membership"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // isFirstReadyVoter selects the voter of the record's range that continues a change, so that one node polls the others.

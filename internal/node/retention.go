@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/changestream/changelog"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // A reader asks only the nodes that run during its read to retain the change history. A node that was added, has lost its

@@ -5,13 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"leasekv/internal/policy"
-	"leasekv/internal/replica"
-	"leasekv/internal/security"
-	"leasekv/internal/settings"
-	"leasekv/internal/status"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // settingsState holds the node's copy of the cluster-wide settings.

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/membership"
-	"leasekv/internal/policy"
-	"leasekv/internal/settings"
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/policy"
 )
 
 // upgradeCallTimeout bounds the call that ends the downgrades of one node.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/membership"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 func TestUpgradeIsRefusedWhileOneNodeHasEarlierWireVersion(t *testing.T) {

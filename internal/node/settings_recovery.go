@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/disaster"
-	"leasekv/internal/membership"
-	"leasekv/internal/settings"
-	"leasekv/internal/status"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/membership"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // copiesCallTimeout bounds the request for one node's copies.

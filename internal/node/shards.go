@@ -8,12 +8,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"leasekv/internal/callqueue"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/wal"
-	"leasekv/internal/topology"
-	"leasekv/internal/transport"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/wal"
 )
 
 // shardSet has an engine and its driver for each shard.

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/resp"
-	"leasekv/internal/slotmap"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
 
 const (

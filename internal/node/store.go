@@ -4,12 +4,12 @@ import (
 	"errors"
 	"runtime/debug"
 
-	"leasekv/internal/heapfault"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/datadir"
-	"leasekv/internal/storage/logstore"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/heapfault"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/datadir"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
 // garbagePercent lets the heap grow well beyond its live size while the memory limit allows, since most of it is

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/logstore"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
 const (

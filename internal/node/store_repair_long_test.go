@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/config"
-	"leasekv/internal/knownissue"
-	"leasekv/internal/storage/logstore"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 func TestRecordFetchContinuesWhileBytesArrive(t *testing.T) {

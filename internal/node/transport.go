@@ -1,13 +1,13 @@
 package node
 
 import (
-	"leasekv/internal/config"
-	"leasekv/internal/message"
-	"leasekv/internal/replica"
-	"leasekv/internal/security"
-	"leasekv/internal/topology"
-	"leasekv/internal/transport"
-	"leasekv/internal/wan"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/dev/wan"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
 )
 
 func (s *server) openTransport() (_ func() error, err error) {

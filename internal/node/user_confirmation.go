@@ -7,12 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/admin"
-	"leasekv/internal/clock"
-	"leasekv/internal/command"
-	"leasekv/internal/replica"
-	"leasekv/internal/settings"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/admin"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 const (

@@ -3,8 +3,8 @@ package node
 import (
 	"sync"
 
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // maxConcurrentReads bounds the goroutines that wait for the store on behalf of the engines.

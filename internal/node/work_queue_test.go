@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 type appendFunction struct {

@@ -1,6 +1,6 @@
 package storage
 
-import "leasekv/internal/topology"
+import "github.com/leasekv/leasekv/internal/cluster/topology"
 
 // HardState is Raft's persistent state of one range.
 type HardState struct {

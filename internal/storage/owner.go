@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // ErrForeign is wrapped by every error that reports a file of another owner. Such a file is never modified.

@@ -4,7 +4,7 @@ package storage
 import (
 	"errors"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // ErrCorrupt is wrapped by every error that reports damaged data.

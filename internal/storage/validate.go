@@ -3,7 +3,7 @@ package storage
 import (
 	"fmt"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // MaxMetadataBytes is the size limit of RangeState.Metadata.

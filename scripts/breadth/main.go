@@ -15,7 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"leasekv/internal/devcluster"
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
 )
 
 const siteTopology = `{"rtt_ms": [[0, 20], [20, 0]], "sites": [

@@ -1,4 +1,4 @@
-module leasekv/scripts/etcdload
+module github.com/leasekv/leasekv/scripts/etcdload
 
 go 1.26.8
 

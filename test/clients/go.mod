@@ -1,4 +1,4 @@
-module leasekv/test/clients
+module github.com/leasekv/leasekv/test/clients
 
 go 1.26.8
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/storage"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const testMemoryBytes = 8 << 10

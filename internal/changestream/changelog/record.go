@@ -3,11 +3,11 @@ package changelog
 import (
 	"encoding/binary"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const maxHeaderBytes = 5 * binary.MaxVarintLen64

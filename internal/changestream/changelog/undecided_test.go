@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/clock"
+	"github.com/leasekv/leasekv/internal/base/clock"
 )
 
 func TestRecordsFromBeforeTheDecisionToRetainReachTheArchive(t *testing.T) {

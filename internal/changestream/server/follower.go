@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"math"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/changestream/changelog"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // A range is refused after this many consecutive rounds without a lease, or without a complete proof.

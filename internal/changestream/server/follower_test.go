@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/changestream/changelog"
-	"leasekv/internal/clock"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // expiredLeases implements Leases for a node that has no valid lease.

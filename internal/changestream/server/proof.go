@@ -3,10 +3,10 @@ package server
 import (
 	"time"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/clock"
-	"leasekv/internal/replica"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
 )
 
 // Leases has the methods of replica.Engine that prove a cut complete. They are safe for concurrent use.

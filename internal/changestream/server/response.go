@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/command"
-	"leasekv/internal/glob"
-	"leasekv/internal/security"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/glob"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // response sends the frames for one request.

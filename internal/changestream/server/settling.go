@@ -3,7 +3,7 @@ package server
 import (
 	"cmp"
 
-	"leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/changestream"
 )
 
 // settler finds the times at which a range is settled: no later entry can renew a deadline up to them.

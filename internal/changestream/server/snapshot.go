@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
-	"leasekv/internal/changestream"
-	"leasekv/internal/replica"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const (

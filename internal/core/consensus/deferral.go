@@ -3,9 +3,9 @@ package consensus
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // deferredInput waits for the next other input to Raft, which it precedes. So Raft's state is as if it had been stepped

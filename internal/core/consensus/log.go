@@ -5,9 +5,9 @@ package consensus
 import (
 	"slices"
 
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // VoterLog is a voter's Raft state as held in memory, durable or not.

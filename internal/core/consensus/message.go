@@ -3,9 +3,9 @@ package consensus
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // MessageType has the values of etcd raft, which are part of the wire format.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const testAppendBytes = 4096

@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 // Ready is one batch of Raft's output. The log in memory already has its changes.

@@ -4,8 +4,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // raftStorage implements raft.Storage.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Raft trusts its peers and its storage, and panics if they are inconsistent. This file validates both before Raft sees them.

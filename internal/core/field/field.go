@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // MaxVoterCount bounds a voter set: five voters, and room for those that are being replaced.

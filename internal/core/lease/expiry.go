@@ -3,9 +3,9 @@ package lease
 import (
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // ReadTime is the start of a read, in Unix milliseconds, against which rule R10 evaluates deadlines.

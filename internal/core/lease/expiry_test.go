@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 func TestEvaluateDeadline(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 // Grantor records every grant of one voter process, for all ranges (rules R1 and R3). Its caller decides whom to grant

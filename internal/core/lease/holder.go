@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 // ReplyTimes are the holder's send times of the latest request that a voter node has answered, and has granted (rule R1).

@@ -3,9 +3,9 @@ package lease
 import (
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // GetWatermark returns the last released entry that a voter announces. It omits what the voter has only heard of, which

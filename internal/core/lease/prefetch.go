@@ -1,6 +1,6 @@
 package lease
 
-import "leasekv/internal/cpucache"
+import "github.com/leasekv/leasekv/internal/base/cpucache"
 
 // PrefetchPromises loads what Evaluate reads into the processor's cache.
 func (t *PromiseTable) PrefetchPromises() { cpucache.PrefetchSlice(t.voters) }

@@ -3,9 +3,9 @@ package lease
 import (
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 // GetHorizon returns how far ahead a voter may postpone (rule R9). Every release must agree on it.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
 )
 
 // PromiseTable has the promises that a holder has received about one range (rule R9).

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // DurableAck says that a voter, while in the position's term, had its log up to that position durably. It had

@@ -1,6 +1,6 @@
 package lease
 
-import "leasekv/internal/clock"
+import "github.com/leasekv/leasekv/internal/base/clock"
 
 // Stream is one end of a lease stream (rule R1). Both ends number their messages. After a gap, or a restart of the
 // voter, the holder opens a stream with a new token, on which no range is covered yet.

@@ -1,8 +1,8 @@
 package lease
 
 import (
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // UncommittedTail has the entries that a holder has received before their commit (rule R3). They are consecutive, follow

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 func buildPosition(term, index uint64) storage.Position {

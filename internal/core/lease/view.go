@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // View is an immutable state of a range, which readers use without a lock.

@@ -3,9 +3,9 @@ package lease
 import (
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // FindNextVisible returns the entry after the visible prefix if it is released and no longer postponed, and otherwise

@@ -3,7 +3,7 @@ package lineage
 import (
 	"slices"
 
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
 )
 
 // Ballot is the term of the position at which an epoch begins. Its nonce is that of one run of leasekv recover, so it

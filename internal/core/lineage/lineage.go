@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // maxTermCount bounds a Lineage. A copy that is more terms behind gets a whole snapshot instead of a delta.

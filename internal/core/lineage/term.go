@@ -5,8 +5,8 @@
 package lineage
 
 import (
-	"leasekv/internal/core/field"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/core/field"
 )
 
 // From its high bits, a term has an epoch, a counter and a nonce.

@@ -3,7 +3,7 @@ package rangelog
 import (
 	"encoding/binary"
 
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
 )
 
 // DeadlineEffects is what a command did to deadlines, as far as its writes do not show it. Times are in Unix milliseconds.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/field"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // EntryKind is the first byte of an entry's data. The values are part of the disk format.

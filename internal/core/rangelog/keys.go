@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
 )
 
 // KeyHash announces a key in an intent. A collision only makes a read wait.

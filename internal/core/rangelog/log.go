@@ -1,6 +1,6 @@
 package rangelog
 
-import "leasekv/internal/storage"
+import "github.com/leasekv/leasekv/internal/storage"
 
 // Log is a contiguous sequence of entries. Views share its array, so it never overwrites an element.
 type Log struct {

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/lineage"
 )
 
 // ProcessID is the incarnation of a node: random, nonzero, and new at every start.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/storage"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // metadataVersion 1 has no term of ConsistentFrom, no IsAwaitingQuorum and no Lineage. In version 2, Origin and Seals are optional.

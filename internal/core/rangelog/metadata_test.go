@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 func TestDecodeMetadataRejectsBytesThatNoReleaseWrites(t *testing.T) {

@@ -3,9 +3,9 @@
 package rangelog
 
 import (
-	"leasekv/internal/clock"
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // ReplicaState is a node's committed log of one range, and what it knows of later entries. While it is loaded,

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/storage"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // SealLimit is how far a sealed deadline can be ahead of the true time (rule R10). Every release must agree on it.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 func TestStoredSealsCoverWhatTheLogCovers(t *testing.T) {

@@ -3,7 +3,7 @@ package rangelog
 import (
 	"encoding/binary"
 
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
 )
 
 // From cluster version 7, flags may follow the writes of a command entry, and then the fields that they name, in this order.

@@ -3,9 +3,9 @@ package recovery
 import (
 	"fmt"
 
-	"leasekv/internal/core/field"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
 )
 
 // Cause says why a voter does not take part in its range. The values are part of the wire format.

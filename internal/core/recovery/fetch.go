@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/consensus"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // MaxPosition is the log end that the queries of a round state, so that their answers have no entries and arrive in time.

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // Generation numbers the logs that one node has had as a voter of one range. A voter that recovers takes a higher one,

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/clock"
+	"github.com/leasekv/leasekv/internal/base/clock"
 )
 
 func TestRoundWaitsForLongestCandidacy(t *testing.T) {

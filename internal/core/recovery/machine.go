@@ -3,10 +3,10 @@ package recovery
 import (
 	"time"
 
-	"leasekv/internal/clock"
-	"leasekv/internal/core/consensus"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Phase is the state of a Machine. A round that decides nothing returns to Idle; every other transition is to a later phase.

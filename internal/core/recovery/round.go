@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"leasekv/internal/core/lineage"
-	"leasekv/internal/core/rangelog"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // State says what a node's log of one range is worth. The values are part of the wire format.

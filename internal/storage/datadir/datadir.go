@@ -15,11 +15,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/logstore"
-	"leasekv/internal/storage/wal"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
+	"github.com/leasekv/leasekv/internal/storage/wal"
 )
 
 // The names in a data directory.

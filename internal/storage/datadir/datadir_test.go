@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 func TestStateSurvivesReopening(t *testing.T) {

@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/logstore"
-	"leasekv/internal/storage/storagetest"
-	"leasekv/internal/storage/wal"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage/wal"
 )
 
 // extractNode returns a node of the fixture that storagetest.ExtractCluster describes.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 // createUnsyncedCopy returns a file system with an unsynced data directory at path, and the content of each file by its path.

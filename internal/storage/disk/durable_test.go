@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 func TestChangesAreAtomicAndSurvivePowerLoss(t *testing.T) {

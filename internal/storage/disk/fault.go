@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"leasekv/internal/diskfault"
+	"github.com/leasekv/leasekv/internal/dev/diskfault"
 )
 
 const slowSyncDelay = 300 * time.Millisecond

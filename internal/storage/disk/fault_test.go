@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"leasekv/internal/diskfault"
+	"github.com/leasekv/leasekv/internal/dev/diskfault"
 )
 
 func createFile(t *testing.T, fileSystem FileSystem, directory string) File {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // ErrAlreadyLoaded is the result of a second call of storage.Log.LoadRanges.

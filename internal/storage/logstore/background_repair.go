@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // backgroundRepairs are the repairs that TryGet has started.

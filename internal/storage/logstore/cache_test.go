@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 func TestDataThatFitsInCacheIsNeverReadFromFiles(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // A checkpoint is a start record, the owner and the manifest, then an update header and the pages of each range, then

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"os"
 
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // checkpointCopyName is a copy of the checkpoint, for Salvage. The segments cannot replace it: collection deletes

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 // TestCursorIgnoresLaterChanges has overwrites, page splits, collection and purges between OpenCursor and Next.

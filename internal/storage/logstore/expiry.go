@@ -1,8 +1,8 @@
 package logstore
 
 import (
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // visitExpiringEntries calls visit for the entries that expire up to lastSecond, until it returns false. It searches only

@@ -8,9 +8,9 @@ import (
 	"os"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // A hint file has the effect of a sealed and durable log segment on the index, so that replay need not read its values.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // The trigger needs over 2 GiB of live records and over a million keys. All options have their defaults.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // directory maps the first depth bits of a hash to a page (extendible hashing).

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // putCollidingEntries adds entries whose hashes share 32 bits, like those of chosen keys, and as many bytes of log.

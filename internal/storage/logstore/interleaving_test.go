@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/memory"
-	"leasekv/internal/storage/storagetest"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/memory"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 // interleaving compares a store with a memory.Store. Wherever background work can pause, it runs other steps.

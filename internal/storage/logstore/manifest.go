@@ -9,7 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // restoreMetadata repairs the metadata that earlier releases damaged in the replay of a hint, and then wrote to a

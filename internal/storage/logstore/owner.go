@@ -10,8 +10,8 @@ import (
 
 	"github.com/dchest/siphash"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // appendOwner appends the record that binds a file to this store.

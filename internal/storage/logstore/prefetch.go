@@ -1,9 +1,9 @@
 package logstore
 
 import (
-	"leasekv/internal/cpucache"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/cpucache"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

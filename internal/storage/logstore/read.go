@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // findRecord returns the current location of key, and the segment if that is a value. If it is not, the version is

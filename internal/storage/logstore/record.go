@@ -9,8 +9,8 @@ import (
 	"io"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Every file is a sequence of records. Integers are little-endian.

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"syscall"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"leasekv/internal/knownissue"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // newDamagedHarness returns a store with 100 keys, in which one live and one overwritten record are damaged, and an intact copy.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const retainedName = "store.corrupt"

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // SearchRetainedRecords is ReadRecords for the files that MoveAside has kept of the store in directory. They may have

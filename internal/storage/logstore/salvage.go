@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Salvage opens a store that Open refuses as corrupt, with every synced update. It replaces a damaged checkpoint by its

@@ -23,10 +23,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"leasekv/internal/capacity"
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // Options configures a Store.

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/storagetest"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 func getKey(index int) []byte { return fmt.Append(nil, "key:", index) }

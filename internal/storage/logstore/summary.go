@@ -6,8 +6,8 @@ import (
 	"iter"
 	"os"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // A summary file has the effect of the durable part of a replayed log segment on the index, so that Salvage can continue

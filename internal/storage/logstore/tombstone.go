@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 const (

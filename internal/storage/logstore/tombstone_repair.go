@@ -3,7 +3,7 @@ package logstore
 import (
 	"log/slog"
 
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 )
 
 // The index has no keys, so a damaged tombstone that the other stores have purged can only be purged too. Another store's

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 func TestSalvagedStoreSurvivesDamagedTombstone(t *testing.T) {

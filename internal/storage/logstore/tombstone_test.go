@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // TestChangeDuringPurge requires replay to restore the index that the purge has left. An entry that only replay has

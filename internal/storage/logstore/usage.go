@@ -1,6 +1,6 @@
 package logstore
 
-import "leasekv/internal/capacity"
+import "github.com/leasekv/leasekv/internal/storage/capacity"
 
 // indexBytesPerKey is the mean memory of the index per key or tombstone.
 const indexBytesPerKey = 48

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"leasekv/internal/cpucache"
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/base/cpucache"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // maxBatchBytes ends a write call, and so bounds the write buffer.

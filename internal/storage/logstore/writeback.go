@@ -3,7 +3,7 @@ package logstore
 import (
 	"slices"
 
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

@@ -3,9 +3,9 @@ package memory
 import (
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/logstate"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstate"
 )
 
 // Log is a storage.Log in memory. Every completed Append is durable.

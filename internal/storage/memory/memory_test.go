@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 // The harnesses continue on a clone at each restart and then change the original, which tests their independence.

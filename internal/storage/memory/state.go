@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // rangeData is the content of one range. Byte slices are immutable, so copies share them.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // Store is a storage.Store in memory, which can simulate a crash.

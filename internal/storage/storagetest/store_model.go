@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const modelKeyCount = 24

@@ -9,8 +9,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/logstore"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
 
 type options struct {

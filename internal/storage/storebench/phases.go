@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // benchmark writes values that begin with their key's index and their version, and verifies every read.

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 var processStart = time.Now()

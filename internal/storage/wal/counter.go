@@ -13,8 +13,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // Verdict states whether the disk provably holds everything that the log acknowledged (rule R6).

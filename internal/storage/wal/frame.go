@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // A segment file is a header followed by frames. Integers are little-endian.

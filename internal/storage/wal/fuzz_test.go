@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/logstate"
-	"leasekv/internal/storage/storagetest"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/logstate"
+	"github.com/leasekv/leasekv/internal/storage/storagetest"
 )
 
 func encodeSegment(payloads ...[]byte) []byte {

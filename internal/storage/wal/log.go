@@ -12,10 +12,10 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/logstate"
-	"leasekv/internal/topology"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstate"
 )
 
 // DefaultSegmentBytes is the default of Options.SegmentBytes.

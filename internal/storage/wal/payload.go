@@ -1,9 +1,9 @@
 package wal
 
 import (
-	"leasekv/internal/storage"
-	"leasekv/internal/topology"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
 )
 
 // checkpoint is the first frame of a segment. It holds the whole state of the log except for entries, so replay can

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // A copy from after the last stamp renewal has the current stamp files, so they cannot reveal its restore in place. The counter and

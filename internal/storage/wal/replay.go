@@ -8,9 +8,9 @@ import (
 	"strings"
 	"syscall"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/storage/logstate"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage/logstate"
 )
 
 // replaySegments rebuilds the state from the segments that the newest checkpoint needs.

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"leasekv/internal/storage"
-	"leasekv/internal/storage/disk"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 const (

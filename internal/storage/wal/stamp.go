@@ -10,8 +10,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"leasekv/internal/storage/disk"
-	"leasekv/internal/wire"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/storage/disk"
 )
 
 // A stamp is fileID[8] writeTime[8] hash[8] at the end of a file. The ID derives from the inode number and the birth

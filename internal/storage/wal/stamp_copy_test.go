@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"leasekv/internal/knownissue"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // cp fails if a listed name vanishes, or if a name has another inode at open than at stat.

@@ -1,0 +1,197 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+const (
+	stepPrepare topology.Step = "wait for earlier movement"
+	stepReplace topology.Step = "replace a node"
+)
+
+const abortCommand = "node abort"
+
+const restartAdvice = "restart the voters under their IDs instead, with empty disks if necessary"
+
+// Statuses has the status of each node that answered.
+type Statuses map[topology.NodeID]*status.Node
+
+// Request is something that an operator asks for.
+type Request struct {
+	// Command identifies the request. If the change in progress has the same, the request resumes that change.
+	Command string
+	// begin returns the record that starts the change. It is nil for a request that only resumes.
+	begin func(record Record, statuses Statuses) (*Record, error)
+}
+
+// NewResumption returns a request that continues the change in progress, if there is one.
+func NewResumption() Request { return Request{} }
+
+// NewChange returns a request for the placement that getTarget derives from the current one.
+func NewChange(command string, getTarget func(*topology.Cluster) (*topology.Cluster, error)) Request {
+	return Request{Command: command, begin: func(record Record, statuses Statuses) (*Record, error) {
+		current := record.Cluster
+		isDown := func(id topology.NodeID) bool { return current.GetNode(id) != nil && statuses[id] == nil }
+		target, err := record.deriveTarget(getTarget, isDown)
+		if err != nil {
+			return nil, err
+		}
+		if err := errors.Join(checkAddresses(target), checkQuorums(current, 0, isDown)); err != nil {
+			return nil, err
+		}
+		if err := checkQuorums(target, 0, isDown); err != nil {
+			return nil, fmt.Errorf("after the change, %w", err)
+		}
+		required := current.ListGainingNodes(target)
+		if index := slices.IndexFunc(required, isDown); index >= 0 {
+			return nil, fmt.Errorf("node %s would receive ranges but does not answer; start or replace it first", current.GetNode(required[index]).Name)
+		}
+		if record.Change != nil {
+			record.endRequests(fmt.Sprintf("was superseded by %q", command), func(state RequestState) bool { return state.Command == abortCommand })
+			return record.redirectChange(target, append(required, slices.DeleteFunc(slices.Clone(record.Change.RequiredNodes), isDown)...))
+		}
+		record.Change = &Change{Origin: current, Target: target, Step: stepPrepare, RequiredNodes: required}
+		return &record, nil
+	}}
+}
+
+// deriveTarget fails during a change, unless that is an abort that waits for failed nodes, and the target takes ranges or
+// votes from each of them. Such a target adds no node, because the aborted change may have used its ID.
+func (r *Record) deriveTarget(getTarget func(*topology.Cluster) (*topology.Cluster, error), isDown func(topology.NodeID) bool) (*topology.Cluster, error) {
+	change := r.Change
+	if change == nil {
+		return getTarget(r.Cluster)
+	}
+	if change.Commands[0] != abortCommand || !slices.ContainsFunc(change.RequiredNodes, isDown) {
+		return nil, fmt.Errorf("%q is in progress; wait for it with leasekv node resume, or undo it with leasekv node abort", change.Commands[0])
+	}
+	target, err := getTarget(change.Target)
+	if err != nil {
+		return nil, err
+	}
+	losing := target.ListGainingNodes(change.Target)
+	for _, id := range change.RequiredNodes {
+		if isDown(id) && (!slices.Contains(losing, id) || target.GetNextNodeID() != change.Target.GetNextNodeID()) {
+			return nil, fmt.Errorf("%q is in progress, and waits for node %s; start, replace or remove it, or move its site's voter role", abortCommand, r.Cluster.GetNode(id).Name)
+		}
+	}
+	return target, nil
+}
+
+// redirectChange returns the record with another target for its change. A switch is replaced at once, because the one in
+// progress never ends if its new voter has failed. So is a copy that target does not need, since the old holders still serve.
+func (r *Record) redirectChange(target *topology.Cluster, required []topology.NodeID) (*Record, error) {
+	next, change := *r, *r.Change
+	next.Change, change.Commands, change.Target, change.RequiredNodes = &change, nil, target, required
+	stepped, err := next.takeStep(nil)
+	if err != nil || stepped.Change == nil {
+		return &next, err
+	}
+	if step := stepped.Change.Step; step == topology.StepSwitch || step == topology.StepDrop && r.Change.Step == topology.StepCopy {
+		return stepped, nil
+	}
+	return &next, nil
+}
+
+// NewAbort returns a request that turns the change in progress back towards its origin. A replacement stays.
+func NewAbort() Request {
+	return Request{Command: abortCommand, begin: func(record Record, statuses Statuses) (*Record, error) {
+		if record.Change == nil {
+			return nil, errors.New("no membership change is in progress")
+		}
+		change := *record.Change
+		if change.Step == topology.StepRemove {
+			return nil, errors.New("the change has removed its nodes, whose IDs cannot return; finish it with leasekv node resume")
+		}
+		required := record.Cluster.ListGainingNodes(change.Origin)
+		if index := slices.IndexFunc(required, func(id topology.NodeID) bool { return statuses[id] == nil }); index >= 0 {
+			return nil, fmt.Errorf("node %s would get its ranges or votes back but does not answer; start or replace it first, or finish the change with leasekv node resume",
+				change.Origin.GetNode(required[index]).Name)
+		}
+		record.endRequests("was aborted by leasekv node abort, which undoes everything but the replacement of a node", RequestState.isPending)
+		return record.redirectChange(change.Origin, required)
+	}}
+}
+
+// NewReplacement returns a request that replaces the dead node name under a new ID, also during another change.
+// update may give the replacement another name and other addresses.
+func NewReplacement(command, name string, update func(*topology.Node)) Request {
+	return Request{Command: command, begin: func(record Record, statuses Statuses) (*Record, error) {
+		current := record.Cluster
+		change := Change{Origin: current, Target: current}
+		if record.Change != nil {
+			change = *record.Change
+		}
+		old := current.FindNode(name)
+		switch {
+		case old == nil:
+			return nil, fmt.Errorf("node %q is not in the cluster", name)
+		case statuses[old.ID] != nil:
+			return nil, fmt.Errorf("node %s answers; stop it first, or add a node and remove this one", name)
+		case change.Target.GetNode(old.ID) == nil:
+			return nil, fmt.Errorf("node %s is being removed, which does not wait for it; run leasekv node resume", name)
+		}
+		// Only the old ID, restarted even with an empty disk, can complete a quorum that has been lost (rule R6).
+		if err := checkQuorums(current, old.ID, func(id topology.NodeID) bool { return statuses[id] == nil }); err != nil {
+			return nil, fmt.Errorf("%w; %s", err, restartAdvice)
+		}
+		replacement := *old
+		update(&replacement)
+		replacement.ID = max(current.GetNextNodeID(), change.Target.GetNextNodeID())
+		for _, table := range []**topology.Cluster{&record.Cluster, &change.Origin, &change.Target} {
+			if (*table).GetNode(old.ID) == nil {
+				continue
+			}
+			var err error
+			if *table, err = (*table).ReplaceNode(old.ID, replacement); err != nil {
+				return nil, err
+			}
+		}
+		record.Cluster = record.Cluster.StampAfter(current, time.Now())
+		record.endRequests(fmt.Sprintf("was superseded by %q", command), func(state RequestState) bool { return slices.Contains(state.NewNodes, old.ID) })
+		if change.Step != topology.StepRemove { // NewAbort relies on that step's name.
+			change.Step = stepReplace
+		}
+		change.RequiredNodes = append(slices.Clip(change.RequiredNodes), replacement.ID)
+		record.Change = &change
+		return &record, errors.Join(checkAddresses(record.Cluster), checkAddresses(change.Target))
+	}}
+}
+
+// checkQuorums returns an error if a range lacks a majority of voters that are up. If voter is not zero, it checks
+// only the ranges of that node.
+func checkQuorums(cluster *topology.Cluster, voter topology.NodeID, isDown func(topology.NodeID) bool) error {
+	for index := range cluster.RangeCount {
+		voters := cluster.GetVoters(topology.RangeID(index))
+		var downNames []string
+		for _, id := range voters {
+			if isDown(id) {
+				downNames = append(downNames, cluster.GetNode(id).Name)
+			}
+		}
+		if 2*len(downNames) >= len(voters) && (voter == 0 || slices.Contains(voters, voter)) {
+			return fmt.Errorf("range %d has no quorum: %d of its %d voters do not answer (%s)", index, len(downNames), len(voters), strings.Join(downNames, ", "))
+		}
+	}
+	return nil
+}
+
+func checkAddresses(cluster *topology.Cluster) error {
+	owners := make(map[string]string)
+	for _, node := range cluster.Nodes {
+		for _, address := range []string{node.PeerAddress, node.ClientAddress, node.AdminAddress} {
+			if owner, isUsed := owners[address]; isUsed {
+				return fmt.Errorf("nodes %s and %s would both have the address %s", owner, node.Name, address)
+			}
+			owners[address] = node.Name
+		}
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+// Package security creates, loads and reloads the certificates and users of a cluster.
+//
+// They are files in a credentials directory:
+//
+//	ca.crt                  the trusted CA certificates; for every node and client
+//	users.toml              the users, with password hashes; for every node
+//	nodes/NAME.pem          the certificate and key of a node; for that node only
+//	private/ca.pem          the certificate and key of the issuing CA; for the operator only
+//	private/USER.password   a plaintext password; for the operator and that user only
+package security
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage/disk"
+)
+
+// The users that CreateDirectory adds.
+const (
+	AdminUserName       = "admin"
+	MonitorUserName     = "monitor"
+	ApplicationUserName = "app"
+	ReaderUserName      = "edge-reader"
+)
+
+const (
+	publicFileMode       = 0o644
+	privateFileMode      = 0o600
+	privateDirectoryMode = 0o700
+	privateDirectoryName = "private"
+	nodesDirectoryName   = "nodes"
+)
+
+// GetBundlePath returns the path of the trusted CA certificates.
+func GetBundlePath(directory string) string { return filepath.Join(directory, "ca.crt") }
+
+// GetUsersPath returns the path of the users file.
+func GetUsersPath(directory string) string { return filepath.Join(directory, "users.toml") }
+
+// GetNodeCertificatePath returns the path of a node's certificate and key.
+func GetNodeCertificatePath(directory, nodeName string) string {
+	return filepath.Join(directory, nodesDirectoryName, nodeName+".pem")
+}
+
+// GetPasswordPath returns the path of a user's newest plaintext password.
+func GetPasswordPath(directory, userName string) string {
+	return filepath.Join(directory, privateDirectoryName, userName+".password")
+}
+
+func getAuthorityPath(directory string) string {
+	return filepath.Join(directory, privateDirectoryName, "ca.pem")
+}
+
+// CreateDirectory creates a CA, a certificate for each of nodes, and the standard users. It overwrites nothing,
+// and removes what it has created if it fails.
+func CreateDirectory(directory string, nodes []topology.Node) error {
+	paths := []string{
+		GetBundlePath(directory), GetUsersPath(directory),
+		filepath.Join(directory, nodesDirectoryName), filepath.Join(directory, privateDirectoryName),
+	}
+	for _, path := range paths {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s already exists", path)
+		}
+	}
+	err := populateDirectory(directory, nodes)
+	if err != nil {
+		for _, path := range paths {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func populateDirectory(directory string, nodes []topology.Node) error {
+	if err := disk.CreateDirectory(fileSystem, directory, 0o755); err != nil {
+		return err
+	}
+	if err := createAuthority(directory, nil); err != nil {
+		return err
+	}
+	if err := IssueNodeCertificates(directory, nodes, CertificateOptions{}); err != nil {
+		return err
+	}
+	file := &UsersFile{directory: directory}
+	for _, entry := range []UserEntry{
+		{Name: AdminUserName, Role: RoleAdmin},
+		{Name: MonitorUserName, Role: RoleMonitor},
+		{Name: ApplicationUserName, Role: RoleReadWrite},
+		{Name: ReaderUserName, Role: RoleReadOnly},
+	} {
+		if err := file.ApplyChange(UserChange{AddUser, entry}, file.ApplyLocally); err != nil {
+			return err
+		}
+	}
+	return nil
+}

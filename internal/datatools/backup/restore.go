@@ -1,0 +1,248 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/datatools/bulk"
+	"github.com/leasekv/leasekv/internal/datatools/objectstore"
+	"github.com/leasekv/leasekv/internal/datatools/spill"
+	"github.com/leasekv/leasekv/internal/redis/glob"
+)
+
+// RestoreJob makes the matching keys of a cluster what they were at one time. It leaves those that are written after it begins.
+type RestoreJob struct {
+	Cluster Cluster
+	Store   objectstore.Store
+	// ConnectWriter returns a writer that stops when ctx ends.
+	ConnectWriter func(ctx context.Context) (bulk.Submitter, error)
+	// Time is zero for the latest.
+	Time time.Time
+	// Match is a Redis glob pattern. Empty matches all keys.
+	Match string
+	// Without Overwrites, the job fails if a matching key exists.
+	Overwrites bool
+	// IsDryRun reports what the job would change with Overwrites.
+	IsDryRun bool
+	// NodeCount is the number of nodes of a site, each of which needs several files in progress.
+	NodeCount int
+	// Start is nil, or what ReportStart received in the run that this one continues.
+	Start *changestream.Cursor
+	// ReportStart is called when the job has begun: it replaces no write that follows currentTime, which precedes the call.
+	ReportStart func(start *changestream.Cursor, currentTime changestream.Time) error
+	// ReportSource, if not nil, is called before the first write with the backup's cluster ID and the time that the job restores.
+	ReportSource func(clusterID uint64, restoredTime changestream.Time) error
+	// ReportOutcome is called, one at a time, for each key that is skipped or rejected, or that a dry run would change.
+	ReportOutcome func(KeyOutcome) error
+	Progress      Progress
+
+	cancel context.CancelCauseFunc
+	// runStart precedes this run's reads and writes.
+	runStart *changestream.Cursor
+	fence    *writeFence
+	mutex    sync.Mutex
+	report   *RestoreReport
+}
+
+// Run writes nothing until it has verified every file that it needs. It succeeds once each key has an outcome.
+// The report is nil if it failed before the first write.
+func (j *RestoreJob) Run(ctx context.Context) (_ *RestoreReport, err error) {
+	j.Progress.beginStep("reading the cluster's position", 0)
+	start := j.Start
+	if start == nil {
+		if start, err = j.Cluster.GetCurrentCursor(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// Each range of start has its own time, which precedes the writes that it was last to include.
+	if j.runStart, err = j.Cluster.GetCurrentCursor(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.Cluster.CheckReleases(ctx); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), newReleaseRefusal(err))
+	}
+	if err := j.ReportStart(start, j.runStart.GetCompleteTime()); err != nil {
+		return nil, err
+	}
+	if j.fence, err = newWriteFence(start, j.isResumedDryRun()); err != nil {
+		return nil, err
+	}
+	defer j.fence.Close()
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	ctx, j.cancel = context.WithCancelCause(ctx)
+	defer j.cancel(nil)
+	follower.Go(func() {
+		j.cancel(fmt.Errorf("follow the cluster's deletions: %w", j.fence.followDeletions(ctx, j.Cluster, j.Match)))
+	})
+	stopWatching := watchReleases(ctx, j.Cluster, func(err error) { j.cancel(newReleaseRefusal(err)) })
+	err = j.restoreKeys(ctx)
+	stopWatching()
+	return j.report, cmp.Or(context.Cause(ctx), err)
+}
+
+func (j *RestoreJob) restoreKeys(ctx context.Context) error {
+	state, err := openState(ctx, j.Store, j.Time, &j.Progress)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	if j.ReportSource != nil {
+		if err := j.ReportSource(state.catalog.ClusterID, state.point.time); err != nil {
+			return err
+		}
+	}
+	state.expiryTime = max(state.expiryTime, j.fence.start.GetCompleteTime())
+	isMatch := func(key []byte) bool {
+		return (j.Match == "" || glob.Match([]byte(j.Match), key)) && matchesPatterns(state.catalog.KeyPatterns, key)
+	}
+	if err := j.indexLiveKeys(ctx, state, isMatch); err != nil {
+		return err
+	}
+	if err := state.indexRecords(ctx, isMatch); err != nil {
+		return err
+	}
+	plan := restorePlan{state: state}
+	if plan.deletions, err = spill.NewTable(); err != nil {
+		return err
+	}
+	defer plan.deletions.Close()
+	userPatterns := j.Cluster.GetKeyPatterns()
+	if err := state.visitKeys(ctx, func(key []byte, found *keyState) error {
+		if !matchesPatterns(userPatterns, key) {
+			return refusalError{fmt.Errorf("the user has no permission for key %.200q of the backup; pass --match, or another --user", key)}
+		}
+		return plan.addKey(key, found)
+	}); err != nil {
+		return err
+	}
+	requiredCursor := j.fence.start
+	if j.isResumedDryRun() {
+		requiredCursor = j.runStart
+	}
+	if err := j.fence.waitUntilVerified(ctx, requiredCursor); err != nil {
+		return err
+	}
+	return j.applyPlan(ctx, plan)
+}
+
+// matchesPatterns takes an empty list for all keys.
+func matchesPatterns(patterns []string, key []byte) bool {
+	return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Match([]byte(pattern), key) })
+}
+
+// indexLiveKeys needs no consistent cut. Each snapshot has the writes before the start, and the restore skips the later ones.
+func (j *RestoreJob) indexLiveKeys(ctx context.Context, state *stateReader, isMatch func([]byte) bool) error {
+	j.Progress.beginStep("reading the cluster", 0)
+	isRead := make(map[topology.RangeID]bool)
+	err := j.Cluster.Read(ctx, changestream.ReadOptions{Match: j.Match, AcceptsSnapshots: true}, changestream.Consumer{
+		AddRecords: func(rangeID topology.RangeID, records []changestream.Record) error {
+			j.Progress.addRecords(len(records))
+			for _, record := range records {
+				if isRead[rangeID] || !isMatch(record.Key) || state.hasExpired(record) {
+					continue
+				}
+				if !j.Overwrites && !j.IsDryRun {
+					return refusalError{fmt.Errorf("the cluster has a matching key, %.200q; pass --overwrite to replace and delete keys, or --dry-run to list the changes", record.Key)}
+				}
+				if err := state.addRecord(liveAddress, record); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+		EndSnapshot: func(snapshot changestream.Snapshot) error {
+			if isRead[snapshot.Range] = true; len(isRead) == j.Cluster.GetRangeCount() {
+				return errFinished
+			}
+			return nil
+		},
+	})
+	if errors.Is(err, errFinished) {
+		return nil
+	}
+	return err
+}
+
+// restorePlan is the difference between a backup and a cluster: the selected records of state, and deletions.
+type restorePlan struct {
+	state                         *stateReader
+	deletions                     *spill.Table
+	deletionCount, unchangedCount int64
+}
+
+func (p *restorePlan) addKey(key []byte, found *keyState) error {
+	switch {
+	case !found.isInBackup():
+		p.deletionCount++
+		return p.deletions.AddEntry(key, nil)
+	case found.isLive && found.liveDigest == found.digest:
+		p.unchangedCount++
+	default:
+		p.state.selectRecord(found)
+	}
+	return nil
+}
+
+func (j *RestoreJob) applyPlan(ctx context.Context, plan restorePlan) (err error) {
+	var writer bulk.Submitter
+	if !j.IsDryRun {
+		if writer, err = j.ConnectWriter(ctx); err != nil {
+			return err
+		}
+		defer writer.Close()
+	}
+	j.report = &RestoreReport{Time: plan.state.point.time.ConvertToTime(), IsDryRun: j.IsDryRun, Unchanged: plan.unchangedCount}
+	j.Progress.beginStep("restoring", plan.state.selectedCount+plan.deletionCount)
+	if err := plan.state.visitSelectedRecords(ctx, max(transferCount, 2*j.NodeCount), func(record changestream.Record, isLive bool) error {
+		if isLive {
+			return j.submitRecord(writer, record, ActionReplace)
+		}
+		return j.submitRecord(writer, record, ActionCreate)
+	}); err != nil {
+		return err
+	}
+	if err := plan.deletions.VisitPartitions(func(key, _ []byte) error {
+		return j.submitRecord(writer, changestream.Record{Key: key}, ActionDelete)
+	}, ctx.Err); err != nil || j.IsDryRun {
+		return err
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	return j.checkEpochs(ctx)
+}
+
+// checkEpochs fails if a forced recovery may have discarded what this run has read or written. The fence cannot show
+// that, because it may be behind those writes.
+func (j *RestoreJob) checkEpochs(ctx context.Context) error {
+	end, err := j.Cluster.GetCurrentCursor(ctx)
+	if err != nil {
+		return err
+	}
+	return end.CheckEpochs(j.runStart)
+}
+
+func (j *RestoreJob) submitRecord(writer bulk.Submitter, record changestream.Record, action Action) error {
+	record.Key, record.Value = bytes.Clone(record.Key), bytes.Clone(record.Value)
+	operation := &restoreOperation{job: j, record: record, action: action}
+	switch {
+	case j.isResumedDryRun():
+		return operation.predictOutcome()
+	case j.IsDryRun: // The real run will have a later start, so this one's fence does not apply.
+		j.addOutcome(KeyOutcome{Action: action, Record: record})
+	case operation.prepareAttempt():
+		return writer.Submit(record, operation)
+	}
+	return nil
+}
+
+func (j *RestoreJob) isResumedDryRun() bool { return j.IsDryRun && j.Start != nil }

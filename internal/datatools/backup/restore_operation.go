@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"strconv"
+
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/respclient"
+)
+
+const writtenCause = "written after the restore began"
+
+// restoreOperation implements bulk.Operation.
+type restoreOperation struct {
+	job    *RestoreJob
+	record changestream.Record
+	action Action
+	fenceIndexes
+}
+
+// prepareAttempt returns false if the operation has ended instead.
+func (o *restoreOperation) prepareAttempt() bool {
+	indexes, isDeleted, err := o.job.fence.checkKey(o.record.Key)
+	if o.fenceIndexes = indexes; err != nil {
+		o.job.cancel(err)
+	} else if isDeleted {
+		o.job.addOutcome(KeyOutcome{ActionSkip, o.record, "deleted after the restore began"})
+	}
+	return err == nil && !isDeleted
+}
+
+// predictOutcome ends the operation without a write. The fence must follow all writes.
+func (o *restoreOperation) predictOutcome() error {
+	if !o.prepareAttempt() {
+		return nil
+	}
+	isWritten, err := o.job.fence.writtenKeys.HasKey(o.record.Key)
+	if isWritten {
+		o.job.addOutcome(KeyOutcome{ActionSkip, o.record, writtenCause})
+	} else if err == nil {
+		o.job.addOutcome(KeyOutcome{Action: o.action, Record: o.record})
+	}
+	return err
+}
+
+func (o *restoreOperation) AppendCommand(buffer []byte, _ bool) []byte {
+	argumentCount := 5
+	if o.record.Exists {
+		argumentCount++
+	}
+	buffer = respclient.AppendBulk(respclient.AppendHeader(buffer, respclient.Array, argumentCount), "SETIFUNCHANGED")
+	buffer = respclient.AppendBulk(buffer, o.record.Key)
+	for _, number := range []uint64{o.existingIndex, o.absentIndex, uint64(o.record.ExpiresAt)} {
+		buffer = respclient.AppendBulk(buffer, strconv.FormatUint(number, 10))
+	}
+	if o.record.Exists {
+		buffer = respclient.AppendBulk(buffer, o.record.Value)
+	}
+	return buffer
+}
+
+func (o *restoreOperation) HandleReply(reply *respclient.Reply, _ bool) (isFinished bool) {
+	switch {
+	case reply.Kind != respclient.Integer:
+		o.job.addOutcome(KeyOutcome{ActionReject, o.record, string(reply.Data)})
+	case reply.Integer == command.UnchangedMaybeDeleted:
+		return !o.prepareAttempt()
+	case reply.Integer == command.UnchangedOverwritten:
+		o.job.addOutcome(KeyOutcome{ActionSkip, o.record, writtenCause})
+	default:
+		o.job.addOutcome(KeyOutcome{Action: o.action, Record: o.record})
+	}
+	return true
+}

@@ -1,0 +1,34 @@
+package bulk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/changestream"
+	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+// repeatedOperation is repeated until finishTime, like a restore's write whose fence still reads a backlog.
+type repeatedOperation struct {
+	testOperation
+	finishTime time.Time
+}
+
+func (o *repeatedOperation) HandleReply(*respclient.Reply, bool) bool {
+	return time.Now().After(o.finishTime)
+}
+
+func TestOperationThatTheClusterAnswersDoesNotTimeOut(t *testing.T) {
+	options, _ := startFakeSites(t, func(_, _, _ string) string { return "+OK\r\n" })
+	options.UnavailableTimeout = 2 * time.Second
+	writer, err := Connect(t.Context(), options, 0)
+	require.NoError(t, err)
+	defer writer.Close()
+	operation := &repeatedOperation{testOperation{key: "k"}, time.Now().Add(15 * options.UnavailableTimeout)}
+	require.NoError(t, writer.Submit(changestream.Record{Key: []byte(operation.key)}, operation))
+	assert.NoError(knownissue.ExpectFailure(t, "backlog-counts-toward-timeout"), writer.Flush())
+}

@@ -1,0 +1,101 @@
+package jsonlines
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/leasekv/leasekv/internal/changestream"
+)
+
+var memberNames = []string{"key", "key_base64", "value", "value_base64", "expires_at"}
+
+// ParseRecord parses one line, which must describe an existing key. It ignores unknown members. The result does not alias line.
+func ParseRecord(line []byte) (changestream.Record, error) {
+	record, _, err := ParseObject(line)
+	return record, err
+}
+
+// ParseObject is ParseRecord with the sorted names of the unknown members. Names are case-insensitive.
+func ParseObject(line []byte) (record changestream.Record, unknownNames []string, err error) {
+	if !utf8.Valid(line) { // The JSON decoder would replace the invalid bytes.
+		return record, nil, errors.New("the text is not UTF-8; put other bytes in key_base64 or value_base64")
+	}
+	if !bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) {
+		return record, nil, errors.New("the line is not a JSON object")
+	}
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(line, &members); err != nil {
+		return record, nil, fmt.Errorf("invalid JSON: %w", err)
+	}
+	fields := map[string]json.RawMessage{}
+	for name, content := range members {
+		if lowerName := strings.ToLower(name); !slices.Contains(memberNames, lowerName) {
+			unknownNames = append(unknownNames, name)
+		} else if fields[lowerName] != nil {
+			return record, nil, fmt.Errorf("the record has two members named %s", lowerName)
+		} else {
+			fields[lowerName] = content
+		}
+	}
+	slices.Sort(unknownNames)
+	record, err = parseFields(fields)
+	return record, unknownNames, err
+}
+
+func parseFields(fields map[string]json.RawMessage) (record changestream.Record, err error) {
+	if record.Key, err = parseBytesField("key", fields["key"], fields["key_base64"]); err != nil {
+		return record, err
+	}
+	if record.Value, err = parseBytesField("value", fields["value"], fields["value_base64"]); err != nil {
+		return record, err
+	}
+	record.Exists = true
+	if !isAbsent(fields["expires_at"]) {
+		record.ExpiresAt, err = ParseExpiry(string(getText(fields["expires_at"])))
+	}
+	return record, err
+}
+
+func isAbsent(field json.RawMessage) bool { return field == nil || string(field) == "null" }
+
+// getText returns the content of a valid JSON string, and the source text of any other value, so a number keeps its digits.
+func getText(field json.RawMessage) []byte {
+	switch {
+	case field[0] != '"':
+		return field
+	case !bytes.ContainsRune(field, '\\'):
+		return field[1 : len(field)-1]
+	}
+	var text string
+	_ = json.Unmarshal(field, &text) // The whole line was validated.
+	return []byte(text)
+}
+
+func countReplacementCharacters(text []byte) int {
+	count := bytes.Count(text, []byte("\ufffd"))
+	if bytes.Contains(text, []byte(`\u`)) {
+		count += bytes.Count(bytes.ToLower(text), []byte(`\ufffd`))
+	}
+	return count
+}
+
+func parseBytesField(name string, plain, encoded json.RawMessage) (content []byte, err error) {
+	switch {
+	case isAbsent(plain) && isAbsent(encoded):
+		return nil, fmt.Errorf("%s is missing or null", name)
+	case isAbsent(encoded):
+		if content = getText(plain); countReplacementCharacters(content) > countReplacementCharacters(plain) {
+			return nil, fmt.Errorf("%[1]s has an unpaired surrogate; put bytes that are not UTF-8 in %[1]s_base64", name)
+		}
+	case !isAbsent(plain):
+		return nil, fmt.Errorf("the record has both %[1]s and %[1]s_base64", name)
+	case encoded[0] != '"' || json.Unmarshal(encoded, &content) != nil:
+		return nil, fmt.Errorf("%s_base64 is not a string in standard Base64", name)
+	}
+	return content, nil
+}

@@ -1,0 +1,135 @@
+package workload
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasekv/leasekv/internal/dev/history"
+)
+
+const (
+	probeSpacing     = 100 * time.Millisecond // Between the probes of the whole cluster.
+	probeKeyCount    = 16                     // Per site, so that the probes cover several ranges.
+	probeGracePeriod = 2 * time.Second
+	probeVersion     = 1
+)
+
+// probeMessage tells the reader which value was just acknowledged. The reply is one history.Outcome.
+type probeMessage struct {
+	Version uint64
+	RunID   uint64
+	Key     keyID
+	Value   uint64
+}
+
+// startProbes starts the freeze probe of each site. With shares, the process of a site's first node runs it.
+func (g *generator) startProbes(ctx context.Context, group *errgroup.Group) error {
+	if share := g.options.Share; share != nil {
+		if g.options.Sites[g.shareSiteIndex].Nodes[0].Name != share.NodeName {
+			return nil
+		}
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", g.options.Sites[g.shareSiteIndex].ProbeAddress)
+		if err != nil {
+			return fmt.Errorf("listen for the freeze probe: %w", err)
+		}
+		// The listener outlives this process's probes, because those of other processes may end later.
+		ctx, cancel := context.WithCancel(ctx)
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+		group.Go(func() error {
+			g.serveProbes(listener)
+			return nil
+		})
+		group.Go(func() error {
+			defer cancel()
+			g.sleepUntil(ctx, g.startTime+g.options.Duration+probeGracePeriod)
+			return nil
+		})
+	}
+	for siteIndex, site := range g.sites {
+		if site != nil {
+			group.Go(func() error {
+				g.runProbe(ctx, siteIndex)
+				return nil
+			})
+		}
+	}
+	return nil
+}
+
+// runProbe writes a freeze flag, and has it read at the farthest site as soon as it is acknowledged. Each key has one
+// sequential writer, so the read must return exactly that value, and no clock is involved.
+func (g *generator) runProbe(ctx context.Context, siteIndex int) {
+	firstCard := firstProbeCard + cardID(siteIndex)<<24
+	nextTime := g.startTime + probeSpacing*time.Duration(siteIndex)
+	statistics := &g.statistics[siteIndex]
+	for sequence := 0; nextTime < g.startTime+g.options.Duration && g.sleepUntil(ctx, nextTime); sequence++ {
+		key, writeTime := (firstCard + cardID(sequence%probeKeyCount)).getKey(freezeField), g.getTime()
+		write := g.executeRequest(request{command: setCommand, siteIndex: siteIndex, key: key})
+		readTime := g.getTime()
+		switch write.outcome {
+		case history.Succeeded:
+			readerIndex := g.options.findSite(g.options.Sites[siteIndex].FarthestSite)
+			if readerIndex < 0 {
+				readerIndex = (siteIndex + 1 + sequence) % len(g.sites)
+			}
+			outcome := g.requestProbeRead(ctx, readerIndex, probeMessage{probeVersion, g.runID, key, write.value})
+			statistics.addLatency(probeReadLatency, g.getTime()-readTime, outcome == history.Succeeded)
+			if outcome != history.Succeeded {
+				firstCard += probeKeyCount // The read may still be running, and must not see the next write.
+			}
+		case history.Indeterminate:
+			firstCard += probeKeyCount // The write may still take effect, after the next one.
+		}
+		statistics.addLatency(probeWriteLatency, readTime-writeTime, write.outcome == history.Succeeded)
+		nextTime = max(nextTime+probeSpacing*time.Duration(len(g.sites)), g.getTime())
+	}
+}
+
+func (g *generator) readProbe(siteIndex int, message probeMessage) history.Outcome {
+	read := g.executeRequest(request{command: getCommand, siteIndex: siteIndex, key: message.Key})
+	if read.outcome == history.Succeeded && read.value != message.Value {
+		g.addViolation(siteIndex, message.Key,
+			fmt.Errorf("stale read: the freeze probe read %#x after %#x was acknowledged", read.value, message.Value))
+	}
+	return read.outcome
+}
+
+func (g *generator) requestProbeRead(ctx context.Context, siteIndex int, message probeMessage) history.Outcome {
+	if g.sites[siteIndex] != nil {
+		return g.readProbe(siteIndex, message)
+	}
+	dialer := net.Dialer{Timeout: g.options.RequestTimeout}
+	socket, err := dialer.DialContext(ctx, "tcp", g.options.Sites[siteIndex].ProbeAddress)
+	if err != nil {
+		return history.Refused
+	}
+	defer socket.Close()
+	var outcome history.Outcome
+	if socket.SetDeadline(time.Now().Add(g.options.RequestTimeout)) != nil ||
+		binary.Write(socket, binary.LittleEndian, message) != nil || binary.Read(socket, binary.LittleEndian, &outcome) != nil {
+		return history.Indeterminate
+	}
+	return outcome
+}
+
+func (g *generator) serveProbes(listener net.Listener) {
+	var handlers errgroup.Group
+	handlers.SetLimit(4 * len(g.sites))
+	for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+		handlers.Go(func() error {
+			defer socket.Close()
+			var message probeMessage
+			if socket.SetDeadline(time.Now().Add(g.options.RequestTimeout)) != nil ||
+				binary.Read(socket, binary.LittleEndian, &message) != nil || message.Version != probeVersion || message.RunID != g.runID {
+				return nil
+			}
+			return binary.Write(socket, binary.LittleEndian, g.readProbe(g.shareSiteIndex, message))
+		})
+	}
+	_ = handlers.Wait() // The writer counts a probe without a reply as failed.
+}

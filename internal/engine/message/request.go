@@ -1,0 +1,190 @@
+package message
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+)
+
+// Deadline is the time from which no leader accepts a write (rule R5). It is in the receiver's clock, so a delay of
+// the message does not move it. The zero value sets none. Wire versions before 8 ignore it.
+type Deadline struct {
+	// The deadline is Duration after Process sent the LeaseReply whose SentAt is ReferenceAt. For any other process it has passed.
+	ReferenceAt clock.Instant
+	Duration    time.Duration
+	Process     rangelog.ProcessID
+}
+
+const maxDeadlineSize = 3 * binary.MaxVarintLen64
+
+func (m Deadline) appendTo(buffer []byte) []byte {
+	if m.ReferenceAt == 0 {
+		return buffer
+	}
+	return wire.AppendUvarints(buffer, field.EncodeInstant(m.ReferenceAt), field.EncodeDuration(m.Duration), uint64(m.Process))
+}
+
+func readDeadline(r *wire.Reader) (decoded Deadline) {
+	if r.HasMore() {
+		decoded.ReferenceAt = field.ReadInstant(r)
+	}
+	if decoded.ReferenceAt != 0 {
+		decoded.Duration, decoded.Process = field.ReadDuration(r), rangelog.ProcessID(r.ReadUvarint())
+	}
+	return decoded
+}
+
+// finishWithTrailer is finishWithBytes for a byte string that encoded fields follow.
+func finishWithTrailer(buffer []byte, bodyOffset int, data, trailer []byte) []byte {
+	buffer = finishRecord(binary.AppendUvarint(buffer, uint64(len(data))), bodyOffset, len(data)+len(trailer))
+	return append(append(buffer, data...), trailer...)
+}
+
+// Proposal is a client write on its way from its origin into the log (rule R5).
+type Proposal struct {
+	rangelog.RequestID
+	OriginNode topology.NodeID
+	// Previous is the origin's preceding request in this range that is not in its committed log, or zero.
+	Previous uint64
+	// AfterIndex is the end of the origin's committed log, which does not contain the request.
+	AfterIndex uint64
+	// IsResent is set if another copy may exist. A refusal of such a request would prove nothing.
+	IsResent bool
+	// Priority is a command.Priority. Wire version 6 knows only 0 and 1.
+	Priority   uint64
+	RelayCount uint64
+	// Age estimates the time from the client's send until the receipt of this record.
+	Age      time.Duration
+	Payload  []byte
+	Deadline Deadline
+}
+
+// AppendTo implements Record.
+func (m *Proposal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ProposalKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.OriginNode), m.Previous, m.AfterIndex,
+		wire.EncodeBool(m.IsResent), uint64(m.Priority), m.RelayCount, field.EncodeDuration(m.Age))
+	var scratch [maxDeadlineSize]byte
+	return finishWithTrailer(buffer, offset, m.Payload, m.Deadline.appendTo(scratch[:0]))
+}
+
+// ReadProposal decodes the current record.
+func (d *Decoder) ReadProposal() Proposal {
+	r := &d.body
+	return Proposal{
+		RequestID: d.ReadRequestID(), OriginNode: field.ReadNodeID(r), Previous: r.ReadUvarint(), AfterIndex: r.ReadUvarint(),
+		IsResent: r.ReadBool(), Priority: r.ReadUvarint(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
+		Deadline: readDeadline(r),
+	}
+}
+
+// Refusal says that the leader will not append the proposal with this ID.
+type Refusal rangelog.RequestID
+
+// AppendTo implements Record.
+func (m Refusal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	return appendRecord(buffer, RefusalKind, rangeID, uint64(m.Origin), m.Sequence)
+}
+
+// ReadRequestID decodes a Refusal or a ForwardAdmission.
+func (d *Decoder) ReadRequestID() rangelog.RequestID {
+	return rangelog.RequestID{Origin: rangelog.ProcessID(d.ReadNumber()), Sequence: d.ReadNumber()}
+}
+
+// Hop is how far a command has travelled. A command from another site is not forwarded again.
+type Hop uint8
+
+// The hops of a command.
+const (
+	FromClient Hop = iota
+	FromSite
+	FromRemoteSite
+)
+
+// Forward asks another holder to execute a command.
+type Forward struct {
+	rangelog.RequestID
+	Hop     Hop
+	Timeout time.Duration
+	// OldestPredecessor is the sequence from which the receiver must have had the sender's forwards, to keep their order.
+	OldestPredecessor uint64
+	Payload           []byte
+	Priority          uint64 // As in Proposal. Wire version 6 omits it.
+	Deadline          Deadline
+}
+
+// AppendTo implements Record.
+func (m Forward) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ForwardKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Hop), field.EncodeDuration(m.Timeout), m.OldestPredecessor)
+	var scratch [binary.MaxVarintLen64 + maxDeadlineSize]byte
+	return finishWithTrailer(buffer, offset, m.Payload, m.Deadline.appendTo(binary.AppendUvarint(scratch[:0], m.Priority)))
+}
+
+// ReadForward decodes the current record.
+func (d *Decoder) ReadForward() Forward {
+	r := &d.body
+	decoded := Forward{d.ReadRequestID(), field.ReadEnum(r, FromRemoteSite+1), field.ReadDuration(r), r.ReadUvarint(), r.ReadBytes(), 0, Deadline{}}
+	if r.HasMore() {
+		decoded.Priority, decoded.Deadline = r.ReadUvarint(), readDeadline(r)
+	}
+	return decoded
+}
+
+// ForwardRenewal gives the Forward with this ID a later deadline.
+type ForwardRenewal struct {
+	rangelog.RequestID
+	Deadline Deadline
+}
+
+// AppendTo implements Record.
+func (m ForwardRenewal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ForwardRenewalKind, rangeID, uint64(m.Origin), m.Sequence)
+	return finishRecord(m.Deadline.appendTo(buffer), offset, 0)
+}
+
+// ReadForwardRenewal decodes the current record.
+func (d *Decoder) ReadForwardRenewal() ForwardRenewal {
+	return ForwardRenewal{d.ReadRequestID(), readDeadline(&d.body)}
+}
+
+// ForwardAdmission says that the Forward with this ID no longer waits for admission at its receiver.
+type ForwardAdmission rangelog.RequestID
+
+// AppendTo implements Record.
+func (m ForwardAdmission) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	return appendRecord(buffer, ForwardAdmissionKind, rangeID, uint64(m.Origin), m.Sequence)
+}
+
+// Outcome says how a command ended.
+type Outcome uint8
+
+// The outcomes of a command.
+const (
+	AnsweredLocally Outcome = iota
+	AnsweredInSite
+	AnsweredRemotely
+	Refused   // It had no effect and never will.
+	Uncertain // It may take effect.
+)
+
+// ForwardReply answers a Forward.
+type ForwardReply struct {
+	rangelog.RequestID
+	Outcome Outcome
+	Reply   []byte
+}
+
+// AppendTo implements Record.
+func (m ForwardReply) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
+	buffer, offset := beginRecord(buffer, ForwardReplyKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.Outcome))
+	return finishWithBytes(buffer, offset, m.Reply)
+}
+
+// ReadForwardReply decodes the current record.
+func (d *Decoder) ReadForwardReply() ForwardReply {
+	return ForwardReply{d.ReadRequestID(), field.ReadEnum(&d.body, Uncertain+1), d.body.ReadBytes()}
+}

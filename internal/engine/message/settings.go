@@ -1,0 +1,69 @@
+package message
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/core/field"
+)
+
+// The records of the lease channel that confirm settings. A node of wire version 7 skips them.
+const (
+	SettingsChunkKind Kind = iota + 48
+	ConfirmationAgeKind
+	// UnverifiedSettingsKind has no body. It is in each LeaseReply of a node that may have lost a change of the settings.
+	UnverifiedSettingsKind
+)
+
+// SettingsTimestamp is in a message of a lease stream if the sender's settings have changed since its last one.
+type SettingsTimestamp uint64
+
+// AppendTo appends the record.
+func (m SettingsTimestamp) AppendTo(buffer []byte) []byte {
+	return appendRecord(buffer, SettingsTimestampKind, 0, uint64(m))
+}
+
+// ReadSettingsTimestamp decodes the current record.
+func (d *Decoder) ReadSettingsTimestamp() SettingsTimestamp {
+	return SettingsTimestamp(d.body.ReadUvarint())
+}
+
+// Settings is the encoded form of the cluster-wide settings.
+type Settings []byte
+
+// AppendTo appends the record.
+func (m Settings) AppendTo(buffer []byte) []byte {
+	buffer, offset := beginRecord(buffer, SettingsKind, 0)
+	return finishWithBytes(buffer, offset, m)
+}
+
+// ReadSettings decodes the current record.
+func (d *Decoder) ReadSettings() Settings { return d.body.ReadBytes() }
+
+// SettingsChunk is a part of Settings on a lease stream.
+type SettingsChunk struct {
+	IsFirst, IsLast bool
+	Data            []byte
+}
+
+// AppendTo appends the record.
+func (m SettingsChunk) AppendTo(buffer []byte) []byte {
+	buffer, offset := beginRecord(buffer, SettingsChunkKind, 0, wire.EncodeBool(m.IsFirst), wire.EncodeBool(m.IsLast))
+	return finishWithBytes(buffer, offset, m.Data)
+}
+
+// ReadSettingsChunk decodes the current record.
+func (d *Decoder) ReadSettingsChunk() SettingsChunk {
+	return SettingsChunk{IsFirst: d.body.ReadBool(), IsLast: d.body.ReadBool(), Data: d.body.ReadBytes()}
+}
+
+// ConfirmationAge is the time since a majority of voters confirmed the settings of the sender of a LeaseReply.
+type ConfirmationAge time.Duration
+
+// AppendTo appends the record. It rounds up, so that two nodes cannot renew each other's confirmation.
+func (m ConfirmationAge) AppendTo(buffer []byte) []byte {
+	return appendRecord(buffer, ConfirmationAgeKind, 0, field.EncodeDuration(time.Duration(m)+time.Millisecond))
+}
+
+// ReadConfirmationAge decodes the current record.
+func (d *Decoder) ReadConfirmationAge() time.Duration { return field.ReadDuration(&d.body) }

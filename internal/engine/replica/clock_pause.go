@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/engine/message"
+)
+
+// pauseState records the intervals that the elapsed clock has not measured correctly.
+type pauseState struct {
+	// pauseDetectedAt is when a voter last revealed a pause that the machine did not report. It counts as a resume.
+	pauseDetectedAt clock.Instant
+	// suspendedTime is the part of the elapsed time that reported suspends may have inflated.
+	suspendedTime time.Duration
+}
+
+// getRunningTime returns an elapsed time that never advances too fast, which holders can compare with their own.
+func (e *Engine) getRunningTime() clock.Instant { return e.now.Add(-e.suspendedTime) }
+
+// recordResume is called with each reading before it replaces e.reading.
+func (e *Engine) recordResume(next *clock.Reading) {
+	if e.now != 0 && next.ResumedAt > e.reading.ResumedAt {
+		e.suspendedTime += next.ResumedAt.Sub(e.now)
+		e.counters.ClockPauseCount++
+	}
+	next.ResumedAt = max(next.ResumedAt, e.pauseDetectedAt)
+}
+
+// detectPause ends every lease and discards the witness if reply proves that this node's clocks have stood still.
+// The elapsed time does not jump, so no other node concludes the same from this node's replies.
+func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
+	if p == e.self || !p.holderStream.pauseDetector.CheckReply(&e.reading, reply.EchoAt, reply.SentAt) {
+		return
+	}
+	e.pauseDetectedAt, e.reading.ResumedAt = e.now, e.now
+	for _, voter := range e.peerList {
+		e.holder.DiscardGrants(&voter.ReplyTimes, e.now)
+	}
+	e.updateWitness()
+	e.counters.ClockPauseCount++
+	e.logger.Warn("a voter's elapsed time has advanced further than this node's: the machine was paused with its clocks, "+
+		"and reads since then may have been stale", "voter", e.getNodeName(p.id))
+}

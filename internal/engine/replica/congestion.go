@@ -1,0 +1,273 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+)
+
+const (
+	maxBatchingLevel = 3
+	// slowHolderShare of the holders may be congested for reasons of their own, such as a busy host.
+	slowHolderShare = 0.15
+	// ownLoadUtilization is the utilization above which a node's own work explains its congestion.
+	ownLoadUtilization = 0.5
+)
+
+// congestionState is the backpressure on writes.
+type congestionState struct {
+	load                                policy.Load
+	lastOverloadAt, lastUncongestedAt   clock.Instant
+	batchingLevel                       uint8 // Each level adds half of the normal flush interval.
+	batchingChangedAt                   clock.Instant
+	saturatedShare                      float64     // Of the last second or so.
+	appendedCost                        policy.Cost // Of all commands that have entered the Raft logs.
+	originWindow                        policy.Cost // The writes that each origin may have in progress here.
+	isCongested                         bool        // This node, as it reports to the voters.
+	isUplinkFull                        bool
+	lastUnqueuedAt, nextCongestionLogAt clock.Instant
+	congestion                          policy.Congestion // The nodes that this node's proposals load.
+	transitDelay                        time.Duration     // Of those proposals, at many holders.
+}
+
+// RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
+func (e *Engine) RecordLoad(sample policy.LoadSample) { e.load.AddSample(sample) }
+
+// getUtilizationPercent counts a full uplink or disk as a full CPU.
+func (e *Engine) getUtilizationPercent() uint64 {
+	if e.isCongested && (e.isUplinkFull || e.hasDiskQueue()) {
+		return 100
+	}
+	return uint64(100 * e.load.Last.Utilization)
+}
+
+// holderLoad is what a voter knows of a holder's load.
+type holderLoad struct {
+	utilization       float64
+	transitDelay      time.Duration // Of this voter's proposals.
+	lastUnsaturatedAt clock.Instant // When the holder last kept up with its own work and with those proposals.
+}
+
+func (e *Engine) buildLoadReport(voter *peer) message.LoadReport {
+	return message.LoadReport{UtilizationPercent: e.getUtilizationPercent(), TransitDelay: e.getTransitDelay(voter)}
+}
+
+func (e *Engine) receiveLoadReport(s *voterStream, report message.LoadReport) {
+	s.utilization, s.transitDelay = float64(report.UtilizationPercent)/100, report.TransitDelay
+}
+
+// getMaxTransitDelay returns the queueing delay that no batching explains.
+func (e *Engine) getMaxTransitDelay() time.Duration { return e.timing.GetRenewalInterval() }
+
+// getSurgeMargin returns the addition to the lead that hides from reads the queues with which the rate finds its limit.
+func (e *Engine) getSurgeMargin() time.Duration {
+	if !e.admission.IsSurging(e.now) || e.isFailoverRecent() {
+		return 0
+	}
+	return e.maxHolderRoundTrip
+}
+
+// congestionCounts counts the nodes of one role by what they last reported.
+type congestionCounts struct {
+	count, congestedCount int
+	utilizationSum        float64
+}
+
+func (c *congestionCounts) addNode(s *voterStream) {
+	c.count++
+	c.utilizationSum += s.utilization
+	if s.isCongested {
+		c.congestedCount++
+	}
+}
+
+func (c *congestionCounts) getMeanUtilization() float64 {
+	return c.utilizationSum / float64(max(c.count, 1))
+}
+
+// loadSummary describes the nodes that this node's proposals load.
+type loadSummary struct {
+	holders, voters congestionCounts
+	// hasOverloadedNode omits the nodes that are catching up, which must not slow the others.
+	hasOverloadedNode   bool
+	demands             []policy.Cost
+	queueingLeaderCount int
+	lateVoterCount      int
+	backlogCount        int             // Holders whose feed waits for its window.
+	transitDelays       []time.Duration // Of the holders with grants, in ascending order.
+}
+
+func (e *Engine) summarizeLoad() (load loadSummary) {
+	overloadTimeout := e.timing.Period / 8
+	if e.admission.IsSurging(e.now) { // The surge is then a likelier cause than a stall.
+		overloadTimeout = e.timing.GetRenewalInterval()
+	}
+	for _, p := range e.peerList {
+		s := p.voterStream
+		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
+			continue
+		}
+		if (!s.isCongested || s.utilization <= ownLoadUtilization) && s.transitDelay <= e.getMaxTransitDelay()*3/2 {
+			s.lastUnsaturatedAt = e.now
+		}
+		load.holders.addNode(s)
+		if p.linkCount > 0 {
+			load.voters.addNode(s)
+			if p != e.self && p.hasQueuedWrites {
+				load.queueingLeaderCount++
+			}
+			if p != e.self && p.queueDelay > e.timing.GetRenewalInterval() {
+				load.lateVoterCount++
+			}
+		}
+		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
+			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > overloadTimeout
+			load.transitDelays = append(load.transitDelays, s.transitDelay)
+		}
+		if s.demand > 0 {
+			load.demands = append(load.demands, s.demand)
+		}
+		if len(s.heldFeeds) > 0 {
+			load.backlogCount++
+		}
+	}
+	slices.Sort(load.transitDelays)
+	return load
+}
+
+// getSlowHolderCount returns how many holders may be congested for reasons of their own.
+func (load *loadSummary) getSlowHolderCount() int {
+	return max(int(slowHolderShare*float64(load.holders.count)), 2)
+}
+
+// getCommonTransitDelay returns the longest delay that more than the slow holders have.
+func (load *loadSummary) getCommonTransitDelay() time.Duration {
+	if index := len(load.transitDelays) - 1 - load.getSlowHolderCount(); index >= 0 {
+		return load.transitDelays[index]
+	}
+	return 0
+}
+
+func (e *Engine) getTransitCongestion() policy.Congestion {
+	switch limit := e.getMaxTransitDelay(); {
+	case e.transitDelay > 5*limit:
+		return policy.GeneralCongestion
+	case e.transitDelay > limit:
+		return policy.PartialCongestion
+	default:
+		return policy.NoCongestion
+	}
+}
+
+func (load *loadSummary) getCongestion() policy.Congestion {
+	switch {
+	case 2*load.voters.congestedCount > load.voters.count, load.holders.congestedCount > load.getSlowHolderCount():
+		return policy.GeneralCongestion
+	case load.hasOverloadedNode:
+		return policy.PartialCongestion
+	default:
+		return policy.NoCongestion
+	}
+}
+
+// isUplinkFull reports whether most followers wait for their windows, or the replies of every other voter are late.
+func (load *loadSummary) isUplinkFull(followerCount int) bool {
+	return load.backlogCount > 1 && 2*load.backlogCount > followerCount ||
+		followerCount > 1 && load.lateVoterCount > 1 && load.lateVoterCount >= load.voters.count-1
+}
+
+func (e *Engine) hasDiskQueue() bool {
+	return e.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout()
+}
+
+// findQueue returns the resource for which work queues at this node, or the empty string.
+func (e *Engine) findQueue() string {
+	switch {
+	case e.load.IsSaturated():
+		return "CPU"
+	case e.hasDiskQueue():
+		return "disk"
+	case e.isUplinkFull:
+		return "network"
+	case e.isLagging || e.feedLag > e.timing.GetSilenceTimeout():
+		return "feed"
+	default:
+		return ""
+	}
+}
+
+// updateOwnCongestion counts only a standing queue. One that a burst or a pause of this node has left drains by itself.
+func (e *Engine) updateOwnCongestion(isUplinkFull bool) {
+	e.isUplinkFull = isUplinkFull
+	resource, wasCongested := e.findQueue(), e.isCongested
+	if resource == "" {
+		e.lastUnqueuedAt = e.now
+	}
+	e.isCongested = e.now.Sub(e.lastUnqueuedAt) > e.timing.GetSilenceTimeout()
+	if e.isCongested && !wasCongested && e.now >= e.nextCongestionLogAt {
+		e.nextCongestionLogAt = e.now.Add(e.timing.Period)
+		e.logger.Info("work is queueing", "resource", resource, "engine_delay", e.load.Last.QueueDelay, "feed_lag", e.feedLag, "utilization_percent", e.getUtilizationPercent())
+	}
+}
+
+func (e *Engine) updateCongestion() {
+	load := e.summarizeLoad()
+	e.updateOwnCongestion(load.isUplinkFull(e.followerCount))
+	e.congestion, e.transitDelay = load.getCongestion(), load.getCommonTransitDelay()
+	// The elections after a failure congest the voters briefly, and must not slow themselves down.
+	if e.congestion != policy.GeneralCongestion {
+		e.lastUncongestedAt = e.now
+	} else if e.now.Sub(e.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
+		e.lastOverloadAt = e.now
+	}
+	e.admission.Update(e.now, policy.Feedback{
+		Congestion: e.congestion, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
+		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.appendedCost,
+		RangeShare:  float64(e.leaderCount) / float64(max(e.self.linkCount, e.leaderCount, 1)),
+		CommitDelay: e.maxRoundTrip + 2*e.lastLogWriteDuration,
+		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+	})
+	e.originWindow = e.admission.GetWindow(load.demands)
+	e.updateFlushInterval()
+}
+
+// isOverloadRecent reports whether most voters, or many holders, were congested within the last period.
+func (e *Engine) isOverloadRecent() bool {
+	return e.lastOverloadAt != 0 && e.now.Sub(e.lastOverloadAt) < e.timing.Period
+}
+
+// updateFlushInterval keeps the delay of batching small against the round trips. A voter's cost is mostly per
+// message, so while it is short of CPU it batches for longer, and its holders follow.
+func (e *Engine) updateFlushInterval() {
+	interval := min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
+	e.saturatedShare += (float64(wire.EncodeBool(e.load.IsSaturated())) - e.saturatedShare) / 16
+	switch {
+	case e.now.Sub(e.batchingChangedAt) < e.timing.Period:
+	case e.saturatedShare > 0.5 && e.batchingLevel < maxBatchingLevel && e.leaderCount+e.followerCount > 0:
+		e.batchingLevel, e.batchingChangedAt = e.batchingLevel+1, e.now
+	case e.saturatedShare < 0.02 && e.batchingLevel > 0:
+		e.batchingLevel, e.batchingChangedAt = e.batchingLevel-1, e.now
+	}
+	level := e.batchingLevel
+	for _, p := range e.peerList {
+		if p.linkCount > 0 && p.isLive {
+			level = max(level, p.batchingLevel)
+		}
+	}
+	e.flushInterval = interval + interval*time.Duration(level)/2
+}
+
+// isOnlySaturatedVoter reports whether proposals and acknowledgements wait here for longer than the silence timeout. No
+// other node detects that, because lease messages pass them.
+func (e *Engine) isOnlySaturatedVoter() bool {
+	followsPause := e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
+	hasStandingQueue := e.isCongested && e.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
+	return hasStandingQueue && e.self.linkCount > 0 && e.linkedVoterCount > 1 && !e.isOverloadRecent() &&
+		!slices.ContainsFunc(e.peerList, func(p *peer) bool {
+			return p != e.self && p.linkCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p))
+		})
+}

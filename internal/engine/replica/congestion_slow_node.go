@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+)
+
+// maxExcludedShare of the holders, and at least one, may get no grants because they pause.
+const maxExcludedShare = 0.125
+
+// slowNodeState keeps a node that its machine pauses or starves from delaying the other sites.
+type slowNodeState struct {
+	pauses      policy.PauseMeter
+	lastCPUTime time.Duration
+	// isSlowVoter is set while this node pauses repeatedly, and most voters do not.
+	isSlowVoter bool
+	// lastLateReleaseAt is when an entry of this leader last waited for longer than a holder's failure explains.
+	lastLateReleaseAt clock.Instant
+}
+
+// measurePause takes the time since the last tick. The CPU time that the process has used meanwhile is no pause, so a
+// node that its own work saturates keeps its roles: another node would be as slow with them.
+func (e *Engine) measurePause(interval time.Duration) {
+	cpuTime := e.options.Host.GetCPUTime()
+	runnableTime := interval - e.timing.GetRenewalInterval()
+	if e.hasBacklog() { // It was runnable all the time, and half of a CPU is a fair share.
+		runnableTime = max(runnableTime, interval/2)
+	}
+	previousLevel := e.pauses.Level
+	e.pauses.AddInterval(interval, runnableTime-(cpuTime-e.lastCPUTime))
+	e.lastCPUTime = cpuTime
+	if previousLevel == policy.RarePauses && e.pauses.Level != previousLevel {
+		e.logger.Warn("the process is paused or starved of CPU time repeatedly; check the machine's CPU steal, quota and other processes",
+			"recent_pause_total", e.pauses.Total.Truncate(time.Millisecond))
+	}
+}
+
+func (e *Engine) isStarved() bool { return e.pauses.Level == policy.FrequentPauses }
+
+// getMedianPauseTotal returns the upper median of the holders that isCounted accepts, and their number.
+func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) (median time.Duration, count int) {
+	var totals []time.Duration
+	for _, p := range e.peerList {
+		if p.voterStream != nil && isCounted(p) {
+			totals = append(totals, p.voterStream.pauses.Total)
+		}
+	}
+	if len(totals) == 0 {
+		return 0, 0
+	}
+	slices.Sort(totals)
+	return totals[len(totals)/2], len(totals)
+}
+
+func (e *Engine) updateSlowVoter() {
+	wasSlow := e.isSlowVoter
+	if e.isSlowVoter = false; e.pauses.Level >= policy.RepeatedPauses && e.self.linkCount > 0 {
+		median, _ := e.getMedianPauseTotal(func(p *peer) bool { return p.linkCount > 0 })
+		e.isSlowVoter = e.pauses.IsOutlier(median, wasSlow)
+	}
+}
+
+// isImpairmentCommon reports whether this node's health only shows a starvation or a load that most voters share.
+func (e *Engine) isImpairmentCommon() bool {
+	return !e.isSlowVoter && (e.health == impaired && (e.isStarved() || e.isOverloadRecent()) || e.health == unboundedClock && e.isStarved())
+}
+
+// isSheddingWrites reports whether this leader refuses writes to keep its CPU time for the leases. A starved machine may
+// not even carry the lowest rate of admission.
+func (e *Engine) isSheddingWrites() bool {
+	return e.isStarved() && e.load.IsSaturated() && e.lastLateReleaseAt >= e.lastTickAt
+}
+
+// excludePausingHolders chooses the holders that get no grants because they pause frequently: few at once, and at most
+// one of a site. All voters have the same reports, and so choose alike.
+func (e *Engine) excludePausingHolders() {
+	var pausing []*voterStream
+	for _, p := range e.peerList {
+		if s := p.voterStream; s != nil && (s.pauses.Level >= policy.FrequentPauses || s.isExcluded) {
+			pausing = append(pausing, s)
+		}
+	}
+	if len(pausing) == 0 {
+		return
+	}
+	slices.SortFunc(pausing, func(a, b *voterStream) int { return cmp.Compare(a.peer.id, b.peer.id) })
+	median, holderCount := e.getMedianPauseTotal(func(p *peer) bool { return p.voterStream.subscriptionCount > 0 })
+	var excludedSites []string
+	for _, s := range pausing {
+		node, wasExcluded := e.cluster.GetNode(s.peer.id), s.isExcluded
+		s.isExcluded = s.pauses.Level >= policy.FrequentPauses && s.pauses.IsOutlier(median, wasExcluded) && s.subscriptionCount > 0 &&
+			len(excludedSites) < max(int(maxExcludedShare*float64(holderCount)), 1) && node != nil && !slices.Contains(excludedSites, node.Site)
+		if s.isExcluded {
+			excludedSites = append(excludedSites, node.Site)
+		}
+		if s.isExcluded != wasExcluded {
+			e.logger.Warn("the exclusion of a pausing holder from the grants changed", "holder", e.getNodeName(s.peer.id), "is_excluded", s.isExcluded)
+		}
+	}
+}

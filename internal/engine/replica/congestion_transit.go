@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+)
+
+// transitPath is how the entries of one leader reach this node. Its queueing delay covers the Raft stream, the source's
+// engine, the feed and this node's engine, and grows well before a read has to wait for an entry.
+type transitPath struct {
+	source *peer
+	policy.Transit
+}
+
+// sampleTransit records the arrival of an entry from a feed, or from Raft if source is this node.
+func (r *replica) sampleTransit(source *peer, arrived *rangelog.Entry) {
+	e, leader := r.engine, r.leaderHint
+	if arrived.VisibleAt == 0 {
+		r.lastUnscheduledAt = e.now
+		return
+	}
+	if arrived.Term != r.leaderTerm || leader == nil || !e.wall.IsBounded() {
+		return
+	}
+	// A new source first sends the entries that are missing, and those after an unscheduled one wait for its commit.
+	if source != e.self && e.now.Sub(max(r.followedAt, r.lastUnscheduledAt)) < e.timing.GetMaxRoundTrip() {
+		return
+	}
+	index := slices.IndexFunc(leader.transitPaths, func(path *transitPath) bool { return path.source == source })
+	if index < 0 {
+		index, leader.transitPaths = len(leader.transitPaths), append(leader.transitPaths, &transitPath{source: source})
+	}
+	leader.transitPaths[index].AddSample(e.now, arrived.GetProposalTime(), e.wall.Latest)
+}
+
+func (e *Engine) isFailoverRecent() bool {
+	return e.lastVoterFailureAt != 0 && e.now.Sub(e.lastVoterFailureAt) < e.timing.Period
+}
+
+// getTransitDelay returns the longest queueing delay of the entries that leader proposes.
+func (e *Engine) getTransitDelay(leader *peer) (delay time.Duration) {
+	for _, path := range leader.transitPaths {
+		delay = max(delay, path.GetQueueDelay(e.now))
+	}
+	return delay
+}

@@ -1,0 +1,268 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// election connects policy.Election, which decides when a voter reports and campaigns, with Raft and the other voters.
+type election struct {
+	machine       policy.Election
+	roleTerm      uint64 // The term when updateRole last ran.
+	termStartedAt clock.Instant
+	reports       []leaderlessReport
+	isQueued      bool // It is in the engine's queuedElections.
+	// candidate is the other voter that has requested a vote in this term, at voteRequestedAt.
+	candidate       *peer
+	voteRequestedAt clock.Instant
+	candidacy
+	// deferredAppends come from a leader that this voter has reported, and wait until deferralEndsAt. They would make
+	// the log longer than the report says, and the successor would lose the vote that it counts on.
+	deferredAppends                   []*consensus.Message
+	deferralStartedAt, deferralEndsAt clock.Instant
+	// rejectedLeader is the last leader that this voter reached but did not count as working, at leaderRejectedAt.
+	rejectedLeader   *peer
+	leaderRejectedAt clock.Instant
+}
+
+// electionQueue bounds the elections that a node has in progress.
+type electionQueue struct {
+	electionWindow  policy.ElectionWindow
+	queuedElections []*voter
+	startPacing
+	// openElectionCount is that of the last tick. It omits those that have lasted for long, which may lack a majority.
+	openElectionCount int
+	electorateScratch []policy.Voter
+}
+
+// startQueuedElections runs in a tick, ahead of the ranges.
+func (e *Engine) startQueuedElections() {
+	e.tickBudget.elections = max(e.electionWindow.UpdateSize(e.hasBacklog())-e.openElectionCount, 0)
+	startedCount := min(e.tickBudget.elections, len(e.queuedElections))
+	for _, v := range e.queuedElections[:startedCount] {
+		v.isQueued = false
+		v.replica.scheduleTick()
+	}
+	e.queuedElections, e.openElectionCount = slices.Delete(e.queuedElections, 0, startedCount), 0
+}
+
+// enterElection reports whether the election starts now, and otherwise queues it. It never waits if another voter has
+// started it, or if a write needs its result.
+func (v *voter) enterElection() bool {
+	e := v.replica.engine
+	if len(v.reports)+len(v.proposals) > 0 || e.tickBudget.elections > 0 && !v.isQueued && v.replica.admitStart() {
+		e.tickBudget.elections--
+		return true
+	}
+	if !v.isQueued {
+		v.isQueued, e.queuedElections = true, append(e.queuedElections, v)
+	}
+	return false
+}
+
+type leaderlessReport struct {
+	from          *peer
+	term          uint64
+	last          storage.Position
+	health        health
+	reachesLeader bool // The voter only joins the reports of others.
+	receivedAt    clock.Instant
+}
+
+// updateRole follows a change of Raft's term, role or leader.
+func (v *voter) updateRole() {
+	r, e := v.replica, v.replica.engine
+	status := v.raft.GetStatus()
+	var leaderPeer *peer
+	if status.Leader != 0 {
+		leaderPeer = e.getPeer(status.Leader)
+	}
+	isNewTerm := status.Term != v.roleTerm
+	if !isNewTerm && status.Role == v.role && leaderPeer == v.leaderPeer {
+		return
+	}
+	if isNewTerm {
+		v.awaitCandidate()
+		v.candidate, v.deferredAppends, v.deferralEndsAt, v.termStartedAt = nil, nil, 0, e.now
+	} else if v.role == consensus.Candidate {
+		v.machine.AbandonCandidacy(e.now) // It has won or lost.
+	}
+	if leaderPeer != nil {
+		v.machine.ObserveLeader()
+		if leaderPeer != v.leaderPeer {
+			v.reports = nil // They do not concern this leader.
+		}
+		r.broadcastRecord(message.Leader{Term: status.Term, Node: leaderPeer.id})
+	}
+	v.roleTerm, v.role, v.leaderPeer = status.Term, status.Role, leaderPeer
+	e.logger.Debug("role changed", "range", r.id, "term", v.roleTerm, "role", v.role, "leader", status.Leader)
+	v.stopLeading()
+	if v.role == consensus.Leader {
+		v.startLeading()
+	}
+	r.requestReroute()
+}
+
+// reachesLeader reports whether the leader is known, reachable, and has not restarted since.
+func (v *voter) reachesLeader() bool {
+	return v.leader != nil || v.leaderPeer != nil && v.replica.isCoveredBy(v.leaderPeer)
+}
+
+// hasWorkingLeader also requires that the voters that have lost the leader leave it a majority. Otherwise this voter
+// joins their reports, which would be too few to replace it.
+func (v *voter) hasWorkingLeader() bool {
+	r, e := v.replica, v.replica.engine
+	if v.leader != nil || len(v.reports) == 0 || !v.reachesLeader() {
+		return v.reachesLeader()
+	}
+	var lostCount, supporterCount int
+	for _, id := range v.appliedVoters {
+		if report := v.findReport(id); report != nil && !report.reachesLeader {
+			lostCount++
+		} else if id == e.self.id && e.now >= v.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]) {
+			supporterCount++
+		}
+	}
+	return lostCount == 0 || supporterCount >= rangelog.GetMajority(len(v.appliedVoters)) && !v.leaderPeer.health.isFaulty()
+}
+
+// wouldRejectLeader reports whether the partial partition in which this voter joined the reports against p may persist: the
+// liveness and health of p are unchanged, and some voter does not answer. A transfer to p would cause another election.
+func (v *voter) wouldRejectLeader(p *peer) bool {
+	return p == v.rejectedLeader && p.stableSince <= v.leaderRejectedAt &&
+		v.replica.engine.countVoters(v.appliedVoters, func(other *peer) bool { return other == nil || !other.isLive }) > 0
+}
+
+// isCutOffFromLeader reports whether the range has a leader that this voter cannot reach.
+func (v *voter) isCutOffFromLeader() bool {
+	hint := v.replica.leaderHint
+	return hint != nil && !hint.isLive
+}
+
+// observeTerm adopts a higher term that another voter is in.
+func (v *voter) observeTerm(term uint64) {
+	if term > v.getTerm() && consensus.ValidateTerm(term) == nil {
+		v.raft.RaiseTerm(term)
+		v.processReady()
+	}
+}
+
+func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
+	report.receivedAt = v.replica.engine.now
+	v.processReady()
+	if report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from, report.last) {
+		return
+	}
+	if v.leader != nil && report.term <= v.getTerm() {
+		v.sendHeartbeats(func(id topology.NodeID, _ uint64) bool { return id == report.from.id })
+		return
+	}
+	if report.from == v.leaderPeer && report.term >= v.getTerm() {
+		v.raft.ForgetLeader()
+		v.processReady()
+	}
+	if report.term > v.getTerm() && (v.leader != nil || !v.hasWorkingLeader()) {
+		v.observeTerm(report.term)
+		v.machine.AbandonCandidacy(report.receivedAt)
+	}
+	if report.term == v.getTerm() && report.from == v.candidate {
+		v.machine.AbandonCandidacy(report.receivedAt) // The candidate has given up.
+	}
+	if !slices.Contains(v.appliedVoters, report.from.id) {
+		return
+	}
+	v.reports = append(slices.DeleteFunc(v.reports, func(old leaderlessReport) bool { return old.from == report.from }), report)
+	if v.advanceElection() {
+		v.replica.scheduleTick()
+	}
+}
+
+func (v *voter) awaitCandidate() {
+	e := v.replica.engine
+	roundTrip := e.maxRoundTrip
+	if e.isOverloadRecent() && len(v.proposals) == 0 { // The votes queue, and a second candidate would void them.
+		roundTrip = max(roundTrip, e.timing.GetMaxCandidacy())
+	}
+	v.machine.ObserveCandidacy(e.now, roundTrip, e.options.Random.Float64(), e.timing)
+}
+
+func (v *voter) runElectionTick() (isActive bool) {
+	e := v.replica.engine
+	if len(v.reports) == 0 && v.isAwaitingAddition() {
+		return false // No leader sends it anything.
+	}
+	isActive = v.advanceElection()
+	if v.machine.GetState() != policy.Following && v.machine.GetAge(e.now) < 2*e.timing.Period {
+		e.openElectionCount++
+	}
+	return isActive
+}
+
+func (v *voter) advanceElection() (isActive bool) {
+	e := v.replica.engine
+	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
+		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*v.getReportInterval()
+	})
+	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
+		v.machine.ObserveLeader()
+		return len(v.reports)+len(v.deferredAppends) > 0
+	}
+	if v.leader == nil && v.reachesLeader() {
+		v.rejectedLeader, v.leaderRejectedAt = v.leaderPeer, e.now
+	}
+	if v.machine.GetState() == policy.Following && !v.enterElection() {
+		return len(v.deferredAppends) > 0
+	}
+	if v.abandonCandidacyIfLost(); v.hasCandidateFailed() {
+		v.machine.AbandonCandidacy(e.now)
+	}
+	shouldCampaign := v.machine.Advance(e.now, v.buildElectorate(), e.timing)
+	if v.machine.GetState() != policy.Voting && e.options.PolicyOverride.ApplyToChoice(shouldCampaign) {
+		v.campaign(false) // A report ahead of the vote requests would make a deferring voter campaign too.
+	}
+	if v.machine.TakeReport(e.now, v.getReportInterval()) {
+		v.sendReports()
+	}
+	return true
+}
+
+// getReportInterval returns the time between two reports in one term, each of which counts for twice as long. The
+// repetitions alone can keep overloaded voters saturated, and delay every vote beyond its candidacy.
+func (v *voter) getReportInterval() time.Duration {
+	e := v.replica.engine
+	if v.leaderPeer == nil && e.isOverloadRecent() {
+		return min(max(e.timing.GetMaxCandidacy(), v.machine.GetAge(e.now)/2), 2*e.timing.Period)
+	}
+	return e.timing.GetSilenceTimeout()
+}
+
+func (v *voter) sendReports() {
+	r := v.replica
+	v.startDeferral()
+	report := message.Leaderless{
+		Term: v.getTerm(), Health: uint8(v.getCandidateHealth()), ReachesLeader: v.reachesLeader(),
+		Last: storage.GetLaterPosition(v.log.GetLast(), v.requiredPosition), // No shorter log may count on this vote.
+	}
+	for index := range r.links {
+		if p := r.links[index].peer; p != r.engine.self && p.isLive {
+			r.sendVoterRecord(p, report)
+		}
+	}
+}
+
+func (v *voter) findReport(id topology.NodeID) *leaderlessReport {
+	for index := range v.reports {
+		if report := &v.reports[index]; report.from.id == id && report.term == v.getTerm() {
+			return report
+		}
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package replica
+
+import "github.com/leasekv/leasekv/internal/core/consensus"
+
+// maxDeferredAppends bounds their memory. The leader sends the rest again.
+const maxDeferredAppends = 64
+
+// startDeferral defers appends for the time in which a report leads to a vote request. It does so for at most a third of
+// the time, because the reports may never become a majority, and the leader may need this voter.
+func (v *voter) startDeferral() {
+	e := v.replica.engine
+	if v.deferralEndsAt == 0 || e.now.Sub(v.deferralEndsAt) > e.timing.Period {
+		v.deferralStartedAt = e.now
+	}
+	v.deferralEndsAt = min(e.now.Add(e.maxRoundTrip+e.timing.GetSilenceTimeout()/2), v.deferralStartedAt.Add(e.timing.Period/2))
+}
+
+// deferAppend reports whether the message must wait, and keeps it if so.
+func (v *voter) deferAppend(m *consensus.Message) bool {
+	if m.Term != v.getTerm() || len(v.deferredAppends) == 0 && v.replica.engine.now >= v.deferralEndsAt {
+		return false
+	}
+	if len(v.deferredAppends) < maxDeferredAppends {
+		v.deferredAppends = append(v.deferredAppends, new(*m))
+	}
+	v.replica.scheduleTick()
+	return true
+}
+
+// resumeAppends processes the deferred appends if no election has followed the report. One of them can stop Raft.
+func (v *voter) resumeAppends() (isVoting bool) {
+	if deferred := v.deferredAppends; v.replica.engine.now >= v.deferralEndsAt {
+		v.deferredAppends = nil
+		for _, m := range deferred {
+			if v.raft != nil {
+				v.receiveRaftMessage(m)
+			}
+		}
+	}
+	return v.raft != nil
+}

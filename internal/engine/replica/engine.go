@@ -1,0 +1,450 @@
+// Package replica implements the replication and lease protocol of one node, for all of its ranges.
+//
+// The engine is a deterministic state machine: time, randomness, the network and the disk are passed in, and it
+// starts no goroutine. docs/protocol.md states the rules R1 to R11 that the comments cite.
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/core/recovery"
+	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// Queue selects where a Host runs work that may block.
+type Queue uint8
+
+const (
+	// LogQueue appends to the Raft log. It is serial.
+	LogQueue Queue = iota
+	// StateQueue changes the store. It is serial.
+	StateQueue
+	// SyncQueue makes the store durable. It is serial.
+	SyncQueue
+	// ScanQueue reads whole ranges. It is serial.
+	ScanQueue
+	// ReadQueue reads single keys, with any concurrency.
+	ReadQueue
+	// LargeReadQueue reads the keys of commands that have several large values. It is serial.
+	LargeReadQueue
+	// QueueCount is the number of queues.
+	QueueCount
+)
+
+// GetPriority returns the priority of the queue's completions. Reads are clients' work.
+func (q Queue) GetPriority() callqueue.Priority {
+	if q == ReadQueue || q == LargeReadQueue {
+		return callqueue.ClientPriority
+	}
+	return callqueue.LeasePriority
+}
+
+// Host runs the engine's blocking work.
+type Host interface {
+	// Run calls work outside the engine, and then done as a call into the engine. It returns at once.
+	Run(queue Queue, work, done func())
+	// SaveCluster is told of each newer configuration that the engine adopts.
+	SaveCluster(cluster *topology.Cluster)
+	// SaveSettings is told of each newer version of the cluster-wide settings, before the engine uses it.
+	SaveSettings(next *settings.Settings)
+	// GetCPUTime returns the CPU time that the process has used.
+	GetCPUTime() time.Duration
+	// Fail reports an error after which the node must stop. It is safe for concurrent use.
+	Fail(err error)
+}
+
+// Options are the inputs of an Engine.
+type Options struct {
+	NodeID      topology.NodeID
+	Cluster     *topology.Cluster
+	LeasePeriod time.Duration
+	Visibility  VisibilityPolicy
+	// Settings are the stored ones, or nil. They take precedence over LeasePeriod and Visibility.
+	Settings *settings.Settings
+	// AreSettingsUnverified means that Settings were stored after a loss of earlier ones, and before a call of ReportSettingsVerified.
+	AreSettingsUnverified bool
+	// ReportSettingsVerified, unless nil, is called once the Host has every change that this node may have lost.
+	ReportSettingsVerified func()
+	// Shard is set by NewEngineSet.
+	Shard topology.Shard
+	// MemoryBytes is the budget from which the bounds of logs and queues are derived.
+	MemoryBytes int64
+	// MaxBatchBytes is the size at which a Raft append or a batch of records is split. Zero selects maxBatchBytes.
+	MaxBatchBytes int
+	// CheckpointInterval is the time between two syncs of a voter's store. Logs are kept for one to two intervals.
+	CheckpointInterval time.Duration
+	// DigestInterval is the time between two comparisons of a range's replicas that one leader starts.
+	DigestInterval time.Duration
+	// SiteAsymmetries has, by site name, the known delay of messages from the site minus that of messages to it.
+	SiteAsymmetries map[string]time.Duration
+	// IsLogRolledBack is set if the ranges that Log marks as recovering are known to lack something, not only without proof.
+	IsLogRolledBack bool
+	// IsLogCopied is set if the data directory was copied or restored since those ranges were written.
+	IsLogCopied bool
+	// HasDelayedReads is as in policy.Feedback, and safe for concurrent use.
+	HasDelayedReads func() bool
+	// PolicyOverride is nil except in simulations.
+	PolicyOverride policy.Override
+
+	Clock   clock.Source
+	Random  *rand.Rand
+	Network transport.Network
+	Store   storage.Store
+	Log     storage.Log
+	Changes *changelog.Log
+	Host    Host
+	Logger  *slog.Logger
+}
+
+// Engine is the protocol state of one shard of a node. Calls must not overlap, except where a method says otherwise.
+// After any call or batch of calls, and after the delay that it last returned, the caller calls Advance.
+type Engine struct {
+	options   Options
+	timing    policy.Timing
+	processID rangelog.ProcessID
+	cluster   *topology.Cluster
+	site      string
+	logger    *slog.Logger
+
+	settings *settings.Settings
+	// maxTiming has the longest lease period that any node may have used (rule R11).
+	maxTiming policy.Timing
+
+	clockState
+	startedAt clock.Instant
+
+	// Readers access these fields without the caller's lock.
+	visibility        atomic.Pointer[VisibilityPolicy]
+	repeatedReadCount atomic.Uint64
+	replicas          []atomic.Pointer[replica] // Indexed by range; allocated on first use.
+
+	replicaList []*replica
+	filters     []duplicateFilter // Indexed by range.
+	memberships rangelog.MembershipPool
+	self        *peer
+	peers       map[topology.NodeID]*peer
+	peerList    []*peer
+	holder      *lease.Holder
+
+	// Each list holds a replica at most once, and has a flag in the replica.
+	changedReplicas []*replica // Published before the current call returns.
+	dirtyVoters     []*voter   // Stepped at the next flush.
+	activeReplicas  []*replica // Run at every tick, until they are idle.
+	timedReplicas   []*replica // Have a client waiting for a visibility time.
+
+	unsweptCount, sweepCursor int
+	prefetchedReplicas        []*replica // The reused array of prefetchMessage.
+
+	nextTickAt, nextWakeAt clock.Instant
+	// A flush runs at flushDueAt, but not before nextFlushAt.
+	flushDueAt, nextFlushAt clock.Instant
+	lastTickAt              clock.Instant
+	flushInterval           time.Duration
+	lastVoterFailureAt      clock.Instant
+	hasProposalOutput       bool
+	proposalsSentAt         clock.Instant
+	hasRequestOutput        bool
+	tickBudget              tickBudget
+
+	holderState
+	grantorState
+	leaderState
+	electionQueue
+	originState
+	logWriter
+	stateWriter
+	maintenanceState
+	healthState
+	slowNodeState
+	congestionState
+	capacityState
+	scheduler
+	feedRateMeter
+	postponeState
+	arrivalClock
+	copy               copyState
+	lastFollowSequence uint64
+	openTransfers      []*snapshotTransfer
+	counters           status.Counters
+	slowestRead        slowRead
+
+	nextRejectionLogAt  clock.Instant
+	unknownNode         unknownNode
+	nextHolderContactAt clock.Instant
+	nextBlockageLogAt   [recovery.CauseCount]clock.Instant
+}
+
+const (
+	sweptRangesPerTick = 256
+	// tickEntryCost bounds the entries of one tick that no client waits for. An entry costs a voter one unit for each
+	// site and ten for Raft, and five leaders at this rate use about half of its engine.
+	tickEntryCost = 1200
+)
+
+// tickBudget spreads work that concerns thousands of ranges over several ticks.
+type tickBudget struct{ rosterChanges, seals, transfers, recoveries, elections, optionalForwards int }
+
+func newEngine(options Options, stored storedRanges) (*Engine, error) {
+	node := options.Cluster.GetNode(options.NodeID)
+	if node == nil {
+		return nil, fmt.Errorf("node ID %d is not in configuration version %d", options.NodeID, options.Cluster.Version)
+	}
+	options.MaxBatchBytes = cmp.Or(options.MaxBatchBytes, maxBatchBytes)
+	e := &Engine{
+		options:    options,
+		processID:  rangelog.ProcessID(options.Random.Uint64() | 1),
+		cluster:    options.Cluster,
+		site:       node.Site,
+		logger:     options.Logger,
+		replicas:   make([]atomic.Pointer[replica], options.Cluster.RangeCount),
+		filters:    make([]duplicateFilter, options.Cluster.RangeCount),
+		peers:      map[topology.NodeID]*peer{},
+		holder:     lease.NewHolder(),
+		nextWakeAt: clock.Never,
+	}
+	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
+	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
+	e.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
+	e.witness.Store(&clock.Estimate{})
+	e.readClock()
+	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
+	e.nextDigestAt = e.now.Add(options.DigestInterval)
+	e.grantor = lease.NewGrantor(e.startedAt, e.maxTiming.Period)
+	e.self = e.getPeer(options.NodeID)
+	if err := e.loadRanges(stored); err != nil {
+		return nil, err
+	}
+	e.applyPlacement()
+	return e, nil
+}
+
+func (e *Engine) loadRanges(stored storedRanges) error {
+	for index := range e.replicas {
+		rangeID := topology.RangeID(index)
+		if !e.options.Shard.HasRange(rangeID) {
+			continue
+		}
+		if state := stored.states[rangeID]; state.Applied.Index != 0 {
+			if err := e.getReplica(rangeID).loadState(state); err != nil {
+				return fmt.Errorf("load state of range %d: %w", rangeID, err)
+			}
+		} else {
+			e.loadClearedState(rangeID, state)
+		}
+		if log := stored.logs[rangeID]; log != nil {
+			e.getReplica(rangeID).loadVoter(log)
+		}
+	}
+	return nil
+}
+
+// run executes work on queue. If it fails the node stops, and done is not called.
+func (e *Engine) run(queue Queue, work func() error, done func()) {
+	var err error
+	e.options.Host.Run(queue, func() { err = work() }, func() {
+		if err != nil {
+			e.options.Host.Fail(err)
+			return
+		}
+		e.readClock()
+		done()
+		e.publishChanges()
+	})
+}
+
+// Receive processes a message. The engine retains payload.
+func (e *Engine) Receive(from topology.NodeID, channel transport.Channel, payload []byte) {
+	e.readClock()
+	e.dispatchMessage(e.getPeer(from), channel, payload)
+}
+
+func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload []byte) {
+	d := message.NewDecoder(payload, len(e.replicas))
+	d.Shard = e.options.Shard
+	e.prefetchMessage(from, channel, d)
+	switch channel {
+	case transport.LeaseChannel:
+		e.receiveLeaseMessage(from, &d)
+	case transport.RaftChannel:
+		e.receiveVoterRecords(from, &d)
+	case transport.FeedChannel:
+		e.receiveFeed(from, &d)
+	case transport.SnapshotChannel:
+		e.receiveBulkRecords(from, &d)
+	case transport.RequestChannel:
+		e.receiveRequestRecords(from, &d)
+	default:
+		d.RejectRecord()
+	}
+	if !d.IsValid() {
+		e.rejectMessage(from.id, channel, fmt.Errorf("record of kind %d: %w", d.Kind, wire.ErrMalformed))
+	}
+	e.publishChanges()
+}
+
+// Advance does the work that is due, sends pending messages, and returns the time until the next work is due.
+func (e *Engine) Advance() time.Duration {
+	e.readClock()
+	if e.now >= e.nextTickAt {
+		e.runTick()
+	}
+	if e.now >= e.nextWakeAt {
+		e.wakeTimedReplicas()
+	}
+	e.publishChanges()
+	if e.hasWindowRoom {
+		e.advanceWindows()
+	}
+	isFlushDue := e.now >= max(e.flushDueAt, e.nextFlushAt)
+	e.flushRequests(isFlushDue)
+	if isFlushDue {
+		e.flush()
+		e.flushRequests(true)
+		e.readClock() // The delay counts from now.
+	}
+	if e.hasWindowRoom {
+		return 0
+	}
+	return max(min(e.nextTickAt, e.nextWakeAt, e.getProposalDeadline(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.now), 0)
+}
+
+// flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
+// so the number of system calls and fsyncs does not grow with the load.
+func (e *Engine) flush() {
+	e.nextFlushAt = e.now.Add(e.flushInterval)
+	e.admitDueWrites()
+	e.openBatch()
+	voters := e.dirtyVoters
+	e.dirtyVoters = make([]*voter, 0, len(voters))
+	for index, v := range voters {
+		prefetchVotersAhead(voters, index)
+		v.isDirty = false
+		v.step()
+	}
+	e.publishChanges()
+	e.postponeOverdueEntries()
+	e.startLogWrite()
+	e.flushDueAt = e.nextPostponeAt
+	if len(e.dirtyVoters) > 0 || e.admission.HasWaitingWrite() {
+		e.requestFlush()
+	}
+	if len(e.batchedVoters) > 0 {
+		e.flushDueAt = min(e.flushDueAt, e.nextBatchAt)
+	}
+	e.isAcknowledgementDue = e.takeDeadline(&e.acknowledgementDeadline, e.now == e.lastTickAt)
+	for _, p := range e.peerList {
+		e.flushPeer(p)
+	}
+}
+
+// runTick does the periodic work. Its cost depends on the number of peers and of active ranges only.
+func (e *Engine) runTick() {
+	interval := e.timing.GetRenewalInterval()
+	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
+	e.lastPause = e.getLastPause()
+	e.measurePause(e.now.Sub(e.lastTickAt))
+	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
+	e.flushDueAt, e.nextFlushAt = e.now, e.now
+	if stall > e.timing.GetSilenceTimeout() {
+		e.lastBehindAt, e.lastOutageAt = e.now, e.now
+	}
+	if stall > 0 {
+		e.recordStall(stall)
+	}
+	entryCount := max(tickEntryCost/(len(e.cluster.Sites)+10), 8)
+	e.tickBudget = tickBudget{rosterChanges: entryCount, seals: entryCount, transfers: entryCount / 4, recoveries: 512, optionalForwards: optionalForwardsPerTick}
+	e.checkClock()
+	e.renewLeases(stall)
+	e.detectLapsedHolders(stall)
+	e.detectStalledHolders()
+	e.updateHealth()
+	if e.isOverloadRecent() {
+		e.tickBudget.transfers, e.tickBudget.rosterChanges = min(entryCount/4, 4), min(entryCount, 32)
+	}
+	e.startQueuedElections()
+	e.updateFeedRatesIfDue()
+	e.sweepReplicas()
+	e.expireOperations()
+	e.logSlowReadsIfDue()
+	e.nearlyOverdue, e.nextPostponeAt = e.nearlyOverdue[:0], clock.Never
+
+	replicas := e.activeReplicas
+	e.activeReplicas = make([]*replica, 0, len(replicas))
+	for index, r := range replicas {
+		prefetchAhead(replicas, index)
+		r.isActive = false
+		if r.runTick() {
+			r.scheduleTick()
+		}
+	}
+	e.checkCopyIfDue()
+	e.publishChanges()
+	e.expireForwards()
+	e.pruneUncertainWrites()
+	e.advanceWindows()
+	e.submitUpdates()
+	e.startCheckpointIfDue()
+	e.runMaintenance()
+}
+
+func (e *Engine) publishChanges() {
+	for index := 0; index < len(e.changedReplicas); index++ {
+		prefetchAhead(e.changedReplicas, index)
+		r := e.changedReplicas[index]
+		r.isChanged = false
+		r.publishChanges()
+	}
+	e.changedReplicas = e.changedReplicas[:0]
+	e.startPendingLoads()
+}
+
+// handlePeerChange makes the ranges reconsider their feed source and leader after a change of p's liveness or
+// health. Only those that depend on p do so at once: when nodes are short of CPU, peers change state all the time,
+// and work on every range for each change would keep them short.
+func (e *Engine) handlePeerChange(p *peer) {
+	e.unsweptCount = len(e.replicaList)
+	for _, r := range e.replicaList {
+		if r.dependsOnPeer(p) {
+			r.requestReroute()
+		}
+	}
+}
+
+// sweepReplicas reroutes a few of the ranges that a peer's change did not concern directly.
+func (e *Engine) sweepReplicas() {
+	for range min(e.unsweptCount, sweptRangesPerTick) {
+		e.unsweptCount, e.sweepCursor = e.unsweptCount-1, (e.sweepCursor+1)%len(e.replicaList)
+		e.replicaList[e.sweepCursor].requestReroute()
+	}
+}
+
+func (e *Engine) getReplica(rangeID topology.RangeID) *replica {
+	r := e.replicas[rangeID].Load()
+	if r == nil {
+		if !e.options.Shard.HasRange(rangeID) { // Two engines would write the range's log.
+			(&replica{engine: e, id: rangeID}).failInvariant("the range is not in shard %d", e.options.Shard.Index)
+		}
+		r = &replica{engine: e, id: rangeID, promiser: lease.NewPromiser(e.startedAt, lease.GetHorizon(e.maxTiming.Period))}
+		r.view.Store(&lease.View{})
+		e.replicas[rangeID].Store(r)
+		e.replicaList = append(e.replicaList, r)
+	}
+	return r
+}

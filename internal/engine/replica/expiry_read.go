@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// readExpiryTime is safe for concurrent use. It makes a system call, and is as narrow as e.expiryTime.
+func (e *Engine) readExpiryTime() clock.Interval {
+	reading := e.options.Clock.Read()
+	return e.witness.Load().GetTimes(&reading).Expiry
+}
+
+// getReadTime is safe for concurrent use. Without a witness, as just after a sole voter's move, the node's own clock
+// selects the deadlines that the log decides. The node would otherwise return expired keys until their deletion.
+func (e *Engine) getReadTime(v *lease.View, now clock.Interval) lease.ReadTime {
+	if now == clock.Unbounded {
+		return v.GetReadTime(now).RaiseHorizon(e.options.Clock.Read().GetOwnTime().Earliest)
+	}
+	return v.GetReadTime(now)
+}
+
+// dependsOnWallTime reports whether the operator lets the linearizability of key rely on the clocks.
+func (p *VisibilityPolicy) dependsOnWallTime(key []byte) bool {
+	return p.Mode != ScheduleNone && (p.IsUnscheduledKey == nil || !p.IsUnscheduledKey(key))
+}
+
+// finishRecords prepares the records of a read as of visibleIndex (rule R10). It stops at a record whose deadline
+// the read cannot decide, and returns it. It is safe for concurrent use.
+func (e *Engine) finishRecords(v *lease.View, visibleIndex uint64, startedAt lease.ReadTime, keys [][]byte, records []storage.Record) (undecided *storage.Record, _ lease.DeadlineState) {
+	for index, key := range keys {
+		record := &records[index]
+		if !record.Exists {
+			record.Version = visibleIndex // WATCH compares it with the leader's tombstone.
+		} else if record.ExpiresAt != 0 {
+			state := v.EvaluateDeadline(record, visibleIndex, startedAt, e.readExpiryTime)
+			if state == lease.AfterDeadline && e.visibility.Load().dependsOnWallTime(key) {
+				*record = storage.Record{Version: visibleIndex, ExpiresAt: record.ExpiresAt}
+			} else if state != lease.BeforeDeadline {
+				return record, state
+			}
+		}
+	}
+	return nil, lease.BeforeDeadline
+}
+
+// expiryWait is what a read of a key that may have expired waits for. The zero value is an entry of its own.
+type expiryWait struct {
+	seal  storage.Position
+	delay time.Duration
+}
+
+// evaluateRead returns the reply for the records of the visible prefix of v, or else what the read waits for.
+// It runs outside the engine.
+func (op *operation) evaluateRead(v *lease.View, records []storage.Record) ([]byte, *expiryWait) {
+	e, request := op.replica.engine, op.request
+	undecided, state := e.finishRecords(v, v.VisibleIndex, op.startedAt, request.Keys, records)
+	switch now := e.readExpiryTime(); {
+	case state == lease.UnsealedDeadline:
+		return nil, &expiryWait{seal: v.FindPendingSeal(undecided)}
+	case state == lease.NearDeadline:
+		return nil, &expiryWait{delay: max(time.Duration(undecided.ExpiresAt)*time.Millisecond-time.Duration(now.Earliest), time.Microsecond)}
+	case undecided != nil || request.WatchesExpiredKey(records):
+		return nil, &expiryWait{}
+	default:
+		now.Earliest = 0 // The deadlines are decided as of the start of the read.
+		return request.Evaluate(records, now).Reply, nil
+	}
+}
+
+// delayedRead starts again when a sealed deadline has certainly passed.
+type delayedRead struct {
+	op       *operation
+	repeatAt clock.Instant
+}
+
+func (op *operation) awaitExpiry(wait expiryWait) {
+	r, e := op.replica, op.replica.engine
+	switch {
+	case wait.seal.Index != 0:
+		op.target = wait.seal
+		r.addWaiter(op)
+	case wait.delay != 0 && wait.delay < rangelog.SealLimit:
+		repeatAt := e.now.Add(wait.delay)
+		e.timeouts.addOperation(op)
+		e.delayedReads, e.nextWakeAt = append(e.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
+	default:
+		op.needsEntry = true
+		op.route()
+	}
+}
+
+func (e *Engine) repeatDelayedReads() {
+	reads := e.delayedReads
+	e.delayedReads = nil
+	for _, read := range reads {
+		if read.repeatAt > e.now {
+			e.delayedReads, e.nextWakeAt = append(e.delayedReads, read), min(e.nextWakeAt, read.repeatAt)
+		} else if read.op.done != nil {
+			e.timeouts.removeOperation(read.op)
+			read.op.route()
+		}
+	}
+}

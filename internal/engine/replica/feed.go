@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/cpucache"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// maxFlowWindow is below the size at which the transport drops a channel's queue.
+const maxFlowWindow = 60 << 20
+
+// minEagerFeedBytes is the size from which a longer wait would save little of a feed message's cost.
+const minEagerFeedBytes = 32 << 10
+
+// maxFeedMessageBytes keeps a holder's outbox in the processor's cache, and from growing when its backlog is sent.
+const maxFeedMessageBytes = 96 << 10
+
+// feedSender sends the committed entries of all ranges that one holder follows.
+type feedSender struct {
+	followCount int
+	feedWindow  policy.FlowWindow
+	// feedLimit is the offset up to which the transport's queue stays short. Entries that wait here can go to another source.
+	feedLimit    uint64
+	feedDeadline sendDeadline
+	// heldFeeds wait, in order, for room in the window.
+	heldFeeds []*replica
+	// feedCompleteAt is the holder's time of the last request at whose arrival no feed was held.
+	feedCompleteAt clock.Instant
+}
+
+func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 64 }
+
+// hasRoom reports whether a feed or snapshot window has room. The windows of one kind share an eighth of the memory.
+func (e *Engine) hasRoom(window *policy.FlowWindow) bool {
+	share := e.options.MemoryBytes / 8 / int64(max(e.followerCount, 4))
+	return window.HasRoom(uint64(min(share, maxFlowWindow)))
+}
+
+func (e *Engine) hasFeedRoom(s *voterStream) bool {
+	return s.feedWindow.SentBytes < s.feedLimit && e.hasRoom(&s.feedWindow)
+}
+
+// confirmBytes reports whether total is news. A confirmation waits for the holder's next renewal.
+func (e *Engine) confirmBytes(s *voterStream, window *policy.FlowWindow, total uint64) bool {
+	return window.ConfirmBytes(e.now, total, s.roundTrip+e.timing.GetRenewalInterval())
+}
+
+// getFeedOutbox returns the buffer of the next feed message to a holder, after its header.
+func (e *Engine) getFeedOutbox(s *voterStream) *[]byte {
+	if len(s.peer.outbox[transport.FeedChannel]) >= maxFeedMessageBytes && s.peer != e.self {
+		e.sendOutbox(s.peer, transport.FeedChannel)
+	}
+	outbox := e.getOutbox(s.peer, transport.FeedChannel)
+	if len(*outbox) == 0 {
+		*outbox = message.FeedHeader{Token: s.GetToken(), Offset: s.feedWindow.SentBytes, CompleteAt: s.feedCompleteAt}.AppendTo(*outbox)
+	}
+	return outbox
+}
+
+// resumeFeeds continues the held feeds as far as the window allows.
+func (e *Engine) resumeFeeds(s *voterStream, confirmedOffset uint64) {
+	e.confirmBytes(s, &s.feedWindow, confirmedOffset)
+	room := int(s.feedWindow.GetSize()*2/3) - e.options.Network.GetQueuedBytes(s.peer.id, transport.FeedChannel)
+	s.feedLimit = s.feedWindow.SentBytes + uint64(max(room, 0))
+	for len(s.heldFeeds) > 0 && e.hasFeedRoom(s) {
+		r := s.heldFeeds[0]
+		s.heldFeeds = s.heldFeeds[1:]
+		if holder := r.findSubscriber(s.peer.id); holder != nil && holder.isFeedHeld {
+			holder.isFeedHeld = false
+			r.pushFeed(holder)
+		}
+	}
+	if len(s.heldFeeds) > 0 {
+		e.getFeedOutbox(s) // If the last messages were lost, only a header makes the holder confirm their offset.
+	}
+}
+
+// feedCursor is a voter's position in the committed entries that it sends to one holder.
+type feedCursor struct {
+	state          feedState
+	term           uint64 // Of the end of the holder's log when it asked.
+	index          uint64 // The last entry that the holder has or was sent.
+	storedIndex    uint64 // The holder's store has every write up to this index.
+	acceptedBallot lineage.Ballot
+	// uncommitted is the last entry that the holder got before its commit. It has the earlier ones of that term too.
+	uncommitted storage.Position
+}
+
+type feedState uint8
+
+const (
+	feedStopped feedState = iota
+	feedRequested
+	feedStreaming
+	feedAwaitingSnapshot
+)
+
+func (r *replica) startFeed(holder *subscriber, follow message.Follow) {
+	if holder.feed.state == feedStopped {
+		holder.stream.followCount++
+	}
+	holder.feed = feedCursor{state: feedRequested, term: follow.Committed.Term, index: follow.Committed.Index, storedIndex: follow.StoredIndex, acceptedBallot: follow.AcceptedBallot}
+	holder.feed.uncommitted = storage.Position{Term: follow.Committed.Term, Index: follow.Committed.Index + follow.UncommittedCount}
+	if r.voter == nil || !r.IsLoaded {
+		r.fedIndex = 0
+	}
+	if r.isVoting() && follow.Committed.IsBefore(holder.report.Position) && !r.isDivergent(holder) {
+		r.voter.commitReportedPosition(holder.report.Position)
+	}
+	if r.voter != nil {
+		r.pushFeed(holder)
+	}
+}
+
+func (s *subscriber) stopFeed() {
+	if s.feed.state != feedStopped {
+		s.stream.followCount--
+	}
+	s.feed = feedCursor{}
+}
+
+// pushFeeds sends the committed entries that followers lack.
+func (r *replica) pushFeeds() {
+	r.fedIndex = r.Log.GetLastIndex()
+	var buffer [16]*subscriber
+	followers := buffer[:0]
+	for index := range r.subscribers {
+		if holder := &r.subscribers[index]; holder.stream.followCount > 0 {
+			cpucache.Prefetch(holder.subscriberCopy)
+			followers = append(followers, holder)
+		}
+	}
+	for _, holder := range followers {
+		r.pushFeed(holder)
+	}
+}
+
+func (r *replica) pushFeed(holder *subscriber) {
+	cursor := &holder.feed
+	if cursor.state == feedStopped || holder.isFeedHeld {
+		return
+	}
+	if !r.IsLoaded || !r.IsCopyInEpoch() || cursor.state == feedRequested && !r.verifyFollower(holder) {
+		return
+	}
+	if cursor.state == feedAwaitingSnapshot || cursor.index > r.Log.GetLastIndex() {
+		return
+	}
+	if cursor.index < r.Log.Base.Index {
+		if cursor.state == feedRequested {
+			cursor.state = feedAwaitingSnapshot
+			r.queueSnapshot(holder.stream, cursor.storedIndex != 0)
+		} else {
+			holder.stopFeed() // The holder asks again, with its current stored index.
+		}
+		return
+	}
+	for _, next := range r.Log.GetEntriesAfter(cursor.index) {
+		cursor.state = feedStreaming
+		if next.Term != cursor.uncommitted.Term || next.Index > cursor.uncommitted.Index {
+			outbox := r.reserveFeed(holder, next)
+			if outbox == nil {
+				return
+			}
+			*outbox = message.FeedEntry{Entry: next, PrecedingTerm: r.Log.GetPosition(cursor.index).Term}.AppendTo(*outbox, r.id)
+		}
+		cursor.index++
+	}
+	r.pushUncommitted(holder)
+}
+
+// reserveFeed returns the buffer to which the caller appends next. Without room in the window, it holds the feed and returns nil.
+func (r *replica) reserveFeed(holder *subscriber, next *rangelog.Entry) *[]byte {
+	e, s := r.engine, holder.stream
+	if !e.hasFeedRoom(s) {
+		holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
+		return nil
+	}
+	e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
+	outbox := e.getFeedOutbox(s)
+	s.feedWindow.SentBytes += getFeedCost(next)
+	return outbox
+}

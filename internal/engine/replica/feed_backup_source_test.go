@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/core/consensus"
+)
+
+// The source has announced a snapshot, and then fails. The backup source has the missing entries, so it sends none.
+func TestVoterRecoversAfterBackupSourceReplacesSnapshotSource(t *testing.T) {
+	c := newTestCluster(t)
+	voter := c.findNode(consensus.Follower)
+	r := voter.getReplica()
+	voter.getVoter().markLogLost()
+	c.runUntil("a remote source", func() bool { return r.source != nil && r.source != r.engine.self })
+	c.runFor(4 * stepDuration)
+	backup := r.links[slices.IndexFunc(r.links, func(l link) bool { return l.peer != r.source && l.peer != r.engine.self })].peer
+	r.isSnapshotPending, r.backupSource = true, backup
+	r.writeFollow(backup)
+	r.setSource(backup)
+	c.runFor(10 * time.Second)
+	c.requireConvergence()
+}

@@ -1,0 +1,354 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+const (
+	// followerPenalty is the extra round trip that a holder accepts for a source with one follower fewer.
+	followerPenalty = 35 * time.Millisecond
+	// sourceBonus exceeds followerPenalty, so that the load that a change moves is no reason to change back.
+	sourceBonus = followerPenalty + 3*time.Millisecond
+	// urgentCostDifference separates a fault of the source from its distance and load.
+	urgentCostDifference = 30 * time.Second
+)
+
+// feedFollower is a holder's choice of the voter that sends it committed entries.
+type feedFollower struct {
+	source       *peer // This node itself while its own Raft log is the source.
+	backupSource *peer // Also sends the entries, or is nil.
+	tail         lease.UncommittedTail
+	// releasedPosition is the latest watermark, for the uncommitted entries that arrive after it.
+	releasedPosition storage.Position
+	// avoidsUntil is when no voter is avoided any longer for having stalled this range, or zero.
+	avoidsUntil clock.Instant
+	// improveAt is when the range may leave a working source for a better one, or zero.
+	improveAt         clock.Instant
+	feedRate          float64 // In bytes per second.
+	committedBytes    int
+	followedAt        clock.Instant
+	lastUnscheduledAt clock.Instant // The arrival of an unscheduled entry.
+	lastProgressAt    clock.Instant
+	behindIndex       uint64 // The released index at behindSince, which the log has not reached.
+	behindSince       clock.Instant
+	followSequence    uint64 // Orders the requests of all ranges.
+	keepsSourceUntil  clock.Instant
+	isSnapshotPending bool
+	install           *snapshotInstall
+}
+
+func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
+	if !d.ReadNext() || d.Kind != message.FeedHeaderKind {
+		return
+	}
+	header := d.ReadFeedHeader()
+	from.lastFeedAt = e.now
+	e.recordArrival(from)
+	for d.ReadNext() {
+		switch d.Kind {
+		case message.FeedEntryKind:
+			if next := d.ReadFeedEntry(); d.IsValid() {
+				header.Offset += getFeedCost(next.Entry)
+				e.getReplica(d.Range).sampleTransit(from, next.Entry)
+				e.getReplica(d.Range).receiveFeedEntry(from, next.Entry, next.PrecedingTerm)
+			}
+		case message.UncommittedEntryKind:
+			if next := d.ReadUncommittedEntry(); d.IsValid() {
+				header.Offset += getFeedCost(next.Entry)
+				e.getReplica(d.Range).sampleTransit(from, next.Entry)
+				e.getReplica(d.Range).receiveUncommitted(from, next.Entry)
+			}
+		default:
+		}
+	}
+	// The entries of an earlier stream are as good as any, but its offsets and times have no meaning.
+	if s := from.holderStream; s != nil && s.GetToken() == header.Token {
+		s.feedOffset, s.feedCompleteAt = header.Offset, header.CompleteAt
+	}
+}
+
+func (r *replica) acceptsFeedEntry(next *rangelog.Entry) bool {
+	return r.canExtendLog() && r.IsCopyInEpoch() && lineage.GetEpoch(next.Term) == r.Epoch
+}
+
+func (r *replica) receiveFeedEntry(from *peer, next *rangelog.Entry, precedingTerm uint64) {
+	e := r.engine
+	if next.Term < precedingTerm || next.Index == 0 {
+		return
+	}
+	if r.commitTail(storage.Position{Index: next.Index - 1, Term: precedingTerm}); !r.acceptsFeedEntry(next) {
+		return
+	}
+	// As in Raft, an entry extends only the log that ends at its predecessor.
+	switch last := r.Log.GetLast(); {
+	case last == storage.Position{Term: precedingTerm, Index: next.Index - 1}:
+		r.appendCommitted(next)
+	case next.Index <= last.Index:
+		e.counters.DuplicateEntryCount++
+	default:
+		r.handleFeedGap(from)
+	}
+}
+
+// handleFeedGap asks again, unless the source had not received the last request.
+func (r *replica) handleFeedGap(from *peer) {
+	if from == r.source && from.holderStream.feedCompleteAt > r.followedAt {
+		r.followSource()
+	}
+}
+
+func (r *replica) followSource() {
+	r.reportCopy()
+	r.requestFeed()
+}
+
+func (r *replica) requestFeed() {
+	r.followedAt, r.isSnapshotPending = r.engine.now, false
+	r.engine.lastFollowSequence++
+	r.followSequence = r.engine.lastFollowSequence
+	needsSnapshot := !r.IsLoaded || r.Log.GetLastIndex() < r.ConsistentFrom.Index // checkFeedProgress then repeats the request.
+	if r.source != nil && r.source != r.engine.self && (!needsSnapshot || !r.engine.isInstallStalled()) {
+		r.writeFollow(r.source)
+	}
+}
+
+func (r *replica) writeFollow(source *peer) {
+	committed := r.Log.GetLast()
+	r.writeHolderRecord(source, message.Follow{
+		Committed: committed, StoredIndex: r.Visible.Index, AcceptedBallot: r.getAcceptedBallot(),
+		UncommittedCount: r.tail.GetLast(committed).Index - committed.Index,
+	})
+}
+
+func (r *replica) forgetSource(p *peer) {
+	if r.backupSource == p {
+		r.backupSource = nil
+	}
+	if r.source == p {
+		r.source, r.isSnapshotPending = nil, false
+		r.requestReroute()
+	}
+}
+
+// canFeedItself reports whether this node's Raft log continues its committed log, and is being extended.
+func (r *replica) canFeedItself() bool {
+	return r.isVoting() && r.IsLoaded && r.Log.GetLastIndex() >= r.voter.log.Base.Index && !r.voter.isCutOffFromLeader() &&
+		slices.Contains(r.getVoters(), r.engine.self.id)
+}
+
+// getSourceCost orders the feed sources of a range: by the time since they stalled it, by health, and then by
+// distance, with a penalty for load and a bonus for the current source, so that near ties do not oscillate.
+// A voter that is catching up gets no new followers, but loses those only that it stalls.
+func (r *replica) getSourceCost(l *link) time.Duration {
+	e, p := r.engine, l.peer
+	var cost time.Duration
+	if l.avoidedUntil > e.now {
+		cost = time.Hour + 100*l.avoidedUntil.Sub(e.now)
+	}
+	if p == e.self {
+		return cost - 2*urgentCostDifference
+	}
+	cost += p.roundTrip.GetEstimate() + time.Duration(p.followerCount)*followerPenalty
+	if p.health >= impaired || !l.IsCovering {
+		cost += time.Minute
+	}
+	if p == r.source {
+		return cost + p.getFeedRateCost(0) - sourceBonus
+	}
+	if p.isCatchingUp {
+		cost += urgentCostDifference / 2
+	}
+	return cost + p.getFeedRateCost(r.feedRate)
+}
+
+// isSourceDelivering reports whether the feed of the source still arrives, for any range.
+func (r *replica) isSourceDelivering() bool {
+	e := r.engine
+	silence := e.now.Sub(max(r.source.lastFeedAt, r.source.gapEndsAt))
+	// A retransmission delays the feed for less time than a change to a stream whose window must grow first.
+	return silence < e.getSilenceTimeout(r.source)+2*r.source.roundTrip.GetEstimate() || e.isLate() && silence < e.timing.Period
+}
+
+func (r *replica) chooseSource() {
+	e := r.engine
+	if r.isAwaitingSnapshot() && r.source.isLive {
+		return
+	}
+	var best *link
+	for index := range r.links {
+		l := &r.links[index]
+		// A node that is late misjudges its peers, and a change of source makes it read entries twice.
+		if l.peer == r.source && l.peer != e.self && e.isLate() && l.avoidedUntil <= e.now && l.peer.isLive && r.isSourceDelivering() && !r.canFeedItself() {
+			return
+		}
+		isUsable := l.peer == e.self && r.canFeedItself() || l.peer != e.self && l.peer.isResponsive()
+		if isUsable && (best == nil || e.options.PolicyOverride.ApplyToChoice(r.getSourceCost(l) < r.getSourceCost(best))) {
+			best = l
+		}
+	}
+	if best == nil || best.peer == r.source || r.postponeChange(best) {
+		return
+	}
+	r.setSource(best.peer)
+}
+
+func (r *replica) setSource(source *peer) {
+	e := r.engine
+	if r.source != nil && r.source != e.self {
+		r.writeHolderRecord(r.source, message.UnfollowKind)
+		if r.install != nil && !r.install.isComplete {
+			r.abortInstall()
+		}
+	}
+	e.logger.Debug("feed source changed", "range", r.id, "source", source.id)
+	if r.source != nil {
+		r.source.feedRate -= r.feedRate
+	}
+	r.source, source.feedRate = source, source.feedRate+r.feedRate
+	defer r.updateBackupSource()
+	if r.source == r.backupSource {
+		// It has the request already. Only the previous source could send, or cancel, a snapshot that it has announced.
+		r.backupSource, r.followedAt, r.isSnapshotPending = nil, e.now, false
+		return
+	}
+	if r.followedAt == 0 {
+		r.requestFeed() // The subscriptions have just reported the copy.
+	} else {
+		r.followSource()
+	}
+}
+
+// postponeChange reports whether the range keeps a working source for now. Each range waits for a random time, so the
+// voters' loads and the new stream's window can follow. Otherwise all holders would move from voter to voter together.
+func (r *replica) postponeChange(best *link) bool {
+	e, current := r.engine, r.findLink(r.source)
+	if current == nil || r.source == e.self || !r.source.isResponsive() || r.getSourceCost(current)-r.getSourceCost(best) > urgentCostDifference {
+		return false
+	}
+	maxDelay := 2 * e.timing.Period
+	if r.getFeedLag() > e.getMaxFeedLag() {
+		maxDelay /= 8
+	}
+	if r.improveAt == 0 || r.improveAt > e.now.Add(maxDelay) {
+		r.improveAt = e.now.Add(time.Duration(e.options.Random.Int64N(int64(maxDelay))))
+		r.scheduleTick()
+	}
+	return e.now < r.improveAt
+}
+
+// improveSourceIfDue reports whether a postponed change is still to come.
+func (r *replica) improveSourceIfDue() (isPending bool) {
+	if r.improveAt != 0 && r.engine.now >= r.improveAt {
+		r.chooseSource()
+		r.improveAt = 0
+	}
+	return r.improveAt != 0
+}
+
+// getFeedLag returns how long the oldest released entry has been missing from the committed log.
+func (r *replica) getFeedLag() time.Duration {
+	if r.behindSince == 0 || r.IsLoaded && r.IsCopyInEpoch() && r.Log.GetLastIndex() >= r.behindIndex {
+		return 0
+	}
+	return r.engine.now.Sub(r.behindSince)
+}
+
+// isSourceStalled reports whether the entries that the log lacks are not on their way. Entries that are queued behind
+// those of other ranges are on their way, and a second request would only add a copy.
+func (r *replica) isSourceStalled() bool {
+	e, source := r.engine, r.source
+	since, timeout := max(r.behindSince, r.lastProgressAt, r.followedAt), e.getSilenceTimeout(source)
+	switch {
+	case e.now.Sub(since) > 5*e.timing.Period:
+		return true
+	case source == e.self && (e.isLate() || e.isOverloadRecent()):
+		return e.now.Sub(since) > e.timing.Period
+	case source == e.self:
+		return e.now.Sub(since) > timeout
+	case min(r.getFeedLag(), e.now.Sub(r.followedAt)) > e.timing.Period/2 && !e.isLate() && r.hasTimelySource():
+		return true // The path still delivers, but too slowly.
+	}
+	deadline := since.Add(timeout / 2)
+	return source.holderStream.feedCompleteAt > deadline || !r.isSourceDelivering() && source.EchoAt > deadline.Add(r.getStallBackoff())
+}
+
+// getStallBackoff grows with each live voter that has stalled the range. The likely cause is then a queue on this node's own
+// link, to which each change of source adds the missing entries again.
+func (r *replica) getStallBackoff() (backoff time.Duration) {
+	for index := range r.links {
+		if l := &r.links[index]; l.avoidedUntil > r.engine.now && l.peer.isLive {
+			backoff += r.engine.timing.Period / 2
+		}
+	}
+	return backoff
+}
+
+// hasTimelySource reports whether another voter's feed keeps up, which shows that this node's own link has room.
+func (r *replica) hasTimelySource() bool {
+	e := r.engine
+	return slices.ContainsFunc(r.links, func(l link) bool {
+		return l.peer != r.source && l.peer.feedRate > 0 && e.now.Sub(l.peer.lastSlowFeedAt) > e.timing.Period/2
+	})
+}
+
+// checkFeedProgress changes the source of a log that is behind and does not advance.
+func (r *replica) checkFeedProgress() (isBehind bool) {
+	e := r.engine
+	// With every released entry in the log, an old intent waits for the voters, not for the feed, and blocks only its keys.
+	hasReleasedEntries := r.IsLoaded && r.IsCopyInEpoch() && r.ReleasedIndex <= r.Log.GetLastIndex()
+	if (len(r.links) == 0 || !hasReleasedEntries) && len(r.Intents) > 0 && e.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
+		r.discardIntents()
+	}
+	if len(r.links) == 0 || hasReleasedEntries {
+		r.behindSince = 0
+		if r.avoidsUntil != 0 && e.now > r.avoidsUntil {
+			r.avoidsUntil = 0
+			r.chooseSource()
+		}
+		return false
+	}
+	r.startCopyIfMissing()
+	if r.getFeedLag() == 0 {
+		r.behindSince, r.behindIndex = e.now, r.ReleasedIndex
+	}
+	if r.voter != nil && r.getFeedLag() > e.timing.GetSilenceTimeout() {
+		e.lastBehindAt = e.now
+	}
+	if r.isSnapshotPending && e.now.Sub(max(r.followedAt, r.source.lastChunkAt)) > 5*e.timing.Period {
+		if r.install != nil && !r.install.isComplete {
+			r.abortInstall()
+		}
+		r.isSnapshotPending = false // The source sends no snapshot of any range, so the request was lost.
+	}
+	if r.source == nil || r.isSnapshotPending || r.install != nil || r.IsLoaded && !r.canExtendLog() {
+		return true
+	}
+	if r.IsLoaded {
+		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
+		// A range that has just moved brings its lag from the previous source.
+		if r.getFeedLag() > e.getMaxFeedLag() && e.now.Sub(r.followedAt) > e.timing.GetMaxRoundTrip() {
+			e.recordSlowFeed(r.source)
+		}
+	}
+	if previous := r.source; !previous.isLive {
+		r.chooseSource()
+	} else if r.isSourceStalled() {
+		e.counters.FeedStallCount++
+		r.discardTail()
+		r.avoidsUntil = e.now.Add(5 * e.timing.Period)
+		r.findLink(previous).avoidedUntil = r.avoidsUntil
+		r.chooseSource()
+		if r.source == previous {
+			r.followSource()
+		}
+	}
+	return true
+}

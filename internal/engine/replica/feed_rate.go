@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+)
+
+const (
+	// feedRatePenalty is the extra round trip that a holder accepts for a stream that carries 1 MB/s less. Under heavy
+	// load it therefore follows several voters: one path rarely has room for all of it, and for catching up.
+	feedRatePenalty = 25 * time.Millisecond
+	// minMeasuredFeedRate, in bytes per second, is the rate below which no range is visited to measure it.
+	minMeasuredFeedRate = 2e6
+	maxSlowness         = 4
+	// slownessDecay is the share of its slowness that a path loses at each measurement.
+	slownessDecay = 1.0 / 64
+	// busyUtilization is that above which a voter's followers begin to move.
+	busyUtilization = 0.6
+)
+
+// feedRateMeter measures the committed entries of each range, and of each source.
+type feedRateMeter struct {
+	committedBytes     int // Since feedRatesUpdatedAt.
+	feedRatesUpdatedAt clock.Instant
+	hasFeedRates       bool
+}
+
+// feedPath is the load that a holder puts on the path from one voter, and what it has learned of that path's capacity.
+type feedPath struct {
+	feedRate float64 // The sum over the ranges that it follows there, in bytes per second.
+	// slowness rises while that feed lags or the voter is busy, and decays. Each unit adds feedRatePenalty once more.
+	slowness       float64
+	lastSlowFeedAt clock.Instant
+	utilization    float64 // As the voter last reported.
+}
+
+func (p *feedPath) getFeedRateCost(addedRate float64) time.Duration {
+	return time.Duration((p.feedRate + addedRate) / 1e6 * (1 + p.slowness) * float64(feedRatePenalty))
+}
+
+// getMaxFeedLag returns the lag that no batching or reordering explains.
+func (e *Engine) getMaxFeedLag() time.Duration { return e.timing.GetRenewalInterval() * 3 / 2 }
+
+func (e *Engine) recordSlowFeed(p *peer) {
+	if e.hasFeedRates && e.now.Sub(p.lastSlowFeedAt) > e.timing.GetSilenceTimeout() && !e.isLate() {
+		p.slowness, p.lastSlowFeedAt, e.unsweptCount = min(p.slowness+0.5, maxSlowness), e.now, len(e.replicaList)
+	}
+}
+
+func (e *Engine) updateFeedRatesIfDue() {
+	seconds := e.now.Sub(e.feedRatesUpdatedAt).Seconds()
+	if seconds < e.timing.Period.Seconds()/2 {
+		return
+	}
+	hadRates := e.hasFeedRates
+	rate := float64(e.committedBytes) / seconds
+	// A lag at a lower rate suggests a source with a slow uplink, which the ranges should leave too.
+	e.hasFeedRates = rate > minMeasuredFeedRate || rate > minMeasuredFeedRate/8 && (hadRates || e.feedLag > e.timing.GetSilenceTimeout())
+	e.committedBytes, e.feedRatesUpdatedAt = 0, e.now
+	if !hadRates {
+		return
+	}
+	for _, p := range e.peerList {
+		p.feedRate, p.slowness = 0, min(p.slowness*(1-slownessDecay)+max(p.utilization-busyUtilization, 0), maxSlowness)
+	}
+	for _, r := range e.replicaList {
+		if r.feedRate = 0; e.hasFeedRates {
+			r.feedRate = float64(r.committedBytes) / seconds
+		}
+		if r.committedBytes = 0; r.source != nil {
+			r.source.feedRate += r.feedRate
+		}
+	}
+	e.unsweptCount = len(e.replicaList)
+}
+
+func (r *replica) countCommittedBytes(size int) {
+	if r.engine.committedBytes += size; r.engine.hasFeedRates {
+		r.committedBytes += size
+	}
+}

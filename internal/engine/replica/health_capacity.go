@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/storage/capacity"
+)
+
+// maxValueGrowthBytes lets a flag or a counter become longer on a full disk.
+const maxValueGrowthBytes = 256
+
+// capacityState is the refusal of writes that add data to nodes without room for it.
+type capacityState struct {
+	exhaustedResource capacity.Resource
+	maxLogGrowthBytes int64         // Zero if there is no limit.
+	lastExhaustionAt  clock.Instant // When a holder last reported one.
+	isStoragePaused   bool
+	// queuedChunkCount snapshot chunks wait for the store, which last took one or had none at lastChunkProgressAt.
+	queuedChunkCount    int
+	lastChunkProgressAt clock.Instant
+}
+
+// holderCapacity is what followed a holder's last report.
+type holderCapacity struct {
+	exhaustedResource capacity.Resource
+	isNearPause       bool
+}
+
+// SetCapacity tells the engine which resource is exhausted, if any, and how much of the disk is available.
+func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int64) {
+	// The log holds two checkpoint intervals, in files of up to twice their size.
+	e.exhaustedResource, e.maxLogGrowthBytes = exhausted, max(availableDiskBytes/8, 1<<20)
+	for _, t := range e.openTransfers {
+		// A node whose disk was already short still sends snapshots, as the addition of nodes requires.
+		t.initialAvailableBytes = cmp.Or(t.initialAvailableBytes, availableDiskBytes)
+		t.isFillingDisk = exhausted == capacity.Disk|capacity.NearPauseFlag && availableDiskBytes < t.initialAvailableBytes/4*3
+	}
+}
+
+// SetStoragePaused tells the engine whether the store waits for capacity. Meanwhile its voters take no appends, whose
+// backlog would need more room than the end of the shortage provides.
+func (e *Engine) SetStoragePaused(isPaused bool) { e.isStoragePaused = isPaused }
+
+// getCheckpointBytes returns the stored bytes after which the Raft logs are compacted.
+func (e *Engine) getCheckpointBytes() int64 {
+	if e.maxLogGrowthBytes == 0 {
+		return e.options.MemoryBytes / 16
+	}
+	return min(e.options.MemoryBytes/16, e.maxLogGrowthBytes)
+}
+
+func (e *Engine) receiveExhaustion(s *voterStream, exhausted message.Exhaustion) {
+	reported := capacity.Resource(exhausted)
+	s.exhaustedResource, s.isNearPause, e.lastExhaustionAt = reported&^capacity.NearPauseFlag, reported&capacity.NearPauseFlag != 0, e.now
+}
+
+func (e *Engine) isExhausted(s *voterStream) bool {
+	return s.exhaustedResource != capacity.None && e.now.Sub(s.lastRequestAt) <= e.timing.Period
+}
+
+// areVotersNearPause reports whether further growth would pause over a third of the voters, and so the deletes too.
+func (r *replica) areVotersNearPause() bool {
+	voterCount := 0
+	for _, id := range r.getVoters() {
+		if holder := r.findSubscriber(id); holder != nil && holder.stream.isNearPause && r.engine.isExhausted(holder.stream) {
+			voterCount++
+		}
+	}
+	return 3*voterCount > len(r.getVoters())
+}
+
+// isInPausedMinority reports whether this voter takes no appends, while a majority of the voters is not paused. It then counts as
+// a failed voter, and is not ready. In a cluster that is full everywhere, the nodes stay ready for reads.
+func (r *replica) isInPausedMinority() bool {
+	e, voters := r.engine, r.getVoters()
+	if !e.isStoragePaused || !slices.Contains(voters, e.self.id) {
+		return false
+	}
+	unpausedCount := 0
+	for _, id := range voters {
+		holder := r.findSubscriber(id)
+		if isPaused := holder != nil && holder.stream.isNearPause && holder.stream.peer.health.isFaulty(); id != e.self.id && !isPaused {
+			unpausedCount++
+		}
+	}
+	return unpausedCount >= rangelog.GetMajority(len(voters))
+}
+
+// findExhaustedHolder returns one of the exhausted holders if they are over a third of the range's voters, or of its
+// holders. Fewer do not stop the cluster's growth: each of them stops storing instead.
+func (r *replica) findExhaustedHolder() (exhausted *voterStream) {
+	e := r.engine
+	if e.lastExhaustionAt == 0 || e.now.Sub(e.lastExhaustionAt) > e.timing.Period {
+		return nil
+	}
+	var holderCount, voterCount int
+	voters := r.getVoters()
+	for index := range r.subscribers {
+		s := r.subscribers[index].stream
+		if !e.isExhausted(s) {
+			continue
+		}
+		if holderCount++; slices.Contains(voters, s.peer.id) {
+			voterCount++
+		}
+		if exhausted == nil || exhausted.exhaustedResource == capacity.IndexMemory { // The other resources refuse more.
+			exhausted = s
+		}
+	}
+	if 3*voterCount <= len(voters) && 3*holderCount <= max(len(r.subscribers), len(e.cluster.Sites)) {
+		return nil
+	}
+	return exhausted
+}
+
+// needsRecords reports whether the leader reads the keys of the request before it evaluates it.
+func (v *voter) needsRecords(request *command.Request) bool {
+	return !request.IsBlind || v.replica.findExhaustedHolder() != nil
+}
+
+// limitGrowth replaces an outcome that adds data, while the holders have no room for it, by an error. The error is an
+// entry of the log, so every copy of a resent request gets it.
+func (v *voter) limitGrowth(request *command.Request, records []storage.Record, outcome *command.Outcome, when *rangelog.Schedule) {
+	e, s := v.replica.engine, v.replica.findExhaustedHolder()
+	if s == nil || len(request.Keys) == 1 && string(request.Keys[0]) == command.MembershipKey {
+		return
+	}
+	maxGrowthBytes := maxValueGrowthBytes
+	if v.replica.areVotersNearPause() {
+		request, maxGrowthBytes = &command.Request{Keys: request.Keys}, 0 // Without its operations, the id-keys of ONCE count too.
+	}
+	keyCount, valueBytes := request.GetGrowth(records, *outcome)
+	if keyCount <= 0 && (valueBytes <= maxGrowthBytes || s.exhaustedResource == capacity.IndexMemory) {
+		return
+	}
+	name := fmt.Sprint(s.peer.id)
+	if node := e.cluster.GetNode(s.peer.id); node != nil {
+		name = node.Name
+	}
+	e.counters.GrowthRefusalCount++
+	reason := fmt.Sprintf("the command would add data, but node %s is out of %v; deletes and overwrites are accepted", name, s.exhaustedResource)
+	*outcome, *when = command.Outcome{Reply: command.EncodeOutOfCapacity(reason)}, rangelog.Schedule{}
+}

@@ -1,0 +1,285 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// leader is the state of one term in which this node leads a range.
+type leader struct {
+	electedAt clock.Instant
+	requests  rangelog.Deduplicator
+	// changeIndex is the last entry that may change the membership. The next change waits for its release.
+	changeIndex          uint64
+	needsMembershipCheck bool
+	voterChangeTimes
+	failoverExpiry
+	// offeredIndex is the base of the last Raft snapshot. The log after it is kept until offerExpiresAt, so that a
+	// follower that needs a while to accept it can continue from there.
+	offeredIndex   uint64
+	offerExpiresAt clock.Instant
+	// pausedUntil stops proposals while a leadership transfer is under way.
+	pausedUntil    clock.Instant
+	transferTarget *peer
+	lastVisibleAt  int64
+	lastEntryTime  int64
+	nextCheckAt    clock.Instant
+	checkedIndex   uint64 // The last index at the previous check of the followers.
+	unreleased     []proposedBatch
+	uncommitted    []admittedBatch
+	hasLateVoter   bool
+	hasLargeEntry  bool // Ends the use of pipelineAppend, whose entries Raft sends again.
+	isBestPossible bool // No other voter should lead, as of the last change of any peer.
+	// awaitedFollowers have been sent a heartbeat since their last response to one.
+	awaitedFollowers map[topology.NodeID]bool
+}
+
+// proposedBatch counts entries against the node's limit until they are released.
+type proposedBatch struct {
+	lastIndex  uint64
+	size       int64
+	proposedAt clock.Instant
+}
+
+// leaderState is the node-level state of the leader role.
+type leaderState struct {
+	leaderCount    int
+	admission      policy.Admission[pacedWrite]
+	proposalBytes  int64 // Of queued proposals, and of proposed entries that are not released.
+	lastTransferAt clock.Instant
+}
+
+func (v *voter) startLeading() {
+	e := v.replica.engine
+	v.leader = &leader{
+		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
+		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastVisibleAt: v.findLastVisibleAt(), lastEntryTime: v.findLastEntryTime(),
+	}
+	v.leader.predecessor = v.replica.leaderHint
+	e.leaderCount++
+	v.replica.isLeader.Store(true)
+	v.mergeDeadlines()
+	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
+	v.rewindFollowers()
+}
+
+// rewindFollowers starts the term's appends at the released index, or where a follower has reported that its log ends.
+// Raft assumes that every follower has the whole log, and would need a round trip to learn otherwise.
+func (v *voter) rewindFollowers() {
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
+		index := v.replica.ReleasedIndex
+		for _, report := range v.candidacyReports {
+			if report.from == p {
+				index = min(index, report.last.Index)
+			}
+		}
+		index = max(index, v.log.Base.Index)
+		if p.isLive && progress.IsProbed && index < progress.NextIndex-1 {
+			v.raft.RewindProbe(progress, index)
+			v.markDirty()
+		}
+	})
+}
+
+func (v *voter) stopLeading() {
+	if v.leader != nil {
+		v.releaseProposedBytes(^uint64(0))
+		v.discardAdmittedBatches()
+		v.leader = nil
+		v.replica.engine.leaderCount--
+		v.replica.isLeader.Store(false)
+	}
+}
+
+func (v *voter) releaseProposedBytes(releasedIndex uint64) {
+	l := v.leader
+	for len(l.unreleased) > 0 && l.unreleased[0].lastIndex <= releasedIndex {
+		v.replica.engine.proposalBytes -= l.unreleased[0].size
+		l.unreleased = l.unreleased[1:]
+	}
+}
+
+func (v *voter) canPropose() bool {
+	return v.leader != nil && v.replica.engine.now >= v.leader.pausedUntil
+}
+
+// proposeEntries appends entries to the log, in the caller's step (rule R5).
+func (v *voter) proposeEntries(entries ...*rangelog.Entry) {
+	e, l, previous := v.replica.engine, v.leader, v.log.GetLast()
+	batch := proposedBatch{lastIndex: previous.Index + uint64(len(entries)), proposedAt: e.now}
+	for _, proposed := range entries {
+		batch.size += int64(len(proposed.Data)) + rangelog.EntryOverhead
+	}
+	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
+	v.raft.ProposeEntries(entries)
+	v.processReady()
+	l.hasLargeEntry = l.hasLargeEntry || slices.ContainsFunc(entries, isLargeEntry)
+	if v.leader != nil && !l.hasLargeEntry && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
+		v.pipelineAppend(previous)
+	}
+}
+
+// proposeData appends one encoded entry.
+func (v *voter) proposeData(data []byte) {
+	proposed, err := rangelog.DecodeEntry(storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + 1}, data)
+	if err != nil {
+		v.replica.engine.options.Host.Fail(fmt.Errorf("propose an entry in range %d: %w", v.replica.id, err))
+		return
+	}
+	v.proposeEntries(proposed)
+}
+
+// pipelineAppend sends the entries after previous to the followers that have not answered the term's first append.
+// Raft sends them nothing more until then, which would add a round trip to the writes that waited for the election.
+func (v *voter) pipelineAppend(previous storage.Position) {
+	m := v.raft.BuildAppend(previous)
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
+		if progress.IsProbed && p.isLive {
+			v.sendDirectMessage(p, &m)
+		}
+	})
+}
+
+func (v *voter) visitFollowers(visit func(p *peer, progress consensus.Progress)) {
+	if v.raft.HasDeferredAcks() {
+		v.raft.StepDeferredInput()
+		v.markDirty()
+	}
+	v.raft.VisitFollowers(func(progress consensus.Progress) { visit(v.replica.engine.getPeer(progress.Follower), progress) })
+}
+
+// deferAck reports whether the response to an append waits for the next proposal, or the next check of the followers.
+// Only a membership change waits for Raft's commit index.
+func (v *voter) deferAck(m *consensus.Message) bool {
+	r := v.replica
+	if v.leader == nil || v.leader.changeIndex > v.appliedIndex || !v.raft.DeferAck(m) {
+		return false
+	}
+	r.scheduleTick()
+	return true
+}
+
+// sendHeartbeats tells the selected followers who leads. Their answers make Raft resend what they lack.
+func (v *voter) sendHeartbeats(isSelected func(id topology.NodeID, matchIndex uint64) bool) {
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
+		if isSelected(p.id, progress.MatchIndex) {
+			v.leader.awaitedFollowers[p.id] = true
+			v.sendDirectMessage(p, &consensus.Message{Type: consensus.Heartbeat, CommitIndex: min(progress.MatchIndex, v.log.HardState.Commit)})
+		}
+	})
+}
+
+func (v *voter) sendDirectMessage(p *peer, m *consensus.Message) {
+	m.From, m.To, m.Term = v.replica.engine.self.id, p.id, v.getTerm()
+	v.sendRaftMessage(m)
+}
+
+// getHeartbeatInterval is longer while an unanswered append is more likely queued than lost.
+func (e *Engine) getHeartbeatInterval() time.Duration {
+	if e.isOverloadRecent() {
+		return e.maxRoundTrip + e.timing.GetMaxCandidacy()
+	}
+	return e.maxRoundTrip + e.timing.GetSilenceTimeout()
+}
+
+func (v *voter) runLeaderTick() (isActive bool) {
+	r, e, l := v.replica, v.replica.engine, v.leader
+	v.releaseProposedBytes(r.ReleasedIndex)
+	if len(l.unreleased) > 0 && e.now.Sub(l.unreleased[0].proposedAt) > e.timing.Period*3/8 {
+		e.lastLateReleaseAt = e.now
+	}
+	if e.now >= l.nextCheckAt {
+		checkedIndex, lastIndex := l.checkedIndex, v.log.GetLastIndex()
+		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.now.Add(e.getHeartbeatInterval()), false
+		v.sendHeartbeats(func(id topology.NodeID, matchIndex uint64) bool {
+			isWorking := r.isCoveredBy(e.peers[id])
+			l.hasLateVoter = l.hasLateVoter || isWorking && matchIndex < lastIndex
+			return isWorking && matchIndex < checkedIndex
+		})
+	}
+	isActive = l.hasLateVoter || l.checkedIndex < v.log.GetLastIndex() || len(l.unreleased) > 0 || v.raft.HasDeferredAcks()
+	if target := l.transferTarget; target != nil && (!r.isCoveredBy(target) || !target.health.canWinElection()) {
+		l.pausedUntil, l.transferTarget, l.isBestPossible = 0, nil, false
+	}
+	if !v.canPropose() {
+		return true
+	}
+	if !l.isBestPossible {
+		l.isBestPossible = !v.transferLeadershipIfDue()
+	}
+	if l.needsMembershipCheck && v.canPropose() {
+		v.proposeMembershipChange()
+	}
+	return isActive || l.needsMembershipCheck || !l.isBestPossible
+}
+
+// maxTransferSlack keeps the pause of a failed transfer below the timeout of a write, whatever the lease period is.
+const maxTransferSlack = 500 * time.Millisecond
+
+// transferLeadershipIfDue hands the range to a voter that is healthier, or equally healthy and of a better rank, and reports
+// whether that is pending. A voter that has just returned must be stable for a while first.
+func (v *voter) transferLeadershipIfDue() (isPending bool) {
+	r, e := v.replica, v.replica.engine
+	if e.isolatedSince != 0 && e.now.Sub(e.isolatedSince) < e.timing.Period/2 {
+		return true // The other voters probably elect a leader by themselves, whom a transfer would unseat.
+	}
+	configured := e.cluster.GetVoters(r.id)
+	getHealth := func(id topology.NodeID, reported health) health {
+		if !slices.Contains(configured, id) {
+			return max(reported, leaving)
+		}
+		return reported
+	}
+	ownHealth := getHealth(e.self.id, v.getHealth())
+	if ownHealth == e.health && v.hasCurrentCopy() && e.isImpairmentCommon() {
+		return true // The successor would be as slow, and elections add load.
+	}
+	best, bestHealth, fallback := e.self, ownHealth, e.self
+	v.visitFollowers(func(p *peer, progress consensus.Progress) {
+		candidateHealth := getHealth(p.id, p.health)
+		if !r.isCoveredBy(p) || candidateHealth >= impaired && (ownHealth != leaving || candidateHealth > impaired) ||
+			!v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(e.self.id, ownHealth)) {
+			return
+		}
+		if ownHealth < impaired && v.wouldRejectLeader(p) {
+			return // Not pending: only a peer change ends this, and that repeats the check.
+		}
+		isPending = true
+		if v.isDisruptive(p, v.log.GetLast()) {
+			return // The voters would ignore its vote requests.
+		}
+		holder := r.findSubscriber(p.id)
+		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
+		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
+		isEligible := isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0
+		if isEligible && v.wouldRejectLeader(p) {
+			fallback = p // It may have no majority without this voter.
+		} else if isEligible && v.getPrecedence(p.id, candidateHealth).IsBefore(v.getPrecedence(best.id, bestHealth)) {
+			best, bestHealth = p, candidateHealth
+		}
+	})
+	if best == e.self {
+		best = fallback
+	}
+	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
+	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > min(e.timing.GetMaxGrantDuration(), 4*maxTransferSlack)
+	// A node that is short of CPU paces even these transfers.
+	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isSlowVoter && !e.isOverloadRecent() && !e.load.IsSaturated()
+	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
+		// The target receives this after the last append, so it need not acknowledge that first.
+		e.tickBudget.transfers--
+		v.leader.transferTarget = best
+		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+min(e.timing.GetSilenceTimeout(), maxTransferSlack)), e.now
+		v.sendDirectMessage(best, &consensus.Message{Type: consensus.TimeoutNow})
+	}
+	return isPending || ownHealth > e.health
+}

@@ -1,0 +1,242 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// maxRelayCount bounds how often voters pass a proposal on to the leader that they know.
+const maxRelayCount = 2
+
+// proposal is a client write on its way into the log.
+type proposal struct {
+	message.Proposal
+	// startedAt estimates when the client sent the request, in this node's time.
+	startedAt clock.Instant
+
+	// acceptDeadline is Deadline in this node's elapsed time, or zero.
+	acceptDeadline clock.Instant
+
+	receivedAt clock.Instant
+	ticket     policy.Ticket[pacedWrite]
+	request    *command.Request
+	// records are the request's keys as of loadedIndex, and nil until they are loaded.
+	records     []storage.Record
+	loadedIndex uint64
+	loadedSeals rangelog.Seals
+	recordBytes int64
+	isLoading   bool
+	// excess is by how many bytes the entry exceeded the request at its last evaluation.
+	excess         int
+	excessPriority policy.ExcessPriority
+	// isRefused marks an accepted proposal whose records have no room, and isDropped one that has left the queue.
+	isRefused, isDropped bool
+}
+
+func (p *proposal) getMemorySize() int64 {
+	return int64(len(p.Payload)) + p.recordBytes + rangelog.EntryOverhead
+}
+
+func (r *replica) sendProposal(target *peer, p *proposal) {
+	outbox := r.engine.getProposalOutbox(target)
+	p.Age = r.engine.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
+	p.Deadline = r.engine.encodeDeadline(target, p.acceptDeadline)
+	*outbox = p.AppendTo(*outbox, r.id)
+}
+
+func (r *replica) receiveProposal(p *proposal) {
+	e := r.engine
+	v := r.voter
+	if !r.isVoting() || e.proposalBytes > e.options.MemoryBytes/4 || v.leader != nil && !v.admitProposal(p) {
+		return
+	}
+	v.proposals, e.proposalBytes = append(v.proposals, p), e.proposalBytes+p.getMemorySize()
+	v.markDirty()
+	r.scheduleTick()
+}
+
+// admitProposal reports whether the leader queues the proposal for its log.
+func (v *voter) admitProposal(p *proposal) bool {
+	r := v.replica
+	decision := v.leader.requests.OrderRequest(p.RequestID, p.Previous, p.AfterIndex, func() bool {
+		return !r.engine.hasDeadlinePassed(p.acceptDeadline) && v.assignTicket(p)
+	})
+	if decision == rangelog.AcceptedRequest {
+		v.loadRecords(p)
+	} else if decision == rangelog.RefusedRequest && !p.IsResent {
+		r.sendRefusal(p)
+	}
+	return decision == rangelog.AcceptedRequest
+}
+
+func (r *replica) sendRefusal(p *proposal) {
+	outbox := r.engine.getOutbox(r.engine.getPeer(p.OriginNode), transport.RequestChannel)
+	*outbox = message.Refusal(p.RequestID).AppendTo(*outbox, r.id)
+}
+
+func (v *voter) dropProposals(isDropped func(*proposal) bool) {
+	v.proposals = slices.DeleteFunc(v.proposals, func(p *proposal) bool {
+		if !isDropped(p) {
+			return false
+		}
+		p.isDropped = true
+		v.replica.engine.proposalBytes -= p.getMemorySize()
+		v.replica.engine.admission.CancelTicket(&p.ticket)
+		return true
+	})
+}
+
+// loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
+func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
+	if p.isRefused || !v.needsRecords(p.request) || p.records != nil && p.loadedIndex >= v.log.Base.Index {
+		return true
+	}
+	if !p.isLoading {
+		p.isLoading = true
+		v.replica.startLoad(p.request.Keys, func(records []storage.Record, view *lease.View) {
+			if p.isDropped {
+				return
+			}
+			p.loadedIndex, p.loadedSeals, p.isLoading = view.VisibleIndex, view.Seals, false
+			v.replica.engine.retainRecords(p, records)
+			if records != nil && p.loadedIndex >= v.log.Base.Index {
+				v.markDirty()
+			}
+		})
+	}
+	return false
+}
+
+// blockedProposals describes the accepted proposals that cannot be appended yet. A later one waits for those of its origin,
+// and for those of its slot that are past their deadline, whose clients may have had UNCERTAIN.
+type blockedProposals struct {
+	origins      []rangelog.ProcessID
+	overdueSlots map[topology.Slot]bool
+}
+
+func (b *blockedProposals) hasPredecessor(p *proposal) bool {
+	return slices.Contains(b.origins, p.Origin) || b.overdueSlots[p.request.Slot]
+}
+
+func (b *blockedProposals) addProposal(p *proposal, isOverdue bool) {
+	if !slices.Contains(b.origins, p.Origin) {
+		b.origins = append(b.origins, p.Origin)
+	}
+	if isOverdue {
+		if b.overdueSlots == nil {
+			b.overdueSlots = map[topology.Slot]bool{}
+		}
+		b.overdueSlots[p.request.Slot] = true
+	}
+}
+
+// processProposals proposes the queued requests, or passes them to the leader. During an election they wait.
+func (v *voter) processProposals() {
+	if v.leader == nil && v.hasWorkingLeader() {
+		v.dropProposals(func(p *proposal) bool {
+			p.RelayCount++
+			if p.RelayCount <= maxRelayCount {
+				v.replica.sendProposal(v.leaderPeer, p)
+			}
+			return true
+		})
+	} else if v.leaderPeer == nil && v.candidate != nil {
+		v.copyProposals(v.candidate)
+	}
+	if !v.canPropose() || v.replica.engine.isLogBacklogFull() || v.awaitBatch() {
+		return
+	}
+	e := v.replica.engine
+	var batch []*rangelog.Entry
+	var blocked blockedProposals
+	var offsets policy.CommitOffsets
+	lead, stepWork := v.getBatchLead(), 0
+	v.dropProposals(func(p *proposal) bool {
+		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
+			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
+			v.replica.sendRefusal(p)
+			return true
+		}
+		if stepWork >= maxStepWork {
+			v.requestStep()
+			return false
+		}
+		if blocked.hasPredecessor(p) || p.ticket.IsWaiting() || !v.loadRecords(p) {
+			blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
+			return false
+		}
+		next, work, err := v.buildEntry(p, batch, lead)
+		if err != nil {
+			e.options.Host.Fail(fmt.Errorf("evaluate a request in range %d: %w", v.replica.id, err))
+			return true
+		}
+		if stepWork += work; next == nil {
+			blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
+			v.requestStep()
+			return false
+		}
+		batch = append(batch, next)
+		offsets.Request = max(offsets.Request, p.ticket.Offset)
+		e.admission.AdmitExcess(e.now, p.getExcess(next), &offsets)
+		return true
+	})
+	if len(batch) > 0 {
+		v.leader.uncommitted = append(v.leader.uncommitted, admittedBatch{batch[len(batch)-1].Index, offsets})
+		v.proposeEntries(batch...)
+	}
+}
+
+// copyProposals sends the candidate the proposals that only this voter has, so that they are there when it wins.
+func (v *voter) copyProposals(candidate *peer) {
+	for _, p := range v.proposals {
+		if !p.IsResent {
+			p.IsResent = true
+			v.replica.sendProposal(candidate, p)
+		}
+	}
+}
+
+func (v *voter) getNextPosition(batch []*rangelog.Entry) storage.Position {
+	return storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
+}
+
+// evaluateProposal returns the entry that follows the whole log and batch.
+func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
+	e, request := v.replica.engine, p.request
+	records := make([]storage.Record, len(request.Keys))
+	if v.needsRecords(request) {
+		batched, logged := rangelog.SelectEntries(batch, request.Keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), request.Keys)
+		for index, key := range request.Keys {
+			hash := rangelog.HashKey(key)
+			record := rangelog.FindRecord(batched, key, hash)
+			if record == nil {
+				record = rangelog.FindRecord(logged, key, hash)
+			}
+			if record == nil {
+				record = &p.records[index]
+			}
+			records[index] = *record
+		}
+	}
+	position := v.getNextPosition(batch)
+	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
+	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
+	v.limitGrowth(request, records, &outcome, &when)
+	v.recordExpiries(request.Keys, records, now)
+	if v.hasExpiredInQueue(p, records, now) {
+		outcome, when = command.Outcome{Reply: replyExpiredInQueue}, rangelog.Schedule{}
+	}
+	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
+	return rangelog.DecodeEntry(position, v.encodeEntry(p, when, outcome))
+}

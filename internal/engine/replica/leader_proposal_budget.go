@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// Admission knows only the size of a request. A small one, such as EXPIRE, can load large records and put them into
+// its entry, so the leader charges those when it learns their size.
+
+const (
+	// maxStepWork bounds the evaluation in one step of a range, which delays lease renewals. It is in bytes of entries,
+	// and each key counts as keyWork.
+	maxStepWork, keyWork = 8 << 20, 1 << 10
+)
+
+var replyLeaderOverloaded = command.EncodeTryAgain("the leader of the key's range is overloaded")
+
+func (e *Engine) isWriteMemoryFull(priority command.Priority) bool {
+	return max(e.proposalBytes, e.unstoredBytes) > e.getWriteMemoryLimit(priority)
+}
+
+// retainRecords gives a queued proposal its loaded records, or marks it as refused if they have no room.
+func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
+	e.proposalBytes -= p.recordBytes
+	p.records, p.recordBytes = records, int64(command.GetValueSize(records))
+	if p.recordBytes > int64(len(p.Payload))+rangelog.EntryOverhead && e.isWriteMemoryFull(p.request.Priority) {
+		p.records, p.recordBytes, p.isRefused = nil, 0, true
+	}
+	e.proposalBytes += p.recordBytes
+}
+
+func (p *proposal) getExcess(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
+
+func (e *Engine) hasRoomForExcess(p *proposal) bool {
+	return e.admission.HasRoomForExcess(e.now, p.excess, p.excessPriority)
+}
+
+// buildEntry returns the entry of an accepted proposal, or nil while its excess waits for room, and the work that it took.
+// A refusal is an entry too, because only the log can refuse every copy of a request.
+func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Duration) (_ *rangelog.Entry, work int, _ error) {
+	e := v.replica.engine
+	if !p.isRefused && e.hasRoomForExcess(p) {
+		next, err := v.evaluateProposal(p, batch, lead)
+		if err != nil {
+			return nil, 0, err
+		}
+		work, p.excess = len(next.Data)+keyWork*len(p.request.Keys), p.getExcess(next)
+		p.excessPriority = policy.GetExcessPriority(p.excess, len(next.Writes) > 0, p.request.Priority != command.UnpipelinedPriority)
+		if e.hasRoomForExcess(p) {
+			return next, work, nil
+		}
+	}
+	if !p.isRefused && e.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= e.admission.GetMaxExcessDelay(p.excess) {
+		return nil, work, nil
+	}
+	refusal, err := rangelog.DecodeEntry(v.getNextPosition(batch), rangelog.EncodeCommand(p.RequestID, rangelog.Schedule{}, replyLeaderOverloaded, nil))
+	return refusal, work, err
+}

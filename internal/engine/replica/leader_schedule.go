@@ -1,0 +1,234 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// VisibilityMode selects the writes whose visibility is scheduled.
+type VisibilityMode uint8
+
+const (
+	// ScheduleNone makes every write visible at its release. Reads of its keys wait until then.
+	ScheduleNone VisibilityMode = iota
+	// ScheduleRecent schedules writes to keys that were written in the last minute or two.
+	ScheduleRecent
+	// ScheduleAll schedules every write, so that reads do not wait.
+	ScheduleAll
+)
+
+// VisibilityPolicy configures scheduled visibility.
+type VisibilityPolicy struct {
+	Mode VisibilityMode
+	// IsUnscheduledKey, if not nil, exempts the writes to a key.
+	IsUnscheduledKey func(key []byte) bool
+	// LeadCoversExpiry schedules far enough ahead that reads do not wait even when a holder fails. It is off by
+	// default because it about doubles the latency of every write; see journal/scheduled-visibility.md.
+	LeadCoversExpiry bool
+}
+
+const (
+	// maxVisibilityGrid is the step to which visibility times are rounded up. A read waits only within the clock
+	// bound of a step, so a longer one delays fewer reads. It adds half of its length to each write.
+	maxVisibilityGrid = 48 * time.Millisecond
+	recentKeyWindow   = time.Minute
+	// maxAnswerableLead lets a write become visible before its timeout, however long the lease period is.
+	maxAnswerableLead = clientTimeout / 2
+)
+
+// scheduler chooses visibility times at a leader.
+type scheduler struct {
+	lead, grid time.Duration
+	// batchedVoters have proposals that wait for nextBatchAt. isBatchOpen is set in the flush that proposes them.
+	batchedVoters []*voter
+	nextBatchAt   clock.Instant
+	isBatchOpen   bool
+	// recentKeys has the keys written in this window and in the previous one.
+	recentKeys       [2]map[rangelog.KeyHash]struct{}
+	recentKeysWindow int64
+}
+
+// updateLead sets the lead to the highest that a holder has measured. Until most have, and just after a voter has failed,
+// it is at least that of a release by this node alone.
+func (e *Engine) updateLead() {
+	// If the voters disagree on a postponement, reads need the last promise too. That is this node's, which arrives up to
+	// one and a half round trips after the proposal. The minimum keeps that wait to a sixth of a round trip.
+	lead := e.maxHolderRoundTrip * 4 / 3
+	var holderCount, measuredCount int
+	for _, p := range e.peerList {
+		s := p.voterStream
+		if s == nil || !s.isGranted || s.isLagging {
+			continue
+		}
+		if holderCount++; s.lead != 0 {
+			lead, measuredCount = max(lead, s.lead), measuredCount+1
+		}
+		if e.visibility.Load().LeadCoversExpiry {
+			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+e.getBatchingDelay())
+		}
+	}
+	if 4*measuredCount <= 3*holderCount || e.isFailoverRecent() {
+		lead = max(lead, e.maxHolderRoundTrip*3/2+e.getBatchingDelay())
+	}
+	if !e.visibility.Load().LeadCoversExpiry {
+		lead = min(lead+e.getSurgeMargin(), e.timing.GetMaxLead())
+	}
+	// A batch is proposed half a flush interval before its lead begins.
+	e.lead = max(min(lead, maxAnswerableLead)-e.flushInterval/2, 0) + time.Millisecond
+	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
+		e.grid = (e.grid / 2).Truncate(time.Millisecond)
+	}
+}
+
+// getBatchingDelay returns the time for which an intent, its acknowledgement and its release may wait for a flush.
+func (e *Engine) getBatchingDelay() time.Duration { return 3 * e.flushInterval }
+
+func (e *Engine) maySchedule(request *command.Request) bool {
+	return !request.IsReadOnly && e.wall.IsBounded() && len(e.cluster.Nodes) > 1 && !e.visibility.Load().hasUnscheduledKey(request.Keys)
+}
+
+func (p *VisibilityPolicy) hasUnscheduledKey(keys [][]byte) bool {
+	return p.Mode == ScheduleNone || p.IsUnscheduledKey != nil && slices.ContainsFunc(keys, p.IsUnscheduledKey)
+}
+
+// getNextVisibleAt returns the first step of the grid that is a lead ahead.
+func (e *Engine) getNextVisibleAt(lead time.Duration) int64 {
+	grid := int64(max(e.grid, time.Millisecond))
+	return (e.wall.Latest+int64(lead))/grid*grid + grid
+}
+
+// openBatch decides whether this flush proposes the scheduled writes. All writes of one step of the grid become visible
+// together, so they lose nothing by waiting for its last flush, and then share their messages and syncs.
+func (e *Engine) openBatch() {
+	e.isBatchOpen = true
+	if e.wall.IsBounded() && e.grid >= 2*e.flushInterval {
+		remaining := time.Duration(e.getNextVisibleAt(e.lead)-e.wall.Latest) - e.lead
+		// A flush that is too late for its step proposes anyway, or late timers could hold the writes for ever.
+		isOverdue := len(e.batchedVoters) > 0 && e.now >= e.nextBatchAt
+		e.isBatchOpen, e.nextBatchAt = isOverdue || remaining <= e.flushInterval*5/4, e.now.Add(remaining-e.flushInterval/2)
+	}
+	if e.isBatchOpen {
+		for _, v := range e.batchedVoters {
+			v.isBatched = false
+			v.requestStep()
+		}
+		e.batchedVoters = e.batchedVoters[:0]
+	}
+}
+
+// awaitBatch reports whether the proposals wait for a later flush.
+func (v *voter) awaitBatch() bool {
+	e := v.replica.engine
+	if e.isExactStampExpected() {
+		return true // Each tick requests a step.
+	}
+	if e.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
+		return false
+	}
+	if !v.isBatched {
+		v.isBatched, e.batchedVoters = true, append(e.batchedVoters, v)
+	}
+	return true
+}
+
+// getBatchLead returns the lead for the queued proposals. After a failover it gives up its margins as far as the time
+// bound on writes needs, so reads of these keys may wait a little. No release takes less than the longest round trip.
+func (v *voter) getBatchLead() time.Duration {
+	e := v.replica.engine
+	lead := e.lead
+	for _, p := range v.proposals {
+		if v.isDelayedByElection(p) {
+			lead = min(lead, max(e.timing.GetFailoverBudget()-e.now.Sub(p.startedAt), e.maxHolderRoundTrip))
+		}
+	}
+	return e.options.PolicyOverride.ApplyToDuration(lead, e.timing.GetMaxLead())
+}
+
+// findLastVisibleAt returns the latest time that earlier leaders, whose lead may be longer, have scheduled.
+func (v *voter) findLastVisibleAt() (visibleAt int64) {
+	for _, pending := range slices.Backward(v.log.Entries) {
+		if pending.Index <= v.replica.Visible.Index {
+			break
+		}
+		visibleAt = max(visibleAt, pending.VisibleAt)
+	}
+	return visibleAt
+}
+
+// scheduleWrite returns the schedule of a request's entry. Visibility follows log order, so the time is not
+// before that of an earlier entry, which would only make reads wait.
+func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Duration) rangelog.Schedule {
+	if e.needsIntentLead(request) {
+		if e.isResumingWrites(l) {
+			return rangelog.Schedule{}
+		}
+		return e.scheduleAfterIntent(lead)
+	}
+	if !e.maySchedule(request) || e.visibility.Load().Mode == ScheduleRecent && !e.recordRecentKeys(request.Keys) && !request.HasRelativeExpiry() {
+		return rangelog.Schedule{}
+	}
+	visibleAt := e.getNextVisibleAt(lead)
+	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
+		visibleAt = max(visibleAt, l.lastVisibleAt)
+	}
+	return lease.NewSchedule(visibleAt, e.wall)
+}
+
+// evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes
+// nothing, but only if the outcome is the same now: deadlines and remaining times in it depend on the time.
+func evaluateScheduled(request *command.Request, records []storage.Record, now clock.Interval, when rangelog.Schedule, entryIndex uint64) (command.Outcome, rangelog.Schedule) {
+	scheduledTime := now
+	scheduledTime.Latest = max(now.Latest, when.VisibleAt)
+	outcome := request.EvaluateEntry(records, scheduledTime, entryIndex)
+	if len(outcome.Writes) == 0 && when != (rangelog.Schedule{}) {
+		if immediate := request.EvaluateEntry(records, now, entryIndex); len(immediate.Writes) == 0 && bytes.Equal(immediate.Reply, outcome.Reply) {
+			return outcome, rangelog.Schedule{}
+		}
+	}
+	return outcome, when
+}
+
+// recordRecentKeys reports whether one of the keys was written recently.
+func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
+	if window := int64(e.now)/int64(recentKeyWindow) + 1; window != e.recentKeysWindow {
+		e.recentKeysWindow, e.recentKeys = window, [2]map[rangelog.KeyHash]struct{}{{}, e.recentKeys[0]}
+	}
+	for _, key := range keys {
+		hash := rangelog.HashKey(key)
+		for _, hashes := range e.recentKeys {
+			if _, isFound := hashes[hash]; isFound {
+				isRecent = true
+			}
+		}
+		e.recentKeys[0][hash] = struct{}{}
+	}
+	return isRecent
+}
+
+// sampleLead measures how long scheduled entries took to be committed here and released by half of the voters.
+func (r *replica) sampleLead() {
+	e := r.engine
+	readyIndex := min(r.ReleasedIndex, r.Log.GetLastIndex())
+	for r.sampledIndex = max(r.sampledIndex, r.Visible.Index); r.sampledIndex < readyIndex; r.sampledIndex++ {
+		ready := r.Log.GetEntry(r.sampledIndex + 1)
+		if !r.promises.IsShowable(ready) {
+			return
+		}
+		if ready.VisibleAt == 0 || ready.Term != r.leaderTerm || !e.wall.IsBounded() {
+			continue
+		}
+		// The entries with which a holder catches up after a lapse or a snapshot measure its outage, not its distance.
+		// What the witness adds to the interval is omitted: a longer lead would not shorten the waits that it causes.
+		delay := time.Duration(e.wall.Earliest-ready.GetProposalTime()) + e.reading.Wall.GetWidth()
+		if delay < e.timing.Period && r.lease.IsValid(e.now) && delay < e.now.Sub(max(r.lease.ValidSince, e.lastOutageAt.Add(e.timing.Period))) {
+			r.leaderHint.lead.AddSample(ready.GetProposalTime(), delay)
+		}
+	}
+}

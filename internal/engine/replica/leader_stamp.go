@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+func (e *Engine) hasEntryStamps() bool { return e.cluster.HasClusterVersion(topology.ClusterVersion7) }
+
+// encodeEntry returns the data of a command entry that is not visible before when.
+func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command.Outcome) []byte {
+	e := v.replica.engine
+	if len(outcome.Writes) == 0 || !e.hasEntryStamps() {
+		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
+	}
+	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.expiryTime.Latest && !e.canStampExactly()
+	if when.VisibleAt != 0 && (e.visibility.Load().hasUnscheduledKey(p.request.Keys) || e.needsIntentLead(p.request)) {
+		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed deadline or an intent.
+		stamp.MaxWait, when = max(stamp.MaxWait, when.MaxWait), rangelog.Schedule{}
+	}
+	if stamp.VisibleAt == when.VisibleAt {
+		stamp = rangelog.Schedule{}
+	}
+	return rangelog.AppendStamp(rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes), stamp, isInexact, p.request.User, outcome.DeadlineEffects)
+}
+
+// assignStamp returns the timestamp of the next entry that has writes.
+//
+// If canStampExactly holds, the timestamp is not before the proposal, and the entry is not visible before the timestamp. So if one
+// write is visible before another begins, it has the lower timestamp, in any two ranges.
+func (v *voter) assignStamp(when rangelog.Schedule) rangelog.Schedule {
+	e, l := v.replica.engine, v.leader
+	stamp := rangelog.Schedule{VisibleAt: when.VisibleAt}
+	if when.VisibleAt <= e.expiryTime.Latest { // Zero, or a sealed deadline that may have passed.
+		stamp = e.chooseStamp()
+		stamp.VisibleAt = max(stamp.VisibleAt, when.VisibleAt)
+	}
+	// No correct clock gives a timestamp further ahead, and the log must not inherit the time of a wrong one.
+	if l.lastEntryTime-int64(maxStampLeadPeriods*e.maxTiming.Period) < e.expiryTime.Latest {
+		stamp.VisibleAt = max(stamp.VisibleAt, l.lastEntryTime)
+	}
+	l.lastEntryTime = stamp.VisibleAt
+	return stamp
+}
+
+// maxStampLeadPeriods exceeds the longest lead, in lease periods.
+const maxStampLeadPeriods = 4
+
+// canStampExactly reports whether a write can wait for the width of the expiry interval: that is short, or is no more
+// than a scheduled write waits. Otherwise no time is known to lie within the command.
+func (e *Engine) canStampExactly() bool {
+	return e.expiryTime.GetWidth() <= e.timing.Period/4 || e.wall.IsBounded() && e.expiryTime.IsBounded()
+}
+
+// isExactStampExpected reports whether proposals wait for the witness, which returns within a round trip of a resume
+// or of a change of the voters.
+func (e *Engine) isExactStampExpected() bool {
+	return !e.canStampExactly() && e.reading.GetMinAge(e.lastExactStampAt) < e.timing.GetMaxRoundTrip()
+}
+
+// chooseStamp delays an entry by at most the width of the clock's interval, which overlaps its replication.
+// If that is too wide, the timestamp is in the past.
+func (e *Engine) chooseStamp() rangelog.Schedule {
+	truncate := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Truncate(time.Millisecond) }
+	now := e.expiryTime
+	if !e.canStampExactly() {
+		return rangelog.Schedule{VisibleAt: int64(truncate(now.Earliest))}
+	}
+	timestamp := int64(truncate(now.Latest) + time.Millisecond)
+	return rangelog.Schedule{VisibleAt: timestamp, MaxWait: truncate(timestamp-now.Earliest) + time.Millisecond}
+}
+
+// findLastEntryTime returns the last timestamp in the Raft log. Compacted entries are visible, so theirs have passed.
+func (v *voter) findLastEntryTime() int64 {
+	for _, entry := range slices.Backward(v.log.Entries) {
+		if len(entry.Writes) > 0 {
+			return entry.GetTime()
+		}
+	}
+	return 0
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+)
+
+// The voters should all release an entry on time, or all postpone it (rule R9). If they disagree, a read needs the
+// promises of the farthest ones. So a holder sends its acknowledgements to all voters in the same flush.
+
+// acknowledger is the node-level state of the acknowledgements (rule R3).
+type acknowledger struct {
+	// unacknowledged is the range of the last intents in the current message, the earliest of which has unacknowledgedSchedule.
+	unacknowledged         *replica
+	unacknowledgedSchedule rangelog.Schedule
+
+	acknowledgementDeadline sendDeadline
+	isAcknowledgementDue    bool // In the current flush.
+}
+
+// acknowledgeIntent notes that this holder knows of announced and of every earlier entry in its log. It reports false if it
+// holds the acknowledgement back.
+//
+// A voter does so for an intent that only other followers have sent: the leader may have failed before its append
+// arrived here, and then this voter could not join the others' release.
+func (r *replica) acknowledgeIntent(from *peer, announced *rangelog.Intent) bool {
+	e, isNew := r.engine, r.Acknowledged.IsBefore(announced.Position)
+	if !isNew && r.acknowledgementHeldAt == 0 {
+		return true
+	}
+	if isNew {
+		r.Acknowledged = announced.Position
+	}
+	if announced.VisibleAt != 0 && r.source == e.self && from != e.self && from != r.leaderHint && !r.IsResolved(announced.Position) {
+		if r.acknowledgementHeldAt == 0 {
+			r.acknowledgementHeldAt = e.now
+		}
+		r.scheduleTick()
+		return false
+	}
+	r.queueAcknowledgement(announced.Schedule)
+	return true
+}
+
+// releaseAcknowledgementIfDue reports whether the acknowledgement is still held back.
+func (r *replica) releaseAcknowledgementIfDue() (isHeld bool) {
+	e := r.engine
+	if r.acknowledgementHeldAt != 0 && (r.IsResolved(r.Acknowledged) || e.now.Sub(r.acknowledgementHeldAt) > e.timing.GetMaxRoundTrip()) {
+		r.queueAcknowledgement(rangelog.Schedule{})
+		e.writeAcknowledgement()
+	}
+	return r.acknowledgementHeldAt != 0
+}
+
+func (r *replica) queueAcknowledgement(when rangelog.Schedule) {
+	r.acknowledgementHeldAt = 0
+	if e := r.engine; e.unacknowledged != r {
+		e.writeAcknowledgement()
+		e.unacknowledged, e.unacknowledgedSchedule = r, when
+	} else if when.VisibleAt < e.unacknowledgedSchedule.VisibleAt {
+		e.unacknowledgedSchedule = when
+	}
+}
+
+// writeAcknowledgement tells the voters once of consecutive intents of a range.
+func (e *Engine) writeAcknowledgement() {
+	r := e.unacknowledged
+	if r == nil {
+		return
+	}
+	e.unacknowledged = nil
+	var scratch [32]byte
+	record := message.Acknowledge(r.Acknowledged).AppendTo(scratch[:0], r.id)
+	for index := range r.links {
+		p := r.links[index].peer
+		p.holderStream.Records = append(p.holderStream.Records, record...)
+		arrivalAt := e.getArrivalDeadline(e.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
+		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.
+		if e.unacknowledgedSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
+			e.nextFlushAt = min(e.nextFlushAt, e.now)
+		}
+		e.requireArrival(&e.acknowledgementDeadline, arrivalAt, p.roundTrip.GetEstimate())
+	}
+}

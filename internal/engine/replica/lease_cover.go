@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+)
+
+// coverSubscriber starts to cover the range on a stream: a released base, then every intent above it (rule R1).
+// The holder counts the grants only if this voter vouches that its history has the holder's copy (rule R8).
+func (v *voter) coverSubscriber(holder *subscriber) {
+	r, s := v.replica, holder.stream
+	base, entries := lease.BuildCover(&r.ReplicaState, &v.log.Log)
+	holder.isPrefixVerified = holder.isPrefixVerified || v.canVouchFor(holder.report.Position)
+	if !holder.isPrefixVerified {
+		holder.isCopyChecked, r.hasUncheckedCopy = false, true
+	}
+	r.writePromise(s, base, message.Cover{Base: base, Epoch: v.epoch, IsPrefixVerified: holder.isPrefixVerified, Ballot: r.ancestry.GetBallot()})
+	for _, announced := range entries {
+		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
+	}
+	if v.leaderPeer != nil {
+		r.writeVoterRecord(s, message.Leader{Term: v.roleTerm, Node: v.leaderPeer.id})
+	}
+}
+
+func (v *voter) getReleasedIndex() uint64 {
+	return lease.GetWatermark(&v.replica.ReplicaState, &v.log.Log)
+}
+
+func (v *voter) getReleasedTerm() uint64 {
+	return lease.GetWatermarkTerm(&v.replica.ReplicaState, &v.log.Log)
+}
+
+func (v *voter) coverSubscribers() {
+	for index := range v.replica.subscribers {
+		v.coverSubscriber(&v.replica.subscribers[index])
+	}
+}
+
+// announceEntry sends the intent of a scheduled entry at once only from the leader, whose copy arrives first.
+func (v *voter) announceEntry(announced *rangelog.Entry) {
+	r := v.replica
+	if announced.VisibleAt != 0 {
+		r.fedIndex = 0
+	}
+	isUrgent := v.role != consensus.Follower || announced.MayBeVisible(r.engine.wall)
+	if announced.Kind != rangelog.RosterEntry {
+		var scratch [64]byte
+		r.broadcastBytes(message.AppendIntent(scratch[:0], r.id, announced, 0, 0), isUrgent)
+		return
+	}
+	for index := range r.subscribers {
+		s := r.subscribers[index].stream
+		s.Records = message.AppendIntent(s.Records, r.id, announced, s.Grantee.Node, s.Grantee.Process)
+	}
+	r.broadcastBytes(nil, isUrgent)
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+)
+
+// Most of a node's CPU goes to messages, whatever their size. A scheduled write leaves most of its messages more time
+// than they need, so they wait for the next renewal or for their deadline, and share a message with many others.
+//
+// No write is released everywhere sooner than the longest round trip from its leader to a holder, so deadlines are
+// shares of that. Shares of the lead would feed back into it, since the holders measure it.
+const (
+	// acknowledgementShare is when an acknowledgement must reach a voter, which has the release to send yet.
+	acknowledgementShare = 0.83
+	// deliveryShare is when the entry must reach a holder.
+	deliveryShare = 1.0
+	// releaseShare is when a watermark must. Those of a majority reach the farthest holder no sooner.
+	releaseShare = 1.3
+)
+
+// getArrivalDeadline returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.
+func (e *Engine) getArrivalDeadline(s rangelog.Schedule, share float64, maxRoundTrip time.Duration) clock.Instant {
+	if s.VisibleAt == 0 || !e.wall.IsBounded() {
+		return e.now
+	}
+	age := max(time.Duration(e.wall.Latest-s.GetProposalTime()), 0)
+	return e.now.Add(time.Duration(share*float64(min(maxRoundTrip, s.MaxWait*4/5))) - age)
+}
+
+// sendDeadline is when an outbox must be sent. It is zero if the contents can wait for the next renewal.
+type sendDeadline clock.Instant
+
+// requireArrival makes the outbox reach its peer by arrivalAt, or as soon as possible.
+func (e *Engine) requireArrival(deadline *sendDeadline, arrivalAt clock.Instant, roundTrip time.Duration) {
+	sendAt := max(arrivalAt.Add(-roundTrip/2), e.now)
+	if *deadline == 0 || sendAt < clock.Instant(*deadline) {
+		*deadline, e.flushDueAt = sendDeadline(sendAt), min(e.flushDueAt, sendAt)
+	}
+}
+
+// requestFlush schedules the next flush as soon as possible.
+func (e *Engine) requestFlush() { e.flushDueAt = min(e.flushDueAt, e.now) }
+
+// takeDeadline reports whether the current flush sends an outbox, and otherwise schedules the one that does.
+func (e *Engine) takeDeadline(deadline *sendDeadline, isSentAnyway bool) bool {
+	if sendAt := clock.Instant(*deadline); !isSentAnyway && (sendAt == 0 || sendAt >= e.nextFlushAt) {
+		if sendAt != 0 {
+			e.flushDueAt = min(e.flushDueAt, sendAt)
+		}
+		return false
+	}
+	*deadline = 0
+	return true
+}

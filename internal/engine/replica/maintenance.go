@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+)
+
+const maxConcurrentDigests = 32
+
+// maintenanceState schedules the entries that no client asks for.
+type maintenanceState struct {
+	expiryState
+	nextDigestAt    clock.Instant
+	nextDiscoveryAt clock.Instant
+	digestCursor    int
+	digestCount     int // Being computed.
+	// hasSeenLease is set once a holder has reported a lease to a node with a copied log.
+	hasSeenLease bool
+}
+
+func (e *Engine) runMaintenance() {
+	// The next node of the site links all nodes into one graph, along which configurations spread.
+	nodes := e.cluster.GetSiteNodes(e.site)
+	if index := slices.Index(nodes, e.self.id); len(nodes) > 1 || index < 0 && len(nodes) > 0 {
+		e.watchPeer(nodes[(index+1)%len(nodes)])
+	}
+	// A node whose disk was restored may know only voters that are gone. Any other node can tell it of the current ones.
+	if e.recoveringCount == 0 && e.isolatedSince == 0 {
+		e.nextDiscoveryAt = e.now.Add(e.timing.Period)
+	} else if e.now >= e.nextDiscoveryAt {
+		e.nextDiscoveryAt = e.now.Add(e.timing.Period / 2)
+		e.watchPeer(e.cluster.Nodes[e.options.Random.IntN(len(e.cluster.Nodes))].ID)
+	}
+	e.contactAbsentHolders()
+	e.replaceUnusableLeasePeriod()
+	e.updateConfirmation()
+	if e.leaderCount == 0 {
+		return
+	}
+	e.runExpiry()
+	if e.options.DigestInterval > 0 && e.now >= e.nextDigestAt {
+		e.nextDigestAt = e.now.Add(e.options.DigestInterval)
+		e.proposeDigest()
+	}
+}

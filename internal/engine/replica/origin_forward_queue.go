@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/network/transport"
+)
+
+// A forwarded bulk write counts as queued at its client's node until the holder has admitted it. Otherwise the client
+// would fill the request channel and the holder's queues, ahead of the reads and writes that are forwarded after it.
+
+func (op *operation) awaitRemoteAdmission() {
+	if op.needsEntry && op.request.Priority.IsBulk() && op.replica.engine.cluster.HasClusterVersion(topology.ClusterVersion7) {
+		op.isQueuedRemotely = true
+		op.request.ReportQueued(1)
+	}
+}
+
+func (op *operation) endRemoteQueueing() {
+	if op.isQueuedRemotely {
+		op.isQueuedRemotely = false
+		op.request.ReportQueued(-1)
+	}
+}
+
+// forwardObserver is the command.QueueObserver of a forwarded bulk write.
+type forwardObserver struct {
+	replica *replica
+	sender  *peer
+	id      rangelog.RequestID
+}
+
+// AddQueuedWrites runs inside the engine.
+func (o *forwardObserver) AddQueuedWrites(delta, _ int) {
+	if delta < 0 {
+		outbox := o.replica.engine.getOutbox(o.sender, transport.RequestChannel)
+		*outbox = message.ForwardAdmission(o.id).AppendTo(*outbox, o.replica.id)
+	}
+}

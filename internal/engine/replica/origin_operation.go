@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+const (
+	// clientTimeout keeps every answer within the 4 s of the client interface.
+	clientTimeout = 3800 * time.Millisecond
+	// hopMargin is the part of the timeout that a forwarded command leaves for its reply.
+	hopMargin = 300 * time.Millisecond
+	// writeTimeout bounds the time for which a voter keeps a proposal.
+	writeTimeout = 3 * time.Second
+)
+
+// operation is a request that could not be answered by ReadLocal.
+type operation struct {
+	replica   *replica
+	request   *command.Request
+	hop       message.Hop
+	sender    *peer // Of a forward.
+	arrivedAt clock.Instant
+	deadline  clock.Instant
+	done      func(reply []byte, result message.Outcome) // Nil once called.
+
+	// earliestArrivalAt precedes arrivedAt if the command may have waited in a socket during a pause, or if the request has an Age.
+	earliestArrivalAt clock.Instant
+
+	// needsEntry is set for a write, and for a read of a key that may have expired.
+	needsEntry bool
+
+	// The operation is answered when the visible prefix reaches target, with reply if it has an entry.
+	target    storage.Position
+	reply     []byte
+	startedAt lease.ReadTime // When rule R4 chose the target of a read.
+	waitCause waitCause
+
+	waiterIndex, timeoutIndex heapIndex
+
+	sequence    uint64 // Of the proposal, or of the forward.
+	sentAt      clock.Instant
+	isResent    bool
+	isExtended  bool // By the request's ExtraTimeout.
+	firstSentAt clock.Instant
+	firstTarget *peer
+	offset      policy.DeliveryOffset // In proposalWindow.
+	window      *writeWindow          // In which the write is counted.
+
+	// acceptDeadline bounds the deadlines of the write's copies, and is zero if they have none. copiesExpireAt is the
+	// running time of the latest.
+	acceptDeadline, copiesExpireAt clock.Instant
+	// mayMeetOldRelease is set before cluster version 8, when a node on the write's path may ignore its deadline.
+	mayMeetOldRelease bool
+	// uncertainReply is set once the write is abandoned, and waits for copiesExpireAt.
+	uncertainReply []byte
+
+	path             *peer // The last node that it was sent to, or this one for a proposal.
+	isPinned         bool  // path was pinned when the operation entered it.
+	forwardedTo      *peer
+	streamToken      uint64             // Of the lease stream to forwardedTo, when the operation was sent.
+	targetProcess    rangelog.ProcessID // Of forwardedTo at that time.
+	isInterrupted    bool               // A request connection with forwardedTo was replaced since then.
+	isQueuedRemotely bool               // forwardedTo has not admitted it yet.
+	triedPeers       []*peer
+}
+
+// originState is the node-level state of client operations.
+type originState struct {
+	lastSequence      uint64
+	operationBytes    int64
+	hasWindowRoom     bool
+	proposalWindow    policy.ProposalWindow
+	recentExcess      policy.ExcessEstimate
+	lastProposalDelay proposalDelay // At any leader.
+	// timeouts has the operations that wait for this node's log or store.
+	timeouts operationHeap[deadlineOrder]
+	// pendingLoads start at the end of the current call.
+	pendingLoads []pendingLoad
+	// largeLoads has the batches whose first load waits for LargeReadQueue, which has one task if isLoadingLarge is set.
+	largeLoads     [][]pendingLoad
+	isLoadingLarge bool
+	forwards       map[uint64]*operation
+	forwardList    []*operation
+	// receivedForwards has the writes in progress whose deadline their sender may renew.
+	receivedForwards map[rangelog.RequestID]*operation
+	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
+	lastPause        pauseInterval
+}
+
+// Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
+func (e *Engine) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
+	e.SubmitQueued(request, 0, done)
+}
+
+// SubmitQueued is Submit for a request that has already used queueDelay of its time.
+func (e *Engine) SubmitQueued(request *command.Request, queueDelay time.Duration, done func(reply []byte, isLocal bool)) {
+	e.readClock()
+	e.startOperation(request, message.FromClient, clientTimeout-queueDelay, func(reply []byte, result message.Outcome) {
+		e.countOutcome(request.IsReadOnly, result)
+		done(reply, result <= message.AnsweredInSite)
+	})
+	e.publishChanges()
+}
+
+func (e *Engine) countOutcome(isRead bool, result message.Outcome) {
+	c := &e.counters
+	counters := [...]*uint64{&c.WriteCount, &c.WriteCount, &c.WriteCount, &c.RefusedWriteCount, &c.UncertainWriteCount}
+	if isRead {
+		counters = [...]*uint64{&c.WaitedReadCount, &c.SiteReadCount, &c.RemoteReadCount, &c.RefusedReadCount, &c.RefusedReadCount}
+	}
+	*counters[result]++
+}
+
+func (e *Engine) startOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) {
+	e.admitOperation(e.newOperation(request, source, timeout, done))
+}
+
+func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
+	op := &operation{
+		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source, earliestArrivalAt: min(e.getEarliestArrivalTime(), e.now.Add(-request.Age)),
+		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
+	}
+	op.setDeadline(e.now.Add(timeout))
+	return op
+}
+
+func (op *operation) setDeadline(deadline clock.Instant) {
+	op.deadline = min(deadline, cmp.Or(op.request.Deadline, clock.Never))
+}
+
+func (e *Engine) admitOperation(op *operation) {
+	request := op.request
+	// Reads have a higher limit, so that a flood of writes does not get them refused.
+	limit := e.getWriteMemoryLimit(request.Priority)
+	if request.IsReadOnly {
+		limit = e.options.MemoryBytes / 8
+	}
+	isOverloaded := e.operationBytes > limit
+	e.operationBytes += op.getMemorySize()
+	if isOverloaded {
+		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
+	} else if e.hasDeadlinePassed(request.Deadline) {
+		op.finish(replyDeadlinePassed, message.Refused)
+	} else if op.needsEntry {
+		op.enterWindow()
+	} else {
+		op.route()
+	}
+}
+
+func (op *operation) getMemorySize() int64 {
+	return 2*int64(op.request.GetSize()) + rangelog.EntryOverhead
+}
+
+// encodePayload keeps no copy, which would add half to the memory of a queued write.
+func (op *operation) encodePayload() []byte {
+	buffer := make([]byte, 0, op.request.GetSize()+len(op.request.User)+32)
+	if op.needsEntry && op.replica.engine.hasEntryStamps() {
+		return op.request.AppendWithUser(buffer)
+	}
+	return op.request.Append(buffer)
+}
+
+func (op *operation) finish(reply []byte, result message.Outcome) {
+	e := op.replica.engine
+	e.timeouts.removeOperation(op)
+	op.replica.waiters.removeOperation(op)
+	if done := op.done; done != nil {
+		op.done = nil
+		e.operationBytes -= op.getMemorySize()
+		op.leaveWindow()
+		if op.request.IsReadOnly {
+			e.recordReadTime(op)
+		}
+		done(reply, result)
+	}
+}
+
+// fail ends an operation that was started and has no result.
+func (op *operation) fail(reason string) {
+	if op.request.IsReadOnly {
+		op.finish(command.EncodeTryAgain(reason), message.Refused)
+	} else {
+		op.abandonWrite(command.EncodeUncertain(reason))
+	}
+}
+
+// abandonWrite answers with an UNCERTAIN reply once no leader accepts the write any more.
+func (op *operation) abandonWrite(reply []byte) {
+	if op.uncertainReply == nil && op.done != nil {
+		op.uncertainReply = reply
+		op.recordUncertainWrite()
+		op.leaveWindow()
+	}
+	if e, lifetime := op.replica.engine, op.getCopyLifetime(); lifetime > 0 {
+		e.timeouts.removeOperation(op)
+		op.deadline = e.now.Add(lifetime)
+		e.timeouts.addOperation(op)
+	} else {
+		op.finish(op.uncertainReply, message.Uncertain)
+	}
+}
+
+// expireOperations ends the operations of e.timeouts whose deadline has passed.
+func (e *Engine) expireOperations() {
+	for len(e.timeouts) > 0 && e.now > e.timeouts[0].deadline {
+		if op := e.timeouts[0]; !op.extendTimeout() {
+			op.fail("timeout while waiting for the voters of the key's range")
+		}
+	}
+}

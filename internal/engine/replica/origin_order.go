@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+var replyDeadlinePassed = command.EncodeTryAgain("timeout before the command was sent to the leader")
+
+// uncertainWrite is an abandoned write that may still take effect. Only its own path keeps later writes behind it, so
+// other paths are closed to its keys until its deadline. If a node may ignore that, they are closed for as long as a
+// command that was pipelined behind it can still be waiting.
+type uncertainWrite struct {
+	path     *peer
+	sequence uint64           // Of the first such write.
+	priority command.Priority // The lowest of such writes.
+	until    clock.Instant    // In running time.
+}
+
+func (op *operation) recordUncertainWrite() {
+	r, e, duration := op.replica, op.replica.engine, op.getCopyLifetime()
+	if op.acceptDeadline == 0 || op.mayMeetOldRelease { // The reply may wait behind others until the write's own timeout.
+		duration = max(clientTimeout-e.now.Sub(op.arrivedAt), 0) + clientTimeout
+	}
+	if op.path == nil || duration <= 0 {
+		return
+	}
+	r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(duration)
+	if op.isPinned {
+		r.uncertainPath = nil // The path has failed twice. Otherwise its timeouts would renew the pin for ever.
+	}
+	for _, key := range op.request.Keys {
+		added := uncertainWrite{path: op.path, sequence: op.sequence, priority: op.request.Priority, until: e.getRunningTime().Add(duration)}
+		if earlier, isFound := e.findUncertainWrite(key); isFound {
+			added.sequence, added.until = min(added.sequence, earlier.sequence), max(added.until, earlier.until)
+			added.priority = getLowerPriority(added.priority, earlier.priority)
+		}
+		e.uncertainWrites[rangelog.HashKey(key)] = added
+	}
+}
+
+func (e *Engine) findUncertainWrite(key []byte) (_ uncertainWrite, isFound bool) {
+	write, isFound := e.uncertainWrites[rangelog.HashKey(key)]
+	return write, isFound && e.getRunningTime() <= write.until
+}
+
+func getLowerPriority(first, second command.Priority) command.Priority {
+	order := command.PriorityOrder[:]
+	return order[max(slices.Index(order, first), slices.Index(order, second))]
+}
+
+// getForwardPriority keeps a write behind the uncertain ones of its keys in the queues of the target.
+func (op *operation) getForwardPriority() command.Priority {
+	priority := op.request.Priority
+	for _, key := range op.request.Keys {
+		if earlier, isFound := op.replica.engine.findUncertainWrite(key); isFound && op.needsEntry {
+			priority = getLowerPriority(priority, earlier.priority)
+		}
+	}
+	return priority
+}
+
+// getPinnedPath returns the node to which an uncertain write was forwarded, while it works and other paths are closed
+// to that write's keys, and otherwise nil.
+func (r *replica) getPinnedPath() *peer {
+	if p := r.uncertainPath; p != nil && p != r.engine.self && r.engine.now <= r.uncertainUntil && p.isLive && p.health < impaired {
+		return p
+	}
+	return nil
+}
+
+// enterPath reports whether the operation may be sent to path, which is this node for a proposal. If it is a write
+// that could overtake an uncertain one there, or whose deadline has passed, it is refused.
+func (op *operation) enterPath(path *peer) bool {
+	e := op.replica.engine
+	if !op.request.IsReadOnly && (e.hasDeadlinePassed(op.acceptDeadline) || e.hasDeadlinePassed(op.request.Deadline)) {
+		op.finish(replyDeadlinePassed, message.Refused)
+		return false
+	}
+	if len(e.uncertainWrites) > 0 && !op.request.IsReadOnly {
+		for _, key := range op.request.Keys {
+			if earlier, isFound := e.findUncertainWrite(key); isFound && earlier.path != path {
+				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), message.Refused)
+				return false
+			}
+		}
+	}
+	op.path, op.isPinned = path, path == op.replica.getPinnedPath()
+	return true
+}
+
+// getOldestPredecessor returns the sequence from which the target of a forward must have received this node's
+// forwards, to keep the operation behind the writes that may still take effect.
+func (op *operation) getOldestPredecessor() uint64 {
+	if op.request.IsReadOnly {
+		return op.sequence
+	}
+	sequence := op.replica.forwardedWrites[0].sequence
+	for _, key := range op.request.Keys {
+		if earlier, isFound := op.replica.engine.findUncertainWrite(key); isFound {
+			sequence = min(sequence, earlier.sequence)
+		}
+	}
+	return sequence
+}
+
+// hasReceivedPredecessor reports whether p began to forward to this process no later than oldestPredecessor.
+// Otherwise an earlier process of this node may have proposed a write that is still on its way to the leader.
+func (p *peer) hasReceivedPredecessor(process rangelog.ProcessID, sequence, oldestPredecessor uint64) bool {
+	if p.firstForward.Origin != process {
+		p.firstForward = rangelog.RequestID{Origin: process, Sequence: sequence}
+	}
+	return p.firstForward.Sequence <= oldestPredecessor
+}
+
+func (e *Engine) pruneUncertainWrites() {
+	maps.DeleteFunc(e.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.getRunningTime() > write.until })
+}

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// The refusals that describe what one node reaches, and not the state of the range.
+var (
+	replyNoCurrentCopy       = command.EncodeLoading("no reachable node has a current copy of the key's range")
+	replyUnreachableMajority = command.EncodeClusterDown("a majority of the voters of the key's range is unreachable")
+)
+
+// chooseHolderInSite returns the first holder that runs and reaches the voters. It settles for an isolated one only if
+// this node is isolated too, and could not forward to a voter instead.
+func (op *operation) chooseHolderInSite() (fallback *peer) {
+	e := op.replica.engine
+	for _, id := range e.cluster.GetHolders(e.site, op.replica.id) {
+		wasWatched := e.getPeer(id).holderStream != nil
+		p := e.watchPeer(id)
+		if !wasWatched {
+			p.lastReplyAt = e.now // A connection within the site needs no time beyond the silence timeout.
+		}
+		switch {
+		case p == e.self || !p.isLive || p.health == leaving || slices.Contains(op.triedPeers, p):
+		case p.health != isolated || !p.isResponsive():
+			return p
+		case fallback == nil && e.isolatedSince != 0:
+			fallback = p
+		}
+	}
+	return fallback
+}
+
+// isIsolatedNeighbor reports whether p is in this site, and has lost the voters that this node reaches.
+func (e *Engine) isIsolatedNeighbor(p *peer) bool {
+	return p.health == isolated && p.isResponsive() && e.isolatedSince == 0 && e.isNeighbor(p)
+}
+
+// hasTargetFailed is hasFailed for the target of forwarded writes.
+func (e *Engine) hasTargetFailed(p *peer) bool {
+	return e.hasFailed(p) || e.isIsolatedNeighbor(p) && e.now.Sub(p.stableSince) >= e.timing.GetMaxRoundTrip()
+}
+
+// canBypassRefusal reports whether another node may answer a read that a holder in this site has refused with reply.
+func (e *Engine) canBypassRefusal(reply []byte) bool {
+	return e.isolatedSince == 0 && (bytes.Equal(reply, replyUnreachableMajority) || bytes.Equal(reply, replyNoCurrentCopy))
+}
+
+// isFailedNeighbor reports whether p must stay watched, since a newly watched peer counts as live.
+func (e *Engine) isFailedNeighbor(p *peer) bool {
+	node := e.cluster.GetNode(p.id)
+	return !p.isLive && node != nil && node.Site == e.site
+}

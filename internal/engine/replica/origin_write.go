@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// canOriginate reports whether this node will learn the outcome of a write from its own committed log in time.
+func (r *replica) canOriginate() bool {
+	isCurrent := len(r.writes) > 0 || r.getFeedLag() < r.engine.timing.GetMaxGrantDuration() && !r.isSnapshotPending
+	return r.IsLoaded && r.install == nil && len(r.links) > 0 && !r.isLeaving() && isCurrent && r.hasLiveMajority()
+}
+
+// getWriteTarget returns the leader, or nil if it is unknown, has failed, or is cut off from voters that can replace it.
+func (r *replica) getWriteTarget() *peer {
+	if r.isCoveredBy(r.leaderHint) && (r.leaderHint.health != isolated || !r.hasElectableMajority()) {
+		return r.leaderHint
+	}
+	return nil
+}
+
+func (r *replica) hasElectableMajority() bool {
+	voters := r.getVoters()
+	isElectable := func(p *peer) bool { return r.isCoveredBy(p) && p.health.canWinElection() }
+	return r.engine.countVoters(voters, isElectable) >= rangelog.GetMajority(len(voters))
+}
+
+func (r *replica) startWrite(op *operation) {
+	if !op.enterPath(r.engine.self) {
+		return
+	}
+	r.resendWritesIfDue()
+	r.engine.lastSequence++
+	op.sequence = r.engine.lastSequence
+	op.offset = r.engine.proposalWindow.AddWrite(r.engine.now, op.getExpectedSize())
+	op.firstSentAt, op.firstTarget = r.engine.now, r.writeTarget
+	r.writes = append(r.writes, op)
+	r.engine.timeouts.addOperation(op)
+	r.sendWrite(len(r.writes) - 1)
+	r.scheduleTick()
+}
+
+// sendWrite sends a write to the leader. Without one it goes to every voter, so that it is already there when one
+// of them wins the election.
+func (r *replica) sendWrite(index int) {
+	e, op := r.engine, r.writes[index]
+	if op.sentAt != 0 && e.now.Sub(op.firstSentAt) > clientTimeout/2 {
+		op.extendTimeout()
+	}
+	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
+	p := proposal{startedAt: op.earliestArrivalAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
+		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
+		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(),
+	}}
+	if op.request.Priority == command.UnpipelinedPriority || e.cluster.HasClusterVersion(topology.ClusterVersion7) {
+		p.Priority = uint64(op.request.Priority)
+	}
+	if index > 0 {
+		p.Previous = r.writes[index-1].sequence
+	}
+	for linkIndex := range r.links {
+		if target := r.links[linkIndex].peer; target == r.writeTarget || r.writeTarget == nil && r.isCoveredBy(target) {
+			r.sendProposal(target, &p)
+		}
+	}
+}
+
+func (r *replica) resendWrites() {
+	r.writeTarget = r.getWriteTarget()
+	for index := range r.writes {
+		r.sendWrite(index)
+	}
+}
+
+// resendToElectorate sends a write again if it waits at the voters for an election.
+func (r *replica) resendToElectorate(op *operation) {
+	if r.writeTarget != nil {
+		return
+	}
+	if index := slices.Index(r.writes, op); index >= 0 {
+		r.sendWrite(index)
+	}
+}
+
+// getResendTimeout returns the time within which a write commits unless it was lost. A write that may be queued at
+// the leader gets longer, because a second copy would add to the load, and could not be refused.
+func (e *Engine) getResendTimeout(target *peer) time.Duration {
+	if target == nil || target.hasQueuedWrites || target.isCongested || e.isCongested {
+		return e.timing.Period
+	}
+	return min(2*max(target.maxHolderRoundTrip, e.maxRoundTrip)+e.timing.GetSilenceTimeout(), e.timing.Period)
+}
+
+// resendWritesIfDue sends the writes again if the leader has failed, or if the oldest may have been lost.
+func (r *replica) resendWritesIfDue() {
+	e := r.engine
+	isOverdue := len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > max(e.getResendTimeout(r.writeTarget), 3*e.getProposalDelay(r.writeTarget))
+	if r.getWriteTarget() != r.writeTarget || isOverdue && !r.mayHaveLargeWriteInTransit() {
+		r.resendWrites()
+	}
+}
+
+func (r *replica) setLeaderHint(term uint64, leaderPeer *peer) {
+	if term <= r.leaderTerm || lineage.GetEpoch(term) != r.Epoch {
+		return
+	}
+	r.leaderTerm, r.leaderHint = term, leaderPeer
+	r.resendWrites()
+	if r.isVoting() {
+		r.voter.processReady()
+		r.voter.observeTerm(term)
+		r.requestReroute()
+	}
+}
+
+// completeWrite matches a committed entry with this node's write. Sequences increase along the log, so an earlier
+// write that is not in it by now never will be.
+func (r *replica) completeWrite(committed *rangelog.Entry) {
+	for len(r.writes) > 0 && r.writes[0].sequence <= committed.Request.Sequence {
+		op := r.writes[0]
+		r.writes[0], r.writes = nil, r.writes[1:]
+		if op.sequence == committed.Request.Sequence {
+			op.target, op.reply, op.copiesExpireAt = committed.Position, committed.Reply, 0
+			op.recordDelivery(committed)
+			r.addWaiter(op)
+		} else {
+			op.finish(command.EncodeTryAgain("the leader did not accept the command"), message.Refused)
+		}
+	}
+}
+
+// receiveRefusal ends a write whose only copy the leader refused.
+func (r *replica) receiveRefusal(sequence uint64) {
+	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
+	if index >= 0 && !r.writes[index].isResent {
+		r.engine.proposalWindow.DiscardWrites(r.writes[index].offset)
+		r.writes[index].finish(replyLeaderOverloaded, message.Refused)
+		r.writes = slices.Delete(r.writes, index, index+1)
+	}
+}
+
+// abandonWrites ends the writes whose entries the committed log may have skipped.
+func (r *replica) abandonWrites() {
+	for _, op := range r.writes {
+		op.fail("this node caught up through a snapshot while the command was in progress")
+	}
+	r.writes = nil
+}
+
+// maxExtensionDelay is how long after its deadline a write can be extended. With clientTimeout it is below a client's 5 s.
+const maxExtensionDelay = time.Second
+
+// extendTimeout adds the request's ExtraTimeout once, and reports whether it did. It does not in an outage: the deadline of
+// the next copy would delay UNCERTAIN, and every reply behind it. Nor does it after a pause, in which the client may have timed out.
+func (op *operation) extendTimeout() bool {
+	r, e := op.replica, op.replica.engine
+	if op.request.ExtraTimeout == 0 || op.isExtended || op.done == nil || op.uncertainReply != nil || op.path != e.self ||
+		e.now.Sub(op.deadline) > maxExtensionDelay ||
+		!r.hasLiveMajority() && !r.mayRegainMajority() && !e.isOverloadRecent() && !e.isLate() {
+		return false
+	}
+	op.isExtended = true
+	e.timeouts.removeOperation(op)
+	op.setDeadline(op.deadline.Add(op.request.ExtraTimeout))
+	e.timeouts.addOperation(op)
+	return true
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/network/transport"
+)
+
+// Each copy of a write has a deadline from which no leader accepts it, and UNCERTAIN is sent only
+// once all have passed. The write then precedes every later write of its slot in the log, or is never in it (rule R5).
+//
+// A deadline is enforced in elapsed time, which is never too slow, and waited out in running time, which is never too fast.
+
+// clockReference relates a peer's running time to that of this node.
+type clockReference struct {
+	token   uint64 // Of the lease stream.
+	process rangelog.ProcessID
+	// The peer's time was at least sentAt when that of this node was receivedAt.
+	sentAt, receivedAt clock.Instant
+}
+
+func (e *Engine) recordClockReference(p *peer, reply message.LeaseReply) {
+	if p.holderStream == nil || p.holderStream.GetToken() != reply.Token {
+		return
+	}
+	if reply.Sequence == 1 {
+		p.reference.token, p.reference.process = reply.Token, reply.Process
+	}
+	if p.reference.token == reply.Token {
+		p.reference.sentAt, p.reference.receivedAt = reply.SentAt, e.getRunningTime()
+	}
+}
+
+// hasCurrentReference is false until the peer answers on the current stream, since it may have restarted.
+func (p *peer) hasCurrentReference() bool {
+	return p.holderStream != nil && p.holderStream.GetToken() == p.reference.token
+}
+
+// encodeDeadline returns a time of target's clock that is no later than deadline. Zero means none.
+func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant) message.Deadline {
+	if deadline == 0 {
+		return message.Deadline{}
+	}
+	reference := target.reference
+	if target == e.self {
+		reference = clockReference{process: e.processID, sentAt: e.getRunningTime(), receivedAt: e.getRunningTime()}
+	}
+	duration := e.getRunningTime().Sub(reference.receivedAt) + deadline.Sub(e.now)
+	return message.Deadline{
+		ReferenceAt: max(reference.sentAt, clock.Instant(time.Millisecond)), Duration: 2*duration - clock.AddDriftMargin(duration), Process: reference.process,
+	}
+}
+
+// decodeDeadline takes a deadline as past if its reference precedes a resume, since the running time omits the suspend.
+func (e *Engine) decodeDeadline(encoded message.Deadline) clock.Instant {
+	switch referenceAt := encoded.ReferenceAt.Add(e.suspendedTime); {
+	case encoded.ReferenceAt == 0:
+		return 0
+	case encoded.Process != e.processID || referenceAt <= e.reading.ResumedAt:
+		return e.now
+	default:
+		return referenceAt.Add(encoded.Duration)
+	}
+}
+
+func (e *Engine) hasDeadlinePassed(deadline clock.Instant) bool {
+	return deadline != 0 && e.now >= deadline
+}
+
+// issueDeadline returns the deadline of a copy of the write that is about to be sent, which is at most maxDuration ahead.
+func (op *operation) issueDeadline(maxDuration time.Duration) clock.Instant {
+	if op.acceptDeadline == 0 {
+		return 0
+	}
+	e := op.replica.engine
+	duration := min(min(op.acceptDeadline, op.deadline).Sub(e.now), maxDuration)
+	op.copiesExpireAt = max(op.copiesExpireAt, e.getRunningTime().Add(duration))
+	return e.now.Add(duration)
+}
+
+// getCopyLifetime returns the time for which a leader may still accept the write.
+func (op *operation) getCopyLifetime() time.Duration {
+	return op.copiesExpireAt.Sub(op.replica.engine.getRunningTime())
+}
+
+// transferTimePerByte lets a large write reach the leader at 2 Mbit/s. No renewal can pass it on the way.
+const transferTimePerByte = 4 * time.Microsecond
+
+// getForwardLifetime returns how far ahead a forward's deadline is. It is short, so that the key's writes resume within
+// a lease period of target's failure. The conversion to target's clock and the transit use a round trip of it.
+func (op *operation) getForwardLifetime(target *peer) time.Duration {
+	return op.replica.engine.timing.Period/2 + target.roundTrip.GetEstimate() + time.Duration(op.request.GetSize())*transferTimePerByte
+}
+
+// renewForwardIfDue moves the deadline of a forwarded write, early enough for the renewal to reach the leader.
+func (op *operation) renewForwardIfDue() {
+	e, target := op.replica.engine, op.forwardedTo
+	lifetime, remaining := op.getForwardLifetime(target), op.getCopyLifetime()
+	if op.acceptDeadline == 0 || lifetime-remaining < e.timing.Period/6 || remaining >= op.deadline.Sub(e.now) {
+		return
+	}
+	outbox := e.getOutbox(target, transport.RequestChannel)
+	*outbox = message.ForwardRenewal{
+		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Deadline: e.encodeDeadline(target, op.issueDeadline(lifetime)),
+	}.AppendTo(*outbox, op.replica.id)
+}
+
+func (e *Engine) receiveForwardRenewal(renewal message.ForwardRenewal) {
+	if op := e.receivedForwards[renewal.RequestID]; op != nil {
+		op.acceptDeadline = max(op.acceptDeadline, e.decodeDeadline(renewal.Deadline))
+		op.replica.resendToElectorate(op)
+	}
+}
+
+// mergeDeadlines gives all queued copies of a request the latest deadline of any. A new leader would otherwise refuse
+// the first copy, accept the origin's next request, and then have to ignore the renewed copy.
+func (v *voter) mergeDeadlines() {
+	deadlines := make(map[rangelog.RequestID]clock.Instant, len(v.proposals))
+	for _, p := range v.proposals {
+		deadlines[p.RequestID] = max(deadlines[p.RequestID], p.acceptDeadline)
+	}
+	for _, p := range v.proposals {
+		p.acceptDeadline = deadlines[p.RequestID]
+	}
+}

@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// applyClusterVersion reports whether a client's write may be sent. Otherwise it is refused, or held: a node with an
+// empty disk assumes the earliest version until the voters have confirmed its settings.
+func (op *operation) applyClusterVersion() bool {
+	op.acceptDeadline = clock.Never
+	switch r, e := op.replica, op.replica.engine; {
+	case e.cluster.HasClusterVersion(topology.ClusterVersion8):
+		op.mayMeetOldRelease = false
+		return true
+	case e.settingsConfirmedAt == 0 && (r.hasLiveMajority() || r.mayRegainMajority()):
+		r.holdWrite(op)
+	case e.settingsConfirmedAt == 0:
+		op.refuse()
+	case op.request.NeedsVersion7 && !e.cluster.HasClusterVersion(topology.ClusterVersion7):
+		op.finish([]byte(command.ReplyNeedsVersion7), message.Refused)
+	default:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// hasCurrentLease evaluates rule R2 with every intent that has arrived.
+func (r *replica) hasCurrentLease() bool {
+	if r.needsLeaseUpdate {
+		r.updateLease()
+	}
+	return r.lease.IsValid(r.engine.now)
+}
+
+// startRead makes a read that has a lease wait for the entries that rule R4 names. It reports false, and does
+// nothing, if another holder would answer sooner because this log is behind.
+func (r *replica) startRead(op *operation) bool {
+	e, v := r.engine, r.view.Load()
+	if r.isChanged {
+		r.publishChanges()
+		v = r.view.Load()
+	}
+	if v.Generation == 0 {
+		return false
+	}
+	op.target, op.startedAt = r.findBlocker(op), e.getReadTime(v, e.expiryTime)
+	if op.target.Index == 0 {
+		r.loadRead(op)
+		return true
+	}
+	if op.hop != message.FromRemoteSite && r.getFeedLag() > e.maxRoundTrip+e.timing.GetSilenceTimeout() && op.chooseForwardTarget() != nil {
+		return false
+	}
+	r.addWaiter(op)
+	return true
+}
+
+func (r *replica) findBlocker(op *operation) storage.Position {
+	var scratch [8]rangelog.KeyHash
+	v := r.view.Load()
+	return v.FindBlocker(rangelog.AppendKeyHashes(scratch[:0], op.request.Keys), v.VisibleIndex, r.engine.wall)
+}
+
+func (r *replica) addWaiter(op *operation) {
+	r.waiters.addOperation(op)
+	r.engine.timeouts.addOperation(op)
+	if r.waiters[0] == op { // Whatever continues an earlier target considers this one too.
+		r.markChanged()
+	}
+}
+
+// notifyWaiters continues the operations whose target is visible, or has proved not to be in the log.
+func (r *replica) notifyWaiters() {
+	for len(r.waiters) > 0 && r.IsLoaded && r.install == nil && !r.Visible.IsBefore(r.waiters[0].target) {
+		op := r.waiters[0]
+		r.waiters.removeOperation(op)
+		if op.needsEntry {
+			op.finish(op.reply, message.AnsweredRemotely)
+		} else {
+			op.waitCause = r.waitCause
+			r.loadRead(op)
+		}
+	}
+	r.waitCause = r.findWaitCause()
+}
+
+// awaitConfirmation makes a read without a lease wait for one, or for fresh replies of a majority.
+func (r *replica) awaitConfirmation(op *operation) {
+	r.unconfirmed, op.waitCause = append(r.unconfirmed, op), missingLease
+	r.engine.timeouts.addOperation(op)
+	r.scheduleTick()
+}
+
+// startConfirmedReads continues the reads of awaitConfirmation in order. Rule R4: replies to requests that were sent
+// after a read arrived replace the duration and the roster.
+func (r *replica) startConfirmedReads() {
+	q := r.buildQuorum()
+	confirmedAt, isRefused := q.GetConfirmationTime(), !r.hasLiveMajority() && !r.mayRegainMajority()
+	for len(r.unconfirmed) > 0 {
+		op := r.unconfirmed[0]
+		if isRefused {
+			op.refuse()
+		}
+		if op.done != nil && (confirmedAt <= op.arrivedAt && !r.hasCurrentLease() || !r.startRead(op) && !op.tryForward()) {
+			return
+		}
+		r.unconfirmed[0], r.unconfirmed = nil, r.unconfirmed[1:]
+	}
+}
+
+// advanceOperations does the periodic work for the range's clients.
+func (r *replica) advanceOperations() (isActive bool) {
+	r.writes = slices.DeleteFunc(r.writes, func(op *operation) bool { return op.done == nil })
+	if len(r.writes) > 0 {
+		r.resendWritesIfDue()
+	}
+	r.routeHeldWrites()
+	if len(r.unconfirmed) > 0 {
+		r.startConfirmedReads()
+	}
+	return len(r.writes)+len(r.heldWrites)+len(r.unconfirmed) > 0
+}

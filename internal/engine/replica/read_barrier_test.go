@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+)
+
+// The expiry interval of a node without a clock source follows the voters' system clocks, which have no error bound.
+func TestStoreBarrierWithoutClockSourceIncludesScheduledWrite(t *testing.T) {
+	c := newTestCluster(t)
+	holder := c.nodes[testVoterCount]
+	r := holder.getReplica()
+	holder.submitWrite(func([]byte, bool) {})
+	c.runUntil("an intent", func() bool { return len(r.Intents) > 0 })
+
+	const systemTime = int64(1.8e18)
+	r.Intents[0].VisibleAt, r.Intents[0].MaxWait = systemTime+int64(time.Second), time.Minute
+	holder.engine.witness.Store(&clock.Estimate{At: c.now, Causal: clock.Interval{Earliest: systemTime, Latest: systemTime}, Symmetric: clock.Unbounded})
+	require.Equal(t, r.Intents[0].Index, holder.engine.CreateStoreBarrier(0).index)
+}

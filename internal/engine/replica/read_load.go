@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+const (
+	// maxLoadAttempts bounds the retries of a read that races with the store.
+	maxLoadAttempts = 8
+	// maxConcurrentLoadSize is the size after which a task of ReadQueue loads no further value.
+	maxConcurrentLoadSize = command.MaxValueSize / 2
+	// maxLoadBatchLength is the number of reads that share a task when many stop waiting at once.
+	maxLoadBatchLength = 32
+)
+
+// loadVisibleRecords reads the keys as of the visible prefix of the view that it returns. It may block, and is
+// safe for concurrent use. The records are nil if there is no readable copy, or if they exceed maxSize.
+func (r *replica) loadVisibleRecords(keys [][]byte, maxSize int, startRepairs func()) (_ []storage.Record, _ *lease.View, isTooLarge bool) {
+	records, hashes := make([]storage.Record, len(keys)), rangelog.AppendKeyHashes(nil, keys)
+	for range maxLoadAttempts {
+		v := r.view.Load()
+		isLoaded := v.Generation != 0
+		for index, size := 0, 0; isLoaded && index < len(keys); index++ {
+			if size > maxSize {
+				return nil, nil, true
+			}
+			records[index] = command.UnloadedRecord
+			if size <= command.MaxReplySize {
+				isLoaded = r.loadRecords(v, v.VisibleIndex, keys[index:index+1], hashes[index:], records[index:], new([]byte), startRepairs)
+				size += len(records[index].Value)
+			}
+		}
+		if isLoaded {
+			return records, v, false
+		}
+	}
+	return nil, &lease.View{}, false
+}
+
+// pendingLoad reads from the store. Loads share tasks, because a task costs more than a read from memory.
+type pendingLoad interface {
+	// readStore runs outside the engine.
+	readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool)
+	finishLoad()
+	getKeys() (*replica, [][]byte)
+}
+
+// startLoadRepairs starts the repair of every damaged record of loads, which would otherwise take one round trip each.
+func (e *Engine) startLoadRepairs(loads []pendingLoad) {
+	var buffer []byte
+	for _, load := range loads {
+		r, keys := load.getKeys()
+		entries, hashes := r.view.Load().Entries, rangelog.AppendKeyHashes(nil, keys)
+		for index, key := range keys {
+			if rangelog.FindRecord(entries, key, hashes[index]) == nil { // No other voter has a record that an entry has replaced.
+				_, buffer, _ = e.options.Store.TryGet(r.id, key, buffer[:0]) // The load gets any other error too.
+			}
+		}
+	}
+}
+
+// recordLoad fetches the records of a write.
+type recordLoad struct {
+	replica *replica
+	keys    [][]byte
+	done    func(records []storage.Record, v *lease.View)
+	records []storage.Record
+	view    *lease.View
+}
+
+// startLoad passes the result of loadVisibleRecords to done.
+func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v *lease.View)) {
+	r.engine.pendingLoads = append(r.engine.pendingLoads, &recordLoad{replica: r, keys: keys, done: done})
+}
+
+func (l *recordLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
+	l.records, l.view, isTooLarge = l.replica.loadVisibleRecords(l.keys, maxSize, startRepairs)
+	return command.GetValueSize(l.records), isTooLarge
+}
+
+func (l *recordLoad) finishLoad() { l.done(l.records, l.view) }
+
+func (l *recordLoad) getKeys() (*replica, [][]byte) { return l.replica, l.keys }
+
+// readLoad is a read that no longer waits for an entry. Its reply is built outside the engine.
+type readLoad struct {
+	op         *operation
+	generation uint64
+	// reply is nil if there is no readable copy, or if expiryWait is set.
+	reply      []byte
+	expiryWait *expiryWait
+}
+
+// loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
+func (r *replica) loadRead(op *operation) {
+	r.engine.timeouts.addOperation(op)
+	r.engine.pendingLoads = append(r.engine.pendingLoads, &readLoad{op: op, generation: r.generation})
+}
+
+func (e *Engine) startPendingLoads() {
+	for loads := range slices.Chunk(e.pendingLoads, maxLoadBatchLength) {
+		e.startLoads(ReadQueue, loads)
+	}
+	e.pendingLoads = nil
+}
+
+// startLoads runs the loads in order, and continues in another task after a large value. Loads of several large values
+// run one at a time, which bounds their memory.
+func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
+	loadedCount, nextQueue, maxSize := 0, ReadQueue, maxConcurrentLoadSize
+	if queue == LargeReadQueue {
+		maxSize = math.MaxInt
+	}
+	e.run(queue, func() error {
+		hasStartedRepairs := false
+		startRepairs := func() {
+			if !hasStartedRepairs {
+				hasStartedRepairs = true
+				e.startLoadRepairs(loads[loadedCount:])
+			}
+		}
+		for size := 0; loadedCount < len(loads) && size <= maxConcurrentLoadSize; loadedCount++ {
+			loadedSize, isTooLarge := loads[loadedCount].readStore(maxSize, startRepairs)
+			if isTooLarge {
+				nextQueue = LargeReadQueue
+				break
+			}
+			size += loadedSize
+		}
+		return nil
+	}, func() {
+		for index := range loadedCount {
+			loads[index].finishLoad()
+			loads[index] = nil // Later loads share the array.
+		}
+		if queue == LargeReadQueue {
+			e.isLoadingLarge = false
+		}
+		if nextQueue == LargeReadQueue {
+			e.largeLoads = append(e.largeLoads, loads[loadedCount:])
+		} else if loadedCount < len(loads) {
+			e.startLoads(ReadQueue, loads[loadedCount:])
+		}
+		e.startLargeLoad()
+	})
+}
+
+// startLargeLoad starts the next batch of largeLoads. It decides only now whether the result is still of use, since
+// a reply that is built and then discarded costs as much memory as one that is sent.
+func (e *Engine) startLargeLoad() {
+	for !e.isLoadingLarge && len(e.largeLoads) > 0 {
+		loads := e.largeLoads[0]
+		e.largeLoads[0], e.largeLoads = nil, e.largeLoads[1:]
+		read, isRead := loads[0].(*readLoad)
+		if isRead && read.op.sender != nil && !e.hasRoomForLargeReply(read.op.sender) {
+			read.op.finish(replyTooManyLargeReplies, message.Refused)
+		}
+		if !isRead || read.op.done != nil {
+			e.isLoadingLarge = true
+			e.startLoads(LargeReadQueue, loads)
+		} else if len(loads) > 1 {
+			e.startLoads(ReadQueue, loads[1:])
+		}
+	}
+}
+
+// readStore uses only the fields of the operation that no load changes.
+func (l *readLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
+	records, v, isTooLarge := l.op.replica.loadVisibleRecords(l.op.request.Keys, maxSize, startRepairs)
+	if records != nil {
+		// A reply can repeat a value many times.
+		if l.op.request.GetReferencedValueSize(records)-command.MaxValueSize > maxSize {
+			return 0, true
+		}
+		l.reply, l.expiryWait = l.op.evaluateRead(v, records)
+	}
+	return len(l.reply), isTooLarge
+}
+
+func (l *readLoad) getKeys() (*replica, [][]byte) { return l.op.replica, l.op.request.Keys }
+
+func (l *readLoad) finishLoad() {
+	op, reply := l.op, l.reply
+	op.replica.engine.timeouts.removeOperation(op)
+	switch {
+	case op.done == nil:
+	case reply == nil && l.expiryWait == nil || op.replica.generation != l.generation:
+		op.forwardOrRefuse()
+	case l.expiryWait != nil:
+		op.awaitExpiry(*l.expiryWait)
+	default:
+		op.finish(reply, message.AnsweredLocally)
+	}
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/cpucache"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+func (r *replica) publishView() {
+	if !r.IsLoaded || r.install != nil {
+		if r.view.Load().Generation != 0 {
+			r.view.Store(&lease.View{})
+		}
+		return
+	}
+	r.view.Store(lease.BuildView(&r.ReplicaState, r.lease, r.promises.Postponement, r.generation))
+}
+
+// loadRecords reads the keys as of visibleIndex. It fails if the store has moved past that index meanwhile, or if
+// *buffer grows large: only the engine bounds the number of concurrent large reads. At a damaged record it calls
+// startRepairs and waits, or fails if that is nil: only a submitted request has a timeout.
+func (r *replica) loadRecords(v *lease.View, visibleIndex uint64, keys [][]byte, hashes []rangelog.KeyHash, records []storage.Record, buffer *[]byte, startRepairs func()) bool {
+	unstored := v.Entries[:visibleIndex-v.StoredIndex]
+	for index, key := range keys {
+		if len(unstored) > 0 {
+			if record := rangelog.FindRecord(unstored, key, hashes[index]); record != nil {
+				records[index] = *record
+				continue
+			}
+		}
+		if len(*buffer) > command.MaxValueSize {
+			return false
+		}
+		var err error
+		records[index], *buffer, err = r.engine.options.Store.TryGet(r.id, key, *buffer)
+		if startRepairs != nil && errors.Is(err, storage.ErrRepairPending) {
+			startRepairs()
+			records[index], *buffer, err = r.engine.options.Store.Get(r.id, key, *buffer)
+		}
+		if err != nil {
+			if !errors.Is(err, storage.ErrRepairPending) {
+				r.engine.options.Host.Fail(fmt.Errorf("read from range %d: %w", r.id, err))
+			}
+			return false
+		}
+		if records[index].Version > visibleIndex {
+			return false
+		}
+	}
+	return r.view.Load().Generation == v.Generation
+}
+
+// ReadLocal implements rule R4 for a read that needs no waiting. It is safe for concurrent use, takes no lock,
+// and does not allocate for up to eight keys. The interval is the time against which deadlines are evaluated.
+func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.Record, buffer *[]byte) (clock.Interval, bool) {
+	r := e.replicas[slot.GetRange(len(e.replicas))].Load()
+	if r == nil {
+		return clock.Unbounded, false
+	}
+	var reading clock.Reading
+	v := lease.LoadLeasedView(&r.view, e.options.Clock, &reading)
+	times := e.witness.Load().GetTimes(&reading)
+	now := times.Expiry
+	if v == nil {
+		return now, false
+	}
+	visibleIndex := v.VisibleIndex
+	var scratch [8]rangelog.KeyHash
+	hashes := scratch[:0]
+	if len(v.Entries) > 0 || len(v.Intents) > 0 {
+		hashes, visibleIndex = rangelog.AppendKeyHashes(hashes, keys), v.GetVisibleIndex(times.Visibility)
+		if v.FindBlocker(hashes, visibleIndex, times.Visibility).Index != 0 {
+			// ReadFast widens the witness by its ElapsedError, which must not be what makes a read wait.
+			exactTime := e.readVisibilityTime()
+			if visibleIndex = v.GetVisibleIndex(exactTime); v.FindBlocker(hashes, visibleIndex, exactTime).Index != 0 {
+				return now, false
+			}
+		}
+	}
+	if !r.loadRecords(v, visibleIndex, keys, hashes, records, buffer, nil) {
+		return now, false
+	}
+	undecided, _ := e.finishRecords(v, visibleIndex, e.getReadTime(v, now), keys, records)
+	return now, undecided == nil
+}
+
+// PrefetchViewPointers loads what PrefetchViews reads into the processor's cache. It is safe for concurrent use.
+func (s EngineSet) PrefetchViewPointers(rangeIDs []topology.RangeID) {
+	for _, id := range rangeIDs {
+		cpucache.PrefetchStart(s.GetEngine(id).replicas[id].Load())
+	}
+}
+
+// PrefetchViews loads the views that ReadLocal will read into the processor's cache, so that the misses overlap.
+// It is safe for concurrent use.
+func (s EngineSet) PrefetchViews(rangeIDs []topology.RangeID) {
+	for _, id := range rangeIDs {
+		if r := s.GetEngine(id).replicas[id].Load(); r != nil {
+			cpucache.Prefetch(r.view.Load())
+		}
+	}
+}

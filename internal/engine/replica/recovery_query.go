@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/core/recovery"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// getLogState ignores a fence.
+func (r *replica) getLogState() recovery.State {
+	switch v := r.voter; {
+	case v == nil || v.epoch < r.Epoch:
+		return recovery.Lost
+	case v.recovery == nil:
+		return recovery.Running
+	default:
+		return v.recovery.GetLogState()
+	}
+}
+
+func (r *replica) describeLog(nonce uint64) *message.RecoveryAnswer {
+	e := r.engine
+	answer := &message.RecoveryAnswer{Nonce: nonce, Ancestry: r.ancestry, Answer: recovery.Answer{
+		From: e.self.id, State: r.getLogState(), Term: r.Epoch.GetFirstTerm(), Witnessed: r.getWitnessedPosition(),
+		Generations: r.generations, ConfigurationRank: e.cluster.GetID().Rank, LongestCandidacy: e.getLongestCandidacy(),
+	}}
+	// A copy may be of any age. Copies are a majority only if no node can have a later write.
+	if answer.State == recovery.Unproven && e.options.IsLogCopied {
+		if !r.hasEveryWitness() {
+			answer.State = recovery.Lost
+		}
+		for witness := range r.visitWitnesses { // The querier may lack these reports.
+			answer.Witnessed = storage.GetLaterPosition(answer.Witnessed, witness.Position)
+		}
+	}
+	switch v := r.voter; {
+	case r.isFenced():
+		answer.State = recovery.Stopped
+	case v != nil && v.epoch == r.Epoch && v.log.Base.Index != 0:
+		answer.Term, answer.CommitIndex, answer.Last, answer.IsLeader = v.getTerm(), v.log.HardState.Commit, v.log.GetLast(), v.leader != nil
+		answer.CommittedVoters, answer.LatestVoters = v.log.GetVoters(answer.CommitIndex), v.log.LatestVoters
+		answer.Witnessed = storage.GetLaterPosition(answer.Witnessed, v.getCommittedPosition())
+	case r.IsLoaded && r.removedAt.IsBefore(r.Log.GetLast()):
+		answer.LatestVoters = r.getVoters()
+	default:
+		answer.LatestVoters = r.successors
+	}
+	return answer
+}
+
+func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) {
+	e := r.engine
+	if query.Generation == 0 {
+		r.sendVoterRecord(from, r.describeLog(query.Nonce))
+		return
+	}
+	if v := r.voter; r.isVoting() {
+		// The channel's order guarantees that no acknowledgement of the querier's earlier state is still in flight.
+		v.DiscardAcks(from.id)
+	} else if !recovery.HasVoteTimeoutElapsed(e.reading, e.startedAt, e.maxTiming.GetMaxCandidacy()) {
+		return
+	}
+	// A later proposal of this node may not be durable when it answers, and after a crash would prove its own log old.
+	priorGeneration, ownGeneration := r.generations[from.id], r.generations[e.self.id]
+	r.mergeGenerations(recovery.Generations{from.id: query.Generation})
+	r.saveVoterMetadata(func() {
+		if r.isVoting() {
+			r.voter.processReady()
+		}
+		answer := r.describeLog(query.Nonce)
+		answer.Generations = answer.Generations.Merge(nil)
+		answer.Generations[e.self.id] = ownGeneration
+		answer.Generations[from.id] = priorGeneration
+		if v := r.voter; query.Last.IsBefore(answer.Last) {
+			if v.log.HasPosition(query.Last) {
+				answer.Base.Position = query.Last
+			} else {
+				answer.Base = v.log.GetBase(max(min(query.DurableIndex, answer.CommitIndex), v.log.Base.Index))
+			}
+			answer.Entries = limitEntries(v.log.GetEntriesAfter(answer.Base.Index), query.MaxEntryBytes)
+		}
+		r.sendVoterRecord(from, answer)
+	})
+}
+
+// limitEntries returns the shortest prefix of entries that has maxBytes, or all of them if maxBytes is zero.
+func limitEntries(entries []*rangelog.Entry, maxBytes uint64) []*rangelog.Entry {
+	var byteCount uint64
+	for index, next := range entries {
+		if byteCount += uint64(len(next.Data)) + rangelog.EntryOverhead; maxBytes != 0 && byteCount >= maxBytes {
+			return entries[:index+1]
+		}
+	}
+	return entries
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+func TestLosingCandidateDoesNotChooseRejectedLeader(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(10 * time.Second) // The preferred voter leads.
+	leader, candidate := c.findNode(consensus.Leader), c.findNode(consensus.Follower)
+	successor := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n != leader && n != candidate })]
+	v, e := candidate.getVoter(), candidate.engine
+	v.campaign(false)
+	v.rejectedLeader, v.leaderRejectedAt = e.getPeer(leader.id), e.now
+	e.self.isLive = false // Of three voters, only this one can stand for the silent voter.
+	v.rejecters = []*peer{e.getPeer(leader.id), e.getPeer(successor.id)}
+	v.abandonCandidacyIfLost()
+	e.self.isLive = true
+	abandonedTerm := v.getTerm()
+	c.runUntil("a leader of a later term", func() bool { return v.getTerm() > abandonedTerm && v.leaderPeer != nil })
+	require.Equal(t, successor.id, v.leaderPeer.id)
+}
+
+func TestLeavingLeaderRanksRejectedLeaderLast(t *testing.T) {
+	for name, isOtherEligible := range map[string]bool{"another voter is eligible": true, "no other voter is eligible": false} {
+		t.Run(name, func(t *testing.T) {
+			c := bootstrapTestCluster(t, 5, 0, stepDuration)
+			c.runFor(10 * time.Second) // The preferred voter leads. The nodes are in the order of their ranks.
+			leader, rejected, others, silent := c.nodes[0], c.nodes[1], c.nodes[2:4], c.nodes[4]
+			silent.isStopped = true
+			expected := others[0]
+			if !isOtherEligible {
+				expected = rejected
+				for _, n := range others {
+					n.engine.Drain()
+				}
+			}
+			c.runFor(2 * time.Second)
+			v, e := leader.getVoter(), leader.engine
+			require.Equal(t, consensus.Leader, v.role)
+			v.rejectedLeader, v.leaderRejectedAt = e.getPeer(rejected.id), e.now
+			require.True(t, v.wouldRejectLeader(v.rejectedLeader))
+
+			leadership := v.leader
+			e.Drain()
+			c.runUntil("a transfer", func() bool { return leadership.transferTarget != nil })
+			require.Equal(t, expected.id, leadership.transferTarget.id)
+		})
+	}
+}
+
+// Without the leader, the voter of the next rank reaches only one other. The remaining three reach each other.
+func TestLeavingLeaderChoosesVoterThatKeepsMajority(t *testing.T) {
+	c := bootstrapTestCluster(t, 5, 0, stepDuration)
+	c.runFor(10 * time.Second) // The preferred voter leads. The nodes are in the order of their ranks.
+	for _, cut := range [][2][]*testNode{{c.nodes[1:2], c.nodes[2:4]}, {c.nodes[:1], c.nodes[4:]}} {
+		for channel := range transport.ChannelCount {
+			c.setLinks(linkDropping, channel, cut[0], cut[1])
+			c.setLinks(linkDropping, channel, cut[1], cut[0])
+		}
+	}
+	c.runFor(20 * time.Second)
+	leadership := c.nodes[0].getVoter().leader
+	require.NotNil(t, leadership)
+
+	c.nodes[0].engine.Drain()
+	c.runUntil("a transfer", func() bool { return leadership.transferTarget != nil })
+	assert.NotEqual(knownissue.ExpectFailure(t, "stop-in-partial-partition"), c.nodes[1].id, leadership.transferTarget.id)
+}

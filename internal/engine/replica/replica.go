@@ -1,0 +1,345 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/core/recovery"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// replica is this node's copy of one range, with its roles as holder, voter and origin of commands.
+type replica struct {
+	engine   *Engine
+	id       topology.RangeID
+	view     atomic.Pointer[lease.View]
+	isLeader atomic.Bool
+	// replacementIndex is that of the last snapshot that has replaced a copy.
+	replacementIndex uint64
+	// discardedBatchNumber is the last batch of updates before DiscardOutdatedCopies discarded the copy.
+	discardedBatchNumber atomic.Uint64
+	discardUpdate        atomic.Pointer[storage.Update] // The Clear that replaces those batches. It is stored first.
+
+	isChanged, isActive, isTimed                        bool // Membership of the engine's lists.
+	needsReconciliation, needsReroute, needsLeaseUpdate bool
+	isPlaced                                            bool // The configuration assigns the range to this node.
+
+	rangelog.ReplicaState
+	// generation changes whenever the stored keys are replaced other than by applying the log.
+	generation   uint64
+	sampledIndex uint64 // The last entry whose delay went into a lead estimate.
+
+	orphanedPosition    storage.Position // Zero unless the store has an orphaned copy.
+	hasRefusedOlderCopy bool             // Than the orphaned one.
+
+	hasHadCopy       bool  // In this process, or by clearedCopyMetadata.
+	uncopiedLogBytes int64 // Of the entries that the voter took before its first copy.
+
+	// The holder role.
+	links []link
+	lease *lease.Group
+	// isAwaitingLog is set while a longer committed log may improve the lease.
+	isAwaitingLog         bool
+	promises              lease.PromiseTable
+	hasNewPostponement    bool // Since the waiting reads were last evaluated.
+	acknowledgementHeldAt clock.Instant
+	feedFollower
+
+	// Clients.
+	leaderHint      *peer
+	leaderTerm      uint64
+	writeTarget     *peer                      // Where the writes were last sent; nil for every voter.
+	writes          []*operation               // Sent from this node and not yet in the committed log, in sequence order.
+	waiters         operationHeap[targetOrder] // Wait for the visible prefix to reach their target.
+	waitCause       waitCause                  // Of the waiters, as of the last change.
+	heldWrites      []*operation               // Wait for the writes on the previous path to end, which keeps their order.
+	unconfirmed     []*operation               // Reads without a lease that wait for fresh replies of a majority.
+	forwardedWrites []*operation               // Sent to forwardPeer, from the oldest that is unanswered on.
+	forwardPeer     *peer
+	uncertainPath   *peer // Of the last uncertain write.
+	uncertainUntil  clock.Instant
+	windowCount     int // Writes that wait in the window of windowPeer.
+	windowPeer      *peer
+	wakeAt          clock.Instant
+
+	// The voter role.
+	voter *voter
+	terms lineage.TermAllocator // It outlives each voter.
+	voterMetadata
+	blockage recovery.Blockage
+	epochState
+	hasUncheckedCopy     bool         // Of a subscriber.
+	subscribers          []subscriber // Sorted by node.
+	fedIndex             uint64       // The end of the log when no follower last lacked an entry.
+	promiser             lease.Promiser
+	postponedAt          clock.Instant
+	announcedRelease     uint64
+	announcedTerm        uint64 // The last ReleasedTerm of every subscriber, or zero if they may differ.
+	isCheckpointRequired bool
+	compactableIndex     uint64 // The durable index of the previous checkpoint.
+	digests              *digestRound
+	rangeExpiry
+}
+
+// markChanged schedules publishChanges, which publishes the change to readers.
+func (r *replica) markChanged() {
+	if !r.isChanged {
+		r.isChanged = true
+		r.engine.changedReplicas = append(r.engine.changedReplicas, r)
+	}
+}
+
+// scheduleTick schedules runTick.
+func (r *replica) scheduleTick() {
+	if !r.isActive {
+		r.isActive = true
+		r.engine.activeReplicas = append(r.engine.activeReplicas, r)
+	}
+}
+
+func (r *replica) requestReconciliation() {
+	r.needsReconciliation = true
+	r.requestReroute()
+}
+
+func (r *replica) requestReroute() {
+	r.needsReroute = true
+	r.scheduleTick()
+}
+
+func (r *replica) invalidateLease() {
+	r.needsLeaseUpdate = true
+	r.markChanged()
+}
+
+// getVoters returns the committed voter set, or the configured one while there is no copy.
+func (r *replica) getVoters() []topology.NodeID {
+	if r.IsLoaded {
+		return r.GetCommittedMembership().Voters
+	}
+	return r.engine.cluster.GetVoters(r.id)
+}
+
+// DecodeState returns the metadata of a stored range, or an error if the engine cannot use the range.
+func DecodeState(state storage.RangeState) (rangelog.Metadata, error) {
+	stored, err := rangelog.DecodeMetadata(state.Metadata)
+	return stored, cmp.Or(err, consensus.ValidateCopy(state.Applied, stored))
+}
+
+// loadState leaves the keys of a range with invalid metadata in the store until another voter sends a snapshot.
+func (r *replica) loadState(state storage.RangeState) error {
+	e := r.engine
+	stored, err := DecodeState(state)
+	if err != nil {
+		e.logInvalidInput("the stored metadata of a range is invalid, so the range needs another voter's copy or leasekv recover", "range", r.id, "error", err)
+		return r.loadOrphanedCopy(state.Applied)
+	}
+	r.resetState(state.Applied, stored)
+	r.observeEpoch(lineage.GetEpoch(stored.ConsistentFrom.Term), nil) // A delta from a later epoch may have been interrupted.
+	return nil
+}
+
+// resetState starts the committed log at a stored position, which is released and visible by construction.
+func (r *replica) resetState(position storage.Position, stored rangelog.Metadata) {
+	r.observeEpoch(lineage.GetEpoch(position.Term), stored.Membership.Origin.Ancestry)
+	if !r.IsCopyInEpoch() {
+		r.ReleasedIndex, r.announcedRelease, r.DurableIndex, r.engine.filters[r.id].releasedIndex = 0, 0, 0, 0
+	}
+	r.promises.ForgetMajority()
+	r.Lineage = stored.Lineage
+	r.engine.uncopiedLogBytes -= r.uncopiedLogBytes
+	r.hasHadCopy, r.uncopiedLogBytes, r.orphanedPosition = true, 0, storage.Position{}
+	r.IsLoaded, r.Log, r.BaseMembership, r.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
+	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
+	r.generation, r.fedIndex = r.generation+1, 0
+	r.engine.options.Changes.SetHead(r.id, position)
+	// clampReleasedIndex finds the promises beyond the log through ReleasedIndex.
+	r.raiseReleasedIndex(max(position.Index, r.promises.GetReleasedIndex()))
+	r.resolveIntents()
+	r.abandonWrites()
+	r.requestCheckpoint()
+	r.invalidateLease()
+	r.requestReconciliation()
+	r.lastProgressAt = r.engine.now
+	if r.isVoting() {
+		r.voter.requestStep()
+	}
+}
+
+// discardState removes the copy. Rule R7: what this holder has acknowledged is no longer known to it.
+func (r *replica) discardState() {
+	r.discardTail()
+	r.abortInstall()
+	r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.Log.GetLast())
+	r.IsLoaded, r.Log, r.BaseMembership, r.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
+	r.Visible, r.StoredIndex, r.DurableIndex, r.ConsistentFrom = storage.Position{}, 0, 0, storage.Position{}
+	r.generation, r.orphanedPosition = r.generation+1, storage.Position{}
+	r.abandonWrites()
+	r.publishView()
+	r.queueClear()
+	r.invalidateLease()
+	r.requestReconciliation()
+}
+
+// canExtendLog reports whether appendCommitted may be called. A slow disk stops the log, which bounds its memory.
+func (r *replica) canExtendLog() bool {
+	return r.IsLoaded && r.install == nil && r.engine.unstoredBytes < r.engine.options.MemoryBytes/8
+}
+
+// appendCommitted extends the committed log by its next entry.
+func (r *replica) appendCommitted(next *rangelog.Entry) {
+	now := r.engine.now
+	preceding := r.GetCommittedMembership()
+	isNewTerm := next.Term != r.Log.GetLast().Term
+	if r.Log.GetLast().IsBefore(r.removedAt) {
+		r.requestReconciliation() // After a crash, updateVoterRole waits until the log reaches removedAt again.
+	}
+	r.ExtendLog(next, now)
+	if isNewTerm {
+		r.requestVouching()
+	}
+	r.countCommittedBytes(len(next.Data))
+	r.lastProgressAt = now
+	r.resolveIntents()
+	if next.Change != nil {
+		r.engine.memberships.ShareSlices(next.Membership)
+		r.invalidateLease()
+		if next.Kind == rangelog.VoterEntry || preceding.RemovedVoter != 0 || !r.isPlaced {
+			r.requestReconciliation()
+		}
+	}
+	if next.Request.Origin == r.engine.processID {
+		r.completeWrite(next)
+	}
+	if r.isVoting() {
+		r.voter.requestStep()
+	}
+	r.markChanged()
+}
+
+func (r *replica) raiseReleasedIndex(index uint64) {
+	if index > r.ReleasedIndex {
+		r.ReleasedIndex = index
+		r.markChanged()
+		if index > r.Log.GetLastIndex() {
+			r.scheduleTick()
+		}
+	}
+}
+
+// publishChanges derives everything that follows from a change of the log, the intents or the released index.
+func (r *replica) publishChanges() {
+	if v := r.voter; r.hasUncheckedCopy && v != nil && !v.isStopped() {
+		v.checkCopies()
+	}
+	r.evaluatePromises()
+	if r.IsLoaded {
+		r.sampleLead()
+		r.advanceVisibility()
+	}
+	if r.needsLeaseUpdate {
+		r.updateLease()
+	}
+	r.checkInvariants()
+	r.publishView()
+	if len(r.waiters) > 0 {
+		if r.hasNewPostponement {
+			r.repeatWaitingReads()
+		}
+		r.notifyWaiters()
+	}
+	if r.voter != nil {
+		if r.isVoting() && r.voter.getReleasedIndex() > r.announcedRelease {
+			r.voter.announceRelease()
+		}
+		if r.fedIndex != r.Log.GetLastIndex() {
+			r.pushFeeds()
+		}
+	}
+}
+
+func (r *replica) getRaftBase() storage.Position {
+	if r.voter == nil {
+		return storage.Position{}
+	}
+	return r.voter.log.Base
+}
+
+func (r *replica) advanceVisibility() {
+	e := r.engine
+	if r.install != nil {
+		return
+	}
+	if wait := r.promises.AdvanceVisibility(&r.ReplicaState, r.getRaftBase(), &e.reading, e.wall, r.storeEntry); wait > 0 {
+		r.scheduleTick()
+		if len(r.waiters) > 0 {
+			r.scheduleWake(e.now.Add(wait))
+		}
+	}
+}
+
+func (r *replica) scheduleWake(wakeAt clock.Instant) {
+	e := r.engine
+	if r.isTimed && r.wakeAt > e.now {
+		wakeAt = min(wakeAt, r.wakeAt)
+	}
+	r.wakeAt, e.nextWakeAt = wakeAt, min(e.nextWakeAt, wakeAt)
+	if !r.isTimed {
+		r.isTimed = true
+		e.timedReplicas = append(e.timedReplicas, r)
+	}
+}
+
+func (e *Engine) wakeTimedReplicas() {
+	e.nextWakeAt = clock.Never
+	e.timedReplicas = slices.DeleteFunc(e.timedReplicas, func(r *replica) bool {
+		r.isTimed = r.wakeAt > e.now
+		if r.isTimed {
+			e.nextWakeAt = min(e.nextWakeAt, r.wakeAt)
+		} else {
+			r.markChanged()
+		}
+		return !r.isTimed
+	})
+	e.repeatDelayedReads()
+}
+
+// runTick does the range's periodic work, and reports whether more may follow without a further event.
+func (r *replica) runTick() (isActive bool) {
+	if r.needsReconciliation {
+		r.needsReconciliation = false
+		r.reconcileSubscriptions()
+	}
+	if r.needsReroute {
+		r.needsReroute = false
+		r.updateRoutes()
+	}
+	if next, wait := r.promises.FindNextVisible(&r.ReplicaState, r.getRaftBase(), &r.engine.reading, r.engine.wall); next != nil && r.install == nil {
+		isActive = wait > 0
+		if !isActive {
+			r.markChanged()
+		}
+	}
+	isActive = r.checkFeedProgress() || isActive
+	isActive = r.improveSourceIfDue() || isActive
+	isActive = r.releaseAcknowledgementIfDue() || isActive
+	r.checkMissingCopy()
+	isActive = r.advanceOperations() || isActive
+	isActive = r.resumption != nil && r.resumeIfDue() || isActive
+	isActive = r.hasDivergentHolder && r.replaceDivergentEpochs() || isActive
+	if r.voter != nil {
+		if r.fedIndex != r.Log.GetLastIndex() {
+			r.pushFeeds()
+		}
+		isActive = r.voter.runTick() || isActive
+		isActive = r.isVoting() && r.checkPostponement() || isActive
+	}
+	return isActive
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/core/lease"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/glob"
+)
+
+// settingsOffer is a voter's last offer of its settings to one holder.
+type settingsOffer struct {
+	offeredTimestamp  message.SettingsTimestamp
+	settingsOfferedAt clock.Instant
+}
+
+// SetSettings adopts cluster-wide settings if they are newer. They then spread along the lease streams.
+func (e *Engine) SetSettings(received *settings.Settings) {
+	merged := e.settings.Merge(received)
+	if merged == e.settings {
+		return
+	}
+	e.options.Host.SaveSettings(merged)
+	e.readClock()
+	e.applySettings(merged)
+	e.grantor.RaiseMaxAge(e.now, e.maxTiming.Period)
+	for _, r := range e.replicaList {
+		r.promiser.RaiseStartHorizon(e.startedAt, lease.GetHorizon(e.maxTiming.Period), &e.reading, e.wall)
+	}
+}
+
+func (e *Engine) applySettings(next *settings.Settings) {
+	periods := next.GetLeasePeriods(e.options.LeasePeriod)
+	e.settings, e.cluster = next, e.cluster.RaiseClusterVersion(next.ClusterVersion)
+	e.timing, e.maxTiming = policy.Timing{Period: periods.Current, ConfirmedPeriod: periods.Confirmed}, policy.Timing{Period: periods.Max}
+	if next.Visibility == nil {
+		e.visibility.Store(&e.options.Visibility)
+	} else {
+		e.visibility.Store(new(NewVisibilityPolicy(*next.Visibility)))
+	}
+}
+
+// getLongestCandidacy returns zero unless the node knows of a change, so that an edited file does not pass for that knowledge.
+func (e *Engine) getLongestCandidacy() time.Duration {
+	return policy.Timing{Period: e.settings.LeasePeriods.Max}.GetMaxCandidacy()
+}
+
+// NewVisibilityPolicy returns the policy that a [visibility] table describes.
+func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
+	result := VisibilityPolicy{
+		LeadCoversExpiry: table.LeadCoversExpiry,
+		Mode: map[config.VisibilityMode]VisibilityMode{
+			config.VisibilityAll: ScheduleAll, config.VisibilityRecent: ScheduleRecent, config.VisibilityNone: ScheduleNone,
+		}[table.Mode],
+	}
+	if len(table.UnscheduledKeys) > 0 {
+		result.IsUnscheduledKey = func(key []byte) bool {
+			return slices.ContainsFunc(table.UnscheduledKeys, func(pattern string) bool { return glob.Match([]byte(pattern), key) })
+		}
+	}
+	return result
+}
+
+// offerSettings sends the settings to a holder that has others, and repeats that once a second. For large settings this is
+// faster than the lease stream.
+func (e *Engine) offerSettings(s *voterStream) {
+	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
+	if s.peerTimestamp != timestamp && (s.offeredTimestamp != timestamp || s.settingsOfferedAt == 0 || e.now.Sub(s.settingsOfferedAt) > time.Second) {
+		s.offeredTimestamp, s.settingsOfferedAt = timestamp, e.now
+		e.sendSettings(s.peer)
+	}
+}
+
+func (e *Engine) sendSettings(p *peer) {
+	if p != e.self {
+		e.options.Network.Send(p.id, transport.SnapshotChannel, message.Settings(e.settings.Encode()).AppendTo(nil))
+	}
+}
+
+// receiveSettings answers older settings with this node's own.
+func (e *Engine) receiveSettings(from *peer, d *message.Decoder) {
+	if received := e.adoptEncodedSettings(d.ReadSettings(), d); received != nil && received.Timestamp < e.settings.Timestamp {
+		e.sendSettings(from)
+	}
+}
+
+// adoptEncodedSettings returns the decoded settings, or rejects the current record and returns nil.
+func (e *Engine) adoptEncodedSettings(encoded []byte, d *message.Decoder) *settings.Settings {
+	received, err := settings.Decode(encoded)
+	if err != nil || !d.IsValid() {
+		d.RejectRecord()
+		return nil
+	}
+	e.SetSettings(received)
+	return received
+}

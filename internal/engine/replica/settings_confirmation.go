@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/field"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+)
+
+// maxNeighborWait bounds the wait of a lapsed confirmation for the other nodes of the site.
+const maxNeighborWait = time.Second
+
+// maxVerificationWait bounds the time for which a voter with unverified settings keeps a confirmation pending.
+const maxVerificationWait = 3 * time.Second
+
+// Confirmation says whether a node's settings, and so its users, are current.
+type Confirmation uint8
+
+const (
+	// Unconfirmed means that no majority of voters is reachable and has verified settings.
+	Unconfirmed Confirmation = iota
+	// ConfirmationPending means that the answers of the voters are due, as after a start or a pause.
+	ConfirmationPending
+	// Confirmed means that a majority of a range's voters had no newer settings within settings.ConfirmationLifetime.
+	Confirmed
+)
+
+// confirmationState is the holder's state for its Confirmation. The instants are send times of lease requests, or zero.
+type confirmationState struct {
+	settingsConfirmedAt, relayedConfirmationAt clock.Instant
+	neighborWaitEndsAt                         clock.Instant
+	confirmingVoters                           []topology.NodeID
+	settingsVerification
+
+	// Readers access these fields without the caller's lock.
+	confirmedUntil        atomic.Int64
+	isConfirmationPending atomic.Bool
+}
+
+// GetConfirmation returns the best state of any engine, because each passes its settings to the Host before it uses them.
+func (s EngineSet) GetConfirmation() Confirmation {
+	now, result := s[0].options.Clock.ReadFast().Elapsed, Unconfirmed
+	for _, e := range s {
+		if int64(now) < e.confirmedUntil.Load() {
+			return Confirmed
+		} else if e.isConfirmationPending.Load() {
+			result = ConfirmationPending
+		}
+	}
+	return result
+}
+
+// appendConfirmationAge lets a node that reaches only its own site, or a minority of the voters, serve by forwarding.
+func (e *Engine) appendConfirmationAge(payload []byte, holder *voterStream) []byte {
+	if e.settingsConfirmedAt == 0 || holder.hasLease && !e.isNeighbor(holder.peer) {
+		return payload
+	}
+	return message.ConfirmationAge(e.now.Sub(e.settingsConfirmedAt)).AppendTo(payload)
+}
+
+func (e *Engine) isNeighbor(p *peer) bool {
+	node := e.cluster.GetNode(p.id)
+	return p != e.self && node != nil && node.Site == e.site
+}
+
+// recordConfirmation follows the records of an accepted reply.
+func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
+	// Settings that were changed without a quorum are newer than the voter's, and lack its changes until it has merged them.
+	// A voter of wire version 7 announces none.
+	if timestamp := uint64(s.peerTimestamp); timestamp == e.settings.Timestamp || timestamp == 0 ||
+		timestamp < e.settings.Timestamp && int64(e.now) < e.confirmedUntil.Load() {
+		if s.confirmedAt = echoAt; s.hasConfirmationAge {
+			e.relayedConfirmationAt = max(e.relayedConfirmationAt, echoAt.Add(-s.confirmationAge))
+		}
+		if !s.isReplyUnverified {
+			s.verifiedAt = echoAt
+		}
+	}
+	if !s.isReplyUnverified {
+		s.unverifiedSince = 0
+	} else if s.unverifiedSince == 0 {
+		s.unverifiedSince = e.now
+	}
+	s.hasConfirmationAge, s.isReplyUnverified = false, false
+}
+
+func (e *Engine) updateConfirmation() {
+	const lifetime = settings.ConfirmationLifetime
+	e.verifySettings()
+	confirmedAt, isPending := e.findMajorityConfirmation(e.confirmingVoters)
+	if confirmedAt = max(confirmedAt, e.relayedConfirmationAt); confirmedAt == 0 || e.now.Sub(confirmedAt) > lifetime/3 {
+		confirmedAt, isPending = e.chooseConfirmingVoters()
+		confirmedAt = max(confirmedAt, e.relayedConfirmationAt)
+	}
+	switch until := confirmedAt.Add(lifetime); {
+	case confirmedAt <= e.settingsConfirmedAt || until <= e.now:
+	case int64(e.now) >= e.confirmedUntil.Load() && e.awaitsNeighbor():
+		isPending = true
+	default:
+		e.settingsConfirmedAt, e.neighborWaitEndsAt = confirmedAt, 0
+		e.confirmedUntil.Store(int64(until))
+	}
+	// After a pause, readers find the value of the last tick before it.
+	e.isConfirmationPending.Store(isPending || e.settingsConfirmedAt != 0 && e.now.Sub(e.settingsConfirmedAt) <= lifetime/3)
+}
+
+// awaitsNeighbor exists because the majority may consist of nodes that were absent together, or of this node alone.
+func (e *Engine) awaitsNeighbor() bool {
+	if e.neighborWaitEndsAt == 0 {
+		e.neighborWaitEndsAt = e.now.Add(maxNeighborWait)
+	}
+	return e.now < e.neighborWaitEndsAt && slices.ContainsFunc(e.peerList, func(p *peer) bool {
+		return p.holderStream != nil && p.isLive && e.isNeighbor(p) && (p.holderStream.confirmedAt == 0 || e.now.Sub(p.holderStream.confirmedAt) > settings.ConfirmationLifetime)
+	})
+}
+
+// chooseConfirmingVoters finds the range whose voters have confirmed last, so that no range depends on another.
+func (e *Engine) chooseConfirmingVoters() (confirmedAt clock.Instant, isPending bool) {
+	if !slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isPlaced }) { // Without a range the engine has no stream to a voter.
+		e.confirmingVoters = e.cluster.GetVoters(topology.RangeID(int(e.self.id) % len(e.replicas)))
+		for _, id := range e.confirmingVoters {
+			e.watchPeer(id)
+		}
+	}
+	previous := e.confirmingVoters
+	confirmedAt, isPending = e.findMajorityConfirmation(previous)
+	for _, r := range e.replicaList {
+		if voters := r.getVoters(); !slices.Equal(voters, previous) {
+			majorityAt, isReachable := e.findMajorityConfirmation(voters)
+			if previous, isPending = voters, isPending || isReachable; majorityAt > confirmedAt {
+				confirmedAt, e.confirmingVoters = majorityAt, voters
+			}
+		}
+	}
+	return confirmedAt, isPending
+}
+
+func (e *Engine) findMajorityConfirmation(voters []topology.NodeID) (confirmedAt clock.Instant, isReachable bool) {
+	instants, reachableCount := make([]clock.Instant, 0, field.MaxVoterCount), 0
+	for _, id := range voters {
+		if p := e.peers[id]; p != nil && p.holderStream != nil {
+			s := p.holderStream
+			isBlocked := s.unverifiedSince != 0 && e.now.Sub(s.unverifiedSince) > maxVerificationWait
+			if instants = append(instants, s.verifiedAt); !e.hasFailed(p) && !isBlocked {
+				reachableCount++
+			}
+		}
+	}
+	majority := rangelog.GetMajority(len(voters))
+	if len(instants) < majority {
+		return 0, false
+	}
+	slices.Sort(instants)
+	return instants[len(instants)-majority], reachableCount >= majority
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage/memory"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+func (n *testNode) getConfirmation() Confirmation { return EngineSet{n.engine}.GetConfirmation() }
+
+func buildUserSettings(timestamp uint64, userCount int) *settings.Settings {
+	result := &settings.Settings{Timestamp: timestamp}
+	for index := range userCount {
+		result.Users = append(result.Users, security.UserEntry{
+			Name: fmt.Sprint("user", index), Role: security.RoleReadOnly, KeyPatterns: []string{"*"}, PasswordHashes: []security.PasswordHash{{1}},
+		})
+	}
+	return result
+}
+
+func TestSettingsSpreadWithoutSnapshotChannelAndInterruptNoService(t *testing.T) {
+	c := newTestCluster(t)
+	c.setLinks(linkDropping, transport.SnapshotChannel, c.nodes, c.nodes)
+	for index, userCount := range []int{4, 400, 3000} {
+		expected := buildUserSettings(uint64(index+10), userCount)
+		c.nodes[testVoterCount*(1-index%2)].engine.SetSettings(expected)
+		for range 200 {
+			c.runStep()
+			for _, n := range c.nodes {
+				require.Equal(t, Confirmed, n.getConfirmation())
+			}
+		}
+		for _, n := range c.nodes {
+			require.Equal(t, expected.Users, n.engine.settings.Users)
+		}
+	}
+}
+
+func TestAbsentNodeIsConfirmedOnlyWithCurrentSettings(t *testing.T) {
+	for _, absentIndex := range []int{1, testVoterCount} {
+		for _, isRestarted := range []bool{false, true} {
+			c := newTestCluster(t)
+			absent, expected := c.nodes[absentIndex], buildUserSettings(10, 200)
+			absent.isStopped = true
+			c.nodes[0].engine.SetSettings(expected)
+			c.runFor(settings.SpreadTimeout)
+			if absent.isStopped = false; isRestarted {
+				require.NoError(t, absent.startEngine())
+			}
+			c.runUntil("the end of the wait", func() bool { return absent.getConfirmation() != ConfirmationPending })
+			require.Equal(t, Confirmed, absent.getConfirmation())
+			require.Equal(t, expected.Users, absent.engine.settings.Users)
+		}
+	}
+}
+
+// newClusterWithNeighbors has two ranges, and two nodes in its last site.
+func newClusterWithNeighbors(t *testing.T, voterSiteCount, siteCount int) *testCluster {
+	c := bootstrapTestCluster(t, voterSiteCount, siteCount-voterSiteCount+1, stepDuration)
+	nodes := slices.Clone(c.configuration.Nodes)
+	nodes[siteCount].Site = nodes[siteCount-1].Site
+	var err error
+	c.configuration, err = topology.NewCluster(2, 1, c.configuration.Sites[:siteCount], nodes)
+	require.NoError(t, err)
+	for _, n := range c.nodes {
+		require.NoError(t, n.startEngine())
+		n.engine.Bootstrap(func() {})
+	}
+	c.runFor(5 * time.Second)
+	return c
+}
+
+func TestPartitionedMajorityOfOneRangeIsNotConfirmed(t *testing.T) {
+	c := newClusterWithNeighbors(t, 1, 1)
+	for channel := range transport.ChannelCount {
+		c.setLinks(linkDropping, channel, c.nodes, c.nodes)
+	}
+	c.nodes[0].engine.SetSettings(buildUserSettings(10, 1))
+	c.runFor(10 * time.Second)
+	require.Empty(t, c.nodes[1].engine.settings.Users)
+	assert.NotEqual(knownissue.ExpectFailure(t, "partitioned-voters-keep-old-users"), Confirmed, c.nodes[1].getConfirmation())
+}
+
+func TestNeighborsRelayButDoNotRenewConfirmation(t *testing.T) {
+	c := newClusterWithNeighbors(t, testVoterCount, testVoterCount+1)
+	voters, neighbors := c.nodes[:testVoterCount], c.nodes[testVoterCount:]
+	for _, isolated := range [][]*testNode{neighbors[:1], neighbors[1:], neighbors} {
+		c.setLinks(linkOpen, transport.LeaseChannel, voters, neighbors)
+		c.setLinks(linkDropping, transport.LeaseChannel, voters, isolated)
+		c.runFor(4 * time.Second)
+		for _, n := range neighbors {
+			require.Equal(t, map[int]Confirmation{1: Confirmed, 2: Unconfirmed}[len(isolated)], n.getConfirmation())
+		}
+	}
+}
+
+func TestNodeThatReachesOneVoterStaysConfirmed(t *testing.T) {
+	c := newTestCluster(t)
+	holder := c.nodes[testVoterCount]
+	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], listNodes(holder))
+	for range 200 {
+		c.runStep()
+		require.Equal(t, Confirmed, holder.getConfirmation())
+	}
+	c.setLinks(linkDropping, transport.LeaseChannel, c.nodes[1:testVoterCount], c.nodes[:1])
+	c.runFor(settings.ConfirmationLifetime)
+	require.Equal(t, Unconfirmed, holder.getConfirmation())
+}
+
+// restartWithSettings takes nil for a node that has lost its settings.
+func (n *testNode) restartWithSettings(stored *settings.Settings, isLogIntact bool) {
+	n.log.Reopen(isLogIntact)
+	n.cluster.requireNoError(n.startEngine())
+	if n.engine.options.Settings = stored; stored != nil {
+		n.engine.applySettings(stored)
+	}
+}
+
+func (c *testCluster) partitionAt(index int) {
+	clear(c.links)
+	for channel := range transport.ChannelCount {
+		c.setLinks(linkDropping, channel, c.nodes[:index], c.nodes[index:])
+		c.setLinks(linkDropping, channel, c.nodes[index:], c.nodes[:index])
+	}
+}
+
+func TestEmptiedVoterConfirmsNoOutdatedSettings(t *testing.T) {
+	outdated, current := buildUserSettings(5, 2), buildUserSettings(10, 1)
+	for name, restart := range map[string]func(*testNode){
+		"empty disk": func(n *testNode) {
+			n.store, n.log = memory.NewStore(), memory.NewLog()
+			n.restartWithSettings(nil, false)
+		},
+		"restored disk": func(n *testNode) { n.restartWithSettings(outdated, false) },
+		"lost settings": func(n *testNode) { n.restartWithSettings(nil, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			stale, emptied := c.nodes[0], c.nodes[1]
+			emptied.engine.SetSettings(outdated)
+			c.runFor(time.Second)
+			c.partitionAt(1)
+			emptied.engine.SetSettings(current)
+			c.runFor(settings.SpreadTimeout)
+			require.Equal(t, Unconfirmed, stale.getConfirmation())
+
+			c.partitionAt(2)
+			restart(emptied)
+			for range 10 * time.Second / stepDuration {
+				c.runStep()
+				require.NotContains(t, []Confirmation{stale.getConfirmation(), emptied.getConfirmation()}, Confirmed)
+			}
+			require.Equal(t, outdated, emptied.engine.settings)
+			require.Equal(t, Unconfirmed, max(stale.getConfirmation(), emptied.getConfirmation()), "commands must not wait any longer")
+
+			clear(c.links)
+			c.runFor(2 * time.Second)
+			for _, n := range c.nodes {
+				require.Equal(t, Confirmed, n.getConfirmation())
+				require.Equal(t, current, n.engine.settings)
+			}
+		})
+	}
+}
+
+func TestRestartedVotersConfirmEachOther(t *testing.T) {
+	for _, stored := range []*settings.Settings{nil, buildUserSettings(5, 2)} {
+		for restartedCount, isLogIntact := range map[int]bool{testVoterCount - 1: true, testVoterCount: false} {
+			c := newTestCluster(t)
+			c.nodes[testVoterCount-1].isStopped = true
+			restarted := c.nodes[:restartedCount]
+			for _, n := range restarted {
+				n.restartWithSettings(stored, isLogIntact)
+			}
+			c.runUntil("the end of rule R6", func() bool {
+				return !slices.ContainsFunc(restarted, func(n *testNode) bool { return !n.getReplica().isVoting() })
+			})
+			c.runFor(200 * time.Millisecond)
+			require.Equal(t, Confirmed, restarted[0].getConfirmation())
+		}
+	}
+}
+
+// The two ranges have disjoint voters, so this excludes every quorum of confirmations that two sides cannot both have.
+func TestMajorityOfOneRangeStaysConfirmedWhileOtherVotersAreDown(t *testing.T) {
+	for stoppedIndex := range 2 {
+		c := newClusterWithNeighbors(t, 1, 1)
+		c.nodes[stoppedIndex].isStopped = true
+		c.runFor(10 * time.Second)
+		require.Equal(t, Confirmed, c.nodes[1-stoppedIndex].getConfirmation(), "stoppedIndex %d", stoppedIndex)
+	}
+}

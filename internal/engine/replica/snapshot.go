@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/engine/policy"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+const snapshotChunkBytes = 256 << 10
+
+// snapshotSender sends snapshots to one holder, one range at a time.
+type snapshotSender struct {
+	snapshotQueue                []*replica
+	queuedDeltaCount             int // The prefix of snapshotQueue of which the holder has an older copy.
+	transfer                     *snapshotTransfer
+	chunkSequence                uint64
+	snapshotWindow               policy.FlowWindow
+	lastConfirmedAt, lastProbeAt clock.Instant
+}
+
+// snapshotTransfer is a range's state at a visible position. If afterIndex is not zero it holds only the keys
+// that changed after that index.
+type snapshotTransfer struct {
+	replica    *replica
+	position   storage.Position
+	metadata   []byte
+	afterIndex uint64
+	cursor     storage.Cursor
+	isStarted  bool
+	isBusy     bool // Work outside the engine owns the fields above.
+
+	initialAvailableBytes int64
+	isFillingDisk         bool // With the collected segments that the cursor keeps open.
+}
+
+// queueSnapshot puts deltas first: a range whose copy has outlasted the log needs one to become current.
+func (r *replica) queueSnapshot(s *voterStream, isDelta bool) {
+	r.writeVoterRecord(s, message.SnapshotPending(r.Log.Base))
+	if isDelta {
+		s.snapshotQueue = slices.Insert(s.snapshotQueue, s.queuedDeltaCount, r)
+		s.queuedDeltaCount++
+	} else {
+		s.snapshotQueue = append(s.snapshotQueue, r)
+	}
+	r.engine.continueSnapshots(s)
+}
+
+// hasSnapshotRoom divides the minimum window among the shards. Their chunks share one queue, in which they must not wait
+// until isSnapshotStalled.
+func (e *Engine) hasSnapshotRoom(s *voterStream) bool {
+	return e.hasRoom(&s.snapshotWindow) && s.snapshotWindow.GetUnconfirmedBytes() < s.snapshotWindow.GetSharedSize(e.options.Shard.Count)
+}
+
+// continueSnapshots starts the next step of the stream's transfers, unless one is running or the window is full.
+func (e *Engine) continueSnapshots(s *voterStream) {
+	if s.transfer != nil && s.transfer.isBusy || !e.hasSnapshotRoom(s) {
+		return
+	}
+	for s.transfer == nil && len(s.snapshotQueue) > 0 {
+		r := s.snapshotQueue[0]
+		s.snapshotQueue, s.queuedDeltaCount = s.snapshotQueue[1:], max(s.queuedDeltaCount-1, 0)
+		holder := r.findSubscriber(s.peer.id)
+		if holder == nil || holder.feed.state != feedAwaitingSnapshot {
+			continue
+		}
+		if r.IsLoaded && r.install == nil {
+			e.openTransfer(s, r, holder.feed.storedIndex)
+		} else {
+			r.writeVoterRecord(s, message.SnapshotPending{})
+		}
+		holder.stopFeed() // The holder follows again once it has installed the snapshot.
+	}
+	if t := s.transfer; t != nil && !t.isBusy {
+		e.sendChunk(s, t)
+	}
+}
+
+func (e *Engine) openTransfer(s *voterStream, r *replica, afterIndex uint64) {
+	t := &snapshotTransfer{replica: r, position: r.Visible, metadata: r.encodeMetadata(), afterIndex: afterIndex, isBusy: true}
+	s.transfer, e.openTransfers = t, append(e.openTransfers, t)
+	e.runAfterUpdates(func() (err error) {
+		t.cursor, t.afterIndex, err = e.openDeltaCursor(r.id, t.afterIndex)
+		return err
+	}, func() { e.finishTransferStep(s, t, false) })
+}
+
+func (e *Engine) finishTransferStep(s *voterStream, t *snapshotTransfer, isComplete bool) {
+	t.isBusy = false
+	if isComplete || s.transfer != t {
+		s.transfer = nil
+		e.closeTransfer(t)
+	}
+	e.continueSnapshots(s)
+}
+
+func (e *Engine) closeTransfer(t *snapshotTransfer) {
+	e.openTransfers = slices.DeleteFunc(e.openTransfers, func(other *snapshotTransfer) bool { return other == t })
+	t.cursor.Close()
+}
+
+func (e *Engine) cancelSnapshots(s *voterStream) {
+	if t := s.transfer; t != nil && !t.isBusy {
+		e.closeTransfer(t)
+	}
+	s.snapshotQueue, s.queuedDeltaCount, s.transfer = nil, 0, nil
+}
+
+// Close releases the cursors of unfinished transfers. The Host must have stopped all work.
+func (e *Engine) Close() {
+	for _, t := range e.openTransfers {
+		if t.cursor != nil {
+			t.cursor.Close()
+		}
+	}
+	e.openTransfers = nil
+}
+
+func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
+	t.isBusy = true
+	s.chunkSequence++
+	chunk := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
+	var payload []byte
+	var isAborted bool
+	e.run(ReadQueue, func() error {
+		err := t.fillChunk(chunk)
+		if isAborted = errors.Is(err, storage.ErrCursorOutdated); isAborted {
+			// An empty chunk after a gap makes the holder ask again, as after a lost chunk.
+			chunk, err = &message.SnapshotChunk{Token: chunk.Token, Sequence: chunk.Sequence + 1}, nil
+		}
+		payload = chunk.AppendTo(nil, t.replica.id)
+		return err
+	}, func() {
+		if s.transfer == t {
+			s.chunkSequence = chunk.Sequence
+			if s.snapshotWindow.GetUnconfirmedBytes() == 0 {
+				s.lastConfirmedAt = e.now
+			}
+			s.snapshotWindow.SentBytes += chunk.GetCost()
+			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
+		}
+		e.finishTransferStep(s, t, chunk.IsLast || isAborted)
+	})
+}
+
+func (t *snapshotTransfer) fillChunk(chunk *message.SnapshotChunk) error {
+	if !t.isStarted {
+		t.isStarted = true
+		chunk.Position, chunk.AfterIndex, chunk.TombstoneFloor, chunk.Metadata = t.position, t.afterIndex, t.cursor.GetTombstoneFloor(), t.metadata
+	}
+	for chunk.GetCost() < snapshotChunkBytes && !chunk.IsLast {
+		write, isValid, err := t.cursor.Next()
+		if err != nil {
+			return fmt.Errorf("read snapshot of range %d: %w", t.replica.id, err)
+		}
+		chunk.IsLast = !isValid
+		if isValid {
+			chunk.AddWrite(&write)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {
+	if e.confirmBytes(s, &s.snapshotWindow, confirmedBytes) {
+		s.lastConfirmedAt = e.now
+		e.continueSnapshots(s)
+	}
+}
+
+// probeSnapshotChannel sends an empty chunk while a confirmation is overdue. If the last chunks were lost, only the gap
+// before a further one makes the holder ask again.
+func (e *Engine) probeSnapshotChannel(s *voterStream) {
+	isOverdue := s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(max(s.lastConfirmedAt, s.lastProbeAt)) > s.roundTrip+e.timing.GetSilenceTimeout()
+	if !isOverdue || s.transfer != nil && s.transfer.isBusy {
+		return
+	}
+	s.chunkSequence++
+	probe := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
+	s.snapshotWindow.SentBytes += probe.GetCost()
+	s.lastProbeAt = e.now
+	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, e.options.Shard.GetFirstRange()))
+}
+
+// isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs, or the transfer must end.
+func (e *Engine) isSnapshotStalled(s *voterStream) bool {
+	return s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period || s.transfer != nil && s.transfer.isFillingDisk
+}

@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"bytes"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// snapshotInstall is a snapshot that is being stored. Meanwhile the range is not read and its log does not grow.
+type snapshotInstall struct {
+	replica     *replica
+	position    storage.Position
+	metadata    rangelog.Metadata
+	storedBytes uint64
+	isComplete  bool // The last chunk is queued, so the installation can no longer be aborted.
+}
+
+func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
+	chunk, writes := d.ReadSnapshotChunk()
+	s, r, size, isLast := from.holderStream, e.getReplica(d.Range), chunk.GetCost(), chunk.IsLast
+	if s == nil || s.GetToken() != chunk.Token {
+		return
+	}
+	received, err := rangelog.DecodeMetadata(chunk.Metadata)
+	isFirst := chunk.Position.Index != 0
+	if isFirst && err != nil {
+		d.RejectRecord()
+	}
+	s.snapshotSequence++
+	if !d.IsValid() || chunk.Sequence != s.snapshotSequence {
+		e.reopenHolderStream(from)
+		return
+	}
+	from.lastChunkAt, e.lastOutageAt = e.now, e.now
+	if isFirst {
+		s.install = r.beginInstall(from, chunk.Position, chunk.AfterIndex, received)
+	}
+	install, update := s.install, storage.Update{Range: r.id, TombstoneFloor: chunk.TombstoneFloor, Writes: writes}
+	if install == nil || r.install != install {
+		s.snapshotBytes += size
+		return
+	}
+	if isLast {
+		s.install, install.isComplete = nil, true
+		update.Applied, update.Metadata = install.position, install.metadata.Encode()
+	}
+	e.queueUpdate(update)
+	if e.queuedChunkCount++; e.queuedChunkCount == 1 {
+		e.lastChunkProgressAt = e.now
+	}
+	e.runAfterUpdates(nil, func() {
+		e.queuedChunkCount, e.lastChunkProgressAt = e.queuedChunkCount-1, e.now
+		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
+		e.countStoredChunk(install, size, isLast)
+		if isLast && r.install == install {
+			r.finishInstall()
+			e.counters.SnapshotCount++
+		}
+	})
+}
+
+// isInstallStalled reports whether the store has stopped taking chunks. The node then requests, begins and confirms no
+// snapshot, so its sources close their cursors, which keep them from freeing disk space.
+func (e *Engine) isInstallStalled() bool {
+	return e.queuedChunkCount > 0 && e.now.Sub(e.lastChunkProgressAt) > 2*e.timing.Period
+}
+
+// beginInstall returns nil if the snapshot is of no use.
+func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex uint64, received rangelog.Metadata) *snapshotInstall {
+	if from != r.source || r.install != nil || r.engine.isInstallStalled() {
+		return nil
+	}
+	if lineage.GetEpoch(position.Term) != r.Epoch || !r.Log.GetLast().IsBefore(position) || afterIndex > r.Visible.Index ||
+		r.ancestry.DivergesFrom(received.Membership.Origin.Ancestry) {
+		r.followSource()
+		return nil
+	}
+	if r.isOrphanedCopyAhead(position) {
+		r.hasRefusedOlderCopy = true
+		return nil
+	}
+	// The copy may have grown since the source compared it, and then by entries of another history.
+	if own := r.getWitnessedPosition(); received.Lineage.LocatePosition(own, position) == lineage.Conflicting &&
+		(afterIndex != 0 || lineage.GetEpoch(own.Term) == r.Epoch) {
+		r.followSource()
+		return nil
+	}
+	// The copy is unusable until the last chunk. That is safe only if a majority has committed position without this voter.
+	if r.commitFromOwnLog(position) {
+		r.followSource()
+		return nil
+	}
+	if afterIndex == 0 {
+		r.discardState()
+	} else {
+		received.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, r.ConsistentFrom)
+		r.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, position)
+		r.engine.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
+	}
+	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true
+	r.invalidateLease()
+	return r.install
+}
+
+// clearedCopyMetadata, without an applied position, tells a restarted voter that it has given up its copy and not lost it.
+var clearedCopyMetadata = []byte{0}
+
+func (r *replica) queueClear() { r.engine.queueUpdate(r.buildClearUpdate()) }
+
+func (r *replica) buildClearUpdate() storage.Update {
+	update := storage.Update{Range: r.id, Clear: true}
+	if r.voter != nil && r.hasHadCopy {
+		update.Metadata = clearedCopyMetadata
+	}
+	return update
+}
+
+// loadClearedState removes the keys of an interrupted whole snapshot. No other one follows if the range has moved.
+func (e *Engine) loadClearedState(rangeID topology.RangeID, state storage.RangeState) {
+	if e.options.Store.CountKeys(rangeID) > 0 {
+		e.queueUpdate(storage.Update{Range: rangeID, Clear: true, Metadata: state.Metadata})
+	}
+	if bytes.Equal(state.Metadata, clearedCopyMetadata) {
+		e.getReplica(rangeID).hasHadCopy = true
+	}
+}
+
+// commitFromOwnLog extends the committed log to a committed position if the Raft log leads there, also during rule R6.
+// It ignores the bound of canExtendLog, because the entries are in memory already.
+func (r *replica) commitFromOwnLog(position storage.Position) (isReached bool) {
+	v := r.voter
+	if v == nil || v.epoch != r.Epoch || !r.IsLoaded || r.install != nil || !v.log.HasPosition(r.Log.GetLast()) || !v.log.HasPosition(position) {
+		return false
+	}
+	for r.Log.GetLastIndex() < position.Index {
+		r.appendCommitted(v.log.GetEntry(r.Log.GetLastIndex() + 1))
+	}
+	return true
+}
+
+func (r *replica) abortInstall() {
+	r.install = nil
+	r.invalidateLease()
+	r.scheduleTick()
+}
+
+// installLocalState makes the keys that the store has after the queued updates the state at position.
+func (r *replica) installLocalState(position storage.Position, installed rangelog.Metadata) {
+	r.engine.queueUpdate(storage.Update{Range: r.id, Applied: position, Metadata: installed.Encode()})
+	install := &snapshotInstall{replica: r, position: position, metadata: installed, isComplete: true}
+	r.install = install
+	r.invalidateLease()
+	r.engine.runAfterUpdates(nil, func() {
+		if r.install == install {
+			r.finishInstall()
+		}
+	})
+}
+
+func (r *replica) finishInstall() {
+	install := r.install
+	r.install = nil
+	if r.hasHadCopy {
+		r.replacementIndex = install.position.Index
+	}
+	r.resetState(install.position, install.metadata)
+	r.hasDurableIndex(r.replacementIndex) // Starts the sync for which canTakeAppends waits.
+	r.followSource()
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/core/consensus"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+func TestVoterKeepsCopyThatItsLogContinues(t *testing.T) {
+	c := newTestCluster(t)
+	voter, origin := c.findNode(consensus.Follower), c.nodes[testVoterCount]
+	c.runFor(10 * time.Second)
+	voter.blockQueue(StateQueue)
+	for _, n := range c.nodes {
+		n.engine.nextDigestAt = c.now.Add(time.Hour)
+	}
+	reply := origin.submitSet([]byte("frozen"))
+	c.runUntil("the reply", func() bool { return *reply != "" })
+	c.runFor(10 * time.Second) // The other voters compact their logs.
+	for _, n := range c.nodes {
+		if n != voter { // As after a purge, they can send no delta.
+			require.NoError(t, n.store.Apply([]storage.Update{{TombstoneFloor: n.getReplica().Visible.Index}}))
+		}
+	}
+	c.setLinks(linkDelayed, transport.RaftChannel, c.nodes, c.nodes) // Rule R6 does not end, and no entry commits.
+	require.NoError(t, voter.startEngine())
+	c.runUntil("the write at the restarted voter", func() bool { return voter.store.CountKeys(0) == 2 })
+	require.Zero(t, voter.engine.counters.SnapshotCount)
+	clear(c.links)
+	c.requireConvergence()
+}
+
+// restartWithInvalidMetadata leaves a voter without a copy, once its Raft log has been compacted.
+func (n *testNode) restartWithInvalidMetadata() {
+	n.cluster.requireNoError(n.store.Apply([]storage.Update{{Metadata: []byte("damaged")}}))
+	n.cluster.requireNoError(n.startEngine())
+}
+
+func TestRangeWithInvalidMetadataIsFetchedAgain(t *testing.T) {
+	c := newTestCluster(t)
+	c.runFor(10 * time.Second)
+	c.nodes[0].restartWithInvalidMetadata()
+	c.requireConvergence()
+}
+
+// A voter whose log lacks a committed entry may clear its copy, so each voter that has acknowledged it needs one.
+func TestVoterThatClearedItsCopyAcknowledgesNoEntry(t *testing.T) { requireNoAppendsWithoutCopy(t, 0) }
+
+func requireNoAppendsWithoutCopy(t *testing.T, restartCount int) {
+	c := newTestCluster(t)
+	voter := c.findNode(consensus.Follower)
+	c.setLinks(linkDelayed, transport.SnapshotChannel, c.nodes, listNodes(voter))
+	c.runFor(10 * time.Second)
+	voter.getReplica().discardState()
+	voter.getReplica().followSource()
+	for range restartCount {
+		c.runFor(time.Second)
+		require.NoError(t, voter.startEngine())
+	}
+	last := voter.getVoter().log.GetLast()
+	reply := c.nodes[testVoterCount].submitSet([]byte("frozen"))
+	c.runFor(8 * time.Second)
+	require.Equal(t, "+OK\r\n", *reply)
+	require.Equal(t, last, voter.getVoter().log.GetLast())
+	clear(c.links)
+	c.requireConvergence()
+}
+
+func TestBlockedStoreBoundsRaftLog(t *testing.T) {
+	const memoryBytes, valueBytes = 2 << 20, 16 << 10
+	for _, role := range []consensus.Role{consensus.Follower, consensus.Leader} {
+		c := newTestCluster(t)
+		blocked := c.findNode(role)
+		blocked.engine.options.MemoryBytes = memoryBytes
+		unblockQueue := blocked.blockQueue(StateQueue)
+		var lastReply *string
+		for range 20 * time.Second / stepDuration {
+			lastReply = c.nodes[testVoterCount].submitSet(make([]byte, valueBytes))
+			c.runStep()
+		}
+		c.runFor(2 * time.Second)
+		require.Equal(t, "+OK\r\n", *lastReply, "blocked %v", role)
+		require.Less(t, len(blocked.getVoter().log.Entries)*valueBytes, memoryBytes/2, "blocked %v", role)
+		unblockQueue()
+		c.requireConvergence()
+	}
+}
+
+func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {
+	const memoryBytes, valueBytes = 2 << 20, 16 << 10
+	c := newTestCluster(t)
+	c.runFor(10 * time.Second)
+	voter := c.findNode(consensus.Follower)
+	c.setLinks(linkDelayed, transport.SnapshotChannel, c.nodes, listNodes(voter))
+	voter.restartWithInvalidMetadata()
+	voter.engine.options.MemoryBytes = memoryBytes
+	for range 10 * time.Second / stepDuration {
+		c.nodes[testVoterCount].submitSet(make([]byte, valueBytes))
+		c.runStep()
+	}
+	require.False(t, voter.getReplica().IsLoaded)
+	require.InEpsilon(t, memoryBytes/8, len(voter.getVoter().log.Entries)*valueBytes, 0.5)
+	clear(c.links)
+	c.requireConvergence()
+	require.Zero(t, voter.engine.uncopiedLogBytes)
+}
+
+func TestVoterThatRestartsDuringSnapshotAcknowledgesNoEntry(t *testing.T) {
+	requireNoAppendsWithoutCopy(t, 2)
+}

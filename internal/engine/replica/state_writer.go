@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/changestream/changelog"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+const (
+	// maxUpdateBatchBytes is the size at which updates go to the store without waiting for the tick.
+	maxUpdateBatchBytes = 1 << 20
+	// urgentCheckpointInterval applies while a voter waits for a checkpoint.
+	urgentCheckpointInterval = 250 * time.Millisecond
+)
+
+// stateWriter batches the updates of all ranges for the store. The protocol never waits for it: readers find
+// visible entries in memory until they are stored.
+type stateWriter struct {
+	updates          []storage.Update
+	storedMarks      []indexMark
+	changes          []changelog.Record
+	batchBytes       int64
+	unstoredBytes    int64  // Of entries that are visible and not stored.
+	uncopiedLogBytes int64  // The sum over the replicas.
+	batchNumber      uint64 // Of the last submitted batch.
+	// lastDiscardedBatchNumber is at least the discardedBatchNumber of each replica whose updates may be omitted.
+	lastDiscardedBatchNumber atomic.Uint64
+
+	checkpointReplicas           []*replica
+	bytesSinceCheckpoint         int64
+	lastCheckpointAt, lastSyncAt clock.Instant
+	isSyncing, isSyncUrgent      bool
+}
+
+// indexMark remembers a log index for the time when storage work completes.
+type indexMark struct {
+	replica           *replica
+	generation, index uint64
+}
+
+// storeEntry queues the writes of next, which has followed previous into the visible prefix.
+func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
+	e := r.engine
+	update := storage.Update{Range: r.id, Writes: next.Writes, Applied: next.Position}
+	if next.Change != nil || next.Kind == rangelog.SealEntry || next.Term != previous.Term {
+		update.Metadata = r.encodeMetadata()
+	}
+	e.queueUpdate(update)
+	r.queueChange(next, previous)
+	e.storedMarks = append(e.storedMarks, indexMark{r, r.generation, next.Index})
+	e.batchBytes += next.GetMemorySize()
+	e.unstoredBytes += next.GetMemorySize()
+	e.counters.AppliedEntryCount++
+	if next.Kind == rangelog.DigestEntry {
+		r.computeDigest()
+	} else if e.batchBytes > maxUpdateBatchBytes {
+		e.submitUpdates()
+	}
+}
+
+func (e *Engine) queueUpdate(update storage.Update) { e.updates = append(e.updates, update) }
+
+func (e *Engine) submitUpdates() {
+	if len(e.updates) > 0 {
+		e.runAfterUpdates(nil, func() {})
+	}
+}
+
+// runAfterUpdates stores the queued updates, and then runs work, if any, before any later update.
+func (e *Engine) runAfterUpdates(work func() error, done func()) {
+	updates, marks, batchBytes := e.updates, e.storedMarks, e.batchBytes
+	e.updates, e.storedMarks, e.batchBytes = make([]storage.Update, 0, len(updates)), make([]indexMark, 0, len(marks)), 0
+	e.batchNumber++
+	changes, batchNumber := e.changes, e.batchNumber
+	e.changes = make([]changelog.Record, 0, len(changes))
+	e.run(StateQueue, func() error {
+		e.options.Changes.Append(changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
+		if err := e.applyBatch(updates, batchNumber); err != nil {
+			return fmt.Errorf("apply %d updates to the store: %w", len(updates), err)
+		}
+		if work == nil {
+			return nil
+		}
+		return work()
+	}, func() {
+		e.unstoredBytes -= batchBytes
+		e.bytesSinceCheckpoint += batchBytes
+		for _, mark := range marks {
+			if r := mark.replica; r.generation == mark.generation {
+				r.StoredIndex = mark.index
+				r.requestCheckpoint()
+				r.markChanged()
+			}
+		}
+		for _, mark := range marks {
+			if r := mark.replica; r.voter == nil {
+				r.compactLog(r.StoredIndex)
+			}
+		}
+		done()
+	})
+}
+
+// compactLog drops the committed entries up to index, which is at most storedIndex.
+func (r *replica) compactLog(index uint64) {
+	if index > r.Log.Base.Index {
+		r.BaseMembership = r.GetMembership(index)
+		r.Log.DropPrefix(index)
+		r.markChanged()
+	}
+}
+
+// requestCheckpoint includes a voter's range in the next sync. Other holders never sync: they can fetch again.
+func (r *replica) requestCheckpoint() {
+	if r.voter != nil && !r.isCheckpointRequired {
+		r.isCheckpointRequired = true
+		r.engine.checkpointReplicas = append(r.engine.checkpointReplicas, r)
+	}
+}
+
+// hasDurableIndex reports whether the store has the range durably up to index, and otherwise hastens a sync.
+func (r *replica) hasDurableIndex(index uint64) bool {
+	if r.DurableIndex < index && r.StoredIndex >= index {
+		r.requestCheckpoint()
+		r.engine.isSyncUrgent = true
+	}
+	return r.DurableIndex >= index
+}
+
+// startCheckpointIfDue syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
+// is less than one interval behind needs no snapshot.
+func (e *Engine) startCheckpointIfDue() {
+	isRegular := e.now.Sub(e.lastCheckpointAt) > e.options.CheckpointInterval || e.bytesSinceCheckpoint > e.getCheckpointBytes()
+	isUrgent := e.isSyncUrgent && e.now.Sub(e.lastSyncAt) > urgentCheckpointInterval
+	if e.isSyncing || len(e.checkpointReplicas) == 0 || !isRegular && !isUrgent {
+		return
+	}
+	marks := make([]indexMark, len(e.checkpointReplicas))
+	for index, r := range e.checkpointReplicas {
+		marks[index], r.isCheckpointRequired = indexMark{r, r.generation, r.StoredIndex}, false
+	}
+	e.checkpointReplicas, e.isSyncing, e.isSyncUrgent, e.lastSyncAt = nil, true, false, e.now
+	if isRegular {
+		e.lastCheckpointAt, e.bytesSinceCheckpoint = e.now, 0
+	}
+	e.run(SyncQueue, e.options.Store.Sync, func() {
+		e.isSyncing = false
+		for _, mark := range marks {
+			r := mark.replica
+			if r.generation != mark.generation || r.voter == nil {
+				continue
+			}
+			r.DurableIndex = mark.index
+			if isRegular {
+				index := min(r.compactableIndex, r.DurableIndex)
+				r.compactLog(index)
+				r.compactableIndex = r.DurableIndex
+				if r.voter.compactLog(index) && index == r.DurableIndex {
+					continue
+				}
+			}
+			r.requestCheckpoint()
+		}
+	})
+}
+
+func (r *replica) encodeMetadata() []byte {
+	return rangelog.Metadata{Membership: r.GetMembership(r.Visible.Index), ConsistentFrom: r.ConsistentFrom, Lineage: r.Lineage.GetPrefix(r.Visible)}.Encode()
+}

@@ -1,0 +1,44 @@
+package transport
+
+import "github.com/leasekv/leasekv/internal/cluster/topology"
+
+// firstShardTag plus the shard's index is the first byte of each payload in a cluster of several shards. No record
+// has such a kind.
+const firstShardTag = 0xc0
+
+// shardNetwork carries the messages of one shard on the node's connections.
+type shardNetwork struct {
+	transport  *Transport
+	tag        []byte
+	shardCount int
+}
+
+// GetShardNetwork returns the network of one shard. The receiver's Handler must call RemoveShardTag.
+func (t *Transport) GetShardNetwork(shard topology.Shard) Network {
+	if shard.Count <= 1 {
+		return t
+	}
+	return &shardNetwork{t, []byte{byte(firstShardTag + shard.Index)}, shard.Count}
+}
+
+// Send implements Network.
+func (n *shardNetwork) Send(peer topology.NodeID, channel Channel, payload []byte) {
+	n.transport.sendParts(peer, channel, n.tag, payload)
+}
+
+// GetQueuedBytes implements Network. It returns an equal share, as each shard has of the memory budget.
+func (n *shardNetwork) GetQueuedBytes(peer topology.NodeID, channel Channel) int {
+	return n.transport.GetQueuedBytes(peer, channel) / n.shardCount
+}
+
+// RemoveShardTag returns the shard that a payload is for, and the message. isTagged is false for a payload that its
+// sender queued before it had adopted the cluster's shard count.
+func RemoveShardTag(payload []byte, shardCount int) (shardIndex int, message []byte, isTagged bool) {
+	if shardCount == 1 {
+		return 0, payload, true
+	}
+	if len(payload) == 0 || payload[0] < firstShardTag || int(payload[0]) >= firstShardTag+shardCount {
+		return 0, nil, false
+	}
+	return int(payload[0] - firstShardTag), payload[1:], true
+}

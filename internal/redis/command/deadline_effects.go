@@ -1,0 +1,54 @@
+package command
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// These functions compute the fields of rangelog.DeadlineEffects from the final states.
+
+func (e *evaluation) listExpiredDeadlines() (deadlines []int64) {
+	if !slices.ContainsFunc(e.states, func(state keyState) bool { return state.expiredAt != 0 }) {
+		return nil
+	}
+	for _, state := range e.states {
+		if state.isChanged {
+			deadlines = append(deadlines, state.expiredAt)
+		}
+	}
+	return deadlines
+}
+
+func (e *evaluation) findRenewedDeadline(records []storage.Record) (earliest int64) {
+	for keyIndex := range e.states {
+		previous := records[keyIndex].ExpiresAt
+		if previous != 0 && !e.hasExpired(previous) {
+			earliest = min(cmp.Or(earliest, previous), previous)
+		}
+	}
+	return earliest
+}
+
+func (e *evaluation) hasRelativeDeadline(r *Request, records []storage.Record) bool {
+	for index := range r.operations {
+		if o := &r.operations[index]; o.expiry.kind == expiryRelative {
+			keyIndex := o.keyIndexes[0]
+			if deadline := e.states[keyIndex].ExpiresAt; deadline != 0 && (r.IsBlind || deadline != records[keyIndex].ExpiresAt) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// HasRelativeExpiry reports whether the request may give a key, other than an id-key of ONCE, a relative deadline.
+func (r *Request) HasRelativeExpiry() bool {
+	for index := range r.operations {
+		if r.operations[index].expiry.kind == expiryRelative {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,185 @@
+package command
+
+import (
+	"fmt"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// Outcome is the result of a request.
+type Outcome struct {
+	// Reply is encoded in the request's RESP version.
+	Reply []byte
+	// Writes holds the final record of each changed key, with Version zero. It aliases the request and the records.
+	Writes []storage.Write
+	rangelog.DeadlineEffects
+}
+
+// UnloadedRecord stands for a record that was not loaded because those before it exceed MaxReplySize. A request
+// fails if it is given one, so it never takes it for a real record. Nothing touches the memory of its value.
+var UnloadedRecord = storage.Record{Exists: true, Value: unloadedValue[:]}
+
+var unloadedValue [MaxReplySize + 1]byte
+
+var errValuesTooLarge = fmt.Errorf("ERR total size of the values of the command's keys exceeds the limit of %d", MaxReplySize)
+
+// GetValueSize returns the total size of the values of records.
+func GetValueSize(records []storage.Record) (size int) {
+	for index := range records {
+		size += len(records[index].Value)
+	}
+	return size
+}
+
+// GetReferencedValueSize is GetValueSize for the records of r.Keys, but counts a key each time that the request names it.
+func (r *Request) GetReferencedValueSize(records []storage.Record) (size int) {
+	for index := range r.operations {
+		for _, keyIndex := range r.operations[index].keyIndexes {
+			size += len(records[keyIndex].Value)
+		}
+	}
+	return size
+}
+
+// keyState is the record of a key while a request is evaluated.
+type keyState struct {
+	storage.Record
+	isChanged bool
+	// expiredAt is the deadline of the record if its expiry is the only change, and otherwise zero.
+	expiredAt int64
+}
+
+type evaluation struct {
+	entryIndex uint64 // Zero for a read outside the log.
+	protocol   int
+	now        clock.Interval
+	states     []keyState
+	reply      []byte
+}
+
+// Evaluate returns the outcome of the request, given records[i] for Keys[i]. It modifies neither.
+//
+// A record whose deadline now.Earliest has reached counts as absent, and is deleted. Relative deadlines count
+// from now.Latest. A request whose reply or writes would exceed their limit fails and changes nothing.
+func (r *Request) Evaluate(records []storage.Record, now clock.Interval) Outcome {
+	return r.EvaluateEntry(records, now, 0)
+}
+
+// EvaluateEntry is Evaluate for a request that becomes the log entry at entryIndex. WATCH reports entryIndex for
+// an absent key, which includes a key that the entry itself deletes as expired.
+func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, entryIndex uint64) Outcome {
+	e := evaluation{entryIndex: entryIndex, protocol: r.protocol, now: now, states: make([]keyState, len(r.Keys))}
+	if !r.IsBlind {
+		if GetValueSize(records) > MaxReplySize {
+			return Outcome{Reply: AppendError(nil, errValuesTooLarge)}
+		}
+		for keyIndex := range e.states {
+			e.states[keyIndex].Record = records[keyIndex]
+			if records[keyIndex].Exists && e.hasExpired(records[keyIndex].ExpiresAt) {
+				e.states[keyIndex] = keyState{isChanged: true, expiredAt: records[keyIndex].ExpiresAt}
+			}
+		}
+	}
+	// Even a failed request deletes the keys that it found expired, so that no later read returns them.
+	expiries, _ := e.collectWrites(r.Keys)
+	switch {
+	case r.kind == kindExpiry:
+		return expiries.replaceReply(AppendInteger(nil, int64(len(expiries.Writes))))
+	case e.isAnyModified(r.watches):
+		return expiries.replaceReply(AppendNullArray(nil, r.protocol))
+	case r.kind == kindTransaction:
+		e.reply = AppendArrayHeader(nil, len(r.operations))
+	}
+	for index := range r.operations {
+		if err := e.execute(&r.operations[index]); err != nil {
+			e.reply = AppendError(e.reply, err)
+		}
+		if len(e.reply) > MaxReplySize {
+			return expiries.replaceReply(AppendError(nil, NewLimitError("reply size", len(e.reply), MaxReplySize)))
+		}
+	}
+	outcome, size := e.collectWrites(r.Keys)
+	if size > MaxRequestSize {
+		return expiries.replaceReply(AppendError(nil, NewLimitError("size of written records", size, MaxRequestSize)))
+	}
+	if !r.IsBlind {
+		outcome.RenewedDeadline = e.findRenewedDeadline(records)
+	}
+	outcome.HasRelativeDeadline = e.hasRelativeDeadline(r, records)
+	return outcome.replaceReply(e.reply)
+}
+
+func (o Outcome) replaceReply(reply []byte) Outcome {
+	o.Reply = reply
+	return o
+}
+
+func (e *evaluation) execute(o *operation) error {
+	if o.err != nil {
+		return o.err
+	}
+	if o.once != nil {
+		return e.evaluateOnce(o)
+	}
+	if o.spec.read == nil {
+		return o.spec.evaluate(e, o)
+	}
+	records := make([]storage.Record, len(o.keyIndexes))
+	for index, keyIndex := range o.keyIndexes {
+		records[index] = e.states[keyIndex].Record
+		if !records[index].Exists {
+			records[index].Version = max(records[index].Version, e.entryIndex)
+		}
+	}
+	e.reply = o.spec.read(e.reply, e.protocol, records, e.now)
+	return nil
+}
+
+func (e *evaluation) collectWrites(keys [][]byte) (outcome Outcome, size int) {
+	for keyIndex, state := range e.states {
+		if state.isChanged {
+			outcome.Writes = append(outcome.Writes, storage.Write{Key: keys[keyIndex], Record: state.Record})
+			size += len(keys[keyIndex]) + len(state.Value)
+		}
+	}
+	outcome.ExpiredDeadlines = e.listExpiredDeadlines()
+	return outcome, size
+}
+
+// getRecord returns the record of the operation's first key.
+func (e *evaluation) getRecord(o *operation) storage.Record { return e.states[o.keyIndexes[0]].Record }
+
+// setValue stores value, or deletes the key if expiresAt has passed.
+func (e *evaluation) setValue(keyIndex int, value []byte, expiresAt int64) {
+	if e.hasExpired(expiresAt) {
+		e.deleteKey(keyIndex)
+		return
+	}
+	e.states[keyIndex] = keyState{Record: storage.Record{Value: value, ExpiresAt: expiresAt, Exists: true}, isChanged: true}
+}
+
+func (e *evaluation) deleteKey(keyIndex int) { e.states[keyIndex] = keyState{isChanged: true} }
+
+func evaluateEcho(e *evaluation, o *operation) (err error) {
+	e.reply, err = AppendEchoReply(e.reply, o.arguments)
+	return err
+}
+
+// AppendEchoReply appends the reply of PING or ECHO.
+func AppendEchoReply(reply []byte, arguments [][]byte) ([]byte, error) {
+	switch len(arguments) {
+	case 1:
+		return AppendStatus(reply, "PONG"), nil
+	case 2:
+		return AppendBulk(reply, arguments[1]), nil
+	default:
+		return reply, NewArityError("ping")
+	}
+}
+
+func evaluateUnwatch(e *evaluation, _ *operation) error {
+	e.reply = append(e.reply, ReplyOK...)
+	return nil
+}

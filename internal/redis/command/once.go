@@ -1,0 +1,191 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/leasekv/leasekv/internal/base/wire"
+)
+
+// On the wire, "ONCE id-key seconds command ..." is the command in a transaction that watches id-key. That watch has
+// the retention in ms as its Version, and 2*(the command's index + 1) as its Digest. No record has such a digest, so
+// a node without ONCE relays the request unchanged, and as a leader aborts it with no effect.
+
+const (
+	onceCommandIndex = 3
+	// onceRecordPrefix starts the value of an id-key. The command's hash, a colon and its RESP2 reply follow.
+	onceRecordPrefix = "once1:"
+
+	errOnceMismatch Error = "ERR the id-key of ONCE was used for a different command, or holds another value"
+	errOnceKeyReuse Error = "ERR the id-key of ONCE is also a key of its command"
+)
+
+var replyOnceUnsupported = EncodeTryAgain("the leader of the key's range runs a release without ONCE; finish the upgrade")
+
+// onceGuard makes an operation take effect only if its id-key is absent.
+type onceGuard struct {
+	keyIndex              int
+	retentionMilliseconds int64
+	// recordHeader is the part of the id-key's value that precedes the reply.
+	recordHeader []byte
+}
+
+// GetNestedCommand returns the command that a resolved ONCE runs, and nil for any other command.
+func (s *Spec) GetNestedCommand(arguments [][]byte) [][]byte {
+	if s.Flags&FlagNested == 0 {
+		return nil
+	}
+	return arguments[onceCommandIndex:]
+}
+
+// parseOnce validates the arguments of ONCE, except for the options of the nested command.
+func parseOnce(once *Spec, arguments [][]byte, isFromClient bool) (retentionMilliseconds int64, err error) {
+	retention := operation{spec: once}
+	if err := retention.parsePositiveExpiry(unitEX, arguments[2]); err != nil {
+		return 0, err
+	}
+	nested := once.GetNestedCommand(arguments)
+	if spec := FindSpec(nested[0]); spec != nil && spec.Flags&(FlagWrite|FlagNested) != FlagWrite {
+		return 0, fmt.Errorf("ERR the command of ONCE is '%s', expected a write command other than ONCE", spec.Name)
+	}
+	spec, err := resolveCommand(nested, isFromClient)
+	if err != nil {
+		return 0, err
+	}
+	for index, end := spec.GetKeyBounds(nested); index < end; index += spec.KeyStep {
+		if bytes.Equal(nested[index], arguments[1]) {
+			return 0, errOnceKeyReuse
+		}
+	}
+	return retention.expiry.milliseconds, nil
+}
+
+// IsOnceRecord reports whether value is that of an id-key.
+func IsOnceRecord(value []byte) bool { return bytes.HasPrefix(value, []byte(onceRecordPrefix)) }
+
+func isOnceCommand(arguments [][]byte) bool {
+	return len(arguments) > 0 && bytes.EqualFold(arguments[0], []byte("once"))
+}
+
+// encodeOnceCommands returns the wire form of a transaction. It modifies neither watches nor commands.
+func encodeOnceCommands(watches []Watch, commands [][][]byte) ([]Watch, [][][]byte, error) {
+	watches, commands = slices.Clip(watches), slices.Clone(commands)
+	for index, arguments := range commands {
+		if !isOnceCommand(arguments) {
+			continue
+		}
+		spec := FindSpec(arguments[0])
+		if !MatchesArity(spec.Arity, len(arguments)) {
+			return nil, nil, NewArityError(spec.Name)
+		}
+		retention, err := parseOnce(spec, arguments, false)
+		if err != nil {
+			return nil, nil, err
+		}
+		watches = append(watches, Watch{Key: arguments[1], Version: uint64(retention), Digest: 2 * uint64(index+1)})
+		commands[index] = spec.GetNestedCommand(arguments)
+	}
+	return watches, commands, nil
+}
+
+func (w watchedKey) isOnceGuard() bool { return w.digest != 0 && w.digest%2 == 0 }
+
+// decodeOnceGuards moves the watches that stand for ONCE to their operations.
+func (r *Request) decodeOnceGuards() error {
+	for _, watch := range r.watches {
+		if !watch.isOnceGuard() {
+			continue
+		}
+		index, retention := watch.digest/2-1, int64(watch.version)
+		if index >= uint64(len(r.operations)) || r.operations[index].spec.Flags&FlagWrite == 0 || retention <= 0 {
+			return fmt.Errorf("ERR ONCE has command index %d and retention %d ms: %w", index, retention, wire.ErrMalformed)
+		}
+		guarded := &r.operations[index]
+		guarded.once = &onceGuard{watch.keyIndex, retention, guarded.buildOnceRecordHeader()}
+		r.hasOnce = true
+	}
+	r.watches = slices.DeleteFunc(r.watches, watchedKey.isOnceGuard)
+	return nil
+}
+
+func (o *operation) buildOnceRecordHeader() []byte {
+	var hash xxh3.Hasher
+	_, _ = hash.WriteString(o.spec.Name + " ") // A Hasher never fails.
+	for _, argument := range o.arguments[1:] {
+		_, _ = hash.Write(binary.AppendUvarint(nil, uint64(len(argument))))
+		_, _ = hash.Write(argument)
+	}
+	sum := hash.Sum128().Bytes()
+	return append(hex.AppendEncode([]byte(onceRecordPrefix), sum[:]), ':')
+}
+
+// evaluateOnce appends the reply that the id-key holds, after it has run the command if the key was absent.
+func (e *evaluation) evaluateOnce(o *operation) error {
+	state := &e.states[o.once.keyIndex]
+	if !state.Exists {
+		if err := e.storeOnceReply(o); err != nil {
+			return err
+		}
+	}
+	reply, isSameCommand := bytes.CutPrefix(state.Value, o.once.recordHeader)
+	switch {
+	case !isSameCommand || !isWriteReply(reply):
+		return errOnceMismatch
+	case bytes.HasPrefix(reply, []byte("$-1")):
+		e.reply = AppendNull(e.reply, e.protocol)
+	default:
+		e.reply = append(e.reply, reply...)
+	}
+	return nil
+}
+
+// storeOnceReply runs the command, and stores even an error reply. If it returns an error, it has changed nothing.
+func (e *evaluation) storeOnceReply(o *operation) error {
+	retention := operation{spec: o.spec, options: options{expiry: expiry{expiryRelative, o.once.retentionMilliseconds}}}
+	expiresAt, err := e.computeDeadline(&retention, e.states[o.once.keyIndex].Record)
+	if err != nil {
+		return err
+	}
+	// Only a command on one key has a value in its reply.
+	previous, nested := e.states[o.keyIndexes[0]], *e
+	nested.protocol, nested.reply = 2, slices.Clip(o.once.recordHeader)
+	if err := o.spec.evaluate(&nested, o); err != nil {
+		nested.reply = AppendError(nested.reply, err)
+	}
+	if len(nested.reply) > MaxValueSize {
+		e.states[o.keyIndexes[0]] = previous
+		return NewLimitError("size of the reply record of ONCE", len(nested.reply), MaxValueSize)
+	}
+	e.setValue(o.once.keyIndex, nested.reply, expiresAt)
+	return nil
+}
+
+// isWriteReply reports whether reply is exactly one RESP2 reply of a write. A client can store any bytes in an id-key,
+// and they must not break the framing of another client's replies.
+func isWriteReply(reply []byte) bool {
+	line, rest, isTerminated := bytes.Cut(reply, []byte("\r\n"))
+	switch text := string(line); {
+	case !isTerminated || bytes.ContainsAny(line, "\r\n"):
+		return false
+	case len(rest) == 0:
+		return text == "+OK" || text == "$-1" || strings.HasPrefix(text, "-ERR ") || isIntegerLine(line)
+	case text == "*2":
+		lines := bytes.SplitN(rest, []byte("\r\n"), 3)
+		return len(lines) == 3 && isIntegerLine(lines[0]) && isIntegerLine(lines[1]) && len(lines[2]) == 0
+	default:
+		return bytes.HasSuffix(rest, []byte("\r\n")) && text == "$"+strconv.Itoa(len(rest)-2)
+	}
+}
+
+func isIntegerLine(line []byte) bool {
+	digits, hasMarker := bytes.CutPrefix(line, []byte(":"))
+	_, err := ParseInteger(digits)
+	return hasMarker && err == nil
+}

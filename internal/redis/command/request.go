@@ -1,0 +1,322 @@
+// Package command parses the data commands of the Redis protocol, and evaluates them deterministically.
+package command
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+// Limits of one request. Sizes are in bytes.
+const (
+	MaxKeySize       = 4 << 10
+	MaxValueSize     = 1 << 20
+	MaxRequestSize   = 16 << 20
+	MaxReplySize     = 16 << 20
+	MaxArgumentCount = 1 << 16
+	// MaxKeyCount bounds the distinct keys of one request, and so the records that are loaded for it.
+	MaxKeyCount = 1024
+)
+
+const encodingVersion = 2
+
+type requestKind uint64
+
+const (
+	kindSingle requestKind = iota
+	kindTransaction
+	kindExpiry
+)
+
+// Request is a command, or a transaction, on keys of one slot. It is immutable once submitted.
+type Request struct {
+	Slot topology.Slot
+	// Keys lists the keys that the request reads or writes, each once.
+	Keys [][]byte
+	// IsReadOnly is set if the request can be answered from a local read.
+	IsReadOnly bool
+	// IsBlind is set if the outcome does not depend on the current records, so Evaluate accepts zero records.
+	IsBlind bool
+	// NeedsVersion7 is set if one of the commands has FlagVersion7.
+	NeedsVersion7 bool
+
+	// User is the name of the client's user, or empty. Only AppendWithUser encodes it.
+	User string
+	// Priority is not a part of the wire form.
+	Priority Priority
+	// ExtraTimeout prolongs the time for which this node resends a write that it originates. It is not a part of the wire form.
+	ExtraTimeout time.Duration
+	// Deadline, unless it is zero, is the node's elapsed time from which no leader accepts the write. It is not a part of the wire form.
+	Deadline clock.Instant
+	// Age is the time since the first arrival of a resubmitted write (rule R10). It is not a part of the wire form.
+	Age time.Duration
+	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
+	QueueObserver QueueObserver
+
+	// encoded is the wire form. Keys and all arguments alias it.
+	encoded    []byte
+	protocol   int
+	kind       requestKind
+	watches    []watchedKey
+	operations []operation
+	hasOnce    bool
+	// These fields are for ConvertReply, and not a part of the wire form. isSingleCommand marks a transaction that
+	// stands for one command.
+	isLoggedRead, isSingleCommand bool
+}
+
+// QueueObserver counts the writes that wait for admission at their origin.
+type QueueObserver interface {
+	// AddQueuedWrites does not block, and does not call the engine.
+	AddQueuedWrites(delta, requestSize int)
+}
+
+// ReportQueued is called with a delta of 1 when a write enters an admission queue of its origin, and with -1 when it
+// leaves that queue, admitted or refused.
+func (r *Request) ReportQueued(delta int) {
+	if r.QueueObserver != nil {
+		r.QueueObserver.AddQueuedWrites(delta, r.GetSize())
+	}
+}
+
+// operation is one parsed command.
+type operation struct {
+	spec      *Spec
+	arguments [][]byte
+	// keyIndexes holds, for each key argument, its index in Request.Keys.
+	keyIndexes []int
+	// err is an invalid option of a command in a transaction, which fails only that command.
+	err  error
+	once *onceGuard // Nil unless the command is nested in ONCE.
+	options
+}
+
+// Parse returns the request for a command on one slot. It copies arguments, whose first element is the
+// command name. protocol is the RESP version of the reply. The text of an error is a valid error reply.
+func Parse(protocol int, arguments [][]byte) (*Request, error) {
+	if !isOnceCommand(arguments) {
+		return Decode(encodeRequest(protocol, kindSingle, nil, [][][]byte{arguments}))
+	}
+	request, err := ParseTransaction(protocol, nil, [][][]byte{arguments})
+	if err != nil {
+		return nil, err
+	}
+	if err := request.operations[0].err; err != nil {
+		return nil, err
+	}
+	request.isSingleCommand = true
+	return request, nil
+}
+
+// ParseTransaction is like Parse for the commands between MULTI and EXEC. A transaction may have no keys.
+func ParseTransaction(protocol int, watches []Watch, commands [][][]byte) (*Request, error) {
+	watches, commands, err := encodeOnceCommands(encodeWatchDeadlines(watches), commands)
+	if err != nil {
+		return nil, err
+	}
+	return Decode(encodeRequest(protocol, kindTransaction, watches, commands))
+}
+
+// NewExpiryRequest returns a request that deletes those of keys that have expired. The keys are distinct, and belong
+// to one range. Wire version 6 allows only one.
+func NewExpiryRequest(keys ...[]byte) *Request {
+	watches := make([]Watch, len(keys))
+	for index, key := range keys {
+		watches[index].Key = key
+	}
+	return &Request{Slot: topology.HashSlot(keys[0]), Keys: keys, encoded: encodeRequest(2, kindExpiry, watches, nil), protocol: 2, kind: kindExpiry}
+}
+
+// Append appends the encoding of the request. The encoding is not self-delimiting.
+func (r *Request) Append(buffer []byte) []byte { return append(buffer, r.encoded...) }
+
+// GetName returns the name of the command that the client sent, which is "exec" for a transaction.
+func (r *Request) GetName() string {
+	switch {
+	case r.kind == kindSingle:
+		return r.operations[0].spec.Name
+	case r.isSingleCommand && r.hasOnce:
+		return "once"
+	default:
+		return "exec"
+	}
+}
+
+// GetSize returns the number of bytes that Append appends.
+func (r *Request) GetSize() int { return len(r.encoded) }
+
+func encodeRequest(protocol int, kind requestKind, watches []Watch, commands [][][]byte) []byte {
+	capacity := 16
+	for _, arguments := range commands {
+		for _, argument := range arguments {
+			capacity += len(argument) + binary.MaxVarintLen16
+		}
+	}
+	buffer := make([]byte, 0, capacity)
+	buffer = wire.AppendUvarints(buffer, encodingVersion, uint64(protocol), uint64(kind), uint64(len(watches)))
+	for _, watch := range watches {
+		buffer = wire.AppendUvarints(wire.AppendBytes(buffer, watch.Key), watch.Version, watch.Digest)
+	}
+	for _, arguments := range commands {
+		buffer = wire.AppendUvarints(buffer, uint64(len(arguments)))
+		for _, argument := range arguments {
+			buffer = wire.AppendBytes(buffer, argument)
+		}
+	}
+	return buffer
+}
+
+// Decode returns the request that Append encoded, which aliases data. It validates as Parse does.
+func Decode(data []byte) (*Request, error) {
+	if len(data) > MaxRequestSize {
+		return nil, NewLimitError("request size", len(data), MaxRequestSize)
+	}
+	reader := wire.NewReader(data)
+	version, protocol, kind := reader.ReadUvarint(), reader.ReadUvarint(), requestKind(reader.ReadUvarint())
+	if version != encodingVersion || protocol != 2 && protocol != 3 || kind > kindExpiry {
+		return nil, fmt.Errorf("ERR request has encoding version %d, protocol %d and kind %d: %w",
+			version, protocol, kind, wire.ErrMalformed)
+	}
+	builder := requestBuilder{request: &Request{encoded: data, protocol: int(protocol), kind: kind}}
+	if err := builder.readBody(&reader); err != nil {
+		return nil, err
+	}
+	request := builder.request
+	watchCount, operationCount := len(request.watches), len(request.operations)
+	if reader.GetError() != nil ||
+		kind == kindSingle && (watchCount != 0 || operationCount != 1) ||
+		kind == kindExpiry && (watchCount == 0 || operationCount != 0) {
+		return nil, fmt.Errorf("ERR request of kind %d has %d watched keys and %d commands: %w",
+			kind, watchCount, operationCount, wire.ErrMalformed)
+	}
+	if err := request.decodeOnceGuards(); err != nil {
+		return nil, err
+	}
+	// Watched versions are only comparable with those of the leader, so a watch rules out a local read.
+	request.IsReadOnly = watchCount == 0
+	request.IsBlind = kind == kindSingle && request.operations[0].isBlind
+	for index := range request.operations {
+		if request.operations[index].spec.Flags&FlagWrite != 0 {
+			request.IsReadOnly = false
+			request.NeedsVersion7 = request.NeedsVersion7 || request.operations[index].spec.Flags&FlagVersion7 != 0
+		}
+	}
+	return request, nil
+}
+
+type requestBuilder struct {
+	request *Request
+	// keyIndexes is built once the request has a second key argument.
+	keyIndexes    map[string]int
+	argumentCount int
+}
+
+func (b *requestBuilder) readBody(reader *wire.Reader) error {
+	watchCount := reader.ReadCount()
+	if err := b.countArguments(watchCount); err != nil {
+		return err
+	}
+	for range watchCount {
+		keyIndex, err := b.addKey(reader.ReadBytes())
+		if err != nil {
+			return err
+		}
+		b.request.watches = append(b.request.watches, watchedKey{keyIndex, reader.ReadUvarint(), reader.ReadUvarint()})
+	}
+	for reader.HasMore() {
+		count := reader.ReadCount()
+		if err := b.countArguments(count); err != nil {
+			return err
+		}
+		arguments := make([][]byte, count)
+		for index := range arguments {
+			arguments[index] = reader.ReadBytes()
+		}
+		if reader.GetError() != nil {
+			break
+		}
+		if err := b.addOperation(arguments); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *requestBuilder) countArguments(count int) error {
+	if b.argumentCount += count; b.argumentCount > MaxArgumentCount {
+		return NewLimitError("argument count", b.argumentCount, MaxArgumentCount)
+	}
+	return nil
+}
+
+func (b *requestBuilder) addOperation(arguments [][]byte) error {
+	spec, err := resolveCommand(arguments, false)
+	if err != nil {
+		return err
+	}
+	isTransaction := b.request.kind == kindTransaction
+	switch {
+	case spec.Flags&FlagNested != 0:
+		err = fmt.Errorf("ERR '%s' is not in its wire form: %w", spec.Name, wire.ErrMalformed)
+	case isTransaction:
+		err = spec.CheckQueueable()
+	case spec.FirstKey == 0:
+		err = fmt.Errorf("ERR '%s' is not a data command", spec.Name)
+	}
+	if err != nil {
+		return err
+	}
+	b.request.operations = append(b.request.operations, operation{spec: spec, arguments: arguments})
+	parsed := &b.request.operations[len(b.request.operations)-1]
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
+		keyIndex, err := b.addKey(arguments[index])
+		if err != nil {
+			return err
+		}
+		parsed.keyIndexes = append(parsed.keyIndexes, keyIndex)
+	}
+	if spec.parse != nil {
+		parsed.err = spec.parse(parsed)
+	}
+	if isTransaction {
+		return nil
+	}
+	return parsed.err
+}
+
+func (b *requestBuilder) addKey(key []byte) (int, error) {
+	if err := checkKey(key); err != nil {
+		return 0, err
+	}
+	request, slot := b.request, topology.HashSlot(key)
+	if len(request.Keys) == 0 {
+		request.Slot, request.Keys = slot, [][]byte{key}
+		return 0, nil
+	}
+	if slot != request.Slot && request.kind != kindExpiry {
+		return 0, ErrCrossSlot
+	}
+	if b.keyIndexes == nil {
+		b.keyIndexes = map[string]int{string(request.Keys[0]): 0}
+	}
+	keyIndex, isKnown := b.keyIndexes[string(key)]
+	if !isKnown {
+		if keyIndex = len(request.Keys); keyIndex == MaxKeyCount {
+			return 0, NewLimitError("count of keys in one slot", keyIndex+1, MaxKeyCount)
+		}
+		b.keyIndexes[string(key)] = keyIndex
+		request.Keys = append(request.Keys, key)
+	}
+	return keyIndex, nil
+}
+
+func checkKey(key []byte) error {
+	if len(key) > MaxKeySize {
+		return NewLimitError("key size", len(key), MaxKeySize)
+	}
+	return nil
+}

@@ -1,0 +1,220 @@
+package command
+
+import (
+	"fmt"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// Flags classifies a command.
+type Flags uint8
+
+const (
+	// FlagRead marks a command that reads data and changes none.
+	FlagRead Flags = 1 << iota
+	// FlagWrite marks a command that may change data.
+	FlagWrite
+	// FlagSplit marks a command whose arguments are all keys, and which may be executed per slot.
+	FlagSplit
+	// FlagTransaction marks a command that controls a transaction.
+	FlagTransaction
+	// FlagNoAuth marks a command that a client may send before it authenticates.
+	FlagNoAuth
+	// FlagNested marks a command that runs another. Its Spec does not describe the keys of that command.
+	FlagNested
+	// FlagVersion7 marks a command that nodes of wire version 6 cannot decode.
+	FlagVersion7
+)
+
+// Spec describes a command. A command without keys is executed by the server.
+type Spec struct {
+	// Name is in lower case.
+	Name string
+	// Arity is the argument count including the name. A negative value -n means at least n.
+	Arity int
+	Flags Flags
+	// FirstKey, LastKey and KeyStep give the indexes of the key arguments. A LastKey of -1 is the last argument.
+	FirstKey, LastKey, KeyStep int
+
+	// parse validates the arguments and sets the operation's options.
+	parse func(*operation) error
+	// A command has at most one of read and evaluate. read gets one record per key argument.
+	read func(reply []byte, protocol int, records []storage.Record, now clock.Interval) []byte
+	// evaluate appends the reply, or returns an error before it appends or changes anything.
+	evaluate func(*evaluation, *operation) error
+}
+
+var specs = []*Spec{
+	{"get", 2, FlagRead, 1, 1, 1, nil, readValue, nil},
+	{"mget", -2, FlagRead | FlagSplit, 1, -1, 1, nil, readValues, nil},
+	{"exists", -2, FlagRead | FlagSplit, 1, -1, 1, nil, readExistingCount, nil},
+	{"strlen", 2, FlagRead, 1, 1, 1, nil, readLength, nil},
+	{"type", 2, FlagRead, 1, 1, 1, nil, readType, nil},
+	{"ttl", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitEX), nil},
+	{"pttl", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitPX), nil},
+	{"expiretime", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitEXAT), nil},
+	{"pexpiretime", 2, FlagRead, 1, 1, 1, nil, newExpiryReader(unitPXAT), nil},
+
+	{"set", -3, FlagWrite, 1, 1, 1, parseSet, nil, evaluateSet},
+	{"setnx", 3, FlagWrite, 1, 1, 1, nil, nil, evaluateSetIfAbsent},
+	{"setex", 4, FlagWrite, 1, 1, 1, newExpiringSetParser(unitEX), nil, evaluateSet},
+	{"psetex", 4, FlagWrite, 1, 1, 1, newExpiringSetParser(unitPX), nil, evaluateSet},
+	{"mset", -3, FlagWrite, 1, -1, 2, parseMultipleSet, nil, evaluateMultipleSet},
+	{"msetnx", -3, FlagWrite, 1, -1, 2, checkPairs, nil, evaluateMultipleSetIfAbsent},
+	{"getset", 3, FlagWrite, 1, 1, 1, parseGetAndSet, nil, evaluateSet},
+	{"setifunchanged", -5, FlagWrite | FlagVersion7, 1, 1, 1, parseSetIfUnchanged, nil, evaluateSetIfUnchanged},
+	{"del", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
+	{"unlink", -2, FlagWrite | FlagSplit, 1, -1, 1, nil, nil, evaluateDelete},
+	{"getdel", 2, FlagWrite, 1, 1, 1, nil, nil, evaluateGetAndDelete},
+	{"delifeq", 3, FlagWrite, 1, 1, 1, parseDeleteIfEqual, nil, evaluateDelete},
+	{"delex", -2, FlagWrite, 1, 1, 1, parseConditionalDelete, nil, evaluateDelete},
+
+	{"incr", 2, FlagWrite, 1, 1, 1, newIncrementParser(1), nil, evaluateIncrement},
+	{"decr", 2, FlagWrite, 1, 1, 1, newIncrementParser(-1), nil, evaluateIncrement},
+	{"incrby", 3, FlagWrite, 1, 1, 1, newIncrementParser(1), nil, evaluateIncrement},
+	{"decrby", 3, FlagWrite, 1, 1, 1, newIncrementParser(-1), nil, evaluateIncrement},
+	{"increx", -2, FlagWrite, 1, 1, 1, parseBoundedIncrement, nil, evaluateBoundedIncrement},
+
+	{"expire", -3, FlagWrite, 1, 1, 1, newExpireParser(unitEX), nil, evaluateExpire},
+	{"pexpire", -3, FlagWrite, 1, 1, 1, newExpireParser(unitPX), nil, evaluateExpire},
+	{"expireat", -3, FlagWrite, 1, 1, 1, newExpireParser(unitEXAT), nil, evaluateExpire},
+	{"pexpireat", -3, FlagWrite, 1, 1, 1, newExpireParser(unitPXAT), nil, evaluateExpire},
+	{"getex", -2, FlagWrite, 1, 1, 1, parseGetAndExpire, nil, evaluateGetAndExpire},
+	{"persist", 2, FlagWrite, 1, 1, 1, nil, nil, evaluatePersist},
+
+	{Name: "once", Arity: -4, Flags: FlagWrite | FlagNested, FirstKey: 1, LastKey: 1, KeyStep: 1},
+
+	// The reply of a WATCH request is for ParseWatchReply. The server replaces it with OK.
+	{"watch", -2, FlagRead | FlagTransaction, 1, -1, 1, nil, readWatches, nil},
+	{Name: "unwatch", Arity: 1, evaluate: evaluateUnwatch},
+	{Name: "multi", Arity: 1, Flags: FlagTransaction},
+	{Name: "exec", Arity: 1, Flags: FlagTransaction},
+	{Name: "discard", Arity: 1, Flags: FlagTransaction},
+
+	{Name: "ping", Arity: -1, evaluate: evaluateEcho},
+	{Name: "echo", Arity: 2, evaluate: evaluateEcho},
+	{Name: "scan", Arity: -2, Flags: FlagRead},
+	{Name: "dbsize", Arity: 1, Flags: FlagRead},
+	{Name: "auth", Arity: -2, Flags: FlagNoAuth},
+	{Name: "hello", Arity: -1, Flags: FlagNoAuth},
+	{Name: "select", Arity: 2},
+	{Name: "quit", Arity: -1, Flags: FlagNoAuth},
+	{Name: "reset", Arity: 1, Flags: FlagNoAuth},
+	{Name: "client", Arity: -2},
+	{Name: "command", Arity: -1},
+	{Name: "info", Arity: -1},
+	{Name: "config", Arity: -2},
+	{Name: "slowlog", Arity: -2},
+	{Name: "hotkeys", Arity: -2},
+	{Name: "cluster", Arity: -2},
+	{Name: "readonly", Arity: 1},
+	{Name: "readwrite", Arity: 1},
+}
+
+var specsByName = func() map[string]*Spec {
+	byName := make(map[string]*Spec, len(specs))
+	for _, spec := range specs {
+		byName[spec.Name] = spec
+	}
+	return byName
+}()
+
+// GetSpecs returns every command. The caller must not modify the result.
+func GetSpecs() []*Spec { return specs }
+
+// FindSpec returns the command with the given name in any case, or nil. It does not allocate.
+func FindSpec(name []byte) *Spec {
+	var lowerCase [16]byte
+	if len(name) > len(lowerCase) {
+		return nil
+	}
+	for index, character := range name {
+		if 'A' <= character && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		lowerCase[index] = character
+	}
+	return specsByName[string(lowerCase[:len(name)])]
+}
+
+// MembershipKey holds the cluster's membership record. Only the node itself may use it, through Parse.
+const MembershipKey = "\x00leasekv:membership"
+
+// Resolve returns the command that a client's arguments name, after checking their count, sizes and keys.
+func Resolve(arguments [][]byte) (*Spec, error) { return resolveCommand(arguments, true) }
+
+func resolveCommand(arguments [][]byte, isFromClient bool) (*Spec, error) {
+	if len(arguments) == 0 {
+		return nil, Error("ERR empty command")
+	}
+	spec := FindSpec(arguments[0])
+	if spec == nil {
+		return nil, newUnknownCommandError(arguments)
+	}
+	if !MatchesArity(spec.Arity, len(arguments)) {
+		return nil, NewArityError(spec.Name)
+	}
+	for index, end := spec.GetKeyBounds(arguments); index < end; index += spec.KeyStep {
+		if err := checkKey(arguments[index]); err != nil {
+			return nil, err
+		}
+		if isFromClient && string(arguments[index]) == MembershipKey {
+			return nil, Error("ERR the key is reserved for the cluster's membership")
+		}
+	}
+	for _, argument := range arguments {
+		if len(argument) > MaxValueSize {
+			return nil, NewLimitError("value size", len(argument), MaxValueSize)
+		}
+	}
+	if spec.Flags&FlagNested != 0 {
+		if _, err := parseOnce(spec, arguments, isFromClient); err != nil {
+			return nil, err
+		}
+	}
+	return spec, nil
+}
+
+// MatchesArity reports whether argumentCount satisfies arity, which is as in Spec.
+func MatchesArity(arity, argumentCount int) bool {
+	return argumentCount == arity || arity < 0 && argumentCount >= -arity
+}
+
+func newUnknownCommandError(arguments [][]byte) error {
+	const maxQuotedSize = 128
+	var quoted []byte
+	for _, argument := range arguments[1:] {
+		if len(quoted) >= maxQuotedSize {
+			break
+		}
+		quoted = fmt.Appendf(quoted, "'%.*s' ", maxQuotedSize-len(quoted), argument)
+	}
+	return fmt.Errorf("ERR unknown command '%.128s', with args beginning with: %s", arguments[0], quoted)
+}
+
+// GetKeyBounds returns the indexes of the first key argument and after the last. Keys are KeyStep apart.
+func (s *Spec) GetKeyBounds(arguments [][]byte) (first, end int) {
+	switch {
+	case s.FirstKey == 0:
+		return 0, 0
+	case s.LastKey < 0:
+		return s.FirstKey, len(arguments)
+	default:
+		return s.FirstKey, s.LastKey + 1
+	}
+}
+
+// CheckQueueable returns an error unless the command can be part of a transaction.
+func (s *Spec) CheckQueueable() error {
+	if s.Flags&FlagTransaction != 0 || s.read == nil && s.evaluate == nil && s.Flags&FlagNested == 0 {
+		return fmt.Errorf("ERR Command '%s' not allowed inside a transaction", s.Name)
+	}
+	return nil
+}
+
+// AppendReadReply appends the reply of a command that has FlagRead and keys, given the unexpired record of each
+// argument after the name. It allocates only to grow reply.
+func (s *Spec) AppendReadReply(reply []byte, protocol int, records []storage.Record, now clock.Interval) []byte {
+	return s.read(reply, protocol, records, now)
+}

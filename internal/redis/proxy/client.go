@@ -1,0 +1,155 @@
+package proxy
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+)
+
+// clientState is the state of a client's connection that RESET clears.
+type clientState struct {
+	identity identity
+	name     string
+	// A library that has pipelined a write gets refusals that it does not resend, as from a node.
+	isLibrary, hasPipelinedWrite bool
+	// isCachingRequested refuses the command or transaction after CLIENT CACHING YES, as a node does.
+	isCachingRequested bool
+	transaction        *transaction
+	// watchLink is the link whose node knows the watched keys, or nil.
+	watchLink      *link
+	watchedSlot    topology.Slot
+	hasWatchFailed bool
+}
+
+func (s *session) needsAuthentication() bool {
+	return s.proxy.options.GetTLSConfig != nil && !s.identity.hasCredentials
+}
+
+// changeIdentity adopts requested if a node accepts the command that asks for it. The command runs on a link that has
+// that identity already, so it changes no link.
+func (s *session) changeIdentity(requested identity, arguments [][]byte) (isAccepted bool) {
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	previous := s.identity
+	s.identity = requested
+	if !s.waitForSuccess(s.forwardCommand(arguments, convertToStandalone)) {
+		s.identity = previous
+		return false
+	}
+	// A transaction keeps the priority of its WATCH.
+	if previous.isLowPriority = requested.isLowPriority; s.watchLink != nil && requested != previous {
+		s.endWatch()
+		s.hasWatchFailed = true
+	}
+	s.updateReadDeadline()
+	return true
+}
+
+func (s *session) handleAuth(arguments [][]byte) error {
+	if len(arguments) > 3 {
+		return command.ErrSyntax
+	}
+	requested := s.identity
+	requested.hasCredentials, requested.userName, requested.password = true, "default", string(arguments[len(arguments)-1])
+	if len(arguments) == 3 {
+		requested.userName = string(arguments[1])
+	}
+	s.changeIdentity(requested, arguments)
+	return nil
+}
+
+// handleHello leaves the validation to the node.
+func (s *session) handleHello(arguments [][]byte) error {
+	requested, name := s.identity, s.name
+	if len(arguments) > 1 {
+		if protocol, _ := strconv.Atoi(string(arguments[1])); protocol == 2 || protocol == 3 {
+			requested.protocol = protocol
+		}
+	}
+	for index := 2; index+1 < len(arguments); index += 2 {
+		if command.NormalizeOption(arguments[index]) == "AUTH" && index+2 < len(arguments) {
+			requested.hasCredentials, requested.userName, requested.password = true, string(arguments[index+1]), string(arguments[index+2])
+			index++
+		} else {
+			name = string(arguments[index+1])
+		}
+	}
+	if s.changeIdentity(requested, arguments) {
+		s.name = name
+	}
+	return nil
+}
+
+func (s *session) handleQuit([][]byte) error {
+	s.isClosing = true
+	return s.acknowledgeCommand()
+}
+
+func (s *session) handleReset([][]byte) error {
+	s.endTransaction()
+	s.endWatch()
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	hadCredentials := s.identity.hasCredentials
+	if s.clientState = (clientState{identity: identity{protocol: 2}}); hadCredentials {
+		s.updateReadDeadline()
+	}
+	s.answerLocally(command.AppendStatus(nil, "RESET"))
+	return nil
+}
+
+// handleClient answers the subcommands that would otherwise describe a link.
+func (s *session) handleClient(arguments [][]byte) error {
+	switch subcommand := command.NormalizeOption(arguments[1]); {
+	case subcommand == "CACHING" && len(arguments) == 3:
+		s.isCachingRequested = command.NormalizeOption(arguments[2]) == "YES"
+		return resp.ErrCaching
+	case subcommand == "SETNAME" && len(arguments) == 3:
+		if s.waitForSuccess(s.forwardCommand(arguments, nil)) {
+			s.name = string(arguments[2])
+		}
+	case subcommand == "SETINFO" && len(arguments) == 4 && command.NormalizeOption(arguments[2]) == "LIB-NAME":
+		s.isLibrary = len(arguments[3]) > 0
+		return s.acknowledgeCommand()
+	case subcommand == "PRIORITY" && len(arguments) == 3:
+		requested := s.identity
+		requested.isLowPriority = command.NormalizeOption(arguments[2]) == "LOW"
+		s.changeIdentity(requested, arguments)
+	case subcommand == "KILL" || subcommand == "DEADLINE":
+		return fmt.Errorf("ERR CLIENT %s is not available through the proxy: send it to a node", subcommand)
+	case len(arguments) != 2:
+		s.forwardCommand(arguments, nil)
+	case subcommand == "ID":
+		s.answerLocally(command.AppendInteger(nil, s.id))
+	case subcommand == "GETNAME" && s.name == "":
+		s.answerLocally(command.AppendNull(nil, s.identity.protocol))
+	case subcommand == "GETNAME":
+		s.answerLocally(command.AppendBulk(nil, s.name))
+	case subcommand == "INFO":
+		s.answerLocally(command.AppendBulk(nil, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n",
+			s.id, s.client.RemoteAddr(), s.client.LocalAddr(), s.name, s.identity.protocol)))
+	default:
+		s.forwardCommand(arguments, nil)
+	}
+	return nil
+}
+
+func (s *session) describeServer(arguments [][]byte) error {
+	s.forwardCommand(arguments, convertToStandalone)
+	return nil
+}
+
+var standaloneReplacer = strings.NewReplacer(
+	"redis_mode:cluster", "redis_mode:standalone", "cluster_enabled:1", "cluster_enabled:0",
+	"\nmode\r\n$7\r\ncluster\r", "\nmode\r\n$10\r\nstandalone\r", "\ncluster-enabled\r\n$3\r\nyes\r", "\ncluster-enabled\r\n$2\r\nno\r")
+
+// convertToStandalone changes a reply to HELLO, INFO or CONFIG GET, by which some clients choose the cluster protocol.
+func convertToStandalone(reply []byte) []byte {
+	if reply[0] != '$' && reply[0] != '=' {
+		return []byte(standaloneReplacer.Replace(string(reply)))
+	}
+	text := standaloneReplacer.Replace(string(getBulkContent(reply)))
+	return fmt.Appendf(nil, "%c%d\r\n%s\r\n", reply[0], len(text), text)
+}

@@ -1,0 +1,146 @@
+package proxy
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/respclient"
+)
+
+// handlers has the commands that are not simply forwarded. A handler adds one call, or returns an error reply.
+var handlers = map[string]func(s *session, arguments [][]byte) error{
+	"watch":   (*session).handleWatch,
+	"unwatch": (*session).handleUnwatch,
+	"multi":   (*session).handleMulti,
+	"exec":    (*session).handleExec,
+	"discard": (*session).handleDiscard,
+	"auth":    (*session).handleAuth,
+	"hello":   (*session).handleHello,
+	"quit":    (*session).handleQuit,
+	"reset":   (*session).handleReset,
+	"client":  (*session).handleClient,
+	"scan":    (*session).queryKeyspace,
+	"dbsize":  (*session).queryKeyspace,
+	"info":    (*session).describeServer,
+	"config":  (*session).describeServer,
+	"cluster": func(*session, [][]byte) error { return command.Error("ERR This instance has cluster support disabled") },
+}
+
+// executeCommand adds exactly one reply. arguments is valid only during the call.
+func (s *session) executeCommand(arguments [][]byte) {
+	if err := s.dispatchCommand(arguments); err != nil {
+		if s.transaction != nil {
+			s.transaction.isAborted = true
+		}
+		s.hasWatchFailed = s.hasWatchFailed || bytes.EqualFold(arguments[0], []byte("watch"))
+		s.answerWithError(err)
+	}
+	if s.needsAuthentication() {
+		s.unauthenticatedCount++
+		s.isClosing = s.isClosing || s.unauthenticatedCount >= maxUnauthenticatedCount
+	} else {
+		s.unauthenticatedCount = 0
+	}
+}
+
+func (s *session) dispatchCommand(arguments [][]byte) error {
+	isCachingRequested := s.isCachingRequested
+	s.isCachingRequested = false
+	spec, err := command.Resolve(arguments)
+	switch {
+	case err != nil && bytes.EqualFold(arguments[0], []byte("exec")):
+		s.endTransaction()
+		s.endWatch()
+		return command.Error(abortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
+	case err != nil:
+		return err
+	case s.needsAuthentication() && spec.Flags&command.FlagNoAuth == 0:
+		return resp.ErrNoAuth
+	case s.transaction != nil && spec.Flags&command.FlagTransaction == 0 && spec.Name != "quit" && spec.Name != "reset":
+		return s.queueCommand(spec, arguments)
+	case isCachingRequested && spec.Name == "multi":
+		err = s.handleMulti(arguments)
+		s.transaction.isAborted = true
+		return err
+	case isCachingRequested:
+		return resp.ErrCaching
+	case handlers[spec.Name] != nil:
+		return handlers[spec.Name](s, arguments)
+	}
+	slot, isWrite := getSlot(spec, arguments), spec.Flags&command.FlagWrite != 0
+	if spec.Flags&command.FlagSplit == 0 || !slices.ContainsFunc(arguments[2:], func(key []byte) bool { return topology.HashSlot(key) != slot }) {
+		s.submitRequest(request{call: s.addCall(1, nil), slot: slot, payload: appendCommand(nil, arguments), isWrite: isWrite}, nil)
+		return nil
+	}
+	if isWrite && s.identity.hasCredentials && !s.checkPermissions(arguments) {
+		return nil
+	}
+	parts, merge := resp.SplitBySlot(spec, arguments)
+	added := s.addCall(len(parts), merge)
+	for index, part := range parts {
+		s.submitRequest(request{call: added, index: index, slot: getSlot(spec, part), payload: appendCommand(nil, part), isWrite: isWrite}, nil)
+	}
+	return nil
+}
+
+// checkPermissions lets a node check all keys of a write that is about to be split, by queueing and discarding it.
+// If the node refuses it, that is the command's reply.
+func (s *session) checkPermissions(arguments [][]byte) (isAllowed bool) {
+	check := s.addCall(1, func(replies [][]byte) []byte { return bytes.TrimPrefix(replies[0], []byte(command.ReplyOK)) })
+	payload := respclient.AppendCommand(appendCommand(respclient.AppendCommand(nil, "MULTI"), arguments), "DISCARD")
+	s.submitRequest(request{call: check, slot: noSlot, payload: payload, skippedCount: 2, isDryRun: true}, nil)
+	return s.waitForSuccess(check)
+}
+
+// getSlot returns the slot of the first key. If other keys of an atomic command have other slots, the node refuses it.
+func getSlot(spec *command.Spec, arguments [][]byte) topology.Slot {
+	if spec.FirstKey == 0 {
+		return noSlot
+	}
+	return topology.HashSlot(arguments[spec.FirstKey])
+}
+
+// forwardCommand sends a command that has no keys and no effect. convert, if not nil, changes a reply that is no error.
+func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) []byte) *call {
+	added := s.addCall(1, func(replies [][]byte) []byte {
+		if convert == nil || isErrorReply(replies[0]) {
+			return replies[0]
+		}
+		return convert(replies[0])
+	})
+	s.submitRequest(request{call: added, slot: noSlot, payload: appendCommand(nil, arguments)}, nil)
+	return added
+}
+
+// queryKeyspace runs a command on all slots after the connection's earlier commands, and before its later ones, as a node does.
+func (s *session) queryKeyspace(arguments [][]byte) error {
+	followsBulkLoad := s.writes.isBulk
+	s.startWait()
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	startedAt := time.Now()
+	if followsBulkLoad { // Its timeout is longer than that of this command.
+		s.receivedAt = startedAt
+	}
+	if s.waitForSuccess(s.forwardCommand(arguments, nil)) && startedAt.Sub(s.receivedAt) < s.proxy.options.AnswerTimeout*3/4 {
+		s.restartTimeout(time.Now()) // No earlier command has timed out.
+	} else {
+		s.restartTimeout(s.receivedAt.Add(time.Since(startedAt))) // Only the wait for this read does not count for the later commands.
+	}
+	return nil
+}
+
+// waitForSuccess waits for the reply to a call with one request, and reports whether it is no error.
+func (s *session) waitForSuccess(c *call) bool {
+	s.waitUntil(func() bool { return c.unansweredCount == 0 })
+	return !isErrorReply(c.replies[0])
+}
+
+func (s *session) acknowledgeCommand() error {
+	s.answerLocally([]byte(command.ReplyOK))
+	return nil
+}

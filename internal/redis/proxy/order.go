@@ -1,0 +1,254 @@
+package proxy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+)
+
+// A session's unanswered requests for one slot are either one readBatch, which any node may answer as a whole, or
+// ordered requests on one link, whose node keeps their order. A request that fits neither waits until the slot has none.
+
+// noSlot is the slot of the commands without keys, which have no order.
+const noSlot topology.Slot = topology.SlotCount
+
+// requestOverhead approximates the bytes of bookkeeping for one request.
+const requestOverhead = 512
+
+// request is the part of a call that concerns one slot.
+type request struct {
+	call  *call
+	index int // In call.replies.
+	slot  topology.Slot
+	// payload has the encoded commands. The reply to the last answers the request, and skippedCount precede it.
+	payload      []byte
+	skippedCount int
+	isWrite      bool
+	// isDryRun makes the first error among the skipped replies answer the request.
+	isDryRun   bool
+	receivedAt time.Time
+	timeout    time.Duration
+	inputDelay time.Duration // It shortens the timeout of a write outside a bulk load.
+}
+
+type slotState struct {
+	batch *readBatch
+	// link has orderedCount unanswered requests for the slot.
+	link         *link
+	orderedCount int
+}
+
+// linkKey keeps batches off the links of ordered requests, behind which they would seem late.
+type linkKey struct {
+	node      *node
+	isOrdered bool
+}
+
+type ordering struct {
+	slots map[topology.Slot]slotState
+	// links has the session's links that accept further requests.
+	links map[linkKey]*link
+	// openBatches collect reads until the input is exhausted.
+	openBatches []*readBatch
+	// deferred is in the order of the calls. resumedCount counts the unanswered batches that have left it.
+	deferred     []deferredReads
+	resumedCount int
+	// uncertainCalls has the last call of each slot that got UNCERTAIN, from the proxy or from a node.
+	uncertainCalls map[topology.Slot]uncertainCall
+	// mayHaveBacklog is set if the next input may have been waiting in the socket.
+	mayHaveBacklog bool
+	abandonment    resp.AbandonmentDetector
+	// receivedAt is when the current input was read, or when the session last resumed after backpressure or an earlier read.
+	receivedAt     time.Time
+	inputDelay     resp.InputDelay
+	writes         writeWindow
+	lastKeyRequest request // Until its reply is sent.
+}
+
+type uncertainCall struct {
+	*call
+	// inputWait is the time that the session has waited for input since the reply was sent.
+	inputWait time.Duration
+}
+
+// recordUncertainCall keeps a later call of the slot, whose deadline may not have passed.
+func (s *session) recordUncertainCall(r request) {
+	if recorded := s.uncertainCalls[r.slot]; recorded.call == nil || recorded.sequence < r.call.sequence {
+		s.uncertainCalls[r.slot] = uncertainCall{call: r.call}
+	}
+}
+
+// maxBacklogWait exceeds the time spent in the reads that empty a socket's buffer, none of which blocks.
+const maxBacklogWait = 500 * time.Millisecond
+
+// startInput follows a read that took inputWait. It forgets the uncertain calls whose replies were sent before the input arrived.
+func (s *session) startInput(inputWait time.Duration, isBufferFull bool) {
+	for slot, uncertain := range s.uncertainCalls {
+		switch uncertain.inputWait += inputWait; {
+		case !uncertain.isDelivered:
+		case s.mayHaveBacklog && uncertain.inputWait < maxBacklogWait:
+			s.uncertainCalls[slot] = uncertain
+		default:
+			delete(s.uncertainCalls, slot)
+		}
+	}
+	// A read with TLS returns one record, however many have arrived.
+	s.mayHaveBacklog, s.receivedAt = isBufferFull || s.proxy.options.ListenerTLSConfig != nil, time.Now()
+}
+
+func (s *session) getLink(key linkKey) *link {
+	// A link whose requests have timed out can outlast a change of identity.
+	if l := s.links[key]; l == nil || l.identity != s.identity {
+		s.links[key] = key.node.acquireLink(s, s.identity, true)
+	}
+	return s.links[key]
+}
+
+// detachLink keeps requests for further slots off l.
+func (s *session) detachLink(l *link) {
+	for _, key := range [...]linkKey{{l.node, false}, {l.node, true}} {
+		if s.links[key] == l {
+			delete(s.links, key)
+		}
+	}
+}
+
+func (s *session) selectOrderedNode(slot topology.Slot, tried []*node) *node {
+	selected, _ := s.proxy.router.selectNode(slot, tried, false)
+	return selected
+}
+
+// submitRequest may wait for the earlier requests of the slot. If required is not nil, the request must use that link.
+func (s *session) submitRequest(r request, required *link) {
+	r.call.memorySize += len(r.payload) + requestOverhead
+	s.addMemoryUsage(len(r.payload) + requestOverhead)
+	if r.slot != noSlot && !s.hasPipelinedWrite {
+		if last := s.lastKeyRequest; last.call != nil && last.call != r.call {
+			s.hasPipelinedWrite = last.isWrite || r.isWrite
+		}
+		s.lastKeyRequest = request{call: r.call, isWrite: r.isWrite}
+	}
+	isRead, followsRead := !r.isWrite && required == nil, s.slots[r.slot].batch != nil
+	s.startWait()
+	hasWaited := s.waitUntil(func() bool {
+		switch state := s.slots[r.slot]; {
+		case state.batch != nil:
+			return isRead && state.batch.canAddRequest()
+		case state.link != nil && required == nil: // A busy slot must not stay on a node that it has left.
+			return state.link.node == s.selectOrderedNode(r.slot, nil)
+		default:
+			return state.link == nil || state.link == required
+		}
+	})
+	if hasWaited && followsRead {
+		s.restartTimeout(time.Now())
+	}
+	if r.receivedAt, r.timeout = s.receivedAt, s.getTimeout(); r.isWrite {
+		s.writes.addWrite(r, r.receivedAt)
+		if r.index == resp.MinBulkWriteCount && !s.writes.isBulk && resp.HasBulkBacklog(s.client, s.writes.commandSize) {
+			s.writes.isBulk, s.writes.bulkSize = true, s.writes.usedSize
+		}
+		if r.timeout == s.proxy.options.AnswerTimeout {
+			r.inputDelay = s.inputDelay.GetTotal()
+		}
+	}
+	if isRead && s.slots[r.slot].link == nil {
+		s.addToBatch(r)
+	} else {
+		s.sendOrdered(&attempt{requests: []request{r}, isLinkRequired: required != nil, link: required}, required)
+	}
+}
+
+// sendOrdered sends the only request of a, of which no byte has been sent. If l is nil, it chooses the link.
+func (s *session) sendOrdered(a *attempt, l *link) {
+	r := a.requests[0]
+	state := s.slots[r.slot]
+	if r.isWrite && s.uncertainCalls[r.slot].call != nil {
+		s.refuseOrdered(a, "the write could overtake an earlier one of this pipeline, whose outcome is unknown")
+		return
+	}
+	if !s.hasTimeToStart(r) {
+		s.refuseOrdered(a, "timeout before the proxy could send the command to a node")
+		return
+	}
+	if l == nil {
+		if l = state.link; l == nil {
+			if target := s.selectOrderedNode(r.slot, a.unreachableNodes); target != nil {
+				l = s.getLink(linkKey{target, true})
+			}
+		}
+	}
+	if l == nil || l.hasFailed {
+		s.refuseOrdered(a, "the proxy cannot connect to a node")
+		return
+	}
+	s.slots[r.slot] = slotState{link: l, orderedCount: state.orderedCount + 1}
+	if a.link = l; a.timer == nil {
+		// The node's own answer at the write's deadline has the time to arrive.
+		a.writeDeadline = s.getAnswerDeadline(r).Add(-s.proxy.options.AnswerTimeout / 20)
+		a.timer = time.AfterFunc(time.Until(s.getAnswerDeadline(r)), func() { s.expireOrdered(a) })
+	}
+	l.sendAttempt(a)
+}
+
+func (s *session) removeOrdered(slot topology.Slot) {
+	if state := s.slots[slot]; state.orderedCount == 1 {
+		delete(s.slots, slot)
+	} else {
+		s.slots[slot] = slotState{link: state.link, orderedCount: state.orderedCount - 1}
+	}
+}
+
+// failOrdered handles an ordered request that removeOrdered has removed from its failed link. A read goes to the next
+// node only if it needs no order with the writes that the link has sent.
+func (s *session) failOrdered(a *attempt, writtenArguments map[string]bool, cause error) {
+	r, l := a.requests[0], a.link
+	reason := fmt.Sprintf("the proxy's connection to %s failed (%v)", l.node.address, cause)
+	switch {
+	case errors.Is(cause, errSuperseded):
+		s.sendOrdered(a, nil)
+	case l.removalReply != nil:
+		s.answerOrdered(a, l.removalReply)
+	case a.isSent && r.isWrite && l.nodeClock.HasReading():
+		a.failure = reason
+		s.recordUncertainCall(r)
+	case a.isSent && r.isWrite:
+		s.answerOrdered(a, command.EncodeUncertain(reason))
+	case a.isLinkRequired || slices.ContainsFunc(listArguments(r.payload), func(argument string) bool { return writtenArguments[argument] }):
+		s.refuseOrdered(a, reason)
+	default:
+		a.unreachableNodes, a.skippedCount, a.firstError = append(a.unreachableNodes, l.node), 0, nil
+		s.sendOrdered(a, nil)
+	}
+}
+
+// collectWrittenArguments returns a superset of the keys of the writes that were sent.
+func collectWrittenArguments(attempts []*attempt) map[string]bool {
+	written := make(map[string]bool)
+	for _, a := range attempts {
+		if a.isSent && a.requests[0].isWrite {
+			for _, argument := range listArguments(a.requests[0].payload) {
+				written[argument] = true
+			}
+		}
+	}
+	return written
+}
+
+// listArguments returns the arguments of encoded commands, without the commands' names.
+func listArguments(payload []byte) (listed []string) {
+	var parser resp.Parser
+	for size := 1; size > 0 && len(payload) > 0; payload = payload[size:] {
+		var arguments [][]byte
+		arguments, size, _ = parser.ParseCommand(payload) // The proxy has parsed these commands before.
+		for _, argument := range arguments[min(len(arguments), 1):] {
+			listed = append(listed, string(argument))
+		}
+	}
+	return listed
+}

@@ -1,0 +1,293 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/resp"
+)
+
+// These limits are those of a node.
+const (
+	maxPipelineDepth        = 16384
+	maxSessionMemory        = 64 << 20
+	minSessionMemory        = 256 << 10
+	maxUnauthenticatedCount = 32
+	authenticationTimeout   = 10 * time.Second
+	writeTimeout            = time.Minute
+	lingerTimeout           = 100 * time.Millisecond
+)
+
+// call is a command of the client.
+type call struct {
+	// replies has an element for each request. If merge is nil, the only one is the reply to the command.
+	replies         [][]byte
+	merge           func(replies [][]byte) []byte
+	unansweredCount int
+	memorySize      int
+	isDelivered     bool
+	sequence        uint64
+}
+
+// session is a client's connection. Every method needs mutex, except those that say that they take it.
+type session struct {
+	proxy  *Proxy
+	client net.Conn
+	id     int64
+	output *sender
+
+	mutex sync.Mutex
+	// progress wakes the goroutine that reads commands.
+	progress sync.Cond
+	// calls has the commands whose replies are not in output yet, oldest first.
+	calls      []*call
+	callCount  uint64
+	memorySize int
+	unsentSize int // Of the replies in output.
+	// isClosing ends the execution of commands. isInputStopped lets those that were read finish.
+	isClosing, isInputStopped bool
+	clientState
+	unauthenticatedCount int
+	abandonmentCheckedAt time.Time
+	ordering
+}
+
+func newSession(p *Proxy, client net.Conn, id int64) *session {
+	s := &session{proxy: p, client: client, id: id, output: newSender(), clientState: clientState{identity: identity{protocol: 2}}}
+	s.progress.L, s.abandonment = &s.mutex, resp.AbandonmentDetector{Socket: client, Stalls: &p.stalls}
+	s.slots, s.links, s.uncertainCalls = make(map[topology.Slot]slotState), make(map[linkKey]*link), make(map[topology.Slot]uncertainCall)
+	return s
+}
+
+// serve takes the mutex. It returns when the connection is closed, after the reply to the last command that it read.
+func (s *session) serve(ctx context.Context, isAdmitted bool) {
+	defer s.client.Close()
+	var group sync.WaitGroup
+	group.Go(func() { s.output.sendQueuedBytes(s.writeReplies) })
+	s.mutex.Lock()
+	defer context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.stopInput()
+	})()
+	if isAdmitted {
+		s.updateReadDeadline()
+		s.readCommands()
+	} else {
+		_ = s.client.SetReadDeadline(time.Now().Add(authenticationTimeout)) // It bounds a TLS handshake.
+		s.answerWithError(fmt.Errorf("ERR max number of clients reached: the limit is %d", maxSessionCount))
+	}
+	s.endTransaction()
+	s.endWatch()
+	s.waitUntil(func() bool { return len(s.calls) == 0 })
+	s.mutex.Unlock()
+	s.output.closeQueue()
+	group.Wait()
+	// Closing a socket that has unread input resets the connection, which can discard the last replies.
+	if closer, canCloseWrite := s.client.(interface{ CloseWrite() error }); canCloseWrite && closer.CloseWrite() == nil {
+		_ = s.client.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, s.client)
+	}
+}
+
+func (s *session) stopInput() {
+	s.isInputStopped = true
+	s.updateReadDeadline()
+}
+
+func (s *session) updateReadDeadline() {
+	var deadline time.Time
+	if s.isInputStopped {
+		deadline = time.Now()
+	} else if s.needsAuthentication() {
+		deadline = time.Now().Add(authenticationTimeout)
+	}
+	_ = s.client.SetReadDeadline(deadline) // It fails only if the socket is closed.
+}
+
+func (s *session) readCommands() {
+	var parser resp.Parser
+	inputCharge, wasInputFull := 0, false
+	defer func() { s.proxy.memorySize.Add(int64(-inputCharge)) }()
+	for input := make([]byte, 0, readBufferSize); !s.isClosing && !s.isInputStopped; {
+		s.mutex.Unlock()
+		startedAt := time.Now()
+		size, err := s.client.Read(input[len(input):cap(input)])
+		s.mutex.Lock()
+		if len(input) > 0 { // The rest of a command is late through the proxy's load or the network, not through a pause of the client.
+			s.writes.burstStartedAt = s.writes.burstStartedAt.Add(time.Since(startedAt))
+		}
+		s.inputDelay.StartInput(len(input) > 0 || wasInputFull || len(s.calls) > 0)
+		input = input[:len(input)+size]
+		wasInputFull = len(input) == cap(input)
+		if s.receivedAt.IsZero() {
+			s.abandonment.RecordRead(size, time.Time{})
+		} else {
+			s.abandonment.RecordRead(size, startedAt)
+		}
+		s.startInput(time.Since(startedAt), wasInputFull)
+		unparsed := s.executeCommands(&parser, input)
+		s.sendOpenBatches()
+		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
+		switch {
+		case len(unparsed) >= readBufferSize && s.needsAuthentication():
+			s.answerWithError(command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize))
+			s.isClosing = true
+		case len(unparsed) == cap(input):
+			if err := s.proxy.reserveMemory(len(input), inputCharge); err != nil {
+				s.answerWithError(err)
+				return
+			}
+			input, inputCharge = slices.Grow(input, len(input)), inputCharge+len(input)
+		case len(unparsed) == 0 && cap(input) > maxRetainedSize:
+			s.proxy.memorySize.Add(int64(-inputCharge))
+			input, parser, inputCharge = make([]byte, 0, readBufferSize), resp.Parser{}, 0
+		case len(unparsed) < len(input):
+			input = append(input[:0], unparsed...)
+		}
+	}
+}
+
+func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed []byte) {
+	for len(input) > 0 && !s.isClosing {
+		arguments, size, err := parser.ParseCommand(input)
+		if err != nil {
+			s.answerWithError(err)
+			s.isClosing = true
+		}
+		if size == 0 {
+			break
+		}
+		if input = input[size:]; len(arguments) > 0 {
+			s.startWait()
+			if s.waitUntil(func() bool {
+				return len(s.calls) < maxPipelineDepth && s.memorySize < s.getMemoryLimit() && s.writes.hasRoom()
+			}) {
+				s.restartTimeout(time.Now())
+			}
+			s.executeCommand(arguments)
+		}
+	}
+	return input
+}
+
+// hasWaitedBeyondTimeout reports whether the client may have timed out since the current input was read, or was last checked.
+func (s *session) hasWaitedBeyondTimeout() bool {
+	return min(time.Since(s.receivedAt), time.Since(s.abandonmentCheckedAt)) > s.proxy.options.AnswerTimeout*9/8
+}
+
+func (s *session) sleepWithoutMutex(duration time.Duration) {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	time.Sleep(duration)
+}
+
+// waitUntil stops reading commands until condition holds.
+func (s *session) waitUntil(condition func() bool) (hasWaited bool) {
+	for ; !condition(); hasWaited = true {
+		if s.mayHaveBacklog = true; len(s.openBatches) > 0 {
+			s.sendOpenBatches()
+		} else {
+			s.progress.Wait()
+		}
+		if s.hasWaitedBeyondTimeout() && condition() {
+			s.abandonment.CheckAfterSilence(s.sleepWithoutMutex)
+			s.abandonmentCheckedAt = time.Now()
+		}
+	}
+	return hasWaited
+}
+
+// reserveMemory adds size to a buffer of ownSize bytes that backpressure cannot empty: an incomplete command or transaction.
+func (p *Proxy) reserveMemory(size, ownSize int) error {
+	if total := p.memorySize.Load(); total > maxTotalMemory && ownSize+size > minSessionMemory {
+		return fmt.Errorf("TRYAGAIN the command was not executed (the proxy's memory %d exceeds the limit of %d)", total, maxTotalMemory)
+	}
+	p.memorySize.Add(int64(size))
+	return nil
+}
+
+func (s *session) getMemoryLimit() int {
+	if s.proxy.memorySize.Load() > maxTotalMemory {
+		return minSessionMemory
+	}
+	return maxSessionMemory
+}
+
+func (s *session) addMemoryUsage(size int) {
+	s.memorySize += size
+	s.proxy.memorySize.Add(int64(size))
+}
+
+func (s *session) addCall(requestCount int, merge func([][]byte) []byte) *call {
+	s.callCount++
+	added := &call{sequence: s.callCount, replies: make([][]byte, requestCount), merge: merge, unansweredCount: requestCount}
+	s.calls = append(s.calls, added)
+	return added
+}
+
+func (s *session) answerLocally(reply []byte) {
+	s.answerRequest(request{call: s.addCall(1, nil)}, reply)
+}
+
+func (s *session) answerWithError(err error) { s.answerLocally(command.AppendError(nil, err)) }
+
+// answerRequest also sends every reply that is now due.
+func (s *session) answerRequest(r request, reply []byte) {
+	if hasErrorCode(reply, "UNCERTAIN") {
+		s.recordUncertainCall(r)
+	}
+	if r.isWrite {
+		s.writes.removeWrite(r, time.Since(r.receivedAt) > r.timeout/3)
+	}
+	s.inputDelay.RecordReply(len(reply))
+	r.call.replies[r.index] = reply
+	r.call.unansweredCount--
+	r.call.memorySize += len(reply)
+	s.addMemoryUsage(len(reply))
+	for len(s.calls) > 0 && s.calls[0].unansweredCount == 0 {
+		first := s.calls[0]
+		if reply = first.replies[0]; first.merge != nil {
+			reply = first.merge(first.replies)
+		}
+		if s.isLibrary && s.hasPipelinedWrite {
+			reply = resp.ForbidResend(reply)
+		}
+		if s.lastKeyRequest.call == first {
+			s.lastKeyRequest = request{}
+		}
+		s.addMemoryUsage(len(reply) - first.memorySize)
+		s.unsentSize += len(reply)
+		s.output.enqueueBytes(reply)
+		first.isDelivered, s.calls[0], s.calls = true, nil, s.calls[1:]
+	}
+	s.progress.Signal()
+}
+
+// writeReplies takes the mutex.
+func (s *session) writeReplies(data []byte) {
+	startedAt := time.Now()
+	_ = s.client.SetWriteDeadline(startedAt.Add(writeTimeout)) // If it fails, so does the write.
+	_, err := s.client.Write(data)
+	s.inputDelay.RecordSend(startedAt)
+	s.abandonment.RecordReply()
+	if err != nil {
+		_ = s.client.Close() // The stream now lacks replies, so nothing more may be sent on it.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosing = s.isClosing || err != nil
+	s.addMemoryUsage(-len(data))
+	if s.unsentSize -= len(data); err != nil {
+		s.refuseDeferredReads()
+	}
+	s.resumeDeferredReads()
+	s.progress.Signal()
+}

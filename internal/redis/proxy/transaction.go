@@ -1,0 +1,116 @@
+package proxy
+
+import (
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/respclient"
+)
+
+// transaction collects the commands from MULTI to EXEC as one request, because only their keys determine the node.
+type transaction struct {
+	request
+	argumentCount, size, memorySize int
+	isAborted                       bool
+}
+
+func (s *session) handleMulti(arguments [][]byte) error {
+	if s.transaction != nil {
+		return command.Error("ERR MULTI calls can not be nested")
+	}
+	s.transaction = &transaction{request: request{slot: noSlot, payload: appendCommand(nil, arguments), skippedCount: 1}}
+	return s.acknowledgeCommand()
+}
+
+func (s *session) queueCommand(spec *command.Spec, arguments [][]byte) error {
+	if err := spec.CheckQueueable(); err != nil {
+		return err
+	}
+	t := s.transaction
+	for _, argument := range arguments {
+		t.size += len(argument)
+	}
+	if t.argumentCount += len(arguments); t.argumentCount > command.MaxArgumentCount {
+		return command.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
+	} else if t.size > command.MaxRequestSize {
+		return command.NewLimitError("transaction size", t.size, command.MaxRequestSize)
+	}
+	if t.slot == noSlot {
+		t.slot = getSlot(spec, arguments)
+	}
+	encoded := appendCommand(nil, arguments)
+	if err := s.proxy.reserveMemory(len(encoded), t.memorySize); err != nil {
+		return err
+	}
+	t.payload, t.isWrite = append(t.payload, encoded...), t.isWrite || spec.Flags&command.FlagWrite != 0
+	t.memorySize += len(encoded)
+	t.skippedCount++
+	s.answerLocally(command.AppendStatus(nil, "QUEUED"))
+	return nil
+}
+
+func (s *session) endTransaction() {
+	if s.transaction != nil {
+		s.proxy.memorySize.Add(int64(-s.transaction.memorySize))
+		s.transaction = nil
+	}
+}
+
+func (s *session) handleExec(arguments [][]byte) error {
+	t := s.transaction
+	if t == nil {
+		return command.Error("ERR EXEC without MULTI")
+	}
+	s.endTransaction()
+	defer s.endWatch()
+	switch {
+	case t.isAborted:
+		return command.Error("EXECABORT Transaction discarded because of previous errors.")
+	case s.hasWatchFailed || s.watchLink != nil && s.watchLink.hasFailed:
+		s.answerLocally(command.AppendNullArray(nil, s.identity.protocol))
+	default:
+		if t.slot == noSlot && s.watchLink != nil {
+			t.slot = s.watchedSlot
+		}
+		t.isWrite = t.isWrite || s.watchLink != nil // The leader checks the watches.
+		t.call, t.payload = s.addCall(1, nil), appendCommand(t.payload, arguments)
+		s.submitRequest(t.request, s.watchLink)
+	}
+	return nil
+}
+
+func (s *session) handleDiscard(arguments [][]byte) error {
+	if s.transaction == nil {
+		return command.Error("ERR DISCARD without MULTI")
+	}
+	s.endTransaction()
+	return s.handleUnwatch(arguments)
+}
+
+func (s *session) handleUnwatch([][]byte) error {
+	s.endWatch()
+	return s.acknowledgeCommand()
+}
+
+// handleWatch does not wait. If the node refuses it, the node fails the EXEC, and if the link fails, handleExec does.
+func (s *session) handleWatch(arguments [][]byte) error {
+	if s.transaction != nil {
+		return command.Error("ERR WATCH inside MULTI is not allowed")
+	}
+	slot := topology.HashSlot(arguments[1])
+	if s.watchLink != nil && s.watchLink.hasFailed {
+		s.watchLink, s.hasWatchFailed = nil, true
+	}
+	if s.watchLink == nil {
+		s.watchLink, s.watchedSlot = s.selectOrderedNode(slot, nil).acquireLink(s, s.identity, false), slot
+	}
+	s.submitRequest(request{call: s.addCall(1, nil), slot: slot, payload: appendCommand(nil, arguments)}, s.watchLink)
+	return nil
+}
+
+// endWatch clears the watched keys at the node too, after which the link returns to the pool.
+func (s *session) endWatch() {
+	if l := s.watchLink; l != nil && !l.hasFailed {
+		l.sendAttempt(&attempt{requests: []request{{}}, batch: &readBatch{payload: respclient.AppendCommand(nil, "UNWATCH"), isAnswered: true}})
+	}
+	s.watchLink, s.hasWatchFailed = nil, false
+}

@@ -1,0 +1,290 @@
+package resp
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// waitUntilPaused waits until count connections of the first server have no capacity.
+func (s *testSite) waitUntilPaused(t *testing.T, count int) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		pausedCount := 0
+		for _, c := range s.servers[0].listConnections() {
+			c.pipeline.applyChange(func() {
+				if !c.pipeline.hasCapacity() {
+					pausedCount++
+				}
+			})
+		}
+		return pausedCount == count
+	})
+}
+
+func TestClientsThatDoNotReadLeaveMemoryForOthers(t *testing.T) {
+	const slowCount, memoryLimit = 8, 16 << 20
+	site := startSite(t, Options{MaxTotalMemory: memoryLimit})
+	client, value := site.dialServer(t, 0), strings.Repeat("v", 6<<10)
+	client.runScript("SET a " + value + " => +OK")
+	for range slowCount {
+		site.dialServer(t, 0).sendText(strings.Repeat("GET a\n", 8000))
+	}
+	site.waitUntilPaused(t, slowCount)
+	require.Less(t, site.servers[0].memory.used.Load(), int64(memoryLimit*3/4))
+
+	// A slow client may resume when its socket buffer grows, so its key stays local.
+	client.runScript("SET c " + value + " => +OK")
+	site.update(func() { site.blockedKey = "c" })
+	client.runScript("GET c => " + value)
+	site.holdRequests()
+	client.sendCommands(slices.Repeat([]string{"SET b 1"}, 100)...)
+	site.completeRequests(site.takeRequests(t, 100)...)
+	client.expectReplies(slices.Repeat([]string{"+OK"}, 100)...)
+}
+
+func TestQueuedWritesPauseOnlyTheBulkConnection(t *testing.T) {
+	const writeCount = 700
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.isQueueing = true, true })
+	bulk, other := site.dialServer(t, 0), site.dialServer(t, 0)
+	bulk.sendCommands(slices.Repeat([]string{"SET a 1"}, writeCount)...)
+	site.waitUntilPaused(t, 1)
+	var queued []submission
+	site.update(func() { queued, site.held = site.held, nil })
+	require.InDelta(t, maxQueuedWriteSize/partOverhead, len(queued), 10)
+
+	other.sendCommands("SET b 1", "SET b 2", "SET b 3")
+	queued = append(queued, site.takeRequests(t, 3)...)
+	site.update(func() { site.isQueueing = false })
+	for _, s := range queued {
+		s.request.ReportQueued(-1)
+	}
+	// Admitted writes do not count, so the rest is read before any reply.
+	site.completeRequests(append(queued, site.takeRequests(t, writeCount+3-len(queued))...)...)
+	bulk.expectReplies(slices.Repeat([]string{"+OK"}, writeCount)...)
+	require.Zero(t, site.servers[0].writerCount.Load())
+}
+
+func TestShallowPipelinesAreReadUnderWriteOverload(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.isQueueing = true, true })
+	var queued []submission
+	for range 20 {
+		site.dialServer(t, 0).sendCommands(slices.Repeat([]string{"SET a 1"}, minBulkDepth)...)
+		queued = append(queued, site.takeRequests(t, minBulkDepth)...)
+	}
+	// A few large values are a bulk load all the same.
+	site.dialServer(t, 0).sendText(strings.Repeat(encodeCommand("SET", "b", strings.Repeat("v", command.MaxValueSize)), 2))
+	queued = append(queued, site.takeRequests(t, 2)...)
+	site.waitUntilPaused(t, 21)
+	site.completeRequests(queued...)
+}
+
+func TestWaitingReadsPauseOnlyTheConnectionWithMost(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	var commands []string
+	for index := range maxWaitingReadCount + 100 {
+		commands = append(commands, fmt.Sprint("GET ", index))
+	}
+	var reads []submission
+	for index, expectedCount := range []int{maxWaitingReadCount, maxWaitingReadCount / 2} {
+		client := site.dialServer(t, 0)
+		client.sendCommands(commands...)
+		site.waitUntilPaused(t, index+1)
+		reads = append(reads, site.takeRequests(t, expectedCount)...)
+		defer client.expectReplies(slices.Repeat([]string{"nil"}, len(commands))...)
+	}
+	site.releaseRequests()
+	site.completeRequests(reads...)
+}
+
+func TestRefusedBulkWriteIsSubmittedAgainUnlessOvertaken(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands("SET first 1")
+	client.sendCommands(append(slices.Repeat([]string{"SET filler 1"}, minBulkDepth-1), "SET a 1", "SET a 2", "SET b 1", "GET a")...)
+	writes := site.takeRequests(t, minBulkDepth+3)
+	for _, index := range []int{0, minBulkDepth, minBulkDepth + 1} {
+		writes[index].done(command.EncodeTryAgain("test"), false)
+	}
+	writes[minBulkDepth+2].done(command.EncodeUncertain("test"), false)
+	site.completeRequests(append(writes[1:minBulkDepth], site.takeRequests(t, 2)...)...)
+	client.expectReplies("+OK")
+	client.expectReplies(append(slices.Repeat([]string{"+OK"}, minBulkDepth-1), "-TRYAGAIN test", "+OK", "-UNCERTAIN test", "2")...)
+}
+
+func TestResubmittedWriteGetsNewTimeout(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands(slices.Repeat([]string{"SET a 1"}, minBulkDepth+1)...)
+	writes := site.takeRequests(t, minBulkDepth+1)
+	p := &site.servers[0].listConnections()[0].pipeline
+	p.applyChange(func() { p.tail.receivedAt = p.tail.receivedAt.Add(-testTimeout * 9 / 10) })
+	site.completeRequests(writes[:minBulkDepth]...)
+	site.releaseRequests()
+	writes[minBulkDepth].done(command.EncodeTryAgain("test"), false)
+	client.expectReplies(slices.Repeat([]string{"+OK"}, minBulkDepth+1)...)
+}
+
+func TestAlternatingWritesAndReadsAreAllInFlight(t *testing.T) {
+	const pairCount = 200
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands(slices.Repeat([]string{"INCR a", "GET a", "MGET a {a}2", "GET a"}, pairCount)...)
+	// The reads between two writes share one entry. No write follows the last ones, so they need none.
+	requests := site.takeRequests(t, 2*pairCount-1)
+	require.False(t, slices.ContainsFunc(requests, func(s submission) bool { return s.request.IsReadOnly }))
+	site.completeRequests(requests...)
+	for count := 1; count <= pairCount; count++ {
+		client.expectReplies(fmt.Sprint(":", count), fmt.Sprint(count), fmt.Sprintf("[%d nil]", count), fmt.Sprint(count))
+	}
+}
+
+func TestFailedLoggedReadIsNotAnsweredLocally(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.holdRequests()
+	client := site.dialServer(t, 0)
+	client.sendCommands("SET a 1", "GET a", "SET a 2")
+	requests := site.takeRequests(t, 3)
+	site.completeRequests(requests[0], requests[2])
+	requests[1].done(command.EncodeUncertain("test"), false)
+	client.expectReplies("+OK", "-TRYAGAIN test", "+OK")
+}
+
+func TestWaitingReadDoesNotDelayReadsOfOtherKeys(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	client := site.dialServer(t, 0)
+	client.sendCommands("GET a", "GET a", "GET {a}2", "GET b")
+	reads := site.takeRequests(t, 3)
+	site.update(func() { site.hasNoLease = false })
+	client.sendCommands("GET {a}3")
+	waitUntil(t, func() bool { return site.servers[0].GetLocalReadCount() == 1 })
+	site.completeRequests(reads...)
+	client.expectReplies("nil", "nil", "nil", "nil", "nil")
+}
+
+func TestOverlappingReadsOfOneKeyRetainNoSentReply(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	site.update(func() { site.isHolding, site.hasNoLease = true, true })
+	client := site.dialServer(t, 0)
+	client.sendCommands("SET a 1")
+	var firstRead weak.Pointer[command.Request]
+	for index := range uint64(5) {
+		client.sendCommands("GET a")
+		waitUntil(t, func() bool { return site.servers[0].GetStatistics().ClientCommandCount == index+2 })
+		previous := site.takeRequests(t, 1)
+		if site.completeRequests(previous...); index == 1 {
+			firstRead = weak.Make(previous[0].request)
+		}
+		client.readReply()
+	}
+	runtime.GC()
+	require.True(t, firstRead.Value() == nil, "the first read is still reachable")
+}
+
+func TestRepliesBehindWaitingReadPauseTheConnection(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout, MaxConnectionMemory: 8 * maxBlockedReplySize, MaxTotalMemory: 1 << 30})
+	client, value := site.dialServer(t, 0), strings.Repeat("v", maxBlockedReplySize/100)
+	client.runScript("SET a 1 => +OK")
+	site.update(func() {
+		site.records["a"] = storage.Record{Value: []byte(value), Exists: true}
+		site.isHolding, site.hasNoLease = true, true
+	})
+	client.sendCommands("GET waiting")
+	waitingRead := site.takeRequests(t, 1)
+	site.update(func() { site.hasNoLease = false })
+	client.sendCommands(slices.Repeat([]string{"GET a"}, 150)...)
+	site.waitUntilPaused(t, 1)
+	site.completeRequests(waitingRead...)
+	client.expectReplies(append([]string{"nil"}, slices.Repeat([]string{value}, 150)...)...)
+}
+
+func TestSteadySenderWithSlowRepliesIsNoBulkLoad(t *testing.T) {
+	for interval, isExpectedBulk := range map[time.Duration]bool{10 * time.Millisecond: false, 100 * time.Microsecond: true} {
+		p, now := &pipeline{}, time.Now()
+		for ; p.depth < 3*minBulkDepth; p.depth++ {
+			p.burst.addRequests(1, now.Add(time.Duration(p.depth)*interval))
+		}
+		p.burst.addRequests(1, now.Add(time.Minute)) // Backpressure slows a bulk load without ending it.
+		if p.isBulk() != isExpectedBulk {
+			t.Errorf("isBulk is %t with a request every %v", p.isBulk(), interval)
+		}
+	}
+}
+
+func TestClientPriorityMarksLaterWrites(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client := site.dialServer(t, 0)
+	site.holdRequests()
+	client.sendCommands("SET a 1", "CLIENT PRIORITY low", "CLIENT PRIORITY urgent", "SET a 2", "RESET", "SET a 3")
+	for _, expected := range []command.Priority{command.UnpipelinedPriority, command.LowPriority, command.UnpipelinedPriority} {
+		held := site.takeRequests(t, 1)
+		require.Equal(t, expected, held[0].request.Priority)
+		site.completeRequests(held...)
+	}
+	client.expectReplies("+OK", "+OK", "-ERR priority is 'urgent', expected LOW or NORMAL", "+OK", "+RESET", "+OK")
+}
+
+func TestPriorityFallsAsPipelineDeepens(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: testTimeout})
+	client, largeWrite := site.dialServer(t, 0), "SET a "+strings.Repeat("v", minBulkSize/2)
+	site.holdRequests()
+	client.sendCommands(largeWrite, largeWrite, "SET a 1")
+	held := site.takeRequests(t, 3)
+	site.completeRequests(held[:2]...)
+	client.expectReplies("+OK", "+OK")
+	waitUntil(t, func() bool { return site.servers[0].memory.used.Load() < minBulkSize/2 })
+	client.sendCommands("SET a 2", "SET b 1") // The pipeline is shallow again, but a write must not overtake one of its slot.
+	held = append(held, site.takeRequests(t, 2)...)
+	for index, expected := range []command.Priority{command.UnpipelinedPriority, command.BulkPriority, command.BulkPriority, command.BulkPriority, command.PipelinedPriority} {
+		require.Equal(t, expected, held[index].request.Priority)
+	}
+	site.completeRequests(held[2:]...)
+}
+
+func TestOnlyBatchesGetBulkPriority(t *testing.T) {
+	var detector batchDetector
+	now := time.Unix(1, 0)
+	sendEvenly := func(count int) {
+		for range count {
+			now = now.Add(500 * time.Microsecond)
+			detector.addRequests(1, now)
+		}
+	}
+	sendEvenly(4000)
+	require.False(t, detector.isActive())
+	detector.addRequests(minBulkDepth, now)
+	sendEvenly(1000)
+	require.True(t, detector.isActive())
+	sendEvenly(1100)
+	require.False(t, detector.isActive())
+}
+
+func TestBulkWriteOutlastsTheAnswerTimeout(t *testing.T) {
+	site := startSite(t, Options{AnswerTimeout: 50 * time.Millisecond})
+	bulk, ordinary := site.dialServer(t, 0), site.dialServer(t, 0)
+	bulk.runScript("CLIENT PRIORITY LOW => +OK")
+	site.holdRequests()
+	bulk.sendCommands("SET a 1")
+	held := site.takeRequests(t, 1)
+	ordinary.runScript("SET b 1 => -UNCERTAIN...")
+	held = append(held, site.takeRequests(t, 1)...)
+	site.completeRequests(held...)
+	bulk.expectReplies("+OK")
+	require.Equal(t, []time.Duration{retryPeriod, 0}, []time.Duration{held[0].request.ExtraTimeout, held[1].request.ExtraTimeout})
+}

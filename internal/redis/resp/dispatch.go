@@ -1,0 +1,214 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// maxPooledKeyCount bounds the keys of a command that is read without allocating.
+const maxPooledKeyCount = 64
+
+// readSampleInterval is the number of a connection's local reads for each that is timed. It is prime, so that the
+// sample does not follow a pattern of the client's pipeline.
+const readSampleInterval = 127
+
+// handler executes a command that is not a request. It appends to the output, or returns an error reply.
+type handler func(c *connection, arguments [][]byte) error
+
+var handlers = map[string]handler{
+	"watch":     (*connection).handleWatch,
+	"unwatch":   (*connection).handleUnwatch,
+	"multi":     (*connection).handleMulti,
+	"exec":      (*connection).handleExec,
+	"discard":   (*connection).handleDiscard,
+	"ping":      (*connection).handlePing,
+	"echo":      (*connection).handleEcho,
+	"scan":      (*connection).handleScan,
+	"dbsize":    (*connection).handleDatabaseSize,
+	"auth":      (*connection).handleAuth,
+	"hello":     (*connection).handleHello,
+	"select":    (*connection).handleSelect,
+	"quit":      (*connection).handleQuit,
+	"reset":     (*connection).handleReset,
+	"info":      (*connection).handleInfo,
+	"command":   (*connection).handleCommand,
+	"client":    clientSubcommands.dispatch,
+	"config":    configSubcommands.dispatch,
+	"cluster":   clusterSubcommands.dispatch,
+	"slowlog":   slowLogSubcommands.dispatch,
+	"hotkeys":   hotKeysSubcommands.dispatch,
+	"readonly":  (*connection).acknowledgeCommand,
+	"readwrite": (*connection).acknowledgeCommand,
+}
+
+// executeCommand produces exactly one reply. arguments is valid only during the call.
+func (c *connection) executeCommand(arguments [][]byte) {
+	c.replyOffset = len(c.output)
+	isWatched := c.transaction != nil && (len(c.watchSet.watches) > 0 || c.watchSet.hasFailed)
+	if err := c.dispatchCommand(arguments); err != nil {
+		c.replyWithError(arguments[0], err, isWatched)
+	} else if size := len(c.output) - c.replyOffset; size > outputBatchSize {
+		// Only commands without effect have large immediate replies.
+		if err := c.server.memory.checkRoom(size, 0); err != nil {
+			c.output = append(c.output[:c.replyOffset], encodeDiscardedReply(true, err)...)
+		}
+	}
+}
+
+func (c *connection) replyWithError(commandName []byte, err error, isInWatchedTransaction bool) {
+	reply, spec := command.AppendError(nil, err), command.FindSpec(commandName)
+	if isInWatchedTransaction {
+		reply = convertRefusalToAbort([][]byte{reply})
+	}
+	if c.mayResend() && getRefusalCodeEnd(reply) > 0 && spec != nil && (spec.FirstKey != 0 || spec.Name == "exec") {
+		c.enqueueRefusal(reply, spec.Flags&command.FlagWrite != 0 || spec.Name == "exec")
+	} else {
+		c.output = append(c.output, reply...)
+	}
+}
+
+// dispatchCommand is the one path of every command, so access control belongs here.
+func (c *connection) dispatchCommand(arguments [][]byte) error {
+	isCachingRequested := c.isCachingRequested
+	c.isCachingRequested = false
+	spec, err := command.Resolve(arguments)
+	if c.needsAuthentication() {
+		c.unauthenticatedCount++
+		c.isClosing = c.unauthenticatedCount >= maxUnauthenticatedCount
+	}
+	if err == nil {
+		err = c.authorizeCommand(spec, arguments)
+	}
+	if err == nil {
+		arguments = dropRepeatedOption(spec, arguments)
+		c.sampleKeys(spec, arguments)
+		var isReplyQueued bool
+		if isReplyQueued, err = c.redirectCommand(spec, arguments); isReplyQueued {
+			return nil
+		}
+	}
+	switch {
+	case spec == nil && bytes.EqualFold(arguments[0], []byte("exec")):
+		c.endTransaction()
+		return command.Error(abortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
+	case err != nil:
+		c.abortTransaction()
+		c.watchSet.hasFailed = c.watchSet.hasFailed || bytes.EqualFold(arguments[0], []byte("watch"))
+		return err
+	case c.transaction != nil && spec.Flags&command.FlagTransaction == 0 && spec.Name != "quit" && spec.Name != "reset":
+		return c.queueCommand(spec, arguments)
+	case isCachingRequested && spec.Name == "multi":
+		defer c.abortTransaction()
+		return c.handleMulti(arguments)
+	case isCachingRequested:
+		c.watchSet.hasFailed = c.watchSet.hasFailed || spec.Name == "watch"
+		return errCaching
+	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
+		defer c.publishIdentity()
+		return handlers[spec.Name](c, arguments)
+	case spec.Flags&command.FlagRead != 0 && c.readLocally(spec, arguments[1:]):
+		return nil
+	}
+	request, err := command.Parse(c.protocol, arguments)
+	if errors.Is(err, command.ErrCrossSlot) && spec.Flags&command.FlagSplit != 0 {
+		return c.submitPerSlot(spec, arguments)
+	}
+	if err == nil {
+		c.submitRequests(nil, request)
+	}
+	return err
+}
+
+// dropRepeatedOption keeps the last repeat of the option of GETEX, as Redis does. Earlier leaders reject a repeat.
+func dropRepeatedOption(spec *command.Spec, arguments [][]byte) [][]byte {
+	if spec.Name != "getex" || len(arguments) < 4 {
+		return arguments
+	}
+	options, width := arguments[2:], 2
+	if command.NormalizeOption(options[0]) == "PERSIST" {
+		width = 1
+	}
+	for len(options) > width && bytes.EqualFold(options[0], options[width]) {
+		options = options[width:]
+	}
+	return slices.Concat(arguments[:2], options)
+}
+
+// readLocally answers a read if that needs no waiting. It does not allocate for a few keys.
+func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bool) {
+	if len(keys) > command.MaxKeyCount || c.pipeline.hasUnfinishedRequest(keys) {
+		return false
+	}
+	var startedAt time.Time
+	if c.server.options.RecordLocalRead != nil && (c.pipeline.localReadCount.Load()+uint64(c.id))%readSampleInterval == 0 {
+		startedAt = time.Now()
+	}
+	records := slices.Grow(c.records[:0], len(keys))[:len(keys)]
+	c.values = c.values[:0]
+	var now clock.Interval
+	// Each run of keys in one slot is read atomically, and so is a command on one slot.
+	for start, slot := 0, c.prefetcher.getSlot(0, keys[0]); start < len(keys); {
+		end, nextSlot := start+1, slot
+		for ; end < len(keys); end++ {
+			if nextSlot = c.prefetcher.getSlot(end, keys[end]); nextSlot != slot {
+				break
+			}
+		}
+		if now, isServed = c.server.backend.ReadLocal(slot, keys[start:end], records[start:end], &c.values); !isServed {
+			return false
+		}
+		start, slot = end, nextSlot
+	}
+	c.output = spec.AppendReadReply(c.output, c.protocol, records, now)
+	c.pipeline.localReadCount.Add(1)
+	if !startedAt.IsZero() {
+		c.recordLocalRead(spec, keys, time.Since(startedAt))
+	}
+	return true
+}
+
+func (c *connection) recordLocalRead(spec *command.Spec, keys [][]byte, duration time.Duration) {
+	if c.server.options.RecordLocalRead(duration, readSampleInterval); duration >= c.server.options.SlowReadThreshold {
+		c.pipeline.recordSlowCommand(duration, func() (string, string, [][]byte) { return spec.Name, "the disk or the CPU", keys })
+	}
+}
+
+// evaluateLocally returns the reply to request if that is a read which needs no waiting, and otherwise nil.
+func (c *connection) evaluateLocally(request *command.Request) []byte {
+	if !request.IsReadOnly || c.pipeline.hasUnfinishedRequest(request.Keys) {
+		return nil
+	}
+	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
+	c.values = c.values[:0]
+	now, isServed := c.server.backend.ReadLocal(request.Slot, request.Keys, records, &c.values)
+	if !isServed || request.WatchesExpiredKey(records) {
+		return nil
+	}
+	c.pipeline.localReadCount.Add(1)
+	return request.Evaluate(records, now).Reply
+}
+
+// getReceiveTime reads the clock once per input, and never for input that consists of local reads.
+func (c *connection) getReceiveTime() time.Time {
+	if c.receivedAt.IsZero() {
+		if c.receivedAt = time.Now(); c.receivedAt.Before(c.backlogEndsAt) {
+			c.receivedAt = c.backlogReceivedAt
+		}
+	}
+	return c.receivedAt
+}
+
+func (c *connection) submitRequests(merge func([][]byte) []byte, requests ...*command.Request) *pendingReply {
+	c.sendOutput()
+	for _, request := range requests {
+		request.User = c.getUserName()
+	}
+	c.isLastCommandWrite = c.mayResend() && !requests[0].IsReadOnly
+	return c.pipeline.enqueueRequests(requests, merge, c.getReceiveTime(), c.getClientDeadline(!requests[0].IsReadOnly), c.mayResend())
+}

@@ -1,0 +1,144 @@
+package resp
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/glob"
+)
+
+const (
+	keyspaceTimeout = 3 * time.Second
+	// maxScanCount caps the COUNT hint, so that a reply of the largest keys stays below command.MaxReplySize.
+	maxScanCount = 2000
+	// maxPatternSize bounds the cost of matching, which is the product of the pattern and key sizes.
+	maxPatternSize = 1024
+)
+
+const errInvalidCursor command.Error = "ERR invalid cursor"
+
+// queryKeyspace blocks the connection, so it first sends the replies that are ready. It follows the connection's writes.
+func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) error {
+	if c.server.options.Keyspace == nil {
+		return command.Error("ERR this node does not enumerate keys")
+	}
+	c.sendOutput()
+	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyspaceTimeout))
+	defer cancel()
+	hasWaited := c.pipeline.waitBeforeInput(func() bool { return len(c.pipeline.order.usages) == 0 }) > 0
+	if err := query(ctx, c.server.options.Keyspace); err != nil {
+		return fmt.Errorf("TRYAGAIN cannot enumerate keys: %w", err)
+	}
+	if hasWaited {
+		c.restartTimeout(time.Since(c.receivedAt))
+	}
+	return nil
+}
+
+func (c *connection) handleDatabaseSize([][]byte) error {
+	scopes := c.server.scopes.updateScopes(c.server.getTime())
+	selected := scopes.site
+	if c.clientKind == ClusterClient {
+		selected = scopes.served
+	}
+	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
+		count, err := keyspace.CountKeys(ctx, selected.intervals)
+		if err == nil {
+			c.output = command.AppendInteger(c.output, count)
+		}
+		return err
+	})
+}
+
+// selectScanScope returns the scope of a new iteration, or the one in which cursor was created.
+func (c *connection) selectScanScope(scopes *scopeSet, cursor uint64) (scope, error) {
+	candidates := []scope{scopes.site}
+	if c.clientKind == ClusterClient {
+		if cursor == 0 {
+			return scopes.selectScanScope(c.estimateMapTime()), nil
+		}
+		candidates = []scope{scopes.configured}
+		for _, other := range scopes.scans { // A pooling client continues on other connections.
+			candidates = append(candidates, other.scope)
+		}
+	}
+	for _, candidate := range candidates {
+		if cursor == 0 || cursor>>bucketBitCount == candidate.tag {
+			return candidate, nil
+		}
+	}
+	if c.clientKind == ClusterClient {
+		return scope{}, errInvalidCursor + ": it is from another node, or the slot map has changed; restart the scan at every node"
+	}
+	return scope{}, errInvalidCursor
+}
+
+func (c *connection) handleScan(arguments [][]byte) error {
+	cursor, err := strconv.ParseUint(string(arguments[1]), 10, 64)
+	if err != nil {
+		return errInvalidCursor
+	}
+	pattern, count, isTypeMatched := []byte("*"), int64(10), true
+	for options := arguments[2:]; len(options) > 0; options = options[2:] {
+		if len(options) == 1 {
+			return command.ErrSyntax
+		}
+		switch command.NormalizeOption(options[0]) {
+		case "MATCH":
+			pattern = options[1]
+		case "TYPE":
+			isTypeMatched = command.NormalizeOption(options[1]) == "STRING"
+		case "COUNT":
+			if count, err = command.ParseInteger(options[1]); err != nil {
+				return err
+			}
+		default:
+			return command.ErrSyntax
+		}
+	}
+	if count < 1 {
+		return command.ErrSyntax
+	}
+	if len(pattern) > maxPatternSize {
+		return command.NewLimitError("pattern size", len(pattern), maxPatternSize)
+	}
+	return c.appendScanPage(cursor, int(min(count, maxScanCount)), func(key []byte) bool {
+		return isTypeMatched && glob.MatchSigned(pattern, key) && (len(key) > 0 || len(pattern) <= 1) // The empty key matches as in Redis.
+	})
+}
+
+func (c *connection) appendScanPage(cursor uint64, limit int, isMatched func(key []byte) bool) error {
+	scopes := c.server.scopes.updateScopes(c.server.getTime())
+	selected, err := c.selectScanScope(scopes, cursor)
+	if err != nil {
+		return err
+	}
+	return c.queryKeyspace(func(ctx context.Context, keyspace Keyspace) error {
+		scanner := pageScanner{keyspace: keyspace, rangeCount: len(scopes.slotMap.Primaries), limit: limit}
+		if c.user != nil && !c.user.HasAllKeys() {
+			scanner.isReadable = func(key []byte) bool { return c.user.IsAllowed(key, false) }
+			if !c.user.GetRole().HasKeys() {
+				selected = scope{}
+			}
+		}
+		nextCursor, err := scanner.scanPage(ctx, selected, cursor%(1<<bucketBitCount))
+		if err != nil {
+			return err
+		}
+		if tag := nextCursor >> bucketBitCount; tag != 0 {
+			c.server.saveCursorTag(tag)
+		}
+		keys := slices.DeleteFunc(scanner.keys, func(key []byte) bool { return !isMatched(key) })
+		c.appendArrayHeader(2)
+		c.appendBulks(strconv.FormatUint(nextCursor, 10))
+		c.appendArrayHeader(len(keys))
+		for _, key := range keys {
+			c.output = command.AppendBulk(c.output, key)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,289 @@
+package resp
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+const (
+	// partOverhead approximates the bytes of bookkeeping for one request or queued reply.
+	partOverhead = 1024
+	// largeReplySize is the size above which a reply is replaced by an error when memory is exhausted.
+	largeReplySize = 4 << 10
+)
+
+// pendingReply is the reply to one command, or to a batch of commands that were answered at once.
+type pendingReply struct {
+	next *pendingReply
+	// parts has one element per request. It is immutable once unfinishedCount is zero.
+	parts           []part
+	receivedAt      time.Time
+	inputDelay      time.Duration // It shortens the timeout of a write outside a bulk load.
+	unfinishedCount int
+	// merge combines the parts. If it is nil, the only part is the reply.
+	merge       func(parts [][]byte) []byte
+	isLocalRead bool
+	// These belong to resendGuard.
+	isGuarded, forbidsResend bool
+	// retryDeadline is zero unless the command is a part of a bulk load.
+	retryDeadline time.Time
+	memorySize    int
+	writeSize     int // The result of getWriteSize, or zero for a read.
+	// clientDeadline is the result of getClientDeadline when the command was read.
+	clientDeadline clock.Instant
+	// These are set when lastPart finishes the command.
+	lastPart  *part
+	duration  time.Duration
+	waitCause string
+}
+
+// pipeline holds the commands of one connection that could not be answered at once. It submits their requests
+// in per-key order, and sends replies in command order. It starts goroutines only while it has work for them.
+type pipeline struct {
+	server      *Server
+	socket      *socket
+	abandonment *AbandonmentDetector
+	inputDelay  InputDelay
+	// isBusy is set while any reply is unsent or any task unfinished. Only the connection's goroutine sets it, so when that goroutine
+	// finds it clear, no request is unfinished and no other goroutine writes to the socket.
+	isBusy         atomic.Bool
+	isInputStopped atomic.Bool
+	localReadCount atomic.Uint64
+	identity       atomic.Pointer[clientIdentity]
+
+	// mutex is taken under the Backend's locks, so it is never held during I/O or a call of the Backend.
+	mutex      sync.Mutex
+	progress   sync.Cond
+	head, tail *pendingReply
+	depth      int
+	memorySize int
+	isFlushing bool
+	order      keyOrder
+	resends    resendGuard
+	// redirection is nil once its reply is decided.
+	redirection *queuedRedirection
+	// isSubmitting is set while a goroutine drains the queues of order.
+	isSubmitting bool
+	isTimerSet   bool
+	// queuedWrites is the size of the writes that wait for admission in the Backend, and waitingReads the number of its reads.
+	queuedWrites, waitingReads queueUsage
+	submittedCount             int // Of requests that the Backend has not answered.
+	delayedWriteCount          int
+	memoryTimer                *time.Timer
+	burst                      burstDetector // Since the pipeline was last idle.
+	writeBurst                 burstDetector // The same for write commands.
+	writeSize                  int           // Of the writes whose replies are unsent.
+	batches                    batchDetector
+	// bulkRequestCounts has the submitted requests of BulkPriority, which later writes to their slots must not overtake.
+	bulkRequestCounts map[topology.Slot]int
+	isLowPriority     bool
+	hasBulkBacklog    bool // Until the pipeline is idle.
+
+	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
+	hasWriteFailed bool
+	// clientDeadline is set by CLIENT DEADLINE, or zero. It belongs to the connection's goroutine.
+	clientDeadline clock.Instant
+}
+
+// stopInput makes the connection's goroutine stop reading.
+func (p *pipeline) stopInput() {
+	p.isInputStopped.Store(true)
+	_ = p.socket.SetReadDeadline(time.Now()) // It fails only if the socket is closed already.
+}
+
+func (p *pipeline) waitUntilIdle() { p.waitUntil(func() bool { return !p.isBusy.Load() }) }
+
+// waitUntil evaluates condition under the mutex.
+func (p *pipeline) waitUntil(condition func() bool) (hasWaited bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for ; !condition(); hasWaited = true {
+		p.progress.Wait()
+	}
+	return hasWaited
+}
+
+func (p *pipeline) hasUnsentReply() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.head != nil
+}
+
+// hasUnfinishedRequest reports whether an unfinished request uses any of keys.
+func (p *pipeline) hasUnfinishedRequest(keys [][]byte) bool {
+	if !p.isBusy.Load() {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(keys, p.order.hasKey)
+}
+
+// enqueueReply queues encoded replies, which it retains, and accounts for memorySize bytes until they are sent.
+func (p *pipeline) enqueueReply(reply []byte, memorySize int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	pending := &pendingReply{parts: []part{{reply: reply}}}
+	p.appendPending(pending)
+	p.chargeMemory(pending, memorySize)
+	p.reportProgress()
+}
+
+// enqueueRequests queues the reply to a command that consists of requests, and submits those that need not wait.
+func (p *pipeline) enqueueRequests(requests []*command.Request, merge func([][]byte) []byte, receivedAt time.Time, clientDeadline clock.Instant, mayResend bool) *pendingReply {
+	pending := &pendingReply{
+		parts: make([]part, len(requests)), receivedAt: receivedAt, unfinishedCount: len(requests), merge: merge, isLocalRead: true,
+		clientDeadline: clientDeadline,
+	}
+	for index := range pending.parts {
+		pending.parts[index] = part{pending: pending, request: requests[index]}
+	}
+	hasBulkBacklog := len(requests) > MinBulkWriteCount && !requests[0].IsReadOnly && HasBulkBacklog(p.socket.Conn, p.getUnansweredWriteSize())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.hasBulkBacklog = p.hasBulkBacklog || hasBulkBacklog
+	if p.mayExtendWrite(clientDeadline) {
+		pending.retryDeadline = receivedAt.Add(retryPeriod)
+	} else if !requests[0].IsReadOnly {
+		pending.inputDelay = p.inputDelay.GetTotal()
+	}
+	if mayResend {
+		p.resends.addReply(pending, !requests[0].IsReadOnly)
+	}
+	p.burst.addRequests(len(requests), receivedAt)
+	p.batches.addRequests(len(requests), receivedAt)
+	if !requests[0].IsReadOnly {
+		p.writeBurst.addRequests(1, receivedAt)
+		pending.writeSize = getWriteSize(requests)
+		p.writeSize += pending.writeSize
+	}
+	p.appendPending(pending)
+	p.scheduleTimeout(pending)
+	// A timeout may answer the command while the mutex is released.
+	for index := 0; index < len(requests) && pending.unfinishedCount > 0; index++ {
+		request, added := requests[index], &pending.parts[index]
+		p.chargeMemory(pending, request.GetSize())
+		if p.order.addRequest(request, added) {
+			p.mutex.Unlock()
+			if len(requests) > 1 {
+				p.startTask(added.task) // Most slots of a split read can be read locally.
+			} else {
+				p.submitTask(added.task, request)
+			}
+			p.mutex.Lock()
+		}
+	}
+	p.reportProgress()
+	return pending
+}
+
+func (p *pipeline) appendPending(pending *pendingReply) {
+	if p.head == nil {
+		p.head = pending
+	} else {
+		p.tail.next = pending
+	}
+	p.tail = pending
+	p.depth += len(pending.parts)
+	p.chargeMemory(pending, partOverhead*len(pending.parts))
+	p.isBusy.Store(true)
+}
+
+func (p *pipeline) chargeMemory(pending *pendingReply, size int) {
+	pending.memorySize += size
+	p.memorySize += size
+	p.server.memory.addUsage(size)
+}
+
+func (p *pipeline) isHeadFinished() bool {
+	return p.head != nil && p.head.unfinishedCount == 0 && !p.resends.isDelaying(p.head) && !p.isRedirectionNext()
+}
+
+// applyChange calls change under the mutex, and then continues whatever it has made possible.
+func (p *pipeline) applyChange(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	p.reportProgress()
+}
+
+// reportProgress starts the tasks and sends the replies that are due, and wakes the connection's goroutine.
+func (p *pipeline) reportProgress() {
+	if len(p.order.changedQueues) > 0 && !p.isSubmitting {
+		p.isSubmitting = true
+		go p.applyChange(func() { p.order.drainQueues(p.startQueuedTask); p.isSubmitting = false })
+	}
+	switch {
+	case p.isFlushing:
+	case p.isRedirectionNext():
+		p.scheduleRedirectionTimeout()
+	case p.isHeadFinished():
+		p.isFlushing = true
+		go p.flushReplies()
+	case p.head == nil && len(p.order.usages) == 0:
+		p.tail, p.order.usages, p.burst, p.bulkRequestCounts = nil, nil, burstDetector{}, nil
+		p.writeBurst, p.hasBulkBacklog = burstDetector{}, false
+		p.isBusy.Store(false)
+	}
+	p.progress.Signal()
+}
+
+// flushReplies sends finished replies until it reaches an unfinished one.
+func (p *pipeline) flushReplies() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var batch []*pendingReply
+	for p.isHeadFinished() {
+		depth, memorySize := 0, 0
+		for batch = batch[:0]; p.isHeadFinished() && memorySize < maxRetainedSize; {
+			// keyOrder may keep a finished task, which must not keep every later reply.
+			first := p.head
+			p.resends.removeReply(first)
+			p.writeSize -= first.writeSize
+			p.head, first.next, batch = first.next, nil, append(batch, first)
+			depth, memorySize = depth+len(first.parts), memorySize+first.memorySize
+		}
+		p.mutex.Unlock()
+		p.writeReplies(batch)
+		p.mutex.Lock()
+		p.depth, p.memorySize = p.depth-depth, p.memorySize-memorySize
+		p.server.memory.addUsage(-memorySize)
+		p.progress.Signal()
+	}
+	p.isFlushing = false
+	p.reportProgress()
+}
+
+func (p *pipeline) writeReplies(batch []*pendingReply) {
+	if p.hasWriteFailed {
+		return
+	}
+	replies := make(net.Buffers, len(batch))
+	for index, pending := range batch {
+		p.recordIfSlow(pending)
+		if replies[index] = pending.parts[0].reply; pending.merge != nil {
+			partReplies := make([][]byte, len(pending.parts))
+			for partIndex := range partReplies {
+				partReplies[partIndex] = pending.parts[partIndex].reply
+			}
+			replies[index] = pending.merge(partReplies)
+		}
+		if pending.forbidsResend {
+			replies[index] = forbidResend(replies[index])
+		}
+	}
+	defer p.inputDelay.RecordSend(time.Now())
+	if p.socket.sendAll(replies) != nil {
+		// The stream now lacks replies, so nothing more may be sent on it.
+		p.hasWriteFailed = true
+		p.stopInput()
+	}
+	p.abandonment.RecordReply()
+}

@@ -1,0 +1,109 @@
+package resp
+
+import (
+	"context"
+	"math/bits"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// A cursor is tag[16 bits] bucket[37 bits], so a JavaScript number holds it exactly. A bucket is a Keyspace position
+// without its low bits: a range[14 bits] and a prefix of the key's hash. A page consists of whole buckets.
+const (
+	cursorTagBitCount = 16
+	bucketBitCount    = 53 - cursorTagBitCount
+	rangeBitCount     = 14
+	bucketShift       = rangeBitCount + storage.ScanPositionBitCount - bucketBitCount
+)
+
+const (
+	// minHiddenKeyCount is the number of keys outside the user's patterns that a block needs in order to end a page.
+	minHiddenKeyCount = 512
+	// hiddenKeyBatchSize is added to each request to the Keyspace for a user whose patterns hide keys.
+	hiddenKeyBatchSize = 256
+)
+
+func getFirstBucket(rangeID topology.RangeID) uint64 {
+	return uint64(rangeID) << storage.ScanPositionBitCount >> bucketShift
+}
+
+func getBucket(key []byte, rangeCount int) uint64 {
+	return getFirstBucket(topology.HashSlot(key).GetRange(rangeCount)) | storage.GetScanPosition(key)>>bucketShift
+}
+
+// pageScanner reads one page of SCAN.
+//
+// The end of a page discloses no hidden key. A page ends after limit readable keys, at the end of an interval of the
+// scope, or, to bound the work, after an aligned block of 2^n buckets with at least minHiddenKeyCount hidden keys.
+// Counting hidden keys from the cursor instead would let a client find one by comparing adjacent cursors.
+type pageScanner struct {
+	keyspace          Keyspace
+	rangeCount, limit int
+	// isReadable is nil for a user who may read every key.
+	isReadable func(key []byte) bool
+
+	startBucket, endBucket uint64
+	keys                   [][]byte
+	hiddenBuckets          []uint64
+}
+
+// scanPage fills keys from bucket on, and returns the next cursor.
+func (p *pageScanner) scanPage(ctx context.Context, selected scope, bucket uint64) (nextCursor uint64, err error) {
+	intervals := selected.listIntervalsFrom(bucket)
+	if len(intervals) == 0 {
+		return 0, nil
+	}
+	p.startBucket, p.endBucket = max(bucket, getFirstBucket(intervals[0].Start)), getFirstBucket(intervals[0].End)
+	for position := p.startBucket << bucketShift; position>>bucketShift < p.endBucket; {
+		batchSize := max(p.limit-len(p.keys), 1)
+		if p.isReadable != nil {
+			batchSize += hiddenKeyBatchSize
+		}
+		var batch [][]byte
+		batch, position, err = p.keyspace.ScanKeys(ctx, position, intervals[0].End, batchSize)
+		if err != nil {
+			return 0, err
+		}
+		for _, key := range batch {
+			p.addKey(key)
+		}
+		if len(batch) == 0 { // The batch has ended among expired keys.
+			blockSize := uint64(1) << bits.Len64(position>>bucketShift-p.startBucket)
+			p.endBucket = min(p.endBucket, (position>>bucketShift)&^(blockSize-1)+blockSize)
+		}
+	}
+	if len(selected.listIntervalsFrom(p.endBucket)) == 0 {
+		return 0, nil
+	}
+	return selected.tag<<bucketBitCount | p.endBucket, nil
+}
+
+// addKey takes keys in the order of their buckets.
+func (p *pageScanner) addKey(key []byte) {
+	switch bucket := getBucket(key, p.rangeCount); {
+	case bucket >= p.endBucket:
+	case p.isReadable == nil || p.isReadable(key):
+		p.keys = append(p.keys, key)
+		if len(p.keys) >= p.limit {
+			p.endBucket = bucket + 1
+		}
+	default:
+		p.hiddenBuckets = append(p.hiddenBuckets, bucket)
+		if firstIndex := len(p.hiddenBuckets) - minHiddenKeyCount; firstIndex >= 0 {
+			blockSize := uint64(1) << bits.Len64(p.hiddenBuckets[firstIndex]^bucket)
+			if blockStart := bucket &^ (blockSize - 1); blockStart >= p.startBucket {
+				p.endBucket = min(p.endBucket, blockStart+blockSize)
+			}
+		}
+	}
+}
+
+// listIntervalsFrom omits the intervals that end at or before bucket.
+func (s scope) listIntervalsFrom(bucket uint64) []RangeInterval {
+	intervals := s.intervals
+	for len(intervals) > 0 && getFirstBucket(intervals[0].End) <= bucket {
+		intervals = intervals[1:]
+	}
+	return intervals
+}

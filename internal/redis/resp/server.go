@@ -1,0 +1,286 @@
+package resp
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/leasekv/leasekv/internal/cluster/audit"
+	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+// At most maxRejectionCount clients beyond the connection limit are told of it at a time, each within rejectionTimeout.
+const (
+	maxRejectionCount = 128
+	rejectionTimeout  = 2 * time.Second
+)
+
+// Keyspace enumerates the keys of a site. A result reflects every write that was acknowledged before the call, but is
+// not atomic. Its methods are safe for concurrent use.
+type Keyspace interface {
+	CountKeys(ctx context.Context, intervals []RangeInterval) (int64, error)
+	// ScanKeys returns about limit keys in the order of their positions: all keys from position up to next, which is
+	// above position and at most the start of the range end. A key's position is its range, followed by its
+	// storage.GetScanPosition.
+	ScanKeys(ctx context.Context, position uint64, end topology.RangeID, limit int) (keys [][]byte, next uint64, err error)
+}
+
+// ClientKind says how the clients of a listener distribute their commands.
+type ClientKind uint8
+
+const (
+	// StandaloneClient sends every command to one node.
+	StandaloneClient ClientKind = iota
+	// ClusterClient has taken the address from the slot map, and combines SCAN and DBSIZE over the map's nodes.
+	ClusterClient
+)
+
+// Options configures a Server. A limit of zero selects its default.
+type Options struct {
+	// NodeID is the local node.
+	NodeID topology.NodeID
+	// GetClusterClientAddress returns a node's address in the slot map. If it is nil, that is the client address.
+	GetClusterClientAddress func(*topology.Node) string
+	// Version is the product version that INFO reports.
+	Version string
+	// Keyspace serves DBSIZE and SCAN, which fail if it is nil.
+	Keyspace Keyspace
+	// GetUsage, if not nil, describes the node for INFO, with the keys of intervals. It does not wait for other nodes.
+	GetUsage func(intervals []RangeInterval) Usage
+	// CheckServing, if not nil, returns the error with which health checks fail, or nil. It does not block.
+	CheckServing func() error
+	// RecordLocalRead, if not nil, receives a sample of the reads that did not wait. Each stands for weight reads.
+	RecordLocalRead func(latency time.Duration, weight uint64)
+	// PrefetchKeys, if not nil, is told of keys that are about to be read. It must not block or retain them. It may
+	// set values[i] to the memory that the read of keys[i] will copy, which the server prefetches but never reads.
+	PrefetchKeys func(slots []topology.Slot, keys, values [][]byte)
+	// Logger receives the audit records. It defaults to slog.Default.
+	Logger *slog.Logger
+	// TLSConfig, if not nil, makes every connection use TLS.
+	TLSConfig *tls.Config
+	// Users, if not nil, makes every connection authenticate.
+	Users *security.Users
+	// AuthenticationTimeout disconnects a client that has not authenticated. It defaults to 10 s.
+	AuthenticationTimeout time.Duration
+
+	// MaxConnections defaults to 65,536. A further client gets an error and is disconnected.
+	MaxConnections int
+	// MaxPipelineDepth is the number of unanswered requests at which the server stops reading from a
+	// connection. It defaults to 16,384.
+	MaxPipelineDepth int
+	// MaxConnectionMemory is the size in bytes of unanswered requests and unsent replies at which the server
+	// stops reading from a connection. It defaults to 64 MiB.
+	MaxConnectionMemory int
+	// MaxTotalMemory is the size in bytes of requests and replies, over all connections, above which large
+	// ones are refused and pipelines stop reading. It defaults to 1 GiB.
+	MaxTotalMemory int
+	// AnswerTimeout bounds the time from reading a command to its answer, including the wait behind others.
+	// It defaults to 3.9 s.
+	AnswerTimeout time.Duration
+	// IsRestarted says that clients may have a slot map from before this process.
+	IsRestarted bool
+	// CursorTags is the last argument of SaveCursorTags in the previous process.
+	CursorTags CursorTags
+	// SaveCursorTags, if not nil, stores its argument, which it may retain. It does not block.
+	SaveCursorTags func(CursorTags)
+	// WatchRenewalInterval is the time between renewals of a watch of an absent key. It defaults to 15 s, well below
+	// the store's shortest retention of tombstones.
+	WatchRenewalInterval time.Duration
+	// WriteTimeout disconnects a client that stops reading its replies. It defaults to 60 s.
+	WriteTimeout time.Duration
+	// CheckUsersConfirmed, unless it is nil, precedes the permission check of each command on keys. It may block until deadline.
+	CheckUsersConfirmed func(deadline time.Time) error
+	// SLOWLOG has the commands that took at least these times, which default to 5 ms and 1 s.
+	SlowReadThreshold, SlowWriteThreshold time.Duration
+}
+
+// Server serves clients on any number of listeners. Its methods are safe for concurrent use.
+type Server struct {
+	backend   Backend
+	options   Options
+	startTime time.Time
+	memory    *memoryBudget
+	scopes    scopeTracker
+	stalls    StallMonitor
+	// getTime is the clock of slot map changes and redirections, and startTimer is its time.AfterFunc.
+	getTime    func() time.Time
+	startTimer func(time.Duration, func()) *time.Timer
+	handshakes *handshakeLimiter
+	// rejections runs rejectConnection for at most maxRejectionCount clients at a time.
+	rejections     errgroup.Group
+	slowLog        slowLog
+	keySampler     keySampler
+	auditRecorders [auditEventCount]audit.Recorder
+	// These count the connections that have queued writes, and waiting reads.
+	writerCount, readerCount atomic.Int32
+	// connectionGroup counts the goroutines of connections. It is incremented under mutex, before shutdown.
+	connectionGroup sync.WaitGroup
+
+	mutex            sync.Mutex
+	isShutDown       atomic.Bool // Set under mutex.
+	listeners        []net.Listener
+	connections      map[*connection]struct{}
+	lastConnectionID int64
+	// These are sums over closed connections. Open ones count separately, to share no cache line.
+	closedLocalReadCount, closedCommandCount uint64
+}
+
+// NewServer returns a server that executes commands on backend.
+func NewServer(backend Backend, options Options) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MaxConnections = cmp.Or(options.MaxConnections, 65536)
+	options.MaxPipelineDepth = cmp.Or(options.MaxPipelineDepth, 16384)
+	options.MaxConnectionMemory = cmp.Or(options.MaxConnectionMemory, 64<<20)
+	options.MaxTotalMemory = cmp.Or(options.MaxTotalMemory, 1<<30)
+	options.SlowReadThreshold = cmp.Or(options.SlowReadThreshold, 5*time.Millisecond)
+	options.SlowWriteThreshold = cmp.Or(options.SlowWriteThreshold, time.Second)
+	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
+	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
+	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)
+	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
+	server := &Server{
+		handshakes:  newHandshakeLimiter(),
+		backend:     backend,
+		options:     options,
+		startTime:   time.Now(),
+		memory:      &memoryBudget{limit: options.MaxTotalMemory},
+		getTime:     time.Now,
+		startTimer:  time.AfterFunc,
+		scopes:      scopeTracker{isRestarted: options.IsRestarted, nodeID: options.NodeID, getSlotMap: backend.GetSlotMap},
+		connections: make(map[*connection]struct{}),
+	}
+	server.scopes.savedTags, server.scopes.hashesByTag = options.CursorTags, maps.Clone(options.CursorTags)
+	server.rejections.SetLimit(min(maxRejectionCount, 8+options.MaxConnections/8)) // A low limit may be that of the file descriptors.
+	return server
+}
+
+// Serve accepts clients of one kind from a TCP listener until Shutdown, which closes it, and then returns nil.
+func (s *Server) Serve(listener net.Listener, kind ClientKind) error {
+	s.mutex.Lock()
+	if s.isShutDown.Load() {
+		s.mutex.Unlock()
+		return listener.Close()
+	}
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go s.stalls.RecordHeartbeats(ctx)
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.admitConnection(socket, kind)
+		case !errors.Is(err, net.ErrClosed):
+			// The usual cause is a lack of file descriptors, which ends when clients disconnect.
+			s.options.Logger.Warn("cannot accept a client connection", "address", listener.Addr(), "error", err)
+			time.Sleep(100 * time.Millisecond)
+		default:
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.isShutDown.Load() {
+				return nil
+			}
+			return fmt.Errorf("accept clients on %s: %w", listener.Addr(), err)
+		}
+	}
+}
+
+func (s *Server) admitConnection(transport net.Conn, kind ClientKind) {
+	s.mutex.Lock()
+	if !s.isShutDown.Load() && len(s.connections) < s.options.MaxConnections {
+		defer s.mutex.Unlock()
+		s.lastConnectionID++
+		client := newConnection(s, transport, s.lastConnectionID)
+		client.clientKind = kind
+		s.connections[client] = struct{}{}
+		s.connectionGroup.Go(client.serve)
+		return
+	}
+	s.mutex.Unlock()
+	if !s.isShutDown.Load() {
+		s.recordEvent(rejectedConnectionEvent, "address", transport.RemoteAddr().String(), "limit", s.options.MaxConnections)
+		if s.rejections.TryGo(func() error { s.rejectConnection(transport); return nil }) {
+			return
+		}
+	}
+	_ = transport.Close()
+}
+
+// rejectConnection tells a client of the connection limit. Errors only mean that the client is gone.
+func (s *Server) rejectConnection(transport net.Conn) {
+	client := new(socket)
+	client.setTransport(transport, &s.options)
+	if s.completeHandshake(client, rejectionTimeout) == nil {
+		// Clients recognize the first part of this text.
+		_ = client.sendAll(net.Buffers{fmt.Appendf(nil, "-ERR max number of clients reached: the limit is %d\r\n", s.options.MaxConnections)})
+	}
+	client.closeGracefully()
+}
+
+func (s *Server) removeConnection(client *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, client)
+	s.closedLocalReadCount += client.pipeline.localReadCount.Load()
+}
+
+// Shutdown stops accepting clients and reading commands, answers the commands already read, and closes each
+// connection after its last reply. The Backend must keep running meanwhile. If ctx ends first, Shutdown returns
+// its error and the remaining connections finish in the background: clients resend the writes of a connection
+// that is closed early.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.isShutDown.Store(true)
+	var err error
+	for _, listener := range s.listeners {
+		err = errors.Join(err, listener.Close())
+	}
+	s.listeners = nil
+	for client := range s.connections {
+		client.pipeline.stopInput()
+	}
+	s.mutex.Unlock()
+
+	finished := make(chan struct{})
+	go func() {
+		s.connectionGroup.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return err
+	case <-ctx.Done():
+		return errors.Join(err, ctx.Err())
+	}
+}
+
+// GetLocalReadCount returns the number of read commands answered inside this site, whether by Backend.ReadLocal
+// or by Backend.Submit. Its cost is proportional to the number of connections.
+func (s *Server) GetLocalReadCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := s.closedLocalReadCount
+	for client := range s.connections {
+		count += client.pipeline.localReadCount.Load()
+	}
+	return count
+}
+
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.connections))
+}

@@ -1,0 +1,241 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// compatibleVersion is the Redis version that HELLO and INFO report. Clients select commands by it.
+const compatibleVersion = "8.8.0"
+
+const maxClientNameSize = 256
+
+const errCaching command.Error = "ERR client-side caching is not supported: a cached read would not be linearizable"
+
+// session is the state of a connection that RESET clears.
+type session struct {
+	protocol                          int
+	name, libraryName, libraryVersion string
+	// isCachingRequested refuses the command or transaction after CLIENT CACHING YES. Clients ignore the error
+	// of CLIENT CACHING itself, and would cache the next reply without ever receiving an invalidation.
+	isCachingRequested bool
+	transaction        *transaction
+	watchSet           watchSet
+}
+
+// subcommand has an arity like that of command.Spec, which counts the command and the subcommand.
+type subcommand struct {
+	arity  int
+	handle handler
+}
+
+// subcommands is keyed by upper-case name.
+type subcommands map[string]subcommand
+
+func (s subcommands) dispatch(c *connection, arguments [][]byte) error {
+	selected, isKnown := s[command.NormalizeOption(arguments[1])]
+	if !isKnown {
+		return fmt.Errorf("ERR unknown subcommand '%.128s' of %s", arguments[1], command.NormalizeOption(arguments[0]))
+	}
+	if !command.MatchesArity(selected.arity, len(arguments)) {
+		return command.NewArityError(strings.ToLower(fmt.Sprintf("%s|%s", arguments[0], arguments[1])))
+	}
+	return selected.handle(c, arguments)
+}
+
+var clientSubcommands = subcommands{
+	"ID":       {2, (*connection).handleClientID},
+	"INFO":     {2, (*connection).handleClientInfo},
+	"LIST":     {-2, (*connection).handleClientList},
+	"KILL":     {-3, (*connection).handleClientKill},
+	"GETNAME":  {2, (*connection).handleClientGetName},
+	"SETNAME":  {3, (*connection).handleClientSetName},
+	"SETINFO":  {4, (*connection).handleClientSetInfo},
+	"TRACKING": {-3, (*connection).handleClientTracking},
+	"CACHING":  {3, (*connection).handleClientCaching},
+	"DEADLINE": {3, (*connection).handleClientDeadline},
+	"PRIORITY": {3, (*connection).handleClientPriority},
+	// The server evicts neither keys nor clients, so these have nothing to turn off.
+	"NO-EVICT": {3, (*connection).acknowledgeCommand},
+	"NO-TOUCH": {3, (*connection).acknowledgeCommand},
+}
+
+func (c *connection) appendBulks(values ...string) {
+	for _, value := range values {
+		c.output = command.AppendBulk(c.output, value)
+	}
+}
+
+func (c *connection) appendInteger(value int) {
+	c.output = command.AppendInteger(c.output, int64(value))
+}
+
+func (c *connection) appendArrayHeader(count int) {
+	c.output = command.AppendArrayHeader(c.output, count)
+}
+
+func (c *connection) appendMapHeader(count int) {
+	c.output = command.AppendMapHeader(c.output, c.protocol, count)
+}
+
+// appendText appends text for people, which is a verbatim string in RESP3.
+func (c *connection) appendText(text string) {
+	if c.protocol == 3 {
+		c.output = fmt.Appendf(c.output, "=%d\r\ntxt:%s\r\n", len(text)+len("txt:"), text)
+	} else {
+		c.appendBulks(text)
+	}
+}
+
+func (c *connection) acknowledgeCommand([][]byte) error {
+	c.output = append(c.output, command.ReplyOK...)
+	return nil
+}
+
+func (c *connection) handleEcho(arguments [][]byte) (err error) {
+	c.output, err = command.AppendEchoReply(c.output, arguments)
+	return err
+}
+
+func (c *connection) handleHello(arguments [][]byte) error {
+	protocol, name := int64(c.protocol), c.name
+	var credentials [][]byte
+	var err error
+	if len(arguments) > 1 {
+		if protocol, err = command.ParseInteger(arguments[1]); err != nil {
+			return command.Error("ERR Protocol version is not an integer or out of range")
+		}
+		if protocol != 2 && protocol != 3 {
+			return command.Error("NOPROTO unsupported protocol version")
+		}
+	}
+	for index := 2; index < len(arguments); index += 2 {
+		switch option := command.NormalizeOption(arguments[index]); {
+		case option == "SETNAME" && index+1 < len(arguments):
+			if err = setClientAttribute(&name, arguments[index+1]); err != nil {
+				return err
+			}
+		case option == "AUTH" && index+2 < len(arguments):
+			credentials = arguments[index+1 : index+3]
+			index++
+		default:
+			return fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", arguments[index])
+		}
+	}
+	if credentials != nil {
+		if err := c.authenticate(credentials[0], credentials[1]); err != nil {
+			return err
+		}
+	} else if c.needsAuthentication() || c.user != nil && c.user.GetRole() == "" {
+		c.isClosing = c.isClosing || c.user != nil
+		return c.denyCommand("hello", errHelloWithoutAuth)
+	}
+	c.protocol, c.name = int(protocol), name
+	c.appendMapHeader(7)
+	c.appendBulks("server", "leasekv", "version", compatibleVersion, "proto")
+	c.appendInteger(c.protocol)
+	c.appendBulks("id")
+	c.output = command.AppendInteger(c.output, c.id)
+	c.appendBulks("mode", "cluster", "role", "master", "modules")
+	c.appendArrayHeader(0)
+	return nil
+}
+
+func (c *connection) handleSelect(arguments [][]byte) error {
+	index, err := command.ParseInteger(arguments[1])
+	if err != nil {
+		return err
+	}
+	if index != 0 {
+		return fmt.Errorf("ERR DB index is out of range: %d was given, and only database 0 exists", index)
+	}
+	return c.acknowledgeCommand(arguments)
+}
+
+func (c *connection) handleQuit(arguments [][]byte) error {
+	c.isClosing = true
+	return c.acknowledgeCommand(arguments)
+}
+
+func (c *connection) resetSession() {
+	c.endTransaction()
+	c.session = session{protocol: 2}
+}
+
+func (c *connection) handleReset([][]byte) error {
+	c.resetSession()
+	c.resetAccess()
+	c.pipeline.setLowPriority(false)
+	c.pipeline.clientDeadline = 0
+	c.output = command.AppendStatus(c.output, "RESET")
+	return nil
+}
+
+func (c *connection) handleClientID([][]byte) error {
+	c.output = command.AppendInteger(c.output, c.id)
+	return nil
+}
+
+func (c *connection) handleClientGetName([][]byte) error {
+	if c.name == "" {
+		c.output = command.AppendNull(c.output, c.protocol)
+	} else {
+		c.appendBulks(c.name)
+	}
+	return nil
+}
+
+func setClientAttribute(attribute *string, value []byte) error {
+	if len(value) > maxClientNameSize {
+		return command.NewLimitError("client name size", len(value), maxClientNameSize)
+	}
+	if bytes.ContainsFunc(value, func(character rune) bool { return character < '!' || character > '~' }) {
+		return command.Error("ERR Client names cannot contain spaces, newlines or special characters.")
+	}
+	*attribute = string(value)
+	return nil
+}
+
+func (c *connection) handleClientSetName(arguments [][]byte) error {
+	if err := setClientAttribute(&c.name, arguments[2]); err != nil {
+		return err
+	}
+	return c.acknowledgeCommand(arguments)
+}
+
+func (c *connection) handleClientSetInfo(arguments [][]byte) error {
+	attributes := map[string]*string{"LIB-NAME": &c.libraryName, "LIB-VER": &c.libraryVersion}
+	attribute := attributes[command.NormalizeOption(arguments[2])]
+	if attribute == nil {
+		return fmt.Errorf("ERR Unrecognized option '%.128s'", arguments[2])
+	}
+	if err := setClientAttribute(attribute, arguments[3]); err != nil {
+		return err
+	}
+	return c.acknowledgeCommand(arguments)
+}
+
+// handleClientTracking accepts only the modes that cache nothing by themselves. rueidis needs OPTIN to connect.
+func (c *connection) handleClientTracking(arguments [][]byte) error {
+	if mode := command.NormalizeOption(bytes.Join(arguments[2:], []byte(" "))); mode != "OFF" && mode != "ON OPTIN" {
+		return errCaching
+	}
+	return c.acknowledgeCommand(arguments)
+}
+
+func (c *connection) handleClientCaching(arguments [][]byte) error {
+	c.isCachingRequested = command.NormalizeOption(arguments[2]) == "YES"
+	return errCaching
+}
+
+func (c *connection) handleClientPriority(arguments [][]byte) error {
+	priority := command.NormalizeOption(arguments[2])
+	if priority != "LOW" && priority != "NORMAL" {
+		return fmt.Errorf("ERR priority is '%.128s', expected LOW or NORMAL", arguments[2])
+	}
+	c.pipeline.setLowPriority(priority == "LOW")
+	return c.acknowledgeCommand(arguments)
+}

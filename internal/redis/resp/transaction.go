@@ -1,0 +1,203 @@
+package resp
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// argumentOverhead approximates the bytes of bookkeeping for one retained argument.
+const argumentOverhead = 48
+
+// abortPrefix precedes the cause, as in Redis.
+const abortPrefix = "EXECABORT Transaction discarded because of: "
+
+// transaction holds the commands between MULTI and EXEC.
+type transaction struct {
+	commands            [][][]byte
+	argumentCount, size int
+	memorySize          int
+	isAborted           bool
+}
+
+// watchSet holds the keys watched since the last EXEC, DISCARD or UNWATCH.
+type watchSet struct {
+	watches []command.Watch
+	// renewer has the same watches with their current versions.
+	renewer    *watchRenewer
+	memorySize int
+	// hasFailed makes EXEC report a conflict. A client that pipelines WATCH sends EXEC before it sees the error.
+	hasFailed bool
+}
+
+func (c *connection) abortTransaction() {
+	if c.transaction != nil {
+		c.transaction.isAborted = true
+	}
+}
+
+func (c *connection) clearWatches() {
+	c.server.memory.addUsage(-c.watchSet.memorySize)
+	c.watchSet.renewer.stopRenewals()
+	c.watchSet = watchSet{}
+}
+
+func (c *connection) endTransaction() {
+	if c.transaction != nil {
+		c.server.memory.addUsage(-c.transaction.memorySize)
+		c.transaction = nil
+	}
+	c.clearWatches()
+}
+
+func (c *connection) handleMulti(arguments [][]byte) error {
+	if c.transaction != nil {
+		c.abortTransaction()
+		return command.Error("ERR MULTI calls can not be nested")
+	}
+	c.transaction = new(transaction)
+	return c.acknowledgeCommand(arguments)
+}
+
+func (c *connection) queueCommand(spec *command.Spec, arguments [][]byte) error {
+	err := spec.CheckQueueable()
+	if err == nil && !c.transaction.isAborted {
+		err = c.transaction.addCommand(arguments, c.server.memory)
+	}
+	if err != nil {
+		c.abortTransaction()
+		return err
+	}
+	c.output = command.AppendStatus(c.output, "QUEUED")
+	return nil
+}
+
+func (t *transaction) addCommand(arguments [][]byte, memory *memoryBudget) error {
+	size := 0
+	for _, argument := range arguments {
+		size += len(argument)
+	}
+	if t.argumentCount += len(arguments); t.argumentCount > command.MaxArgumentCount {
+		return command.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
+	}
+	if t.size += size; t.size > command.MaxRequestSize {
+		return command.NewLimitError("transaction size", t.size, command.MaxRequestSize)
+	}
+	memorySize := size + argumentOverhead*len(arguments)
+	if err := memory.checkAdmission(memorySize, t.memorySize); err != nil {
+		return err
+	}
+	memory.addUsage(memorySize)
+	t.memorySize += memorySize
+	copied := make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		copied[index] = bytes.Clone(argument)
+	}
+	t.commands = append(t.commands, copied)
+	return nil
+}
+
+func (c *connection) handleExec([][]byte) error {
+	if c.transaction == nil {
+		return command.Error("ERR EXEC without MULTI")
+	}
+	defer c.endTransaction()
+	if c.transaction.isAborted {
+		return command.Error("EXECABORT Transaction discarded because of previous errors.")
+	}
+	if err := c.authorizeTransaction(); err != nil {
+		return err
+	}
+	request, err := command.ParseTransaction(c.protocol, c.watchSet.renewer.getWatches(), c.transaction.commands)
+	switch {
+	case err != nil:
+		return err
+	case c.watchSet.hasFailed:
+		c.output = command.AppendNullArray(c.output, c.protocol)
+	case len(request.Keys) == 0:
+		c.output = append(c.output, request.Evaluate(nil, clock.Unbounded).Reply...)
+	default:
+		if reply := c.evaluateLocally(request); reply != nil {
+			c.output = append(c.output, reply...)
+		} else if len(c.watchSet.watches) > 0 {
+			c.submitRequests(convertRefusalToAbort, request)
+		} else {
+			c.submitRequests(nil, request)
+		}
+	}
+	return nil
+}
+
+// convertRefusalToAbort keeps a client from resending a transaction whose watches have ended with the refusal.
+func convertRefusalToAbort(parts [][]byte) []byte {
+	if getRefusalCodeEnd(parts[0]) == 0 {
+		return parts[0]
+	}
+	return append([]byte("-"+abortPrefix), parts[0][1:]...)
+}
+
+func (c *connection) handleDiscard(arguments [][]byte) error {
+	if c.transaction == nil {
+		return command.Error("ERR DISCARD without MULTI")
+	}
+	c.endTransaction()
+	return c.acknowledgeCommand(arguments)
+}
+
+func (c *connection) handleUnwatch(arguments [][]byte) error {
+	c.clearWatches()
+	return c.acknowledgeCommand(arguments)
+}
+
+// handleWatch blocks the connection until the versions are known, because a later EXEC needs them.
+func (c *connection) handleWatch(arguments [][]byte) error {
+	if c.transaction != nil {
+		c.abortTransaction()
+		return command.Error("ERR WATCH inside MULTI is not allowed")
+	}
+	keys := arguments[1:]
+	request, err := command.Parse(c.protocol, arguments)
+	if count := len(c.watchSet.watches) + len(keys); err == nil && count > command.MaxKeyCount {
+		err = command.NewLimitError("count of watched keys", count, command.MaxKeyCount)
+	}
+	if err == nil {
+		err = c.server.memory.checkAdmission(request.GetSize(), c.watchSet.memorySize)
+	}
+	if err != nil {
+		c.watchSet.hasFailed = true
+		return err
+	}
+	reply := c.evaluateLocally(request)
+	if reply != nil {
+		c.output = append(c.output, hideVersions([][]byte{reply})...)
+	} else {
+		pending := c.submitRequests(hideVersions, request)
+		c.pipeline.waitUntil(func() bool { return pending.unfinishedCount == 0 })
+		reply = pending.parts[0].reply
+	}
+	watches, err := command.ParseWatchReply(keys, reply)
+	c.watchSet.hasFailed = c.watchSet.hasFailed || err != nil // The client already has the error reply.
+	if c.watchSet.renewer == nil {
+		c.watchSet.renewer = &watchRenewer{server: c.server}
+	}
+	for _, added := range watches {
+		key := added.Key
+		if !slices.ContainsFunc(c.watchSet.watches, func(watch command.Watch) bool { return bytes.Equal(watch.Key, key) }) {
+			added.Key = bytes.Clone(key)
+			c.watchSet.watches = append(c.watchSet.watches, added)
+			c.watchSet.renewer.addWatch(added)
+			c.watchSet.memorySize += len(key) + argumentOverhead
+			c.server.memory.addUsage(len(key) + argumentOverhead)
+		}
+	}
+	return nil
+}
+
+func hideVersions(parts [][]byte) []byte {
+	if isErrorReply(parts[0]) {
+		return parts[0]
+	}
+	return []byte(command.ReplyOK)
+}

@@ -1,0 +1,56 @@
+package respclient
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"github.com/leasekv/leasekv/internal/cluster/security"
+)
+
+// ReplyError is the text of an error reply.
+type ReplyError string
+
+func (e ReplyError) Error() string { return string(e) }
+
+// Connection is an authenticated connection to a client port.
+type Connection struct {
+	net.Conn
+	Reader Reader
+}
+
+// Dial connects to address and logs in. ctx limits only the call.
+func Dial(ctx context.Context, address string, access security.ClientAccess) (*Connection, error) {
+	dial := new(net.Dialer).DialContext
+	if access.TLSConfig != nil {
+		dial = (&tls.Dialer{Config: access.TLSConfig}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	connection := &Connection{Conn: socket, Reader: Reader{Source: socket}}
+	if access.UserName != "" {
+		if _, err := connection.RunCommand(ctx, "AUTH", access.UserName, access.Password); err != nil {
+			_ = socket.Close()
+			return nil, fmt.Errorf("log in as user %q: %w", access.UserName, err)
+		}
+	}
+	return connection, nil
+}
+
+// RunCommand sends one command and returns its reply, or a ReplyError. If ctx ends first, it closes the connection.
+func (c *Connection) RunCommand(ctx context.Context, arguments ...string) (reply Reply, err error) {
+	stop := context.AfterFunc(ctx, func() { _ = c.Close() })
+	if _, err = c.Write(AppendCommand(nil, arguments...)); err == nil {
+		err = c.Reader.ReadReply(&reply)
+	}
+	if !stop() {
+		return reply, context.Cause(ctx)
+	}
+	if err == nil && reply.Kind == Error {
+		err = ReplyError(reply.Data)
+	}
+	return reply, err
+}

@@ -1,0 +1,39 @@
+package slotmap
+
+import (
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+// Routes is the JSON reply to CLUSTER ROUTES: a slot map for the proxy, which also needs the other copies.
+type Routes struct {
+	Site string `json:"site"`
+	// CanServe is clear while the answering node is stopping, or lacks most of its leases.
+	CanServe bool `json:"can_serve"`
+	// Intervals is in ascending order from slot 0, or empty if the site holds no data.
+	Intervals []RouteInterval `json:"intervals"`
+}
+
+// RouteInterval covers the slots from FirstSlot up to the next interval.
+type RouteInterval struct {
+	FirstSlot topology.Slot `json:"first_slot"`
+	// Addresses has the client address of each holder, starting with the one that serves the slots.
+	Addresses []string `json:"addresses"`
+}
+
+// ListRoutes returns the intervals of a site. servingNodes is that of an Assignment, or nil for the configured order.
+func ListRoutes(cluster *topology.Cluster, site string, servingNodes []topology.NodeID) (intervals []RouteInterval) {
+	for _, holders := range cluster.HolderIntervals[site] {
+		interval := RouteInterval{FirstSlot: topology.Slot(int(holders.FirstRange) * topology.SlotCount / cluster.RangeCount)}
+		for _, id := range holders.Nodes {
+			index := len(interval.Addresses)
+			if servingNodes != nil && servingNodes[holders.FirstRange] == id {
+				index = 0
+			}
+			interval.Addresses = slices.Insert(interval.Addresses, index, cluster.GetNode(id).ClientAddress)
+		}
+		intervals = append(intervals, interval)
+	}
+	return intervals
+}

@@ -1,0 +1,161 @@
+//go:build long
+
+package e2e
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/config"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+)
+
+func TestRecoveryOfARebootedMajorityWithoutSomeNodes(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		missingNodes []string
+		cause        string
+	}{
+		"one voter":           {[]string{"singapore-0"}, "voter singapore-0 does not answer"},
+		"two non-voter sites": {[]string{"tokyo-0", "johannesburg-0"}, "at most half of the non-voter sites answer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startParallelCluster(t, 1)
+			c.writeCards("sydney-0", "stolen")
+			c.applyToNodes(c.powerOffNode, slices.Concat(world8Voters, test.missingNodes)...)
+			for _, voter := range world8Voters {
+				if !slices.Contains(test.missingNodes, voter) {
+					c.applyToNodes(c.StartNode, voter)
+				}
+			}
+			c.requireBlocked(test.cause)
+			require.Contains(t, c.runTool("recover", "--if-lossless"), "8 ranges lose no acknowledged write")
+			c.requireRecovered("stolen")
+			c.writeCards("sydney-0", "replaced")
+			c.applyToNodes(c.StartNode, test.missingNodes...)
+			c.requireRecovered("replaced")
+		})
+	}
+}
+
+func TestRecoveryAfterAllVotersLoseTheirDisks(t *testing.T) {
+	c := startParallelCluster(t, 1)
+	c.requireKeys("card:", "active")
+	c.applyToNodes(c.eraseDisk, world8Voters...)
+	c.applyToNodes(c.StartNode, world8Voters...)
+	c.requireBlocked("no voter that answers has a current copy")
+	c.runTool("recover", "--accept-data-loss")
+	c.requireRecovered("active")
+}
+
+func TestRecoveryAfterAllVotersAreRestored(t *testing.T) {
+	c := startParallelCluster(t, 1)
+	c.applyToNodes(c.createBackup, world8Voters...)
+	c.writeCards("sydney-0", "stolen")
+	c.requireKeys("card:", "stolen")
+	c.applyToNodes(c.restoreBackup, world8Voters...)
+	c.applyToNodes(c.StartNode, world8Voters...)
+	c.requireBlocked("has writes that the voters lack")
+	c.runTool("recover", "--accept-data-loss")
+	c.requireRecovered("stolen")
+}
+
+// The test runs the coordinator itself, since a signal cannot be timed to precede ResumeRanges.
+func TestRecoveryIsRepeatedAfterAnInterruption(t *testing.T) {
+	c := startParallelCluster(t, 1)
+	c.applyToNodes(c.powerOffNode, world8Voters...)
+	c.applyToNodes(c.StartNode, world8Voters[:4]...)
+	waitForStatusText(t, c.Cluster, "voter singapore-0 does not answer")
+	configuration, err := config.Load(c.GetConfigPath())
+	require.NoError(t, err)
+	client := c.newRecoveryClient()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	client.Context = ctx
+	coordinator := disaster.Coordinator{
+		Nodes: client, Cluster: configuration.Cluster, LeasePeriod: configuration.LeasePeriod, Mode: disaster.AcceptDataLoss, DrawNonce: rand.Uint64,
+		ReportProgress: func(disaster.Progress) {}, ReportPlans: func([]disaster.Plan) { interrupt() },
+	}
+	_, err = coordinator.Run()
+	require.ErrorIs(t, err, context.Canceled)
+
+	// Without durable fences, the ranges would recover automatically once all voters run.
+	c.applyToNodes(c.KillNode, world8Voters...)
+	c.applyToNodes(c.StartNode, world8Voters...)
+	c.requireBlocked("leasekv recover has stopped the voters and has not finished")
+	c.runTool("recover", "--accept-data-loss")
+	c.requireRecovered("active")
+}
+
+func TestRecoveryWithoutDestroyedVoters(t *testing.T) {
+	t.Parallel()
+	t.Run("all voter sites", func(t *testing.T) {
+		c := startParallelCluster(t, 2)
+		c.requireKeys("card:", "active")
+		c.applyToNodes(c.eraseDisk, world8Voters...)
+		c.applyToNodes(c.eraseDisk, "ashburn-1", "san-jose-1", "sao-paulo-1", "london-1", "singapore-1")
+		const destroyedFlag = "--destroyed=ashburn,san-jose,sao-paulo,london,singapore"
+		c.requireBlocked("(?s)ashburn-0.*: unreachable.*leasekv recover", destroyedFlag)
+		c.runTool("recover", "--accept-data-loss", destroyedFlag)
+		c.requireRecovered("active")
+		c.writeCards("sydney-0", "stolen")
+		c.runTool("node", "drain", "tokyo-1")
+		c.requireRecovered("stolen")
+	})
+	t.Run("one node of three voter sites", func(t *testing.T) {
+		c := startParallelCluster(t, 2)
+		c.requireKeys("card:", "active")
+		c.applyToNodes(c.eraseDisk, world8Voters[:3]...)
+		waitUntil(t, func() error { // Only the ranges of the three nodes fail.
+			err := c.readKeys("sydney-0", "card:", "active")
+			if !redis.IsClusterDownError(err) {
+				return errors.Join(err, errors.New("expected CLUSTERDOWN"))
+			}
+			return nil
+		})
+		output, err := c.buildCommand("recover", "--accept-data-loss").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "too few of their voters or copies answer")
+		require.Zero(t, c.getHighestEpoch())
+		waitForStatusText(t, c.Cluster, "ashburn-0.*: unreachable")
+		c.runTool("recover", "--accept-data-loss", "--destroyed=ashburn-0,san-jose-0,sao-paulo-0")
+		c.requireRecovered("active")
+		c.writeCards("sydney-0", "stolen")
+		c.runTool("site", "move-voter", "ashburn", "tokyo")
+		c.requireRecovered("stolen")
+	})
+}
+
+// Only sydney-0 can prove that the voters were restored, and it is down while they begin another history.
+func TestRecoveryFromConflictingHistories(t *testing.T) {
+	c := startParallelCluster(t, 1)
+	laggingNonVoters := []string{"tokyo-0", "johannesburg-0"}
+	c.applyToNodes(c.StopNode, laggingNonVoters...)
+	c.applyToNodes(c.createBackup, world8Voters...)
+	c.writeCards("sydney-0", "lost")
+	c.requireKeys("card:", "lost")
+	c.applyToNodes(c.StopNode, "sydney-0")
+	c.applyToNodes(c.restoreBackup, world8Voters...)
+	for _, name := range world8Voters { // Without their stamps the copies look original, as snapshots of the disks do.
+		for _, fileName := range []string{"origin", "stamps"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(c.getNode(name).DataDirectory, "log", fileName)))
+		}
+	}
+	c.applyToNodes(c.StartNode, slices.Concat(world8Voters, laggingNonVoters)...)
+	c.requireRecovered("active")
+	c.writeCards("london-0", "stolen") // The second history is now the longer one.
+
+	c.applyToNodes(c.StartNode, "sydney-0")
+	c.requireNoStaleRead("stolen", "sydney-0")
+	c.requireBlocked("node sydney-0 has writes that the voters have lost and replaced")
+	c.runTool("recover", "--accept-data-loss")
+	c.requireRecovered("stolen")
+}

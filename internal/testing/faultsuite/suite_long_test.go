@@ -1,0 +1,54 @@
+//go:build long
+
+package faultsuite
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/dev/devcluster"
+)
+
+// runSuite asserts safety, recovery and availability. It only logs missed targets, which depend on the machine.
+// A failure keeps the output.
+func runSuite(t *testing.T, options Options) {
+	t.Helper()
+	t.Parallel()
+	outputDirectory, err := os.MkdirTemp("", "leasekv-fault-results-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Cluster.Topology, options.Cluster.RangeCount = "world8", 64
+	options.Scale, options.KeyCount, options.Seed, options.FaultDuration = 0.02, 3000, 1, 3*time.Second
+	options.OutputDirectory, options.Progress = outputDirectory, t.Output()
+	report, err := Run(t.Context(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + report.FormatTable())
+	if report.Err() != nil {
+		t.Fatalf("the run failed; see %s", outputDirectory)
+	}
+	if err := os.RemoveAll(outputDirectory); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestScenarios(t *testing.T) {
+	runSuite(t, Options{
+		Cluster:   devcluster.Options{UsesTLS: true},
+		Scenarios: []string{"n-pause-cut", "n-cut-in", "v-clock-cut", "vv-crash", "vv-restore", "majority-pause", "all-reboot", "rolling"},
+	})
+}
+
+func TestDiskAndMembershipScenarios(t *testing.T) {
+	runSuite(t, Options{
+		Cluster:   devcluster.Options{NodesPerSite: 2, UsesTLS: true, Settings: []string{"shard_count=2"}},
+		Scenarios: []string{"v-stalled-disk", "v-bad-sync", "node-n-full-disk", "node-v-crash", "node-drain-crash", "change-replace"},
+	})
+}
+
+func TestRandomFaults(t *testing.T) {
+	runSuite(t, Options{RandomDuration: 40 * time.Second})
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+// findViolation returns the violation of script, which must be nil or of expectedKind. Node 1 leads, and node 4 is no voter.
+func findViolation(t *testing.T, expectedKind string, adjustSettings func(*settings), script func(*simulation)) *Violation {
+	chosen := getScenarioSettings(3, 2)
+	adjustSettings(&chosen)
+	violation := runScript(1, getTraceOutput(), chosen, func(s *simulation) {
+		s.waitUntilServing()
+		s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+		script(s)
+	}).Violation
+	if violation != nil {
+		require.Equal(t, expectedKind, violation.Kind, violation)
+	}
+	return violation
+}
+
+func requireNoViolation(t *testing.T, adjustSettings func(*settings), script func(*simulation)) {
+	require.Nil(t, findViolation(t, "", adjustSettings, script))
+}
+
+func TestReadRightAfterUnreportedMachinePause(t *testing.T) {
+	violation := findViolation(t, "stale-read", useScheduledWrites, func(s *simulation) {
+		s.hasWrongClocks = true // Only the read is checked, and not the interval.
+		s.pauseMachine(4, 3*time.Second, func() {
+			s.isolateNode(4)
+			s.runTemplate(1, "SET key id")
+		})
+		s.enableProbes(4)
+	})
+	assert.Nil(knownissue.ExpectFailure(t, "stale-read-after-machine-pause"), violation)
+}
+
+func TestWrongClockBehindAsymmetricPath(t *testing.T) {
+	violation := findViolation(t, "stale-read", useScheduledWrites, func(s *simulation) {
+		s.hasWrongClocks = true
+		s.addLinkFault(time.Hour, linkFault{delay: 60 * time.Millisecond, isAffected: func(_, to *node, _ transport.Channel) bool { return to.id == 4 }})
+		s.restartWithSourceError(4, -30*time.Millisecond)
+		s.waitUntilServing()
+		s.repeatWrites(1, 3*time.Second)
+	})
+	assert.Nil(knownissue.ExpectFailure(t, "undetectable-clock-error"), violation)
+}
+
+func TestTimeToLiveOfUnscheduledWrite(t *testing.T) {
+	for name, adjustSettings := range map[string]func(*settings){
+		"unscheduled key": useUnscheduledKeys,
+		"mode none":       func(chosen *settings) { useScheduledWrites(chosen); chosen.visibility.Mode = replica.ScheduleNone },
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireNoViolation(t, adjustSettings, func(s *simulation) { s.requireFullTimeToLive(0) })
+		})
+	}
+}
+
+func TestTimeToLiveAtPartitionedHolder(t *testing.T) {
+	script := func(s *simulation) {
+		s.runTemplate(1, "DEL key")
+		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.LeaseChannel)
+		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.FeedChannel)
+		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+	}
+	requireNoViolation(t, func(chosen *settings) { useScheduledWrites(chosen); chosen.visibility.LeadCoversExpiry = true }, script)
+	assert.Nil(knownissue.ExpectFailure(t, "ttl-counts-from-proposal"), findViolation(t, "early-expiry", useScheduledWrites, script))
+}
+
+func TestTimeToLiveOfFirstWriteInModeRecent(t *testing.T) {
+	requireNoViolation(t, func(chosen *settings) { useScheduledWrites(chosen); chosen.visibility.Mode = replica.ScheduleRecent }, func(s *simulation) {
+		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+	})
+}
+
+func TestTimeToLiveWithoutClockSources(t *testing.T) {
+	requireNoViolation(t, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.getLatency = func(from, to int) time.Duration {
+			return chooseValue(max(from, to) == 4, 100*time.Millisecond, time.Millisecond)
+		}
+	}, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.unboundedUntil = time.Hour
+		}
+		s.runFor(s.leasePeriod)
+		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+	})
+}
+
+func TestWriteWithTimeToLiveKeepsFailoverBoundWithoutClockSources(t *testing.T) {
+	requireNoViolation(t, func(chosen *settings) {
+		useScheduledWrites(chosen)
+		chosen.minLatency, chosen.maxLatency = 215*time.Millisecond, 220*time.Millisecond
+	}, func(s *simulation) {
+		for _, n := range s.nodes {
+			n.unboundedUntil = time.Hour
+		}
+		s.runFor(2 * s.leasePeriod)
+		s.isolateNode(1)
+		var writes []*operation
+		for index := range 12 {
+			writes = append(writes, s.startTemplate(topology.NodeID(5-index%4), "SET key id EX seconds"))
+			s.runFor(100 * time.Millisecond)
+		}
+		for _, write := range writes {
+			s.requireReply(write, "+OK\r\n")
+			assert.Less(t, write.returnedAt-write.calledAt, s.leasePeriod)
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+// pauseMachine pauses the node together with its clocks, and the platform does not report it. duringPause must return
+// within duration. No protocol protects a read that precedes the voters' messages, so the caller enables the probes again.
+func (s *simulation) pauseMachine(id topology.NodeID, duration time.Duration, duringPause func()) {
+	p, resumeAt := s.getNode(id).process, s.now+duration
+	p.isProbeDisabled = true
+	p.clockPauseCount++
+	s.schedule(duration, func() {
+		p.clockOrigin -= time.Duration(float64(duration) * minClockRate * (1 + p.node.drift))
+		p.node.sourceError.offset -= duration
+	})
+	s.pauseProcess(p, duration)
+	duringPause()
+	if s.now >= resumeAt {
+		s.failf("precondition", "duringPause returned %v after the resume", s.now-resumeAt)
+	}
+	s.runFor(resumeAt - s.now + time.Microsecond)
+}
+
+func (s *simulation) enableProbes(id topology.NodeID) {
+	p := s.getNode(id).process
+	p.isProbeDisabled = false
+	s.probeReads(p)
+}
+
+// requireClockPauseCounts requires that exactly the paused and suspended nodes raise the alert, once for each pause.
+func (s *simulation) requireClockPauseCounts() {
+	for _, p := range s.listProcesses() {
+		if count := p.engine.GetStatus().ClockPauseCount; count != p.clockPauseCount {
+			s.failf("clock-status", "node %d reports %d pauses, expected %d", p.node.id, count, p.clockPauseCount)
+		}
+	}
+}
+
+var clockPauseScenarios = []scenario{
+	{"machine-pause-outlasts-lease", 3, 1, nil, func(s *simulation) {
+		s.pauseMachine(4, 3*time.Second, func() {
+			// Only one voter reaches node 4, and only with the intent of another key.
+			s.dropMessages(nodeIDs{4}, nodeIDs{2, 3})
+			s.runFor(100 * time.Millisecond)
+			s.startWrite(1, 1)
+			s.runFor(100 * time.Millisecond)
+			s.isolateNode(4)
+			s.startWrite(1, 0)
+		})
+		s.enableProbes(4)
+		s.healLinks()
+		s.repeatWrites(4, time.Second)
+		s.requireClockPauseCounts()
+	}},
+	{"machine-pause-spans-visibility-time", 3, 1, useScheduledWrites, func(s *simulation) {
+		for _, id := range (nodeIDs{4, 3}) {
+			s.startWrite(1, 0)
+			s.runFor(140 * time.Millisecond) // The node has acknowledged the intent.
+			s.pauseMachine(id, 400*time.Millisecond, func() {
+				s.runFor(150 * time.Millisecond)
+				s.startWrite(1, 1)
+			})
+			s.enableProbes(id)
+			s.repeatWrites(id, 3*time.Second)
+		}
+		s.requireClockPauseCounts()
+	}},
+	{"machine-pause-outlasts-lease-stream", 1, 1, nil, func(s *simulation) {
+		s.pauseMachine(2, 3*s.leasePeriod, func() { s.isolateNode(2) })
+		s.healLinks()
+		s.runUntil(func() bool { return s.getNode(2).process.engine.GetStatus().LeasedRangeCount == 0 })
+		s.runFor(30 * time.Millisecond) // The first reply of the new stream has arrived, and the next tick has not run.
+		s.enableProbes(2)
+	}},
+	{"voter-suspend-is-no-pause-of-holders", 3, 1, nil, func(s *simulation) {
+		s.suspendProcess(s.getNode(2).process, 10*time.Millisecond, 2*time.Second)
+		s.repeatWrites(4, time.Second)
+		s.requireClockPauseCounts()
+	}},
+}

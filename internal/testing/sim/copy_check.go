@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+type copyID struct {
+	nodeID  topology.NodeID
+	rangeID topology.RangeID
+}
+
+type copyCheckState struct {
+	appliedStates map[topology.RangeID]appliedState
+	// discardedPositions has the end of a node's log when it discarded a corrupt copy. It is a failed disk only up to there.
+	discardedPositions map[copyID]storage.Position
+}
+
+// appliedState is the latest position of a range that any node has stored, and the voter set at that position.
+type appliedState struct {
+	position storage.Position
+	voters   []topology.NodeID
+}
+
+// recordAppliedState reports whether update advances the appliedState of its range.
+func (s *simulation) recordAppliedState(n *node, update storage.Update) bool {
+	const maxRangeCount = 16 // Each check loads all ranges.
+	if s.rangeCount > maxRangeCount || !s.appliedStates[update.Range].position.IsBefore(update.Applied) {
+		return false
+	}
+	metadata, err := rangelog.DecodeMetadata(s.loadRangeState(n, update.Range).Metadata)
+	if err != nil {
+		return false
+	}
+	// The source of an epoch stores its first state before any other voter has it (rule R8).
+	if uint64(metadata.Membership.Origin.Ancestry.GetBallot()) == update.Applied.Term {
+		s.appliedStates[update.Range] = appliedState{position: update.Applied}
+		return false
+	}
+	s.appliedStates[update.Range] = appliedState{update.Applied, metadata.Membership.Voters}
+	return true
+}
+
+// recordCorruptDiscard precedes an update that clears the range.
+func (s *simulation) recordCorruptDiscard(p *process, rangeID topology.RangeID) {
+	if !s.hasCorruptKey(p.node, rangeID) {
+		return
+	}
+	for _, described := range p.engine.ListCopies() {
+		if described.Range == rangeID {
+			s.discardedPositions[copyID{p.node.id, rangeID}] = described.Known
+		}
+	}
+}
+
+// checkUsableCopies requires that the latest applied entry survives the loss of any minority of the voters with their disks:
+// more than a minority could rebuild it from its own disk. A voter whose disk has failed is one of that minority, and so counts.
+func (s *simulation) checkUsableCopies(rangeID topology.RangeID) {
+	applied := s.appliedStates[rangeID]
+	if s.hasLostWrites || applied.voters == nil {
+		return
+	}
+	usable := slices.DeleteFunc(slices.Clone(applied.voters), func(id topology.NodeID) bool {
+		n := s.getNode(id)
+		return !n.hasLostData && !n.disk.isReplacedByScript && s.discardedPositions[copyID{id, rangeID}].IsBefore(applied.position) &&
+			!s.canRebuildPosition(n, rangeID, applied.position)
+	})
+	requiredCount := rangelog.GetMajority(len(applied.voters))
+	if s.cluster.Version != 1 { // A majority of the previous voter set may be half of this one.
+		requiredCount = (len(applied.voters) + 1) / 2
+	}
+	if len(usable) < requiredCount {
+		s.failf("too-few-copies", "of the voters %v, only %v can rebuild %+v of range %d", applied.voters, usable, applied.position, rangeID)
+	}
+}
+
+func (s *simulation) hasCorruptKey(n *node, rangeID topology.RangeID) bool {
+	record, _, err := n.disk.store.Get(rangeID, corruptWrite.Key, nil)
+	s.requireNoError(err)
+	return record.Exists
+}
+
+func (s *simulation) loadRangeState(n *node, rangeID topology.RangeID) storage.RangeState {
+	states, err := n.disk.store.LoadRanges()
+	s.requireNoError(err)
+	return states[rangeID]
+}
+
+// canRebuildPosition reports whether the state at position, or at a later one, follows from the node's store and Raft log.
+func (s *simulation) canRebuildPosition(n *node, rangeID topology.RangeID, position storage.Position) bool {
+	state := s.loadRangeState(n, rangeID)
+	stored := storage.GetLaterPosition(state.Applied, storage.Position{Term: 1, Index: 1}) // Every range starts empty.
+	if metadata, err := rangelog.DecodeMetadata(state.Metadata); err == nil {
+		position = storage.GetLaterPosition(position, metadata.ConsistentFrom)
+	}
+	return !stored.IsBefore(position) || n.disk.log.HasPosition(rangeID, stored) && n.disk.log.HasPosition(rangeID, position)
+}

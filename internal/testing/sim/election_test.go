@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
+)
+
+// requireWrites fails unless every write of the next duration, at the nodes that are not touched, succeeds.
+func (f *timingRun) requireWrites(duration time.Duration, touched ...*node) {
+	measured := &episode{touched: map[*node]bool{}}
+	for _, n := range touched {
+		measured.touched[n] = true
+	}
+	f.current = measured
+	f.runFor(duration + answerTimeout)
+	if measured.failureCount > 0 || len(measured.writeLatencies) == 0 {
+		f.failf("unavailable", "%d of %d writes failed", measured.failureCount, len(measured.writeLatencies))
+	}
+}
+
+// Without jitter, a cycle of elections that is possible on some topology repeats for ever.
+func TestElectionsEndOnRandomTopologies(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 20*defaultFailoverSeedCount, func(seed uint64) {
+		chosen := getScenarioSettings(5, 1)
+		chosen.minLatency, chosen.maxLatency = 10*time.Millisecond, 140*time.Millisecond
+		result := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
+			run := startTimingRun(s, 100*time.Millisecond)
+			order := s.random.Perm(5)
+			first, second := s.nodes[order[0]], s.nodes[order[1]]
+			cutMask := s.random.Uint64() & s.random.Uint64()
+			s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(from, to *node, _ transport.Channel) bool {
+				return (from == first || from == second || to == first || to == second) && cutMask>>(8*from.id+to.id)&1 != 0
+			}})
+			run.requireWrites(2*s.leasePeriod, first, second)
+		})
+		if result.Violation != nil {
+			t.Errorf("seed %d: %v", seed, result.Violation)
+		}
+	})
+}
+
+func TestElectionWaitsForSlowSyncs(t *testing.T) {
+	t.Parallel()
+	for _, syncTime := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond} {
+		result := runScript(1, getTraceOutput(), getScenarioSettings(3, 1), func(s *simulation) {
+			run := startTimingRun(s, 100*time.Millisecond)
+			s.runFor(5 * s.leasePeriod)
+			var delaySyncs func()
+			delaySyncs = func() {
+				s.getNode(2).diskStalledUntil[replica.LogQueue] = s.now + syncTime
+				s.schedule(5*time.Millisecond, delaySyncs)
+			}
+			delaySyncs()
+			s.crashNode(s.getNode(1))
+			s.runFor(2 * s.leasePeriod)
+			run.requireWrites(s.leasePeriod)
+		})
+		if result.Violation != nil {
+			t.Errorf("syncs of %v: %v", syncTime, result.Violation)
+		}
+	}
+}

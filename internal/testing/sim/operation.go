@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// Each slot has two registers and a counter. All values are integers.
+const (
+	counterKey = 2
+	keyCount   = 3
+)
+
+// step is one command of an operation.
+type step struct {
+	kind stepKind
+	key  int
+}
+
+// boundCommand is a step with the values of its placeholders.
+type boundCommand struct {
+	*commandForm
+	arguments [][]byte
+	keys      []int
+	// comparand is also the bound of an increment.
+	comparand, increment int64
+	// A command with a deadline has one of these.
+	timeToLive, absoluteDeadline time.Duration
+}
+
+type outcome uint8
+
+const (
+	pending outcome = iota
+	succeeded
+	refused // It must never take effect.
+	uncertain
+)
+
+// operation is a client command or transaction, and its result. Only the last command of a transaction writes.
+type operation struct {
+	id       int64
+	process  *process
+	slot     *slot
+	commands []boundCommand
+	watch    *command.Watch
+	// isRepeated marks the result of mergeAttempts for several attempts, which has no position in a process's pipeline.
+	isRepeated bool
+	// previousWrite and nextWrite are set for a logged read.
+	previousWrite, nextWrite *operation
+
+	calledAt, returnedAt time.Duration
+	outcome              outcome
+	reply                string
+}
+
+// amountPerID makes the amount that an operation adds differ from that of INCR and DECR.
+const amountPerID = 2
+
+// bindStep replaces the placeholders of a step. A write stores the ID of op, or adds a multiple of it.
+func (s *simulation) bindStep(op *operation, next step) boundCommand {
+	bound := boundCommand{commandForm: &commandForms[next.kind], increment: 1}
+	for word := range strings.FieldsSeq(bound.template) {
+		keyIndex, number := -1, op.id
+		switch word {
+		case "key":
+			keyIndex = next.key
+		case "other":
+			keyIndex = (next.key + 1) % counterKey
+		case "counter":
+			keyIndex = counterKey
+		case "id-key":
+			bound.arguments = append(bound.arguments, fmt.Appendf(nil, "%s:request:%d", op.slot.keys[0].name, op.id))
+			continue
+		case "id":
+		case "amount":
+			number = amountPerID * op.id
+			bound.increment = number
+		case "-amount":
+			number = -amountPerID * op.id
+			bound.increment = number
+		case "comparand":
+			number = op.slot.keys[next.key].latestValue
+			bound.comparand = number
+		case "bound": // The latest sum that any node has shown is just inside or outside.
+			number = op.slot.keys[counterKey].latestValue + bound.increment + s.random.Int64N(3) - 1
+			bound.comparand = number
+		case "seconds":
+			number, bound.timeToLive = 1, time.Second
+		case "milliseconds":
+			number = 1 + s.random.Int64N(500)
+			bound.timeToLive = time.Duration(number) * time.Millisecond
+		case "long-milliseconds": // Long enough for a seal.
+			bound.timeToLive = (rangelog.SealLimit + s.drawDuration(1600*time.Millisecond, 2*time.Second)).Truncate(time.Millisecond)
+			number = bound.timeToLive.Milliseconds()
+		case "unix-seconds":
+			bound.absoluteDeadline = (s.now + time.Second).Truncate(time.Second)
+			number = (wallEpoch + int64(bound.absoluteDeadline)) / int64(time.Second)
+		case "unix-milliseconds":
+			bound.absoluteDeadline = (s.now + s.drawDuration(time.Millisecond, time.Second)).Truncate(time.Millisecond)
+			number = (wallEpoch + int64(bound.absoluteDeadline)) / int64(time.Millisecond)
+		default:
+			bound.arguments = append(bound.arguments, []byte(word))
+			continue
+		}
+		if keyIndex < 0 {
+			bound.arguments = append(bound.arguments, strconv.AppendInt(nil, number, 10))
+		} else {
+			bound.keys, bound.arguments = append(bound.keys, keyIndex), append(bound.arguments, op.slot.keys[keyIndex].name)
+		}
+	}
+	if strings.HasPrefix(bound.template, "DECR") {
+		bound.increment = -bound.increment
+	}
+	return bound
+}
+
+func (o *operation) String() string {
+	return fmt.Sprintf("command %d at node %d %s [%v, %v] -> %q", o.id, o.process.node.id, o.listArguments(), o.calledAt, o.returnedAt, o.reply)
+}
+
+func (o *operation) getLastCommand() *boundCommand { return &o.commands[len(o.commands)-1] }
+
+func (o *operation) hasKind(kind stepKind) bool {
+	return o.getLastCommand().commandForm == &commandForms[kind]
+}
+
+// isAnonymousWrite reports whether the operation can change a key without leaving its ID in a store. An absolute
+// deadline may have passed when the command is evaluated, which deletes the key.
+func (o *operation) isAnonymousWrite() bool {
+	last := o.getLastCommand()
+	return last.effect == deleteEffect || last.effect == deadlineEffect || last.absoluteDeadline != 0 ||
+		last.effect == addEffect && last.increment%amountPerID != 0
+}
+
+// isReportedAsStored reports whether the reply implies that the stores have the operation's ID.
+func (o *operation) isReportedAsStored() bool {
+	last := o.getLastCommand()
+	isRejected := last.condition != always && (o.reply == nullReply || strings.HasSuffix(o.reply, formatInteger(0)))
+	return o.outcome == succeeded && last.effect != noEffect && !o.isAnonymousWrite() && !isRejected
+}
+
+// parseWatch returns the result of a successful WATCH.
+func (o *operation) parseWatch() (*command.Watch, error) {
+	watches, err := command.ParseWatchReply(o.getLastCommand().arguments[1:], []byte(o.reply))
+	if err != nil {
+		return nil, err
+	}
+	return &watches[0], nil
+}
+
+func (o *operation) listArguments() (arguments [][][]byte) {
+	for _, next := range o.commands {
+		arguments = append(arguments, next.arguments)
+	}
+	return arguments
+}
+
+func (o *operation) buildRequest() (*command.Request, error) {
+	commands := o.listArguments()
+	switch {
+	case o.watch != nil:
+		return command.ParseTransaction(2, []command.Watch{*o.watch}, commands)
+	case o.previousWrite != nil:
+		read, err := command.Parse(2, commands[0])
+		if err != nil {
+			return nil, err
+		}
+		return command.NewLoggedRead(read)
+	case len(commands) > 1:
+		return command.ParseTransaction(2, nil, commands)
+	default:
+		return command.Parse(2, commands[0])
+	}
+}
+
+// classifyReply leaves the check of any other reply to the model.
+func classifyReply(reply string) outcome {
+	for _, prefix := range []string{"-TRYAGAIN", "-CLUSTERDOWN", "-LOADING", "*-1", "-ERR the command needs "} {
+		if strings.HasPrefix(reply, prefix) {
+			return refused
+		}
+	}
+	if strings.HasPrefix(reply, "-UNCERTAIN") {
+		return uncertain
+	}
+	return succeeded
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+)
+
+// The preferred leader, node 1, reaches only two voters, which do not reach each other. It must lead again after the partition.
+func TestElectionsEndInStaticPartialPartition(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, max(*failoverSeedCount, 12), func(seed uint64) {
+		chosen := getScenarioSettings(5, 0)
+		chosen.minLatency, chosen.maxLatency = 10*time.Millisecond, 140*time.Millisecond
+		result := runScript(seed, getTraceOutput(), chosen, func(s *simulation) {
+			s.waitUntilServing()
+			s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+			var followers nodeIDs
+			for _, index := range s.random.Perm(4) {
+				followers = append(followers, topology.NodeID(index+2))
+			}
+			s.dropMessages(nodeIDs{1}, followers[:2])
+			s.dropMessages(followers[2:3], followers[3:])
+			s.runFor(6 * s.leasePeriod)
+			settledTerm := s.getStoredTerm(followers[2])
+			for _, id := range followers {
+				s.runFor(2 * s.leasePeriod)
+				s.requireWriteWithin(id, s.leasePeriod)
+			}
+			if term := s.getStoredTerm(followers[2]); term != settledTerm {
+				s.failf("unavailable", "the term rose from %d to %d without a new fault", settledTerm, term)
+			}
+			s.healLinks()
+			s.runUntil(func() bool { return isLeader(s.getNode(1)) })
+		})
+		assert.Nil(t, result.Violation, "seed %d", seed)
+	})
+}

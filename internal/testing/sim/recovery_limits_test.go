@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/storage"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+func useSites(voterCount, holderCount int) func(*settings) {
+	return func(chosen *settings) { *chosen = getScenarioSettings(voterCount, holderCount) }
+}
+
+func TestSnapshotOfAVoterMachineLosesNoWrite(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "undetected-restore"), findViolation(t, "stale-read", useSites(3, 0), func(s *simulation) {
+		s.restoreDisk(2, s.writeOnlyToRaftLogs(5))
+		s.runFor(3 * s.leasePeriod)
+	}))
+}
+
+func TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "undetected-restore"), findViolation(t, "not-linearizable", useSites(3, 1), func(s *simulation) {
+		s.isolateNode(4)
+		s.restoreDisk(2, s.writeOnlyToRaftLogs(5).cloneDisk())
+		o := s.newOperator()
+		o.mode, s.checksEveryRecovery = disaster.ResumeIfLossless, true
+		o.startCommand().waitUntilDone()
+		s.startCommand(s.getNode(2).process, s.slots[0], step{kind: getAllStep})
+		s.runFor(s.leasePeriod)
+	}))
+}
+
+func TestRestoredMajorityServesNoOldData(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "restored-majority-serves-old-data"), findViolation(t, "stale-read", useSites(3, 0), func(s *simulation) {
+		backups := s.backUpDisks(1, 2)
+		s.writeOnlyToRaftLogs(5)
+		s.restoreDisks(backups)
+		s.runFor(3 * s.leasePeriod)
+	}))
+	assert.Nil(knownissue.ExpectFailure(t, "restored-majority-serves-old-data"), findViolation(t, "stale-read", useSites(1, 0), func(s *simulation) {
+		backup := s.backUpDisk(1)
+		s.growToFiveVoters()
+		s.repeatWrites(2, time.Second)
+		s.isolateNode(1)
+		s.runFor(s.leasePeriod)
+		s.restoreDisk(1, backup)
+		s.runFor(3 * s.leasePeriod)
+	}))
+}
+
+func TestVotersThatWereDeclaredDestroyedServeNothing(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "destroyed-voters-still-run"), findViolation(t, "stale-read", useSites(3, 2), func(s *simulation) {
+		s.dropMessages(nodeIDs{1, 2}, nodeIDs{3, 4, 5})
+		next, err := s.cluster.RemoveDestroyedNodes(nodeIDs{1, 2}, nil)
+		s.requireNoError(err)
+		s.adoptCluster(next)
+		s.newOperator().declareRemovedNodes().requireResumption()
+		s.repeatWrites(3, time.Second)
+	}))
+}
+
+// recoverAfterUnknownGrowth adds the voters 3 and 4 to the voter 1, returns the nodes 1 and 2 to their state before that, and
+// runs leasekv recover at those two with the first configuration. Only the nodes in cutOff get no message of a later voter.
+func recoverAfterUnknownGrowth(s *simulation, cutOff nodeIDs) error {
+	original, sites, nodes := s.cluster, slices.Clone(s.cluster.Sites), slices.Clone(s.cluster.Nodes)
+	backup := s.backUpDisk(2)
+	for _, name := range []string{"site-3", "site-4"} {
+		site := sites[0]
+		site.Name = name
+		sites, nodes = append(sites, site), append(nodes, s.createNode(name))
+	}
+	s.applyConfiguration(sites, nodes)
+	s.runFor(5 * s.leasePeriod)
+	s.crashNodes(1, 2)
+	s.dropMessages(cutOff, nodeIDs{3, 4})
+	s.requireWriteWithin(3, 2*s.leasePeriod)
+	s.keepsOldFiles = true
+	s.restoreDisk(1, newDisk(original))
+	s.restoreDisk(2, backup)
+	o := s.newOperator(3, 4)
+	o.knownCluster, s.checksEveryRecovery = original, true
+	o.startCommand().waitUntilDone()
+	s.repeatWrites(3, time.Second)
+	s.runFor(s.leasePeriod)
+	s.keepsOldFiles = false
+	return o.err
+}
+
+func TestRecoveryNoticesLaterVotersThatTryToConnect(t *testing.T) {
+	requireNoViolation(t, useSites(1, 1), func(s *simulation) {
+		assert.ErrorContains(t, recoverAfterUnknownGrowth(s, nodeIDs{1}), "joined after")
+	})
+}
+
+func TestRecoveryNoticesVotersThatNoAnsweringNodeKnows(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "recovery-misses-later-voters"), findViolation(t, "stale-read", useSites(1, 1), func(s *simulation) {
+		t.Log(recoverAfterUnknownGrowth(s, nodeIDs{1, 2}))
+	}))
+}
+
+// The nodes that answer have the same state as if the voters 1 and 2 were merely down.
+func TestRecoveryNeedsBothSilentVotersBesideAnEmptyOne(t *testing.T) {
+	requireNoViolation(t, useSites(5, 1), func(s *simulation) {
+		original, nodes := s.cluster, slices.Clone(s.cluster.Nodes)
+		s.dropMessages(nodeIDs{1, 2, 3, 7}, nodeIDs{4, 5, 6})
+		nodes[3] = s.createNode(nodes[3].Site)
+		s.configureCluster(s.cluster.Sites, nodes)
+		s.giveConfiguration(s.getNode(1).process)
+		s.runFor(10 * s.leasePeriod)
+		s.crashNodes(3)
+		s.healLinks()
+		s.dropMessages(nodeIDs{1, 2, 7}, nodeIDs{3, 4, 5, 6})
+		s.runFor(s.leasePeriod)
+		s.restoreDisk(3, newDisk(original))
+		o := s.newOperator(1, 2, 7)
+		o.knownCluster = original
+		o.requireRefusal(disaster.ErrMissingNodes)
+		assert.Equal(t, []topology.NodeID{1, 2}, o.outcome.Blocked[0].MissingNodes)
+		s.requireWriteWithin(1, s.leasePeriod)
+		s.retireNode(4)
+	})
+}
+
+func TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "abandoned-epoch-at-old-release"), findViolation(t, "availability", useSites(3, 1), func(s *simulation) {
+		backup := s.backUpDisk(3)
+		s.suspendChecks()
+		recoverFromBackup := func() {
+			s.restoreDisk(1, newDisk(s.cluster))
+			s.restoreDisk(2, newDisk(s.cluster))
+			s.restoreDisk(3, backup.cloneDisk())
+			s.resumeRanges()
+			s.repeatWrites(1, time.Second)
+		}
+		recoverFromBackup()
+		abandoned := s.backUpDisk(4)
+		s.crashNodes(4)
+		recoverFromBackup()
+		states, err := abandoned.store.LoadRanges()
+		s.requireNoError(err)
+		metadata, err := rangelog.DecodeMetadata(states[0].Metadata)
+		s.requireNoError(err)
+		metadata.Membership.Origin = rangelog.EpochOrigin{} // That release reports no ancestry.
+		s.requireNoError(abandoned.store.Apply([]storage.Update{{Metadata: metadata.Encode()}}))
+		s.restoreDisk(4, abandoned)
+		s.runFor(3 * s.leasePeriod)
+		s.requireWriteWithin(1, s.leasePeriod)
+	}))
+}
+
+func TestOutagesEndWithoutAnOperator(t *testing.T) {
+	assert.Nil(knownissue.ExpectFailure(t, "rebooted-majority-needs-every-voter"), findViolation(t, "availability", useSites(3, 1), func(s *simulation) {
+		s.crashNodes(3)
+		s.rebootNodes(1, 2)
+		s.requireWriteWithin(1, 5*s.leasePeriod)
+	}))
+	assert.Nil(knownissue.ExpectFailure(t, "restored-short-lease-period"), findViolation(t, "availability", useSites(3, 0), func(s *simulation) {
+		s.restoreDisks(backUpShortLeasePeriod(s))
+		s.requireWriteWithin(1, 5*s.leasePeriod)
+	}))
+	assert.Nil(knownissue.ExpectFailure(t, "cuts-need-majority-of-clocks"), findViolation(t, "stalled-stream", useSites(3, 0), func(s *simulation) {
+		s.crashNodes(3)
+		s.restartWithSourceError(1, 0)
+		s.restartWithSourceError(2, -time.Hour)
+		s.startChangeReaders()
+		s.waitForChangeReaders()
+	}))
+}
+
+func TestRecoveryOfASoleVoterNeedsEveryNodeThatMayHaveItsRole(t *testing.T) {
+	requireNoViolation(t, useSites(1, 3), func(s *simulation) {
+		original := s.cluster
+		s.crashNodes(3, 4)
+		s.assignVoterRoles(2)
+		s.runFor(5 * s.leasePeriod)
+		s.crashNodes(1)
+		s.isolateNode(2)
+		s.runFor(s.leasePeriod)
+		s.keepsOldFiles = true
+		s.restoreDisk(1, newDisk(original))
+		s.startNodes(3, 4)
+		o := s.newOperator(2)
+		o.knownCluster = original
+		o.requireRefusal(disaster.ErrMissingNodes)
+		assert.Equal(t, []topology.NodeID{2}, o.outcome.Blocked[0].MissingNodes)
+		s.requireWriteWithin(2, s.leasePeriod)
+		s.keepsOldFiles = false
+	})
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/cluster/disaster"
+	clustersettings "github.com/leasekv/leasekv/internal/cluster/settings"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/engine/callqueue"
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
+	"github.com/leasekv/leasekv/internal/redis/command"
+)
+
+// engineSet passes each call to the shards that it concerns, as package node does.
+type engineSet struct{ replica.EngineSet }
+
+// shardNetwork implements transport.Network for one shard.
+type shardNetwork struct {
+	*process
+	shardIndex int
+}
+
+// Send implements transport.Network.
+func (n shardNetwork) Send(peer topology.NodeID, channel transport.Channel, payload []byte) {
+	n.sendToShard(n.shardIndex, peer, channel, payload)
+}
+
+// notifyShards passes what one shard has adopted to the others, after the current call.
+func (p *process) notifyShards(call func()) {
+	if p.simulation.shardCount > 1 {
+		p.simulation.schedule(0, func() { p.postCall(localSource, callqueue.LeasePriority, call) })
+	}
+}
+
+func (s *engineSet) callShards(call func(*replica.Engine)) {
+	for _, engine := range s.EngineSet {
+		call(engine)
+	}
+}
+
+// awaitShards calls done once call has finished in every shard.
+func (s *engineSet) awaitShards(call func(engine *replica.Engine, done func()), done func()) {
+	pendingCount := len(s.EngineSet)
+	for _, engine := range s.EngineSet {
+		call(engine, func() {
+			if pendingCount--; pendingCount == 0 {
+				done()
+			}
+		})
+	}
+}
+
+func (s *engineSet) selectEngine(request *command.Request) *replica.Engine {
+	return s.EngineSet[s.GetShardIndex(request.Slot)]
+}
+
+func (s *engineSet) Submit(request *command.Request, done func(reply []byte, isLocal bool)) {
+	s.selectEngine(request).Submit(request, done)
+}
+
+func (s *engineSet) Advance() time.Duration {
+	delay := s.EngineSet[0].Advance()
+	for _, engine := range s.EngineSet[1:] {
+		delay = min(delay, engine.Advance())
+	}
+	return delay
+}
+
+func (s *engineSet) GetStatus() status.Protocol {
+	var shards []status.Protocol
+	s.callShards(func(engine *replica.Engine) { shards = append(shards, engine.GetStatus()) })
+	return status.MergeShards(shards)
+}
+
+func (s *engineSet) ListCopies() (copies []disaster.Copy) {
+	s.callShards(func(engine *replica.Engine) { copies = slices.Concat(copies, engine.ListCopies()) })
+	return copies
+}
+
+func (s *engineSet) Drain() bool {
+	isDrained := true
+	s.callShards(func(engine *replica.Engine) { isDrained = engine.Drain() && isDrained })
+	return isDrained
+}
+
+func (s *engineSet) Bootstrap(done func()) { s.awaitShards((*replica.Engine).Bootstrap, done) }
+
+func (s *engineSet) StopVoters(fences []disaster.Fence, done func()) {
+	s.awaitShards(func(engine *replica.Engine, done func()) { engine.StopVoters(fences, done) }, done)
+}
+
+func (s *engineSet) ResumeRanges(resumptions []disaster.Resumption) {
+	s.callShards(func(engine *replica.Engine) { engine.ResumeRanges(resumptions) })
+}
+
+func (s *engineSet) SetCluster(cluster *topology.Cluster) {
+	s.callShards(func(engine *replica.Engine) { engine.SetCluster(cluster) })
+}
+
+func (s *engineSet) SetSettings(next *clustersettings.Settings) {
+	s.callShards(func(engine *replica.Engine) { engine.SetSettings(next) })
+}
+
+func (s *engineSet) ObserveUnknownNode(id topology.NodeID) {
+	s.callShards(func(engine *replica.Engine) { engine.ObserveUnknownNode(id) })
+}
+
+func (s *engineSet) ObserveReplacement(id topology.NodeID) {
+	s.callShards(func(engine *replica.Engine) { engine.ObserveReplacement(id) })
+}

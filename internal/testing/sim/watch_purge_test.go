@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+func TestPurgedDeletionOfOtherKeyAbortsNoTransaction(t *testing.T) {
+	var isAborted bool
+	result := runScript(1, getTraceOutput(), getScenarioSettings(3, 1), func(s *simulation) {
+		s.waitUntilServing()
+		s.areClientsStopped = true
+		holder := s.getNode(4).process
+		isAborted = s.runWatchedTransaction(holder, func() {
+			s.runCommand(holder, "SET key id", 1)
+			s.runCommand(holder, "DEL key", 1)
+			s.runFor(time.Second)
+			for _, n := range s.nodes {
+				n.disk.store.PurgeTombstones()
+			}
+		})
+	})
+	require.Nil(t, result.Violation)
+	assert.False(knownissue.ExpectFailure(t, "exec-reports-false-conflict"), isAborted)
+}

@@ -1,0 +1,95 @@
+//go:build long
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/leasekv/leasekv/internal/admin/status"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/testing/knownissue"
+)
+
+func TestWritesResumeWithinALeasePeriodBesideACrashedAndAStarvedVoter(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		writes := startOpenLoad(s, s.nodes[s.voterSiteCount:], 200, 100)
+		s.runFor(5 * time.Second)
+		s.crashNode(s.getNode(2))
+		s.runFor(s.leasePeriod / 5)
+		s.getNode(1).cpuCosts = cpuCosts{perCall: 1600 * time.Microsecond}
+		s.runFor(answerTimeout)
+		assert.LessOrEqual(t, writes.maxLatency, promisedWriteTime)
+	})
+}
+
+func TestBulkLoadGetsNoOtherWriteRefused(t *testing.T) {
+	t.Parallel()
+	reserveLargeHeap(t)
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			n.cpuCosts = cpuCosts{perCall: 20 * time.Microsecond, perKiB: 100 * time.Microsecond}
+		}
+		writes := startOpenLoad(s, s.nodes, 200, 100)
+		writes.priority, startOpenLoad(s, s.nodes, 600, 64<<10).priority = command.PipelinedPriority, command.BulkPriority
+		s.runFor(8 * time.Second)
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "bulk-load-fails-other-writes"), writes.failureCount)
+	})
+}
+
+func TestWritesBeyondASlowUplinkAreRefused(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes {
+			n.uplink.bytesPerSecond = 3e6
+		}
+		startOpenLoad(s, s.nodes, 400, 16<<10)
+		s.runFor(15 * time.Second)
+		uncertainCount := sumCounter(s, func(c status.Counters) uint64 { return c.UncertainWriteCount })
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), uncertainCount)
+	})
+}
+
+// Each load is several times what the links carry, which is 60 to 120 of these writes a second.
+func TestWriteOverloadOfSlowUplinksDoesNotCollapse(t *testing.T) {
+	t.Parallel()
+	for name, selectNodes := range map[string]func(*simulation) []*node{
+		"every node": func(s *simulation) []*node { return s.nodes },
+		"one origin": func(s *simulation) []*node { return s.nodes[s.voterSiteCount:][:1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnTopology(t, "world8", func(s *simulation) {
+				for _, n := range selectNodes(s) {
+					n.uplink.bytesPerSecond = chooseValue[int](name == "one origin", 1e6, 3e6)
+				}
+				writes, reads := startOpenLoad(s, selectNodes(s), 400, 16<<10), startOpenLoad(s, s.nodes, 200, 0)
+				s.runFor(15 * time.Second)
+				uncertainCount := sumCounter(s, func(c status.Counters) uint64 { return c.UncertainWriteCount })
+				assert.Less(t, int(uncertainCount), writes.failureCount/10)
+				assert.Greater(t, writes.successCount, 15*40)
+				assert.Less(t, reads.failureCount, reads.successCount/100)
+				writes.rate = 20
+				s.runFor(2 * answerTimeout)
+				measureLoads(s, answerTimeout, writes, reads)
+				assert.Zero(t, writes.failureCount+reads.failureCount, "after the overload")
+			})
+		})
+	}
+}
+
+func TestWritesBeyondTheDownlinkOfHoldersFailNoRead(t *testing.T) {
+	t.Parallel()
+	runOnTopology(t, "world8", func(s *simulation) {
+		for _, n := range s.nodes[s.voterSiteCount:] {
+			n.downlink.bytesPerSecond = 2e6
+		}
+		startOpenLoad(s, s.nodes, 400, 16<<10)
+		reads := startOpenLoad(s, s.nodes, 200, 0)
+		s.runFor(10 * time.Second)
+		assert.Zero(knownissue.ExpectIntermittentFailure(t, "write-overload-of-slow-links"), reads.failureCount)
+	})
+}
