@@ -13,71 +13,71 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`write-outlives-its-connection`](bug-write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
-| [`write-outlives-its-pipeline`](bug-write-outlives-its-pipeline.md) | `TestWriteBehindShortWaitsEndsWithinItsPipelinesTimeout` | Attempt failed | Long waits count. Counting short ones refused healthy pipelines |
-| [`uncertain-write-before-version-8`](bug-uncertain-write-overtaken.md) | `TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines` | No fix possible | Short of refusing every write to an earlier leader |
-| [`undetected-restore`](bug-restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
-| [`restored-majority-serves-old-data`](bug-restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |
-| [`destroyed-voters-still-run`](bug-destroyed-voters-still-run.md) | `TestVotersThatWereDeclaredDestroyedServeNothing` | Attempt failed; no fix possible | The attempt ran in the simulator |
-| [`recovery-misses-later-voters`](bug-recover-leaves-two-sides-serving.md) | `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` | Attempt failed; no fix possible | The attempt covered a sole non-voter site |
+| [`write-outlives-its-connection`](bugs/write-outlives-connection.md) | `TestWriteOfALostConnectionPrecedesItsSuccessor` | No fix possible |  |
+| [`write-outlives-its-pipeline`](bugs/write-outlives-its-pipeline.md) | `TestWriteBehindShortWaitsEndsWithinItsPipelinesTimeout` | Attempt failed | Long waits count. Counting short ones refused healthy pipelines |
+| [`uncertain-write-before-version-8`](bugs/uncertain-write-overtaken.md) | `TestUncertainWritePrecedesItsSuccessorAtALeaderWithoutDeadlines` | No fix possible | Short of refusing every write to an earlier leader |
+| [`undetected-restore`](bugs/restored-directory-passes-for-original.md) | `TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk`, `TestRestoredBackupOfAnEarlierReleaseIsDetected`, `TestSnapshotOfAVoterMachineLosesNoWrite` | Attempt failed; no fix possible | No fix for snapshots or old backups. The attempt, in the log alone, closed the last 100 ms but made `cp -a` fail |
+| [`restored-majority-serves-old-data`](bugs/restored-directory-passes-for-original.md) | `TestRestoredMajorityServesNoOldData` | Attempt failed; no fix possible | The attempt ran in the simulator |
+| [`destroyed-voters-still-run`](bugs/destroyed-voters-still-run.md) | `TestVotersThatWereDeclaredDestroyedServeNothing` | Attempt failed; no fix possible | The attempt ran in the simulator |
+| [`recovery-misses-later-voters`](bugs/recover-leaves-two-sides-serving.md) | `TestRecoveryNoticesVotersThatNoAnsweringNodeKnows` | Attempt failed; no fix possible | The attempt covered a sole non-voter site |
 
 ## Wrong answers
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`default-client-resends`](bug-cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
-| [`bootstrap-of-unreached-first-node`](bug-second-bootstrap.md) | `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` | No fix possible |  |
-| [`ttl-counts-from-proposal`](bug-postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Seven forms in the simulator. The last two fix it, but add a round trip to each such write and exceed the failover bound. There is no proof for every design |
-| [`renewal-at-failed-leader`](bug-seal-overtakes-renewal.md) | `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey`, `TestRenewalThatATransferDeliversLateFindsItsKey` | Attempt failed; no fix possible | Fixed for the leader's own clients and one change of leader. For other nodes the refusal was built, and failed requests that must succeed. A longer wait after a [transfer](bug-transfer-seals-before-held-renewal.md) is argued only |
-| [`renewal-waits-in-pipeline`](bug-resubmitted-renewal-finds-no-key.md) | `TestWriteThatWaitedInItsPipelineHasTheAgeOfItsArrival`, `TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused` | No attempt | Fixed for resubmission by a node |
-| [`cuts-at-earlier-release`](bug-tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
-| [`csv-title-resembles-row`](bug-import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |
-| [`exec-reports-false-conflict`](bug-exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
-| [`stale-read-after-machine-pause`](bug-machine-pause-stale-read.md) | `TestReadRightAfterUnreportedMachinePause` | No fix possible | Without a signal from the hypervisor. `ptp_kvm` is untried |
-| [`undetectable-clock-error`](bug-undetectable-clock-error.md) | `TestWrongClockBehindAsymmetricPath` | No fix possible | While reads stay local |
+| [`default-client-resends`](bugs/cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
+| [`bootstrap-of-unreached-first-node`](bugs/second-bootstrap.md) | `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` | No fix possible |  |
+| [`ttl-counts-from-proposal`](bugs/postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Seven forms in the simulator. The last two fix it, but add a round trip to each such write and exceed the failover bound. There is no proof for every design |
+| [`renewal-at-failed-leader`](bugs/seal-overtakes-renewal.md) | `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey`, `TestRenewalThatATransferDeliversLateFindsItsKey` | Attempt failed; no fix possible | Fixed for the leader's own clients and one change of leader. For other nodes the refusal was built, and failed requests that must succeed. A longer wait after a [transfer](bugs/transfer-seals-before-held-renewal.md) is argued only |
+| [`renewal-waits-in-pipeline`](bugs/resubmitted-renewal-finds-no-key.md) | `TestWriteThatWaitedInItsPipelineHasTheAgeOfItsArrival`, `TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused` | No attempt | Fixed for resubmission by a node |
+| [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
+| [`csv-title-resembles-row`](bugs/import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |
+| [`exec-reports-false-conflict`](bugs/exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
+| [`stale-read-after-machine-pause`](bugs/machine-pause-stale-read.md) | `TestReadRightAfterUnreportedMachinePause` | No fix possible | Without a signal from the hypervisor. `ptp_kvm` is untried |
+| [`undetectable-clock-error`](bugs/undetectable-clock-error.md) | `TestWrongClockBehindAsymmetricPath` | No fix possible | While reads stay local |
 
 ## Unauthorized access
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`partitioned-voters-keep-old-users`](bug-node-serves-removed-user.md) | `TestPartitionedMajorityOfOneRangeIsNotConfirmed` | Attempt failed; no fix possible |  |
-| [`lost-removal-before-version-8`](bug-revocation-undone.md) | `TestRemovalThatRecoveryLostReturnsBeforeVersion8` | No fix possible; no attempt | Partly fixed. No fix for an earlier release's node, and no attempt for a wrong clock |
-| [`no-certificate-revocation`](bug-no-certificate-revocation.md) | `TestRemovedAdminAndRemovedNodeLoseAllAccess` | Argued only | Each remedy is a new feature |
+| [`partitioned-voters-keep-old-users`](bugs/node-serves-removed-user.md) | `TestPartitionedMajorityOfOneRangeIsNotConfirmed` | Attempt failed; no fix possible |  |
+| [`lost-removal-before-version-8`](bugs/revocation-undone.md) | `TestRemovalThatRecoveryLostReturnsBeforeVersion8` | No fix possible; no attempt | Partly fixed. No fix for an earlier release's node, and no attempt for a wrong clock |
+| [`no-certificate-revocation`](bugs/no-certificate-revocation.md) | `TestRemovedAdminAndRemovedNodeLoseAllAccess` | Argued only | Each remedy is a new feature |
 
 ## Outages
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`saturated-voters`](bug-saturated-voters-livelock.md) | `TestReadsSucceedBesideSaturatedVoters` | Attempt failed; no fix possible |  |
-| [`partition-delays-next-failover`](bug-partition-delays-next-failover.md) | `TestEarlierPartitionDelaysNoFailoverOnContendedCPUs` | Attempt failed | Two forms fix it in the simulator, but fail more writes under recurring stalls |
-| [`stop-in-partial-partition`](bug-stop-in-partial-partition.md) | `TestLeavingLeaderChoosesVoterThatKeepsMajority` | No attempt | Partly fixed |
-| [`paused-majority-fails-reads`](bug-paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
-| [`raft-log-fills-small-disk`](bug-raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
-| [`write-overload-of-slow-links`](bug-slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
-| [`multi-key-load-detected-late`](bug-multi-key-load-detected-late.md) | `TestLoadOfSplitWritesIsDetectedBeforeItHasBeenRead` | Attempt failed | Unread input counts. Detection by parts lost writes |
-| [`pipelined-watches-time-out`](bug-pipelined-watches-time-out.md) | `TestWaitOfAPipelinedWatchLeavesALaterWriteItsTimeout` | Argued only | A restarted timeout can lose a write |
-| [`idle-leader-with-stalled-reads`](bug-idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
-| [`rebooted-majority-needs-every-voter`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
-| [`paused-voter-blocks-recovery`](bug-paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
-| [`site-fails-with-two-votes`](bug-site-fails-with-two-votes.md) | `TestSiteFailsAtEachStepOfNodeDrain`, `TestTwoSitesFailAtEachStepOfNodeDrain` | Attempt failed | Removing first moved the outage to the other voters. Joint consensus is unbuilt |
-| [`node-knows-no-current-peer`](bug-absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
-| [`abandoned-epoch-at-old-release`](bug-lossless-recovery-not-repeatable.md) | `TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange` | No fix possible |  |
-| [`restored-short-lease-period`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |
-| [`copy-during-downgrade`](bug-restored-directory-passes-for-original.md) | `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` | Argued only |  |
-| [`cuts-need-majority-of-clocks`](bug-outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
-| [`slow-link-fails-repair`](bug-concurrent-repairs-discard-store.md) | `TestRecordFetchContinuesWhileBytesArrive` | Attempt failed | The fix was undone |
-| [`snapshot-meets-overwritten-damage`](bug-overwritten-damage-stops-node.md) | `TestCursorMeetsOverwrittenDamagedRecord` | Attempt failed; no fix possible | A search of another store found the old value only until garbage collection |
+| [`saturated-voters`](bugs/saturated-voters-livelock.md) | `TestReadsSucceedBesideSaturatedVoters` | Attempt failed; no fix possible |  |
+| [`partition-delays-next-failover`](bugs/partition-delays-next-failover.md) | `TestEarlierPartitionDelaysNoFailoverOnContendedCPUs` | Attempt failed | Two forms fix it in the simulator, but fail more writes under recurring stalls |
+| [`stop-in-partial-partition`](bugs/stop-in-partial-partition.md) | `TestLeavingLeaderChoosesVoterThatKeepsMajority` | No attempt | Partly fixed |
+| [`paused-majority-fails-reads`](bugs/paused-majority-fails-reads.md) | `TestReadsOfOtherKeysContinueWhileVotersArePaused` | Argued only | Partly fixed |
+| [`raft-log-fills-small-disk`](bugs/raft-log-fills-small-disk.md) | `TestCompactionEndsAPauseCausedByTheRaftLog` | Attempt failed | A smaller memory budget prevented it, but refused writes without a shortage |
+| [`write-overload-of-slow-links`](bugs/slow-link-collapse.md) | `TestNewLeaderSendsALargeEntryOnce`, `TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead` | Attempt failed | Partly fixed. One design is unbuilt |
+| [`multi-key-load-detected-late`](bugs/multi-key-load-detected-late.md) | `TestLoadOfSplitWritesIsDetectedBeforeItHasBeenRead` | Attempt failed | Unread input counts. Detection by parts lost writes |
+| [`pipelined-watches-time-out`](bugs/pipelined-watches-time-out.md) | `TestWaitOfAPipelinedWatchLeavesALaterWriteItsTimeout` | Argued only | A restarted timeout can lose a write |
+| [`idle-leader-with-stalled-reads`](bugs/idle-leader-with-stalled-reads.md) | `TestConditionalWriteSucceedsAtIdleLeaderWithStalledReads` | Argued only | A check of read delay could move leaderships under ordinary load |
+| [`rebooted-majority-needs-every-voter`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
+| [`paused-voter-blocks-recovery`](bugs/paused-voter-blocks-recovery.md) | `TestPausedLogTakesTheEntriesQueuedBeforeItsPause` | Attempt failed | Partly fixed. A further fix was undone |
+| [`site-fails-with-two-votes`](bugs/site-fails-with-two-votes.md) | `TestSiteFailsAtEachStepOfNodeDrain`, `TestTwoSitesFailAtEachStepOfNodeDrain` | Attempt failed | Removing first moved the outage to the other voters. Joint consensus is unbuilt |
+| [`node-knows-no-current-peer`](bugs/absent-node-never-rejoins.md) | `TestNodeRejoinsAfterEveryPeerWasReplaced` | Attempt failed |  |
+| [`abandoned-epoch-at-old-release`](bugs/lossless-recovery-not-repeatable.md) | `TestHolderOfWireVersion6WithAnAbandonedEpochStopsNoRange` | No fix possible |  |
+| [`restored-short-lease-period`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible | Fixed for copies of files |
+| [`copy-during-downgrade`](bugs/restored-directory-passes-for-original.md) | `TestCopyThatAnEarlierReleaseHasRecoveredIsNoCopy` | Argued only |  |
+| [`cuts-need-majority-of-clocks`](bugs/outages-that-need-an-operator.md) | `TestOutagesEndWithoutAnOperator` | No fix possible |  |
+| [`slow-link-fails-repair`](bugs/concurrent-repairs-discard-store.md) | `TestRecordFetchContinuesWhileBytesArrive` | Attempt failed | The fix was undone |
+| [`snapshot-meets-overwritten-damage`](bugs/overwritten-damage-stops-node.md) | `TestCursorMeetsOverwrittenDamagedRecord` | Attempt failed; no fix possible | A search of another store found the old value only until garbage collection |
 
 ## Other
 
 | Issue and journal file | Expected failure | State | Note |
 |---|---|---|---|
-| [`full-index-refuses-overwrites`](bug-full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
-| [`bulk-expire-gets-no-backpressure`](bug-bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | Attempt failed | A window let writes outlive their client |
-| [`bulk-load-fails-other-writes`](bug-slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
-| [`bulk-write-exceeds-answer-timeout`](bug-bulk-write-answer-time.md) | `TestExtraTimeoutOutlastsLostProposals` | Attempt failed |  |
-| [`backlog-counts-toward-timeout`](bug-restore-times-out-during-backlog.md) | `TestOperationThatTheClusterAnswersDoesNotTimeOut` | No attempt | The failovers have no test |
-| [`timeout-waits-for-silent-node`](bug-changes-timeout-ends-late.md) | `TestConnectToSilentNodeEndsAtTimeout`, `TestExportFromSilentNodeEndsAtTimeout` | Attempt failed | The fix was undone |
-| [`proxy-discards-large-replies`](bug-proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | Attempt failed | Partly fixed |
-| [`proxy-large-reads-exceed-answer-timeout`](bug-concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |
-| [`copy-of-running-voter-fails`](bug-copy-of-running-voter-fails.md) | `TestCopySucceedsDuringStampRenewal` | Attempt failed | Three forms, in a prototype outside the product |
+| [`full-index-refuses-overwrites`](bugs/full-index-refuses-overwrites.md) | `TestFullIndexRefusesNoOverwrite` | Attempt failed |  |
+| [`bulk-expire-gets-no-backpressure`](bugs/bulk-expire-gets-no-backpressure.md) | `TestBulkPipelineOfSmallCommandsOutlastsSlowAdmission` | Attempt failed | A window let writes outlive their client |
+| [`bulk-load-fails-other-writes`](bugs/slow-link-collapse.md) | `TestBulkLoadGetsNoOtherWriteRefused` | Attempt failed | Partly fixed |
+| [`bulk-write-exceeds-answer-timeout`](bugs/bulk-write-answer-time.md) | `TestExtraTimeoutOutlastsLostProposals` | Attempt failed |  |
+| [`backlog-counts-toward-timeout`](bugs/restore-times-out-during-backlog.md) | `TestOperationThatTheClusterAnswersDoesNotTimeOut` | No attempt | The failovers have no test |
+| [`timeout-waits-for-silent-node`](bugs/changes-timeout-ends-late.md) | `TestConnectToSilentNodeEndsAtTimeout`, `TestExportFromSilentNodeEndsAtTimeout` | Attempt failed | The fix was undone |
+| [`proxy-discards-large-replies`](bugs/proxy-discards-large-replies.md) | `TestLargeReadsBehindAWriteOfTheirSlotSucceed` | Attempt failed | Partly fixed |
+| [`proxy-large-reads-exceed-answer-timeout`](bugs/concurrent-large-reads-time-out.md) | `TestReadsBehindASlowTransferOfLargeRepliesWaitForIt` | Argued only | The alternative is the refusal that this wait replaced |
+| [`copy-of-running-voter-fails`](bugs/copy-of-running-voter-fails.md) | `TestCopySucceedsDuringStampRenewal` | Attempt failed | Three forms, in a prototype outside the product |

@@ -5,7 +5,7 @@
 //
 //	assert.Equal(knownissue.ExpectFailure(t, "stale-read-after-pause"), "frozen", value)
 //
-// The name is a string literal, and identifies a line of the known issues in README.md.
+// The name is a string literal, and identifies an entry of docs/known-issues.md.
 package knownissue
 
 import (
@@ -26,7 +26,7 @@ func ExpectFailure(test testing.TB, name string) *Marker {
 	marker := ExpectIntermittentFailure(test, name)
 	test.Cleanup(func() {
 		if !marker.hasFailed.Load() && !test.Failed() {
-			test.Errorf("known issue %s did not show; if it is fixed, remove its marker and its line in README.md", name)
+			test.Errorf("known issue %s did not show; if it is fixed, remove its marker and its entry in docs/known-issues.md", name)
 		}
 	})
 	return marker

@@ -46,7 +46,7 @@ func findNames(pattern, text string) (names []string) {
 	return names
 }
 
-func TestMarkersAgreeWithReadme(t *testing.T) {
+func TestMarkersAgreeWithKnownIssuesPage(t *testing.T) {
 	repository := os.DirFS("../../..")
 	var markerNames []string
 	for _, directory := range []string{"cmd", "internal", "test"} {
@@ -61,10 +61,7 @@ func TestMarkersAgreeWithReadme(t *testing.T) {
 	}
 	slices.Sort(markerNames)
 
-	readme, err := fs.ReadFile(repository, "README.md")
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, hasSection := strings.Cut(string(readme), "\n## Known issues")
-	require.True(t, hasSection, "README.md has no section Known issues")
-	section, _, _ = strings.Cut(section, "\n## ")
-	require.ElementsMatch(t, slices.Compact(markerNames), findNames("(?m)^- `([^`]+)`", section), "list A has the markers, and list B the lines of README.md")
+	require.ElementsMatch(t, slices.Compact(markerNames), findNames("(?m)^(?:-|###) `([a-z0-9-]+)`", string(page)), "list A has the markers, and list B the entries of docs/known-issues.md")
 }

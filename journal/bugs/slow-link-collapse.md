@@ -1,0 +1,29 @@
+# A write overload of slow links stopped all writes, and failed reads
+
+**Found by** a model, in the simulator, and reproduced on real processes.
+
+**Symptom.** At three times the bandwidth, no write succeeded after 5 s, most ended `UNCERTAIN`, and half of the reads failed.
+
+**Cause.** The lowest rate of admission is 2 MB/s for each leader, and nothing bounded the bytes in flight. Origins then resent every queued write. Large values on slow CPUs had the same effect.
+
+**Fix.** Leaders and origins have windows that follow their delivery rate ([policy](../../docs/policy.md#admission)). An origin's resends follow the measured delay. Holders spread a lagging feed at lower rates.
+
+Single runs with values of 16 KiB, before and after. The real runs shared a busy machine:
+
+| Links | Successful writes | `UNCERTAIN` | Failed reads |
+|---|---|---|---|
+| Simulated, 15 s: every uplink 3 MB/s | 293, 1,230 | 3,211, 93 | 1,417, 0 |
+| The same, after a steady load | 219, 1,256 | 3,345, 145 | 1,690, 1 |
+| One origin's uplink 1 MB/s | 250, 770 | 3,107, 0 | 0, 0 |
+| Real, 24 s: four nodes with downlinks of 20 Mbit/s | 457, 2,055 | 3,207, 101 | 21, 3 |
+
+**Tests.** `TestWriteOverloadOfSlowUplinksDoesNotCollapse`, `internal/engine/policy/delivery_window_test.go`.
+
+**Cost.** A burst at an idle leader starts with 384 KiB in flight. While commits take 400 ms longer than they should, for any reason, large writes are refused sooner. On a busy machine with round trips of 200 ms,
+one pipeline of 40,000 values of 2 KiB took 13 to 20 s instead of 6 to 15 s (six runs each). Wider windows for bulk writes gained little, and got other writes refused. Peak throughput is not measured.
+
+**Not fixed.** A commit needs only a majority, so the windows see neither a feed that fills one voter's uplink nor the downlinks of a minority. Those nodes lag, and their commands can time out
+(`TestWritesBeyondASlowUplinkAreRefused`, `TestWritesBeyondTheDownlinkOfHoldersFailNoRead`). Holders could report their feed lag, for the window to count.
+
+A lowest rate of 40 instead of 500 while commits queue cut `UNCERTAIN` only from 290 to 209, and successes by a fifth, so it was removed. It did drain the queues of a bulk load on slow CPUs, but only after 8 s.
+That load now fails 52 small writes in 15 s instead of 1,670 (`TestBulkLoadGetsNoOtherWriteRefused`), because the origins' first windows already fill the leaders' engines.
