@@ -39,19 +39,19 @@ type clockState struct {
 func (e *Engine) readClock() {
 	reading := e.options.Clock.Read()
 	e.recordResume(&reading)
-	e.reading, e.now = reading, reading.Elapsed
+	e.clock.reading, e.clock.now = reading, reading.Elapsed
 	e.applyWitness()
 }
 
 func (e *Engine) applyWitness() {
-	times := e.witness.Load().GetTimes(&e.reading)
-	e.wall, e.expiryTime = times.Visibility, times.Expiry
+	times := e.clock.witness.Load().GetTimes(&e.clock.reading)
+	e.clock.wall, e.clock.expiryTime = times.Visibility, times.Expiry
 }
 
 // readVisibilityTime is safe for concurrent use. It makes a system call, and is as narrow as e.wall.
 func (e *Engine) readVisibilityTime() clock.Interval {
 	reading := e.options.Clock.Read()
-	return e.witness.Load().GetTimes(&reading).Visibility
+	return e.clock.witness.Load().GetTimes(&reading).Visibility
 }
 
 // clockRequest is the first half of a clock.Exchange, at the voter. Each of the four steps reads the clock: e.reading
@@ -77,9 +77,9 @@ func (e *Engine) recordClockExchange(p *peer, rank uint64, exchange clock.Exchan
 	if rank > e.cluster.GetID().Rank {
 		return // The peer may no longer be a voter.
 	}
-	p.clockPath.AddExchange(exchange, e.reading.ResumedAt)
+	p.clockPath.AddExchange(exchange, e.clock.reading.ResumedAt)
 	// A new stream cannot reveal a pause, so its grants must not meet a witness from before it.
-	if !e.expiryTime.IsBounded() || p.holderStream.IsFirstMessage() {
+	if !e.clock.expiryTime.IsBounded() || p.holderStream.IsFirstMessage() {
 		e.updateWitness()
 	}
 }
@@ -99,20 +99,20 @@ func (e *Engine) updateWitness() {
 	if len(witnesses) > 0 {
 		witness = clock.SelectWitness(witnesses)
 	}
-	e.witness.Store(&witness)
+	e.clock.witness.Store(&witness)
 	e.applyWitness()
 }
 
 func (e *Engine) getVoterSets() [][]topology.NodeID {
-	if e.voterSetsRank != e.cluster.GetID().Rank {
+	if e.clock.voterSetsRank != e.cluster.GetID().Rank {
 		var sets [][]topology.NodeID
 		for _, r := range e.replicaList {
 			sets = append(sets, e.cluster.GetVoters(r.id))
 		}
 		slices.SortFunc(sets, slices.Compare)
-		e.voterSets, e.voterSetsRank = slices.Clone(slices.CompactFunc(sets, slices.Equal)), e.cluster.GetID().Rank
+		e.clock.voterSets, e.clock.voterSetsRank = slices.Clone(slices.CompactFunc(sets, slices.Equal)), e.cluster.GetID().Rank
 	}
-	return e.voterSets
+	return e.clock.voterSets
 }
 
 func (e *Engine) estimateVoterClock(id topology.NodeID) clock.Estimate {
@@ -121,28 +121,28 @@ func (e *Engine) estimateVoterClock(id topology.NodeID) clock.Estimate {
 		path = &p.clockPath
 	}
 	asymmetries := e.options.SiteAsymmetries
-	return path.GetEstimate(e.reading, asymmetries[e.site]-asymmetries[e.cluster.GetNode(id).Site])
+	return path.GetEstimate(e.clock.reading, asymmetries[e.site]-asymmetries[e.cluster.GetNode(id).Site])
 }
 
 // checkClock renews the witness, and logs when it starts or stops to contradict the node's own time.
 func (e *Engine) checkClock() {
 	e.updateWitness()
-	if e.wasBounded && !e.wall.IsBounded() {
-		e.boundLostAt = e.now
+	if e.clock.wasBounded && !e.clock.wall.IsBounded() {
+		e.clock.boundLostAt = e.clock.now
 		for _, p := range e.peerList {
 			p.lead = policy.Lead{} // No sample would replace the estimates.
 		}
 	}
-	e.wasBounded = e.wall.IsBounded()
+	e.clock.wasBounded = e.clock.wall.IsBounded()
 	if e.canStampExactly() {
-		e.lastExactStampAt = e.now
+		e.clock.lastExactStampAt = e.clock.now
 	}
-	switch offset, gap := e.witness.Load().CompareClock(e.reading); {
-	case gap > disputeGap && !e.isClockDisputed:
-		e.isClockDisputed = true
+	switch offset, gap := e.clock.witness.Load().CompareClock(e.clock.reading); {
+	case gap > disputeGap && !e.clock.isClockDisputed:
+		e.clock.isClockDisputed = true
 		e.logger.Warn("the voters contradict this node's clock: its time source is wrong, or its paths are asymmetric", "offset", offset)
-	case gap < disputeGap/2 && e.isClockDisputed:
-		e.isClockDisputed = false
+	case gap < disputeGap/2 && e.clock.isClockDisputed:
+		e.clock.isClockDisputed = false
 		e.logger.Info("the voters no longer contradict this node's clock")
 	}
 }
@@ -150,14 +150,14 @@ func (e *Engine) checkClock() {
 // hasStableBound reports whether the node's clock is fit to lead. It is false for a lease period after each loss of the
 // bound, so that a clock at the limit does not change the node's health at every tick.
 func (e *Engine) hasStableBound() bool {
-	return e.wall.IsBounded() && (e.boundLostAt == 0 || e.now.Sub(e.boundLostAt) > e.timing.Period)
+	return e.clock.wall.IsBounded() && (e.clock.boundLostAt == 0 || e.clock.now.Sub(e.clock.boundLostAt) > e.timing.Period)
 }
 
 func (e *Engine) addClockToStatus(result *status.Protocol) {
-	offset, _ := e.witness.Load().CompareClock(e.reading)
+	offset, _ := e.clock.witness.Load().CompareClock(e.clock.reading)
 	result.ClockBoundMs, result.ClockOffsetMs = -1, convertToMilliseconds(offset)
-	result.HasClockSource, result.IsClockDisputed = e.reading.Wall.IsBounded(), e.isClockDisputed
-	if e.wall.IsBounded() {
-		result.ClockBoundMs = convertToMilliseconds(e.wall.GetWidth() / 2)
+	result.HasClockSource, result.IsClockDisputed = e.clock.reading.Wall.IsBounded(), e.clock.isClockDisputed
+	if e.clock.wall.IsBounded() {
+		result.ClockBoundMs = convertToMilliseconds(e.clock.wall.GetWidth() / 2)
 	}
 }

@@ -16,26 +16,26 @@ type pauseState struct {
 }
 
 // getRunningTime returns an elapsed time that never advances too fast, which holders can compare with their own.
-func (e *Engine) getRunningTime() clock.Instant { return e.now.Add(-e.suspendedTime) }
+func (e *Engine) getRunningTime() clock.Instant { return e.clock.now.Add(-e.clock.suspendedTime) }
 
 // recordResume is called with each reading before it replaces e.reading.
 func (e *Engine) recordResume(next *clock.Reading) {
-	if e.now != 0 && next.ResumedAt > e.reading.ResumedAt {
-		e.suspendedTime += next.ResumedAt.Sub(e.now)
+	if e.clock.now != 0 && next.ResumedAt > e.clock.reading.ResumedAt {
+		e.clock.suspendedTime += next.ResumedAt.Sub(e.clock.now)
 		e.counters.ClockPauseCount++
 	}
-	next.ResumedAt = max(next.ResumedAt, e.pauseDetectedAt)
+	next.ResumedAt = max(next.ResumedAt, e.clock.pauseDetectedAt)
 }
 
 // detectPause ends every lease and discards the witness if reply proves that this node's clocks have stood still.
 // The elapsed time does not jump, so no other node concludes the same from this node's replies.
 func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
-	if p == e.self || !p.holderStream.pauseDetector.CheckReply(&e.reading, reply.EchoAt, reply.SentAt) {
+	if p == e.self || !p.holderStream.pauseDetector.CheckReply(&e.clock.reading, reply.EchoAt, reply.SentAt) {
 		return
 	}
-	e.pauseDetectedAt, e.reading.ResumedAt = e.now, e.now
+	e.clock.pauseDetectedAt, e.clock.reading.ResumedAt = e.clock.now, e.clock.now
 	for _, voter := range e.peerList {
-		e.holder.DiscardGrants(&voter.ReplyTimes, e.now)
+		e.holder.DiscardGrants(&voter.ReplyTimes, e.clock.now)
 	}
 	e.updateWitness()
 	e.counters.ClockPauseCount++

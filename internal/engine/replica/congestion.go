@@ -35,14 +35,14 @@ type congestionState struct {
 }
 
 // RecordLoad tells the engine how long work waits for it and for a CPU. Only the Host can measure that.
-func (e *Engine) RecordLoad(sample policy.LoadSample) { e.load.AddSample(sample) }
+func (e *Engine) RecordLoad(sample policy.LoadSample) { e.congestionMonitor.load.AddSample(sample) }
 
 // getUtilizationPercent counts a full uplink or disk as a full CPU.
 func (e *Engine) getUtilizationPercent() uint64 {
-	if e.isCongested && (e.isUplinkFull || e.hasDiskQueue()) {
+	if e.congestionMonitor.isCongested && (e.congestionMonitor.isUplinkFull || e.hasDiskQueue()) {
 		return 100
 	}
-	return uint64(100 * e.load.Last.Utilization)
+	return uint64(100 * e.congestionMonitor.load.Last.Utilization)
 }
 
 // holderLoad is what a voter knows of a holder's load.
@@ -65,10 +65,10 @@ func (e *Engine) getMaxTransitDelay() time.Duration { return e.timing.GetRenewal
 
 // getSurgeMargin returns the addition to the lead that hides from reads the queues with which the rate finds its limit.
 func (e *Engine) getSurgeMargin() time.Duration {
-	if !e.admission.IsSurging(e.now) || e.isFailoverRecent() {
+	if !e.leadership.admission.IsSurging(e.clock.now) || e.isFailoverRecent() {
 		return 0
 	}
-	return e.maxHolderRoundTrip
+	return e.grants.maxHolderRoundTrip
 }
 
 // congestionCounts counts the nodes of one role by what they last reported.
@@ -103,16 +103,16 @@ type loadSummary struct {
 
 func (e *Engine) summarizeLoad() (load loadSummary) {
 	overloadTimeout := e.timing.Period / 8
-	if e.admission.IsSurging(e.now) { // The surge is then a likelier cause than a stall.
+	if e.leadership.admission.IsSurging(e.clock.now) { // The surge is then a likelier cause than a stall.
 		overloadTimeout = e.timing.GetRenewalInterval()
 	}
 	for _, p := range e.peerList {
 		s := p.voterStream
-		if s == nil || e.now.Sub(s.lastRequestAt) > e.timing.Period {
+		if s == nil || e.clock.now.Sub(s.lastRequestAt) > e.timing.Period {
 			continue
 		}
 		if (!s.isCongested || s.utilization <= ownLoadUtilization) && s.transitDelay <= e.getMaxTransitDelay()*3/2 {
-			s.lastUnsaturatedAt = e.now
+			s.lastUnsaturatedAt = e.clock.now
 		}
 		load.holders.addNode(s)
 		if p.linkCount > 0 {
@@ -125,7 +125,7 @@ func (e *Engine) summarizeLoad() (load loadSummary) {
 			}
 		}
 		if s.isGranted && (p.linkCount == 0 || p.health < impaired && !p.isCatchingUp) || p == e.self {
-			load.hasOverloadedNode = load.hasOverloadedNode || e.now.Sub(s.lastUnsaturatedAt) > overloadTimeout
+			load.hasOverloadedNode = load.hasOverloadedNode || e.clock.now.Sub(s.lastUnsaturatedAt) > overloadTimeout
 			load.transitDelays = append(load.transitDelays, s.transitDelay)
 		}
 		if s.demand > 0 {
@@ -154,9 +154,9 @@ func (load *loadSummary) getCommonTransitDelay() time.Duration {
 
 func (e *Engine) getTransitCongestion() policy.Congestion {
 	switch limit := e.getMaxTransitDelay(); {
-	case e.transitDelay > 5*limit:
+	case e.congestionMonitor.transitDelay > 5*limit:
 		return policy.GeneralCongestion
-	case e.transitDelay > limit:
+	case e.congestionMonitor.transitDelay > limit:
 		return policy.PartialCongestion
 	default:
 		return policy.NoCongestion
@@ -181,19 +181,19 @@ func (load *loadSummary) isUplinkFull(followerCount int) bool {
 }
 
 func (e *Engine) hasDiskQueue() bool {
-	return e.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout()
+	return e.stateWriter.unstoredBytes > e.options.MemoryBytes/64 || e.getLogWriteDelay() > e.timing.GetSilenceTimeout()
 }
 
 // findQueue returns the resource for which work queues at this node, or the empty string.
 func (e *Engine) findQueue() string {
 	switch {
-	case e.load.IsSaturated():
+	case e.congestionMonitor.load.IsSaturated():
 		return "CPU"
 	case e.hasDiskQueue():
 		return "disk"
-	case e.isUplinkFull:
+	case e.congestionMonitor.isUplinkFull:
 		return "network"
-	case e.isLagging || e.feedLag > e.timing.GetSilenceTimeout():
+	case e.healthMonitor.isLagging || e.healthMonitor.feedLag > e.timing.GetSilenceTimeout():
 		return "feed"
 	default:
 		return ""
@@ -202,57 +202,57 @@ func (e *Engine) findQueue() string {
 
 // updateOwnCongestion counts only a standing queue. One that a burst or a pause of this node has left drains by itself.
 func (e *Engine) updateOwnCongestion(isUplinkFull bool) {
-	e.isUplinkFull = isUplinkFull
-	resource, wasCongested := e.findQueue(), e.isCongested
+	e.congestionMonitor.isUplinkFull = isUplinkFull
+	resource, wasCongested := e.findQueue(), e.congestionMonitor.isCongested
 	if resource == "" {
-		e.lastUnqueuedAt = e.now
+		e.congestionMonitor.lastUnqueuedAt = e.clock.now
 	}
-	e.isCongested = e.now.Sub(e.lastUnqueuedAt) > e.timing.GetSilenceTimeout()
-	if e.isCongested && !wasCongested && e.now >= e.nextCongestionLogAt {
-		e.nextCongestionLogAt = e.now.Add(e.timing.Period)
-		e.logger.Info("work is queueing", "resource", resource, "engine_delay", e.load.Last.QueueDelay, "feed_lag", e.feedLag, "utilization_percent", e.getUtilizationPercent())
+	e.congestionMonitor.isCongested = e.clock.now.Sub(e.congestionMonitor.lastUnqueuedAt) > e.timing.GetSilenceTimeout()
+	if e.congestionMonitor.isCongested && !wasCongested && e.clock.now >= e.congestionMonitor.nextCongestionLogAt {
+		e.congestionMonitor.nextCongestionLogAt = e.clock.now.Add(e.timing.Period)
+		e.logger.Info("work is queueing", "resource", resource, "engine_delay", e.congestionMonitor.load.Last.QueueDelay, "feed_lag", e.healthMonitor.feedLag, "utilization_percent", e.getUtilizationPercent())
 	}
 }
 
 func (e *Engine) updateCongestion() {
 	load := e.summarizeLoad()
-	e.updateOwnCongestion(load.isUplinkFull(e.followerCount))
-	e.congestion, e.transitDelay = load.getCongestion(), load.getCommonTransitDelay()
+	e.updateOwnCongestion(load.isUplinkFull(e.grants.followerCount))
+	e.congestionMonitor.congestion, e.congestionMonitor.transitDelay = load.getCongestion(), load.getCommonTransitDelay()
 	// The elections after a failure congest the voters briefly, and must not slow themselves down.
-	if e.congestion != policy.GeneralCongestion {
-		e.lastUncongestedAt = e.now
-	} else if e.now.Sub(e.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
-		e.lastOverloadAt = e.now
+	if e.congestionMonitor.congestion != policy.GeneralCongestion {
+		e.congestionMonitor.lastUncongestedAt = e.clock.now
+	} else if e.clock.now.Sub(e.congestionMonitor.lastUncongestedAt) > e.timing.GetMaxRoundTrip() || e.isOverloadRecent() {
+		e.congestionMonitor.lastOverloadAt = e.clock.now
 	}
-	e.admission.Update(e.now, policy.Feedback{
-		Congestion: e.congestion, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
-		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.appendedCost,
-		RangeShare:  float64(e.leaderCount) / float64(max(e.self.linkCount, e.leaderCount, 1)),
-		CommitDelay: e.maxRoundTrip + 2*e.lastLogWriteDuration,
-		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
+	e.leadership.admission.Update(e.clock.now, policy.Feedback{
+		Congestion: e.congestionMonitor.congestion, TransitCongestion: e.getTransitCongestion(), HasDelayedReads: e.options.HasDelayedReads,
+		Utilization: max(load.holders.getMeanUtilization(), load.voters.getMeanUtilization()), AppendedCost: e.congestionMonitor.appendedCost,
+		RangeShare:  float64(e.leadership.leaderCount) / float64(max(e.self.linkCount, e.leadership.leaderCount, 1)),
+		CommitDelay: e.leases.maxRoundTrip + 2*e.logWriter.lastLogWriteDuration,
+		LeaderCount: load.voters.count, QueueingLeaderCount: load.queueingLeaderCount, Delay: e.grants.maxHolderRoundTrip/2 + 3*e.timing.GetRenewalInterval(),
 	})
-	e.originWindow = e.admission.GetWindow(load.demands)
+	e.congestionMonitor.originWindow = e.leadership.admission.GetWindow(load.demands)
 	e.updateFlushInterval()
 }
 
 // isOverloadRecent reports whether most voters, or many holders, were congested within the last period.
 func (e *Engine) isOverloadRecent() bool {
-	return e.lastOverloadAt != 0 && e.now.Sub(e.lastOverloadAt) < e.timing.Period
+	return e.congestionMonitor.lastOverloadAt != 0 && e.clock.now.Sub(e.congestionMonitor.lastOverloadAt) < e.timing.Period
 }
 
 // updateFlushInterval keeps the delay of batching small against the round trips. A voter's cost is mostly per
 // message, so while it is short of CPU it batches for longer, and its holders follow.
 func (e *Engine) updateFlushInterval() {
-	interval := min(max(max(e.maxRoundTrip, e.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
-	e.saturatedShare += (float64(wire.EncodeBool(e.load.IsSaturated())) - e.saturatedShare) / 16
+	interval := min(max(max(e.leases.maxRoundTrip, e.grants.maxHolderRoundTrip)/20, minFlushInterval), maxFlushInterval)
+	e.congestionMonitor.saturatedShare += (float64(wire.EncodeBool(e.congestionMonitor.load.IsSaturated())) - e.congestionMonitor.saturatedShare) / 16
 	switch {
-	case e.now.Sub(e.batchingChangedAt) < e.timing.Period:
-	case e.saturatedShare > 0.5 && e.batchingLevel < maxBatchingLevel && e.leaderCount+e.followerCount > 0:
-		e.batchingLevel, e.batchingChangedAt = e.batchingLevel+1, e.now
-	case e.saturatedShare < 0.02 && e.batchingLevel > 0:
-		e.batchingLevel, e.batchingChangedAt = e.batchingLevel-1, e.now
+	case e.clock.now.Sub(e.congestionMonitor.batchingChangedAt) < e.timing.Period:
+	case e.congestionMonitor.saturatedShare > 0.5 && e.congestionMonitor.batchingLevel < maxBatchingLevel && e.leadership.leaderCount+e.grants.followerCount > 0:
+		e.congestionMonitor.batchingLevel, e.congestionMonitor.batchingChangedAt = e.congestionMonitor.batchingLevel+1, e.clock.now
+	case e.congestionMonitor.saturatedShare < 0.02 && e.congestionMonitor.batchingLevel > 0:
+		e.congestionMonitor.batchingLevel, e.congestionMonitor.batchingChangedAt = e.congestionMonitor.batchingLevel-1, e.clock.now
 	}
-	level := e.batchingLevel
+	level := e.congestionMonitor.batchingLevel
 	for _, p := range e.peerList {
 		if p.linkCount > 0 && p.isLive {
 			level = max(level, p.batchingLevel)
@@ -264,9 +264,9 @@ func (e *Engine) updateFlushInterval() {
 // isOnlySaturatedVoter reports whether proposals and acknowledgements wait here for longer than the silence timeout. No
 // other node detects that, because lease messages pass them.
 func (e *Engine) isOnlySaturatedVoter() bool {
-	followsPause := e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
-	hasStandingQueue := e.isCongested && e.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
-	return hasStandingQueue && e.self.linkCount > 0 && e.linkedVoterCount > 1 && !e.isOverloadRecent() &&
+	followsPause := e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
+	hasStandingQueue := e.congestionMonitor.isCongested && e.congestionMonitor.load.Last.QueueDelay > e.timing.GetSilenceTimeout()*3/2 && !followsPause
+	return hasStandingQueue && e.self.linkCount > 0 && e.leases.linkedVoterCount > 1 && !e.isOverloadRecent() &&
 		!slices.ContainsFunc(e.peerList, func(p *peer) bool {
 			return p != e.self && p.linkCount > 0 && p.isLive && (p.isCongested || e.isDelayed(p))
 		})

@@ -30,16 +30,16 @@ func (e *Engine) measurePause(interval time.Duration) {
 	if e.hasBacklog() { // It was runnable all the time, and half of a CPU is a fair share.
 		runnableTime = max(runnableTime, interval/2)
 	}
-	previousLevel := e.pauses.Level
-	e.pauses.AddInterval(interval, runnableTime-(cpuTime-e.lastCPUTime))
-	e.lastCPUTime = cpuTime
-	if previousLevel == policy.RarePauses && e.pauses.Level != previousLevel {
+	previousLevel := e.slowNode.pauses.Level
+	e.slowNode.pauses.AddInterval(interval, runnableTime-(cpuTime-e.slowNode.lastCPUTime))
+	e.slowNode.lastCPUTime = cpuTime
+	if previousLevel == policy.RarePauses && e.slowNode.pauses.Level != previousLevel {
 		e.logger.Warn("the process is paused or starved of CPU time repeatedly; check the machine's CPU steal, quota and other processes",
-			"recent_pause_total", e.pauses.Total.Truncate(time.Millisecond))
+			"recent_pause_total", e.slowNode.pauses.Total.Truncate(time.Millisecond))
 	}
 }
 
-func (e *Engine) isStarved() bool { return e.pauses.Level == policy.FrequentPauses }
+func (e *Engine) isStarved() bool { return e.slowNode.pauses.Level == policy.FrequentPauses }
 
 // getMedianPauseTotal returns the upper median of the holders that isCounted accepts, and their number.
 func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) (median time.Duration, count int) {
@@ -57,22 +57,22 @@ func (e *Engine) getMedianPauseTotal(isCounted func(*peer) bool) (median time.Du
 }
 
 func (e *Engine) updateSlowVoter() {
-	wasSlow := e.isSlowVoter
-	if e.isSlowVoter = false; e.pauses.Level >= policy.RepeatedPauses && e.self.linkCount > 0 {
+	wasSlow := e.slowNode.isSlowVoter
+	if e.slowNode.isSlowVoter = false; e.slowNode.pauses.Level >= policy.RepeatedPauses && e.self.linkCount > 0 {
 		median, _ := e.getMedianPauseTotal(func(p *peer) bool { return p.linkCount > 0 })
-		e.isSlowVoter = e.pauses.IsOutlier(median, wasSlow)
+		e.slowNode.isSlowVoter = e.slowNode.pauses.IsOutlier(median, wasSlow)
 	}
 }
 
 // isImpairmentCommon reports whether this node's health only shows a starvation or a load that most voters share.
 func (e *Engine) isImpairmentCommon() bool {
-	return !e.isSlowVoter && (e.health == impaired && (e.isStarved() || e.isOverloadRecent()) || e.health == unboundedClock && e.isStarved())
+	return !e.slowNode.isSlowVoter && (e.healthMonitor.health == impaired && (e.isStarved() || e.isOverloadRecent()) || e.healthMonitor.health == unboundedClock && e.isStarved())
 }
 
 // isSheddingWrites reports whether this leader refuses writes to keep its CPU time for the leases. A starved machine may
 // not even carry the lowest rate of admission.
 func (e *Engine) isSheddingWrites() bool {
-	return e.isStarved() && e.load.IsSaturated() && e.lastLateReleaseAt >= e.lastTickAt
+	return e.isStarved() && e.congestionMonitor.load.IsSaturated() && e.slowNode.lastLateReleaseAt >= e.lastTickAt
 }
 
 // excludePausingHolders chooses the holders that get no grants because they pause frequently: few at once, and at most

@@ -19,31 +19,31 @@ type transitPath struct {
 func (r *replica) sampleTransit(source *peer, arrived *rangelog.Entry) {
 	e, leader := r.engine, r.leaderHint
 	if arrived.VisibleAt == 0 {
-		r.lastUnscheduledAt = e.now
+		r.lastUnscheduledAt = e.clock.now
 		return
 	}
-	if arrived.Term != r.leaderTerm || leader == nil || !e.wall.IsBounded() {
+	if arrived.Term != r.leaderTerm || leader == nil || !e.clock.wall.IsBounded() {
 		return
 	}
 	// A new source first sends the entries that are missing, and those after an unscheduled one wait for its commit.
-	if source != e.self && e.now.Sub(max(r.followedAt, r.lastUnscheduledAt)) < e.timing.GetMaxRoundTrip() {
+	if source != e.self && e.clock.now.Sub(max(r.followedAt, r.lastUnscheduledAt)) < e.timing.GetMaxRoundTrip() {
 		return
 	}
 	index := slices.IndexFunc(leader.transitPaths, func(path *transitPath) bool { return path.source == source })
 	if index < 0 {
 		index, leader.transitPaths = len(leader.transitPaths), append(leader.transitPaths, &transitPath{source: source})
 	}
-	leader.transitPaths[index].AddSample(e.now, arrived.GetProposalTime(), e.wall.Latest)
+	leader.transitPaths[index].AddSample(e.clock.now, arrived.GetProposalTime(), e.clock.wall.Latest)
 }
 
 func (e *Engine) isFailoverRecent() bool {
-	return e.lastVoterFailureAt != 0 && e.now.Sub(e.lastVoterFailureAt) < e.timing.Period
+	return e.lastVoterFailureAt != 0 && e.clock.now.Sub(e.lastVoterFailureAt) < e.timing.Period
 }
 
 // getTransitDelay returns the longest queueing delay of the entries that leader proposes.
 func (e *Engine) getTransitDelay(leader *peer) (delay time.Duration) {
 	for _, path := range leader.transitPaths {
-		delay = max(delay, path.GetQueueDelay(e.now))
+		delay = max(delay, path.GetQueueDelay(e.clock.now))
 	}
 	return delay
 }

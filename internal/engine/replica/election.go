@@ -45,13 +45,13 @@ type electionQueue struct {
 
 // startQueuedElections runs in a tick, ahead of the ranges.
 func (e *Engine) startQueuedElections() {
-	e.tickBudget.elections = max(e.electionWindow.UpdateSize(e.hasBacklog())-e.openElectionCount, 0)
-	startedCount := min(e.tickBudget.elections, len(e.queuedElections))
-	for _, v := range e.queuedElections[:startedCount] {
+	e.tickBudget.elections = max(e.elections.electionWindow.UpdateSize(e.hasBacklog())-e.elections.openElectionCount, 0)
+	startedCount := min(e.tickBudget.elections, len(e.elections.queuedElections))
+	for _, v := range e.elections.queuedElections[:startedCount] {
 		v.isQueued = false
 		v.replica.scheduleTick()
 	}
-	e.queuedElections, e.openElectionCount = slices.Delete(e.queuedElections, 0, startedCount), 0
+	e.elections.queuedElections, e.elections.openElectionCount = slices.Delete(e.elections.queuedElections, 0, startedCount), 0
 }
 
 // enterElection reports whether the election starts now, and otherwise queues it. It never waits if another voter has
@@ -63,7 +63,7 @@ func (v *voter) enterElection() bool {
 		return true
 	}
 	if !v.isQueued {
-		v.isQueued, e.queuedElections = true, append(e.queuedElections, v)
+		v.isQueued, e.elections.queuedElections = true, append(e.elections.queuedElections, v)
 	}
 	return false
 }
@@ -91,9 +91,9 @@ func (v *voter) updateRole() {
 	}
 	if isNewTerm {
 		v.awaitCandidate()
-		v.candidate, v.deferredAppends, v.deferralEndsAt, v.termStartedAt = nil, nil, 0, e.now
+		v.candidate, v.deferredAppends, v.deferralEndsAt, v.termStartedAt = nil, nil, 0, e.clock.now
 	} else if v.role == consensus.Candidate {
-		v.machine.AbandonCandidacy(e.now) // It has won or lost.
+		v.machine.AbandonCandidacy(e.clock.now) // It has won or lost.
 	}
 	if leaderPeer != nil {
 		v.machine.ObserveLeader()
@@ -127,7 +127,7 @@ func (v *voter) hasWorkingLeader() bool {
 	for _, id := range v.appliedVoters {
 		if report := v.findReport(id); report != nil && !report.reachesLeader {
 			lostCount++
-		} else if id == e.self.id && e.now >= v.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]) {
+		} else if id == e.self.id && e.clock.now >= v.deferralEndsAt || id != e.self.id && r.isUsableVoter(e.peers[id]) {
 			supporterCount++
 		}
 	}
@@ -156,7 +156,7 @@ func (v *voter) observeTerm(term uint64) {
 }
 
 func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
-	report.receivedAt = v.replica.engine.now
+	report.receivedAt = v.replica.engine.clock.now
 	v.processReady()
 	if report.term > v.getTerm() && report.from != v.leaderPeer && v.isDisruptive(report.from, report.last) {
 		return
@@ -187,11 +187,11 @@ func (v *voter) receiveLeaderlessReport(report leaderlessReport) {
 
 func (v *voter) awaitCandidate() {
 	e := v.replica.engine
-	roundTrip := e.maxRoundTrip
+	roundTrip := e.leases.maxRoundTrip
 	if e.isOverloadRecent() && len(v.proposals) == 0 { // The votes queue, and a second candidate would void them.
 		roundTrip = max(roundTrip, e.timing.GetMaxCandidacy())
 	}
-	v.machine.ObserveCandidacy(e.now, roundTrip, e.options.Random.Float64(), e.timing)
+	v.machine.ObserveCandidacy(e.clock.now, roundTrip, e.options.Random.Float64(), e.timing)
 }
 
 func (v *voter) runElectionTick() (isActive bool) {
@@ -200,8 +200,8 @@ func (v *voter) runElectionTick() (isActive bool) {
 		return false // No leader sends it anything.
 	}
 	isActive = v.advanceElection()
-	if v.machine.GetState() != policy.Following && v.machine.GetAge(e.now) < 2*e.timing.Period {
-		e.openElectionCount++
+	if v.machine.GetState() != policy.Following && v.machine.GetAge(e.clock.now) < 2*e.timing.Period {
+		e.elections.openElectionCount++
 	}
 	return isActive
 }
@@ -209,26 +209,26 @@ func (v *voter) runElectionTick() (isActive bool) {
 func (v *voter) advanceElection() (isActive bool) {
 	e := v.replica.engine
 	v.reports = slices.DeleteFunc(v.reports, func(report leaderlessReport) bool {
-		return report.term < v.getTerm() || e.now.Sub(report.receivedAt) > 2*v.getReportInterval()
+		return report.term < v.getTerm() || e.clock.now.Sub(report.receivedAt) > 2*v.getReportInterval()
 	})
 	if v.hasWorkingLeader() && e.options.PolicyOverride.ApplyToChoice(true) {
 		v.machine.ObserveLeader()
 		return len(v.reports)+len(v.deferredAppends) > 0
 	}
 	if v.leader == nil && v.reachesLeader() {
-		v.rejectedLeader, v.leaderRejectedAt = v.leaderPeer, e.now
+		v.rejectedLeader, v.leaderRejectedAt = v.leaderPeer, e.clock.now
 	}
 	if v.machine.GetState() == policy.Following && !v.enterElection() {
 		return len(v.deferredAppends) > 0
 	}
 	if v.abandonCandidacyIfLost(); v.hasCandidateFailed() {
-		v.machine.AbandonCandidacy(e.now)
+		v.machine.AbandonCandidacy(e.clock.now)
 	}
-	shouldCampaign := v.machine.Advance(e.now, v.buildElectorate(), e.timing)
+	shouldCampaign := v.machine.Advance(e.clock.now, v.buildElectorate(), e.timing)
 	if v.machine.GetState() != policy.Voting && e.options.PolicyOverride.ApplyToChoice(shouldCampaign) {
 		v.campaign(false) // A report ahead of the vote requests would make a deferring voter campaign too.
 	}
-	if v.machine.TakeReport(e.now, v.getReportInterval()) {
+	if v.machine.TakeReport(e.clock.now, v.getReportInterval()) {
 		v.sendReports()
 	}
 	return true
@@ -239,7 +239,7 @@ func (v *voter) advanceElection() (isActive bool) {
 func (v *voter) getReportInterval() time.Duration {
 	e := v.replica.engine
 	if v.leaderPeer == nil && e.isOverloadRecent() {
-		return min(max(e.timing.GetMaxCandidacy(), v.machine.GetAge(e.now)/2), 2*e.timing.Period)
+		return min(max(e.timing.GetMaxCandidacy(), v.machine.GetAge(e.clock.now)/2), 2*e.timing.Period)
 	}
 	return e.timing.GetSilenceTimeout()
 }

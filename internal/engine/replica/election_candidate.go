@@ -28,9 +28,9 @@ func (v *voter) hasCurrentCopy() bool {
 // getHealth returns this node's fitness to lead the range.
 func (v *voter) getHealth() health {
 	if !v.hasCurrentCopy() {
-		return max(v.replica.engine.health, impaired)
+		return max(v.replica.engine.healthMonitor.health, impaired)
 	}
-	return v.replica.engine.health
+	return v.replica.engine.healthMonitor.health
 }
 
 func (v *voter) getCandidateHealth() health {
@@ -50,7 +50,7 @@ func (v *voter) hasUsableMajority() bool {
 
 // isElectable reports whether this voter could win an election soon, if its log is long enough.
 func (v *voter) isElectable() bool {
-	return v.replica.engine.health != stalled && v.hasUsableMajority()
+	return v.replica.engine.healthMonitor.health != stalled && v.hasUsableMajority()
 }
 
 // hasCandidateFailed reports whether waiting for the result of the current election is useless.
@@ -65,14 +65,14 @@ func (v *voter) hasCandidateFailed() bool {
 	if len(v.reports) >= rangelog.GetMajority(len(v.appliedVoters)) {
 		return true // A majority has stopped waiting for the candidate.
 	}
-	isHealthCurrent := e.now.Sub(v.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
-	return !p.isLive && v.hasUsableMajority() || isHealthCurrent && !p.health.canWinElection() && e.isolatedSince == 0
+	isHealthCurrent := e.clock.now.Sub(v.voteRequestedAt) > 3*e.timing.GetRenewalInterval()
+	return !p.isLive && v.hasUsableMajority() || isHealthCurrent && !p.health.canWinElection() && e.healthMonitor.isolatedSince == 0
 }
 
 // buildElectorate returns a result that is valid until the next call for any range.
 func (v *voter) buildElectorate() policy.Electorate {
 	r, e := v.replica, v.replica.engine
-	e.electorateScratch = e.electorateScratch[:0]
+	e.elections.electorateScratch = e.elections.electorateScratch[:0]
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
 		known := policy.Voter{RoundTrip: p.roundTrip.GetEstimate() + min(p.queueDelay, e.timing.GetSilenceTimeout()), IsOldLeader: p == v.leaderPeer, HasRejected: slices.Contains(v.rejecters, p)}
@@ -90,11 +90,11 @@ func (v *voter) buildElectorate() policy.Electorate {
 		if p == e.self {
 			known.IsElectable = v.isElectable()
 		}
-		e.electorateScratch = append(e.electorateScratch, known)
+		e.elections.electorateScratch = append(e.elections.electorateScratch, known)
 	}
 	return policy.Electorate{
-		Voters: e.electorateScratch, SelfIndex: slices.Index(v.appliedVoters, e.self.id), HasWaitingWrites: len(v.proposals) > 0,
-		HasJustReconnected: e.lastIsolatedAt != 0 && e.now.Sub(e.lastIsolatedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval(),
+		Voters: e.elections.electorateScratch, SelfIndex: slices.Index(v.appliedVoters, e.self.id), HasWaitingWrites: len(v.proposals) > 0,
+		HasJustReconnected: e.healthMonitor.lastIsolatedAt != 0 && e.clock.now.Sub(e.healthMonitor.lastIsolatedAt) < e.leases.maxRoundTrip+e.timing.GetRenewalInterval(),
 	}
 }
 
@@ -113,7 +113,7 @@ func (v *voter) campaign(hasLongerLog bool) {
 	v.raft.StartCampaign(v.replica.terms.AllocateTerm(term, skippedCount, uint64(e.processID))) // Raft declines silently, and the next review tries again.
 	v.processReady()
 	if v.getTerm() != term {
-		v.candidacyStartedAt, v.rejecters, v.isCandidacyAbandoned = e.now, nil, false
+		v.candidacyStartedAt, v.rejecters, v.isCandidacyAbandoned = e.clock.now, nil, false
 		e.counters.ElectionCount++
 	}
 }
@@ -126,7 +126,7 @@ func (v *voter) isDisruptive(p *peer, last storage.Position) bool {
 	if !p.isLive {
 		return p.linkCount > 0 && (v.hasWorkingLeader() || v.hasUsableMajority())
 	}
-	if p.returnedAt <= v.termStartedAt || e.now.Sub(v.termStartedAt) > e.timing.GetMaxCandidacy() || v.log.GetLast().IsBefore(last) {
+	if p.returnedAt <= v.termStartedAt || e.clock.now.Sub(v.termStartedAt) > e.timing.GetMaxCandidacy() || v.log.GetLast().IsBefore(last) {
 		return false
 	}
 	hasCandidate := v.machine.GetState() == policy.Voting && v.candidate != p && !v.hasCandidateFailed()
@@ -147,7 +147,7 @@ func (v *voter) receiveVoteRequest(m *consensus.Message) {
 		if v.candidate == nil && v.leaderPeer == nil && v.machine.GetState() != policy.Voting { // It had learned of the term from a report.
 			v.awaitCandidate()
 		}
-		v.candidate, v.voteRequestedAt = from, e.now
+		v.candidate, v.voteRequestedAt = from, e.clock.now
 	}
 }
 
@@ -170,10 +170,10 @@ func (v *voter) abandonCandidacyIfLost() {
 		}
 	}
 	switch successorIndex := electorate.FindLongerLog(); {
-	case !electorate.IsCandidacyLost(e.now.Sub(v.candidacyStartedAt), e.timing):
+	case !electorate.IsCandidacyLost(e.clock.now.Sub(v.candidacyStartedAt), e.timing):
 		return
 	case successorIndex < 0:
-		v.machine.AbandonCandidacy(e.now) // Its next report ends the wait of the other voters.
+		v.machine.AbandonCandidacy(e.clock.now) // Its next report ends the wait of the other voters.
 	case !v.isCandidacyAbandoned:
 		v.sendDirectMessage(e.getPeer(v.appliedVoters[successorIndex]), &consensus.Message{Type: consensus.TimeoutNow})
 	}

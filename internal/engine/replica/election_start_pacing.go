@@ -21,17 +21,17 @@ type startPacing struct {
 // admitStart reports whether a recovery round of the range, or an election that no write waits for, may start now.
 func (r *replica) admitStart() bool {
 	e := r.engine
-	if e.startPacer.AdmitStart(e.now, e.timing) {
+	if e.elections.startPacer.AdmitStart(e.clock.now, e.timing) {
 		return true
 	}
-	if !e.load.IsSaturated() && !e.isOverloadRecent() {
-		e.startPacing = startPacing{}
+	if !e.congestionMonitor.load.IsSaturated() && !e.isOverloadRecent() {
+		e.elections.startPacing = startPacing{}
 		return true
 	}
-	if e.probeNonce == 0 {
-		e.probeNonce, e.firstProbeAt, e.answeredProbes = uint64(e.processID)^uint64(e.now)<<1, e.now, map[*peer]bool{}
+	if e.elections.probeNonce == 0 {
+		e.elections.probeNonce, e.elections.firstProbeAt, e.elections.answeredProbes = uint64(e.processID)^uint64(e.clock.now)<<1, e.clock.now, map[*peer]bool{}
 		r.sendProbes()
-	} else if e.now.Sub(e.lastProbeAt) > e.timing.GetMaxCandidacy() {
+	} else if e.clock.now.Sub(e.elections.lastProbeAt) > e.timing.GetMaxCandidacy() {
 		r.sendProbes()
 	}
 	return false
@@ -41,25 +41,25 @@ func (r *replica) sendProbes() {
 	e, sentCount := r.engine, 0
 	for _, id := range r.getKnownVoters() {
 		if p := e.getPeer(id); p != e.self && p.isLive {
-			r.sendVoterRecord(p, message.RecoveryQuery{Nonce: e.probeNonce, Epoch: r.Epoch, Last: recovery.MaxPosition})
+			r.sendVoterRecord(p, message.RecoveryQuery{Nonce: e.elections.probeNonce, Epoch: r.Epoch, Last: recovery.MaxPosition})
 			sentCount++
 		}
 	}
-	e.lastProbeAt, e.neededAnswerCount = e.now, (sentCount+1)/2
+	e.elections.lastProbeAt, e.elections.neededAnswerCount = e.clock.now, (sentCount+1)/2
 	// Voters in another epoch do not answer, and must not stop the other ranges.
-	if sentCount == 0 || e.now.Sub(e.firstProbeAt) > 8*e.timing.Period {
-		e.startPacing = startPacing{}
+	if sentCount == 0 || e.clock.now.Sub(e.elections.firstProbeAt) > 8*e.timing.Period {
+		e.elections.startPacing = startPacing{}
 	}
 }
 
 // receiveProbeAnswer reports whether nonce is that of the current probe.
 func (e *Engine) receiveProbeAnswer(from *peer, nonce uint64) bool {
-	if nonce == 0 || nonce != e.probeNonce {
+	if nonce == 0 || nonce != e.elections.probeNonce {
 		return false
 	}
-	if e.answeredProbes[from] = true; len(e.answeredProbes) >= e.neededAnswerCount {
-		e.probeNonce = 0
-		e.startPacer.FinishBatch(e.now.Sub(e.firstProbeAt)-from.roundTrip.GetEstimate(), e.self.linkCount, e.timing)
+	if e.elections.answeredProbes[from] = true; len(e.elections.answeredProbes) >= e.elections.neededAnswerCount {
+		e.elections.probeNonce = 0
+		e.elections.startPacer.FinishBatch(e.clock.now.Sub(e.elections.firstProbeAt)-from.roundTrip.GetEstimate(), e.self.linkCount, e.timing)
 	}
 	return true
 }

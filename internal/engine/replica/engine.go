@@ -127,7 +127,7 @@ type Engine struct {
 	// maxTiming has the longest lease period that any node may have used (rule R11).
 	maxTiming policy.Timing
 
-	clockState
+	clock     clockState
 	startedAt clock.Instant
 
 	// Readers access these fields without the caller's lock.
@@ -163,22 +163,22 @@ type Engine struct {
 	hasRequestOutput        bool
 	tickBudget              tickBudget
 
-	holderState
-	grantorState
-	leaderState
-	electionQueue
-	originState
-	logWriter
-	stateWriter
-	maintenanceState
-	healthState
-	slowNodeState
-	congestionState
-	capacityState
-	scheduler
-	feedRateMeter
-	postponeState
-	arrivalClock
+	leases             holderState
+	grants             grantorState
+	leadership         leaderState
+	elections          electionQueue
+	origin             originState
+	logWriter          logWriter
+	stateWriter        stateWriter
+	maintenance        maintenanceState
+	healthMonitor      healthState
+	slowNode           slowNodeState
+	congestionMonitor  congestionState
+	capacity           capacityState
+	scheduler          scheduler
+	feedMeter          feedRateMeter
+	postponement       postponeState
+	arrivals           arrivalClock
 	copy               copyState
 	lastFollowSequence uint64
 	openTransfers      []*snapshotTransfer
@@ -220,13 +220,13 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 		nextWakeAt: clock.Never,
 	}
 	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
-	e.forwards, e.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
-	e.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
-	e.witness.Store(&clock.Estimate{})
+	e.origin.forwards, e.origin.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
+	e.leases.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.
+	e.clock.witness.Store(&clock.Estimate{})
 	e.readClock()
-	e.startedAt, e.lastTickAt, e.lastCheckpointAt = e.now, e.now, e.now
-	e.nextDigestAt = e.now.Add(options.DigestInterval)
-	e.grantor = lease.NewGrantor(e.startedAt, e.maxTiming.Period)
+	e.startedAt, e.lastTickAt, e.stateWriter.lastCheckpointAt = e.clock.now, e.clock.now, e.clock.now
+	e.maintenance.nextDigestAt = e.clock.now.Add(options.DigestInterval)
+	e.grants.grantor = lease.NewGrantor(e.startedAt, e.maxTiming.Period)
 	e.self = e.getPeer(options.NodeID)
 	if err := e.loadRanges(stored); err != nil {
 		return nil, err
@@ -302,33 +302,33 @@ func (e *Engine) dispatchMessage(from *peer, channel transport.Channel, payload 
 // Advance does the work that is due, sends pending messages, and returns the time until the next work is due.
 func (e *Engine) Advance() time.Duration {
 	e.readClock()
-	if e.now >= e.nextTickAt {
+	if e.clock.now >= e.nextTickAt {
 		e.runTick()
 	}
-	if e.now >= e.nextWakeAt {
+	if e.clock.now >= e.nextWakeAt {
 		e.wakeTimedReplicas()
 	}
 	e.publishChanges()
-	if e.hasWindowRoom {
+	if e.origin.hasWindowRoom {
 		e.advanceWindows()
 	}
-	isFlushDue := e.now >= max(e.flushDueAt, e.nextFlushAt)
+	isFlushDue := e.clock.now >= max(e.flushDueAt, e.nextFlushAt)
 	e.flushRequests(isFlushDue)
 	if isFlushDue {
 		e.flush()
 		e.flushRequests(true)
 		e.readClock() // The delay counts from now.
 	}
-	if e.hasWindowRoom {
+	if e.origin.hasWindowRoom {
 		return 0
 	}
-	return max(min(e.nextTickAt, e.nextWakeAt, e.getProposalDeadline(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.now), 0)
+	return max(min(e.nextTickAt, e.nextWakeAt, e.getProposalDeadline(), max(e.flushDueAt, e.nextFlushAt)).Sub(e.clock.now), 0)
 }
 
 // flush steps the voters and sends everything that has accumulated. Flushes are at least flushInterval apart,
 // so the number of system calls and fsyncs does not grow with the load.
 func (e *Engine) flush() {
-	e.nextFlushAt = e.now.Add(e.flushInterval)
+	e.nextFlushAt = e.clock.now.Add(e.flushInterval)
 	e.admitDueWrites()
 	e.openBatch()
 	voters := e.dirtyVoters
@@ -341,14 +341,14 @@ func (e *Engine) flush() {
 	e.publishChanges()
 	e.postponeOverdueEntries()
 	e.startLogWrite()
-	e.flushDueAt = e.nextPostponeAt
-	if len(e.dirtyVoters) > 0 || e.admission.HasWaitingWrite() {
+	e.flushDueAt = e.postponement.nextPostponeAt
+	if len(e.dirtyVoters) > 0 || e.leadership.admission.HasWaitingWrite() {
 		e.requestFlush()
 	}
-	if len(e.batchedVoters) > 0 {
-		e.flushDueAt = min(e.flushDueAt, e.nextBatchAt)
+	if len(e.scheduler.batchedVoters) > 0 {
+		e.flushDueAt = min(e.flushDueAt, e.scheduler.nextBatchAt)
 	}
-	e.isAcknowledgementDue = e.takeDeadline(&e.acknowledgementDeadline, e.now == e.lastTickAt)
+	e.leases.isAcknowledgementDue = e.takeDeadline(&e.leases.acknowledgementDeadline, e.clock.now == e.lastTickAt)
 	for _, p := range e.peerList {
 		e.flushPeer(p)
 	}
@@ -357,13 +357,13 @@ func (e *Engine) flush() {
 // runTick does the periodic work. Its cost depends on the number of peers and of active ranges only.
 func (e *Engine) runTick() {
 	interval := e.timing.GetRenewalInterval()
-	stall := max(e.now.Sub(e.lastTickAt)-2*interval, 0)
-	e.lastPause = e.getLastPause()
-	e.measurePause(e.now.Sub(e.lastTickAt))
-	e.lastTickAt, e.nextTickAt = e.now, e.now.Add(interval)
-	e.flushDueAt, e.nextFlushAt = e.now, e.now
+	stall := max(e.clock.now.Sub(e.lastTickAt)-2*interval, 0)
+	e.origin.lastPause = e.getLastPause()
+	e.measurePause(e.clock.now.Sub(e.lastTickAt))
+	e.lastTickAt, e.nextTickAt = e.clock.now, e.clock.now.Add(interval)
+	e.flushDueAt, e.nextFlushAt = e.clock.now, e.clock.now
 	if stall > e.timing.GetSilenceTimeout() {
-		e.lastBehindAt, e.lastOutageAt = e.now, e.now
+		e.healthMonitor.lastBehindAt, e.healthMonitor.lastOutageAt = e.clock.now, e.clock.now
 	}
 	if stall > 0 {
 		e.recordStall(stall)
@@ -383,7 +383,7 @@ func (e *Engine) runTick() {
 	e.sweepReplicas()
 	e.expireOperations()
 	e.logSlowReadsIfDue()
-	e.nearlyOverdue, e.nextPostponeAt = e.nearlyOverdue[:0], clock.Never
+	e.postponement.nearlyOverdue, e.postponement.nextPostponeAt = e.postponement.nearlyOverdue[:0], clock.Never
 
 	replicas := e.activeReplicas
 	e.activeReplicas = make([]*replica, 0, len(replicas))

@@ -37,7 +37,7 @@ func NewEngineSet(options Options, shardCount int, connectShard func(*Options)) 
 		if engines[index], err = newEngine(divided, stored); err != nil {
 			return nil, err
 		}
-		engines[index].isConfirmationPending.Store(true)
+		engines[index].leases.isConfirmationPending.Store(true)
 	}
 	return engines, nil
 }

@@ -39,7 +39,7 @@ func (v *voter) hasReachedPredecessor(p *proposal) bool {
 
 func (v *voter) recordExpiries(keys [][]byte, records []storage.Record, evaluatedAt clock.Interval) {
 	l := v.leader
-	if v.replica.engine.now.Sub(l.electedAt) > maxFailoverDelay {
+	if v.replica.engine.clock.now.Sub(l.electedAt) > maxFailoverDelay {
 		l.expiredDeadlines = nil
 		return
 	}
@@ -63,16 +63,16 @@ type pauseInterval struct{ startedAt, endedAt clock.Instant }
 
 // getLastPause includes a pause that no tick has followed yet.
 func (e *Engine) getLastPause() pauseInterval {
-	if e.now.Sub(e.lastTickAt) > minPauseDuration {
-		return pauseInterval{e.lastTickAt, e.now}
+	if e.clock.now.Sub(e.lastTickAt) > minPauseDuration {
+		return pauseInterval{e.lastTickAt, e.clock.now}
 	}
-	return e.lastPause
+	return e.origin.lastPause
 }
 
 // getEarliestArrivalTime returns when a command that the engine gets now may have reached the node.
 func (e *Engine) getEarliestArrivalTime() clock.Instant {
-	if pause := e.getLastPause(); pause.endedAt != 0 && e.now.Sub(pause.endedAt) < pauseInputDelay {
-		return max(pause.startedAt, e.now.Add(-maxFailoverDelay))
+	if pause := e.getLastPause(); pause.endedAt != 0 && e.clock.now.Sub(pause.endedAt) < pauseInputDelay {
+		return max(pause.startedAt, e.clock.now.Add(-maxFailoverDelay))
 	}
-	return e.now
+	return e.clock.now
 }

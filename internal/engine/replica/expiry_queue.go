@@ -33,10 +33,10 @@ func isConditionalWrite(request *command.Request) bool {
 // hasExpiredInQueue reports whether one of records has expired by evaluatedAt, with a deadline over SealLimit after p's arrival.
 func (v *voter) hasExpiredInQueue(p *proposal, records []storage.Record, evaluatedAt clock.Interval) bool {
 	e := v.replica.engine
-	if !isConditionalWrite(p.request) || !e.expiryTime.IsBounded() {
+	if !isConditionalWrite(p.request) || !e.clock.expiryTime.IsBounded() {
 		return false
 	}
-	limit := e.getSealLimit(v.getArrivalTime(p)) + e.expiryTime.GetWidth().Milliseconds() + 1
+	limit := e.getSealLimit(v.getArrivalTime(p)) + e.clock.expiryTime.GetWidth().Milliseconds() + 1
 	return v.hasReachedPredecessor(p) && v.leader.hasExpiryAfter(p.request.Keys, limit) ||
 		slices.ContainsFunc(records, func(record storage.Record) bool {
 			return limit < record.ExpiresAt && isRecordExpired(record, evaluatedAt)
@@ -49,13 +49,13 @@ func isRecordExpired(record storage.Record, now clock.Interval) bool {
 
 // getSealLimit returns the latest deadline that a seal could have covered at an earlier instant, in Unix milliseconds.
 func (e *Engine) getSealLimit(at clock.Instant) int64 {
-	return (time.Duration(e.expiryTime.Earliest) - e.now.Sub(at) + rangelog.SealLimit).Milliseconds()
+	return (time.Duration(e.clock.expiryTime.Earliest) - e.clock.now.Sub(at) + rangelog.SealLimit).Milliseconds()
 }
 
 // limitSealTime lowers until, so that a seal overtakes no waiting write that must find a deadline unexpired.
 func (v *voter) limitSealTime(until int64) int64 {
 	r, e := v.replica, v.replica.engine
-	if v.isTransferredTerm() && e.now < v.incomingTransfer.copiesDueAt {
+	if v.isTransferredTerm() && e.clock.now < v.incomingTransfer.copiesDueAt {
 		until = min(until, e.getSealLimit(v.incomingTransfer.heldSince))
 	}
 	for _, p := range v.proposals {

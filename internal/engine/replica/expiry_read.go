@@ -12,7 +12,7 @@ import (
 // readExpiryTime is safe for concurrent use. It makes a system call, and is as narrow as e.expiryTime.
 func (e *Engine) readExpiryTime() clock.Interval {
 	reading := e.options.Clock.Read()
-	return e.witness.Load().GetTimes(&reading).Expiry
+	return e.clock.witness.Load().GetTimes(&reading).Expiry
 }
 
 // getReadTime is safe for concurrent use. Without a witness, as just after a sole voter's move, the node's own clock
@@ -85,9 +85,9 @@ func (op *operation) awaitExpiry(wait expiryWait) {
 		op.target = wait.seal
 		r.addWaiter(op)
 	case wait.delay != 0 && wait.delay < rangelog.SealLimit:
-		repeatAt := e.now.Add(wait.delay)
-		e.timeouts.addOperation(op)
-		e.delayedReads, e.nextWakeAt = append(e.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
+		repeatAt := e.clock.now.Add(wait.delay)
+		e.origin.timeouts.addOperation(op)
+		e.maintenance.delayedReads, e.nextWakeAt = append(e.maintenance.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
 	default:
 		op.needsEntry = true
 		op.route()
@@ -95,13 +95,13 @@ func (op *operation) awaitExpiry(wait expiryWait) {
 }
 
 func (e *Engine) repeatDelayedReads() {
-	reads := e.delayedReads
-	e.delayedReads = nil
+	reads := e.maintenance.delayedReads
+	e.maintenance.delayedReads = nil
 	for _, read := range reads {
-		if read.repeatAt > e.now {
-			e.delayedReads, e.nextWakeAt = append(e.delayedReads, read), min(e.nextWakeAt, read.repeatAt)
+		if read.repeatAt > e.clock.now {
+			e.maintenance.delayedReads, e.nextWakeAt = append(e.maintenance.delayedReads, read), min(e.nextWakeAt, read.repeatAt)
 		} else if read.op.done != nil {
-			e.timeouts.removeOperation(read.op)
+			e.origin.timeouts.removeOperation(read.op)
 			read.op.route()
 		}
 	}

@@ -18,14 +18,14 @@ func (e *Engine) needsIntentLead(request *command.Request) bool {
 // isResumingWrites reports whether l may still get writes that have waited for a failover. Their time bound has no room for
 // an intent lead, which adds to the width of the expiry interval, and they would also wait for that of an earlier entry.
 func (e *Engine) isResumingWrites(l *leader) bool {
-	return e.isFailoverRecent() && e.now.Sub(l.electedAt) < e.timing.GetMaxRoundTrip()
+	return e.isFailoverRecent() && e.clock.now.Sub(l.electedAt) < e.timing.GetMaxRoundTrip()
 }
 
 // scheduleAfterIntent returns a time by which every connected holder has an intent that is sent now, even on an
 // asymmetric path. It becomes the entry's timestamp.
 func (e *Engine) scheduleAfterIntent(maxLead time.Duration) rangelog.Schedule {
-	arrivalTime := time.Duration(e.expiryTime.Latest) + min(e.maxHolderRoundTrip+e.flushInterval, maxLead)
-	return lease.NewSchedule(int64(arrivalTime.Truncate(time.Millisecond)+time.Millisecond), e.expiryTime)
+	arrivalTime := time.Duration(e.clock.expiryTime.Latest) + min(e.grants.maxHolderRoundTrip+e.flushInterval, maxLead)
+	return lease.NewSchedule(int64(arrivalTime.Truncate(time.Millisecond)+time.Millisecond), e.clock.expiryTime)
 }
 
 // getEvaluationTime raises latest to the timestamp of the last entry, which the next one follows. Otherwise a remaining

@@ -81,25 +81,25 @@ type expiryResult struct {
 
 // runExpiry proposes the seals and deletions that are due.
 func (e *Engine) runExpiry() {
-	if len(e.unsealedReplicas) > 0 && e.expiryTime.IsBounded() {
+	if len(e.maintenance.unsealedReplicas) > 0 && e.clock.expiryTime.IsBounded() {
 		e.proposeSeals()
 	}
-	if e.now < e.nextExpiryScanAt || e.isScanningExpiry || e.expiryTime == clock.Unbounded {
+	if e.clock.now < e.maintenance.nextExpiryScanAt || e.maintenance.isScanningExpiry || e.clock.expiryTime == clock.Unbounded {
 		return
 	}
-	earliest, replicas := time.Duration(e.expiryTime.Earliest), e.replicaList
-	scan := &expiryScan{store: e.options.Store, startedAt: e.now, expiredUntil: earliest.Milliseconds(), cursor: e.expiryCursor, deletionLength: 1}
+	earliest, replicas := time.Duration(e.clock.expiryTime.Earliest), e.replicaList
+	scan := &expiryScan{store: e.options.Store, startedAt: e.clock.now, expiredUntil: earliest.Milliseconds(), cursor: e.maintenance.expiryCursor, deletionLength: 1}
 	if e.supportsSeals() {
 		scan.deletionLength = maxDeletionLength
 	}
-	if e.pendingDeletionCount == 0 || e.supportsSeals() && e.pendingDeletionCount < maxPendingDeletionCount {
+	if e.maintenance.pendingDeletionCount == 0 || e.supportsSeals() && e.maintenance.pendingDeletionCount < maxPendingDeletionCount {
 		scan.maxKeyCount = scanKeyCount
 	}
-	if e.supportsSeals() && e.visibility.Load().Mode != ScheduleNone && e.expiryTime.IsBounded() {
+	if e.supportsSeals() && e.visibility.Load().Mode != ScheduleNone && e.clock.expiryTime.IsBounded() {
 		// The store indexes deadlines by whole seconds.
 		scan.sampledUntil = (earliest + rangelog.SealLimit + 2*expiryScanInterval + time.Second).Truncate(time.Second).Milliseconds() - 1
 	}
-	e.isScanningExpiry, e.nextExpiryScanAt = true, e.now.Add(expiryScanInterval)
+	e.maintenance.isScanningExpiry, e.maintenance.nextExpiryScanAt = true, e.clock.now.Add(expiryScanInterval)
 	e.run(ReadQueue, func() error { return scan.scanRanges(replicas) }, func() { e.finishExpiryScan(scan) })
 }
 
@@ -190,9 +190,9 @@ func (s *expiryScan) buildDeletions(r *replica) (deletions []*command.Request, e
 }
 
 func (e *Engine) finishExpiryScan(scan *expiryScan) {
-	e.isScanningExpiry, e.expiryCursor = false, scan.cursor
+	e.maintenance.isScanningExpiry, e.maintenance.expiryCursor = false, scan.cursor
 	if scan.keyCount >= scanKeyCount {
-		e.nextExpiryScanAt = scan.startedAt.Add(time.Duration(scan.keyCount) * deletionPace)
+		e.maintenance.nextExpiryScanAt = scan.startedAt.Add(time.Duration(scan.keyCount) * deletionPace)
 	}
 	for _, result := range scan.results {
 		result.replica.unsampledUntil = cmp.Or(result.unsampledUntil, result.replica.unsampledUntil)
@@ -206,9 +206,9 @@ func (r *replica) submitDeletions(deletions []*command.Request) {
 	e, remainingCount := r.engine, len(deletions)
 	for _, deletion := range deletions {
 		r.isDeleting.Store(true)
-		e.pendingDeletionCount += len(deletion.Keys)
+		e.maintenance.pendingDeletionCount += len(deletion.Keys)
 		e.startOperation(deletion, message.FromRemoteSite, clientTimeout, func([]byte, message.Outcome) {
-			e.pendingDeletionCount, remainingCount = e.pendingDeletionCount-len(deletion.Keys), remainingCount-1
+			e.maintenance.pendingDeletionCount, remainingCount = e.maintenance.pendingDeletionCount-len(deletion.Keys), remainingCount-1
 			r.isDeleting.Store(remainingCount > 0)
 		})
 	}

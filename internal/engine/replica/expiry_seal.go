@@ -13,7 +13,7 @@ import (
 // record counts as expired, so the entry must not be visible before that deadline.
 func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.Schedule) (clock.Interval, rangelog.Schedule) {
 	e := v.replica.engine
-	now := e.expiryTime
+	now := e.clock.expiryTime
 	now.Latest = v.leader.getEvaluationTime(now.Latest)
 	for index := range records {
 		record := &records[index]
@@ -21,7 +21,7 @@ func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.
 			now.Earliest = max(now.Earliest, record.ExpiresAt*int64(time.Millisecond))
 		}
 	}
-	if wait := time.Duration(now.Earliest - e.expiryTime.Earliest); wait > 0 && now.Earliest > when.VisibleAt {
+	if wait := time.Duration(now.Earliest - e.clock.expiryTime.Earliest); wait > 0 && now.Earliest > when.VisibleAt {
 		wait = min(wait, rangelog.SealLimit)
 		when = rangelog.Schedule{VisibleAt: now.Earliest, MaxWait: wait.Truncate(time.Millisecond) + time.Millisecond}
 	}
@@ -31,7 +31,7 @@ func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.
 // queueDeadlines makes the leader seal each of deadlines shortly before it.
 func (r *replica) queueDeadlines(deadlines []int64) {
 	if len(r.unsealedDeadlines) == 0 && len(deadlines) > 0 {
-		r.engine.unsealedReplicas = append(r.engine.unsealedReplicas, r)
+		r.engine.maintenance.unsealedReplicas = append(r.engine.maintenance.unsealedReplicas, r)
 	}
 	r.unsealedDeadlines = append(r.unsealedDeadlines, deadlines...)
 	slices.Sort(r.unsealedDeadlines)
@@ -42,15 +42,15 @@ func (r *replica) queueDeadlines(deadlines []int64) {
 // key waits for its deadline. When many ranges share a deadline it starts earlier, and spreads them over several ticks.
 func (e *Engine) proposeSeals() {
 	budget := e.tickBudget.seals
-	advance := e.lead + e.grid + e.timing.GetRenewalInterval()*time.Duration(2+len(e.unsealedReplicas)/budget)
+	advance := e.scheduler.lead + e.scheduler.grid + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.unsealedReplicas)/budget)
 	getSealTime := func(advance time.Duration) int64 {
-		return min(time.Duration(e.expiryTime.Latest)+advance, time.Duration(e.expiryTime.Earliest)+rangelog.SealLimit).Milliseconds()
+		return min(time.Duration(e.clock.expiryTime.Latest)+advance, time.Duration(e.clock.expiryTime.Earliest)+rangelog.SealLimit).Milliseconds()
 	}
 	advance = e.options.PolicyOverride.ApplyToDuration(advance, 4*rangelog.SealLimit)
 	// The further half of a lead bounds the rate of seals in a range whose keys expire continuously.
-	dueUntil, maxUntil := getSealTime(advance), getSealTime(advance+e.lead/2)
+	dueUntil, maxUntil := getSealTime(advance), getSealTime(advance+e.scheduler.lead/2)
 	var continued []*replica
-	e.unsealedReplicas = slices.DeleteFunc(e.unsealedReplicas, func(r *replica) bool {
+	e.maintenance.unsealedReplicas = slices.DeleteFunc(e.maintenance.unsealedReplicas, func(r *replica) bool {
 		if budget == 0 || r.unsealedDeadlines[0] > dueUntil {
 			return false
 		}
@@ -60,7 +60,7 @@ func (e *Engine) proposeSeals() {
 		}
 		return true
 	})
-	e.unsealedReplicas = append(e.unsealedReplicas, continued...)
+	e.maintenance.unsealedReplicas = append(e.maintenance.unsealedReplicas, continued...)
 }
 
 // proposeSeal seals the queued deadlines up to maxUntil, as far as the waiting writes allow.
@@ -74,7 +74,7 @@ func (r *replica) proposeSeal(maxUntil int64) {
 		return
 	}
 	if r.unsealedDeadlines[0] <= r.unsampledUntil { // Any millisecond may be a deadline, so few long seals cover them.
-		until := min(r.unsampledUntil, r.engine.getSealLimit(r.engine.now))
+		until := min(r.unsampledUntil, r.engine.getSealLimit(r.engine.clock.now))
 		maxUntil = max(maxUntil, until)
 		r.queueDeadlines([]int64{until, min(until+1, r.unsampledUntil)})
 	}

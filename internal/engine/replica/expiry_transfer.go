@@ -20,7 +20,7 @@ type incomingTransfer struct {
 func (v *voter) recordTransfer(predecessor *peer) {
 	e := v.replica.engine
 	delay := min(predecessor.roundTrip.GetEstimate()+e.timing.GetRenewalInterval(), rangelog.SealLimit/2)
-	v.incomingTransfer = incomingTransfer{term: v.getTerm(), requestedAt: e.now, heldSince: e.now.Add(-delay), copiesDueAt: e.now.Add(delay)}
+	v.incomingTransfer = incomingTransfer{term: v.getTerm(), requestedAt: e.clock.now, heldSince: e.clock.now.Add(-delay), copiesDueAt: e.clock.now.Add(delay)}
 }
 
 func (v *voter) isTransferredTerm() bool { return v.incomingTransfer.term == v.getTerm() }

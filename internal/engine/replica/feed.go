@@ -37,7 +37,7 @@ func getFeedCost(sent *rangelog.Entry) uint64 { return uint64(len(sent.Data)) + 
 
 // hasRoom reports whether a feed or snapshot window has room. The windows of one kind share an eighth of the memory.
 func (e *Engine) hasRoom(window *policy.FlowWindow) bool {
-	share := e.options.MemoryBytes / 8 / int64(max(e.followerCount, 4))
+	share := e.options.MemoryBytes / 8 / int64(max(e.grants.followerCount, 4))
 	return window.HasRoom(uint64(min(share, maxFlowWindow)))
 }
 
@@ -47,7 +47,7 @@ func (e *Engine) hasFeedRoom(s *voterStream) bool {
 
 // confirmBytes reports whether total is news. A confirmation waits for the holder's next renewal.
 func (e *Engine) confirmBytes(s *voterStream, window *policy.FlowWindow, total uint64) bool {
-	return window.ConfirmBytes(e.now, total, s.roundTrip+e.timing.GetRenewalInterval())
+	return window.ConfirmBytes(e.clock.now, total, s.roundTrip+e.timing.GetRenewalInterval())
 }
 
 // getFeedOutbox returns the buffer of the next feed message to a holder, after its header.
@@ -181,7 +181,7 @@ func (r *replica) reserveFeed(holder *subscriber, next *rangelog.Entry) *[]byte 
 		holder.isFeedHeld, s.heldFeeds = true, append(s.heldFeeds, r)
 		return nil
 	}
-	e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.maxHolderRoundTrip), s.roundTrip)
+	e.requireArrival(&s.feedDeadline, e.getArrivalDeadline(next.Schedule, deliveryShare, e.grants.maxHolderRoundTrip), s.roundTrip)
 	outbox := e.getFeedOutbox(s)
 	s.feedWindow.SentBytes += getFeedCost(next)
 	return outbox

@@ -31,16 +31,16 @@ func (e *Engine) recordArrival(from *peer) {
 	if from == e.self {
 		return
 	}
-	e.arrivalTime, e.lastArrivalAt = e.arrivalTime+min(e.now.Sub(e.lastArrivalAt), maxFlushInterval), e.now
-	gap := min(e.arrivalTime-from.lastArrivalTime, e.timing.GetRenewalInterval()*3/2)
-	from.usualGap, from.lastArrivalTime = max(gap, from.usualGap-from.usualGap/gapMemoryCount), e.arrivalTime
+	e.arrivals.arrivalTime, e.arrivals.lastArrivalAt = e.arrivals.arrivalTime+min(e.clock.now.Sub(e.arrivals.lastArrivalAt), maxFlushInterval), e.clock.now
+	gap := min(e.arrivals.arrivalTime-from.lastArrivalTime, e.timing.GetRenewalInterval()*3/2)
+	from.usualGap, from.lastArrivalTime = max(gap, from.usualGap-from.usualGap/gapMemoryCount), e.arrivals.arrivalTime
 	e.setSilence(from, false)
-	if e.arrivalTime < e.nextSilenceCheckTime || e.isLate() {
+	if e.arrivals.arrivalTime < e.arrivals.nextSilenceCheckTime || e.isLate() {
 		return
 	}
-	e.nextSilenceCheckTime = e.arrivalTime + maxFlushInterval/4
+	e.arrivals.nextSilenceCheckTime = e.arrivals.arrivalTime + maxFlushInterval/4
 	for _, p := range e.peerList {
-		if p.lastFeedAt != 0 && e.now.Sub(p.lastFeedAt) < e.timing.Period && e.arrivalTime-p.lastArrivalTime > p.usualGap+maxFlushInterval {
+		if p.lastFeedAt != 0 && e.clock.now.Sub(p.lastFeedAt) < e.timing.Period && e.arrivals.arrivalTime-p.lastArrivalTime > p.usualGap+maxFlushInterval {
 			e.setSilence(p, true)
 		}
 	}
@@ -76,6 +76,6 @@ func (r *replica) updateBackupSource() {
 	if r.backupSource != nil {
 		r.backupSource.feedRate += r.feedRate // Until the next measurement.
 		r.writeFollow(r.backupSource)
-		e.nextFlushAt = e.now
+		e.nextFlushAt = e.clock.now
 	}
 }

@@ -50,7 +50,7 @@ func (e *Engine) receiveFeed(from *peer, d *message.Decoder) {
 		return
 	}
 	header := d.ReadFeedHeader()
-	from.lastFeedAt = e.now
+	from.lastFeedAt = e.clock.now
 	e.recordArrival(from)
 	for d.ReadNext() {
 		switch d.Kind {
@@ -111,7 +111,7 @@ func (r *replica) followSource() {
 }
 
 func (r *replica) requestFeed() {
-	r.followedAt, r.isSnapshotPending = r.engine.now, false
+	r.followedAt, r.isSnapshotPending = r.engine.clock.now, false
 	r.engine.lastFollowSequence++
 	r.followSequence = r.engine.lastFollowSequence
 	needsSnapshot := !r.IsLoaded || r.Log.GetLastIndex() < r.ConsistentFrom.Index // checkFeedProgress then repeats the request.
@@ -150,8 +150,8 @@ func (r *replica) canFeedItself() bool {
 func (r *replica) getSourceCost(l *link) time.Duration {
 	e, p := r.engine, l.peer
 	var cost time.Duration
-	if l.avoidedUntil > e.now {
-		cost = time.Hour + 100*l.avoidedUntil.Sub(e.now)
+	if l.avoidedUntil > e.clock.now {
+		cost = time.Hour + 100*l.avoidedUntil.Sub(e.clock.now)
 	}
 	if p == e.self {
 		return cost - 2*urgentCostDifference
@@ -172,7 +172,7 @@ func (r *replica) getSourceCost(l *link) time.Duration {
 // isSourceDelivering reports whether the feed of the source still arrives, for any range.
 func (r *replica) isSourceDelivering() bool {
 	e := r.engine
-	silence := e.now.Sub(max(r.source.lastFeedAt, r.source.gapEndsAt))
+	silence := e.clock.now.Sub(max(r.source.lastFeedAt, r.source.gapEndsAt))
 	// A retransmission delays the feed for less time than a change to a stream whose window must grow first.
 	return silence < e.getSilenceTimeout(r.source)+2*r.source.roundTrip.GetEstimate() || e.isLate() && silence < e.timing.Period
 }
@@ -186,7 +186,7 @@ func (r *replica) chooseSource() {
 	for index := range r.links {
 		l := &r.links[index]
 		// A node that is late misjudges its peers, and a change of source makes it read entries twice.
-		if l.peer == r.source && l.peer != e.self && e.isLate() && l.avoidedUntil <= e.now && l.peer.isLive && r.isSourceDelivering() && !r.canFeedItself() {
+		if l.peer == r.source && l.peer != e.self && e.isLate() && l.avoidedUntil <= e.clock.now && l.peer.isLive && r.isSourceDelivering() && !r.canFeedItself() {
 			return
 		}
 		isUsable := l.peer == e.self && r.canFeedItself() || l.peer != e.self && l.peer.isResponsive()
@@ -216,7 +216,7 @@ func (r *replica) setSource(source *peer) {
 	defer r.updateBackupSource()
 	if r.source == r.backupSource {
 		// It has the request already. Only the previous source could send, or cancel, a snapshot that it has announced.
-		r.backupSource, r.followedAt, r.isSnapshotPending = nil, e.now, false
+		r.backupSource, r.followedAt, r.isSnapshotPending = nil, e.clock.now, false
 		return
 	}
 	if r.followedAt == 0 {
@@ -237,16 +237,16 @@ func (r *replica) postponeChange(best *link) bool {
 	if r.getFeedLag() > e.getMaxFeedLag() {
 		maxDelay /= 8
 	}
-	if r.improveAt == 0 || r.improveAt > e.now.Add(maxDelay) {
-		r.improveAt = e.now.Add(time.Duration(e.options.Random.Int64N(int64(maxDelay))))
+	if r.improveAt == 0 || r.improveAt > e.clock.now.Add(maxDelay) {
+		r.improveAt = e.clock.now.Add(time.Duration(e.options.Random.Int64N(int64(maxDelay))))
 		r.scheduleTick()
 	}
-	return e.now < r.improveAt
+	return e.clock.now < r.improveAt
 }
 
 // improveSourceIfDue reports whether a postponed change is still to come.
 func (r *replica) improveSourceIfDue() (isPending bool) {
-	if r.improveAt != 0 && r.engine.now >= r.improveAt {
+	if r.improveAt != 0 && r.engine.clock.now >= r.improveAt {
 		r.chooseSource()
 		r.improveAt = 0
 	}
@@ -258,7 +258,7 @@ func (r *replica) getFeedLag() time.Duration {
 	if r.behindSince == 0 || r.IsLoaded && r.IsCopyInEpoch() && r.Log.GetLastIndex() >= r.behindIndex {
 		return 0
 	}
-	return r.engine.now.Sub(r.behindSince)
+	return r.engine.clock.now.Sub(r.behindSince)
 }
 
 // isSourceStalled reports whether the entries that the log lacks are not on their way. Entries that are queued behind
@@ -267,13 +267,13 @@ func (r *replica) isSourceStalled() bool {
 	e, source := r.engine, r.source
 	since, timeout := max(r.behindSince, r.lastProgressAt, r.followedAt), e.getSilenceTimeout(source)
 	switch {
-	case e.now.Sub(since) > 5*e.timing.Period:
+	case e.clock.now.Sub(since) > 5*e.timing.Period:
 		return true
 	case source == e.self && (e.isLate() || e.isOverloadRecent()):
-		return e.now.Sub(since) > e.timing.Period
+		return e.clock.now.Sub(since) > e.timing.Period
 	case source == e.self:
-		return e.now.Sub(since) > timeout
-	case min(r.getFeedLag(), e.now.Sub(r.followedAt)) > e.timing.Period/2 && !e.isLate() && r.hasTimelySource():
+		return e.clock.now.Sub(since) > timeout
+	case min(r.getFeedLag(), e.clock.now.Sub(r.followedAt)) > e.timing.Period/2 && !e.isLate() && r.hasTimelySource():
 		return true // The path still delivers, but too slowly.
 	}
 	deadline := since.Add(timeout / 2)
@@ -284,7 +284,7 @@ func (r *replica) isSourceStalled() bool {
 // link, to which each change of source adds the missing entries again.
 func (r *replica) getStallBackoff() (backoff time.Duration) {
 	for index := range r.links {
-		if l := &r.links[index]; l.avoidedUntil > r.engine.now && l.peer.isLive {
+		if l := &r.links[index]; l.avoidedUntil > r.engine.clock.now && l.peer.isLive {
 			backoff += r.engine.timing.Period / 2
 		}
 	}
@@ -295,7 +295,7 @@ func (r *replica) getStallBackoff() (backoff time.Duration) {
 func (r *replica) hasTimelySource() bool {
 	e := r.engine
 	return slices.ContainsFunc(r.links, func(l link) bool {
-		return l.peer != r.source && l.peer.feedRate > 0 && e.now.Sub(l.peer.lastSlowFeedAt) > e.timing.Period/2
+		return l.peer != r.source && l.peer.feedRate > 0 && e.clock.now.Sub(l.peer.lastSlowFeedAt) > e.timing.Period/2
 	})
 }
 
@@ -304,12 +304,12 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	e := r.engine
 	// With every released entry in the log, an old intent waits for the voters, not for the feed, and blocks only its keys.
 	hasReleasedEntries := r.IsLoaded && r.IsCopyInEpoch() && r.ReleasedIndex <= r.Log.GetLastIndex()
-	if (len(r.links) == 0 || !hasReleasedEntries) && len(r.Intents) > 0 && e.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
+	if (len(r.links) == 0 || !hasReleasedEntries) && len(r.Intents) > 0 && e.clock.now.Sub(r.Intents[0].SeenAt) > maxIntentAge {
 		r.discardIntents()
 	}
 	if len(r.links) == 0 || hasReleasedEntries {
 		r.behindSince = 0
-		if r.avoidsUntil != 0 && e.now > r.avoidsUntil {
+		if r.avoidsUntil != 0 && e.clock.now > r.avoidsUntil {
 			r.avoidsUntil = 0
 			r.chooseSource()
 		}
@@ -317,12 +317,12 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	}
 	r.startCopyIfMissing()
 	if r.getFeedLag() == 0 {
-		r.behindSince, r.behindIndex = e.now, r.ReleasedIndex
+		r.behindSince, r.behindIndex = e.clock.now, r.ReleasedIndex
 	}
 	if r.voter != nil && r.getFeedLag() > e.timing.GetSilenceTimeout() {
-		e.lastBehindAt = e.now
+		e.healthMonitor.lastBehindAt = e.clock.now
 	}
-	if r.isSnapshotPending && e.now.Sub(max(r.followedAt, r.source.lastChunkAt)) > 5*e.timing.Period {
+	if r.isSnapshotPending && e.clock.now.Sub(max(r.followedAt, r.source.lastChunkAt)) > 5*e.timing.Period {
 		if r.install != nil && !r.install.isComplete {
 			r.abortInstall()
 		}
@@ -332,9 +332,9 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 		return true
 	}
 	if r.IsLoaded {
-		e.nextFeedLag = max(e.nextFeedLag, r.getFeedLag())
+		e.healthMonitor.nextFeedLag = max(e.healthMonitor.nextFeedLag, r.getFeedLag())
 		// A range that has just moved brings its lag from the previous source.
-		if r.getFeedLag() > e.getMaxFeedLag() && e.now.Sub(r.followedAt) > e.timing.GetMaxRoundTrip() {
+		if r.getFeedLag() > e.getMaxFeedLag() && e.clock.now.Sub(r.followedAt) > e.timing.GetMaxRoundTrip() {
 			e.recordSlowFeed(r.source)
 		}
 	}
@@ -343,7 +343,7 @@ func (r *replica) checkFeedProgress() (isBehind bool) {
 	} else if r.isSourceStalled() {
 		e.counters.FeedStallCount++
 		r.discardTail()
-		r.avoidsUntil = e.now.Add(5 * e.timing.Period)
+		r.avoidsUntil = e.clock.now.Add(5 * e.timing.Period)
 		r.findLink(previous).avoidedUntil = r.avoidsUntil
 		r.chooseSource()
 		if r.source == previous {

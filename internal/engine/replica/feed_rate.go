@@ -43,21 +43,21 @@ func (p *feedPath) getFeedRateCost(addedRate float64) time.Duration {
 func (e *Engine) getMaxFeedLag() time.Duration { return e.timing.GetRenewalInterval() * 3 / 2 }
 
 func (e *Engine) recordSlowFeed(p *peer) {
-	if e.hasFeedRates && e.now.Sub(p.lastSlowFeedAt) > e.timing.GetSilenceTimeout() && !e.isLate() {
-		p.slowness, p.lastSlowFeedAt, e.unsweptCount = min(p.slowness+0.5, maxSlowness), e.now, len(e.replicaList)
+	if e.feedMeter.hasFeedRates && e.clock.now.Sub(p.lastSlowFeedAt) > e.timing.GetSilenceTimeout() && !e.isLate() {
+		p.slowness, p.lastSlowFeedAt, e.unsweptCount = min(p.slowness+0.5, maxSlowness), e.clock.now, len(e.replicaList)
 	}
 }
 
 func (e *Engine) updateFeedRatesIfDue() {
-	seconds := e.now.Sub(e.feedRatesUpdatedAt).Seconds()
+	seconds := e.clock.now.Sub(e.feedMeter.feedRatesUpdatedAt).Seconds()
 	if seconds < e.timing.Period.Seconds()/2 {
 		return
 	}
-	hadRates := e.hasFeedRates
-	rate := float64(e.committedBytes) / seconds
+	hadRates := e.feedMeter.hasFeedRates
+	rate := float64(e.feedMeter.committedBytes) / seconds
 	// A lag at a lower rate suggests a source with a slow uplink, which the ranges should leave too.
-	e.hasFeedRates = rate > minMeasuredFeedRate || rate > minMeasuredFeedRate/8 && (hadRates || e.feedLag > e.timing.GetSilenceTimeout())
-	e.committedBytes, e.feedRatesUpdatedAt = 0, e.now
+	e.feedMeter.hasFeedRates = rate > minMeasuredFeedRate || rate > minMeasuredFeedRate/8 && (hadRates || e.healthMonitor.feedLag > e.timing.GetSilenceTimeout())
+	e.feedMeter.committedBytes, e.feedMeter.feedRatesUpdatedAt = 0, e.clock.now
 	if !hadRates {
 		return
 	}
@@ -65,7 +65,7 @@ func (e *Engine) updateFeedRatesIfDue() {
 		p.feedRate, p.slowness = 0, min(p.slowness*(1-slownessDecay)+max(p.utilization-busyUtilization, 0), maxSlowness)
 	}
 	for _, r := range e.replicaList {
-		if r.feedRate = 0; e.hasFeedRates {
+		if r.feedRate = 0; e.feedMeter.hasFeedRates {
 			r.feedRate = float64(r.committedBytes) / seconds
 		}
 		if r.committedBytes = 0; r.source != nil {
@@ -76,7 +76,7 @@ func (e *Engine) updateFeedRatesIfDue() {
 }
 
 func (r *replica) countCommittedBytes(size int) {
-	if r.engine.committedBytes += size; r.engine.hasFeedRates {
+	if r.engine.feedMeter.committedBytes += size; r.engine.feedMeter.hasFeedRates {
 		r.committedBytes += size
 	}
 }

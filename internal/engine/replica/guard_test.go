@@ -93,8 +93,8 @@ func TestEachLogBatchReportsItsOwnGrantAges(t *testing.T) {
 	*outbox = message.Leaderless{}.AppendTo(nil, 0) // Other records normally precede the acknowledgement.
 	expectedAges := []time.Duration{time.Second, 0}
 	for _, age := range expectedAges {
-		e.getPeer(holder.id).voterStream.AnswerRequest(holder.engine.now, true, e.now.Add(-age))
-		e.logBatchNumber++
+		e.getPeer(holder.id).voterStream.AnswerRequest(holder.engine.clock.now, true, e.clock.now.Add(-age))
+		e.logWriter.logBatchNumber++
 		v.broadcastDurableAck(v.log.GetLast())
 	}
 

@@ -55,40 +55,40 @@ type healthState struct {
 }
 
 func (e *Engine) updateHealth() {
-	e.feedLag, e.nextFeedLag = e.nextFeedLag, 0
-	e.recoveringCount, e.nextRecovering = e.nextRecovering, 0
-	e.isLagging = e.feedLag > e.timing.GetMaxGrantDuration() || e.unstoredBytes > e.options.MemoryBytes/32
-	if e.isLagging || e.feedLag > e.getMaxFeedLag() {
-		e.lastOutageAt = e.now
+	e.healthMonitor.feedLag, e.healthMonitor.nextFeedLag = e.healthMonitor.nextFeedLag, 0
+	e.healthMonitor.recoveringCount, e.healthMonitor.nextRecovering = e.healthMonitor.nextRecovering, 0
+	e.healthMonitor.isLagging = e.healthMonitor.feedLag > e.timing.GetMaxGrantDuration() || e.stateWriter.unstoredBytes > e.options.MemoryBytes/32
+	if e.healthMonitor.isLagging || e.healthMonitor.feedLag > e.getMaxFeedLag() {
+		e.healthMonitor.lastOutageAt = e.clock.now
 	}
 	e.updateSlowVoter()
 	if reason := e.findImpairment(); reason != "" {
-		e.lastImpairedAt = e.now
-		if e.health < impaired && e.leaderCount > 0 {
-			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leaderCount)
+		e.healthMonitor.lastImpairedAt = e.clock.now
+		if e.healthMonitor.health < impaired && e.leadership.leaderCount > 0 {
+			e.logger.Warn("handing over the leaderships", "reason", reason, "range_count", e.leadership.leaderCount)
 		}
 	}
-	if 2*(e.timelyVoterCount-e.stalledVoterCount) >= e.linkedVoterCount {
-		e.isolatedSince = 0
-	} else if e.lastBehindAt, e.lastIsolatedAt = e.now, e.now; e.isolatedSince == 0 {
-		e.isolatedSince = e.now
+	if 2*(e.leases.timelyVoterCount-e.leases.stalledVoterCount) >= e.leases.linkedVoterCount {
+		e.healthMonitor.isolatedSince = 0
+	} else if e.healthMonitor.lastBehindAt, e.healthMonitor.lastIsolatedAt = e.clock.now, e.clock.now; e.healthMonitor.isolatedSince == 0 {
+		e.healthMonitor.isolatedSince = e.clock.now
 	}
-	previous, isImpaired := e.health, e.lastImpairedAt != 0 && e.now.Sub(e.lastImpairedAt) < e.timing.Period
+	previous, isImpaired := e.healthMonitor.health, e.healthMonitor.lastImpairedAt != 0 && e.clock.now.Sub(e.healthMonitor.lastImpairedAt) < e.timing.Period
 	switch {
-	case e.drainStartedAt != 0:
-		e.health = leaving
-	case isImpaired && max(e.getLogWriteDelay(), e.lastLogWriteDuration) > e.getSyncTimeout():
-		e.health = stalled
-	case e.isolatedSince != 0:
-		e.health = isolated
+	case e.healthMonitor.drainStartedAt != 0:
+		e.healthMonitor.health = leaving
+	case isImpaired && max(e.getLogWriteDelay(), e.logWriter.lastLogWriteDuration) > e.getSyncTimeout():
+		e.healthMonitor.health = stalled
+	case e.healthMonitor.isolatedSince != 0:
+		e.healthMonitor.health = isolated
 	case isImpaired:
-		e.health = impaired
+		e.healthMonitor.health = impaired
 	case !e.hasStableBound():
-		e.health = unboundedClock
+		e.healthMonitor.health = unboundedClock
 	default:
-		e.health = healthy
+		e.healthMonitor.health = healthy
 	}
-	if e.health != previous && e.leaderCount > 0 {
+	if e.healthMonitor.health != previous && e.leadership.leaderCount > 0 {
 		e.handlePeerChange(e.self)
 	}
 	e.updateCongestion()
@@ -98,17 +98,17 @@ func (e *Engine) updateHealth() {
 func (e *Engine) findImpairment() string {
 	delay, timeout := e.getLogWriteDelay(), e.getSyncTimeout()
 	switch {
-	case delay > timeout*3/2 || min(delay, e.lastLogWriteDuration) > timeout:
+	case delay > timeout*3/2 || min(delay, e.logWriter.lastLogWriteDuration) > timeout:
 		return "the disk is slow to sync the log"
-	case e.unstoredBytes > e.options.MemoryBytes/12:
+	case e.stateWriter.unstoredBytes > e.options.MemoryBytes/12:
 		return "the disk is slow to store writes"
-	case e.isStoragePaused:
+	case e.capacity.isStoragePaused:
 		return "the store is paused for lack of capacity"
-	case e.isSlowVoter:
+	case e.slowNode.isSlowVoter:
 		return "the process is paused or starved of CPU time repeatedly"
 	case e.isOnlySaturatedVoter():
 		return "the engine is saturated, unlike those of the other voters"
-	case e.recoveringCount > 0:
+	case e.healthMonitor.recoveringCount > 0:
 		return "ranges are recovering"
 	default:
 		return ""
@@ -125,39 +125,41 @@ func (e *Engine) getSyncTimeout() time.Duration {
 
 // recordStall notes that this process has not run for stall, which is no evidence against its disk.
 func (e *Engine) recordStall(stall time.Duration) {
-	e.lastStallAt, e.lastLogWriteDuration = e.now, max(e.lastLogWriteDuration-stall, 0)
-	if e.logWriteStartedAt != 0 {
-		e.logWriteStartedAt = min(e.logWriteStartedAt.Add(stall), e.now)
+	e.healthMonitor.lastStallAt, e.logWriter.lastLogWriteDuration = e.clock.now, max(e.logWriter.lastLogWriteDuration-stall, 0)
+	if e.logWriter.logWriteStartedAt != 0 {
+		e.logWriter.logWriteStartedAt = min(e.logWriter.logWriteStartedAt.Add(stall), e.clock.now)
 	}
 }
 
-func (e *Engine) hasBacklog() bool { return e.load.Last.QueueDelay > e.timing.GetRenewalInterval() }
+func (e *Engine) hasBacklog() bool {
+	return e.congestionMonitor.load.Last.QueueDelay > e.timing.GetRenewalInterval()
+}
 
 // isLate reports whether messages may have arrived that this node has not processed yet.
 func (e *Engine) isLate() bool {
-	return e.saturatedShare > 0.5 || e.hasBacklog() || e.lastStallAt != 0 && e.now.Sub(e.lastStallAt) < e.timing.Period/2
+	return e.congestionMonitor.saturatedShare > 0.5 || e.hasBacklog() || e.healthMonitor.lastStallAt != 0 && e.clock.now.Sub(e.healthMonitor.lastStallAt) < e.timing.Period/2
 }
 
 // isCatchingUp reports whether this node may lack entries that its followers need, without knowing it yet.
 func (e *Engine) isCatchingUp() bool {
-	return e.now.Sub(max(e.startedAt, e.lastBehindAt, e.lastImpairedAt)) < e.timing.Period*3/2
+	return e.clock.now.Sub(max(e.startedAt, e.healthMonitor.lastBehindAt, e.healthMonitor.lastImpairedAt)) < e.timing.Period*3/2
 }
 
 func (e *Engine) getLogWriteDelay() time.Duration {
-	if e.logWriteStartedAt == 0 {
+	if e.logWriter.logWriteStartedAt == 0 {
 		return 0
 	}
-	return e.now.Sub(e.logWriteStartedAt)
+	return e.clock.now.Sub(e.logWriter.logWriteStartedAt)
 }
 
 // Drain prepares a planned stop: the node hands over its leaderships and stops asking for grants, while it keeps
 // acknowledging until its leases have expired. It reports whether the node can now stop without stalling a write.
 func (e *Engine) Drain() (isDrained bool) {
 	e.readClock()
-	if e.drainStartedAt == 0 {
-		e.drainStartedAt = e.now
+	if e.healthMonitor.drainStartedAt == 0 {
+		e.healthMonitor.drainStartedAt = e.clock.now
 	}
-	settleTime := e.maxRoundTrip + 3*e.timing.GetRenewalInterval()
-	return e.operationBytes == 0 && e.now.Sub(e.drainStartedAt) > e.grantDuration+settleTime &&
-		e.now.Sub(e.lastTransferAt) > e.maxRoundTrip+settleTime
+	settleTime := e.leases.maxRoundTrip + 3*e.timing.GetRenewalInterval()
+	return e.origin.operationBytes == 0 && e.clock.now.Sub(e.healthMonitor.drainStartedAt) > e.leases.grantDuration+settleTime &&
+		e.clock.now.Sub(e.leadership.lastTransferAt) > e.leases.maxRoundTrip+settleTime
 }

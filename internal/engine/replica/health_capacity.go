@@ -36,7 +36,7 @@ type holderCapacity struct {
 // SetCapacity tells the engine which resource is exhausted, if any, and how much of the disk is available.
 func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int64) {
 	// The log holds two checkpoint intervals, in files of up to twice their size.
-	e.exhaustedResource, e.maxLogGrowthBytes = exhausted, max(availableDiskBytes/8, 1<<20)
+	e.capacity.exhaustedResource, e.capacity.maxLogGrowthBytes = exhausted, max(availableDiskBytes/8, 1<<20)
 	for _, t := range e.openTransfers {
 		// A node whose disk was already short still sends snapshots, as the addition of nodes requires.
 		t.initialAvailableBytes = cmp.Or(t.initialAvailableBytes, availableDiskBytes)
@@ -46,23 +46,23 @@ func (e *Engine) SetCapacity(exhausted capacity.Resource, availableDiskBytes int
 
 // SetStoragePaused tells the engine whether the store waits for capacity. Meanwhile its voters take no appends, whose
 // backlog would need more room than the end of the shortage provides.
-func (e *Engine) SetStoragePaused(isPaused bool) { e.isStoragePaused = isPaused }
+func (e *Engine) SetStoragePaused(isPaused bool) { e.capacity.isStoragePaused = isPaused }
 
 // getCheckpointBytes returns the stored bytes after which the Raft logs are compacted.
 func (e *Engine) getCheckpointBytes() int64 {
-	if e.maxLogGrowthBytes == 0 {
+	if e.capacity.maxLogGrowthBytes == 0 {
 		return e.options.MemoryBytes / 16
 	}
-	return min(e.options.MemoryBytes/16, e.maxLogGrowthBytes)
+	return min(e.options.MemoryBytes/16, e.capacity.maxLogGrowthBytes)
 }
 
 func (e *Engine) receiveExhaustion(s *voterStream, exhausted message.Exhaustion) {
 	reported := capacity.Resource(exhausted)
-	s.exhaustedResource, s.isNearPause, e.lastExhaustionAt = reported&^capacity.NearPauseFlag, reported&capacity.NearPauseFlag != 0, e.now
+	s.exhaustedResource, s.isNearPause, e.capacity.lastExhaustionAt = reported&^capacity.NearPauseFlag, reported&capacity.NearPauseFlag != 0, e.clock.now
 }
 
 func (e *Engine) isExhausted(s *voterStream) bool {
-	return s.exhaustedResource != capacity.None && e.now.Sub(s.lastRequestAt) <= e.timing.Period
+	return s.exhaustedResource != capacity.None && e.clock.now.Sub(s.lastRequestAt) <= e.timing.Period
 }
 
 // areVotersNearPause reports whether further growth would pause over a third of the voters, and so the deletes too.
@@ -80,7 +80,7 @@ func (r *replica) areVotersNearPause() bool {
 // a failed voter, and is not ready. In a cluster that is full everywhere, the nodes stay ready for reads.
 func (r *replica) isInPausedMinority() bool {
 	e, voters := r.engine, r.getVoters()
-	if !e.isStoragePaused || !slices.Contains(voters, e.self.id) {
+	if !e.capacity.isStoragePaused || !slices.Contains(voters, e.self.id) {
 		return false
 	}
 	unpausedCount := 0
@@ -97,7 +97,7 @@ func (r *replica) isInPausedMinority() bool {
 // holders. Fewer do not stop the cluster's growth: each of them stops storing instead.
 func (r *replica) findExhaustedHolder() (exhausted *voterStream) {
 	e := r.engine
-	if e.lastExhaustionAt == 0 || e.now.Sub(e.lastExhaustionAt) > e.timing.Period {
+	if e.capacity.lastExhaustionAt == 0 || e.clock.now.Sub(e.capacity.lastExhaustionAt) > e.timing.Period {
 		return nil
 	}
 	var holderCount, voterCount int

@@ -9,19 +9,19 @@ import (
 )
 
 func (e *Engine) recordEcho(p *peer, echoAt clock.Instant) {
-	p.roundTrip.AddSample(e.now, e.now.Sub(echoAt))
-	p.queueDelay = e.now.Sub(echoAt) - p.roundTrip.GetEstimate()
+	p.roundTrip.AddSample(e.clock.now, e.clock.now.Sub(echoAt))
+	p.queueDelay = e.clock.now.Sub(echoAt) - p.roundTrip.GetEstimate()
 	p.replyDueAt = max(p.replyDueAt, echoAt.Add(e.timing.GetMaxRoundTrip()))
 	maxRoundTrip := min(p.roundTrip.GetEstimate()+e.getSilenceTimeout(p), e.timing.GetMaxRoundTrip())
-	isUsable := e.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
+	isUsable := e.clock.now.Sub(echoAt) <= maxRoundTrip || !e.hasTimelyMajority()
 	// A peer that resumes answers old requests and then reconnects. That second silence is part of its outage.
-	if silence := e.now.Sub(max(p.lastReplyAt, p.gapEndsAt)); p.EchoAt != 0 && p.wasLiveAtLastReply {
-		p.detector.RecordSilence(e.now, silence, e.getTimeoutBounds(p), e.timing)
+	if silence := e.clock.now.Sub(max(p.lastReplyAt, p.gapEndsAt)); p.EchoAt != 0 && p.wasLiveAtLastReply {
+		p.detector.RecordSilence(e.clock.now, silence, e.getTimeoutBounds(p), e.timing)
 	}
 	if !p.isResponsive() && (isUsable || p.isLive) {
 		e.setLiveness(p, true)
 	}
-	p.EchoAt, p.lastReplyAt, p.wasLiveAtLastReply = max(echoAt, 1), e.now, p.isLive
+	p.EchoAt, p.lastReplyAt, p.wasLiveAtLastReply = max(echoAt, 1), e.clock.now, p.isLive
 }
 
 // isDelayed reports whether the peer's last reply took much longer than its usual round trip.
@@ -29,26 +29,26 @@ func (e *Engine) isDelayed(p *peer) bool { return p.queueDelay > e.timing.GetSil
 
 // isTimely reports whether the peer's replies take little longer than the longest round trip that leases allow.
 func (e *Engine) isTimely(p *peer) bool {
-	return p.isLive && p.EchoAt == 0 || e.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
+	return p.isLive && p.EchoAt == 0 || e.clock.now.Sub(p.replyDueAt) <= e.getSilenceTimeout(p)/2
 }
 
 // hasTimelyMajority reports whether a voter that answers late counts as failed. If most are late, the cause is more
 // likely this node, or a load that a failover would add to.
 func (e *Engine) hasTimelyMajority() bool {
-	return 2*e.timelyVoterCount > e.linkedVoterCount && !e.isOverloadRecent() && !e.isLate()
+	return 2*e.leases.timelyVoterCount > e.leases.linkedVoterCount && !e.isOverloadRecent() && !e.isLate()
 }
 
 func (e *Engine) detectLateVoters() {
-	e.linkedVoterCount, e.timelyVoterCount, e.stalledVoterCount = 0, 0, 0
+	e.leases.linkedVoterCount, e.leases.timelyVoterCount, e.leases.stalledVoterCount = 0, 0, 0
 	for _, p := range e.peerList {
 		if p.linkCount == 0 {
 			continue
 		}
-		e.linkedVoterCount++
+		e.leases.linkedVoterCount++
 		if p.isLive && e.isTimely(p) {
-			e.timelyVoterCount++
+			e.leases.timelyVoterCount++
 			if p.health == stalled && p != e.self {
-				e.stalledVoterCount++
+				e.leases.stalledVoterCount++
 			}
 		}
 	}
@@ -64,15 +64,15 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 		e.logger.Info("peer liveness changed", "peer", e.getNodeName(p.id), "is_live", isLive)
 	}
 	if isLive && !p.isLive {
-		p.returnedAt = e.now
+		p.returnedAt = e.clock.now
 	}
-	p.isLive, p.stableSince = isLive, e.now
+	p.isLive, p.stableSince = isLive, e.clock.now
 	if p.linkCount > 0 {
-		e.lastPeerChangeAt = e.now
+		e.leases.lastPeerChangeAt = e.clock.now
 		if !isLive {
-			e.lastVoterFailureAt = e.now
-			if e.failoverStartedAt == 0 || e.now.Sub(e.failoverStartedAt) > e.timing.Period {
-				e.failoverStartedAt = e.now
+			e.lastVoterFailureAt = e.clock.now
+			if e.postponement.failoverStartedAt == 0 || e.clock.now.Sub(e.postponement.failoverStartedAt) > e.timing.Period {
+				e.postponement.failoverStartedAt = e.clock.now
 			}
 		}
 		e.handlePeerChange(p)
@@ -80,7 +80,7 @@ func (e *Engine) setLiveness(p *peer, isLive bool) {
 }
 
 func (e *Engine) getSilenceTimeout(p *peer) time.Duration {
-	return p.detector.GetTimeout(e.now, e.getTimeoutBounds(p))
+	return p.detector.GetTimeout(e.clock.now, e.getTimeoutBounds(p))
 }
 
 // getTimeoutBounds keeps a failover within the lease period. The bounds are higher while load is a likelier cause of
@@ -99,8 +99,8 @@ func (e *Engine) getTimeoutBounds(p *peer) policy.TimeoutBounds {
 // isNeededForElections reports whether p has replied since the recent failure of another voter, and the live voters are
 // no majority without p. The elections can saturate p, and to count p as failed would abort them and enable no others.
 func (e *Engine) isNeededForElections(p *peer) bool {
-	return e.lastVoterFailureAt != 0 && e.now.Sub(e.lastVoterFailureAt) < e.timing.Period &&
-		p.lastReplyAt > e.lastVoterFailureAt && 2*(e.timelyVoterCount-1) <= e.linkedVoterCount
+	return e.lastVoterFailureAt != 0 && e.clock.now.Sub(e.lastVoterFailureAt) < e.timing.Period &&
+		p.lastReplyAt > e.lastVoterFailureAt && 2*(e.leases.timelyVoterCount-1) <= e.leases.linkedVoterCount
 }
 
 // renewLeases renews the leases, detects failed voters, and adapts the timing to the measured round trips.
@@ -112,23 +112,23 @@ func (e *Engine) renewLeases(stall time.Duration) {
 		if p.holderStream == nil {
 			continue
 		}
-		if p.linkCount == 0 && e.now > p.neededUntil && len(p.holderStream.Records) == 0 && !e.isFailedNeighbor(p) {
+		if p.linkCount == 0 && e.clock.now > p.neededUntil && len(p.holderStream.Records) == 0 && !e.isFailedNeighbor(p) {
 			e.reopenHolderStream(p)
 			p.holderStream, p.isLive, p.EchoAt = nil, false, 0
 			continue
 		}
 		p.holderStream.needsRenewal = true
 		if stall > 0 {
-			p.lastReplyAt, p.replyDueAt = min(p.lastReplyAt.Add(stall), max(p.lastReplyAt, e.now)), p.replyDueAt.Add(stall)
-			p.gapEndsAt = e.now.Add(p.roundTrip.GetEstimate())
+			p.lastReplyAt, p.replyDueAt = min(p.lastReplyAt.Add(stall), max(p.lastReplyAt, e.clock.now)), p.replyDueAt.Add(stall)
+			p.gapEndsAt = e.clock.now.Add(p.roundTrip.GetEstimate())
 		}
-		if timeoutAt := max(p.lastReplyAt, p.gapEndsAt).Add(e.getSilenceTimeout(p)); p.isLive && (e.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
+		if timeoutAt := max(p.lastReplyAt, p.gapEndsAt).Add(e.getSilenceTimeout(p)); p.isLive && (e.clock.now >= timeoutAt || e.options.PolicyOverride.ApplyToChoice(false)) {
 			e.setLiveness(p, false)
 		} else if p.isLive {
 			e.nextTickAt = min(e.nextTickAt, timeoutAt)
 		}
 		if p.linkCount > 0 {
-			isMeasuring = isMeasuring || p.isLive && (p.EchoAt == 0 || e.grantDuration == 0 && !p.roundTrip.IsStable())
+			isMeasuring = isMeasuring || p.isLive && (p.EchoAt == 0 || e.leases.grantDuration == 0 && !p.roundTrip.IsStable())
 			if roundTrip := p.roundTrip.GetEstimate(); roundTrip != 0 && roundTrip <= e.timing.GetMaxRoundTrip() {
 				roundTrips = append(roundTrips, roundTrip)
 			}
@@ -141,11 +141,11 @@ func (e *Engine) renewLeases(stall time.Duration) {
 	}
 	if len(roundTrips) > 0 && !isMeasuring {
 		// A change costs an entry in every range, so it must be needed for a while.
-		needed := e.timing.ChooseGrantDuration(e.grantDuration, roundTrips)
+		needed := e.timing.ChooseGrantDuration(e.leases.grantDuration, roundTrips)
 		// After a change of the lease period the duration may not even span a renewal.
-		if needed == e.grantDuration || e.grantDuration == 0 || e.grantDuration < min(needed, e.timing.GetSlack()) || e.now.Sub(e.grantDurationFittedAt) > 2*e.timing.Period {
-			e.grantDuration, e.grantDurationFittedAt = needed, e.now
+		if needed == e.leases.grantDuration || e.leases.grantDuration == 0 || e.leases.grantDuration < min(needed, e.timing.GetSlack()) || e.clock.now.Sub(e.leases.grantDurationFittedAt) > 2*e.timing.Period {
+			e.leases.grantDuration, e.leases.grantDurationFittedAt = needed, e.clock.now
 		}
-		e.maxRoundTrip = roundTrips[len(roundTrips)-1]
+		e.leases.maxRoundTrip = roundTrips[len(roundTrips)-1]
 	}
 }

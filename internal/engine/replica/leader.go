@@ -61,11 +61,11 @@ type leaderState struct {
 func (v *voter) startLeading() {
 	e := v.replica.engine
 	v.leader = &leader{
-		electedAt: e.now, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
+		electedAt: e.clock.now, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
 		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastVisibleAt: v.findLastVisibleAt(), lastEntryTime: v.findLastEntryTime(),
 	}
 	v.leader.predecessor = v.replica.leaderHint
-	e.leaderCount++
+	e.leadership.leaderCount++
 	v.replica.isLeader.Store(true)
 	v.mergeDeadlines()
 	v.dropProposals(func(p *proposal) bool { return !v.admitProposal(p) })
@@ -95,7 +95,7 @@ func (v *voter) stopLeading() {
 		v.releaseProposedBytes(^uint64(0))
 		v.discardAdmittedBatches()
 		v.leader = nil
-		v.replica.engine.leaderCount--
+		v.replica.engine.leadership.leaderCount--
 		v.replica.isLeader.Store(false)
 	}
 }
@@ -103,27 +103,27 @@ func (v *voter) stopLeading() {
 func (v *voter) releaseProposedBytes(releasedIndex uint64) {
 	l := v.leader
 	for len(l.unreleased) > 0 && l.unreleased[0].lastIndex <= releasedIndex {
-		v.replica.engine.proposalBytes -= l.unreleased[0].size
+		v.replica.engine.leadership.proposalBytes -= l.unreleased[0].size
 		l.unreleased = l.unreleased[1:]
 	}
 }
 
 func (v *voter) canPropose() bool {
-	return v.leader != nil && v.replica.engine.now >= v.leader.pausedUntil
+	return v.leader != nil && v.replica.engine.clock.now >= v.leader.pausedUntil
 }
 
 // proposeEntries appends entries to the log, in the caller's step (rule R5).
 func (v *voter) proposeEntries(entries ...*rangelog.Entry) {
 	e, l, previous := v.replica.engine, v.leader, v.log.GetLast()
-	batch := proposedBatch{lastIndex: previous.Index + uint64(len(entries)), proposedAt: e.now}
+	batch := proposedBatch{lastIndex: previous.Index + uint64(len(entries)), proposedAt: e.clock.now}
 	for _, proposed := range entries {
 		batch.size += int64(len(proposed.Data)) + rangelog.EntryOverhead
 	}
-	l.unreleased, e.proposalBytes = append(l.unreleased, batch), e.proposalBytes+batch.size
+	l.unreleased, e.leadership.proposalBytes = append(l.unreleased, batch), e.leadership.proposalBytes+batch.size
 	v.raft.ProposeEntries(entries)
 	v.processReady()
 	l.hasLargeEntry = l.hasLargeEntry || slices.ContainsFunc(entries, isLargeEntry)
-	if v.leader != nil && !l.hasLargeEntry && e.now.Sub(l.electedAt) < e.maxRoundTrip+e.timing.GetRenewalInterval() {
+	if v.leader != nil && !l.hasLargeEntry && e.clock.now.Sub(l.electedAt) < e.leases.maxRoundTrip+e.timing.GetRenewalInterval() {
 		v.pipelineAppend(previous)
 	}
 }
@@ -186,20 +186,20 @@ func (v *voter) sendDirectMessage(p *peer, m *consensus.Message) {
 // getHeartbeatInterval is longer while an unanswered append is more likely queued than lost.
 func (e *Engine) getHeartbeatInterval() time.Duration {
 	if e.isOverloadRecent() {
-		return e.maxRoundTrip + e.timing.GetMaxCandidacy()
+		return e.leases.maxRoundTrip + e.timing.GetMaxCandidacy()
 	}
-	return e.maxRoundTrip + e.timing.GetSilenceTimeout()
+	return e.leases.maxRoundTrip + e.timing.GetSilenceTimeout()
 }
 
 func (v *voter) runLeaderTick() (isActive bool) {
 	r, e, l := v.replica, v.replica.engine, v.leader
 	v.releaseProposedBytes(r.ReleasedIndex)
-	if len(l.unreleased) > 0 && e.now.Sub(l.unreleased[0].proposedAt) > e.timing.Period*3/8 {
-		e.lastLateReleaseAt = e.now
+	if len(l.unreleased) > 0 && e.clock.now.Sub(l.unreleased[0].proposedAt) > e.timing.Period*3/8 {
+		e.slowNode.lastLateReleaseAt = e.clock.now
 	}
-	if e.now >= l.nextCheckAt {
+	if e.clock.now >= l.nextCheckAt {
 		checkedIndex, lastIndex := l.checkedIndex, v.log.GetLastIndex()
-		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.now.Add(e.getHeartbeatInterval()), false
+		l.checkedIndex, l.nextCheckAt, l.hasLateVoter = lastIndex, e.clock.now.Add(e.getHeartbeatInterval()), false
 		v.sendHeartbeats(func(id topology.NodeID, matchIndex uint64) bool {
 			isWorking := r.isCoveredBy(e.peers[id])
 			l.hasLateVoter = l.hasLateVoter || isWorking && matchIndex < lastIndex
@@ -229,7 +229,7 @@ const maxTransferSlack = 500 * time.Millisecond
 // whether that is pending. A voter that has just returned must be stable for a while first.
 func (v *voter) transferLeadershipIfDue() (isPending bool) {
 	r, e := v.replica, v.replica.engine
-	if e.isolatedSince != 0 && e.now.Sub(e.isolatedSince) < e.timing.Period/2 {
+	if e.healthMonitor.isolatedSince != 0 && e.clock.now.Sub(e.healthMonitor.isolatedSince) < e.timing.Period/2 {
 		return true // The other voters probably elect a leader by themselves, whom a transfer would unseat.
 	}
 	configured := e.cluster.GetVoters(r.id)
@@ -240,7 +240,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		return reported
 	}
 	ownHealth := getHealth(e.self.id, v.getHealth())
-	if ownHealth == e.health && v.hasCurrentCopy() && e.isImpairmentCommon() {
+	if ownHealth == e.healthMonitor.health && v.hasCurrentCopy() && e.isImpairmentCommon() {
 		return true // The successor would be as slow, and elections add load.
 	}
 	best, bestHealth, fallback := e.self, ownHealth, e.self
@@ -258,7 +258,7 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 			return // The voters would ignore its vote requests.
 		}
 		holder := r.findSubscriber(p.id)
-		isStable := ownHealth >= impaired || e.now.Sub(p.stableSince) > 3*e.timing.Period && e.now.Sub(v.leader.electedAt) > e.timing.Period
+		isStable := ownHealth >= impaired || e.clock.now.Sub(p.stableSince) > 3*e.timing.Period && e.clock.now.Sub(v.leader.electedAt) > e.timing.Period
 		hasLog := progress.IsReplicating && progress.NextIndex > v.log.GetLastIndex()
 		isEligible := isStable && hasLog && holder != nil && holder.flags&message.IsLoadedFlag != 0
 		if isEligible && v.wouldRejectLeader(p) {
@@ -271,15 +271,15 @@ func (v *voter) transferLeadershipIfDue() (isPending bool) {
 		best = fallback
 	}
 	// A transfer that has failed is not repeated at once, or the leader would never resume its proposals.
-	canRetry := v.leader.pausedUntil == 0 || e.now.Sub(v.leader.pausedUntil) > min(e.timing.GetMaxGrantDuration(), 4*maxTransferSlack)
+	canRetry := v.leader.pausedUntil == 0 || e.clock.now.Sub(v.leader.pausedUntil) > min(e.timing.GetMaxGrantDuration(), 4*maxTransferSlack)
 	// A node that is short of CPU paces even these transfers.
-	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.isSlowVoter && !e.isOverloadRecent() && !e.load.IsSaturated()
+	isUrgent := ownHealth == leaving || ownHealth.isFaulty() && !e.slowNode.isSlowVoter && !e.isOverloadRecent() && !e.congestionMonitor.load.IsSaturated()
 	if best != e.self && canRetry && (e.tickBudget.transfers > 0 || isUrgent) {
 		// The target receives this after the last append, so it need not acknowledge that first.
 		e.tickBudget.transfers--
 		v.leader.transferTarget = best
-		v.leader.pausedUntil, e.lastTransferAt = e.now.Add(best.roundTrip.GetEstimate()+min(e.timing.GetSilenceTimeout(), maxTransferSlack)), e.now
+		v.leader.pausedUntil, e.leadership.lastTransferAt = e.clock.now.Add(best.roundTrip.GetEstimate()+min(e.timing.GetSilenceTimeout(), maxTransferSlack)), e.clock.now
 		v.sendDirectMessage(best, &consensus.Message{Type: consensus.TimeoutNow})
 	}
-	return isPending || ownHealth > e.health
+	return isPending || ownHealth > e.healthMonitor.health
 }

@@ -17,7 +17,7 @@ func (e *Engine) getWriteMemoryLimit(priority command.Priority) int64 {
 // burst, but their rate is the one that the previous leader carried, and the origins' windows bound their number.
 func (v *voter) isDelayedByElection(p *proposal) bool {
 	e := v.replica.engine
-	return p.IsResent && e.now.Sub(v.leader.electedAt) < e.timing.GetMaxRoundTrip() && !e.isOverloadRecent()
+	return p.IsResent && e.clock.now.Sub(v.leader.electedAt) < e.timing.GetMaxRoundTrip() && !e.isOverloadRecent()
 }
 
 // pacedWrite is a proposal in the admission queues.
@@ -32,7 +32,7 @@ func (v *voter) assignTicket(p *proposal) bool {
 	e, queueFactor := v.replica.engine, 1.0
 	switch {
 	case v.isDelayedByElection(p):
-		e.admission.CancelTicket(&p.ticket) // That of an earlier term.
+		e.leadership.admission.CancelTicket(&p.ticket) // That of an earlier term.
 		return true
 	case e.isSheddingWrites():
 		return false
@@ -44,23 +44,23 @@ func (v *voter) assignTicket(p *proposal) bool {
 		queueFactor = lowPriorityShare
 	}
 	queueIndex := slices.Index(command.PriorityOrder[:], p.request.Priority)
-	if e.options.PolicyOverride.ApplyToChoice(e.admission.IsFull(queueIndex, queueFactor)) || !e.admission.HasRoomForSize(e.now, len(p.Payload)) {
+	if e.options.PolicyOverride.ApplyToChoice(e.leadership.admission.IsFull(queueIndex, queueFactor)) || !e.leadership.admission.HasRoomForSize(e.clock.now, len(p.Payload)) {
 		return false
 	}
-	e.admission.IssueTicket(e.now, &p.ticket, pacedWrite{v, p}, queueIndex, len(p.Payload))
+	e.leadership.admission.IssueTicket(e.clock.now, &p.ticket, pacedWrite{v, p}, queueIndex, len(p.Payload))
 	return true
 }
 
 // admitDueWrites admits with each write the earlier ones of its origin and range, which it must follow in the log.
 func (e *Engine) admitDueWrites() {
 	for {
-		due, isAdmitted := e.admission.AdmitNextWrite(e.now)
+		due, isAdmitted := e.leadership.admission.AdmitNextWrite(e.clock.now)
 		if !isAdmitted {
 			return
 		}
 		for _, earlier := range due.voter.proposals[:slices.Index(due.voter.proposals, due.proposal)] {
 			if earlier.Origin == due.proposal.Origin {
-				e.admission.AdmitTicket(&earlier.ticket)
+				e.leadership.admission.AdmitTicket(&earlier.ticket)
 			}
 		}
 		due.voter.requestStep()

@@ -50,7 +50,7 @@ func (p *proposal) getMemorySize() int64 {
 
 func (r *replica) sendProposal(target *peer, p *proposal) {
 	outbox := r.engine.getProposalOutbox(target)
-	p.Age = r.engine.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
+	p.Age = r.engine.clock.now.Sub(p.startedAt) + target.roundTrip.GetEstimate()/2
 	p.Deadline = r.engine.encodeDeadline(target, p.acceptDeadline)
 	*outbox = p.AppendTo(*outbox, r.id)
 }
@@ -58,10 +58,10 @@ func (r *replica) sendProposal(target *peer, p *proposal) {
 func (r *replica) receiveProposal(p *proposal) {
 	e := r.engine
 	v := r.voter
-	if !r.isVoting() || e.proposalBytes > e.options.MemoryBytes/4 || v.leader != nil && !v.admitProposal(p) {
+	if !r.isVoting() || e.leadership.proposalBytes > e.options.MemoryBytes/4 || v.leader != nil && !v.admitProposal(p) {
 		return
 	}
-	v.proposals, e.proposalBytes = append(v.proposals, p), e.proposalBytes+p.getMemorySize()
+	v.proposals, e.leadership.proposalBytes = append(v.proposals, p), e.leadership.proposalBytes+p.getMemorySize()
 	v.markDirty()
 	r.scheduleTick()
 }
@@ -91,8 +91,8 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 			return false
 		}
 		p.isDropped = true
-		v.replica.engine.proposalBytes -= p.getMemorySize()
-		v.replica.engine.admission.CancelTicket(&p.ticket)
+		v.replica.engine.leadership.proposalBytes -= p.getMemorySize()
+		v.replica.engine.leadership.admission.CancelTicket(&p.ticket)
 		return true
 	})
 }
@@ -163,7 +163,7 @@ func (v *voter) processProposals() {
 	var offsets policy.CommitOffsets
 	lead, stepWork := v.getBatchLead(), 0
 	v.dropProposals(func(p *proposal) bool {
-		if !p.IsResent && e.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
+		if !p.IsResent && e.clock.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
 			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
 			v.replica.sendRefusal(p)
 			return true
@@ -188,7 +188,7 @@ func (v *voter) processProposals() {
 		}
 		batch = append(batch, next)
 		offsets.Request = max(offsets.Request, p.ticket.Offset)
-		e.admission.AdmitExcess(e.now, p.getExcess(next), &offsets)
+		e.leadership.admission.AdmitExcess(e.clock.now, p.getExcess(next), &offsets)
 		return true
 	})
 	if len(batch) > 0 {

@@ -21,23 +21,23 @@ const (
 var replyLeaderOverloaded = command.EncodeTryAgain("the leader of the key's range is overloaded")
 
 func (e *Engine) isWriteMemoryFull(priority command.Priority) bool {
-	return max(e.proposalBytes, e.unstoredBytes) > e.getWriteMemoryLimit(priority)
+	return max(e.leadership.proposalBytes, e.stateWriter.unstoredBytes) > e.getWriteMemoryLimit(priority)
 }
 
 // retainRecords gives a queued proposal its loaded records, or marks it as refused if they have no room.
 func (e *Engine) retainRecords(p *proposal, records []storage.Record) {
-	e.proposalBytes -= p.recordBytes
+	e.leadership.proposalBytes -= p.recordBytes
 	p.records, p.recordBytes = records, int64(command.GetValueSize(records))
 	if p.recordBytes > int64(len(p.Payload))+rangelog.EntryOverhead && e.isWriteMemoryFull(p.request.Priority) {
 		p.records, p.recordBytes, p.isRefused = nil, 0, true
 	}
-	e.proposalBytes += p.recordBytes
+	e.leadership.proposalBytes += p.recordBytes
 }
 
 func (p *proposal) getExcess(entry *rangelog.Entry) int { return len(entry.Data) - len(p.Payload) }
 
 func (e *Engine) hasRoomForExcess(p *proposal) bool {
-	return e.admission.HasRoomForExcess(e.now, p.excess, p.excessPriority)
+	return e.leadership.admission.HasRoomForExcess(e.clock.now, p.excess, p.excessPriority)
 }
 
 // buildEntry returns the entry of an accepted proposal, or nil while its excess waits for room, and the work that it took.
@@ -55,7 +55,7 @@ func (v *voter) buildEntry(p *proposal, batch []*rangelog.Entry, lead time.Durat
 			return next, work, nil
 		}
 	}
-	if !p.isRefused && e.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= e.admission.GetMaxExcessDelay(p.excess) {
+	if !p.isRefused && e.clock.now.Sub(max(p.receivedAt, v.leader.electedAt)) <= e.leadership.admission.GetMaxExcessDelay(p.excess) {
 		return nil, work, nil
 	}
 	refusal, err := rangelog.DecodeEntry(v.getNextPosition(batch), rangelog.EncodeCommand(p.RequestID, rangelog.Schedule{}, replyLeaderOverloaded, nil))

@@ -51,7 +51,7 @@ func (v *voter) listRosterChanges(current *rangelog.Membership) (changes []range
 		existing := current.FindMember(holder.node)
 		needsLongerGrant := !holder.stream.hasLease && admitted.GrantDuration > existing.GrantDuration
 		if existing.Process == admitted.Process && e.isOverloadRecent() && !needsLongerGrant {
-			e.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
+			e.grants.hasPostponedRosterChange = true // Congestion inflates round trips, and entries would add to it.
 			continue
 		}
 		if holder.stream.isGranted && holder.flags&message.IsLeavingFlag == 0 && admitted.GrantDuration != 0 &&
@@ -98,7 +98,7 @@ func (v *voter) canAddVoter(id topology.NodeID) bool {
 		return false
 	}
 	// A node of wire version 7 takes the voter role only after its addition.
-	isOldRelease := !e.cluster.HasClusterVersion(topology.ClusterVersion8) && holder.flags&message.IsVoterFlag == 0 && e.now.Sub(v.leader.pendingSince) > e.timing.Period
+	isOldRelease := !e.cluster.HasClusterVersion(topology.ClusterVersion8) && holder.flags&message.IsVoterFlag == 0 && e.clock.now.Sub(v.leader.pendingSince) > e.timing.Period
 	return r.isCoveredBy(e.peers[id]) || isOldRelease
 }
 
@@ -113,7 +113,7 @@ func (e *Engine) hasSuccessorInSite(id topology.NodeID, voters []topology.NodeID
 func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 	e, l := v.replica.engine, v.leader
 	if l.pendingSince == 0 {
-		l.voterChangeTimes = voterChangeTimes{pendingSince: e.now, departingWorkedAt: e.now}
+		l.voterChangeTimes = voterChangeTimes{pendingSince: e.clock.now, departingWorkedAt: e.clock.now}
 	}
 	working := v.listWorkingVoters()
 	var added, removed topology.NodeID
@@ -128,12 +128,12 @@ func (v *voter) proposeVoterChange(current, configured []topology.NodeID) bool {
 		}
 	}
 	if removed == 0 || slices.Contains(working, removed) {
-		l.departingWorkedAt = e.now
+		l.departingWorkedAt = e.clock.now
 	}
 	remaining := slices.DeleteFunc(slices.Clone(working), func(id topology.NodeID) bool { return id == removed })
 	canRemove := removed != 0 && len(remaining) >= rangelog.GetMajority(len(current)-1)
 	// A voter that is only slow or paused would return, and delete a log that the range may need.
-	hasRemovedFailed := e.cluster.GetNode(removed) == nil || e.now.Sub(l.departingWorkedAt) > 2*e.timing.Period
+	hasRemovedFailed := e.cluster.GetNode(removed) == nil || e.clock.now.Sub(l.departingWorkedAt) > 2*e.timing.Period
 	// A swap that cannot end would leave one site with two votes.
 	canAdd := len(working) == len(current) || len(current) < len(configured) && len(working) >= rangelog.GetMajority(len(current)+1)
 	change := &rangelog.MembershipChange{}
@@ -178,7 +178,7 @@ func (v *voter) awaitLateAddition() bool {
 		return false
 	}
 	if v.roleEndsAt == 0 || v.raft != nil && !r.hasCurrentLease() || v.raft == nil && r.getWriteTarget() == nil {
-		v.roleEndsAt = e.now.Add(2 * e.timing.Period)
+		v.roleEndsAt = e.clock.now.Add(2 * e.timing.Period)
 	}
-	return e.now < v.roleEndsAt
+	return e.clock.now < v.roleEndsAt
 }

@@ -60,7 +60,7 @@ type scheduler struct {
 func (e *Engine) updateLead() {
 	// If the voters disagree on a postponement, reads need the last promise too. That is this node's, which arrives up to
 	// one and a half round trips after the proposal. The minimum keeps that wait to a sixth of a round trip.
-	lead := e.maxHolderRoundTrip * 4 / 3
+	lead := e.grants.maxHolderRoundTrip * 4 / 3
 	var holderCount, measuredCount int
 	for _, p := range e.peerList {
 		s := p.voterStream
@@ -71,19 +71,19 @@ func (e *Engine) updateLead() {
 			lead, measuredCount = max(lead, s.lead), measuredCount+1
 		}
 		if e.visibility.Load().LeadCoversExpiry {
-			lead = max(lead, e.maxRoundTrip+s.grantDuration+e.maxHolderRoundTrip/2+e.getBatchingDelay())
+			lead = max(lead, e.leases.maxRoundTrip+s.grantDuration+e.grants.maxHolderRoundTrip/2+e.getBatchingDelay())
 		}
 	}
 	if 4*measuredCount <= 3*holderCount || e.isFailoverRecent() {
-		lead = max(lead, e.maxHolderRoundTrip*3/2+e.getBatchingDelay())
+		lead = max(lead, e.grants.maxHolderRoundTrip*3/2+e.getBatchingDelay())
 	}
 	if !e.visibility.Load().LeadCoversExpiry {
 		lead = min(lead+e.getSurgeMargin(), e.timing.GetMaxLead())
 	}
 	// A batch is proposed half a flush interval before its lead begins.
-	e.lead = max(min(lead, maxAnswerableLead)-e.flushInterval/2, 0) + time.Millisecond
-	for e.grid = maxVisibilityGrid; e.grid > time.Millisecond && e.grid > e.lead/2; {
-		e.grid = (e.grid / 2).Truncate(time.Millisecond)
+	e.scheduler.lead = max(min(lead, maxAnswerableLead)-e.flushInterval/2, 0) + time.Millisecond
+	for e.scheduler.grid = maxVisibilityGrid; e.scheduler.grid > time.Millisecond && e.scheduler.grid > e.scheduler.lead/2; {
+		e.scheduler.grid = (e.scheduler.grid / 2).Truncate(time.Millisecond)
 	}
 }
 
@@ -91,7 +91,7 @@ func (e *Engine) updateLead() {
 func (e *Engine) getBatchingDelay() time.Duration { return 3 * e.flushInterval }
 
 func (e *Engine) maySchedule(request *command.Request) bool {
-	return !request.IsReadOnly && e.wall.IsBounded() && len(e.cluster.Nodes) > 1 && !e.visibility.Load().hasUnscheduledKey(request.Keys)
+	return !request.IsReadOnly && e.clock.wall.IsBounded() && len(e.cluster.Nodes) > 1 && !e.visibility.Load().hasUnscheduledKey(request.Keys)
 }
 
 func (p *VisibilityPolicy) hasUnscheduledKey(keys [][]byte) bool {
@@ -100,26 +100,26 @@ func (p *VisibilityPolicy) hasUnscheduledKey(keys [][]byte) bool {
 
 // getNextVisibleAt returns the first step of the grid that is a lead ahead.
 func (e *Engine) getNextVisibleAt(lead time.Duration) int64 {
-	grid := int64(max(e.grid, time.Millisecond))
-	return (e.wall.Latest+int64(lead))/grid*grid + grid
+	grid := int64(max(e.scheduler.grid, time.Millisecond))
+	return (e.clock.wall.Latest+int64(lead))/grid*grid + grid
 }
 
 // openBatch decides whether this flush proposes the scheduled writes. All writes of one step of the grid become visible
 // together, so they lose nothing by waiting for its last flush, and then share their messages and syncs.
 func (e *Engine) openBatch() {
-	e.isBatchOpen = true
-	if e.wall.IsBounded() && e.grid >= 2*e.flushInterval {
-		remaining := time.Duration(e.getNextVisibleAt(e.lead)-e.wall.Latest) - e.lead
+	e.scheduler.isBatchOpen = true
+	if e.clock.wall.IsBounded() && e.scheduler.grid >= 2*e.flushInterval {
+		remaining := time.Duration(e.getNextVisibleAt(e.scheduler.lead)-e.clock.wall.Latest) - e.scheduler.lead
 		// A flush that is too late for its step proposes anyway, or late timers could hold the writes for ever.
-		isOverdue := len(e.batchedVoters) > 0 && e.now >= e.nextBatchAt
-		e.isBatchOpen, e.nextBatchAt = isOverdue || remaining <= e.flushInterval*5/4, e.now.Add(remaining-e.flushInterval/2)
+		isOverdue := len(e.scheduler.batchedVoters) > 0 && e.clock.now >= e.scheduler.nextBatchAt
+		e.scheduler.isBatchOpen, e.scheduler.nextBatchAt = isOverdue || remaining <= e.flushInterval*5/4, e.clock.now.Add(remaining-e.flushInterval/2)
 	}
-	if e.isBatchOpen {
-		for _, v := range e.batchedVoters {
+	if e.scheduler.isBatchOpen {
+		for _, v := range e.scheduler.batchedVoters {
 			v.isBatched = false
 			v.requestStep()
 		}
-		e.batchedVoters = e.batchedVoters[:0]
+		e.scheduler.batchedVoters = e.scheduler.batchedVoters[:0]
 	}
 }
 
@@ -129,11 +129,11 @@ func (v *voter) awaitBatch() bool {
 	if e.isExactStampExpected() {
 		return true // Each tick requests a step.
 	}
-	if e.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
+	if e.scheduler.isBatchOpen || e.visibility.Load().Mode != ScheduleAll || !e.maySchedule(v.proposals[len(v.proposals)-1].request) {
 		return false
 	}
 	if !v.isBatched {
-		v.isBatched, e.batchedVoters = true, append(e.batchedVoters, v)
+		v.isBatched, e.scheduler.batchedVoters = true, append(e.scheduler.batchedVoters, v)
 	}
 	return true
 }
@@ -142,10 +142,10 @@ func (v *voter) awaitBatch() bool {
 // bound on writes needs, so reads of these keys may wait a little. No release takes less than the longest round trip.
 func (v *voter) getBatchLead() time.Duration {
 	e := v.replica.engine
-	lead := e.lead
+	lead := e.scheduler.lead
 	for _, p := range v.proposals {
 		if v.isDelayedByElection(p) {
-			lead = min(lead, max(e.timing.GetFailoverBudget()-e.now.Sub(p.startedAt), e.maxHolderRoundTrip))
+			lead = min(lead, max(e.timing.GetFailoverBudget()-e.clock.now.Sub(p.startedAt), e.grants.maxHolderRoundTrip))
 		}
 	}
 	return e.options.PolicyOverride.ApplyToDuration(lead, e.timing.GetMaxLead())
@@ -178,7 +178,7 @@ func (e *Engine) scheduleWrite(l *leader, request *command.Request, lead time.Du
 	if l.lastVisibleAt < visibleAt+int64(e.timing.GetMaxLead()) {
 		visibleAt = max(visibleAt, l.lastVisibleAt)
 	}
-	return lease.NewSchedule(visibleAt, e.wall)
+	return lease.NewSchedule(visibleAt, e.clock.wall)
 }
 
 // evaluateScheduled evaluates request as of its scheduled time. It drops the schedule of a request that writes
@@ -197,17 +197,17 @@ func evaluateScheduled(request *command.Request, records []storage.Record, now c
 
 // recordRecentKeys reports whether one of the keys was written recently.
 func (e *Engine) recordRecentKeys(keys [][]byte) (isRecent bool) {
-	if window := int64(e.now)/int64(recentKeyWindow) + 1; window != e.recentKeysWindow {
-		e.recentKeysWindow, e.recentKeys = window, [2]map[rangelog.KeyHash]struct{}{{}, e.recentKeys[0]}
+	if window := int64(e.clock.now)/int64(recentKeyWindow) + 1; window != e.scheduler.recentKeysWindow {
+		e.scheduler.recentKeysWindow, e.scheduler.recentKeys = window, [2]map[rangelog.KeyHash]struct{}{{}, e.scheduler.recentKeys[0]}
 	}
 	for _, key := range keys {
 		hash := rangelog.HashKey(key)
-		for _, hashes := range e.recentKeys {
+		for _, hashes := range e.scheduler.recentKeys {
 			if _, isFound := hashes[hash]; isFound {
 				isRecent = true
 			}
 		}
-		e.recentKeys[0][hash] = struct{}{}
+		e.scheduler.recentKeys[0][hash] = struct{}{}
 	}
 	return isRecent
 }
@@ -221,13 +221,13 @@ func (r *replica) sampleLead() {
 		if !r.promises.IsShowable(ready) {
 			return
 		}
-		if ready.VisibleAt == 0 || ready.Term != r.leaderTerm || !e.wall.IsBounded() {
+		if ready.VisibleAt == 0 || ready.Term != r.leaderTerm || !e.clock.wall.IsBounded() {
 			continue
 		}
 		// The entries with which a holder catches up after a lapse or a snapshot measure its outage, not its distance.
 		// What the witness adds to the interval is omitted: a longer lead would not shorten the waits that it causes.
-		delay := time.Duration(e.wall.Earliest-ready.GetProposalTime()) + e.reading.Wall.GetWidth()
-		if delay < e.timing.Period && r.lease.IsValid(e.now) && delay < e.now.Sub(max(r.lease.ValidSince, e.lastOutageAt.Add(e.timing.Period))) {
+		delay := time.Duration(e.clock.wall.Earliest-ready.GetProposalTime()) + e.clock.reading.Wall.GetWidth()
+		if delay < e.timing.Period && r.lease.IsValid(e.clock.now) && delay < e.clock.now.Sub(max(r.lease.ValidSince, e.healthMonitor.lastOutageAt.Add(e.timing.Period))) {
 			r.leaderHint.lead.AddSample(ready.GetProposalTime(), delay)
 		}
 	}

@@ -17,7 +17,7 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 	if len(outcome.Writes) == 0 || !e.hasEntryStamps() {
 		return rangelog.EncodeCommand(p.RequestID, when, outcome.Reply, outcome.Writes)
 	}
-	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.expiryTime.Latest && !e.canStampExactly()
+	stamp, isInexact := v.assignStamp(when), when.VisibleAt <= e.clock.expiryTime.Latest && !e.canStampExactly()
 	if when.VisibleAt != 0 && (e.visibility.Load().hasUnscheduledKey(p.request.Keys) || e.needsIntentLead(p.request)) {
 		// Reads skip a schedule by their own clocks, and never a stamp, which therefore carries the wait for a sealed deadline or an intent.
 		stamp.MaxWait, when = max(stamp.MaxWait, when.MaxWait), rangelog.Schedule{}
@@ -35,12 +35,12 @@ func (v *voter) encodeEntry(p *proposal, when rangelog.Schedule, outcome command
 func (v *voter) assignStamp(when rangelog.Schedule) rangelog.Schedule {
 	e, l := v.replica.engine, v.leader
 	stamp := rangelog.Schedule{VisibleAt: when.VisibleAt}
-	if when.VisibleAt <= e.expiryTime.Latest { // Zero, or a sealed deadline that may have passed.
+	if when.VisibleAt <= e.clock.expiryTime.Latest { // Zero, or a sealed deadline that may have passed.
 		stamp = e.chooseStamp()
 		stamp.VisibleAt = max(stamp.VisibleAt, when.VisibleAt)
 	}
 	// No correct clock gives a timestamp further ahead, and the log must not inherit the time of a wrong one.
-	if l.lastEntryTime-int64(maxStampLeadPeriods*e.maxTiming.Period) < e.expiryTime.Latest {
+	if l.lastEntryTime-int64(maxStampLeadPeriods*e.maxTiming.Period) < e.clock.expiryTime.Latest {
 		stamp.VisibleAt = max(stamp.VisibleAt, l.lastEntryTime)
 	}
 	l.lastEntryTime = stamp.VisibleAt
@@ -53,20 +53,20 @@ const maxStampLeadPeriods = 4
 // canStampExactly reports whether a write can wait for the width of the expiry interval: that is short, or is no more
 // than a scheduled write waits. Otherwise no time is known to lie within the command.
 func (e *Engine) canStampExactly() bool {
-	return e.expiryTime.GetWidth() <= e.timing.Period/4 || e.wall.IsBounded() && e.expiryTime.IsBounded()
+	return e.clock.expiryTime.GetWidth() <= e.timing.Period/4 || e.clock.wall.IsBounded() && e.clock.expiryTime.IsBounded()
 }
 
 // isExactStampExpected reports whether proposals wait for the witness, which returns within a round trip of a resume
 // or of a change of the voters.
 func (e *Engine) isExactStampExpected() bool {
-	return !e.canStampExactly() && e.reading.GetMinAge(e.lastExactStampAt) < e.timing.GetMaxRoundTrip()
+	return !e.canStampExactly() && e.clock.reading.GetMinAge(e.clock.lastExactStampAt) < e.timing.GetMaxRoundTrip()
 }
 
 // chooseStamp delays an entry by at most the width of the clock's interval, which overlaps its replication.
 // If that is too wide, the timestamp is in the past.
 func (e *Engine) chooseStamp() rangelog.Schedule {
 	truncate := func(nanoseconds int64) time.Duration { return time.Duration(nanoseconds).Truncate(time.Millisecond) }
-	now := e.expiryTime
+	now := e.clock.expiryTime
 	if !e.canStampExactly() {
 		return rangelog.Schedule{VisibleAt: int64(truncate(now.Earliest))}
 	}

@@ -20,7 +20,7 @@ func TestTimestampsOfALeader(t *testing.T) {
 	encodeEntry := func(when rangelog.Schedule) []byte {
 		return leader.getVoter().encodeEntry(&proposal{request: &command.Request{User: "app"}}, when, outcome)
 	}
-	e.reading.SystemTime = start + 9*day
+	e.clock.reading.SystemTime = start + 9*day
 	for _, step := range []struct {
 		description  string
 		now          clock.Interval
@@ -32,13 +32,13 @@ func TestTimestampsOfALeader(t *testing.T) {
 		{"is past if the interval is wide", clock.Interval{Earliest: start + day, Latest: start + 2*day}, start + day},
 		{"does not inherit a wrong time", clock.Interval{Earliest: start, Latest: start}, start + millisecond},
 	} {
-		e.expiryTime = step.now
+		e.clock.expiryTime = step.now
 		entry, err := rangelog.DecodeEntry(storage.Position{}, encodeEntry(rangelog.Schedule{}))
 		require.NoError(t, err)
 		require.Equal(t, step.expectedTime, entry.GetTime(), "the timestamp "+step.description)
 	}
 	// A write that follows a seal is scheduled at its key's deadline, which may have passed.
-	e.expiryTime = clock.Interval{Earliest: start + day, Latest: start + day}
+	e.clock.expiryTime = clock.Interval{Earliest: start + day, Latest: start + day}
 	entry, err := rangelog.DecodeEntry(storage.Position{}, encodeEntry(rangelog.Schedule{VisibleAt: start}))
 	require.NoError(t, err)
 	require.Equal(t, start+day+millisecond, entry.GetTime())
@@ -50,7 +50,7 @@ func TestTimestampsOfALeader(t *testing.T) {
 func TestEvaluationTimeFollowsLastTimestamp(t *testing.T) {
 	const now = int64(1.9e18)
 	leader := newTestCluster(t).findNode(consensus.Leader)
-	leader.engine.expiryTime = clock.Interval{Earliest: now, Latest: now}
+	leader.engine.clock.expiryTime = clock.Interval{Earliest: now, Latest: now}
 	for lead, expectedLead := range map[time.Duration]time.Duration{-time.Second: 0, time.Second / 4: time.Second / 4, time.Hour: 0} {
 		leader.getVoter().leader.lastEntryTime = now + int64(lead)
 		evaluatedAt, _ := leader.getVoter().applySeals(&proposal{}, nil, rangelog.Schedule{})

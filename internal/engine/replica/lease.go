@@ -64,5 +64,5 @@ func (r *replica) buildQuorum() (q lease.Quorum) {
 }
 
 func (r *replica) updateLease() {
-	r.lease, r.needsLeaseUpdate = r.engine.holder.MoveRange(r.lease, r.buildQuorum(), r.engine.now), false
+	r.lease, r.needsLeaseUpdate = r.engine.holder.MoveRange(r.lease, r.buildQuorum(), r.engine.clock.now), false
 }

@@ -33,7 +33,7 @@ func (r *replica) acknowledgeIntent(from *peer, announced *rangelog.Intent) bool
 	}
 	if announced.VisibleAt != 0 && r.source == e.self && from != e.self && from != r.leaderHint && !r.IsResolved(announced.Position) {
 		if r.acknowledgementHeldAt == 0 {
-			r.acknowledgementHeldAt = e.now
+			r.acknowledgementHeldAt = e.clock.now
 		}
 		r.scheduleTick()
 		return false
@@ -45,7 +45,7 @@ func (r *replica) acknowledgeIntent(from *peer, announced *rangelog.Intent) bool
 // releaseAcknowledgementIfDue reports whether the acknowledgement is still held back.
 func (r *replica) releaseAcknowledgementIfDue() (isHeld bool) {
 	e := r.engine
-	if r.acknowledgementHeldAt != 0 && (r.IsResolved(r.Acknowledged) || e.now.Sub(r.acknowledgementHeldAt) > e.timing.GetMaxRoundTrip()) {
+	if r.acknowledgementHeldAt != 0 && (r.IsResolved(r.Acknowledged) || e.clock.now.Sub(r.acknowledgementHeldAt) > e.timing.GetMaxRoundTrip()) {
 		r.queueAcknowledgement(rangelog.Schedule{})
 		e.writeAcknowledgement()
 	}
@@ -54,31 +54,31 @@ func (r *replica) releaseAcknowledgementIfDue() (isHeld bool) {
 
 func (r *replica) queueAcknowledgement(when rangelog.Schedule) {
 	r.acknowledgementHeldAt = 0
-	if e := r.engine; e.unacknowledged != r {
+	if e := r.engine; e.leases.unacknowledged != r {
 		e.writeAcknowledgement()
-		e.unacknowledged, e.unacknowledgedSchedule = r, when
-	} else if when.VisibleAt < e.unacknowledgedSchedule.VisibleAt {
-		e.unacknowledgedSchedule = when
+		e.leases.unacknowledged, e.leases.unacknowledgedSchedule = r, when
+	} else if when.VisibleAt < e.leases.unacknowledgedSchedule.VisibleAt {
+		e.leases.unacknowledgedSchedule = when
 	}
 }
 
 // writeAcknowledgement tells the voters once of consecutive intents of a range.
 func (e *Engine) writeAcknowledgement() {
-	r := e.unacknowledged
+	r := e.leases.unacknowledged
 	if r == nil {
 		return
 	}
-	e.unacknowledged = nil
+	e.leases.unacknowledged = nil
 	var scratch [32]byte
 	record := message.Acknowledge(r.Acknowledged).AppendTo(scratch[:0], r.id)
 	for index := range r.links {
 		p := r.links[index].peer
 		p.holderStream.Records = append(p.holderStream.Records, record...)
-		arrivalAt := e.getArrivalDeadline(e.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
+		arrivalAt := e.getArrivalDeadline(e.leases.unacknowledgedSchedule, acknowledgementShare, p.maxHolderRoundTrip)
 		// The farthest holders determine the lead, so they do not wait for the flush interval. The leader's release is needed last.
-		if e.unacknowledgedSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
-			e.nextFlushAt = min(e.nextFlushAt, e.now)
+		if e.leases.unacknowledgedSchedule.VisibleAt != 0 && r.voter == nil && p != r.leaderHint && e.clock.now.Add(p.roundTrip.GetEstimate()/2+e.flushInterval) > arrivalAt {
+			e.nextFlushAt = min(e.nextFlushAt, e.clock.now)
 		}
-		e.requireArrival(&e.acknowledgementDeadline, arrivalAt, p.roundTrip.GetEstimate())
+		e.requireArrival(&e.leases.acknowledgementDeadline, arrivalAt, p.roundTrip.GetEstimate())
 	}
 }

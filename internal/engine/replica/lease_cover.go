@@ -45,7 +45,7 @@ func (v *voter) announceEntry(announced *rangelog.Entry) {
 	if announced.VisibleAt != 0 {
 		r.fedIndex = 0
 	}
-	isUrgent := v.role != consensus.Follower || announced.MayBeVisible(r.engine.wall)
+	isUrgent := v.role != consensus.Follower || announced.MayBeVisible(r.engine.clock.wall)
 	if announced.Kind != rangelog.RosterEntry {
 		var scratch [64]byte
 		r.broadcastBytes(message.AppendIntent(scratch[:0], r.id, announced, 0, 0), isUrgent)

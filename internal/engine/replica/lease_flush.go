@@ -23,11 +23,11 @@ const (
 
 // getArrivalDeadline returns the local time that is share of maxRoundTrip after the proposal, or now if that is unknown.
 func (e *Engine) getArrivalDeadline(s rangelog.Schedule, share float64, maxRoundTrip time.Duration) clock.Instant {
-	if s.VisibleAt == 0 || !e.wall.IsBounded() {
-		return e.now
+	if s.VisibleAt == 0 || !e.clock.wall.IsBounded() {
+		return e.clock.now
 	}
-	age := max(time.Duration(e.wall.Latest-s.GetProposalTime()), 0)
-	return e.now.Add(time.Duration(share*float64(min(maxRoundTrip, s.MaxWait*4/5))) - age)
+	age := max(time.Duration(e.clock.wall.Latest-s.GetProposalTime()), 0)
+	return e.clock.now.Add(time.Duration(share*float64(min(maxRoundTrip, s.MaxWait*4/5))) - age)
 }
 
 // sendDeadline is when an outbox must be sent. It is zero if the contents can wait for the next renewal.
@@ -35,14 +35,14 @@ type sendDeadline clock.Instant
 
 // requireArrival makes the outbox reach its peer by arrivalAt, or as soon as possible.
 func (e *Engine) requireArrival(deadline *sendDeadline, arrivalAt clock.Instant, roundTrip time.Duration) {
-	sendAt := max(arrivalAt.Add(-roundTrip/2), e.now)
+	sendAt := max(arrivalAt.Add(-roundTrip/2), e.clock.now)
 	if *deadline == 0 || sendAt < clock.Instant(*deadline) {
 		*deadline, e.flushDueAt = sendDeadline(sendAt), min(e.flushDueAt, sendAt)
 	}
 }
 
 // requestFlush schedules the next flush as soon as possible.
-func (e *Engine) requestFlush() { e.flushDueAt = min(e.flushDueAt, e.now) }
+func (e *Engine) requestFlush() { e.flushDueAt = min(e.flushDueAt, e.clock.now) }
 
 // takeDeadline reports whether the current flush sends an outbox, and otherwise schedules the one that does.
 func (e *Engine) takeDeadline(deadline *sendDeadline, isSentAnyway bool) bool {

@@ -29,7 +29,7 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
 		s.peer.backoff.RecordSilence()
 		return false
 	}
-	s.peer.backoff.RecordResponse(e.now)
+	s.peer.backoff.RecordResponse(e.clock.now)
 	if s.isExcluded {
 		s.isGranted = false
 		return false
@@ -37,10 +37,10 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
 	if !s.isGranted {
 		// A holder that a majority grants to delays writes anyway. Withholding would only make its lease depend on
 		// every one of those voters.
-		if e.options.PolicyOverride.ApplyToChoice(!s.hasLease && s.peer.backoff.IsWithheld(e.now)) {
+		if e.options.PolicyOverride.ApplyToChoice(!s.hasLease && s.peer.backoff.IsWithheld(e.clock.now)) {
 			return false
 		}
-		s.isGranted, e.needsMembershipCheck, e.lastPeerChangeAt = true, true, e.now
+		s.isGranted, e.grants.needsMembershipCheck, e.leases.lastPeerChangeAt = true, true, e.clock.now
 	}
 	return true
 }
@@ -49,30 +49,30 @@ func (e *Engine) decideGrant(s *voterStream, confirmedAt clock.Instant) bool {
 func (e *Engine) detectLapsedHolders(stall time.Duration) {
 	var lapsed []*voterStream
 	var holderCount, renewedCount int
-	e.maxHolderRoundTrip, e.followerCount, e.feedLoad = 0, 0, 0
+	e.grants.maxHolderRoundTrip, e.grants.followerCount, e.grants.feedLoad = 0, 0, 0
 	for _, p := range e.peerList {
 		s := p.voterStream
 		if s == nil {
 			continue
 		}
 		s.lastRequestAt = s.lastRequestAt.Add(stall)
-		if e.now.Sub(s.lastRequestAt) > 2*e.timing.Period || e.isSnapshotStalled(s) {
+		if e.clock.now.Sub(s.lastRequestAt) > 2*e.timing.Period || e.isSnapshotStalled(s) {
 			e.closeVoterStream(p)
 			continue
 		}
 		e.probeSnapshotChannel(s)
-		if e.now.Sub(s.lastRequestAt) > e.timing.GetSilenceTimeout() {
+		if e.clock.now.Sub(s.lastRequestAt) > e.timing.GetSilenceTimeout() {
 			p.backoff.RecordSilence()
 		}
 		if s.followCount > 0 {
-			e.followerCount++
-			e.feedLoad += float64(s.followCount) / float64(s.subscriptionCount)
+			e.grants.followerCount++
+			e.grants.feedLoad += float64(s.followCount) / float64(s.subscriptionCount)
 		}
 		if !s.isGranted {
 			continue
 		}
 		holderCount++
-		age := e.now.Sub(s.Grantee.GetLastGrantTime())
+		age := e.clock.now.Sub(s.Grantee.GetLastGrantTime())
 		if age > e.timing.GetMaxRoundTrip() {
 			lapsed = append(lapsed, s)
 			continue
@@ -80,24 +80,24 @@ func (e *Engine) detectLapsedHolders(stall time.Duration) {
 		if age < e.timing.GetSilenceTimeout() {
 			renewedCount++
 		}
-		e.maxHolderRoundTrip = max(e.maxHolderRoundTrip, s.roundTrip)
+		e.grants.maxHolderRoundTrip = max(e.grants.maxHolderRoundTrip, s.roundTrip)
 	}
 	// A lapse causes no backoff when most are silent at once, or when the cluster is overloaded.
-	if 2*renewedCount <= holderCount || e.congestion == policy.GeneralCongestion {
-		e.lastGeneralFaultAt = e.now
+	if 2*renewedCount <= holderCount || e.congestionMonitor.congestion == policy.GeneralCongestion {
+		e.grants.lastGeneralFaultAt = e.clock.now
 	}
 	for _, s := range lapsed {
-		s.isGranted, e.lastPeerChangeAt = false, e.now
-		if e.now.Sub(e.lastGeneralFaultAt) > e.timing.GetMaxRoundTrip() && s.grantDuration != 0 {
+		s.isGranted, e.leases.lastPeerChangeAt = false, e.clock.now
+		if e.clock.now.Sub(e.grants.lastGeneralFaultAt) > e.timing.GetMaxRoundTrip() && s.grantDuration != 0 {
 			s.peer.backoff.RecordLapse(e.timing)
 			e.logger.Info("a holder's grants lapsed", "holder", e.getNodeName(s.peer.id))
 		}
 	}
 	e.excludePausingHolders()
 	e.updateLead()
-	e.grantor.PruneGrantees(&e.reading, 30*e.timing.Period, e.isSuperseded) // The rosters have dropped them by then.
-	if e.needsMembershipCheck || e.hasPostponedRosterChange && e.now.Sub(e.lastGeneralFaultAt) > e.timing.Period {
-		e.needsMembershipCheck, e.hasPostponedRosterChange = false, false
+	e.grants.grantor.PruneGrantees(&e.clock.reading, 30*e.timing.Period, e.isSuperseded) // The rosters have dropped them by then.
+	if e.grants.needsMembershipCheck || e.grants.hasPostponedRosterChange && e.clock.now.Sub(e.grants.lastGeneralFaultAt) > e.timing.Period {
+		e.grants.needsMembershipCheck, e.grants.hasPostponedRosterChange = false, false
 		for _, r := range e.replicaList {
 			r.requestMembershipCheck()
 		}

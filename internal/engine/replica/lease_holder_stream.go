@@ -61,7 +61,7 @@ type holderState struct {
 func (e *Engine) openHolderStream(p *peer) {
 	if p.holderStream == nil {
 		p.holderStream = &holderStream{Stream: lease.NewStream(e.options.Random.Uint64()), needsRenewal: true}
-		p.isLive, p.lastReplyAt, p.stableSince = true, e.now.Add(e.timing.GetMaxGrantDuration()), e.now
+		p.isLive, p.lastReplyAt, p.stableSince = true, e.clock.now.Add(e.timing.GetMaxGrantDuration()), e.clock.now
 		e.requestFlush()
 	}
 }
@@ -90,7 +90,7 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 	}
 	sequence, records := s.TakeMessage()
 	e.keepConnected(p, sequence, transport.RequestChannel)
-	request := message.LeaseRequest{Token: s.GetToken(), Sequence: sequence, SentAt: e.now, ConfirmedAt: s.voterSentAt}
+	request := message.LeaseRequest{Token: s.GetToken(), Sequence: sequence, SentAt: e.clock.now, ConfirmedAt: s.voterSentAt}
 	if sequence == 1 {
 		request.Process = e.processID
 	}
@@ -100,8 +100,8 @@ func (e *Engine) sendLeaseRequest(p *peer) {
 			payload = s.appendChunk(payload, e.settings)
 		}
 		payload = e.buildLoadReport(p).AppendTo(e.buildHolderReport(p).AppendTo(payload))
-		payload = message.Pauses{Level: uint8(e.pauses.Level), Total: e.pauses.Total}.AppendTo(payload)
-		payload = message.Exhaustion(e.exhaustedResource).AppendTo(payload)
+		payload = message.Pauses{Level: uint8(e.slowNode.pauses.Level), Total: e.slowNode.pauses.Total}.AppendTo(payload)
+		payload = message.Exhaustion(e.capacity.exhaustedResource).AppendTo(payload)
 	}
 	payload = append(payload, records...)
 	s.needsRenewal = false
@@ -112,11 +112,11 @@ func (e *Engine) buildHolderReport(p *peer) message.HolderReport {
 	s := p.holderStream
 	report := message.HolderReport{
 		RankIncrease: s.encodeRank(e.cluster), RoundTrip: p.roundTrip.GetEstimate(), Lead: p.lead.GetEstimate(),
-		IsLagging: e.isLagging, HasLease: e.holder.HasLease(e.now), IsCongested: e.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
+		IsLagging: e.healthMonitor.isLagging, HasLease: e.holder.HasLease(e.clock.now), IsCongested: e.congestionMonitor.isCongested, Demand: uint64(max(p.window.used+p.window.queued, 0)),
 		SnapshotBytes: e.confirmSnapshotBytes(s), FeedOffset: s.feedOffset, ClockSentAt: e.options.Clock.Read().Elapsed,
 	}
-	if e.drainStartedAt == 0 && p.linkCount > 0 {
-		report.GrantDuration = e.options.PolicyOverride.ApplyToDuration(e.grantDuration, e.timing.Period)
+	if e.healthMonitor.drainStartedAt == 0 && p.linkCount > 0 {
+		report.GrantDuration = e.options.PolicyOverride.ApplyToDuration(e.leases.grantDuration, e.timing.Period)
 	}
 	return report
 }
@@ -126,12 +126,12 @@ func (e *Engine) getLeaseBuffer(p *peer) []byte {
 	if p == e.self {
 		return nil
 	}
-	return e.leaseScratch[:0]
+	return e.leases.leaseScratch[:0]
 }
 
 func (e *Engine) sendLeaseMessage(p *peer, payload []byte) {
 	if p != e.self {
-		e.leaseScratch = payload
+		e.leases.leaseScratch = payload
 	}
 	e.sendMessage(p, transport.LeaseChannel, payload)
 }
@@ -142,7 +142,7 @@ func (e *Engine) receiveLeaseReply(p *peer, reply message.LeaseReply, d *message
 		return
 	}
 	header := lease.Reply{Token: reply.Token, Sequence: reply.Sequence, EchoAt: reply.EchoAt, GrantAt: reply.GrantAt}
-	switch e.holder.ReceiveReply(&s.Stream, &p.ReplyTimes, header, e.now, lease.ReplySteps{
+	switch e.holder.ReceiveReply(&s.Stream, &p.ReplyTimes, header, e.clock.now, lease.ReplySteps{
 		DetectPause:  func() { e.detectPause(p, reply) },
 		ApplyRecords: func() bool { return e.receiveVoterStreamRecords(p, d) },
 		PublishViews: e.publishChanges,
@@ -182,12 +182,12 @@ func (e *Engine) receiveVoterReport(p *peer, report message.VoterReport) {
 		e.unsweptCount = len(e.replicaList)
 	}
 	p.followerCount, p.window.limit, p.batchingLevel = int(report.FollowerCount), policy.Cost(report.Window), min(report.BatchingLevel, maxBatchingLevel)
-	isCatchingUp := report.IsCatchingUp || !p.isLive || e.now.Sub(p.stableSince) < e.timing.Period
+	isCatchingUp := report.IsCatchingUp || !p.isLive || e.clock.now.Sub(p.stableSince) < e.timing.Period
 	if p.isCatchingUp != isCatchingUp {
 		p.isCatchingUp, e.unsweptCount = isCatchingUp, len(e.replicaList)
 	}
 	if p.health != reportedHealth {
-		p.health, p.stableSince = reportedHealth, e.now
+		p.health, p.stableSince = reportedHealth, e.clock.now
 		e.handlePeerChange(p)
 	}
 	e.recordClockExchange(p, rank, report.Clock)

@@ -40,7 +40,7 @@ func (r *replica) recordIntent(from *peer, announced rangelog.Intent) {
 	if r.acknowledgeIntent(from, &announced) {
 		r.engine.filters[r.id].addIntent(announced.Position)
 	}
-	announced.SeenAt = r.engine.now
+	announced.SeenAt = r.engine.clock.now
 	if !r.InsertIntent(announced) {
 		return
 	}

@@ -28,15 +28,15 @@ type postponeState struct {
 }
 
 func (e *Engine) getFailoverAge() time.Duration {
-	if e.failoverStartedAt == 0 {
+	if e.postponement.failoverStartedAt == 0 {
 		return math.MaxInt64
 	}
-	return e.now.Sub(e.failoverStartedAt)
+	return e.clock.now.Sub(e.postponement.failoverStartedAt)
 }
 
 // appendPromiseTime appends what precedes a Cover or a Release of releasedIndex.
 func (r *replica) appendPromiseTime(buffer []byte, releasedIndex uint64) []byte {
-	if promise := r.promiser.MakePromise(releasedIndex, &r.engine.reading, r.engine.wall); promise.MaxWait != 0 {
+	if promise := r.promiser.MakePromise(releasedIndex, &r.engine.clock.reading, r.engine.clock.wall); promise.MaxWait != 0 {
 		return message.PromiseTime(promise.Schedule).AppendTo(buffer, r.id)
 	}
 	return buffer
@@ -66,7 +66,7 @@ func (r *replica) recordPromise(l *link, index uint64) {
 	when, released := l.peer.holderStream.promiseTime, storage.Position{Term: l.releasedTerm, Index: index}
 	r.releasedPosition = storage.GetLaterPosition(r.releasedPosition, released)
 	r.commitTail(released)
-	r.promises.AddPromise(l.peer.id, lease.Promise{Index: index, Schedule: when}, r.engine.now)
+	r.promises.AddPromise(l.peer.id, lease.Promise{Index: index, Schedule: when}, r.engine.clock.now)
 	r.hasNewPostponement = r.hasNewPostponement || when.VisibleAt != 0
 	r.raiseReleasedIndex(index)
 	r.markChanged()
@@ -74,8 +74,8 @@ func (r *replica) recordPromise(l *link, index uint64) {
 
 func (r *replica) evaluatePromises() {
 	e := r.engine
-	if wait := r.promises.Evaluate(&r.ReplicaState, &e.reading, e.wall); wait > 0 && r.ReleasedIndex > r.promises.ShowableIndex {
-		r.scheduleWake(e.now.Add(wait))
+	if wait := r.promises.Evaluate(&r.ReplicaState, &e.clock.reading, e.clock.wall); wait > 0 && r.ReleasedIndex > r.promises.ShowableIndex {
+		r.scheduleWake(e.clock.now.Add(wait))
 	}
 	// Beyond the log the voter set is unknown, so any voter's watermark may be needed.
 	e.filters[r.id].releasedIndex = min(r.promises.ShowableIndex, r.ReleasedIndex, r.Log.GetLastIndex())
@@ -121,28 +121,28 @@ func (r *replica) getPostponeTime() clock.Instant {
 	// The last postponement outlasts the stall. The bound on a write's stall has no room for that after a second fault.
 	failoverAge := e.getFailoverAge()
 	isFailover := failoverAge < e.timing.Period
-	if !e.wall.IsBounded() || !r.isVoting() || isFailover && failoverAge > e.timing.Period/2 {
+	if !e.clock.wall.IsBounded() || !r.isVoting() || isFailover && failoverAge > e.timing.Period/2 {
 		return clock.Never
 	}
 	first, position := r.findFirstUnreleased()
 	repeatAt := r.postponedAt.Add(e.getPostponementInterval())
 	if isFailover && r.voter.hasOrphanedIntent() {
 		// The holder's source may commit the next leader's entry a one-way delay after this voter.
-		r.voter.orphanResolvedAt = e.now.Add(e.maxRoundTrip / 2)
+		r.voter.orphanResolvedAt = e.clock.now.Add(e.leases.maxRoundTrip / 2)
 	}
-	if e.now < r.voter.orphanResolvedAt {
+	if e.clock.now < r.voter.orphanResolvedAt {
 		return repeatAt
 	}
-	if first.VisibleAt == 0 || time.Duration(e.wall.Latest-first.VisibleAt) > e.timing.Period*3/8 {
+	if first.VisibleAt == 0 || time.Duration(e.clock.wall.Latest-first.VisibleAt) > e.timing.Period*3/8 {
 		return clock.Never
 	}
-	proposedAt, delay := e.now.Add(time.Duration(first.GetProposalTime()-e.wall.Latest)), first.MaxWait-e.maxHolderRoundTrip/2
+	proposedAt, delay := e.clock.now.Add(time.Duration(first.GetProposalTime()-e.clock.wall.Latest)), first.MaxWait-e.grants.maxHolderRoundTrip/2
 	if r.awaitsStalledHolder(position, proposedAt.Add(delay)) {
 		delay -= e.getBatchingDelay()
 	} else if r.leaderHint != nil && r.leaderHint.releaseDelay.GetEstimate() != 0 {
 		delay = min(max(delay, r.leaderHint.releaseDelay.GetEstimate()+overdueMargin), first.MaxWait)
 		if !isFailover { // The estimate may date from the leader's last failure.
-			delay = min(delay, first.MaxWait-e.maxHolderRoundTrip/4)
+			delay = min(delay, first.MaxWait-e.grants.maxHolderRoundTrip/4)
 		}
 	}
 	return max(proposedAt.Add(delay), repeatAt)
@@ -152,21 +152,21 @@ func (r *replica) getPostponeTime() clock.Instant {
 // entry before its usual release. Otherwise the voters that learn of the expiry first would release an entry on time
 // that the others postpone.
 func (e *Engine) detectStalledHolders() {
-	e.stalledHolders = nil
+	e.postponement.stalledHolders = nil
 	for _, p := range e.peerList {
 		if s := p.voterStream; s != nil && s.grantDuration != 0 {
-			if grantedAt := s.Grantee.GetLastGrantTime(); e.now.Sub(grantedAt) > 2*e.timing.GetRenewalInterval() {
+			if grantedAt := s.Grantee.GetLastGrantTime(); e.clock.now.Sub(grantedAt) > 2*e.timing.GetRenewalInterval() {
 				s.stallEndsAt = e.getLastArrivalTime(s, grantedAt.Add(s.grantDuration))
 			}
-			if s.stallEndsAt != 0 && e.now.Sub(s.stallEndsAt) < e.timing.GetMaxRoundTrip() {
-				e.stalledHolders = append(e.stalledHolders, s)
+			if s.stallEndsAt != 0 && e.clock.now.Sub(s.stallEndsAt) < e.timing.GetMaxRoundTrip() {
+				e.postponement.stalledHolders = append(e.postponement.stalledHolders, s)
 			}
 		}
 	}
 }
 
 func (r *replica) awaitsStalledHolder(position storage.Position, at clock.Instant) bool {
-	return slices.ContainsFunc(r.engine.stalledHolders, func(s *voterStream) bool {
+	return slices.ContainsFunc(r.engine.postponement.stalledHolders, func(s *voterStream) bool {
 		holder := r.findSubscriberNear(s.peer.id, &s.subscriberIndex)
 		return at < s.stallEndsAt && holder != nil && holder.acknowledged.GetLatest().IsBefore(position)
 	})
@@ -174,7 +174,7 @@ func (r *replica) awaitsStalledHolder(position storage.Position, at clock.Instan
 
 // getLastArrivalTime returns when every voter has a request that arrives here at arrivedAt. All compute about the same time.
 func (e *Engine) getLastArrivalTime(s *voterStream, arrivedAt clock.Instant) clock.Instant {
-	return arrivedAt.Add((e.maxHolderRoundTrip - s.roundTrip) / 2)
+	return arrivedAt.Add((e.grants.maxHolderRoundTrip - s.roundTrip) / 2)
 }
 
 // hasOrphanedIntent reports whether a holder has acknowledged an intent of a failed leader whose entry this voter lacks.
@@ -200,25 +200,25 @@ func (r *replica) checkPostponement() (isActive bool) {
 		r.postponeEntries()
 	}
 	postponeAt := r.getPostponeTime()
-	if postponeAt < e.now.Add(e.timing.GetRenewalInterval()) {
-		e.nearlyOverdue, e.nextPostponeAt = append(e.nearlyOverdue, r), min(e.nextPostponeAt, postponeAt)
+	if postponeAt < e.clock.now.Add(e.timing.GetRenewalInterval()) {
+		e.postponement.nearlyOverdue, e.postponement.nextPostponeAt = append(e.postponement.nearlyOverdue, r), min(e.postponement.nextPostponeAt, postponeAt)
 	}
 	return postponeAt != clock.Never
 }
 
 // postponeOverdueEntries runs in a flush, after the releases.
 func (e *Engine) postponeOverdueEntries() {
-	if e.now < e.nextPostponeAt {
+	if e.clock.now < e.postponement.nextPostponeAt {
 		return
 	}
-	e.nextPostponeAt = clock.Never
-	e.nearlyOverdue = slices.DeleteFunc(e.nearlyOverdue, func(r *replica) bool {
+	e.postponement.nextPostponeAt = clock.Never
+	e.postponement.nearlyOverdue = slices.DeleteFunc(e.postponement.nearlyOverdue, func(r *replica) bool {
 		postponeAt := r.getPostponeTime()
-		if postponeAt <= e.now {
+		if postponeAt <= e.clock.now {
 			r.postponeEntries()
 			postponeAt = r.getPostponeTime()
 		}
-		e.nextPostponeAt = min(e.nextPostponeAt, postponeAt)
+		e.postponement.nextPostponeAt = min(e.postponement.nextPostponeAt, postponeAt)
 		return postponeAt >= e.nextTickAt
 	})
 }
@@ -230,27 +230,27 @@ func (e *Engine) getPostponementInterval() time.Duration { return e.timing.GetRe
 // postponeEntries promises a time that the next promise reaches the farthest holder before.
 func (r *replica) postponeEntries() {
 	e := r.engine
-	r.postponedAt = e.now
-	r.raisePromiseTime(e.maxHolderRoundTrip/2 + e.getPostponementInterval() + e.timing.GetRenewalInterval()/2)
+	r.postponedAt = e.clock.now
+	r.raisePromiseTime(e.grants.maxHolderRoundTrip/2 + e.getPostponementInterval() + e.timing.GetRenewalInterval()/2)
 }
 
 // prepareFirstRelease precedes a release that this voter has not heard of. With one voter down, two promises that allow
 // an entry and two that do not make reads wait. The others postpone until they hear of this release, so its time matches theirs.
 func (r *replica) prepareFirstRelease() {
 	e := r.engine
-	if r.postponedAt == 0 || e.now.Sub(r.postponedAt) > 2*e.timing.GetRenewalInterval() || e.getFailoverAge() > e.timing.Period/2 {
+	if r.postponedAt == 0 || e.clock.now.Sub(r.postponedAt) > 2*e.timing.GetRenewalInterval() || e.getFailoverAge() > e.timing.Period/2 {
 		return
 	}
 	// Other voters may not have postponed an entry that has only just become overdue.
-	if first, _ := r.findFirstUnreleased(); first.VisibleAt != 0 && time.Duration(first.VisibleAt-e.wall.Latest) < e.maxHolderRoundTrip/4 {
-		r.raisePromiseTime(e.maxHolderRoundTrip + e.timing.GetRenewalInterval())
+	if first, _ := r.findFirstUnreleased(); first.VisibleAt != 0 && time.Duration(first.VisibleAt-e.clock.wall.Latest) < e.grants.maxHolderRoundTrip/4 {
+		r.raisePromiseTime(e.grants.maxHolderRoundTrip + e.timing.GetRenewalInterval())
 	}
 }
 
 func (r *replica) raisePromiseTime(duration time.Duration) {
 	e, horizon := r.engine, lease.GetHorizon(r.engine.timing.GetLimitedPeriod())
 	duration = e.options.PolicyOverride.ApplyToDuration(duration, 4*horizon)
-	if r.promiser.Postpone(&r.ReplicaState, e.self.id, e.processID, e.wall.Latest+int64(duration), horizon, &e.reading, e.wall) {
+	if r.promiser.Postpone(&r.ReplicaState, e.self.id, e.processID, e.clock.wall.Latest+int64(duration), horizon, &e.clock.reading, e.clock.wall) {
 		e.counters.PostponementCount++
 		r.broadcastRelease(true)
 	}

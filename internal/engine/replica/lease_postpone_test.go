@@ -76,7 +76,7 @@ func TestStallLastsUntilHolderExpires(t *testing.T) {
 	c.setLinks(linkDelayed, transport.LeaseChannel, listNodes(holder), voters)
 	c.runFor(160 * time.Millisecond)
 	requireStall(true, "during the silence")
-	c.runFor(holder.engine.grantDuration)
+	c.runFor(holder.engine.leases.grantDuration)
 	requireStall(false, "after the expiry")
 	c.setLinks(linkOpen, transport.LeaseChannel, listNodes(holder), voters)
 	c.runFor(100 * time.Millisecond)

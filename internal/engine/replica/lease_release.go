@@ -16,9 +16,9 @@ func (v *voter) broadcastDurableAck(position storage.Position) {
 	for _, id := range v.appliedVoters {
 		p := e.getPeer(id)
 		outbox := e.getOutbox(p, transport.RaftChannel)
-		if p.grantAgesBatch != e.logBatchNumber || len(*outbox) == 0 {
-			p.grantAgesBatch = e.logBatchNumber
-			*outbox = message.GrantAges(e.grantor.ListGrantAges(&e.reading, 2*e.timing.GetRenewalInterval())).AppendTo(*outbox)
+		if p.grantAgesBatch != e.logWriter.logBatchNumber || len(*outbox) == 0 {
+			p.grantAgesBatch = e.logWriter.logBatchNumber
+			*outbox = message.GrantAges(e.grants.grantor.ListGrantAges(&e.clock.reading, 2*e.timing.GetRenewalInterval())).AppendTo(*outbox)
 		}
 		*outbox = message.Durable(position).AppendTo(*outbox, v.replica.id)
 	}
@@ -64,7 +64,7 @@ func (v *voter) commitThrough(index uint64) {
 // advanceRelease implements rule R3.
 func (v *voter) advanceRelease() {
 	r, e := v.replica, v.replica.engine
-	releasedIndex, blockerExpiresAt := v.FindReleasedIndex(&r.ReplicaState, e.reading, r.getAcknowledgements)
+	releasedIndex, blockerExpiresAt := v.FindReleasedIndex(&r.ReplicaState, e.clock.reading, r.getAcknowledgements)
 	if releasedIndex > r.ReleasedIndex {
 		r.prepareFirstRelease()
 	}
@@ -77,7 +77,7 @@ func (v *voter) advanceRelease() {
 			v.requestStep()
 		}
 	}
-	v.PruneAcks(min(r.ReleasedIndex, r.Log.GetLastIndex()), e.now.Add(-2*e.timing.Period))
+	v.PruneAcks(min(r.ReleasedIndex, r.Log.GetLastIndex()), e.clock.now.Add(-2*e.timing.Period))
 }
 
 // getAcknowledgements returns those of the holder's node, which may run another process by now.
@@ -86,7 +86,7 @@ func (r *replica) getAcknowledgements(holder rangelog.Member, rosterIndex int) (
 		acknowledged = subscription.acknowledged
 	}
 	if acknowledged.Process != holder.Process {
-		r.engine.grantor.TrackGrantee(holder.Node, holder.Process, r.engine.now) // Its silence is reported from now on.
+		r.engine.grants.grantor.TrackGrantee(holder.Node, holder.Process, r.engine.clock.now) // Its silence is reported from now on.
 	}
 	return acknowledged
 }
@@ -99,11 +99,11 @@ func (v *voter) announceRelease() {
 		first = v.log.GetEntry(index).Schedule
 	}
 	r.announcedRelease = v.getReleasedIndex()
-	r.broadcastRelease(first.MayBeVisible(e.wall))
-	if first.VisibleAt != 0 && r.leaderHint != nil && e.wall.IsBounded() {
-		r.leaderHint.releaseDelay.AddSample(first.GetProposalTime(), time.Duration(e.wall.Latest-first.GetProposalTime()))
+	r.broadcastRelease(first.MayBeVisible(e.clock.wall))
+	if first.VisibleAt != 0 && r.leaderHint != nil && e.clock.wall.IsBounded() {
+		r.leaderHint.releaseDelay.AddSample(first.GetProposalTime(), time.Duration(e.clock.wall.Latest-first.GetProposalTime()))
 	}
-	arrivalAt := e.getArrivalDeadline(first, releaseShare, e.maxHolderRoundTrip)
+	arrivalAt := e.getArrivalDeadline(first, releaseShare, e.grants.maxHolderRoundTrip)
 	for index := range r.subscribers {
 		if holder := &r.subscribers[index]; holder.flags&message.IsVoterFlag != 0 {
 			e.requireArrival(&holder.stream.deadline, 0, 0) // One that lacks an acknowledgement postpones until it has this.
@@ -115,5 +115,5 @@ func (v *voter) announceRelease() {
 
 func (v *voter) isExpiryNear() bool {
 	e := v.replica.engine
-	return v.blockerExpiresAt.Sub(e.now) <= e.timing.GetRenewalInterval()
+	return v.blockerExpiresAt.Sub(e.clock.now) <= e.timing.GetRenewalInterval()
 }

@@ -175,7 +175,7 @@ func (e *Engine) resetVoterStream(p *peer, token uint64) {
 func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *message.Decoder) {
 	if request.Sequence == 1 {
 		e.closeVoterStream(p)
-		p.voterStream = &voterStream{peer: p, GrantStream: e.grantor.OpenStream(request.Token, p.id, request.Process, e.now)}
+		p.voterStream = &voterStream{peer: p, GrantStream: e.grants.grantor.OpenStream(request.Token, p.id, request.Process, e.clock.now)}
 	}
 	s := p.voterStream
 	if s == nil || !s.AcceptRequest(request.Token, request.Sequence) {
@@ -208,12 +208,12 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 		e.resetVoterStream(p, request.Token)
 		return
 	}
-	s.lastRequestAt, s.stallEndsAt = e.now, min(s.stallEndsAt, e.getLastArrivalTime(s, e.now))
+	s.lastRequestAt, s.stallEndsAt = e.clock.now, min(s.stallEndsAt, e.getLastArrivalTime(s, e.clock.now))
 	// This request may have passed Raft messages that were queued before it.
 	if len(s.heldFeeds) == 0 && !e.hasBacklog() {
 		s.feedCompleteAt = request.SentAt
 	}
-	s.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.now)
+	s.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.clock.now)
 }
 
 func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport) {
@@ -228,7 +228,7 @@ func (e *Engine) receiveHolderReport(s *voterStream, report message.HolderReport
 	e.recordSnapshotProgress(s, report.SnapshotBytes)
 	e.resumeFeeds(s, report.FeedOffset)
 	if grantDuration := min(report.GrantDuration, e.timing.GetMaxGrantDuration()); grantDuration != s.grantDuration {
-		s.grantDuration, e.needsMembershipCheck = grantDuration, true
+		s.grantDuration, e.grants.needsMembershipCheck = grantDuration, true
 	}
 }
 
@@ -279,10 +279,10 @@ func (e *Engine) sendLeaseReply(p *peer) {
 	if payload = s.appendTimestamp(payload, e.settings); s.needsReport {
 		payload = e.appendConfirmationAge(s.appendChunk(payload, e.settings), s)
 		payload = message.VoterReport{
-			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.health), BatchingLevel: e.batchingLevel, FollowerCount: uint64(e.feedLoad + 0.5),
-			Window: uint64(e.originWindow), UtilizationPercent: e.getUtilizationPercent(),
-			IsCongested: e.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.admission.HasQueue() || e.admission.HasWaitingExcess(e.now),
-			MaxHolderRoundTrip: e.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
+			RankIncrease: s.encodeRank(e.cluster), Health: uint8(e.healthMonitor.health), BatchingLevel: e.congestionMonitor.batchingLevel, FollowerCount: uint64(e.grants.feedLoad + 0.5),
+			Window: uint64(e.congestionMonitor.originWindow), UtilizationPercent: e.getUtilizationPercent(),
+			IsCongested: e.congestionMonitor.isCongested, IsCatchingUp: e.isCatchingUp(), HasQueuedWrites: e.leadership.admission.HasQueue() || e.leadership.admission.HasWaitingExcess(e.clock.now),
+			MaxHolderRoundTrip: e.grants.maxHolderRoundTrip, Clock: e.answerClockRequest(s.clockRequest),
 		}.AppendTo(payload)
 	}
 	payload = append(payload, records...)

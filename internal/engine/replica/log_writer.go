@@ -27,29 +27,29 @@ func (e *Engine) queueLogUpdate(update *storage.LogUpdate, done func()) {
 		if update.Clear {
 			update.Metadata = e.getReplica(update.Range).encodeVoterMetadata()
 		}
-		e.logUpdates = append(e.logUpdates, *update)
+		e.logWriter.logUpdates = append(e.logWriter.logUpdates, *update)
 		for _, logged := range update.Entries {
-			e.queuedLogBytes += int64(len(logged.Data)) + rangelog.EntryOverhead
+			e.logWriter.queuedLogBytes += int64(len(logged.Data)) + rangelog.EntryOverhead
 		}
 	}
 	if done != nil {
-		e.logCompletions = append(e.logCompletions, done)
+		e.logWriter.logCompletions = append(e.logWriter.logCompletions, done)
 	}
 	e.requestFlush()
 }
 
 // isLogBacklogFull reports whether this node must neither take appends nor propose, which bounds its memory while the disk blocks.
 func (e *Engine) isLogBacklogFull() bool {
-	return e.queuedLogBytes+e.writingLogBytes > e.options.MemoryBytes/8
+	return e.logWriter.queuedLogBytes+e.logWriter.writingLogBytes > e.options.MemoryBytes/8
 }
 
 func (e *Engine) startLogWrite() {
-	updates, completions := e.logUpdates, e.logCompletions
-	if e.logWriteStartedAt != 0 || len(updates)+len(completions) == 0 {
+	updates, completions := e.logWriter.logUpdates, e.logWriter.logCompletions
+	if e.logWriter.logWriteStartedAt != 0 || len(updates)+len(completions) == 0 {
 		return
 	}
-	e.logUpdates, e.logCompletions, e.logWriteStartedAt = make([]storage.LogUpdate, 0, len(updates)), make([]func(), 0, len(completions)), e.now
-	e.queuedLogBytes, e.writingLogBytes = 0, e.queuedLogBytes
+	e.logWriter.logUpdates, e.logWriter.logCompletions, e.logWriter.logWriteStartedAt = make([]storage.LogUpdate, 0, len(updates)), make([]func(), 0, len(completions)), e.clock.now
+	e.logWriter.queuedLogBytes, e.logWriter.writingLogBytes = 0, e.logWriter.queuedLogBytes
 	e.run(LogQueue, func() error {
 		if len(updates) == 0 {
 			return nil
@@ -59,10 +59,10 @@ func (e *Engine) startLogWrite() {
 		}
 		return nil
 	}, func() {
-		e.lastLogWriteDuration, e.logWriteStartedAt = e.getLogWriteDelay(), 0
+		e.logWriter.lastLogWriteDuration, e.logWriter.logWriteStartedAt = e.getLogWriteDelay(), 0
 		e.requestFlush()
-		e.logBatchNumber++
-		e.writingLogBytes = 0
+		e.logWriter.logBatchNumber++
+		e.logWriter.writingLogBytes = 0
 		for _, done := range completions {
 			done()
 		}

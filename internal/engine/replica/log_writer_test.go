@@ -45,7 +45,7 @@ func TestBlockedLogBoundsQueuedUpdates(t *testing.T) {
 		c.runFor(2 * time.Second)
 		require.Equal(t, "+OK\r\n", *lastReply, "blocked %v", role)
 		queuedBytes := 0
-		for _, update := range blocked.engine.logUpdates {
+		for _, update := range blocked.engine.logWriter.logUpdates {
 			for _, logged := range update.Entries {
 				queuedBytes += len(logged.Data)
 			}

@@ -26,21 +26,21 @@ func (e *Engine) runMaintenance() {
 		e.watchPeer(nodes[(index+1)%len(nodes)])
 	}
 	// A node whose disk was restored may know only voters that are gone. Any other node can tell it of the current ones.
-	if e.recoveringCount == 0 && e.isolatedSince == 0 {
-		e.nextDiscoveryAt = e.now.Add(e.timing.Period)
-	} else if e.now >= e.nextDiscoveryAt {
-		e.nextDiscoveryAt = e.now.Add(e.timing.Period / 2)
+	if e.healthMonitor.recoveringCount == 0 && e.healthMonitor.isolatedSince == 0 {
+		e.maintenance.nextDiscoveryAt = e.clock.now.Add(e.timing.Period)
+	} else if e.clock.now >= e.maintenance.nextDiscoveryAt {
+		e.maintenance.nextDiscoveryAt = e.clock.now.Add(e.timing.Period / 2)
 		e.watchPeer(e.cluster.Nodes[e.options.Random.IntN(len(e.cluster.Nodes))].ID)
 	}
 	e.contactAbsentHolders()
 	e.replaceUnusableLeasePeriod()
 	e.updateConfirmation()
-	if e.leaderCount == 0 {
+	if e.leadership.leaderCount == 0 {
 		return
 	}
 	e.runExpiry()
-	if e.options.DigestInterval > 0 && e.now >= e.nextDigestAt {
-		e.nextDigestAt = e.now.Add(e.options.DigestInterval)
+	if e.options.DigestInterval > 0 && e.clock.now >= e.maintenance.nextDigestAt {
+		e.maintenance.nextDigestAt = e.clock.now.Add(e.options.DigestInterval)
 		e.proposeDigest()
 	}
 }

@@ -14,7 +14,7 @@ import (
 // watchPeer keeps the liveness of a possible forwarding target known for a while.
 func (e *Engine) watchPeer(id topology.NodeID) *peer {
 	p := e.getPeer(id)
-	p.neededUntil = e.now.Add(5 * e.timing.Period)
+	p.neededUntil = e.clock.now.Add(5 * e.timing.Period)
 	e.openHolderStream(p)
 	return p
 }
@@ -70,13 +70,13 @@ func (op *operation) forward(target *peer) {
 	if !op.enterPath(target) {
 		return
 	}
-	e.lastSequence++
-	op.sequence, op.forwardedTo = e.lastSequence, target
+	e.origin.lastSequence++
+	op.sequence, op.forwardedTo = e.origin.lastSequence, target
 	op.triedPeers = append(op.triedPeers, target)
 	if len(op.triedPeers) == 1 {
-		e.forwardList = append(e.forwardList, op)
+		e.origin.forwardList = append(e.origin.forwardList, op)
 	}
-	e.forwards[op.sequence] = op
+	e.origin.forwards[op.sequence] = op
 	op.awaitRemoteAdmission()
 	if op.needsEntry {
 		r.forwardedWrites, r.forwardPeer = append(r.forwardedWrites, op), target
@@ -87,13 +87,13 @@ func (op *operation) forward(target *peer) {
 	op.streamToken, op.targetProcess, op.isInterrupted = target.holderStream.GetToken(), target.reference.process, false
 	*outbox = message.Forward{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, Hop: next,
-		Timeout: op.deadline.Sub(e.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.getForwardPriority()),
+		Timeout: op.deadline.Sub(e.clock.now) - hopMargin, OldestPredecessor: op.getOldestPredecessor(), Payload: op.encodePayload(), Priority: uint64(op.getForwardPriority()),
 		Deadline: e.encodeDeadline(target, op.issueDeadline(op.getForwardLifetime(target))),
 	}.AppendTo(*outbox, r.id)
 }
 
 func (op *operation) endForward() {
-	delete(op.replica.engine.forwards, op.sequence)
+	delete(op.replica.engine.origin.forwards, op.sequence)
 	op.forwardedTo = nil
 	op.endRemoteQueueing()
 	for r := op.replica; len(r.forwardedWrites) > 0 && r.forwardedWrites[0].forwardedTo == nil; {
@@ -103,7 +103,7 @@ func (op *operation) endForward() {
 
 // abandonForwards ends the forwarded writes to the range, because a later write is about to overtake them.
 func (r *replica) abandonForwards() {
-	for _, op := range r.engine.forwardList {
+	for _, op := range r.engine.origin.forwardList {
 		if op.replica == r && op.needsEntry && op.forwardedTo != nil {
 			op.abandonForward()
 		}
@@ -127,7 +127,7 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			received := d.ReadProposal()
 			if request := e.decodeRequest(d, received.Payload, received.Priority); d.IsValid() {
 				e.getReplica(d.Range).receiveProposal(&proposal{
-					Proposal: received, request: request, startedAt: e.now.Add(-received.Age), receivedAt: e.now, acceptDeadline: e.decodeDeadline(received.Deadline),
+					Proposal: received, request: request, startedAt: e.clock.now.Add(-received.Age), receivedAt: e.clock.now, acceptDeadline: e.decodeDeadline(received.Deadline),
 				})
 			}
 		case message.RefusalKind:
@@ -141,12 +141,12 @@ func (e *Engine) receiveRequestRecords(from *peer, d *message.Decoder) {
 			}
 		case message.ForwardReplyKind:
 			reply := d.ReadForwardReply()
-			if op := e.forwards[reply.Sequence]; d.IsValid() && reply.Origin == e.processID && op != nil {
+			if op := e.origin.forwards[reply.Sequence]; d.IsValid() && reply.Origin == e.processID && op != nil {
 				op.receiveForwardReply(from, reply.Outcome, reply.Reply)
 			}
 		case message.ForwardAdmissionKind:
-			if id := d.ReadRequestID(); id.Origin == e.processID && e.forwards[id.Sequence] != nil {
-				e.forwards[id.Sequence].endRemoteQueueing()
+			if id := d.ReadRequestID(); id.Origin == e.processID && e.origin.forwards[id.Sequence] != nil {
+				e.origin.forwards[id.Sequence].endRemoteQueueing()
 			}
 		case message.ForwardRenewalKind:
 			if renewal := d.ReadForwardRenewal(); d.IsValid() {
@@ -194,7 +194,7 @@ func (e *Engine) hasRoomForLargeReply(target *peer) bool {
 func (r *replica) receiveForward(from *peer, forward message.Forward, request *command.Request) {
 	e := r.engine
 	sendReply := func(reply []byte, result message.Outcome) {
-		delete(e.receivedForwards, forward.RequestID)
+		delete(e.origin.receivedForwards, forward.RequestID)
 		if request.IsReadOnly && len(reply) > 16<<10 && !e.hasRoomForLargeReply(from) {
 			reply, result = replyTooManyLargeReplies, message.Refused
 		}
@@ -208,10 +208,10 @@ func (r *replica) receiveForward(from *peer, forward message.Forward, request *c
 		op := e.newOperation(request, forward.Hop, min(forward.Timeout, clientTimeout), sendReply)
 		op.sender = from
 		if op.acceptDeadline = e.decodeDeadline(forward.Deadline); op.acceptDeadline != 0 {
-			if e.receivedForwards == nil {
-				e.receivedForwards = map[rangelog.RequestID]*operation{}
+			if e.origin.receivedForwards == nil {
+				e.origin.receivedForwards = map[rangelog.RequestID]*operation{}
 			}
-			e.receivedForwards[forward.RequestID] = op
+			e.origin.receivedForwards[forward.RequestID] = op
 		}
 		e.admitOperation(op)
 	} else {
@@ -242,7 +242,7 @@ func (op *operation) receiveForwardReply(from *peer, result message.Outcome, rep
 // may be lost.
 func (e *Engine) ObserveReplacement(id topology.NodeID) {
 	e.readClock()
-	for _, op := range e.forwardList {
+	for _, op := range e.origin.forwardList {
 		if op.forwardedTo != nil && op.forwardedTo.id == id {
 			op.isInterrupted = true
 		}
@@ -260,10 +260,10 @@ func (op *operation) mayBeLost() bool {
 
 // expireForwards ends the forwards that timed out, and sends a read again if its target has failed or restarted.
 func (e *Engine) expireForwards() {
-	for _, op := range e.forwardList {
+	for _, op := range e.origin.forwardList {
 		switch target := op.forwardedTo; {
 		case target == nil:
-		case e.now > op.deadline:
+		case e.clock.now > op.deadline:
 			op.endForward()
 			op.fail("timeout while forwarding to node " + e.getNodeName(target.id))
 		case !target.isLive && !op.needsEntry:
@@ -272,7 +272,7 @@ func (e *Engine) expireForwards() {
 		case op.acceptDeadline != 0 && (op.hasTargetRestarted() || e.hasTargetFailed(target) && op.getCopyLifetime() <= 0):
 			op.abandonForward()
 		case op.mayBeLost() && op.needsEntry:
-			op.deadline = min(op.deadline, e.now.Add(e.timing.GetMaxLead()))
+			op.deadline = min(op.deadline, e.clock.now.Add(e.timing.GetMaxLead()))
 		case op.mayBeLost():
 			op.endForward()
 			op.forward(target)
@@ -280,5 +280,5 @@ func (e *Engine) expireForwards() {
 			op.renewForwardIfDue()
 		}
 	}
-	e.forwardList = slices.DeleteFunc(e.forwardList, func(op *operation) bool { return op.done == nil })
+	e.origin.forwardList = slices.DeleteFunc(e.origin.forwardList, func(op *operation) bool { return op.done == nil })
 }

@@ -13,7 +13,7 @@ func (r *replica) holdWrite(op *operation) {
 // isSuspected reports whether p has timed out so recently that a short stall or a retransmission would explain it.
 // Elections and reads avoid p at once, since a false positive costs them no failure.
 func (e *Engine) isSuspected(p *peer) bool {
-	return !p.isLive && e.now.Sub(p.stableSince) < e.timing.GetMaxRoundTrip()
+	return !p.isLive && e.clock.now.Sub(p.stableSince) < e.timing.GetMaxRoundTrip()
 }
 
 func (e *Engine) hasFailed(p *peer) bool { return !p.isLive && !e.isSuspected(p) }

@@ -26,9 +26,9 @@ func (r *replica) mayHaveLargeWriteInTransit() bool {
 	}
 	e, oldest := r.engine, r.writes[0]
 	// All operations share the link, and operationBytes counts each twice.
-	transferTime := time.Duration(e.operationBytes/2) * transferTimePerByte
+	transferTime := time.Duration(e.origin.operationBytes/2) * transferTimePerByte
 	// The first limit leaves a lost write time to commit within a lease period. Each further one is longer.
 	maxDelay := e.timing.Period*3/4 + oldest.sentAt.Sub(oldest.firstSentAt)
-	return e.now.Sub(oldest.sentAt) < min(transferTime, maxDelay) ||
+	return e.clock.now.Sub(oldest.sentAt) < min(transferTime, maxDelay) ||
 		r.writeTarget != nil && e.options.Network.GetQueuedBytes(r.writeTarget.id, transport.RequestChannel) >= minLargeEntrySize
 }

@@ -127,10 +127,10 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
-		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source, earliestArrivalAt: min(e.getEarliestArrivalTime(), e.now.Add(-request.Age)),
-		arrivedAt: e.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
+		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source, earliestArrivalAt: min(e.getEarliestArrivalTime(), e.clock.now.Add(-request.Age)),
+		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
 	}
-	op.setDeadline(e.now.Add(timeout))
+	op.setDeadline(e.clock.now.Add(timeout))
 	return op
 }
 
@@ -145,8 +145,8 @@ func (e *Engine) admitOperation(op *operation) {
 	if request.IsReadOnly {
 		limit = e.options.MemoryBytes / 8
 	}
-	isOverloaded := e.operationBytes > limit
-	e.operationBytes += op.getMemorySize()
+	isOverloaded := e.origin.operationBytes > limit
+	e.origin.operationBytes += op.getMemorySize()
 	if isOverloaded {
 		op.finish(command.EncodeTryAgain("too many commands are in progress at this node"), message.Refused)
 	} else if e.hasDeadlinePassed(request.Deadline) {
@@ -173,11 +173,11 @@ func (op *operation) encodePayload() []byte {
 
 func (op *operation) finish(reply []byte, result message.Outcome) {
 	e := op.replica.engine
-	e.timeouts.removeOperation(op)
+	e.origin.timeouts.removeOperation(op)
 	op.replica.waiters.removeOperation(op)
 	if done := op.done; done != nil {
 		op.done = nil
-		e.operationBytes -= op.getMemorySize()
+		e.origin.operationBytes -= op.getMemorySize()
 		op.leaveWindow()
 		if op.request.IsReadOnly {
 			e.recordReadTime(op)
@@ -203,9 +203,9 @@ func (op *operation) abandonWrite(reply []byte) {
 		op.leaveWindow()
 	}
 	if e, lifetime := op.replica.engine, op.getCopyLifetime(); lifetime > 0 {
-		e.timeouts.removeOperation(op)
-		op.deadline = e.now.Add(lifetime)
-		e.timeouts.addOperation(op)
+		e.origin.timeouts.removeOperation(op)
+		op.deadline = e.clock.now.Add(lifetime)
+		e.origin.timeouts.addOperation(op)
 	} else {
 		op.finish(op.uncertainReply, message.Uncertain)
 	}
@@ -213,8 +213,8 @@ func (op *operation) abandonWrite(reply []byte) {
 
 // expireOperations ends the operations of e.timeouts whose deadline has passed.
 func (e *Engine) expireOperations() {
-	for len(e.timeouts) > 0 && e.now > e.timeouts[0].deadline {
-		if op := e.timeouts[0]; !op.extendTimeout() {
+	for len(e.origin.timeouts) > 0 && e.clock.now > e.origin.timeouts[0].deadline {
+		if op := e.origin.timeouts[0]; !op.extendTimeout() {
 			op.fail("timeout while waiting for the voters of the key's range")
 		}
 	}

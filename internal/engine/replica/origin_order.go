@@ -25,12 +25,12 @@ type uncertainWrite struct {
 func (op *operation) recordUncertainWrite() {
 	r, e, duration := op.replica, op.replica.engine, op.getCopyLifetime()
 	if op.acceptDeadline == 0 || op.mayMeetOldRelease { // The reply may wait behind others until the write's own timeout.
-		duration = max(clientTimeout-e.now.Sub(op.arrivedAt), 0) + clientTimeout
+		duration = max(clientTimeout-e.clock.now.Sub(op.arrivedAt), 0) + clientTimeout
 	}
 	if op.path == nil || duration <= 0 {
 		return
 	}
-	r.uncertainPath, r.uncertainUntil = op.path, e.now.Add(duration)
+	r.uncertainPath, r.uncertainUntil = op.path, e.clock.now.Add(duration)
 	if op.isPinned {
 		r.uncertainPath = nil // The path has failed twice. Otherwise its timeouts would renew the pin for ever.
 	}
@@ -40,12 +40,12 @@ func (op *operation) recordUncertainWrite() {
 			added.sequence, added.until = min(added.sequence, earlier.sequence), max(added.until, earlier.until)
 			added.priority = getLowerPriority(added.priority, earlier.priority)
 		}
-		e.uncertainWrites[rangelog.HashKey(key)] = added
+		e.origin.uncertainWrites[rangelog.HashKey(key)] = added
 	}
 }
 
 func (e *Engine) findUncertainWrite(key []byte) (_ uncertainWrite, isFound bool) {
-	write, isFound := e.uncertainWrites[rangelog.HashKey(key)]
+	write, isFound := e.origin.uncertainWrites[rangelog.HashKey(key)]
 	return write, isFound && e.getRunningTime() <= write.until
 }
 
@@ -68,7 +68,7 @@ func (op *operation) getForwardPriority() command.Priority {
 // getPinnedPath returns the node to which an uncertain write was forwarded, while it works and other paths are closed
 // to that write's keys, and otherwise nil.
 func (r *replica) getPinnedPath() *peer {
-	if p := r.uncertainPath; p != nil && p != r.engine.self && r.engine.now <= r.uncertainUntil && p.isLive && p.health < impaired {
+	if p := r.uncertainPath; p != nil && p != r.engine.self && r.engine.clock.now <= r.uncertainUntil && p.isLive && p.health < impaired {
 		return p
 	}
 	return nil
@@ -82,7 +82,7 @@ func (op *operation) enterPath(path *peer) bool {
 		op.finish(replyDeadlinePassed, message.Refused)
 		return false
 	}
-	if len(e.uncertainWrites) > 0 && !op.request.IsReadOnly {
+	if len(e.origin.uncertainWrites) > 0 && !op.request.IsReadOnly {
 		for _, key := range op.request.Keys {
 			if earlier, isFound := e.findUncertainWrite(key); isFound && earlier.path != path {
 				op.finish(command.EncodeTryAgain("an earlier write of the key may still be in progress at another node"), message.Refused)
@@ -119,5 +119,5 @@ func (p *peer) hasReceivedPredecessor(process rangelog.ProcessID, sequence, olde
 }
 
 func (e *Engine) pruneUncertainWrites() {
-	maps.DeleteFunc(e.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.getRunningTime() > write.until })
+	maps.DeleteFunc(e.origin.uncertainWrites, func(_ rangelog.KeyHash, write uncertainWrite) bool { return e.getRunningTime() > write.until })
 }

@@ -62,7 +62,7 @@ func (op *operation) routeWrite() {
 func (op *operation) tryForward() bool {
 	target := op.chooseForwardTarget()
 	if target != nil {
-		op.replica.engine.timeouts.removeOperation(op)
+		op.replica.engine.origin.timeouts.removeOperation(op)
 		op.forward(target)
 	}
 	return target != nil
@@ -106,13 +106,13 @@ func (r *replica) isDrainingForwards() bool {
 // routeHeldWrites routes the held writes once none is in progress on the previous path.
 func (r *replica) routeHeldWrites() {
 	held := slices.DeleteFunc(r.heldWrites, func(op *operation) bool {
-		if r.engine.now > op.deadline {
+		if r.engine.clock.now > op.deadline {
 			op.finish(command.EncodeTryAgain("timeout while the key's range moved to another node"), message.Refused)
 		}
 		return op.done == nil
 	})
 	if len(held) > 0 && r.isDrainingForwards() &&
-		(r.engine.hasTargetFailed(r.forwardPeer) || r.engine.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
+		(r.engine.hasTargetFailed(r.forwardPeer) || r.engine.clock.now.Sub(held[0].arrivedAt) > r.engine.timing.Period*3/4) {
 		r.abandonForwards()
 	}
 	r.heldWrites = held

@@ -21,13 +21,13 @@ func (op *operation) chooseHolderInSite() (fallback *peer) {
 		wasWatched := e.getPeer(id).holderStream != nil
 		p := e.watchPeer(id)
 		if !wasWatched {
-			p.lastReplyAt = e.now // A connection within the site needs no time beyond the silence timeout.
+			p.lastReplyAt = e.clock.now // A connection within the site needs no time beyond the silence timeout.
 		}
 		switch {
 		case p == e.self || !p.isLive || p.health == leaving || slices.Contains(op.triedPeers, p):
 		case p.health != isolated || !p.isResponsive():
 			return p
-		case fallback == nil && e.isolatedSince != 0:
+		case fallback == nil && e.healthMonitor.isolatedSince != 0:
 			fallback = p
 		}
 	}
@@ -36,17 +36,17 @@ func (op *operation) chooseHolderInSite() (fallback *peer) {
 
 // isIsolatedNeighbor reports whether p is in this site, and has lost the voters that this node reaches.
 func (e *Engine) isIsolatedNeighbor(p *peer) bool {
-	return p.health == isolated && p.isResponsive() && e.isolatedSince == 0 && e.isNeighbor(p)
+	return p.health == isolated && p.isResponsive() && e.healthMonitor.isolatedSince == 0 && e.isNeighbor(p)
 }
 
 // hasTargetFailed is hasFailed for the target of forwarded writes.
 func (e *Engine) hasTargetFailed(p *peer) bool {
-	return e.hasFailed(p) || e.isIsolatedNeighbor(p) && e.now.Sub(p.stableSince) >= e.timing.GetMaxRoundTrip()
+	return e.hasFailed(p) || e.isIsolatedNeighbor(p) && e.clock.now.Sub(p.stableSince) >= e.timing.GetMaxRoundTrip()
 }
 
 // canBypassRefusal reports whether another node may answer a read that a holder in this site has refused with reply.
 func (e *Engine) canBypassRefusal(reply []byte) bool {
-	return e.isolatedSince == 0 && (bytes.Equal(reply, replyUnreachableMajority) || bytes.Equal(reply, replyNoCurrentCopy))
+	return e.healthMonitor.isolatedSince == 0 && (bytes.Equal(reply, replyUnreachableMajority) || bytes.Equal(reply, replyNoCurrentCopy))
 }
 
 // isFailedNeighbor reports whether p must stay watched, since a newly watched peer counts as live.

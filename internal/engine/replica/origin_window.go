@@ -75,7 +75,7 @@ func (op *operation) enterWindow() {
 func (op *operation) leaveWindow() {
 	if w, e := op.window, op.replica.engine; w != nil {
 		w.addUsage(op.request.Priority, -op.getCost())
-		op.window, e.hasWindowRoom = nil, e.hasWindowRoom || w.queued > 0
+		op.window, e.origin.hasWindowRoom = nil, e.origin.hasWindowRoom || w.queued > 0
 	}
 }
 
@@ -87,12 +87,12 @@ func (e *Engine) advanceWindow(w *writeWindow) {
 
 func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
 	queue, maxDelay := &w.queues[priority], maxWindowDelay
-	if e.now < w.shedsUntil[priority] {
+	if e.clock.now < w.shedsUntil[priority] {
 		maxDelay = sheddingWindowDelay
 	}
 	for len(*queue) > 0 {
 		op := (*queue)[0]
-		isOverdue := e.now.Sub(op.arrivedAt) > maxDelay || e.now.Add(w.getExpectedDelay(op)) > op.deadline
+		isOverdue := e.clock.now.Sub(op.arrivedAt) > maxDelay || e.clock.now.Add(w.getExpectedDelay(op)) > op.deadline
 		if !isOverdue && (!w.hasRoom(op) || w.used > 0 && !e.hasUplinkRoom(priority)) {
 			return
 		}
@@ -100,8 +100,8 @@ func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
 		op.replica.windowCount--
 		op.request.ReportQueued(-1)
 		if isOverdue {
-			if !priority.IsBulk() && e.now.Sub(op.arrivedAt) > maxDelay { // The server submits a bulk load's refused writes again.
-				w.shedsUntil[priority] = e.now.Add(sheddingWindowDelay)
+			if !priority.IsBulk() && e.clock.now.Sub(op.arrivedAt) > maxDelay { // The server submits a bulk load's refused writes again.
+				w.shedsUntil[priority] = e.clock.now.Add(sheddingWindowDelay)
 			}
 			op.finish(replyLeaderOverloaded, message.Refused)
 		} else {
@@ -113,7 +113,7 @@ func (e *Engine) advanceQueue(w *writeWindow, priority command.Priority) {
 }
 
 func (e *Engine) advanceWindows() {
-	e.hasWindowRoom = false
+	e.origin.hasWindowRoom = false
 	for _, p := range e.peerList {
 		e.advanceWindow(&p.window)
 	}

@@ -37,12 +37,12 @@ func (r *replica) startWrite(op *operation) {
 		return
 	}
 	r.resendWritesIfDue()
-	r.engine.lastSequence++
-	op.sequence = r.engine.lastSequence
-	op.offset = r.engine.proposalWindow.AddWrite(r.engine.now, op.getExpectedSize())
-	op.firstSentAt, op.firstTarget = r.engine.now, r.writeTarget
+	r.engine.origin.lastSequence++
+	op.sequence = r.engine.origin.lastSequence
+	op.offset = r.engine.origin.proposalWindow.AddWrite(r.engine.clock.now, op.getExpectedSize())
+	op.firstSentAt, op.firstTarget = r.engine.clock.now, r.writeTarget
 	r.writes = append(r.writes, op)
-	r.engine.timeouts.addOperation(op)
+	r.engine.origin.timeouts.addOperation(op)
 	r.sendWrite(len(r.writes) - 1)
 	r.scheduleTick()
 }
@@ -51,10 +51,10 @@ func (r *replica) startWrite(op *operation) {
 // of them wins the election.
 func (r *replica) sendWrite(index int) {
 	e, op := r.engine, r.writes[index]
-	if op.sentAt != 0 && e.now.Sub(op.firstSentAt) > clientTimeout/2 {
+	if op.sentAt != 0 && e.clock.now.Sub(op.firstSentAt) > clientTimeout/2 {
 		op.extendTimeout()
 	}
-	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.now
+	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.clock.now
 	p := proposal{startedAt: op.earliestArrivalAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
 		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(),
@@ -92,16 +92,16 @@ func (r *replica) resendToElectorate(op *operation) {
 // getResendTimeout returns the time within which a write commits unless it was lost. A write that may be queued at
 // the leader gets longer, because a second copy would add to the load, and could not be refused.
 func (e *Engine) getResendTimeout(target *peer) time.Duration {
-	if target == nil || target.hasQueuedWrites || target.isCongested || e.isCongested {
+	if target == nil || target.hasQueuedWrites || target.isCongested || e.congestionMonitor.isCongested {
 		return e.timing.Period
 	}
-	return min(2*max(target.maxHolderRoundTrip, e.maxRoundTrip)+e.timing.GetSilenceTimeout(), e.timing.Period)
+	return min(2*max(target.maxHolderRoundTrip, e.leases.maxRoundTrip)+e.timing.GetSilenceTimeout(), e.timing.Period)
 }
 
 // resendWritesIfDue sends the writes again if the leader has failed, or if the oldest may have been lost.
 func (r *replica) resendWritesIfDue() {
 	e := r.engine
-	isOverdue := len(r.writes) > 0 && e.now.Sub(r.writes[0].sentAt) > max(e.getResendTimeout(r.writeTarget), 3*e.getProposalDelay(r.writeTarget))
+	isOverdue := len(r.writes) > 0 && e.clock.now.Sub(r.writes[0].sentAt) > max(e.getResendTimeout(r.writeTarget), 3*e.getProposalDelay(r.writeTarget))
 	if r.getWriteTarget() != r.writeTarget || isOverdue && !r.mayHaveLargeWriteInTransit() {
 		r.resendWrites()
 	}
@@ -140,7 +140,7 @@ func (r *replica) completeWrite(committed *rangelog.Entry) {
 func (r *replica) receiveRefusal(sequence uint64) {
 	index := slices.IndexFunc(r.writes, func(op *operation) bool { return op.sequence == sequence })
 	if index >= 0 && !r.writes[index].isResent {
-		r.engine.proposalWindow.DiscardWrites(r.writes[index].offset)
+		r.engine.origin.proposalWindow.DiscardWrites(r.writes[index].offset)
 		r.writes[index].finish(replyLeaderOverloaded, message.Refused)
 		r.writes = slices.Delete(r.writes, index, index+1)
 	}
@@ -162,13 +162,13 @@ const maxExtensionDelay = time.Second
 func (op *operation) extendTimeout() bool {
 	r, e := op.replica, op.replica.engine
 	if op.request.ExtraTimeout == 0 || op.isExtended || op.done == nil || op.uncertainReply != nil || op.path != e.self ||
-		e.now.Sub(op.deadline) > maxExtensionDelay ||
+		e.clock.now.Sub(op.deadline) > maxExtensionDelay ||
 		!r.hasLiveMajority() && !r.mayRegainMajority() && !e.isOverloadRecent() && !e.isLate() {
 		return false
 	}
 	op.isExtended = true
-	e.timeouts.removeOperation(op)
+	e.origin.timeouts.removeOperation(op)
 	op.setDeadline(op.deadline.Add(op.request.ExtraTimeout))
-	e.timeouts.addOperation(op)
+	e.origin.timeouts.addOperation(op)
 	return true
 }

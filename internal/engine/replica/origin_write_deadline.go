@@ -48,7 +48,7 @@ func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant) message.De
 	if target == e.self {
 		reference = clockReference{process: e.processID, sentAt: e.getRunningTime(), receivedAt: e.getRunningTime()}
 	}
-	duration := e.getRunningTime().Sub(reference.receivedAt) + deadline.Sub(e.now)
+	duration := e.getRunningTime().Sub(reference.receivedAt) + deadline.Sub(e.clock.now)
 	return message.Deadline{
 		ReferenceAt: max(reference.sentAt, clock.Instant(time.Millisecond)), Duration: 2*duration - clock.AddDriftMargin(duration), Process: reference.process,
 	}
@@ -56,18 +56,18 @@ func (e *Engine) encodeDeadline(target *peer, deadline clock.Instant) message.De
 
 // decodeDeadline takes a deadline as past if its reference precedes a resume, since the running time omits the suspend.
 func (e *Engine) decodeDeadline(encoded message.Deadline) clock.Instant {
-	switch referenceAt := encoded.ReferenceAt.Add(e.suspendedTime); {
+	switch referenceAt := encoded.ReferenceAt.Add(e.clock.suspendedTime); {
 	case encoded.ReferenceAt == 0:
 		return 0
-	case encoded.Process != e.processID || referenceAt <= e.reading.ResumedAt:
-		return e.now
+	case encoded.Process != e.processID || referenceAt <= e.clock.reading.ResumedAt:
+		return e.clock.now
 	default:
 		return referenceAt.Add(encoded.Duration)
 	}
 }
 
 func (e *Engine) hasDeadlinePassed(deadline clock.Instant) bool {
-	return deadline != 0 && e.now >= deadline
+	return deadline != 0 && e.clock.now >= deadline
 }
 
 // issueDeadline returns the deadline of a copy of the write that is about to be sent, which is at most maxDuration ahead.
@@ -76,9 +76,9 @@ func (op *operation) issueDeadline(maxDuration time.Duration) clock.Instant {
 		return 0
 	}
 	e := op.replica.engine
-	duration := min(min(op.acceptDeadline, op.deadline).Sub(e.now), maxDuration)
+	duration := min(min(op.acceptDeadline, op.deadline).Sub(e.clock.now), maxDuration)
 	op.copiesExpireAt = max(op.copiesExpireAt, e.getRunningTime().Add(duration))
-	return e.now.Add(duration)
+	return e.clock.now.Add(duration)
 }
 
 // getCopyLifetime returns the time for which a leader may still accept the write.
@@ -99,7 +99,7 @@ func (op *operation) getForwardLifetime(target *peer) time.Duration {
 func (op *operation) renewForwardIfDue() {
 	e, target := op.replica.engine, op.forwardedTo
 	lifetime, remaining := op.getForwardLifetime(target), op.getCopyLifetime()
-	if op.acceptDeadline == 0 || lifetime-remaining < e.timing.Period/6 || remaining >= op.deadline.Sub(e.now) {
+	if op.acceptDeadline == 0 || lifetime-remaining < e.timing.Period/6 || remaining >= op.deadline.Sub(e.clock.now) {
 		return
 	}
 	outbox := e.getOutbox(target, transport.RequestChannel)
@@ -109,7 +109,7 @@ func (op *operation) renewForwardIfDue() {
 }
 
 func (e *Engine) receiveForwardRenewal(renewal message.ForwardRenewal) {
-	if op := e.receivedForwards[renewal.RequestID]; op != nil {
+	if op := e.origin.receivedForwards[renewal.RequestID]; op != nil {
 		op.acceptDeadline = max(op.acceptDeadline, e.decodeDeadline(renewal.Deadline))
 		op.replica.resendToElectorate(op)
 	}

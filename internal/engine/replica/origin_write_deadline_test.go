@@ -22,7 +22,7 @@ import (
 func (n *testNode) newTestProposal(id rangelog.RequestID, previous uint64, lifetime time.Duration) *proposal {
 	request, err := command.Parse(2, [][]byte{[]byte("INCR"), []byte("card")})
 	n.cluster.requireNoError(err)
-	return &proposal{request: request, receivedAt: n.engine.now, acceptDeadline: n.engine.now.Add(lifetime), Proposal: message.Proposal{
+	return &proposal{request: request, receivedAt: n.engine.clock.now, acceptDeadline: n.engine.clock.now.Add(lifetime), Proposal: message.Proposal{
 		RequestID: id, Previous: previous, AfterIndex: n.getReplica().Log.GetLastIndex(), IsResent: true, Payload: request.Append(nil),
 	}}
 }
@@ -45,12 +45,12 @@ func TestProposalThatIsQueuedBeyondItsDeadlineIsNotOvertaken(t *testing.T) {
 	c := newTestCluster(t)
 	leader, abandoned, successor := c.findNode(consensus.Leader), rangelog.RequestID{Origin: 2, Sequence: 1}, rangelog.RequestID{Origin: 4, Sequence: 1}
 	leader.getReplica().receiveProposal(leader.newTestProposal(abandoned, 0, stepDuration))
-	slowLoads := leader.engine.pendingLoads
-	leader.engine.pendingLoads = nil
+	slowLoads := leader.engine.origin.pendingLoads
+	leader.engine.origin.pendingLoads = nil
 	c.runFor(4 * stepDuration)
 	leader.getReplica().receiveProposal(leader.newTestProposal(successor, 0, time.Second))
 	require.Empty(t, leader.awaitAppendedRequests())
-	leader.engine.pendingLoads = slowLoads
+	leader.engine.origin.pendingLoads = slowLoads
 	require.Equal(t, []rangelog.RequestID{abandoned, successor}, leader.awaitAppendedRequests())
 }
 

@@ -19,17 +19,17 @@ type admittedBatch struct {
 func (v *voter) confirmAdmittedBatches() {
 	r, l := v.replica, v.leader
 	for l != nil && len(l.uncommitted) > 0 && l.uncommitted[0].lastIndex <= r.Log.GetLastIndex() {
-		r.engine.admission.RecordCommit(r.engine.now, l.uncommitted[0].offsets)
+		r.engine.leadership.admission.RecordCommit(r.engine.clock.now, l.uncommitted[0].offsets)
 		l.uncommitted = l.uncommitted[1:]
 	}
 }
 
 func (v *voter) discardAdmittedBatches() {
 	for _, batch := range v.leader.uncommitted {
-		v.replica.engine.admission.DiscardWrites(batch.offsets)
+		v.replica.engine.leadership.admission.DiscardWrites(batch.offsets)
 	}
 	for _, p := range v.proposals {
-		v.replica.engine.admission.DiscardWrites(policy.CommitOffsets{Request: p.ticket.Offset})
+		v.replica.engine.leadership.admission.DiscardWrites(policy.CommitOffsets{Request: p.ticket.Offset})
 	}
 }
 
@@ -38,7 +38,7 @@ const uplinkDelayUnit = 400 * time.Millisecond
 
 // hasUplinkRoom bounds this node's unanswered proposals at all leaders, whose windows do not know this node's bandwidth.
 func (e *Engine) hasUplinkRoom(priority command.Priority) bool {
-	return e.proposalWindow.HasRoom(e.now, uplinkDelayUnit, [...]float64{
+	return e.origin.proposalWindow.HasRoom(e.clock.now, uplinkDelayUnit, [...]float64{
 		command.UnpipelinedPriority: 5, command.PipelinedPriority: 4, command.BulkPriority: 3, command.LowPriority: 2.5,
 	}[priority])
 }
@@ -60,7 +60,7 @@ func (w *writeWindow) getExpectedDelay(op *operation) time.Duration {
 	if w.used == 0 || op.request.GetSize() < 1<<10 {
 		return 0
 	}
-	return w.proposalDelay.getEstimate(op.replica.engine.now) * 3 / 2
+	return w.proposalDelay.getEstimate(op.replica.engine.clock.now) * 3 / 2
 }
 
 // getProposalDelay includes the last one at any leader, since all share this node's uplink.
@@ -68,7 +68,7 @@ func (e *Engine) getProposalDelay(leader *peer) time.Duration {
 	if leader == nil {
 		return 0
 	}
-	return max(leader.window.proposalDelay.getEstimate(e.now), e.lastProposalDelay.getEstimate(e.now))
+	return max(leader.window.proposalDelay.getEstimate(e.clock.now), e.origin.lastProposalDelay.getEstimate(e.clock.now))
 }
 
 // getExpectedSize returns the bytes that the write's entry probably takes on this node's feed.
@@ -76,19 +76,19 @@ func (op *operation) getExpectedSize() int {
 	if op.request.IsBlind {
 		return op.request.GetSize()
 	}
-	return op.request.GetSize() + op.replica.engine.recentExcess.GetMean(op.replica.engine.now)
+	return op.request.GetSize() + op.replica.engine.origin.recentExcess.GetMean(op.replica.engine.clock.now)
 }
 
 // recordDelivery measures the delay only while the node has enough writes to fill a link. Any other delay is a fault's.
 func (op *operation) recordDelivery(committed *rangelog.Entry) {
 	e, leader := op.replica.engine, op.replica.writeTarget
-	e.proposalWindow.ConfirmWrites(e.now, op.offset)
+	e.origin.proposalWindow.ConfirmWrites(e.clock.now, op.offset)
 	if !op.request.IsBlind && !bytes.Equal(committed.Reply, replyLeaderOverloaded) {
-		e.recentExcess.AddSample(e.now, len(committed.Data)-op.request.GetSize())
+		e.origin.recentExcess.AddSample(e.clock.now, len(committed.Data)-op.request.GetSize())
 	}
-	e.proposalWindow.RecordDelay(op.getExpectedSize(), e.now.Sub(op.firstSentAt))
-	if leader != nil && leader == op.firstTarget && e.operationBytes > 2*policy.MinDeliveryWindow {
-		e.lastProposalDelay = proposalDelay{min(e.now.Sub(op.firstSentAt), clientTimeout), e.now}
-		leader.window.proposalDelay = proposalDelay{max(leader.window.proposalDelay.getEstimate(e.now), e.lastProposalDelay.delay), e.now}
+	e.origin.proposalWindow.RecordDelay(op.getExpectedSize(), e.clock.now.Sub(op.firstSentAt))
+	if leader != nil && leader == op.firstTarget && e.origin.operationBytes > 2*policy.MinDeliveryWindow {
+		e.origin.lastProposalDelay = proposalDelay{min(e.clock.now.Sub(op.firstSentAt), clientTimeout), e.clock.now}
+		leader.window.proposalDelay = proposalDelay{max(leader.window.proposalDelay.getEstimate(e.clock.now), e.origin.lastProposalDelay.delay), e.clock.now}
 	}
 }

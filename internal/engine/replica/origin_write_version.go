@@ -15,9 +15,9 @@ func (op *operation) applyClusterVersion() bool {
 	case e.cluster.HasClusterVersion(topology.ClusterVersion8):
 		op.mayMeetOldRelease = false
 		return true
-	case e.settingsConfirmedAt == 0 && (r.hasLiveMajority() || r.mayRegainMajority()):
+	case e.leases.settingsConfirmedAt == 0 && (r.hasLiveMajority() || r.mayRegainMajority()):
 		r.holdWrite(op)
-	case e.settingsConfirmedAt == 0:
+	case e.leases.settingsConfirmedAt == 0:
 		op.refuse()
 	case op.request.NeedsVersion7 && !e.cluster.HasClusterVersion(topology.ClusterVersion7):
 		op.finish([]byte(command.ReplyNeedsVersion7), message.Refused)

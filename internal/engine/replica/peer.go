@@ -163,7 +163,7 @@ func (e *Engine) keepConnected(p *peer, sequence uint64, channels ...transport.C
 }
 
 func (e *Engine) flushPeer(p *peer) {
-	if s := p.holderStream; s != nil && e.takeDeadline(&s.deadline, s.needsRenewal || e.isAcknowledgementDue || p == e.self) {
+	if s := p.holderStream; s != nil && e.takeDeadline(&s.deadline, s.needsRenewal || e.leases.isAcknowledgementDue || p == e.self) {
 		e.sendLeaseRequest(p)
 	}
 	e.sendOutbox(p, transport.RaftChannel)
@@ -182,8 +182,8 @@ func (e *Engine) flushPeer(p *peer) {
 
 // flushRequests sends commands and their replies without batching delay, and the proposals that are due.
 func (e *Engine) flushRequests(isFlushDue bool) {
-	if e.hasProposalOutput && isFlushDue || e.now >= e.getProposalDeadline() {
-		e.hasRequestOutput, e.hasProposalOutput, e.proposalsSentAt = true, false, e.now
+	if e.hasProposalOutput && isFlushDue || e.clock.now >= e.getProposalDeadline() {
+		e.hasRequestOutput, e.hasProposalOutput, e.proposalsSentAt = true, false, e.clock.now
 	}
 	for e.hasRequestOutput {
 		e.hasRequestOutput = false
@@ -207,7 +207,7 @@ func (e *Engine) receiveLeaseMessage(from *peer, d *message.Decoder) {
 	case message.StreamResetKind:
 		if from.holderStream != nil && from.holderStream.GetToken() == d.ReadNumber() {
 			// A voter closes the stream of a silent holder, so its grants may be older than the elapsed clock shows.
-			e.holder.DiscardGrants(&from.ReplyTimes, e.now)
+			e.holder.DiscardGrants(&from.ReplyTimes, e.clock.now)
 			e.reopenHolderStream(from)
 		}
 	default:

@@ -110,7 +110,7 @@ func (r *replica) reconcileSubscriptions() {
 		}
 		r.writeHolderRecord(l.peer, message.UnsubscribeKind)
 		l.peer.linkCount--
-		l.peer.neededUntil = max(l.peer.neededUntil, e.now.Add(e.timing.Period))
+		l.peer.neededUntil = max(l.peer.neededUntil, e.clock.now.Add(e.timing.Period))
 		r.forgetSource(l.peer)
 		r.invalidateLease()
 		return true

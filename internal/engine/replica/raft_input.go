@@ -31,8 +31,8 @@ func (e *Engine) rejectMessage(from topology.NodeID, channel transport.Channel, 
 
 // logInvalidInput writes at most one line per rejectionLogInterval. The counters have the totals.
 func (e *Engine) logInvalidInput(m string, attributes ...any) {
-	if e.now >= e.nextRejectionLogAt {
-		e.nextRejectionLogAt = e.now.Add(rejectionLogInterval)
+	if e.clock.now >= e.nextRejectionLogAt {
+		e.nextRejectionLogAt = e.clock.now.Add(rejectionLogInterval)
 		e.logger.Error(m, attributes...)
 	}
 }

@@ -26,7 +26,7 @@ func (v *voter) sendRaftMessage(m *consensus.Message) {
 	outbox := e.getOutbox(e.getPeer(m.To), transport.RaftChannel)
 	*outbox = message.AppendRaft(*outbox, v.replica.id, m)
 	if l := v.leader; m.Type == consensus.Snapshot && l != nil && l.offeredIndex != v.log.Base.Index {
-		l.offeredIndex, l.offerExpiresAt = v.log.Base.Index, e.now.Add(e.timing.Period)
+		l.offeredIndex, l.offerExpiresAt = v.log.Base.Index, e.clock.now.Add(e.timing.Period)
 	}
 }
 
@@ -34,7 +34,7 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 	r, e := v.replica, v.replica.engine
 	switch m.Type {
 	case consensus.VoteResponse:
-		if e.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
+		if e.clock.now.Sub(v.candidacyStartedAt) > e.timing.GetMaxCandidacy() {
 			return // Rule R6: the voter may have lost its disk since, and voted again.
 		}
 		if v.isCandidacyAbandoned {
@@ -102,8 +102,8 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 // copy is a failed disk already.
 func (r *replica) canTakeAppends() bool {
 	e := r.engine
-	hasStartedWithoutCopy := !r.hasHadCopy && e.uncopiedLogBytes < e.options.MemoryBytes/8
-	return !e.isStoragePaused && (r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy)
+	hasStartedWithoutCopy := !r.hasHadCopy && e.stateWriter.uncopiedLogBytes < e.options.MemoryBytes/8
+	return !e.capacity.isStoragePaused && (r.canExtendLog() && r.hasDurableIndex(r.replacementIndex) || hasStartedWithoutCopy)
 }
 
 // countUncopiedEntries charges the new entries of an append until the range has a copy.
@@ -112,7 +112,7 @@ func (v *voter) countUncopiedEntries(m *consensus.Message) {
 	for _, next := range m.Entries {
 		if !r.hasHadCopy && v.log.HasPosition(m.Position) && !v.log.HasPosition(next.Position) {
 			r.uncopiedLogBytes += next.GetMemorySize()
-			r.engine.uncopiedLogBytes += next.GetMemorySize()
+			r.engine.stateWriter.uncopiedLogBytes += next.GetMemorySize()
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (r *replica) receiveVoterRecord(from *peer, d *message.Decoder, grantAges m
 		}
 	case message.DurableKind:
 		if position := d.ReadPosition(); r.isVoting() && d.IsValid() {
-			r.voter.recordDurableAck(lease.DurableAck{Voter: from.id, Position: position, ReceivedAt: e.now, GrantAges: grantAges})
+			r.voter.recordDurableAck(lease.DurableAck{Voter: from.id, Position: position, ReceivedAt: e.clock.now, GrantAges: grantAges})
 		}
 	case message.LeaderlessKind:
 		report := d.ReadLeaderless()

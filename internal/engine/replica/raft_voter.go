@@ -165,7 +165,7 @@ func (v *voter) recordReady(ready *consensus.Ready) {
 	for _, next := range ready.Entries {
 		v.announceEntry(next)
 		if next.Kind == rangelog.CommandEntry {
-			v.replica.engine.appendedCost += policy.GetCost(len(next.Data))
+			v.replica.engine.congestionMonitor.appendedCost += policy.GetCost(len(next.Data))
 			v.replica.sampleTransit(v.replica.engine.self, next)
 		}
 	}
@@ -222,7 +222,7 @@ func (v *voter) completeLogWrite(responses consensus.Responses, appended storage
 // compactLog drops the entries up to index, which the store has durably.
 // It reports false if that must be repeated later.
 func (v *voter) compactLog(index uint64) (isDone bool) {
-	if v.leader != nil && v.replica.engine.now < v.leader.offerExpiresAt {
+	if v.leader != nil && v.replica.engine.clock.now < v.leader.offerExpiresAt {
 		return false
 	}
 	index = min(index, v.appliedIndex)
@@ -270,7 +270,7 @@ func (v *voter) runTick() (isActive bool) {
 		v.requestStep() // The committed log was stopped.
 		isActive = true
 	}
-	v.dropProposals(func(p *proposal) bool { return e.now.Sub(p.receivedAt) > writeTimeout })
+	v.dropProposals(func(p *proposal) bool { return e.clock.now.Sub(p.receivedAt) > writeTimeout })
 	if len(v.proposals) > 0 {
 		v.requestStep()
 		isActive = true

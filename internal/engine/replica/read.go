@@ -13,7 +13,7 @@ func (r *replica) hasCurrentLease() bool {
 	if r.needsLeaseUpdate {
 		r.updateLease()
 	}
-	return r.lease.IsValid(r.engine.now)
+	return r.lease.IsValid(r.engine.clock.now)
 }
 
 // startRead makes a read that has a lease wait for the entries that rule R4 names. It reports false, and does
@@ -27,12 +27,12 @@ func (r *replica) startRead(op *operation) bool {
 	if v.Generation == 0 {
 		return false
 	}
-	op.target, op.startedAt = r.findBlocker(op), e.getReadTime(v, e.expiryTime)
+	op.target, op.startedAt = r.findBlocker(op), e.getReadTime(v, e.clock.expiryTime)
 	if op.target.Index == 0 {
 		r.loadRead(op)
 		return true
 	}
-	if op.hop != message.FromRemoteSite && r.getFeedLag() > e.maxRoundTrip+e.timing.GetSilenceTimeout() && op.chooseForwardTarget() != nil {
+	if op.hop != message.FromRemoteSite && r.getFeedLag() > e.leases.maxRoundTrip+e.timing.GetSilenceTimeout() && op.chooseForwardTarget() != nil {
 		return false
 	}
 	r.addWaiter(op)
@@ -42,12 +42,12 @@ func (r *replica) startRead(op *operation) bool {
 func (r *replica) findBlocker(op *operation) storage.Position {
 	var scratch [8]rangelog.KeyHash
 	v := r.view.Load()
-	return v.FindBlocker(rangelog.AppendKeyHashes(scratch[:0], op.request.Keys), v.VisibleIndex, r.engine.wall)
+	return v.FindBlocker(rangelog.AppendKeyHashes(scratch[:0], op.request.Keys), v.VisibleIndex, r.engine.clock.wall)
 }
 
 func (r *replica) addWaiter(op *operation) {
 	r.waiters.addOperation(op)
-	r.engine.timeouts.addOperation(op)
+	r.engine.origin.timeouts.addOperation(op)
 	if r.waiters[0] == op { // Whatever continues an earlier target considers this one too.
 		r.markChanged()
 	}
@@ -71,7 +71,7 @@ func (r *replica) notifyWaiters() {
 // awaitConfirmation makes a read without a lease wait for one, or for fresh replies of a majority.
 func (r *replica) awaitConfirmation(op *operation) {
 	r.unconfirmed, op.waitCause = append(r.unconfirmed, op), missingLease
-	r.engine.timeouts.addOperation(op)
+	r.engine.origin.timeouts.addOperation(op)
 	r.scheduleTick()
 }
 

@@ -17,7 +17,7 @@ func (r *replica) queueChange(next *rangelog.Entry, previous storage.Position) {
 	if len(next.Writes) > 0 {
 		record.Data = next.Data
 	}
-	r.engine.changes = append(r.engine.changes, record)
+	r.engine.stateWriter.changes = append(r.engine.stateWriter.changes, record)
 }
 
 // ReadWallTime returns the interval against which deadlines are evaluated. It is safe for concurrent use.
@@ -43,7 +43,7 @@ type Snapshot struct {
 func (e *Engine) OpenSnapshot(rangeID topology.RangeID, after storage.Position, done func(Snapshot)) {
 	e.readClock()
 	r := e.replicas[rangeID].Load()
-	if r == nil || r.getLeasedView() == nil || r.Visible.Index < r.ConsistentFrom.Index || !e.expiryTime.IsBounded() {
+	if r == nil || r.getLeasedView() == nil || r.Visible.Index < r.ConsistentFrom.Index || !e.clock.expiryTime.IsBounded() {
 		done(Snapshot{Range: rangeID})
 		return
 	}
@@ -55,7 +55,7 @@ func (e *Engine) OpenSnapshot(rangeID topology.RangeID, after storage.Position, 
 		done(Snapshot{Range: rangeID, IsReplaced: isReplaced})
 		return
 	}
-	opened := Snapshot{Range: rangeID, Position: r.Visible, LatestTime: e.expiryTime.Latest}
+	opened := Snapshot{Range: rangeID, Position: r.Visible, LatestTime: e.clock.expiryTime.Latest}
 	if relation == lineage.Contained {
 		opened.KnownIndex = after.Index
 	}

@@ -77,7 +77,7 @@ type recordLoad struct {
 
 // startLoad passes the result of loadVisibleRecords to done.
 func (r *replica) startLoad(keys [][]byte, done func(records []storage.Record, v *lease.View)) {
-	r.engine.pendingLoads = append(r.engine.pendingLoads, &recordLoad{replica: r, keys: keys, done: done})
+	r.engine.origin.pendingLoads = append(r.engine.origin.pendingLoads, &recordLoad{replica: r, keys: keys, done: done})
 }
 
 func (l *recordLoad) readStore(maxSize int, startRepairs func()) (size int, isTooLarge bool) {
@@ -100,15 +100,15 @@ type readLoad struct {
 
 // loadRead answers a read from the visible prefix. Entries that arrived after the read do not delay it.
 func (r *replica) loadRead(op *operation) {
-	r.engine.timeouts.addOperation(op)
-	r.engine.pendingLoads = append(r.engine.pendingLoads, &readLoad{op: op, generation: r.generation})
+	r.engine.origin.timeouts.addOperation(op)
+	r.engine.origin.pendingLoads = append(r.engine.origin.pendingLoads, &readLoad{op: op, generation: r.generation})
 }
 
 func (e *Engine) startPendingLoads() {
-	for loads := range slices.Chunk(e.pendingLoads, maxLoadBatchLength) {
+	for loads := range slices.Chunk(e.origin.pendingLoads, maxLoadBatchLength) {
 		e.startLoads(ReadQueue, loads)
 	}
-	e.pendingLoads = nil
+	e.origin.pendingLoads = nil
 }
 
 // startLoads runs the loads in order, and continues in another task after a large value. Loads of several large values
@@ -141,10 +141,10 @@ func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 			loads[index] = nil // Later loads share the array.
 		}
 		if queue == LargeReadQueue {
-			e.isLoadingLarge = false
+			e.origin.isLoadingLarge = false
 		}
 		if nextQueue == LargeReadQueue {
-			e.largeLoads = append(e.largeLoads, loads[loadedCount:])
+			e.origin.largeLoads = append(e.origin.largeLoads, loads[loadedCount:])
 		} else if loadedCount < len(loads) {
 			e.startLoads(ReadQueue, loads[loadedCount:])
 		}
@@ -155,15 +155,15 @@ func (e *Engine) startLoads(queue Queue, loads []pendingLoad) {
 // startLargeLoad starts the next batch of largeLoads. It decides only now whether the result is still of use, since
 // a reply that is built and then discarded costs as much memory as one that is sent.
 func (e *Engine) startLargeLoad() {
-	for !e.isLoadingLarge && len(e.largeLoads) > 0 {
-		loads := e.largeLoads[0]
-		e.largeLoads[0], e.largeLoads = nil, e.largeLoads[1:]
+	for !e.origin.isLoadingLarge && len(e.origin.largeLoads) > 0 {
+		loads := e.origin.largeLoads[0]
+		e.origin.largeLoads[0], e.origin.largeLoads = nil, e.origin.largeLoads[1:]
 		read, isRead := loads[0].(*readLoad)
 		if isRead && read.op.sender != nil && !e.hasRoomForLargeReply(read.op.sender) {
 			read.op.finish(replyTooManyLargeReplies, message.Refused)
 		}
 		if !isRead || read.op.done != nil {
-			e.isLoadingLarge = true
+			e.origin.isLoadingLarge = true
 			e.startLoads(LargeReadQueue, loads)
 		} else if len(loads) > 1 {
 			e.startLoads(ReadQueue, loads[1:])
@@ -188,7 +188,7 @@ func (l *readLoad) getKeys() (*replica, [][]byte) { return l.op.replica, l.op.re
 
 func (l *readLoad) finishLoad() {
 	op, reply := l.op, l.reply
-	op.replica.engine.timeouts.removeOperation(op)
+	op.replica.engine.origin.timeouts.removeOperation(op)
 	switch {
 	case op.done == nil:
 	case reply == nil && l.expiryWait == nil || op.replica.generation != l.generation:

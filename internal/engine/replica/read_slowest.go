@@ -53,21 +53,21 @@ func (r *replica) findWaitCause() waitCause {
 
 // recordReadTime takes a read that the engine answers now.
 func (e *Engine) recordReadTime(op *operation) {
-	wait := e.now.Sub(op.deadline) + clientTimeout
-	if op.hop != message.FromClient || wait < slowReadThreshold || e.wall.IsBounded() && wait < slowReadThreshold+e.wall.GetWidth() {
+	wait := e.clock.now.Sub(op.deadline) + clientTimeout
+	if op.hop != message.FromClient || wait < slowReadThreshold || e.clock.wall.IsBounded() && wait < slowReadThreshold+e.clock.wall.GetWidth() {
 		return
 	}
 	e.counters.SlowReadCount++
 	slowest := &e.slowestRead
 	if slowest.count++; slowest.count == 1 {
-		slowest.logAt = e.now.Add(slowReadLogInterval)
+		slowest.logAt = e.clock.now.Add(slowReadLogInterval)
 	}
 	if wait <= slowest.wait {
 		return
 	}
 	slowest.wait, slowest.cause, slowest.rangeID = wait, op.waitCause, op.replica.id
 	switch {
-	case 2*e.now.Sub(op.arrivedAt) < wait:
+	case 2*e.clock.now.Sub(op.arrivedAt) < wait:
 		slowest.cause = engineQueue
 	case op.path != nil:
 		slowest.cause = forwardedRead
@@ -80,7 +80,7 @@ func (e *Engine) recordReadTime(op *operation) {
 
 func (e *Engine) logSlowReadsIfDue() {
 	slowest := e.slowestRead
-	if slowest.count == 0 || e.now < slowest.logAt {
+	if slowest.count == 0 || e.clock.now < slowest.logAt {
 		return
 	}
 	e.slowestRead = slowRead{}

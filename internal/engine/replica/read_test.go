@@ -35,6 +35,6 @@ func TestWaitingReadsCostAConstantEach(t *testing.T) {
 	}
 	require.Len(t, r.waiters, readCount)
 	c.runUntil("the reads time out", func() bool { return timeoutCount == readCount })
-	require.Zero(t, e.operationBytes)
+	require.Zero(t, e.origin.operationBytes)
 	require.Less(t, time.Since(startTime), 20*time.Second)
 }

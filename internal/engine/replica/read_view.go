@@ -66,7 +66,7 @@ func (e *Engine) ReadLocal(slot topology.Slot, keys [][]byte, records []storage.
 	}
 	var reading clock.Reading
 	v := lease.LoadLeasedView(&r.view, e.options.Clock, &reading)
-	times := e.witness.Load().GetTimes(&reading)
+	times := e.clock.witness.Load().GetTimes(&reading)
 	now := times.Expiry
 	if v == nil {
 		return now, false

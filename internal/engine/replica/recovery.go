@@ -23,7 +23,7 @@ type recoveryState struct {
 }
 
 func (e *Engine) newRecoveryState(logState recovery.State) *recoveryState {
-	return &recoveryState{Machine: recovery.NewMachine(e.self.id, logState, e.now, e.timing.GetMaxCandidacy())}
+	return &recoveryState{Machine: recovery.NewMachine(e.self.id, logState, e.clock.now, e.timing.GetMaxCandidacy())}
 }
 
 // restartRecovery replaces the voter by a recovering one with the same log, which is worth at most logState.
@@ -79,7 +79,7 @@ func (v *voter) advanceRecovery() {
 		return
 	}
 	if state.GetLogState() != recovery.Intact || r.blockage.Cause != recovery.NotBlocked {
-		e.nextRecovering++
+		e.healthMonitor.nextRecovering++
 	}
 	state.SetTimeouts(e.timing.GetMaxCandidacy(), e.getLongestCandidacy())
 	switch state.GetPhase() {
@@ -91,7 +91,7 @@ func (v *voter) advanceRecovery() {
 	default:
 		r.raiseReleasedIndex(v.log.Base.Index)
 		// On a full disk the entries would block the log, and so the answers that other voters need.
-		isDiskFull := e.isStoragePaused && e.exhaustedResource&^capacity.NearPauseFlag == capacity.Disk
+		isDiskFull := e.capacity.isStoragePaused && e.capacity.exhaustedResource&^capacity.NearPauseFlag == capacity.Disk
 		if r.hasDurablePosition(v.log.Base) && !isDiskFull {
 			v.writeRecoveredLog()
 		}
@@ -107,14 +107,14 @@ func (v *voter) startRoundIfDue() {
 		}
 		r.hasDurableIndex(r.StoredIndex)
 	}
-	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.reading) || !r.admitStart() {
+	if e.tickBudget.recoveries <= 0 || !state.IsRoundDue(e.clock.reading) || !r.admitStart() {
 		return
 	}
 	e.tickBudget.recoveries--
 	// The wall clock is only a hint: with it, a voter that has forgotten its generation rarely proposes one that is too low.
 	var minGeneration recovery.Generation
-	if e.wall.IsBounded() {
-		minGeneration = recovery.Generation(max(e.wall.Earliest, 0) / int64(time.Millisecond))
+	if e.clock.wall.IsBounded() {
+		minGeneration = recovery.Generation(max(e.clock.wall.Earliest, 0) / int64(time.Millisecond))
 	}
 	generation := state.ProposeGeneration(&r.proposals, r.generations[e.self.id], minGeneration)
 	if generation == 0 {
@@ -134,7 +134,7 @@ func (v *voter) startRoundIfDue() {
 func (v *voter) sendRecoveryQueries(generation recovery.Generation) {
 	r, e := v.replica, v.replica.engine
 	query := message.RecoveryQuery{Nonce: e.options.Random.Uint64(), Epoch: r.Epoch, Generation: generation, Last: recovery.MaxPosition}
-	v.recovery.StartRound(e.now, query.Nonce)
+	v.recovery.StartRound(e.clock.now, query.Nonce)
 	for _, id := range r.getKnownVoters() {
 		if id != e.self.id {
 			r.sendVoterRecord(e.getPeer(id), query)
@@ -149,7 +149,7 @@ func (v *voter) receiveRecoveryAnswer(answer *message.RecoveryAnswer) {
 		v.applyDecision(state.AddChunk(&answer.Answer))
 		return
 	}
-	if state == nil || !state.AcceptsAnswer(e.now, answer.Nonce) {
+	if state == nil || !state.AcceptsAnswer(e.clock.now, answer.Nonce) {
 		return
 	}
 	v.contactNodes(answer.CommittedVoters)
@@ -182,7 +182,7 @@ func (r *replica) getRecoveryInput() recovery.Round {
 
 // evaluateRound starts Raft, or adopts the highest log, if the round allows it.
 func (v *voter) evaluateRound() {
-	v.applyDecision(v.recovery.Decide(v.replica.engine.now, &v.log, v.replica.getRecoveryInput))
+	v.applyDecision(v.recovery.Decide(v.replica.engine.clock.now, &v.log, v.replica.getRecoveryInput))
 }
 
 // initialRecoveryChunkBytes bounds the time for which one range's log occupies a slow Raft channel.
@@ -195,7 +195,7 @@ func (v *voter) requestChunkIfDue() {
 		return
 	}
 	nonce := e.options.Random.Uint64()
-	source, last := state.RequestChunk(e.now, nonce)
+	source, last := state.RequestChunk(e.clock.now, nonce)
 	r.setBlockage(recovery.Blockage{})
 	r.sendVoterRecord(e.getPeer(source), message.RecoveryQuery{
 		Nonce: nonce, Epoch: r.Epoch, Generation: state.GetProposedGeneration(), Last: last, DurableIndex: r.DurableIndex,
@@ -211,7 +211,7 @@ func (v *voter) applyDecision(decision *recovery.Decision) {
 		return
 	}
 	r.commitFromOwnLog(decision.Log.Base)
-	v.log, v.requiredPosition, v.recoveredAt = decision.Log, decision.RequiredPosition, e.now
+	v.log, v.requiredPosition, v.recoveredAt = decision.Log, decision.RequiredPosition, e.clock.now
 	if !decision.IsAdopted {
 		v.startRaft()
 		return
@@ -225,15 +225,15 @@ func (v *voter) applyDecision(decision *recovery.Decision) {
 
 func (v *voter) endExpiredRound() {
 	r := v.replica
-	blockage, isEnded := v.recovery.EndExpiredRound(r.engine.now, r.getRecoveryInput)
+	blockage, isEnded := v.recovery.EndExpiredRound(r.engine.clock.now, r.getRecoveryInput)
 	if !isEnded {
 		return
 	}
 	r.setBlockage(blockage)
 	// After an ordinary restart, the answers of the first rounds can be late behind appends.
 	if e, state := r.engine, v.recovery; state.warningDueAt == 0 {
-		state.warningDueAt = e.now.Add(2 * e.timing.Period)
-	} else if e.now >= state.warningDueAt {
+		state.warningDueAt = e.clock.now.Add(2 * e.timing.Period)
+	} else if e.clock.now >= state.warningDueAt {
 		r.logBlockage()
 	}
 	// A new holder knows only the configured voters.
@@ -255,7 +255,7 @@ func (v *voter) hasRequiredEntries() bool { return v.maySupportCandidate(v.log.G
 // log that had them may be gone, which only a new round can report.
 func (v *voter) isRecoveryOutdated() bool {
 	e := v.replica.engine
-	return !v.hasRequiredEntries() && !v.reachesLeader() && e.now.Sub(v.recoveredAt) > 5*e.timing.Period
+	return !v.hasRequiredEntries() && !v.reachesLeader() && e.clock.now.Sub(v.recoveredAt) > 5*e.timing.Period
 }
 
 // writeRecoveredLog replaces the stored log by the one in memory, and then starts Raft.

@@ -23,8 +23,8 @@ func (r *replica) setBlockage(blockage recovery.Blockage) {
 
 // logBlockage warns of the range's blockage, if any, at a limited rate for each cause.
 func (r *replica) logBlockage() {
-	if e, blockage := r.engine, r.blockage; blockage.Cause != recovery.NotBlocked && e.now >= e.nextBlockageLogAt[blockage.Cause] {
-		e.nextBlockageLogAt[blockage.Cause] = e.now.Add(30 * e.timing.Period)
+	if e, blockage := r.engine, r.blockage; blockage.Cause != recovery.NotBlocked && e.clock.now >= e.nextBlockageLogAt[blockage.Cause] {
+		e.nextBlockageLogAt[blockage.Cause] = e.clock.now.Add(30 * e.timing.Period)
 		e.logger.Warn("a range is blocked; leasekv status counts all of them", "range", r.id, "cause", e.describeBlockage(blockage))
 	}
 }

@@ -30,7 +30,7 @@ func (r *replica) verifyFollower(holder *subscriber) bool {
 	if r.isDivergent(holder) || r.Log.GetLast().Term == uint64(ballot) && !slices.Contains(r.getVoters(), holder.node) {
 		return false
 	}
-	mayReplaceCopy := r.lease.IsValid(r.engine.now) || ballot != 0 && cursor.acceptedBallot == ballot
+	mayReplaceCopy := r.lease.IsValid(r.engine.clock.now) || ballot != 0 && cursor.acceptedBallot == ballot
 	for _, position := range [...]storage.Position{holder.report.Position, {Term: cursor.term, Index: cursor.index}} {
 		switch relation := r.LocatePosition(position); {
 		case relation == lineage.Ahead || relation == lineage.Conflicting && lineage.GetEpoch(position.Term) == r.Epoch:
@@ -68,7 +68,7 @@ func (r *replica) replaceDivergentEpochs() (isPending bool) {
 	for index := range r.subscribers {
 		switch holder := &r.subscribers[index]; {
 		case !r.isDivergent(holder):
-		case r.lease.IsValid(r.engine.now):
+		case r.lease.IsValid(r.engine.clock.now):
 			r.writeVoterRecord(holder.stream, message.Epoch{Number: r.Epoch, Ancestry: r.ancestry, Replaced: holder.report.Ancestry.GetBallot()})
 		default:
 			r.hasDivergentHolder = true
@@ -80,7 +80,7 @@ func (r *replica) replaceDivergentEpochs() (isPending bool) {
 // receiveEpoch discards all state of an epoch that was given up, as an empty disk would. Only a pending fence remains.
 func (r *replica) receiveEpoch(from *peer, announced message.Epoch) {
 	e := r.engine
-	if announced.Replaced == 0 || announced.Replaced != r.ancestry.GetBallot() || r.lease.IsValid(e.now) {
+	if announced.Replaced == 0 || announced.Replaced != r.ancestry.GetBallot() || r.lease.IsValid(e.clock.now) {
 		r.observeEpoch(announced.Number, announced.Ancestry)
 		return
 	}

@@ -58,7 +58,7 @@ func (r *replica) receiveRecoveryQuery(from *peer, query message.RecoveryQuery) 
 	if v := r.voter; r.isVoting() {
 		// The channel's order guarantees that no acknowledgement of the querier's earlier state is still in flight.
 		v.DiscardAcks(from.id)
-	} else if !recovery.HasVoteTimeoutElapsed(e.reading, e.startedAt, e.maxTiming.GetMaxCandidacy()) {
+	} else if !recovery.HasVoteTimeoutElapsed(e.clock.reading, e.startedAt, e.maxTiming.GetMaxCandidacy()) {
 		return
 	}
 	// A later proposal of this node may not be durable when it answers, and after a crash would prove its own log old.

@@ -4,18 +4,18 @@ package replica
 // too late for the restored period, and no holder has had a lease since the start. It stays within Confirmed (rule R11).
 func (e *Engine) replaceUnusableLeasePeriod() {
 	period := min(e.options.LeasePeriod, e.settings.LeasePeriods.Confirmed)
-	if !e.options.IsLogCopied || e.hasSeenLease || period <= e.timing.Period || e.self.linkCount == 0 {
+	if !e.options.IsLogCopied || e.maintenance.hasSeenLease || period <= e.timing.Period || e.self.linkCount == 0 {
 		return
 	}
 	var hasDistantVoter, hasSilentVoter bool
 	for _, p := range e.peerList {
-		e.hasSeenLease = e.hasSeenLease || p.voterStream != nil && p.voterStream.hasLease
+		e.maintenance.hasSeenLease = e.maintenance.hasSeenLease || p.voterStream != nil && p.voterStream.hasLease
 		if p.linkCount > 0 && p != e.self {
-			hasSilentVoter = hasSilentVoter || p.voterStream == nil || e.now.Sub(p.lastReplyAt) > period/4
+			hasSilentVoter = hasSilentVoter || p.voterStream == nil || e.clock.now.Sub(p.lastReplyAt) > period/4
 			hasDistantVoter = hasDistantVoter || p.roundTrip.GetEstimate() > e.timing.GetMaxRoundTrip()
 		}
 	}
-	if e.hasSeenLease || hasSilentVoter || !hasDistantVoter || e.now.Sub(e.startedAt) < 2*period {
+	if e.maintenance.hasSeenLease || hasSilentVoter || !hasDistantVoter || e.clock.now.Sub(e.startedAt) < 2*period {
 		return
 	}
 	e.logger.Warn("the restored lease_period is below four round trips, and is replaced", "restored", e.timing.Period, "lease_period", period)

@@ -40,11 +40,11 @@ func (r *replica) describeCopy() disaster.Copy {
 	described := disaster.Copy{
 		Range: r.id, Node: e.self.id, ConfigurationRank: e.cluster.GetID().Rank, Epoch: r.Epoch, MinEpoch: r.minEpoch, AcceptedBallot: r.getAcceptedBallot(),
 		Known: r.getWitnessedPosition(), FenceVoterSets: r.getFenceVoterSets(), State: r.getDiskState(), Blockage: r.blockage, NewerNode: e.findNewerNode(),
-		Generation:  recovery.Generation(max(e.reading.SystemTime, 0) / int64(time.Millisecond)),
+		Generation:  recovery.Generation(max(e.clock.reading.SystemTime, 0) / int64(time.Millisecond)),
 		Generations: maps.Clone(r.generations), Proposals: r.proposals, MaxLeasePeriod: e.maxTiming.Period,
 		AcceptorGeneration: recovery.Generation(r.GetOrigin().Generation),
 		IsCutOff:           e.countLiveVoters(configured) < rangelog.GetMajority(len(configured)),
-		IsServing:          r.isVoting() && r.lease.IsValid(e.now) && r.getWriteTarget() != nil,
+		IsServing:          r.isVoting() && r.lease.IsValid(e.clock.now) && r.getWriteTarget() != nil,
 	}
 	for _, generation := range r.generations {
 		described.Generation = max(described.Generation, generation)
@@ -138,7 +138,7 @@ func (e *Engine) ResumeRanges(resumptions []disaster.Resumption) {
 	for _, order := range resumptions {
 		if int(order.Range) < len(e.replicas) && e.options.Shard.HasRange(order.Range) {
 			r := e.getReplica(order.Range)
-			r.resumption = &resumption{order, e.now}
+			r.resumption = &resumption{order, e.clock.now}
 			r.scheduleTick()
 		}
 	}
@@ -150,7 +150,7 @@ func (r *replica) resumeIfDue() (isPending bool) {
 	// By then every lease of the stopped voters has expired, and every scheduled entry is past its visibility time.
 	timing := policy.Timing{Period: max(e.maxTiming.Period, order.MaxLeasePeriod)}
 	delay := clock.AddDriftMargin(max(timing.GetMaxGrantDuration(), timing.GetMaxLead(), rangelog.SealLimit) + timing.GetSlack())
-	if e.reading.GetMinAge(order.receivedAt) < delay || r.install != nil {
+	if e.clock.reading.GetMinAge(order.receivedAt) < delay || r.install != nil {
 		return true
 	}
 	r.resumption = nil
@@ -191,7 +191,7 @@ func (r *replica) beginEpoch(order disaster.Resumption, history disaster.History
 			r.queueChange(next, previous)
 			previous = next.Position
 		}
-		e.changes = append(e.changes, changelog.NewEpochRecord(r.id, first, last))
+		e.stateWriter.changes = append(e.stateWriter.changes, changelog.NewEpochRecord(r.id, first, last))
 	}
 	e.counters.ResumedRangeCount++
 	r.installLocalState(first, initial)

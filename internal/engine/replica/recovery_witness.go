@@ -199,17 +199,17 @@ func (r *replica) listMissingWitnesses() (missing []topology.NodeID) {
 // contactAbsentHolders keeps connecting to the holders that request no leases here. One that is restored from before
 // this voter joined connects to no current voter, and learns only from these attempts that its configuration is old.
 func (e *Engine) contactAbsentHolders() {
-	if e.now < e.nextHolderContactAt {
+	if e.clock.now < e.nextHolderContactAt {
 		return
 	}
-	e.nextHolderContactAt = e.now.Add(e.timing.GetMaxCandidacy() / 8)
+	e.nextHolderContactAt = e.clock.now.Add(e.timing.GetMaxCandidacy() / 8)
 	for _, site := range e.cluster.Sites {
 		for _, interval := range e.cluster.HolderIntervals[site.Name] {
 			if !slices.Contains(e.cluster.GetVoters(interval.FirstRange), e.self.id) {
 				continue
 			}
 			for _, id := range interval.Nodes {
-				if p := e.peers[id]; p == nil || p != e.self && (p.voterStream == nil || e.now.Sub(p.voterStream.lastRequestAt) > e.timing.GetSilenceTimeout()) {
+				if p := e.peers[id]; p == nil || p != e.self && (p.voterStream == nil || e.clock.now.Sub(p.voterStream.lastRequestAt) > e.timing.GetSilenceTimeout()) {
 					e.options.Network.Send(id, transport.LeaseChannel, nil)
 				}
 			}

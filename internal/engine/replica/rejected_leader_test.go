@@ -20,7 +20,7 @@ func TestLosingCandidateDoesNotChooseRejectedLeader(t *testing.T) {
 	successor := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n != leader && n != candidate })]
 	v, e := candidate.getVoter(), candidate.engine
 	v.campaign(false)
-	v.rejectedLeader, v.leaderRejectedAt = e.getPeer(leader.id), e.now
+	v.rejectedLeader, v.leaderRejectedAt = e.getPeer(leader.id), e.clock.now
 	e.self.isLive = false // Of three voters, only this one can stand for the silent voter.
 	v.rejecters = []*peer{e.getPeer(leader.id), e.getPeer(successor.id)}
 	v.abandonCandidacyIfLost()
@@ -47,7 +47,7 @@ func TestLeavingLeaderRanksRejectedLeaderLast(t *testing.T) {
 			c.runFor(2 * time.Second)
 			v, e := leader.getVoter(), leader.engine
 			require.Equal(t, consensus.Leader, v.role)
-			v.rejectedLeader, v.leaderRejectedAt = e.getPeer(rejected.id), e.now
+			v.rejectedLeader, v.leaderRejectedAt = e.getPeer(rejected.id), e.clock.now
 			require.True(t, v.wouldRejectLeader(v.rejectedLeader))
 
 			leadership := v.leader

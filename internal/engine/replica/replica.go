@@ -154,7 +154,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	}
 	r.promises.ForgetMajority()
 	r.Lineage = stored.Lineage
-	r.engine.uncopiedLogBytes -= r.uncopiedLogBytes
+	r.engine.stateWriter.uncopiedLogBytes -= r.uncopiedLogBytes
 	r.hasHadCopy, r.uncopiedLogBytes, r.orphanedPosition = true, 0, storage.Position{}
 	r.IsLoaded, r.Log, r.BaseMembership, r.ConsistentFrom = true, rangelog.Log{Base: position}, stored.Membership, stored.ConsistentFrom
 	r.Visible, r.StoredIndex, r.sampledIndex = position, position.Index, position.Index
@@ -167,7 +167,7 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	r.requestCheckpoint()
 	r.invalidateLease()
 	r.requestReconciliation()
-	r.lastProgressAt = r.engine.now
+	r.lastProgressAt = r.engine.clock.now
 	if r.isVoting() {
 		r.voter.requestStep()
 	}
@@ -190,12 +190,12 @@ func (r *replica) discardState() {
 
 // canExtendLog reports whether appendCommitted may be called. A slow disk stops the log, which bounds its memory.
 func (r *replica) canExtendLog() bool {
-	return r.IsLoaded && r.install == nil && r.engine.unstoredBytes < r.engine.options.MemoryBytes/8
+	return r.IsLoaded && r.install == nil && r.engine.stateWriter.unstoredBytes < r.engine.options.MemoryBytes/8
 }
 
 // appendCommitted extends the committed log by its next entry.
 func (r *replica) appendCommitted(next *rangelog.Entry) {
-	now := r.engine.now
+	now := r.engine.clock.now
 	preceding := r.GetCommittedMembership()
 	isNewTerm := next.Term != r.Log.GetLast().Term
 	if r.Log.GetLast().IsBefore(r.removedAt) {
@@ -277,17 +277,17 @@ func (r *replica) advanceVisibility() {
 	if r.install != nil {
 		return
 	}
-	if wait := r.promises.AdvanceVisibility(&r.ReplicaState, r.getRaftBase(), &e.reading, e.wall, r.storeEntry); wait > 0 {
+	if wait := r.promises.AdvanceVisibility(&r.ReplicaState, r.getRaftBase(), &e.clock.reading, e.clock.wall, r.storeEntry); wait > 0 {
 		r.scheduleTick()
 		if len(r.waiters) > 0 {
-			r.scheduleWake(e.now.Add(wait))
+			r.scheduleWake(e.clock.now.Add(wait))
 		}
 	}
 }
 
 func (r *replica) scheduleWake(wakeAt clock.Instant) {
 	e := r.engine
-	if r.isTimed && r.wakeAt > e.now {
+	if r.isTimed && r.wakeAt > e.clock.now {
 		wakeAt = min(wakeAt, r.wakeAt)
 	}
 	r.wakeAt, e.nextWakeAt = wakeAt, min(e.nextWakeAt, wakeAt)
@@ -300,7 +300,7 @@ func (r *replica) scheduleWake(wakeAt clock.Instant) {
 func (e *Engine) wakeTimedReplicas() {
 	e.nextWakeAt = clock.Never
 	e.timedReplicas = slices.DeleteFunc(e.timedReplicas, func(r *replica) bool {
-		r.isTimed = r.wakeAt > e.now
+		r.isTimed = r.wakeAt > e.clock.now
 		if r.isTimed {
 			e.nextWakeAt = min(e.nextWakeAt, r.wakeAt)
 		} else {
@@ -321,7 +321,7 @@ func (r *replica) runTick() (isActive bool) {
 		r.needsReroute = false
 		r.updateRoutes()
 	}
-	if next, wait := r.promises.FindNextVisible(&r.ReplicaState, r.getRaftBase(), &r.engine.reading, r.engine.wall); next != nil && r.install == nil {
+	if next, wait := r.promises.FindNextVisible(&r.ReplicaState, r.getRaftBase(), &r.engine.clock.reading, r.engine.clock.wall); next != nil && r.install == nil {
 		isActive = wait > 0
 		if !isActive {
 			r.markChanged()

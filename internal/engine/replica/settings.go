@@ -29,9 +29,9 @@ func (e *Engine) SetSettings(received *settings.Settings) {
 	e.options.Host.SaveSettings(merged)
 	e.readClock()
 	e.applySettings(merged)
-	e.grantor.RaiseMaxAge(e.now, e.maxTiming.Period)
+	e.grants.grantor.RaiseMaxAge(e.clock.now, e.maxTiming.Period)
 	for _, r := range e.replicaList {
-		r.promiser.RaiseStartHorizon(e.startedAt, lease.GetHorizon(e.maxTiming.Period), &e.reading, e.wall)
+		r.promiser.RaiseStartHorizon(e.startedAt, lease.GetHorizon(e.maxTiming.Period), &e.clock.reading, e.clock.wall)
 	}
 }
 
@@ -71,8 +71,8 @@ func NewVisibilityPolicy(table config.Visibility) VisibilityPolicy {
 // faster than the lease stream.
 func (e *Engine) offerSettings(s *voterStream) {
 	timestamp := message.SettingsTimestamp(e.settings.Timestamp)
-	if s.peerTimestamp != timestamp && (s.offeredTimestamp != timestamp || s.settingsOfferedAt == 0 || e.now.Sub(s.settingsOfferedAt) > time.Second) {
-		s.offeredTimestamp, s.settingsOfferedAt = timestamp, e.now
+	if s.peerTimestamp != timestamp && (s.offeredTimestamp != timestamp || s.settingsOfferedAt == 0 || e.clock.now.Sub(s.settingsOfferedAt) > time.Second) {
+		s.offeredTimestamp, s.settingsOfferedAt = timestamp, e.clock.now
 		e.sendSettings(s.peer)
 	}
 }

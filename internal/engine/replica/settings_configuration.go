@@ -32,13 +32,13 @@ type unknownNode struct {
 func (e *Engine) ObserveUnknownNode(id topology.NodeID) {
 	e.readClock()
 	if id >= e.cluster.GetNextNodeID() {
-		e.unknownNode = unknownNode{id, e.now}
+		e.unknownNode = unknownNode{id, e.clock.now}
 	}
 }
 
 // findNewerNode returns a running node that joined after this configuration, or zero.
 func (e *Engine) findNewerNode() topology.NodeID {
-	if seen := e.unknownNode; seen.id != 0 && e.now.Sub(seen.seenAt) < 10*e.timing.Period && seen.id >= e.cluster.GetNextNodeID() {
+	if seen := e.unknownNode; seen.id != 0 && e.clock.now.Sub(seen.seenAt) < 10*e.timing.Period && seen.id >= e.cluster.GetNextNodeID() {
 		return seen.id
 	}
 	return 0
@@ -61,8 +61,8 @@ func (c *rankEncoding) decodeRank(increase uint64) uint64 {
 
 // offerConfiguration sends the configuration to a peer that reported a lower rank.
 func (e *Engine) offerConfiguration(p *peer, rank uint64) {
-	if rank < e.cluster.GetID().Rank && (p.lastConfigurationSentAt == 0 || e.now.Sub(p.lastConfigurationSentAt) > time.Second) {
-		p.lastConfigurationSentAt = e.now
+	if rank < e.cluster.GetID().Rank && (p.lastConfigurationSentAt == 0 || e.clock.now.Sub(p.lastConfigurationSentAt) > time.Second) {
+		p.lastConfigurationSentAt = e.clock.now
 		e.options.Network.Send(p.id, transport.SnapshotChannel, message.AppendConfiguration(nil, e.cluster))
 	}
 }

@@ -47,9 +47,9 @@ type confirmationState struct {
 func (s EngineSet) GetConfirmation() Confirmation {
 	now, result := s[0].options.Clock.ReadFast().Elapsed, Unconfirmed
 	for _, e := range s {
-		if int64(now) < e.confirmedUntil.Load() {
+		if int64(now) < e.leases.confirmedUntil.Load() {
 			return Confirmed
-		} else if e.isConfirmationPending.Load() {
+		} else if e.leases.isConfirmationPending.Load() {
 			result = ConfirmationPending
 		}
 	}
@@ -58,10 +58,10 @@ func (s EngineSet) GetConfirmation() Confirmation {
 
 // appendConfirmationAge lets a node that reaches only its own site, or a minority of the voters, serve by forwarding.
 func (e *Engine) appendConfirmationAge(payload []byte, holder *voterStream) []byte {
-	if e.settingsConfirmedAt == 0 || holder.hasLease && !e.isNeighbor(holder.peer) {
+	if e.leases.settingsConfirmedAt == 0 || holder.hasLease && !e.isNeighbor(holder.peer) {
 		return payload
 	}
-	return message.ConfirmationAge(e.now.Sub(e.settingsConfirmedAt)).AppendTo(payload)
+	return message.ConfirmationAge(e.clock.now.Sub(e.leases.settingsConfirmedAt)).AppendTo(payload)
 }
 
 func (e *Engine) isNeighbor(p *peer) bool {
@@ -74,9 +74,9 @@ func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 	// Settings that were changed without a quorum are newer than the voter's, and lack its changes until it has merged them.
 	// A voter of wire version 7 announces none.
 	if timestamp := uint64(s.peerTimestamp); timestamp == e.settings.Timestamp || timestamp == 0 ||
-		timestamp < e.settings.Timestamp && int64(e.now) < e.confirmedUntil.Load() {
+		timestamp < e.settings.Timestamp && int64(e.clock.now) < e.leases.confirmedUntil.Load() {
 		if s.confirmedAt = echoAt; s.hasConfirmationAge {
-			e.relayedConfirmationAt = max(e.relayedConfirmationAt, echoAt.Add(-s.confirmationAge))
+			e.leases.relayedConfirmationAt = max(e.leases.relayedConfirmationAt, echoAt.Add(-s.confirmationAge))
 		}
 		if !s.isReplyUnverified {
 			s.verifiedAt = echoAt
@@ -85,7 +85,7 @@ func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 	if !s.isReplyUnverified {
 		s.unverifiedSince = 0
 	} else if s.unverifiedSince == 0 {
-		s.unverifiedSince = e.now
+		s.unverifiedSince = e.clock.now
 	}
 	s.hasConfirmationAge, s.isReplyUnverified = false, false
 }
@@ -93,48 +93,48 @@ func (e *Engine) recordConfirmation(s *holderStream, echoAt clock.Instant) {
 func (e *Engine) updateConfirmation() {
 	const lifetime = settings.ConfirmationLifetime
 	e.verifySettings()
-	confirmedAt, isPending := e.findMajorityConfirmation(e.confirmingVoters)
-	if confirmedAt = max(confirmedAt, e.relayedConfirmationAt); confirmedAt == 0 || e.now.Sub(confirmedAt) > lifetime/3 {
+	confirmedAt, isPending := e.findMajorityConfirmation(e.leases.confirmingVoters)
+	if confirmedAt = max(confirmedAt, e.leases.relayedConfirmationAt); confirmedAt == 0 || e.clock.now.Sub(confirmedAt) > lifetime/3 {
 		confirmedAt, isPending = e.chooseConfirmingVoters()
-		confirmedAt = max(confirmedAt, e.relayedConfirmationAt)
+		confirmedAt = max(confirmedAt, e.leases.relayedConfirmationAt)
 	}
 	switch until := confirmedAt.Add(lifetime); {
-	case confirmedAt <= e.settingsConfirmedAt || until <= e.now:
-	case int64(e.now) >= e.confirmedUntil.Load() && e.awaitsNeighbor():
+	case confirmedAt <= e.leases.settingsConfirmedAt || until <= e.clock.now:
+	case int64(e.clock.now) >= e.leases.confirmedUntil.Load() && e.awaitsNeighbor():
 		isPending = true
 	default:
-		e.settingsConfirmedAt, e.neighborWaitEndsAt = confirmedAt, 0
-		e.confirmedUntil.Store(int64(until))
+		e.leases.settingsConfirmedAt, e.leases.neighborWaitEndsAt = confirmedAt, 0
+		e.leases.confirmedUntil.Store(int64(until))
 	}
 	// After a pause, readers find the value of the last tick before it.
-	e.isConfirmationPending.Store(isPending || e.settingsConfirmedAt != 0 && e.now.Sub(e.settingsConfirmedAt) <= lifetime/3)
+	e.leases.isConfirmationPending.Store(isPending || e.leases.settingsConfirmedAt != 0 && e.clock.now.Sub(e.leases.settingsConfirmedAt) <= lifetime/3)
 }
 
 // awaitsNeighbor exists because the majority may consist of nodes that were absent together, or of this node alone.
 func (e *Engine) awaitsNeighbor() bool {
-	if e.neighborWaitEndsAt == 0 {
-		e.neighborWaitEndsAt = e.now.Add(maxNeighborWait)
+	if e.leases.neighborWaitEndsAt == 0 {
+		e.leases.neighborWaitEndsAt = e.clock.now.Add(maxNeighborWait)
 	}
-	return e.now < e.neighborWaitEndsAt && slices.ContainsFunc(e.peerList, func(p *peer) bool {
-		return p.holderStream != nil && p.isLive && e.isNeighbor(p) && (p.holderStream.confirmedAt == 0 || e.now.Sub(p.holderStream.confirmedAt) > settings.ConfirmationLifetime)
+	return e.clock.now < e.leases.neighborWaitEndsAt && slices.ContainsFunc(e.peerList, func(p *peer) bool {
+		return p.holderStream != nil && p.isLive && e.isNeighbor(p) && (p.holderStream.confirmedAt == 0 || e.clock.now.Sub(p.holderStream.confirmedAt) > settings.ConfirmationLifetime)
 	})
 }
 
 // chooseConfirmingVoters finds the range whose voters have confirmed last, so that no range depends on another.
 func (e *Engine) chooseConfirmingVoters() (confirmedAt clock.Instant, isPending bool) {
 	if !slices.ContainsFunc(e.replicaList, func(r *replica) bool { return r.isPlaced }) { // Without a range the engine has no stream to a voter.
-		e.confirmingVoters = e.cluster.GetVoters(topology.RangeID(int(e.self.id) % len(e.replicas)))
-		for _, id := range e.confirmingVoters {
+		e.leases.confirmingVoters = e.cluster.GetVoters(topology.RangeID(int(e.self.id) % len(e.replicas)))
+		for _, id := range e.leases.confirmingVoters {
 			e.watchPeer(id)
 		}
 	}
-	previous := e.confirmingVoters
+	previous := e.leases.confirmingVoters
 	confirmedAt, isPending = e.findMajorityConfirmation(previous)
 	for _, r := range e.replicaList {
 		if voters := r.getVoters(); !slices.Equal(voters, previous) {
 			majorityAt, isReachable := e.findMajorityConfirmation(voters)
 			if previous, isPending = voters, isPending || isReachable; majorityAt > confirmedAt {
-				confirmedAt, e.confirmingVoters = majorityAt, voters
+				confirmedAt, e.leases.confirmingVoters = majorityAt, voters
 			}
 		}
 	}
@@ -146,7 +146,7 @@ func (e *Engine) findMajorityConfirmation(voters []topology.NodeID) (confirmedAt
 	for _, id := range voters {
 		if p := e.peers[id]; p != nil && p.holderStream != nil {
 			s := p.holderStream
-			isBlocked := s.unverifiedSince != 0 && e.now.Sub(s.unverifiedSince) > maxVerificationWait
+			isBlocked := s.unverifiedSince != 0 && e.clock.now.Sub(s.unverifiedSince) > maxVerificationWait
 			if instants = append(instants, s.verifiedAt); !e.hasFailed(p) && !isBlocked {
 				reachableCount++
 			}

@@ -17,24 +17,24 @@ type settingsVerification struct {
 }
 
 func (e *Engine) appendVerification(payload []byte) []byte {
-	if e.areSettingsVerified {
+	if e.leases.areSettingsVerified {
 		return payload
 	}
 	return message.UnverifiedSettingsKind.AppendTo(payload, 0)
 }
 
 func (e *Engine) verifySettings() {
-	if e.areSettingsVerified {
+	if e.leases.areSettingsVerified {
 		return
 	}
-	if !e.isLogChecked {
-		e.isLogChecked, e.hasStartedIntact = true, slices.ContainsFunc(e.replicaList, func(r *replica) bool {
+	if !e.leases.isLogChecked {
+		e.leases.isLogChecked, e.leases.hasStartedIntact = true, slices.ContainsFunc(e.replicaList, func(r *replica) bool {
 			return r.voter != nil && r.voter.recovery != nil && r.voter.recovery.GetLogState() == recovery.Intact
 		})
 	}
-	e.areSettingsVerified = e.hasStartedIntact && e.options.Settings != nil && e.options.Settings.Timestamp != 0 && !e.options.AreSettingsUnverified ||
-		e.settingsConfirmedAt > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
-	if e.areSettingsVerified && e.options.ReportSettingsVerified != nil {
+	e.leases.areSettingsVerified = e.leases.hasStartedIntact && e.options.Settings != nil && e.options.Settings.Timestamp != 0 && !e.options.AreSettingsUnverified ||
+		e.leases.settingsConfirmedAt > e.startedAt || slices.ContainsFunc(e.replicaList, (*replica).hasSettingsOfVoters)
+	if e.leases.areSettingsVerified && e.options.ReportSettingsVerified != nil {
 		e.options.ReportSettingsVerified()
 	}
 }
@@ -46,7 +46,7 @@ func (r *replica) hasSettingsOfVoters() bool {
 	}
 	e, voters := r.engine, r.getVoters()
 	hasAnswered := func(p *peer) bool { return p != nil && p.holderStream != nil && p.holderStream.confirmedAt != 0 }
-	if e.hasStartedIntact { // Either the cluster has no settings yet, or this node has lost only those.
+	if e.leases.hasStartedIntact { // Either the cluster has no settings yet, or this node has lost only those.
 		answerCount := e.countVoters(voters, hasAnswered)
 		return answerCount == len(voters) || answerCount >= rangelog.GetMajority(len(voters)) && e.settings.Timestamp == 0
 	}

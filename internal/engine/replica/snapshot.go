@@ -139,7 +139,7 @@ func (e *Engine) sendChunk(s *voterStream, t *snapshotTransfer) {
 		if s.transfer == t {
 			s.chunkSequence = chunk.Sequence
 			if s.snapshotWindow.GetUnconfirmedBytes() == 0 {
-				s.lastConfirmedAt = e.now
+				s.lastConfirmedAt = e.clock.now
 			}
 			s.snapshotWindow.SentBytes += chunk.GetCost()
 			e.options.Network.Send(s.peer.id, transport.SnapshotChannel, payload)
@@ -168,7 +168,7 @@ func (t *snapshotTransfer) fillChunk(chunk *message.SnapshotChunk) error {
 
 func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {
 	if e.confirmBytes(s, &s.snapshotWindow, confirmedBytes) {
-		s.lastConfirmedAt = e.now
+		s.lastConfirmedAt = e.clock.now
 		e.continueSnapshots(s)
 	}
 }
@@ -176,18 +176,18 @@ func (e *Engine) recordSnapshotProgress(s *voterStream, confirmedBytes uint64) {
 // probeSnapshotChannel sends an empty chunk while a confirmation is overdue. If the last chunks were lost, only the gap
 // before a further one makes the holder ask again.
 func (e *Engine) probeSnapshotChannel(s *voterStream) {
-	isOverdue := s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(max(s.lastConfirmedAt, s.lastProbeAt)) > s.roundTrip+e.timing.GetSilenceTimeout()
+	isOverdue := s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.clock.now.Sub(max(s.lastConfirmedAt, s.lastProbeAt)) > s.roundTrip+e.timing.GetSilenceTimeout()
 	if !isOverdue || s.transfer != nil && s.transfer.isBusy {
 		return
 	}
 	s.chunkSequence++
 	probe := &message.SnapshotChunk{Token: s.GetToken(), Sequence: s.chunkSequence}
 	s.snapshotWindow.SentBytes += probe.GetCost()
-	s.lastProbeAt = e.now
+	s.lastProbeAt = e.clock.now
 	e.options.Network.Send(s.peer.id, transport.SnapshotChannel, probe.AppendTo(nil, e.options.Shard.GetFirstRange()))
 }
 
 // isSnapshotStalled reports whether a chunk was probably lost, which only a new stream repairs, or the transfer must end.
 func (e *Engine) isSnapshotStalled(s *voterStream) bool {
-	return s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period || s.transfer != nil && s.transfer.isFillingDisk
+	return s.snapshotWindow.GetUnconfirmedBytes() > 0 && e.clock.now.Sub(s.lastConfirmedAt) > 5*e.timing.Period || s.transfer != nil && s.transfer.isFillingDisk
 }

@@ -21,12 +21,12 @@ type copyState struct {
 // startCopyIfMissing is called at each tick of a range that is behind.
 func (r *replica) startCopyIfMissing() {
 	if e := r.engine; !r.IsLoaded && r.isSnapshotPending && e.copy.startedAt == 0 {
-		e.copy.startedAt = e.now
+		e.copy.startedAt = e.clock.now
 	}
 }
 
 func (e *Engine) checkCopyIfDue() {
-	if e.copy.startedAt == 0 || e.now < e.copy.nextCheckAt {
+	if e.copy.startedAt == 0 || e.clock.now < e.copy.nextCheckAt {
 		return
 	}
 	var missing []*replica
@@ -42,11 +42,11 @@ func (e *Engine) checkCopyIfDue() {
 		e.copy = copyState{}
 		return
 	}
-	e.copy.missingCount, e.copy.nextCheckAt = len(missing), e.now.Add(e.timing.Period/8)
+	e.copy.missingCount, e.copy.nextCheckAt = len(missing), e.clock.now.Add(e.timing.Period/8)
 	e.copy.isYielding = e.hasLiveBacklog()
 	// The snapshots of a small copy, and the last ones of a large copy, are probably in flight already.
 	remaining, isKnown := e.estimateCopyTime()
-	if e.now.Sub(e.copy.startedAt) > e.timing.Period/2 && (!isKnown || remaining > e.timing.Period/2) {
+	if e.clock.now.Sub(e.copy.startedAt) > e.timing.Period/2 && (!isKnown || remaining > e.timing.Period/2) {
 		e.balanceCopySources(missing)
 	}
 }
@@ -60,7 +60,7 @@ func (e *Engine) balanceCopySources(missing []*replica) {
 	}
 	slices.SortFunc(missing, func(left, right *replica) int { return cmp.Compare(right.followSequence, left.followSequence) })
 	for _, r := range missing {
-		if !r.isSnapshotPending || r.install != nil || e.now < r.keepsSourceUntil {
+		if !r.isSnapshotPending || r.install != nil || e.clock.now < r.keepsSourceUntil {
 			continue
 		}
 		best := r.source
@@ -73,37 +73,37 @@ func (e *Engine) balanceCopySources(missing []*replica) {
 			queueLengths[r.source]--
 			queueLengths[best]++
 			r.setSource(best)
-			r.keepsSourceUntil = e.now.Add(best.roundTrip.GetEstimate() + e.getSilenceTimeout(best))
+			r.keepsSourceUntil = e.clock.now.Add(best.roundTrip.GetEstimate() + e.getSilenceTimeout(best))
 		}
 	}
 }
 
 func (e *Engine) isCopySource(l *link) bool {
 	p := l.peer
-	isCatchingUp := p.isCatchingUp && e.now.Sub(p.stableSince) > e.timing.Period // Until then, every new peer has the flag.
-	return p != e.self && p.isResponsive() && p.health < impaired && !p.isCongested && !isCatchingUp && l.IsCovering && l.avoidedUntil <= e.now
+	isCatchingUp := p.isCatchingUp && e.clock.now.Sub(p.stableSince) > e.timing.Period // Until then, every new peer has the flag.
+	return p != e.self && p.isResponsive() && p.health < impaired && !p.isCongested && !isCatchingUp && l.IsCovering && l.avoidedUntil <= e.clock.now
 }
 
 // isAwaitingSnapshot includes the time until the source that balanceCopySources chose has answered.
 func (r *replica) isAwaitingSnapshot() bool {
-	return r.isSnapshotPending || !r.IsLoaded && r.source != nil && r.engine.now < r.keepsSourceUntil
+	return r.isSnapshotPending || !r.IsLoaded && r.source != nil && r.engine.clock.now < r.keepsSourceUntil
 }
 
 func (e *Engine) hasLiveBacklog() bool {
-	return e.unstoredBytes > e.options.MemoryBytes/16 || slices.ContainsFunc(e.peerList, e.hasFeedBacklog)
+	return e.stateWriter.unstoredBytes > e.options.MemoryBytes/16 || slices.ContainsFunc(e.peerList, e.hasFeedBacklog)
 }
 
 // hasFeedBacklog reports whether the feed of p arrives, but late.
 func (e *Engine) hasFeedBacklog(p *peer) bool {
 	s, timeout := p.holderStream, e.timing.GetSilenceTimeout()
-	return s != nil && s.feedCompleteAt != 0 && e.now.Sub(p.lastFeedAt) < timeout && p.lastFeedAt.Sub(s.feedCompleteAt) > p.roundTrip.GetEstimate()+timeout
+	return s != nil && s.feedCompleteAt != 0 && e.clock.now.Sub(p.lastFeedAt) < timeout && p.lastFeedAt.Sub(s.feedCompleteAt) > p.roundTrip.GetEstimate()+timeout
 }
 
 // confirmSnapshotBytes returns the total that reopens the voter's snapshot window. While live entries queue for the
 // network or the store, it advances once per lease period, which keeps the voter from closing the stream.
 func (e *Engine) confirmSnapshotBytes(s *holderStream) uint64 {
-	if !e.isInstallStalled() && (!e.copy.isYielding || e.now.Sub(s.snapshotConfirmedAt) > e.timing.Period) {
-		s.confirmedSnapshotBytes, s.snapshotConfirmedAt = s.snapshotBytes, e.now
+	if !e.isInstallStalled() && (!e.copy.isYielding || e.clock.now.Sub(s.snapshotConfirmedAt) > e.timing.Period) {
+		s.confirmedSnapshotBytes, s.snapshotConfirmedAt = s.snapshotBytes, e.clock.now
 	}
 	return s.confirmedSnapshotBytes
 }
@@ -122,7 +122,7 @@ func (e *Engine) countStoredChunk(install *snapshotInstall, size uint64, isLast 
 }
 
 func (e *Engine) getCopyRate() float64 {
-	return float64(e.copy.storedBytes) / max(e.now.Sub(e.copy.startedAt), time.Millisecond).Seconds()
+	return float64(e.copy.storedBytes) / max(e.clock.now.Sub(e.copy.startedAt), time.Millisecond).Seconds()
 }
 
 // estimateCopyTime assumes that the missing ranges have the mean size of the copied ones.

@@ -39,6 +39,6 @@ func TestCopyYieldsToLiveEntries(t *testing.T) {
 	confirmedBytes := e.confirmSnapshotBytes(s)
 	e.copy.isYielding, s.snapshotBytes = true, confirmedBytes+1
 	require.Equal(t, confirmedBytes, e.confirmSnapshotBytes(s))
-	e.now = e.now.Add(e.timing.Period + 1)
+	e.clock.now = e.clock.now.Add(e.timing.Period + 1)
 	require.Equal(t, confirmedBytes+1, e.confirmSnapshotBytes(s))
 }

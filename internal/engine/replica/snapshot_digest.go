@@ -17,8 +17,8 @@ import (
 // proposeDigest makes every replica of the next range that this node leads compute a digest at one index.
 func (e *Engine) proposeDigest() {
 	for range e.replicaList {
-		e.digestCursor = (e.digestCursor + 1) % len(e.replicaList)
-		if v := e.replicaList[e.digestCursor].voter; v != nil && v.leader != nil {
+		e.maintenance.digestCursor = (e.maintenance.digestCursor + 1) % len(e.replicaList)
+		if v := e.replicaList[e.maintenance.digestCursor].voter; v != nil && v.leader != nil {
 			v.processReady()
 			if v.canPropose() {
 				v.proposeData([]byte{byte(rangelog.DigestEntry)})
@@ -37,10 +37,10 @@ type digestRound struct {
 // computeDigest hashes the stored keys as of the visible index.
 func (r *replica) computeDigest() {
 	e, position, generation := r.engine, r.Visible, r.generation
-	if position.Index < r.ConsistentFrom.Index || e.digestCount >= maxConcurrentDigests {
+	if position.Index < r.ConsistentFrom.Index || e.maintenance.digestCount >= maxConcurrentDigests {
 		return
 	}
-	e.digestCount++
+	e.maintenance.digestCount++
 	t := &snapshotTransfer{replica: r}
 	e.openTransfers = append(e.openTransfers, t)
 	var digest uint64
@@ -56,7 +56,7 @@ func (r *replica) computeDigest() {
 			}
 			return err
 		}, func() {
-			e.digestCount--
+			e.maintenance.digestCount--
 			e.closeTransfer(t)
 			if isAborted || r.generation != generation {
 				return

@@ -18,12 +18,12 @@ func (e *Engine) DiscardOutdatedCopies(rangeIDs []topology.RangeID) (discardedCo
 		if r := e.replicas[rangeID].Load(); r != nil && r.canDiscardCopy() {
 			r.discardState()
 			r.discardUpdate.Store(new(r.buildClearUpdate()))
-			r.discardedBatchNumber.Store(e.batchNumber)
+			r.discardedBatchNumber.Store(e.stateWriter.batchNumber)
 			r.followSource()
 			discardedCount++
 		}
 	}
-	e.lastDiscardedBatchNumber.Store(e.batchNumber)
+	e.stateWriter.lastDiscardedBatchNumber.Store(e.stateWriter.batchNumber)
 	e.submitUpdates()
 	e.publishChanges()
 	return discardedCount
@@ -48,7 +48,7 @@ func (e *Engine) isBatchDiscarded(rangeID topology.RangeID, batchNumber uint64) 
 func (e *Engine) applyBatch(updates []storage.Update, batchNumber uint64) error {
 	store := e.options.Store
 	for {
-		if e.lastDiscardedBatchNumber.Load() >= batchNumber {
+		if e.stateWriter.lastDiscardedBatchNumber.Load() >= batchNumber {
 			var clears []storage.Update
 			for rangeID := range topology.RangeID(len(e.replicas)) {
 				if e.isBatchDiscarded(rangeID, batchNumber) && store.CountKeys(rangeID) > 0 {

@@ -35,7 +35,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 		e.reopenHolderStream(from)
 		return
 	}
-	from.lastChunkAt, e.lastOutageAt = e.now, e.now
+	from.lastChunkAt, e.healthMonitor.lastOutageAt = e.clock.now, e.clock.now
 	if isFirst {
 		s.install = r.beginInstall(from, chunk.Position, chunk.AfterIndex, received)
 	}
@@ -49,12 +49,12 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 		update.Applied, update.Metadata = install.position, install.metadata.Encode()
 	}
 	e.queueUpdate(update)
-	if e.queuedChunkCount++; e.queuedChunkCount == 1 {
-		e.lastChunkProgressAt = e.now
+	if e.capacity.queuedChunkCount++; e.capacity.queuedChunkCount == 1 {
+		e.capacity.lastChunkProgressAt = e.clock.now
 	}
 	e.runAfterUpdates(nil, func() {
-		e.queuedChunkCount, e.lastChunkProgressAt = e.queuedChunkCount-1, e.now
-		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.now
+		e.capacity.queuedChunkCount, e.capacity.lastChunkProgressAt = e.capacity.queuedChunkCount-1, e.clock.now
+		s.snapshotBytes, from.lastChunkAt = s.snapshotBytes+size, e.clock.now
 		e.countStoredChunk(install, size, isLast)
 		if isLast && r.install == install {
 			r.finishInstall()
@@ -66,7 +66,7 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 // isInstallStalled reports whether the store has stopped taking chunks. The node then requests, begins and confirms no
 // snapshot, so its sources close their cursors, which keep them from freeing disk space.
 func (e *Engine) isInstallStalled() bool {
-	return e.queuedChunkCount > 0 && e.now.Sub(e.lastChunkProgressAt) > 2*e.timing.Period
+	return e.capacity.queuedChunkCount > 0 && e.clock.now.Sub(e.capacity.lastChunkProgressAt) > 2*e.timing.Period
 }
 
 // beginInstall returns nil if the snapshot is of no use.

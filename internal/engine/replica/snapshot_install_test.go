@@ -17,7 +17,7 @@ func TestVoterKeepsCopyThatItsLogContinues(t *testing.T) {
 	c.runFor(10 * time.Second)
 	voter.blockQueue(StateQueue)
 	for _, n := range c.nodes {
-		n.engine.nextDigestAt = c.now.Add(time.Hour)
+		n.engine.maintenance.nextDigestAt = c.now.Add(time.Hour)
 	}
 	reply := origin.submitSet([]byte("frozen"))
 	c.runUntil("the reply", func() bool { return *reply != "" })
@@ -107,7 +107,7 @@ func TestVoterThatLostItsStoreTakesBoundedAppends(t *testing.T) {
 	require.InEpsilon(t, memoryBytes/8, len(voter.getVoter().log.Entries)*valueBytes, 0.5)
 	clear(c.links)
 	c.requireConvergence()
-	require.Zero(t, voter.engine.uncopiedLogBytes)
+	require.Zero(t, voter.engine.stateWriter.uncopiedLogBytes)
 }
 
 func TestVoterThatRestartsDuringSnapshotAcknowledgesNoEntry(t *testing.T) {

@@ -50,7 +50,7 @@ func TestOutdatedCursorStopsNoNode(t *testing.T) {
 		for _, n := range c.nodes[:testVoterCount] {
 			n.engine.options.Store = outdatedCursorStore{n.engine.options.Store, &failureCount}
 			if isSnapshot {
-				n.engine.nextDigestAt = c.now.Add(time.Hour)
+				n.engine.maintenance.nextDigestAt = c.now.Add(time.Hour)
 			}
 		}
 		if isSnapshot {
@@ -62,7 +62,7 @@ func TestOutdatedCursorStopsNoNode(t *testing.T) {
 		for _, n := range c.nodes {
 			require.EqualValues(t, 2, n.store.CountKeys(0))
 			require.Zero(t, n.engine.counters.DivergenceCount)
-			c.runUntil("closed cursors", func() bool { return len(n.engine.openTransfers)+n.engine.digestCount == 0 })
+			c.runUntil("closed cursors", func() bool { return len(n.engine.openTransfers)+n.engine.maintenance.digestCount == 0 })
 		}
 	}
 }
@@ -91,7 +91,7 @@ func startBlockedSnapshot(t *testing.T) (c *testCluster, holder *testNode, unblo
 	}
 	holder.restartWithInvalidMetadata()
 	for _, n := range c.nodes[:testVoterCount] {
-		n.engine.nextDigestAt = c.now.Add(time.Hour)
+		n.engine.maintenance.nextDigestAt = c.now.Add(time.Hour)
 		require.NoError(t, n.store.Apply([]storage.Update{{Writes: writes}}))
 	}
 	unblockQueue = holder.blockQueue(StateQueue)
@@ -110,12 +110,12 @@ func (c *testCluster) countOpenTransfers() (transferCount int) {
 func TestBlockedReceiverKeepsNoCursorOpen(t *testing.T) {
 	c, holder, unblockQueue := startBlockedSnapshot(t)
 	c.runFor(20 * time.Second)
-	batchNumber := holder.engine.batchNumber
+	batchNumber := holder.engine.stateWriter.batchNumber
 	for range 60 {
 		c.runFor(time.Second)
 		require.Zero(t, c.countOpenTransfers())
 	}
-	require.Equal(t, batchNumber, holder.engine.batchNumber, "the holder queues further chunks")
+	require.Equal(t, batchNumber, holder.engine.stateWriter.batchNumber, "the holder queues further chunks")
 	unblockQueue()
 	c.requireConvergence()
 	require.Equal(t, c.nodes[0].store.CountKeys(0), holder.store.CountKeys(0))

@@ -52,32 +52,34 @@ func (r *replica) storeEntry(next *rangelog.Entry, previous storage.Position) {
 	}
 	e.queueUpdate(update)
 	r.queueChange(next, previous)
-	e.storedMarks = append(e.storedMarks, indexMark{r, r.generation, next.Index})
-	e.batchBytes += next.GetMemorySize()
-	e.unstoredBytes += next.GetMemorySize()
+	e.stateWriter.storedMarks = append(e.stateWriter.storedMarks, indexMark{r, r.generation, next.Index})
+	e.stateWriter.batchBytes += next.GetMemorySize()
+	e.stateWriter.unstoredBytes += next.GetMemorySize()
 	e.counters.AppliedEntryCount++
 	if next.Kind == rangelog.DigestEntry {
 		r.computeDigest()
-	} else if e.batchBytes > maxUpdateBatchBytes {
+	} else if e.stateWriter.batchBytes > maxUpdateBatchBytes {
 		e.submitUpdates()
 	}
 }
 
-func (e *Engine) queueUpdate(update storage.Update) { e.updates = append(e.updates, update) }
+func (e *Engine) queueUpdate(update storage.Update) {
+	e.stateWriter.updates = append(e.stateWriter.updates, update)
+}
 
 func (e *Engine) submitUpdates() {
-	if len(e.updates) > 0 {
+	if len(e.stateWriter.updates) > 0 {
 		e.runAfterUpdates(nil, func() {})
 	}
 }
 
 // runAfterUpdates stores the queued updates, and then runs work, if any, before any later update.
 func (e *Engine) runAfterUpdates(work func() error, done func()) {
-	updates, marks, batchBytes := e.updates, e.storedMarks, e.batchBytes
-	e.updates, e.storedMarks, e.batchBytes = make([]storage.Update, 0, len(updates)), make([]indexMark, 0, len(marks)), 0
-	e.batchNumber++
-	changes, batchNumber := e.changes, e.batchNumber
-	e.changes = make([]changelog.Record, 0, len(changes))
+	updates, marks, batchBytes := e.stateWriter.updates, e.stateWriter.storedMarks, e.stateWriter.batchBytes
+	e.stateWriter.updates, e.stateWriter.storedMarks, e.stateWriter.batchBytes = make([]storage.Update, 0, len(updates)), make([]indexMark, 0, len(marks)), 0
+	e.stateWriter.batchNumber++
+	changes, batchNumber := e.stateWriter.changes, e.stateWriter.batchNumber
+	e.stateWriter.changes = make([]changelog.Record, 0, len(changes))
 	e.run(StateQueue, func() error {
 		e.options.Changes.Append(changes, e.ReadWallTime) // First, so that a killed process leaves no gap.
 		if err := e.applyBatch(updates, batchNumber); err != nil {
@@ -88,8 +90,8 @@ func (e *Engine) runAfterUpdates(work func() error, done func()) {
 		}
 		return work()
 	}, func() {
-		e.unstoredBytes -= batchBytes
-		e.bytesSinceCheckpoint += batchBytes
+		e.stateWriter.unstoredBytes -= batchBytes
+		e.stateWriter.bytesSinceCheckpoint += batchBytes
 		for _, mark := range marks {
 			if r := mark.replica; r.generation == mark.generation {
 				r.StoredIndex = mark.index
@@ -119,7 +121,7 @@ func (r *replica) compactLog(index uint64) {
 func (r *replica) requestCheckpoint() {
 	if r.voter != nil && !r.isCheckpointRequired {
 		r.isCheckpointRequired = true
-		r.engine.checkpointReplicas = append(r.engine.checkpointReplicas, r)
+		r.engine.stateWriter.checkpointReplicas = append(r.engine.stateWriter.checkpointReplicas, r)
 	}
 }
 
@@ -127,7 +129,7 @@ func (r *replica) requestCheckpoint() {
 func (r *replica) hasDurableIndex(index uint64) bool {
 	if r.DurableIndex < index && r.StoredIndex >= index {
 		r.requestCheckpoint()
-		r.engine.isSyncUrgent = true
+		r.engine.stateWriter.isSyncUrgent = true
 	}
 	return r.DurableIndex >= index
 }
@@ -135,21 +137,21 @@ func (r *replica) hasDurableIndex(index uint64) bool {
 // startCheckpointIfDue syncs the store, and compacts the logs up to the previous checkpoint, so that a replica that
 // is less than one interval behind needs no snapshot.
 func (e *Engine) startCheckpointIfDue() {
-	isRegular := e.now.Sub(e.lastCheckpointAt) > e.options.CheckpointInterval || e.bytesSinceCheckpoint > e.getCheckpointBytes()
-	isUrgent := e.isSyncUrgent && e.now.Sub(e.lastSyncAt) > urgentCheckpointInterval
-	if e.isSyncing || len(e.checkpointReplicas) == 0 || !isRegular && !isUrgent {
+	isRegular := e.clock.now.Sub(e.stateWriter.lastCheckpointAt) > e.options.CheckpointInterval || e.stateWriter.bytesSinceCheckpoint > e.getCheckpointBytes()
+	isUrgent := e.stateWriter.isSyncUrgent && e.clock.now.Sub(e.stateWriter.lastSyncAt) > urgentCheckpointInterval
+	if e.stateWriter.isSyncing || len(e.stateWriter.checkpointReplicas) == 0 || !isRegular && !isUrgent {
 		return
 	}
-	marks := make([]indexMark, len(e.checkpointReplicas))
-	for index, r := range e.checkpointReplicas {
+	marks := make([]indexMark, len(e.stateWriter.checkpointReplicas))
+	for index, r := range e.stateWriter.checkpointReplicas {
 		marks[index], r.isCheckpointRequired = indexMark{r, r.generation, r.StoredIndex}, false
 	}
-	e.checkpointReplicas, e.isSyncing, e.isSyncUrgent, e.lastSyncAt = nil, true, false, e.now
+	e.stateWriter.checkpointReplicas, e.stateWriter.isSyncing, e.stateWriter.isSyncUrgent, e.stateWriter.lastSyncAt = nil, true, false, e.clock.now
 	if isRegular {
-		e.lastCheckpointAt, e.bytesSinceCheckpoint = e.now, 0
+		e.stateWriter.lastCheckpointAt, e.stateWriter.bytesSinceCheckpoint = e.clock.now, 0
 	}
 	e.run(SyncQueue, e.options.Store.Sync, func() {
-		e.isSyncing = false
+		e.stateWriter.isSyncing = false
 		for _, mark := range marks {
 			r := mark.replica
 			if r.generation != mark.generation || r.voter == nil {

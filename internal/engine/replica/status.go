@@ -30,7 +30,7 @@ func (e *Engine) GetStatus() status.Protocol {
 
 // hasStartHorizonPassed reports whether this voter's promises no longer delay writes (rule R9). A rolling restart must wait for that.
 func (e *Engine) hasStartHorizonPassed() bool {
-	return e.reading.GetMinAge(e.startedAt) >= clock.AddDriftMargin(lease.GetHorizon(e.maxTiming.Period))
+	return e.clock.reading.GetMinAge(e.startedAt) >= clock.AddDriftMargin(lease.GetHorizon(e.maxTiming.Period))
 }
 
 // GetStatusWithoutRanges is GetStatus with zero in every field that needs a pass over the ranges.
@@ -39,8 +39,8 @@ func (e *Engine) GetStatusWithoutRanges() status.Protocol { return e.buildStatus
 func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	e.readClock()
 	result := status.Protocol{
-		IsDraining: e.drainStartedAt != 0, LeaderRangeCount: e.leaderCount, Counters: e.counters,
-		GrantDurationMs: convertToMilliseconds(e.grantDuration), FeedLagMs: convertToMilliseconds(e.feedLag),
+		IsDraining: e.healthMonitor.drainStartedAt != 0, LeaderRangeCount: e.leadership.leaderCount, Counters: e.counters,
+		GrantDurationMs: convertToMilliseconds(e.leases.grantDuration), FeedLagMs: convertToMilliseconds(e.healthMonitor.feedLag),
 	}
 	for _, p := range e.peerList {
 		result.TransitDelayMs = max(result.TransitDelayMs, convertToMilliseconds(e.getTransitDelay(p)))
@@ -48,20 +48,20 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 	result.MaxRoundTripMs = convertToMilliseconds(e.timing.GetMaxRoundTrip())
 	result.CopyProgress = e.getCopyProgress()
 	e.addClockToStatus(&result)
-	if e.leaderCount > 0 && e.visibility.Load().Mode != ScheduleNone {
-		result.LeadMs = convertToMilliseconds(e.lead)
+	if e.leadership.leaderCount > 0 && e.visibility.Load().Mode != ScheduleNone {
+		result.LeadMs = convertToMilliseconds(e.scheduler.lead)
 	}
 	result.WaitedReadCount += e.repeatedReadCount.Load()
-	result.IsPausing = e.isSlowVoter || e.isStarved()
-	result.IsCongested, result.QueueingLevel, result.Utilization = e.isCongested, e.load.Level, e.load.Last.Utilization
-	if e.leaderCount > 0 {
-		result.WriteRateLimit = e.admission.GetRate()
+	result.IsPausing = e.slowNode.isSlowVoter || e.isStarved()
+	result.IsCongested, result.QueueingLevel, result.Utilization = e.congestionMonitor.isCongested, e.congestionMonitor.load.Level, e.congestionMonitor.load.Last.Utilization
+	if e.leadership.leaderCount > 0 {
+		result.WriteRateLimit = e.leadership.admission.GetRate()
 	}
 	blocking := map[topology.NodeID]time.Duration{}
 	for _, r := range replicas {
 		r.addToStatus(&result)
 		if r.isVoting() && r.IsLoaded && r.ReleasedIndex < r.Log.GetLastIndex() {
-			blocking[r.voter.Blocker] = max(blocking[r.voter.Blocker], e.now.Sub(r.Log.GetEntry(r.ReleasedIndex+1).CommittedAt))
+			blocking[r.voter.Blocker] = max(blocking[r.voter.Blocker], e.clock.now.Sub(r.Log.GetEntry(r.ReleasedIndex+1).CommittedAt))
 		}
 	}
 	for _, p := range e.peerList {
@@ -71,13 +71,13 @@ func (e *Engine) buildStatus(replicas []*replica) status.Protocol {
 		}
 		described := status.Peer{
 			Name: node.Name, Site: node.Site, IsLive: p.isResponsive(), IsVoter: p.linkCount > 0,
-			IsAnswering: p.EchoAt != 0 && e.now.Sub(p.lastReplyAt) < e.timing.Period,
+			IsAnswering: p.EchoAt != 0 && e.clock.now.Sub(p.lastReplyAt) < e.timing.Period,
 			RoundTripMs: convertToMilliseconds(p.roundTrip.GetEstimate()), BlockingMs: convertToMilliseconds(blocking[p.id]),
 		}
 		if s := p.voterStream; s != nil {
 			described.IsGranted = s.isGranted
 			if p.holderStream == nil {
-				described.IsLive = e.now.Sub(s.lastRequestAt) < e.timing.GetSilenceTimeout()
+				described.IsLive = e.clock.now.Sub(s.lastRequestAt) < e.timing.GetSilenceTimeout()
 				described.RoundTripMs = convertToMilliseconds(s.roundTrip)
 			}
 		}
@@ -103,7 +103,7 @@ func (r *replica) addToStatus(result *status.Protocol) {
 		return
 	}
 	result.RangeCount++
-	if r.lease.IsValid(e.now) {
+	if r.lease.IsValid(e.clock.now) {
 		result.LeasedRangeCount++
 	}
 	if r.getWriteTarget() == nil && !r.hasRelayedLeader() {
@@ -121,7 +121,7 @@ func (r *replica) addToStatus(result *status.Protocol) {
 // would have replaced a failed leader within a lease period.
 func (r *replica) hasRelayedLeader() bool {
 	e, leader := r.engine, r.leaderHint
-	return leader != nil && !leader.isLive && e.now.Sub(e.lastPeerChangeAt) > e.timing.Period && r.hasElectableMajority()
+	return leader != nil && !leader.isLive && e.clock.now.Sub(e.leases.lastPeerChangeAt) > e.timing.Period && r.hasElectableMajority()
 }
 
 // ResourceUsage is the work and memory that an engine holds for requests in progress. It is zero in an idle engine.
@@ -132,5 +132,5 @@ type ResourceUsage struct {
 
 // GetResourceUsage returns the current ResourceUsage.
 func (e *Engine) GetResourceUsage() ResourceUsage {
-	return ResourceUsage{len(e.activeReplicas), e.operationBytes, e.proposalBytes, e.unstoredBytes}
+	return ResourceUsage{len(e.activeReplicas), e.origin.operationBytes, e.leadership.proposalBytes, e.stateWriter.unstoredBytes}
 }

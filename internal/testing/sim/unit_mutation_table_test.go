@@ -3,7 +3,7 @@ package sim
 // unitMutations remove guards whose states no seed reaches, by the name of the test in their package that must fail.
 var unitMutations = map[string][]mutation{
 	"TestEachLogBatchReportsItsOwnGrantAges": {
-		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logBatchNumber || ", ""},
+		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.logBatchNumber || ", ""},
 	},
 	"TestEvaluateDeadline": {
 		{"r10-absent-by-latest", "core/lease/expiry.go", "record.ExpiresAt <= startedAt.earliest", "record.ExpiresAt <= startedAt.horizon"},
