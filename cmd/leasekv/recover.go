@@ -26,7 +26,8 @@ const readinessTimeout = 10 * time.Second
 type recoverCommand struct {
 	ConfigPath       string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. If ranges may be resumed, a newer membership is written to it."`
 	AcceptsDataLoss  bool          `name:"accept-data-loss" xor:"mode" help:"Resume the blocked ranges from their best copies. Without it or --if-lossless, nothing changes."`
-	RequiresLossless bool          `name:"if-lossless" xor:"mode,keep,destroyed" help:"Resume the blocked ranges only if a majority of their voters has a log and no copy has more."`
+	RequiresLossless bool          `name:"if-lossless" xor:"mode,keep,destroyed" help:"Resume the blocked ranges only if four of five voters (three of three) answer with a log and no copy has more."`
+	AssumesNoRestore bool          `name:"assume-no-restore" help:"With --if-lossless, accept the logs of a majority of the voters. Writes can be lost if one of those runs on a snapshot of its disk or machine."`
 	Kept             []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
 	Destroyed        []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
 	IsJSON           bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
@@ -48,6 +49,9 @@ type recoveryRun struct {
 func (c *recoverCommand) Run(ctx context.Context, output io.Writer) error {
 	if c.Timeout <= 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", c.Timeout)
+	}
+	if c.AssumesNoRestore && !c.RequiresLossless {
+		return errors.New("--assume-no-restore requires --if-lossless")
 	}
 	configuration, err := config.Load(c.ConfigPath)
 	if err != nil {
@@ -78,6 +82,8 @@ func (c *recoverCommand) getMode() disaster.Mode {
 	switch {
 	case c.AcceptsDataLoss:
 		return disaster.AcceptDataLoss
+	case c.AssumesNoRestore:
+		return disaster.ResumeAssumingNoRestore
 	case c.RequiresLossless:
 		return disaster.ResumeIfLossless
 	default:
@@ -232,18 +238,24 @@ func suggestRerun(err error) error {
 }
 
 func (r *recoveryRun) explainError(err error) error {
+	const noRestoreRemedy = "--if-lossless --assume-no-restore, provided that no voter runs on a snapshot of its disk or machine"
 	blocked := fmt.Sprintf("%d of %d ranges are blocked", r.report.BlockedRangeCount-r.report.ResumedRangeCount, r.report.RangeCount)
 	switch {
 	case errors.Is(err, disaster.ErrBlocked):
 		flag := "--accept-data-loss"
 		if r.report.LosslessRangeCount == r.report.BlockedRangeCount && len(r.Destroyed) == 0 {
 			flag = "--if-lossless"
+			if slices.ContainsFunc(r.report.Ranges, func(plan disaster.Plan) bool { return plan.AssumesNoRestore }) {
+				flag = noRestoreRemedy
+			}
 		}
 		return fmt.Errorf("%s, and nothing was changed; start every node that still has its disk, or resume the ranges with %s", blocked, flag)
 	case errors.Is(err, disaster.ErrMissingNodes), errors.Is(err, disaster.ErrConflict), errors.Is(err, disaster.ErrPartitioned):
 		return fmt.Errorf("%s: %s", blocked, r.report.describeRefusal())
 	case errors.Is(err, disaster.ErrDataLoss):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)
+	case errors.Is(err, disaster.ErrTooFewLogs):
+		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with %s", blocked, err, noRestoreRemedy)
 	case errors.Is(err, disaster.ErrUnknownMember):
 		return fmt.Errorf("%s, and %w, so later voters may serve them; run the command with the current cluster.toml, "+
 			"or stop the nodes that it lacks permanently and wait for ten lease periods", blocked, err)

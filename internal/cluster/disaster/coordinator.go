@@ -35,6 +35,8 @@ const (
 	ReportOnly Mode = iota
 	// ResumeIfLossless changes nothing unless every plan is lossless.
 	ResumeIfLossless
+	// ResumeAssumingNoRestore is ResumeIfLossless, and also accepts the plans with AssumesNoRestore.
+	ResumeAssumingNoRestore
 	// AcceptDataLoss resumes each range from its best copy.
 	AcceptDataLoss
 )
@@ -96,8 +98,10 @@ var (
 	ErrConflict = errors.New("the copies have conflicting histories")
 	// ErrPartitioned means that a plan has IsPartitioned.
 	ErrPartitioned = errors.New("the best copy reaches no majority of the voters")
-	// ErrDataLoss means that a plan is not lossless, in the mode ResumeIfLossless.
+	// ErrDataLoss means that a plan is not lossless, and the mode is not AcceptDataLoss.
 	ErrDataLoss = errors.New("acknowledged writes may be missing")
+	// ErrTooFewLogs means that a plan has AssumesNoRestore, in the mode ResumeIfLossless.
+	ErrTooFewLogs = errors.New("too few voters answer with their logs to exclude that a restored disk hides acknowledged writes")
 	// ErrUnknownMember means that a copy has a NewerNode, which may serve the range with other later voters.
 	ErrUnknownMember = errors.New("a node that joined after this membership version is running")
 	// ErrOldRelease means that a node runs a release that begins epochs in another way.
@@ -141,7 +145,7 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 			return ErrBlocked
 		case slices.ContainsFunc(plan.Copies, func(next Copy) bool { return next.ConfigurationRank > c.Cluster.GetID().Rank }):
 			return fmt.Errorf("the membership has changed since version %d", c.Cluster.Version)
-		case c.Mode == ResumeIfLossless && !plan.IsLossless:
+		case c.Mode != AcceptDataLoss && !plan.IsLossless:
 			return ErrDataLoss
 		case len(plan.MissingNodes) > 0:
 			return ErrMissingNodes
@@ -149,6 +153,8 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 			return ErrConflict
 		case plan.IsPartitioned:
 			return ErrPartitioned
+		case c.Mode == ResumeIfLossless && plan.AssumesNoRestore:
+			return ErrTooFewLogs
 		}
 		if err := plan.Validate(c.Cluster.RangeCount); err != nil {
 			return err

@@ -26,6 +26,8 @@ type Plan struct {
 	DroppedEntryCount uint64 `json:"dropped_entry_count"`
 	// IsLossless is set if no acknowledged write can be missing from Best, unless a disk without proof was restored.
 	IsLossless bool `json:"is_lossless"`
+	// AssumesNoRestore is set if so few logs answer that IsLossless is wrong after a single undetected restore of a disk.
+	AssumesNoRestore bool `json:"assumes_no_restore,omitempty"`
 	// MissingNodes must answer, or be declared destroyed, before the range can be resumed.
 	MissingNodes []topology.NodeID `json:"missing_nodes,omitempty"`
 	// NeedsEveryVoter is set if the range has no non-voter site, so that MissingNodes has every silent voter.
@@ -250,6 +252,14 @@ func (s *survey) hasAllAcknowledgedWrites() bool {
 		!slices.ContainsFunc(newest.VoterSets, func(voters []topology.NodeID) bool { return 2*s.countVoters(voters, s.hasLog) <= len(voters) })
 }
 
+// lacksLogQuorum reports whether an acknowledged write may be only at silent voters, lost disks and one restored disk.
+func (s *survey) lacksLogQuorum() bool {
+	return slices.ContainsFunc(s.findNewest().VoterSets, func(voters []topology.NodeID) bool {
+		hasSilentVoter := slices.ContainsFunc(voters, func(id topology.NodeID) bool { return !s.isAnswered[id] })
+		return hasSilentVoter && s.countVoters(voters, s.hasLog) < recovery.GetLogQuorum(len(voters))
+	})
+}
+
 func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	plan := s.chooseSource(blockage)
 	if connected := s.omitCopies(func(next Copy) bool { return next.IsCutOff }); plan.Best.IsCutOff && len(connected.copies) > 0 && plan.Conflict == nil {
@@ -299,6 +309,7 @@ func (s *survey) chooseSource(blockage recovery.Blockage) Plan {
 	plan.DroppedEntryCount = s.countDroppedEntries(plan.Best.History)
 	plan.IsLossless = plan.Best.Resumable.Index != 0 && plan.DroppedEntryCount == 0 && plan.Conflict == nil && s.hasAllAcknowledgedWrites() &&
 		blockage.Cause != recovery.HolderAhead && blockage.Cause != recovery.HistoryConflict
+	plan.AssumesNoRestore = plan.IsLossless && s.lacksLogQuorum()
 	return plan
 }
 

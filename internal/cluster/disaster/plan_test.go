@@ -120,3 +120,24 @@ func TestDestroyedVoterDoesNotConfirmTheVoterSet(t *testing.T) {
 	s.cluster.DestroyedNodeIDs = []topology.NodeID{2}
 	require.Equal(t, []topology.NodeID{3}, s.buildPlan(s.findBlockage()).MissingNodes)
 }
+
+func TestLosslessRecoveryNeedsFourOfFiveLogs(t *testing.T) {
+	for _, test := range []struct {
+		logCount, emptyCount         int
+		isLossless, assumesNoRestore bool
+	}{{4, 0, true, false}, {3, 2, true, false}, {3, 1, true, true}, {3, 0, true, true}, {2, 3, false, false}} {
+		var copies []Copy
+		for index := range test.logCount + test.emptyCount {
+			next := Copy{Node: topology.NodeID(index + 1)}
+			if index < test.logCount {
+				next = newCopy(next.Node, recovery.Unproven, 2, 5, 5)
+				next.VoterSets = [][]topology.NodeID{{1, 2, 3, 4, 5}}
+			}
+			copies = append(copies, next)
+		}
+		s := newSurvey(t, copies...)
+		plan := s.buildPlan(recovery.Blockage{})
+		require.Equal(t, test.isLossless, plan.IsLossless, "%+v", test)
+		require.Equal(t, test.assumesNoRestore, plan.AssumesNoRestore, "%+v", test)
+	}
+}

@@ -227,7 +227,7 @@ func (s *simulation) startRandomOperator(isUnreachable map[*node]bool) *operator
 	for _, n := range s.selectNodes(func(n *node) bool { return isUnreachable[n] }) {
 		o.unreachable = append(o.unreachable, n.id)
 	}
-	o.mode = drawElement(s.random, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.ResumeIfLossless)
+	o.mode = drawElement(s.random, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.AcceptDataLoss, disaster.ResumeAssumingNoRestore)
 	o.maxDelay, o.interruptionChance = drawElement(s.random, 0, s.leasePeriod/10, s.leasePeriod), drawElement(s.random, 0, 0, 0.1)
 	if s.drawChance(0.3) {
 		s.schedule(s.drawDuration(3*s.leasePeriod, 8*s.leasePeriod), func() { o.isInterrupted = true })

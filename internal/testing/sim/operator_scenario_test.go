@@ -191,12 +191,12 @@ var operatorScenarios = []scenario{
 		s.crashNodes(3)
 		s.rebootNodes(1, 2)
 		first := s.newOperator()
-		first.mode, first.beforeResumption = disaster.ResumeIfLossless, func() { s.restartNode(s.getNode(2), 0) }
+		first.mode, first.beforeResumption = disaster.ResumeAssumingNoRestore, func() { s.restartNode(s.getNode(2), 0) }
 		first.startCommand()
 		s.runFor(10 * s.leasePeriod)
 		first.isInterrupted = true
 		second := s.newOperator()
-		second.mode = disaster.ResumeIfLossless
+		second.mode = disaster.ResumeAssumingNoRestore
 		second.requireResumption()
 		s.isOperatorOnCall = false
 	}},
@@ -320,12 +320,12 @@ func recoverWithFormerHost(s *simulation, prepareDisk func(disk) disk) {
 
 func (s *simulation) rebootNodes(ids ...topology.NodeID) { s.restoreDisks(s.backUpDisks(ids...)) }
 
-// recoverWithout reboots the voters other than absent, which stay down, and runs leasekv recover --if-lossless.
+// recoverWithout reboots the voters other than absent, which stay down, and runs leasekv recover --if-lossless --assume-no-restore.
 func (s *simulation) recoverWithout(absent ...topology.NodeID) {
 	s.crashNodes(absent...)
 	s.rebootNodes(slices.DeleteFunc(slices.Clone(s.cluster.GetVoters(0)), func(id topology.NodeID) bool { return slices.Contains(absent, id) })...)
 	o := s.newOperator()
-	o.mode = disaster.ResumeIfLossless
+	o.mode = disaster.ResumeAssumingNoRestore
 	o.requireResumption()
 	s.isOperatorOnCall = false
 }

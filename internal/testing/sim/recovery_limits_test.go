@@ -25,15 +25,27 @@ func TestSnapshotOfAVoterMachineLosesNoWrite(t *testing.T) {
 	}))
 }
 
+// recoverAfterDiskSnapshot restores voter 2 to a disk without the last writes, which only unreachable nodes still have.
+func recoverAfterDiskSnapshot(s *simulation, mode disaster.Mode) error {
+	s.isolateNode(4)
+	s.restoreDisk(2, s.writeOnlyToRaftLogs(5).cloneDisk())
+	o := s.newOperator()
+	o.mode, s.checksEveryRecovery = mode, true
+	o.startCommand().waitUntilDone()
+	s.startCommand(s.getNode(2).process, s.slots[0], step{kind: getAllStep})
+	s.runFor(s.leasePeriod)
+	return o.err
+}
+
 func TestLosslessRecoveryLosesNoWriteAfterASnapshotOfADisk(t *testing.T) {
-	assert.Nil(knownissue.ExpectFailure(t, "undetected-restore"), findViolation(t, "not-linearizable", useSites(3, 1), func(s *simulation) {
-		s.isolateNode(4)
-		s.restoreDisk(2, s.writeOnlyToRaftLogs(5).cloneDisk())
-		o := s.newOperator()
-		o.mode, s.checksEveryRecovery = disaster.ResumeIfLossless, true
-		o.startCommand().waitUntilDone()
-		s.startCommand(s.getNode(2).process, s.slots[0], step{kind: getAllStep})
-		s.runFor(s.leasePeriod)
+	assert.Nil(t, findViolation(t, "not-linearizable", useSites(3, 1), func(s *simulation) {
+		assert.ErrorIs(t, recoverAfterDiskSnapshot(s, disaster.ResumeIfLossless), disaster.ErrTooFewLogs)
+	}))
+}
+
+func TestFalseAssumptionOfNoRestoreLosesWrites(t *testing.T) {
+	assert.NotNil(t, findViolation(t, "not-linearizable", useSites(3, 1), func(s *simulation) {
+		t.Log(recoverAfterDiskSnapshot(s, disaster.ResumeAssumingNoRestore))
 	}))
 }
 
