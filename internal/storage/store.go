@@ -63,6 +63,11 @@ type RangeState struct {
 // Update changes one range. The store applies its fields in the order of their declaration.
 type Update struct {
 	Range topology.RangeID
+	// DiscardsStaged drops the range's staged updates.
+	DiscardsStaged bool
+	// IsStaged defers the remaining fields until a staged update of the range has Applied. A crash leaves all of those updates
+	// or none. The first has Clear or Metadata, and its Metadata must differ from that of the last: it marks the range as incomplete.
+	IsStaged bool
 	// Clear removes the range's records, state and tombstone floor.
 	Clear bool
 	// TombstoneFloor raises the range's tombstone floor to at least this index.

@@ -67,7 +67,7 @@ func (r *replica) describeCopy() disaster.Copy {
 // buildHistory returns the history from which an epoch could begin here, and its entries after the visible prefix. They include
 // the uncommitted ones of the Raft log, which other voters may have committed. It is zero if they do not make the stored keys exact.
 func (r *replica) buildHistory() (disaster.History, []*rangelog.Entry) {
-	if !r.IsLoaded && r.orphanedPosition.Index == 0 || r.install != nil {
+	if !r.IsLoaded && r.orphanedPosition.Index == 0 || r.isCopyBeingReplaced() {
 		return disaster.History{}, nil
 	}
 	history := disaster.History{Committed: r.Log.GetLast(), Resumable: r.Log.GetLast(), Lineage: r.Lineage, Ancestry: r.GetOrigin().Ancestry}

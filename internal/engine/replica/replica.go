@@ -173,17 +173,22 @@ func (r *replica) resetState(position storage.Position, stored rangelog.Metadata
 	}
 }
 
-// discardState removes the copy. Rule R7: what this holder has acknowledged is no longer known to it.
+// discardState removes the copy from memory and from the store.
 func (r *replica) discardState() {
-	r.discardTail()
 	r.abortInstall()
+	r.unloadState()
+	r.queueClear()
+}
+
+// unloadState precedes an update that clears the range. Rule R7: what this holder has acknowledged is no longer known to it.
+func (r *replica) unloadState() {
+	r.discardTail()
 	r.MinLeasePosition = storage.GetLaterPosition(r.MinLeasePosition, r.Log.GetLast())
 	r.IsLoaded, r.Log, r.BaseMembership, r.Lineage = false, rangelog.Log{}, nil, lineage.Lineage{}
 	r.Visible, r.StoredIndex, r.DurableIndex, r.ConsistentFrom = storage.Position{}, 0, 0, storage.Position{}
 	r.generation, r.orphanedPosition = r.generation+1, storage.Position{}
 	r.abandonWrites()
 	r.publishView()
-	r.queueClear()
 	r.invalidateLease()
 	r.requestReconciliation()
 }

@@ -17,6 +17,14 @@ type snapshotInstall struct {
 	metadata    rangelog.Metadata
 	storedBytes uint64
 	isComplete  bool // The last chunk is queued, so the installation can no longer be aborted.
+	isDelta     bool
+	// isStaged is set if the store keeps the previous copy until it has the whole snapshot.
+	isStaged bool
+}
+
+// isCopyBeingReplaced reports whether a snapshot has begun to change the stored keys.
+func (r *replica) isCopyBeingReplaced() bool {
+	return r.install != nil && (!r.install.isStaged || r.install.isComplete)
 }
 
 func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
@@ -43,6 +51,13 @@ func (e *Engine) receiveSnapshotChunk(from *peer, d *message.Decoder) {
 	if install == nil || r.install != install {
 		s.snapshotBytes += size
 		return
+	}
+	if update.IsStaged = install.isStaged; install.isStaged && isFirst {
+		invalidation := r.buildInvalidation(install)
+		update.DiscardsStaged, update.Clear, update.Metadata = true, invalidation.Clear, invalidation.Metadata
+	}
+	if install.isStaged && isLast {
+		r.invalidateCopy(install)
 	}
 	if isLast {
 		s.install, install.isComplete = nil, true
@@ -89,21 +104,49 @@ func (r *replica) beginInstall(from *peer, position storage.Position, afterIndex
 		r.followSource()
 		return nil
 	}
-	// The copy is unusable until the last chunk. That is safe only if a majority has committed position without this voter.
+	// Unless the snapshot is staged, the copy is unusable until the last chunk. That is safe only if a majority has
+	// committed position without this voter.
 	if r.commitFromOwnLog(position) {
 		r.followSource()
 		return nil
 	}
-	if afterIndex == 0 {
-		r.discardState()
-	} else {
-		received.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, r.ConsistentFrom)
-		r.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, position)
-		r.engine.queueUpdate(storage.Update{Range: r.id, Metadata: r.encodeMetadata()})
+	install := &snapshotInstall{replica: r, position: position, metadata: received, isDelta: afterIndex != 0}
+	if install.isDelta {
+		install.metadata.ConsistentFrom = storage.GetLaterPosition(received.ConsistentFrom, r.ConsistentFrom)
 	}
-	r.install, r.isSnapshotPending = &snapshotInstall{replica: r, position: position, metadata: received}, true
+	// No majority has committed the start of an epoch: its source may be the only node that has that state (rule R8).
+	isEpochStart := lineage.Ballot(position.Term) == received.Membership.Origin.Ancestry.GetBallot()
+	if install.isStaged = isEpochStart && (r.IsLoaded || r.orphanedPosition.Index != 0); !install.isStaged {
+		r.invalidateCopy(install)
+		r.engine.queueUpdate(r.buildInvalidation(install))
+	}
+	r.install, r.isSnapshotPending = install, true
 	r.invalidateLease()
-	return r.install
+	return install
+}
+
+// buildInvalidation returns the first update of install, after which a restarted node does not take the stored keys as exact.
+func (r *replica) buildInvalidation(install *snapshotInstall) storage.Update {
+	if !install.isDelta {
+		return r.buildClearUpdate()
+	}
+	metadata := r.buildMetadata()
+	metadata.ConsistentFrom = install.getConsistentFrom()
+	return storage.Update{Range: r.id, Metadata: metadata.Encode()}
+}
+
+// invalidateCopy changes the state in memory as the result of buildInvalidation changes the store.
+func (r *replica) invalidateCopy(install *snapshotInstall) {
+	if install.isDelta {
+		r.ConsistentFrom = install.getConsistentFrom()
+	} else {
+		r.unloadState()
+	}
+}
+
+// getConsistentFrom returns the position from which the keys are exact again if the delta is interrupted.
+func (i *snapshotInstall) getConsistentFrom() storage.Position {
+	return storage.GetLaterPosition(i.metadata.ConsistentFrom, i.position)
 }
 
 // clearedCopyMetadata, without an applied position, tells a restarted voter that it has given up its copy and not lost it.
@@ -143,6 +186,9 @@ func (r *replica) commitFromOwnLog(position storage.Position) (isReached bool) {
 }
 
 func (r *replica) abortInstall() {
+	if r.install != nil && r.install.isStaged {
+		r.engine.queueUpdate(storage.Update{Range: r.id, DiscardsStaged: true})
+	}
 	r.install = nil
 	r.invalidateLease()
 	r.scheduleTick()

@@ -171,6 +171,8 @@ func (e *Engine) startCheckpointIfDue() {
 	})
 }
 
-func (r *replica) encodeMetadata() []byte {
-	return rangelog.Metadata{Membership: r.GetMembership(r.Visible.Index), ConsistentFrom: r.ConsistentFrom, Lineage: r.Lineage.GetPrefix(r.Visible)}.Encode()
+func (r *replica) encodeMetadata() []byte { return r.buildMetadata().Encode() }
+
+func (r *replica) buildMetadata() rangelog.Metadata {
+	return rangelog.Metadata{Membership: r.GetMembership(r.Visible.Index), ConsistentFrom: r.ConsistentFrom, Lineage: r.Lineage.GetPrefix(r.Visible)}
 }

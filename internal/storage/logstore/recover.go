@@ -75,6 +75,9 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
+	if err := s.recoverStagingFiles(names); err != nil {
+		return err
+	}
 	return s.restoreMetadata()
 }
 
@@ -112,7 +115,7 @@ func (s *Store) recoverLog(requiredAddress logAddress, revision uint64) error {
 func (s *Store) createStore(names []string) error {
 	for _, name := range names {
 		parsed, isSegment := parseSegmentName(name)
-		if isSegment || s.options.isSalvaging || name == syncMarkName || name == parsed.getHintName() || isRedundantFile(name) {
+		if isSegment || s.options.isSalvaging || name == syncMarkName || name == parsed.getHintName() || isRedundantFile(name) || strings.HasSuffix(name, stagingSuffix) {
 			return fmt.Errorf("%w: the file %s is missing", storage.ErrCorrupt, s.options.getCheckpointName())
 		}
 		if !strings.HasSuffix(name, disk.TemporarySuffix) && name != "lost+found" && name != retainedName {

@@ -102,7 +102,8 @@ type Store struct {
 	backlogBytes   atomic.Int64
 	availableBytes atomic.Int64 // Of the file system.
 
-	indexStepCount int64 // The steps of SharedBytes that the index has. Only Open and Apply use it.
+	indexStepCount int64                             // The steps of SharedBytes that the index has. Only Open and Apply use it.
+	stagingFiles   map[topology.RangeID]*stagingFile // Only Apply and Close use it.
 
 	usageMutex sync.Mutex
 	usage      capacity.Usage
@@ -172,7 +173,7 @@ func (s signal) notify() {
 func Open(directory string, options Options) (*Store, error) {
 	options.minSegmentBytes = cmp.Or(options.minSegmentBytes, 1<<20)
 	s := &Store{
-		options: options, fileSystem: options.getFileSystem(), directory: directory,
+		options: options, fileSystem: options.getFileSystem(), directory: directory, stagingFiles: map[topology.RangeID]*stagingFile{},
 		writebackSignal: make(signal, 1), hintSignal: make(signal, 1), checkpointSignal: make(signal, 1), collectionSignal: make(signal, 1),
 		summarySignal: make(signal, 1), closing: make(chan struct{}), cursorOpenTimes: map[*cursor]time.Time{},
 		repairs:  repairState{records: map[logAddress]*replacement{}, fetchedBytes: semaphore.NewWeighted(maxFetchedBytes)},
@@ -312,6 +313,9 @@ func (s *Store) Close() error {
 func (s *Store) closeFiles() (err error) {
 	for _, opened := range slices.Concat(s.segments, s.coldSegments) {
 		err = errors.Join(err, opened.releaseReference())
+	}
+	for _, file := range s.stagingFiles {
+		err = errors.Join(err, file.Close())
 	}
 	if s.syncMarkFile != nil {
 		err = errors.Join(err, s.syncMarkFile.Close())

@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/cpucache"
@@ -15,9 +16,29 @@ const maxBatchBytes = 2 << 20
 
 // Apply implements storage.Store. It writes to the page cache, and slows down if the disk falls behind.
 func (s *Store) Apply(updates []storage.Update) error {
+	if !slices.ContainsFunc(updates, affectsStaging) {
+		return s.applyPaced(updates...)
+	}
+	_, err := validateSizes(updates)
+	for index := 0; index < len(updates) && err == nil; index++ {
+		if err = s.getFailure(); err == nil {
+			err = s.recordFailure("stage", s.stageUpdate(updates[index]))
+		}
+	}
+	return err
+}
+
+func (s *Store) applyPaced(updates ...storage.Update) error {
+	delay, err := s.appendUpdates(updates)
+	time.Sleep(delay)
+	return err
+}
+
+// appendUpdates ignores the staging fields. It returns the delay that lets writeback and garbage collection keep up.
+func (s *Store) appendUpdates(updates []storage.Update) (delay time.Duration, _ error) {
 	byteCount, err := validateSizes(updates)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	s.writeMutex.Lock()
 	previousLiveBytes := s.liveBytes
@@ -30,10 +51,9 @@ func (s *Store) Apply(updates []storage.Update) error {
 	s.writeMutex.Unlock()
 	s.divideSharedMemory(entryCount)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	time.Sleep(s.paceWrites(pressure, byteCount, freedBytes))
-	return nil
+	return s.paceWrites(pressure, byteCount, freedBytes), nil
 }
 
 func validateSizes(updates []storage.Update) (totalBytes int64, _ error) {

@@ -19,8 +19,8 @@ type rangeData struct {
 // storeState is the content of a store. The zero rangeData represents an empty range.
 type storeState map[topology.RangeID]rangeData
 
-// change is one atomic step in the history of a store: an update, or a purge of all tombstones if update is nil.
-type change struct{ update *storage.Update }
+// change is one atomic step in the history of a store: a sequence of updates, or a purge of all tombstones if it is empty.
+type change []*storage.Update
 
 func (s storeState) cloneState() storeState {
 	clone := make(storeState, len(s))
@@ -32,11 +32,15 @@ func (s storeState) cloneState() storeState {
 }
 
 func (s storeState) applyChange(step change) {
-	if step.update == nil {
+	if len(step) == 0 {
 		s.purgeTombstones()
-		return
 	}
-	update := step.update
+	for _, update := range step {
+		s.applyUpdate(update)
+	}
+}
+
+func (s storeState) applyUpdate(update *storage.Update) {
 	data := s[update.Range]
 	if update.Clear {
 		data = rangeData{}

@@ -18,16 +18,19 @@ type Store struct {
 	// current equals synced with the unsynced changes applied.
 	current, synced storeState
 	unsynced        []change
+	staged          map[topology.RangeID]change
 }
 
 // NewStore returns an empty store.
-func NewStore() *Store { return &Store{current: storeState{}, synced: storeState{}} }
+func NewStore() *Store {
+	return &Store{current: storeState{}, synced: storeState{}, staged: map[topology.RangeID]change{}}
+}
 
-// Clone returns an independent copy of the store, with the same unsynced updates.
+// Clone returns an independent copy of the store, with the same unsynced updates and no staged ones.
 func (s *Store) Clone() *Store {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return &Store{current: s.current.cloneState(), synced: s.synced.cloneState(), unsynced: slices.Clone(s.unsynced)}
+	return &Store{current: s.current.cloneState(), synced: s.synced.cloneState(), unsynced: slices.Clone(s.unsynced), staged: map[topology.RangeID]change{}}
 }
 
 // GetUnsyncedCount returns the number of updates that a crash may lose. PurgeTombstones counts as one update.
@@ -44,6 +47,7 @@ func (s *Store) Crash(keptUpdateCount int) {
 	s.unsynced = s.unsynced[:min(keptUpdateCount, len(s.unsynced))]
 	s.syncChanges()
 	s.current = s.synced.cloneState()
+	clear(s.staged)
 }
 
 // PurgeTombstones removes every tombstone, and raises each range's tombstone floor to the highest removed version.
@@ -73,9 +77,24 @@ func (s *Store) Apply(updates []storage.Update) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, update := range updates {
-		s.recordChange(change{cloneUpdate(update)})
+		s.applyUpdate(cloneUpdate(update))
 	}
 	return nil
+}
+
+func (s *Store) applyUpdate(update *storage.Update) {
+	if update.DiscardsStaged {
+		delete(s.staged, update.Range)
+	}
+	switch {
+	case !update.IsStaged:
+		s.recordChange(change{update})
+	case update.Applied == storage.Position{}:
+		s.staged[update.Range] = append(s.staged[update.Range], update)
+	default:
+		s.recordChange(append(s.staged[update.Range], update))
+		delete(s.staged, update.Range)
+	}
 }
 
 // Sync implements storage.Store.

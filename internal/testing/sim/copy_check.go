@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/lineage"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/storage"
 )
@@ -23,24 +24,30 @@ type copyCheckState struct {
 type appliedState struct {
 	position storage.Position
 	voters   []topology.NodeID
+	// epochStart is that of the latest epoch. No majority has committed it (rule R8), so it does not replace position.
+	epochStart storage.Position
 }
 
 // recordAppliedState reports whether update advances the appliedState of its range.
 func (s *simulation) recordAppliedState(n *node, update storage.Update) bool {
 	const maxRangeCount = 16 // Each check loads all ranges.
-	if s.rangeCount > maxRangeCount || !s.appliedStates[update.Range].position.IsBefore(update.Applied) {
+	applied := s.appliedStates[update.Range]
+	if s.rangeCount > maxRangeCount || !storage.GetLaterPosition(applied.position, applied.epochStart).IsBefore(update.Applied) {
 		return false
 	}
 	metadata, err := rangelog.DecodeMetadata(s.loadRangeState(n, update.Range).Metadata)
 	if err != nil {
 		return false
 	}
-	// The source of an epoch stores its first state before any other voter has it (rule R8).
 	if uint64(metadata.Membership.Origin.Ancestry.GetBallot()) == update.Applied.Term {
-		s.appliedStates[update.Range] = appliedState{position: update.Applied}
+		if metadata.Lineage.LocatePosition(applied.position, update.Applied) != lineage.Contained || !slices.Equal(applied.voters, metadata.Membership.Voters) {
+			applied.voters = nil // The operator has given up that entry, or its voters.
+		}
+		applied.epochStart = update.Applied
+		s.appliedStates[update.Range] = applied
 		return false
 	}
-	s.appliedStates[update.Range] = appliedState{update.Applied, metadata.Membership.Voters}
+	s.appliedStates[update.Range] = appliedState{position: update.Applied, voters: metadata.Membership.Voters}
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
 	"github.com/leasekv/leasekv/internal/storage"
@@ -41,6 +42,57 @@ var copyScenarios = []scenario{
 		s.runFor(2 * s.leasePeriod)
 		s.writeWithoutThirdVoter()
 	}},
+	{"source-of-three-loses-disk-during-deltas", 3, 1, useSnapshots, func(s *simulation) { s.loseSourceDuringInstall(false, 3) }},
+	{"source-of-five-loses-disk-during-deltas", 5, 1, useSnapshots, func(s *simulation) { s.loseSourceDuringInstall(false, 4, 5) }},
+	{"source-of-three-loses-disk-during-whole-snapshots", 3, 1, useSnapshots, func(s *simulation) { s.loseSourceDuringInstall(true, 3) }},
+	{"source-of-five-loses-disk-during-whole-snapshots", 5, 1, useSnapshots, func(s *simulation) { s.loseSourceDuringInstall(true, 4, 5) }},
+}
+
+// loseSourceDuringInstall lets the voters absent and the non-voter miss writes. Node 1 begins an epoch with the other voters, and
+// loses its disk once those have a part of its snapshot. A second recovery must keep the writes.
+func (s *simulation) loseSourceDuringInstall(isWhole bool, absent ...topology.NodeID) {
+	nonVoter, acceptors := topology.NodeID(len(s.nodes)), s.nodes[1:len(s.nodes)-1-len(absent)]
+	s.crashNodes(append(absent, nonVoter)...)
+	s.runTemplate(1, "SET key id")
+	s.startWrite(1, 0)
+	s.runFor(s.leasePeriod)
+	s.dropMessages(nodeIDs{1}, allNodes, transport.RaftChannel) // Only the log of node 1 gets the entries that make up the delta.
+	s.submitValues(32, 1)                                       // Each key is a chunk, and they exceed the flow window.
+	s.startCommand(s.getNode(1).process, s.slots[0], step{kind: deleteStep})
+	s.runFor(s.leasePeriod / 20)
+	for _, n := range s.nodes[:1+len(acceptors)] {
+		s.cutPower(n, 0)
+	}
+	s.runFor(s.leasePeriod / 20)
+	s.healLinks()
+	s.startNodes(nonVoter)
+	s.checksEveryRecovery = true
+	startRecovery := func() *operator {
+		previous, o := s.appliedStates[0].epochStart, s.newOperator().startCommand()
+		s.runUntil(func() bool { return s.appliedStates[0].epochStart != previous })
+		for _, n := range s.selectNodes(func(*node) bool { return isWhole }) {
+			n.disk.store.PurgeTombstones()
+		}
+		return o
+	}
+	for _, n := range acceptors {
+		n.disk.hasReceivedChunk = false
+	}
+	startRecovery().isInterrupted = true
+	s.addLinkFault(time.Hour, linkFault{lossChance: 1, isAffected: func(_, to *node, channel transport.Channel) bool {
+		return channel == transport.SnapshotChannel && to.disk.hasReceivedChunk
+	}})
+	for _, n := range acceptors {
+		s.runUntil(func() bool { return n.disk.hasReceivedChunk })
+		if s.getNode(1).process.engine.GetStatus().ResumedRangeCount == 0 || n.process.engine.GetStatus().SnapshotCount > 0 {
+			s.failf("precondition", "node %d is not receiving a snapshot from node 1", n.id)
+		}
+	}
+	s.getNode(1).messagesLostUntil = s.now + 1
+	s.restoreDisk(1, newDisk(s.cluster))
+	s.healLinks()
+	s.startNodes(absent...)
+	s.requireNoError(startRecovery().waitUntilDone().err)
 }
 
 // discardCorruptCopy leaves voter 2 with a compacted Raft log and without a copy.

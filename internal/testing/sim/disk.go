@@ -24,6 +24,8 @@ type disk struct {
 	isReplacedByScript bool
 	// isCopy is set if the next start finds that the files were copied, which it does not for a snapshot.
 	isCopy bool
+	// hasReceivedChunk is set once the store was given a chunk of a padded snapshot.
+	hasReceivedChunk bool
 }
 
 func newDisk(cluster *topology.Cluster) disk {
@@ -84,6 +86,8 @@ type observedStore struct {
 // padding is larger than a snapshot chunk. Cursors insert it and Apply drops it, so no store or log holds it.
 var padding = storage.Write{Key: []byte("padding"), Record: storage.Record{Value: make([]byte, 256<<10), Version: 1, Exists: true}}
 
+func isPadding(write storage.Write) bool { return bytes.Equal(write.Key, padding.Key) }
+
 func (o observedStore) Get(rangeID topology.RangeID, key, buffer []byte) (storage.Record, []byte, error) {
 	o.process.simulation.preemptRead()
 	return o.Store.Get(rangeID, key, buffer)
@@ -98,7 +102,9 @@ func (o observedStore) Apply(updates []storage.Update) error {
 	s := o.process.simulation
 	var proposed []storage.Write
 	for _, update := range updates {
-		update.Writes = slices.DeleteFunc(slices.Clone(update.Writes), func(write storage.Write) bool { return bytes.Equal(write.Key, padding.Key) })
+		if slices.ContainsFunc(update.Writes, isPadding) {
+			update.Writes, o.process.node.disk.hasReceivedChunk = slices.DeleteFunc(slices.Clone(update.Writes), isPadding), true
+		}
 		for _, write := range update.Writes {
 			s.addToFingerprint(write.Key, uint64(o.process.node.id), write.Version)
 		}

@@ -251,12 +251,32 @@ func (s *simulation) injectOperatorRecovery(target *node, downtime time.Duration
 	if s.drawChance(0.4) {
 		operators = append(operators, s.startRandomOperator(s.drawNodeSet(target)))
 	}
+	if s.drawChance(0.3) {
+		s.loseDiskOfEpochSource()
+	}
 	for range s.random.IntN(4) {
 		s.runFor(s.drawDuration(0, 4*s.leasePeriod))
 		s.injectFault()
 	}
 	for _, o := range operators {
 		o.waitUntilDone()
+	}
+}
+
+// loseDiskOfEpochSource replaces the disk of the next node that begins an epoch, while the acceptors fetch its state.
+func (s *simulation) loseDiskOfEpochSource() {
+	previous := s.appliedStates[0].epochStart
+	for deadline := s.now + 8*s.leasePeriod; s.appliedStates[0].epochStart == previous; s.runFor(s.maxLatency) {
+		if s.now > deadline {
+			return
+		}
+	}
+	for _, p := range s.listProcesses() {
+		if p.engine.GetStatus().ResumedRangeCount > 0 {
+			s.result.Counts["lost source of an epoch"]++
+			s.restoreOneDisk(p.node, s.drawDuration(0, s.leasePeriod))
+			return
+		}
 	}
 }
 
