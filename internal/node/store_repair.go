@@ -13,6 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/admin"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/core/lineage"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 	"github.com/leasekv/leasekv/internal/storage/logstore"
 )
@@ -23,7 +24,7 @@ const (
 	// recordFetchTimeout bounds the wait of the read that has met a damaged record.
 	recordFetchTimeout = 3 * time.Second
 	// repairedReadTimeout bounds a read that waits for any number of fetches.
-	repairedReadTimeout = 3800 * time.Millisecond
+	repairedReadTimeout = protocol.AnswerTimeout - 200*time.Millisecond
 	// copyListTimeout bounds the delay of a start by a voter that does not answer.
 	copyListTimeout = 5 * time.Second
 )

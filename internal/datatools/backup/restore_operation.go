@@ -5,7 +5,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const writtenCause = "written after the restore began"
@@ -48,20 +48,20 @@ func (o *restoreOperation) AppendCommand(buffer []byte, _ bool) []byte {
 	if o.record.Exists {
 		argumentCount++
 	}
-	buffer = respclient.AppendBulk(respclient.AppendHeader(buffer, respclient.Array, argumentCount), "SETIFUNCHANGED")
-	buffer = respclient.AppendBulk(buffer, o.record.Key)
+	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, argumentCount), "SETIFUNCHANGED")
+	buffer = protocol.AppendBulk(buffer, o.record.Key)
 	for _, number := range []uint64{o.existingIndex, o.absentIndex, uint64(o.record.ExpiresAt)} {
-		buffer = respclient.AppendBulk(buffer, strconv.FormatUint(number, 10))
+		buffer = protocol.AppendBulk(buffer, strconv.FormatUint(number, 10))
 	}
 	if o.record.Exists {
-		buffer = respclient.AppendBulk(buffer, o.record.Value)
+		buffer = protocol.AppendBulk(buffer, o.record.Value)
 	}
 	return buffer
 }
 
-func (o *restoreOperation) HandleReply(reply *respclient.Reply, _ bool) (isFinished bool) {
+func (o *restoreOperation) HandleReply(reply *protocol.Reply, _ bool) (isFinished bool) {
 	switch {
-	case reply.Kind != respclient.Integer:
+	case reply.Kind != protocol.KindInteger:
 		o.job.addOutcome(KeyOutcome{ActionReject, o.record, string(reply.Data)})
 	case reply.Integer == command.UnchangedMaybeDeleted:
 		return !o.prepareAttempt()

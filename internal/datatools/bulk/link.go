@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
 
@@ -175,12 +176,12 @@ func (l *link) resetReadDeadline(connection *respclient.Connection) {
 }
 
 func (l *link) receiveReplies(connection *respclient.Connection) error {
-	var reply respclient.Reply
+	var reply protocol.Reply
 	for l.writer.ctx.Err() == nil || l.getRemainingLifetime() > 0 {
 		if err := connection.Reader.ReadReply(&reply); err != nil {
 			return err
 		}
-		isFatal := reply.HasErrorCode("OOM", "NOAUTH") || reply.Kind == respclient.Error && bytes.HasPrefix(reply.Data, []byte("NOPERM User "))
+		isFatal := reply.HasErrorCode("OOM", "NOAUTH") || reply.Kind == protocol.KindError && bytes.HasPrefix(reply.Data, []byte("NOPERM User "))
 		if isFatal {
 			l.writer.cancel(fmt.Errorf("node %s refuses the writes: %s", l.id.address, reply.Data))
 		}
@@ -196,7 +197,7 @@ func (l *link) receiveReplies(connection *respclient.Connection) error {
 }
 
 // takeAnsweredWrite returns nil if reply answers CLIENT DEADLINE.
-func (l *link) takeAnsweredWrite(connection *respclient.Connection, reply *respclient.Reply) (*pendingWrite, error) {
+func (l *link) takeAnsweredWrite(connection *respclient.Connection, reply *protocol.Reply) (*pendingWrite, error) {
 	l.writer.mutex.Lock()
 	defer l.writer.mutex.Unlock()
 	if len(l.inFlight) == 0 {
@@ -215,18 +216,19 @@ func (l *link) takeAnsweredWrite(connection *respclient.Connection, reply *respc
 	return write, nil
 }
 
-func (l *link) handleReply(write *pendingWrite, reply *respclient.Reply) {
-	isTransient := reply.HasErrorCode("TRYAGAIN", "CLUSTERDOWN", "LOADING", "UNCERTAIN")
+func (l *link) handleReply(write *pendingWrite, reply *protocol.Reply) {
+	outcome := reply.GetOutcome()
+	isTransient := outcome.IsTransient() || outcome == protocol.Uncertain
 	isFinished := !isTransient && write.operation.HandleReply(reply, write.mayHaveRun)
 	l.writer.mutex.Lock()
 	defer l.writer.mutex.Unlock()
 	if isTransient {
-		l.writer.lastFailure = respclient.ReplyError(reply.Data)
+		l.writer.lastFailure = protocol.Error(reply.Data)
 	}
-	if reply.HasErrorCode("CLUSTERDOWN", "LOADING") {
+	if outcome == protocol.Unavailable {
 		sendSignal(l.writer.routeRefresh)
 	}
-	switch isUncertain := reply.HasErrorCode("UNCERTAIN"); {
+	switch isUncertain := outcome == protocol.Uncertain; {
 	case isFinished:
 		l.writer.finishWrite(write)
 	case isUncertain && !write.hasDeadline: // Otherwise the reply follows the deadline.

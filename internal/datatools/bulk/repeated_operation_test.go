@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/changestream"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
@@ -18,7 +18,7 @@ type repeatedOperation struct {
 	finishTime time.Time
 }
 
-func (o *repeatedOperation) HandleReply(*respclient.Reply, bool) bool {
+func (o *repeatedOperation) HandleReply(*protocol.Reply, bool) bool {
 	return time.Now().After(o.finishTime)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/respclient"
 	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
@@ -166,6 +167,6 @@ func queryRoutes(ctx context.Context, address string, access security.ClientAcce
 }
 
 func isLoginRefusal(err error) bool {
-	refusal, _ := errors.AsType[respclient.ReplyError](err)
+	refusal, _ := errors.AsType[protocol.Error](err)
 	return strings.HasPrefix(string(refusal), "WRONGPASS ")
 }

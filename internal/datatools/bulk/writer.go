@@ -15,7 +15,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -39,7 +39,7 @@ type Operation interface {
 	AppendCommand(buffer []byte, mayHaveRun bool) []byte
 	// HandleReply receives each reply that concerns the operation itself, and not the state of the cluster or the user.
 	// Unless it returns true, another attempt follows.
-	HandleReply(reply *respclient.Reply, mayHaveRun bool) (isFinished bool)
+	HandleReply(reply *protocol.Reply, mayHaveRun bool) (isFinished bool)
 }
 
 // Submitter is the interface of Writer.

@@ -19,7 +19,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
 
@@ -65,16 +65,16 @@ func startFakeSites(t *testing.T, handleWrite writeHandler) (changestream.Option
 
 func serveFakeConnection(connection net.Conn, site string, handleWrite writeHandler) {
 	defer connection.Close()
-	reader, isLowPriority := respclient.Reader{Source: connection}, false
+	reader, isLowPriority := protocol.Reader{Source: connection}, false
 	deadline, isSilent := int64(0), false
-	for request := new(respclient.Reply); reader.ReadReply(request) == nil; {
+	for request := new(protocol.Reply); reader.ReadReply(request) == nil; {
 		reply := "-ERR unexpected command\r\n"
 		switch name := string(request.Elements[0].Data); {
 		case name == "AUTH":
 			reply = "-WRONGPASS invalid username-password pair\r\n"
 		case name == "CLUSTER":
 			routes, _ := json.Marshal(slotmap.Routes{Site: site, CanServe: true, Intervals: []slotmap.RouteInterval{{Addresses: []string{connection.LocalAddr().String()}}}})
-			reply = string(respclient.AppendBulk(nil, routes))
+			reply = string(protocol.AppendBulk(nil, routes))
 		case name == "CLIENT" && string(request.Elements[1].Data) == "DEADLINE":
 			if site == "a" {
 				deadline, _ = strconv.ParseInt(string(request.Elements[2].Data), 10, 64)
@@ -102,10 +102,10 @@ type testOperation struct {
 }
 
 func (o *testOperation) AppendCommand(buffer []byte, _ bool) []byte {
-	return respclient.AppendCommand(buffer, "SET", o.key, o.value)
+	return protocol.AppendCommand(buffer, "SET", o.key, o.value)
 }
 
-func (o *testOperation) HandleReply(reply *respclient.Reply, mayHaveRun bool) bool {
+func (o *testOperation) HandleReply(reply *protocol.Reply, mayHaveRun bool) bool {
 	o.reply, o.mayHaveRun = o.reply+string(reply.Data), mayHaveRun
 	return true
 }

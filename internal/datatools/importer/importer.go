@@ -13,7 +13,7 @@ import (
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/datatools/bulk"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -242,7 +242,7 @@ type setOperation struct {
 
 func (o *setOperation) AppendCommand(buffer []byte, mayHaveRun bool) []byte {
 	if o.isCheckingExpiry {
-		return respclient.AppendBulk(respclient.AppendBulk(respclient.AppendHeader(buffer, respclient.Array, 2), "EXISTS"), o.Key)
+		return protocol.AppendBulk(protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, 2), "EXISTS"), o.Key)
 	}
 	options := make([]string, 0, 4)
 	if o.ExpiresAt != 0 {
@@ -259,23 +259,23 @@ func (o *setOperation) AppendCommand(buffer []byte, mayHaveRun bool) []byte {
 			options = append(options, "GET")
 		}
 	}
-	buffer = respclient.AppendBulk(respclient.AppendHeader(buffer, respclient.Array, 3+len(options)), "SET")
-	buffer = respclient.AppendBulk(respclient.AppendBulk(buffer, o.Key), o.Value)
+	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, 3+len(options)), "SET")
+	buffer = protocol.AppendBulk(protocol.AppendBulk(buffer, o.Key), o.Value)
 	for _, option := range options {
-		buffer = respclient.AppendBulk(buffer, option)
+		buffer = protocol.AppendBulk(buffer, option)
 	}
 	return buffer
 }
 
-func (o *setOperation) HandleReply(reply *respclient.Reply, mayHaveRun bool) bool {
+func (o *setOperation) HandleReply(reply *protocol.Reply, mayHaveRun bool) bool {
 	switch {
-	case reply.Kind == respclient.Error:
-		o.rejectItem(respclient.ReplyError(reply.Data))
+	case reply.Kind == protocol.KindError:
+		o.rejectItem(protocol.Error(reply.Data))
 	case o.isCheckingExpiry && reply.Integer == 0:
 		o.countOutcome(Counts{Skipped: 1, Expired: 1})
 	case o.isCheckingExpiry:
 		o.countOutcome(Counts{Loaded: 1})
-	case reply.Kind == respclient.Status, mayHaveRun && (reply.Kind == respclient.Null || bytes.Equal(reply.Data, o.Value)):
+	case reply.Kind == protocol.KindStatus, mayHaveRun && (reply.Kind == protocol.KindNull || bytes.Equal(reply.Data, o.Value)):
 		if o.isCheckingExpiry = o.ExpiresAt != 0 && int64(o.ExpiresAt) <= time.Now().UnixMilli(); o.isCheckingExpiry {
 			return false
 		}

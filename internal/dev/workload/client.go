@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -45,7 +45,7 @@ type client struct {
 	origin     time.Time
 	pollers    []*poller
 	// complete receives each request with its reply, which is valid during the call, or with an error.
-	complete func(r request, response *respclient.Reply, err error)
+	complete func(r request, response *protocol.Reply, err error)
 }
 
 // getTime returns the monotonic time since the origin.
@@ -80,7 +80,7 @@ func (c *client) startPollers(rate float64) error {
 
 func (c *client) selectPoller() *poller { return c.pollers[rand.IntN(len(c.pollers))] }
 
-func (c *client) query(address string, arguments ...string) (*respclient.Reply, error) {
+func (c *client) query(address string, arguments ...string) (*protocol.Reply, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, c.options.RequestTimeout)
 	defer cancel()
 	return query(ctx, c.options.DialNode, address, arguments)
@@ -211,7 +211,7 @@ func (s *siteClient) monitorNodes() {
 func (s *siteClient) refreshSlots(firstIndex int) (err error) {
 	nodes := s.table.Load().nodes
 	for offset := range nodes {
-		var response *respclient.Reply
+		var response *protocol.Reply
 		address := nodes[(firstIndex+offset)%len(nodes)].address
 		response, err = s.client.query(address, "CLUSTER", "SLOTS")
 		if err == nil {
@@ -221,12 +221,12 @@ func (s *siteClient) refreshSlots(firstIndex int) (err error) {
 	return err
 }
 
-func (s *siteClient) installSlots(response *respclient.Reply, queriedAddress string) error {
+func (s *siteClient) installSlots(response *protocol.Reply, queriedAddress string) error {
 	defaultHost, _, _ := net.SplitHostPort(queriedAddress) // An empty host in the reply stands for this one.
 	table := &routingTable{nodes: slices.Clone(s.table.Load().nodes)}
 	for _, entry := range response.Elements {
 		if len(entry.Elements) < 3 || len(entry.Elements[2].Elements) < 2 {
-			return fmt.Errorf("%w: a slot interval has no node", respclient.ErrMalformedReply)
+			return fmt.Errorf("%w: a slot interval has no node", protocol.ErrMalformedReply)
 		}
 		primary := entry.Elements[2].Elements
 		address := net.JoinHostPort(cmp.Or(string(primary[0].Data), defaultHost), strconv.FormatInt(primary[1].Integer, 10))
@@ -238,7 +238,7 @@ func (s *siteClient) installSlots(response *respclient.Reply, queriedAddress str
 		table.intervals = append(table.intervals, slotInterval{topology.Slot(entry.Elements[0].Integer), table.nodes[index]})
 	}
 	if len(table.intervals) == 0 {
-		return fmt.Errorf("%w: no slot intervals", respclient.ErrMalformedReply)
+		return fmt.Errorf("%w: no slot intervals", protocol.ErrMalformedReply)
 	}
 	slices.SortFunc(table.intervals, func(a, b slotInterval) int { return cmp.Compare(a.firstSlot, b.firstSlot) })
 	s.table.Store(table)

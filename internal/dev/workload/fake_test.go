@@ -12,7 +12,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/admin/status"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // fakeCluster is a linearizable store behind one listener per node.
@@ -67,8 +67,8 @@ func startFakeClusterWithTLS(t *testing.T, siteCount, nodesPerSite int, configur
 
 func (c *fakeCluster) serveConnection(socket net.Conn, nodeName, slots string) {
 	defer socket.Close()
-	reader, isSilent := respclient.Reader{Source: socket}, false
-	for command := new(respclient.Reply); reader.ReadReply(command) == nil; {
+	reader, isSilent := protocol.Reader{Source: socket}, false
+	for command := new(protocol.Reply); reader.ReadReply(command) == nil; {
 		var arguments []string
 		for _, element := range command.Elements {
 			arguments = append(arguments, string(element.Data))
@@ -115,11 +115,11 @@ func (c *fakeCluster) executeCommand(values map[string]string, arguments []strin
 	}
 	var response []byte
 	if arguments[0] == "MGET" {
-		response = respclient.AppendHeader(nil, respclient.Array, len(arguments)-1)
+		response = protocol.AppendHeader(nil, protocol.KindArray, len(arguments)-1)
 	}
 	for _, key := range arguments[1:] {
 		if value, isPresent := values[key]; isPresent {
-			response = respclient.AppendBulk(response, value)
+			response = protocol.AppendBulk(response, value)
 		} else {
 			response = append(response, "$-1\r\n"...)
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/dev/history"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // cardID numbers the cards. A cardID below the card count is also the Zipf rank.
@@ -107,16 +107,16 @@ func appendValue(buffer []byte, runID, writeID uint64, key keyID, size int) []by
 }
 
 // decodeValue verifies what a read of key returned, and gives its value in the history.
-func decodeValue(element *respclient.Reply, runID uint64, key keyID) (uint64, error) {
+func decodeValue(element *protocol.Reply, runID uint64, key keyID) (uint64, error) {
 	isCounter := key.getField() == counterField
 	switch {
-	case element.Kind == respclient.Null && isCounter:
+	case element.Kind == protocol.KindNull && isCounter:
 		return 0, nil
-	case element.Kind == respclient.Null && key.isAbsent():
+	case element.Kind == protocol.KindNull && key.isAbsent():
 		return history.InitialBit, nil
-	case element.Kind == respclient.Null:
+	case element.Kind == protocol.KindNull:
 		return 0, errors.New("the key is absent: it was lost or never loaded")
-	case element.Kind != respclient.Bulk:
+	case element.Kind != protocol.KindBulk:
 		return 0, fmt.Errorf("the value has reply type %q", element.Kind)
 	case key.isAbsent():
 		return 0, errors.New("a key that is never written has a value")

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -44,8 +44,8 @@ type connection struct {
 	outbound, spare []byte
 
 	readMutex sync.Mutex // Guards the fields below, instead of the pool's mutex.
-	reader    respclient.Reader
-	response  respclient.Reply
+	reader    protocol.Reader
+	response  protocol.Reply
 	isClosed  bool
 }
 
@@ -179,7 +179,7 @@ func (p *pool) readReply(c *connection) error {
 	p.mutex.Lock()
 	if len(c.pending) == 0 {
 		p.mutex.Unlock()
-		return respclient.ErrMalformedReply
+		return protocol.ErrMalformedReply
 	}
 	r := c.pending[c.head]
 	c.head++

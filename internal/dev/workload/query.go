@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // ReplyError is an error reply of the server, such as "TRYAGAIN ...".
@@ -23,7 +23,7 @@ func Query(ctx context.Context, dial DialFunc, address string, arguments ...stri
 	return string(response.Data), nil
 }
 
-func query(ctx context.Context, dial DialFunc, address string, arguments []string) (*respclient.Reply, error) {
+func query(ctx context.Context, dial DialFunc, address string, arguments []string) (*protocol.Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	socket, err := dial(ctx, address)
@@ -41,15 +41,15 @@ func query(ctx context.Context, dial DialFunc, address string, arguments []strin
 	return nil, fmt.Errorf("%s at %s: %w", arguments[0], address, err)
 }
 
-func exchangeCommand(stream io.ReadWriter, arguments ...string) (*respclient.Reply, error) {
-	if _, err := stream.Write(respclient.AppendCommand(nil, arguments...)); err != nil {
+func exchangeCommand(stream io.ReadWriter, arguments ...string) (*protocol.Reply, error) {
+	if _, err := stream.Write(protocol.AppendCommand(nil, arguments...)); err != nil {
 		return nil, err
 	}
-	var response respclient.Reply
-	if err := (&respclient.Reader{Source: stream}).ReadReply(&response); err != nil {
+	var response protocol.Reply
+	if err := (&protocol.Reader{Source: stream}).ReadReply(&response); err != nil {
 		return nil, err
 	}
-	if response.Kind == respclient.Error {
+	if response.Kind == protocol.KindError {
 		return nil, ReplyError(response.Data)
 	}
 	return &response, nil

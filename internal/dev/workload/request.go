@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/dev/history"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 type commandKind uint8
@@ -97,27 +97,27 @@ var commandFormats = [...]struct {
 
 func (g *generator) appendCommand(buffer []byte, r request, expectedValue []byte) []byte {
 	format, keyCount := commandFormats[r.command], g.getKeyCount(r)
-	buffer = respclient.AppendBulk(respclient.AppendHeader(buffer, respclient.Array, 1+keyCount+format.extraArgumentCount), format.name)
+	buffer = protocol.AppendBulk(protocol.AppendHeader(buffer, protocol.KindArray, 1+keyCount+format.extraArgumentCount), format.name)
 	var name [64]byte
 	for offset := range keyID(keyCount) {
-		buffer = respclient.AppendBulk(buffer, (r.key+offset).appendName(name[:0], g.runID))
+		buffer = protocol.AppendBulk(buffer, (r.key+offset).appendName(name[:0], g.runID))
 	}
 	switch {
 	case r.command.isRead():
 		return buffer
 	case r.command == incrementCommand:
-		return respclient.AppendBulk(buffer, "1")
+		return protocol.AppendBulk(buffer, "1")
 	}
 	size := g.options.ValueSizes.getSize(r.key)
-	buffer = append(appendValue(respclient.AppendHeader(buffer, respclient.Bulk, size), g.runID, r.value, r.key, size), "\r\n"...)
+	buffer = append(appendValue(protocol.AppendHeader(buffer, protocol.KindBulk, size), g.runID, r.value, r.key, size), "\r\n"...)
 	if r.command == compareAndSetCommand {
-		buffer = respclient.AppendBulk(respclient.AppendBulk(buffer, "IFEQ"), expectedValue)
+		buffer = protocol.AppendBulk(protocol.AppendBulk(buffer, "IFEQ"), expectedValue)
 	}
 	return buffer
 }
 
 // completeRequest verifies a reply, and records it in the history and in the statistics.
-func (g *generator) completeRequest(r request, response *respclient.Reply, err error) {
+func (g *generator) completeRequest(r request, response *protocol.Reply, err error) {
 	defer g.inFlight.Done()
 	now := g.getTime()
 	result := completion{outcome: g.classifyReply(r, response, err), value: r.value}
@@ -143,16 +143,20 @@ func (g *generator) completeRequest(r request, response *respclient.Reply, err e
 	}
 }
 
-func (g *generator) classifyReply(r request, response *respclient.Reply, err error) history.Outcome {
+func (g *generator) classifyReply(r request, response *protocol.Reply, err error) history.Outcome {
 	switch {
 	case errors.Is(err, errNotSent):
 		return history.Refused
-	case errors.Is(err, respclient.ErrMalformedReply):
+	case errors.Is(err, protocol.ErrMalformedReply):
 		g.addViolation(r.siteIndex, r.key, err)
 		return history.Indeterminate
-	case err != nil, response.HasErrorCode("UNCERTAIN"):
+	case err != nil:
 		return history.Indeterminate
-	case response.HasErrorCode("TRYAGAIN", "CLUSTERDOWN", "LOADING", "OOM", "MOVED"):
+	}
+	switch response.GetOutcome() {
+	case protocol.Uncertain:
+		return history.Indeterminate
+	case protocol.Overloaded, protocol.Unavailable, protocol.OutOfMemory, protocol.Redirected:
 		return history.Refused
 	}
 	var isValid bool
@@ -160,27 +164,27 @@ func (g *generator) classifyReply(r request, response *respclient.Reply, err err
 	case purchaseReadCommand:
 		isValid = len(response.Elements) == g.getKeyCount(r)
 	case getCommand, getThenSetCommand:
-		isValid = response.Kind == respclient.Bulk || response.Kind == respclient.Null
+		isValid = response.Kind == protocol.KindBulk || response.Kind == protocol.KindNull
 	case incrementCommand:
-		isValid = response.Kind == respclient.Integer
+		isValid = response.Kind == protocol.KindInteger
 	case setCommand, compareAndSetCommand:
-		if r.command == compareAndSetCommand && response.Kind == respclient.Null {
+		if r.command == compareAndSetCommand && response.Kind == protocol.KindNull {
 			return history.Mismatched
 		}
-		isValid = response.Kind == respclient.Status && string(response.Data) == "OK"
+		isValid = response.Kind == protocol.KindStatus && string(response.Data) == "OK"
 	}
 	if isValid {
 		return history.Succeeded
 	}
 	err = fmt.Errorf("unexpected reply of type %q to %s", response.Kind, commandFormats[r.command].name)
-	if response.Kind == respclient.Error {
+	if response.Kind == protocol.KindError {
 		err = fmt.Errorf("%w: %q", err, response.Data)
 	}
 	g.addViolation(r.siteIndex, r.key, err)
 	return history.Indeterminate
 }
 
-func (g *generator) recordReads(r request, response *respclient.Reply, now time.Duration) (result completion) {
+func (g *generator) recordReads(r request, response *protocol.Reply, now time.Duration) (result completion) {
 	for offset := range g.getKeyCount(r) {
 		key, element, kind := r.key+keyID(offset), response, history.Read
 		if r.command == purchaseReadCommand {
@@ -203,7 +207,7 @@ func (g *generator) recordReads(r request, response *respclient.Reply, now time.
 	return result
 }
 
-func (g *generator) recordWrite(r request, response *respclient.Reply, outcome history.Outcome, now time.Duration) {
+func (g *generator) recordWrite(r request, response *protocol.Reply, outcome history.Outcome, now time.Duration) {
 	if r.isBulk && !r.isOverload && g.options.Share != nil && !g.traffic.sampledCards[r.key.getCard()] {
 		return // A share's history is partial anyway, and its preload may have more keys than fit in memory.
 	}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 func TestTrafficRates(t *testing.T) {
@@ -85,16 +85,16 @@ func TestHistogramQuantiles(t *testing.T) {
 
 func FuzzReadReply(f *testing.F) {
 	f.Add([]byte("*3\r\n$-1\r\n:7\r\n-ERR x\r\n"))
-	f.Add(respclient.AppendBulk(nil, appendValue(nil, 1, 2, 0, 64)))
+	f.Add(protocol.AppendBulk(nil, appendValue(nil, 1, 2, 0, 64)))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		var response respclient.Reply
-		if (&respclient.Reader{Source: bytes.NewReader(input)}).ReadReply(&response) != nil {
+		var response protocol.Reply
+		if (&protocol.Reader{Source: bytes.NewReader(input)}).ReadReply(&response) != nil {
 			return
 		}
 		if !bytes.Contains(input, response.Data) {
 			t.Fatalf("data %q is not part of the input", response.Data)
 		}
-		if _, err := decodeValue(&response, 1, 0); err == nil && response.Kind != respclient.Bulk {
+		if _, err := decodeValue(&response, 1, 0); err == nil && response.Kind != protocol.KindBulk {
 			t.Fatalf("a reply of type %q was accepted as a value", response.Kind)
 		}
 	})

@@ -12,9 +12,10 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/admin/status"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 func TestRunAcceptsCorrectCluster(t *testing.T) {
@@ -64,7 +65,7 @@ func TestRunRejectsIncorrectCluster(t *testing.T) {
 		}},
 		{"stale freeze probe", "GET", "freeze probe", func(c *fakeCluster, arguments []string) string {
 			if card := firstProbeCard; strings.HasPrefix(arguments[1], string(card.appendPrefix(nil))) {
-				return string(respclient.AppendBulk(nil, appendValue(nil, 1, 1, card.getKey(freezeField), 64)))
+				return string(protocol.AppendBulk(nil, appendValue(nil, 1, 1, card.getKey(freezeField), 64)))
 			}
 			return ""
 		}},

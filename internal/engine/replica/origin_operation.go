@@ -11,12 +11,13 @@ import (
 	"github.com/leasekv/leasekv/internal/engine/message"
 	"github.com/leasekv/leasekv/internal/engine/policy"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
 const (
 	// clientTimeout keeps every answer within the 4 s of the client interface.
-	clientTimeout = 3800 * time.Millisecond
+	clientTimeout = protocol.AnswerTimeout - 200*time.Millisecond
 	// hopMargin is the part of the timeout that a forwarded command leaves for its reply.
 	hopMargin = 300 * time.Millisecond
 	// writeTimeout bounds the time for which a voter keeps a proposal.

@@ -1,11 +1,13 @@
 package command
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/leasekv/leasekv/internal/redis/protocol"
+)
 
 // Error is the text of an error reply, starting with its prefix.
-type Error string
-
-func (e Error) Error() string { return string(e) }
+type Error = protocol.Error
 
 // Errors that have the same text in Redis.
 const (
@@ -16,11 +18,6 @@ const (
 )
 
 const errClockUnbounded Error = "ERR the command needs the current time, but the node's clock has no error bound"
-
-// NewLimitError reports that quantity has a value above limit.
-func NewLimitError(quantity string, value, limit int) error {
-	return fmt.Errorf("ERR %s %d exceeds the limit of %d", quantity, value, limit)
-}
 
 // NewArityError reports a wrong number of arguments for the named command.
 func NewArityError(name string) error {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -97,12 +98,12 @@ func (r *Request) EvaluateEntry(records []storage.Record, now clock.Interval, en
 			e.reply = AppendError(e.reply, err)
 		}
 		if len(e.reply) > MaxReplySize {
-			return expiries.replaceReply(AppendError(nil, NewLimitError("reply size", len(e.reply), MaxReplySize)))
+			return expiries.replaceReply(AppendError(nil, protocol.NewLimitError("reply size", len(e.reply), MaxReplySize)))
 		}
 	}
 	outcome, size := e.collectWrites(r.Keys)
 	if size > MaxRequestSize {
-		return expiries.replaceReply(AppendError(nil, NewLimitError("size of written records", size, MaxRequestSize)))
+		return expiries.replaceReply(AppendError(nil, protocol.NewLimitError("size of written records", size, MaxRequestSize)))
 	}
 	if !r.IsBlind {
 		outcome.RenewedDeadline = e.findRenewedDeadline(records)

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/leasekv/leasekv/internal/base/wire"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // On the wire, "ONCE id-key seconds command ..." is the command in a transaction that watches id-key. That watch has
@@ -161,7 +162,7 @@ func (e *evaluation) storeOnceReply(o *operation) error {
 	}
 	if len(nested.reply) > MaxValueSize {
 		e.states[o.keyIndexes[0]] = previous
-		return NewLimitError("size of the reply record of ONCE", len(nested.reply), MaxValueSize)
+		return protocol.NewLimitError("size of the reply record of ONCE", len(nested.reply), MaxValueSize)
 	}
 	e.setValue(o.once.keyIndex, nested.reply, expiresAt)
 	return nil

@@ -9,7 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/base/wire"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -112,10 +112,10 @@ func FuzzStoredOnceReply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stored []byte) {
 		record := storage.Record{Exists: true, Value: append(bytes.Clone(request.operations[0].once.recordHeader), stored...)}
 		encoded := request.ConvertReply(request.Evaluate([]storage.Record{record, {}}, testTime).Reply)
-		reader := respclient.Reader{Source: bytes.NewReader(append(encoded, "+END\r\n"...))}
-		var reply respclient.Reply
+		reader := protocol.Reader{Source: bytes.NewReader(append(encoded, "+END\r\n"...))}
+		var reply protocol.Reply
 		require.NoError(t, reader.ReadReply(&reply))
-		require.True(t, reply.Kind != respclient.Error || strings.HasPrefix(string(reply.Data), "ERR "))
+		require.True(t, reply.Kind != protocol.KindError || strings.HasPrefix(string(reply.Data), "ERR "))
 		require.NoError(t, reader.ReadReply(&reply))
 		require.Equal(t, "END", string(reply.Data))
 	})

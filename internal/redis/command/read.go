@@ -4,28 +4,29 @@ import (
 	"slices"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
-func appendValue(reply []byte, protocol int, record *storage.Record) []byte {
+func appendValue(reply []byte, protocolVersion int, record *storage.Record) []byte {
 	if !record.Exists {
-		return AppendNull(reply, protocol)
+		return AppendNull(reply, protocolVersion)
 	}
 	return AppendBulk(reply, record.Value)
 }
 
-func readValue(reply []byte, protocol int, records []storage.Record, _ clock.Interval) []byte {
-	return appendValue(reply, protocol, &records[0])
+func readValue(reply []byte, protocolVersion int, records []storage.Record, _ clock.Interval) []byte {
+	return appendValue(reply, protocolVersion, &records[0])
 }
 
-func readValues(reply []byte, protocol int, records []storage.Record, _ clock.Interval) []byte {
+func readValues(reply []byte, protocolVersion int, records []storage.Record, _ clock.Interval) []byte {
 	size := GetValueSize(records)
 	if size > MaxReplySize {
-		return AppendError(reply, NewLimitError("reply size", size, MaxReplySize))
+		return AppendError(reply, protocol.NewLimitError("reply size", size, MaxReplySize))
 	}
 	reply = AppendArrayHeader(slices.Grow(reply, size+16*len(records)), len(records))
 	for index := range records {
-		reply = appendValue(reply, protocol, &records[index])
+		reply = appendValue(reply, protocolVersion, &records[index])
 	}
 	return reply
 }

@@ -9,15 +9,16 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/base/wire"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // Limits of one request. Sizes are in bytes.
 const (
 	MaxKeySize       = 4 << 10
 	MaxValueSize     = 1 << 20
-	MaxRequestSize   = 16 << 20
-	MaxReplySize     = 16 << 20
-	MaxArgumentCount = 1 << 16
+	MaxRequestSize   = protocol.MaxRequestSize
+	MaxReplySize     = protocol.MaxReplySize
+	MaxArgumentCount = protocol.MaxArgumentCount
 	// MaxKeyCount bounds the distinct keys of one request, and so the records that are loaded for it.
 	MaxKeyCount = 1024
 )
@@ -173,7 +174,7 @@ func encodeRequest(protocol int, kind requestKind, watches []Watch, commands [][
 // Decode returns the request that Append encoded, which aliases data. It validates as Parse does.
 func Decode(data []byte) (*Request, error) {
 	if len(data) > MaxRequestSize {
-		return nil, NewLimitError("request size", len(data), MaxRequestSize)
+		return nil, protocol.NewLimitError("request size", len(data), MaxRequestSize)
 	}
 	reader := wire.NewReader(data)
 	version, protocol, kind := reader.ReadUvarint(), reader.ReadUvarint(), requestKind(reader.ReadUvarint())
@@ -248,7 +249,7 @@ func (b *requestBuilder) readBody(reader *wire.Reader) error {
 
 func (b *requestBuilder) countArguments(count int) error {
 	if b.argumentCount += count; b.argumentCount > MaxArgumentCount {
-		return NewLimitError("argument count", b.argumentCount, MaxArgumentCount)
+		return protocol.NewLimitError("argument count", b.argumentCount, MaxArgumentCount)
 	}
 	return nil
 }
@@ -306,7 +307,7 @@ func (b *requestBuilder) addKey(key []byte) (int, error) {
 	keyIndex, isKnown := b.keyIndexes[string(key)]
 	if !isKnown {
 		if keyIndex = len(request.Keys); keyIndex == MaxKeyCount {
-			return 0, NewLimitError("count of keys in one slot", keyIndex+1, MaxKeyCount)
+			return 0, protocol.NewLimitError("count of keys in one slot", keyIndex+1, MaxKeyCount)
 		}
 		b.keyIndexes[string(key)] = keyIndex
 		request.Keys = append(request.Keys, key)
@@ -316,7 +317,7 @@ func (b *requestBuilder) addKey(key []byte) (int, error) {
 
 func checkKey(key []byte) error {
 	if len(key) > MaxKeySize {
-		return NewLimitError("key size", len(key), MaxKeySize)
+		return protocol.NewLimitError("key size", len(key), MaxKeySize)
 	}
 	return nil
 }

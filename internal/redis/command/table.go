@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -165,7 +166,7 @@ func resolveCommand(arguments [][]byte, isFromClient bool) (*Spec, error) {
 	}
 	for _, argument := range arguments {
 		if len(argument) > MaxValueSize {
-			return nil, NewLimitError("value size", len(argument), MaxValueSize)
+			return nil, protocol.NewLimitError("value size", len(argument), MaxValueSize)
 		}
 	}
 	if spec.Flags&FlagNested != 0 {

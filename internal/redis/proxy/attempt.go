@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // largeReplySize is the size above which a reply is replaced by an error when memory is exhausted.
@@ -76,12 +77,12 @@ func (s *session) handleReply(l *link, reply []byte, isRejected bool) (isExpecte
 	if len(l.attempts) == l.unsentCount {
 		return false
 	}
-	if l.isRejected = l.isRejected || isRejected; hasErrorCode(reply, "NOAUTH") && l.identity.hasCredentials {
+	if l.isRejected = l.isRejected || isRejected; protocol.ClassifyReply(reply) == protocol.Unauthenticated && l.identity.hasCredentials {
 		l.isRejected, s.isClosing = true, true // The user or password has been removed.
 		s.stopInput()
 	}
 	a := l.attempts[0]
-	if (a.isClockRequest || a.followsDeadline) && !isRejected && hasErrorCode(reply, "NOAUTH") {
+	if (a.isClockRequest || a.followsDeadline) && !isRejected && protocol.ClassifyReply(reply) == protocol.Unauthenticated {
 		l.removalReply = reply
 	}
 	if a.isClockRequest { // A write follows it.
@@ -134,7 +135,7 @@ func (s *session) addReply(a *attempt, l *link, reply []byte) {
 	r := a.requests[a.replyCount]
 	switch {
 	case a.skippedCount < r.skippedCount:
-		if a.skippedCount++; a.firstError == nil && isErrorReply(reply) {
+		if a.skippedCount++; a.firstError == nil && protocol.IsErrorReply(reply) {
 			a.firstError = reply
 		}
 		return
@@ -142,7 +143,7 @@ func (s *session) addReply(a *attempt, l *link, reply []byte) {
 		reply = nil
 	case a.firstError != nil && r.isDryRun:
 		reply = a.firstError
-	case a.firstError != nil && hasErrorCode(reply, "EXECABORT"):
+	case a.firstError != nil && protocol.ClassifyReply(reply) == protocol.Aborted:
 		reply = encodeAbort(a.firstError)
 	case len(reply) <= largeReplySize || s.memorySize <= 2*s.getMemoryLimit():
 	case !s.canDefer(a):

@@ -9,17 +9,17 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 func TestBulkLoadNeedsTheDocumentedCountOrSizeOfCommands(t *testing.T) {
 	var split, pipelined writeWindow
 	now := time.Now()
 	for index := range topology.SlotCount {
-		split.addWrite(request{index: index, payload: respclient.AppendCommand(nil, "UNLINK", fmt.Sprint(index))}, now)
+		split.addWrite(request{index: index, payload: protocol.AppendCommand(nil, "UNLINK", fmt.Sprint(index))}, now)
 	}
 	assert.False(t, split.isBulk, "the parts of one command")
-	write := request{payload: respclient.AppendCommand(nil, "SET", "key", strings.Repeat("v", 4000))}
+	write := request{payload: protocol.AppendCommand(nil, "SET", "key", strings.Repeat("v", 4000))}
 	for range 63 {
 		pipelined.addWrite(write, now)
 	}
@@ -30,7 +30,7 @@ func TestBulkLoadNeedsTheDocumentedCountOrSizeOfCommands(t *testing.T) {
 
 func TestWindowPausesOnlyAfterTheDocumentedCountOfCommands(t *testing.T) {
 	var writes writeWindow
-	payload := respclient.AppendCommand(nil, "DEL", "key")
+	payload := protocol.AppendCommand(nil, "DEL", "key")
 	for commandCount := 1; commandCount <= 64; commandCount++ {
 		for index := range 100 {
 			writes.addWrite(request{index: index, payload: payload}, time.Now())

@@ -7,7 +7,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // clientState is the state of a client's connection that RESET clears.
@@ -105,7 +105,7 @@ func (s *session) handleClient(arguments [][]byte) error {
 	switch subcommand := command.NormalizeOption(arguments[1]); {
 	case subcommand == "CACHING" && len(arguments) == 3:
 		s.isCachingRequested = command.NormalizeOption(arguments[2]) == "YES"
-		return resp.ErrCaching
+		return protocol.ErrCaching
 	case subcommand == "SETNAME" && len(arguments) == 3:
 		if s.waitForSuccess(s.forwardCommand(arguments, nil)) {
 			s.name = string(arguments[2])

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
 
 // Each write goes to its node behind a CLIENT DEADLINE. The proxy answers UNCERTAIN only after that deadline, so the
@@ -133,7 +133,7 @@ func (s *session) hasTimeToStart(r request) bool {
 }
 
 func (l *link) recordNodeClock(encoded []byte) {
-	var reply respclient.Reply
+	var reply protocol.Reply
 	if l.clockReader.Source = bytes.NewReader(encoded); l.clockReader.ReadReply(&reply) == nil {
 		l.nodeClock.RecordReply(&reply, time.Now())
 	}

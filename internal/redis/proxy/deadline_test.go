@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bufio"
 	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/resp"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
 
@@ -55,7 +54,7 @@ func TestTLSRecordsBehindAnUncertainWriteDoNotOvertakeIt(t *testing.T) {
 	c := startProxy(t, options)
 	client := c.connectClient()
 	client.connection = tls.Client(client.connection, clientConfig)
-	client.reader = bufio.NewReader(client.connection)
+	client.reader = newReplyReader(client.connection)
 	client.sendCommands("SET bar 1")
 	lost := c.nodes[0].expectCommands("SET bar 1")
 	c.nodes[0].routes.Store(new(`{"site":"a"}`))
@@ -87,7 +86,7 @@ func TestOldReadingOfTheNodeClockIsRenewedBeforeAWrite(t *testing.T) {
 	client.expectReplies("+0")
 	target, _ := c.proxy.router.selectNode(0, nil, false)
 	var oldClock respclient.NodeClock // The fake node's clock was zero an hour ago.
-	oldClock.RecordReply(&respclient.Reply{Elements: make([]respclient.Reply, 2)}, time.Now().Add(-time.Hour))
+	oldClock.RecordReply(&protocol.Reply{Elements: make([]protocol.Reply, 2)}, time.Now().Add(-time.Hour))
 	target.pool.mutex.Lock()
 	target.pool.idle[0].nodeClock = oldClock
 	target.pool.mutex.Unlock()
@@ -201,7 +200,7 @@ func TestSlowlyReadBurstIsABulkLoad(t *testing.T) {
 	c.nodes[0].hasDeadlines.Store(true)
 	const writeCount = 16
 	write := "SET bar " + strings.Repeat("v", 4*minBurstSize/writeCount)
-	encoded := string(respclient.EncodePipeline(write))
+	encoded := string(protocol.EncodePipeline(write))
 	for _, isContinuous := range []bool{false, true} {
 		client, input := c.connectClient(), strings.Repeat(encoded, writeCount)
 		var last receivedCommand
@@ -234,7 +233,7 @@ func TestOnlyTheFirstWritesOfABurstAreResubmitted(t *testing.T) {
 	s.mutex.Lock()
 	for index, input := range [][]string{writes[:1], writes[1:]} {
 		s.receivedAt = time.Now().Add(time.Duration(index-1) * 2 * burstPeriod)
-		s.executeCommands(new(resp.Parser), respclient.EncodePipeline(input...))
+		s.executeCommands(new(protocol.Parser), protocol.EncodePipeline(input...))
 	}
 	s.mutex.Unlock()
 	c.nodes[0].expectCommands(writes...).sendReplies("-TRYAGAIN 1", "-TRYAGAIN 2", "-TRYAGAIN 3", "+OK", "-TRYAGAIN 5")
@@ -257,7 +256,7 @@ func TestExpiryRefusalInABurstIsNotResubmitted(t *testing.T) {
 	replies := []string{strings.TrimSpace(command.ExpiryRefusal), "+OK", "+OK"}
 	s.mutex.Lock()
 	s.receivedAt = time.Now()
-	s.executeCommands(new(resp.Parser), respclient.EncodePipeline(writes...))
+	s.executeCommands(new(protocol.Parser), protocol.EncodePipeline(writes...))
 	s.mutex.Unlock()
 	c.nodes[0].expectCommands(writes...).sendReplies(replies...)
 	s.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
@@ -108,9 +109,9 @@ func TestLargeReadsBehindAWriteOfTheirSlotSucceed(t *testing.T) {
 	}, testTimeout, time.Millisecond)
 	blocker.sendReplies("+foo")
 	client.expectReplies("+foo", "+OK", "$")
-	reply, err := readReply(client.reader)
+	reply, err := client.reader.ReadEncodedReply()
 	require.NoError(t, err)
-	assert.False(knownissue.ExpectFailure(t, "proxy-discards-large-replies"), isErrorReply(reply))
+	assert.False(knownissue.ExpectFailure(t, "proxy-discards-large-replies"), protocol.IsErrorReply(reply))
 }
 
 func TestReadsBehindASlowTransferOfLargeRepliesWaitForIt(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
 
 // handlers has the commands that are not simply forwarded. A handler adds one call, or returns an error reply.
@@ -56,11 +56,11 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 	case err != nil && bytes.EqualFold(arguments[0], []byte("exec")):
 		s.endTransaction()
 		s.endWatch()
-		return command.Error(abortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
+		return command.Error(protocol.AbortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
 	case err != nil:
 		return err
 	case s.needsAuthentication() && spec.Flags&command.FlagNoAuth == 0:
-		return resp.ErrNoAuth
+		return protocol.ErrNoAuth
 	case s.transaction != nil && spec.Flags&command.FlagTransaction == 0 && spec.Name != "quit" && spec.Name != "reset":
 		return s.queueCommand(spec, arguments)
 	case isCachingRequested && spec.Name == "multi":
@@ -68,7 +68,7 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 		s.transaction.isAborted = true
 		return err
 	case isCachingRequested:
-		return resp.ErrCaching
+		return protocol.ErrCaching
 	case handlers[spec.Name] != nil:
 		return handlers[spec.Name](s, arguments)
 	}
@@ -92,7 +92,7 @@ func (s *session) dispatchCommand(arguments [][]byte) error {
 // If the node refuses it, that is the command's reply.
 func (s *session) checkPermissions(arguments [][]byte) (isAllowed bool) {
 	check := s.addCall(1, func(replies [][]byte) []byte { return bytes.TrimPrefix(replies[0], []byte(command.ReplyOK)) })
-	payload := respclient.AppendCommand(appendCommand(respclient.AppendCommand(nil, "MULTI"), arguments), "DISCARD")
+	payload := protocol.AppendCommand(appendCommand(protocol.AppendCommand(nil, "MULTI"), arguments), "DISCARD")
 	s.submitRequest(request{call: check, slot: noSlot, payload: payload, skippedCount: 2, isDryRun: true}, nil)
 	return s.waitForSuccess(check)
 }
@@ -108,7 +108,7 @@ func getSlot(spec *command.Spec, arguments [][]byte) topology.Slot {
 // forwardCommand sends a command that has no keys and no effect. convert, if not nil, changes a reply that is no error.
 func (s *session) forwardCommand(arguments [][]byte, convert func(reply []byte) []byte) *call {
 	added := s.addCall(1, func(replies [][]byte) []byte {
-		if convert == nil || isErrorReply(replies[0]) {
+		if convert == nil || protocol.IsErrorReply(replies[0]) {
 			return replies[0]
 		}
 		return convert(replies[0])
@@ -137,7 +137,7 @@ func (s *session) queryKeyspace(arguments [][]byte) error {
 // waitForSuccess waits for the reply to a call with one request, and reports whether it is no error.
 func (s *session) waitForSuccess(c *call) bool {
 	s.waitUntil(func() bool { return c.unansweredCount == 0 })
-	return !isErrorReply(c.replies[0])
+	return !protocol.IsErrorReply(c.replies[0])
 }
 
 func (s *session) acknowledgeCommand() error {

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -17,7 +16,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // testTimeout only ends a test that has already failed.
@@ -75,8 +74,8 @@ func (c *orderedConnection) flushReplies() {
 func (c *orderedConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	reader := bufio.NewReader(bytes.NewReader(data))
-	for reply, err := readReply(reader); err == nil; reply, err = readReply(reader) {
+	reader := newReplyReader(bytes.NewReader(data))
+	for reply, err := reader.ReadEncodedReply(); err == nil; reply, err = reader.ReadEncodedReply() {
 		c.replies[0] = reply
 		c.flushReplies()
 	}
@@ -86,7 +85,7 @@ func (c *orderedConnection) Write(data []byte) (int, error) {
 func (n *fakeNode) serveConnection(socket net.Conn) {
 	connection := &orderedConnection{Conn: socket}
 	defer connection.Close()
-	reader, parsed := respclient.Reader{Source: connection}, respclient.Reply{}
+	reader, parsed := protocol.Reader{Source: connection}, protocol.Reply{}
 	clockOrigin, deadline, userName := time.Now().Add(-time.Hour), time.Time{}, ""
 	for reader.ReadReply(&parsed) == nil {
 		var words []string
@@ -211,7 +210,7 @@ func (c *testCluster) expectNoCommand() {
 type testClient struct {
 	t          *testing.T
 	connection net.Conn
-	reader     *bufio.Reader
+	reader     *protocol.Reader
 }
 
 func (c *testCluster) connectClient(commands ...string) *testClient {
@@ -219,13 +218,13 @@ func (c *testCluster) connectClient(commands ...string) *testClient {
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(c.t, connection.SetDeadline(time.Now().Add(testTimeout)))
-	client := &testClient{c.t, connection, bufio.NewReader(connection)}
+	client := &testClient{c.t, connection, newReplyReader(connection)}
 	client.sendCommands(commands...)
 	return client
 }
 
 func (c *testClient) sendCommands(commands ...string) {
-	_, err := c.connection.Write(respclient.EncodePipeline(commands...))
+	_, err := c.connection.Write(protocol.EncodePipeline(commands...))
 	require.NoError(c.t, err)
 }
 
@@ -233,7 +232,7 @@ func (c *testClient) sendCommands(commands ...string) {
 func (c *testClient) expectReplies(prefixes ...string) {
 	c.t.Helper()
 	for _, prefix := range prefixes {
-		reply, err := readReply(c.reader)
+		reply, err := c.reader.ReadEncodedReply()
 		require.NoError(c.t, err)
 		require.True(c.t, strings.HasPrefix(strings.ReplaceAll(string(reply), "\r\n", " "), prefix), "reply is %.200q, expected %q", reply, prefix)
 	}

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
 
@@ -34,9 +34,9 @@ func (i identity) encodeHello() []byte {
 	if i.hasCredentials {
 		arguments = append(arguments, "AUTH", i.userName, i.password)
 	}
-	encoded := respclient.AppendCommand(nil, arguments...)
+	encoded := protocol.AppendCommand(nil, arguments...)
 	if i.isLowPriority {
-		return respclient.AppendCommand(encoded, "CLIENT", "PRIORITY", "LOW")
+		return protocol.AppendCommand(encoded, "CLIENT", "PRIORITY", "LOW")
 	}
 	return encoded
 }
@@ -70,7 +70,7 @@ type link struct {
 	isEstablished, isExpired bool
 	unsentCount              int
 	nodeClock                respclient.NodeClock
-	clockReader              respclient.Reader
+	clockReader              protocol.Reader
 }
 
 func (l *link) recordProgress() { l.progressTime.Store(int64(time.Since(l.createdAt))) }
@@ -89,7 +89,7 @@ func (l *link) runConnection(ctx context.Context, r *router) {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
 		// After a failed write, the replies that have arrived are still read.
 		go l.output.sendQueuedBytes(func(data []byte) { _, _ = connection.Write(data) })
-		err = l.receiveReplies(r, bufio.NewReaderSize(timedReader{l, connection, r.options.AnswerTimeout}, readBufferSize))
+		err = l.receiveReplies(r, newReplyReader(timedReader{l, connection, r.options.AnswerTimeout}))
 	}
 	l.close()
 	l.output.closeQueue()
@@ -99,33 +99,33 @@ func (l *link) runConnection(ctx context.Context, r *router) {
 	l.node.pool.offerIdleLink(l.identity)
 }
 
-func (l *link) receiveReplies(r *router, reader *bufio.Reader) error {
-	hello, err := readReply(reader)
+func (l *link) receiveReplies(r *router, reader *protocol.Reader) error {
+	hello, err := reader.ReadEncodedReply()
 	if err == nil && isRefusal(hello) { // The node cannot check the password, so its NOAUTH replies would be no rejection.
-		return respclient.ReplyError(bytes.TrimSpace(hello[1:]))
+		return protocol.Error(bytes.TrimSpace(hello[1:]))
 	}
 	if err == nil && l.identity.isLowPriority {
-		_, err = readReply(reader)
+		_, err = reader.ReadEncodedReply()
 	}
 	var clockReply []byte
 	if err == nil {
-		clockReply, err = readReply(reader)
+		clockReply, err = reader.ReadEncodedReply()
 	}
 	if err != nil {
 		return err
 	}
 	// A node that rejects the identity refuses the following commands too, and those replies tell the client why.
-	if !isErrorReply(hello) {
+	if !protocol.IsErrorReply(hello) {
 		r.identities.addIdentity(l.identity)
 	}
 	l.owner.Load().completeHandshake(l, clockReply) // Only a reply to an attempt releases a link.
 	for {
-		reply, err := readReply(reader)
+		reply, err := reader.ReadEncodedReply()
 		if err != nil {
 			return err
 		}
 		l.recordProgress()
-		if owner := l.owner.Load(); owner == nil || !owner.handleReply(l, reply, isErrorReply(hello)) {
+		if owner := l.owner.Load(); owner == nil || !owner.handleReply(l, reply, protocol.IsErrorReply(hello)) {
 			return fmt.Errorf("reply %.40q has no command", reply)
 		}
 	}

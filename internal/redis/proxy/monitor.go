@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -16,7 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/slotmap"
 )
 
@@ -33,7 +32,7 @@ type healthChecker struct {
 	// isBusy gives one goroutine the other fields.
 	isBusy     atomic.Bool
 	connection net.Conn
-	reader     *bufio.Reader
+	reader     *protocol.Reader
 	identity   identity // Of connection.
 }
 
@@ -79,12 +78,12 @@ func (r *router) checkNode(ctx context.Context, n *node) error {
 		n.checker.closeConnection()
 		return err
 	}
-	if n.lateSince.Store(notLate); isErrorReply(reply) {
+	if n.lateSince.Store(notLate); protocol.IsErrorReply(reply) {
 		n.checker.closeConnection()
-		if hasErrorCode(reply, "ERR") { // The node has an older version.
+		if bytes.HasPrefix(reply, []byte("-ERR")) { // The node has an older version.
 			return nil
 		} else if isRefusal(reply) {
-			return respclient.ReplyError(bytes.TrimSpace(reply[1:]))
+			return protocol.Error(bytes.TrimSpace(reply[1:]))
 		}
 		r.identities.recordRejection(n, n.checker.identity)
 		return errNotAuthenticated
@@ -106,21 +105,21 @@ func (r *router) queryRoutes(ctx context.Context, n *node) (reply []byte, err er
 	if n.site == r.localSite {
 		deadline = time.Now().Add(r.options.FallbackDelay)
 	}
-	c, commands := &n.checker, [][]byte{respclient.AppendCommand(nil, "CLUSTER", "ROUTES")}
+	c, commands := &n.checker, [][]byte{protocol.AppendCommand(nil, "CLUSTER", "ROUTES")}
 	if c.connection == nil {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		if c.connection, err = r.options.dialNode(ctx, n.address); err != nil {
 			return nil, err
 		}
-		c.reader, c.identity = bufio.NewReader(c.connection), r.identities.selectIdentity(n)
+		c.reader, c.identity = newReplyReader(c.connection), r.identities.selectIdentity(n)
 		commands = slices.Insert(commands, 0, c.identity.encodeHello())
 	}
 	if err = c.connection.SetDeadline(deadline); err == nil {
 		_, err = c.connection.Write(bytes.Join(commands, nil))
 	}
 	for index := 0; index < len(commands) && err == nil; index++ {
-		reply, err = readReply(c.reader)
+		reply, err = c.reader.ReadEncodedReply()
 	}
 	return reply, err
 }

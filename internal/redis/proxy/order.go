@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
@@ -242,10 +243,11 @@ func collectWrittenArguments(attempts []*attempt) map[string]bool {
 
 // listArguments returns the arguments of encoded commands, without the commands' names.
 func listArguments(payload []byte) (listed []string) {
-	var parser resp.Parser
+	var parser protocol.Parser
 	for size := 1; size > 0 && len(payload) > 0; payload = payload[size:] {
 		var arguments [][]byte
-		arguments, size, _ = parser.ParseCommand(payload) // The proxy has parsed these commands before.
+		size, _ = parser.ParseCommand(payload) // The proxy has parsed these commands before.
+		arguments = parser.Arguments
 		for _, argument := range arguments[min(len(arguments), 1):] {
 			listed = append(listed, string(argument))
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
@@ -60,7 +61,7 @@ type Proxy struct {
 func New(options Options) (*Proxy, error) {
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, time.Millisecond)
 	options.FallbackDelay = cmp.Or(options.FallbackDelay, 250*time.Millisecond)
-	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 4*time.Second)
+	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, protocol.AnswerTimeout)
 	for _, name := range append([]string{options.Site}, options.FallbackSites...) {
 		if len(options.Cluster.HolderIntervals[name]) == 0 {
 			return nil, fmt.Errorf("site %q is not in the cluster, expected a name such as %q", name, options.Cluster.Sites[0].Name)

@@ -1,8 +1,6 @@
 package proxy
 
 import (
-	"bufio"
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -208,17 +206,6 @@ func TestBudgetLimitsTheShareOfHedges(t *testing.T) {
 	for range hedgeReserve / 2 {
 		require.True(t, budget.admitHedges(1, 2), "older reads have a reserve")
 	}
-}
-
-func FuzzReadReply(f *testing.F) {
-	f.Add([]byte("%1\r\n=5\r\ntxt:a\r\n*3\r\n_\r\n$-1\r\n:1\r\n+OK\r\n"))
-	f.Fuzz(func(t *testing.T, input []byte) {
-		if reply, err := readReply(bufio.NewReader(bytes.NewReader(input))); err == nil {
-			require.True(t, bytes.HasPrefix(input, reply))
-			_, err = readReply(bufio.NewReader(bytes.NewReader(reply[:len(reply)-1])))
-			require.Error(t, err)
-		}
-	})
 }
 
 func TestLowPriorityStaysWithItsClient(t *testing.T) {

@@ -7,8 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/leasekv/leasekv/internal/redis/resp"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
@@ -22,7 +21,7 @@ func TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused(t *testing.T) {
 	writes := []string{"PERSIST c", "SET bar " + strings.Repeat("v", minBurstSize), "SET bar 3"} // All keys belong to node 0.
 	s.mutex.Lock()
 	s.receivedAt = time.Now()
-	s.executeCommands(new(resp.Parser), respclient.EncodePipeline(writes...))
+	s.executeCommands(new(protocol.Parser), protocol.EncodePipeline(writes...))
 	s.mutex.Unlock()
 	c.nodes[0].expectCommands(writes...).sendReplies("-TRYAGAIN the leader did not accept the command", "+OK", "+OK")
 	c.nodes[0].expectCommands(writes[0]).sendReplies(":0")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/redis/resp"
 )
 
@@ -113,7 +114,7 @@ func (s *session) updateReadDeadline() {
 }
 
 func (s *session) readCommands() {
-	var parser resp.Parser
+	var parser protocol.Parser
 	inputCharge, wasInputFull := 0, false
 	defer func() { s.proxy.memorySize.Add(int64(-inputCharge)) }()
 	for input := make([]byte, 0, readBufferSize); !s.isClosing && !s.isInputStopped; {
@@ -138,7 +139,7 @@ func (s *session) readCommands() {
 		s.isClosing, s.mayHaveBacklog = s.isClosing || err != nil, s.mayHaveBacklog || len(unparsed) > 0
 		switch {
 		case len(unparsed) >= readBufferSize && s.needsAuthentication():
-			s.answerWithError(command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize))
+			s.answerWithError(protocol.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, readBufferSize))
 			s.isClosing = true
 		case len(unparsed) == cap(input):
 			if err := s.proxy.reserveMemory(len(input), inputCharge); err != nil {
@@ -148,16 +149,17 @@ func (s *session) readCommands() {
 			input, inputCharge = slices.Grow(input, len(input)), inputCharge+len(input)
 		case len(unparsed) == 0 && cap(input) > maxRetainedSize:
 			s.proxy.memorySize.Add(int64(-inputCharge))
-			input, parser, inputCharge = make([]byte, 0, readBufferSize), resp.Parser{}, 0
+			input, parser, inputCharge = make([]byte, 0, readBufferSize), protocol.Parser{}, 0
 		case len(unparsed) < len(input):
 			input = append(input[:0], unparsed...)
 		}
 	}
 }
 
-func (s *session) executeCommands(parser *resp.Parser, input []byte) (unparsed []byte) {
+func (s *session) executeCommands(parser *protocol.Parser, input []byte) (unparsed []byte) {
 	for len(input) > 0 && !s.isClosing {
-		arguments, size, err := parser.ParseCommand(input)
+		size, err := parser.ParseCommand(input)
+		arguments := parser.Arguments
 		if err != nil {
 			s.answerWithError(err)
 			s.isClosing = true
@@ -241,7 +243,7 @@ func (s *session) answerWithError(err error) { s.answerLocally(command.AppendErr
 
 // answerRequest also sends every reply that is now due.
 func (s *session) answerRequest(r request, reply []byte) {
-	if hasErrorCode(reply, "UNCERTAIN") {
+	if protocol.ClassifyReply(reply) == protocol.Uncertain {
 		s.recordUncertainCall(r)
 	}
 	if r.isWrite {
@@ -258,7 +260,7 @@ func (s *session) answerRequest(r request, reply []byte) {
 			reply = first.merge(first.replies)
 		}
 		if s.isLibrary && s.hasPipelinedWrite {
-			reply = resp.ForbidResend(reply)
+			reply = protocol.ForbidResend(reply)
 		}
 		if s.lastKeyRequest.call == first {
 			s.lastKeyRequest = request{}

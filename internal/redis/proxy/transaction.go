@@ -3,7 +3,7 @@ package proxy
 import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // transaction collects the commands from MULTI to EXEC as one request, because only their keys determine the node.
@@ -30,9 +30,9 @@ func (s *session) queueCommand(spec *command.Spec, arguments [][]byte) error {
 		t.size += len(argument)
 	}
 	if t.argumentCount += len(arguments); t.argumentCount > command.MaxArgumentCount {
-		return command.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
+		return protocol.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
 	} else if t.size > command.MaxRequestSize {
-		return command.NewLimitError("transaction size", t.size, command.MaxRequestSize)
+		return protocol.NewLimitError("transaction size", t.size, command.MaxRequestSize)
 	}
 	if t.slot == noSlot {
 		t.slot = getSlot(spec, arguments)
@@ -110,7 +110,7 @@ func (s *session) handleWatch(arguments [][]byte) error {
 // endWatch clears the watched keys at the node too, after which the link returns to the pool.
 func (s *session) endWatch() {
 	if l := s.watchLink; l != nil && !l.hasFailed {
-		l.sendAttempt(&attempt{requests: []request{{}}, batch: &readBatch{payload: respclient.AppendCommand(nil, "UNWATCH"), isAnswered: true}})
+		l.sendAttempt(&attempt{requests: []request{{}}, batch: &readBatch{payload: protocol.AppendCommand(nil, "UNWATCH"), isAnswered: true}})
 	}
 	s.watchLink, s.hasWatchFailed = nil, false
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // maxUnauthenticatedCount bounds the commands, and so the replies and password attempts, before authentication.
@@ -19,7 +20,6 @@ const backlogPeriod = 200 * time.Millisecond
 
 // These errors have the same text in Redis.
 const (
-	errNoAuth           command.Error = "NOAUTH Authentication required."
 	errWrongPassword    command.Error = "WRONGPASS invalid username-password pair or user is disabled."
 	errKeyPermission    command.Error = "NOPERM No permissions to access a key"
 	errHelloWithoutAuth command.Error = "NOAUTH HELLO must be called with the client already authenticated, otherwise the " +
@@ -152,7 +152,7 @@ func (c *connection) checkPermissions(spec *command.Spec, arguments [][]byte) er
 	case role == "":
 		// After the removal of its user or password, a client has to reconnect in order to use a new one.
 		c.isClosing = c.isClosing || c.user != nil
-		return errNoAuth
+		return protocol.ErrNoAuth
 	case isWrite && role != security.RoleReadWrite, spec.Name == "dbsize" && !c.user.HasAllKeys():
 		return c.newCommandPermissionError(spec.Name)
 	}

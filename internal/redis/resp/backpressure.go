@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -238,7 +239,7 @@ func (p *pipeline) limitReply(isReadOnly bool, reply []byte) []byte {
 	p.inputDelay.RecordReply(len(reply))
 	err := p.server.memory.checkRoom(len(reply), p.memorySize)
 	if size, limit := p.memorySize+len(reply), 2*p.server.options.MaxConnectionMemory; size > limit {
-		err = command.NewLimitError("connection memory", size, limit)
+		err = protocol.NewLimitError("connection memory", size, limit)
 	}
 	if err == nil {
 		return reply

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -26,7 +27,7 @@ const (
 
 // workspace is the memory that a connection needs while it has input. An idle connection holds none.
 type workspace struct {
-	parser
+	parser     protocol.Parser
 	prefetcher prefetcher
 	// input holds unparsed bytes. It is backed by inputArray unless a command is larger than that.
 	input []byte
@@ -37,7 +38,7 @@ type workspace struct {
 	values      []byte
 	tlsRecords  []byte
 	records     [maxPooledKeyCount]storage.Record
-	// argumentArray backs parser.arguments for all but long commands.
+	// argumentArray backs parser.Arguments for all but long commands.
 	argumentArray [maxPooledKeyCount + 1][]byte
 	inputArray    [inputBufferSize]byte
 	outputArray   [initialOutputSize]byte
@@ -45,7 +46,7 @@ type workspace struct {
 
 var workspacePool = sync.Pool{New: func() any {
 	w := new(workspace)
-	w.input, w.output, w.arguments = w.inputArray[:0], w.outputArray[:0], w.argumentArray[:0]
+	w.input, w.output, w.parser.Arguments = w.inputArray[:0], w.outputArray[:0], w.argumentArray[:0]
 	return w
 }}
 
@@ -171,7 +172,7 @@ func (c *connection) releaseWorkspace() {
 		return
 	}
 	c.dropBuffersAbove(maxPooledSize)
-	c.arguments = c.argumentArray[:0]
+	c.parser.Arguments = c.argumentArray[:0]
 	workspacePool.Put(c.workspace)
 	c.workspace = nil
 }
@@ -187,19 +188,19 @@ func (c *connection) consumeInput(size int) {
 	var err error
 	for len(unparsed) > 0 && !c.isClosing {
 		c.reportInput(true)
-		if size, err = c.parseCommand(unparsed); size == 0 {
+		if size, err = c.parser.ParseCommand(unparsed); size == 0 {
 			break
 		}
 		unparsed = unparsed[size:]
 		c.hasFurtherInput = len(unparsed) > 0
 		if c.server.options.PrefetchKeys != nil && !c.needsAuthentication() {
-			c.prefetcher.prepareCommand(c.arguments, unparsed, &c.server.options)
+			c.prefetcher.prepareCommand(c.parser.Arguments, unparsed, &c.server.options)
 		}
-		if len(c.arguments) > 0 {
+		if len(c.parser.Arguments) > 0 {
 			if duration := c.pipeline.waitForCapacity(); duration > 0 {
 				c.restartTimeout(duration)
 			}
-			c.executeCommand(c.arguments)
+			c.executeCommand(c.parser.Arguments)
 			commandCount++
 		}
 		// A client that does not read leaves a whole batch in the budget, so batches are small while that is scarce.
@@ -230,7 +231,7 @@ func (c *connection) getInputCharge() int { return cap(c.input) - inputBufferSiz
 func (c *connection) retainInput(unparsed []byte) error {
 	switch charge := c.getInputCharge(); {
 	case len(unparsed) >= inputBufferSize && c.needsAuthentication():
-		return command.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, inputBufferSize)
+		return protocol.NewLimitError("Protocol error: unauthenticated request size", len(unparsed)+1, inputBufferSize)
 	case len(unparsed) == cap(c.input):
 		if err := c.server.memory.checkAdmission(len(unparsed), charge); err != nil {
 			return err
@@ -242,7 +243,7 @@ func (c *connection) retainInput(unparsed []byte) error {
 		c.input = append(c.inputArray[:0], unparsed...)
 		clear(c.argumentArray[:])
 		c.prefetcher = prefetcher{}
-		c.arguments = c.argumentArray[:0]
+		c.parser.Arguments = c.argumentArray[:0]
 	case len(unparsed) < len(c.input):
 		c.input = append(c.input[:0], unparsed...)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // maxPooledKeyCount bounds the keys of a command that is read without allocating.
@@ -66,7 +67,7 @@ func (c *connection) replyWithError(commandName []byte, err error, isInWatchedTr
 	if isInWatchedTransaction {
 		reply = convertRefusalToAbort([][]byte{reply})
 	}
-	if c.mayResend() && getRefusalCodeEnd(reply) > 0 && spec != nil && (spec.FirstKey != 0 || spec.Name == "exec") {
+	if c.mayResend() && protocol.ClassifyReply(reply).IsTransient() && spec != nil && (spec.FirstKey != 0 || spec.Name == "exec") {
 		c.enqueueRefusal(reply, spec.Flags&command.FlagWrite != 0 || spec.Name == "exec")
 	} else {
 		c.output = append(c.output, reply...)
@@ -96,7 +97,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 	switch {
 	case spec == nil && bytes.EqualFold(arguments[0], []byte("exec")):
 		c.endTransaction()
-		return command.Error(abortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
+		return command.Error(protocol.AbortPrefix + strings.TrimPrefix(err.Error(), "ERR "))
 	case err != nil:
 		c.abortTransaction()
 		c.watchSet.hasFailed = c.watchSet.hasFailed || bytes.EqualFold(arguments[0], []byte("watch"))
@@ -108,7 +109,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) error {
 		return c.handleMulti(arguments)
 	case isCachingRequested:
 		c.watchSet.hasFailed = c.watchSet.hasFailed || spec.Name == "watch"
-		return errCaching
+		return protocol.ErrCaching
 	case spec.FirstKey == 0 || spec.Flags&command.FlagTransaction != 0:
 		defer c.publishIdentity()
 		return handlers[spec.Name](c, arguments)

@@ -27,7 +27,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -268,7 +268,7 @@ type testClient struct {
 		net.Conn
 		CloseWrite() error
 	}
-	reader respclient.Reader
+	reader protocol.Reader
 }
 
 func (s *testSite) dialServer(t testing.TB, serverIndex int) *testClient {
@@ -288,12 +288,12 @@ func (s *testSite) dialAddress(t testing.TB, address string) *testClient {
 	if s.clientTLS != nil {
 		client.socket = tls.Client(socket, s.clientTLS)
 	}
-	client.reader = respclient.Reader{Source: client.socket, AcceptsRESP3: true}
+	client.reader = protocol.Reader{Source: client.socket, AcceptsRESP3: true}
 	return client
 }
 
 func encodeCommand(arguments ...string) string {
-	return string(respclient.AppendCommand(nil, arguments...))
+	return string(protocol.AppendCommand(nil, arguments...))
 }
 
 func (c *testClient) sendText(text string) {
@@ -305,26 +305,26 @@ func (c *testClient) sendText(text string) {
 // sendCommands sends one pipeline. Spaces separate the arguments of each command.
 func (c *testClient) sendCommands(commands ...string) {
 	c.t.Helper()
-	c.sendText(string(respclient.EncodePipeline(commands...)))
+	c.sendText(string(protocol.EncodePipeline(commands...)))
 }
 
 func (c *testClient) readReply() string {
 	c.t.Helper()
-	var reply respclient.Reply
+	var reply protocol.Reply
 	require.NoError(c.t, c.reader.ReadReply(&reply))
 	return formatReply(reply)
 }
 
 // formatReply returns a bulk string as its value, a null as "nil", an aggregate as "[a b]", and a line unchanged.
-func formatReply(reply respclient.Reply) string {
+func formatReply(reply protocol.Reply) string {
 	switch reply.Kind {
-	case respclient.Null:
+	case protocol.KindNull:
 		return "nil"
-	case respclient.Bulk, respclient.Verbatim:
+	case protocol.KindBulk, protocol.KindVerbatim:
 		return string(reply.Data)
-	case respclient.Integer:
+	case protocol.KindInteger:
 		return fmt.Sprintf(":%d", reply.Integer)
-	case respclient.Status, respclient.Error:
+	case protocol.KindStatus, protocol.KindError:
 		return fmt.Sprintf("%c%s", reply.Kind, reply.Data)
 	}
 	elements := make([]string, len(reply.Elements))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/glob"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -104,7 +105,7 @@ func (c *connection) handleScan(arguments [][]byte) error {
 		return command.ErrSyntax
 	}
 	if len(pattern) > maxPatternSize {
-		return command.NewLimitError("pattern size", len(pattern), maxPatternSize)
+		return protocol.NewLimitError("pattern size", len(pattern), maxPatternSize)
 	}
 	return c.appendScanPage(cursor, int(min(count, maxScanCount)), func(key []byte) bool {
 		return isTypeMatched && glob.MatchSigned(pattern, key) && (len(key) > 0 || len(pattern) <= 1) // The empty key matches as in Redis.

@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -276,7 +277,7 @@ func (p *pipeline) writeReplies(batch []*pendingReply) {
 			replies[index] = pending.merge(partReplies)
 		}
 		if pending.forbidsResend {
-			replies[index] = forbidResend(replies[index])
+			replies[index] = protocol.ForbidResend(replies[index])
 		}
 	}
 	defer p.inputDelay.RecordSend(time.Now())

@@ -6,6 +6,7 @@ import (
 	"github.com/leasekv/leasekv/internal/base/cpucache"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -22,8 +23,8 @@ type prefetcher struct {
 	keyCount, startIndex, endIndex int
 	slots                          [MaxPrefetchCount]topology.Slot
 	keys, values                   [MaxPrefetchCount][]byte
-	lookahead                      parser
-	// argumentArray backs lookahead.arguments for all but long commands.
+	lookahead                      protocol.Parser
+	// argumentArray backs lookahead.Arguments for all but long commands.
 	argumentArray [MaxPrefetchCount + 1][]byte
 }
 
@@ -59,9 +60,9 @@ func (p *prefetcher) collectKeys(arguments [][]byte, following []byte) {
 		if len(following) == 0 || following[0] != '*' {
 			break
 		}
-		p.lookahead = parser{arguments: p.argumentArray[:0]}
-		size, _ := p.lookahead.parseCommand(following)
-		if arguments, following = p.lookahead.arguments, following[size:]; size == 0 {
+		p.lookahead = protocol.Parser{Arguments: p.argumentArray[:0]}
+		size, _ := p.lookahead.ParseCommand(following)
+		if arguments, following = p.lookahead.Arguments, following[size:]; size == 0 {
 			break
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -95,7 +96,7 @@ func (c *connection) hasSlotMoved(slot topology.Slot, slotMap *SlotMap) bool {
 }
 
 func newMovedSlotRefusal(slot topology.Slot) error {
-	return fmt.Errorf("TRYAGAIN%s slot %d has moved", pipelinedSuffix, slot)
+	return fmt.Errorf("TRYAGAIN%s slot %d has moved", protocol.PipelinedSuffix, slot)
 }
 
 // isBusyRedirectionDue reports whether a MOVED may wait behind writes. If the client reloads its map meanwhile, the

@@ -1,16 +1,8 @@
 package resp
 
-import (
-	"bytes"
-	"slices"
-)
-
-// pipelinedSuffix extends the code of a refusal to one that no client library knows.
-const pipelinedSuffix = "_PIPELINED"
-
 // resendGuard decides which refusals a client library may resend. A library resends a refused command after its
 // successors have run, or repeats the whole pipeline with its applied writes. So once a connection has pipelined a
-// write, its refusals get pipelinedSuffix. That state is permanent, because a successor may be in the network.
+// write, its refusals get protocol.PipelinedSuffix. That state is permanent, because a successor may be in the network.
 type resendGuard struct {
 	hasPipelinedWrite bool
 	unsentCount       int // Of replies with isGuarded.
@@ -74,22 +66,4 @@ func (c *connection) enqueueRefusal(reply []byte, isWrite bool) {
 		p.appendPending(pending)
 		p.chargeMemory(pending, len(reply))
 	})
-}
-
-// getRefusalCodeEnd returns the offset after the error code of reply, or zero unless libraries resend after that code.
-func getRefusalCodeEnd(reply []byte) int {
-	for _, prefix := range []string{"-TRYAGAIN ", "-CLUSTERDOWN ", "-LOADING "} {
-		if bytes.HasPrefix(reply, []byte(prefix)) {
-			return len(prefix) - 1
-		}
-	}
-	return 0
-}
-
-// forbidResend returns any reply but a refusal unchanged.
-func forbidResend(reply []byte) []byte {
-	if end := getRefusalCodeEnd(reply); end > 0 {
-		return slices.Concat(reply[:end], []byte(pipelinedSuffix), reply[end:])
-	}
-	return reply
 }

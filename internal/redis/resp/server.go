@@ -19,6 +19,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/audit"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // At most maxRejectionCount clients beyond the connection limit are told of it at a time, each within rejectionTimeout.
@@ -148,7 +149,7 @@ func NewServer(backend Backend, options Options) *Server {
 	options.SlowWriteThreshold = cmp.Or(options.SlowWriteThreshold, time.Second)
 	options.WriteTimeout = cmp.Or(options.WriteTimeout, time.Minute)
 	options.AuthenticationTimeout = cmp.Or(options.AuthenticationTimeout, 10*time.Second)
-	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, 3900*time.Millisecond)
+	options.AnswerTimeout = cmp.Or(options.AnswerTimeout, protocol.AnswerTimeout-100*time.Millisecond)
 	options.WatchRenewalInterval = cmp.Or(options.WatchRenewalInterval, 15*time.Second)
 	server := &Server{
 		handshakes:  newHandshakeLimiter(),

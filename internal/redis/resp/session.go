@@ -6,14 +6,13 @@ import (
 	"strings"
 
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // compatibleVersion is the Redis version that HELLO and INFO report. Clients select commands by it.
 const compatibleVersion = "8.8.0"
 
 const maxClientNameSize = 256
-
-const errCaching command.Error = "ERR client-side caching is not supported: a cached read would not be linearizable"
 
 // session is the state of a connection that RESET clears.
 type session struct {
@@ -190,7 +189,7 @@ func (c *connection) handleClientGetName([][]byte) error {
 
 func setClientAttribute(attribute *string, value []byte) error {
 	if len(value) > maxClientNameSize {
-		return command.NewLimitError("client name size", len(value), maxClientNameSize)
+		return protocol.NewLimitError("client name size", len(value), maxClientNameSize)
 	}
 	if bytes.ContainsFunc(value, func(character rune) bool { return character < '!' || character > '~' }) {
 		return command.Error("ERR Client names cannot contain spaces, newlines or special characters.")
@@ -221,14 +220,14 @@ func (c *connection) handleClientSetInfo(arguments [][]byte) error {
 // handleClientTracking accepts only the modes that cache nothing by themselves. rueidis needs OPTIN to connect.
 func (c *connection) handleClientTracking(arguments [][]byte) error {
 	if mode := command.NormalizeOption(bytes.Join(arguments[2:], []byte(" "))); mode != "OFF" && mode != "ON OPTIN" {
-		return errCaching
+		return protocol.ErrCaching
 	}
 	return c.acknowledgeCommand(arguments)
 }
 
 func (c *connection) handleClientCaching(arguments [][]byte) error {
 	c.isCachingRequested = command.NormalizeOption(arguments[2]) == "YES"
-	return errCaching
+	return protocol.ErrCaching
 }
 
 func (c *connection) handleClientPriority(arguments [][]byte) error {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
@@ -40,7 +40,7 @@ func TestOnlySingleStarMatchesEmptyKey(t *testing.T) {
 	client.expectReplies("+OK")
 	for pattern, expectedCount := range map[string]int{"*": 1, "**": 0} {
 		client.sendCommands("SCAN 0 MATCH " + pattern)
-		var reply respclient.Reply
+		var reply protocol.Reply
 		require.NoError(t, client.reader.ReadReply(&reply))
 		require.Len(t, reply.Elements[1].Elements, expectedCount)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/audit"
 	"github.com/leasekv/leasekv/internal/cluster/security"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const (
@@ -70,7 +71,7 @@ func (p *pipeline) recordIfSlow(pending *pendingReply) {
 		return
 	}
 	p.recordSlowCommand(pending.duration, func() (name, cause string, keys [][]byte) {
-		if cause = pending.waitCause; isErrorReply(last.reply) {
+		if cause = pending.waitCause; protocol.IsErrorReply(last.reply) {
 			code, _, _ := bytes.Cut(last.reply[1:], []byte(" ")) // The rest of an error may quote arguments.
 			cause = fmt.Sprintf("%s; failed with %s", cause, code)
 		}

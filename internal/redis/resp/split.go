@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // submitPerSlot executes MGET, EXISTS, DEL or UNLINK as one request per slot.
@@ -47,7 +48,7 @@ func SplitBySlot(spec *command.Spec, arguments [][]byte) (partArguments [][][]by
 		partsByKey[keyIndex] = partIndex
 	}
 	return partArguments, func(parts [][]byte) []byte {
-		switch failedIndex := slices.IndexFunc(parts, isErrorReply); {
+		switch failedIndex := slices.IndexFunc(parts, protocol.IsErrorReply); {
 		case failedIndex >= 0 && spec.Flags&command.FlagWrite != 0 && slices.ContainsFunc(parts, mayHaveTakenEffect):
 			cause := bytes.TrimSpace(parts[failedIndex][1:])
 			return command.EncodeUncertain(fmt.Sprintf("the command may have taken effect on some of its slots (%s)", cause))
@@ -62,13 +63,13 @@ func SplitBySlot(spec *command.Spec, arguments [][]byte) (partArguments [][][]by
 }
 
 func mayHaveTakenEffect(reply []byte) bool {
-	return !isErrorReply(reply) || bytes.HasPrefix(reply, []byte("-UNCERTAIN"))
+	return protocol.ClassifyReply(reply).MayHaveTakenEffect()
 }
 
 func mergeCounts(parts [][]byte) []byte {
 	total := 0
 	for _, part := range parts {
-		total += parseIntegerReply(part)
+		total += protocol.ParseIntegerReply(part)
 	}
 	return command.AppendInteger(nil, int64(total))
 }
@@ -78,10 +79,10 @@ func mergeArrays(parts [][]byte, partsByKey []int) []byte {
 	elements := make([][][]byte, len(parts))
 	for partIndex, part := range parts {
 		size += len(part)
-		elements[partIndex] = splitArrayReply(part)
+		elements[partIndex] = protocol.SplitArrayReply(part)
 	}
 	if size > command.MaxReplySize {
-		return command.AppendError(nil, command.NewLimitError("reply size", size, command.MaxReplySize))
+		return command.AppendError(nil, protocol.NewLimitError("reply size", size, command.MaxReplySize))
 	}
 	reply := command.AppendArrayHeader(make([]byte, 0, size), len(partsByKey))
 	for _, partIndex := range partsByKey {

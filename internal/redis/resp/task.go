@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/storage"
 )
 
@@ -160,8 +161,8 @@ func (p *pipeline) finishTask(t *task, reply []byte, isLocal bool) {
 
 func (p *pipeline) answerTask(t *task, reply []byte, isLocal bool) {
 	var replies [][]byte
-	if len(t.requests) > 1 && !isErrorReply(reply) {
-		replies = splitArrayReply(reply)
+	if len(t.requests) > 1 && !protocol.IsErrorReply(reply) {
+		replies = protocol.SplitArrayReply(reply)
 	}
 	for _, answered := range t.parts {
 		if replies != nil {
@@ -184,7 +185,7 @@ func (p *pipeline) answerPart(answered *part, reply []byte, isLocal bool) {
 	}
 	answered.reply = reply
 	p.chargeMemory(pending, len(reply))
-	pending.isLocalRead = pending.isLocalRead && isLocal && isReadOnly && !isErrorReply(reply)
+	pending.isLocalRead = pending.isLocalRead && isLocal && isReadOnly && !protocol.IsErrorReply(reply)
 	if pending.unfinishedCount--; pending.unfinishedCount > 0 {
 		return
 	}

@@ -6,13 +6,11 @@ import (
 
 	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // argumentOverhead approximates the bytes of bookkeeping for one retained argument.
 const argumentOverhead = 48
-
-// abortPrefix precedes the cause, as in Redis.
-const abortPrefix = "EXECABORT Transaction discarded because of: "
 
 // transaction holds the commands between MULTI and EXEC.
 type transaction struct {
@@ -80,10 +78,10 @@ func (t *transaction) addCommand(arguments [][]byte, memory *memoryBudget) error
 		size += len(argument)
 	}
 	if t.argumentCount += len(arguments); t.argumentCount > command.MaxArgumentCount {
-		return command.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
+		return protocol.NewLimitError("transaction argument count", t.argumentCount, command.MaxArgumentCount)
 	}
 	if t.size += size; t.size > command.MaxRequestSize {
-		return command.NewLimitError("transaction size", t.size, command.MaxRequestSize)
+		return protocol.NewLimitError("transaction size", t.size, command.MaxRequestSize)
 	}
 	memorySize := size + argumentOverhead*len(arguments)
 	if err := memory.checkAdmission(memorySize, t.memorySize); err != nil {
@@ -132,10 +130,10 @@ func (c *connection) handleExec([][]byte) error {
 
 // convertRefusalToAbort keeps a client from resending a transaction whose watches have ended with the refusal.
 func convertRefusalToAbort(parts [][]byte) []byte {
-	if getRefusalCodeEnd(parts[0]) == 0 {
+	if !protocol.ClassifyReply(parts[0]).IsTransient() {
 		return parts[0]
 	}
-	return append([]byte("-"+abortPrefix), parts[0][1:]...)
+	return append([]byte("-"+protocol.AbortPrefix), parts[0][1:]...)
 }
 
 func (c *connection) handleDiscard(arguments [][]byte) error {
@@ -160,7 +158,7 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 	keys := arguments[1:]
 	request, err := command.Parse(c.protocol, arguments)
 	if count := len(c.watchSet.watches) + len(keys); err == nil && count > command.MaxKeyCount {
-		err = command.NewLimitError("count of watched keys", count, command.MaxKeyCount)
+		err = protocol.NewLimitError("count of watched keys", count, command.MaxKeyCount)
 	}
 	if err == nil {
 		err = c.server.memory.checkAdmission(request.GetSize(), c.watchSet.memorySize)
@@ -196,7 +194,7 @@ func (c *connection) handleWatch(arguments [][]byte) error {
 }
 
 func hideVersions(parts [][]byte) []byte {
-	if isErrorReply(parts[0]) {
+	if protocol.IsErrorReply(parts[0]) {
 		return parts[0]
 	}
 	return []byte(command.ReplyOK)

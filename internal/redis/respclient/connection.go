@@ -1,3 +1,4 @@
+// Package respclient is one connection to a client port. Unlike a client library, it never resends a command.
 package respclient
 
 import (
@@ -7,17 +8,13 @@ import (
 	"net"
 
 	"github.com/leasekv/leasekv/internal/cluster/security"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
-
-// ReplyError is the text of an error reply.
-type ReplyError string
-
-func (e ReplyError) Error() string { return string(e) }
 
 // Connection is an authenticated connection to a client port.
 type Connection struct {
 	net.Conn
-	Reader Reader
+	Reader protocol.Reader
 }
 
 // Dial connects to address and logs in. ctx limits only the call.
@@ -30,7 +27,7 @@ func Dial(ctx context.Context, address string, access security.ClientAccess) (*C
 	if err != nil {
 		return nil, err
 	}
-	connection := &Connection{Conn: socket, Reader: Reader{Source: socket}}
+	connection := &Connection{Conn: socket, Reader: protocol.Reader{Source: socket}}
 	if access.UserName != "" {
 		if _, err := connection.RunCommand(ctx, "AUTH", access.UserName, access.Password); err != nil {
 			_ = socket.Close()
@@ -40,17 +37,17 @@ func Dial(ctx context.Context, address string, access security.ClientAccess) (*C
 	return connection, nil
 }
 
-// RunCommand sends one command and returns its reply, or a ReplyError. If ctx ends first, it closes the connection.
-func (c *Connection) RunCommand(ctx context.Context, arguments ...string) (reply Reply, err error) {
+// RunCommand sends one command and returns its reply, or a protocol.Error. If ctx ends first, it closes the connection.
+func (c *Connection) RunCommand(ctx context.Context, arguments ...string) (reply protocol.Reply, err error) {
 	stop := context.AfterFunc(ctx, func() { _ = c.Close() })
-	if _, err = c.Write(AppendCommand(nil, arguments...)); err == nil {
+	if _, err = c.Write(protocol.AppendCommand(nil, arguments...)); err == nil {
 		err = c.Reader.ReadReply(&reply)
 	}
 	if !stop() {
 		return reply, context.Cause(ctx)
 	}
-	if err == nil && reply.Kind == Error {
-		err = ReplyError(reply.Data)
+	if err == nil && reply.Kind == protocol.KindError {
+		err = protocol.Error(reply.Data)
 	}
 	return reply, err
 }

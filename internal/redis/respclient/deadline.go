@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // NodeClock converts local deadlines to the elapsed time of one connection's node, for CLIENT DEADLINE.
@@ -17,7 +18,7 @@ type NodeClock struct {
 }
 
 // RecordReply takes the reply to CLIENT DEADLINE. A node of an earlier release answers with an error, which it ignores.
-func (c *NodeClock) RecordReply(reply *Reply, receivedAt time.Time) {
+func (c *NodeClock) RecordReply(reply *protocol.Reply, receivedAt time.Time) {
 	if len(reply.Elements) < 2 {
 		return
 	}
@@ -47,5 +48,5 @@ func (c *NodeClock) getMinNodeTime(localTime time.Time) time.Duration {
 // AppendDeadline appends the command that gives the following writes a deadline no later than deadline. Before the
 // first reply, that is one which has passed.
 func (c *NodeClock) AppendDeadline(buffer []byte, deadline time.Time) []byte {
-	return AppendCommand(buffer, "CLIENT", "DEADLINE", strconv.FormatInt(max(c.getMinNodeTime(deadline).Milliseconds(), 1), 10))
+	return protocol.AppendCommand(buffer, "CLIENT", "DEADLINE", strconv.FormatInt(max(c.getMinNodeTime(deadline).Milliseconds(), 1), 10))
 }

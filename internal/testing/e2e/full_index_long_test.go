@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
@@ -39,7 +39,7 @@ func TestFullIndexRefusesNoOverwrite(t *testing.T) {
 	startedAt := time.Now()
 	for index := range writeCount {
 		time.Sleep(time.Until(startedAt.Add(time.Duration(index) * time.Second / writesPerSecond)))
-		_, err := connections[index%len(connections)].Write(respclient.EncodePipeline(commands[index%keyCount]))
+		_, err := connections[index%len(connections)].Write(protocol.EncodePipeline(commands[index%keyCount]))
 		require.NoError(t, err)
 	}
 	replyCounts := map[string]int{}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/dev/history"
 	"github.com/leasekv/leasekv/internal/dev/workload"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // replyTimeout is far above the guaranteed answer time, so that a late answer is measured.
@@ -31,7 +31,7 @@ type connection struct {
 	dial    workload.DialFunc
 	address string
 	socket  net.Conn
-	reader  respclient.Reader
+	reader  protocol.Reader
 }
 
 // sendCommands pipelines commands, whose arguments are separated by spaces. After a failure of the socket or a
@@ -49,11 +49,11 @@ func (c *connection) sendCommands(ctx context.Context, commands ...string) []rep
 			}
 			return replies
 		}
-		c.socket, c.reader = socket, respclient.Reader{Source: socket}
+		c.socket, c.reader = socket, protocol.Reader{Source: socket}
 	}
 	err := c.socket.SetDeadline(start.Add(replyTimeout))
 	if err == nil {
-		_, err = c.socket.Write(respclient.EncodePipeline(commands...))
+		_, err = c.socket.Write(protocol.EncodePipeline(commands...))
 	}
 	for index := range replies {
 		if err == nil {
@@ -75,24 +75,24 @@ func (c *connection) closeSocket() {
 	}
 }
 
-func (r *reply) readValue(reader *respclient.Reader) error {
-	var value respclient.Reply
+func (r *reply) readValue(reader *protocol.Reader) error {
+	var value protocol.Reply
 	err := reader.ReadReply(&value)
 	if err == nil {
 		r.addValue(value)
-	} else if errors.Is(err, respclient.ErrMalformedReply) {
+	} else if errors.Is(err, protocol.ErrMalformedReply) {
 		r.outcome, r.unexpectedError = history.Indeterminate, err.Error()
 	}
 	return err
 }
 
-func (r *reply) addValue(value respclient.Reply) {
+func (r *reply) addValue(value protocol.Reply) {
 	switch value.Kind {
-	case respclient.Error:
-		r.classifyError(string(value.Data))
-	case respclient.Integer:
+	case protocol.KindError:
+		r.classifyError(value.GetOutcome(), string(value.Data))
+	case protocol.KindInteger:
 		r.values = append(r.values, strconv.FormatInt(value.Integer, 10))
-	case respclient.Array:
+	case protocol.KindArray:
 		for _, element := range value.Elements {
 			r.addValue(element)
 		}
@@ -101,12 +101,12 @@ func (r *reply) addValue(value respclient.Reply) {
 	}
 }
 
-func (r *reply) classifyError(text string) {
-	switch code, _, _ := strings.Cut(text, " "); {
-	case code == "TRYAGAIN" || code == "CLUSTERDOWN" || code == "LOADING" || code == "EXECABORT",
+func (r *reply) classifyError(outcome protocol.Outcome, text string) {
+	switch {
+	case outcome.IsTransient(), outcome == protocol.Aborted,
 		strings.Contains(text, "clock has no error bound"):
 		r.outcome = history.Refused
-	case code == "UNCERTAIN":
+	case outcome == protocol.Uncertain:
 		r.outcome = history.Indeterminate
 	default:
 		r.outcome, r.unexpectedError = history.Indeterminate, text

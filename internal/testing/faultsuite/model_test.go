@@ -8,7 +8,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/leasekv/leasekv/internal/dev/history"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 func TestModelAcceptsOnlyLinearizableHistories(t *testing.T) {
@@ -61,7 +61,7 @@ func FuzzReadValue(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input string) {
 		var r reply
-		if err := r.readValue(&respclient.Reader{Source: strings.NewReader(input)}); err == nil && r.unexpectedError != "" && r.outcome == history.Succeeded {
+		if err := r.readValue(&protocol.Reader{Source: strings.NewReader(input)}); err == nil && r.unexpectedError != "" && r.outcome == history.Succeeded {
 			t.Errorf("input %q gave a successful reply with error %q", input, r.unexpectedError)
 		}
 	})
@@ -69,7 +69,7 @@ func FuzzReadValue(f *testing.F) {
 
 func TestReadValueFlattensArrays(t *testing.T) {
 	var r reply
-	err := r.readValue(&respclient.Reader{Source: strings.NewReader("*3\r\n$1\r\n7\r\n$-1\r\n:4\r\n")})
+	err := r.readValue(&protocol.Reader{Source: strings.NewReader("*3\r\n$1\r\n7\r\n$-1\r\n:4\r\n")})
 	if expected := []string{"7", "", "4"}; err != nil || !slices.Equal(r.values, expected) {
 		t.Errorf("values are %q with error %v, expected %q", r.values, err, expected)
 	}
@@ -78,7 +78,7 @@ func TestReadValueFlattensArrays(t *testing.T) {
 func TestMalformedReplyIsUnexpectedButTruncatedReplyIsNot(t *testing.T) {
 	for input, isUnexpected := range map[string]bool{"?1\r\n": true, "$1\r\nabc\r\n": true, "$3\r\na": false} {
 		var r reply
-		err := r.readValue(&respclient.Reader{Source: strings.NewReader(input)})
+		err := r.readValue(&protocol.Reader{Source: strings.NewReader(input)})
 		if err == nil || (r.unexpectedError != "") != isUnexpected {
 			t.Errorf("input %q gave error %v and unexpectedError %q, expected isUnexpected = %t", input, err, r.unexpectedError, isUnexpected)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 // Each slot has two registers and a counter. All values are integers.
@@ -181,13 +182,12 @@ func (o *operation) buildRequest() (*command.Request, error) {
 
 // classifyReply leaves the check of any other reply to the model.
 func classifyReply(reply string) outcome {
-	for _, prefix := range []string{"-TRYAGAIN", "-CLUSTERDOWN", "-LOADING", "*-1", "-ERR the command needs "} {
-		if strings.HasPrefix(reply, prefix) {
-			return refused
-		}
-	}
-	if strings.HasPrefix(reply, "-UNCERTAIN") {
+	switch class := protocol.ClassifyReply([]byte(reply)); {
+	case class.IsTransient(), strings.HasPrefix(reply, "*-1"), strings.HasPrefix(reply, "-ERR the command needs "):
+		return refused
+	case class == protocol.Uncertain:
 		return uncertain
+	default:
+		return succeeded
 	}
-	return succeeded
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/leasekv/leasekv/internal/changestream"
 	"github.com/leasekv/leasekv/internal/datatools/bulk"
 	"github.com/leasekv/leasekv/internal/redis/command"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
+	"github.com/leasekv/leasekv/internal/redis/protocol"
 )
 
 const maxAttemptCount = 10_000
@@ -40,7 +40,7 @@ func (w *Writer) Submit(_ changestream.Record, operation bulk.Operation) error {
 	return errors.New("the operation does not finish")
 }
 
-func (w *Writer) executeCommand(encoded []byte) (*respclient.Reply, error) {
+func (w *Writer) executeCommand(encoded []byte) (*protocol.Reply, error) {
 	array, err := parseValue(encoded)
 	if err != nil {
 		return nil, err
@@ -62,9 +62,9 @@ func (w *Writer) executeCommand(encoded []byte) (*respclient.Reply, error) {
 	return parseValue(encoded)
 }
 
-func parseValue(encoded []byte) (*respclient.Reply, error) {
-	value := new(respclient.Reply)
-	return value, (&respclient.Reader{Source: bytes.NewReader(encoded)}).ReadReply(value)
+func parseValue(encoded []byte) (*protocol.Reply, error) {
+	value := new(protocol.Reply)
+	return value, (&protocol.Reader{Source: bytes.NewReader(encoded)}).ReadReply(value)
 }
 
 // Flush implements bulk.Submitter.

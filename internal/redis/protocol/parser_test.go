@@ -1,32 +1,25 @@
-package resp
+package protocol
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
-
-	"github.com/stretchr/testify/require"
-
-	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/redis/respclient"
 )
 
 // parseStream returns the commands of data, and whether it is malformed, if it arrives segmentSize bytes at a time.
 func parseStream(data []byte, segmentSize int) (commands []string, isMalformed bool) {
-	var p parser
+	var p Parser
 	var input []byte
 	for segment := range slices.Chunk(data, segmentSize) {
 		for input = append(input, segment...); len(input) > 0; {
-			size, err := p.parseCommand(input)
+			size, err := p.ParseCommand(input)
 			if err != nil {
 				return commands, true
 			}
 			if size == 0 {
 				break
 			}
-			commands, input = append(commands, fmt.Sprintf("%q", p.arguments)), input[size:]
+			commands, input = append(commands, fmt.Sprintf("%q", p.Arguments)), input[size:]
 		}
 	}
 	return commands, false
@@ -43,7 +36,7 @@ func TestParseCommands(t *testing.T) {
 }
 
 func FuzzParser(f *testing.F) {
-	for _, seed := range []string{encodeCommand("SET", "a", "b") + "GET 'a' \"\\x41\"\r\n", "*1\r\n$-1\r\n", "*999999999999999999999\r\n"} {
+	for _, seed := range []string{string(AppendCommand(nil, "SET", "a", "b")) + "GET 'a' \"\\x41\"\r\n", "*1\r\n$-1\r\n", "*999999999999999999999\r\n"} {
 		f.Add([]byte(seed), uint8(0))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, segmentSize uint8) {
@@ -53,23 +46,4 @@ func FuzzParser(f *testing.F) {
 			t.Fatalf("in segments: %v, %t; at once: %v, %t", commands, isMalformed, expected, isExpectedMalformed)
 		}
 	})
-}
-
-func TestPrefetchCoversConsecutiveReads(t *testing.T) {
-	input := respclient.EncodePipeline("GET a", "MGET b c", "TTL d", "SET e 1", "GET f", "MGET"+strings.Repeat(" g", MaxPrefetchCount),
-		"MGET"+strings.Repeat(" h", MaxPrefetchCount+1), "GET i")
-	var batches []string
-	options := Options{PrefetchKeys: func(_ []topology.Slot, keys, _ [][]byte) { batches = append(batches, string(bytes.Join(keys, nil))) }}
-	var commands parser
-	var lookahead prefetcher
-	for len(input) > 0 {
-		size, err := commands.parseCommand(input)
-		require.NoError(t, err)
-		input = input[size:]
-		lookahead.prepareCommand(commands.arguments, input, &options)
-		for index, key := range commands.arguments[1:] {
-			require.Equal(t, topology.HashSlot(key), lookahead.getSlot(index, key))
-		}
-	}
-	require.Equal(t, []string{"abcd", "f", strings.Repeat("g", MaxPrefetchCount), "i"}, batches)
 }

@@ -1,23 +1,23 @@
-package respclient
+package protocol
 
 import (
 	"strconv"
 	"strings"
 )
 
-// AppendHeader starts an Array of length elements or a Bulk of length bytes.
+// AppendHeader starts an array of length elements or a bulk string of length bytes.
 func AppendHeader(buffer []byte, kind Kind, length int) []byte {
 	return append(strconv.AppendInt(append(buffer, byte(kind)), int64(length), 10), "\r\n"...)
 }
 
 // AppendBulk appends one argument of a command.
 func AppendBulk[T string | []byte](buffer []byte, argument T) []byte {
-	return append(append(AppendHeader(buffer, Bulk, len(argument)), argument...), "\r\n"...)
+	return append(append(AppendHeader(buffer, KindBulk, len(argument)), argument...), "\r\n"...)
 }
 
 // AppendCommand appends a complete command.
 func AppendCommand(buffer []byte, arguments ...string) []byte {
-	buffer = AppendHeader(buffer, Array, len(arguments))
+	buffer = AppendHeader(buffer, KindArray, len(arguments))
 	for _, argument := range arguments {
 		buffer = AppendBulk(buffer, argument)
 	}

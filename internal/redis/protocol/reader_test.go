@@ -1,4 +1,4 @@
-package respclient
+package protocol
 
 import (
 	"bytes"
@@ -24,7 +24,7 @@ func TestPipelineIsParsedFromSingleBytes(t *testing.T) {
 }
 
 func TestRESP3IsMalformedUnlessAccepted(t *testing.T) {
-	for input, expected := range map[string]Kind{"_\r\n": Null, "=5\r\ntxt:a\r\n": Verbatim, "%1\r\n+a\r\n:1\r\n": Map} {
+	for input, expected := range map[string]Kind{"_\r\n": KindNull, "=5\r\ntxt:a\r\n": KindVerbatim, "%1\r\n+a\r\n:1\r\n": KindMap} {
 		var reply Reply
 		reader := Reader{Source: strings.NewReader(input)}
 		require.ErrorIs(t, reader.ReadReply(&reply), ErrMalformedReply)
@@ -46,4 +46,20 @@ func BenchmarkReadReply(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func FuzzReader(f *testing.F) {
+	f.Add([]byte("%1\r\n=5\r\ntxt:a\r\n*3\r\n_\r\n$-1\r\n:1\r\n+OK\r\n"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reply, err := (&Reader{Source: bytes.NewReader(input), AcceptsRESP3: true}).ReadEncodedReply()
+		if err != nil {
+			return
+		}
+		require.True(t, bytes.HasPrefix(input, reply))
+		if err := new(Reply).Decode(reply); err != nil {
+			require.ErrorIs(t, err, ErrMalformedReply)
+		}
+		_, err = (&Reader{Source: bytes.NewReader(reply[:len(reply)-1]), AcceptsRESP3: true}).ReadEncodedReply()
+		require.Error(t, err)
+	})
 }

@@ -1,12 +1,10 @@
-package resp
+package protocol
 
 import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
 	"strings"
-
-	"github.com/leasekv/leasekv/internal/redis/command"
 )
 
 const (
@@ -14,25 +12,25 @@ const (
 	// maxLengthDigits keeps a length from overflowing, and its header from growing without bound.
 	maxLengthDigits = 18
 
-	errArrayLength command.Error = "ERR Protocol error: invalid multibulk length"
-	errBulkLength  command.Error = "ERR Protocol error: invalid bulk length"
-	errBulkEnd     command.Error = "ERR Protocol error: expected CRLF after bulk string"
-	errQuotes      command.Error = "ERR Protocol error: unbalanced quotes in request"
+	errArrayLength Error = "ERR Protocol error: invalid multibulk length"
+	errBulkLength  Error = "ERR Protocol error: invalid bulk length"
+	errBulkEnd     Error = "ERR Protocol error: expected CRLF after bulk string"
+	errQuotes      Error = "ERR Protocol error: unbalanced quotes in request"
 )
 
-// parser splits a byte stream into commands.
-type parser struct {
-	// arguments is the last complete command. It aliases the input, and is empty for a blank line.
-	arguments [][]byte
+// Parser splits a byte stream into commands.
+type Parser struct {
+	// Arguments is the last complete command. It aliases the input, and is empty for a blank line.
+	Arguments [][]byte
 	// An incomplete command is valid up to resumeOffset, where remainingCount arguments follow.
 	// Resuming there keeps the cost linear when a command arrives in many segments.
 	resumeOffset, remainingCount int
 }
 
-// parseCommand parses the command at the start of data, which is not empty, and returns its size. The size is
+// ParseCommand parses the command at the start of data, which is not empty, and returns its size. The size is
 // zero if the command is incomplete; the next call must then pass the same bytes followed by more.
-func (p *parser) parseCommand(data []byte) (int, error) {
-	p.arguments = p.arguments[:0]
+func (p *Parser) ParseCommand(data []byte) (int, error) {
+	p.Arguments = p.Arguments[:0]
 	if data[0] != '*' {
 		return p.parseInline(data)
 	}
@@ -40,7 +38,7 @@ func (p *parser) parseCommand(data []byte) (int, error) {
 		if size, err := p.parseArguments(data, p.resumeOffset, p.remainingCount); size == 0 {
 			return 0, err
 		}
-		p.arguments = p.arguments[:0]
+		p.Arguments = p.Arguments[:0]
 	}
 	isNegative, start := len(data) > 1 && data[1] == '-', 1
 	if isNegative {
@@ -52,13 +50,13 @@ func (p *parser) parseCommand(data []byte) (int, error) {
 		return 0, errArrayLength
 	case offset == 0 || isNegative: // Redis ignores an array of negative length.
 		return offset, nil
-	case count > command.MaxArgumentCount:
-		return 0, command.NewLimitError("Protocol error: invalid multibulk length: argument count", count, command.MaxArgumentCount)
+	case count > MaxArgumentCount:
+		return 0, NewLimitError("Protocol error: invalid multibulk length: argument count", count, MaxArgumentCount)
 	}
 	return p.parseArguments(data, offset, count)
 }
 
-func (p *parser) parseArguments(data []byte, offset, count int) (int, error) {
+func (p *Parser) parseArguments(data []byte, offset, count int) (int, error) {
 	for ; count > 0 && offset < len(data); count-- {
 		if data[offset] != '$' {
 			return 0, fmt.Errorf("ERR Protocol error: expected '$', got '%c'", data[offset])
@@ -68,8 +66,8 @@ func (p *parser) parseArguments(data []byte, offset, count int) (int, error) {
 			return 0, errBulkLength
 		}
 		end := start + length
-		if end+2 > command.MaxRequestSize {
-			return 0, command.NewLimitError("Protocol error: invalid bulk length: request size", end+2, command.MaxRequestSize)
+		if end+2 > MaxRequestSize {
+			return 0, NewLimitError("Protocol error: invalid bulk length: request size", end+2, MaxRequestSize)
 		}
 		if start == 0 || end+2 > len(data) {
 			break
@@ -77,7 +75,7 @@ func (p *parser) parseArguments(data []byte, offset, count int) (int, error) {
 		if data[end] != '\r' || data[end+1] != '\n' {
 			return 0, errBulkEnd
 		}
-		p.arguments = append(p.arguments, data[start:end:end])
+		p.Arguments = append(p.Arguments, data[start:end:end])
 		offset = end + 2
 	}
 	if count > 0 {
@@ -109,16 +107,16 @@ func parseLength(data []byte, start int) (length, next int) {
 }
 
 // parseInline parses a line of words, which it unquotes in place.
-func (p *parser) parseInline(data []byte) (int, error) {
+func (p *Parser) parseInline(data []byte) (int, error) {
 	end := bytes.IndexByte(data[:min(len(data), maxInlineSize)], '\n')
 	if end < 0 {
 		if len(data) > maxInlineSize {
-			return 0, command.NewLimitError("Protocol error: inline request size", len(data), maxInlineSize)
+			return 0, NewLimitError("Protocol error: inline request size", len(data), maxInlineSize)
 		}
 		return 0, nil
 	}
 	if bytes.IndexByte(data[:end], 0) >= 0 {
-		return 0, command.Error("ERR Protocol error: NUL byte in inline request")
+		return 0, Error("ERR Protocol error: NUL byte in inline request")
 	}
 	for line := data[:end]; len(line) > 0; {
 		if isSpace(line[0]) {
@@ -129,12 +127,12 @@ func (p *parser) parseInline(data []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		p.arguments, line = append(p.arguments, word), rest
+		p.Arguments, line = append(p.Arguments, word), rest
 	}
 	// A web page can make a browser send an HTTP request whose body would otherwise run as commands.
-	if len(p.arguments) > 0 &&
-		(bytes.EqualFold(p.arguments[0], []byte("POST")) || bytes.EqualFold(p.arguments[0], []byte("Host:"))) {
-		return 0, command.Error("ERR Protocol error: this port serves the Redis protocol, not HTTP")
+	if len(p.Arguments) > 0 &&
+		(bytes.EqualFold(p.Arguments[0], []byte("POST")) || bytes.EqualFold(p.Arguments[0], []byte("Host:"))) {
+		return 0, Error("ERR Protocol error: this port serves the Redis protocol, not HTTP")
 	}
 	return end + 1, nil
 }
@@ -183,38 +181,3 @@ func parseEscape(text []byte) (value byte, size int) {
 	}
 	return text[0], 1
 }
-
-// splitArrayReply returns the encoded elements of a well-formed array.
-func splitArrayReply(reply []byte) [][]byte {
-	count, offset := parseLength(reply, 1)
-	elements := make([][]byte, count)
-	for index := range elements {
-		end := findReplyEnd(reply, offset)
-		elements[index], offset = reply[offset:end], end
-	}
-	return elements
-}
-
-// findReplyEnd returns the offset after the well-formed reply at offset, which is not a map.
-func findReplyEnd(data []byte, offset int) int {
-	length, end := parseLength(data, offset+1)
-	switch {
-	case end > 0 && data[offset] == '$':
-		return end + length + 2
-	case end > 0 && data[offset] == '*':
-		for range length {
-			end = findReplyEnd(data, end)
-		}
-		return end
-	default:
-		return offset + bytes.IndexByte(data[offset:], '\n') + 1
-	}
-}
-
-// parseIntegerReply returns the value of a well-formed reply that is a non-negative integer.
-func parseIntegerReply(reply []byte) int {
-	value, _ := parseLength(reply, 1)
-	return value
-}
-
-func isErrorReply(reply []byte) bool { return reply[0] == '-' }

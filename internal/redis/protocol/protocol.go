@@ -1,0 +1,15 @@
+// Package protocol is the Redis protocol as nodes, the proxy and clients share it: commands, replies, error codes,
+// limits and the answer timeout. It imports only the standard library.
+package protocol
+
+import "time"
+
+// AnswerTimeout is the time within which a node answers a command. Every other timeout of a command derives from it.
+const AnswerTimeout = 4 * time.Second
+
+// Limits of one command and its reply.
+const (
+	MaxRequestSize   = 16 << 20
+	MaxReplySize     = 16 << 20
+	MaxArgumentCount = 1 << 16
+)
