@@ -27,14 +27,11 @@ The [README](../README.md#known-issues) describes each issue. A state concerns w
 |---|---|---|---|
 | [`default-client-resends`](bugs/cluster-pipeline-debits-twice.md) | `TestDefaultGoRedisDebitsOnceAfterLostReply` | No fix possible | Short of refusing every write outside `ONCE`. Another error code would help valkey-go, but break applications |
 | [`bootstrap-of-unreached-first-node`](bugs/second-bootstrap.md) | `TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown` | No fix possible |  |
-| [`ttl-counts-from-proposal`](bugs/postponement-shortens-ttl.md) | `TestTimeToLiveAtPartitionedHolder` | Attempt failed | Seven forms in the simulator. The last two fix it, but add a round trip to each such write and exceed the failover bound. There is no proof for every design |
-| [`renewal-at-failed-leader`](bugs/seal-overtakes-renewal.md) | `TestRenewalFromAnotherNodeAtFailedLeaderFindsItsKey`, `TestRenewalThatATransferDeliversLateFindsItsKey` | Attempt failed; no fix possible | Fixed for the leader's own clients and one change of leader. For other nodes the refusal was built, and failed requests that must succeed. A longer wait after a [transfer](bugs/transfer-seals-before-held-renewal.md) is argued only |
 | [`renewal-waits-in-pipeline`](bugs/resubmitted-renewal-finds-no-key.md) | `TestWriteThatWaitedInItsPipelineHasTheAgeOfItsArrival`, `TestRenewalThatTheProxyResubmitsFindsItsKeyOrIsRefused` | No attempt | Fixed for resubmission by a node |
 | [`cuts-at-earlier-release`](bugs/tools-trust-earlier-release.md) | `TestCutIncludesRenewalAtLeaderOfEarlierRelease` | Attempt failed; no fix possible | No exact answer exists. A refusal is possible, but its offline prototype refused half of the times |
 | [`csv-title-resembles-row`](bugs/import-loads-later-title.md) | `TestTitleThatResemblesTheRowsIsNotLoaded`, `TestPaddingThatResemblesDataIsNotLoaded` | No fix possible | Partly fixed. The rest, which includes two forms of padding, would refuse clean files |
 | [`exec-reports-false-conflict`](bugs/exec-reports-false-conflict.md) | `TestFailedWatchDoesNotFailLaterTransaction`, `TestPurgedDeletionOfOtherKeyAbortsNoTransaction` | Attempt failed; no fix possible | `EXECABORT` was built and undone for both cases |
 | [`stale-read-after-machine-pause`](bugs/machine-pause-stale-read.md) | `TestReadRightAfterUnreportedMachinePause` | No fix possible | Without a signal from the hypervisor. `ptp_kvm` is untried |
-| [`undetectable-clock-error`](bugs/undetectable-clock-error.md) | `TestWrongClockBehindAsymmetricPath` | No fix possible | While reads stay local |
 
 ## Unauthorized access
 

@@ -7,7 +7,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | Known issue | Design | Obstacle |
 |---|---|---|
 | `undetected-restore` | A new inode before each acknowledgement closes the last 100 ms of a restore in place that truncates no file | Only without a reboot, unless it is synced. Built for the log alone: `cp -a` of a running log failed in 8 to 10 of 150 runs, and appends took 1.3 to 3.5 times as long. Preallocation closes the window for `cp` instead |
-| `ttl-counts-from-proposal` | Show the value at the release, and let only commands that use the deadline wait for its revision | Stores, the change stream and backups would need provisional deadlines. A transaction that reads its own deadline would still take the further round trip |
 | `write-overload-of-slow-links` | Holders report their feed lag, and the commit window counts it | |
 | `paused-voter-blocks-recovery` | Voter metadata overtakes the entries that wait for space | An answer describes the log in memory, which must then be durable |
 | `paused-majority-fails-reads` | A leader proposes nothing during a pause | Voters do not report a pause |
@@ -28,7 +27,7 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 - A resumed `restore --dry-run` uses settled proofs, unlike the real run, so their lists may differ with a wrong clock or nodes of 15a9483. It is untried with TLS and restricted users.
 - The purge of a damaged tombstone is untried during a delta install, after a forced recovery and at a non-voter.
 - By reading, in a forced recovery both acceptors may install a snapshot at once, while the source's disk is lost.
-- Under faults, 16 of 9,215 renewals, sent 1.5 s early, found the key expired, none before its deadline. They are untraced, and probably `renewal-at-failed-leader`.
+- Under faults, 16 of 9,215 renewals, sent 1.5 s early, found the key expired, none before its deadline. They are untraced; [a fault at the origin](renewal-arrival.md) gives that symptom.
 - `restore --overwrite` once created 2 keys that may have expired just after it began (K16). Two runs with later deadlines did not repeat it.
 
 ## Possible outages and delays

@@ -83,6 +83,12 @@ So the bug can be fixed, without form 3's limit on a key's rate, but at a round 
 form 6 makes reads wait without a fault, and form 7 misses the failover target. They also add two kinds of entry, from cluster version 8, and were not run with real processes or earlier releases.
 That this cost is necessary is shown only for these designs.
 
-**Tests.** The scenario `postponed-write-keeps-its-ttl`, and `TestTimeToLive*`, of which `TestTimeToLiveAtPartitionedHolder` is expected to fail.
+**The contract.** "At least the TTL from the start of the command" is now the promise, because no client can rely on more.
+
+- *From the reply.* In one execution the reply takes 1 ms to reach the client, and in another the whole TTL. Every node has the same state in both, so the key expires at the same time.
+- *From the last miss.* In one execution a holder gets the intent in time. In another it is cut off just before, and serves its lease. The leader has the same state in both when it fixes the deadline, and the
+  holder has the same state as if nobody had written, so it must answer. No single entry is therefore exact in both. This proof does not cover a second entry: form 6 works, and was rejected for its cost.
+
+**Tests.** The scenario `postponed-write-keeps-its-ttl`, and `TestTimeToLive*`, of which `TestTimeToLiveAtPartitionedHolder` requires both the contract and the miss after the start of the TTL.
 
 **Cost.** While a holder's failure delays such a write, reads of its keys wait for it. An unscheduled one, and reads of its keys, take up to a round trip longer. Neither is measured. At most one byte in the entry and one in the intent.

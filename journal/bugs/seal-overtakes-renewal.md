@@ -12,7 +12,9 @@
 
 **Cost.** At an overloaded leader a seal can be late, and reads of the expiring keys then wait. Not measured.
 
-## Renewals that a fault delays (`renewal-at-failed-leader`, partly fixed)
+## Renewals that a fault delays
+
+[Evaluation at the arrival](../renewal-arrival.md) has since replaced the refusals of this section, and their tests.
 
 In an independent tester's (a model's) runs with faults, 8 of 2,912 renewals that were sent in time found no key. Those records are gone, so the case was rebuilt in the simulator:
 `PERSIST` 1.1 to 2 s before the deadline, at round trips of 100 and 300 ms, 60 runs for each row.

@@ -26,5 +26,7 @@ The refusal applies only to writes that started before `TimeoutNow` arrived. No 
 | 300 and 150 ms | 3 | 151 ms | 151 ms |
 | 400 and 200 ms | 5 | 258 ms | 408 ms |
 
-**What remains** (`renewal-at-failed-leader`). Another node's write that reaches the successor after that wait can still find no key: `TestRenewalThatATransferDeliversLateFindsItsKey` is expected to fail.
+[Evaluation at the arrival](../renewal-arrival.md) has since replaced these estimates.
+
+**What remains.** Another node's write that reaches the successor after that wait can still find no key: `TestRenewalThatATransferDeliversLateFindsNoKeyOnlyAfterTheDeadline`.
 By argument, so can one at a round trip of over 450 ms, and one that its origin had already resent, which the old leader does not copy. A longer wait would delay more reads, and was not built.

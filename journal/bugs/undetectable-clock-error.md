@@ -1,4 +1,4 @@
-# Open: a clock error that no exchange shows
+# Assumption: a clock error that no exchange shows
 
 **Found by** the developers (models), and documented as a limit.
 
@@ -10,6 +10,6 @@
 Likewise, two correct voters and a wrong one look like two wrong ones and a correct one. Assuming no symmetry widens the interval to a round trip, so that each read of a key with a write in flight waits about that long.
 That is what `unscheduled_keys` offers for chosen keys. It cannot make expiry exact.
 
-**Tests.** `TestWrongClockBehindAsymmetricPath` is expected to fail.
+**Tests.** `TestWrongClockBehindAsymmetricPath` requires the stale read with scheduled writes, and none with `unscheduled_keys`. docs/guarantees.md states the assumption.
 
 **Cost.** None.

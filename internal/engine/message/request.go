@@ -45,6 +45,23 @@ func finishWithTrailer(buffer []byte, bodyOffset int, data, trailer []byte) []by
 	return append(append(buffer, data...), trailer...)
 }
 
+// Arrival bounds from above when a command reached its origin (rule R10). The zero value is unknown. Wire version 8 ignores it.
+type Arrival struct {
+	// Time is the latest end of the origin's expiry interval, in Unix milliseconds.
+	Time int64
+	// CommittedIndex is an index of the range's log that was committed by then.
+	CommittedIndex uint64
+}
+
+const maxArrivalSize = 2 * binary.MaxVarintLen64
+
+func readArrival(r *wire.Reader) Arrival {
+	if !r.HasMore() {
+		return Arrival{}
+	}
+	return Arrival{Time: field.ReadDuration(r).Milliseconds(), CommittedIndex: r.ReadUvarint()}
+}
+
 // Proposal is a client write on its way from its origin into the log (rule R5).
 type Proposal struct {
 	rangelog.RequestID
@@ -62,14 +79,22 @@ type Proposal struct {
 	Age      time.Duration
 	Payload  []byte
 	Deadline Deadline
+	Arrival  Arrival
 }
 
 // AppendTo implements Record.
 func (m *Proposal) AppendTo(buffer []byte, rangeID topology.RangeID) []byte {
 	buffer, offset := beginRecord(buffer, ProposalKind, rangeID, uint64(m.Origin), m.Sequence, uint64(m.OriginNode), m.Previous, m.AfterIndex,
 		wire.EncodeBool(m.IsResent), uint64(m.Priority), m.RelayCount, field.EncodeDuration(m.Age))
-	var scratch [maxDeadlineSize]byte
-	return finishWithTrailer(buffer, offset, m.Payload, m.Deadline.appendTo(scratch[:0]))
+	var scratch [maxDeadlineSize + maxArrivalSize]byte
+	trailer := m.Deadline.appendTo(scratch[:0])
+	if m.Arrival.Time != 0 {
+		if len(trailer) == 0 {
+			trailer = append(trailer, 0) // The ReferenceAt of no deadline.
+		}
+		trailer = wire.AppendUvarints(trailer, uint64(m.Arrival.Time), m.Arrival.CommittedIndex)
+	}
+	return finishWithTrailer(buffer, offset, m.Payload, trailer)
 }
 
 // ReadProposal decodes the current record.
@@ -78,7 +103,7 @@ func (d *Decoder) ReadProposal() Proposal {
 	return Proposal{
 		RequestID: d.ReadRequestID(), OriginNode: field.ReadNodeID(r), Previous: r.ReadUvarint(), AfterIndex: r.ReadUvarint(),
 		IsResent: r.ReadBool(), Priority: r.ReadUvarint(), RelayCount: r.ReadUvarint(), Age: field.ReadDuration(r), Payload: r.ReadBytes(),
-		Deadline: readDeadline(r),
+		Deadline: readDeadline(r), Arrival: readArrival(r),
 	}
 }
 

@@ -358,7 +358,6 @@ func (e *Engine) flush() {
 func (e *Engine) runTick() {
 	interval := e.timing.GetRenewalInterval()
 	stall := max(e.clock.now.Sub(e.lastTickAt)-2*interval, 0)
-	e.origin.lastPause = e.getLastPause()
 	e.measurePause(e.clock.now.Sub(e.lastTickAt))
 	e.lastTickAt, e.nextTickAt = e.clock.now, e.clock.now.Add(interval)
 	e.flushDueAt, e.nextFlushAt = e.clock.now, e.clock.now

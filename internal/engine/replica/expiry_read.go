@@ -89,7 +89,7 @@ func (op *operation) awaitExpiry(wait expiryWait) {
 		e.origin.timeouts.addOperation(op)
 		e.maintenance.delayedReads, e.nextWakeAt = append(e.maintenance.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
 	default:
-		op.needsEntry = true
+		op.needsEntry, op.arrival = true, r.getCurrentArrival()
 		op.route()
 	}
 }

@@ -197,7 +197,9 @@ func (e *Engine) finishExpiryScan(scan *expiryScan) {
 	for _, result := range scan.results {
 		result.replica.unsampledUntil = cmp.Or(result.unsampledUntil, result.replica.unsampledUntil)
 		result.replica.queueDeadlines(result.deadlines)
-		result.replica.submitDeletions(result.deletions)
+		if v := result.replica.voter; v != nil && v.leader != nil && v.limitExpiryTime(scan.expiredUntil) == scan.expiredUntil {
+			result.replica.submitDeletions(result.deletions)
+		}
 	}
 }
 

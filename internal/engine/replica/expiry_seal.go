@@ -13,7 +13,7 @@ import (
 // record counts as expired, so the entry must not be visible before that deadline.
 func (v *voter) applySeals(p *proposal, records []storage.Record, when rangelog.Schedule) (clock.Interval, rangelog.Schedule) {
 	e := v.replica.engine
-	now := e.clock.expiryTime
+	now := v.rewindToArrival(p, records, e.clock.expiryTime)
 	now.Latest = v.leader.getEvaluationTime(now.Latest)
 	for index := range records {
 		record := &records[index]
@@ -38,13 +38,18 @@ func (r *replica) queueDeadlines(deadlines []int64) {
 	r.unsealedDeadlines = slices.Compact(r.unsealedDeadlines)
 }
 
+// getSealLimit returns the latest deadline that a seal may cover now, in Unix milliseconds.
+func (e *Engine) getSealLimit() int64 {
+	return (time.Duration(e.clock.expiryTime.Earliest) + rangelog.SealLimit).Milliseconds()
+}
+
 // proposeSeals seals each deadline as late as the holders can still learn of that in time, because a write of a sealed
 // key waits for its deadline. When many ranges share a deadline it starts earlier, and spreads them over several ticks.
 func (e *Engine) proposeSeals() {
 	budget := e.tickBudget.seals
 	advance := e.scheduler.lead + e.scheduler.grid + e.timing.GetRenewalInterval()*time.Duration(2+len(e.maintenance.unsealedReplicas)/budget)
 	getSealTime := func(advance time.Duration) int64 {
-		return min(time.Duration(e.clock.expiryTime.Latest)+advance, time.Duration(e.clock.expiryTime.Earliest)+rangelog.SealLimit).Milliseconds()
+		return min((time.Duration(e.clock.expiryTime.Latest) + advance).Milliseconds(), e.getSealLimit())
 	}
 	advance = e.options.PolicyOverride.ApplyToDuration(advance, 4*rangelog.SealLimit)
 	// The further half of a lead bounds the rate of seals in a range whose keys expire continuously.
@@ -74,11 +79,11 @@ func (r *replica) proposeSeal(maxUntil int64) {
 		return
 	}
 	if r.unsealedDeadlines[0] <= r.unsampledUntil { // Any millisecond may be a deadline, so few long seals cover them.
-		until := min(r.unsampledUntil, r.engine.getSealLimit(r.engine.clock.now))
+		until := min(r.unsampledUntil, r.engine.getSealLimit())
 		maxUntil = max(maxUntil, until)
 		r.queueDeadlines([]int64{until, min(until+1, r.unsampledUntil)})
 	}
-	if count, _ := slices.BinarySearch(r.unsealedDeadlines, v.limitSealTime(maxUntil)+1); count > 0 {
+	if count, _ := slices.BinarySearch(r.unsealedDeadlines, v.limitExpiryTime(maxUntil)+1); count > 0 {
 		v.proposeData(rangelog.EncodeSeal(r.unsealedDeadlines[count-1]))
 		r.unsealedDeadlines = r.unsealedDeadlines[count:]
 	}

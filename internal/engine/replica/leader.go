@@ -22,7 +22,10 @@ type leader struct {
 	changeIndex          uint64
 	needsMembershipCheck bool
 	voterChangeTimes
-	failoverExpiry
+	// The commands of all writes in the log had arrived by lastArrivalTime, in Unix milliseconds. That excludes the entries up to
+	// untimedIndex, which were compacted before the election (rule R10).
+	lastArrivalTime int64
+	untimedIndex    uint64
 	// offeredIndex is the base of the last Raft snapshot. The log after it is kept until offerExpiresAt, so that a
 	// follower that needs a while to accept it can continue from there.
 	offeredIndex   uint64
@@ -64,7 +67,9 @@ func (v *voter) startLeading() {
 		electedAt: e.clock.now, requests: rangelog.NewDeduplicator(&v.log.Log), awaitedFollowers: map[topology.NodeID]bool{},
 		changeIndex: v.log.GetLastIndex(), needsMembershipCheck: true, lastVisibleAt: v.findLastVisibleAt(), lastEntryTime: v.findLastEntryTime(),
 	}
-	v.leader.predecessor = v.replica.leaderHint
+	if v.leader.lastArrivalTime = v.findLastArrivalTime(); v.leader.lastArrivalTime == 0 {
+		v.leader.untimedIndex = v.log.Base.Index
+	}
 	e.leadership.leaderCount++
 	v.replica.isLeader.Store(true)
 	v.mergeDeadlines()

@@ -61,6 +61,9 @@ func (r *replica) receiveProposal(p *proposal) {
 	if !r.isVoting() || e.leadership.proposalBytes > e.options.MemoryBytes/4 || v.leader != nil && !v.admitProposal(p) {
 		return
 	}
+	if current := r.getCurrentArrival(); p.Arrival.Time == 0 || p.Arrival.Time > current.Time {
+		p.Arrival = current
+	}
 	v.proposals, e.leadership.proposalBytes = append(v.proposals, p), e.leadership.proposalBytes+p.getMemorySize()
 	v.markDirty()
 	r.scheduleTick()
@@ -97,9 +100,14 @@ func (v *voter) dropProposals(isDropped func(*proposal) bool) {
 	})
 }
 
+// hasLoadedRecords reports whether p.records and the Raft log together have the latest state of p's keys.
+func (v *voter) hasLoadedRecords(p *proposal) bool {
+	return p.records != nil && p.loadedIndex >= v.log.Base.Index
+}
+
 // loadRecords reports whether the proposal can be evaluated, and otherwise reads its keys outside the engine.
 func (v *voter) loadRecords(p *proposal) (isLoaded bool) {
-	if p.isRefused || !v.needsRecords(p.request) || p.records != nil && p.loadedIndex >= v.log.Base.Index {
+	if p.isRefused || !v.needsRecords(p.request) || v.hasLoadedRecords(p) {
 		return true
 	}
 	if !p.isLoading {
@@ -161,7 +169,12 @@ func (v *voter) processProposals() {
 	var batch []*rangelog.Entry
 	var blocked blockedProposals
 	var offsets policy.CommitOffsets
-	lead, stepWork := v.getBatchLead(), 0
+	lead, stepWork, isBehindLateRenewal := v.getBatchLead(), 0, false
+	blockProposal := func(p *proposal) {
+		blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
+		isBehindLateRenewal = isBehindLateRenewal || v.isLateRenewal(p)
+	}
+	v.prioritizeLateRenewals()
 	v.dropProposals(func(p *proposal) bool {
 		if !p.IsResent && e.clock.now.Sub(p.receivedAt) > policy.MaxQueueDelay && p.ticket.IsWaiting() {
 			// The rate has fallen since it was admitted. A refusal now is better than a timeout later.
@@ -172,8 +185,8 @@ func (v *voter) processProposals() {
 			v.requestStep()
 			return false
 		}
-		if blocked.hasPredecessor(p) || p.ticket.IsWaiting() || !v.loadRecords(p) {
-			blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
+		if isBehindLateRenewal || blocked.hasPredecessor(p) || p.ticket.IsWaiting() || !v.loadRecords(p) {
+			blockProposal(p)
 			return false
 		}
 		next, work, err := v.buildEntry(p, batch, lead)
@@ -182,7 +195,7 @@ func (v *voter) processProposals() {
 			return true
 		}
 		if stepWork += work; next == nil {
-			blocked.addProposal(p, e.hasDeadlinePassed(p.acceptDeadline))
+			blockProposal(p)
 			v.requestStep()
 			return false
 		}
@@ -211,31 +224,37 @@ func (v *voter) getNextPosition(batch []*rangelog.Entry) storage.Position {
 	return storage.Position{Term: v.getTerm(), Index: v.log.GetLastIndex() + uint64(len(batch)) + 1}
 }
 
+// getLatestRecords returns the records of p's keys after the whole log and batch. They must be loaded, unless p needs none.
+func (v *voter) getLatestRecords(p *proposal, batch []*rangelog.Entry) []storage.Record {
+	request := p.request
+	records := make([]storage.Record, len(request.Keys))
+	if !v.needsRecords(request) {
+		return records
+	}
+	batched, logged := rangelog.SelectEntries(batch, request.Keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), request.Keys)
+	for index, key := range request.Keys {
+		hash := rangelog.HashKey(key)
+		record := rangelog.FindRecord(batched, key, hash)
+		if record == nil {
+			record = rangelog.FindRecord(logged, key, hash)
+		}
+		if record == nil {
+			record = &p.records[index]
+		}
+		records[index] = *record
+	}
+	return records
+}
+
 // evaluateProposal returns the entry that follows the whole log and batch.
 func (v *voter) evaluateProposal(p *proposal, batch []*rangelog.Entry, lead time.Duration) (*rangelog.Entry, error) {
-	e, request := v.replica.engine, p.request
-	records := make([]storage.Record, len(request.Keys))
-	if v.needsRecords(request) {
-		batched, logged := rangelog.SelectEntries(batch, request.Keys), rangelog.SelectEntries(v.log.GetEntriesAfter(p.loadedIndex), request.Keys)
-		for index, key := range request.Keys {
-			hash := rangelog.HashKey(key)
-			record := rangelog.FindRecord(batched, key, hash)
-			if record == nil {
-				record = rangelog.FindRecord(logged, key, hash)
-			}
-			if record == nil {
-				record = &p.records[index]
-			}
-			records[index] = *record
-		}
-	}
+	e, request, records := v.replica.engine, p.request, v.getLatestRecords(p, batch)
 	position := v.getNextPosition(batch)
 	now, when := v.applySeals(p, records, e.scheduleWrite(v.leader, request, lead))
 	outcome, when := evaluateScheduled(request, records, now, when, position.Index)
 	v.limitGrowth(request, records, &outcome, &when)
-	v.recordExpiries(request.Keys, records, now)
-	if v.hasExpiredInQueue(p, records, now) {
-		outcome, when = command.Outcome{Reply: replyExpiredInQueue}, rangelog.Schedule{}
+	if len(outcome.Writes) > 0 {
+		v.recordArrival(p)
 	}
 	v.leader.lastVisibleAt = max(v.leader.lastVisibleAt, when.VisibleAt)
 	return rangelog.DecodeEntry(position, v.encodeEntry(p, when, outcome))

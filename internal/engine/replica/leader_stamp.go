@@ -76,10 +76,17 @@ func (e *Engine) chooseStamp() rangelog.Schedule {
 
 // findLastEntryTime returns the last timestamp in the Raft log. Compacted entries are visible, so theirs have passed.
 func (v *voter) findLastEntryTime() int64 {
-	for _, entry := range slices.Backward(v.log.Entries) {
-		if len(entry.Writes) > 0 {
-			return entry.GetTime()
-		}
+	if last := v.findLastWriteEntry(); last != nil {
+		return last.GetTime()
 	}
 	return 0
+}
+
+func (v *voter) findLastWriteEntry() *rangelog.Entry {
+	for _, entry := range slices.Backward(v.log.Entries) {
+		if len(entry.Writes) > 0 {
+			return entry
+		}
+	}
+	return nil
 }

@@ -34,8 +34,8 @@ type operation struct {
 	deadline  clock.Instant
 	done      func(reply []byte, result message.Outcome) // Nil once called.
 
-	// earliestArrivalAt precedes arrivedAt if the command may have waited in a socket during a pause, or if the request has an Age.
-	earliestArrivalAt clock.Instant
+	// arrival is arrivedAt in wall time, or for a read the time at which it needed an entry.
+	arrival message.Arrival
 
 	// needsEntry is set for a write, and for a read of a key that may have expired.
 	needsEntry bool
@@ -95,7 +95,6 @@ type originState struct {
 	// receivedForwards has the writes in progress whose deadline their sender may renew.
 	receivedForwards map[rangelog.RequestID]*operation
 	uncertainWrites  map[rangelog.KeyHash]uncertainWrite
-	lastPause        pauseInterval
 }
 
 // Submit executes a request and calls done once, within 4 s, as a part of this or a later call into the engine.
@@ -128,9 +127,10 @@ func (e *Engine) startOperation(request *command.Request, source message.Hop, ti
 
 func (e *Engine) newOperation(request *command.Request, source message.Hop, timeout time.Duration, done func([]byte, message.Outcome)) *operation {
 	op := &operation{
-		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source, earliestArrivalAt: min(e.getEarliestArrivalTime(), e.clock.now.Add(-request.Age)),
+		replica: e.getReplica(request.Slot.GetRange(len(e.replicas))), request: request, hop: source,
 		arrivedAt: e.clock.now, done: done, needsEntry: !request.IsReadOnly, mayMeetOldRelease: !e.cluster.HasClusterVersion(topology.ClusterVersion8),
 	}
+	op.arrival = op.replica.getCurrentArrival()
 	op.setDeadline(e.clock.now.Add(timeout))
 	return op
 }

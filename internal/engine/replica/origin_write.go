@@ -55,9 +55,9 @@ func (r *replica) sendWrite(index int) {
 		op.extendTimeout()
 	}
 	op.isResent, op.sentAt = op.sentAt != 0 || r.writeTarget == nil, e.clock.now
-	p := proposal{startedAt: op.earliestArrivalAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
+	p := proposal{startedAt: op.arrivedAt, acceptDeadline: op.issueDeadline(math.MaxInt64), Proposal: message.Proposal{
 		RequestID: rangelog.RequestID{Origin: e.processID, Sequence: op.sequence}, OriginNode: e.self.id,
-		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(),
+		AfterIndex: r.Log.GetLastIndex(), IsResent: op.isResent, Payload: op.encodePayload(), Arrival: op.arrival,
 	}}
 	if op.request.Priority == command.UnpipelinedPriority || e.cluster.HasClusterVersion(topology.ClusterVersion7) {
 		p.Priority = uint64(op.request.Priority)

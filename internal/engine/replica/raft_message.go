@@ -50,10 +50,7 @@ func (v *voter) receiveRaftMessage(m *consensus.Message) {
 		}
 		v.processReady()
 		if m.Term == v.getTerm() && v.role == consensus.Follower && v.isElectable() {
-			predecessor := v.leaderPeer
-			if v.campaign(true); predecessor != nil && predecessor.id == m.From {
-				v.recordTransfer(predecessor)
-			}
+			v.campaign(true)
 		}
 		return
 	case consensus.Snapshot:

@@ -42,7 +42,6 @@ type voter struct {
 	leader           *leader
 	recovery         *recoveryState
 	election
-	incomingTransfer incomingTransfer
 
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.

@@ -52,3 +52,20 @@ func (r *Request) HasRelativeExpiry() bool {
 	}
 	return false
 }
+
+// IsConditionalWrite reports whether the request is a client's write whose outcome depends on the current records.
+func (r *Request) IsConditionalWrite() bool {
+	return !r.IsBlind && !r.IsReadOnly && r.kind != kindExpiry
+}
+
+// CanRenewKey reports whether the request is a conditional write of one key, apart from the id-keys of ONCE. The leader
+// may evaluate it as of its arrival (rule R10).
+func (r *Request) CanRenewKey() bool {
+	idKeyCount := 0
+	for keyIndex := 0; r.hasOnce && keyIndex < len(r.Keys); keyIndex++ {
+		if slices.ContainsFunc(r.operations, func(o operation) bool { return o.once != nil && o.once.keyIndex == keyIndex }) {
+			idKeyCount++
+		}
+	}
+	return r.IsConditionalWrite() && len(r.Keys)-idKeyCount == 1
+}

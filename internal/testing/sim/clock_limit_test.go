@@ -44,15 +44,17 @@ func TestReadRightAfterUnreportedMachinePause(t *testing.T) {
 	assert.Nil(knownissue.ExpectFailure(t, "stale-read-after-machine-pause"), violation)
 }
 
+// The wall time assumption is necessary for scheduled writes, and not for unscheduled keys.
 func TestWrongClockBehindAsymmetricPath(t *testing.T) {
-	violation := findViolation(t, "stale-read", useScheduledWrites, func(s *simulation) {
+	script := func(s *simulation) {
 		s.hasWrongClocks = true
 		s.addLinkFault(time.Hour, linkFault{delay: 60 * time.Millisecond, isAffected: func(_, to *node, _ transport.Channel) bool { return to.id == 4 }})
 		s.restartWithSourceError(4, -30*time.Millisecond)
 		s.waitUntilServing()
 		s.repeatWrites(1, 3*time.Second)
-	})
-	assert.Nil(knownissue.ExpectFailure(t, "undetectable-clock-error"), violation)
+	}
+	assert.NotNil(t, findViolation(t, "stale-read", useScheduledWrites, script))
+	requireNoViolation(t, useUnscheduledKeys, script)
 }
 
 func TestTimeToLiveOfUnscheduledWrite(t *testing.T) {
@@ -66,15 +68,24 @@ func TestTimeToLiveOfUnscheduledWrite(t *testing.T) {
 	}
 }
 
+// A TTL counts from a time within its command, which checkEffects verifies in every run. It need not count from the last read
+// that missed the write.
 func TestTimeToLiveAtPartitionedHolder(t *testing.T) {
-	script := func(s *simulation) {
+	startWrite := func(s *simulation) *operation {
 		s.runTemplate(1, "DEL key")
 		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.LeaseChannel)
 		s.stallMessages(400*time.Millisecond, allNodes, nodeIDs{5}, transport.FeedChannel)
-		s.requireTimeToLiveFromLastMiss(s.startTemplate(1, "SET key id EX seconds"))
+		return s.startTemplate(1, "SET key id EX seconds")
 	}
+	requireNoViolation(t, useScheduledWrites, func(s *simulation) {
+		write := startWrite(s)
+		s.requireReply(write, "+OK\r\n")
+		s.runFor(write.calledAt + time.Second - s.now)
+		s.requireReply(s.startTemplate(5, "EXISTS key"), formatInteger(1))
+	})
+	script := func(s *simulation) { s.requireTimeToLiveFromLastMiss(startWrite(s)) }
 	requireNoViolation(t, func(chosen *settings) { useScheduledWrites(chosen); chosen.visibility.LeadCoversExpiry = true }, script)
-	assert.Nil(knownissue.ExpectFailure(t, "ttl-counts-from-proposal"), findViolation(t, "early-expiry", useScheduledWrites, script))
+	assert.NotNil(t, findViolation(t, "early-expiry", useScheduledWrites, script))
 }
 
 func TestTimeToLiveOfFirstWriteInModeRecent(t *testing.T) {

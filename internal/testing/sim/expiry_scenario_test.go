@@ -166,15 +166,6 @@ var expiryScenarios = []scenario{
 		}
 		s.runUntil(func() bool { return barrier.GetPassedSeal().Index != 0 })
 	}},
-	{"seal-waits-for-earlier-renewal", 3, 2, usePostponedWrites, func(s *simulation) {
-		s.requireReply(s.startQueuedRenewal(-50*time.Millisecond), formatInteger(1))
-	}},
-	{"renewal-queued-past-deadline-is-refused", 3, 2, usePostponedWrites, func(s *simulation) {
-		renewal := s.startQueuedRenewal(50 * time.Millisecond)
-		if s.runUntil(func() bool { return renewal.outcome != pending }); renewal.outcome != refused {
-			s.failf("early-expiry", "%v is not refused", renewal)
-		}
-	}},
 }
 
 // requireFullTimeToLive delays the acknowledgements of node 6 by releaseDelay.
@@ -217,14 +208,6 @@ func (s *simulation) requireLocalExpiryBeside(otherValue string) {
 	if _, isLocal := p.engine.ReadLocal(request.Slot, [][]byte{[]byte("{card}token")}, records, new([]byte)); !isLocal || records[0].Exists || records[0].ExpiresAt == 0 {
 		s.failf("slow-read", "the token is %+v, expected a local read of an expired record", records[0])
 	}
-}
-
-// startQueuedRenewal sends PERSIST 1.2 s before a deadline. The leader cannot evaluate it until releaseOffset after the deadline.
-func (s *simulation) startQueuedRenewal(releaseOffset time.Duration) *operation {
-	deadline := s.setExpiringKey()
-	s.runFor(deadline - s.now - 1200*time.Millisecond)
-	s.getNode(1).diskStalledUntil[replica.ReadQueue] = deadline + releaseOffset
-	return s.startTemplate(4, "PERSIST key")
 }
 
 func useUnscheduledKeys(chosen *settings) {

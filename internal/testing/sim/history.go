@@ -47,6 +47,7 @@ func (s *simulation) checkHistory() {
 	for _, target := range s.slots {
 		effects := s.identifyWrites(target)
 		s.checkEffects(target, effects)
+		s.checkRenewals(target, effects)
 		s.checkLoggedReads(target, effects)
 		history := s.listCheckedOperations(target, effects)
 		if result := porcupine.CheckOperationsTimeout(slotModel, history, searchTimeout); result != porcupine.Ok {

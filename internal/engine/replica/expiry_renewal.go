@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/leasekv/leasekv/internal/base/clock"
+	"github.com/leasekv/leasekv/internal/cluster/topology"
+	"github.com/leasekv/leasekv/internal/core/rangelog"
+	"github.com/leasekv/leasekv/internal/engine/message"
+	"github.com/leasekv/leasekv/internal/redis/command"
+	"github.com/leasekv/leasekv/internal/storage"
+)
+
+// Rule R10: no client has seen an unsealed record as expired. So a write that arrived before the record's deadline can still
+// find the record after an election or a queue has delayed it. A write that arrived over SealLimit early protects that
+// deadline: while it is queued, the leader appends nothing that would make the expiry final.
+//
+// Times in this file are Unix milliseconds.
+
+const noProtectedDeadline = math.MaxInt64
+
+func convertToUnixMilliseconds(unixNanoseconds int64) int64 {
+	return time.Duration(unixNanoseconds).Milliseconds()
+}
+
+// getCurrentArrival returns the arrival of a command that this node has now.
+func (r *replica) getCurrentArrival() message.Arrival {
+	return message.Arrival{Time: convertToUnixMilliseconds(r.engine.clock.expiryTime.Latest), CommittedIndex: r.Log.GetLastIndex()}
+}
+
+// findLastArrivalTime returns a time by which the commands of all writes in the Raft log had arrived, or zero if it has none.
+func (v *voter) findLastArrivalTime() int64 {
+	switch last := v.findLastWriteEntry(); {
+	case last == nil:
+		return 0
+	case last.IsStampInexact || last.GetTime() == 0:
+		return v.replica.getCurrentArrival().Time
+	default:
+		return convertToUnixMilliseconds(last.GetTime())
+	}
+}
+
+// recordArrival accounts for the entry of p, which has writes.
+func (v *voter) recordArrival(p *proposal) {
+	v.leader.lastArrivalTime = min(max(v.leader.lastArrivalTime, p.Arrival.Time), v.replica.getCurrentArrival().Time)
+}
+
+// rewindToArrival returns the time at which the leader evaluates p on records, before it applies the seals. If a record has
+// expired by now, Earliest goes back to p's arrival.
+//
+// It stops at the arrival of the log's other writes: a cut at the deadline includes a renewal with all earlier entries, so
+// those must have begun before the deadline too. A write of several keys is evaluated at now, because a client that has
+// seen the deadline pass may have read its other keys.
+func (v *voter) rewindToArrival(p *proposal, records []storage.Record, now clock.Interval) clock.Interval {
+	l, earliest := v.leader, convertToUnixMilliseconds(now.Earliest)
+	isExpired := func(record storage.Record) bool { return record.ExpiresAt != 0 && record.ExpiresAt <= earliest }
+	if slices.ContainsFunc(records, isExpired) && p.request.CanRenewKey() && p.Arrival.CommittedIndex >= l.untimedIndex {
+		now.Earliest = min(earliest, max(p.Arrival.Time, l.lastArrivalTime)) * int64(time.Millisecond)
+	}
+	return now
+}
+
+// getFirstProtectedTime returns the earliest deadline that a write with this arrival protects.
+func getFirstProtectedTime(arrival message.Arrival) int64 {
+	return arrival.Time + rangelog.SealLimit.Milliseconds() + 1
+}
+
+// findProtectedDeadline returns the earliest deadline up to until that p protects, or noProtectedDeadline. Until its records
+// are loaded, p protects any deadline, unless it is a bulk write: those are always late, and would delay every other write.
+func (v *voter) findProtectedDeadline(p *proposal, until int64) int64 {
+	first, deadline := getFirstProtectedTime(p.Arrival), int64(noProtectedDeadline)
+	switch {
+	case first > until || !p.request.IsConditionalWrite() || p.isRefused:
+	case v.hasLoadedRecords(p):
+		for _, record := range v.getLatestRecords(p, nil) {
+			if first <= record.ExpiresAt && record.ExpiresAt <= until {
+				deadline = min(deadline, record.ExpiresAt)
+			}
+		}
+	case !p.request.Priority.IsBulk():
+		deadline = first
+	}
+	return deadline
+}
+
+// isLateRenewal reports whether p protects a deadline that may have passed. No write that arrived later may overtake it.
+func (v *voter) isLateRenewal(p *proposal) bool {
+	now := v.replica.engine.clock.expiryTime
+	return now.IsBounded() && v.findProtectedDeadline(p, convertToUnixMilliseconds(now.Latest)) != noProtectedDeadline && p.request.CanRenewKey()
+}
+
+// prioritizeLateRenewals sorts the queue by arrival if it has a late renewal. It admits those renewals and their
+// predecessors at once, because the writes behind them may have a higher priority.
+func (v *voter) prioritizeLateRenewals() {
+	if !slices.ContainsFunc(v.proposals, v.isLateRenewal) {
+		return
+	}
+	v.sortProposalsByArrival()
+	hasLateRenewal := map[rangelog.ProcessID]bool{}
+	for _, p := range slices.Backward(v.proposals) {
+		if hasLateRenewal[p.Origin] || v.hasLoadedRecords(p) && v.isLateRenewal(p) {
+			hasLateRenewal[p.Origin] = true
+			v.replica.engine.leadership.admission.AdmitTicket(&p.ticket)
+		}
+	}
+}
+
+// sortProposalsByArrival keeps the order that blockedProposals enforces: it first raises each arrival time to those of the
+// proposal's predecessors.
+func (v *voter) sortProposalsByArrival() {
+	originTimes, overdueSlotTimes := map[rangelog.ProcessID]int64{}, map[topology.Slot]int64{}
+	for _, p := range v.proposals {
+		p.Arrival.Time = max(p.Arrival.Time, originTimes[p.Origin], overdueSlotTimes[p.request.Slot])
+		if originTimes[p.Origin] = p.Arrival.Time; v.replica.engine.hasDeadlinePassed(p.acceptDeadline) {
+			overdueSlotTimes[p.request.Slot] = p.Arrival.Time
+		}
+	}
+	slices.SortStableFunc(v.proposals, func(a, b *proposal) int { return cmp.Compare(a.Arrival.Time, b.Arrival.Time) })
+}
+
+// limitExpiryTime lowers until, the time up to which the leader seals or deletes, below every protected deadline. It
+// returns zero until the origins have learned of this leader, and resent the writes that its predecessor had.
+func (v *voter) limitExpiryTime(until int64) int64 {
+	r, e := v.replica, v.replica.engine
+	if e.clock.now.Sub(v.leader.electedAt) < e.grants.maxHolderRoundTrip+e.timing.GetRenewalInterval() {
+		return 0
+	}
+	for _, p := range v.proposals {
+		until = min(until, v.findProtectedDeadline(p, until)-1)
+	}
+	if r.windowCount == 0 {
+		return until
+	}
+	// The writes in this node's window count as proposals whose records are not loaded.
+	for priority, queue := range r.windowPeer.window.queues {
+		for _, op := range queue {
+			first := getFirstProtectedTime(op.arrival)
+			if first > until || command.Priority(priority).IsBulk() {
+				break
+			}
+			if op.replica == r && op.request.IsConditionalWrite() {
+				until = first - 1
+			}
+		}
+	}
+	return until
+}

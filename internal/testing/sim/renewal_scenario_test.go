@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/leasekv/leasekv/internal/engine/replica"
+	"github.com/leasekv/leasekv/internal/network/transport"
+)
+
+// renewalMargin is how long before its key's deadline a renewal arrives.
+const renewalMargin = 1030 * time.Millisecond
+
+// renewalScenarios have three voters. Node 4 renews key 0, and node 5 sends the commands that compete with it (rule R10).
+var renewalScenarios = []scenario{
+	{"seal-waits-for-earlier-renewal", 3, 2, useScheduledWrites, func(s *simulation) {
+		s.stallRecordLoads(s.runUntilRenewalTime() - 50*time.Millisecond)
+		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
+	}},
+	{"renewal-queued-past-deadline", 3, 2, useScheduledWrites, func(s *simulation) {
+		s.stallRecordLoads(s.runUntilRenewalTime() + 300*time.Millisecond)
+		s.scheduleAfterDeadline(func() { s.startWrite(5, 1) }) // It needs no record, so it could overtake the renewal.
+		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(1))
+	}},
+	{"renewal-survives-slow-election", 3, 2, useScheduledWrites, func(s *simulation) {
+		s.runUntilRenewalTime()
+		s.crashNode(s.getNode(1))
+		s.stallMessages(1500*time.Millisecond, allNodes, allNodes, transport.RaftChannel)
+		// The next leader gets the competing write first.
+		s.stallMessages(1200*time.Millisecond, nodeIDs{4}, allNodes, transport.RequestChannel)
+		renewal := s.startTemplate(4, "ONCE id-key 86400 SET key id IFEQ comparand")
+		s.runFor(renewalMargin + 20*time.Millisecond)
+		s.requireReply(s.startTemplate(5, "SET key id NX"), nullReply)
+		s.requireReply(renewal, "+OK\r\n")
+	}},
+	{"new-leader-waits-for-resent-renewal", 3, 2, useDistantOrigin, func(s *simulation) {
+		s.runUntilRenewalTime()
+		renewal := s.startTemplate(4, "PERSIST key")
+		s.runFor(s.maxLatency - 10*time.Millisecond)
+		s.crashNode(s.getNode(1))
+		s.requireReply(renewal, formatInteger(1))
+	}},
+	{"renewal-after-deadline-finds-no-key", 3, 2, useNoSeals, func(s *simulation) {
+		s.stallRecordLoads(s.runUntilRenewalTime() + 300*time.Millisecond)
+		s.runFor(renewalMargin)
+		s.requireReply(s.startTemplate(4, "PERSIST key"), formatInteger(0))
+	}},
+	{"delayed-transaction-finds-no-key", 3, 2, useNoSeals, func(s *simulation) {
+		s.stallRecordLoads(s.runUntilRenewalTime() + 300*time.Millisecond)
+		transaction := s.startCommand(s.getNode(4).process, s.slots[0], step{getStep, 0}, step{setStep, 1})
+		s.requireReply(transaction, "*2\r\n"+nullReply+"+OK\r\n")
+	}},
+	{"renewal-behind-later-write", 3, 2, useNoSeals, func(s *simulation) { s.runRenewalBehindLaterWrite(false) }},
+	{"renewal-behind-write-of-previous-leader", 3, 2, useNoSeals, func(s *simulation) { s.runRenewalBehindLaterWrite(true) }},
+	{"renewal-behind-compacted-write", 3, 2, func(chosen *settings) {
+		useNoSeals(chosen)
+		chosen.checkpointInterval = 50 * time.Millisecond
+	}, func(s *simulation) { s.runRenewalBehindLaterWrite(true) }},
+}
+
+func useNoSeals(chosen *settings) {
+	useScheduledWrites(chosen)
+	chosen.visibility.Mode, chosen.clockBound = replica.ScheduleNone, 5*time.Millisecond
+}
+
+// useDistantOrigin makes node 4 learn of a failed leader long after the voters.
+func useDistantOrigin(chosen *settings) {
+	const originLatency, voterLatency = 200 * time.Millisecond, 5 * time.Millisecond
+	useScheduledWrites(chosen)
+	chosen.minLatency, chosen.maxLatency = voterLatency, originLatency
+	chosen.getLatency = func(from, to int) time.Duration {
+		return chooseValue(from == 3 || to == 3, originLatency, voterLatency)
+	}
+}
+
+// runUntilRenewalTime gives key 0 a deadline, and returns it renewalMargin before it passes.
+func (s *simulation) runUntilRenewalTime() time.Duration {
+	deadline := s.setExpiringKey()
+	s.runFor(deadline - s.now - renewalMargin)
+	return deadline
+}
+
+func (s *simulation) scheduleAfterDeadline(run func()) {
+	s.schedule(renewalMargin+100*time.Millisecond, run)
+}
+
+// stallRecordLoads keeps node 1 from evaluating conditional writes, and from finding expired keys.
+func (s *simulation) stallRecordLoads(until time.Duration) {
+	s.getNode(1).diskStalledUntil[replica.ReadQueue] = until
+}
+
+// runRenewalBehindLaterWrite loses a renewal until the log has a write that began after the deadline. checkRenewals then
+// requires that the renewal has found no key.
+func (s *simulation) runRenewalBehindLaterWrite(isLeaderReplaced bool) {
+	const lossDuration = 2500 * time.Millisecond
+	s.runUntilRenewalTime()
+	s.stallRecordLoads(s.now + lossDuration + 200*time.Millisecond)
+	s.stallMessages(lossDuration, nodeIDs{4}, allNodes, transport.RequestChannel)
+	s.scheduleAfterDeadline(func() { s.startWrite(5, 1) })
+	if isLeaderReplaced {
+		s.schedule(lossDuration-100*time.Millisecond, func() { s.crashNode(s.getNode(1)) })
+	}
+	s.runTemplate(4, "SET key id XX")
+}
