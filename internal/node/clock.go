@@ -12,12 +12,17 @@ import (
 )
 
 func (s *server) openClock() (func() error, error) {
-	options := clock.Options{Offset: s.getClockOffset(s.options.Faults), Logger: s.logger}
+	options := clock.Options{Offset: s.getClockOffset(s.options.Faults), StopsInPauses: s.options.Faults.PausingClocks[s.self.Name], Logger: s.logger}
 	var err error
 	if options.DisruptionMarker, err = clock.MapDisruptionMarker(clock.VMClockPath); err == nil {
 		s.logger.Info("the hypervisor reports live migrations", "device", clock.VMClockPath)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		s.logger.Warn("the vmclock device is unusable, so reads just after a live migration may be stale", "error", err)
+	}
+	if options.ReadHostTime, err = clock.OpenHostClock(clock.HostClockPath); err == nil {
+		s.logger.Info("the host's clock reveals pauses of this machine", "device", clock.HostClockPath)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		s.logger.Warn("the host's clock is unusable, so reads just after a pause of this machine may be stale", "error", err)
 	}
 	var monitor *clock.Monitor
 	switch settings := s.options.Config.Clock; settings.Source {
@@ -42,4 +47,12 @@ func (s *server) getClockOffset(faults wan.Faults) time.Duration {
 		return offset
 	}
 	return s.options.ClockOffset
+}
+
+// SampleClock implements resp.Backend.
+func (s *server) SampleClock() clock.Sample {
+	detectedAt := s.getEngines().GetPauseDetectionTime()
+	sample := s.clock.ReadSample()
+	sample.ResumedAt = max(sample.ResumedAt, detectedAt)
+	return sample
 }

@@ -31,6 +31,11 @@ type Options struct {
 	// DisruptionMarker, if not nil, changes whenever a hypervisor has disrupted the clocks. That counts as a suspend of
 	// unknown length, so the elapsed time gains at least the duration of SetMaxLeaseDuration.
 	DisruptionMarker *atomic.Uint64
+	// ReadHostTime, if not nil, returns the hypervisor's clock in nanoseconds. Every reading of the Clock calls it, and takes a
+	// lead over the guest's clocks as a disruption.
+	ReadHostTime func() (int64, error)
+	// StopsInPauses emulates a guest whose clocks stop while the process is paused.
+	StopsInPauses bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -47,6 +52,8 @@ type Clock struct {
 
 	disruptionMarker *atomic.Uint64
 	disruptionMargin atomic.Int64
+	hostClock        func() (int64, error)
+	hostFailureLog   sync.Once
 
 	mutex            sync.Mutex // Serializes refreshes, and guards the fields below.
 	trustedSkew      skewRange  // Without the time in suspend.
@@ -64,6 +71,7 @@ type anchor struct {
 	reading          Reading
 	suspended        int64  // With its margin.
 	disruptionMarker uint64 // Loaded before sample. Readers load it after theirs.
+	hostTime         int64  // Read after sample. Readers read it before theirs.
 	// readDuration is the monotonic time from sample until after reading.
 	readDuration int64
 	// maxWallLead is how much more than the monotonic clock the wall clock may advance without a step.
@@ -75,11 +83,14 @@ type skewRange struct{ low, high int64 }
 
 // New returns a Clock.
 func New(options Options) *Clock {
+	if options.StopsInPauses {
+		return newClock(options, &pausingClocks{origin: time.Now()})
+	}
 	return newClock(options, &kernelClocks{origin: time.Now()})
 }
 
 func newClock(options Options, system systemClocks) *Clock {
-	c := &Clock{system: system, bound: options.Bound, logger: cmp.Or(options.Logger, slog.Default())}
+	c := &Clock{system: system, bound: options.Bound, hostClock: options.ReadHostTime, logger: cmp.Or(options.Logger, slog.Default())}
 	c.disruptionMarker = cmp.Or(options.DisruptionMarker, new(atomic.Uint64))
 	c.SetMaxLeaseDuration(0)
 	c.SetOffset(options.Offset)
@@ -109,9 +120,9 @@ func (c *Clock) Close() {
 func (c *Clock) Read() Reading {
 	anchor := c.anchor.Load()
 	// The sample is taken last, so that it reveals a suspend that elapsed omits.
-	elapsed, now := Instant(c.system.readRaw()+anchor.suspended), c.readSample()
+	elapsed, hostTime, now := Instant(c.system.readRaw()+anchor.suspended), c.readHostTime(), c.readSample()
 	monotonicAge, wallAge := anchor.getAges(now)
-	if monotonicAge >= refreshInterval || isBeyondTolerance(wallAge-monotonicAge) || c.disruptionMarker.Load() != anchor.disruptionMarker {
+	if monotonicAge >= refreshInterval || isBeyondTolerance(wallAge-monotonicAge) || c.isDisrupted(anchor, hostTime, monotonicAge) {
 		return c.refreshAnchor()
 	}
 	reading := anchor.reading
@@ -122,6 +133,7 @@ func (c *Clock) Read() Reading {
 // ReadFast implements Source. It writes no shared memory.
 func (c *Clock) ReadFast() Reading {
 	anchor := c.anchor.Load() // Loaded before the sample is taken, so monotonicAge is not negative.
+	hostTime := c.readHostTime()
 	monotonicAge, wallAge := anchor.getAges(c.readSample())
 	age := max(monotonicAge, wallAge) // Only the wall clock includes suspend.
 	maxAge := age + age/100*slewPercent + skewTolerance
@@ -129,7 +141,7 @@ func (c *Clock) ReadFast() Reading {
 		maxAge += int64(maxSuspendError)
 	}
 	wall := anchor.extrapolateWall(monotonicAge, wallAge)
-	if c.disruptionMarker.Load() != anchor.disruptionMarker {
+	if c.isDisrupted(anchor, hostTime, monotonicAge) {
 		maxAge, wall = maxAge+c.disruptionMargin.Load(), Unbounded
 	}
 	minAge := max(monotonicAge-anchor.readDuration, 0) / 100 * (100 - slewPercent)
@@ -137,6 +149,10 @@ func (c *Clock) ReadFast() Reading {
 		Elapsed: anchor.reading.Elapsed + Instant(maxAge), ElapsedError: time.Duration(maxAge - minAge),
 		ResumedAt: anchor.reading.ResumedAt, Wall: wall,
 	}
+}
+
+func (c *Clock) isDisrupted(since *anchor, hostTime, monotonicAge int64) bool {
+	return c.disruptionMarker.Load() != since.disruptionMarker || since.hasHostPaused(hostTime, monotonicAge)
 }
 
 func (a *anchor) getAges(now sample) (monotonicAge, wallAge int64) {
@@ -176,10 +192,11 @@ func (c *Clock) refreshAnchor() Reading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	marker := c.disruptionMarker.Load()
-	isDisrupted := c.checkDisruption(marker)
 	before, after, skew := c.measureSkew()
+	hostTime := c.readHostTime()
+	isDisrupted := c.checkDisruption(marker, hostTime)
 	hasResumed := c.checkSuspend(skew) || isDisrupted
-	next := &anchor{sample: before, suspended: c.suspended + c.suspendMargin, disruptionMarker: marker}
+	next := &anchor{sample: before, suspended: c.suspended + c.suspendMargin, disruptionMarker: marker, hostTime: hostTime}
 	elapsed := Instant(c.system.readRaw() + next.suspended)
 	next.readDuration = c.readSample().monotonic - before.monotonic
 	if hasResumed {
@@ -205,9 +222,10 @@ func (c *Clock) SetMaxLeaseDuration(duration time.Duration) {
 	c.disruptionMargin.Store(int64(max(duration, maxSuspendError)))
 }
 
-// checkDisruption adds disruptionMargin to the elapsed time if marker differs from that of the anchor.
-func (c *Clock) checkDisruption(marker uint64) (isDisrupted bool) {
-	if previous := c.anchor.Load(); previous == nil || previous.disruptionMarker == marker {
+// checkDisruption adds disruptionMargin to the elapsed time if marker or hostTime shows a disruption since the anchor.
+func (c *Clock) checkDisruption(marker uint64, hostTime int64) (isDisrupted bool) {
+	previous := c.anchor.Load()
+	if previous == nil || previous.disruptionMarker == marker && !previous.hasHostPaused(hostTime, c.readSample().monotonic-previous.sample.monotonic) {
 		return false
 	}
 	c.suspendMargin += c.disruptionMargin.Load()

@@ -29,3 +29,17 @@ func (d *PauseDetector) getMaxVoterTime(localTime Instant) Instant {
 	age := localTime.Sub(d.localTime)
 	return d.voterTime.Add(age + 2*causalTolerance.getMaxError(age))
 }
+
+// Sample is what a node tells a client about its elapsed clock.
+type Sample struct {
+	// ResumedAt is the last pause that has ended all earlier leases and estimates, or zero.
+	Elapsed, ResumedAt Instant
+	// RecoveryDuration is the time after any other pause by which the earlier leases and estimates have been replaced.
+	RecoveryDuration time.Duration
+}
+
+// ReadSample returns a Sample whose ResumedAt covers only the pauses that the machine has reported.
+func (c *Clock) ReadSample() Sample {
+	reading := c.Read()
+	return Sample{Elapsed: reading.Elapsed, ResumedAt: reading.ResumedAt, RecoveryDuration: max(time.Duration(c.disruptionMargin.Load()), 2*sampleWindow)}
+}

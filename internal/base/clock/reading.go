@@ -54,8 +54,8 @@ const MaxDrift = 0.002
 type Source interface {
 	// Read returns a reading whose Elapsed is not slewed, includes suspend and never decreases.
 	Read() Reading
-	// ReadFast makes no system call and no allocation. Its Elapsed is an upper bound of that of Read,
-	// normally within a few milliseconds.
+	// ReadFast makes no allocation, and no system call except for Options.ReadHostTime. Its Elapsed is an upper bound
+	// of that of Read, normally within a few milliseconds.
 	ReadFast() Reading
 }
 

@@ -70,9 +70,10 @@ func (q *Quorum) getMajorityTime(getTime func(*ReplyTimes) clock.Instant) clock.
 // Group is the lease of all ranges that have the same quorum, so a grant updates one value and not thousands.
 type Group struct {
 	Quorum
-	expiresAt  atomic.Int64
-	ValidSince clock.Instant // The lease has not lapsed since then, if it is valid now.
-	rangeCount int
+	expiresAt   atomic.Int64
+	ValidSince  clock.Instant // The lease has not lapsed since then, if it is valid now.
+	rangeCount  int
+	pauseMargin time.Duration
 }
 
 func (g *Group) updateExpiry(now clock.Instant) {
@@ -81,7 +82,7 @@ func (g *Group) updateExpiry(now clock.Instant) {
 	}
 	var expiresAt clock.Instant
 	if grantAt := g.getMajorityTime(func(p *ReplyTimes) clock.Instant { return p.grantAt }); grantAt != 0 {
-		expiresAt = grantAt.Add(g.grantDuration)
+		expiresAt = grantAt.Add(g.grantDuration - g.pauseMargin)
 	}
 	g.expiresAt.Store(int64(expiresAt))
 }
@@ -139,6 +140,9 @@ func SelectQuorum(c *rangelog.ReplicaState, node topology.NodeID, process rangel
 
 // Holder has the leases of one holder process. Only ReceiveReply extends them.
 type Holder struct {
+	// OmitsPauseMargin is for simulations, in which the margin would hide other errors in the timing of a lease.
+	OmitsPauseMargin bool
+
 	groups map[Quorum]*Group // One for each quorum that a range uses.
 }
 
@@ -171,6 +175,9 @@ func (h *Holder) MoveRange(current *Group, q Quorum, now clock.Instant) *Group {
 	next := h.groups[q]
 	if next == nil {
 		next = &Group{Quorum: q}
+		if !h.OmitsPauseMargin {
+			next.pauseMargin = getPauseMargin(q.grantDuration)
+		}
 		next.updateExpiry(now)
 		h.groups[q] = next
 	}

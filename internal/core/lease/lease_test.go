@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	second     = clock.Instant(time.Second)
-	holderNode = 9
-	process    = 77
+	second      = clock.Instant(time.Second)
+	pauseMargin = 33 * second / 1000 // Of a grant of one second.
+	holderNode  = 9
+	process     = 77
 )
 
 var holder = rangelog.Member{Node: holderNode, Process: process, GrantDuration: time.Second}
@@ -36,17 +37,17 @@ func TestLeaseExpiry(t *testing.T) {
 		adjust    func(*rangelog.ReplicaState, []Cover)
 		expiresAt clock.Instant
 	}{
-		"second latest grant":  {func(*rangelog.ReplicaState, []Cover) {}, 21 * second},
-		"base not reached":     {func(_ *rangelog.ReplicaState, covers []Cover) { covers[2].base = 11 }, 11 * second},
-		"copy not vouched for": {func(_ *rangelog.ReplicaState, covers []Cover) { covers[2].IsPrefixVerified = false }, 11 * second},
+		"second latest grant":  {func(*rangelog.ReplicaState, []Cover) {}, 21*second - pauseMargin},
+		"base not reached":     {func(_ *rangelog.ReplicaState, covers []Cover) { covers[2].base = 11 }, 11*second - pauseMargin},
+		"copy not vouched for": {func(_ *rangelog.ReplicaState, covers []Cover) { covers[2].IsPrefixVerified = false }, 11*second - pauseMargin},
 		"minority covers": {func(_ *rangelog.ReplicaState, covers []Cover) {
 			covers[0].IsCovering, covers[1].IsCovering = false, false
 		}, 0},
 		"earlier process":      {func(c *rangelog.ReplicaState, _ []Cover) { c.BaseMembership.Roster[0].Process++ }, 0},
 		"discarded intents":    {func(c *rangelog.ReplicaState, _ []Cover) { c.MinLeasePosition = storage.Position{Term: 2, Index: 11} }, 0},
 		"pending removal":      {restrict(rangelog.Restriction{}), 0},
-		"pending shortening":   {restrict(rangelog.Restriction{GrantDuration: time.Second / 2}), 41 * second / 2},
-		"pending fourth voter": {restrict(rangelog.Restriction{Voters: []topology.NodeID{1, 2, 3, 4}}), 11 * second},
+		"pending shortening":   {restrict(rangelog.Restriction{GrantDuration: time.Second / 2}), 41*second/2 - 31*second/1000},
+		"pending fourth voter": {restrict(rangelog.Restriction{Voters: []topology.NodeID{1, 2, 3, 4}}), 11*second - pauseMargin},
 	} {
 		c, covers := newCopy(), make([]Cover, 3)
 		for index := range covers {
@@ -67,10 +68,10 @@ func TestGrantsFromBeforeRaisedBase(t *testing.T) {
 		finalIndex uint64 // The committed index after the last grant.
 		expiresAt  clock.Instant
 	}{
-		"raised base not reached":     {[]uint64{20}, 10, 11 * second},
-		"raised base reached":         {[]uint64{20}, 20, 21 * second},
+		"raised base not reached":     {[]uint64{20}, 10, 11*second - pauseMargin},
+		"raised base reached":         {[]uint64{20}, 20, 21*second - pauseMargin},
 		"log ends below earlier base": {[]uint64{20}, 9, 0},
-		"base raised twice":           {[]uint64{20, 30}, 10, 11 * second},
+		"base raised twice":           {[]uint64{20, 30}, 10, 11*second - pauseMargin},
 		"cover interrupted":           {[]uint64{uncover, 20}, 10, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -161,5 +162,5 @@ func TestDiscardGrantsIncludesThoseInFlight(t *testing.T) {
 	leases.recordGrant(voter, 11*second, 13*second)
 	requireExpiry(t, 0, group, "grant in flight")
 	leases.recordGrant(voter, 13*second, 14*second)
-	requireExpiry(t, 18*second, group, "later request")
+	requireExpiry(t, 18*second-49*second/1000, group, "later request")
 }

@@ -185,6 +185,15 @@ func (m *Manifest) SetClockOffset(ctx context.Context, name string, milliseconds
 	})
 }
 
+// SetPausingClock sets whether a node's clocks stop while it is paused, as under some hypervisors. It applies from the node's next start.
+func (m *Manifest) SetPausingClock(ctx context.Context, name string, isSet bool) error {
+	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {
+		faults.SetPausingClock(name, isSet)
+		_, err := m.FindNode(name)
+		return err
+	})
+}
+
 // SetDiskFault sets the fault of the disk under the log and the store of a node. It outlasts a restart.
 func (m *Manifest) SetDiskFault(ctx context.Context, name string, fault diskfault.Fault) error {
 	return m.updateFaults(ctx, func(faults *wan.Faults, _ *wan.Topology) error {

@@ -35,6 +35,8 @@ type Faults struct {
 	HalfOpenCounts map[string]int `json:"half_open_counts,omitempty"`
 	// ClockOffsetMilliseconds is the wall-clock offset of a node, by node name.
 	ClockOffsetMilliseconds map[string]float64 `json:"clock_offset_ms,omitempty"`
+	// PausingClocks has the nodes whose clocks stop while their process is paused. A node reads it at its start.
+	PausingClocks map[string]bool `json:"pausing_clocks,omitempty"`
 	// Disks holds the fault of a node's data disk, by node name.
 	Disks map[string]diskfault.Fault `json:"disks,omitempty"`
 }
@@ -106,6 +108,9 @@ func (f *Faults) GetClockOffset(node string) (time.Duration, bool) {
 	milliseconds, isSet := f.ClockOffsetMilliseconds[node]
 	return convertMilliseconds(milliseconds), isSet
 }
+
+// SetPausingClock sets whether the clocks of node stop while its process is paused.
+func (f *Faults) SetPausingClock(node string, isSet bool) { setOrDelete(&f.PausingClocks, node, isSet) }
 
 // SetDiskFault sets the fault of the data disk of node.
 func (f *Faults) SetDiskFault(node string, fault diskfault.Fault) { setOrDelete(&f.Disks, node, fault) }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/leasekv/leasekv/internal/base/clock"
@@ -11,6 +12,8 @@ import (
 type pauseState struct {
 	// pauseDetectedAt is when a voter last revealed a pause that the machine did not report. It counts as a resume.
 	pauseDetectedAt clock.Instant
+	// handledPauseAt is pauseDetectedAt once the leases have ended. Readers load it without the caller's lock.
+	handledPauseAt atomic.Int64
 	// suspendedTime is the part of the elapsed time that reported suspends may have inflated.
 	suspendedTime time.Duration
 }
@@ -38,7 +41,18 @@ func (e *Engine) detectPause(p *peer, reply message.LeaseReply) {
 		e.holder.DiscardGrants(&voter.ReplyTimes, e.clock.now)
 	}
 	e.updateWitness()
+	e.clock.handledPauseAt.Store(int64(e.clock.now))
 	e.counters.ClockPauseCount++
 	e.logger.Warn("a voter's elapsed time has advanced further than this node's: the machine was paused with its clocks, "+
 		"and reads since then may have been stale", "voter", e.getNodeName(p.id))
+}
+
+// GetPauseDetectionTime returns a time from before which no engine has a lease or a clock estimate, because each has detected a
+// pause. It is zero if one has not.
+func (s EngineSet) GetPauseDetectionTime() clock.Instant {
+	detectedAt := clock.Never
+	for _, e := range s {
+		detectedAt = min(detectedAt, clock.Instant(e.clock.handledPauseAt.Load()))
+	}
+	return detectedAt
 }

@@ -13,7 +13,7 @@ import (
 // It is safe for concurrent use.
 func (e *Engine) GetClockWait(request *command.Request) (delay time.Duration, isBrief bool) {
 	r := e.replicas[request.Slot.GetRange(len(e.replicas))].Load()
-	if r == nil || !request.IsReadOnly {
+	if r == nil || !request.IsReadOnly || request.ClockBound != 0 {
 		return 0, false
 	}
 	v, now := r.view.Load(), e.readVisibilityTime()

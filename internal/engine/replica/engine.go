@@ -102,6 +102,8 @@ type Options struct {
 	HasDelayedReads func() bool
 	// PolicyOverride is nil except in simulations.
 	PolicyOverride policy.Override
+	// OmitsPauseMargin is as in lease.Holder.
+	OmitsPauseMargin bool
 
 	Clock   clock.Source
 	Random  *rand.Rand
@@ -219,6 +221,7 @@ func newEngine(options Options, stored storedRanges) (*Engine, error) {
 		holder:     lease.NewHolder(),
 		nextWakeAt: clock.Never,
 	}
+	e.holder.OmitsPauseMargin = options.OmitsPauseMargin
 	e.applySettings(cmp.Or(options.Settings, new(settings.Settings)))
 	e.origin.forwards, e.origin.uncertainWrites = map[uint64]*operation{}, map[rangelog.KeyHash]uncertainWrite{}
 	e.leases.maxRoundTrip = e.timing.GetMaxRoundTrip() / 2 // Until it is measured.

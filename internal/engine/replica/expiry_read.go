@@ -72,7 +72,7 @@ func (op *operation) evaluateRead(v *lease.View, records []storage.Record) ([]by
 	}
 }
 
-// delayedRead starts again when a sealed deadline has certainly passed.
+// delayedRead starts again when a sealed deadline has certainly passed, or the clock has reached its bound.
 type delayedRead struct {
 	op       *operation
 	repeatAt clock.Instant
@@ -85,13 +85,17 @@ func (op *operation) awaitExpiry(wait expiryWait) {
 		op.target = wait.seal
 		r.addWaiter(op)
 	case wait.delay != 0 && wait.delay < rangelog.SealLimit:
-		repeatAt := e.clock.now.Add(wait.delay)
-		e.origin.timeouts.addOperation(op)
-		e.maintenance.delayedReads, e.nextWakeAt = append(e.maintenance.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
+		op.delayRead(e.clock.now.Add(wait.delay))
 	default:
 		op.needsEntry, op.arrival = true, r.getCurrentArrival()
 		op.route()
 	}
+}
+
+func (op *operation) delayRead(repeatAt clock.Instant) {
+	e := op.replica.engine
+	e.origin.timeouts.addOperation(op)
+	e.maintenance.delayedReads, e.nextWakeAt = append(e.maintenance.delayedReads, delayedRead{op, repeatAt}), min(e.nextWakeAt, repeatAt)
 }
 
 func (e *Engine) repeatDelayedReads() {

@@ -20,14 +20,19 @@ func (op *operation) route() {
 
 func (op *operation) routeRead() {
 	r := op.replica
-	if r.hasCurrentLease() && r.startRead(op) || op.tryForward() {
-		return
-	}
-	if r.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority()) {
-		r.awaitConfirmation(op)
-	} else {
+	switch {
+	case op.isClockBehind(r.engine.clock.now) && r.canConfirmReads():
+		op.awaitClockBound()
+	case op.canUseLease() && r.startRead(op) || op.tryForward():
+	case r.canConfirmReads():
+		r.awaitConfirmation(&r.unconfirmed, op)
+	default:
 		op.refuse()
 	}
+}
+
+func (r *replica) canConfirmReads() bool {
+	return r.IsLoaded && (r.hasLiveMajority() || r.mayRegainMajority())
 }
 
 // routeWrite keeps the writes to a range in order: a write follows the path of those that are in progress, or is

@@ -16,6 +16,10 @@ func (r *replica) hasCurrentLease() bool {
 	return r.lease.IsValid(r.engine.clock.now)
 }
 
+func (op *operation) canUseLease() bool {
+	return !op.isClockBehind(op.replica.engine.clock.now) && op.replica.hasCurrentLease()
+}
+
 // startRead makes a read that has a lease wait for the entries that rule R4 names. It reports false, and does
 // nothing, if another holder would answer sooner because this log is behind.
 func (r *replica) startRead(op *operation) bool {
@@ -68,27 +72,30 @@ func (r *replica) notifyWaiters() {
 	r.waitCause = r.findWaitCause()
 }
 
-// awaitConfirmation makes a read without a lease wait for one, or for fresh replies of a majority.
-func (r *replica) awaitConfirmation(op *operation) {
-	r.unconfirmed, op.waitCause = append(r.unconfirmed, op), missingLease
+// awaitConfirmation makes a read without a usable lease wait in queue for one, or for fresh replies of a majority.
+func (r *replica) awaitConfirmation(queue *[]*operation, op *operation) {
+	*queue, op.waitCause = append(*queue, op), missingLease
 	r.engine.origin.timeouts.addOperation(op)
 	r.scheduleTick()
 }
 
 // startConfirmedReads continues the reads of awaitConfirmation in order. Rule R4: replies to requests that were sent
 // after a read arrived replace the duration and the roster.
-func (r *replica) startConfirmedReads() {
+func (r *replica) startConfirmedReads(queue *[]*operation) {
+	if len(*queue) == 0 {
+		return
+	}
 	q := r.buildQuorum()
 	confirmedAt, isRefused := q.GetConfirmationTime(), !r.hasLiveMajority() && !r.mayRegainMajority()
-	for len(r.unconfirmed) > 0 {
-		op := r.unconfirmed[0]
+	for len(*queue) > 0 {
+		op := (*queue)[0]
 		if isRefused {
 			op.refuse()
 		}
-		if op.done != nil && (confirmedAt <= op.arrivedAt && !r.hasCurrentLease() || !r.startRead(op) && !op.tryForward()) {
+		if op.done != nil && (confirmedAt <= op.arrivedAt && !op.canUseLease() || !r.startRead(op) && !op.tryForward()) {
 			return
 		}
-		r.unconfirmed[0], r.unconfirmed = nil, r.unconfirmed[1:]
+		(*queue)[0], *queue = nil, (*queue)[1:]
 	}
 }
 
@@ -99,8 +106,7 @@ func (r *replica) advanceOperations() (isActive bool) {
 		r.resendWritesIfDue()
 	}
 	r.routeHeldWrites()
-	if len(r.unconfirmed) > 0 {
-		r.startConfirmedReads()
-	}
-	return len(r.writes)+len(r.heldWrites)+len(r.unconfirmed) > 0
+	r.startConfirmedReads(&r.unconfirmed)
+	r.startConfirmedReads(&r.clockBoundReads)
+	return len(r.writes)+len(r.heldWrites)+len(r.unconfirmed)+len(r.clockBoundReads) > 0
 }

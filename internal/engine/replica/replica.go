@@ -61,6 +61,7 @@ type replica struct {
 	waitCause       waitCause                  // Of the waiters, as of the last change.
 	heldWrites      []*operation               // Wait for the writes on the previous path to end, which keeps their order.
 	unconfirmed     []*operation               // Reads without a lease that wait for fresh replies of a majority.
+	clockBoundReads []*operation               // Reads that wait likewise, because the clock is behind their bound.
 	forwardedWrites []*operation               // Sent to forwardPeer, from the oldest that is unanswered on.
 	forwardPeer     *peer
 	uncertainPath   *peer // Of the last uncertain write.

@@ -55,6 +55,8 @@ type Request struct {
 	Deadline clock.Instant
 	// Age is the time since the first arrival of a resubmitted write (rule R10). It is not a part of the wire form.
 	Age time.Duration
+	// ClockBound is the client's lower bound of the node's elapsed time at the start of a read, or zero. It is not a part of the wire form.
+	ClockBound clock.Instant
 	// QueueObserver, if not nil, lets the client's connection apply backpressure. It is not a part of the wire form.
 	QueueObserver QueueObserver
 

@@ -22,6 +22,8 @@ type clockSettings struct {
 	statedAsymmetries map[string]time.Duration
 	// fastReadError is by how much clock.Source.ReadFast overestimates the elapsed time.
 	fastReadError time.Duration
+	// omitsPauseMargin lets leases last as long as their grants, so that the probes find a release that is slightly early.
+	omitsPauseMargin bool
 }
 
 func (chosen *settings) drawClockSettings(seed uint64) {
@@ -32,6 +34,7 @@ func (chosen *settings) drawClockSettings(seed uint64) {
 		chosen.statedAsymmetries = map[string]time.Duration{"site-2": chosen.minLatency / 2, "site-4": -chosen.minLatency / 2}
 	}
 	chosen.hasWrongSources = !chosen.hasWrongClocks && random.IntN(3) == 0
+	chosen.omitsPauseMargin = random.IntN(4) != 0
 	if chosen.hasWrongSources {
 		chosen.faultNames = append(chosen.faultNames, "wrong source")
 	}

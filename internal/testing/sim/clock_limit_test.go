@@ -10,7 +10,6 @@ import (
 	"github.com/leasekv/leasekv/internal/cluster/topology"
 	"github.com/leasekv/leasekv/internal/engine/replica"
 	"github.com/leasekv/leasekv/internal/network/transport"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // findViolation returns the violation of script, which must be nil or of expectedKind. Node 1 leads, and node 4 is no voter.
@@ -32,6 +31,7 @@ func requireNoViolation(t *testing.T, adjustSettings func(*settings), script fun
 	require.Nil(t, findViolation(t, "", adjustSettings, script))
 }
 
+// The assumption about pauses is necessary for a read without a clock bound. clockBoundScenarios have the reads with one.
 func TestReadRightAfterUnreportedMachinePause(t *testing.T) {
 	violation := findViolation(t, "stale-read", useScheduledWrites, func(s *simulation) {
 		s.hasWrongClocks = true // Only the read is checked, and not the interval.
@@ -41,7 +41,7 @@ func TestReadRightAfterUnreportedMachinePause(t *testing.T) {
 		})
 		s.enableProbes(4)
 	})
-	assert.Nil(knownissue.ExpectFailure(t, "stale-read-after-machine-pause"), violation)
+	assert.NotNil(t, violation)
 }
 
 // The wall time assumption is necessary for scheduled writes, and not for unscheduled keys.

@@ -78,6 +78,9 @@ var mutations = []mutation{
 	{"r4-visibility-not-a-prefix", "core/lease/view.go", "!next.IsPast(now) {\n\t\t\tbreak\n\t\t}\n\t\tindex++", "!next.IsPast(now) {\ncontinue\n}\nindex = next.Index"},
 	{"r4-store-ahead-of-view", "engine/replica/read_view.go", "if records[index].Version > visibleIndex {", "if false {"},
 	{"r4-generation-not-checked", "engine/replica/read_view.go", "return r.view.Load().Generation == v.Generation", "return true"},
+	{"r4-clock-bound-ignored", "engine/replica/read_clock_bound.go", "now < op.request.ClockBound", "false"},
+	{"r4-clock-bound-uses-lease", "engine/replica/read.go", "!op.isClockBehind(op.replica.engine.clock.now) && ", ""},
+	{"r4-clock-bound-has-tolerance", "engine/replica/read_clock_bound.go", "now < op.request.ClockBound", "now.Add(20e6) < op.request.ClockBound"},
 	{"r4-confirmed-by-old-replies", "engine/replica/read.go", "confirmedAt <= op.arrivedAt &&", "confirmedAt <= 0 &&"},
 	{"r4-max-wait-too-short", "core/lease/intent.go", "visibleAt - wall.Earliest", "visibleAt - wall.Latest"},
 

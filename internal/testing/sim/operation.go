@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/leasekv/leasekv/internal/base/clock"
 	"github.com/leasekv/leasekv/internal/core/rangelog"
 	"github.com/leasekv/leasekv/internal/redis/command"
 	"github.com/leasekv/leasekv/internal/redis/protocol"
@@ -52,6 +53,8 @@ type operation struct {
 	watch    *command.Watch
 	// isRepeated marks the result of mergeAttempts for several attempts, which has no position in a process's pipeline.
 	isRepeated bool
+	// clockBound is that of CLIENT CLOCK, or zero.
+	clockBound clock.Instant
 	// previousWrite and nextWrite are set for a logged read.
 	previousWrite, nextWrite *operation
 

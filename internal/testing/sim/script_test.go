@@ -29,10 +29,11 @@ func getScenarioSettings(voterCount, holderCount int) settings {
 }
 
 func TestScenarios(t *testing.T) {
-	for _, next := range slices.Concat(clockScenarios, clockPauseScenarios, preemptionScenarios, leaseScenarios, coverScenarios, postponementScenarios, recoveryScenarios, restoreScenarios, voterChangeScenarios,
+	for _, next := range slices.Concat(clockScenarios, clockPauseScenarios, clockBoundScenarios, preemptionScenarios, leaseScenarios, coverScenarios, postponementScenarios, recoveryScenarios, restoreScenarios, voterChangeScenarios,
 		disasterScenarios, leasePeriodScenarios, epochScenarios, operatorScenarios, snapshotScenarios, availabilityScenarios, writeOrderScenarios, untouchedNodeScenarios, neighborScenarios, slowNodeScenarios, expiryScenarios, renewalScenarios, copyScenarios) {
 		t.Run(next.name, func(t *testing.T) {
 			chosen := getScenarioSettings(next.voterCount, next.holderCount)
+			chosen.omitsPauseMargin = true
 			if next.adjustSettings != nil {
 				next.adjustSettings(&chosen)
 			}

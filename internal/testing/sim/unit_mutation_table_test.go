@@ -5,6 +5,9 @@ var unitMutations = map[string][]mutation{
 	"TestEachLogBatchReportsItsOwnGrantAges": {
 		{"r3-ages-of-earlier-batch", "engine/replica/lease_release.go", "p.grantAgesBatch != e.logWriter.logBatchNumber || ", ""},
 	},
+	"TestLeaseExpiry": {
+		{"r2-no-pause-margin", "core/lease/holder.go", " - g.pauseMargin", ""},
+	},
 	"TestEvaluateDeadline": {
 		{"r10-absent-by-latest", "core/lease/expiry.go", "record.ExpiresAt <= startedAt.earliest", "record.ExpiresAt <= startedAt.horizon"},
 		{"r10-present-by-start-time", "core/lease/expiry.go", "time.Duration(readClock().Latest).Milliseconds()", "startedAt.horizon"},

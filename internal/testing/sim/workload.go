@@ -142,7 +142,7 @@ func (s *simulation) startOperation(op *operation) *operation {
 	target.operations, target.inFlight = append(target.operations, op), append(target.inFlight, op)
 	request, err := op.buildRequest()
 	s.requireNoError(err)
-	request.User = formatUser(op.id)
+	request.User, request.ClockBound = formatUser(op.id), op.clockBound
 	request.Priority = command.UnpipelinedPriority
 	if slices.ContainsFunc(target.inFlight, func(other *operation) bool { return other != op && other.process == p }) {
 		request.Priority = command.PriorityOrder[1+int(p.node.id)%3]
@@ -150,7 +150,7 @@ func (s *simulation) startOperation(op *operation) *operation {
 	if s.trace != nil {
 		s.tracef("start %v", op)
 	}
-	if request.IsReadOnly && !p.isPaused {
+	if request.IsReadOnly && !p.isPaused && p.Read().Elapsed >= op.clockBound {
 		s.probeReads(p) // Records the clock uncertainty of this read, which makes no call into the engine.
 		records := make([]storage.Record, len(request.Keys))
 		s.canPreempt = true
