@@ -117,7 +117,7 @@ func (s *session) handleClient(arguments [][]byte) error {
 		requested := s.identity
 		requested.isLowPriority = command.NormalizeOption(arguments[2]) == "LOW"
 		s.changeIdentity(requested, arguments)
-	case subcommand == "KILL" || subcommand == "DEADLINE":
+	case subcommand == "KILL" || subcommand == "CLOCK" || subcommand == "DEADLINE":
 		return fmt.Errorf("ERR CLIENT %s is not available through the proxy: send it to a node", subcommand)
 	case len(arguments) != 2:
 		s.forwardCommand(arguments, nil)

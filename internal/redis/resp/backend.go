@@ -20,6 +20,8 @@ type Backend interface {
 	Submit(request *command.Request, done func(reply []byte, isLocal bool))
 	// ReadElapsedTime returns a lower bound of the clock of Request.Deadline. It does not block, so done may call it.
 	ReadElapsedTime() clock.Instant
+	// SampleClock reads that clock exactly.
+	SampleClock() clock.Sample
 	// GetCluster returns the current configuration, which is immutable.
 	GetCluster() *topology.Cluster
 	// GetSlotMap returns the nodes of this site to which clients should send each range's commands. It does not block.

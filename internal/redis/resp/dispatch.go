@@ -161,7 +161,7 @@ func (c *connection) readLocally(spec *command.Spec, keys [][]byte) (isServed bo
 				break
 			}
 		}
-		if now, isServed = c.server.backend.ReadLocal(slot, keys[start:end], records[start:end], &c.values); !isServed {
+		if now, isServed = c.pipeline.readLocal(slot, keys[start:end], records[start:end], &c.values); !isServed {
 			return false
 		}
 		start, slot = end, nextSlot
@@ -187,7 +187,7 @@ func (c *connection) evaluateLocally(request *command.Request) []byte {
 	}
 	records := slices.Grow(c.records[:0], len(request.Keys))[:len(request.Keys)]
 	c.values = c.values[:0]
-	now, isServed := c.server.backend.ReadLocal(request.Slot, request.Keys, records, &c.values)
+	now, isServed := c.pipeline.readLocal(request.Slot, request.Keys, records, &c.values)
 	if !isServed || request.WatchesExpiredKey(records) {
 		return nil
 	}

@@ -27,6 +27,9 @@ func (c *connection) queryKeyspace(query func(context.Context, Keyspace) error) 
 	if c.server.options.Keyspace == nil {
 		return command.Error("ERR this node does not enumerate keys")
 	}
+	if c.pipeline.getUnreachedClockBound() != 0 {
+		return errClockBehind
+	}
 	c.sendOutput()
 	ctx, cancel := context.WithDeadline(context.Background(), c.getReceiveTime().Add(keyspaceTimeout))
 	defer cancel()

@@ -89,6 +89,8 @@ type pipeline struct {
 
 	// hasWriteFailed belongs to the goroutine that flushes, or to that of the connection while isBusy is clear.
 	hasWriteFailed bool
+	// clockBound is the clock.Instant of CLIENT CLOCK, or zero if the clock had reached it.
+	clockBound atomic.Int64
 	// clientDeadline is set by CLIENT DEADLINE, or zero. It belongs to the connection's goroutine.
 	clientDeadline clock.Instant
 }

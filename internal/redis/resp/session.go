@@ -23,6 +23,7 @@ type session struct {
 	isCachingRequested bool
 	transaction        *transaction
 	watchSet           watchSet
+	clockLag           clockLag
 }
 
 // subcommand has an arity like that of command.Spec, which counts the command and the subcommand.
@@ -55,6 +56,7 @@ var clientSubcommands = subcommands{
 	"SETINFO":  {4, (*connection).handleClientSetInfo},
 	"TRACKING": {-3, (*connection).handleClientTracking},
 	"CACHING":  {3, (*connection).handleClientCaching},
+	"CLOCK":    {-2, (*connection).handleClientClock},
 	"DEADLINE": {3, (*connection).handleClientDeadline},
 	"PRIORITY": {3, (*connection).handleClientPriority},
 	// The server evicts neither keys nor clients, so these have nothing to turn off.
@@ -169,6 +171,7 @@ func (c *connection) handleReset([][]byte) error {
 	c.resetAccess()
 	c.pipeline.setLowPriority(false)
 	c.pipeline.clientDeadline = 0
+	c.pipeline.clockBound.Store(0)
 	c.output = command.AppendStatus(c.output, "RESET")
 	return nil
 }

@@ -90,6 +90,9 @@ func (p *pipeline) submitTask(t *task, request *command.Request) {
 	if !t.firstReceivedAt.IsZero() {
 		request.Age = time.Since(t.firstReceivedAt)
 	}
+	if request.IsReadOnly {
+		request.ClockBound = p.getUnreachedClockBound()
+	}
 	p.countSubmission(request, 1)
 	p.mutex.Unlock()
 	p.server.backend.Submit(request, func(reply []byte, isLocal bool) {
@@ -128,7 +131,7 @@ func (p *pipeline) startTask(t *task) {
 	}
 	var values []byte
 	records := make([]storage.Record, len(request.Keys))
-	if now, isServed := p.server.backend.ReadLocal(request.Slot, request.Keys, records, &values); isServed && !request.WatchesExpiredKey(records) {
+	if now, isServed := p.readLocal(request.Slot, request.Keys, records, &values); isServed && !request.WatchesExpiredKey(records) {
 		p.finishTask(t, request.Evaluate(records, now).Reply, true)
 		return
 	}
