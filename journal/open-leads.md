@@ -11,7 +11,6 @@ Suspicions and untested areas that independent testers (models) and the fixes' a
 | `paused-voter-blocks-recovery` | Voter metadata overtakes the entries that wait for space | An answer describes the log in memory, which must then be durable |
 | `paused-majority-fails-reads` | A leader proposes nothing during a pause | Voters do not report a pause |
 | `raft-log-fills-small-disk` | Leaders limit writes in progress by the voters' available space, and a paused log frees compacted segments | Voters do not report their space, and a rotation needs some |
-| `stale-read-after-machine-pause` | `ptp_kvm` as a further sign of a pause | Only on KVM, and untestable on one machine |
 
 ## Possible losses and wrong answers
 

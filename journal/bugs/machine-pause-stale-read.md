@@ -1,4 +1,4 @@
-# Open: a stale read after a pause that stops the clocks
+# A stale read after a pause that stops the clocks
 
 **Found by** the developers (models), and documented as a limit.
 
@@ -6,10 +6,9 @@
 
 **Cause.** The node's lease has expired for everyone else, but not by any clock that it can read.
 
-**Why no fix exists.** Take two executions. In the first, a node with a valid lease receives a read. In the second, the hypervisor stops it just before, with its clocks; its lease expires, a write commits, and it resumes and receives the same read before any other packet.
-Memory, clocks and input are equal, so it gives the same answer. Either that is stale in the second execution, or no read is local in the first. Only a signal from the hypervisor separates them, and `/dev/vmclock0` is used where it exists.
-A clock device that follows the host, such as `ptp_kvm`, could be another signal, at a system call for each read. That is untried, and a guest need not have one.
+**Why the node alone cannot fix it.** Take two executions. In the first, a node with a valid lease receives a read. In the second, the hypervisor stops it just before, with its clocks; its lease expires, a write commits, and it resumes and receives the same read before any other packet.
+Memory, clocks and input are equal, so it gives the same answer. Either that is stale in the second execution, or no read is local in the first. Only a clock outside the guest separates them: the hypervisor's, or the client's.
 
-**Tests.** `TestReadRightAfterUnreportedMachinePause` is expected to fail.
+**Fix.** [Both are now used](../machine-pauses.md). The proof still holds for a read that has neither, so docs/guarantees.md states that as an assumption.
 
-**Cost.** None.
+**Tests.** `TestReadRightAfterUnreportedMachinePause` requires the stale read without a bound. The scenarios `clock-bound-*` and `TestClockBoundPreventsStaleReadAfterMachinePause` require none with one.

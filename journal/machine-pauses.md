@@ -1,0 +1,34 @@
+# Clocks outside a paused guest
+
+**Problem.** Under QEMU, four of six pauses gave [a stale read](bugs/machine-pause-stale-read.md), because the guest's clocks stopped with it. The node alone cannot detect that in time.
+
+| Option | Result |
+|---|---|
+| No local reads in a guest without a pause signal | Safe, but most cloud machines would lose the product's purpose. Not built |
+| The host's clock, through `/dev/ptp_kvm` | Built. Each reading of the clock checks it, because a poll in the background leaves the gap. The test machine had no such device, so its cost and its behavior under QEMU are not measured |
+| Any PTP device | Rejected from their documentation: those of network cards are slow or rate-limited, and Hyper-V's extrapolates from the guest's clock |
+| The client's lower bound of the node's clock | Built, as `CLIENT CLOCK` |
+| An upper bound instead | It would need no lease margin, but a healthy node would be behind it half of the time, and a sample from before a pause grows by 2 ms a second. Not built |
+
+**A wrong guess: one bound every 20 ms.** The plan was to send a bound at most that often, and to end leases 20 ms earlier. That protects leases, but a scheduled write becomes visible by the wall clock.
+A pause that begins 10 ms before `visible_at` passes a bound that is 20 ms old, and the read returns the old value. The same margin on `latest` would add 20 ms to each read that meets a write.
+So a client sends a bound with each batch of reads. What it can miss is then the transit time of its fastest sample, and drift. The lease margin still allows for the 20 ms.
+
+| Part | Scenario that fails without it |
+|---|---|
+| A read behind its bound does not use the lease | `clock-bound-outlasts-lease` |
+| The bound has no tolerance of 20 ms | `clock-bound-reveals-pause-below-round-trip` |
+| Leases end about 30 ms early | None, only `TestLeaseExpiry`. In three seeds without the margin, the write was acknowledged 2 to 50 ms after the end of a lease that a pause had extended by 25 ms |
+
+A first version also made a confirmed read ignore `latest`. No scenario noticed its removal: a confirmation takes a round trip, so the clock has reached the bound after a shorter pause, and the echoes
+reveal a longer one. It was deleted. The margin in turn hid the mutation `r3-no-drift-margin`, so most simulated runs omit the margin.
+
+**A false bound** must harm only its connection, so it causes no resume, and its reads have their own queue and never become entries for that reason.
+
+**Ending the slow reads.** A client keeps its bound until the node reports a resume. The node detects no pause that is shorter than its round trips, or that outlasts its lease streams, and the bound would then take
+500 s for each second of the pause to decay. So a connection also gets a resume reported once its lag has not grown for 10 s, or for the longest lease if that is more. By then every lease and estimate is from after the pause.
+
+**What remains, with its proof.** A client without a sample from before the pause sends the same bytes whether or not the node was paused, so the two executions of the bug record stay equal. That includes stock clients.
+A forwarded read carries no bound either. That one could be fixed within a site, where the forwarding node has samples; between sites their error is a WAN round trip.
+
+**Costs.** Grants did not grow, so writes wait no longer for a failed holder, but a lease tolerates about 170 ms of extra delay instead of 200.
