@@ -220,9 +220,9 @@ func TestSiteReportCountsMovingRangesOnlyAfterBootstrap(t *testing.T) {
 }
 
 func TestBootstrapSetsClusterVersionOnlyIfEveryNodeSupportsIt(t *testing.T) {
-	for nonVoterVersion, expected := range map[int]int{6: 0, 7: 7, 8: 8, 9: 8} {
+	for nonVoterVersion, expected := range map[int]int{6: 0, 7: 7, 8: 8, 9: 9, 10: 9} {
 		configuration, nodes := newFakeCluster(t)
-		for index, version := range []int{8, 8, 8, nonVoterVersion} {
+		for index, version := range []int{9, 9, 9, nonVoterVersion} {
 			nodes[index].state.MaxWireVersion = version
 		}
 		startServers(nodes)

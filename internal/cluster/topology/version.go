@@ -10,8 +10,10 @@ const (
 	ClusterVersion7 ClusterVersion = 7
 	// ClusterVersion8 follows the version of release 15a9483. docs/network.md lists its forms.
 	ClusterVersion8 ClusterVersion = 8
+	// ClusterVersion9 follows the version of release b1d367f. Each of its forms has a method of Cluster named Supports...
+	ClusterVersion9 ClusterVersion = 9
 	// LatestClusterVersion is the version of a new cluster.
-	LatestClusterVersion = ClusterVersion8
+	LatestClusterVersion = ClusterVersion9
 )
 
 // HasClusterVersion reports whether nodes may produce the forms of version.

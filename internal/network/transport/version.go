@@ -8,7 +8,7 @@ import (
 // The wire versions of this build. docs/network.md has the rules for changing them.
 const (
 	minWireVersion = 6
-	maxWireVersion = 8
+	maxWireVersion = 9
 )
 
 // WireVersion numbers the formats of everything that nodes send to each other.

@@ -15,11 +15,10 @@ import (
 
 const (
 	formatVersion = 2
-	// upgradedFormatVersion has the same files, which may hold the forms of cluster version 7.
-	upgradedFormatVersion = 3
-	// latestFormatVersion adds those of cluster version 8.
-	latestFormatVersion = 4
-	identityFileName    = "identity.json"
+	// Later formats have the same files, which may hold the forms of the cluster version that is clusterVersionOffset higher.
+	clusterVersionOffset = 4
+	latestFormatVersion  = int(topology.LatestClusterVersion) - clusterVersionOffset
+	identityFileName     = "identity.json"
 )
 
 type identity struct {
@@ -154,10 +153,7 @@ func (d *Directory) ForbidDowngrade(version topology.ClusterVersion) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	next := d.identity
-	next.FormatVersion = max(next.FormatVersion, upgradedFormatVersion)
-	if version >= topology.ClusterVersion8 {
-		next.FormatVersion = latestFormatVersion
-	}
+	next.FormatVersion = max(next.FormatVersion, int(max(version, topology.ClusterVersion7))-clusterVersionOffset)
 	if next == d.identity {
 		return nil
 	}

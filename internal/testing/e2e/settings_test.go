@@ -182,11 +182,11 @@ func TestUpgradeFinishNeedsEveryMemberAndEndsDowngrades(t *testing.T) {
 	for range 2 {
 		d.runTool("upgrade", "finish")
 	}
-	requireDiskFormat(4)
-	require.Equal(t, "8\n", d.runTool("config", "get", "cluster_version"))
+	requireDiskFormat(5)
+	require.Equal(t, "9\n", d.runTool("config", "get", "cluster_version"))
 	require.NotContains(t, d.runTool("status"), "unfinished")
 	state, err := admin.NewClient(d.loadConfig().Cluster.FindNode("d-0").AdminAddress).GetStatus(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, 8, state.MinWireVersion)
+	require.Equal(t, 9, state.MinWireVersion)
 	requireContent("d-0")
 }

@@ -53,7 +53,16 @@ func (s *simulation) resetRestoredLeasePeriod() {
 
 // setLeasePeriod takes both steps of rule R11, as the node origin would.
 func (s *simulation) setLeasePeriod(origin *node, period time.Duration) {
-	change := clustersettings.Change{Assignments: []string{"lease_period=" + period.String()}}
+	s.changeSettings(origin, clustersettings.Change{Assignments: []string{"lease_period=" + period.String()}})
+}
+
+// finishUpgrade raises the cluster version as "upgrade finish" at origin would. The nodes learn it one by one.
+func (s *simulation) finishUpgrade(origin *node) {
+	s.tracef("node %d finishes the upgrade", origin.id)
+	s.changeSettings(origin, clustersettings.Change{ClusterVersion: topology.LatestClusterVersion})
+}
+
+func (s *simulation) changeSettings(origin *node, change clustersettings.Change) {
 	defaults := clustersettings.Defaults{LeasePeriod: s.leasePeriod, Visibility: config.Visibility{Mode: config.VisibilityAll}}
 	next, err := s.recordedSettings.ApplyChange(change, defaults, s.getSettingsTime())
 	s.requireNoError(err)

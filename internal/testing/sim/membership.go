@@ -56,6 +56,9 @@ func (s *simulation) configureCluster(sites []topology.Site, nodes []topology.No
 	} else if s.startsAtVersion6 {
 		next = next.WithClusterVersion(0)
 	}
+	if s.startsAtVersion8 {
+		next = next.WithClusterVersion(max(topology.ClusterVersion8, s.recordedSettings.ClusterVersion))
+	}
 	s.adoptCluster(next)
 }
 

@@ -53,6 +53,8 @@ type settings struct {
 	hasSealedKeys bool
 	// startsAtVersion6 turns postponement and the early feed off until the first change of the configuration.
 	startsAtVersion6 bool
+	// startsAtVersion8 keeps the forms of cluster version 9 off until finishUpgrade, which a random run calls during its faults.
+	startsAtVersion8 bool
 	// hasEqualNonces gives every process the same nonce in its terms, which otherwise happens once in 16 million pairs.
 	hasEqualNonces bool
 	// exceedsAssumptions lets any number of disks lose data. The checks of reads and writes then start again on new keys.
@@ -114,7 +116,7 @@ func drawSettings(seed uint64) settings {
 	}
 	chosen.shardCount = max(1, int(seed%7)-3) // Two or three for two seeds in seven.
 	chosen.hasSealedKeys = chosen.slotCount > 1 && seed%3 != 0
-	chosen.hasMixedVersions, chosen.startsAtVersion6 = seed%4 == 0, seed%5 == 0
+	chosen.hasMixedVersions, chosen.startsAtVersion8 = seed%4 == 0, seed%5 == 0
 	chosen.exceedsAssumptions = random.IntN(5) == 0
 	if chosen.exceedsAssumptions {
 		chosen.faultNames = append(chosen.faultNames, drawElement(random, "many restored disks", "many restored disks", "host change"))
