@@ -32,7 +32,7 @@ func (l *link) recordPingReport() {
 // fallBackIfBlocked moves the links of the peer to TCP if only TCP answers. It requires the mutex and a sender.
 func (l *link) fallBackIfBlocked(now time.Duration) {
 	switch {
-	case !l.isDatagram || !l.sender.IsExtended || !l.sender.IsOverdue(now):
+	case !l.isDatagram || !l.sender.IsOverdue(now):
 	case l.ping.sentAt <= l.sender.GetAcknowledgementTime():
 		l.ping.sentAt, l.ping.answeredAt = now, 0
 		l.ping.unansweredCount++

@@ -82,8 +82,7 @@ func (s *datagramSession) takePayloads(delivered [][]byte) (payloads [][]byte) {
 func (t *Transport) registerSession(session *datagramSession, request, reply handshake) (datagram.SessionOptions, error) {
 	options := datagram.SessionOptions{
 		LocalID: request.Session, RemoteID: reply.Session, Secret: sha256.Sum256(append(request.Nonce[:], reply.Nonce[:]...)),
-		IsExtended: session.socket.version >= extensionVersion,
-		Output:     func(packet []byte) { session.peer.addPacket(session, packet) },
+		Output: func(packet []byte) { session.peer.addPacket(session, packet) },
 	}
 	if session.reader != nil {
 		options.LocalID, options.RemoteID = options.RemoteID, options.LocalID

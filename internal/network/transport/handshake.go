@@ -90,6 +90,9 @@ func (t *Transport) admitPeer(message handshake, socket *stream, route *route) e
 	case message.RangeCount != members.rangeCount:
 		return fmt.Errorf("peer's range count is %d, expected %d", message.RangeCount, members.rangeCount)
 	}
+	if err := checkPeerClusterVersion(members.minVersion, message.versions); err != nil {
+		return err
+	}
 	if err := checkSharedSettings(t.getSharedSettings(), message.settings); err != nil {
 		return err
 	}
@@ -134,9 +137,6 @@ func (t *Transport) reconcileClusterID(message handshake) error {
 	}
 	if localClusterID == peerClusterID {
 		return errNotReady
-	}
-	if peerClusterID == 0 && message.versions.Max < extensionVersion && t.options.GetShardCount() > 1 {
-		return fmt.Errorf("peer has wire version %d, which cannot adopt shard_count %d", message.versions.Max, t.options.GetShardCount())
 	}
 	// An adopter without a deployment ID has only the names and addresses to recognize its cluster by.
 	isAdopterUnidentified := localClusterID == 0 && t.options.DeploymentID == 0 || peerClusterID == 0 && message.DeploymentID == 0

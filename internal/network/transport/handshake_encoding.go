@@ -17,9 +17,7 @@ const (
 	handshakeMagic = "LKVP"
 	// firstNegotiatedVersion introduced the version range. Earlier handshakes share only the magic and one version.
 	firstNegotiatedVersion = 6
-	// extensionVersion introduced handshakeExtension, receipts, and the Incarnation of a reply.
-	extensionVersion     = 7
-	maxHandshakeBodySize = math.MaxUint16
+	maxHandshakeBodySize   = math.MaxUint16
 )
 
 // handshakeHeader is the start of a handshake's body, in wire order. It cannot change: a new field follows the settings.
@@ -50,7 +48,7 @@ type handshake struct {
 	handshakeExtension
 }
 
-// handshakeExtension has the fields that follow the settings if the sender supports extensionVersion.
+// handshakeExtension has the fields that follow the settings.
 type handshakeExtension struct {
 	// rank is that of the sender's configuration.
 	rank uint64
@@ -74,10 +72,8 @@ func writeHandshake(writer io.Writer, message handshake) error {
 	for _, name := range slices.Sorted(maps.Keys(message.settings)) {
 		body = wire.AppendBytes(wire.AppendBytes(body, []byte(name)), []byte(message.settings[name]))
 	}
-	if message.versions.Max >= extensionVersion {
-		body = wire.AppendUvarints(body, message.rank, message.stalledSequence, message.stalledByteCount, uint64(message.refusal.code))
-		body = wire.AppendUvarints(wire.AppendBytes(body, []byte(message.refusal.reason)), message.lastShardIndex)
-	}
+	body = wire.AppendUvarints(body, message.rank, message.stalledSequence, message.stalledByteCount, uint64(message.refusal.code))
+	body = wire.AppendUvarints(wire.AppendBytes(body, []byte(message.refusal.reason)), message.lastShardIndex)
 	if len(body) > maxHandshakeBodySize {
 		return fmt.Errorf("handshake body has %d bytes, expected at most %d", len(body), maxHandshakeBodySize)
 	}
@@ -148,12 +144,10 @@ func (h *handshake) decodeBody(body []byte) error {
 		name := string(reader.ReadBytes())
 		h.settings[name] = string(reader.ReadBytes())
 	}
-	if h.versions.Max >= extensionVersion {
-		h.rank, h.stalledSequence, h.stalledByteCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-		h.refusal = refusal{refusalCode(reader.ReadUvarint()), string(reader.ReadBytes())}
-		if h.lastShardIndex = reader.ReadUvarint(); h.lastShardIndex >= topology.MaxShardCount {
-			return fmt.Errorf("last shard index is %d, expected less than %d", h.lastShardIndex, topology.MaxShardCount)
-		}
+	h.rank, h.stalledSequence, h.stalledByteCount = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	h.refusal = refusal{refusalCode(reader.ReadUvarint()), string(reader.ReadBytes())}
+	if h.lastShardIndex = reader.ReadUvarint(); h.lastShardIndex >= topology.MaxShardCount {
+		return fmt.Errorf("last shard index is %d, expected less than %d", h.lastShardIndex, topology.MaxShardCount)
 	}
 	return reader.GetError()
 }

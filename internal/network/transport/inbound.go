@@ -128,9 +128,7 @@ func (t *Transport) serveConnection(socket *stream, handler Handler, finishHands
 	if request.stalledSequence != 0 {
 		peer.reportReplacement(request.Channel)
 	}
-	if socket.version >= extensionVersion {
-		socket.receiptDelay = t.getReceiptTimeout() / 3
-	}
+	socket.receiptDelay = t.getReceiptTimeout() / 3
 
 	t.connections.addConnections(socket.version, 1)
 	defer t.connections.addConnections(socket.version, -1)

@@ -6,11 +6,7 @@ import (
 	"sync"
 )
 
-const (
-	readBufferSize = 64 << 10
-	// overloadReport is the byte with which an acceptor of wire version 6 requests TCP.
-	overloadReport = 1
-)
+const readBufferSize = 64 << 10
 
 // inboundReader delivers the messages of one connection and of its datagram session in order. It reads
 // one of the two up to a switchMarker and then the other, which is the order in which the messages were sent.

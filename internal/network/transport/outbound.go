@@ -199,8 +199,6 @@ func (l *link) readReports(socket io.Reader, recordReceipt func()) error {
 			return err
 		}
 		switch report[0] {
-		case overloadReport:
-			l.peer.recordOverload()
 		case pingReport:
 			l.recordPingReport()
 		case receiptReport:

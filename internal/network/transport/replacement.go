@@ -40,7 +40,7 @@ func (b *receiptBackoff) increaseExponent() {
 // Silence alone ends no connection: the peer decides, so its pause or overload loses no message.
 func (l *link) replaceIfHalfOpen(route *route, current *outboundConnection) *outboundConnection {
 	var failedAt time.Time
-	for current.version >= extensionVersion && current.waitForMissingReceipt(l.getReceiptTimeout) {
+	for current.waitForMissingReceipt(l.getReceiptTimeout) {
 		startedAt := time.Now()
 		replacement, err := l.openConnection(route, current)
 		if errors.Is(err, errStillDelivering) {

@@ -133,17 +133,6 @@ func TestUnreadBytesCountAsProgress(t *testing.T) {
 	require.True(t, socket.waitForReceipt(testReceiptTimeout))
 }
 
-func TestVersion6PeerNeedsNoReceipts(t *testing.T) {
-	t.Parallel()
-	sender, receiver := testMode{}.newPair(t, nil)
-	sender.timeouts.receipt, receiver.versions = testReceiptTimeout, VersionRange{6, 6}
-	receiver.Start(receiver.recordMessage)
-	sender.Send(2, RaftChannel, buildPayload(1, 1))
-	receiver.requireSequences(t, 1)
-	time.Sleep(3 * testReceiptTimeout)
-	require.EqualValues(t, 1, sender.connectionSequence.Load())
-}
-
 func TestCopyOfRunningNodeIsRefusedUntilOriginalStops(t *testing.T) {
 	t.Parallel()
 	runInAllModes(t, func(t *testing.T, mode testMode) {

@@ -5,12 +5,6 @@ import "time"
 // tcpPeriod is the time for which a blocked UDP path or a peer's overload report selects TCP.
 const tcpPeriod = 15 * time.Second
 
-func (p *peer) recordOverload() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.tcpUntil = p.transport.scheduler.GetTime() + tcpPeriod
-}
-
 // streamChoice says which stream of a connection carries the frames. Every connection starts with TCP.
 type streamChoice struct {
 	isDatagram bool
@@ -32,7 +26,7 @@ func (l *link) isProbing() bool { return !l.sender.HasReachedPeer() }
 // chooseStream starts a switch if the other stream is preferred. No write to the socket may be in progress.
 func (l *link) chooseStream() {
 	if l.sender != nil && len(l.marker) == 0 && !l.isProbing() && l.isDatagram == l.peer.prefersTCP() {
-		if l.marker = switchFrame; l.isDatagram && l.sender.IsExtended {
+		if l.marker = switchFrame; l.isDatagram {
 			l.abandonDatagrams()
 		}
 	}

@@ -67,20 +67,6 @@ func TestSwitchesLoseAndReorderNothing(t *testing.T) {
 	})
 }
 
-func TestOverloadReportOfVersion6SelectsTCP(t *testing.T) {
-	t.Parallel()
-	sender, receiver, sent := newDatagramPair(t, nil)
-	for _, session := range receiver.sessions.Range {
-		_, err := session.(*datagramSession).socket.Write([]byte{overloadReport})
-		require.NoError(t, err)
-	}
-	waitUntil(t, "the link uses TCP", func() bool {
-		sender.sendNext(&sent, 1)
-		return sender.GetStatistics().DatagramStreams == 0
-	})
-	receiver.requireSequences(t, sent...)
-}
-
 func TestBlockedHandlerStopsSenderWithinMemoryBudget(t *testing.T) {
 	t.Parallel()
 	sender, receiver := testMode{datagramChannels: allChannels}.newPair(t, nil)

@@ -7,9 +7,13 @@ import (
 
 // The wire versions of this build. docs/network.md has the rules for changing them.
 const (
-	minWireVersion = 6
+	minWireVersion = 8
 	maxWireVersion = 9
 )
+
+// upgradeHint ends the refusal of a peer that is too old.
+const upgradeHint = "a rolling upgrade starts from release b1d367f after leasekv upgrade finish; " +
+	"from an earlier state, stop every node and start all with the new release"
 
 // WireVersion numbers the formats of everything that nodes send to each other.
 type WireVersion uint16
@@ -34,9 +38,22 @@ func (t *Transport) getVersions() VersionRange {
 func negotiateVersion(local, remote VersionRange) (WireVersion, error) {
 	version := min(local.Max, remote.Max)
 	if version < max(local.Min, remote.Min) {
-		return 0, fmt.Errorf("no common wire version: the peer supports %s and this node %s; CHANGELOG.md has the upgrade steps", remote, local)
+		hint := "CHANGELOG.md has the upgrade steps"
+		if remote.Max < minWireVersion {
+			hint = upgradeHint
+		}
+		return 0, fmt.Errorf("no common wire version: the peer supports %s and this node %s; %s", remote, local, hint)
 	}
 	return version, nil
+}
+
+// checkPeerClusterVersion refuses release b1d367f in a cluster that may not have finished its upgrade. That release states
+// its cluster version as remote.Min. If this node knows a sufficient version, the peer only has an empty or restored disk.
+func checkPeerClusterVersion(localClusterVersion WireVersion, remote VersionRange) error {
+	if max(localClusterVersion, remote.Min) < minWireVersion {
+		return fmt.Errorf("peer's cluster version is %d, expected at least %d; %s", remote.Min, minWireVersion, upgradeHint)
+	}
+	return nil
 }
 
 // connectionCounter counts the established connections by wire version.

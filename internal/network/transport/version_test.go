@@ -26,7 +26,7 @@ func connectVersions(t *testing.T, mode testMode, senderVersions, receiverVersio
 func TestConnectionUsesHighestCommonVersion(t *testing.T) {
 	t.Parallel()
 	runInAllModes(t, func(t *testing.T, mode testMode) {
-		for expected, ranges := range map[WireVersion][2]VersionRange{6: {{6, 6}, {6, 7}}, 7: {{7, 9}, {6, 7}}, 8: {{6, 9}, {7, 8}}} {
+		for expected, ranges := range map[WireVersion][2]VersionRange{8: {{8, 8}, {8, 9}}, 9: {{9, 11}, {8, 9}}, 10: {{8, 11}, {9, 10}}} {
 			sender, receiver := connectVersions(t, mode, ranges[0], ranges[1])
 			receiver.requireSequences(t, 1)
 			waitUntil(t, fmt.Sprint("both nodes report version ", expected), func() bool {
@@ -41,29 +41,49 @@ func TestConnectionUsesHighestCommonVersion(t *testing.T) {
 func TestBothNodesLogDisjointVersions(t *testing.T) {
 	t.Parallel()
 	runInAllModes(t, func(t *testing.T, mode testMode) {
-		sender, receiver := connectVersions(t, mode, VersionRange{6, 6}, VersionRange{7, 8})
+		sender, receiver := connectVersions(t, mode, VersionRange{6, 7}, VersionRange{8, 9})
 		sender.waitForFailedHandshakes(t)
-		require.Equal(t, 1, sender.countLogLines("the peer supports 7 to 8 and this node 6;"))
-		require.Equal(t, 1, receiver.countLogLines("the peer supports 6 and this node 7 to 8;"))
+		require.Equal(t, 1, sender.countLogLines("the peer supports 8 to 9 and this node 6 to 7;"))
+		require.Equal(t, 1, receiver.countLogLines("the peer supports 6 to 7 and this node 8 to 9; "+upgradeHint))
 		require.Empty(t, receiver.getSequences())
 	})
 }
 
-func TestClusterVersion7RefusesVersion6InBothDirections(t *testing.T) {
+func TestPeerBelowClusterVersionIsRefusedInBothDirections(t *testing.T) {
 	t.Parallel()
-	current, old := newTestNode(t, Options{NodeID: 1}, testClusterID), newTestNode(t, Options{NodeID: 2}, testClusterID)
-	old.versions = VersionRange{6, 6}
-	linkNodes(current, old)
-	current.SetCluster(newTestCluster(current.GetAddress(), old.GetAddress()).WithClusterVersion(topology.ClusterVersion7))
-	current.Start(current.recordMessage)
-	old.Start(old.recordMessage)
-	current.Send(2, LeaseChannel, buildPayload(1, 1))
-	old.Send(1, LeaseChannel, buildPayload(1, 1))
-	for _, node := range []*testNode{current, old} {
-		node.waitForFailedHandshakes(t)
-		require.Empty(t, node.getSequences())
+	for name, test := range map[string]struct {
+		clusterVersion  topology.ClusterVersion
+		peerVersions    VersionRange
+		expectedRefusal string
+	}{
+		"downgrade after upgrade finish": {9, VersionRange{8, 8}, "the peer supports 8 and this node 9"},
+		"cluster version 7":              {7, VersionRange{7, 8}, "peer's cluster version is 7, expected at least 8; " + upgradeHint},
+		"cluster version 6":              {0, VersionRange{6, 8}, "peer's cluster version is 6, expected at least 8; " + upgradeHint},
+		"empty disk at the peer":         {8, VersionRange{6, 8}, ""},
+		"empty disk at this node":        {0, VersionRange{8, 8}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			current, old := newTestNode(t, Options{NodeID: 1}, testClusterID), newTestNode(t, Options{NodeID: 2}, testClusterID)
+			old.versions = test.peerVersions
+			linkNodes(current, old)
+			old.SetCluster(newTestCluster(current.GetAddress(), old.GetAddress()).WithClusterVersion(0))
+			current.SetCluster(newTestCluster(current.GetAddress(), old.GetAddress()).WithClusterVersion(test.clusterVersion))
+			current.Start(current.recordMessage)
+			old.Start(old.recordMessage)
+			current.Send(2, LeaseChannel, buildPayload(1, 1))
+			old.Send(1, LeaseChannel, buildPayload(1, 1))
+			for _, node := range []*testNode{current, old} {
+				if test.expectedRefusal == "" {
+					node.requireSequences(t, 1)
+					continue
+				}
+				node.waitForFailedHandshakes(t)
+				require.Empty(t, node.getSequences())
+				require.Positive(t, current.countLogLines(test.expectedRefusal))
+			}
+		})
 	}
-	require.Positive(t, current.countLogLines("the peer supports 6 and this node 7"))
 }
 
 func TestVersion5GetsRefusalThatItCanDecode(t *testing.T) {
@@ -81,16 +101,18 @@ func TestVersion5GetsRefusalThatItCanDecode(t *testing.T) {
 	require.Equal(t, 1, receiver.countLogLines("no common wire version: the peer supports 5 and"))
 }
 
-func TestHandshakeOfVersion6(t *testing.T) {
+func TestHandshakeOfVersion8(t *testing.T) {
 	t.Parallel()
-	encoded, err := hex.DecodeString("4c4b5650060006006300" + "0100000002000000" +
+	encoded, err := hex.DecodeString("4c4b5650080008006a00" + "0100000002000000" +
 		"030000000000000004000000000000000500000000000000060000000000000007000000000000000800000000000000" +
-		"09000000" + "0a000000000000000000000000000000" + "0b0000000201" + "010c6c656173655f706572696f64023273")
+		"09000000" + "0a000000000000000000000000000000" + "0b0000000201" + "010c6c656173655f706572696f64023273" + "0c0d0e01017803")
 	require.NoError(t, err)
-	expected := handshake{VersionRange{6, 6}, handshakeHeader{
+	expected := handshake{VersionRange{8, 8}, handshakeHeader{
 		Sender: 1, Receiver: 2, DeploymentID: 3, ClusterID: 4, EndpointDigest: 5, NameDigest: 6, Incarnation: 7, Sequence: 8,
 		Session: 9, Nonce: [16]byte{10}, RangeCount: 11, Channel: FeedChannel, IsAccepted: 1,
-	}, map[string]string{"lease_period": "2s"}, handshakeExtension{}}
+	}, map[string]string{"lease_period": "2s"}, handshakeExtension{
+		rank: 12, stalledSequence: 13, stalledByteCount: 14, refusal: refusal{1, "x"}, lastShardIndex: 3,
+	}}
 	var written bytes.Buffer
 	require.NoError(t, writeHandshake(&written, expected))
 	require.Equal(t, encoded, written.Bytes())
@@ -119,16 +141,14 @@ func TestUnknownReportIsIgnored(t *testing.T) {
 	t.Parallel()
 	sender, _ := testMode{}.newPair(t, nil)
 	peer := sender.membership.Load().peers[2]
-	for _, report := range []byte{255, overloadReport} {
-		require.ErrorIs(t, peer.links[FeedChannel].readReports(bytes.NewReader([]byte{report}), nil), io.EOF)
-		require.Equal(t, report == overloadReport, peer.prefersTCP())
-	}
+	require.ErrorIs(t, peer.links[FeedChannel].readReports(bytes.NewReader([]byte{1, 255}), nil), io.EOF)
+	require.False(t, peer.prefersTCP())
 }
 
 func TestRaisedClusterVersionClosesOlderConnection(t *testing.T) {
 	t.Parallel()
-	sender, receiver := connectVersions(t, testMode{}, VersionRange{6, 6}, VersionRange{6, 7})
+	sender, receiver := connectVersions(t, testMode{}, VersionRange{8, 8}, VersionRange{8, 9})
 	receiver.requireSequences(t, 1)
-	receiver.SetCluster(newTestCluster(sender.GetAddress(), receiver.GetAddress()).WithClusterVersion(topology.ClusterVersion7))
+	receiver.SetCluster(newTestCluster(sender.GetAddress(), receiver.GetAddress()).WithClusterVersion(topology.ClusterVersion9))
 	waitUntil(t, "the receiver has no connection", func() bool { return receiver.GetStatistics().LowestVersionInUse == 0 })
 }

@@ -44,7 +44,7 @@ func newLimitedPath(t *testing.T, delay time.Duration) *limitedPath {
 		}
 	}
 	for index, stream := range []*countedStream{&p.feed, &p.lease} {
-		options := SessionOptions{LocalID: SessionID(index), RemoteID: SessionID(index), IsExtended: true, Output: newOutput(1)}
+		options := SessionOptions{LocalID: SessionID(index), RemoteID: SessionID(index), Output: newOutput(1)}
 		p.peers[0].OpenSender(0, options, MaxPacketSize, stream).IsUrgent = stream == &p.lease
 		options.Output = newOutput(0)
 		p.peers[1].OpenReceiver(options, stream)

@@ -93,7 +93,7 @@ func (l *sharedLink) openStream(t *testing.T, peers *[2]Peer, stream *countedStr
 		_, err := peers[target].ReceivePacket(l.now, packet)
 		assert.NoError(t, err)
 	}
-	options := SessionOptions{IsExtended: true, Output: func(packet []byte) {
+	options := SessionOptions{Output: func(packet []byte) {
 		packet = bytes.Clone(packet)
 		l.transmitPacket(len(packet), func(isDelivered bool) {
 			if isDelivered {

@@ -55,7 +55,7 @@ func (s *Sender) suspectBlackHole(slot *sentSlot) {
 // sendSizeProbesIfDue is called before each segment, so an idle stream sends no probes.
 func (s *Sender) sendSizeProbesIfDue(now time.Duration) {
 	m := &s.mtu
-	if now < m.nextRoundAt || !s.IsExtended || m.maxPacketSize == MinPacketSize {
+	if now < m.nextRoundAt || m.maxPacketSize == MinPacketSize {
 		return
 	}
 	m.round, m.roundSentAt, m.nextRoundAt = m.round+1, now, now+s.congestion.getAcknowledgementTimeout()
@@ -104,7 +104,7 @@ func (s *Sender) receiveProbeResult(now time.Duration, result sizeProbe) {
 
 // limitPacketSize applies the result of any stream's probes. The loss of the larger segments is not congestion.
 func (s *Sender) limitPacketSize(now time.Duration, size int) {
-	if size >= s.packetSize || !s.IsExtended {
+	if size >= s.packetSize {
 		return
 	}
 	s.packetSize, s.mtu.nextRoundAt = size, now

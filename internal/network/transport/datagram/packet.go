@@ -29,8 +29,6 @@ const (
 	maxRangeCount = 256
 	// maxSegmentSpan bounds the distance from a stream's first missing segment to its last.
 	maxSegmentSpan = 1 << 16
-	// version6SegmentSpan is the same for a session that is not extended.
-	version6SegmentSpan = 8192
 	// receiveWindowUnit is the number of bytes in one unit of an encoded receive window.
 	receiveWindowUnit = 1 << 20
 )
@@ -172,7 +170,7 @@ func decodeBody(kind bodyKind, encoded []byte) (body, error) {
 	return b, nil
 }
 
-func appendAcknowledgement(buffer []byte, a *acknowledgement, isExtended bool) []byte {
+func appendAcknowledgement(buffer []byte, a *acknowledgement) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(a.session))
 	for _, field := range [...]uint64{a.nextSequence, uint64(a.holdTime.Milliseconds()), a.missingCount, uint64(len(a.ranges))} {
 		buffer = binary.AppendUvarint(buffer, field)
@@ -182,16 +180,14 @@ func appendAcknowledgement(buffer []byte, a *acknowledgement, isExtended bool) [
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, received.start-previousEnd), received.end-received.start)
 		previousEnd = received.end
 	}
-	if isExtended {
-		buffer = binary.AppendUvarint(buffer, uint64(a.receiveWindow/receiveWindowUnit))
-		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(a.sizeProbe.round)), uint64(a.sizeProbe.size))
-		buffer = binary.AppendUvarint(buffer, a.reportedFrom-a.nextSequence)
-	}
+	buffer = binary.AppendUvarint(buffer, uint64(a.receiveWindow/receiveWindowUnit))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(a.sizeProbe.round)), uint64(a.sizeProbe.size))
+	buffer = binary.AppendUvarint(buffer, a.reportedFrom-a.nextSequence)
 	return buffer
 }
 
 // decodeAcknowledgement overwrites a, reusing its ranges, and returns the rest of encoded.
-func decodeAcknowledgement(encoded []byte, a *acknowledgement, isExtended bool) ([]byte, error) {
+func decodeAcknowledgement(encoded []byte, a *acknowledgement) ([]byte, error) {
 	if len(encoded) < 4 {
 		return nil, errMalformedPacket
 	}
@@ -215,10 +211,8 @@ func decodeAcknowledgement(encoded []byte, a *acknowledgement, isExtended bool) 
 		previousEnd = start + readField(maxSegmentSpan)
 		a.ranges = append(a.ranges, segmentRange{start, previousEnd})
 	}
-	if a.receiveWindow, a.sizeProbe, a.reportedFrom = MaxWindow, (sizeProbe{}), a.nextSequence; isExtended {
-		a.receiveWindow = int(readField(MaxWindow/receiveWindowUnit)) * receiveWindowUnit
-		a.sizeProbe = sizeProbe{round: uint32(readField(math.MaxUint32)), size: int(readField(MaxPacketSize))}
-		a.reportedFrom += readField(maxSegmentSpan)
-	}
+	a.receiveWindow = int(readField(MaxWindow/receiveWindowUnit)) * receiveWindowUnit
+	a.sizeProbe = sizeProbe{round: uint32(readField(math.MaxUint32)), size: int(readField(MaxPacketSize))}
+	a.reportedFrom = a.nextSequence + readField(maxSegmentSpan)
 	return encoded, err
 }

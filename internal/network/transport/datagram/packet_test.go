@@ -43,13 +43,13 @@ func TestSessionRejectsChangedAndReplayedPackets(t *testing.T) {
 }
 
 func FuzzDecodeAcknowledgement(f *testing.F) {
-	f.Add(appendAcknowledgement(nil, &acknowledgement{1, 2, time.Second, 3, []segmentRange{{4, 6}, {9, 300}}, 0, 3, sizeProbe{1, 1452}}, true))
+	f.Add(appendAcknowledgement(nil, &acknowledgement{1, 2, time.Second, 3, []segmentRange{{4, 6}, {9, 300}}, 0, 3, sizeProbe{1, 1452}}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var first, second acknowledgement
-		if _, err := decodeAcknowledgement(input, &first, true); err != nil {
+		if _, err := decodeAcknowledgement(input, &first); err != nil {
 			return
 		}
-		rest, err := decodeAcknowledgement(appendAcknowledgement(nil, &first, true), &second, true)
+		rest, err := decodeAcknowledgement(appendAcknowledgement(nil, &first), &second)
 		if err != nil || len(rest) != 0 || !reflect.DeepEqual(first, second) {
 			t.Fatalf("%+v became %+v with error %v", first, second, err)
 		}
@@ -60,7 +60,7 @@ func FuzzDecodeAcknowledgement(f *testing.F) {
 func FuzzReceivePacket(f *testing.F) {
 	segment := appendBody([]byte{byte(segmentBody)}, &body{kind: segmentBody, sequence: 1, data: []byte("data")})
 	parity := appendBody([]byte{byte(parityBody)}, &body{kind: parityBody, sequence: 1, mask: 3, length: 1, data: []byte("other")})
-	f.Add(segment, parity, appendAcknowledgement([]byte{1 << 2}, &acknowledgement{1, 1, 0, 1, []segmentRange{{2, 4}}, 0, 1, sizeProbe{1, 1452}}, true))
+	f.Add(segment, parity, appendAcknowledgement([]byte{1 << 2}, &acknowledgement{1, 1, 0, 1, []segmentRange{{2, 4}}, 0, 1, sizeProbe{1, 1452}}))
 	pair := appendBodies([]byte{byte(pairBody)}, &body{kind: parityBody, mask: 1, length: 1, data: []byte("a")},
 		&body{kind: segmentBody, sequence: 1, data: []byte("data")})
 	fragment := appendBody([]byte{0}, &body{kind: fragmentBody, mask: 2, length: fragmentSize + 1, data: []byte("a")})

@@ -46,9 +46,7 @@ func (p *Peer) OpenSender(now time.Duration, options SessionOptions, packetSize 
 		session: newSession(options, 0), peer: p, source: source, congestion: newCongestionControl(now, p.StreamRate),
 		random: rand.NewPCG(uint64(options.LocalID), uint64(options.RemoteID)), parityAt: Never, receiveWindow: MaxWindow,
 	}
-	if sender.mtu.maxPacketSize = min(max(packetSize, MinPacketSize), MaxPacketSize); !options.IsExtended {
-		sender.packetSize = sender.mtu.maxPacketSize
-	}
+	sender.mtu.maxPacketSize = min(max(packetSize, MinPacketSize), MaxPacketSize)
 	p.senders = append(p.senders, sender)
 	return sender
 }
@@ -100,7 +98,7 @@ func (p *Peer) ReceivePacket(now time.Duration, packet []byte) (isAuthentic bool
 	if plaintext == nil {
 		return false, nil
 	}
-	if err = p.receivePlaintext(now, receiver, plaintext, carrier.IsExtended); err != nil {
+	if err = p.receivePlaintext(now, receiver, plaintext); err != nil {
 		p.CloseSession(id)
 	}
 	return true, err
@@ -116,10 +114,10 @@ func (p *Peer) findSender(id SessionID) *Sender {
 }
 
 // receivePlaintext takes a nil receiver for a packet that was addressed to a Sender.
-func (p *Peer) receivePlaintext(now time.Duration, receiver *Receiver, plaintext []byte, isExtended bool) (err error) {
+func (p *Peer) receivePlaintext(now time.Duration, receiver *Receiver, plaintext []byte) (err error) {
 	rest := plaintext[1:]
 	for range plaintext[0] >> 2 {
-		if rest, err = decodeAcknowledgement(rest, &p.acknowledgement, isExtended); err != nil {
+		if rest, err = decodeAcknowledgement(rest, &p.acknowledgement); err != nil {
 			return err
 		}
 		if sender := p.findSender(p.acknowledgement.session); sender != nil {
@@ -174,11 +172,11 @@ func (p *Peer) sendPacket(now time.Duration, carrier *session, parity, b body) {
 	for _, receiver := range p.receivers {
 		isDue := b.kind == noBody || now-receiver.acknowledgedAt >= piggybackDelay
 		// Full segments carry no acknowledgement, so that a burst has equal sizes, as segmentation offload requires.
-		if receiver.acknowledgeAt == Never || !isDue || receiver.IsExtended != carrier.IsExtended || len(b.data) >= fragmentSize {
+		if receiver.acknowledgeAt == Never || !isDue || len(b.data) >= fragmentSize {
 			continue
 		}
 		receiver.buildAcknowledgement(now, &p.acknowledgement)
-		if extended := appendAcknowledgement(packet, &p.acknowledgement, carrier.IsExtended); len(extended) <= sizeLimit {
+		if extended := appendAcknowledgement(packet, &p.acknowledgement); len(extended) <= sizeLimit {
 			packet = extended
 			packet[headerSize] += 1 << 2
 			receiver.recordAcknowledgement(now, &p.acknowledgement)

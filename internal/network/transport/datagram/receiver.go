@@ -202,10 +202,10 @@ func (r *Receiver) buildAcknowledgement(now time.Duration, a *acknowledgement) {
 	}
 }
 
-// recordAcknowledgement takes one that has been sent. In an extended session, the next continues a full list at once.
+// recordAcknowledgement takes one that has been sent. The next continues a full list at once.
 func (r *Receiver) recordAcknowledgement(now time.Duration, a *acknowledgement) {
 	r.acknowledgedAt, r.acknowledgeAt, r.unacknowledgedCost, r.advertisedWindow, r.unreportedFrom = now, Never, 0, a.receiveWindow, 0
-	if r.IsExtended && len(a.ranges) == maxRangeCount {
+	if len(a.ranges) == maxRangeCount {
 		r.acknowledgeAt, r.unreportedFrom = now, a.ranges[maxRangeCount-1].end
 	}
 }

@@ -145,9 +145,6 @@ func (s *Sender) canSend() bool {
 		return false
 	}
 	spanLimit := MaxWindow / s.getSegmentSize()
-	if !s.IsExtended {
-		spanLimit = min(spanLimit, version6SegmentSpan)
-	}
 	return s.source.HasBytes() && int(s.slots.end-s.slots.start) < spanLimit
 }
 
@@ -235,7 +232,7 @@ func (s *Sender) sendSegment(now time.Duration, parity body, sequence uint64) {
 	slot.sentAt, slot.isLost = now, false
 	s.congestion.recordPacket(now, getCost(slot.segment.data))
 	s.sendSizeProbesIfDue(now)
-	if s.IsExtended && len(slot.segment.data) > s.getSegmentSize() {
+	if len(slot.segment.data) > s.getSegmentSize() {
 		s.sendFragments(now, sequence, slot.segment.data)
 		return
 	}
@@ -330,10 +327,7 @@ func (s *Sender) receiveAcknowledgement(now time.Duration, a *acknowledgement) e
 	}
 	s.overdueAt = max(nextSentAt+s.congestion.getAcknowledgementTimeout(), now+probeInterval)
 
-	latestLostTime := now - s.congestion.getLossDelay()
-	if s.IsExtended { // A full list of wire version 6 hides the later deliveries.
-		latestLostTime = min(latestLostTime, s.deliveredSentAt)
-	}
+	latestLostTime := min(now-s.congestion.getLossDelay(), s.deliveredSentAt)
 	for sequence := max(s.slots.start, a.reportedFrom); sequence < limit; sequence++ {
 		if slot := s.slots.getValue(sequence); slot.segment != nil && slot.sentAt <= latestLostTime {
 			s.markLost(sequence)

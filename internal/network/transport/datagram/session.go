@@ -20,8 +20,6 @@ type SessionOptions struct {
 	LocalID, RemoteID SessionID
 	// Secret is the same at both ends, and must never be used for another stream.
 	Secret [32]byte
-	// IsExtended selects the packet format of wire version 7 instead of 6.
-	IsExtended bool
 	// Output receives each packet for the other end, and must not retain it.
 	Output func(packet []byte)
 }

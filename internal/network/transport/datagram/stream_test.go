@@ -88,7 +88,7 @@ func newSizedTestPath(t testing.TB, seed byte, packetSize int) *testPath {
 	p.random = rand.New(p.source)
 	for index := range p.ends {
 		from, to := &p.ends[index], &p.ends[1-index]
-		options := SessionOptions{LocalID: 1, RemoteID: 2, IsExtended: true, Secret: [32]byte{byte(index)}}
+		options := SessionOptions{LocalID: 1, RemoteID: 2, Secret: [32]byte{byte(index)}}
 		options.Output = func(packet []byte) { p.transmitPacket(1-index, packet) }
 		from.sender = from.OpenSender(0, options, packetSize, from)
 		options.LocalID, options.RemoteID = 2, 1
