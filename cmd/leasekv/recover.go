@@ -24,14 +24,15 @@ import (
 const readinessTimeout = 10 * time.Second
 
 type recoverCommand struct {
-	ConfigPath       string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. If ranges may be resumed, a newer membership is written to it."`
-	AcceptsDataLoss  bool          `name:"accept-data-loss" xor:"mode" help:"Resume the blocked ranges from their best copies. Without it or --if-lossless, nothing changes."`
-	RequiresLossless bool          `name:"if-lossless" xor:"mode,keep,destroyed" help:"Resume the blocked ranges only if four of five voters (three of three) answer with a log and no copy has more."`
-	AssumesNoRestore bool          `name:"assume-no-restore" help:"With --if-lossless, accept the logs of a majority of the voters. Writes can be lost if one of those runs on a snapshot of its disk or machine."`
-	Kept             []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
-	Destroyed        []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
-	IsJSON           bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
-	Timeout          time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
+	ConfigPath        string        `name:"config" default:"cluster.toml" help:"Configuration of the cluster. If ranges may be resumed, a newer membership is written to it."`
+	AcceptsDataLoss   bool          `name:"accept-data-loss" xor:"mode" help:"Resume the blocked ranges from their best copies. Without it or --if-lossless, nothing changes."`
+	RequiresLossless  bool          `name:"if-lossless" xor:"mode,keep,destroyed" help:"Resume the blocked ranges only if four of five voters (three of three) answer with a log and no copy has more."`
+	AssumesNoRestore  bool          `name:"assume-no-restore" help:"With --if-lossless, accept the logs of a majority of the voters. Writes can be lost if one of those runs on a snapshot of its disk or machine."`
+	Kept              []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
+	Destroyed         []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
+	AssumesPoweredOff bool          `name:"assume-powered-off" help:"Resume even if too few sites answer to stop the destroyed voters. If those still run, they serve stale reads and lose writes."`
+	IsJSON            bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
+	Timeout           time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
 }
 
 // recoveryRun is one execution of recoverCommand.
@@ -160,9 +161,26 @@ func (r *recoveryRun) removeDestroyedNodes(fileCluster *topology.Cluster) error 
 	if err != nil {
 		return fmt.Errorf("--destroyed: %w", err)
 	}
+	if err := r.checkFencing(cluster); err != nil {
+		return err
+	}
 	r.client.Cluster = next.StampAfter(cluster, time.Now())
 	fmt.Fprintf(r.textOutput, "Without %s, the voter sites are %s.\n", formatShortList(r.names.listNames(destroyed)), formatShortList(listVoterSites(next)))
 	return nil
+}
+
+// checkFencing precedes the removal of the destroyed nodes. If those are the serving side of a partition, even a refused
+// recovery would otherwise stop them permanently when the partition ends.
+func (r *recoveryRun) checkFencing(cluster *topology.Cluster) error {
+	voterSets := make([][]topology.NodeID, cluster.RangeCount)
+	for index := range voterSets {
+		voterSets[index] = cluster.GetVoters(topology.RangeID(index))
+	}
+	fencing := disaster.PlanFencing(cluster, slices.CompactFunc(voterSets, slices.Equal), func(id topology.NodeID) bool { return r.client.Errors[id] == nil })
+	if len(fencing.UnfencedWitnesses) == 0 || r.AssumesPoweredOff || r.getMode() == disaster.ReportOnly {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: %s", describeUnfencedWitnesses(r.names.listNames(fencing.UnfencedWitnesses)))
 }
 
 // failureDetectionTime lets the nodes notice a peer that failed just before the command started.
@@ -205,13 +223,17 @@ func (r *recoveryRun) printProgress(progress disaster.Progress) {
 }
 
 func (r *recoveryRun) buildReport(plans []disaster.Plan) recoveryReport {
-	return buildRecoveryReport(r.client.Cluster, r.names, plans, slices.Collect(maps.Keys(r.client.Errors)))
+	report := buildRecoveryReport(r.client.Cluster, r.names, plans, slices.Collect(maps.Keys(r.client.Errors)))
+	if r.AssumesPoweredOff {
+		report.UnfencedWitnesses = nil
+	}
+	return report
 }
 
 func (r *recoveryRun) recoverRanges(leasePeriod time.Duration) error {
 	coordinator := &disaster.Coordinator{
 		Nodes: r.client, Cluster: r.client.Cluster, LeasePeriod: leasePeriod, Mode: r.getMode(), KeptNodes: r.keptNodes, DrawNonce: rand.Uint64,
-		ReportProgress: r.printProgress,
+		AssumesPoweredOff: r.AssumesPoweredOff, ReportProgress: r.printProgress,
 		ReportPlans: func(plans []disaster.Plan) {
 			report := r.buildReport(plans)
 			fmt.Fprint(r.textOutput, report.formatText())
@@ -250,7 +272,7 @@ func (r *recoveryRun) explainError(err error) error {
 			}
 		}
 		return fmt.Errorf("%s, and nothing was changed; start every node that still has its disk, or resume the ranges with %s", blocked, flag)
-	case errors.Is(err, disaster.ErrMissingNodes), errors.Is(err, disaster.ErrConflict), errors.Is(err, disaster.ErrPartitioned):
+	case errors.Is(err, disaster.ErrMissingNodes), errors.Is(err, disaster.ErrUnfencedVoters), errors.Is(err, disaster.ErrConflict), errors.Is(err, disaster.ErrPartitioned):
 		return fmt.Errorf("%s: %s", blocked, r.report.describeRefusal())
 	case errors.Is(err, disaster.ErrDataLoss):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)

@@ -33,14 +33,15 @@ type recoveryReport struct {
 	// DroppedEntryCount is the sum over the truncated ranges.
 	DroppedEntryCount uint64 `json:"dropped_entry_count"`
 
-	UnreachableNodes []string        `json:"unreachable_nodes,omitempty"`
-	MissingNodes     []string        `json:"missing_nodes,omitempty"`     // See disaster.Plan.MissingNodes.
-	PartitionedNodes []string        `json:"partitioned_nodes,omitempty"` // See disaster.Plan.IsPartitioned.
-	Conflicts        []*blockedGroup `json:"conflicts,omitempty"`         // See disaster.Plan.Conflict.
-	UnreadyNodes     []string        `json:"unready_nodes,omitempty"`
-	Causes           []*blockedGroup `json:"causes,omitempty"`
-	Nodes            []*copySummary  `json:"nodes,omitempty"`
-	Ranges           []disaster.Plan `json:"ranges,omitempty"`
+	UnreachableNodes  []string        `json:"unreachable_nodes,omitempty"`
+	MissingNodes      []string        `json:"missing_nodes,omitempty"`      // See disaster.Plan.MissingNodes.
+	UnfencedWitnesses []string        `json:"unfenced_witnesses,omitempty"` // See disaster.Fencing.
+	PartitionedNodes  []string        `json:"partitioned_nodes,omitempty"`  // See disaster.Plan.IsPartitioned.
+	Conflicts         []*blockedGroup `json:"conflicts,omitempty"`          // See disaster.Plan.Conflict.
+	UnreadyNodes      []string        `json:"unready_nodes,omitempty"`
+	Causes            []*blockedGroup `json:"causes,omitempty"`
+	Nodes             []*copySummary  `json:"nodes,omitempty"`
+	Ranges            []disaster.Plan `json:"ranges,omitempty"`
 }
 
 // blockedGroup has the ranges with one cause.
@@ -73,9 +74,10 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []dis
 		ConfigVersion: cluster.Version, VoterSites: listVoterSites(cluster), RangeCount: cluster.RangeCount, BlockedRangeCount: len(plans),
 		UnreachableNodes: names.listNames(unreachable), Nodes: summarizeCopies(names, plans), Ranges: plans,
 	}
-	var missing, partitioned []topology.NodeID
+	var missing, unfenced, partitioned []topology.NodeID
 	for _, plan := range plans {
 		r.Causes, missing = addToGroup(r.Causes, plan.Blockage.Describe(names.getName(plan.Blockage.Node)), plan.Range), append(missing, plan.MissingNodes...)
+		unfenced = append(unfenced, plan.UnfencedWitnesses...)
 		if len(plan.Conflict) > 0 {
 			r.Conflicts = addToGroup(r.Conflicts, describeConflict(names, plan.Conflict), plan.Range)
 		}
@@ -94,7 +96,7 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []dis
 			r.UncertainRangeCount++
 		}
 	}
-	r.MissingNodes, r.PartitionedNodes = names.listNames(missing), names.listNames(partitioned)
+	r.MissingNodes, r.UnfencedWitnesses, r.PartitionedNodes = names.listNames(missing), names.listNames(unfenced), names.listNames(partitioned)
 	slices.SortStableFunc(r.Causes, func(left, right *blockedGroup) int { return len(right.Ranges) - len(left.Ranges) })
 	return r
 }
@@ -194,6 +196,8 @@ func (r *recoveryReport) describeRefusal() string {
 		}
 		return fmt.Sprintf("%s; start %s, with empty disks if necessary, "+
 			"or name those that will never run again with --destroyed (a removed node by its ID), which needs --accept-data-loss", reason, formatShortList(r.MissingNodes))
+	case len(r.UnfencedWitnesses) > 0:
+		return describeUnfencedWitnesses(r.UnfencedWitnesses)
 	case len(r.Conflicts) > 0:
 		return "their copies have conflicting histories, and the voters do not decide between them; name a node of the right one with --keep"
 	case len(r.PartitionedNodes) > 0:
@@ -202,6 +206,11 @@ func (r *recoveryReport) describeRefusal() string {
 	default:
 		return ""
 	}
+}
+
+func describeUnfencedWitnesses(names []string) string {
+	return fmt.Sprintf("%v, because this command needs one voter and half of the non-voter sites to stop them; start or reconnect enough of %s, "+
+		"or verify that those voters are powered off and add --assume-powered-off", disaster.ErrUnfencedVoters, formatShortList(names))
 }
 
 // formatRanges joins consecutive IDs, as in "0-3, 7".

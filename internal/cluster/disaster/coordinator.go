@@ -58,6 +58,8 @@ type Coordinator struct {
 	Mode        Mode
 	// KeptNodes have the history to resume where histories conflict. The first that has one of them decides.
 	KeptNodes []topology.NodeID
+	// AssumesPoweredOff suppresses ErrUnfencedVoters.
+	AssumesPoweredOff bool
 	// ResumesEmptyCluster suppresses ErrNoData.
 	ResumesEmptyCluster bool
 	// DrawNonce returns a random number.
@@ -94,6 +96,8 @@ var (
 	ErrBlocked = errors.New("some ranges are blocked")
 	// ErrMissingNodes means that a plan has MissingNodes.
 	ErrMissingNodes = errors.New("too few voters or copies answer")
+	// ErrUnfencedVoters means that a plan has UnfencedWitnesses.
+	ErrUnfencedVoters = errors.New("the voters that do not answer would keep serving if they still run")
 	// ErrConflict means that a plan has a Conflict.
 	ErrConflict = errors.New("the copies have conflicting histories")
 	// ErrPartitioned means that a plan has IsPartitioned.
@@ -149,6 +153,8 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 			return ErrDataLoss
 		case len(plan.MissingNodes) > 0:
 			return ErrMissingNodes
+		case len(plan.UnfencedWitnesses) > 0 && !c.AssumesPoweredOff:
+			return ErrUnfencedVoters
 		case len(plan.Conflict) > 0:
 			return ErrConflict
 		case plan.IsPartitioned:
@@ -272,6 +278,9 @@ func (c *Coordinator) resumeRanges(result *Result) error {
 	plans := slices.DeleteFunc(slices.Clone(result.Blocked), func(plan Plan) bool {
 		return 2*len(plan.listAcceptors()) <= len(plan.Voters) || plan.isPreempted(plan.Copies)
 	})
+	if err := c.waitForWitnessLeases(plans); err != nil {
+		return err
+	}
 	resumptions := map[topology.NodeID][]Resumption{}
 	timeout := 30 * c.LeasePeriod
 	for _, plan := range plans {

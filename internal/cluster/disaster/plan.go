@@ -16,6 +16,7 @@ const indexMargin = 1 << 24
 // Plan says how one range that cannot recover by itself would be resumed.
 type Plan struct {
 	Fence
+	Fencing
 	// Blockage is the most specific cause that a node reports.
 	Blockage recovery.Blockage `json:"blockage"`
 	// Copies has the report of each node that answered and has or should have the range.
@@ -184,16 +185,21 @@ func (s *survey) mayLackVoterChange() bool {
 	})
 }
 
-// listMissingNodes returns the silent nodes that leave no majority of a voter set that could serve, that may have the only copy,
-// or whose history the operator keeps.
-func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
+// listVoterSets returns the voter sets that could serve beside an epoch that begins from best.
+func (s *survey) listVoterSets(best Copy) [][]topology.NodeID {
 	voterSets := append(slices.Concat(s.findNewest().VoterSets, best.VoterSets), s.cluster.GetVoters(s.rangeID))
 	for _, next := range s.copies {
 		if next.MinEpoch > best.getEpoch() {
 			voterSets = append(voterSets, next.FenceVoterSets...)
 		}
 	}
-	hasFencedWitnesses := s.hasWitnessQuorum()
+	return voterSets
+}
+
+// listMissingNodes returns the silent nodes that leave no majority of a voter set that could serve, that may have the only copy,
+// or whose history the operator keeps.
+func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
+	voterSets, hasFencedWitnesses := s.listVoterSets(best), s.hasWitnessQuorum()
 	for _, voters := range voterSets {
 		if silent := s.listSilentNodes(voters); 2*len(silent) >= len(voters) || !hasFencedWitnesses {
 			missing = append(missing, silent...)
@@ -272,6 +278,7 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	begun, fenced := s.getEpochs()
 	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
 	plan.Copies, plan.MissingNodes = s.copies, s.listMissingNodes(plan.Best)
+	plan.Fencing = PlanFencing(s.cluster, s.listVoterSets(plan.Best), func(id topology.NodeID) bool { return s.isAnswered[id] })
 	nonVoterSiteCount, _ := s.countNonVoterSites()
 	plan.NeedsEveryVoter, plan.MayLackVoterChange = nonVoterSiteCount == 0, s.mayLackVoterChange()
 	plan.mayLackLeasePeriod = !slices.ContainsFunc(s.copies, s.hasLog) && slices.ContainsFunc(s.cluster.Sites, func(site topology.Site) bool {

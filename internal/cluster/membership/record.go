@@ -110,7 +110,7 @@ func (r *Record) validate() error {
 	return nil
 }
 
-// computeDigest omits DestroyedNodeIDs and UnsupersededClusters, which a node or a command of wire version 7 drops.
+// computeDigest omits DestroyedNodeIDs, FormerLayout and UnsupersededClusters, as a node or a command of wire version 8 does.
 func (r *Record) computeDigest() uint64 {
 	digested := *r
 	digested.UnsupersededClusters = nil
@@ -121,7 +121,7 @@ func (r *Record) computeDigest() uint64 {
 	}
 	for _, table := range tables {
 		*table = new(**table)
-		(*table).DestroyedNodeIDs = nil
+		(*table).DestroyedNodeIDs, (*table).FormerLayout = nil, nil
 	}
 	document, _ := json.Marshal(digested) // Every field is encodable.
 	return xxh3.Hash(document)

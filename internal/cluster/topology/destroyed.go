@@ -44,6 +44,7 @@ func (c *Cluster) RemoveDestroyedNodes(destroyed, unreachable []NodeID) (*Cluste
 	next, err := d.buildCluster()
 	if err == nil {
 		next.Version, next.DestroyedNodeIDs = c.Version+ForcedVersionGap, appendMissing(slices.Clone(c.DestroyedNodeIDs), destroyed)
+		next.FormerLayout = c.GetLayoutWithDestroyedNodes()
 	}
 	return next, err
 }

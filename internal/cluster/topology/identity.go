@@ -11,7 +11,7 @@ import (
 type ConfigurationID struct {
 	// Rank orders configurations: a node replaces its own by any of a higher rank.
 	Rank uint64 `json:"rank"`
-	// Digest covers the members and the placement, but not Version, Timestamp, ClusterVersion and DestroyedNodeIDs.
+	// Digest covers the members and the placement, but not Version, Timestamp, ClusterVersion, DestroyedNodeIDs and FormerLayout.
 	Digest uint64 `json:"digest,string"`
 }
 
@@ -53,6 +53,6 @@ func (c *Cluster) Supersede(other *Cluster, now time.Time) *Cluster {
 
 func (c *Cluster) computeDigest() uint64 {
 	placement := *c
-	placement.Version, placement.Timestamp, placement.ClusterVersion, placement.DestroyedNodeIDs = 0, 0, 0, nil
+	placement.Version, placement.Timestamp, placement.ClusterVersion, placement.DestroyedNodeIDs, placement.FormerLayout = 0, 0, 0, nil, nil
 	return xxh3.Hash(placement.Encode())
 }

@@ -30,6 +30,8 @@ const (
 	HistoryConflict
 	// StoppedByOperator means that leasekv recover has stopped the voter, and no new epoch has begun.
 	StoppedByOperator
+	// WitnessLeaseMissing means that the voter runs, and reaches neither every voter nor over half of the non-voter sites (rule R12).
+	WitnessLeaseMissing
 	// CauseCount is the number of causes.
 	CauseCount
 )
@@ -59,6 +61,8 @@ func (b Blockage) Describe(nodeName string) string {
 		return fmt.Sprintf("node %s has writes that the voters have lost and replaced by others", nodeName)
 	case StoppedByOperator:
 		return "leasekv recover has stopped the voters and has not finished"
+	case WitnessLeaseMissing:
+		return "the voters need either every voter or over half of the non-voter sites, and too few of those answer"
 	default:
 		return ""
 	}

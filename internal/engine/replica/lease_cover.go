@@ -11,6 +11,10 @@ import (
 // The holder counts the grants only if this voter vouches that its history has the holder's copy (rule R8).
 func (v *voter) coverSubscriber(holder *subscriber) {
 	r, s := v.replica, holder.stream
+	if v.witnessLease.isMissing {
+		r.writeWitnessBlockage(s)
+		return
+	}
 	base, entries := lease.BuildCover(&r.ReplicaState, &v.log.Log)
 	holder.isPrefixVerified = holder.isPrefixVerified || v.canVouchFor(holder.report.Position)
 	if !holder.isPrefixVerified {

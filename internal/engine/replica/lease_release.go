@@ -64,6 +64,9 @@ func (v *voter) commitThrough(index uint64) {
 // advanceRelease implements rule R3.
 func (v *voter) advanceRelease() {
 	r, e := v.replica, v.replica.engine
+	if e.expireWitnessLeases(); v.witnessLease.isMissing {
+		return
+	}
 	releasedIndex, blockerExpiresAt := v.FindReleasedIndex(&r.ReplicaState, e.clock.reading, r.getAcknowledgements)
 	if releasedIndex > r.ReleasedIndex {
 		r.prepareFirstRelease()

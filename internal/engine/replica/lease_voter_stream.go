@@ -32,6 +32,8 @@ type voterStream struct {
 	clockRequest  clockRequest  // Of the latest renewal.
 	isGranted     bool
 	isExcluded    bool // From the grants, because it pauses.
+	// witnessedUntil is when the last reply that the holder has confirmed stops counting in rule R12, or zero once it has.
+	witnessedUntil clock.Instant
 
 	// As the holder last reported.
 	grantDuration, roundTrip, lead   time.Duration
@@ -115,6 +117,7 @@ func (r *replica) addSubscriber(s *voterStream, flags message.SubscriptionFlags,
 	case !isFound && r.blockage.Cause != recovery.NotBlocked:
 		r.writeVoterRecord(s, message.Blockage(r.blockage))
 	}
+	r.updateWitnessLease()
 	r.checkReportedCopy(holder)
 	r.requestMembershipCheck()
 }
@@ -127,6 +130,7 @@ func (r *replica) removeSubscriber(node topology.NodeID) {
 		r.subscribers[index].stopFeed()
 		r.subscribers[index].stream.subscriptionCount--
 		r.subscribers = slices.Delete(r.subscribers, index, index+1)
+		r.updateWitnessLease()
 		r.requestMembershipCheck()
 	}
 }
@@ -213,6 +217,7 @@ func (e *Engine) receiveLeaseRequest(p *peer, request message.LeaseRequest, d *m
 	if len(s.heldFeeds) == 0 && !e.hasBacklog() {
 		s.feedCompleteAt = request.SentAt
 	}
+	e.recordWitnessConfirmation(s, request.ConfirmedAt)
 	s.AnswerRequest(request.SentAt, e.decideGrant(s, request.ConfirmedAt), e.clock.now)
 }
 

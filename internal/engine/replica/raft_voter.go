@@ -46,6 +46,7 @@ type voter struct {
 	recoveredAt      clock.Instant
 	requiredPosition storage.Position // See recovery.Decision.
 	lastCopyCheck    copyCheckInput
+	witnessLease     witnessLease
 	pendingAddition
 }
 
@@ -68,6 +69,7 @@ func (v *voter) startRaft() {
 	v.raft, v.recovery, v.appliedIndex, v.appliedVoters = node, nil, v.log.Base.Index, v.log.BaseVoters
 	v.roleTerm = v.getTerm()
 	r.setBlockage(recovery.Blockage{})
+	r.startWitnessLease()
 	v.coverSubscribers()
 	v.markDirty()
 	r.requestReconciliation()
@@ -170,6 +172,7 @@ func (v *voter) recordReady(ready *consensus.Ready) {
 	}
 	if ready.AppliedVoters != nil {
 		v.appliedVoters = ready.AppliedVoters
+		r.updateWitnessLease()
 		r.requestReconciliation()
 	}
 	if v.appliedIndex = ready.AppliedIndex; len(ready.Entries) > 0 || v.appliedIndex > r.Log.GetLastIndex() {

@@ -227,5 +227,14 @@ var mutations = []mutation{
 	{"r11-resumption-by-own-period", "engine/replica/recovery_resumption.go", "max(e.maxTiming.Period, order.MaxLeasePeriod)", "e.maxTiming.Period"},
 	{"r11-start-horizon-not-raised", "core/lease/promise.go", "p.last, p.lastAt = initial.last, startedAt", ""},
 
+	{"r12-half-of-sites-suffices", "cluster/topology/witness.go", "nonVoterCount/2 + 1", "nonVoterCount / 2"},
+	{"r12-cover-outlives-lease", "engine/replica/lease_witness.go", "r.broadcastRecord(message.UncoverKind)", ""},
+	{"r12-release-without-lease", "engine/replica/lease_release.go", "; v.witnessLease.isMissing {", "; false {"},
+	{"r12-fenced-site-counts", "engine/replica/lease_witness.go", " && holder.flags&message.IsFencedFlag == 0", ""},
+	{"r12-lease-survives-suspend", "engine/replica/lease_witness.go", "case hasResumed || ", "case "},
+	{"r12-site-without-grants-ignored", "engine/replica/lease_witness.go", "if confirmedAt == 0 ||", "if e.clock.now.Sub(sentAt) > e.timing.GetMaxRoundTrip() ||"},
+	{"r12-no-wait-for-lease", "cluster/disaster/witness_lease.go", "if rangeCount == 0 {", "if true {"},
+	{"r12-destroyed-sites-forgotten", "cluster/topology/destroyed.go", "c.GetLayoutWithDestroyedNodes()", "c.BuildSiteLayout()"},
+
 	{"failed-transfer-repeated-at-once", "engine/replica/leader.go", "&& canRetry &&", "&& (canRetry || true) &&"},
 }

@@ -23,6 +23,8 @@ type operator struct {
 	keptNodes []topology.NodeID
 	// destroyedNodes are former members that --destroyed names by their IDs.
 	destroyedNodes []topology.NodeID
+	// assumesPoweredOff is --assume-powered-off.
+	assumesPoweredOff bool
 	// knownCluster, if not nil, replaces the latest configuration.
 	knownCluster *topology.Cluster
 	// unreachable has the nodes whose admin ports do not answer.
@@ -150,7 +152,7 @@ func (o *operator) startCommand() *operator {
 	declared.DestroyedNodeIDs = o.destroyedNodes
 	coordinator := &disaster.Coordinator{
 		Nodes: o, Cluster: &declared, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
-		ReportProgress: func(disaster.Progress) {}, ReportPlans: o.reviewPlans,
+		AssumesPoweredOff: o.assumesPoweredOff, ReportProgress: func(disaster.Progress) {}, ReportPlans: o.reviewPlans,
 	}
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		o.yield = yield

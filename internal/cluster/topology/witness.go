@@ -1,0 +1,60 @@
+package topology
+
+import "slices"
+
+// SiteLayout is the part of a configuration on which the witness lease depends (rule R12).
+type SiteLayout struct {
+	// VoterCount is the number of voters of a range.
+	VoterCount int `json:"voter_count"`
+	// Sites has the nodes of each site.
+	Sites [][]NodeID `json:"sites"`
+}
+
+// BuildSiteLayout returns the sites in the order of c.Sites.
+func (c *Cluster) BuildSiteLayout() *SiteLayout {
+	layout := &SiteLayout{VoterCount: len(c.GetVoters(0))}
+	for _, site := range c.Sites {
+		layout.Sites = append(layout.Sites, c.GetSiteNodes(site.Name))
+	}
+	return layout
+}
+
+// GetLayoutWithDestroyedNodes returns the layout that a voter has if it was declared destroyed and still runs.
+func (c *Cluster) GetLayoutWithDestroyedNodes() *SiteLayout {
+	if c.FormerLayout != nil {
+		return c.FormerLayout
+	}
+	return c.BuildSiteLayout()
+}
+
+// GetWitnessQuorum returns the number of non-voter sites that a voter needs while another voter is silent. It is zero unless
+// those sites outnumber the voter sites, and a majority of the voters can lack one.
+func (l *SiteLayout) GetWitnessQuorum() int {
+	nonVoterCount := len(l.Sites) - l.VoterCount
+	if l.VoterCount < 3 || nonVoterCount <= l.VoterCount {
+		return 0
+	}
+	return nonVoterCount/2 + 1
+}
+
+// ListUnfencedWitnesses returns the nodes that could give a witness lease to the unfenced ones of voters: all of voters, or
+// the unfenced nodes of a quorum of the other sites. It returns nil if there are too few.
+func (l *SiteLayout) ListUnfencedWitnesses(voters []NodeID, isFenced func(NodeID) bool) (witnesses []NodeID) {
+	siteCount := 0
+	for _, nodes := range l.Sites {
+		hasVoter := slices.ContainsFunc(nodes, func(id NodeID) bool { return slices.Contains(voters, id) })
+		if unfenced := slices.DeleteFunc(slices.Clone(nodes), isFenced); !hasVoter && len(unfenced) > 0 {
+			witnesses, siteCount = append(witnesses, unfenced...), siteCount+1
+		}
+	}
+	if siteCount < l.GetWitnessQuorum() {
+		witnesses = nil
+	}
+	if !slices.ContainsFunc(voters, isFenced) {
+		witnesses = append(witnesses, voters...)
+	}
+	return witnesses
+}
+
+// HasWitnessLeaseCause reports whether every node can decode the blockage of a voter without a witness lease.
+func (c *Cluster) HasWitnessLeaseCause() bool { return c.HasClusterVersion(LatestClusterVersion) }
