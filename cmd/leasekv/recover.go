@@ -30,6 +30,7 @@ type recoverCommand struct {
 	AssumesNoRestore  bool          `name:"assume-no-restore" help:"With --if-lossless, accept the logs of a majority of the voters. Writes can be lost if one of those runs on a snapshot of its disk or machine."`
 	Kept              []string      `name:"keep" xor:"keep" placeholder:"NODE|SITE" help:"Where histories conflict, keep that of these nodes."`
 	Destroyed         []string      `xor:"destroyed" placeholder:"NODE|SITE|ID" help:"Remove these nodes, which will never run again. An ID names a node that was replaced or removed. Refused while any node hears from one."`
+	Absent            []string      `placeholder:"NODE|SITE" help:"Resume without these nodes, which do not answer and stay members. Pass it only with the current configuration file."`
 	AssumesPoweredOff bool          `name:"assume-powered-off" help:"Resume even if too few sites answer to stop the destroyed voters. If those still run, they serve stale reads and lose writes."`
 	IsJSON            bool          `name:"json" help:"Print the report as JSON, and the progress on standard error."`
 	Timeout           time.Duration `default:"5s" help:"How long to wait for each answer of a node."`
@@ -41,6 +42,7 @@ type recoveryRun struct {
 	client       *admin.RecoveryClient
 	textOutput   io.Writer
 	names        nodeNames
+	absentNodes  []topology.NodeID
 	keptNodes    []topology.NodeID
 	report       recoveryReport
 	lastProgress disaster.Progress
@@ -101,12 +103,11 @@ func (r *recoveryRun) prepareCluster(configuration *config.Config) error {
 	for _, node := range slices.Concat(configuration.Cluster.Nodes, r.client.Cluster.Nodes) {
 		r.names[node.ID] = node.Name
 	}
-	for _, name := range r.Kept {
-		nodes := findNodes(r.client.Cluster, name)
-		if len(nodes) == 0 {
-			return fmt.Errorf("--keep names %q, which is neither a node nor a site", name)
-		}
-		r.keptNodes = append(r.keptNodes, nodes...)
+	if r.keptNodes, err = resolveNodeNames(r.client.Cluster, "--keep", r.Kept); err != nil {
+		return err
+	}
+	if r.absentNodes, err = resolveNodeNames(r.client.Cluster, "--absent", r.Absent); err != nil {
+		return err
 	}
 	for _, id := range r.keptNodes {
 		if err := r.client.Errors[id]; err != nil {
@@ -206,6 +207,18 @@ func findNodes(cluster *topology.Cluster, name string) []topology.NodeID {
 	return cluster.GetSiteNodes(name)
 }
 
+// resolveNodeNames returns the nodes that the values of flag name, by node or by site.
+func resolveNodeNames(cluster *topology.Cluster, flag string, names []string) (ids []topology.NodeID, _ error) {
+	for _, name := range names {
+		nodes := findNodes(cluster, name)
+		if len(nodes) == 0 {
+			return nil, fmt.Errorf("%s names %q, which is neither a node nor a site", flag, name)
+		}
+		ids = append(ids, nodes...)
+	}
+	return ids, nil
+}
+
 // findRemovedNode returns zero unless text is the ID of a former member.
 func findRemovedNode(cluster *topology.Cluster, text string) topology.NodeID {
 	id, err := strconv.ParseUint(text, 10, 64)
@@ -233,7 +246,7 @@ func (r *recoveryRun) buildReport(plans []disaster.Plan) recoveryReport {
 func (r *recoveryRun) recoverRanges(leasePeriod time.Duration) error {
 	coordinator := &disaster.Coordinator{
 		Nodes: r.client, Cluster: r.client.Cluster, LeasePeriod: leasePeriod, Mode: r.getMode(), KeptNodes: r.keptNodes, DrawNonce: rand.Uint64,
-		AssumesPoweredOff: r.AssumesPoweredOff, ReportProgress: r.printProgress,
+		AbsentNodes: r.absentNodes, AssumesPoweredOff: r.AssumesPoweredOff, ReportProgress: r.printProgress,
 		ReportPlans: func(plans []disaster.Plan) {
 			report := r.buildReport(plans)
 			fmt.Fprint(r.textOutput, report.formatText())
@@ -272,7 +285,8 @@ func (r *recoveryRun) explainError(err error) error {
 			}
 		}
 		return fmt.Errorf("%s, and nothing was changed; start every node that still has its disk, or resume the ranges with %s", blocked, flag)
-	case errors.Is(err, disaster.ErrMissingNodes), errors.Is(err, disaster.ErrUnfencedVoters), errors.Is(err, disaster.ErrConflict), errors.Is(err, disaster.ErrPartitioned):
+	case errors.Is(err, disaster.ErrMissingNodes), errors.Is(err, disaster.ErrUnconfirmedVoters), errors.Is(err, disaster.ErrUnfencedVoters),
+		errors.Is(err, disaster.ErrConflict), errors.Is(err, disaster.ErrPartitioned):
 		return fmt.Errorf("%s: %s", blocked, r.report.describeRefusal())
 	case errors.Is(err, disaster.ErrDataLoss):
 		return fmt.Errorf("%s, and %w; start every node that still has its disk, or resume the ranges with --accept-data-loss", blocked, err)

@@ -35,6 +35,7 @@ type recoveryReport struct {
 
 	UnreachableNodes  []string        `json:"unreachable_nodes,omitempty"`
 	MissingNodes      []string        `json:"missing_nodes,omitempty"`      // See disaster.Plan.MissingNodes.
+	UnconfirmedNodes  []string        `json:"unconfirmed_nodes,omitempty"`  // See disaster.Plan.UnconfirmedNodes.
 	UnfencedWitnesses []string        `json:"unfenced_witnesses,omitempty"` // See disaster.Fencing.
 	PartitionedNodes  []string        `json:"partitioned_nodes,omitempty"`  // See disaster.Plan.IsPartitioned.
 	Conflicts         []*blockedGroup `json:"conflicts,omitempty"`          // See disaster.Plan.Conflict.
@@ -74,10 +75,10 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []dis
 		ConfigVersion: cluster.Version, VoterSites: listVoterSites(cluster), RangeCount: cluster.RangeCount, BlockedRangeCount: len(plans),
 		UnreachableNodes: names.listNames(unreachable), Nodes: summarizeCopies(names, plans), Ranges: plans,
 	}
-	var missing, unfenced, partitioned []topology.NodeID
+	var missing, unconfirmed, unfenced, partitioned []topology.NodeID
 	for _, plan := range plans {
 		r.Causes, missing = addToGroup(r.Causes, plan.Blockage.Describe(names.getName(plan.Blockage.Node)), plan.Range), append(missing, plan.MissingNodes...)
-		unfenced = append(unfenced, plan.UnfencedWitnesses...)
+		unconfirmed, unfenced = append(unconfirmed, plan.UnconfirmedNodes...), append(unfenced, plan.UnfencedWitnesses...)
 		if len(plan.Conflict) > 0 {
 			r.Conflicts = addToGroup(r.Conflicts, describeConflict(names, plan.Conflict), plan.Range)
 		}
@@ -96,7 +97,8 @@ func buildRecoveryReport(cluster *topology.Cluster, names nodeNames, plans []dis
 			r.UncertainRangeCount++
 		}
 	}
-	r.MissingNodes, r.UnfencedWitnesses, r.PartitionedNodes = names.listNames(missing), names.listNames(unfenced), names.listNames(partitioned)
+	r.UnconfirmedNodes, r.UnfencedWitnesses = names.listNames(unconfirmed), names.listNames(unfenced)
+	r.MissingNodes, r.PartitionedNodes = names.listNames(missing), names.listNames(partitioned)
 	slices.SortStableFunc(r.Causes, func(left, right *blockedGroup) int { return len(right.Ranges) - len(left.Ranges) })
 	return r
 }
@@ -196,6 +198,9 @@ func (r *recoveryReport) describeRefusal() string {
 		}
 		return fmt.Sprintf("%s; start %s, with empty disks if necessary, "+
 			"or name those that will never run again with --destroyed (a removed node by its ID), which needs --accept-data-loss", reason, formatShortList(r.MissingNodes))
+	case len(r.UnconfirmedNodes) > 0:
+		return fmt.Sprintf("%v; start %s, or verify that cluster.toml has the current voters and name those nodes or their sites with --absent",
+			disaster.ErrUnconfirmedVoters, formatShortList(r.UnconfirmedNodes))
 	case len(r.UnfencedWitnesses) > 0:
 		return describeUnfencedWitnesses(r.UnfencedWitnesses)
 	case len(r.Conflicts) > 0:

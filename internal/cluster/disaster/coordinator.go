@@ -58,6 +58,8 @@ type Coordinator struct {
 	Mode        Mode
 	// KeptNodes have the history to resume where histories conflict. The first that has one of them decides.
 	KeptNodes []topology.NodeID
+	// AbsentNodes need not confirm that Cluster has the latest voters, because the operator does.
+	AbsentNodes []topology.NodeID
 	// AssumesPoweredOff suppresses ErrUnfencedVoters.
 	AssumesPoweredOff bool
 	// ResumesEmptyCluster suppresses ErrNoData.
@@ -96,6 +98,8 @@ var (
 	ErrBlocked = errors.New("some ranges are blocked")
 	// ErrMissingNodes means that a plan has MissingNodes.
 	ErrMissingNodes = errors.New("too few voters or copies answer")
+	// ErrUnconfirmedVoters means that a plan has UnconfirmedNodes.
+	ErrUnconfirmedVoters = errors.New("the voter roles may have moved without the knowledge of the nodes that answer")
 	// ErrUnfencedVoters means that a plan has UnfencedWitnesses.
 	ErrUnfencedVoters = errors.New("the voters that do not answer would keep serving if they still run")
 	// ErrConflict means that a plan has a Conflict.
@@ -153,6 +157,8 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 			return ErrDataLoss
 		case len(plan.MissingNodes) > 0:
 			return ErrMissingNodes
+		case len(plan.UnconfirmedNodes) > 0:
+			return ErrUnconfirmedVoters
 		case len(plan.UnfencedWitnesses) > 0 && !c.AssumesPoweredOff:
 			return ErrUnfencedVoters
 		case len(plan.Conflict) > 0:
@@ -172,7 +178,7 @@ func (c *Coordinator) checkPlans(plans []Plan) error {
 func (c *Coordinator) buildSurveys(copies map[topology.NodeID][]Copy) []survey {
 	surveys, isAnswered := make([]survey, c.Cluster.RangeCount), map[topology.NodeID]bool{}
 	for index := range surveys {
-		surveys[index] = survey{cluster: c.Cluster, rangeID: topology.RangeID(index), isAnswered: isAnswered, kept: c.KeptNodes}
+		surveys[index] = survey{cluster: c.Cluster, rangeID: topology.RangeID(index), isAnswered: isAnswered, kept: c.KeptNodes, absent: c.AbsentNodes}
 	}
 	for _, id := range slices.Sorted(maps.Keys(copies)) {
 		isAnswered[id] = true

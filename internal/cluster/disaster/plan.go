@@ -31,6 +31,8 @@ type Plan struct {
 	AssumesNoRestore bool `json:"assumes_no_restore,omitempty"`
 	// MissingNodes must answer, or be declared destroyed, before the range can be resumed.
 	MissingNodes []topology.NodeID `json:"missing_nodes,omitempty"`
+	// UnconfirmedNodes may know of later voters, or be among them. They must answer, or be declared destroyed or absent.
+	UnconfirmedNodes []topology.NodeID `json:"unconfirmed_nodes,omitempty"`
 	// NeedsEveryVoter is set if the range has no non-voter site, so that MissingNodes has every silent voter.
 	NeedsEveryVoter bool `json:"needs_every_voter,omitempty"`
 	// MayLackVoterChange is set if too few voters with a log answer to show that the silent nodes are no majority of a later voter set.
@@ -52,6 +54,7 @@ type survey struct {
 	silentCopies  []Copy // The last reports of the nodes that answered only earlier surveys.
 	isAnswered    map[topology.NodeID]bool
 	kept          []topology.NodeID // See Coordinator.KeptNodes.
+	absent        []topology.NodeID // See Coordinator.AbsentNodes.
 }
 
 // omitCopies returns the survey without the copies that isOmitted accepts.
@@ -227,6 +230,18 @@ func (s *survey) listMissingNodes(best Copy) (missing []topology.NodeID) {
 	return slices.Compact(missing)
 }
 
+// listUnconfirmedNodes returns every silent node that the operator has not named, unless those that answer would know of a
+// change of the voters: half of the voters with their logs, and half of the non-voter sites or all but one.
+func (s *survey) listUnconfirmedNodes() (unconfirmed []topology.NodeID) {
+	if siteCount, answeredCount := s.countNonVoterSites(); !s.mayLackVoterChange() && (s.hasWitnessQuorum() || siteCount-answeredCount <= 1) {
+		return nil
+	}
+	for _, site := range s.cluster.Sites {
+		unconfirmed = append(unconfirmed, s.listSilentNodes(s.cluster.GetSiteNodes(site.Name))...)
+	}
+	return slices.DeleteFunc(unconfirmed, func(id topology.NodeID) bool { return slices.Contains(s.absent, id) })
+}
+
 // isLogSuperseded reports whether a node knows a generation that voter can only have had on another disk.
 func (s *survey) isLogSuperseded(voter Copy) bool {
 	// While voter recovers, a report of the same survey may have a proposal that it made after its own report.
@@ -277,7 +292,7 @@ func (s *survey) buildPlan(blockage recovery.Blockage) Plan {
 	}
 	begun, fenced := s.getEpochs()
 	plan.Fence = Fence{Range: s.rangeID, Epoch: max(begun, fenced) + 1, Voters: s.cluster.GetVoters(s.rangeID)}
-	plan.Copies, plan.MissingNodes = s.copies, s.listMissingNodes(plan.Best)
+	plan.Copies, plan.MissingNodes, plan.UnconfirmedNodes = s.copies, s.listMissingNodes(plan.Best), s.listUnconfirmedNodes()
 	plan.Fencing = PlanFencing(s.cluster, s.listVoterSets(plan.Best), func(id topology.NodeID) bool { return s.isAnswered[id] })
 	nonVoterSiteCount, _ := s.countNonVoterSites()
 	plan.NeedsEveryVoter, plan.MayLackVoterChange = nonVoterSiteCount == 0, s.mayLackVoterChange()

@@ -106,10 +106,10 @@ func (r *Record) checkUnsupersededCount(target *topology.Cluster, statuses Statu
 }
 
 // isNextSoleVoterUnknown reports whether the change has yet to give a sole vote to a node that it has added, while no non-voter has
-// r.Cluster. The recovery of a sole voter needs every node, so one is enough. A single non-voter site that fails delays nothing.
+// r.Cluster. The recovery of a sole voter needs every node, so one is enough.
 func (r *Record) isNextSoleVoterUnknown(statuses Statuses) bool {
 	sites := summarizeCluster(r.Change.Origin).WitnessSites
-	if len(sites) < 2 || slices.ContainsFunc(slices.Concat(sites...), func(id topology.NodeID) bool { return r.isClusterUsedBy(statuses[id]) }) {
+	if len(sites) == 0 || slices.ContainsFunc(slices.Concat(sites...), func(id topology.NodeID) bool { return r.isClusterUsedBy(statuses[id]) }) {
 		return false
 	}
 	for rangeID := range topology.RangeID(r.Cluster.RangeCount) {

@@ -89,3 +89,18 @@ func TestSoleVoteMovesToANewNodeOnlyIfANonVoterKnowsIt(t *testing.T) {
 		require.NoError(t, nodes.runRequest(test.request, 100))
 	}
 }
+
+func TestSoleVoteWaitsForTheOnlyNonVoterSite(t *testing.T) {
+	nodes := newFakeNodes(t, 1)
+	initial := nodes.getRecord().Cluster
+	origin, err := topology.NewCluster(8, 1, initial.Sites[2:], initial.Nodes[4:])
+	require.NoError(t, err)
+	nodes.encoded, err = (&Record{Cluster: origin}).Encode()
+	require.NoError(t, err)
+	nodes.afterWrite = func() error {
+		nodes.downNames = "d0 d1"
+		return nil
+	}
+	require.ErrorIs(t, nodes.runRequest(newAddition("c", buildNode("c2")), 100), context.Canceled)
+	require.Equal(t, topology.StepCopy, nodes.getRecord().Change.Step)
+}

@@ -182,6 +182,7 @@ var mutations = []mutation{
 	{"r8-silent-voter-without-witnesses", "cluster/disaster/plan.go", "siteCount > 0 && ", ""},
 	{"r8-removed-voter-counts-as-stopped", "cluster/disaster/plan.go", "s.isAnswered[id] || ", "s.isAnswered[id] || s.cluster.GetNode(id) == nil || "},
 	{"r8-empty-voter-knows-voter-set", "cluster/disaster/plan.go", "if s.mayLackVoterChange() {", "if false {"},
+	{"r8-silent-nodes-not-named", "cluster/disaster/coordinator.go", "len(plan.UnconfirmedNodes) > 0", "false"},
 	{"r8-kept-node-ignored", "cluster/disaster/history.go", "range s.kept {", "range s.kept[:0] {"},
 	{"r8-single-voter-serves", "engine/replica/recovery_resumption.go", "Voters: r.acceptedFence.Voters,", "Voters: []topology.NodeID{e.self.id},"},
 	{"r8-minority-begins-epoch", "cluster/disaster/coordinator.go", "2*len(plan.listAcceptors()) <= len(plan.Voters) ||", ""},

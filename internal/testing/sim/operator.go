@@ -154,6 +154,9 @@ func (o *operator) startCommand() *operator {
 		Nodes: o, Cluster: &declared, LeasePeriod: o.leasePeriod, Mode: o.mode, KeptNodes: o.keptNodes, DrawNonce: o.random.Uint64,
 		AssumesPoweredOff: o.assumesPoweredOff, ReportProgress: func(disaster.Progress) {}, ReportPlans: o.reviewPlans,
 	}
+	if o.knownCluster == nil { // --absent needs the current configuration.
+		coordinator.AbsentNodes = slices.Concat(cluster.BuildSiteLayout().Sites...)
+	}
 	resume, stop := iter.Pull(func(yield func(time.Duration) bool) {
 		o.yield = yield
 		answers := o.collectCopies(time.Millisecond, func(p *process, reply func()) { p.engine.SetCluster(cluster); reply() })
