@@ -28,6 +28,9 @@ func (c *bootstrapCommand) Run(ctx context.Context, output io.Writer) error {
 	if err := configuration.CheckNoChangeMarker(filepath.Dir(c.ConfigPath)); err != nil && configuration.Cluster.Version == 1 {
 		return fmt.Errorf("%w: %w", admin.ErrAlreadyBootstrapped, err)
 	}
+	if err := configuration.CheckBootstrapDeadline(time.Now()); err != nil && configuration.Cluster.Version == 1 {
+		return fmt.Errorf("%s: %w", c.ConfigPath, err)
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("--timeout of %v exceeded", c.Timeout))
 	defer cancel()
 	clusterID, err := admin.BootstrapCluster(ctx, configuration, c.NotInstalled...)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/security"
@@ -94,7 +95,7 @@ func (c *initCommand) buildFile() (*config.File, error) {
 	file := config.NewFile()
 	file.ClusterClientPortOffset = config.StandardClusterClientPortOffset
 	file.CopiesPerSite, file.SeparatesCopyHosts = layout.chooseCopyCount(), true
-	file.DeploymentID = config.GenerateDeploymentID()
+	file.DeploymentID, file.BootstrapBefore = config.GenerateDeploymentID(), config.NewBootstrapDeadline(time.Now())
 	file.RangeCount, file.Clock.Source = c.RangeCount, c.ClockSource
 	if !c.IsInsecure {
 		file.CredentialsDirectory = "."

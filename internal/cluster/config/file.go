@@ -8,6 +8,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -19,6 +20,7 @@ import (
 // File is cluster.toml as written, before validation.
 type File struct {
 	DeploymentID            string             `toml:"deployment_id,omitempty" comment:"Random. Nodes and commands with different values refuse each other. Do not edit it or copy it to another cluster."`
+	BootstrapBefore         time.Time          `toml:"bootstrap_before,omitempty" comment:"leasekv bootstrap refuses after this time, so that emptied nodes never become a second cluster."`
 	RangeCount              int                `toml:"range_count" comment:"A power of two, at most 16384. Fixed when the cluster is created."`
 	ShardCount              int                `toml:"shard_count,omitempty" comment:"Engines per node, each of which can use one CPU. Equal on all nodes. By default, bootstrap chooses it."`
 	CopiesPerSite           int                `toml:"copies_per_site" comment:"How many nodes of each site hold each range."`

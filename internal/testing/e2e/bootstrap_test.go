@@ -7,12 +7,12 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/leasekv/leasekv/internal/cluster/config"
 	"github.com/leasekv/leasekv/internal/cluster/topology"
-	"github.com/leasekv/leasekv/internal/testing/knownissue"
 )
 
 // startEmptiedFirstNode adds b-0 to a cluster of a-0, kills killedNodes, which must include a-0, and starts a-0 without
@@ -52,9 +52,15 @@ func TestEmptiedFirstNodeRefusesBootstrapWhileOtherMembersAreDown(t *testing.T) 
 		d.requireRefusal("the membership of this deployment has changed", "bootstrap", "--config=other.toml")
 		d.removeChangeMarker(directory)
 	}
-	run := d.startTool("bootstrap", "--config=other.toml")
-	assert.Error(knownissue.ExpectFailure(t, "bootstrap-of-unreached-first-node"), run.command.Wait(), "bootstrap created a second cluster")
-	t.Log(&run.output)
+	// Without any marker, only bootstrap_before distinguishes the node from a new one.
+	file, err := config.ReadFile(filepath.Join(d.directory, "other.toml"))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(24*time.Hour), file.BootstrapBefore, time.Hour)
+	for _, file.BootstrapBefore = range []time.Time{{}, time.Now().Add(-time.Minute)} {
+		require.NoError(t, file.Write(filepath.Join(d.directory, "expired.toml")))
+		d.requireRefusal("this cluster may exist already", "bootstrap", "--config=expired.toml")
+	}
+	d.runTool("bootstrap", "--config=other.toml")
 }
 
 func TestMarkerAtTheLastVoterLeavesEveryVoterUnchanged(t *testing.T) {
